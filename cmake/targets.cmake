@@ -1,0 +1,42 @@
+# Defines the library throng_<name> from the sources under the current directory and the listed files of proto/.
+function(throng_add_module name)
+  cmake_parse_arguments(ARG "" "" "PUBLIC;PRIVATE;PROTO" ${ARGN})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.h)
+  add_library(throng_${name} STATIC ${sources})
+  set_target_properties(throng_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(throng_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(throng_${name} PUBLIC ${ARG_PUBLIC} PRIVATE ${ARG_PRIVATE})
+  foreach(schema ${ARG_PROTO})
+    set(generated ${PROJECT_BINARY_DIR}/generated/proto/${schema}.pb)
+    add_custom_command(
+      OUTPUT ${generated}.cc ${generated}.h
+      COMMAND ${CMAKE_COMMAND} -E make_directory ${PROJECT_BINARY_DIR}/generated
+      COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR} --cpp_out=${PROJECT_BINARY_DIR}/generated
+              ${PROJECT_SOURCE_DIR}/proto/${schema}.proto
+      DEPENDS ${PROJECT_SOURCE_DIR}/proto/${schema}.proto)
+    target_sources(throng_${name} PRIVATE ${generated}.cc ${generated}.h)
+    target_include_directories(throng_${name} SYSTEM PUBLIC ${PROJECT_BINARY_DIR}/generated)
+    target_link_libraries(throng_${name} PUBLIC protobuf::libprotobuf)
+  endforeach()
+endfunction()
+
+# Defines the GoogleTest executable <name>_test from the sources in the current directory.
+function(throng_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_definitions(${name}_test PRIVATE THRONG_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()
+
+# Adds every directory that matches the patterns and has a CMakeLists.txt.
+function(throng_add_subdirectories)
+  foreach(pattern ${ARGN})
+    file(GLOB list_files CONFIGURE_DEPENDS ${pattern}/CMakeLists.txt)
+    foreach(list_file ${list_files})
+      cmake_path(GET list_file PARENT_PATH directory)
+      add_subdirectory(${directory})
+    endforeach()
+  endforeach()
+endfunction()

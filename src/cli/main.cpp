@@ -1,0 +1,60 @@
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdio>
+#include <map>
+
+#include "base/error.h"
+#include "cli/command.h"
+
+namespace throng {
+namespace {
+
+constexpr int kExitFailure = 1;
+constexpr int kExitBadInput = 2;
+constexpr int kExitUnavailable = 3;
+
+std::multimap<int, CommandFactory>& get_command_factories() {
+  static std::multimap<int, CommandFactory> factories;
+  return factories;
+}
+
+int report_error(const std::exception& error, int exit_status) {
+  std::fprintf(stderr, "error: %s\n", error.what());
+  return exit_status;
+}
+
+int run_command(int argument_count, char** arguments) {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("throng"));
+  CLI::App app("Throng: reproducible evacuation simulation on a cluster", "throng");
+  app.require_subcommand(1);
+  for (const auto& [order, factory] : get_command_factories()) factory(app);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kExitBadInput;
+  }
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+    throw_system_error("cannot write standard output");
+  return 0;
+}
+
+}  // namespace
+
+CommandRegistration::CommandRegistration(int order, CommandFactory factory) {
+  get_command_factories().emplace(order, factory);
+}
+
+}  // namespace throng
+
+int main(int argument_count, char** arguments) {
+  try {
+    return throng::run_command(argument_count, arguments);
+  } catch (const throng::InputError& error) {
+    return throng::report_error(error, throng::kExitBadInput);
+  } catch (const throng::UnavailableError& error) {
+    return throng::report_error(error, throng::kExitUnavailable);
+  } catch (const std::exception& error) {
+    return throng::report_error(error, throng::kExitFailure);
+  }
+}

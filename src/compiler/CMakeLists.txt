@@ -1,0 +1,1 @@
+throng_add_module(compiler PUBLIC throng_scenario throng_routing)

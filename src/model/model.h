@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "model/tally.h"
+#include "world/entity.h"
+#include "world/run_definition.h"
+#include "world/world.h"
+
+namespace throng {
+
+/// Changes whenever the rules or the world file change the states of some run.
+inline constexpr uint32_t kModelVersion = 1;
+
+/// An entity without Entity::kWideFlag is read only by entities at most this far away along every axis.
+inline constexpr int32_t kInteractionRangeMm = 3000;
+
+/// Bounds on how far entities read and move, along every axis.
+struct Reach {
+  /// Per tick, for an entity without Entity::kWideFlag; also bounds a birth's distance from its spawn point.
+  int32_t max_displacement_mm = 0;
+  /// The same, for an entity that is wide before or after the step.
+  int32_t max_wide_displacement_mm = 0;
+  /// Beyond kInteractionRangeMm and up to this range, a wide entity is read only by entities near lanes.
+  int32_t wide_range_mm = 0;
+};
+
+/// Approximately `count` entities of tick 0 lie in `box`.
+struct PopulationBlock {
+  Box3 box;
+  uint32_t count = 0;
+};
+
+struct StepOutput {
+  /// The next state of each owned entity, at the same index; unspecified at `removed_indices`.
+  std::vector<Entity> next;
+  /// Ascending.
+  std::vector<uint32_t> removed_indices;
+  std::vector<Entity> births;
+  StepTally tally;
+  /// Neighbour pairs examined: a cost measure, which depends on how the entities were grouped.
+  uint64_t candidate_count = 0;
+};
+
+/// Scratch memory that one thread reuses between steps. It never affects results.
+class StepWorkspace {
+ public:
+  StepWorkspace();
+  StepWorkspace(StepWorkspace&&) noexcept;
+  ~StepWorkspace();
+
+  struct Buffers;
+  Buffers& get_buffers() { return *buffers_; }
+
+ private:
+  std::unique_ptr<Buffers> buffers_;
+};
+
+/// The rules of one run. All methods are thread-safe, accept ticks in any order, and depend only on their
+/// arguments and the definition.
+class Model {
+ public:
+  Model(std::shared_ptr<const World> world, RunDefinition definition);
+  ~Model();
+
+  const World& get_world() const;
+  const RunDefinition& get_definition() const;
+  Reach get_reach() const;
+
+  /// False only if no entity in `box` can be wide, or can read a wide entity beyond kInteractionRangeMm.
+  bool is_near_lanes(const Box3& box) const;
+
+  /// The entities of tick 0 whose position is in `box`.
+  std::vector<Entity> create_initial_entities(const Box3& box) const;
+
+  /// The approximate distribution of tick 0, without creating it.
+  std::vector<PopulationBlock> estimate_initial_population() const;
+
+  /// Computes the state at `tick` + 1 of the entities in `owned`, and overwrites `output`. `halo` holds at
+  /// least every other entity that they may read. An entity's result does not depend on the order of either
+  /// span, on which other entities are in `owned`, or on surplus entities in `halo`. `owned` may be spread
+  /// over any area.
+  void step_entities(Tick tick, std::span<const Entity> owned, std::span<const Entity> halo,
+                     StepWorkspace& workspace, StepOutput& output) const;
+
+  /// Whether the run ends at `tick`; `tally` is the whole world's, of the step that produced `tick`.
+  bool is_finished(Tick tick, const StepTally& tally) const;
+
+ private:
+  struct Rules;
+  std::unique_ptr<const Rules> rules_;
+};
+
+}  // namespace throng

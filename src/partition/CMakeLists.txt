@@ -1,0 +1,1 @@
+throng_add_module(partition PUBLIC throng_spatial)

@@ -1,0 +1,1 @@
+throng_add_module(protocol PUBLIC throng_shard)

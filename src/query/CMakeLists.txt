@@ -1,0 +1,1 @@
+throng_add_module(query PUBLIC throng_storage)

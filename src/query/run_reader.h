@@ -1,0 +1,67 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "storage/density.h"
+#include "storage/history.h"
+#include "storage/segment_store.h"
+#include "world/catalog.h"
+#include "world/run_definition.h"
+
+namespace throng {
+
+struct RunProgress {
+  Tick committed_tick_count = 0;
+  bool is_finished = false;
+  std::vector<CommitMark> commits;
+  RunCounters counters;
+  uint32_t max_region_depth = 0;
+};
+
+/// Everything stored about one run, in a directory or on a live cluster. Thread-safe. A method that takes a
+/// tick throws InputError past the end of a finished run, and UnavailableError when the tick is not committed
+/// yet or no copy is reachable. No method returns a partial answer.
+class RunReader {
+ public:
+  virtual ~RunReader() = default;
+  virtual const RunDefinition& get_definition() = 0;
+  virtual const Catalog& get_catalog() = 0;
+  virtual RunProgress get_progress() = 0;
+  /// The committed ticks from `first_tick` on, at most `max_count`.
+  virtual std::vector<TickSummary> get_summaries(Tick first_tick, Tick max_count) = 0;
+  virtual Layout get_layout(Tick tick) = 0;
+  /// The entities in `box`, spawn points included, sorted by ID.
+  virtual std::vector<Entity> read_entities(Tick tick, const Box3& box) = 0;
+  /// The merged cells of a tick that the run's DensityGrid samples.
+  virtual std::vector<DensityCell> read_density(Tick tick) = 0;
+};
+
+/// Fetches records from wherever their copies are. Thread-safe. Each method returns one result per region,
+/// and throws UnavailableError when some region has no reachable copy that verifies.
+class RecordSource {
+ public:
+  virtual ~RecordSource() = default;
+  /// The entities of each region that lie in `box`.
+  virtual std::vector<std::vector<Entity>> read_regions(Generation generation, Tick tick,
+                                                        std::span<const RegionPlacement> regions,
+                                                        const Box3& box) = 0;
+  /// The kDensity payload of each region; empty for a region without entities.
+  virtual std::vector<Bytes> read_densities(Generation generation, Tick tick,
+                                            std::span<const RegionPlacement> regions) = 0;
+};
+
+/// Calls its argument with the run's current History, which does not change during the call.
+using HistoryAccess = std::function<void(const std::function<void(const History&)>&)>;
+
+/// The reader that finds records through the history and checks them against it.
+std::unique_ptr<RunReader> make_run_reader(RunDefinition definition, Catalog catalog,
+                                           HistoryAccess access_history,
+                                           std::shared_ptr<RecordSource> source);
+
+/// Reads the ticks that are committed in a run's output directory at the time of the call.
+std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& directory);
+
+}  // namespace throng

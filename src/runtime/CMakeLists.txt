@@ -1,0 +1,1 @@
+throng_add_module(runtime PUBLIC throng_protocol throng_query)

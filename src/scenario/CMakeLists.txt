@@ -1,0 +1,1 @@
+throng_add_module(scenario PUBLIC throng_spatial)

@@ -1,0 +1,174 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "spatial/coordinate_frame.h"
+#include "spatial/geometry.h"
+
+// A parsed scenario: references are indices, times are ticks, and geometry is valid and in world millimetres.
+
+namespace throng {
+
+/// What an error message needs to name an object of the scenario file.
+struct ObjectName {
+  std::string id;
+  uint32_t line = 0;
+};
+
+/// A ring does not repeat its first vertex. The shell is counter-clockwise and holes are clockwise.
+struct Polygon {
+  std::vector<Point2> shell;
+  std::vector<std::vector<Point2>> holes;
+};
+
+/// Polygons with disjoint interiors.
+using Area = std::vector<Polygon>;
+
+/// A VALUE of the scenario format, in the units of the file.
+struct Distribution {
+  enum class Kind : uint8_t { kConstant, kUniform, kNormal, kLognormal };
+  Kind kind = Kind::kConstant;
+  /// The constant, the mean or the median.
+  double center = 0;
+  /// The standard deviation or sigma.
+  double spread = 0;
+  /// Finite bounds, for every kind.
+  double min = 0;
+  double max = 0;
+};
+
+struct LevelSpec {
+  ObjectName name;
+  int32_t elevation_mm = 0;
+  Area walkable;
+};
+
+struct ConnectorSpec {
+  enum class Kind : uint8_t { kStairs, kRamp, kEscalator };
+  struct End {
+    uint32_t level = 0;
+    Point2 edge[2];
+  };
+  ObjectName name;
+  Kind kind = Kind::kStairs;
+  End from;
+  End to;
+  /// Belt speed of an escalator, in m/s.
+  double speed = 0.5;
+};
+
+struct DoorSpec {
+  ObjectName name;
+  uint32_t level = 0;
+  Point2 line[2];
+  /// Upper bound on the flow, in persons per metre of width and second.
+  std::optional<double> flow_limit;
+};
+
+/// An exit or a zone.
+struct AreaSpec {
+  ObjectName name;
+  uint32_t level = 0;
+  Area area;
+};
+
+struct ProfileSpec {
+  ObjectName name;
+  /// Free speed in m/s.
+  Distribution speed;
+  /// Body radius in metres.
+  Distribution radius;
+};
+
+struct ViaSpec {
+  uint32_t zone = 0;
+  /// Agents stay in the zone up to this tick; absent when they only pass through.
+  std::optional<Tick> until;
+};
+
+/// A group (present at tick 0) or a source (born between `start` and `end`).
+struct CohortSpec {
+  ObjectName name;
+  uint32_t level = 0;
+  /// Empty for a group with `positions`.
+  Area area;
+  std::vector<Point2> positions;
+  uint32_t count = 0;
+  uint32_t profile = 0;
+  /// Pre-movement time in seconds.
+  Distribution start_delay;
+  Tick start = 0;
+  Tick end = 0;
+  std::vector<ViaSpec> via;
+  /// Sorted; empty means all exits.
+  std::vector<uint32_t> exits;
+};
+
+struct RoadSpec {
+  ObjectName name;
+  uint32_t level = 0;
+  std::vector<Point2> line;
+  /// Lanes per direction.
+  uint32_t lane_count = 1;
+  /// In m/s.
+  double speed_limit = 13.9;
+  bool is_oneway = false;
+};
+
+struct VehicleFlowSpec {
+  ObjectName name;
+  uint32_t count = 0;
+  Point2 from;
+  Point2 to;
+  Tick start = 0;
+  Tick end = 0;
+};
+
+struct EventSpec {
+  uint32_t line = 0;
+  Tick tick = 0;
+  /// ID of an exit, door, connector or road.
+  std::string target_id;
+  bool is_close = true;
+};
+
+struct Scenario {
+  /// The file, as the user named it.
+  std::filesystem::path path;
+  std::string name;
+  uint64_t seed = 0;
+  Tick duration = 0;
+  CoordinateFrame frame;
+  std::vector<LevelSpec> levels;
+  std::vector<ConnectorSpec> connectors;
+  std::vector<DoorSpec> doors;
+  std::vector<AreaSpec> exits;
+  std::vector<AreaSpec> zones;
+  /// Includes the default profile.
+  std::vector<ProfileSpec> profiles;
+  std::vector<CohortSpec> groups;
+  std::vector<CohortSpec> sources;
+  std::vector<RoadSpec> roads;
+  std::vector<VehicleFlowSpec> vehicles;
+  /// In file order.
+  std::vector<EventSpec> events;
+};
+
+/// Reads and validates a scenario file. Throws one InputError that lists the errors, a line each.
+Scenario load_scenario(const std::filesystem::path& path);
+
+/// As load_scenario, from `text`; `path` names the text in errors and locates the files that it references.
+Scenario parse_scenario(const std::string& text, const std::filesystem::path& path = "scenario.yaml");
+
+/// "FILE:LINE: 'ID'", the prefix of an error about `name`.
+std::string describe_object(const Scenario& scenario, const ObjectName& name);
+
+/// "(X, Y)" in the coordinates of the scenario file.
+std::string describe_point(const Scenario& scenario, const Point2& point);
+
+}  // namespace throng

@@ -1,0 +1,1 @@
+throng_add_module(shard PUBLIC throng_partition throng_storage)

@@ -1,0 +1,1 @@
+throng_add_module(spatial PUBLIC throng_base)

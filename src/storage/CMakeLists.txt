@@ -1,0 +1,1 @@
+throng_add_module(storage PUBLIC throng_model)

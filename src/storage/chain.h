@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "storage/frame.h"
+#include "world/entity.h"
+
+namespace throng {
+
+/// A region writes a snapshot at least once in this many ticks.
+inline constexpr Tick kSnapshotIntervalTicks = 128;
+
+/// Whether the periodic snapshot of `region` is due at `tick`; regions are staggered.
+constexpr bool is_snapshot_due(uint64_t region, Tick tick) {
+  return (mix_bits(region) + tick) % kSnapshotIntervalTicks == 0;
+}
+
+/// Applies a snapshot or delta record to `entities`. Throws CorruptDataError.
+void apply_record(const Record& record, std::vector<Entity>& entities);
+
+/// Decodes the output of SegmentStore::read_chain, in the writer's entity order, and checks the result
+/// against the last record's digest. Throws CorruptDataError.
+std::vector<Entity> decode_chain(std::span<const Frame> chain);
+
+}  // namespace throng

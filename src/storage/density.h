@@ -1,0 +1,44 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "world/catalog.h"
+#include "world/entity.h"
+
+namespace throng {
+
+/// How a run samples pedestrian density: finer for smaller scenarios.
+struct DensityGrid {
+  int32_t cell_size_mm = 0;
+  Tick interval_ticks = 0;
+  /// The distinct level elevations, ascending. A pedestrian counts in the layer with the nearest elevation.
+  std::vector<int32_t> layer_elevations_mm;
+
+  bool is_sampled(Tick tick) const { return tick % interval_ticks == 0; }
+};
+
+/// The pedestrians in the square from (column, row) * cell_size_mm.
+struct DensityCell {
+  uint32_t layer = 0;
+  int32_t row = 0;
+  int32_t column = 0;
+  uint32_t count = 0;
+
+  auto operator<=>(const DensityCell&) const = default;
+};
+
+DensityGrid choose_density_grid(const Catalog& catalog);
+
+/// The payload of the kDensity record of `entities`, which each non-empty region stores at every sampled
+/// tick.
+Bytes encode_density(const DensityGrid& grid, std::span<const Entity> entities);
+
+/// Appends the cells of a payload to `cells`. Throws CorruptDataError.
+void decode_density(ByteSpan payload, std::vector<DensityCell>& cells);
+
+/// Sorts `cells`, and adds up those that several regions share.
+void merge_density_cells(std::vector<DensityCell>& cells);
+
+}  // namespace throng

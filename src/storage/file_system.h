@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace throng {
+
+class AppendFile {
+ public:
+  virtual ~AppendFile() = default;
+  virtual void append_bytes(ByteSpan bytes) = 0;
+  /// Makes the appended bytes durable, and the file's name too.
+  virtual void sync_file() = 0;
+};
+
+/// Bytes that stay valid while `owner` exists.
+struct MappedBytes {
+  ByteSpan bytes;
+  std::shared_ptr<const void> owner;
+};
+
+/// The disk operations that Throng uses, so that tests can substitute a simulated disk.
+/// Methods are thread-safe and blocking, and throw std::system_error.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+  /// Creates a new file and its missing parent directories; fails if the file exists.
+  virtual std::unique_ptr<AppendFile> create_file(const std::filesystem::path& path) = 0;
+  /// Atomically and durably creates or replaces a file, and creates its missing parent directories.
+  virtual void replace_file(const std::filesystem::path& path, ByteSpan bytes) = 0;
+  /// Returns fewer than `size` bytes at the end of the file.
+  virtual Bytes read_range(const std::filesystem::path& path, uint64_t offset, uint64_t size) = 0;
+  virtual MappedBytes map_file(const std::filesystem::path& path) = 0;
+  virtual uint64_t get_file_size(const std::filesystem::path& path) = 0;
+  virtual bool has_path(const std::filesystem::path& path) = 0;
+  /// The sorted names in `directory`; empty when it does not exist.
+  virtual std::vector<std::string> list_directory(const std::filesystem::path& directory) = 0;
+  /// Removes a file or a directory tree, if it exists.
+  virtual void remove_path(const std::filesystem::path& path) = 0;
+  virtual uint64_t get_available_bytes(const std::filesystem::path& directory) = 0;
+
+  Bytes read_file(const std::filesystem::path& path) { return read_range(path, 0, get_file_size(path)); }
+};
+
+/// The operating system's file system.
+FileSystem& get_system_file_system();
+
+}  // namespace throng

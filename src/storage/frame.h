@@ -1,0 +1,57 @@
+#pragma once
+
+#include <compare>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/hash.h"
+#include "base/types.h"
+#include "spatial/geometry.h"
+
+namespace throng {
+
+enum class RecordKind : uint8_t { kSnapshot, kDelta, kDensity, kHistory };
+
+/// What a frame's directory says of one record.
+struct RecordHeader {
+  /// RegionPlacement::key; zero for kHistory.
+  uint64_t region = 0;
+  RecordKind kind = RecordKind::kSnapshot;
+  /// kDelta: the generation of this region's record for the previous tick, to which the delta applies.
+  Generation base_generation = 0;
+  /// kSnapshot and kDelta: the region's StateSummary at this tick.
+  uint32_t entity_count = 0;
+  Hash128 digest;
+
+  bool operator==(const RecordHeader&) const = default;
+};
+
+struct Record {
+  RecordHeader header;
+  Bytes payload;
+};
+
+/// The identity of a frame: the records of one tick that one writer stores on one pair of hosts.
+struct FrameHeader {
+  /// Identifies the run that wrote the frame.
+  uint64_t run = 0;
+  Generation generation = 0;
+  Epoch epoch = 0;
+  Tick tick = 0;
+
+  bool operator==(const FrameHeader&) const = default;
+};
+
+struct Frame {
+  FrameHeader header;
+  std::vector<Record> records;
+};
+
+/// The checksummed encoding that is both sent to the replica and appended to segments.
+Bytes encode_frame(const FrameHeader& header, std::span<const Record> records);
+
+/// Verifies all checksums; throws CorruptDataError.
+Frame decode_frame(ByteSpan bytes);
+
+}  // namespace throng

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "model/tally.h"
+
+namespace throng {
+
+struct RegionPlacement {
+  /// Identifies the region among all regions of all depths. A delta applies to a record with the same key.
+  uint64_t key = 0;
+  uint32_t depth = 0;
+  /// Contains the region's entities.
+  Box3 box;
+  NodeId owner = 0;
+  NodeId replica = 0;
+
+  bool operator==(const RegionPlacement&) const = default;
+};
+
+/// The regions of one epoch. It applies from `first_tick` up to the next layout.
+struct Layout {
+  Epoch epoch = 0;
+  Tick first_tick = 0;
+  std::vector<RegionPlacement> regions;
+  /// The host of each owner and replica.
+  std::map<NodeId, std::string> hosts;
+
+  bool operator==(const Layout&) const = default;
+};
+
+struct TickSummary {
+  Tick tick = 0;
+  /// The generation whose records hold the tick.
+  Generation generation = 0;
+  StateSummary state;
+  StepTally tally;
+  /// Neighbour pairs examined in the step that produced the tick.
+  uint64_t candidate_count = 0;
+  /// Entities sent between nodes, and their encoded size.
+  uint64_t ghost_count = 0;
+  uint64_t ghost_bytes = 0;
+  /// One copy.
+  uint64_t stored_bytes = 0;
+
+  bool operator==(const TickSummary&) const = default;
+};
+
+/// Totals since the start of the run.
+struct RunCounters {
+  /// Of all processes.
+  double cpu_seconds = 0;
+  uint64_t recovery_count = 0;
+  uint64_t split_count = 0;
+  uint64_t merge_count = 0;
+
+  bool operator==(const RunCounters&) const = default;
+};
+
+/// Says that all ticks up to `tick` are committed; those not in an earlier mark were committed at
+/// `unix_time_us`.
+struct CommitMark {
+  Tick tick = 0;
+  int64_t unix_time_us = 0;
+
+  bool operator==(const CommitMark&) const = default;
+};
+
+/// The payload of a kHistory record. Batches apply in the order of (generation, sequence).
+struct HistoryBatch {
+  Generation generation = 0;
+  uint64_t sequence = 0;
+  /// Consecutive ticks whose records are durable on two hosts. They replace earlier batches' entries for the
+  /// same ticks. May be empty.
+  std::vector<TickSummary> ticks;
+  /// Layouts that start within `ticks`. The first batch of a generation that has ticks includes the layout of
+  /// its first tick.
+  std::vector<Layout> layouts;
+  /// Commits that succeeded since the previous batch.
+  std::vector<CommitMark> commits;
+  RunCounters counters;
+  /// The tick at which the run ends, once a batch has included it.
+  std::optional<Tick> final_tick;
+
+  bool operator==(const HistoryBatch&) const = default;
+};
+
+Bytes encode_history_batch(const HistoryBatch& batch);
+
+/// Throws CorruptDataError.
+HistoryBatch decode_history_batch(ByteSpan bytes);
+
+/// The history of a run, accumulated from its batches. Not thread-safe.
+class History {
+ public:
+  /// Throws CorruptDataError if the batch leaves a gap, or has another digest for a known tick.
+  void apply_batch(const HistoryBatch& batch);
+
+  /// Ticks with a summary, committed or not.
+  Tick get_known_tick_count() const { return static_cast<Tick>(ticks_.size()); }
+  /// Ticks 0 up to this count are committed and known.
+  Tick get_committed_tick_count() const;
+  /// Whether the final tick is committed.
+  bool is_finished() const;
+
+  const TickSummary& get_summary(Tick tick) const { return ticks_.at(tick); }
+  /// The layout under which the records of `tick` were written, by the generation in its summary.
+  const Layout& get_layout(Tick tick) const;
+  const std::vector<CommitMark>& get_commits() const { return commits_; }
+  const RunCounters& get_counters() const { return counters_; }
+  uint32_t get_max_region_depth() const { return max_region_depth_; }
+
+ private:
+  std::vector<TickSummary> ticks_;
+  std::map<std::pair<Generation, Tick>, Layout> layouts_;
+  std::vector<CommitMark> commits_;
+  RunCounters counters_;
+  std::optional<Tick> final_tick_;
+  uint32_t max_region_depth_ = 0;
+};
+
+}  // namespace throng

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+
+#include "storage/file_system.h"
+#include "world/run_definition.h"
+
+// The layout of a run's output directory (docs/formats.md):
+//   run.json, catalog.bin, world.bin    written once, by create_run_directory
+//   nodes/*/runs/<run as 16 hex digits>/    one SegmentStore each
+
+namespace throng {
+
+class World;
+
+struct RunManifest {
+  /// FrameHeader::run.
+  uint64_t run = 0;
+  RunDefinition definition;
+};
+
+/// Creates `directory` with the manifest, catalog and world file. Throws InputError unless it is absent or
+/// empty.
+void create_run_directory(const std::filesystem::path& directory, const RunManifest& manifest,
+                          const World& world);
+
+/// Throws InputError unless `directory` is absent or empty.
+void check_output_directory(const std::filesystem::path& directory);
+
+/// Throws InputError when `directory` holds no run.
+RunManifest read_run_manifest(const std::filesystem::path& directory);
+
+std::filesystem::path get_world_path(const std::filesystem::path& run_directory);
+std::filesystem::path get_catalog_path(const std::filesystem::path& run_directory);
+
+/// The parent of the nodes' data directories.
+std::filesystem::path get_nodes_directory(const std::filesystem::path& run_directory);
+
+/// The directory of the SegmentStore of `run` within a node's data directory.
+std::filesystem::path get_segment_directory(const std::filesystem::path& data_directory, uint64_t run);
+
+}  // namespace throng

@@ -1,0 +1,1 @@
+throng_add_module(world PUBLIC throng_spatial)

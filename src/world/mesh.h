@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/types.h"
+#include "spatial/geometry.h"
+
+namespace throng {
+
+/// A level or a connector. Surfaces 0 to level count - 1 are the levels; connectors follow, in file order.
+struct Surface {
+  enum class Kind : uint32_t { kLevel, kStairs, kRamp, kEscalator };
+  Kind kind = Kind::kLevel;
+  /// Indices of the joined levels; for a level, both are its own index.
+  uint32_t from_level = 0;
+  uint32_t to_level = 0;
+  int32_t from_elevation_mm = 0;
+  int32_t to_elevation_mm = 0;
+  /// Connectors only.
+  Point2 from_edge[2];
+  Point2 to_edge[2];
+  /// Escalators only; along the slope.
+  uint32_t belt_speed_mm_per_s = 0;
+  /// The connector's index among the closables, or kNoIndex for a level.
+  uint32_t closable = kNoIndex;
+};
+
+/// A convex counter-clockwise polygon on one surface; wholly inside or outside each exit and zone.
+struct Cell {
+  uint32_t first_edge = 0;
+  uint32_t edge_count = 0;
+  uint32_t surface = 0;
+  /// Index of the set of exits and zones that contain the cell; set 0 is empty.
+  uint32_t area_set = 0;
+};
+
+/// A side of a cell, with the cell on its left. A portal is one whole edge of each of its two cells.
+struct Edge {
+  Point2 start;
+  Point2 end;
+  /// The cell across the edge and its matching edge, or kNoIndex for a wall.
+  uint32_t neighbor_cell = kNoIndex;
+  uint32_t twin_edge = kNoIndex;
+  /// The door that the edge is part of, or kNoIndex.
+  uint32_t door = kNoIndex;
+
+  bool is_wall() const { return neighbor_cell == kNoIndex; }
+};
+
+/// The walkable space. Cells are ordered along a space-filling curve.
+struct Mesh {
+  std::span<const Surface> surfaces;
+  std::span<const Cell> cells;
+  std::span<const Edge> edges;
+  /// Area set i is area_set_members[area_set_offsets[i]] up to the next offset. A member below the exit count
+  /// is an exit index; any other is the exit count plus a zone index.
+  std::span<const uint32_t> area_set_offsets;
+  std::span<const uint32_t> area_set_members;
+
+  std::span<const Edge> get_edges(uint32_t cell) const {
+    return edges.subspan(cells[cell].first_edge, cells[cell].edge_count);
+  }
+
+  std::span<const uint32_t> get_areas(uint32_t cell) const {
+    const uint32_t area_set = cells[cell].area_set;
+    return area_set_members.subspan(area_set_offsets[area_set],
+                                    area_set_offsets[area_set + 1] - area_set_offsets[area_set]);
+  }
+};
+
+/// The elevation of `surface` at `point`, in integer arithmetic.
+int32_t compute_elevation(const Surface& surface, const Point2& point);
+
+}  // namespace throng

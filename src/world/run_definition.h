@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/types.h"
+
+namespace throng {
+
+/// Closes or opens a closable (exits, then doors, connectors and roads, each in file order).
+/// It first affects the step from `tick`.
+struct Event {
+  Tick tick = 0;
+  uint32_t closable = 0;
+  uint32_t is_close = 1;
+
+  bool operator==(const Event&) const = default;
+};
+
+/// Everything that the states of a run depend on. State T depends only on the events before tick T.
+struct RunDefinition {
+  Hash128 world_hash;
+  uint32_t model_version = 0;
+  uint64_t seed = 0;
+  /// The run ends at this tick at the latest.
+  Tick last_tick = 0;
+  /// Sorted by tick; events of one tick apply in order.
+  std::vector<Event> events;
+  /// The closures added to the scenario's events, as "ID@SECONDS", for reports.
+  std::vector<std::string> added_closures;
+
+  bool operator==(const RunDefinition&) const = default;
+};
+
+/// JSON; a stored format.
+std::string serialize_run_definition(const RunDefinition& definition);
+
+/// Throws CorruptDataError.
+RunDefinition parse_run_definition(std::string_view text);
+
+}  // namespace throng

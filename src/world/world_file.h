@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+
+// A world file is a directory of named sections, each a 64-byte-aligned array of a trivially copyable type
+// without padding bytes.
+
+namespace throng {
+
+class WorldFileWriter {
+ public:
+  template <typename T>
+  void add_section(std::string_view name, const std::vector<T>& values) {
+    add_section_bytes(name, view_array_bytes(std::span(values)));
+  }
+
+  void add_section_bytes(std::string_view name, ByteSpan bytes);
+
+  /// The file with all sections added so far.
+  Bytes serialize() const;
+
+ private:
+  std::map<std::string, Bytes, std::less<>> sections_;
+};
+
+class WorldFile {
+ public:
+  /// `owner` keeps `bytes` valid. Throws CorruptDataError.
+  WorldFile(ByteSpan bytes, std::shared_ptr<const void> owner);
+
+  ByteSpan get_bytes() const { return bytes_; }
+
+  /// Throws CorruptDataError when the section is absent.
+  template <typename T>
+  std::span<const T> get_section(std::string_view name) const {
+    const ByteSpan bytes = get_section_bytes(name);
+    return {reinterpret_cast<const T*>(bytes.data()), bytes.size() / sizeof(T)};
+  }
+
+  ByteSpan get_section_bytes(std::string_view name) const;
+
+ private:
+  ByteSpan bytes_;
+  std::shared_ptr<const void> owner_;
+  std::map<std::string, ByteSpan, std::less<>> sections_;
+};
+
+}  // namespace throng
