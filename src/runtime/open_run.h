@@ -1,0 +1,17 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "query/run_reader.h"
+
+namespace throng {
+
+/// Whether `run` is an http:// or https:// URL, as opposed to a directory.
+bool is_run_url(const std::string& run);
+
+/// Opens a run's output directory, or `http(s)://HOST:PORT/runs/ID` on a live cluster. An https URL uses the
+/// credentials directory that the environment variable THRONG_CREDENTIALS names.
+std::unique_ptr<RunReader> open_run(const std::string& run);
+
+}  // namespace throng
