@@ -1,0 +1,168 @@
+#pragma once
+
+#include <exception>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/environment.h"
+#include "storage/history.h"
+#include "world/world.h"
+
+namespace throng {
+
+/// FrameHeader::run; not zero.
+using RunId = uint64_t;
+
+/// The file of the world with `hash` in a world cache. A process may put a file or a link there itself.
+std::filesystem::path get_cached_world_path(const std::filesystem::path& world_directory,
+                                            const Hash128& hash);
+
+struct CoordinatorConfig {
+  /// Where other processes reach this coordinator; an element of NodeConfig::coordinators.
+  Address address;
+  /// Where clients reach it; a standby reports the leader's.
+  std::string client_url;
+  std::filesystem::path world_directory;
+};
+
+struct RunOptions {
+  /// Zero is unpaced.
+  double ticks_per_second = 0;
+  /// Agents per region; zero selects the default.
+  uint32_t split_threshold = 0;
+  uint32_t merge_threshold = 0;
+  /// The run does not start before this many nodes have registered.
+  uint32_t initial_node_count = 0;
+  /// For tests: every tick has another region map.
+  bool changes_epoch_every_tick = false;
+};
+
+/// A fork shares the ticks up to `tick` with its parent.
+struct ForkOrigin {
+  /// The parent, then the parent's ancestors. The cluster adds those that it knows.
+  std::vector<RunId> ancestors;
+  Tick tick = 0;
+};
+
+struct RunRequest {
+  /// Zero selects a random ID. If the nodes' disks hold ticks of this run, it resumes after them, with a new
+  /// metadata store too; `options.initial_node_count` must then cover all nodes. Submitting a run that the
+  /// cluster already lists changes nothing, so a client may retry.
+  RunId run = 0;
+  RunDefinition definition;
+  /// The world file; null when the coordinator's cache or a node has it.
+  SharedBytes world;
+  RunOptions options;
+  std::optional<ForkOrigin> fork;
+};
+
+enum class RunState : uint8_t { kQueued, kRunning, kFinished, kCancelled, kFailed };
+
+struct RunStatus {
+  RunId run = 0;
+  RunState state = RunState::kQueued;
+  Tick committed_tick_count = 0;
+  /// Why the run failed.
+  std::string error;
+
+  // The remaining fields are set only for the running run.
+  /// At the last committed tick.
+  uint64_t agent_count = 0;
+  uint32_t region_count = 0;
+  Generation generation = 0;
+  Epoch epoch = 0;
+  RunCounters counters;
+  bool is_recovering = false;
+  /// What the next commit waits for, such as "fsync of tick 120", and the node responsible, if there is one.
+  std::string waiting_reason;
+  std::optional<NodeId> waiting_node;
+};
+
+enum class NodeState : uint8_t {
+  kLive,
+  kUnreachable,
+  /// Evicted for blocking progress; it rejoins after a delay.
+  kQuarantined,
+  kDiskFull,
+  kDraining,
+  /// It has no regions, and all its records have two other copies: it may be stopped.
+  kDrained,
+};
+
+struct NodeStatus {
+  NodeId id = 0;
+  std::string host;
+  Address address;
+  NodeState state = NodeState::kLive;
+  uint64_t available_disk_bytes = 0;
+  uint32_t region_count = 0;
+  /// Ticks of the running run that this node has computed, and that are durable on both of its hosts.
+  Tick computed_tick_count = 0;
+  Tick durable_tick_count = 0;
+};
+
+struct ClusterStatus {
+  bool is_leader = false;
+  /// CoordinatorConfig::client_url of the leader; empty when unknown.
+  std::string leader_url;
+  /// The other fields are complete only on the leader.
+  std::vector<NodeStatus> nodes;
+  /// In the order of submission. One run runs at a time.
+  std::vector<RunStatus> runs;
+  /// Committed region records and history batches that have fewer than two reachable copies.
+  uint64_t under_replicated_record_count = 0;
+};
+
+/// What a reader needs of a run. Thread-safe, and valid for as long as it is held.
+struct RunView {
+  RunDefinition definition;
+  std::shared_ptr<const World> world;
+  /// Calls its argument with the current History; commits wait until the call returns.
+  std::function<void(const std::function<void(const History&)>&)> access_history;
+};
+
+/// Names the records of some regions at a committed tick.
+struct RecordQuery {
+  RunId run = 0;
+  Generation generation = 0;
+  Tick tick = 0;
+  std::vector<RegionPlacement> regions;
+  /// Present: each result is the array of the region's Entity values that lie in the box. Absent: each result
+  /// is the region's kDensity payload, empty for a region without entities.
+  std::optional<Box3> box;
+};
+
+/// Receives an error, or else a result. Errors are InputError (unknown run or node, invalid request) and
+/// UnavailableError (not the leader, no reachable copy, metadata store down). It is called exactly once,
+/// possibly inside the call that takes it.
+template <typename... Result>
+using Callback = std::function<void(std::exception_ptr error, Result... result)>;
+
+/// A leading or standby coordinator. Call its methods on its event loop. It needs no shutdown: every tick
+/// that it has reported as committed is found by a reader of the nodes' disks.
+class Coordinator : public Machine {
+ public:
+  virtual ClusterStatus get_status() = 0;
+
+  /// Queues a run, or a fork of one.
+  virtual void submit_run(RunRequest request, Callback<RunId> callback) = 0;
+  /// Stops a queued or running run; its committed ticks stay readable.
+  virtual void cancel_run(RunId run, Callback<> callback) = 0;
+  /// Cancels a run and removes its records, except while a fork shares them.
+  virtual void delete_run(RunId run, Callback<> callback) = 0;
+  /// Moves the node's regions and records elsewhere without a rollback, or takes it back into service.
+  virtual void set_draining(NodeId node, bool is_draining, Callback<> callback) = 0;
+
+  virtual void open_run(RunId run, Callback<RunView> callback) = 0;
+  /// Returns one result per region, from any copy that verifies.
+  virtual void read_records(RecordQuery query, Callback<std::vector<Bytes>> callback) = 0;
+};
+
+std::unique_ptr<Coordinator> make_coordinator(CoordinatorConfig config, Environment& environment,
+                                              MetadataStore& metadata_store);
+
+}  // namespace throng

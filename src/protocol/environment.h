@@ -1,0 +1,106 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/thread_pool.h"
+#include "storage/file_system.h"
+
+// Everything that the node and the coordinator need from outside. A machine runs on one event loop: it calls
+// these interfaces only from that loop, and every callback runs on that loop, never inside the call that
+// registered it and never after the machine is destroyed.
+
+namespace throng {
+
+/// Where a process listens, such as "10.0.0.7:7001". Opaque to the protocol.
+using Address = std::string;
+using Duration = std::chrono::microseconds;
+/// Monotonic time since an arbitrary origin.
+using Time = std::chrono::microseconds;
+using SharedBytes = std::shared_ptr<const Bytes>;
+
+/// Two byte strings that the transport delivers together and does not interpret.
+struct Message {
+  Bytes envelope;
+  /// Null and empty are equivalent.
+  SharedBytes payload;
+};
+
+/// Separate streams to one address, so that records and files do not delay ticks and heartbeats.
+enum class Channel : uint8_t { kControl, kBulk };
+
+/// Each executor is one thread that runs its tasks in order.
+enum class Executor : uint8_t {
+  kCompute,
+  /// Appends and fsyncs.
+  kDisk,
+  /// Client reads, repair and world files. It may have a lower priority.
+  kRead,
+};
+
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  virtual Time get_time() = 0;
+  virtual int64_t get_unix_time_us() = 0;
+  virtual uint64_t generate_random() = 0;
+  virtual double get_process_cpu_seconds() = 0;
+  virtual void start_timer(Duration delay, std::function<void()> callback) = 0;
+
+  /// Queues `message` on this process's stream to (`address`, `channel`), and connects if necessary. A stream
+  /// delivers in order. When it breaks or cannot connect, its queued messages are dropped,
+  /// Machine::handle_connection_loss is called, and the next message opens a new stream.
+  virtual void send_message(const Address& address, Channel channel, Message message) = 0;
+  /// Opens the stream ahead of its first message, unless it is open.
+  virtual void open_stream(const Address& address, Channel channel) = 0;
+  /// Closes the streams to `address` and drops their queued messages, without a connection loss event.
+  virtual void close_streams(const Address& address) = 0;
+
+  /// Runs `task`, which does not throw, on `executor`; then calls `completion` with its wall time.
+  virtual void post_task(Executor executor, std::function<void()> task,
+                         std::function<void(Duration)> completion) = 0;
+  /// For tasks on Executor::kCompute.
+  virtual ThreadPool& get_compute_pool() = 0;
+  /// For tasks on any executor.
+  virtual FileSystem& get_file_system() = 0;
+};
+
+/// A linearizable key-value store (etcd). Keys are short text, and values are binary and not empty. Every
+/// call completes, with kUnavailable if it has no answer within about a second.
+class MetadataStore {
+ public:
+  enum class Outcome : uint8_t {
+    kSucceeded,
+    /// The current value is not the expected one.
+    kConflict,
+    /// A write may or may not take effect, now or later.
+    kUnavailable,
+  };
+  /// Absent when the key does not exist.
+  using Value = std::optional<std::string>;
+
+  virtual ~MetadataStore() = default;
+  virtual void get_value(const std::string& key, std::function<void(Outcome, Value)> callback) = 0;
+  /// Sets or deletes `key` if its value equals `expected`.
+  virtual void compare_and_swap(const std::string& key, const Value& expected, const Value& desired,
+                                std::function<void(Outcome)> callback) = 0;
+};
+
+/// The events that the transport delivers to a node or a coordinator.
+class Machine {
+ public:
+  virtual ~Machine() = default;
+  /// Ignores a malformed message.
+  virtual void handle_message(Message message) = 0;
+  /// A stream to `address` was reset, closed by its other end or refused. The transport reports this as soon
+  /// as the operating system does, on an idle stream too.
+  virtual void handle_connection_loss(const Address& address) = 0;
+};
+
+}  // namespace throng

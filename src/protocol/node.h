@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "protocol/environment.h"
+
+namespace throng {
+
+struct NodeConfig {
+  /// Unique in the cluster.
+  NodeId id = 0;
+  /// The failure domain: the two copies of a record are on different hosts.
+  std::string host;
+  /// Where other processes reach this node. It may change at a restart.
+  Address address;
+  std::vector<Address> coordinators;
+  std::filesystem::path data_directory;
+  /// The data directories of nodes that no longer run. This node serves their records and never writes there.
+  std::vector<std::filesystem::path> retired_directories;
+  /// The cache of world files (get_cached_world_path), which the processes of a host may share.
+  std::filesystem::path world_directory;
+};
+
+/// Starts a node, which registers with the coordinators, steps the regions that the leader assigns to it and
+/// stores records. It needs no shutdown: its process may end at any time.
+std::unique_ptr<Machine> make_node(NodeConfig config, Environment& environment);
+
+}  // namespace throng
