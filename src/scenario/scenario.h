@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "scenario/area.h"
 #include "spatial/coordinate_frame.h"
 #include "spatial/geometry.h"
 
@@ -19,15 +20,6 @@ struct ObjectName {
   std::string id;
   uint32_t line = 0;
 };
-
-/// A ring does not repeat its first vertex. The shell is counter-clockwise and holes are clockwise.
-struct Polygon {
-  std::vector<Point2> shell;
-  std::vector<std::vector<Point2>> holes;
-};
-
-/// Polygons with disjoint interiors.
-using Area = std::vector<Polygon>;
 
 /// A VALUE of the scenario format, in the units of the file.
 struct Distribution {

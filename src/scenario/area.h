@@ -1,0 +1,55 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "spatial/geometry.h"
+
+// Polygon operations in world millimetres, on GEOS. Every result is valid (OGC) and snap-rounded to whole
+// millimetres; lines and points that an operation collapses to are dropped. All functions are thread-safe and
+// throw Error when GEOS fails.
+
+namespace throng {
+
+/// A ring does not repeat its first vertex. The shell is counter-clockwise and holes are clockwise.
+/// Rings may touch each other in single points.
+struct Polygon {
+  std::vector<Point2> shell;
+  std::vector<std::vector<Point2>> holes;
+
+  bool operator==(const Polygon&) const = default;
+};
+
+/// Polygons with disjoint interiors.
+using Area = std::vector<Polygon>;
+
+/// The union of `polygons`, which may overlap and may be invalid: any orientation, repeated vertices,
+/// self-intersections, and holes that touch or cross each other or the shell.
+Area unite_polygons(std::span<const Polygon> polygons);
+
+Area intersect_areas(const Area& first, const Area& second);
+
+Area subtract_areas(const Area& minuend, const Area& subtrahend);
+
+/// `area` grown by `distance_mm`, or shrunk when that is negative; corners are mitred.
+Area buffer_area(const Area& area, double distance_mm);
+
+/// The points within `distance_mm` of the polyline; the ends are square, and extended only if `has_caps`.
+Area buffer_line(std::span<const Point2> line, double distance_mm, bool has_caps);
+
+/// `area` without the vertices that deviate less than `tolerance_mm`; keeps the topology.
+Area simplify_area(const Area& area, double tolerance_mm);
+
+/// A point in the interior of `area`, which is not empty, rounded to millimetres.
+Point2 find_interior_point(const Area& area);
+
+/// Whether `point` is inside `area` or on its boundary. Exact, and linear in the vertex count.
+bool contains_point(const Area& area, const Point2& point);
+
+/// The size of `polygon` in square metres.
+double measure_polygon(const Polygon& polygon);
+
+/// The size of `area` in square metres.
+double measure_area(const Area& area);
+
+}  // namespace throng
