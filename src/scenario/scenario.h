@@ -104,7 +104,8 @@ struct CohortSpec {
 struct RoadSpec {
   ObjectName name;
   uint32_t level = 0;
-  std::vector<Point2> line;
+  /// One polyline, or the parts of a multi-line; consecutive vertices differ.
+  std::vector<std::vector<Point2>> lines;
   /// Lanes per direction.
   uint32_t lane_count = 1;
   /// In m/s.
