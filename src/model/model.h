@@ -7,6 +7,7 @@
 
 #include "model/tally.h"
 #include "world/entity.h"
+#include "world/initial_state.h"
 #include "world/run_definition.h"
 #include "world/world.h"
 
@@ -26,12 +27,6 @@ struct Reach {
   int32_t max_wide_displacement_mm = 0;
   /// Beyond kInteractionRangeMm and up to this range, a wide entity is read only by entities near lanes.
   int32_t wide_range_mm = 0;
-};
-
-/// Approximately `count` entities of tick 0 lie in `box`.
-struct PopulationBlock {
-  Box3 box;
-  uint32_t count = 0;
 };
 
 struct StepOutput {

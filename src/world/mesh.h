@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
 #include "base/types.h"
 #include "spatial/geometry.h"
+#include "world/box_tree.h"
 
 namespace throng {
 
@@ -24,9 +26,25 @@ struct Surface {
   uint32_t belt_speed_mm_per_s = 0;
   /// The connector's index among the closables, or kNoIndex for a level.
   uint32_t closable = kNoIndex;
+  /// The surface's cells are consecutive.
+  uint32_t first_cell = 0;
+  uint32_t cell_count = 0;
 };
 
-/// A convex counter-clockwise polygon on one surface; wholly inside or outside each exit and zone.
+/// A line on a level. The portals on it have Edge::door set, and are walls while it is closed.
+struct Door {
+  /// As in the scenario; the portals may extend a little further, up to the walls.
+  Point2 line[2];
+  uint32_t level = 0;
+  /// The total length of its portals.
+  uint32_t width_mm = 0;
+  /// Upper bound on the flow, in persons per metre of width and 1,000 seconds; 0 when there is none.
+  uint32_t flow_limit_milli = 0;
+  uint32_t closable = 0;
+};
+
+/// A convex counter-clockwise polygon of positive area on one surface; wholly inside or outside each exit and
+/// zone. Consecutive edges may be collinear.
 struct Cell {
   uint32_t first_edge = 0;
   uint32_t edge_count = 0;
@@ -48,11 +66,14 @@ struct Edge {
   bool is_wall() const { return neighbor_cell == kNoIndex; }
 };
 
-/// The walkable space. Cells are ordered along a space-filling curve.
+/// The walkable space. Cells are ordered by surface, then along a Hilbert curve.
 struct Mesh {
   std::span<const Surface> surfaces;
   std::span<const Cell> cells;
   std::span<const Edge> edges;
+  std::span<const Door> doors;
+  /// Bounding boxes of the cells.
+  BoxTree cell_tree;
   /// Area set i is area_set_members[area_set_offsets[i]] up to the next offset. A member below the exit count
   /// is an exit index; any other is the exit count plus a zone index.
   std::span<const uint32_t> area_set_offsets;
@@ -67,9 +88,26 @@ struct Mesh {
     return area_set_members.subspan(area_set_offsets[area_set],
                                     area_set_offsets[area_set + 1] - area_set_offsets[area_set]);
   }
+
+  /// Whether `point` is inside `cell` or on its boundary.
+  bool contains_point(uint32_t cell, const Point2& point) const {
+    return std::ranges::all_of(get_edges(cell), [&](const Edge& edge) {
+      return compute_orientation(edge.start, edge.end, point) >= 0;
+    });
+  }
+
+  /// Calls `visit(cell)`, in ascending order, for each cell of `surface` whose bounding box meets `box`.
+  template <typename Visitor>
+  void visit_cells(uint32_t surface, const Box2& box, Visitor&& visit) const {
+    const uint32_t first_cell = surfaces[surface].first_cell;
+    cell_tree.visit_items(box, first_cell, first_cell + surfaces[surface].cell_count, visit);
+  }
+
+  /// The first cell of `surface` that contains `point`, or kNoIndex.
+  uint32_t find_cell(uint32_t surface, const Point2& point) const;
 };
 
-/// The elevation of `surface` at `point`, in integer arithmetic.
+/// The elevation of `surface` at `point`, in integer arithmetic; between the elevations of its two ends.
 int32_t compute_elevation(const Surface& surface, const Point2& point);
 
 }  // namespace throng

@@ -14,6 +14,8 @@
 
 namespace throng {
 
+class WorldFile;
+
 class WorldFileWriter {
  public:
   template <typename T>
@@ -22,6 +24,9 @@ class WorldFileWriter {
   }
 
   void add_section_bytes(std::string_view name, ByteSpan bytes);
+
+  /// The sections added so far, without copying them. It is valid while the writer is, and has no bytes.
+  WorldFile get_view() const;
 
   /// The file with all sections added so far.
   Bytes serialize() const;
@@ -47,6 +52,9 @@ class WorldFile {
   ByteSpan get_section_bytes(std::string_view name) const;
 
  private:
+  friend class WorldFileWriter;
+  WorldFile() = default;
+
   ByteSpan bytes_;
   std::shared_ptr<const void> owner_;
   std::map<std::string, ByteSpan, std::less<>> sections_;
