@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "routing/heading.h"
+#include "world/entity.h"
+#include "world/run_definition.h"
+#include "world/world.h"
+
+// The router owns a pedestrian's `heading`, `stage`, `progress` and Entity::kTrappedFlag. All four are zero
+// in a new pedestrian. The walking direction is state: it is revised every few ticks, so most calls cost only
+// a test per agent, and a straight walk stores no change.
+
+namespace throng {
+
+/// The bit of a pedestrian's Entity::progress that says it is bound somewhere.
+inline constexpr uint32_t kWalkingBit = 1;
+
+/// Whether `agent` walks along get_heading_vector(agent.heading). False while it is trapped, and while it
+/// waits at its position in a zone.
+inline bool is_walking(const Entity& agent) {
+  return (agent.progress & kWalkingBit) != 0;
+}
+
+/// Caches that one thread reuses between calls, with any router. They never affect results.
+class RouteWorkspace {
+ public:
+  RouteWorkspace();
+  RouteWorkspace(RouteWorkspace&&) noexcept;
+  ~RouteWorkspace();
+
+  struct Caches;
+  Caches& get_caches() { return *caches_; }
+
+ private:
+  std::unique_ptr<Caches> caches_;
+};
+
+/// Pedestrian route choice for one run. All methods are thread-safe, accept ticks in any order, and depend
+/// only on their arguments and on the events up to `tick`.
+class Router {
+ public:
+  Router(std::shared_ptr<const World> world, const RunDefinition& definition);
+  ~Router();
+
+  /// Updates the router's fields of each pedestrian in `entities` for the step from `tick`, and leaves other
+  /// kinds alone. Call it once per step, before moving them, on agents in pre-movement too. It is fastest
+  /// when consecutive entities are close together. `position` must be in the cell `location`.
+  void steer_agents(Tick tick, std::span<Entity> entities, RouteWorkspace& workspace) const;
+
+  /// Whether the step from `tick` must call record_crowding.
+  static constexpr bool is_crowding_due(Tick tick) { return tick % kCrowdingInterval == 0; }
+
+  /// Tells the pedestrian `agent`, after steer_agents, how many pedestrians it sees within 3 m.
+  static void record_crowding(Entity& agent, uint32_t neighbor_count);
+
+  /// The exit that removes the pedestrian `agent`, as moved by the step from `tick`, or kNoIndex. It is
+  /// kNoIndex wherever Cell::area_set is 0.
+  uint32_t find_reached_exit(Tick tick, const Entity& agent) const;
+
+  /// The travel time from the steered `agent` to its current target, as millimetres of level walking;
+  /// kNoIndex when it is trapped. Much slower than steer_agents.
+  uint32_t compute_remaining_distance(Tick tick, const Entity& agent, RouteWorkspace& workspace) const;
+
+ private:
+  static constexpr Tick kCrowdingInterval = 16;
+
+  class Rules;
+  std::unique_ptr<const Rules> rules_;
+};
+
+}  // namespace throng
