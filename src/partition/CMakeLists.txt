@@ -1,1 +1,1 @@
-throng_add_module(partition PUBLIC throng_spatial)
+throng_add_module(partition PUBLIC throng_spatial throng_model)

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "model/model.h"
+#include "spatial/geometry.h"
+
+namespace throng {
+
+/// What partitioning needs to know of a world. Results depend only on the arguments.
+class Domain {
+ public:
+  virtual ~Domain() = default;
+  /// Contains every position that an entity can have.
+  virtual Box3 get_bounds() const = 0;
+  /// A box within `box` that contains every position in `box` that an entity can have; may be empty.
+  virtual Box3 clip_box(const Box3& box) const = 0;
+  /// Region::is_near_lanes of a region with `bounds`.
+  virtual bool is_near_lanes(const Box3& bounds) const = 0;
+  virtual std::vector<PopulationBlock> estimate_initial_population() const = 0;
+};
+
+/// The domain of `model`, which must outlive it.
+std::shared_ptr<const Domain> make_domain(const Model& model);
+
+}  // namespace throng

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/types.h"
+#include "spatial/octree.h"
+
+namespace throng {
+
+/// A node reports its load once in this many ticks.
+inline constexpr Tick kLoadReportIntervalTicks = 5;
+
+struct CellCount {
+  CellKey key = kRootKey;
+  uint32_t entity_count = 0;
+
+  bool operator==(const CellCount&) const = default;
+};
+
+struct RegionLoad {
+  CellKey key = kRootKey;
+  uint32_t entity_count = 0;
+  /// Entities of other regions that this region reads.
+  uint32_t ghost_count = 0;
+  /// Counted work of one step; 0 before the region's first step.
+  uint64_t cost = 0;
+  /// Above the split threshold: the non-empty cells into which the region should split, sorted by key.
+  std::vector<CellCount> proposed_cells;
+
+  bool operator==(const RegionLoad&) const = default;
+};
+
+/// One node's load at `tick`. Reports may be lost, and a later one replaces an earlier one.
+struct LoadReport {
+  NodeId node = 0;
+  Tick tick = 0;
+  /// The cost of all steps since the previous report, and the wall time for which they occupied the node.
+  uint64_t completed_cost = 0;
+  uint64_t busy_time_us = 0;
+  /// Sorted by key.
+  std::vector<RegionLoad> regions;
+
+  bool operator==(const LoadReport&) const = default;
+};
+
+Bytes encode_load_report(const LoadReport& report);
+
+/// Throws CorruptDataError.
+LoadReport decode_load_report(ByteSpan bytes);
+
+}  // namespace throng

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "partition/domain.h"
+#include "partition/load_report.h"
+#include "partition/region_map.h"
+
+namespace throng {
+
+/// A live node that may own regions and hold replicas.
+struct PlannerNode {
+  NodeId id = 0;
+  std::string host;
+  uint32_t thread_count = 1;
+};
+
+struct PlannerOptions {
+  /// Entities per region; 0 adapts to the population and the cluster.
+  uint32_t split_threshold = 0;
+  /// Entities per set of siblings; 0 is a third of the split threshold.
+  uint32_t merge_threshold = 0;
+  /// For tests: every plan_next_map splits, merges or moves pseudo-random regions, whatever the load.
+  bool is_change_forced = false;
+};
+
+/// Decides the region maps of one run. Any map is correct, so its state may be lost at any time: a new
+/// planner continues from a stored map. Deterministic, and not thread-safe.
+///
+/// Every returned map uses only the given `nodes`, which must be on at least two hosts (else
+/// UnavailableError). To add or drain a node, include or omit it.
+class Planner {
+ public:
+  /// Throws InputError unless the merge threshold is below the split threshold.
+  Planner(std::shared_ptr<const Domain> domain, PlannerOptions options);
+  ~Planner();
+
+  RegionMapPointer plan_initial_map(std::span<const PlannerNode> nodes);
+
+  /// The first map of a generation that resumes from a tick stored under `stored_map`. Regions keep their
+  /// owner and replica where those are in `nodes` and the balance allows.
+  RegionMapPointer plan_recovery_map(const RegionMap& stored_map, std::span<const PlannerNode> nodes);
+
+  /// Accepts reports made under any earlier map of the generation.
+  void add_load_report(const LoadReport& report);
+
+  /// The successor of the map that this planner returned last, or null when no change is due. `tick` is the
+  /// latest committed tick. It may be called at any rate, also before the previous map has taken effect.
+  RegionMapPointer plan_next_map(std::span<const PlannerNode> nodes, Tick tick);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace throng

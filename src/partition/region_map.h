@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/types.h"
+#include "spatial/octree.h"
+
+namespace throng {
+
+/// A leaf of the octree: the unit of work, placement and storage.
+struct Region {
+  CellKey key = kRootKey;
+  /// The part of the cell in which entities can be. The region owns the entities whose position it contains.
+  Box3 bounds;
+  /// Whether its entities can be wide, become wide in one step, or read wide entities.
+  bool is_near_lanes = false;
+  NodeId owner = 0;
+  /// Stores the second copy of the region's records; on another host than `owner`.
+  NodeId replica = 0;
+
+  bool operator==(const Region&) const = default;
+};
+
+/// When the owner of a region proposes to split it.
+struct SplitRule {
+  /// Regions with more entities split.
+  uint32_t threshold = 0;
+  /// No split produces a narrower cell.
+  int32_t min_side_mm = 0;
+
+  bool operator==(const SplitRule&) const = default;
+};
+
+/// An immutable partition of the world. Cells in which no entity can be are omitted. The epoch and the first
+/// tick of a map are its user's concern.
+class RegionMap {
+ public:
+  /// A map without regions: the base against which a whole map is encoded.
+  RegionMap() = default;
+  /// `regions` are sorted by key and disjoint; `world_bounds` defines the root cell.
+  RegionMap(const Box3& world_bounds, SplitRule split_rule, std::vector<Region> regions);
+
+  const Box3& get_world_bounds() const { return world_bounds_; }
+  const SplitRule& get_split_rule() const { return split_rule_; }
+  const std::vector<Region>& get_regions() const { return regions_; }
+
+  /// The region with `key`, or null.
+  const Region* find_region(CellKey key) const;
+
+  /// Appends the ascending indices of the regions whose bounds intersect `box`.
+  void find_intersecting_regions(const Box3& box, std::vector<uint32_t>& indices) const;
+
+  bool operator==(const RegionMap&) const = default;
+
+ private:
+  void search_subtree(const Box3& box, size_t level, size_t index, std::vector<uint32_t>& indices) const;
+
+  Box3 world_bounds_;
+  SplitRule split_rule_;
+  std::vector<Region> regions_;
+  /// Level 0 bounds runs of consecutive regions, and each further level bounds runs of the one before.
+  std::vector<std::vector<Box3>> bounding_levels_;
+};
+
+using RegionMapPointer = std::shared_ptr<const RegionMap>;
+
+/// Encodes `map` as its difference from `base`.
+Bytes encode_region_map(const RegionMap& map, const RegionMap& base = {});
+
+/// `base` is the one given to the encoder. Throws CorruptDataError, also for another base.
+RegionMapPointer decode_region_map(ByteSpan bytes, const RegionMap& base = {});
+
+struct RegionMapChanges {
+  /// Cells that were divided, or undivided; a split by several levels counts each cell on the way.
+  uint64_t split_count = 0;
+  uint64_t merge_count = 0;
+};
+
+RegionMapChanges count_map_changes(const RegionMap& before, const RegionMap& after);
+
+}  // namespace throng

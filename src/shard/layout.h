@@ -1,0 +1,18 @@
+#pragma once
+
+#include <vector>
+
+#include "partition/domain.h"
+#include "partition/region_map.h"
+#include "storage/history.h"
+
+namespace throng {
+
+/// Layout::regions of `map`.
+std::vector<RegionPlacement> list_placements(const RegionMap& map);
+
+/// The map of a stored layout, for Planner::plan_recovery_map and Shard::begin_restored_tick. For the latter,
+/// first set each placement's owner to the node that loads it.
+RegionMapPointer restore_region_map(const Layout& layout, const Domain& domain);
+
+}  // namespace throng

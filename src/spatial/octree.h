@@ -1,0 +1,66 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+#include "spatial/geometry.h"
+#include "spatial/hilbert_curve.h"
+
+namespace throng {
+
+/// Identifies an octree cell among the cells of all depths: three bits of Hilbert rank per level, a one, then
+/// zeros. Disjoint cells sort in curve order.
+using CellKey = uint64_t;
+
+inline constexpr uint32_t kMaxCellDepth = 20;
+inline constexpr CellKey kRootKey = CellKey{1} << (3 * kMaxCellDepth);
+
+constexpr uint32_t get_key_depth(CellKey key) {
+  return kMaxCellDepth - std::countr_zero(key) / 3;
+}
+
+/// `key` is not kRootKey.
+constexpr CellKey get_parent_key(CellKey key) {
+  const CellKey marker = (key & -key) << 3;
+  return (key & -marker) | marker;
+}
+
+/// The keys of a cell and of its descendants are those from get_first_key to get_last_key, inclusive.
+constexpr CellKey get_first_key(CellKey key) {
+  return key - (key & -key) + 1;
+}
+
+constexpr CellKey get_last_key(CellKey key) {
+  return key + (key & -key) - 1;
+}
+
+/// Whether `descendant` is `key` or lies within it.
+constexpr bool contains_key(CellKey key, CellKey descendant) {
+  return descendant >= get_first_key(key) && descendant <= get_last_key(key);
+}
+
+/// A cell is a cube whose side is a power of two, cut off at the root's height. It has four children while it
+/// is wider than it is high and eight afterwards, so that the curve through a flat world stays contiguous.
+struct OctreeCell {
+  CellKey key = kRootKey;
+  Box3 box;
+  HilbertOrientation orientation;
+
+  int32_t get_side_mm() const { return box.max.x - box.min.x; }
+  uint32_t get_dimension_count() const { return box.max.z - box.min.z < get_side_mm() ? 2 : 3; }
+  uint32_t get_child_count() const { return 1U << get_dimension_count(); }
+
+  /// The child at `rank` in curve order. The cell is at least 2 mm wide and above kMaxCellDepth.
+  OctreeCell get_child(uint32_t rank) const;
+
+  /// The rank of the child that contains `point`.
+  uint32_t find_child_rank(const Point3& point) const;
+
+  /// The cell with `descendant_key`, which lies within this cell.
+  OctreeCell get_descendant(CellKey descendant_key) const;
+};
+
+/// The smallest root cell that contains the non-empty `bounds`.
+OctreeCell make_root_cell(const Box3& bounds);
+
+}  // namespace throng
