@@ -1,1 +1,3 @@
-throng_add_module(storage PUBLIC throng_model)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+find_package(nlohmann_json REQUIRED)
+throng_add_module(storage PUBLIC throng_model PRIVATE PkgConfig::zstd nlohmann_json::nlohmann_json PROTO history)

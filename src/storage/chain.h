@@ -19,6 +19,9 @@ constexpr bool is_snapshot_due(uint64_t region, Tick tick) {
 /// Applies a snapshot or delta record to `entities`. Throws CorruptDataError.
 void apply_record(const Record& record, std::vector<Entity>& entities);
 
+/// Throws CorruptDataError unless `entities` have the count and digest in `header`.
+void verify_entities(const RecordHeader& header, std::span<const Entity> entities);
+
 /// Decodes the output of SegmentStore::read_chain, in the writer's entity order, and checks the result
 /// against the last record's digest. Throws CorruptDataError.
 std::vector<Entity> decode_chain(std::span<const Frame> chain);

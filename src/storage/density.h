@@ -17,6 +17,7 @@ struct DensityGrid {
   std::vector<int32_t> layer_elevations_mm;
 
   bool is_sampled(Tick tick) const { return tick % interval_ticks == 0; }
+  uint32_t find_layer(int32_t elevation_mm) const;
 };
 
 /// The pedestrians in the square from (column, row) * cell_size_mm.
@@ -30,6 +31,12 @@ struct DensityCell {
 };
 
 DensityGrid choose_density_grid(const Catalog& catalog);
+
+/// The merged cells of the pedestrians in `entities`.
+std::vector<DensityCell> count_density(const DensityGrid& grid, std::span<const Entity> entities);
+
+/// The payload that holds the merged `cells`.
+Bytes encode_density_cells(std::span<const DensityCell> cells);
 
 /// The payload of the kDensity record of `entities`, which each non-empty region stores at every sampled
 /// tick.

@@ -18,12 +18,11 @@ struct RecordHeader {
   /// RegionPlacement::key; zero for kHistory.
   uint64_t region = 0;
   RecordKind kind = RecordKind::kSnapshot;
-  /// kDelta: the generation of this region's record for the previous tick, to which the delta applies.
-  Generation base_generation = 0;
   /// kSnapshot and kDelta: the region's StateSummary at this tick.
   uint32_t entity_count = 0;
   Hash128 digest;
 
+  bool is_state() const { return kind == RecordKind::kSnapshot || kind == RecordKind::kDelta; }
   bool operator==(const RecordHeader&) const = default;
 };
 
@@ -46,6 +45,15 @@ struct FrameHeader {
 struct Frame {
   FrameHeader header;
   std::vector<Record> records;
+};
+
+/// Names the state record (snapshot or delta) of one region at one tick.
+struct RecordId {
+  Generation generation = 0;
+  Tick tick = 0;
+  uint64_t region = 0;
+
+  auto operator<=>(const RecordId&) const = default;
 };
 
 /// The checksummed encoding that is both sent to the replica and appended to segments.

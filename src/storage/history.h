@@ -89,6 +89,11 @@ struct HistoryBatch {
   bool operator==(const HistoryBatch&) const = default;
 };
 
+Bytes encode_layout(const Layout& layout);
+
+/// Throws CorruptDataError.
+Layout decode_layout(ByteSpan bytes);
+
 Bytes encode_history_batch(const HistoryBatch& batch);
 
 /// Throws CorruptDataError.
@@ -109,18 +114,23 @@ class History {
 
   const TickSummary& get_summary(Tick tick) const { return ticks_.at(tick); }
   /// The layout under which the records of `tick` were written, by the generation in its summary.
-  const Layout& get_layout(Tick tick) const;
+  Layout get_layout(Tick tick) const;
   const std::vector<CommitMark>& get_commits() const { return commits_; }
   const RunCounters& get_counters() const { return counters_; }
   uint32_t get_max_region_depth() const { return max_region_depth_; }
 
  private:
   std::vector<TickSummary> ticks_;
-  std::map<std::pair<Generation, Tick>, Layout> layouts_;
+  /// Encoded, because a long run has thousands of large layouts.
+  std::map<std::pair<Generation, Tick>, Bytes> layouts_;
   std::vector<CommitMark> commits_;
   RunCounters counters_;
   std::optional<Tick> final_tick_;
   uint32_t max_region_depth_ = 0;
 };
+
+/// The history in the encoded batches `payloads`, which may be unordered and repeated. Batches after a gap
+/// are skipped. Throws CorruptDataError.
+History assemble_history(std::span<const Bytes> payloads);
 
 }  // namespace throng

@@ -19,6 +19,9 @@ struct RunManifest {
   RunDefinition definition;
 };
 
+/// A random value for RunManifest::run.
+uint64_t generate_run_id();
+
 /// Creates `directory` with the manifest, catalog and world file. Throws InputError unless it is absent or
 /// empty.
 void create_run_directory(const std::filesystem::path& directory, const RunManifest& manifest,

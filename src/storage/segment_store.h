@@ -6,19 +6,10 @@
 #include <optional>
 #include <vector>
 
-#include "storage/file_system.h"
-#include "storage/frame.h"
+#include "storage/frame_log.h"
+#include "storage/span_index.h"
 
 namespace throng {
-
-/// Names the state record (snapshot or delta) of one region at one tick.
-struct RecordId {
-  Generation generation = 0;
-  Tick tick = 0;
-  uint64_t region = 0;
-
-  auto operator<=>(const RecordId&) const = default;
-};
 
 /// The frames of one run on one disk, in append-only segment files. Reads return only data that verifies, and
 /// treat anything else as absent. One thread may append and sync while any number read.
@@ -26,7 +17,6 @@ class SegmentStore {
  public:
   /// Indexes the segments in `directory`, which need not exist. It never modifies existing segments.
   SegmentStore(FileSystem& file_system, std::filesystem::path directory, uint64_t run);
-  ~SegmentStore();
 
   /// Appends the output of encode_frame; readable at once, and durable after sync_frames.
   /// Throws CorruptDataError for a frame that does not verify or is of another run, and std::system_error.
@@ -39,22 +29,32 @@ class SegmentStore {
   /// Empty when any of them is absent.
   std::vector<Frame> read_chain(const RecordId& id) const;
 
+  /// The chains of distinct `regions`, reading each frame once: much faster than read_chain for each.
+  std::vector<std::vector<Frame>> read_chains(Generation generation, Tick tick,
+                                              std::span<const uint64_t> regions) const;
+
   /// The kDensity record with `id`.
   std::optional<Record> read_density(const RecordId& id) const;
 
   /// The payloads of all kHistory records, in no particular order.
   std::vector<Bytes> read_history() const;
 
-  /// The distinct headers of the stored frames, by generation and tick.
+  /// What read_chain can return, by generation and region. The first call reads every frame's directory. A
+  /// record that read_chain finds unreadable is omitted afterwards.
+  std::vector<RecordSpan> list_spans() const;
+
+  /// One header for each generation and tick that has frames, in that order; history frames excluded.
   std::vector<FrameHeader> list_frames() const;
 
-  /// The stored frames of a generation and tick, with only the records that satisfy `filter`.
-  std::vector<Frame> read_frames(Generation generation, Tick tick,
-                                 const std::function<bool(const RecordHeader&)>& filter) const;
+  /// The non-history frames of a generation and tick, with only the records that satisfy `filter`.
+  std::vector<Frame> read_frames(Generation generation, Tick tick, const RecordFilter& filter) const;
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  uint64_t run_;
+  // History has its own segments, so that summaries are read without indexing the state.
+  std::unique_ptr<FrameLog> state_log_;
+  std::unique_ptr<FrameLog> history_log_;
+  std::unique_ptr<SpanIndex> spans_;
 };
 
 }  // namespace throng

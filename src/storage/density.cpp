@@ -1,0 +1,128 @@
+#include "storage/density.h"
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+
+#include "storage/compression.h"
+
+namespace throng {
+namespace {
+
+struct Resolution {
+  uint64_t max_agent_count;
+  int32_t cell_size_mm;
+  Tick interval_ticks;
+};
+
+/// Keeps the number of cells that a report reads within tens of millions.
+constexpr std::array<Resolution, 4> kResolutions = {
+    {{20'000, 1000, 10}, {500'000, 2000, 50}, {8'000'000, 4000, 100}, {UINT64_MAX, 8000, 200}}};
+
+constexpr size_t kMaxColumnSize = 1 << 28;
+
+int32_t divide_rounding_down(int32_t value, int32_t divisor) {
+  return (value / divisor) - (value % divisor < 0 ? 1 : 0);
+}
+
+auto get_cell_key(const DensityCell& cell) {
+  return std::tuple(cell.layer, cell.row, cell.column);
+}
+
+}  // namespace
+
+uint32_t DensityGrid::find_layer(int32_t elevation_mm) const {
+  auto layer = std::ranges::lower_bound(layer_elevations_mm, elevation_mm);
+  if (layer != layer_elevations_mm.begin() &&
+      (layer == layer_elevations_mm.end() || elevation_mm - layer[-1] <= layer[0] - elevation_mm)) {
+    --layer;
+  }
+  return layer - layer_elevations_mm.begin();
+}
+
+DensityGrid choose_density_grid(const Catalog& catalog) {
+  uint64_t agent_count = 0;
+  for (const Catalog::Cohort& cohort : catalog.cohorts) agent_count += cohort.count;
+  const Resolution& resolution =
+      *std::ranges::lower_bound(kResolutions, agent_count, {}, &Resolution::max_agent_count);
+  DensityGrid grid{resolution.cell_size_mm, resolution.interval_ticks};
+  std::vector<int32_t>& elevations = grid.layer_elevations_mm;
+  for (const Catalog::Level& level : catalog.levels) elevations.push_back(level.elevation_mm);
+  std::ranges::sort(elevations);
+  elevations.erase(std::unique(elevations.begin(), elevations.end()), elevations.end());
+  return grid;
+}
+
+std::vector<DensityCell> count_density(const DensityGrid& grid, std::span<const Entity> entities) {
+  std::vector<DensityCell> cells;
+  cells.reserve(entities.size());
+  for (const Entity& entity : entities) {
+    if (entity.get_kind() != EntityKind::kPedestrian) continue;
+    cells.push_back({grid.find_layer(entity.position.z),
+                     divide_rounding_down(entity.position.y, grid.cell_size_mm),
+                     divide_rounding_down(entity.position.x, grid.cell_size_mm), 1});
+  }
+  merge_density_cells(cells);
+  return cells;
+}
+
+Bytes encode_density_cells(std::span<const DensityCell> cells) {
+  Bytes positions;
+  Bytes counts;
+  DensityCell previous;
+  for (const DensityCell& cell : cells) {
+    // A zero stands for the cell that follows the previous one in its row.
+    const bool is_adjacent =
+        get_cell_key(cell) == std::tuple(previous.layer, previous.row, previous.column + 1);
+    append_varint(positions, is_adjacent ? 0 : uint64_t{encode_zigzag(cell.column - previous.column)} + 1);
+    if (!is_adjacent) {
+      append_varint(positions, encode_zigzag(cell.row - previous.row));
+      append_varint(positions, cell.layer - previous.layer);
+    }
+    append_varint(counts, cell.count);
+    previous = cell;
+  }
+  Bytes payload;
+  append_block(positions, payload);
+  append_block(counts, payload);
+  return payload;
+}
+
+Bytes encode_density(const DensityGrid& grid, std::span<const Entity> entities) {
+  return encode_density_cells(count_density(grid, entities));
+}
+
+void decode_density(ByteSpan payload, std::vector<DensityCell>& cells) {
+  if (payload.empty()) return;
+  ByteReader reader(payload);
+  Bytes position_buffer;
+  Bytes count_buffer;
+  ByteReader positions(read_block(reader, kMaxColumnSize, position_buffer));
+  ByteReader counts(read_block(reader, kMaxColumnSize, count_buffer));
+  DensityCell cell;
+  while (!counts.get_remaining().empty()) {
+    const uint64_t step = positions.read_varint();
+    cell.column = static_cast<int32_t>(int64_t{cell.column} + (step == 0 ? 1 : decode_zigzag(step - 1)));
+    if (step != 0) {
+      cell.row = static_cast<int32_t>(int64_t{cell.row} + decode_zigzag(positions.read_varint()));
+      cell.layer += positions.read_varint();
+    }
+    cell.count = counts.read_varint();
+    cells.push_back(cell);
+  }
+}
+
+void merge_density_cells(std::vector<DensityCell>& cells) {
+  std::ranges::sort(cells, {}, get_cell_key);
+  size_t size = 0;
+  for (const DensityCell& cell : cells) {
+    if (size > 0 && get_cell_key(cells[size - 1]) == get_cell_key(cell)) {
+      cells[size - 1].count += cell.count;
+    } else {
+      cells[size++] = cell;
+    }
+  }
+  cells.resize(size);
+}
+
+}  // namespace throng

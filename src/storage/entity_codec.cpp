@@ -1,0 +1,235 @@
+#include "storage/entity_codec.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/hash.h"
+#include "storage/compression.h"
+#include "storage/entity_patch.h"
+
+namespace throng {
+namespace {
+
+constexpr uint64_t kMaxEntityCount = 1 << 26;
+/// A motion code holds each component of the velocity change, from -8 to 7, in four bits.
+constexpr int kMotionBias = 8;
+
+struct Scratch {
+  PatchWriter patch_writer;
+  PatchReader patch_reader;
+  Bytes motion_codes;
+  Bytes index_gaps;
+  std::vector<uint32_t> indices;
+};
+
+Scratch& get_scratch() {
+  thread_local Scratch scratch;
+  return scratch;
+}
+
+int32_t add_wrapping(int32_t left, int32_t right) {
+  return static_cast<int32_t>(static_cast<uint32_t>(left) + static_cast<uint32_t>(right));
+}
+
+void displace_entity(Entity& entity, int32_t x, int32_t y) {
+  entity.position.x = add_wrapping(entity.position.x, x);
+  entity.position.y = add_wrapping(entity.position.y, y);
+}
+
+uint8_t encode_motion(const Entity& previous, const Entity& next) {
+  const auto encode_axis = [](int change) { return std::clamp(change + kMotionBias, 0, 15); };
+  return static_cast<uint8_t>(encode_axis(next.vx - previous.vx) | (encode_axis(next.vy - previous.vy) << 4));
+}
+
+void accelerate_entity(Entity& entity, uint8_t motion_code) {
+  entity.vx = static_cast<int16_t>(entity.vx + (motion_code & 15) - kMotionBias);
+  entity.vy = static_cast<int16_t>(entity.vy + (motion_code >> 4) - kMotionBias);
+}
+
+/// Whether `next` is `previous` after a velocity change that fits a motion code, and a move by the new
+/// velocity.
+bool is_predicted(const Entity& previous, const Entity& next) {
+  const auto load_word = [](const Entity& entity, size_t offset) {
+    uint64_t word = 0;
+    std::memcpy(&word, reinterpret_cast<const uint8_t*>(&entity) + offset, sizeof(word));
+    return word;
+  };
+  uint64_t difference =
+      static_cast<uint32_t>((next.vx - previous.vx + kMotionBias) | (next.vy - previous.vy + kMotionBias)) >>
+      4;
+  difference |= add_wrapping(previous.position.x, next.vx) ^ next.position.x;
+  difference |= add_wrapping(previous.position.y, next.vy) ^ next.position.y;
+  difference |=
+      (previous.position.z ^ next.position.z) | (previous.location ^ next.location) | (previous.id ^ next.id);
+  for (const size_t offset : {offsetof(Entity, progress), offsetof(Entity, speed)}) {
+    difference |= load_word(previous, offset) ^ load_word(next, offset);
+  }
+  return difference == 0;
+}
+
+/// Appends ascending indices as their count and gaps.
+void encode_indices(std::span<const uint32_t> indices, Bytes& output) {
+  append_varint(output, indices.size());
+  if (indices.empty()) return;
+  Bytes& gaps = get_scratch().index_gaps;
+  gaps.clear();
+  uint32_t lowest_index = 0;
+  for (const uint32_t index : indices) {
+    append_varint(gaps, index - lowest_index);
+    lowest_index = index + 1;
+  }
+  append_block(gaps, output);
+}
+
+/// Reads ascending indices below `limit`; the result is valid until the next call.
+std::span<const uint32_t> decode_indices(ByteReader& reader, size_t limit) {
+  Scratch& scratch = get_scratch();
+  const uint64_t count = reader.read_varint();
+  if (count > limit) throw CorruptDataError("delta lists {} indices for {} entities", count, limit);
+  scratch.indices.resize(count);
+  if (count == 0) return {};
+  ByteReader gaps(read_block(reader, limit, scratch.index_gaps));
+  size_t lowest_index = 0;
+  for (uint32_t& index : scratch.indices) {
+    const uint64_t gap = gaps.read_varint();
+    if (gap >= limit - lowest_index) throw CorruptDataError("delta has an index past its {} entities", limit);
+    index = lowest_index + gap;
+    lowest_index = index + 1;
+  }
+  return scratch.indices;
+}
+
+}  // namespace
+
+void encode_snapshot(std::span<const Entity> entities, Bytes& output) {
+  THRONG_CHECK(entities.size() <= kMaxEntityCount);
+  append_varint(output, entities.size());
+  PatchWriter& writer = get_scratch().patch_writer;
+  const Entity zero_entity;
+  const Entity* predicted = &zero_entity;
+  for (const Entity& entity : entities) {
+    writer.add_patch(*predicted, entity);
+    predicted = &entity;
+  }
+  writer.flush_patches(output);
+}
+
+void decode_snapshot(ByteReader& reader, std::vector<Entity>& entities) {
+  const uint64_t count = reader.read_varint();
+  if (count > kMaxEntityCount) throw CorruptDataError("snapshot has {} entities, above the limit", count);
+  PatchReader& patches = get_scratch().patch_reader;
+  patches.read_columns(reader, count);
+  Entity entity;
+  for (uint64_t index = 0; index < count; ++index) {
+    patches.apply_patch(entity);
+    entities.push_back(entity);
+  }
+}
+
+void encode_changes(std::span<const Entity> previous, std::span<const Entity> next,
+                    std::span<const uint32_t> departed_indices, Bytes& output) {
+  THRONG_CHECK(previous.size() == next.size());
+  Scratch& scratch = get_scratch();
+  scratch.motion_codes.resize(previous.size());
+  scratch.indices.resize(previous.size());
+  uint8_t* const codes = scratch.motion_codes.data();
+  uint32_t* const patched_indices = scratch.indices.data();
+  size_t patch_count = 0;
+  uint32_t index = 0;
+  // Between two departures, a survivor's index is its old index minus the departures before it.
+  for (size_t departure_count = 0; departure_count <= departed_indices.size(); ++departure_count, ++index) {
+    const size_t end =
+        departure_count < departed_indices.size() ? departed_indices[departure_count] : previous.size();
+    const size_t first_patch = patch_count;
+    for (; index < end; ++index) {
+      codes[index - departure_count] = encode_motion(previous[index], next[index]);
+      patched_indices[patch_count] = index - departure_count;
+      patch_count += is_predicted(previous[index], next[index]) ? 0 : 1;
+    }
+    for (size_t patch = first_patch; patch < patch_count; ++patch) {
+      const size_t old_index = patched_indices[patch] + departure_count;
+      Entity predicted = previous[old_index];
+      accelerate_entity(predicted, codes[patched_indices[patch]]);
+      displace_entity(predicted, next[old_index].vx, next[old_index].vy);
+      scratch.patch_writer.add_patch(predicted, next[old_index]);
+    }
+  }
+  encode_indices(departed_indices, output);
+  append_block({codes, previous.size() - departed_indices.size()}, output);
+  encode_indices({patched_indices, patch_count}, output);
+  scratch.patch_writer.flush_patches(output);
+}
+
+void apply_delta(ByteReader& reader, std::vector<Entity>& entities) {
+  Scratch& scratch = get_scratch();
+  remove_entities(entities, decode_indices(reader, entities.size()));
+  const ByteSpan codes = read_block(reader, entities.size(), scratch.motion_codes);
+  if (codes.size() != entities.size()) {
+    throw CorruptDataError("delta has {} motion codes for {} entities", codes.size(), entities.size());
+  }
+  for (Entity* entity = entities.data(); const uint8_t code : codes) {
+    accelerate_entity(*entity, code);
+    displace_entity(*entity, entity->vx, entity->vy);
+    ++entity;
+  }
+  const std::span<const uint32_t> patched_indices = decode_indices(reader, entities.size());
+  scratch.patch_reader.read_columns(reader, patched_indices.size());
+  for (const uint32_t index : patched_indices) {
+    Entity& entity = entities[index];
+    displace_entity(entity, -entity.vx, -entity.vy);
+    scratch.patch_reader.apply_patch(entity);
+    displace_entity(entity, entity.vx, entity.vy);
+  }
+  decode_snapshot(reader, entities);
+}
+
+void remove_entities(std::vector<Entity>& entities, std::span<const uint32_t> indices) {
+  if (indices.empty()) return;
+  auto destination = entities.begin() + indices.front();
+  for (size_t position = 0; position < indices.size(); ++position) {
+    const auto end =
+        position + 1 < indices.size() ? entities.begin() + indices[position + 1] : entities.end();
+    destination = std::copy(entities.begin() + indices[position] + 1, end, destination);
+  }
+  entities.erase(destination, entities.end());
+}
+
+void EntityStreamEncoder::encode_set(std::span<const Entity> entities, Bytes& output) {
+  thread_local std::vector<uint32_t> slots;
+  thread_local std::vector<Entity> next;
+  thread_local std::vector<Entity> arrivals;
+  thread_local std::vector<uint8_t> is_present;
+  thread_local std::vector<uint32_t> departed_indices;
+
+  // An open-addressing table from ID to the index in previous_.
+  slots.assign(std::bit_ceil(4 * previous_.size() + 1), kNoIndex);
+  const auto find_slot = [&](EntityId id) -> uint32_t& {
+    size_t slot = mix_bits(id) & (slots.size() - 1);
+    while (slots[slot] != kNoIndex && previous_[slots[slot]].id != id) slot = (slot + 1) & (slots.size() - 1);
+    return slots[slot];
+  };
+  for (uint32_t index = 0; index < previous_.size(); ++index) find_slot(previous_[index].id) = index;
+
+  next.resize(previous_.size());
+  is_present.assign(previous_.size(), 0);
+  arrivals.clear();
+  for (const Entity& entity : entities) {
+    if (const uint32_t index = find_slot(entity.id); index == kNoIndex) {
+      arrivals.push_back(entity);
+    } else {
+      next[index] = entity;
+      is_present[index] = 1;
+    }
+  }
+  departed_indices.clear();
+  for (uint32_t index = 0; index < previous_.size(); ++index) {
+    if (is_present[index] == 0) departed_indices.push_back(index);
+  }
+  encode_changes(previous_, next, departed_indices, output);
+  encode_snapshot(arrivals, output);
+  remove_entities(next, departed_indices);
+  previous_.assign(next.begin(), next.end());
+  previous_.insert(previous_.end(), arrivals.begin(), arrivals.end());
+}
+
+}  // namespace throng

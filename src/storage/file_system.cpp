@@ -1,0 +1,151 @@
+#include "storage/file_system.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace throng {
+namespace {
+
+namespace fs = std::filesystem;
+
+class FileDescriptor {
+ public:
+  FileDescriptor(fs::path path, int flags)
+      : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, 0666)) {
+    check_result(descriptor_, "open");
+  }
+  FileDescriptor(const FileDescriptor&) = delete;
+  ~FileDescriptor() { ::close(descriptor_); }
+
+  int get() const { return descriptor_; }
+
+  /// Returns `result`, or throws if it reports the failure of a system call.
+  size_t check_result(ssize_t result, std::string_view operation) const {
+    if (result < 0) throw_system_error(fmt::format("cannot {} {}", operation, path_.string()));
+    return result;
+  }
+
+ private:
+  fs::path path_;
+  int descriptor_;
+};
+
+void sync_directory(const fs::path& directory) {
+  const FileDescriptor file(directory, O_RDONLY | O_DIRECTORY);
+  file.check_result(::fsync(file.get()), "sync");
+}
+
+/// Creates the missing directories above the absolute `path`, durably.
+void create_parent_directories(const fs::path& path) {
+  const fs::path parent = path.parent_path();
+  if (fs::exists(parent)) return;
+  create_parent_directories(parent);
+  fs::create_directory(parent);
+  sync_directory(parent.parent_path());
+}
+
+class SystemAppendFile final : public AppendFile {
+ public:
+  SystemAppendFile(const fs::path& path, int flags)
+      : file_(path, O_WRONLY | O_CREAT | flags), directory_(path.parent_path()) {}
+
+  void append_bytes(ByteSpan bytes) override {
+    while (!bytes.empty()) {
+      bytes = bytes.subspan(file_.check_result(::write(file_.get(), bytes.data(), bytes.size()), "write"));
+    }
+  }
+
+  void sync_data() { file_.check_result(::fdatasync(file_.get()), "sync"); }
+
+  void sync_file() override {
+    sync_data();
+    if (!is_name_durable_) sync_directory(directory_);
+    is_name_durable_ = true;
+  }
+
+ private:
+  FileDescriptor file_;
+  fs::path directory_;
+  bool is_name_durable_ = false;
+};
+
+class SystemFileSystem final : public FileSystem {
+ public:
+  std::unique_ptr<AppendFile> create_file(const fs::path& path) override {
+    create_parent_directories(fs::absolute(path));
+    return std::make_unique<SystemAppendFile>(fs::absolute(path), O_EXCL);
+  }
+
+  void replace_file(const fs::path& path, ByteSpan bytes) override {
+    const fs::path target = fs::absolute(path);
+    const fs::path temporary = fmt::format("{}.{}.tmp", target.string(), ::gettid());
+    create_parent_directories(target);
+    try {
+      SystemAppendFile file(temporary, O_TRUNC);
+      file.append_bytes(bytes);
+      file.sync_data();
+      fs::rename(temporary, target);
+    } catch (const std::system_error&) {
+      ::unlink(temporary.c_str());
+      throw;
+    }
+    sync_directory(target.parent_path());
+  }
+
+  Bytes read_range(const fs::path& path, uint64_t offset, uint64_t size) override {
+    const FileDescriptor file(path, O_RDONLY);
+    Bytes bytes(size);
+    size_t filled = 0;
+    while (filled < size) {
+      const size_t count =
+          file.check_result(::pread(file.get(), &bytes[filled], size - filled, offset + filled), "read");
+      if (count == 0) break;
+      filled += count;
+    }
+    bytes.resize(filled);
+    return bytes;
+  }
+
+  MappedBytes map_file(const fs::path& path) override {
+    const FileDescriptor file(path, O_RDONLY);
+    const size_t size = file.check_result(::lseek(file.get(), 0, SEEK_END), "seek in");
+    if (size == 0) return {};
+    void* address = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0);
+    file.check_result(address == MAP_FAILED ? -1 : 0, "map");
+    return {{static_cast<const uint8_t*>(address), size},
+            std::shared_ptr<void>(address, [size](void* mapping) { ::munmap(mapping, size); })};
+  }
+
+  uint64_t get_file_size(const fs::path& path) override { return fs::file_size(path); }
+
+  bool has_path(const fs::path& path) override { return fs::exists(path); }
+
+  std::vector<std::string> list_directory(const fs::path& directory) override {
+    std::vector<std::string> names;
+    if (!fs::is_directory(directory)) return names;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory))
+      names.push_back(entry.path().filename());
+    std::ranges::sort(names);
+    return names;
+  }
+
+  void remove_path(const fs::path& path) override { fs::remove_all(path); }
+
+  uint64_t get_available_bytes(const fs::path& directory) override {
+    fs::path existing = fs::absolute(directory);
+    while (!fs::exists(existing)) existing = existing.parent_path();
+    return fs::space(existing).available;
+  }
+};
+
+}  // namespace
+
+FileSystem& get_system_file_system() {
+  static SystemFileSystem file_system;
+  return file_system;
+}
+
+}  // namespace throng

@@ -1,0 +1,171 @@
+#include "storage/frame_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "storage/frame_layout.h"
+
+namespace throng {
+namespace {
+
+/// The next frame goes to a new segment once a segment has this size, so a frame's offset fits 32 bits.
+constexpr uint64_t kSegmentSize = uint64_t{256} << 20;
+constexpr uint64_t kSearchChunkSize = 1 << 16;
+
+}  // namespace
+
+FrameLog::FrameLog(FileSystem& file_system, std::filesystem::path directory, std::string name, uint64_t run)
+    : file_system_(file_system), directory_(std::move(directory)), name_(std::move(name)), run_(run) {}
+
+std::filesystem::path FrameLog::get_segment_path(uint32_t segment) const {
+  return directory_ / fmt::format("{}-{:06}.segment", name_, segment);
+}
+
+std::unique_lock<std::mutex> FrameLog::lock_index() {
+  std::unique_lock lock(mutex_);
+  if (is_indexed_) return lock;
+  for (const std::string& file_name : file_system_.list_directory(directory_)) {
+    if (!file_name.starts_with(name_ + "-")) continue;
+    uint32_t segment = 0;
+    std::from_chars(file_name.data() + name_.size() + 1, file_name.data() + file_name.size(), segment);
+    if (get_segment_path(segment).filename() != file_name) continue;
+    last_segment_ = std::max(last_segment_, segment);
+    index_segment(segment);
+  }
+  std::ranges::stable_sort(locations_, {}, &Location::get_key);
+  is_indexed_ = true;
+  return lock;
+}
+
+void FrameLog::index_segment(uint32_t segment) {
+  const std::filesystem::path path = get_segment_path(segment);
+  try {
+    const uint64_t file_size = file_system_.get_file_size(path);
+    for (uint64_t offset = 0; offset < std::min(file_size, kSegmentSize);) {
+      const auto prefix = parse_frame_prefix(file_system_.read_range(path, offset, sizeof(FramePrefix)));
+      if (!prefix) {
+        offset = find_magic(path, offset);
+        continue;
+      }
+      if (prefix->payload_size > file_size || prefix->get_frame_size() > file_size - offset) return;
+      if (prefix->run == run_) {
+        locations_.push_back({prefix->generation, prefix->tick, prefix->epoch, segment,
+                              static_cast<uint32_t>(offset), prefix->directory_size});
+      }
+      offset += prefix->get_frame_size();
+    }
+  } catch (const std::system_error& error) {
+    spdlog::warn("ignoring the rest of a segment: {}", error.what());
+  }
+}
+
+uint64_t FrameLog::find_magic(const std::filesystem::path& path, uint64_t offset) {
+  const Bytes chunk =
+      file_system_.read_range(path, offset + 1, kSearchChunkSize + sizeof(FramePrefix::kMagic));
+  const size_t index =
+      view_as_text(chunk).find(view_as_text(view_array_bytes(std::span(&FramePrefix::kMagic, 1))));
+  return offset + 1 + std::min<uint64_t>(index, kSearchChunkSize);
+}
+
+void FrameLog::run_write(const std::function<void()>& write) {
+  try {
+    write();
+  } catch (const std::system_error&) {
+    file_.reset();
+    const auto lock = lock_index();
+    std::erase_if(locations_, [this](const Location& location) {
+      return location.segment == last_segment_ && location.offset >= synced_size_;
+    });
+    ++failure_count_;
+    throw;
+  }
+}
+
+void FrameLog::append_frame(ByteSpan frame) {
+  if (file_ && file_size_ >= kSegmentSize) {
+    sync_frames();
+    file_.reset();
+  }
+  if (!file_) {
+    {
+      const auto lock = lock_index();
+      ++last_segment_;
+    }
+    file_ = file_system_.create_file(get_segment_path(last_segment_));
+    file_size_ = synced_size_ = 0;
+  }
+  run_write([&] { file_->append_bytes(frame); });
+  const FramePrefix prefix = *parse_frame_prefix(frame);
+  const Location location{
+      prefix.generation,    prefix.tick, prefix.epoch, last_segment_, static_cast<uint32_t>(file_size_),
+      prefix.directory_size};
+  file_size_ += frame.size();
+  const auto lock = lock_index();
+  locations_.insert(std::ranges::upper_bound(locations_, location.get_key(), {}, &Location::get_key),
+                    location);
+}
+
+void FrameLog::sync_frames() {
+  if (!file_ || synced_size_ == file_size_) return;
+  run_write([&] { file_->sync_file(); });
+  synced_size_ = file_size_;
+}
+
+std::vector<FrameHeader> FrameLog::list_frames() {
+  const auto lock = lock_index();
+  std::vector<FrameHeader> headers;
+  for (const Location& location : locations_) {
+    const FrameHeader header{run_, location.generation, location.epoch, location.tick};
+    if (headers.empty() || headers.back().generation != header.generation ||
+        headers.back().tick != header.tick) {
+      headers.push_back(header);
+    }
+  }
+  return headers;
+}
+
+std::vector<Frame> FrameLog::read_frames(Generation generation, Tick tick, const RecordFilter& filter) {
+  std::vector<Location> locations;
+  {
+    const auto lock = lock_index();
+    const auto range =
+        std::ranges::equal_range(locations_, std::pair(generation, tick), {}, &Location::get_key);
+    locations.assign(range.begin(), range.end());
+  }
+  std::vector<Frame> frames;
+  for (const Location& location : locations) {
+    try {
+      Frame frame = read_frame(location, filter);
+      if (!frame.records.empty()) frames.push_back(std::move(frame));
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("ignoring a frame of tick {} in {}: {}", tick, directory_.string(), error.what());
+    }
+  }
+  return frames;
+}
+
+Frame FrameLog::read_frame(const Location& location, const RecordFilter& filter) {
+  const std::filesystem::path path = get_segment_path(location.segment);
+  auto [header, entries] = parse_frame_directory(
+      file_system_.read_range(path, location.offset, sizeof(FramePrefix) + location.directory_size));
+  if (header != FrameHeader{run_, location.generation, location.epoch, location.tick}) {
+    throw CorruptDataError("segment {} changed after it was indexed", location.segment);
+  }
+  Frame frame{header};
+  std::erase_if(entries, [&](const DirectoryEntry& entry) { return !filter(entry.header); });
+  if (entries.empty()) return frame;
+  const uint64_t start = entries.front().offset;
+  const Bytes bytes = file_system_.read_range(path, location.offset + start,
+                                              entries.back().offset + entries.back().size - start);
+  for (const DirectoryEntry& entry : entries) {
+    if (entry.offset - start + entry.size > bytes.size()) break;
+    const ByteSpan payload = ByteSpan(bytes).subspan(entry.offset - start, entry.size);
+    if (entry.verify_payload(payload))
+      frame.records.push_back({entry.header, {payload.begin(), payload.end()}});
+  }
+  return frame;
+}
+
+}  // namespace throng

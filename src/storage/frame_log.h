@@ -1,0 +1,76 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <functional>
+#include <mutex>
+#include <vector>
+
+#include "storage/file_system.h"
+#include "storage/frame.h"
+
+namespace throng {
+
+using RecordFilter = std::function<bool(const RecordHeader&)>;
+
+/// A sequence of append-only segment files `<name>-<number>.segment`, and an index of their frames by
+/// generation and tick. The existing segments are indexed on first use. One thread may append and sync while
+/// any number read.
+class FrameLog {
+ public:
+  FrameLog(FileSystem& file_system, std::filesystem::path directory, std::string name, uint64_t run);
+
+  /// `frame` must verify. If this or sync_frames throws, the frames since the last sync are dropped from the
+  /// index.
+  void append_frame(ByteSpan frame);
+  void sync_frames();
+
+  /// Distinct headers, by generation and tick.
+  std::vector<FrameHeader> list_frames();
+
+  /// The number of failed writes, each of which may have dropped frames from the index.
+  uint64_t get_failure_count() const { return failure_count_; }
+
+  /// The records that satisfy `filter` and verify; frames without such records are omitted.
+  std::vector<Frame> read_frames(Generation generation, Tick tick, const RecordFilter& filter);
+
+ private:
+  struct Location {
+    Generation generation;
+    Tick tick;
+    Epoch epoch;
+    uint32_t segment;
+    uint32_t offset;
+    uint32_t directory_size;
+
+    std::pair<Generation, Tick> get_key() const { return {generation, tick}; }
+  };
+
+  /// Locks the index, loading it on first use.
+  std::unique_lock<std::mutex> lock_index();
+  void index_segment(uint32_t segment);
+  /// The offset of the next possible frame after `offset`.
+  uint64_t find_magic(const std::filesystem::path& path, uint64_t offset);
+  std::filesystem::path get_segment_path(uint32_t segment) const;
+  Frame read_frame(const Location& location, const RecordFilter& filter);
+  /// Runs a write; after a failure the segment's unsynced contents are unknown, so it is never written again.
+  void run_write(const std::function<void()>& write);
+
+  FileSystem& file_system_;
+  const std::filesystem::path directory_;
+  const std::string name_;
+  const uint64_t run_;
+
+  std::mutex mutex_;
+  bool is_indexed_ = false;
+  std::vector<Location> locations_;
+  uint32_t last_segment_ = 0;
+  std::atomic<uint64_t> failure_count_ = 0;
+
+  // Used by the appending thread only.
+  std::unique_ptr<AppendFile> file_;
+  uint64_t file_size_ = 0;
+  uint64_t synced_size_ = 0;
+};
+
+}  // namespace throng

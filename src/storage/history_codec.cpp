@@ -1,0 +1,165 @@
+#include "storage/history_codec.h"
+
+#include "storage/compression.h"
+
+namespace throng {
+namespace {
+
+constexpr size_t kMaxLayoutSize = 1 << 28;
+constexpr int kBoxValueCount = 6;
+constexpr std::array<int32_t Point3::*, 3> kAxes = {&Point3::x, &Point3::y, &Point3::z};
+
+template <typename Message>
+Message parse_message(ByteSpan bytes) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    throw CorruptDataError("{} bytes are not a valid {}", bytes.size(), message.GetTypeName());
+  }
+  return message;
+}
+
+void write_counts(const SparseCounts& counts, stored::SparseCounts& message) {
+  uint32_t previous_index = 0;
+  for (const auto& [index, count] : counts.get_entries()) {
+    message.add_index_steps(index - std::exchange(previous_index, index));
+    message.add_counts(count);
+  }
+}
+
+SparseCounts read_counts(const stored::SparseCounts& message) {
+  if (message.index_steps_size() != message.counts_size())
+    throw CorruptDataError("count columns differ in length");
+  SparseCounts counts;
+  uint32_t index = 0;
+  for (int row = 0; row < message.counts_size(); ++row) {
+    index += message.index_steps(row);
+    counts.add_count(index, message.counts(row));
+  }
+  return counts;
+}
+
+}  // namespace
+
+void write_summary(const TickSummary& summary, stored::TickSummary& message) {
+  message.set_tick(summary.tick);
+  message.set_generation(summary.generation);
+  message.set_entity_count(summary.state.entity_count);
+  message.set_agent_count(summary.state.agent_count);
+  message.set_id_hash_sum(summary.state.id_hash_sum);
+  message.set_digest_low(summary.state.digest.low);
+  message.set_digest_high(summary.state.digest.high);
+  message.set_birth_count(summary.tally.birth_count);
+  message.set_removal_count(summary.tally.removal_count);
+  message.set_id_hash_change(summary.tally.id_hash_change);
+  message.set_active_count(summary.tally.active_count);
+  message.set_trapped_count(summary.tally.trapped_count);
+  message.set_neighbor_count(summary.tally.neighbor_count);
+  write_counts(summary.tally.exit_counts, *message.mutable_exit_counts());
+  write_counts(summary.tally.door_counts, *message.mutable_door_counts());
+  write_counts(summary.tally.cohort_removal_counts, *message.mutable_cohort_removal_counts());
+  message.set_candidate_count(summary.candidate_count);
+  message.set_ghost_count(summary.ghost_count);
+  message.set_ghost_bytes(summary.ghost_bytes);
+  message.set_stored_bytes(summary.stored_bytes);
+}
+
+TickSummary read_summary(const stored::TickSummary& message) {
+  return {.tick = message.tick(),
+          .generation = message.generation(),
+          .state = {message.entity_count(),
+                    message.agent_count(),
+                    message.id_hash_sum(),
+                    {message.digest_low(), message.digest_high()}},
+          .tally = {message.birth_count(), message.removal_count(), message.id_hash_change(),
+                    message.active_count(), message.trapped_count(), message.neighbor_count(),
+                    read_counts(message.exit_counts()), read_counts(message.door_counts()),
+                    read_counts(message.cohort_removal_counts())},
+          .candidate_count = message.candidate_count(),
+          .ghost_count = message.ghost_count(),
+          .ghost_bytes = message.ghost_bytes(),
+          .stored_bytes = message.stored_bytes()};
+}
+
+Bytes encode_layout(const Layout& layout) {
+  stored::Layout message;
+  message.set_epoch(layout.epoch);
+  message.set_first_tick(layout.first_tick);
+  RegionPlacement previous;
+  for (const RegionPlacement& region : layout.regions) {
+    message.add_key_steps(region.key - previous.key);
+    message.add_depths(region.depth);
+    for (const auto axis : kAxes) message.add_boxes(int64_t{region.box.min.*axis} - previous.box.min.*axis);
+    for (const auto axis : kAxes) message.add_boxes(int64_t{region.box.max.*axis} - region.box.min.*axis);
+    message.add_owners(region.owner);
+    message.add_replicas(region.replica);
+    previous = region;
+  }
+  message.mutable_hosts()->insert(layout.hosts.begin(), layout.hosts.end());
+  Bytes bytes;
+  append_block(view_as_bytes(message.SerializeAsString()), bytes);
+  return bytes;
+}
+
+Layout decode_layout(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  Bytes buffer;
+  const auto message = parse_message<stored::Layout>(read_block(reader, kMaxLayoutSize, buffer));
+  const int region_count = message.key_steps_size();
+  if (message.depths_size() != region_count ||
+      message.boxes_size() != int64_t{kBoxValueCount} * region_count ||
+      message.owners_size() != region_count || message.replicas_size() != region_count) {
+    throw CorruptDataError("columns of the layout of epoch {} differ in length", message.epoch());
+  }
+  Layout layout{message.epoch(), message.first_tick(), {}, {message.hosts().begin(), message.hosts().end()}};
+  RegionPlacement region;
+  auto box_value = message.boxes().begin();
+  const auto add_next_value = [&](int32_t base) {
+    return static_cast<int32_t>(static_cast<uint64_t>(*box_value++) + base);
+  };
+  for (int row = 0; row < region_count; ++row) {
+    region.key += message.key_steps(row);
+    region.depth = message.depths(row);
+    for (const auto axis : kAxes) region.box.min.*axis = add_next_value(region.box.min.*axis);
+    for (const auto axis : kAxes) region.box.max.*axis = add_next_value(region.box.min.*axis);
+    region.owner = message.owners(row);
+    region.replica = message.replicas(row);
+    layout.regions.push_back(region);
+  }
+  return layout;
+}
+
+Bytes encode_history_batch(const HistoryBatch& batch) {
+  stored::HistoryBatch message;
+  message.set_generation(batch.generation);
+  message.set_sequence(batch.sequence);
+  for (const TickSummary& summary : batch.ticks) write_summary(summary, *message.add_ticks());
+  for (const Layout& layout : batch.layouts) *message.add_layouts() = view_as_text(encode_layout(layout));
+  for (const CommitMark& commit : batch.commits) {
+    stored::CommitMark& mark = *message.add_commits();
+    mark.set_tick(commit.tick);
+    mark.set_unix_time_us(commit.unix_time_us);
+  }
+  message.set_cpu_seconds(batch.counters.cpu_seconds);
+  message.set_recovery_count(batch.counters.recovery_count);
+  message.set_split_count(batch.counters.split_count);
+  message.set_merge_count(batch.counters.merge_count);
+  if (batch.final_tick) message.set_final_tick(*batch.final_tick);
+  const std::string text = message.SerializeAsString();
+  return {text.begin(), text.end()};
+}
+
+HistoryBatch decode_history_batch(ByteSpan bytes) {
+  const auto message = parse_message<stored::HistoryBatch>(bytes);
+  HistoryBatch batch{message.generation(), message.sequence()};
+  for (const stored::TickSummary& summary : message.ticks()) batch.ticks.push_back(read_summary(summary));
+  for (const std::string& layout : message.layouts())
+    batch.layouts.push_back(decode_layout(view_as_bytes(layout)));
+  for (const stored::CommitMark& mark : message.commits())
+    batch.commits.push_back({mark.tick(), mark.unix_time_us()});
+  batch.counters = {message.cpu_seconds(), message.recovery_count(), message.split_count(),
+                    message.merge_count()};
+  if (message.has_final_tick()) batch.final_tick = message.final_tick();
+  return batch;
+}
+
+}  // namespace throng

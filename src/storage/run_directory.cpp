@@ -1,0 +1,85 @@
+#include "storage/run_directory.h"
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "world/world.h"
+
+namespace throng {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kFormatVersion = 1;
+
+fs::path get_manifest_path(const fs::path& directory) {
+  return directory / "run.json";
+}
+
+}  // namespace
+
+fs::path get_world_path(const fs::path& run_directory) {
+  return run_directory / "world.bin";
+}
+
+fs::path get_catalog_path(const fs::path& run_directory) {
+  return run_directory / "catalog.bin";
+}
+
+fs::path get_nodes_directory(const fs::path& run_directory) {
+  return run_directory / "nodes";
+}
+
+fs::path get_segment_directory(const fs::path& data_directory, uint64_t run) {
+  return data_directory / "runs" / fmt::format("{:016x}", run);
+}
+
+uint64_t generate_run_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1)(device);
+}
+
+void check_output_directory(const fs::path& directory) {
+  if (directory.empty()) throw InputError("the output directory has an empty name");
+  if (!fs::exists(directory)) return;
+  if (fs::exists(get_manifest_path(directory))) {
+    throw InputError("output directory {} already holds a run; choose another one", directory.string());
+  }
+  if (!fs::is_directory(directory) || !fs::is_empty(directory)) {
+    throw InputError("output directory {} exists and is not an empty directory", directory.string());
+  }
+}
+
+void create_run_directory(const fs::path& directory, const RunManifest& manifest, const World& world) {
+  check_output_directory(directory);
+  FileSystem& file_system = get_system_file_system();
+  // Exclusive creation fails for the second of two processes that passed the check at once.
+  const auto catalog_file = file_system.create_file(get_catalog_path(directory));
+  catalog_file->append_bytes(world.get_catalog_bytes());
+  catalog_file->sync_file();
+  file_system.replace_file(get_world_path(directory), world.get_file().get_bytes());
+  const nlohmann::json document = {
+      {"format_version", kFormatVersion},
+      {"run", fmt::format("{:016x}", manifest.run)},
+      {"definition", nlohmann::json::parse(serialize_run_definition(manifest.definition))}};
+  file_system.replace_file(get_manifest_path(directory), view_as_bytes(document.dump(2) + "\n"));
+}
+
+RunManifest read_run_manifest(const fs::path& directory) {
+  const fs::path path = get_manifest_path(directory);
+  if (!fs::exists(path))
+    throw InputError("{} is not a run's output directory: it has no run.json", directory.string());
+  try {
+    const auto document = nlohmann::json::parse(get_system_file_system().read_file(path));
+    if (const int version = document.at("format_version"); version != kFormatVersion) {
+      throw InputError("{} has format_version {}; this program reads {}", path.string(), version,
+                       kFormatVersion);
+    }
+    return {parse_hash(std::string(16, '0') + document.at("run").get<std::string>()).low,
+            parse_run_definition(document.at("definition").dump())};
+  } catch (const nlohmann::json::exception& error) {
+    throw CorruptDataError("{} is damaged: {}", path.string(), error.what());
+  }
+}
+
+}  // namespace throng

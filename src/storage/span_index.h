@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "storage/frame_log.h"
+
+namespace throng {
+
+/// A maximal run of one region's state records that starts with a snapshot and has no gap.
+struct RecordSpan {
+  Generation generation = 0;
+  uint64_t region = 0;
+  Tick first_tick = 0;
+  /// Inclusive.
+  Tick last_tick = 0;
+
+  auto operator<=>(const RecordSpan&) const = default;
+};
+
+/// The spans of a FrameLog: built on first use, then updated as records are appended or found unreadable.
+/// Thread-safe.
+class SpanIndex {
+ public:
+  void add_record(Generation generation, Tick tick, const RecordHeader& header);
+  void remove_record(const RecordId& id);
+  std::vector<RecordSpan> list_spans(FrameLog& log);
+
+ private:
+  /// Consecutive ticks with a record, from the tick that is its key.
+  struct Interval {
+    Tick last_tick = 0;
+    Tick first_snapshot_tick = kNoTick;
+  };
+  using IntervalKey = std::tuple<Generation, uint64_t, Tick>;
+  using Intervals = std::map<IntervalKey, Interval>;
+
+  /// The interval of the same generation and region that starts last at or before `id`, or the end.
+  Intervals::iterator find_interval(const RecordId& id);
+  void insert_record(const RecordId& id, RecordKind kind);
+
+  std::mutex mutex_;
+  std::optional<Intervals> intervals_;
+  uint64_t log_failure_count_ = 0;
+  std::set<RecordId> unreadable_records_;
+};
+
+}  // namespace throng
