@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "world/entity.h"
+#include "world/run_definition.h"
+#include "world/world.h"
+
+// The part of the model that concerns roads (docs/vehicles.md). Vehicles and their spawn points are always
+// wide; a pedestrian is wide exactly when VehicleRules::is_on_lanes holds for its position.
+
+namespace throng {
+
+struct StepOutput;
+
+/// The vehicle rules of one run. Thread-safe; `world` must outlive it.
+class VehicleRules {
+ public:
+  VehicleRules(const World& world, const RunDefinition& definition);
+  ~VehicleRules();
+
+  /// False when the world has no vehicles; no entity is wide then, and no other call is needed.
+  bool has_lanes() const;
+
+  /// Reach::wide_range_mm; zero without lanes.
+  int32_t get_wide_range_mm() const;
+
+  /// Bounds a vehicle's step and its distance at birth from its spawn point; zero without lanes.
+  int32_t get_max_displacement_mm() const;
+
+  /// Model::is_near_lanes.
+  bool is_near_lanes(const Box3& box) const;
+
+  /// Whether a pedestrian at `position` is wide.
+  bool is_on_lanes(const Point3& position) const;
+
+  /// Appends the vehicle spawn points of tick 0 whose position is in `box`.
+  void create_spawn_points(const Box3& box, std::vector<Entity>& entities) const;
+
+  struct Tables;
+  const Tables& get_tables() const { return *tables_; }
+
+ private:
+  std::unique_ptr<const Tables> tables_;
+};
+
+/// A horizontal vector whose unit the caller chooses.
+struct PlaneVector {
+  float x = 0;
+  float y = 0;
+};
+
+/// One call of Model::step_entities as the vehicle rules see it. A thread reuses one instance.
+class VehicleStep {
+ public:
+  VehicleStep();
+  ~VehicleStep();
+
+  /// Indexes the wide entities of both spans. The arguments must stay valid during the calls below.
+  void load_entities(const VehicleRules& rules, Tick tick, std::span<const Entity> owned,
+                     std::span<const Entity> halo);
+
+  /// Steps the owned vehicles and vehicle spawn points: writes their elements of `output.next`, which must
+  /// have the size of `owned`, and appends to `output.removed_indices` (ascending among themselves) and
+  /// `output.births`. It leaves the tally to the caller; an entity with Entity::kTrappedFlag is not active.
+  void step_vehicles(StepOutput& output);
+
+  /// For a wide pedestrian, before forces: turns `direction` (its unit route direction, or zero when it
+  /// stands) out of a vehicle's path or round its body. Returns true when it changed `direction`, which is
+  /// then a unit vector that the pedestrian walks along even if it would otherwise stand.
+  bool steer_pedestrian(const Entity& pedestrian, PlaneVector& direction) const;
+
+  /// For a wide pedestrian, before collision tests: removes the part of `step_mm` that enters a vehicle's
+  /// space, so that the pedestrian slides along it.
+  void slide_step(const Point3& position, PlaneVector& step_mm) const;
+
+  /// For a pedestrian that is wide before or after its final step: if false, it must stay at `from`.
+  bool is_step_allowed(const Point3& from, const Point3& to) const;
+
+  /// For a pedestrian birth on lanes: if false, the birth must be delayed.
+  bool is_birth_allowed(const Point3& position) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace throng
