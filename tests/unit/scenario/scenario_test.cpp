@@ -1,0 +1,222 @@
+#include "scenario/scenario.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "base/error.h"
+#include "scenario/scenario_limits.h"
+
+namespace throng {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr const char* kRoom = R"yaml(levels:
+  - {id: ground, walkable: "POLYGON ((0 0, 20 0, 20 10, 0 10, 0 0))"}
+exits:
+  - {id: east, level: ground, area: "POLYGON ((19 0, 20 0, 20 2, 19 2, 19 0))"}
+groups:
+  - {id: crowd, level: ground, area: "POLYGON ((1 1, 9 1, 9 9, 1 9, 1 1))", count: 10}
+)yaml";
+constexpr const char* kRoomWalkable = R"wkt("POLYGON ((0 0, 20 0, 20 10, 0 10, 0 0))")wkt";
+
+std::string replace_text(std::string text, const std::string& old_text, const std::string& new_text) {
+  return text.replace(text.find(old_text), old_text.size(), new_text);
+}
+
+std::string get_error(const std::string& text) {
+  try {
+    parse_scenario(text);
+  } catch (const InputError& error) {
+    return error.what();
+  }
+  return "no error";
+}
+
+/// The room, with `contents` as the file of its walkable area.
+Scenario parse_with_file(const std::string& contents) {
+  const std::filesystem::path path = testing::TempDir() + "throng-geometry-" + std::to_string(getpid());
+  const std::shared_ptr<void> cleanup(nullptr, [&](void*) { std::filesystem::remove(path); });
+  std::ofstream(path, std::ios::binary) << contents;
+  return parse_scenario(replace_text(kRoom, kRoomWalkable, "{file: " + path.filename().string() + "}"),
+                        path.parent_path() / "scenario.yaml");
+}
+
+TEST(ScenarioTest, ParsesEverySection) {
+  const Scenario scenario = load_scenario(THRONG_SOURCE_DIRECTORY "/examples/two-floors.yaml");
+  EXPECT_EQ(scenario.seed, 42);
+  EXPECT_EQ(scenario.duration, 18000);
+  EXPECT_EQ(scenario.levels.at(1).elevation_mm, 4000);
+  EXPECT_EQ(measure_area(scenario.levels[1].walkable), 28 * 40 + 6);
+  EXPECT_EQ(scenario.connectors.at(0).from.level, 1);
+  EXPECT_EQ(scenario.connectors[0].to.edge[1], (Point2{38000, 13000}));
+  EXPECT_EQ(scenario.doors.at(0).line[0], (Point2{29000, 10000}));
+  const CohortSpec& group = scenario.groups.at(0);
+  EXPECT_EQ(scenario.profiles.at(group.profile).speed.max, 1.3);
+  EXPECT_EQ(scenario.profiles[group.profile].radius.center, 0.2);
+  EXPECT_EQ(group.start_delay.kind, Distribution::Kind::kUniform);
+  EXPECT_EQ(group.via.at(0).until, 1200);
+  EXPECT_THAT(group.exits, ElementsAre(0, 1));
+  EXPECT_EQ(scenario.profiles.at(scenario.sources.at(0).profile).speed.center, 1.34);
+  EXPECT_EQ(scenario.sources[0].end, 900);
+  EXPECT_EQ(scenario.roads.at(0).lines.at(0).size(), 3);
+  EXPECT_EQ(scenario.vehicles.at(0).from, (Point2{-200000, -10000}));
+  EXPECT_EQ(scenario.events.at(1).tick, 2000);
+  EXPECT_FALSE(scenario.events[1].is_close);
+  EXPECT_EQ(describe_object(scenario, scenario.exits[0].name), scenario.path.string() + ":17: 'east'");
+}
+
+TEST(ScenarioTest, AcceptsJsonWithTabsAndSurrogatePairs) {
+  const Scenario scenario = parse_scenario(
+      "\xEF\xBB\xBF{\r\n\t\"name\":\"\\ud83d\\ude00\",\"seed\":18446744073709551615,\r\n\t"
+      R"json("levels":[{"id":"a","walkable":{"type":"Polygon","coordinates":[[[0,0],[9,0],[9,9]]]}}],
+      "exits":[{"id":"b","area":"polygon((8 0,9 0,9 1))"}],"groups":[{"id":"c","positions":[[5,1]]}]})json");
+  EXPECT_EQ(scenario.name, "\xF0\x9F\x98\x80");
+  EXPECT_EQ(scenario.seed, UINT64_MAX);
+  EXPECT_THAT(scenario.groups.at(0).positions, ElementsAre(Point2{5000, 1000}));
+}
+
+TEST(ScenarioTest, ResolvesAliasesAndMergeKeys) {
+  const Scenario scenario = parse_scenario(replace_text(kRoom, "{id: crowd", "&first {id: crowd") +
+                                           "  - {<<: *first, id: second, count: 3e2}\n");
+  EXPECT_EQ(scenario.groups.at(1).count, 300);
+  EXPECT_EQ(scenario.groups[1].area, scenario.groups[0].area);
+}
+
+TEST(ScenarioTest, AcceptsGeometryAsToolsWriteIt) {
+  for (
+      const char* contents : {
+          "\xEF\xBB\xBFPOLYGON((0 0,20 0,20 10,0 10,0 0))\r\n\r\n",
+          "SRID=25832;Polygon Z ((0 0 3, 0 10 3, 20 10 3, 20 10 3, 2e1 0 3))",
+          "MultiPolygonZM (((0 0 1 nan, 20 0 1 nan, 20 10 1 nan)), EMPTY, ((0 0 1 1, 20 10 1 1, 0 10 1 1)))",
+          "GEOMETRYCOLLECTION (POINT (1 1), GEOMETRYCOLLECTION (POLYGON ((0 0, 20 0, 20 10, 0 10))), "
+          "LINESTRING EMPTY)",
+          "\"POLYGON ((0 0, 12 0, 12 10, 0 10))\"\n\"POLYGON ((8 0, 20 0, 20 10, 8 10))\"\n",
+          "LINESTRING (0 0, 20 0, 20 10, 0 10, 0 0)",
+          "POLYGON ((0 0, 20 0, 25 0, 20 0, 20 10, 0 10, 0 0), (3 3, 4 4, 3 3))",
+          R"({"type": "FeatureCollection", "features": [{"type": "Feature", "geometry": null}, {"type": "Feature",
+           "properties": {}, "geometry": {"type": "MultiPolygon", "coordinates": [[[[0,0,1],[20,0,1],[20,10,1],[0,10,1]]]]}}]})",
+      }) {
+    const Area walkable = parse_with_file(contents).levels[0].walkable;
+    EXPECT_EQ(measure_area(walkable), 200) << contents;
+    EXPECT_EQ(walkable.size(), 1) << contents;
+  }
+}
+
+TEST(ScenarioTest, RepairsSelfTouchingRingsAndTouchingPillars) {
+  const auto measure_file = [](const char* wkt) {
+    return measure_area(parse_with_file(wkt).levels[0].walkable);
+  };
+  EXPECT_EQ(
+      measure_file("POLYGON ((0 0, 20 0, 20 10, 0 10, 0 0), (2 2, 3 2, 3 3, 2 3), (3 2, 4 2, 4 3, 3 3))"),
+      198);
+  EXPECT_EQ(measure_file("POLYGON ((0 0, 5 0, 5 2, 4 2, 4 4, 6 4, 6 2, 5 2, 5 0, 20 0, 20 10, 0 10, 0 0))"),
+            196);
+}
+
+TEST(ScenarioTest, ErrorInFileNamesBothFiles) {
+  EXPECT_THAT([] { parse_with_file("POLYGON ((0 0,\n 20 0 20 10, 0 10))"); },
+              testing::ThrowsMessage<InputError>(AllOf(HasSubstr("scenario.yaml:2: 'ground': walkable: "),
+                                                       HasSubstr(":2: invalid WKT at character 7"))));
+}
+
+TEST(ScenarioTest, MovesTheOriginOfDistantCoordinates) {
+  const Scenario scenario = parse_scenario(R"yaml(
+levels: [{id: a, walkable: "POLYGON ((19999900 -5000000, 20000000 -5000000, 20000000 -4999900))"}]
+exits: [{id: b, area: "POLYGON ((19999990 -5000000, 20000000 -5000000, 20000000 -4999990))"}]
+groups: [{id: c, positions: [[19999950.001, -4999999]]}])yaml");
+  EXPECT_EQ(scenario.groups[0].positions.at(0), (Point2{-49999, 1000}));
+  EXPECT_EQ(describe_point(scenario, scenario.groups[0].positions[0]), "(19999950.001, -4999999)");
+}
+
+TEST(ScenarioTest, ProjectsDegreesAcrossTheAntimeridian) {
+  const std::string text = R"yaml(
+levels: [{id: a, walkable: "POLYGON ((179.9995 0, -179.9995 0, -179.9995 0.001, 179.9995 0.001))"}]
+exits: [{id: b, area: "POLYGON ((179.9995 0, 180 0, 180 0.001))"}]
+groups: [{id: c, positions: [[-179.9999, 0.0005]]}]
+crs: EPSG:4326)yaml";
+  EXPECT_NEAR(measure_area(parse_scenario(text).levels[0].walkable), 111.319 * 110.574, 1);
+}
+
+TEST(ScenarioTest, ListsAllErrorsInFileOrder) {
+  const std::string text =
+      replace_text(replace_text(kRoom, "count", "cuont"), "level: ground", "level: Ground");
+  EXPECT_EQ(get_error(text),
+            "scenario.yaml:4: 'east': level: no level has the ID 'Ground'; did you mean 'ground'?\n"
+            "scenario.yaml:6: 'crowd': the required key 'count' is missing or has no value\n"
+            "scenario.yaml:6: 'crowd': unknown key 'cuont'; did you mean 'count'?");
+}
+
+TEST(ScenarioTest, NamesTheCauseOfEachError) {
+  struct Case {
+    std::string old_text;
+    std::string new_text;
+    std::string expected;
+  };
+  const std::string end = "count: 10}\n";
+  for (const Case& test_case : std::vector<Case>{
+           {"count: 10", "count: 10, count: 11", ":6: 'crowd': duplicate key 'count'"},
+           {"id: crowd", "id: east", ":6: 'east': duplicate ID; the exit on line 4"},
+           {"id: crowd, ", "", ":6: group number 1: the required key 'id'"},
+           {"count: 10", "count: -1", "count: expected an integer from 0 to 1000000000, found '-1'"},
+           {"count: 10", "count: 1.5", "found '1.5'"},
+           {"count: 10", "count: 2.000", "without separators"},
+           {"count: 10", "count: 5000000000", "found '5000000000'"},
+           {"count: 10", "count: 0", "the scenario has no agents"},
+           {"count: 10", "count: 1, positions: [[1, 1]]", "either 'positions'"},
+           {"count: 10", "count: 1, start_delay: .nan", "start_delay: expected a finite number"},
+           {"count: 10", "count: 1, start_delay: {uniform: [9, 1]}", "min 9 is greater than max 1"},
+           {"count: 10", "count: 1, start_delay: {normal: [9, -1]}", "start_delay: normal: -1 is outside"},
+           {"count: 10", "count: 1, exits: [ground]",
+            "no exit has the ID 'ground'; it names the level on line 2"},
+           {"count: 10", "count: 1, via: [{zone: x}]", "via: zone: no zone has the ID 'x'"},
+           {"20 0, 20 10", "20 0, inf 10", ":2: 'ground': walkable: invalid WKT"},
+           {"20 0, 20 10", "20 0, 3e7 10", "(30000000, 10) is outside the range"},
+           {"20 0, 20 10", "20 0, 3e5 10", "beyond the limit of 200000 m"},
+           {"19 0, 20 0, 20 2, 19 2", "19 0, 20 0",
+            ":4: 'east': area: the polygon at (19, 0) encloses no area"},
+           {"20 2, 19 2", "20 2, 900000 2", "(900000, 2) is more than 120 km"},
+           {kRoomWalkable, "'POLYGON ((7.42 43.7, 7.43 43.7, 7.43 43.71))'", "add 'crs: EPSG:4326'"},
+           {kRoomWalkable, "'LINESTRING (0 0, 5 5)'", "found a line that starts at (0, 0)"},
+           {kRoomWalkable, "{file: absent.wkt}", ":2: 'ground': walkable: cannot read absent.wkt"},
+           {"levels:", "crs: EPSG:4326\nlevels:", "remove 'crs' if it is in metres"},
+           {"levels:", "version: 2\nlevels:", ":1: version: 2 is not supported"},
+           {"exits:", "exit:", ":3: unknown key 'exit'; did you mean 'exits'?"},
+           {"  - {id: east", "\t- {id: east", "indent with spaces"},
+           {"crowd", "cr\xF6wd", ":6: invalid trailing UTF-8 octet; save the file as UTF-8"},
+           {end, end + "---\nseed: 1", ":8: a second YAML document"},
+           {end, end + "events: [{time: 1, close: crowd}]",
+            "no exit or door or connector or road has the ID"},
+           {end, end + "events: [{time: 1}]", "exactly one of 'close' and 'open'"},
+           {end, end + "doors: [{id: d, line: [[1, 1], [1, 1]]}]",
+            "'d': line: the line at (1, 1) has no length"},
+           {end, end + "profiles: [{id: p, speed: 50}]", "speed: 50 is outside the range"},
+           {end, end + "vehicles: [{id: v, count: 1, from: [0, 0], to: [1, 1]}]", "need at least one entry"},
+           {end, end + "sources: [{id: s, count: 1, start: 9, end: 1}]", "end: 1 s is before start, 9 s"},
+       }) {
+    EXPECT_THAT(get_error(replace_text(kRoom, test_case.old_text, test_case.new_text)),
+                HasSubstr(test_case.expected));
+  }
+  EXPECT_THAT(get_error(""), HasSubstr("expected a mapping"));
+}
+
+TEST(ScenarioTest, RefusesInputPastTheLimits) {
+  std::string groups = kRoom;
+  for (size_t i = 0; i < kMaxScenarioCohortCount; ++i)
+    groups += fmt::format("  - {{id: g{}, positions: []}}\n", i);
+  EXPECT_THAT(get_error(groups), HasSubstr("exceed the limit of 65535"));
+  EXPECT_THAT(get_error(std::string(kRoom) + "sources: [{id: s, count: 1e9}]"),
+              HasSubstr("the agents together"));
+  EXPECT_THAT(get_error(std::string(100'000, '[')), HasSubstr("nesting is deeper"));
+
+  std::string aliases = "a0: &a0 [x]\n";
+  for (int i = 1; i < 30; ++i) aliases += fmt::format("a{0}: &a{0} [*a{1}, *a{1}, *a{1}]\n", i, i - 1);
+  EXPECT_THAT(get_error(aliases), HasSubstr("aliases expand"));
+}
+
+}  // namespace
+}  // namespace throng
