@@ -7,6 +7,7 @@
 #include "base/types.h"
 #include "spatial/geometry.h"
 #include "world/box_tree.h"
+#include "world/world_file.h"
 
 namespace throng {
 
@@ -105,9 +106,27 @@ struct Mesh {
 
   /// The first cell of `surface` that contains `point`, or kNoIndex.
   uint32_t find_cell(uint32_t surface, const Point2& point) const;
+
+  /// Contains every position in `cell`.
+  Box3 get_cell_box(uint32_t cell) const;
+
+  /// Calls `visit(cell, get_cell_box(cell))` for each cell, of any surface, whose box meets `box`.
+  template <typename Visitor>
+  void visit_cell_boxes(const Box3& box, Visitor&& visit) const {
+    const Box2 footprint{{box.min.x, box.min.y}, {box.max.x - 1, box.max.y - 1}};
+    cell_tree.visit_items(footprint, 0, cells.size(), [&](uint32_t cell) {
+      if (const Box3 cell_box = get_cell_box(cell); cell_box.intersects(box)) visit(cell, cell_box);
+    });
+  }
 };
 
-/// The elevation of `surface` at `point`, in integer arithmetic; between the elevations of its two ends.
+Mesh view_mesh(const WorldFile& file);
+
+/// How far `point` is along the connector `surface`: 0 on its `from` edge and 1 on its `to` edge.
+double compute_connector_fraction(const Surface& surface, const Point2& point);
+
+/// The elevation of `surface` at `point`, the same on every processor; between the elevations of its two
+/// ends.
 int32_t compute_elevation(const Surface& surface, const Point2& point);
 
 }  // namespace throng

@@ -1,0 +1,87 @@
+#include "world/world.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "world/sections.h"
+
+namespace throng {
+namespace {
+
+Population view_population(const WorldFile& file) {
+  Population population{
+      .cohorts = file.get_section<Cohort>(kCohortsSection),
+      .vias = file.get_section<Via>(kViasSection),
+      .quantiles = file.get_section<int32_t>(kQuantilesSection),
+      .exit_set_offsets = file.get_section<uint32_t>(kExitSetOffsetsSection),
+      .exit_set_members = file.get_section<uint32_t>(kExitSetMembersSection),
+      .spawn_points = file.get_section<SpawnPoint>(kSpawnPointsSection),
+  };
+  const std::span<const Cohort> cohorts = population.cohorts;
+  if (!cohorts.empty()) population.agent_count = cohorts.back().first_id + cohorts.back().count;
+  population.first_vehicle_cohort =
+      std::ranges::lower_bound(cohorts, Cohort::Kind::kVehicleFlow, {}, &Cohort::kind) - cohorts.begin();
+  return population;
+}
+
+uint32_t find_closable(const World& world, std::string_view id) {
+  std::string_view ids = view_as_text(world.get_file().get_section_bytes(kClosableIdsSection));
+  for (uint32_t closable = 0; !ids.empty(); ++closable) {
+    const std::string_view candidate = ids.substr(0, ids.find('\0'));
+    if (candidate == id) return closable;
+    ids.remove_prefix(std::min(ids.size(), candidate.size() + 1));
+  }
+  throw InputError("cannot close '{}': the scenario has no exit, door, connector or road with that ID", id);
+}
+
+}  // namespace
+
+World::World(WorldFile file)
+    : file_(std::move(file)),
+      header_(ByteReader(file_.get_section_bytes(kHeaderSection)).read_value<WorldHeader>()),
+      mesh_(view_mesh(file_)),
+      population_(view_population(file_)) {}
+
+ByteSpan World::get_catalog_bytes() const {
+  return file_.get_section_bytes(kCatalogSection);
+}
+
+std::shared_ptr<const World> open_world(const std::filesystem::path& path) {
+  const size_t size = std::filesystem::file_size(path);
+  if (size == 0) throw CorruptDataError("the world file {} is empty", path.string());
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) throw_system_error("cannot open " + path.string());
+  void* address = mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor, 0);
+  close(descriptor);
+  if (address == MAP_FAILED) throw_system_error("cannot map " + path.string());
+  const std::shared_ptr<const void> owner(address, [size](void* mapping) { munmap(mapping, size); });
+  return std::make_shared<World>(WorldFile({static_cast<const uint8_t*>(address), size}, owner));
+}
+
+std::shared_ptr<const World> make_world(Bytes bytes) {
+  const auto owner = std::make_shared<const Bytes>(std::move(bytes));
+  return std::make_shared<World>(WorldFile(*owner, owner));
+}
+
+RunDefinition make_run_definition(const World& world) {
+  const std::span<const Event> events = world.get_file().get_section<Event>(kEventsSection);
+  return {.world_hash = hash_bytes(world.get_file().get_bytes()),
+          .seed = world.get_header().seed,
+          .last_tick = world.get_header().duration,
+          .events = {events.begin(), events.end()}};
+}
+
+void add_closure(RunDefinition& definition, const World& world, std::string_view id, Tick tick) {
+  const uint32_t closable = find_closable(world, id);
+  std::vector<Event>& events = definition.events;
+  std::erase_if(events, [&](const Event& event) {
+    return event.closable == closable && event.is_close == 0 && event.tick >= tick;
+  });
+  events.insert(std::ranges::upper_bound(events, tick, {}, &Event::tick), {tick, closable, 1});
+  definition.added_closures.push_back(fmt::format("{}@{}", id, static_cast<double>(tick) / kTicksPerSecond));
+}
+
+}  // namespace throng

@@ -1,0 +1,75 @@
+#include "world/world_file.h"
+
+namespace throng {
+namespace {
+
+constexpr std::string_view kMagic = "THRONGW1";
+constexpr size_t kSectionAlignment = 64;
+
+struct DirectoryEntry {
+  char name[48] = {};
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+size_t align_offset(size_t offset) {
+  return (offset + kSectionAlignment - 1) / kSectionAlignment * kSectionAlignment;
+}
+
+}  // namespace
+
+void WorldFileWriter::add_section_bytes(std::string_view name, ByteSpan bytes) {
+  THRONG_CHECK(name.size() < sizeof(DirectoryEntry::name) && !sections_.contains(name));
+  sections_.emplace(name, Bytes(bytes.begin(), bytes.end()));
+}
+
+WorldFile WorldFileWriter::get_view() const {
+  WorldFile view;
+  view.sections_.insert(sections_.begin(), sections_.end());
+  return view;
+}
+
+Bytes WorldFileWriter::serialize() const {
+  Bytes output;
+  append_bytes(output, view_as_bytes(kMagic));
+  append_value(output, uint64_t{sections_.size()});
+  size_t end = output.size() + sections_.size() * sizeof(DirectoryEntry);
+  for (const auto& [name, bytes] : sections_) {
+    DirectoryEntry entry{.offset = align_offset(end), .size = bytes.size()};
+    name.copy(entry.name, name.size());
+    append_value(output, entry);
+    end = entry.offset + entry.size;
+  }
+  output.reserve(end);
+  for (const auto& [name, bytes] : sections_) {
+    output.resize(align_offset(output.size()));
+    append_bytes(output, bytes);
+  }
+  return output;
+}
+
+WorldFile::WorldFile(ByteSpan bytes, std::shared_ptr<const void> owner)
+    : bytes_(bytes), owner_(std::move(owner)) {
+  ByteReader reader(bytes);
+  if (view_as_text(reader.read_bytes(kMagic.size())) != kMagic) {
+    throw CorruptDataError("not a world file: it does not start with '{}'", kMagic);
+  }
+  for (auto remaining = reader.read_value<uint64_t>(); remaining > 0; --remaining) {
+    const auto entry = reader.read_value<DirectoryEntry>();
+    const std::string name(entry.name, strnlen(entry.name, sizeof(entry.name)));
+    if (entry.offset % kSectionAlignment != 0 || entry.offset > bytes.size() ||
+        entry.size > bytes.size() - entry.offset) {
+      throw CorruptDataError("section '{}' at offset {} with size {} does not fit a world file of {} bytes",
+                             name, entry.offset, entry.size, bytes.size());
+    }
+    sections_.emplace(name, bytes.subspan(entry.offset, entry.size));
+  }
+}
+
+ByteSpan WorldFile::get_section_bytes(std::string_view name) const {
+  const auto section = sections_.find(name);
+  if (section == sections_.end()) throw CorruptDataError("the world file has no section '{}'", name);
+  return section->second;
+}
+
+}  // namespace throng
