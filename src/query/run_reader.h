@@ -39,6 +39,10 @@ class RunReader {
   virtual std::vector<DensityCell> read_density(Tick tick) = 0;
 };
 
+/// Calls `visit` with the summaries of the first `tick_count` ticks, which are committed, in order.
+void visit_summaries(RunReader& reader, Tick tick_count,
+                     const std::function<void(const TickSummary&)>& visit);
+
 /// Fetches records from wherever their copies are. Thread-safe. Each method returns one result per region,
 /// and throws UnavailableError when some region has no reachable copy that verifies.
 class RecordSource {

@@ -21,12 +21,11 @@ void verify_entities(const RecordHeader& header, std::span<const Entity> entitie
   }
 }
 
-std::vector<Entity> decode_chain(std::span<const Frame> chain) {
+std::vector<Entity> decode_chain(std::span<const Frame> chain, std::vector<Entity> entities) {
   if (chain.empty() ||
       std::ranges::any_of(chain, [](const Frame& frame) { return frame.records.size() != 1; })) {
     throw CorruptDataError("a chain needs at least one frame, and one record in each");
   }
-  std::vector<Entity> entities;
   for (const Frame& frame : chain) apply_record(frame.records.front(), entities);
   verify_entities(chain.back().records.front().header, entities);
   return entities;

@@ -23,7 +23,8 @@ void apply_record(const Record& record, std::vector<Entity>& entities);
 void verify_entities(const RecordHeader& header, std::span<const Entity> entities);
 
 /// Decodes the output of SegmentStore::read_chain, in the writer's entity order, and checks the result
-/// against the last record's digest. Throws CorruptDataError.
-std::vector<Entity> decode_chain(std::span<const Frame> chain);
+/// against the last record's digest. A chain that starts with a delta applies to `entities`. Throws
+/// CorruptDataError.
+std::vector<Entity> decode_chain(std::span<const Frame> chain, std::vector<Entity> entities = {});
 
 }  // namespace throng

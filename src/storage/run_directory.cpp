@@ -16,7 +16,15 @@ fs::path get_manifest_path(const fs::path& directory) {
   return directory / "run.json";
 }
 
+uint64_t read_run_id(const nlohmann::json& object) {
+  return parse_hash(std::string(16, '0') + object.at("run").get<std::string>()).low;
+}
+
 }  // namespace
+
+std::string format_run_id(uint64_t run) {
+  return fmt::format("{:016x}", run);
+}
 
 fs::path get_world_path(const fs::path& run_directory) {
   return run_directory / "world.bin";
@@ -31,7 +39,7 @@ fs::path get_nodes_directory(const fs::path& run_directory) {
 }
 
 fs::path get_segment_directory(const fs::path& data_directory, uint64_t run) {
-  return data_directory / "runs" / fmt::format("{:016x}", run);
+  return data_directory / "runs" / format_run_id(run);
 }
 
 uint64_t generate_run_id() {
@@ -58,10 +66,14 @@ void create_run_directory(const fs::path& directory, const RunManifest& manifest
   catalog_file->append_bytes(world.get_catalog_bytes());
   catalog_file->sync_file();
   file_system.replace_file(get_world_path(directory), world.get_file().get_bytes());
-  const nlohmann::json document = {
+  nlohmann::json document = {
       {"format_version", kFormatVersion},
-      {"run", fmt::format("{:016x}", manifest.run)},
+      {"run", format_run_id(manifest.run)},
       {"definition", nlohmann::json::parse(serialize_run_definition(manifest.definition))}};
+  for (const Ancestor& ancestor : manifest.ancestors) {
+    document["ancestors"].push_back(
+        {{"run", format_run_id(ancestor.run)}, {"last_shared_tick", ancestor.last_shared_tick}});
+  }
   file_system.replace_file(get_manifest_path(directory), view_as_bytes(document.dump(2) + "\n"));
 }
 
@@ -75,8 +87,11 @@ RunManifest read_run_manifest(const fs::path& directory) {
       throw InputError("{} has format_version {}; this program reads {}", path.string(), version,
                        kFormatVersion);
     }
-    return {parse_hash(std::string(16, '0') + document.at("run").get<std::string>()).low,
-            parse_run_definition(document.at("definition").dump())};
+    RunManifest manifest{read_run_id(document), parse_run_definition(document.at("definition").dump())};
+    for (const nlohmann::json& ancestor : document.value("ancestors", nlohmann::json::array())) {
+      manifest.ancestors.push_back({read_run_id(ancestor), ancestor.at("last_shared_tick")});
+    }
+    return manifest;
   } catch (const nlohmann::json::exception& error) {
     throw CorruptDataError("{} is damaged: {}", path.string(), error.what());
   }

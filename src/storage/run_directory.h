@@ -13,11 +13,23 @@ namespace throng {
 
 class World;
 
+/// A run whose states equal this run's up to `last_shared_tick`, and whose segments are linked into its
+/// directory.
+struct Ancestor {
+  uint64_t run = 0;
+  Tick last_shared_tick = 0;
+};
+
 struct RunManifest {
   /// FrameHeader::run.
   uint64_t run = 0;
   RunDefinition definition;
+  /// Of a fork: its parent first.
+  std::vector<Ancestor> ancestors;
 };
+
+/// 16 hexadecimal digits.
+std::string format_run_id(uint64_t run);
 
 /// A random value for RunManifest::run.
 uint64_t generate_run_id();

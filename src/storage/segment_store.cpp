@@ -34,7 +34,8 @@ std::vector<Frame> SegmentStore::read_chain(const RecordId& id) const {
 }
 
 std::vector<std::vector<Frame>> SegmentStore::read_chains(Generation generation, Tick tick,
-                                                          std::span<const uint64_t> regions) const {
+                                                          std::span<const uint64_t> regions,
+                                                          Tick first_tick) const {
   std::vector<std::vector<Frame>> chains(regions.size());
   // The regions whose record at the current tick is needed, with the index of their chain.
   std::unordered_map<uint64_t, size_t> pending;
@@ -42,7 +43,7 @@ std::vector<std::vector<Frame>> SegmentStore::read_chains(Generation generation,
   const auto is_needed = [&](const RecordHeader& header) {
     return header.is_state() && pending.contains(header.region);
   };
-  for (Tick chain_tick = tick; !pending.empty() && chain_tick != kNoTick; --chain_tick) {
+  for (Tick chain_tick = tick; !pending.empty() && chain_tick + 1 > first_tick; --chain_tick) {
     std::unordered_map<uint64_t, size_t> bases;
     for (Frame& frame : state_log_->read_frames(generation, chain_tick, is_needed)) {
       for (Record& record : frame.records) {
@@ -57,10 +58,28 @@ std::vector<std::vector<Frame>> SegmentStore::read_chains(Generation generation,
     pending = std::move(bases);
   }
   for (std::vector<Frame>& chain : chains) {
-    if (!chain.empty() && chain.back().records.front().header.kind != RecordKind::kSnapshot) chain.clear();
+    if (chain.empty()) continue;
     std::ranges::reverse(chain);
+    const bool has_snapshot = chain.front().records.front().header.kind == RecordKind::kSnapshot;
+    if (!has_snapshot && (first_tick == 0 || chain.front().header.tick != first_tick)) chain.clear();
   }
   return chains;
+}
+
+std::vector<std::optional<Bytes>> SegmentStore::read_densities(Generation generation, Tick tick,
+                                                               std::span<const uint64_t> regions) const {
+  std::unordered_map<uint64_t, size_t> indices;
+  for (size_t index = 0; index < regions.size(); ++index) indices[regions[index]] = index;
+  std::vector<std::optional<Bytes>> payloads(regions.size());
+  const auto is_needed = [&](const RecordHeader& header) {
+    if (!indices.contains(header.region)) return false;
+    if (header.is_state() && header.entity_count == 0) payloads[indices[header.region]].emplace();
+    return header.kind == RecordKind::kDensity;
+  };
+  for (Frame& frame : state_log_->read_frames(generation, tick, is_needed)) {
+    for (Record& record : frame.records) payloads[indices[record.header.region]] = std::move(record.payload);
+  }
+  return payloads;
 }
 
 std::optional<Record> SegmentStore::read_density(const RecordId& id) const {

@@ -30,8 +30,14 @@ class SegmentStore {
   std::vector<Frame> read_chain(const RecordId& id) const;
 
   /// The chains of distinct `regions`, reading each frame once: much faster than read_chain for each.
+  /// A chain without a snapshot since `first_tick` starts with the delta of that tick.
   std::vector<std::vector<Frame>> read_chains(Generation generation, Tick tick,
-                                              std::span<const uint64_t> regions) const;
+                                              std::span<const uint64_t> regions, Tick first_tick = 0) const;
+
+  /// The kDensity payload of each of the distinct `regions`: empty for a region without entities, and absent
+  /// when this store cannot tell.
+  std::vector<std::optional<Bytes>> read_densities(Generation generation, Tick tick,
+                                                   std::span<const uint64_t> regions) const;
 
   /// The kDensity record with `id`.
   std::optional<Record> read_density(const RecordId& id) const;

@@ -1,0 +1,37 @@
+#include "cli/progress.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+namespace throng {
+namespace {
+
+constexpr std::chrono::milliseconds kTerminalInterval{250};
+constexpr std::chrono::milliseconds kLogInterval{5000};
+
+}  // namespace
+
+ProgressLine::ProgressLine() : is_terminal_(::isatty(STDERR_FILENO) != 0) {}
+
+ProgressLine::~ProgressLine() {
+  if (first_) print_line(*first_, true);
+}
+
+void ProgressLine::update_progress(Tick tick, uint64_t agent_count, size_t region_count) {
+  latest_ = {Clock::now(), tick, agent_count, region_count};
+  if (!first_) first_ = printed_ = latest_;
+  if (latest_.time - printed_.time < (is_terminal_ ? kTerminalInterval : kLogInterval)) return;
+  print_line(printed_, false);
+  printed_ = latest_;
+}
+
+void ProgressLine::print_line(const Sample& start, bool is_last) const {
+  const double seconds = std::chrono::duration<double>(latest_.time - start.time).count();
+  const double rate = seconds > 0 ? (static_cast<double>(latest_.tick) - start.tick) / seconds : 0;
+  const std::string line = fmt::format(
+      "{}tick {}, {:.1f} ticks/s, {} agents left, {} regions{}", is_terminal_ ? "\r\033[K" : "", latest_.tick,
+      rate, latest_.agent_count, latest_.region_count, is_terminal_ && !is_last ? "" : "\n");
+  std::fputs(line.c_str(), stderr);
+}
+
+}  // namespace throng

@@ -1,0 +1,47 @@
+#include "cli/command.h"
+#include "cli/progress.h"
+#include "cli/run_options.h"
+#include "reference/reference_run.h"
+#include "storage/run_directory.h"
+
+namespace throng {
+namespace {
+
+constexpr size_t kMaxThreadCount = 1024;
+
+struct ReferenceArguments {
+  ScenarioOptions scenario;
+  std::string output_directory;
+  size_t thread_count = get_core_count();
+  bool is_digests_only = false;
+};
+
+void run_reference_command(const ReferenceArguments& arguments) {
+  check_output_directory(arguments.output_directory);
+  ThreadPool pool(arguments.thread_count);
+  const PreparedRun run = prepare_run(arguments.scenario, pool);
+  ProgressLine progress;
+  write_reference_run(Model(run.world, run.definition), arguments.output_directory,
+                      arguments.is_digests_only ? StoredDetail::kDigests : StoredDetail::kStates, pool,
+                      [&](const ReferenceSimulation& simulation) {
+                        const TickSummary& summary = simulation.get_summary();
+                        progress.update_progress(summary.tick, summary.state.agent_count,
+                                                 simulation.get_tiles().size());
+                      });
+}
+
+void add_reference_command(CLI::App& app) {
+  const auto arguments = std::make_shared<ReferenceArguments>();
+  CLI::App& command = *app.add_subcommand("reference", "Run a scenario in one process, without a cluster");
+  add_scenario_options(command, arguments->scenario)->required();
+  command.add_option("--output", arguments->output_directory, "The run's output directory")->required();
+  command.add_option("--threads", arguments->thread_count, "Compute threads (default: one per core)")
+      ->check(CLI::Range(size_t{1}, kMaxThreadCount));
+  command.add_flag("--digests-only", arguments->is_digests_only, "Store digests and counts, but no states");
+  command.callback([arguments] { run_reference_command(*arguments); });
+}
+
+const CommandRegistration kRegistration(25, add_reference_command);
+
+}  // namespace
+}  // namespace throng

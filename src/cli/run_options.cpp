@@ -1,0 +1,75 @@
+#include "cli/run_options.h"
+
+#include <charconv>
+#include <cmath>
+
+#include "compiler/compiler.h"
+#include "model/model.h"
+
+namespace throng {
+namespace {
+
+constexpr double kMaxClosureSeconds = 1e8;
+
+std::string normalize_whole_number(std::string& text) {
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size()) {
+    return fmt::format("'{}' is not a whole number from 0 to {}", text, UINT64_MAX);
+  }
+  text = std::to_string(value);
+  return {};
+}
+
+/// Splits "ID@SECONDS". An ID may itself contain '@' when no number follows it.
+std::pair<std::string, Tick> parse_closure(const std::string& text, Tick default_tick) {
+  const size_t separator = text.rfind('@');
+  if (separator == std::string::npos) return {text, default_tick};
+  double seconds = 0;
+  const auto [end, error] = std::from_chars(text.data() + separator + 1, text.data() + text.size(), seconds);
+  if (error == std::errc::invalid_argument || end != text.data() + text.size()) return {text, default_tick};
+  if (error != std::errc() || !(seconds >= 0 && seconds <= kMaxClosureSeconds)) {
+    throw InputError("--close {}: the time must be from 0 to {:.0f} seconds", text, kMaxClosureSeconds);
+  }
+  return {text.substr(0, separator), static_cast<Tick>(std::llround(seconds * kTicksPerSecond))};
+}
+
+}  // namespace
+
+const CLI::Validator kWholeNumber(normalize_whole_number, "");
+
+CLI::Option* add_close_option(CLI::App& command, std::vector<std::string>& closures,
+                              const std::string& description) {
+  return command.add_option("--close", closures, description)
+      ->type_name("ID[@SECONDS]")
+      ->allow_extra_args(false);
+}
+
+CLI::Option* add_scenario_options(CLI::App& command, ScenarioOptions& options) {
+  CLI::Option* scenario = command.add_option("SCENARIO", options.scenario_path, "The scenario file");
+  command.add_option("--ticks", options.last_tick, "Stop at this tick at the latest")
+      ->transform(kWholeNumber);
+  command.add_option("--seed", options.seed, "Replace the scenario's seed")->transform(kWholeNumber);
+  add_close_option(command, options.closures, "Close an exit, door, connector or road (repeatable)");
+  return scenario;
+}
+
+void add_closures(RunDefinition& definition, const World& world, const std::vector<std::string>& closures,
+                  Tick default_tick) {
+  for (const std::string& closure : closures) {
+    const auto [id, tick] = parse_closure(closure, default_tick);
+    add_closure(definition, world, id, tick);
+  }
+}
+
+PreparedRun prepare_run(const ScenarioOptions& options, ThreadPool& pool) {
+  PreparedRun run{make_world(compile_world(load_scenario(options.scenario_path), pool))};
+  run.definition = make_run_definition(*run.world);
+  run.definition.model_version = kModelVersion;
+  run.definition.seed = options.seed.value_or(run.definition.seed);
+  run.definition.last_tick = std::min(run.definition.last_tick, options.last_tick.value_or(kNoTick));
+  add_closures(run.definition, *run.world, options.closures);
+  return run;
+}
+
+}  // namespace throng

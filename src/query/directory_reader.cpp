@@ -1,0 +1,171 @@
+#include <algorithm>
+#include <map>
+#include <mutex>
+
+#include "base/thread_pool.h"
+#include "query/run_reader.h"
+#include "storage/chain.h"
+#include "storage/run_directory.h"
+
+namespace throng {
+namespace {
+
+/// Fewer regions would read each frame's directory too often; more would leave threads idle.
+constexpr size_t kRegionsPerTask = 8;
+
+/// Reads records from the data directories of all nodes, of the run and of its ancestors.
+class DirectoryRecordSource final : public RecordSource {
+ public:
+  DirectoryRecordSource(const std::filesystem::path& directory, const RunManifest& manifest)
+      : directory_(directory), pool_(get_core_count()) {
+    FileSystem& file_system = get_system_file_system();
+    std::vector<Ancestor> runs = {{manifest.run, kNoTick}};
+    runs.insert(runs.end(), manifest.ancestors.begin(), manifest.ancestors.end());
+    for (const auto& [run, last_tick] : runs) {
+      for (const std::string& node : file_system.list_directory(get_nodes_directory(directory))) {
+        const auto path = get_segment_directory(get_nodes_directory(directory) / node, run);
+        if (file_system.has_path(path))
+          stores_.push_back({node, last_tick, SegmentStore(file_system, path, run)});
+      }
+    }
+  }
+
+  History read_history() {
+    std::vector<Bytes> payloads;
+    for (const Store& store : stores_) {
+      if (store.last_tick == kNoTick)
+        std::ranges::move(store.segments.read_history(), std::back_inserter(payloads));
+    }
+    return assemble_history(payloads);
+  }
+
+  std::vector<std::vector<Entity>> read_regions(Generation generation, Tick tick,
+                                                std::span<const RegionPlacement> regions,
+                                                const Box3& box) override {
+    const std::lock_guard lock(mutex_);
+    // Successive ticks, as in an export or a playback, continue from the previous request's states.
+    DecodedTick previous = std::exchange(decoded_, {});
+    if (previous.generation != generation || previous.tick > tick) previous.states.clear();
+    std::vector<std::vector<Entity>> states = fetch_all<std::vector<Entity>>(
+        tick, regions, [&](const SegmentStore& store, std::span<const uint64_t> keys) {
+          return decode_regions(store, generation, tick, keys, previous);
+        });
+    std::vector<std::vector<Entity>> results(regions.size());
+    pool_.run_loop(regions.size(), [&](size_t index, size_t) {
+      std::ranges::copy_if(states[index], std::back_inserter(results[index]),
+                           [&](const Entity& entity) { return box.contains(entity.position); });
+    });
+    decoded_ = {generation, tick};
+    for (size_t index = 0; index < regions.size(); ++index)
+      decoded_.states[regions[index].key] = std::move(states[index]);
+    return results;
+  }
+
+  std::vector<Bytes> read_densities(Generation generation, Tick tick,
+                                    std::span<const RegionPlacement> regions) override {
+    return fetch_all<Bytes>(tick, regions, [&](const SegmentStore& store, std::span<const uint64_t> keys) {
+      return store.read_densities(generation, tick, keys);
+    });
+  }
+
+ private:
+  struct Store {
+    std::string node;
+    Tick last_tick;
+    SegmentStore segments;
+  };
+  struct DecodedTick {
+    Generation generation = 0;
+    Tick tick = 0;
+    std::map<uint64_t, std::vector<Entity>> states;
+  };
+
+  /// The state of each of `keys` that `store` can decode, continuing from `previous` if that has them all.
+  static std::vector<std::optional<std::vector<Entity>>> decode_regions(const SegmentStore& store,
+                                                                        Generation generation, Tick tick,
+                                                                        std::span<const uint64_t> keys,
+                                                                        DecodedTick& previous) {
+    std::vector<std::optional<std::vector<Entity>>> states(keys.size());
+    const auto is_cached = [&](uint64_t key) { return previous.states.contains(key); };
+    const bool continues = std::ranges::all_of(keys, is_cached);
+    const auto chains = store.read_chains(generation, tick, keys, continues ? previous.tick + 1 : 0);
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (continues && previous.tick == tick) {
+        states[index] = std::move(previous.states.at(keys[index]));
+      } else if (!chains[index].empty()) {
+        try {
+          states[index] = decode_chain(chains[index],
+                                       continues ? previous.states.at(keys[index]) : std::vector<Entity>());
+        } catch (const CorruptDataError&) {
+          states[index].reset();
+        }
+      }
+    }
+    return states;
+  }
+
+  /// The stores that may hold `region` at `tick`: its owner's, its replica's, then all others.
+  std::vector<const Store*> rank_stores(const RegionPlacement& region, Tick tick) const {
+    std::vector<const Store*> ranked;
+    for (const Store& store : stores_) {
+      if (tick <= store.last_tick) ranked.push_back(&store);
+    }
+    for (const NodeId node : {region.replica, region.owner}) {
+      std::ranges::stable_partition(
+          ranked, [name = std::to_string(node)](const Store* store) { return store->node == name; });
+    }
+    return ranked;
+  }
+
+  /// One result per region. `fetch` returns an optional result for each of the given region keys from one
+  /// store.
+  template <typename Result, typename Fetch>
+  std::vector<Result> fetch_all(Tick tick, std::span<const RegionPlacement> regions, const Fetch& fetch) {
+    const size_t task_size =
+        std::clamp<size_t>(regions.size() / pool_.get_thread_count(), 1, kRegionsPerTask);
+    std::vector<std::vector<size_t>> tasks;
+    for (size_t index = 0; index < regions.size(); ++index) {
+      if (index == 0 || tasks.back().size() == task_size || regions[index].owner != regions[index - 1].owner)
+        tasks.emplace_back();
+      tasks.back().push_back(index);
+    }
+    std::vector<Result> results(regions.size());
+    pool_.run_loop(tasks.size(), [&](size_t task, size_t) {
+      std::vector<size_t> missing = tasks[task];
+      for (const Store* store : rank_stores(regions[missing.front()], tick)) {
+        std::vector<uint64_t> keys;
+        for (const size_t index : missing) keys.push_back(regions[index].key);
+        std::vector<std::optional<Result>> fetched = fetch(store->segments, keys);
+        for (size_t position = 0; position < fetched.size(); ++position) {
+          if (fetched[position])
+            results[std::exchange(missing[position], kNoIndex)] = std::move(*fetched[position]);
+        }
+        std::erase(missing, kNoIndex);
+        if (missing.empty()) return;
+      }
+      throw UnavailableError("{} has no intact copy of region {} at tick {}", directory_.string(),
+                             regions[missing.front()].key, tick);
+    });
+    return results;
+  }
+
+  const std::filesystem::path directory_;
+  std::vector<Store> stores_;
+  ThreadPool pool_;
+  std::mutex mutex_;
+  DecodedTick decoded_;
+};
+
+}  // namespace
+
+std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& directory) {
+  RunManifest manifest = read_run_manifest(directory);
+  const auto source = std::make_shared<DirectoryRecordSource>(directory, manifest);
+  const auto history = std::make_shared<const History>(source->read_history());
+  return make_run_reader(
+      std::move(manifest.definition),
+      parse_catalog(get_system_file_system().read_file(get_catalog_path(directory))),
+      [history](const auto& use_history) { use_history(*history); }, source);
+}
+
+}  // namespace throng

@@ -1,0 +1,128 @@
+#include "query/run_reader.h"
+
+#include <algorithm>
+
+namespace throng {
+namespace {
+
+class HistoryRunReader final : public RunReader {
+ public:
+  HistoryRunReader(RunDefinition definition, Catalog catalog, HistoryAccess access_history,
+                   std::shared_ptr<RecordSource> source)
+      : definition_(std::move(definition)),
+        catalog_(std::move(catalog)),
+        access_history_(std::move(access_history)),
+        source_(std::move(source)) {}
+
+  const RunDefinition& get_definition() override { return definition_; }
+  const Catalog& get_catalog() override { return catalog_; }
+
+  RunProgress get_progress() override {
+    RunProgress progress;
+    access_history_([&](const History& history) {
+      progress = {history.get_committed_tick_count(), history.is_finished(), history.get_commits(),
+                  history.get_counters(), history.get_max_region_depth()};
+    });
+    return progress;
+  }
+
+  std::vector<TickSummary> get_summaries(Tick first_tick, Tick max_count) override {
+    std::vector<TickSummary> summaries;
+    access_history_([&](const History& history) {
+      for (Tick tick = first_tick; tick < history.get_committed_tick_count() && summaries.size() < max_count;
+           ++tick) {
+        summaries.push_back(history.get_summary(tick));
+      }
+    });
+    return summaries;
+  }
+
+  Layout get_layout(Tick tick) override { return locate_tick(tick).layout; }
+
+  std::vector<Entity> read_entities(Tick tick, const Box3& box) override {
+    auto [generation, state, layout] = locate_tick(tick);
+    std::erase_if(layout.regions, [&](const RegionPlacement& region) { return !region.box.intersects(box); });
+    std::vector<std::vector<Entity>> parts = source_->read_regions(generation, tick, layout.regions, box);
+    std::vector<Entity> entities;
+    for (std::vector<Entity>& part : parts) {
+      entities.insert(entities.end(), part.begin(), part.end());
+      part = std::vector<Entity>();
+    }
+    if (box == kEverywhere && summarize_entities(entities) != state) {
+      throw CorruptDataError("the records of tick {} do not have its committed digest", tick);
+    }
+    std::ranges::sort(entities, {}, &Entity::id);
+    return entities;
+  }
+
+  std::vector<DensityCell> read_density(Tick tick) override {
+    if (const DensityGrid grid = choose_density_grid(catalog_); !grid.is_sampled(tick)) {
+      throw InputError("tick {} has no density grid: this run stores one every {} ticks", tick,
+                       grid.interval_ticks);
+    }
+    const TickLocation location = locate_tick(tick);
+    std::vector<DensityCell> cells;
+    for (const Bytes& payload : source_->read_densities(location.generation, tick, location.layout.regions)) {
+      decode_density(payload, cells);
+    }
+    merge_density_cells(cells);
+    return cells;
+  }
+
+ private:
+  struct TickLocation {
+    Generation generation = 0;
+    StateSummary state;
+    Layout layout;
+  };
+
+  TickLocation locate_tick(Tick tick) {
+    TickLocation location;
+    Tick tick_count = 0;
+    bool is_finished = false;
+    access_history_([&](const History& history) {
+      tick_count = history.get_committed_tick_count();
+      is_finished = history.is_finished();
+      if (tick >= tick_count) return;
+      location = {history.get_summary(tick).generation, history.get_summary(tick).state,
+                  history.get_layout(tick)};
+    });
+    if (tick >= tick_count) {
+      if (is_finished) throw InputError("tick {} is past the end of the run, tick {}", tick, tick_count - 1);
+      throw UnavailableError("tick {} is not committed yet: the run has {} committed ticks", tick,
+                             tick_count);
+    }
+    if (location.layout.regions.empty()) {
+      throw InputError("the state of tick {} is not stored: the run was made with --digests-only", tick);
+    }
+    return location;
+  }
+
+  const RunDefinition definition_;
+  const Catalog catalog_;
+  const HistoryAccess access_history_;
+  const std::shared_ptr<RecordSource> source_;
+};
+
+}  // namespace
+
+void visit_summaries(RunReader& reader, Tick tick_count,
+                     const std::function<void(const TickSummary&)>& visit) {
+  constexpr Tick kPageSize = 4096;
+  for (Tick first_tick = 0; first_tick < tick_count; first_tick += kPageSize) {
+    const Tick page_size = std::min(kPageSize, tick_count - first_tick);
+    const std::vector<TickSummary> summaries = reader.get_summaries(first_tick, page_size);
+    if (summaries.size() != page_size)
+      throw UnavailableError("the history from tick {} is not available", first_tick);
+    for (const TickSummary& summary : summaries) visit(summary);
+  }
+}
+
+std::unique_ptr<RunReader> make_run_reader(RunDefinition definition, Catalog catalog,
+                                           HistoryAccess access_history,
+                                           std::shared_ptr<RecordSource> source) {
+  return std::make_unique<HistoryRunReader>(std::move(definition), std::move(catalog),
+                                            std::move(access_history), std::move(source));
+}
+
+}  // namespace throng

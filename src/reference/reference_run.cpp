@@ -1,0 +1,121 @@
+#include "reference/reference_run.h"
+
+#include <chrono>
+#include <ctime>
+
+#include "storage/density.h"
+#include "storage/entity_codec.h"
+#include "storage/run_directory.h"
+#include "storage/segment_store.h"
+
+namespace throng {
+namespace {
+
+/// An interrupted run stays readable up to its last flush.
+constexpr std::chrono::seconds kFlushInterval{1};
+constexpr Generation kGeneration = 1;
+
+/// Stores the ticks of a ReferenceSimulation in the format of a cluster's run, with tiles as regions.
+class ReferenceWriter {
+ public:
+  ReferenceWriter(const Model& model, const std::filesystem::path& directory, StoredDetail detail,
+                  ThreadPool& pool)
+      : run_(generate_run_id()),
+        detail_(detail),
+        pool_(pool),
+        grid_(choose_density_grid(parse_catalog(model.get_world().get_catalog_bytes()))),
+        store_(get_system_file_system(), get_segment_directory(get_nodes_directory(directory) / "0", run_),
+               run_) {
+    create_run_directory(directory, {run_, model.get_definition()}, model.get_world());
+  }
+
+  void write_tick(const ReferenceSimulation& simulation) {
+    TickSummary summary = simulation.get_summary();
+    summary.generation = kGeneration;
+    if (summary.tick == 0 ||
+        (detail_ == StoredDetail::kStates && simulation.get_tiling_tick() == summary.tick)) {
+      add_layout(simulation);
+    }
+    if (detail_ == StoredDetail::kStates) {
+      const Bytes frame = encode_frame({run_, kGeneration, epoch_, summary.tick}, encode_records(simulation));
+      store_.append_frame(frame);
+      summary.stored_bytes = frame.size();
+    }
+    const auto now = std::chrono::system_clock::now();
+    batch_.commits.push_back(
+        {summary.tick, std::chrono::floor<std::chrono::microseconds>(now.time_since_epoch()).count()});
+    if (simulation.is_finished()) batch_.final_tick = summary.tick;
+    batch_.ticks.push_back(std::move(summary));
+    if (batch_.final_tick || now - flush_time_ >= kFlushInterval) flush_history();
+  }
+
+ private:
+  void add_layout(const ReferenceSimulation& simulation) {
+    Layout& layout =
+        batch_.layouts.emplace_back(Layout{++epoch_, simulation.get_summary().tick, {}, {{0, "reference"}}});
+    if (detail_ != StoredDetail::kStates) return;
+    for (size_t tile = 0; tile < simulation.get_tiles().size(); ++tile) {
+      layout.regions.push_back({.key = tile, .box = simulation.get_tile_box(tile)});
+    }
+  }
+
+  std::vector<Record> encode_records(const ReferenceSimulation& simulation) {
+    const Tick tick = simulation.get_summary().tick;
+    const std::vector<ReferenceSimulation::Tile>& tiles = simulation.get_tiles();
+    const bool is_snapshot = simulation.get_tiling_tick() == tick;
+    std::vector<Record> records((grid_.is_sampled(tick) ? 2 : 1) * tiles.size());
+    const auto encode_tile = [&](size_t index, size_t) {
+      const ReferenceSimulation::Tile& tile = tiles[index];
+      Record& record = records[index];
+      record.header = {index, is_snapshot ? RecordKind::kSnapshot : RecordKind::kDelta,
+                       static_cast<uint32_t>(tile.entities.size()), tile.state.digest};
+      if (is_snapshot) {
+        encode_snapshot(tile.entities, record.payload);
+      } else {
+        record.payload = tile.delta;
+      }
+      if (grid_.is_sampled(tick)) {
+        records[tiles.size() + index] = {{index, RecordKind::kDensity}, encode_density(grid_, tile.entities)};
+      }
+    };
+    pool_.run_loop(tiles.size(), encode_tile);
+    return records;
+  }
+
+  void flush_history() {
+    store_.sync_frames();
+    batch_.counters.cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+    const Record record{{.kind = RecordKind::kHistory}, encode_history_batch(batch_)};
+    store_.append_frame(
+        encode_frame({run_, kGeneration, epoch_, batch_.ticks.back().tick}, std::span(&record, 1)));
+    store_.sync_frames();
+    batch_ = {kGeneration, batch_.sequence + 1};
+    flush_time_ = std::chrono::system_clock::now();
+  }
+
+  uint64_t run_;
+  StoredDetail detail_;
+  ThreadPool& pool_;
+  DensityGrid grid_;
+  SegmentStore store_;
+  Epoch epoch_ = 0;
+  HistoryBatch batch_{kGeneration};
+  std::chrono::system_clock::time_point flush_time_ = std::chrono::system_clock::now();
+};
+
+}  // namespace
+
+void write_reference_run(const Model& model, const std::filesystem::path& output_directory,
+                         StoredDetail detail, ThreadPool& pool,
+                         const std::function<void(const ReferenceSimulation&)>& observe_tick) {
+  ReferenceWriter writer(model, output_directory, detail, pool);
+  ReferenceSimulation simulation(model, pool, detail == StoredDetail::kStates);
+  while (true) {
+    writer.write_tick(simulation);
+    observe_tick(simulation);
+    if (simulation.is_finished()) return;
+    simulation.advance_tick();
+  }
+}
+
+}  // namespace throng

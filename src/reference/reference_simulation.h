@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "model/model.h"
+#include "reference/tiling.h"
+#include "storage/history.h"
+
+namespace throng {
+
+/// Steps a whole world in one process. It shares the rules with the cluster, and nothing of its tree or
+/// protocol.
+class ReferenceSimulation {
+ public:
+  struct Tile {
+    std::vector<Entity> entities;
+    std::vector<Entity> halo;
+    StateSummary state;
+    /// The delta from the previous tick, when deltas are encoded and the tiling did not change.
+    Bytes delta;
+  };
+
+  /// Starts at tick 0. `model` and `pool` must outlive the simulation.
+  ReferenceSimulation(const Model& model, ThreadPool& pool, bool encodes_deltas = false);
+
+  bool is_finished() const { return model_.is_finished(summary_.tick, summary_.tally); }
+  void advance_tick();
+
+  const TickSummary& get_summary() const { return summary_; }
+  /// All entities of the current tick, sorted by ID.
+  std::vector<Entity> collect_entities() const;
+
+  const std::vector<Tile>& get_tiles() const { return tiles_; }
+  const Box3& get_tile_box(size_t tile) const { return tiling_->get_box(tile); }
+  /// The tick at which the tiles were last rebuilt; at most kSnapshotIntervalTicks - 1 ago.
+  Tick get_tiling_tick() const { return tiling_tick_; }
+
+ private:
+  /// What one tile passes to another, or to itself.
+  struct Transfer {
+    std::vector<Entity> arrivals;
+    std::vector<Entity> halo;
+  };
+  struct TileOutput {
+    /// By receiving tile.
+    std::map<uint32_t, Transfer> transfers;
+    StepTally tally;
+    uint64_t candidate_count = 0;
+  };
+  struct Worker {
+    StepWorkspace workspace;
+    StepOutput output;
+    std::vector<uint32_t> departed_indices;
+  };
+
+  std::vector<Entity> concatenate_tiles() const;
+  void rebuild_tiles(std::vector<Entity> entities);
+  void step_tile(uint32_t tile, Worker& worker);
+  /// Passes `entity` to the tiles that own or may read it. Returns true if it stays in `tile`, which requires
+  /// `is_resident`.
+  bool route_entity(uint32_t tile, const Entity& entity, bool is_resident);
+  void deliver_transfers();
+
+  const Model& model_;
+  ThreadPool& pool_;
+  const bool encodes_deltas_;
+  const int32_t wide_range_mm_;
+  std::optional<Tiling> tiling_;
+  Tick tiling_tick_ = 0;
+  size_t tile_size_limit_ = 0;
+  std::vector<Tile> tiles_;
+  std::vector<TileOutput> outputs_;
+  std::vector<Worker> workers_;
+  TickSummary summary_;
+};
+
+}  // namespace throng
