@@ -1,1 +1,2 @@
-throng_add_module(query PUBLIC throng_storage)
+find_package(nlohmann_json REQUIRED)
+throng_add_module(query PUBLIC throng_storage nlohmann_json::nlohmann_json)

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdio>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "scenario/coordinate_converter.h"
+#include "world/catalog.h"
+#include "world/entity.h"
+
+namespace throng {
+
+/// Writes agents as CSV rows, with exact values in scenario coordinates.
+class AgentTableWriter {
+ public:
+  static constexpr const char* kHeader = "id,kind,x,y,z,vx,vy,group";
+
+  explicit AgentTableWriter(const Catalog& catalog);
+
+  /// Writes a row for each agent, each after `row_prefix`.
+  void write_rows(std::FILE* file, std::span<const Entity> agents, std::string_view row_prefix = {}) const;
+
+ private:
+  CoordinateConverter converter_;
+  std::vector<std::string> group_fields_;
+};
+
+}  // namespace throng

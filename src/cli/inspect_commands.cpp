@@ -1,0 +1,77 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/agent_table.h"
+#include "cli/command.h"
+#include "cli/read_options.h"
+#include "query/csv.h"
+#include "query/run_statistics.h"
+#include "runtime/open_run.h"
+
+// The commands that print a run's stored data: digest, read, regions and stats.
+
+namespace throng {
+namespace {
+
+struct InspectArguments {
+  std::string run;
+  Tick tick = 0;
+  std::optional<ScenarioBox> box;
+};
+
+void print_digests(RunReader& reader, const InspectArguments& /*arguments*/) {
+  std::string text = "tick,agent_count,birth_count,removal_count,digest\n";
+  uint64_t birth_count = 0;
+  uint64_t removal_count = 0;
+  visit_summaries(reader, reader.get_progress().committed_tick_count, [&](const TickSummary& summary) {
+    birth_count += summary.tally.birth_count;
+    removal_count += summary.tally.removal_count;
+    text += fmt::format("{},{},{},{},{}\n", summary.tick, summary.state.agent_count, birth_count,
+                        removal_count, format_hash(summary.state.digest));
+  });
+  fmt::print("{}", text);
+}
+
+void print_agents(RunReader& reader, const InspectArguments& arguments) {
+  const CoordinateConverter converter(reader.get_catalog().frame);
+  const std::vector<Entity> agents = read_agents(reader, converter, arguments.tick, arguments.box);
+  fmt::print("{}\n", AgentTableWriter::kHeader);
+  AgentTableWriter(reader.get_catalog()).write_rows(stdout, agents);
+}
+
+void print_regions(RunReader& reader, const InspectArguments& arguments) {
+  Layout layout = reader.get_layout(arguments.tick);
+  const auto populations =
+      count_region_populations(layout, reader.read_entities(arguments.tick, kEverywhere));
+  fmt::print("epoch,key,depth,node,host,replica_host,agent_count,ghost_count\n");
+  for (size_t index = 0; index < layout.regions.size(); ++index) {
+    const RegionPlacement& region = layout.regions[index];
+    fmt::print("{},{},{},{},{},{},{},{}\n", layout.epoch, region.key, region.depth, region.owner,
+               escape_csv_field(layout.hosts[region.owner]), escape_csv_field(layout.hosts[region.replica]),
+               populations[index].agent_count, populations[index].ghost_count);
+  }
+}
+
+void print_statistics(RunReader& reader, const InspectArguments& /*arguments*/) {
+  fmt::print("{}\n", collect_run_statistics(reader).dump());
+}
+
+void add_inspect_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<InspectArguments>();
+  const auto add_command = [&](const char* name, const char* description, auto print) -> CLI::App& {
+    CLI::App& command = *app.add_subcommand(name, description);
+    add_run_argument(command, arguments->run);
+    return *command.callback([arguments, print] { print(*open_run(arguments->run), *arguments); });
+  };
+  add_command("digest", "Print the counts and the digest of each committed tick as CSV", print_digests);
+  CLI::App& read_command = add_command("read", "Print the agents of one tick as CSV", print_agents);
+  add_tick_option(read_command, arguments->tick);
+  add_box_option(read_command, arguments->box);
+  add_tick_option(add_command("regions", "Print the regions of one tick as CSV", print_regions),
+                  arguments->tick);
+  add_command("stats", "Print a run's commit times and resource use as JSON", print_statistics);
+}
+
+const CommandRegistration kRegistration(40, add_inspect_commands);
+
+}  // namespace
+}  // namespace throng

@@ -1,0 +1,55 @@
+#include "cli/read_options.h"
+
+#include <charconv>
+
+#include "cli/run_options.h"
+
+namespace throng {
+namespace {
+
+ScenarioBox parse_box(const std::string& text) {
+  const std::vector<std::string> fields = CLI::detail::split(text, ',');
+  ScenarioBox box{};
+  if (fields.size() != box.size()) throw InputError("--box={}: expected X0,Y0,Z0,X1,Y1,Z1", text);
+  for (size_t index = 0; index < box.size(); ++index) {
+    const std::string field = CLI::detail::trim_copy(fields[index]);
+    const auto [end, error] = std::from_chars(field.data(), field.data() + field.size(), box[index]);
+    if (error != std::errc() || end != field.data() + field.size()) {
+      throw InputError("--box={}: '{}' is not a number", text, fields[index]);
+    }
+    if (index >= 3 && !(box[index - 3] <= box[index])) {
+      throw InputError("--box={}: the lower bound {} must not exceed the upper bound {}", text,
+                       box[index - 3], box[index]);
+    }
+  }
+  return box;
+}
+
+}  // namespace
+
+void add_run_argument(CLI::App& command, std::string& run, const std::string& name) {
+  command.add_option(name, run, "A run's output directory, or http(s)://HOST:PORT/runs/ID")->required();
+}
+
+void add_tick_option(CLI::App& command, Tick& tick) {
+  command.add_option("--tick", tick, "A committed tick")->required()->transform(kWholeNumber);
+}
+
+void add_box_option(CLI::App& command, std::optional<ScenarioBox>& box) {
+  command
+      .add_option_function<std::string>(
+          "--box", [&box](const std::string& text) { box = parse_box(text); },
+          "Only agents in this half-open box, in scenario coordinates")
+      ->type_name("X0,Y0,Z0,X1,Y1,Z1");
+}
+
+std::vector<Entity> read_agents(RunReader& reader, const CoordinateConverter& converter, Tick tick,
+                                const std::optional<ScenarioBox>& box) {
+  std::vector<Entity> entities = reader.read_entities(tick, box ? converter.convert_box(*box) : kEverywhere);
+  std::erase_if(entities, [&](const Entity& entity) {
+    return !entity.is_agent() || (box && !converter.is_in_box(*box, entity.position));
+  });
+  return entities;
+}
+
+}  // namespace throng

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "query/run_reader.h"
+#include "scenario/coordinate_converter.h"
+
+// Arguments shared by the commands that read a run.
+
+namespace throng {
+
+/// Adds a required positional that names a run.
+void add_run_argument(CLI::App& command, std::string& run, const std::string& name = "RUN");
+
+/// Adds the required --tick.
+void add_tick_option(CLI::App& command, Tick& tick);
+
+/// Adds --box; `box` stays absent without it.
+void add_box_option(CLI::App& command, std::optional<ScenarioBox>& box);
+
+/// The agents of `tick` in `box`, sorted by ID.
+std::vector<Entity> read_agents(RunReader& reader, const CoordinateConverter& converter, Tick tick,
+                                const std::optional<ScenarioBox>& box);
+
+}  // namespace throng

@@ -1,0 +1,101 @@
+#include "query/evacuation_report.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace throng {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+void add_counts(std::vector<EventSeries>& series, Tick tick, const SparseCounts& counts) {
+  for (const auto& [index, count] : counts.get_entries()) series.at(index).add_events(tick, count);
+}
+
+Json convert_series(const EventSeries& series) {
+  return {{"count", series.get_count()},
+          {"first_time", convert_to_seconds(series.find_tick(1))},
+          {"last_time", convert_to_seconds(series.find_tick(std::max<uint64_t>(series.get_count(), 1)))}};
+}
+
+Json convert_named_series(const std::vector<std::string>& ids, const std::vector<EventSeries>& series) {
+  Json::object_t object;
+  for (size_t index = 0; index < ids.size(); ++index)
+    object.emplace_back(ids[index], convert_series(series[index]));
+  return object;
+}
+
+Json convert_evacuation_times(const EventSeries& removals, uint64_t scheduled_count) {
+  return {{"evacuation_time", convert_to_seconds(removals.find_tick(scheduled_count))},
+          {"evacuation_time_50", convert_to_seconds(removals.find_percentile_tick(scheduled_count, 50))},
+          {"evacuation_time_95", convert_to_seconds(removals.find_percentile_tick(scheduled_count, 95))}};
+}
+
+}  // namespace
+
+void EventSeries::add_events(Tick tick, uint64_t count) {
+  if (count > 0) steps_.push_back({tick, get_count() + count});
+}
+
+std::optional<Tick> EventSeries::find_tick(uint64_t count) const {
+  if (count == 0) return 0;
+  const auto step = std::ranges::lower_bound(steps_, count, {}, &Step::cumulative_count);
+  return step == steps_.end() ? std::nullopt : std::optional(step->tick);
+}
+
+std::optional<Tick> EventSeries::find_percentile_tick(uint64_t total_count, uint32_t percent) const {
+  return find_tick((total_count * percent + 99) / 100);
+}
+
+EvacuationReport build_evacuation_report(RunReader& reader) {
+  const RunProgress progress = reader.get_progress();
+  if (progress.committed_tick_count == 0) throw UnavailableError("the run has no committed tick yet");
+  const Catalog& catalog = reader.get_catalog();
+  EvacuationReport report{progress.committed_tick_count - 1, progress.is_finished};
+  for (const Catalog::Cohort& cohort : catalog.cohorts) report.scheduled_count += cohort.count;
+  report.exits.resize(catalog.exit_ids.size());
+  report.doors.resize(catalog.door_ids.size());
+  report.cohorts.resize(catalog.cohorts.size());
+  visit_summaries(reader, progress.committed_tick_count, [&](const TickSummary& summary) {
+    report.birth_count += summary.tally.birth_count;
+    report.remaining_count = summary.state.agent_count;
+    report.trapped_count = summary.tally.trapped_count;
+    report.removals.add_events(summary.tick, summary.tally.removal_count);
+    add_counts(report.exits, summary.tick, summary.tally.exit_counts);
+    add_counts(report.doors, summary.tick, summary.tally.door_counts);
+    add_counts(report.cohorts, summary.tick, summary.tally.cohort_removal_counts);
+  });
+  return report;
+}
+
+Json convert_to_seconds(std::optional<Tick> tick) {
+  return tick ? Json(static_cast<double>(*tick) / kTicksPerSecond) : Json();
+}
+
+Json convert_report_to_json(const EvacuationReport& report, RunReader& reader) {
+  const Catalog& catalog = reader.get_catalog();
+  Json document = {{"name", catalog.name},
+                   {"seed", reader.get_definition().seed},
+                   {"closures", reader.get_definition().added_closures},
+                   {"ticks", report.last_tick},
+                   {"finished", report.is_finished},
+                   {"birth_count", report.birth_count},
+                   {"unborn_count", report.scheduled_count - report.birth_count},
+                   {"removal_count", report.removals.get_count()},
+                   {"remaining_count", report.remaining_count},
+                   {"trapped_count", report.trapped_count}};
+  document.update(convert_evacuation_times(report.removals, report.scheduled_count));
+  document["exits"] = convert_named_series(catalog.exit_ids, report.exits);
+  document["doors"] = convert_named_series(catalog.door_ids, report.doors);
+  Json::object_t groups;
+  for (size_t index = 0; index < catalog.cohorts.size(); ++index) {
+    const auto& [id, count] = catalog.cohorts[index];
+    Json group = {{"agent_count", count}, {"removal_count", report.cohorts[index].get_count()}};
+    group.update(convert_evacuation_times(report.cohorts[index], count));
+    groups.emplace_back(id, std::move(group));
+  }
+  document["groups"] = std::move(groups);
+  return document;
+}
+
+}  // namespace throng

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "query/run_reader.h"
+
+namespace throng {
+
+/// Occurrences over time: removals at an exit, crossings of a door, or removals of a group.
+class EventSeries {
+ public:
+  struct Step {
+    Tick tick = 0;
+    /// Up to and including `tick`.
+    uint64_t cumulative_count = 0;
+  };
+
+  /// `tick` ascends from call to call.
+  void add_events(Tick tick, uint64_t count);
+
+  const std::vector<Step>& get_steps() const { return steps_; }
+  uint64_t get_count() const { return steps_.empty() ? 0 : steps_.back().cumulative_count; }
+  /// The first tick by which `count` events had occurred; absent if fewer occurred.
+  std::optional<Tick> find_tick(uint64_t count) const;
+  /// The first tick by which `percent` of `total_count` events had occurred.
+  std::optional<Tick> find_percentile_tick(uint64_t total_count, uint32_t percent) const;
+
+ private:
+  std::vector<Step> steps_;
+};
+
+/// The outcome of a run up to its last committed tick, from its history alone.
+struct EvacuationReport {
+  Tick last_tick = 0;
+  bool is_finished = false;
+  /// All agents of the scenario, born or not.
+  uint64_t scheduled_count = 0;
+  uint64_t birth_count = 0;
+  uint64_t remaining_count = 0;
+  uint64_t trapped_count = 0;
+  EventSeries removals;
+  /// Indexed like the catalog's lists.
+  std::vector<EventSeries> exits;
+  std::vector<EventSeries> doors;
+  std::vector<EventSeries> cohorts;
+
+  /// The tick of the last removal; absent while agents remain or are still to be born.
+  std::optional<Tick> get_evacuation_tick() const { return removals.find_tick(scheduled_count); }
+};
+
+/// Throws UnavailableError when no tick is committed.
+EvacuationReport build_evacuation_report(RunReader& reader);
+
+/// Seconds, or null.
+nlohmann::ordered_json convert_to_seconds(std::optional<Tick> tick);
+
+/// The output of `report --json`, except the list of trapped agents.
+nlohmann::ordered_json convert_report_to_json(const EvacuationReport& report, RunReader& reader);
+
+}  // namespace throng

@@ -1,0 +1,80 @@
+#include "query/run_statistics.h"
+
+#include <nlohmann/json.hpp>
+
+#include "model/model.h"
+#include "world/box_tree.h"
+
+namespace throng {
+
+nlohmann::ordered_json collect_run_statistics(RunReader& reader) {
+  const RunProgress progress = reader.get_progress();
+  std::vector<double> commit_seconds;
+  for (const CommitMark& commit : progress.commits) {
+    // Clocks of successive leaders may disagree, but commits never go back in time.
+    const double seconds =
+        std::max(static_cast<double>(commit.unix_time_us - progress.commits.front().unix_time_us) / 1e6,
+                 commit_seconds.empty() ? 0 : commit_seconds.back());
+    commit_seconds.resize(std::min(commit.tick + 1, progress.committed_tick_count), seconds);
+  }
+  TickSummary totals;
+  uint64_t agent_steps = 0;
+  std::vector<uint64_t> agent_counts;
+  std::vector<uint64_t> neighbor_counts;
+  visit_summaries(reader, progress.committed_tick_count, [&](const TickSummary& summary) {
+    if (!agent_counts.empty()) agent_steps += agent_counts.back();
+    agent_counts.push_back(summary.state.agent_count);
+    neighbor_counts.push_back(summary.tally.neighbor_count);
+    totals.tally.neighbor_count += summary.tally.neighbor_count;
+    totals.ghost_count += summary.ghost_count;
+    totals.ghost_bytes += summary.ghost_bytes;
+    totals.stored_bytes += summary.stored_bytes;
+  });
+  return {{"agent_steps", agent_steps},
+          {"cpu_seconds", progress.counters.cpu_seconds},
+          {"mean_neighbor_count",
+           static_cast<double>(totals.tally.neighbor_count) / std::max<double>(agent_steps, 1)},
+          {"recovery_count", progress.counters.recovery_count},
+          {"split_count", progress.counters.split_count},
+          {"merge_count", progress.counters.merge_count},
+          {"max_region_depth", progress.max_region_depth},
+          {"ghost_count", totals.ghost_count},
+          {"ghost_bytes", totals.ghost_bytes},
+          {"stored_bytes", totals.stored_bytes},
+          {"commit_seconds", commit_seconds},
+          {"agent_counts", agent_counts},
+          {"neighbor_counts", neighbor_counts}};
+}
+
+std::vector<RegionPopulation> count_region_populations(const Layout& layout,
+                                                       std::span<const Entity> entities) {
+  const std::vector<RegionPlacement>& regions = layout.regions;
+  std::vector<Box2> bands;
+  for (const RegionPlacement& region : regions) {
+    const Box3 band = region.box.get_grown(kInteractionRangeMm);
+    bands.push_back({{band.min.x, band.min.y}, {band.max.x, band.max.y}});
+  }
+  const std::vector<Box2> nodes = BoxTree::build_nodes(std::move(bands));
+  const BoxTree tree(nodes, regions.size());
+  std::vector<RegionPopulation> populations(regions.size());
+  std::vector<uint32_t> readers;
+  for (const Entity& entity : entities) {
+    if (!entity.is_agent()) continue;
+    const Point2 point{entity.position.x, entity.position.y};
+    NodeId owner = 0;
+    readers.clear();
+    tree.visit_items({point, point}, 0, regions.size(), [&](uint32_t index) {
+      if (regions[index].box.contains(entity.position)) {
+        owner = regions[index].owner;
+        ++populations[index].agent_count;
+      } else if (regions[index].box.get_grown(kInteractionRangeMm).contains(entity.position)) {
+        readers.push_back(index);
+      }
+    });
+    for (const uint32_t index : readers)
+      populations[index].ghost_count += regions[index].owner != owner ? 1 : 0;
+  }
+  return populations;
+}
+
+}  // namespace throng

@@ -1,0 +1,108 @@
+#include "storage/entity_codec.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "model/tally.h"
+
+namespace throng {
+namespace {
+
+Entity make_random_entity(std::mt19937& random, EntityId id) {
+  std::array<uint32_t, sizeof(Entity) / sizeof(uint32_t)> words{};
+  std::ranges::generate(words, std::ref(random));
+  auto entity = std::bit_cast<Entity>(words);
+  entity.id = id;
+  return entity;
+}
+
+/// Usually a smooth step; sometimes a sharp turn, or a change of any one byte but the ID's.
+Entity perturb_entity(std::mt19937& random, Entity entity) {
+  const int range = random() % 8 == 0 ? 600 : 17;
+  entity.vx = static_cast<int16_t>(entity.vx + static_cast<int>(random() % range) - range / 2);
+  entity.vy = static_cast<int16_t>(entity.vy + static_cast<int>(random() % range) - range / 2);
+  entity.position.x = static_cast<int32_t>(int64_t{entity.position.x} + entity.vx);
+  entity.position.y = static_cast<int32_t>(int64_t{entity.position.y} + entity.vy);
+  auto bytes = std::bit_cast<std::array<uint8_t, sizeof(Entity)>>(entity);
+  if (random() % 4 == 0) bytes[sizeof(EntityId) + random() % (bytes.size() - sizeof(EntityId))] = random();
+  return std::bit_cast<Entity>(bytes);
+}
+
+std::vector<Entity> sort_by_id(std::vector<Entity> entities) {
+  std::ranges::sort(entities, {}, &Entity::id);
+  return entities;
+}
+
+TEST(EntityCodec, SnapshotsPreserveEveryBitAndTheOrder) {
+  std::mt19937 random(1);
+  for (const size_t count : {0, 1, 2, 50, 5000}) {
+    std::vector<Entity> entities;
+    for (size_t index = 0; index < count; ++index) entities.push_back(make_random_entity(random, random()));
+    Bytes bytes;
+    encode_snapshot(entities, bytes);
+    ByteReader reader(bytes);
+    std::vector<Entity> decoded;
+    decode_snapshot(reader, decoded);
+    EXPECT_EQ(decoded, entities);
+    EXPECT_TRUE(reader.get_remaining().empty());
+  }
+}
+
+TEST(EntityCodec, StreamReproducesSetsWithArrivalsAndDepartures) {
+  std::mt19937 random(2);
+  EntityStreamEncoder encoder;
+  std::vector<Entity> entities;
+  std::vector<Entity> decoded;
+  EntityId next_id = 0;
+  for (int tick = 0; tick < 200; ++tick) {
+    std::erase_if(entities, [&](const Entity&) { return tick % 50 == 49 || random() % 20 == 0; });
+    for (Entity& entity : entities) entity = perturb_entity(random, entity);
+    for (uint32_t count = random() % (tick % 50 == 1 ? 3000 : 9); count > 0; --count) {
+      entities.push_back(make_random_entity(random, next_id++));
+    }
+    std::ranges::shuffle(entities, random);
+    Bytes bytes;
+    encoder.encode_set(entities, bytes);
+    ByteReader reader(bytes);
+    apply_delta(reader, decoded);
+    ASSERT_EQ(sort_by_id(decoded), sort_by_id(entities)) << "tick " << tick;
+    ASSERT_TRUE(reader.get_remaining().empty());
+  }
+}
+
+TEST(EntityCodec, EveryTruncationOfADeltaThrows) {
+  std::mt19937 random(3);
+  std::vector<Entity> previous;
+  std::vector<Entity> next;
+  for (EntityId id = 0; id < 400; ++id) {
+    previous.push_back(make_random_entity(random, id));
+    next.push_back(perturb_entity(random, previous.back()));
+  }
+  Bytes bytes;
+  encode_changes(previous, next, std::vector<uint32_t>{0, 7, 399}, bytes);
+  encode_snapshot(std::span(previous).first(1), bytes);
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    ByteReader reader(ByteSpan(bytes).first(size));
+    std::vector<Entity> entities = previous;
+    EXPECT_THROW(apply_delta(reader, entities), CorruptDataError) << size;
+  }
+}
+
+TEST(Digest, ChangesWithEveryBitOfAnEntityAndNotWithTheOrder) {
+  std::mt19937 random(4);
+  std::vector<Entity> entities = {make_random_entity(random, 1), make_random_entity(random, 2)};
+  const Hash128 digest = summarize_entities(entities).digest;
+  std::swap(entities[0], entities[1]);
+  EXPECT_EQ(summarize_entities(entities).digest, digest);
+  for (size_t bit = 0; bit < 8 * sizeof(Entity); ++bit) {
+    auto bytes = std::bit_cast<std::array<uint8_t, sizeof(Entity)>>(entities[0]);
+    bytes[bit / 8] ^= 1U << (bit % 8);
+    EXPECT_NE(summarize_entities(std::vector{std::bit_cast<Entity>(bytes), entities[1]}).digest, digest)
+        << bit;
+  }
+}
+
+}  // namespace
+}  // namespace throng

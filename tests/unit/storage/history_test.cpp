@@ -1,0 +1,72 @@
+#include "storage/history.h"
+
+#include <gtest/gtest.h>
+
+#include "storage/density.h"
+
+namespace throng {
+namespace {
+
+HistoryBatch make_batch(Generation generation, uint64_t sequence, Tick first_tick, Tick last_tick) {
+  HistoryBatch batch{generation, sequence};
+  for (Tick tick = first_tick; tick <= last_tick; ++tick)
+    batch.ticks.push_back({tick, generation, {.digest = {tick, 1}}});
+  batch.layouts.push_back({generation, first_tick, {{9, 4, kEverywhere, generation, 2}}, {{2, "host"}}});
+  return batch;
+}
+
+TEST(History, BatchesRoundTrip) {
+  HistoryBatch batch = make_batch(2, 5, 10, 12);
+  batch.ticks[0] = {10, 2, {1, 2, 3, {4, 5}}, {6, 7, 8, 9, 10, 11}, 12, 13, 14, 15};
+  batch.ticks[0].tally.exit_counts.add_count(70, 3);
+  batch.ticks[0].tally.exit_counts.add_count(2);
+  batch.ticks[0].tally.door_counts.add_count(1);
+  batch.ticks[0].tally.cohort_removal_counts.add_count(0, 4);
+  batch.layouts[0].regions.push_back({3, 1, {{-5, 6, 7}, {8, 9, 10}}, 7, 8});
+  batch.commits = {{9, 1234}};
+  batch.counters = {1.5, 2, 3, 4};
+  batch.final_tick = 0;
+  EXPECT_EQ(decode_history_batch(encode_history_batch(batch)), batch);
+}
+
+TEST(History, ALaterGenerationReplacesTicksAndOnlyMarkedTicksAreCommitted) {
+  HistoryBatch recomputed = make_batch(5, 0, 3, 4);
+  recomputed.commits = {{7, 0}};
+  const History history = assemble_history(std::vector{encode_history_batch(recomputed),
+                                                       encode_history_batch(make_batch(1, 2, 20, 21)),
+                                                       encode_history_batch(make_batch(1, 0, 0, 9))});
+  EXPECT_EQ(history.get_known_tick_count(), 10);
+  EXPECT_EQ(history.get_committed_tick_count(), 8);
+  EXPECT_FALSE(history.is_finished());
+  for (const auto& [tick, generation] : {std::pair(2, 1), {3, 5}, {4, 5}, {5, 1}}) {
+    EXPECT_EQ(history.get_layout(tick).epoch, generation);
+  }
+}
+
+TEST(History, RejectsAGapAndAnotherDigest) {
+  History history;
+  history.apply_batch(make_batch(1, 0, 0, 4));
+  EXPECT_THROW(history.apply_batch(make_batch(1, 1, 6, 7)), CorruptDataError);
+  HistoryBatch divergent = make_batch(2, 0, 3, 6);
+  ++divergent.ticks[1].state.digest.high;
+  EXPECT_THROW(history.apply_batch(divergent), CorruptDataError);
+  EXPECT_EQ(history.get_known_tick_count(), 5);
+}
+
+TEST(Density, PartsOfACellAddUpAcrossRecords) {
+  const DensityGrid grid{1000, 10, {0, 4000}};
+  const Entity vehicle{.flags = static_cast<uint8_t>(EntityKind::kVehicle)};
+  std::vector<DensityCell> cells;
+  decode_density(
+      encode_density(grid,
+                     std::vector<Entity>{{.position = {-1, 0, 1999}}, {.position = {0, 0, 0}}, vehicle}),
+      cells);
+  decode_density(encode_density(grid, std::vector<Entity>{{.position = {-1000, 999, 0}},
+                                                          {.position = {5, -1001, 2001}}}),
+                 cells);
+  merge_density_cells(cells);
+  EXPECT_EQ(cells, (std::vector<DensityCell>{{0, 0, -1, 2}, {0, 0, 0, 1}, {1, -2, 0, 1}}));
+}
+
+}  // namespace
+}  // namespace throng

@@ -1,0 +1,131 @@
+#include "storage/segment_store.h"
+
+#include <gmock/gmock.h>
+
+#include "model/tally.h"
+#include "storage/chain.h"
+#include "storage/entity_codec.h"
+#include "support/temporary_directory.h"
+
+namespace throng {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint64_t kRun = 7;
+constexpr Generation kGeneration = 3;
+constexpr uint64_t kRegion = 42;
+constexpr Tick kTickCount = 12;
+constexpr Tick kSnapshotInterval = 5;
+
+std::vector<Entity> make_state(Tick tick) {
+  return {{.id = 1, .position = {static_cast<int32_t>(100 * tick), 5, 0}, .vx = 100},
+          {.id = 2, .timer = tick}};
+}
+
+Bytes make_frame(Tick tick, uint64_t run = kRun) {
+  const std::vector<Entity> state = make_state(tick);
+  const bool is_snapshot = tick % kSnapshotInterval == 0;
+  Record record{{kRegion, is_snapshot ? RecordKind::kSnapshot : RecordKind::kDelta, 2,
+                 summarize_entities(state).digest}};
+  if (!is_snapshot) encode_changes(make_state(tick - 1), state, {}, record.payload);
+  encode_snapshot(is_snapshot ? state : std::vector<Entity>(), record.payload);
+  return encode_frame({run, kGeneration, 1, tick}, std::span(&record, 1));
+}
+
+class SegmentStoreTest : public testing::Test {
+ protected:
+  SegmentStore open_store() { return {get_system_file_system(), directory_.get_path(), kRun}; }
+
+  /// Stores all ticks, and returns the contents of the segment.
+  Bytes write_segment() {
+    SegmentStore store = open_store();
+    for (Tick tick = 0; tick < kTickCount; ++tick) store.append_frame(make_frame(tick));
+    store.sync_frames();
+    return get_system_file_system().read_file(segment_path_);
+  }
+
+  /// Checks that every tick that can be read is right, and returns how many can.
+  Tick count_readable_ticks() {
+    const SegmentStore store = open_store();
+    Tick count = 0;
+    for (Tick tick = 0; tick < kTickCount; ++tick) {
+      const std::vector<Frame> chain = store.read_chain({kGeneration, tick, kRegion});
+      if (chain.empty()) continue;
+      EXPECT_EQ(decode_chain(chain), make_state(tick));
+      ++count;
+    }
+    return count;
+  }
+
+  void overwrite_segment(ByteSpan bytes) {
+    get_system_file_system().remove_path(segment_path_);
+    get_system_file_system().create_file(segment_path_)->append_bytes(bytes);
+  }
+
+  TemporaryDirectory directory_;
+  std::filesystem::path segment_path_ = directory_.get_path() / "state-000001.segment";
+};
+
+TEST_F(SegmentStoreTest, ReadsEveryTickAfterReopening) {
+  write_segment();
+  EXPECT_EQ(count_readable_ticks(), kTickCount);
+  EXPECT_THAT(open_store().read_chain({kGeneration + 1, 0, kRegion}), IsEmpty());
+  EXPECT_THAT(open_store().read_chain({kGeneration, kTickCount, kRegion}), IsEmpty());
+}
+
+TEST_F(SegmentStoreTest, AFlippedBitLosesOnlyTheTicksUpToTheNextSnapshot) {
+  Bytes bytes = write_segment();
+  for (uint8_t& byte : bytes) {
+    byte ^= 0x10;
+    overwrite_segment(bytes);
+    byte ^= 0x10;
+    EXPECT_THAT(count_readable_ticks(),
+                testing::AllOf(testing::Lt(kTickCount), testing::Ge(kTickCount - kSnapshotInterval)));
+  }
+}
+
+TEST_F(SegmentStoreTest, TruncationKeepsTheCompleteFrames) {
+  const Bytes bytes = write_segment();
+  size_t frame_end = 0;
+  for (Tick tick = 0; tick < kTickCount; ++tick) {
+    frame_end += make_frame(tick).size();
+    overwrite_segment(ByteSpan(bytes).first(frame_end - 1));
+    EXPECT_EQ(count_readable_ticks(), tick);
+  }
+}
+
+TEST_F(SegmentStoreTest, SpansFollowAppendsInAnyOrder) {
+  SegmentStore store = open_store();
+  for (const Tick tick : {4, 6, 7, 10}) store.append_frame(make_frame(tick));
+  EXPECT_THAT(store.list_spans(), ElementsAre(RecordSpan{kGeneration, kRegion, 10, 10}));
+  for (const Tick tick : {5, 9, 8, 8}) store.append_frame(make_frame(tick));
+  EXPECT_THAT(store.list_spans(), ElementsAre(RecordSpan{kGeneration, kRegion, 5, 10}));
+}
+
+TEST_F(SegmentStoreTest, SpansOmitARecordThatFailedVerification) {
+  Bytes bytes = write_segment();
+  bytes[make_frame(0).size() + make_frame(1).size() - 1] ^= 1;
+  overwrite_segment(bytes);
+  SegmentStore store = open_store();
+  EXPECT_THAT(store.list_spans(), ElementsAre(RecordSpan{kGeneration, kRegion, 0, 11}));
+  EXPECT_THAT(store.read_chain({kGeneration, 3, kRegion}), IsEmpty());
+  EXPECT_THAT(store.list_spans(),
+              ElementsAre(RecordSpan{kGeneration, kRegion, 0, 0}, RecordSpan{kGeneration, kRegion, 5, 11}));
+  store.append_frame(make_frame(1));
+  EXPECT_THAT(store.list_spans(), ElementsAre(RecordSpan{kGeneration, kRegion, 0, 11}));
+  EXPECT_EQ(decode_chain(store.read_chain({kGeneration, 3, kRegion})), make_state(3));
+}
+
+TEST_F(SegmentStoreTest, RefusesDamagedFramesAndOtherRuns) {
+  SegmentStore store = open_store();
+  EXPECT_THROW(store.append_frame(make_frame(0, kRun + 1)), CorruptDataError);
+  Bytes frame = make_frame(0);
+  frame.back() ^= 1;
+  EXPECT_THROW(store.append_frame(frame), CorruptDataError);
+  EXPECT_THAT(store.list_frames(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace throng
