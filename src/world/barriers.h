@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "world/box_tree.h"
+#include "world/world_file.h"
+
+namespace throng {
+
+/// A mesh edge that can stop a body or a line of sight: a wall, a portal of a door, or a portal to another
+/// surface. Its cell is on its left.
+struct Barrier {
+  Point2 start;
+  Point2 end;
+  /// The index of the mesh edge; kNoIndex for a wall.
+  uint32_t portal_edge = 0;
+
+  Box2 get_box() const {
+    return {{std::min(start.x, end.x), std::min(start.y, end.y)},
+            {std::max(start.x, end.x), std::max(start.y, end.y)}};
+  }
+};
+
+/// The barriers of each surface, in the order of the mesh's edges.
+class BarrierIndex {
+ public:
+  static constexpr std::string_view kBarrierSection = "barriers";
+  static constexpr std::string_view kOffsetSection = "barrier_offsets";
+  static constexpr std::string_view kTreeSection = "barrier_tree";
+
+  explicit BarrierIndex(const WorldFile& file)
+      : barriers_(file.get_section<Barrier>(kBarrierSection)),
+        surface_offsets_(file.get_section<uint32_t>(kOffsetSection)),
+        tree_(file.get_section<Box2>(kTreeSection), barriers_.size()) {}
+
+  /// Calls `visit(barrier)`, in the stored order, for each barrier of `surface` whose box meets `box`.
+  template <typename Visitor>
+  void visit_barriers(uint32_t surface, const Box2& box, Visitor&& visit) const {
+    tree_.visit_items(box, surface_offsets_[surface], surface_offsets_[surface + 1],
+                      [&](uint32_t index) { visit(barriers_[index]); });
+  }
+
+ private:
+  std::span<const Barrier> barriers_;
+  std::span<const uint32_t> surface_offsets_;
+  BoxTree tree_;
+};
+
+}  // namespace throng
