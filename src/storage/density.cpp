@@ -17,7 +17,7 @@ struct Resolution {
 
 /// Keeps the number of cells that a report reads within tens of millions.
 constexpr std::array<Resolution, 4> kResolutions = {
-    {{20'000, 1000, 10}, {500'000, 2000, 50}, {8'000'000, 4000, 100}, {UINT64_MAX, 8000, 200}}};
+    {{50'000, 2000, 10}, {500'000, 2000, 50}, {8'000'000, 4000, 100}, {UINT64_MAX, 8000, 200}}};
 
 constexpr size_t kMaxColumnSize = 1 << 28;
 
