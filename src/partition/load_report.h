@@ -1,16 +1,22 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/types.h"
-#include "spatial/octree.h"
+#include "partition/region_map.h"
 
 namespace throng {
 
 /// A node reports its load once in this many ticks.
 inline constexpr Tick kLoadReportIntervalTicks = 5;
+
+/// The counted work of one step of a region, in approximate nanoseconds of one core (docs/partitioning.md).
+constexpr uint64_t compute_step_cost(uint64_t entity_count, uint64_t ghost_count, uint64_t candidate_count) {
+  return 1000 + 80 * entity_count + 20 * ghost_count + candidate_count / 3;
+}
 
 struct CellCount {
   CellKey key = kRootKey;
@@ -44,6 +50,10 @@ struct LoadReport {
 
   bool operator==(const LoadReport&) const = default;
 };
+
+/// RegionLoad::proposed_cells for the entities at `positions` in `cell`; reorders `positions`.
+std::vector<CellCount> propose_split(const OctreeCell& cell, const SplitRule& rule,
+                                     std::span<Point3> positions);
 
 Bytes encode_load_report(const LoadReport& report);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "model/model.h"
@@ -14,11 +15,25 @@ struct Peers {
   std::vector<NodeId> senders;
 };
 
+/// How far an entity of a region moves in one step.
+constexpr int32_t get_max_displacement(bool is_near_lanes, const Reach& reach) {
+  return std::max(reach.max_displacement_mm, is_near_lanes ? reach.max_wide_displacement_mm : 0);
+}
+
+/// How far away an entity is read: `is_wide` if it is wide and its reader's region is near lanes.
+constexpr int32_t get_read_range(bool is_wide, const Reach& reach) {
+  return std::max(kInteractionRangeMm, is_wide ? reach.wide_range_mm : 0);
+}
+
 /// Whether an entity that `source` owns at one tick can be owned or read by `target` at the next.
 bool can_reach_region(const Region& source, const Region& target, const Reach& reach);
 
 /// The ascending indices of the regions of `target_map` that `source` can reach.
 std::vector<uint32_t> find_target_regions(const Region& source, const RegionMap& target_map,
+                                          const Reach& reach);
+
+/// The ascending indices of the regions of `source_map` that can reach `target`.
+std::vector<uint32_t> find_source_regions(const RegionMap& source_map, const Region& target,
                                           const Reach& reach);
 
 /// The peers of `node` in the exchange of a tick under `target_map` that follows a tick under `source_map`.

@@ -15,6 +15,8 @@ struct PlannerNode {
   NodeId id = 0;
   std::string host;
   uint32_t thread_count = 1;
+
+  bool operator==(const PlannerNode&) const = default;
 };
 
 struct PlannerOptions {

@@ -30,8 +30,12 @@ struct SplitRule {
   /// Regions with more entities split.
   uint32_t threshold = 0;
   /// No split produces a narrower cell.
-  int32_t min_side_mm = 0;
+  int32_t min_side_mm = 2048;
 
+  bool can_split(const OctreeCell& cell) const { return cell.get_side_mm() / 2 >= min_side_mm; }
+  bool should_split(const OctreeCell& cell, uint64_t entity_count) const {
+    return entity_count > threshold && can_split(cell);
+  }
   bool operator==(const SplitRule&) const = default;
 };
 

@@ -9,17 +9,10 @@
 #include "model/model.h"
 #include "partition/load_report.h"
 #include "partition/region_map.h"
+#include "shard/entity_exchange.h"
 #include "storage/frame.h"
 
 namespace throng {
-
-/// The entities that one node sends to another in one tick. Each is a delta against the previous tick's, so
-/// it must be delivered exactly once, to the same tick of the same generation.
-struct PeerMessage {
-  /// The receiver of an outgoing message, or the sender of an incoming one.
-  NodeId peer = 0;
-  Bytes payload;
-};
 
 struct Exchange {
   Tick tick = 0;

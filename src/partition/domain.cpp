@@ -1,0 +1,53 @@
+#include "partition/domain.h"
+
+#include <algorithm>
+
+#include "partition/peers.h"
+
+namespace throng {
+namespace {
+
+/// Covers the rounding of positions to millimetres.
+constexpr int32_t kMarginMm = 16;
+
+class ModelDomain final : public Domain {
+ public:
+  explicit ModelDomain(const Model& model) : model_(model) {}
+
+  Box3 get_bounds() const override { return model_.get_world().get_bounds(); }
+
+  Box3 clip_box(const Box3& box) const override {
+    if (model_.is_near_lanes(box)) return box.get_intersection(get_bounds());
+    Box3 clipped = kEmptyBox;
+    const Mesh& mesh = model_.get_world().get_mesh();
+    const Box2 footprint = Box2{{box.min.x, box.min.y}, {box.max.x, box.max.y}}.get_grown(kMarginMm);
+    mesh.cell_tree.visit_items(footprint, 0, mesh.cells.size(), [&](uint32_t cell) {
+      const Box2& outline = mesh.cell_tree.get_item_box(cell);
+      const Surface& surface = mesh.surfaces[mesh.cells[cell].surface];
+      const auto [low, high] = std::minmax(surface.from_elevation_mm, surface.to_elevation_mm);
+      const Box3 cell_box = {{outline.min.x, outline.min.y, low}, {outline.max.x, outline.max.y, high}};
+      const Box3 part = cell_box.get_grown(kMarginMm).get_intersection(box);
+      if (!part.is_empty()) clipped = clipped.get_union(part);
+    });
+    return clipped;
+  }
+
+  bool is_near_lanes(const Box3& bounds) const override {
+    return model_.is_near_lanes(bounds.get_grown(get_max_displacement(true, model_.get_reach())));
+  }
+
+  std::vector<PopulationBlock> estimate_initial_population() const override {
+    return model_.estimate_initial_population();
+  }
+
+ private:
+  const Model& model_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Domain> make_domain(const Model& model) {
+  return std::make_shared<const ModelDomain>(model);
+}
+
+}  // namespace throng

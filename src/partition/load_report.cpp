@@ -1,0 +1,73 @@
+#include "partition/load_report.h"
+
+#include <algorithm>
+
+namespace throng {
+namespace {
+
+void append_proposed_cells(const OctreeCell& cell, const SplitRule& rule, std::span<Point3> positions,
+                           std::vector<CellCount>& cells) {
+  if (positions.empty()) return;
+  if (!rule.should_split(cell, positions.size())) {
+    cells.push_back({cell.key, static_cast<uint32_t>(positions.size())});
+    return;
+  }
+  for (uint32_t rank = 0; rank < cell.get_child_count(); ++rank) {
+    const OctreeCell child = cell.get_child(rank);
+    const size_t outside_count = std::ranges::partition(positions, [&](const Point3& point) {
+                                   return child.box.contains(point);
+                                 }).size();
+    append_proposed_cells(child, rule, positions.first(positions.size() - outside_count), cells);
+    positions = positions.last(outside_count);
+  }
+}
+
+uint32_t read_count(ByteReader& reader) {
+  return static_cast<uint32_t>(reader.read_varint());
+}
+
+}  // namespace
+
+std::vector<CellCount> propose_split(const OctreeCell& cell, const SplitRule& rule,
+                                     std::span<Point3> positions) {
+  std::vector<CellCount> cells;
+  if (rule.should_split(cell, positions.size())) append_proposed_cells(cell, rule, positions, cells);
+  return cells;
+}
+
+Bytes encode_load_report(const LoadReport& report) {
+  Bytes output;
+  append_varint(output, report.node);
+  append_varint(output, report.tick);
+  append_varint(output, report.completed_cost);
+  append_varint(output, report.busy_time_us);
+  append_varint(output, report.regions.size());
+  for (const RegionLoad& region : report.regions) {
+    append_value(output, region.key);
+    append_varint(output, region.entity_count);
+    append_varint(output, region.ghost_count);
+    append_varint(output, region.cost);
+    append_varint(output, region.proposed_cells.size());
+    for (const CellCount& cell : region.proposed_cells) {
+      append_value(output, cell.key);
+      append_varint(output, cell.entity_count);
+    }
+  }
+  return output;
+}
+
+LoadReport decode_load_report(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  LoadReport report = {read_count(reader), read_count(reader), reader.read_varint(), reader.read_varint()};
+  for (uint64_t region_count = reader.read_varint(); region_count > 0; --region_count) {
+    RegionLoad region = {reader.read_value<CellKey>(), read_count(reader), read_count(reader),
+                         reader.read_varint()};
+    for (uint64_t cell_count = reader.read_varint(); cell_count > 0; --cell_count) {
+      region.proposed_cells.push_back({reader.read_value<CellKey>(), read_count(reader)});
+    }
+    report.regions.push_back(std::move(region));
+  }
+  return report;
+}
+
+}  // namespace throng

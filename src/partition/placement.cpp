@@ -1,0 +1,226 @@
+#include "partition/placement.h"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+#include <utility>
+
+#include "base/types.h"
+
+namespace throng {
+namespace {
+
+/// A new placement may exceed the best imbalance by the slack, so that most cuts stay where they are, and is
+/// replaced once it exceeds it by twice the slack. The slack grows with the coarseness of the regions.
+constexpr double kMinSlack = 0.02;
+constexpr double kMaxSlack = 0.06;
+/// A node leaves its range when the nodes before it lack this fraction of its share.
+constexpr double kRelocationDeficit = 0.75;
+
+/// A node in curve order, and the region index at which its current range ends; kNoIndex for a newcomer.
+struct Range {
+  uint32_t node = 0;
+  uint32_t end = kNoIndex;
+};
+
+double sum_values(std::span<const double> values) {
+  return std::accumulate(values.begin(), values.end(), 0.0);
+}
+
+/// Cuts the curve into one range per node.
+class CurveCutter {
+ public:
+  explicit CurveCutter(const PlacementProblem& problem)
+      : problem_(problem), prefix_(problem.costs.size() + 1) {
+    std::partial_sum(problem.costs.begin(), problem.costs.end(), prefix_.begin() + 1);
+    const double step_time = prefix_.back() / sum_values(problem.speeds);
+    for (const double speed : problem.speeds) shares_.push_back(speed * step_time);
+  }
+
+  /// The costliest run of regions of each node that has one, in curve order.
+  std::vector<Range> list_current_ranges() const {
+    std::vector<std::pair<double, uint32_t>> best_runs(shares_.size(), {0, kNoIndex});
+    const std::vector<uint32_t>& owners = problem_.owners;
+    for (uint32_t begin = 0, end = 1; end <= owners.size(); ++end) {
+      if (end < owners.size() && owners[end] == owners[begin]) continue;
+      if (const uint32_t node = owners[begin]; node != kNoIndex) {
+        best_runs[node] = std::max(best_runs[node], {prefix_[end] - prefix_[begin], end});
+      }
+      begin = end;
+    }
+    std::vector<Range> ranges;
+    for (uint32_t node = 0; node < best_runs.size(); ++node) {
+      if (best_runs[node].second != kNoIndex) ranges.push_back({node, best_runs[node].second});
+    }
+    std::ranges::sort(ranges, {}, &Range::end);
+    return ranges;
+  }
+
+  /// `ranges` without the nodes that their part of the curve no longer needs.
+  std::vector<Range> remove_surplus_nodes(std::span<const Range> ranges) const {
+    const double mean_share = prefix_.back() / static_cast<double>(shares_.size());
+    std::vector<Range> kept;
+    double covered_cost = 0;
+    for (const Range& range : ranges) {
+      const double share = shares_[range.node];
+      if (covered_cost + share - prefix_[range.end] > kRelocationDeficit * share) continue;
+      kept.push_back(range);
+      covered_cost += share;
+      while (prefix_[range.end] - covered_cost > mean_share / 2) covered_cost += mean_share;
+    }
+    return kept;
+  }
+
+  /// `ranges` with all other nodes inserted where the cost exceeds the shares.
+  std::vector<Range> insert_remaining_nodes(std::span<const Range> ranges) const {
+    std::vector<bool> has_range(shares_.size());
+    for (const Range& range : ranges) has_range[range.node] = true;
+    std::vector<Range> order;
+    double covered_cost = 0;
+    uint32_t node = 0;
+    const auto insert_nodes = [&](double cost) {
+      for (; node < shares_.size() && (has_range[node] || cost - covered_cost > shares_[node] / 2); ++node) {
+        if (has_range[node]) continue;
+        order.push_back({node});
+        covered_cost += shares_[node];
+      }
+    };
+    for (const Range& range : ranges) {
+      order.push_back(range);
+      covered_cost += shares_[range.node];
+      insert_nodes(prefix_[range.end]);
+    }
+    insert_nodes(2 * prefix_.back());
+    return order;
+  }
+
+  /// The least imbalance with the nodes in `order`, within 0.2%.
+  double find_best_imbalance(std::span<const Range> order) const {
+    const auto is_feasible = [&](double imbalance) {
+      return find_earliest_starts(order, imbalance).front() == 0;
+    };
+    double low = 1;
+    double high = 1.25;
+    while (!is_feasible(high)) low = std::exchange(high, 2 * high);
+    while (high > 1.002 * low) {
+      const double middle = (low + high) / 2;
+      (is_feasible(middle) ? high : low) = middle;
+    }
+    return high;
+  }
+
+  /// The owners that keep each cut nearest to its current position, within a feasible `imbalance`.
+  std::vector<uint32_t> cut_curve(std::span<const Range> order, double imbalance) const {
+    const std::vector<uint32_t> earliest_starts = find_earliest_starts(order, imbalance);
+    std::vector<uint32_t> owners;
+    double covered_cost = 0;
+    for (size_t rank = 0; rank < order.size(); ++rank) {
+      const auto [node, current_end] = order[rank];
+      const auto start = static_cast<uint32_t>(owners.size());
+      covered_cost += shares_[node];
+      const uint32_t preferred_end = current_end != kNoIndex ? current_end : find_last_end(covered_cost);
+      const uint32_t last_end = find_last_end(prefix_[start] + imbalance * shares_[node]);
+      owners.resize(std::max({start, earliest_starts[rank + 1], std::min(preferred_end, last_end)}), node);
+      if (current_end != kNoIndex) covered_cost = prefix_[owners.size()];
+    }
+    return owners;
+  }
+
+ private:
+  /// The number of leading regions that cost at most `cost`.
+  uint32_t find_last_end(double cost) const {
+    return std::ranges::upper_bound(prefix_, cost) - prefix_.begin() - 1;
+  }
+
+  /// For each rank, the least region index from which the nodes of that rank and above can cover the rest.
+  std::vector<uint32_t> find_earliest_starts(std::span<const Range> order, double imbalance) const {
+    std::vector<uint32_t> starts(order.size() + 1, problem_.costs.size());
+    for (size_t rank = order.size(); rank-- > 0;) {
+      uint32_t start = starts[rank + 1];
+      const double least_prefix = prefix_[start] - imbalance * shares_[order[rank].node];
+      while (start > 0 && prefix_[start - 1] >= least_prefix) --start;
+      starts[rank] = start;
+    }
+    return starts;
+  }
+
+  const PlacementProblem& problem_;
+  /// The cost of the regions before each index.
+  std::vector<double> prefix_;
+  /// Each node's cost in a perfect balance.
+  std::vector<double> shares_;
+};
+
+double compute_moved_cost(const PlacementProblem& problem, std::span<const uint32_t> owners) {
+  double cost = 0;
+  for (size_t index = 0; index < owners.size(); ++index) {
+    if (owners[index] != problem.owners[index]) cost += problem.costs[index];
+  }
+  return cost;
+}
+
+}  // namespace
+
+double compute_imbalance(const PlacementProblem& problem, std::span<const uint32_t> owners) {
+  std::vector<double> step_times(problem.speeds.size());
+  for (size_t index = 0; index < owners.size(); ++index) {
+    step_times[owners[index]] += problem.costs[index] / problem.speeds[owners[index]];
+  }
+  return std::ranges::max(step_times) * sum_values(problem.speeds) / sum_values(problem.costs);
+}
+
+std::vector<uint32_t> place_regions(const PlacementProblem& problem) {
+  if (problem.costs.empty()) return {};
+  const CurveCutter cutter(problem);
+  const std::vector<Range> current = cutter.list_current_ranges();
+  const std::vector<Range> orders[] = {cutter.insert_remaining_nodes(current),
+                                       cutter.insert_remaining_nodes(cutter.remove_surplus_nodes(current))};
+  const double best_imbalances[] = {cutter.find_best_imbalance(orders[0]),
+                                    cutter.find_best_imbalance(orders[1])};
+  const double best_imbalance = std::ranges::min(best_imbalances);
+  const double slack = std::clamp(best_imbalance - 1, kMinSlack, kMaxSlack);
+  if (std::ranges::count(problem.owners, kNoIndex) == 0 &&
+      compute_imbalance(problem, problem.owners) <= best_imbalance * (1 + 2 * slack)) {
+    return problem.owners;
+  }
+  const double imbalance = best_imbalance * (1 + slack);
+  std::vector<uint32_t> best_owners;
+  for (size_t index = 0; index < std::size(orders); ++index) {
+    if (best_imbalances[index] > imbalance) continue;
+    std::vector<uint32_t> owners = cutter.cut_curve(orders[index], imbalance);
+    if (best_owners.empty() ||
+        compute_moved_cost(problem, owners) < compute_moved_cost(problem, best_owners)) {
+      best_owners = std::move(owners);
+    }
+  }
+  return best_owners;
+}
+
+std::vector<uint32_t> assign_replicas(std::span<const uint32_t> hosts, std::vector<uint32_t> replicas) {
+  std::vector<uint32_t> owner_counts(hosts.size());
+  for (uint32_t node = 0; node < hosts.size(); ++node) {
+    if (replicas[node] != kNoIndex && hosts[replicas[node]] == hosts[node]) replicas[node] = kNoIndex;
+    if (replicas[node] != kNoIndex) ++owner_counts[replicas[node]];
+  }
+  // Taking the least used node with the lowest index pairs up whole hosts, which keeps the copysets few.
+  std::set<std::pair<uint32_t, uint32_t>> candidates;
+  for (uint32_t node = 0; node < hosts.size(); ++node) candidates.emplace(owner_counts[node], node);
+  const auto add_owners = [&](uint32_t replica, int count) {
+    candidates.erase({owner_counts[replica], replica});
+    candidates.emplace(owner_counts[replica] += count, replica);
+  };
+  for (const bool is_rebalancing : {false, true}) {
+    for (uint32_t node = 0; node < hosts.size(); ++node) {
+      if (!is_rebalancing && replicas[node] != kNoIndex) continue;
+      const auto [owner_count, replica] = *std::ranges::find_if(
+          candidates, [&](const auto& entry) { return hosts[entry.second] != hosts[node]; });
+      if (is_rebalancing && owner_counts[replicas[node]] < owner_count + 2) continue;
+      if (is_rebalancing) add_owners(replicas[node], -1);
+      add_owners(replica, 1);
+      replicas[node] = replica;
+    }
+  }
+  return replicas;
+}
+
+}  // namespace throng

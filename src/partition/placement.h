@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace throng {
+
+/// Regions in curve order, and nodes by index. A node's step time is its regions' cost over its speed.
+struct PlacementProblem {
+  /// Per region; positive.
+  std::vector<double> costs;
+  /// Per region: the current owner, or kNoIndex.
+  std::vector<uint32_t> owners;
+  /// Per node; positive.
+  std::vector<double> speeds;
+};
+
+/// The longest step time of a node over that of a perfect balance; every region has an owner in `owners`.
+double compute_imbalance(const PlacementProblem& problem, std::span<const uint32_t> owners);
+
+/// The owner of each region. The current owners are kept if each region has one and no placement is clearly
+/// better. Otherwise each node gets one range of the curve, as close to its current range as the balance
+/// allows.
+std::vector<uint32_t> place_regions(const PlacementProblem& problem);
+
+/// The node that stores the second copies of each node's regions, on another host. Keeps the entries of
+/// `replicas` (kNoIndex for none) while they are evenly spread. `hosts` is sorted, with two values or more.
+std::vector<uint32_t> assign_replicas(std::span<const uint32_t> hosts, std::vector<uint32_t> replicas);
+
+}  // namespace throng

@@ -1,0 +1,270 @@
+#include "partition/planner.h"
+
+#include <algorithm>
+#include <tuple>
+#include <unordered_map>
+#include <utility>
+
+#include "base/hash.h"
+#include "partition/placement.h"
+#include "partition/region_tree.h"
+#include "partition/speed_estimator.h"
+
+namespace throng {
+namespace {
+
+/// The adaptive split threshold: regions fit a core's L2 cache, and each thread gets several.
+constexpr uint32_t kMaxAdaptiveThreshold = 8192;
+constexpr uint32_t kMinAdaptiveThreshold = 512;
+constexpr uint32_t kRegionsPerThread = 4;
+/// Up to this population, an exchange costs more than a second thread gains.
+constexpr uint32_t kSingleRegionPopulation = 2048;
+/// The adaptive threshold follows its target only when they differ by this ratio.
+constexpr double kThresholdChangeRatio = 1.3;
+constexpr uint32_t kSplitToMergeRatio = 3;
+constexpr int32_t kAdaptiveMinSideMm = 8192;
+constexpr Tick kPlanIntervalTicks = kLoadReportIntervalTicks;
+/// A moderate imbalance is corrected at most once in this time; a severe one at once.
+constexpr Tick kRebalanceIntervalTicks = 40;
+constexpr double kSevereImbalance = 1.5;
+
+/// The nodes of a plan, ordered by host so that neighbours on the curve tend to share one.
+class NodeTable {
+ public:
+  NodeTable() = default;
+
+  explicit NodeTable(std::span<const PlannerNode> nodes) : nodes_(nodes.begin(), nodes.end()) {
+    std::ranges::sort(nodes_, {}, [](const PlannerNode& node) { return std::tie(node.host, node.id); });
+    for (const PlannerNode& node : nodes_) {
+      const auto index = static_cast<uint32_t>(hosts_.size());
+      hosts_.push_back(index > 0 && nodes_[index - 1].host == node.host ? hosts_.back() : index);
+      indices_[node.id] = index;
+      thread_count_ += node.thread_count;
+    }
+    if (hosts_.empty() || hosts_.back() == 0) {
+      throw UnavailableError("a run needs nodes on at least 2 hosts, but its {} nodes are on fewer",
+                             nodes.size());
+    }
+  }
+
+  const std::vector<PlannerNode>& get_nodes() const { return nodes_; }
+  const std::vector<uint32_t>& get_hosts() const { return hosts_; }
+  uint64_t get_thread_count() const { return thread_count_; }
+
+  uint32_t find_index(NodeId node) const {
+    const auto entry = indices_.find(node);
+    return entry == indices_.end() ? kNoIndex : entry->second;
+  }
+
+ private:
+  std::vector<PlannerNode> nodes_;
+  std::vector<uint32_t> hosts_;
+  std::unordered_map<NodeId, uint32_t> indices_;
+  uint64_t thread_count_ = 0;
+};
+
+}  // namespace
+
+struct Planner::State {
+  std::shared_ptr<const Domain> domain;
+  PlannerOptions options;
+  RegionTree tree{domain};
+  SplitRule split_rule;
+  /// As last given, and as a table.
+  std::vector<PlannerNode> given_nodes;
+  NodeTable node_table;
+  std::unordered_map<NodeId, SpeedEstimator> speeds;
+  std::unordered_map<NodeId, NodeId> replicas;
+  RegionMapPointer map;
+  Tick plan_tick = 0;
+  Tick rebalance_tick = 0;
+  uint64_t random_counter = 0;
+
+  /// Returns whether the nodes differ from the previous ones.
+  bool set_nodes(std::span<const PlannerNode> nodes) {
+    if (!nodes.empty() && std::ranges::equal(nodes, given_nodes)) return false;
+    node_table = NodeTable(nodes);
+    given_nodes.assign(nodes.begin(), nodes.end());
+    return true;
+  }
+
+  bool has_all_loads() { return std::ranges::all_of(tree.get_leaves(), &Leaf::has_load); }
+
+  void update_split_rule(uint64_t population) {
+    if (options.split_threshold > 0) {
+      split_rule = {options.split_threshold};
+      return;
+    }
+    uint64_t target = population / (kRegionsPerThread * node_table.get_thread_count());
+    target = std::clamp<uint64_t>(target, kMinAdaptiveThreshold, kMaxAdaptiveThreshold);
+    if (population <= kSingleRegionPopulation) target = kSingleRegionPopulation;
+    target = std::clamp<uint64_t>(uint64_t{kSplitToMergeRatio} * options.merge_threshold, target, UINT32_MAX);
+    const auto [low, high] = std::minmax<double>({static_cast<double>(target), 1.0 * split_rule.threshold});
+    if (high > kThresholdChangeRatio * low) split_rule = {static_cast<uint32_t>(target), kAdaptiveMinSideMm};
+  }
+
+  void create_tree() {
+    const std::vector<PopulationBlock> blocks = domain->estimate_initial_population();
+    uint64_t population = 0;
+    for (const PopulationBlock& block : blocks) population += block.count;
+    update_split_rule(population);
+    tree.create_leaves(blocks, split_rule);
+  }
+
+  size_t draw_index(size_t count) { return mix_bits(++random_counter) % count; }
+
+  /// Prefers leaves with entities.
+  CellKey draw_leaf_key() {
+    const std::vector<Leaf>& leaves = tree.get_leaves();
+    const Leaf& first = leaves[draw_index(leaves.size())];
+    const Leaf& second = leaves[draw_index(leaves.size())];
+    return (first.entity_count >= second.entity_count ? first : second).region.key;
+  }
+
+  bool update_tree(Tick tick) {
+    uint64_t population = 0;
+    for (const Leaf& leaf : tree.get_leaves()) population += leaf.entity_count;
+    update_split_rule(population);
+    const uint32_t default_merge_threshold = std::max(1U, split_rule.threshold / kSplitToMergeRatio);
+    TreeUpdate update = {tick, split_rule,
+                         options.merge_threshold > 0 ? options.merge_threshold : default_merge_threshold};
+    if (options.is_change_forced) {
+      update.forced_split_key = draw_leaf_key();
+      const CellKey key = draw_leaf_key();
+      if (key != kRootKey && draw_index(2) == 0) update.forced_merge_key = get_parent_key(key);
+    }
+    return tree.update_leaves(update) || split_rule != map->get_split_rule();
+  }
+
+  /// A node without a measurement has the median speed per thread.
+  std::vector<double> estimate_speeds() {
+    std::vector<double> node_speeds;
+    std::vector<double> thread_speeds;
+    for (const PlannerNode& node : node_table.get_nodes()) {
+      node_speeds.push_back(speeds[node.id].get_speed(plan_tick).value_or(0));
+      if (node_speeds.back() > 0) thread_speeds.push_back(node_speeds.back() / node.thread_count);
+    }
+    std::ranges::sort(thread_speeds);
+    const double median = thread_speeds.empty() ? 1 : thread_speeds[thread_speeds.size() / 2];
+    for (size_t index = 0; index < node_speeds.size(); ++index) {
+      if (node_speeds[index] == 0) node_speeds[index] = median * node_table.get_nodes()[index].thread_count;
+    }
+    return node_speeds;
+  }
+
+  /// A region without a load is assumed to cost an equal part of an average node's share.
+  PlacementProblem describe_placement() {
+    std::unordered_map<NodeId, uint32_t> region_counts;
+    double known_cost = 0;
+    for (const Leaf& leaf : tree.get_leaves()) {
+      ++region_counts[leaf.region.owner];
+      known_cost += leaf.cost;
+    }
+    const double node_cost = std::max(1.0, known_cost / static_cast<double>(region_counts.size()));
+    PlacementProblem problem = {.speeds = estimate_speeds()};
+    for (const Leaf& leaf : tree.get_leaves()) {
+      problem.costs.push_back(leaf.has_load ? leaf.cost : node_cost / region_counts[leaf.region.owner]);
+      problem.owners.push_back(node_table.find_index(leaf.region.owner));
+    }
+    return problem;
+  }
+
+  /// Returns whether any owner changed.
+  bool update_owners(bool is_urgent) {
+    const PlacementProblem problem = describe_placement();
+    const bool is_due = is_urgent || plan_tick >= rebalance_tick + kRebalanceIntervalTicks;
+    if (!is_due && compute_imbalance(problem, problem.owners) < kSevereImbalance) return false;
+    const std::vector<uint32_t> owners = place_regions(problem);
+    if (owners == problem.owners) return false;
+    for (size_t index = 0; index < owners.size(); ++index) {
+      tree.get_leaves()[index].region.owner = node_table.get_nodes()[owners[index]].id;
+    }
+    rebalance_tick = plan_tick;
+    return true;
+  }
+
+  void update_replicas() {
+    const std::vector<PlannerNode>& nodes = node_table.get_nodes();
+    std::vector<uint32_t> indices;
+    for (const PlannerNode& node : nodes) {
+      indices.push_back(replicas.contains(node.id) ? node_table.find_index(replicas[node.id]) : kNoIndex);
+    }
+    indices = assign_replicas(node_table.get_hosts(), std::move(indices));
+    for (size_t index = 0; index < nodes.size(); ++index)
+      replicas[nodes[index].id] = nodes[indices[index]].id;
+  }
+
+  void force_moves() {
+    const std::vector<PlannerNode>& nodes = node_table.get_nodes();
+    for (Leaf& leaf : tree.get_leaves()) {
+      if (draw_index(4) == 0) leaf.region.owner = nodes[draw_index(nodes.size())].id;
+    }
+    replicas[nodes[draw_index(nodes.size())].id] = nodes[draw_index(nodes.size())].id;
+  }
+
+  RegionMapPointer publish_map() {
+    std::vector<Region> regions;
+    regions.reserve(tree.get_leaves().size());
+    for (Leaf& leaf : tree.get_leaves()) {
+      leaf.region.replica = replicas.at(leaf.region.owner);
+      regions.push_back(leaf.region);
+    }
+    map = std::make_shared<const RegionMap>(domain->get_bounds(), split_rule, std::move(regions));
+    return map;
+  }
+
+  RegionMapPointer place_first_map() {
+    update_owners(true);
+    update_replicas();
+    return publish_map();
+  }
+};
+
+Planner::Planner(std::shared_ptr<const Domain> domain, PlannerOptions options)
+    : state_(new State{std::move(domain), options}) {
+  if (options.split_threshold > 0 && options.merge_threshold >= options.split_threshold) {
+    throw InputError("the merge threshold ({}) must be below the split threshold ({})",
+                     options.merge_threshold, options.split_threshold);
+  }
+}
+
+Planner::~Planner() = default;
+
+RegionMapPointer Planner::plan_initial_map(std::span<const PlannerNode> nodes) {
+  state_->set_nodes(nodes);
+  state_->create_tree();
+  return state_->place_first_map();
+}
+
+RegionMapPointer Planner::plan_recovery_map(const RegionMap& stored_map, std::span<const PlannerNode> nodes) {
+  State& state = *state_;
+  state.set_nodes(nodes);
+  if (!state.tree.restore_leaves(stored_map)) return plan_initial_map(nodes);
+  // Until the population is known, assume one that causes no split proposals beyond the necessary.
+  if (state.split_rule.threshold == 0) state.update_split_rule(UINT32_MAX);
+  for (const Region& region : stored_map.get_regions()) state.replicas[region.owner] = region.replica;
+  return state.place_first_map();
+}
+
+void Planner::add_load_report(const LoadReport& report) {
+  state_->speeds[report.node].add_report(report);
+  for (const RegionLoad& load : report.regions) state_->tree.set_load(load);
+}
+
+RegionMapPointer Planner::plan_next_map(std::span<const PlannerNode> nodes, Tick tick) {
+  State& state = *state_;
+  THRONG_CHECK(state.map != nullptr);
+  const bool is_forced = state.options.is_change_forced;
+  const bool is_urgent = state.set_nodes(nodes) || is_forced;
+  if (!is_urgent && (tick < state.plan_tick + kPlanIntervalTicks || !state.has_all_loads())) return nullptr;
+  state.plan_tick = tick;
+  const bool has_new_tree = state.has_all_loads() && state.update_tree(tick);
+  const bool has_new_owners = state.update_owners(is_urgent);
+  if (is_forced) state.force_moves();
+  if (is_urgent) state.update_replicas();
+  if (!is_urgent && !has_new_tree && !has_new_owners) return nullptr;
+  const RegionMapPointer previous = state.map;
+  return *state.publish_map() != *previous || is_forced ? state.map : nullptr;
+}
+
+}  // namespace throng

@@ -1,0 +1,175 @@
+#include "partition/region_map.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "base/hash.h"
+
+namespace throng {
+namespace {
+
+constexpr size_t kFanout = 8;
+
+template <typename Item, typename BoxGetter>
+std::vector<Box3> bound_runs(const std::vector<Item>& items, BoxGetter get_box) {
+  std::vector<Box3> boxes((items.size() + kFanout - 1) / kFanout, kEmptyBox);
+  for (size_t index = 0; index < items.size(); ++index) {
+    boxes[index / kFanout] = boxes[index / kFanout].get_union(std::invoke(get_box, items[index]));
+  }
+  return boxes;
+}
+
+/// The encoding is a sequence of operations that consume the base's regions and produce the map's.
+enum class Operation : uint8_t { kCopyRun, kSkipRun, kReassign, kInsert };
+
+void append_operation(Bytes& output, Operation operation, uint64_t argument) {
+  append_varint(output, argument << 2 | static_cast<uint64_t>(operation));
+}
+
+void append_nodes(Bytes& output, const Region& region) {
+  append_varint(output, region.owner);
+  append_varint(output, region.replica);
+}
+
+void read_nodes(ByteReader& reader, Region& region) {
+  region.owner = static_cast<NodeId>(reader.read_varint());
+  region.replica = static_cast<NodeId>(reader.read_varint());
+}
+
+bool has_equal_shape(const Region& left, const Region& right) {
+  return left.key == right.key && left.bounds == right.bounds && left.is_near_lanes == right.is_near_lanes;
+}
+
+uint64_t hash_regions(std::span<const Region> regions) {
+  uint64_t hash = 0;
+  for (const Region& region : regions) {
+    const uint64_t nodes = uint64_t{region.owner} << 32 | region.replica;
+    hash += mix_bits(mix_bits(region.key + (region.is_near_lanes ? 1 : 0)) + nodes) ^
+            compute_checksum(view_array_bytes(std::span(&region.bounds, 1)));
+  }
+  return hash;
+}
+
+/// The sorted keys of the cells that `map` divides.
+std::vector<CellKey> list_divided_cells(const RegionMap& map) {
+  std::vector<CellKey> keys;
+  CellKey previous_key = 0;
+  for (const Region& region : map.get_regions()) {
+    for (CellKey key = region.key; key != 0 && get_key_depth(key) > 0;) {
+      key = get_parent_key(key);
+      if (contains_key(key, previous_key)) break;
+      keys.push_back(key);
+    }
+    previous_key = region.key;
+  }
+  std::ranges::sort(keys);
+  return keys;
+}
+
+}  // namespace
+
+RegionMap::RegionMap(const Box3& world_bounds, SplitRule split_rule, std::vector<Region> regions)
+    : world_bounds_(world_bounds), split_rule_(split_rule), regions_(std::move(regions)) {
+  THRONG_CHECK(std::ranges::is_sorted(regions_, {}, &Region::key));
+  bounding_levels_.push_back(bound_runs(regions_, &Region::bounds));
+  while (bounding_levels_.back().size() > 1) {
+    bounding_levels_.push_back(bound_runs(bounding_levels_.back(), std::identity()));
+  }
+}
+
+const Region* RegionMap::find_region(CellKey key) const {
+  const auto region = std::ranges::lower_bound(regions_, key, {}, &Region::key);
+  return region != regions_.end() && region->key == key ? &*region : nullptr;
+}
+
+void RegionMap::find_intersecting_regions(const Box3& box, std::vector<uint32_t>& indices) const {
+  if (!regions_.empty()) search_subtree(box, bounding_levels_.size() - 1, 0, indices);
+}
+
+void RegionMap::search_subtree(const Box3& box, size_t level, size_t index,
+                               std::vector<uint32_t>& indices) const {
+  if (!bounding_levels_[level][index].intersects(box)) return;
+  const size_t child_count = level == 0 ? regions_.size() : bounding_levels_[level - 1].size();
+  for (size_t child = index * kFanout; child < std::min(child_count, (index + 1) * kFanout); ++child) {
+    if (level > 0) {
+      search_subtree(box, level - 1, child, indices);
+    } else if (regions_[child].bounds.intersects(box)) {
+      indices.push_back(child);
+    }
+  }
+}
+
+Bytes encode_region_map(const RegionMap& map, const RegionMap& base) {
+  Bytes output;
+  append_value(output, map.get_world_bounds());
+  append_value(output, map.get_split_rule());
+  append_value(output, hash_regions(map.get_regions()));
+  const auto end = map.get_regions().end();
+  const auto base_end = base.get_regions().end();
+  auto base_region = base.get_regions().begin();
+  for (auto region = map.get_regions().begin(); region != end;) {
+    const auto unskipped =
+        std::find_if(base_region, base_end, [&](auto& old) { return old.key >= region->key; });
+    if (unskipped != base_region) append_operation(output, Operation::kSkipRun, unskipped - base_region);
+    base_region = unskipped;
+    const auto equal_count = std::mismatch(region, end, base_region, base_end).first - region;
+    if (equal_count > 0) {
+      append_operation(output, Operation::kCopyRun, equal_count);
+      region += equal_count;
+      base_region += equal_count;
+      continue;
+    }
+    if (base_region != base_end && has_equal_shape(*region, *base_region)) {
+      append_operation(output, Operation::kReassign, 1);
+      ++base_region;
+    } else {
+      append_operation(output, Operation::kInsert, region->is_near_lanes ? 1 : 0);
+      append_value(output, region->key);
+      append_value(output, region->bounds);
+    }
+    append_nodes(output, *region++);
+  }
+  return output;
+}
+
+RegionMapPointer decode_region_map(ByteSpan bytes, const RegionMap& base) {
+  ByteReader reader(bytes);
+  const auto world_bounds = reader.read_value<Box3>();
+  const auto split_rule = reader.read_value<SplitRule>();
+  const auto expected_hash = reader.read_value<uint64_t>();
+  std::span<const Region> unread = base.get_regions();
+  std::vector<Region> regions;
+  regions.reserve(unread.size());
+  while (!reader.get_remaining().empty()) {
+    const uint64_t code = reader.read_varint();
+    const auto operation = static_cast<Operation>(code & 3);
+    const uint64_t argument = code >> 2;
+    if (operation == Operation::kInsert) {
+      regions.push_back({reader.read_value<CellKey>(), reader.read_value<Box3>(), argument != 0});
+    } else if (argument == 0 || argument > unread.size()) {
+      throw CorruptDataError("region map refers to {} base regions, but {} remain", argument, unread.size());
+    } else {
+      if (operation != Operation::kSkipRun)
+        regions.insert(regions.end(), unread.begin(), unread.begin() + argument);
+      unread = unread.subspan(argument);
+    }
+    if (operation == Operation::kInsert || operation == Operation::kReassign)
+      read_nodes(reader, regions.back());
+  }
+  if (hash_regions(regions) != expected_hash || !std::ranges::is_sorted(regions, {}, &Region::key)) {
+    throw CorruptDataError(
+        "region map fails its checksum: it is damaged or was encoded against another base");
+  }
+  return std::make_shared<const RegionMap>(world_bounds, split_rule, std::move(regions));
+}
+
+RegionMapChanges count_map_changes(const RegionMap& before, const RegionMap& after) {
+  const std::vector<CellKey> divided_before = list_divided_cells(before);
+  const std::vector<CellKey> divided_after = list_divided_cells(after);
+  std::vector<CellKey> common;
+  std::ranges::set_intersection(divided_before, divided_after, std::back_inserter(common));
+  return {divided_after.size() - common.size(), divided_before.size() - common.size()};
+}
+
+}  // namespace throng

@@ -1,0 +1,186 @@
+#include "partition/region_tree.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace throng {
+namespace {
+
+/// A cell that splits again within this time of being busy has a periodic load.
+constexpr Tick kMaxPeriodTicks = 1500;
+/// Neighbour pairs per entity, assumed until a region reports.
+constexpr uint64_t kAssumedCandidateCount = 100;
+
+double get_volume(const Box3& box) {
+  return static_cast<double>(box.max.x - box.min.x) * (box.max.y - box.min.y) * (box.max.z - box.min.z);
+}
+
+double estimate_cost(uint64_t entity_count) {
+  return static_cast<double>(compute_step_cost(entity_count, 0, entity_count * kAssumedCandidateCount));
+}
+
+/// The cost of `entity_count` entities like those of `leaf`.
+double scale_cost(const Leaf& leaf, uint32_t entity_count) {
+  if (!leaf.has_load) return estimate_cost(entity_count);
+  return leaf.cost * estimate_cost(entity_count) / estimate_cost(leaf.entity_count);
+}
+
+CellKey get_leaf_key(const Leaf& leaf) {
+  return leaf.region.key;
+}
+
+/// The items, which are sorted by key, that lie within the cell `key`.
+template <typename Item, typename KeyGetter>
+std::span<Item> select_descendants(std::span<Item> items, CellKey key, KeyGetter get_key) {
+  return {std::ranges::lower_bound(items, get_first_key(key), {}, get_key),
+          std::ranges::upper_bound(items, get_last_key(key), {}, get_key)};
+}
+
+template <typename Item>
+uint32_t sum_entity_counts(std::span<Item> items) {
+  uint32_t entity_count = 0;
+  for (const Item& item : items) entity_count += item.entity_count;
+  return entity_count;
+}
+
+}  // namespace
+
+RegionTree::RegionTree(std::shared_ptr<const Domain> domain)
+    : domain_(std::move(domain)), root_(make_root_cell(domain_->get_bounds())) {}
+
+void RegionTree::create_leaves(std::span<const PopulationBlock> blocks, const SplitRule& rule) {
+  leaves_.clear();
+  append_initial_leaves(root_, blocks, rule);
+}
+
+bool RegionTree::restore_leaves(const RegionMap& map) {
+  std::vector<Leaf> restored;
+  for (const Region& region : map.get_regions()) {
+    if (!contains_key(kRootKey, region.key) || std::countr_zero(region.key) % 3 != 0) return false;
+    if (root_.get_descendant(region.key).box.get_intersection(region.bounds) != region.bounds) return false;
+    const Leaf* known = find_leaf(region.key);
+    restored.push_back(known != nullptr ? *known : Leaf{.has_load = false});
+    restored.back().region = region;
+  }
+  leaves_ = std::move(restored);
+  return true;
+}
+
+void RegionTree::set_load(const RegionLoad& load) {
+  Leaf* leaf = find_leaf(load.key);
+  if (leaf == nullptr) return;
+  leaf->cost = load.cost > 0 ? static_cast<double>(load.cost) : scale_cost(*leaf, load.entity_count);
+  leaf->entity_count = load.entity_count;
+  leaf->has_load = true;
+  leaf->proposed_cells = load.proposed_cells;
+}
+
+bool RegionTree::update_leaves(const TreeUpdate& update) {
+  std::vector<Leaf> previous = std::exchange(leaves_, {});
+  leaves_.reserve(previous.size());
+  has_changed_ = false;
+  append_updated_leaves(root_, previous, update);
+  std::erase_if(histories_, [&](const auto& entry) {
+    return entry.second.is_merged && update.tick > entry.second.busy_tick + 2 * kMaxPeriodTicks;
+  });
+  return has_changed_;
+}
+
+Leaf* RegionTree::find_leaf(CellKey key) {
+  const auto leaf = std::ranges::lower_bound(leaves_, key, {}, get_leaf_key);
+  return leaf != leaves_.end() && leaf->region.key == key ? &*leaf : nullptr;
+}
+
+void RegionTree::append_leaf(const OctreeCell& cell, Leaf leaf) {
+  leaf.region.key = cell.key;
+  leaf.region.bounds = domain_->clip_box(cell.box);
+  if (leaf.region.bounds.is_empty()) return;
+  leaf.region.is_near_lanes = domain_->is_near_lanes(leaf.region.bounds);
+  leaves_.push_back(std::move(leaf));
+}
+
+void RegionTree::append_initial_leaves(const OctreeCell& cell, std::span<const PopulationBlock> blocks,
+                                       const SplitRule& rule) {
+  std::vector<PopulationBlock> overlapping;
+  double expected_count = 0;
+  for (const PopulationBlock& block : blocks) {
+    if (!block.box.intersects(cell.box)) continue;
+    overlapping.push_back(block);
+    expected_count += block.count * get_volume(block.box.get_intersection(cell.box)) / get_volume(block.box);
+  }
+  const auto entity_count = static_cast<uint32_t>(std::lround(expected_count));
+  if (!rule.should_split(cell, entity_count)) {
+    append_leaf(cell, {{.owner = kNoIndex, .replica = kNoIndex}, entity_count, estimate_cost(entity_count)});
+    return;
+  }
+  for (uint32_t rank = 0; rank < cell.get_child_count(); ++rank) {
+    append_initial_leaves(cell.get_child(rank), overlapping, rule);
+  }
+}
+
+void RegionTree::append_updated_leaves(const OctreeCell& cell, std::span<Leaf> leaves,
+                                       const TreeUpdate& update) {
+  if (leaves.empty()) return;
+  if (Leaf& leaf = leaves.front(); leaf.region.key == cell.key) {
+    const bool is_forced = cell.key == update.forced_split_key && update.split_rule.can_split(cell);
+    if (is_forced ||
+        (!leaf.proposed_cells.empty() && update.split_rule.should_split(cell, leaf.entity_count))) {
+      append_split_leaves(cell, leaf, leaf.proposed_cells, update);
+    } else {
+      leaves_.push_back(std::move(leaf));
+    }
+    return;
+  }
+  CellHistory& history = histories_.try_emplace(cell.key, CellHistory{update.tick}).first->second;
+  if (history.is_merged || sum_entity_counts(leaves) >= update.merge_threshold)
+    history.busy_tick = update.tick;
+  history.is_merged =
+      update.tick >= history.busy_tick + history.merge_delay_ticks || cell.key == update.forced_merge_key;
+  if (history.is_merged) {
+    append_merged_leaf(cell, leaves);
+    return;
+  }
+  for (uint32_t rank = 0; rank < cell.get_child_count(); ++rank) {
+    const OctreeCell child = cell.get_child(rank);
+    append_updated_leaves(child, select_descendants(leaves, child.key, get_leaf_key), update);
+  }
+}
+
+void RegionTree::append_split_leaves(const OctreeCell& cell, const Leaf& parent,
+                                     std::span<const CellCount> counts, const TreeUpdate& update) {
+  record_split(cell.key, update.tick);
+  for (uint32_t rank = 0; rank < cell.get_child_count(); ++rank) {
+    const OctreeCell child = cell.get_child(rank);
+    const auto child_counts = select_descendants(counts, child.key, &CellCount::key);
+    const uint32_t entity_count = sum_entity_counts(child_counts);
+    if (update.split_rule.should_split(child, entity_count) && child_counts.front().key != child.key) {
+      append_split_leaves(child, parent, child_counts, update);
+    } else {
+      append_leaf(child, {parent.region, entity_count, scale_cost(parent, entity_count)});
+    }
+  }
+}
+
+void RegionTree::append_merged_leaf(const OctreeCell& cell, std::span<const Leaf> leaves) {
+  has_changed_ = true;
+  Leaf merged = {std::ranges::max_element(leaves, {}, &Leaf::cost)->region, sum_entity_counts(leaves)};
+  for (const Leaf& leaf : leaves) {
+    merged.cost += leaf.cost;
+    for (CellKey key = get_parent_key(leaf.region.key); key != cell.key; key = get_parent_key(key)) {
+      histories_[key].is_merged = true;
+    }
+  }
+  append_leaf(cell, std::move(merged));
+}
+
+void RegionTree::record_split(CellKey key, Tick tick) {
+  has_changed_ = true;
+  CellHistory& history = histories_[key];
+  // A periodic load: remain split through an idle time like the one that has just ended.
+  const bool is_periodic = history.is_merged && tick <= history.busy_tick + kMaxPeriodTicks;
+  const Tick idle_ticks = is_periodic && tick > history.busy_tick ? tick - history.busy_tick : 0;
+  history = {tick, std::max(kMinMergeDelayTicks, idle_ticks + idle_ticks / 2)};
+}
+
+}  // namespace throng

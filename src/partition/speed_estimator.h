@@ -1,0 +1,26 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "partition/load_report.h"
+
+namespace throng {
+
+/// Estimates one node's speed from its reports. The estimate ignores single pauses and changes within the
+/// noise, and follows a large lasting change within two reports.
+class SpeedEstimator {
+ public:
+  void add_report(const LoadReport& report);
+
+  /// Cost per microsecond; absent when no recent report had enough work to measure.
+  std::optional<double> get_speed(Tick tick) const;
+
+ private:
+  /// Microseconds per cost, oldest first.
+  std::deque<double> samples_;
+  double time_per_cost_ = 0;
+  Tick sample_tick_ = 0;
+};
+
+}  // namespace throng

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "base/thread_pool.h"
+#include "shard/entity_router.h"
+#include "storage/entity_codec.h"
+
+namespace throng {
+
+/// The entities that one node sends to another in one tick. Each is a delta against the previous tick's, so
+/// it must be delivered exactly once, to the same tick of the same generation.
+struct PeerMessage {
+  /// The receiver of an outgoing message, or the sender of an incoming one.
+  NodeId peer = 0;
+  Bytes payload;
+};
+
+/// The entities that come out of one source region.
+struct SourceEntities {
+  std::span<const Entity> entities;
+  /// Ascending indices in `entities` to ignore.
+  std::span<const uint32_t> removed_indices;
+  std::span<const Entity> births;
+};
+
+/// One node's side of the exchange that follows each step: every entity goes to the target region that
+/// contains its position and to each one that can read it. Sources are the node's regions under the source
+/// map and targets those under the target map, each indexed in key order. A tick calls route_source for every
+/// source, encode_messages (once the sources with peers are routed), decode_messages, and collect_target for
+/// every target.
+class EntityExchange {
+ public:
+  EntityExchange(NodeId node, const Reach& reach, ThreadPool& pool);
+
+  /// Applies to the following ticks.
+  void set_maps(const RegionMap& source_map, const RegionMap& target_map);
+
+  /// The target that is the same region as `source`, or kNoIndex.
+  uint32_t get_successor(size_t source) const { return sources_[source].successor; }
+  bool has_peers(size_t source) const { return sources_[source].has_peers; }
+  std::vector<NodeId> list_senders() const;
+
+  /// Sets `departed_indices` to the ascending indices of the entities that are removed or do not remain in
+  /// the successor; the remaining ones are not delivered to it. Thread-safe for distinct sources and workers.
+  /// Throws Error for an entity that has moved beyond the reach or out of the world.
+  void route_source(size_t source, const SourceEntities& input, size_t worker_index,
+                    std::vector<uint32_t>& departed_indices);
+
+  /// One message for each receiver.
+  std::vector<PeerMessage> encode_messages();
+
+  /// The number of entities in the last encoded messages.
+  uint64_t count_sent_entities() const;
+
+  /// `messages` has one from each sender. Throws CorruptDataError.
+  void decode_messages(std::span<const PeerMessage> messages);
+
+  /// Overwrites `arrivals` and `ghosts` with the delivered entities that `target` owns and reads.
+  /// Thread-safe.
+  void collect_target(size_t target, std::vector<Entity>& arrivals, std::vector<Entity>& ghosts) const;
+
+ private:
+  struct OutboxReference {
+    const EntityRouter* router = nullptr;
+    uint32_t outbox = 0;
+
+    const std::vector<Entity>& get_entities() const { return router->get_outbox(outbox); }
+  };
+  struct Source {
+    Region region;
+    uint32_t successor = kNoIndex;
+    uint32_t successor_outbox = kNoIndex;
+    /// Only the successor owns or reads a narrow entity in this box.
+    Box3 interior = kEmptyBox;
+    bool has_peers = false;
+    EntityRouter router;
+  };
+  struct Target {
+    Region region;
+    std::vector<OutboxReference> inputs;
+  };
+  struct Receiver {
+    std::vector<OutboxReference> inputs;
+    EntityStreamEncoder encoder;
+  };
+  struct Sender {
+    std::vector<Entity> entities;
+    EntityRouter router;
+  };
+  struct Workspace {
+    RouteBatch batch;
+    std::vector<uint32_t> border_indices;
+    std::vector<Entity> entities;
+  };
+
+  uint32_t find_target(CellKey key) const;
+  void link_source(Source& source, const RegionMap& target_map);
+  void link_senders(const RegionMap& source_map);
+  void route_movers(Source& source, Workspace& workspace) const;
+
+  NodeId node_;
+  Reach reach_;
+  ThreadPool& pool_;
+  std::vector<Workspace> workspaces_;
+  std::vector<Source> sources_;
+  std::vector<Target> targets_;
+  /// The stream to or from a peer lasts for as long as it remains a peer, on both sides.
+  std::map<NodeId, Receiver> receivers_;
+  std::map<NodeId, Sender> senders_;
+};
+
+}  // namespace throng

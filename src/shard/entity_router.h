@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "partition/peers.h"
+#include "world/entity.h"
+
+namespace throng {
+
+/// Entities selected for routing, and scratch memory that one thread reuses.
+class RouteBatch {
+ public:
+  /// Empties the batch; `entities` must stay unchanged until it has been routed.
+  void reset_batch(std::span<const Entity> entities);
+
+  void select_entity(uint32_t index) {
+    const Entity& entity = entities_[index];
+    probes_[entity.is_wide() ? 1 : 0].push_back({entity.position, index});
+  }
+
+  /// Empties the batch and selects all of `entities`.
+  void select_entities(std::span<const Entity> entities);
+
+ private:
+  friend class EntityRouter;
+
+  struct Probe {
+    Point3 position;
+    uint32_t index = 0;
+  };
+
+  std::span<const Entity> entities_;
+  /// Of the narrow and of the wide entities.
+  std::vector<Probe> probes_[2];
+  /// Per entity index: the last outbox to which it was appended.
+  std::vector<uint32_t> last_outboxes_;
+};
+
+/// Copies entities to the outboxes of the regions that own or read them. Several regions may share an outbox,
+/// which then receives each entity once.
+class EntityRouter {
+ public:
+  /// Returns the index of a new outbox, to which the following targets deliver.
+  uint32_t add_outbox();
+  void add_target(const Region& region, const Reach& reach);
+
+  const std::vector<Entity>& get_outbox(uint32_t outbox) const { return outboxes_[outbox]; }
+  void clear_outboxes();
+
+  /// Appends the selected entities to all outboxes but `excluded_outbox`. Returns how many of them the
+  /// targets of those outboxes own.
+  size_t route_batch(RouteBatch& batch, uint32_t excluded_outbox = kNoIndex);
+
+ private:
+  struct Target {
+    Box3 bounds;
+    /// Where it reads narrow and wide entities.
+    Box3 read_boxes[2];
+    uint32_t outbox = 0;
+  };
+
+  size_t route_probes(RouteBatch& batch, size_t width, std::span<RouteBatch::Probe> probes,
+                      std::span<const Target> targets, uint32_t excluded_outbox);
+
+  std::vector<Target> targets_;
+  std::vector<std::vector<Entity>> outboxes_;
+};
+
+/// A box test without branches, for loops over entities in no spatial order.
+class BoxFilter {
+ public:
+  explicit BoxFilter(const Box3& box)
+      : min_(box.min),
+        size_(box.is_empty() ? Point3{}
+                             : Point3{box.max.x - box.min.x, box.max.y - box.min.y, box.max.z - box.min.z}) {}
+
+  bool contains(const Point3& point) const {
+    const auto is_within = [](int32_t value, int32_t min, int32_t size) {
+      return static_cast<unsigned>(static_cast<uint32_t>(value) - static_cast<uint32_t>(min) <
+                                   static_cast<uint32_t>(size));
+    };
+    return (is_within(point.x, min_.x, size_.x) & is_within(point.y, min_.y, size_.y) &
+            is_within(point.z, min_.z, size_.z)) != 0;
+  }
+
+ private:
+  Point3 min_;
+  Point3 size_;
+};
+
+}  // namespace throng

@@ -1,0 +1,28 @@
+#include "shard/layout.h"
+
+#include <algorithm>
+
+namespace throng {
+
+std::vector<RegionPlacement> list_placements(const RegionMap& map) {
+  std::vector<RegionPlacement> placements;
+  placements.reserve(map.get_regions().size());
+  for (const Region& region : map.get_regions()) {
+    placements.push_back(
+        {region.key, get_key_depth(region.key), region.bounds, region.owner, region.replica});
+  }
+  return placements;
+}
+
+RegionMapPointer restore_region_map(const Layout& layout, const Domain& domain) {
+  std::vector<Region> regions;
+  regions.reserve(layout.regions.size());
+  for (const RegionPlacement& placement : layout.regions) {
+    regions.push_back({placement.key, placement.box, domain.is_near_lanes(placement.box), placement.owner,
+                       placement.replica});
+  }
+  std::ranges::sort(regions, {}, &Region::key);
+  return std::make_shared<const RegionMap>(domain.get_bounds(), SplitRule{}, std::move(regions));
+}
+
+}  // namespace throng

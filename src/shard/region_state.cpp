@@ -1,0 +1,64 @@
+#include "shard/region_state.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "storage/entity_codec.h"
+
+namespace throng {
+namespace {
+
+/// Keeps the capacity near `size`: doubling would waste a third of the node's memory.
+void fit_capacity(std::vector<Entity>& entities, size_t size) {
+  if (size <= entities.capacity() && entities.capacity() <= size + size / 2 + 64) return;
+  std::vector<Entity> resized;
+  resized.reserve(size + size / 8 + 16);
+  resized.assign(entities.begin(), entities.end());
+  entities.swap(resized);
+}
+
+}  // namespace
+
+void RegionState::keep_entities(std::span<const Entity> next, std::span<const uint32_t> departed_indices) {
+  if (delta) encode_changes(entities, next, departed_indices, *delta);
+  size_t kept_count = 0;
+  size_t run_begin = 0;
+  for (size_t run = 0; run <= departed_indices.size(); ++run) {
+    const size_t run_end = run < departed_indices.size() ? departed_indices[run] : next.size();
+    if (run_end > run_begin)
+      std::memmove(&entities[kept_count], &next[run_begin], (run_end - run_begin) * sizeof(Entity));
+    kept_count += run_end - run_begin;
+    run_begin = run_end + 1;
+  }
+  entities.resize(kept_count);
+  summary = summarize_entities(entities);
+}
+
+void RegionState::add_arrivals(std::span<Entity> arrivals) {
+  std::ranges::sort(arrivals, {}, &Entity::id);
+  if (delta) encode_snapshot(arrivals, *delta);
+  summary += summarize_entities(arrivals);
+  fit_capacity(entities, entities.size() + arrivals.size());
+  entities.insert(entities.end(), arrivals.begin(), arrivals.end());
+}
+
+Record RegionState::take_record(Generation generation) {
+  Record record = {
+      {region.key, RecordKind::kSnapshot, 0, static_cast<uint32_t>(entities.size()), summary.digest}};
+  if (delta) {
+    record.header.kind = RecordKind::kDelta;
+    record.header.base_generation = chain_generation.value();
+    record.payload = *std::exchange(delta, std::nullopt);
+  } else {
+    // The survivors of the previous snapshot are still in order.
+    const auto unsorted = std::ranges::is_sorted_until(entities, {}, &Entity::id);
+    std::ranges::sort(unsorted, entities.end(), {}, &Entity::id);
+    std::ranges::inplace_merge(entities, unsorted, {}, &Entity::id);
+    encode_snapshot(entities, record.payload);
+  }
+  chain_generation = generation;
+  return record;
+}
+
+}  // namespace throng

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "model/tally.h"
+#include "partition/region_map.h"
+#include "storage/frame.h"
+
+namespace throng {
+
+/// The entities of one region and the end of its chain of records. A tick is keep_entities, unless the region
+/// is new, then add_arrivals and take_record.
+struct RegionState {
+  Region region;
+  /// In the chain's order: the survivors of the previous tick, then the arrivals.
+  std::vector<Entity> entities;
+  /// The entities of other regions that this one can read.
+  std::vector<Entity> ghosts;
+  StateSummary summary;
+  /// The generation of the region's last record, if both its owner and its replica hold the chain.
+  std::optional<Generation> chain_generation;
+  /// Of the region's last step; 0 before the first.
+  uint64_t cost = 0;
+  /// The current tick's delta so far; absent when the tick gets a snapshot or no record.
+  std::optional<Bytes> delta;
+
+  /// Replaces the entities by `next` without the ascending `departed_indices`. `next` may be `entities`.
+  void keep_entities(std::span<const Entity> next, std::span<const uint32_t> departed_indices);
+
+  /// Reorders `arrivals`.
+  void add_arrivals(std::span<Entity> arrivals);
+
+  /// The delta, or else a snapshot, which sorts the entities by ID.
+  Record take_record(Generation generation);
+};
+
+}  // namespace throng
