@@ -54,6 +54,8 @@ class StepWorkspace {
   std::unique_ptr<Buffers> buffers_;
 };
 
+struct RunRules;
+
 /// The rules of one run. All methods are thread-safe, accept ticks in any order, and depend only on their
 /// arguments and the definition.
 class Model {
@@ -85,8 +87,7 @@ class Model {
   bool is_finished(Tick tick, const StepTally& tally) const;
 
  private:
-  struct Rules;
-  std::unique_ptr<const Rules> rules_;
+  std::unique_ptr<const RunRules> rules_;
 };
 
 }  // namespace throng

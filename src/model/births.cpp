@@ -1,0 +1,104 @@
+#include <algorithm>
+#include <cmath>
+
+#include "model/parameters.h"
+#include "model/pedestrian.h"
+#include "model/rules.h"
+
+namespace throng {
+namespace {
+
+/// Bounds the length of the next step of `pedestrian`, which inertia limits.
+float compute_step_bound(const Mesh& mesh, uint32_t surface, const Entity& pedestrian) {
+  const float max_speed = std::max<uint32_t>(pedestrian.speed, mesh.surfaces[surface].belt_speed_mm_per_s);
+  const float last_step =
+      std::sqrt(static_cast<float>(pedestrian.vx * pedestrian.vx + pedestrian.vy * pedestrian.vy));
+  return (1 - kRelaxation) * last_step + kRelaxation * max_speed / kTicksPerSecond + 2;
+}
+
+/// Whether a pedestrian of `surface` might overlap `newborn` after this step.
+bool is_space_taken(const StepCall& call, uint32_t surface, const Box2& box, const Entity& newborn,
+                    int32_t radius_mm) {
+  const BlockContext& context = call.buffers.context;
+  const NeighborGrid& grid = context.grid;
+  const int32_t range_mm = box.max.x - newborn.position.x;
+  bool is_taken = false;
+  grid.visit_slot_ranges(surface, box, [&](uint32_t begin, uint32_t end) {
+    for (uint32_t slot = begin; slot < end && !is_taken; ++slot) {
+      const int32_t x = grid.get_x()[slot] - newborn.position.x;
+      const int32_t y = grid.get_y()[slot] - newborn.position.y;
+      if (x * x + y * y >= range_mm * range_mm) continue;
+      const Entity& other = grid.get_entity(slot);
+      const int32_t other_radius_mm = grid.get_traits()[slot].radius_mm;
+      const float clearance = static_cast<float>(radius_mm + other_radius_mm) +
+                              compute_step_bound(context.terrain->get_mesh(), surface, other);
+      is_taken = static_cast<float>(x * x + y * y) < clearance * clearance &&
+                 context.terrain->can_bodies_touch(newborn, radius_mm, other, other_radius_mm);
+    }
+  });
+  return is_taken;
+}
+
+bool has_free_space(const StepCall& call, const Entity& newborn) {
+  const RunRules& rules = call.rules;
+  const Population& population = rules.world->get_population();
+  const int32_t radius_mm =
+      population.draw_radius_mm(population.cohorts[newborn.cohort], rules.definition.seed, newborn.id);
+  const Point2 position = get_plane_position(newborn);
+  const auto max_radius_mm = static_cast<int32_t>(rules.world->get_header().max_radius_mm);
+  const Box2 box = Box2{position, position}.get_grown(radius_mm + max_radius_mm + rules.max_step_mm);
+  const uint32_t surface = rules.world->get_mesh().cells[newborn.location].surface;
+  if (is_space_taken(call, surface, box, newborn, radius_mm)) return false;
+  if (rules.vehicles.has_lanes() && rules.vehicles.is_on_lanes(newborn.position) &&
+      !call.buffers.vehicles.is_birth_allowed(newborn.position)) {
+    return false;
+  }
+  thread_local std::vector<uint32_t> surfaces;
+  surfaces.assign(1, surface);
+  call.buffers.context.terrain->add_connected_surfaces(box.get_grown(Terrain::kDetourMm), surfaces);
+  return std::none_of(surfaces.begin() + 1, surfaces.end(), [&](uint32_t other_surface) {
+    return is_space_taken(call, other_surface, box, newborn, radius_mm);
+  });
+}
+
+}  // namespace
+
+void initialize_pedestrian(const RunRules& rules, Tick tick, Entity& pedestrian) {
+  const Population& population = rules.world->get_population();
+  const Cohort& cohort = population.cohorts[pedestrian.cohort];
+  const uint64_t seed = rules.definition.seed;
+  pedestrian.speed = static_cast<uint16_t>(population.draw_speed_mm_per_s(cohort, seed, pedestrian.id));
+  const Tick delay = population.draw_start_delay(cohort, seed, pedestrian.id);
+  pedestrian.timer = delay == 0 ? 0 : tick + delay;
+  if (rules.vehicles.has_lanes() && rules.vehicles.is_on_lanes(pedestrian.position)) {
+    pedestrian.flags |= Entity::kWideFlag;
+  }
+}
+
+void step_spawn_points(const StepCall& call) {
+  const Population& population = call.rules.world->get_population();
+  for (const uint32_t index : call.buffers.context.grid.get_spawn_point_indices()) {
+    Entity& entity = call.output.next[index] = call.owned[index];
+    const SpawnPoint& point = population.get_spawn_point(entity.id);
+    const Cohort& cohort = population.cohorts[point.cohort];
+    const uint32_t agent_index = point.get_agent_index(entity.progress);
+    if (cohort.get_due_tick(agent_index) <= call.tick + 1 && point.is_enabled(call.tick)) {
+      Entity newborn = {.id = cohort.first_id + agent_index,
+                        .position = point.position,
+                        .location = point.cell,
+                        .cohort = entity.cohort};
+      if (has_free_space(call, newborn)) {
+        initialize_pedestrian(call.rules, call.tick + 1, newborn);
+        call.output.births.push_back(newborn);
+        ++entity.progress;
+      }
+    }
+    if (entity.progress == point.birth_count) {
+      call.remove_entity(index);
+    } else {
+      ++call.output.tally.active_count;
+    }
+  }
+}
+
+}  // namespace throng

@@ -1,0 +1,118 @@
+// Vector types and exact arithmetic shared by the parts of the kernel; included once per SIMD target.
+#if defined(THRONG_MODEL_KERNEL_LANES_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef THRONG_MODEL_KERNEL_LANES_INL_H
+#undef THRONG_MODEL_KERNEL_LANES_INL_H
+#else
+#define THRONG_MODEL_KERNEL_LANES_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include <cstring>
+
+#include "model/block.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace throng::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+// Pair terms use all lanes of a block at once, in 16 bits. Terms in 32 bits take the lanes in parts.
+constexpr hn::CappedTag<int16_t, kMaxLaneCount> kI16;
+constexpr hn::RebindToUnsigned<decltype(kI16)> kU16;
+constexpr hn::CappedTag<int32_t, kMaxLaneCount / 2> kI32;
+constexpr hn::RebindToFloat<decltype(kI32)> kF32;
+constexpr hn::Rebind<int16_t, decltype(kI32)> kPartI16;
+constexpr size_t kLaneCount = hn::MaxLanes(kI16);
+constexpr size_t kPartLaneCount = hn::MaxLanes(kI32);
+constexpr LaneSet kAllLanes = ~LaneSet{0} >> (kMaxLaneCount - kLaneCount);
+
+using I16 = hn::Vec<decltype(kI16)>;
+using U16 = hn::Vec<decltype(kU16)>;
+using I32 = hn::Vec<decltype(kI32)>;
+using F32 = hn::Vec<decltype(kF32)>;
+using Mask16 = hn::Mask<decltype(kI16)>;
+
+HWY_INLINE I16 set_i16(int value) {
+  return hn::Set(kI16, static_cast<int16_t>(value));
+}
+
+HWY_INLINE U16 set_u16(int value) {
+  return hn::Set(kU16, static_cast<uint16_t>(value));
+}
+
+HWY_INLINE F32 set_f32(float value) {
+  return hn::Set(kF32, value);
+}
+
+HWY_INLINE U16 to_unsigned(I16 value) {
+  return hn::BitCast(kU16, value);
+}
+
+HWY_INLINE I16 to_signed(U16 value) {
+  return hn::BitCast(kI16, value);
+}
+
+HWY_INLINE I16 load_lanes(const LaneArray<int16_t>& lanes) {
+  return hn::Load(kI16, lanes.data());
+}
+
+/// first * second / 2^15, rounded. The targets differ if both are -32768, so one of them must not be.
+HWY_INLINE I16 multiply_q15(I16 first, I16 second) {
+  return hn::MulFixedPoint15(first, second);
+}
+
+/// max(0, first - second), for operands that are not negative.
+HWY_INLINE I16 subtract_to_zero(I16 first, I16 second) {
+  return to_signed(hn::SaturatedSub(to_unsigned(first), to_unsigned(second)));
+}
+
+template <typename V>
+HWY_INLINE V clamp_lanes(V value, V min, V max) {
+  return hn::Min(hn::Max(value, min), max);
+}
+
+template <typename D>
+HWY_INLINE LaneSet get_lane_set(D tag, hn::Mask<D> mask) {
+  uint8_t bytes[8] = {};
+  hn::StoreMaskBits(tag, mask, bytes);
+  LaneSet lanes;
+  std::memcpy(&lanes, bytes, sizeof(lanes));
+  return lanes;
+}
+
+template <typename D>
+HWY_INLINE hn::Mask<D> make_mask(D tag, LaneSet lanes) {
+  uint8_t bytes[8] = {};
+  std::memcpy(bytes, &lanes, sizeof(lanes));
+  return hn::LoadMaskBits(tag, bytes);
+}
+
+HWY_INLINE F32 load_part(const LaneArray<float>& lanes, size_t first_lane) {
+  return hn::Load(kF32, lanes.data() + first_lane);
+}
+
+HWY_INLINE F32 load_part(const LaneArray<int16_t>& lanes, size_t first_lane) {
+  return hn::ConvertTo(kF32, hn::PromoteTo(kI32, hn::Load(kPartI16, lanes.data() + first_lane)));
+}
+
+/// Stores `value`, which must fit in 16 bits, rounded to the nearest integer by IEEE addition.
+HWY_INLINE void store_part(F32 value, LaneArray<int16_t>& lanes, size_t first_lane) {
+  const F32 offset = set_f32(0x1.8p23F);
+  const I32 rounded = hn::BitCast(kI32, value + offset) - hn::BitCast(kI32, offset);
+  hn::Store(hn::DemoteTo(kPartI16, rounded), kPartI16, lanes.data() + first_lane);
+}
+
+/// All lanes of `lanes` * `scale`, rounded.
+HWY_INLINE I16 load_scaled_lanes(const LaneArray<float>& lanes, float scale) {
+  LaneArray<int16_t> scaled;
+  for (size_t lane = 0; lane < kLaneCount; lane += kPartLaneCount) {
+    store_part(load_part(lanes, lane) * set_f32(scale), scaled, lane);
+  }
+  return load_lanes(scaled);
+}
+
+}  // namespace throng::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

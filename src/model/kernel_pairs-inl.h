@@ -1,0 +1,307 @@
+// The terms that a pedestrian sums over its neighbours, in 16-bit fixed point; included once per SIMD target.
+// Every sum wraps or saturates in one direction only, so it does not depend on the order of its terms.
+#if defined(THRONG_MODEL_KERNEL_PAIRS_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef THRONG_MODEL_KERNEL_PAIRS_INL_H
+#undef THRONG_MODEL_KERNEL_PAIRS_INL_H
+#else
+#define THRONG_MODEL_KERNEL_PAIRS_INL_H
+#endif
+
+#include <bit>
+
+#include "model/kernel_lanes-inl.h"
+#include "model/kernel_sight-inl.h"
+#include "model/parameters.h"
+#include "model/pedestrian.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace throng::HWY_NAMESPACE {
+
+/// The value of PairSums::crowding for one neighbour straight ahead.
+constexpr float kCrowdingUnit = 2048;
+/// The values of PairSums::sidestep and of PairSums::repulsion_x and repulsion_y at unit gain.
+constexpr float kSidestepUnitsPerMm = 7.32F;
+constexpr float kRepulsionUnit = 300 * kPositionScale;
+
+struct PairSums {
+  /// The weighted count of the neighbours ahead, halved.
+  LaneArray<int16_t> crowding;
+  /// To the right.
+  LaneArray<int16_t> sidestep;
+  /// Scaled like a position, and at most the interaction range.
+  LaneArray<int16_t> headway;
+  LaneArray<int16_t> queue_headway;
+  /// Towards the neighbours.
+  LaneArray<int16_t> repulsion_x;
+  LaneArray<int16_t> repulsion_y;
+  LaneSet retreating_lanes = 0;
+  LaneSet disturbed_lanes = 0;
+  size_t near_count = 0;
+  size_t ranked_count = 0;
+};
+
+/// The lanes' own state in fixed point.
+struct LaneState {
+  I16 x;
+  I16 y;
+  I16 direction_x;
+  I16 direction_y;
+};
+
+HWY_INLINE I16 load_scaled_positions(const LaneArray<int32_t>& lanes) {
+  LaneArray<int16_t> narrowed;
+  for (size_t lane = 0; lane < kLaneCount; lane += kPartLaneCount) {
+    hn::Store(hn::DemoteTo(kPartI16, hn::Load(kI32, lanes.data() + lane)), kPartI16, narrowed.data() + lane);
+  }
+  return hn::ShiftLeft<2>(load_lanes(narrowed));
+}
+
+HWY_INLINE LaneState load_lane_state(const Block& block) {
+  return {load_scaled_positions(block.x), load_scaled_positions(block.y),
+          load_scaled_lanes(block.direction_x, 32767), load_scaled_lanes(block.direction_y, 32767)};
+}
+
+/// The scaled offset from each lane to a candidate; it saturates only out of range.
+struct Offset {
+  I16 x;
+  I16 y;
+};
+
+HWY_INLINE Offset compute_offset(const LaneState& lanes, const int32_t& position) {
+  int16_t coordinates[2];
+  std::memcpy(coordinates, &position, sizeof(coordinates));
+  return {hn::SaturatedSub(hn::Set(kI16, coordinates[0]), lanes.x),
+          hn::SaturatedSub(hn::Set(kI16, coordinates[1]), lanes.y)};
+}
+
+/// The squared length in units of 4,096 mm^2, up to two units too low.
+HWY_INLINE I16 compute_coarse_square(const Offset& offset) {
+  return hn::SaturatedAdd(hn::MulHigh(offset.x, offset.x), hn::MulHigh(offset.y, offset.y));
+}
+
+constexpr int get_coarse_square(int32_t length_mm) {
+  return length_mm * length_mm / 4096;
+}
+
+/// The component of a neighbour's motion vector along each lane's direction.
+HWY_INLINE I16 compute_alignment(const LaneState& lanes, const NeighborTraits& traits) {
+  return multiply_q15(hn::Set(kI16, traits.motion_x), lanes.direction_x) +
+         multiply_q15(hn::Set(kI16, traits.motion_y), lanes.direction_y);
+}
+
+/// Above this alignment, a neighbour walks the same way.
+constexpr int kAlignedMotion = kIntentMm / 2 * kMotionScale;
+
+/// The rightward step that avoids one neighbour at `leftward`; 6,000 is 1 m/s. It passes a slower, standing
+/// or crossing neighbour on the nearer side, and an oncoming one preferably on the right.
+HWY_INLINE I16 compute_avoidance(I16 leftward, I16 alignment, I16 free_motion) {
+  const I16 opposition =
+      clamp_lanes(set_i16(kAlignedMotion) - alignment, hn::Zero(kI16), set_i16(3 * kAlignedMotion));
+  const I16 slowness = hn::Max(free_motion - alignment, hn::Zero(kI16));
+  const I16 side = clamp_lanes(leftward + hn::ShiftRight<1>(opposition), set_i16(-511), set_i16(511));
+  const I16 keep_right = subtract_to_zero(opposition, set_i16(kAlignedMotion));
+  return multiply_q15(opposition + hn::ShiftRight<4>(slowness), hn::ShiftLeft<6>(side)) + keep_right +
+         keep_right;
+}
+
+/// The terms of all visible neighbours in range. Also lists the near and the ranked candidates.
+template <bool kHasHiddenLanes, bool kIsStallDue>
+HWY_NOINLINE void sum_far_terms(BlockContext& context, Block& block, const LaneState& state, PairSums& sums) {
+  Candidates& candidates = context.candidates;
+  const int32_t* const positions = candidates.positions.data();
+  const int32_t* const slots = candidates.slots.data();
+  const LaneSet* const hidden_lanes = candidates.hidden_lanes.data();
+  const NeighborTraits* const all_traits = context.grid.get_traits();
+  int32_t* near_index = candidates.near_indices.data();
+  int32_t* ranked_index = candidates.ranked_indices.data();
+
+  const LaneState lanes = state;
+  const I16 free_motion = load_scaled_lanes(block.free_step_mm, kMotionScale) + set_i16(2 * kAlignedMotion);
+  const I16 near_square = set_i16(get_coarse_square(context.near_range_mm));
+  I16 neighbor_counts = set_i16(-1);
+  U16 crowding = hn::Zero(kU16);
+  I16 sidestep = hn::Zero(kI16);
+  U16 headway = set_u16(kInteractionRangeMm * kPositionScale / 2);
+  U16 queue_headway = headway;
+  headway = set_u16((kInteractionRangeMm - 10) * kPositionScale);
+  const auto candidate_count = static_cast<int32_t>(candidates.count);
+  for (int32_t index = 0; index < candidate_count; ++index) {
+    const NeighborTraits& traits = all_traits[slots[index]];
+    const Offset offset = compute_offset(lanes, positions[index]);
+    const I16 square = compute_coarse_square(offset);
+    *near_index = index;
+    near_index += hn::AllFalse(kI16, square < near_square) ? 0 : 1;
+    *ranked_index = index;
+    ranked_index += traits.rank != 0 ? 1 : 0;
+
+    // `closeness` falls linearly with the squared distance, to zero at the interaction range.
+    I16 closeness = subtract_to_zero(set_i16(get_coarse_square(kInteractionRangeMm) - 1), square);
+    I16 forward = multiply_q15(offset.x, lanes.direction_x) + multiply_q15(offset.y, lanes.direction_y);
+    if constexpr (kHasHiddenLanes) {
+      const Mask16 is_hidden = make_mask(kI16, hidden_lanes[index]);
+      closeness = hn::IfThenZeroElse(is_hidden, closeness);
+      forward = hn::IfThenZeroElse(is_hidden, forward);
+    }
+    neighbor_counts = neighbor_counts + hn::Min(closeness, set_i16(1));
+    closeness = hn::ShiftLeft<3>(closeness);
+    const I16 leftward =
+        multiply_q15(offset.y, lanes.direction_x) - multiply_q15(offset.x, lanes.direction_y);
+    const U16 lateral = to_unsigned(hn::Abs(leftward));
+    const U16 quadruple_lateral = hn::ShiftLeft<2>(lateral);
+
+    // Unsigned, a position that is not ahead is out of range.
+    const U16 ahead = to_unsigned(forward) - set_u16(1);
+    const U16 spacing = hn::Max(hn::SaturatedAdd(ahead, lateral),
+                                hn::SaturatedSub(hn::SaturatedAdd(quadruple_lateral, lateral), ahead));
+    headway = hn::Min(headway, spacing);
+    const I16 alignment = compute_alignment(lanes, traits);
+    if constexpr (kIsStallDue) {
+      const auto is_aligned = hn::RebindMask(kU16, alignment > set_i16(kAlignedMotion));
+      queue_headway = hn::IfThenElse(is_aligned, hn::Min(queue_headway, spacing), queue_headway);
+    }
+
+    const U16 centrality = hn::Not(quadruple_lateral);
+    const U16 squared_centrality = hn::MulHigh(centrality, centrality);
+    const I16 presence = clamp_lanes(hn::Min(forward, closeness), hn::Zero(kI16), set_i16(kCrowdingUnit));
+    const U16 weight =
+        hn::MulHigh(to_unsigned(presence), hn::MulHigh(squared_centrality, squared_centrality));
+    crowding = hn::SaturatedAdd(crowding, weight);
+    const I16 avoidance_weight = multiply_q15(hn::ShiftLeft<2>(to_signed(weight)), closeness);
+    sidestep = sidestep + multiply_q15(avoidance_weight, compute_avoidance(leftward, alignment, free_motion));
+  }
+  hn::Store(neighbor_counts, kI16, block.neighbor_counts.data());
+  hn::Store(to_signed(hn::ShiftRight<1>(crowding)), kI16, sums.crowding.data());
+  hn::Store(sidestep, kI16, sums.sidestep.data());
+  hn::Store(to_signed(headway), kI16, sums.headway.data());
+  hn::Store(to_signed(queue_headway), kI16, sums.queue_headway.data());
+  sums.near_count = near_index - candidates.near_indices.data();
+  sums.ranked_count = ranked_index - candidates.ranked_indices.data();
+}
+
+/// Those of `lanes` whose bodies cannot touch the pedestrian in `slot`, which they do not see.
+HWY_NOINLINE inline LaneSet find_separated_lanes(const BlockContext& context, const Block& block,
+                                                 uint32_t slot, LaneSet lanes) {
+  LaneSet separated_lanes = lanes;
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const size_t lane = std::countr_zero(lanes);
+    if (lane < block.agent_count &&
+        context.terrain->can_bodies_touch(block.agents[lane], block.radius_mm[lane],
+                                          context.grid.get_entity(slot),
+                                          context.grid.get_traits()[slot].radius_mm)) {
+      separated_lanes ^= LaneSet{1} << lane;
+    }
+  }
+  return separated_lanes;
+}
+
+/// Sums the repulsion of the visible near neighbours, and adds a constraint for each near candidate. A step
+/// may approach a neighbour at distance d by (d^2 - contact^2) / 4d, which is at most half of their gap.
+template <bool kHasHiddenLanes>
+HWY_NOINLINE void sum_near_terms(BlockContext& context, const Block& block, const LaneState& state,
+                                 PairSums& sums) {
+  const Candidates& candidates = context.candidates;
+  const LaneState lanes = state;
+  const I16 radius = hn::ShiftLeft<4>(load_lanes(block.radius_mm));
+  const I16 rank = load_lanes(block.rank);
+  const I16 near_square = set_i16(get_coarse_square(context.near_range_mm));
+  I16 repulsion_x = hn::Zero(kI16);
+  I16 repulsion_y = hn::Zero(kI16);
+  StepConstraint* constraint = context.constraints.data();
+  for (const int32_t index : std::span(candidates.near_indices).first(sums.near_count)) {
+    const NeighborTraits& traits = context.grid.get_traits()[candidates.slots[index]];
+    const Offset offset = compute_offset(lanes, candidates.positions[index]);
+    // A zero offset is the lane's own.
+    Mask16 is_constrained =
+        hn::And(compute_coarse_square(offset) < near_square, hn::Or(offset.x, offset.y) != hn::Zero(kI16));
+    const I16 normal_x = hn::ShiftLeft<2>(hn::IfThenElseZero(is_constrained, offset.x));
+    const I16 normal_y = hn::ShiftLeft<2>(hn::IfThenElseZero(is_constrained, offset.y));
+    const I16 contact = radius + set_i16(traits.radius_mm * 16);
+    // d^2 - contact^2, in units of 128 mm^2.
+    const I16 excess = hn::SaturatedAdd(multiply_q15(normal_x, normal_x), multiply_q15(normal_y, normal_y)) -
+                       multiply_q15(contact, contact);
+
+    const I16 overlap = hn::ShiftLeft<3>(subtract_to_zero(set_i16(4095), hn::Max(excess, hn::Zero(kI16))));
+    const I16 squared_overlap = multiply_q15(overlap, overlap);
+    Mask16 is_repelled = hn::AndNot(rank > hn::Set(kI16, traits.rank), is_constrained);
+    if constexpr (kHasHiddenLanes) {
+      const LaneSet hidden_lanes = candidates.hidden_lanes[index] & get_lane_set(kI16, is_constrained);
+      if (hidden_lanes != 0) {
+        const LaneSet separated_lanes =
+            find_separated_lanes(context, block, candidates.slots[index], hidden_lanes);
+        is_repelled = hn::AndNot(make_mask(kI16, hidden_lanes), is_repelled);
+        is_constrained = hn::AndNot(make_mask(kI16, separated_lanes), is_constrained);
+      }
+    }
+    const I16 strength = hn::IfThenElseZero(is_repelled, multiply_q15(squared_overlap, squared_overlap));
+    repulsion_x = repulsion_x + multiply_q15(strength, offset.x);
+    repulsion_y = repulsion_y + multiply_q15(strength, offset.y);
+
+    // The margin covers the rounding of `excess` and of the contact test.
+    const I16 limit = hn::Max(excess - set_i16(3), set_i16(-1));
+    hn::Store(normal_x, kI16, constraint->normal_x.data());
+    hn::Store(normal_y, kI16, constraint->normal_y.data());
+    hn::Store(hn::IfThenElse(is_constrained, limit, set_i16(INT16_MAX)), kI16, constraint->limit.data());
+    ++constraint;
+  }
+  context.constraint_count = sums.near_count;
+  hn::Store(repulsion_x, kI16, sums.repulsion_x.data());
+  hn::Store(repulsion_y, kI16, sums.repulsion_y.data());
+}
+
+/// The terms of the visible ranked neighbours: lower ranks are pushed aside, and retreat from dominant ones.
+inline void sum_rank_terms(const BlockContext& context, Block& block, const LaneState& lanes,
+                           PairSums& sums) {
+  const Candidates& candidates = context.candidates;
+  const I16 rank = load_lanes(block.rank);
+  const I16 radius = hn::ShiftLeft<2>(load_lanes(block.radius_mm));
+  I16 repulsion_x = load_lanes(sums.repulsion_x);
+  I16 repulsion_y = load_lanes(sums.repulsion_y);
+  for (const int32_t index : std::span(candidates.ranked_indices).first(sums.ranked_count)) {
+    const NeighborTraits& traits = context.grid.get_traits()[candidates.slots[index]];
+    const Offset offset = compute_offset(lanes, candidates.positions[index]);
+    const I16 square = compute_coarse_square(offset);
+    const LaneSet hidden_lanes = candidates.has_hidden_lanes ? candidates.hidden_lanes[index] : 0;
+    const Mask16 is_outranked = hn::AndNot(make_mask(kI16, hidden_lanes), rank < hn::Set(kI16, traits.rank));
+
+    const I16 contact = radius + set_i16(traits.radius_mm * kPositionScale);
+    const I16 excess = hn::Max(square - hn::MulHigh(contact, contact), hn::Zero(kI16));
+    const I16 overlap = hn::ShiftLeft<8>(subtract_to_zero(set_i16(127), excess));
+    const I16 squared_overlap = multiply_q15(overlap, overlap);
+    const I16 strength = hn::IfThenElseZero(is_outranked, multiply_q15(squared_overlap, squared_overlap));
+    repulsion_x = repulsion_x + hn::ShiftLeft<1>(multiply_q15(strength, offset.x));
+    repulsion_y = repulsion_y + hn::ShiftLeft<1>(multiply_q15(strength, offset.y));
+
+    const I16 give_way_square = hn::MulHigh(contact, contact) + set_i16(get_coarse_square(kGiveWayRangeMm));
+    sums.disturbed_lanes |= get_lane_set(kI16, hn::And(is_outranked, square < give_way_square));
+    if (traits.rank >= kDominantRank) {
+      const Mask16 is_retreating =
+          hn::And(is_outranked, square < set_i16(get_coarse_square(kRetreatRangeMm)));
+      const Mask16 is_aligned = compute_alignment(lanes, traits) > set_i16(kAlignedMotion);
+      sums.retreating_lanes |= get_lane_set(kI16, is_retreating);
+      block.queued_lanes |= get_lane_set(kI16, hn::And(is_retreating, is_aligned));
+    }
+  }
+  hn::Store(repulsion_x, kI16, sums.repulsion_x.data());
+  hn::Store(repulsion_y, kI16, sums.repulsion_y.data());
+}
+
+inline void sum_pair_terms(BlockContext& context, Block& block, PairSums& sums) {
+  const LaneState lanes = load_lane_state(block);
+  const bool has_hidden_lanes = context.candidates.has_hidden_lanes;
+  if (context.is_stall_due) {
+    (has_hidden_lanes ? sum_far_terms<true, true> : sum_far_terms<false, true>)(context, block, lanes, sums);
+  } else {
+    (has_hidden_lanes ? sum_far_terms<true, false> : sum_far_terms<false, false>)(context, block, lanes,
+                                                                                  sums);
+  }
+  const size_t max_constraint_count = sums.near_count + context.surroundings.get_obstacles().size();
+  if (context.constraints.size() < max_constraint_count) context.constraints.resize(max_constraint_count);
+  (has_hidden_lanes ? sum_near_terms<true> : sum_near_terms<false>)(context, block, lanes, sums);
+  block.queued_lanes = 0;
+  if (sums.ranked_count != 0) sum_rank_terms(context, block, lanes, sums);
+}
+
+}  // namespace throng::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,178 @@
+// Finds the candidates of a block and the lanes that see each; included once per SIMD target.
+#if defined(THRONG_MODEL_KERNEL_SIGHT_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef THRONG_MODEL_KERNEL_SIGHT_INL_H
+#undef THRONG_MODEL_KERNEL_SIGHT_INL_H
+#else
+#define THRONG_MODEL_KERNEL_SIGHT_INL_H
+#endif
+
+#include "model/kernel_lanes-inl.h"
+#include "model/model.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace throng::HWY_NAMESPACE {
+
+HWY_INLINE int16_t get_scaled_x(int32_t position) {
+  return static_cast<int16_t>(position);
+}
+
+HWY_INLINE int16_t get_scaled_y(int32_t position) {
+  return static_cast<int16_t>(position >> 16);
+}
+
+/// Appends the pedestrians of `surface` that are within `range_mm` of the block's box.
+inline void append_candidates(BlockContext& context, const Block& block, uint32_t surface, int32_t range_mm) {
+  const NeighborGrid& grid = context.grid;
+  Candidates& candidates = context.candidates;
+  int32_t* const positions = candidates.positions.data();
+  int32_t* const slots = candidates.slots.data();
+  size_t count = candidates.count;
+  const I32 center_x = hn::Set(kI32, block.center.x);
+  const I32 center_y = hn::Set(kI32, block.center.y);
+  const I32 half_width = hn::Set(kI32, block.box.max.x - block.center.x);
+  const I32 half_height = hn::Set(kI32, block.box.max.y - block.center.y);
+  const I32 squared_range = hn::Set(kI32, range_mm * range_mm);
+
+  std::array<std::pair<uint32_t, uint32_t>, 4> ranges;
+  size_t range_count = 0;
+  grid.visit_slot_ranges(surface, block.box.get_grown(range_mm),
+                         [&](uint32_t begin, uint32_t end) { ranges[range_count++] = {begin, end}; });
+  for (const auto& [begin, end] : std::span(ranges).first(range_count)) {
+    const I32 end_slot = hn::Set(kI32, static_cast<int32_t>(end));
+    I32 slot_vector = hn::Iota(kI32, static_cast<int32_t>(begin));
+    for (uint32_t slot = begin; slot < end; slot += kPartLaneCount) {
+      const auto is_valid = slot_vector < end_slot;
+      const I32 x = hn::IfThenElseZero(is_valid, hn::LoadU(kI32, grid.get_x() + slot) - center_x);
+      const I32 y = hn::IfThenElseZero(is_valid, hn::LoadU(kI32, grid.get_y() + slot) - center_y);
+      const I32 gap_x = hn::Max(hn::Abs(x) - half_width, hn::Zero(kI32));
+      const I32 gap_y = hn::Max(hn::Abs(y) - half_height, hn::Zero(kI32));
+      const auto is_kept = hn::And(is_valid, gap_x * gap_x + gap_y * gap_y < squared_range);
+      static_assert(kPositionScale == 1 << 2);
+      const I32 position = hn::Or(hn::And(hn::ShiftLeft<2>(x), hn::Set(kI32, 0xFFFF)), hn::ShiftLeft<18>(y));
+      hn::StoreU(hn::Compress(position, is_kept), kI32, positions + count);
+      hn::StoreU(hn::Compress(slot_vector, is_kept), kI32, slots + count);
+      count += hn::CountTrue(kI32, is_kept);
+      slot_vector = slot_vector + hn::Set(kI32, kPartLaneCount);
+    }
+  }
+  candidates.count = count;
+}
+
+/// Lists the candidates from index `first` on whose orientation to the segment is below `threshold`.
+HWY_INLINE size_t list_candidates_behind(Candidates& candidates, size_t first, const Point2& start,
+                                         const Point2& end, int32_t threshold) {
+  const I32 edge_x = hn::Set(kI32, end.x - start.x);
+  const I32 edge_y = hn::Set(kI32, end.y - start.y);
+  const I32 end_index = hn::Set(kI32, static_cast<int32_t>(candidates.count));
+  const I32 limit = hn::Set(kI32, threshold - static_cast<int32_t>(compute_orientation(start, end, {})));
+  I32 indices = hn::Iota(kI32, static_cast<int32_t>(first));
+  int32_t* const behind_indices = candidates.behind_indices.data();
+  size_t count = 0;
+  for (size_t index = first; index < candidates.count; index += kPartLaneCount) {
+    const I32 position = hn::LoadU(kI32, candidates.positions.data() + index);
+    const I32 x = hn::ShiftRight<18>(hn::ShiftLeft<16>(position));
+    const I32 y = hn::ShiftRight<18>(position);
+    const auto is_behind = hn::And(edge_x * y - edge_y * x < limit, indices < end_index);
+    hn::StoreU(hn::Compress(indices, is_behind), kI32, behind_indices + count);
+    count += hn::CountTrue(kI32, is_behind);
+    indices = indices + hn::Set(kI32, kPartLaneCount);
+  }
+  return count;
+}
+
+/// For each candidate from index `first` on, adds to its hidden lanes (or with kIsOpening, removes from them)
+/// the lanes whose line to it crosses `barrier` from left to right. The tests are exact in 32 bits, because a
+/// barrier is at most 32 m long and is near the block.
+template <bool kIsOpening>
+HWY_INLINE void apply_barrier(Candidates& candidates, size_t first, const Block& block,
+                              const Barrier& barrier) {
+  const Point2 start = {barrier.start.x - block.center.x, barrier.start.y - block.center.y};
+  const Point2 end = {barrier.end.x - block.center.x, barrier.end.y - block.center.y};
+  const size_t behind_count = list_candidates_behind(candidates, first, start, end, kIsOpening ? 1 : 0);
+  if (behind_count == 0) return;
+  if (!candidates.has_hidden_lanes) {
+    std::fill_n(candidates.hidden_lanes.begin(), candidates.count, 0);
+    candidates.has_hidden_lanes = true;
+  }
+  const int32_t* const positions = candidates.positions.data();
+  const int32_t* const behind_indices = candidates.behind_indices.data();
+  LaneSet* const hidden_lanes = candidates.hidden_lanes.data();
+  for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
+    const I32 x = hn::Load(kI32, block.x.data() + lane);
+    const I32 y = hn::Load(kI32, block.y.data() + lane);
+    const I32 start_x = hn::Set(kI32, start.x) - x;
+    const I32 start_y = hn::Set(kI32, start.y) - y;
+    const I32 end_x = hn::Set(kI32, end.x) - x;
+    const I32 end_y = hn::Set(kI32, end.y) - y;
+    const LaneSet facing_lanes = get_lane_set(kI32, start_x * end_y - start_y * end_x > hn::Set(kI32, -1));
+    if (facing_lanes == 0) continue;
+    for (size_t item = 0; item < behind_count; ++item) {
+      const int32_t index = behind_indices[item];
+      const I32 offset_x = hn::Set(kI32, get_scaled_x(positions[index]) >> 2) - x;
+      const I32 offset_y = hn::Set(kI32, get_scaled_y(positions[index]) >> 2) - y;
+      const auto is_missed =
+          hn::Or(offset_x * start_y > offset_y * start_x, offset_x * end_y < offset_y * end_x);
+      const LaneSet crossing_lanes = (facing_lanes & ~get_lane_set(kI32, is_missed)) << lane;
+      hidden_lanes[index] =
+          kIsOpening ? hidden_lanes[index] & ~crossing_lanes : hidden_lanes[index] | crossing_lanes;
+    }
+  }
+}
+
+inline void apply_occluders(Candidates& candidates, size_t first, const Block& block,
+                            std::span<const Barrier> occluders) {
+  for (const Barrier& occluder : occluders) apply_barrier<false>(candidates, first, block, occluder);
+}
+
+/// Hides the candidates from index `first` on from the lanes that are out of range vertically.
+inline void apply_vertical_range(BlockContext& context, size_t first, const Block& block) {
+  Candidates& candidates = context.candidates;
+  LaneArray<int32_t> elevations{};
+  for (size_t lane = 0; lane < block.agent_count; ++lane) elevations[lane] = block.agents[lane].position.z;
+  for (size_t index = first; index < candidates.count; ++index) {
+    const I32 z = hn::Set(kI32, context.grid.get_entity(candidates.slots[index]).position.z);
+    for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
+      const I32 height = hn::Abs(hn::Load(kI32, elevations.data() + lane) - z);
+      candidates.hidden_lanes[index] |= get_lane_set(kI32, height > hn::Set(kI32, kInteractionRangeMm))
+                                        << lane;
+    }
+  }
+}
+
+/// Appends the candidates of another surface. A lane sees one only through an opening to that surface.
+inline void append_joined_candidates(BlockContext& context, const Block& block, uint32_t surface) {
+  Candidates& candidates = context.candidates;
+  const size_t first = candidates.count;
+  append_candidates(context, block, surface, kInteractionRangeMm);
+  if (candidates.count == first) return;
+  LaneSet* const hidden_lanes = candidates.hidden_lanes.data();
+  if (!candidates.has_hidden_lanes) std::fill_n(hidden_lanes, first, 0);
+  candidates.has_hidden_lanes = true;
+  std::fill(hidden_lanes + first, hidden_lanes + candidates.count, kAllLanes);
+  for (const Surroundings::Opening& opening : context.surroundings.get_openings()) {
+    if (opening.surface == surface) apply_barrier<true>(candidates, first, block, opening.barrier);
+  }
+  apply_vertical_range(context, first, block);
+  apply_occluders(candidates, first, block,
+                  context.surroundings.find_joined_occluders(*context.terrain, surface));
+}
+
+inline void find_candidates(BlockContext& context, const Block& block) {
+  Candidates& candidates = context.candidates;
+  candidates.count = 0;
+  append_candidates(context, block, block.surface, kInteractionRangeMm);
+  candidates.has_hidden_lanes = block.is_steep;
+  if (block.is_steep) {
+    std::fill_n(candidates.hidden_lanes.begin(), candidates.count, 0);
+    apply_vertical_range(context, 0, block);
+  }
+  for (const uint32_t surface : context.surroundings.get_other_surfaces()) {
+    append_joined_candidates(context, block, surface);
+  }
+  apply_occluders(candidates, 0, block, context.surroundings.get_occluders());
+}
+
+}  // namespace throng::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,153 @@
+#include "model/model.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/error.h"
+#include "model/parameters.h"
+#include "model/rules.h"
+#include "model/simd_target.h"
+
+namespace throng {
+namespace {
+
+/// The kernel's repulsion ends where the squared distance exceeds the squared contact distance by this.
+constexpr double kRepulsionSquareMm2 = 4096 * 128;
+
+void tally_remaining_entity(const Entity& entity, StepTally& tally) {
+  if (!entity.is_trapped()) {
+    ++tally.active_count;
+  } else if (entity.is_agent()) {
+    ++tally.trapped_count;
+  }
+}
+
+/// Steps the vehicles and their spawn points, and tallies them but not their births.
+void step_vehicles(const StepCall& call, std::span<const Entity> halo) {
+  StepOutput& output = call.output;
+  call.buffers.vehicles.load_entities(call.rules.vehicles, call.tick, call.owned, halo);
+  call.buffers.vehicles.step_vehicles(output);
+  const std::vector<uint32_t> removed_indices = std::exchange(output.removed_indices, {});
+  for (uint32_t index = 0; index < call.owned.size(); ++index) {
+    const EntityKind kind = call.owned[index].get_kind();
+    if (kind != EntityKind::kVehicle && kind != EntityKind::kVehicleSpawnPoint) continue;
+    if (std::ranges::binary_search(removed_indices, index)) {
+      call.remove_entity(index);
+    } else {
+      tally_remaining_entity(output.next[index], output.tally);
+    }
+  }
+}
+
+}  // namespace
+
+RunRules::RunRules(std::shared_ptr<const World> compiled_world, RunDefinition run_definition)
+    : world(std::move(compiled_world)),
+      definition(std::move(run_definition)),
+      closures(definition),
+      barriers(world->get_file()),
+      router(world, definition),
+      vehicles(*world, definition) {
+  uint32_t max_speed_mm_per_s = world->get_header().max_speed_mm_per_s;
+  for (const Surface& surface : world->get_mesh().surfaces) {
+    max_speed_mm_per_s = std::max(max_speed_mm_per_s, surface.belt_speed_mm_per_s);
+  }
+  const auto max_radius_mm = static_cast<int32_t>(world->get_header().max_radius_mm);
+  if (max_speed_mm_per_s > kMaxStepMm * kTicksPerSecond || max_radius_mm > kMaxRadiusMm) {
+    throw InputError("speed {} mm/s or radius {} mm exceeds the supported {} mm/s and {} mm",
+                     max_speed_mm_per_s, max_radius_mm, kMaxStepMm * kTicksPerSecond, kMaxRadiusMm);
+  }
+  // Rounding to millimetres can add up to 0.71 mm in each tick, and relaxation accumulates that to 1.8 mm.
+  max_step_mm = static_cast<int32_t>(max_speed_mm_per_s / kTicksPerSecond) + 3;
+  const auto repulsion_range_mm =
+      static_cast<int32_t>(std::sqrt(4.0 * max_radius_mm * max_radius_mm + kRepulsionSquareMm2));
+  near_range_mm = std::max(repulsion_range_mm, 2 * (max_radius_mm + max_step_mm) + 10);
+  obstacle_range_mm = max_radius_mm + std::max(static_cast<int32_t>(kWallRepulsionRangeMm), max_step_mm) + 5;
+}
+
+void StepCall::remove_entity(uint32_t index) const {
+  const Entity& entity = owned[index];
+  output.removed_indices.push_back(index);
+  output.tally.id_hash_change -= hash_entity_id(entity.id);
+  if (!entity.is_agent()) return;
+  ++output.tally.removal_count;
+  output.tally.cohort_removal_counts.add_count(entity.cohort);
+}
+
+StepWorkspace::StepWorkspace() : buffers_(std::make_unique<Buffers>()) {}
+StepWorkspace::StepWorkspace(StepWorkspace&&) noexcept = default;
+StepWorkspace::~StepWorkspace() = default;
+
+Model::Model(std::shared_ptr<const World> world, RunDefinition definition)
+    : rules_(std::make_unique<const RunRules>(std::move(world), std::move(definition))) {
+  apply_simd_environment();
+}
+
+Model::~Model() = default;
+
+const World& Model::get_world() const {
+  return *rules_->world;
+}
+
+const RunDefinition& Model::get_definition() const {
+  return rules_->definition;
+}
+
+Reach Model::get_reach() const {
+  const int32_t displacement_mm = std::max(rules_->max_step_mm, kMaxClimbMm);
+  return {displacement_mm, std::max(displacement_mm, rules_->vehicles.get_max_displacement_mm()),
+          std::max(kInteractionRangeMm, rules_->vehicles.get_wide_range_mm())};
+}
+
+bool Model::is_near_lanes(const Box3& box) const {
+  return rules_->vehicles.has_lanes() && rules_->vehicles.is_near_lanes(box);
+}
+
+std::vector<Entity> Model::create_initial_entities(const Box3& box) const {
+  std::vector<Entity> entities = place_initial_entities(*rules_->world, rules_->definition.seed, box);
+  for (Entity& entity : entities) {
+    if (entity.get_kind() == EntityKind::kPedestrian) initialize_pedestrian(*rules_, 0, entity);
+  }
+  if (rules_->vehicles.has_lanes()) rules_->vehicles.create_spawn_points(box, entities);
+  return entities;
+}
+
+std::vector<PopulationBlock> Model::estimate_initial_population() const {
+  return list_population_blocks(*rules_->world);
+}
+
+void Model::step_entities(Tick tick, std::span<const Entity> owned, std::span<const Entity> halo,
+                          StepWorkspace& workspace, StepOutput& output) const {
+  output.next.resize(owned.size());
+  output.removed_indices.clear();
+  output.births.clear();
+  output.tally = {};
+  output.candidate_count = 0;
+
+  StepWorkspace::Buffers& buffers = workspace.get_buffers();
+  const StepCall call = {*rules_, tick, owned, buffers, output};
+  const Terrain terrain(rules_->world->get_mesh(), rules_->barriers, rules_->closures.get_state(tick));
+  buffers.context.terrain = &terrain;
+  buffers.context.grid.load_entities(*rules_->world, rules_->definition.seed, tick, owned, halo);
+  if (rules_->vehicles.has_lanes()) step_vehicles(call, halo);
+  step_pedestrians(call);
+  step_spawn_points(call);
+  buffers.context.terrain = nullptr;
+
+  std::ranges::sort(output.removed_indices);
+  for (const Entity& birth : output.births) {
+    ++output.tally.birth_count;
+    output.tally.id_hash_change += hash_entity_id(birth.id);
+    tally_remaining_entity(birth, output.tally);
+  }
+}
+
+bool Model::is_finished(Tick tick, const StepTally& tally) const {
+  const RunDefinition& definition = rules_->definition;
+  const bool is_event_due = !definition.events.empty() && definition.events.back().tick >= tick;
+  return tick >= definition.last_tick ||
+         (tally.active_count == 0 && (tally.trapped_count == 0 || !is_event_due));
+}
+
+}  // namespace throng

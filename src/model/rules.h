@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "model/block.h"
+#include "model/model.h"
+#include "model/vehicle_rules.h"
+#include "routing/router.h"
+#include "world/barriers.h"
+
+// The internals of Model that its source files share.
+
+namespace throng {
+
+/// The immutable data of a run.
+struct RunRules {
+  RunRules(std::shared_ptr<const World> compiled_world, RunDefinition run_definition);
+
+  std::shared_ptr<const World> world;
+  RunDefinition definition;
+  ClosureSchedule closures;
+  BarrierIndex barriers;
+  Router router;
+  VehicleRules vehicles;
+  /// Bounds the length of every pedestrian's step.
+  int32_t max_step_mm = 0;
+  /// BlockContext::near_range_mm.
+  int32_t near_range_mm = 0;
+  /// An obstacle further from a pedestrian's centre does not affect its step.
+  int32_t obstacle_range_mm = 0;
+};
+
+struct StepWorkspace::Buffers {
+  BlockContext context;
+  Block block;
+  RouteWorkspace routes;
+  VehicleStep vehicles;
+};
+
+/// The arguments of one call of Model::step_entities, with the workspace loaded.
+struct StepCall {
+  const RunRules& rules;
+  Tick tick;
+  std::span<const Entity> owned;
+  StepWorkspace::Buffers& buffers;
+  StepOutput& output;
+
+  /// Tallies the removal of owned[index].
+  void remove_entity(uint32_t index) const;
+};
+
+/// Steps the owned pedestrians, and tallies them.
+void step_pedestrians(const StepCall& call);
+
+/// Steps the owned pedestrian spawn points, and tallies them but not their births.
+void step_spawn_points(const StepCall& call);
+
+/// Completes a new pedestrian of the state at `tick`, given its ID, position, cell and cohort.
+void initialize_pedestrian(const RunRules& rules, Tick tick, Entity& pedestrian);
+
+}  // namespace throng

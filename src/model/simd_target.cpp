@@ -1,0 +1,45 @@
+#include "model/simd_target.h"
+
+#include <fmt/ranges.h>
+#include <hwy/targets.h>
+
+#include <cstdlib>
+#include <mutex>
+
+#include "base/error.h"
+
+namespace throng {
+namespace {
+
+const std::vector<int64_t>& get_available_targets() {
+  static const std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
+  return targets;
+}
+
+}  // namespace
+
+std::vector<std::string> list_simd_targets() {
+  std::vector<std::string> names;
+  for (const int64_t target : get_available_targets()) names.emplace_back(hwy::TargetName(target));
+  return names;
+}
+
+void select_simd_target(std::string_view name) {
+  for (const int64_t target : get_available_targets()) {
+    if (name.empty() || name == hwy::TargetName(target)) {
+      hwy::SetSupportedTargetsForTest(target);
+      return;
+    }
+  }
+  throw InputError("SIMD target '{}' is not available; this processor supports {}", name,
+                   fmt::join(list_simd_targets(), ", "));
+}
+
+void apply_simd_environment() {
+  static std::once_flag flag;
+  std::call_once(flag, [] {
+    if (const char* name = std::getenv("THRONG_SIMD")) select_simd_target(name);
+  });
+}
+
+}  // namespace throng

@@ -1,0 +1,115 @@
+#include "model/surroundings.h"
+
+#include <algorithm>
+
+#include "model/model.h"
+
+namespace throng {
+namespace {
+
+constexpr int32_t kCacheAheadMm = 24000;
+constexpr int32_t kCacheMarginMm = 1000;
+
+bool contains_box(const Box2& outer, const Box2& inner) {
+  return outer.min.x <= inner.min.x && outer.min.y <= inner.min.y && outer.max.x >= inner.max.x &&
+         outer.max.y >= inner.max.y;
+}
+
+/// The range of compute_orientation(barrier.start, barrier.end, point) over the points of `box`.
+struct OrientationRange {
+  int64_t min;
+  int64_t max;
+};
+
+OrientationRange compute_orientation_range(const Barrier& barrier, const Box2& box) {
+  const int64_t edge_x = barrier.end.x - barrier.start.x;
+  const int64_t edge_y = barrier.end.y - barrier.start.y;
+  const int64_t corner = compute_orientation(barrier.start, barrier.end, box.min);
+  const int64_t x_change = -edge_y * (box.max.x - box.min.x);
+  const int64_t y_change = edge_x * (box.max.y - box.min.y);
+  return {corner + std::min<int64_t>(x_change, 0) + std::min<int64_t>(y_change, 0),
+          corner + std::max<int64_t>(x_change, 0) + std::max<int64_t>(y_change, 0)};
+}
+
+/// False only if `barrier` is further than `range_mm` from every point of `box` that is on its left.
+bool is_facing_within(const Barrier& barrier, const Box2& box, int32_t range_mm) {
+  if (!barrier.get_box().intersects(box.get_grown(range_mm))) return false;
+  const OrientationRange range = compute_orientation_range(barrier, box);
+  const int64_t length_bound =
+      std::abs(barrier.end.x - barrier.start.x) + std::abs(barrier.end.y - barrier.start.y);
+  return range.max >= 0 && range.min <= length_bound * range_mm;
+}
+
+Passage classify_barrier(const Terrain& terrain, uint32_t surface, const Barrier& barrier) {
+  if (barrier.portal_edge == kNoIndex) return Passage::kWall;
+  return terrain.classify_edge(surface, terrain.get_mesh().edges[barrier.portal_edge]);
+}
+
+}  // namespace
+
+void Surroundings::update_cache(const Terrain& terrain, uint32_t surface) {
+  if (surface == cached_surface_ && contains_box(cached_box_, sight_box_)) return;
+  cached_surface_ = surface;
+  cached_box_ = sight_box_.get_grown(kCacheMarginMm);
+  cached_box_.max.x += kCacheAheadMm;
+  cached_barriers_.clear();
+  terrain.get_barriers().visit_barriers(surface, cached_box_,
+                                        [&](const Barrier& barrier) { cached_barriers_.push_back(barrier); });
+}
+
+void Surroundings::load_barriers(const Terrain& terrain, uint32_t surface, const Box2& box,
+                                 int32_t obstacle_range_mm, int32_t contact_range_mm) {
+  sight_box_ = box.get_grown(kInteractionRangeMm);
+  update_cache(terrain, surface);
+  obstacles_.clear();
+  occluders_.clear();
+  openings_.clear();
+  limited_edges_.clear();
+  surfaces_.assign(1, surface);
+
+  const Mesh& mesh = terrain.get_mesh();
+  const Box2 contact_box = box.get_grown(contact_range_mm + Terrain::kDetourMm);
+  bool is_near_other_surface = false;
+  for (const Barrier& barrier : cached_barriers_) {
+    if (!barrier.get_box().intersects(sight_box_)) continue;
+    const Passage passage = classify_barrier(terrain, surface, barrier);
+    const bool is_in_sight = is_facing_within(barrier, box, kInteractionRangeMm);
+    uint32_t limited_door = kNoIndex;
+    if (barrier.portal_edge != kNoIndex) {
+      const Edge& edge = mesh.edges[barrier.portal_edge];
+      if (passage == Passage::kLimited) {
+        limited_door = edge.door;
+        limited_edges_.push_back(barrier.portal_edge);
+      }
+      const uint32_t next_surface = mesh.cells[edge.neighbor_cell].surface;
+      if (next_surface != surface) {
+        is_near_other_surface |= barrier.get_box().intersects(contact_box);
+        if (is_in_sight && passage != Passage::kWall) openings_.push_back({barrier, next_surface});
+      }
+    }
+    if (!is_in_sight || passage == Passage::kOpen) continue;
+    if (passage == Passage::kWall) occluders_.push_back(barrier);
+    if (is_facing_within(barrier, box, obstacle_range_mm)) obstacles_.push_back({barrier, limited_door});
+  }
+
+  if (is_near_other_surface) terrain.add_connected_surfaces(contact_box, surfaces_);
+  for (const Opening& opening : openings_) {
+    if (std::ranges::find(surfaces_, opening.surface) == surfaces_.end()) {
+      surfaces_.push_back(opening.surface);
+    }
+  }
+}
+
+std::span<const Barrier> Surroundings::find_joined_occluders(const Terrain& terrain, uint32_t surface) {
+  joined_occluders_.clear();
+  const Box2 box = sight_box_.get_grown(-kInteractionRangeMm);
+  terrain.get_barriers().visit_barriers(surface, sight_box_, [&](const Barrier& barrier) {
+    if (is_facing_within(barrier, box, kInteractionRangeMm) &&
+        classify_barrier(terrain, surface, barrier) == Passage::kWall) {
+      joined_occluders_.push_back(barrier);
+    }
+  });
+  return joined_occluders_;
+}
+
+}  // namespace throng

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "model/terrain.h"
+
+namespace throng {
+
+/// The barriers that can affect a block of pedestrians on one surface. Every list may hold surplus items,
+/// which change no result.
+class Surroundings {
+ public:
+  /// A barrier that bodies keep their radius from.
+  struct Obstacle {
+    Barrier barrier;
+    /// The door whose permit lifts the obstacle, or kNoIndex.
+    uint32_t limited_door = kNoIndex;
+  };
+
+  /// A portal from the block's surface to `surface`.
+  struct Opening {
+    Barrier barrier;
+    uint32_t surface = 0;
+  };
+
+  /// Forgets the cached barriers; call it whenever the terrain changes.
+  void reset_cache() { cached_surface_ = kNoIndex; }
+
+  /// Finds the surroundings of `box`. Obstacles matter up to `obstacle_range_mm`, and other bodies can be
+  /// touched up to `contact_range_mm`.
+  void load_barriers(const Terrain& terrain, uint32_t surface, const Box2& box, int32_t obstacle_range_mm,
+                     int32_t contact_range_mm);
+
+  /// The walls and closed doors of the joined surface `surface` that may block the block's sight.
+  std::span<const Barrier> find_joined_occluders(const Terrain& terrain, uint32_t surface);
+
+  /// In the order of the barrier index.
+  std::span<const Obstacle> get_obstacles() const { return obstacles_; }
+  /// The walls and closed doors of the block's surface.
+  std::span<const Barrier> get_occluders() const { return occluders_; }
+  std::span<const Opening> get_openings() const { return openings_; }
+  /// The mesh edges of the open doors with a flow limit.
+  std::span<const uint32_t> get_limited_edges() const { return limited_edges_; }
+  /// The other surfaces whose pedestrians may be seen or touched.
+  std::span<const uint32_t> get_other_surfaces() const { return std::span(surfaces_).subspan(1); }
+
+ private:
+  void update_cache(const Terrain& terrain, uint32_t surface);
+
+  Box2 sight_box_;
+  std::vector<Obstacle> obstacles_;
+  std::vector<Barrier> occluders_;
+  std::vector<Barrier> joined_occluders_;
+  std::vector<Opening> openings_;
+  std::vector<uint32_t> limited_edges_;
+  std::vector<uint32_t> surfaces_;
+
+  /// Blocks advance along the x axis, so one query of the index serves several of them.
+  uint32_t cached_surface_ = kNoIndex;
+  Box2 cached_box_;
+  std::vector<Barrier> cached_barriers_;
+};
+
+}  // namespace throng
