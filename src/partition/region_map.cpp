@@ -1,6 +1,7 @@
 #include "partition/region_map.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <utility>
 

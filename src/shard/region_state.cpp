@@ -43,12 +43,11 @@ void RegionState::add_arrivals(std::span<Entity> arrivals) {
   entities.insert(entities.end(), arrivals.begin(), arrivals.end());
 }
 
-Record RegionState::take_record(Generation generation) {
+Record RegionState::take_record() {
   Record record = {
-      {region.key, RecordKind::kSnapshot, 0, static_cast<uint32_t>(entities.size()), summary.digest}};
+      {region.key, RecordKind::kSnapshot, static_cast<uint32_t>(entities.size()), summary.digest}};
   if (delta) {
     record.header.kind = RecordKind::kDelta;
-    record.header.base_generation = chain_generation.value();
     record.payload = *std::exchange(delta, std::nullopt);
   } else {
     // The survivors of the previous snapshot are still in order.
@@ -57,7 +56,7 @@ Record RegionState::take_record(Generation generation) {
     std::ranges::inplace_merge(entities, unsorted, {}, &Entity::id);
     encode_snapshot(entities, record.payload);
   }
-  chain_generation = generation;
+  has_chain = true;
   return record;
 }
 

@@ -19,8 +19,8 @@ struct RegionState {
   /// The entities of other regions that this one can read.
   std::vector<Entity> ghosts;
   StateSummary summary;
-  /// The generation of the region's last record, if both its owner and its replica hold the chain.
-  std::optional<Generation> chain_generation;
+  /// Whether both the owner and the replica hold the region's record of the previous tick.
+  bool has_chain = false;
   /// Of the region's last step; 0 before the first.
   uint64_t cost = 0;
   /// The current tick's delta so far; absent when the tick gets a snapshot or no record.
@@ -33,7 +33,7 @@ struct RegionState {
   void add_arrivals(std::span<Entity> arrivals);
 
   /// The delta, or else a snapshot, which sorts the entities by ID.
-  Record take_record(Generation generation);
+  Record take_record();
 };
 
 }  // namespace throng

@@ -41,7 +41,6 @@ struct Shard::State {
   const Model& model;
   ThreadPool& pool;
   NodeId node;
-  Generation generation;
   EntityExchange exchange{node, model.get_reach(), pool};
   DensityGrid density_grid = choose_density_grid(parse_catalog(model.get_world().get_catalog_bytes()));
   std::vector<Worker> workers{pool.get_thread_count()};
@@ -65,7 +64,7 @@ struct Shard::State {
     is_exchange_steady = is_steady;
     for (RegionState& state : regions) {
       const Region* target = is_steady ? &state.region : target_map->find_region(state.region.key);
-      if (target == nullptr || target->replica != state.region.replica) state.chain_generation.reset();
+      if (target == nullptr || target->replica != state.region.replica) state.has_chain = false;
     }
     map = std::move(target_map);
   }
@@ -97,7 +96,7 @@ struct Shard::State {
       state = {};
       return;
     }
-    if (state.chain_generation && !is_snapshot_due(state.region.key, tick)) state.delta.emplace();
+    if (state.has_chain && !is_snapshot_due(state.region.key, tick)) state.delta.emplace();
     state.keep_entities(stepped.entities, worker.departed_indices);
   }
 
@@ -140,7 +139,7 @@ struct Shard::State {
     state.add_arrivals(arrivals);
     std::vector<Record> records;
     if (is_restored) return records;
-    records.push_back(state.take_record(generation));
+    records.push_back(state.take_record());
     if (density_grid.is_sampled(tick) && !state.entities.empty()) {
       records.push_back(
           {{state.region.key, RecordKind::kDensity}, encode_density(density_grid, state.entities)});
@@ -149,8 +148,8 @@ struct Shard::State {
   }
 };
 
-Shard::Shard(const Model& model, ThreadPool& pool, NodeId node, Generation generation)
-    : state_(new State{model, pool, node, generation}) {}
+Shard::Shard(const Model& model, ThreadPool& pool, NodeId node, Generation /*generation*/)
+    : state_(new State{model, pool, node}) {}
 
 Shard::~Shard() = default;
 
@@ -181,7 +180,6 @@ Exchange Shard::begin_restored_tick(Tick tick, const RegionMap& loaded_map, std:
   for (size_t source = 0; source < regions.size(); ++source) {
     THRONG_CHECK(regions[source].key == state.regions[source].region.key);
     state.regions[source].entities = std::move(regions[source].entities);
-    state.regions[source].chain_generation = regions[source].chain_generation;
   }
   state.set_maps(loaded_map, std::move(map));
   state.pool.run_loop(regions.size(), [&](size_t source, size_t worker_index) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -49,10 +48,6 @@ struct LoadedRegion {
   CellKey key = kRootKey;
   /// The result of decode_chain.
   std::vector<Entity> entities;
-  /// The generation of the record that was decoded. Set it only if this node and the region's replica in
-  /// `loaded_map` both hold the chain: it then continues, provided that the new map leaves the region
-  /// unchanged.
-  std::optional<Generation> chain_generation;
 };
 
 /// One node's regions during one generation. A tick is one begin_* call followed by finish_tick; the first is
