@@ -1,1 +1,2 @@
-throng_add_module(importer PUBLIC throng_scenario)
+find_package(nlohmann_json REQUIRED)
+throng_add_module(importer PUBLIC throng_scenario PRIVATE nlohmann_json::nlohmann_json)

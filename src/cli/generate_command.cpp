@@ -1,0 +1,47 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "cli/run_options.h"
+#include "importer/city/city.h"
+#include "importer/scenario_writer.h"
+
+namespace throng {
+namespace {
+
+struct GenerateOptions {
+  CityOptions city;
+  std::string output_directory;
+};
+
+void run_generate(const GenerateOptions& options) {
+  const CityOptions& city = options.city;
+  const std::string comment = fmt::format("throng generate city --agents {} --surge {} --seed {}",
+                                          city.agent_count, city.surge_count, city.seed);
+  fmt::print("{}\n", save_scenario(generate_city(city), comment, options.output_directory).string());
+}
+
+void add_generate_command(CLI::App& app) {
+  const auto options = std::make_shared<GenerateOptions>();
+  CLI::App* command = app.add_subcommand("generate", "Write a synthetic scenario")
+                          ->require_subcommand(1)
+                          ->add_subcommand("city", "Write the benchmark city to DIR/scenario.yaml");
+  command->add_option("--agents", options->city.agent_count, "Births in all, from 5000 to 30000000")
+      ->transform(kWholeNumber)
+      ->required();
+  command
+      ->add_option("--surge", options->city.surge_count,
+                   "How many of them fill an empty stadium within 180 s")
+      ->transform(kWholeNumber);
+  command->add_option("--seed", options->city.seed, "Seed of the layout and of the run")
+      ->transform(kWholeNumber)
+      ->capture_default_str();
+  command->add_option("--output", options->output_directory, "Output directory")
+      ->type_name("DIR")
+      ->required();
+  command->callback([options] { run_generate(*options); });
+}
+
+const CommandRegistration kRegistration(80, add_generate_command);
+
+}  // namespace
+}  // namespace throng

@@ -1,0 +1,221 @@
+#include "importer/scenario_writer.h"
+
+#include <nlohmann/json.hpp>
+
+#include <fstream>
+
+#include "base/hash.h"
+#include "scenario/coordinate_converter.h"
+#include "scenario/geometry_reader.h"
+
+namespace throng {
+namespace {
+
+/// A JSON string is a YAML string.
+std::string quote_string(const std::string& text) {
+  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+double convert_to_seconds(Tick tick) {
+  return static_cast<double>(tick) / kTicksPerSecond;
+}
+
+std::string format_distribution(const Distribution& value) {
+  if (value.kind == Distribution::Kind::kConstant) return fmt::to_string(value.center);
+  if (value.kind == Distribution::Kind::kUniform)
+    return fmt::format("{{uniform: [{}, {}]}}", value.min, value.max);
+  return fmt::format("{{{}: [{}, {}], min: {}, max: {}}}",
+                     value.kind == Distribution::Kind::kNormal ? "normal" : "lognormal", value.center,
+                     value.spread, value.min, value.max);
+}
+
+/// The results of `format_item` for `items`, separated by `separator`.
+template <typename Range, typename Formatter>
+std::string join_items(const Range& items, const Formatter& format_item, std::string_view separator = ", ") {
+  std::string text;
+  for (const auto& item : items) text.append(text.empty() ? "" : separator).append(format_item(item));
+  return text;
+}
+
+class ScenarioWriter {
+ public:
+  explicit ScenarioWriter(const Scenario& scenario) : scenario_(scenario), converter_(scenario.frame) {}
+
+  std::string format_document() {
+    text_ = fmt::format("version: 1\nname: {}\nseed: {}\nduration: {}\n{}", quote_string(scenario_.name),
+                        scenario_.seed, convert_to_seconds(scenario_.duration),
+                        scenario_.frame.is_geographic != 0 ? "crs: EPSG:4326\n" : "");
+    append_section("profiles", scenario_.profiles);
+    append_section("exits", scenario_.exits);
+    append_section("zones", scenario_.zones);
+    append_section("groups", scenario_.groups);
+    append_section("sources", scenario_.sources);
+    append_section("vehicles", scenario_.vehicles);
+    append_section("events", scenario_.events);
+    append_section("doors", scenario_.doors);
+    append_section("connectors", scenario_.connectors);
+    append_section("roads", scenario_.roads);
+    append_section("levels", scenario_.levels);
+    return std::move(text_);
+  }
+
+ private:
+  template <typename Spec>
+  void append_section(std::string_view key, const std::vector<Spec>& specs) {
+    if (!specs.empty()) text_ += fmt::format("{}:\n", key);
+    for (const Spec& spec : specs) text_ += fmt::format("  - {{{}}}\n", format_fields(spec));
+  }
+
+  template <typename Spec>
+  static std::string format_id(const Spec& spec) {
+    return quote_string(spec.name.id);
+  }
+
+  template <typename Spec>
+  std::string format_id_and_level(const Spec& spec) const {
+    return fmt::format("id: {}, level: {}", format_id(spec), format_id(scenario_.levels[spec.level]));
+  }
+
+  std::string format_pair(const Point2& point) const {
+    const ScenarioPoint converted = converter_.convert_to_scenario(point);
+    return fmt::format("[{}, {}]", converted.x, converted.y);
+  }
+
+  std::string format_pairs(std::span<const Point2> points) const {
+    return "[" + join_items(points, [&](const Point2& point) { return format_pair(point); }) + "]";
+  }
+
+  std::string format_wkt_points(std::span<const Point2> points, bool is_ring) const {
+    const auto format_point = [&](const Point2& point) {
+      char text[kMaxPointTextSize];
+      return std::string(text, converter_.write_point(text, point, ' '));
+    };
+    return "(" + join_items(points, format_point) + (is_ring ? ", " + format_point(points[0]) : "") + ")";
+  }
+
+  /// WKT with a line for each ring.
+  std::string format_area(const Area& area) const {
+    static constexpr std::string_view kRingSeparator = ",\n      ";
+    const auto format_polygon = [&](const Polygon& polygon) {
+      std::string text = "(" + format_wkt_points(polygon.shell, true);
+      for (const auto& hole : polygon.holes)
+        text.append(kRingSeparator).append(format_wkt_points(hole, true));
+      return text + ")";
+    };
+    const std::string polygons = join_items(area, format_polygon, kRingSeparator);
+    return area.size() == 1 ? "\"POLYGON " + polygons + "\"" : "\"MULTIPOLYGON (" + polygons + ")\"";
+  }
+
+  std::string format_fields(const LevelSpec& level) const {
+    return fmt::format("id: {}, elevation: {}, walkable: {}", format_id(level),
+                       static_cast<double>(level.elevation_mm) / kMillimetresPerMetre,
+                       format_area(level.walkable));
+  }
+
+  std::string format_fields(const ConnectorSpec& connector) const {
+    const auto format_end = [&](const ConnectorSpec::End& end) {
+      return fmt::format("{{level: {}, edge: {}}}", format_id(scenario_.levels[end.level]),
+                         format_pairs(end.edge));
+    };
+    const std::string kinds[] = {"stairs", "ramp", fmt::format("escalator, speed: {}", connector.speed)};
+    return fmt::format("id: {}, kind: {}, from: {}, to: {}", format_id(connector),
+                       kinds[static_cast<int>(connector.kind)], format_end(connector.from),
+                       format_end(connector.to));
+  }
+
+  std::string format_fields(const DoorSpec& door) const {
+    return fmt::format("{}, line: {}{}", format_id_and_level(door), format_pairs(door.line),
+                       door.flow_limit ? fmt::format(", flow_limit: {}", *door.flow_limit) : "");
+  }
+
+  std::string format_fields(const AreaSpec& spec) const {
+    return fmt::format("{}, area: {}", format_id_and_level(spec), format_area(spec.area));
+  }
+
+  static std::string format_fields(const ProfileSpec& profile) {
+    return fmt::format("id: {}, speed: {}, radius: {}", format_id(profile),
+                       format_distribution(profile.speed), format_distribution(profile.radius));
+  }
+
+  template <typename Spec>
+  static std::string format_period(const Spec& spec) {
+    if (spec.end == 0) return "";
+    return fmt::format(", start: {}, end: {}", convert_to_seconds(spec.start), convert_to_seconds(spec.end));
+  }
+
+  std::string format_fields(const CohortSpec& cohort) const {
+    const auto format_via = [&](const ViaSpec& via) {
+      return fmt::format("{{zone: {}{}}}", format_id(scenario_.zones[via.zone]),
+                         via.until ? fmt::format(", until: {}", convert_to_seconds(*via.until)) : "");
+    };
+    const auto format_exit = [&](uint32_t exit) { return format_id(scenario_.exits[exit]); };
+    std::string text = fmt::format("{}, profile: {}{}", format_id_and_level(cohort),
+                                   format_id(scenario_.profiles[cohort.profile]), format_period(cohort));
+    if (cohort.start_delay.max > 0) text += ", start_delay: " + format_distribution(cohort.start_delay);
+    if (!cohort.via.empty()) text += ", via: [" + join_items(cohort.via, format_via) + "]";
+    if (!cohort.exits.empty()) text += ", exits: [" + join_items(cohort.exits, format_exit) + "]";
+    if (cohort.area.empty()) return text + ", positions: " + format_pairs(cohort.positions);
+    return fmt::format("{}, count: {}, area: {}", text, cohort.count, format_area(cohort.area));
+  }
+
+  std::string format_fields(const RoadSpec& road) const {
+    const std::string lines =
+        join_items(road.lines, [&](auto& line) { return format_wkt_points(line, false); });
+    return fmt::format("{}, lanes: {}, speed_limit: {}, oneway: {}, line: \"{}\"", format_id_and_level(road),
+                       road.lane_count, road.speed_limit, road.is_oneway,
+                       road.lines.size() == 1 ? "LINESTRING " + lines : "MULTILINESTRING (" + lines + ")");
+  }
+
+  std::string format_fields(const VehicleFlowSpec& flow) const {
+    return fmt::format("id: {}, count: {}, from: {}, to: {}{}", format_id(flow), flow.count,
+                       format_pair(flow.from), format_pair(flow.to), format_period(flow));
+  }
+
+  static std::string format_fields(const EventSpec& event) {
+    return fmt::format("time: {}, {}: {}", convert_to_seconds(event.tick), event.is_close ? "close" : "open",
+                       quote_string(event.target_id));
+  }
+
+  const Scenario& scenario_;
+  CoordinateConverter converter_;
+  std::string text_;
+};
+
+/// The last line of a saved file, which reveals whether `body` has been edited.
+std::string format_trailer(std::string_view body) {
+  return fmt::format("# checksum as generated: {:016x}\n", compute_checksum(view_as_bytes(body)));
+}
+
+bool is_unedited(std::string_view text) {
+  const size_t body_size = text.size() - std::min(text.size(), format_trailer("").size());
+  return text.substr(body_size) == format_trailer(text.substr(0, body_size));
+}
+
+}  // namespace
+
+std::string format_scenario(const Scenario& scenario) {
+  return ScenarioWriter(scenario).format_document();
+}
+
+std::filesystem::path save_scenario(const Scenario& scenario, std::string_view comment,
+                                    const std::filesystem::path& output_directory) {
+  std::filesystem::path path = output_directory / "scenario.yaml";
+  std::error_code error;
+  std::filesystem::create_directories(output_directory, error);
+  if (error)
+    throw InputError("cannot create the directory {}: {}", output_directory.string(), error.message());
+  if (std::filesystem::exists(path) && !is_unedited(read_input_file(path))) {
+    throw InputError("{} exists and was edited or not generated; remove it or choose another --output",
+                     path.string());
+  }
+  const std::string body = fmt::format("# {}\n{}", comment, format_scenario(scenario));
+  const std::filesystem::path partial_path = output_directory / "scenario.yaml.partial";
+  std::ofstream file(partial_path, std::ios::binary);
+  file << body << format_trailer(body);
+  file.close();
+  if (!file) throw_system_error("cannot write " + partial_path.string());
+  std::filesystem::rename(partial_path, path);
+  return path;
+}
+
+}  // namespace throng

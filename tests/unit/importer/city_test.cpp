@@ -1,0 +1,70 @@
+#include "importer/city/city.h"
+
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "importer/scenario_writer.h"
+
+namespace throng {
+namespace {
+
+template <typename Spec>
+uint64_t sum_counts(const std::vector<Spec>& specs, std::string_view id_prefix = "") {
+  uint64_t sum = 0;
+  for (const Spec& spec : specs) sum += spec.name.id.starts_with(id_prefix) ? spec.count : 0;
+  return sum;
+}
+
+size_t count_vertices(const Scenario& scenario) {
+  size_t count = 0;
+  for (const LevelSpec& level : scenario.levels) {
+    for (const Polygon& polygon : level.walkable) {
+      count += polygon.shell.size();
+      for (const auto& hole : polygon.holes) count += hole.size();
+    }
+  }
+  return count;
+}
+
+TEST(CityTest, HasExactCountsAndNeedsNoRepair) {
+  uint64_t seed = 0;
+  for (const uint32_t agent_count : {5'000, 20'011, 150'000, 300'000, 500'000, 1'500'000}) {
+    for (const uint32_t surge_count :
+         {0U, 1U, agent_count / 10, agent_count * 2 / 5, agent_count / 5 * 4, agent_count}) {
+      SCOPED_TRACE(fmt::format("--agents {} --surge {} --seed {}", agent_count, surge_count, ++seed));
+      const Scenario city = generate_city({agent_count, surge_count, seed});
+      const Scenario parsed = parse_scenario(format_scenario(city));
+      EXPECT_EQ(sum_counts(parsed.groups) + sum_counts(parsed.sources) + sum_counts(parsed.vehicles),
+                agent_count);
+      EXPECT_EQ(sum_counts(parsed.sources, "surge-"), surge_count);
+      EXPECT_EQ(sum_counts(parsed.vehicles), surge_count == agent_count ? 0 : agent_count / 100);
+      for (size_t i = 0; i < city.levels.size(); ++i) {
+        EXPECT_TRUE(parsed.levels.at(i).walkable == city.levels[i].walkable) << city.levels[i].name.id;
+      }
+    }
+  }
+}
+
+TEST(CityTest, LargestCityStaysWithinTheSupportedSizes) {
+  const Scenario city = generate_city({kMaxCityAgentCount, 2'000'000, 1});
+  EXPECT_LE(count_vertices(city), 2'000'000);
+  EXPECT_LE(city.levels.size(), 1'000);
+  EXPECT_LE(city.connectors.size(), 20'000);
+  EXPECT_LE(city.groups.size() + city.sources.size(), 10'000);
+  EXPECT_LE(city.zones.size(), 990);
+  EXPECT_LE(city.vehicles.size(), 3'000);
+  EXPECT_GE(city.exits.size(), 200);
+}
+
+TEST(CityTest, SeedChangesTheLayout) {
+  EXPECT_NE(generate_city({5'000, 0, 1}).levels[0].walkable, generate_city({5'000, 0, 2}).levels[0].walkable);
+}
+
+TEST(CityTest, RefusesOptionsOutOfRange) {
+  EXPECT_THROW(generate_city({kMinCityAgentCount - 1}), InputError);
+  EXPECT_THROW(generate_city({kMaxCityAgentCount + 1}), InputError);
+  EXPECT_THROW(generate_city({10'000, 10'001}), InputError);
+}
+
+}  // namespace
+}  // namespace throng
