@@ -34,9 +34,7 @@ void place_run(const World& world, const PlacementRun& run, uint64_t seed, const
   const Mesh& mesh = world.get_mesh();
   const uint32_t level = world.get_population().cohorts[run.cohort].level;
   const int32_t elevation_mm = mesh.surfaces[level].from_elevation_mm;
-  const Box3 run_box = make_point_box({run.start.x, run.start.y, elevation_mm})
-                           .get_union(make_point_box({run.end.x, run.end.y, elevation_mm}));
-  if (!run_box.intersects(box)) return;
+  if (!run.get_box(elevation_mm).intersects(box)) return;
   std::array<Point2, kMaxRunAgentCount> positions;
   expand_run(run, seed, level, positions);
   uint32_t cell = kNoIndex;

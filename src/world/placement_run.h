@@ -24,6 +24,11 @@ struct PlacementRun {
   /// The cohort's agents have the ranks from `first_rank`; the seed maps ranks to positions.
   uint8_t first_rank = 0;
   uint8_t count = 1;
+
+  Box3 get_box(int32_t elevation_mm) const {
+    return make_point_box({start.x, start.y, elevation_mm})
+        .get_union(make_point_box({end.x, end.y, elevation_mm}));
+  }
 };
 
 /// Consecutive runs of one level, or consecutive spawn points.

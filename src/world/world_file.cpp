@@ -30,8 +30,8 @@ WorldFile WorldFileWriter::get_view() const {
 }
 
 Bytes WorldFileWriter::serialize() const {
-  Bytes output;
-  append_bytes(output, view_as_bytes(kMagic));
+  Bytes output(kMagic.begin(), kMagic.end());
+  output.reserve(kSectionAlignment);
   append_value(output, uint64_t{sections_.size()});
   size_t end = output.size() + sections_.size() * sizeof(DirectoryEntry);
   for (const auto& [name, bytes] : sections_) {

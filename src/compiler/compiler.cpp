@@ -1,0 +1,89 @@
+#include "compiler/compiler.h"
+
+#include <unordered_map>
+
+#include "compiler/catalog_builder.h"
+#include "compiler/cohort_tables.h"
+#include "compiler/mesh_builder.h"
+#include "compiler/placement.h"
+#include "compiler/visibility_compiler.h"
+#include "world/sections.h"
+#include "world/world.h"
+
+namespace throng {
+namespace {
+
+WorldHeader make_header(const Scenario& scenario, const Box3& bounds, const Population& population) {
+  const auto get_size = [](const auto& specs) { return static_cast<uint32_t>(specs.size()); };
+  WorldHeader header{.seed = scenario.seed,
+                     .duration = scenario.duration,
+                     .bounds = bounds,
+                     .closables = {get_size(scenario.exits), get_size(scenario.doors),
+                                   get_size(scenario.connectors), get_size(scenario.roads)},
+                     .level_count = get_size(scenario.levels),
+                     .zone_count = get_size(scenario.zones)};
+  for (const Cohort& cohort : population.cohorts) {
+    if (cohort.kind == Cohort::Kind::kVehicleFlow || cohort.count == 0) continue;
+    const uint32_t min_radius_mm = population.quantiles[cohort.radius_mm.first];
+    header.min_radius_mm =
+        header.min_radius_mm == 0 ? min_radius_mm : std::min(header.min_radius_mm, min_radius_mm);
+    header.max_radius_mm = std::max(header.max_radius_mm, cohort.max_radius_mm);
+    header.max_speed_mm_per_s = std::max<uint32_t>(
+        header.max_speed_mm_per_s,
+        population.quantiles[cohort.speed_mm_per_s.first + cohort.speed_mm_per_s.interval_count]);
+  }
+  return header;
+}
+
+void add_event_sections(const Scenario& scenario, WorldFileWriter& writer) {
+  std::string ids;
+  std::unordered_map<std::string_view, uint32_t> closables;
+  const auto add_closables = [&](const auto& specs) {
+    for (const auto& spec : specs) {
+      closables.emplace(spec.name.id, closables.size());
+      ids += spec.name.id + '\0';
+    }
+  };
+  add_closables(scenario.exits);
+  add_closables(scenario.doors);
+  add_closables(scenario.connectors);
+  add_closables(scenario.roads);
+  std::vector<Event> events;
+  for (const EventSpec& event : scenario.events) {
+    events.push_back({event.tick, closables.at(event.target_id), event.is_close ? 1U : 0U});
+  }
+  std::ranges::stable_sort(events, {}, &Event::tick);
+  writer.add_section(kEventsSection, events);
+  writer.add_section_bytes(kClosableIdsSection, view_as_bytes(ids));
+}
+
+/// Adds everything that World reads.
+void add_core_sections(const Scenario& scenario, WorldFileWriter& writer, ThreadPool& pool) {
+  const Catalog catalog = build_catalog(scenario);
+  const CohortTables tables = build_cohort_tables(scenario);
+  const WorldHeader header = make_header(scenario, catalog.bounds, tables.get_view());
+  CompileErrors errors(scenario);
+  add_mesh_sections(scenario, header.closables, writer, errors, pool);
+  add_placement_sections(scenario, view_mesh(writer.get_view()), tables.get_view(), writer, errors, pool);
+  errors.throw_errors();
+  writer.add_section(kHeaderSection, std::vector{header});
+  writer.add_section_bytes(kCatalogSection, serialize_catalog(catalog));
+  writer.add_section(kCohortsSection, tables.cohorts);
+  writer.add_section(kViasSection, tables.vias);
+  writer.add_section(kQuantilesSection, tables.quantiles);
+  writer.add_section(kExitSetOffsetsSection, tables.exit_sets.get_offsets());
+  writer.add_section(kExitSetMembersSection, tables.exit_sets.get_members());
+  add_event_sections(scenario, writer);
+}
+
+}  // namespace
+
+Bytes compile_world(const Scenario& scenario, ThreadPool& pool) {
+  WorldFileWriter writer;
+  add_core_sections(scenario, writer, pool);
+  const World world(writer.get_view());
+  add_visibility_sections(world.get_mesh(), writer);
+  return writer.serialize();
+}
+
+}  // namespace throng

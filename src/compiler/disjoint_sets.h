@@ -1,0 +1,31 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <numeric>
+#include <vector>
+
+namespace throng {
+
+/// Union-find; the root of a set is its smallest element.
+class DisjointSets {
+ public:
+  explicit DisjointSets(size_t size) : parents_(size) { std::iota(parents_.begin(), parents_.end(), 0); }
+
+  uint32_t find_root(uint32_t element) {
+    while (parents_[element] != element) element = parents_[element] = parents_[parents_[element]];
+    return element;
+  }
+
+  /// Returns the root of the union.
+  uint32_t unite_sets(uint32_t first, uint32_t second) {
+    first = find_root(first);
+    second = find_root(second);
+    return parents_[std::max(first, second)] = std::min(first, second);
+  }
+
+ private:
+  std::vector<uint32_t> parents_;
+};
+
+}  // namespace throng

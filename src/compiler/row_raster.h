@@ -1,0 +1,84 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "compiler/box_index.h"
+#include "compiler/plane_geometry.h"
+#include "compiler/reachability.h"
+
+namespace throng {
+
+/// Added to each clearance, because stored and expanded positions are each rounded to millimetres.
+inline constexpr int32_t kRoundingMarginMm = 2;
+
+/// Equally spaced parallel rows. Row 0 passes through `origin`.
+struct RowGrid {
+  /// Coordinates along and across the rows, in millimetres.
+  struct Point {
+    double along = 0;
+    double across = 0;
+  };
+
+  Point2 origin;
+  /// A unit vector along the rows.
+  double direction_x = 1;
+  double direction_y = 0;
+  int32_t pitch_mm = 0;
+
+  Point convert_to_grid(const Point2& point) const {
+    const double dx = point.x - origin.x;
+    const double dy = point.y - origin.y;
+    return {dx * direction_x + dy * direction_y, dy * direction_x - dx * direction_y};
+  }
+
+  Point2 convert_to_world(const Point& point) const {
+    return round_to_point(origin.x + point.along * direction_x - point.across * direction_y,
+                          origin.y + point.along * direction_y + point.across * direction_x);
+  }
+
+  Point2 get_row_point(int32_t row, double along) const {
+    return convert_to_world({along, 1.0 * row * pitch_mm});
+  }
+};
+
+/// A closed interval of a row.
+struct RowSpan {
+  int32_t row = 0;
+  double begin = 0;
+  double end = 0;
+};
+
+/// Agents with given positions, which other agents must avoid.
+struct FixedBodies {
+  FixedBodies(std::vector<Point2> body_centers, std::vector<int32_t> body_radii_mm, ThreadPool& pool);
+
+  std::vector<Point2> centers;
+  std::vector<int32_t> radii_mm;
+  int32_t max_radius_mm = 0;
+  BoxIndex index;
+};
+
+/// Where the agents of one level may be placed.
+struct FreeSpace {
+  const Mesh& mesh;
+  const Reachability& reachability;
+  uint32_t level = 0;
+  const FixedBodies& bodies;
+};
+
+struct RowRaster {
+  /// The valid centres, sorted by row and position.
+  std::vector<RowSpan> spans;
+  double length_mm = 0;
+  /// The centres that would be valid if they were connected to an exit of the cohort.
+  double sealed_length_mm = 0;
+  Point2 sealed_point;
+};
+
+/// Finds the points of `area`, on the rows `phase` + n * `stride`, at which a body of `cohort` is clear of
+/// walls, doors, connectors and fixed bodies.
+RowRaster rasterize_area(const FreeSpace& space, const Area& area, const Cohort& cohort, const RowGrid& grid,
+                         int32_t stride, int32_t phase, ThreadPool& pool);
+
+}  // namespace throng

@@ -1,0 +1,252 @@
+#include "compiler/surface_outlines.h"
+
+#include <array>
+
+#include "compiler/box_index.h"
+#include "compiler/convex_cells.h"
+#include "compiler/parallel.h"
+#include "compiler/plane_geometry.h"
+
+namespace throng {
+namespace {
+
+using Kind = SegmentTag::Kind;
+
+/// A level is cut away where a connector is at most this far above or below it.
+constexpr double kHeadroomMm = 2000;
+/// The walkable strip in front of a connector's edge, which bridges the gap of up to 1 cm to its level.
+constexpr double kLandingDepthMm = 13;
+/// The end of a door is joined to a wall that is at most this far away.
+constexpr int32_t kMaxDoorGapMm = 300;
+
+void add_ring(std::span<const Point2> ring, SegmentTag tag, std::vector<Segment>& segments) {
+  visit_ring_edges(ring,
+                   [&](const Point2& start, const Point2& end) { segments.push_back({start, end, tag}); });
+}
+
+void add_area(const Area& area, SegmentTag tag, std::vector<Segment>& segments) {
+  visit_rings(area, [&](std::span<const Point2> ring) { add_ring(ring, tag, segments); });
+}
+
+/// Whether the corners turn in only one direction, and neither end is collinear with the other.
+bool is_convex_connector(const Point2 (&from)[2], const Point2 (&to)[2]) {
+  const auto [min_turn, max_turn] =
+      std::minmax({compute_orientation(from[0], from[1], to[1]), compute_orientation(from[0], from[1], to[0]),
+                   compute_orientation(to[1], to[0], from[0]), compute_orientation(to[1], to[0], from[1])});
+  return (min_turn >= 0) != (max_turn <= 0) &&
+         compute_orientation(from[0], from[1], to[0]) + compute_orientation(from[0], from[1], to[1]) != 0 &&
+         compute_orientation(to[0], to[1], from[0]) + compute_orientation(to[0], to[1], from[1]) != 0;
+}
+
+/// `connector` with `from` and `to` exchanged if `end` is its `to` end, and with the connector on the right
+/// of `from_edge`.
+Surface orient_connector(Surface connector, uint32_t end) {
+  if (end % 2 == 1) {
+    std::swap(connector.from_edge, connector.to_edge);
+    std::swap(connector.from_elevation_mm, connector.to_elevation_mm);
+  }
+  if (std::ranges::any_of(connector.to_edge, [&](const Point2& point) {
+        return compute_orientation(connector.from_edge[0], connector.from_edge[1], point) > 0;
+      })) {
+    std::swap(connector.from_edge[0], connector.from_edge[1]);
+    std::swap(connector.to_edge[0], connector.to_edge[1]);
+  }
+  return connector;
+}
+
+/// The point of a side of `connector` at which its height over the `from` level reaches kHeadroomMm.
+Point2 find_cutout_corner(const Surface& connector, int side) {
+  const Point2& start = connector.from_edge[side];
+  const Point2& end = connector.to_edge[side];
+  const double fraction =
+      kHeadroomMm / std::max(1, std::abs(connector.to_elevation_mm - connector.from_elevation_mm));
+  if (fraction >= 1 || start == end) return end;
+  // The odds of compute_connector_fraction are proportional to the odds of the position along the side.
+  const double middle = compute_connector_fraction(connector, interpolate_point(start, end, 0.5));
+  const double weight = fraction * (1 - middle);
+  return interpolate_point(start, end, weight / (weight + (1 - fraction) * middle));
+}
+
+/// `connector` is oriented by orient_connector.
+void add_connector_end(const Surface& connector, uint32_t end, std::vector<Segment>& segments) {
+  const Point2& first = connector.from_edge[0];
+  const Point2& second = connector.from_edge[1];
+  add_ring(std::array{first, second, find_cutout_corner(connector, 1), find_cutout_corner(connector, 0)},
+           {Kind::kCutout, end}, segments);
+  const double scale = kLandingDepthMm / compute_distance(first, second);
+  const Point2 offset = round_to_point((first.y - second.y) * scale, (second.x - first.x) * scale);
+  const Point2 first_front{first.x + offset.x, first.y + offset.y};
+  const Point2 second_front{second.x + offset.x, second.y + offset.y};
+  add_ring(std::array{first, second, second_front, first_front}, {Kind::kLanding, end}, segments);
+  segments.push_back({first, second, {Kind::kMouth, end}});
+  segments.push_back({first_front, second_front, {Kind::kLandingFront, end}});
+}
+
+/// The segments that bound the walkable space, which is on their left, and an index on them.
+class WallIndex {
+ public:
+  WallIndex(std::span<const Segment> segments, ThreadPool& pool)
+      : walls_(list_walls(segments)), index_(make_segment_boxes(walls_), pool) {}
+
+  /// The nearest point of a wall within kMaxDoorGapMm of `point`, or else `point`.
+  Point2 find_door_post(const Point2& point) const {
+    std::pair<int64_t, Point2> best{int64_t{kMaxDoorGapMm} * kMaxDoorGapMm, point};
+    index_.visit_boxes(Box2{point, point}.get_grown(kMaxDoorGapMm), [&](uint32_t wall) {
+      const Point2 nearest = find_nearest_point(walls_[wall].start, walls_[wall].end, point);
+      best = std::min(best, {compute_squared_distance(point, nearest), nearest});
+    });
+    return best.second;
+  }
+
+  /// The points inside walls that are nearest to a protruding corner less than kNarrowPassageMm away.
+  std::vector<Point2> find_narrow_points(ThreadPool& pool) const {
+    return collect_in_parallel<Point2>(pool, walls_.size() - 1, [&](size_t index, auto& output) {
+      const Segment& incoming = walls_[index];
+      const Segment& outgoing = walls_[find_next_wall(index)];
+      const Point2& corner = incoming.end;
+      if (compute_orientation(incoming.start, corner, outgoing.end) >= 0) return;
+      index_.visit_boxes(Box2{corner, corner}.get_grown(kNarrowPassageMm), [&](uint32_t wall_index) {
+        const Segment& wall = walls_[wall_index];
+        if (compute_orientation(wall.start, wall.end, corner) <= 0) return;
+        const Point2 foot = find_nearest_point(wall.start, wall.end, corner);
+        const double width = compute_distance(corner, foot);
+        const auto is_widening = [&](const Point2& neighbor) {
+          return static_cast<double>(compute_dot(corner, foot, neighbor)) <
+                 kMaxConvergence * width * compute_distance(corner, neighbor);
+        };
+        if (width < kNarrowPassageMm && is_widening(incoming.start) && is_widening(outgoing.end) &&
+            std::min(compute_distance(foot, wall.start), compute_distance(foot, wall.end)) >
+                kMinOffset * width) {
+          output.push_back(foot);
+        }
+      });
+    });
+  }
+
+ private:
+  /// The sine of the angle under which a wall still counts as parallel to the opposite one.
+  static constexpr double kMaxConvergence = 0.02;
+  /// A vertex closer to the foot than this fraction of the width overstates the width by under 0.5%.
+  static constexpr double kMinOffset = 0.1;
+
+  /// Ends with an empty segment.
+  static std::vector<Segment> list_walls(std::span<const Segment> segments) {
+    std::vector<Segment> walls;
+    std::ranges::copy_if(segments, std::back_inserter(walls), [](const Segment& segment) {
+      return segment.tag.kind == Kind::kFloor || segment.tag.kind == Kind::kCutout;
+    });
+    walls.push_back({{kMaxCoordinateMm, kMaxCoordinateMm}, {kMaxCoordinateMm, kMaxCoordinateMm}});
+    return walls;
+  }
+
+  size_t find_next_wall(size_t index) const {
+    if (walls_[index + 1].start == walls_[index].end) return index + 1;
+    size_t first = index;
+    while (walls_[first].start != walls_[index].end) --first;
+    return first;
+  }
+
+  std::vector<Segment> walls_;
+  BoxIndex index_;
+};
+
+/// Adds the door's line, and joins each end that stops short of a wall to that wall.
+void add_door(const Scenario& scenario, uint32_t door, const LevelContents& contents, const WallIndex& walls,
+              std::vector<Segment>& segments) {
+  const Point2(&line)[2] = scenario.doors[door].line;
+  segments.push_back({line[0], line[1], {Kind::kDoor, door}});
+  for (int side = 0; side < 2; ++side) {
+    const Point2& tip = line[side];
+    Point2 post = walls.find_door_post(tip);
+    if (post == tip) continue;
+    // A line that has passed through the wall, or that meets the next door, leaves no gap.
+    const double backward_mm =
+        static_cast<double>(compute_dot(tip, line[1 - side], post)) / compute_distance(line[0], line[1]);
+    if (backward_mm > 0.7 * compute_distance(tip, post)) continue;
+    const bool meets_door = std::ranges::any_of(contents.doors, [&](uint32_t other) {
+      const Point2(&other_line)[2] = scenario.doors[other].line;
+      return other != door &&
+             compute_squared_distance(tip, find_nearest_point(other_line[0], other_line[1], tip)) <= 2;
+    });
+    if (!meets_door) segments.push_back({tip, post, {Kind::kDoor, door}});
+  }
+}
+
+/// The first and the last vertex of `mouth` in the direction of `edge`.
+std::array<Point2, 2> find_mouth_ends(const Point2 (&edge)[2], std::span<const Segment> mouth) {
+  std::vector<Point2> points;
+  for (const Segment& segment : mouth) points.insert(points.end(), {segment.start, segment.end});
+  const auto [first, last] = std::ranges::minmax(
+      points, {}, [&](const Point2& point) { return compute_dot(edge[0], edge[1], point); });
+  return {first, last};
+}
+
+}  // namespace
+
+const AreaSpec& get_area_spec(const Scenario& scenario, uint32_t area) {
+  return area < scenario.exits.size() ? scenario.exits[area] : scenario.zones[area - scenario.exits.size()];
+}
+
+const ConnectorSpec::End& get_connector_end(const Scenario& scenario, uint32_t end) {
+  return end % 2 == 0 ? scenario.connectors[end / 2].from : scenario.connectors[end / 2].to;
+}
+
+std::vector<LevelContents> list_level_contents(const Scenario& scenario, CompileErrors& errors) {
+  std::vector<LevelContents> levels(scenario.levels.size());
+  for (uint32_t index = 0; index < scenario.connectors.size(); ++index) {
+    const ConnectorSpec& connector = scenario.connectors[index];
+    const Point2(&from)[2] = connector.from.edge;
+    const Point2(&to)[2] = connector.to.edge;
+    if (is_convex_connector(from, to)) {
+      levels[connector.from.level].connector_ends.push_back(2 * index);
+      levels[connector.to.level].connector_ends.push_back(2 * index + 1);
+      continue;
+    }
+    errors.add_error(connector.name, "the corners {}, {}, {} and {} do not form a convex quadrilateral{}",
+                     describe_point(scenario, from[0]), describe_point(scenario, from[1]),
+                     describe_point(scenario, to[1]), describe_point(scenario, to[0]),
+                     is_convex_connector(from, {to[1], to[0]})
+                         ? "; from.edge[i] is joined to to.edge[i], so exchange the two points of one edge"
+                         : "");
+  }
+  for (uint32_t door = 0; door < scenario.doors.size(); ++door) {
+    levels[scenario.doors[door].level].doors.push_back(door);
+  }
+  for (uint32_t area = 0; area < scenario.exits.size() + scenario.zones.size(); ++area) {
+    levels[get_area_spec(scenario, area).level].areas.push_back(area);
+  }
+  return levels;
+}
+
+Outline build_level_outline(const Scenario& scenario, uint32_t level, const LevelContents& contents,
+                            std::span<const Surface> connectors, ThreadPool& pool) {
+  std::vector<Segment> segments;
+  add_area(scenario.levels[level].walkable, {Kind::kFloor}, segments);
+  for (const uint32_t end : contents.connector_ends) {
+    add_connector_end(orient_connector(connectors[end / 2], end), end, segments);
+  }
+  const WallIndex walls(segments, pool);
+  for (const uint32_t door : contents.doors) add_door(scenario, door, contents, walls, segments);
+  for (const uint32_t area : contents.areas) {
+    add_area(get_area_spec(scenario, area).area, {Kind::kArea, area}, segments);
+  }
+  segments = snap_segments(std::move(segments), walls.find_narrow_points(pool), pool);
+  return extract_outline(node_segments(segments, pool));
+}
+
+Outline build_connector_outline(const Surface& connector, std::span<const Segment> from_mouth,
+                                std::span<const Segment> to_mouth, ThreadPool& pool) {
+  std::vector<Segment> segments;
+  if (from_mouth.empty() || to_mouth.empty()) return {};
+  for (const std::span<const Segment> mouth : {from_mouth, to_mouth}) {
+    for (const Segment& segment : mouth) {
+      segments.insert(segments.end(), {segment, {segment.start, segment.end, {Kind::kFloor}}});
+    }
+  }
+  const std::array<Point2, 2> from = find_mouth_ends(connector.from_edge, from_mouth);
+  const std::array<Point2, 2> to = find_mouth_ends(connector.to_edge, to_mouth);
+  for (int side = 0; side < 2; ++side) segments.push_back({from[side], to[side], {Kind::kFloor}});
+  return extract_outline(node_segments(segments, pool));
+}
+
+}  // namespace throng

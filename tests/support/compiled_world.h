@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "compiler/compiler.h"
+#include "world/world.h"
+
+namespace throng {
+
+inline std::shared_ptr<const World> compile_test_world(const Scenario& scenario, size_t thread_count = 1) {
+  ThreadPool pool(thread_count);
+  return make_world(compile_world(scenario, pool));
+}
+
+/// The world of a scenario file with the contents `yaml`.
+inline std::shared_ptr<const World> compile_test_world(const std::string& yaml, size_t thread_count = 1) {
+  return compile_test_world(parse_scenario(yaml), thread_count);
+}
+
+}  // namespace throng
