@@ -19,16 +19,10 @@ class ModelDomain final : public Domain {
   Box3 clip_box(const Box3& box) const override {
     if (model_.is_near_lanes(box)) return box.get_intersection(get_bounds());
     Box3 clipped = kEmptyBox;
-    const Mesh& mesh = model_.get_world().get_mesh();
-    const Box2 footprint = Box2{{box.min.x, box.min.y}, {box.max.x, box.max.y}}.get_grown(kMarginMm);
-    mesh.cell_tree.visit_items(footprint, 0, mesh.cells.size(), [&](uint32_t cell) {
-      const Box2& outline = mesh.cell_tree.get_item_box(cell);
-      const Surface& surface = mesh.surfaces[mesh.cells[cell].surface];
-      const auto [low, high] = std::minmax(surface.from_elevation_mm, surface.to_elevation_mm);
-      const Box3 cell_box = {{outline.min.x, outline.min.y, low}, {outline.max.x, outline.max.y, high}};
-      const Box3 part = cell_box.get_grown(kMarginMm).get_intersection(box);
-      if (!part.is_empty()) clipped = clipped.get_union(part);
-    });
+    model_.get_world().get_mesh().visit_cell_boxes(
+        box.get_grown(kMarginMm), [&](uint32_t, const Box3& cell_box) {
+          clipped = clipped.get_union(cell_box.get_grown(kMarginMm).get_intersection(box));
+        });
     return clipped;
   }
 

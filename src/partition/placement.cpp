@@ -37,6 +37,13 @@ class CurveCutter {
     for (const double speed : problem.speeds) shares_.push_back(speed * step_time);
   }
 
+  /// The cost of the region that holds a typical entity, as a fraction of the mean share.
+  double compute_coarseness() const {
+    const double square_sum =
+        std::inner_product(problem_.costs.begin(), problem_.costs.end(), problem_.costs.begin(), 0.0);
+    return square_sum * static_cast<double>(shares_.size()) / (prefix_.back() * prefix_.back());
+  }
+
   /// The costliest run of regions of each node that has one, in curve order.
   std::vector<Range> list_current_ranges() const {
     std::vector<std::pair<double, uint32_t>> best_runs(shares_.size(), {0, kNoIndex});
@@ -112,21 +119,50 @@ class CurveCutter {
   /// The owners that keep each cut nearest to its current position, within a feasible `imbalance`.
   std::vector<uint32_t> cut_curve(std::span<const Range> order, double imbalance) const {
     const std::vector<uint32_t> earliest_starts = find_earliest_starts(order, imbalance);
+    const std::vector<double> preferred_cuts = spread_overloads(order, imbalance);
     std::vector<uint32_t> owners;
-    double covered_cost = 0;
     for (size_t rank = 0; rank < order.size(); ++rank) {
-      const auto [node, current_end] = order[rank];
+      const uint32_t node = order[rank].node;
       const auto start = static_cast<uint32_t>(owners.size());
-      covered_cost += shares_[node];
-      const uint32_t preferred_end = current_end != kNoIndex ? current_end : find_last_end(covered_cost);
       const uint32_t last_end = find_last_end(prefix_[start] + imbalance * shares_[node]);
-      owners.resize(std::max({start, earliest_starts[rank + 1], std::min(preferred_end, last_end)}), node);
-      if (current_end != kNoIndex) covered_cost = prefix_[owners.size()];
+      const uint32_t end = std::min(find_nearest_end(preferred_cuts[rank + 1]), last_end);
+      owners.resize(std::max({start, earliest_starts[rank + 1], end}), node);
     }
     return owners;
   }
 
  private:
+  /// The cost before each rank, when each overloaded node passes half of its excess in each direction.
+  std::vector<double> spread_overloads(std::span<const Range> order, double imbalance) const {
+    std::vector<double> forward = {0};
+    for (const auto& [node, end] : order)
+      forward.push_back(end != kNoIndex ? prefix_[end] : forward.back() + shares_[node]);
+    forward.back() = prefix_.back();
+    std::vector<double> backward = forward;
+    // Whole regions leave a node half a region short of its limit on average.
+    const double unused_cost = prefix_.back() / static_cast<double>(2 * problem_.costs.size());
+    const auto get_limit = [&](size_t rank) {
+      return std::max(shares_[order[rank].node], imbalance * shares_[order[rank].node] - unused_cost);
+    };
+    const auto is_within_limit = [&](size_t rank, const std::vector<double>& cuts) {
+      return cuts[rank + 1] - cuts[rank] <= imbalance * shares_[order[rank].node];
+    };
+    for (size_t rank = 0; rank < order.size(); ++rank) {
+      if (!is_within_limit(rank, forward)) forward[rank + 1] = forward[rank] + get_limit(rank);
+    }
+    for (size_t rank = order.size(); rank-- > 0;) {
+      if (!is_within_limit(rank, backward)) backward[rank] = backward[rank + 1] - get_limit(rank);
+    }
+    std::ranges::transform(forward, backward, forward.begin(),
+                           [](double low, double high) { return (low + high) / 2; });
+    return forward;
+  }
+
+  uint32_t find_nearest_end(double cost) const {
+    const uint32_t end = find_last_end(std::max(0.0, cost));
+    return end + 1 < prefix_.size() && prefix_[end + 1] - cost < cost - prefix_[end] ? end + 1 : end;
+  }
+
   /// The number of leading regions that cost at most `cost`.
   uint32_t find_last_end(double cost) const {
     return std::ranges::upper_bound(prefix_, cost) - prefix_.begin() - 1;
@@ -178,7 +214,7 @@ std::vector<uint32_t> place_regions(const PlacementProblem& problem) {
   const double best_imbalances[] = {cutter.find_best_imbalance(orders[0]),
                                     cutter.find_best_imbalance(orders[1])};
   const double best_imbalance = std::ranges::min(best_imbalances);
-  const double slack = std::clamp(best_imbalance - 1, kMinSlack, kMaxSlack);
+  const double slack = std::clamp(cutter.compute_coarseness() / 2, kMinSlack, kMaxSlack);
   if (std::ranges::count(problem.owners, kNoIndex) == 0 &&
       compute_imbalance(problem, problem.owners) <= best_imbalance * (1 + 2 * slack)) {
     return problem.owners;

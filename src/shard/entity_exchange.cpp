@@ -27,7 +27,7 @@ Box3 exclude_box(const Box3& box, const Box3& obstacle) {
 }  // namespace
 
 EntityExchange::EntityExchange(NodeId node, const Reach& reach, ThreadPool& pool)
-    : node_(node), reach_(reach), pool_(pool), workspaces_(pool.get_thread_count()) {}
+    : node_(node), reach_(reach), pool_(pool) {}
 
 void EntityExchange::set_maps(const RegionMap& source_map, const RegionMap& target_map) {
   sources_.clear();
@@ -42,6 +42,11 @@ void EntityExchange::set_maps(const RegionMap& source_map, const RegionMap& targ
   for (Source& source : sources_) link_source(source, target_map);
   std::erase_if(receivers_, [](const auto& entry) { return entry.second.inputs.empty(); });
   link_senders(source_map);
+}
+
+EntityExchange::Workspace& EntityExchange::get_workspace() {
+  thread_local Workspace workspace;
+  return workspace;
 }
 
 uint32_t EntityExchange::find_target(CellKey key) const {
@@ -100,10 +105,10 @@ std::vector<NodeId> EntityExchange::list_senders() const {
   return peers;
 }
 
-void EntityExchange::route_source(size_t source_index, const SourceEntities& input, size_t worker_index,
+void EntityExchange::route_source(size_t source_index, const SourceEntities& input,
                                   std::vector<uint32_t>& departed_indices) {
   Source& source = sources_[source_index];
-  Workspace& workspace = workspaces_[worker_index];
+  Workspace& workspace = get_workspace();
   const std::span<const Entity> entities = input.entities;
   if (workspace.border_indices.size() < entities.size()) workspace.border_indices.resize(entities.size());
   uint32_t* const border_indices = workspace.border_indices.data();
@@ -163,9 +168,9 @@ void EntityExchange::route_movers(Source& source, Workspace& workspace) const {
 std::vector<PeerMessage> EntityExchange::encode_messages() {
   std::vector<PeerMessage> messages;
   for (const auto& [peer, receiver] : receivers_) messages.push_back({peer});
-  pool_.run_loop(messages.size(), [&](size_t index, size_t worker_index) {
+  pool_.run_loop(messages.size(), [&](size_t index, size_t) {
     Receiver& receiver = receivers_.at(messages[index].peer);
-    std::vector<Entity>& entities = workspaces_[worker_index].entities;
+    std::vector<Entity>& entities = get_workspace().entities;
     entities.clear();
     for (const OutboxReference& input : receiver.inputs) {
       entities.insert(entities.end(), input.get_entities().begin(), input.get_entities().end());
@@ -183,16 +188,22 @@ uint64_t EntityExchange::count_sent_entities() const {
   return count;
 }
 
+uint64_t EntityExchange::count_received_entities() const {
+  uint64_t count = 0;
+  for (const auto& [peer, sender] : senders_) count += sender.entities.size();
+  return count;
+}
+
 void EntityExchange::decode_messages(std::span<const PeerMessage> messages) {
   std::vector<NodeId> peers;
   for (const PeerMessage& message : messages) peers.push_back(message.peer);
   std::ranges::sort(peers);
   THRONG_CHECK(peers == list_senders());
-  pool_.run_loop(messages.size(), [&](size_t index, size_t worker_index) {
+  pool_.run_loop(messages.size(), [&](size_t index, size_t) {
     Sender& sender = senders_.at(messages[index].peer);
     ByteReader reader(messages[index].payload);
     apply_delta(reader, sender.entities);
-    RouteBatch& batch = workspaces_[worker_index].batch;
+    RouteBatch& batch = get_workspace().batch;
     batch.select_entities(sender.entities);
     sender.router.clear_outboxes();
     sender.router.route_batch(batch);

@@ -44,16 +44,16 @@ class EntityExchange {
   std::vector<NodeId> list_senders() const;
 
   /// Sets `departed_indices` to the ascending indices of the entities that are removed or do not remain in
-  /// the successor; the remaining ones are not delivered to it. Thread-safe for distinct sources and workers.
+  /// the successor; the remaining ones are not delivered to it. Thread-safe for distinct sources.
   /// Throws Error for an entity that has moved beyond the reach or out of the world.
-  void route_source(size_t source, const SourceEntities& input, size_t worker_index,
-                    std::vector<uint32_t>& departed_indices);
+  void route_source(size_t source, const SourceEntities& input, std::vector<uint32_t>& departed_indices);
 
   /// One message for each receiver.
   std::vector<PeerMessage> encode_messages();
 
-  /// The number of entities in the last encoded messages.
+  /// The number of entities in the last encoded and decoded messages.
   uint64_t count_sent_entities() const;
+  uint64_t count_received_entities() const;
 
   /// `messages` has one from each sender. Throws CorruptDataError.
   void decode_messages(std::span<const PeerMessage> messages);
@@ -96,6 +96,7 @@ class EntityExchange {
     std::vector<Entity> entities;
   };
 
+  static Workspace& get_workspace();
   uint32_t find_target(CellKey key) const;
   void link_source(Source& source, const RegionMap& target_map);
   void link_senders(const RegionMap& source_map);
@@ -104,7 +105,6 @@ class EntityExchange {
   NodeId node_;
   Reach reach_;
   ThreadPool& pool_;
-  std::vector<Workspace> workspaces_;
   std::vector<Source> sources_;
   std::vector<Target> targets_;
   /// The stream to or from a peer lasts for as long as it remains a peer, on both sides.

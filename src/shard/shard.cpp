@@ -10,12 +10,21 @@
 namespace throng {
 namespace {
 
-/// One thread's scratch memory, and its totals for the current tick.
-struct alignas(64) Worker {
+/// One thread's scratch memory, which outlasts the shards that use it.
+struct Scratch {
   StepWorkspace workspace;
   StepOutput output;
   std::vector<uint32_t> departed_indices;
   std::vector<Entity> arrivals;
+};
+
+Scratch& get_scratch() {
+  thread_local Scratch scratch;
+  return scratch;
+}
+
+/// One thread's totals for the current tick.
+struct alignas(64) Worker {
   StepTally tally;
   uint64_t candidate_count = 0;
   uint64_t cost = 0;
@@ -70,34 +79,35 @@ struct Shard::State {
   }
 
   /// Routes the entities of a region of the first tick, which no step produced.
-  void route_unstepped_region(size_t source, size_t worker_index) {
+  void route_unstepped_region(size_t source) {
     RegionState& state = regions[source];
-    std::vector<uint32_t>& departed_indices = workers[worker_index].departed_indices;
-    exchange.route_source(source, {state.entities}, worker_index, departed_indices);
+    std::vector<uint32_t>& departed_indices = get_scratch().departed_indices;
+    exchange.route_source(source, {state.entities}, departed_indices);
     state.keep_entities(state.entities, departed_indices);
   }
 
   void step_region(size_t source, size_t worker_index) {
     RegionState& state = regions[source];
     Worker& worker = workers[worker_index];
-    StepOutput& output = worker.output;
+    Scratch& scratch = get_scratch();
+    StepOutput& output = scratch.output;
     SourceEntities stepped;
     state.cost = compute_step_cost(0, 0, 0);
     if (!state.entities.empty()) {
-      model.step_entities(tick - 1, state.entities, state.ghosts, worker.workspace, output);
+      model.step_entities(tick - 1, state.entities, state.ghosts, scratch.workspace, output);
       stepped = {std::span(output.next).first(state.entities.size()), output.removed_indices, output.births};
       state.cost = compute_step_cost(state.entities.size(), state.ghosts.size(), output.candidate_count);
       worker.tally += output.tally;
       worker.candidate_count += output.candidate_count;
     }
     worker.cost += state.cost;
-    exchange.route_source(source, stepped, worker_index, worker.departed_indices);
+    exchange.route_source(source, stepped, scratch.departed_indices);
     if (exchange.get_successor(source) == kNoIndex) {
       state = {};
       return;
     }
     if (state.has_chain && !is_snapshot_due(state.region.key, tick)) state.delta.emplace();
-    state.keep_entities(stepped.entities, worker.departed_indices);
+    state.keep_entities(stepped.entities, scratch.departed_indices);
   }
 
   /// Starts the costliest first, so that the threads finish together.
@@ -132,9 +142,9 @@ struct Shard::State {
   }
 
   /// Returns the region's records.
-  std::vector<Record> finish_region(size_t target, size_t worker_index) {
+  std::vector<Record> finish_region(size_t target) {
     RegionState& state = regions[target];
-    std::vector<Entity>& arrivals = workers[worker_index].arrivals;
+    std::vector<Entity>& arrivals = get_scratch().arrivals;
     exchange.collect_target(target, arrivals, state.ghosts);
     state.add_arrivals(arrivals);
     std::vector<Record> records;
@@ -148,8 +158,7 @@ struct Shard::State {
   }
 };
 
-Shard::Shard(const Model& model, ThreadPool& pool, NodeId node, Generation /*generation*/)
-    : state_(new State{model, pool, node}) {}
+Shard::Shard(const Model& model, ThreadPool& pool, NodeId node) : state_(new State{model, pool, node}) {}
 
 Shard::~Shard() = default;
 
@@ -163,7 +172,7 @@ Exchange Shard::begin_initial_tick(RegionMapPointer map) {
     RegionState& region = state.regions[source];
     region.entities = state.model.create_initial_entities(region.region.bounds);
     state.workers[worker_index].tally += tally_initial_entities(region.entities);
-    state.route_unstepped_region(source, worker_index);
+    state.route_unstepped_region(source);
   });
   return state.open_exchange();
 }
@@ -182,9 +191,7 @@ Exchange Shard::begin_restored_tick(Tick tick, const RegionMap& loaded_map, std:
     state.regions[source].entities = std::move(regions[source].entities);
   }
   state.set_maps(loaded_map, std::move(map));
-  state.pool.run_loop(regions.size(), [&](size_t source, size_t worker_index) {
-    state.route_unstepped_region(source, worker_index);
-  });
+  state.pool.run_loop(regions.size(), [&](size_t source, size_t) { state.route_unstepped_region(source); });
   return state.open_exchange();
 }
 
@@ -213,14 +220,14 @@ ShardOutput Shard::finish_tick(std::span<const PeerMessage> incoming) {
   state.exchange.decode_messages(incoming);
   state.replace_sources_by_targets();
   std::vector<std::vector<Record>> records(state.regions.size());
-  state.pool.run_loop(records.size(), [&](size_t target, size_t worker_index) {
-    records[target] = state.finish_region(target, worker_index);
-  });
+  state.pool.run_loop(records.size(),
+                      [&](size_t target, size_t) { records[target] = state.finish_region(target); });
 
   ShardOutput output = {.tick = state.tick,
                         .region_count = static_cast<uint32_t>(records.size()),
                         .ghost_count = state.exchange.count_sent_entities(),
-                        .ghost_bytes = state.sent_bytes};
+                        .ghost_bytes = state.sent_bytes,
+                        .received_ghost_count = state.exchange.count_received_entities()};
   for (size_t target = 0; target < records.size(); ++target) {
     const RegionState& region = state.regions[target];
     output.region_key_hash += mix_bits(region.region.key);

@@ -41,6 +41,7 @@ struct ShardOutput {
   /// Entities sent to peers, and the size of those messages.
   uint64_t ghost_count = 0;
   uint64_t ghost_bytes = 0;
+  uint64_t received_ghost_count = 0;
 };
 
 /// A region of a stored tick.
@@ -56,7 +57,7 @@ struct LoadedRegion {
 class Shard {
  public:
   /// `model` and `pool` must outlive the shard.
-  Shard(const Model& model, ThreadPool& pool, NodeId node, Generation generation);
+  Shard(const Model& model, ThreadPool& pool, NodeId node);
   ~Shard();
 
   /// Creates this node's entities of tick 0.

@@ -1,0 +1,205 @@
+#include "shard/entity_exchange.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+
+#include "support/box_domain.h"
+
+namespace throng {
+namespace {
+
+constexpr Reach kReach = {
+    .max_displacement_mm = 500, .max_wide_displacement_mm = 4500, .wide_range_mm = 70000};
+constexpr int32_t kSideMm = 1 << 20;
+constexpr Point3 kCenter = {kSideMm / 2, kSideMm / 2, 4096};
+constexpr NodeId kNodeCount = 7;
+
+using Random = std::mt19937;
+
+int32_t draw_offset(Random& random, int32_t limit) {
+  return static_cast<int32_t>(random() % (2 * limit + 1)) - limit;
+}
+
+BoxDomain make_test_domain() {
+  BoxDomain domain;
+  domain.walkable_boxes = {{{0, 0, 0}, {kSideMm, kSideMm, 8192}}};
+  domain.lane_boxes = {{{0, kCenter.y + 6000, 0}, {kSideMm, kCenter.y + 12000, 2000}}};
+  return domain;
+}
+
+/// Refines the cells that intersect `focus` down to 2 m.
+void append_regions(const OctreeCell& cell, const Box3& focus, Random& random, std::vector<Region>& regions) {
+  if (cell.get_side_mm() > 2048 && cell.box.intersects(focus)) {
+    for (uint32_t rank = 0; rank < cell.get_child_count(); ++rank) {
+      append_regions(cell.get_child(rank), focus, random, regions);
+    }
+  } else {
+    regions.push_back({cell.key, cell.box, make_test_domain().is_near_lanes(cell.box),
+                       static_cast<NodeId>(random() % kNodeCount)});
+  }
+}
+
+/// A map whose finest cells touch the centre from one quadrant, so that leaves eight levels apart share a
+/// corner.
+RegionMap make_corner_map(Random& random) {
+  const Point3 corner = {kCenter.x - static_cast<int32_t>(random() % 2) * 8192,
+                         kCenter.y - static_cast<int32_t>(random() % 2) * 8192, 0};
+  const Box3 bounds = make_test_domain().get_bounds();
+  std::vector<Region> regions;
+  append_regions(make_root_cell(bounds), {corner, {corner.x + 8192, corner.y + 8192, 8192}}, random, regions);
+  return {bounds, {}, std::move(regions)};
+}
+
+void move_entity(Entity& entity, Random& random) {
+  const Box3 lane = make_test_domain().lane_boxes.front();
+  const Point3 from = entity.position;
+  const int32_t limit = entity.is_wide() ? kReach.max_wide_displacement_mm : kReach.max_displacement_mm;
+  entity.position = {from.x + draw_offset(random, limit), from.y + draw_offset(random, limit),
+                     std::clamp(from.z + draw_offset(random, 500), 0, 8191)};
+  entity.flags = lane.contains(entity.position) ? Entity::kWideFlag : 0;
+  entity.timer = random();
+}
+
+std::vector<Entity> sort_by_id(std::vector<Entity> entities) {
+  std::ranges::sort(entities, {}, &Entity::id);
+  return entities;
+}
+
+/// Runs the exchanges of all nodes on entities that walk at random, appear and disappear.
+class EntityExchangeTest : public testing::Test {
+ protected:
+  EntityExchangeTest() {
+    for (NodeId node = 0; node < kNodeCount; ++node) exchanges_.emplace_back(node, kReach, pool_);
+    for (; next_id_ < 3000; ++next_id_) {
+      const int32_t spread = next_id_ % 3 == 0 ? 90000 : 12000;
+      entities_.push_back(
+          {next_id_,
+           {kCenter.x + draw_offset(random_, spread), kCenter.y + draw_offset(random_, spread),
+            kCenter.z + draw_offset(random_, 4000)}});
+    }
+  }
+
+  /// Steps the entities of `region`, and returns those that stay in its successor.
+  std::vector<Entity> route_region(const Region& region, size_t source, std::vector<Entity>& next_entities) {
+    std::vector<Entity> entities;
+    std::ranges::copy_if(entities_, std::back_inserter(entities),
+                         [&](const Entity& entity) { return region.bounds.contains(entity.position); });
+    std::vector<uint32_t> removed_indices;
+    std::vector<Entity> births;
+    for (uint32_t index = 0; index < entities.size(); ++index) {
+      move_entity(entities[index], random_);
+      if (random_() % 50 == 0) {
+        removed_indices.push_back(index);
+        births.push_back(entities[index]);
+        births.back().id = next_id_++;
+      }
+      next_entities.push_back(!removed_indices.empty() && removed_indices.back() == index ? births.back()
+                                                                                          : entities[index]);
+    }
+    std::vector<uint32_t> departed_indices;
+    exchanges_[region.owner].route_source(source, {entities, removed_indices, births}, departed_indices);
+    remove_entities(entities, departed_indices);
+    return entities;
+  }
+
+  void deliver_messages(const RegionMap& source_map, const RegionMap& target_map) {
+    std::vector<std::vector<PeerMessage>> inboxes(kNodeCount);
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      std::vector<NodeId> receivers;
+      for (PeerMessage& message : exchanges_[node].encode_messages()) {
+        receivers.push_back(message.peer);
+        inboxes[message.peer].push_back({node, std::move(message.payload)});
+      }
+      const Peers peers = find_peers(source_map, target_map, kReach, node);
+      EXPECT_EQ(receivers, peers.receivers);
+      EXPECT_EQ(exchanges_[node].list_senders(), peers.senders);
+    }
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      std::ranges::shuffle(inboxes[node], random_);
+      exchanges_[node].decode_messages(inboxes[node]);
+    }
+  }
+
+  void check_target(const Region& region, size_t target, std::vector<Entity> owned) {
+    std::vector<Entity> arrivals;
+    std::vector<Entity> ghosts;
+    exchanges_[region.owner].collect_target(target, arrivals, ghosts);
+    owned.insert(owned.end(), arrivals.begin(), arrivals.end());
+    std::vector<Entity> expected_owned;
+    std::vector<Entity> expected_ghosts;
+    for (const Entity& entity : entities_) {
+      const int32_t range =
+          entity.is_wide() && region.is_near_lanes ? kReach.wide_range_mm : kInteractionRangeMm;
+      if (region.bounds.contains(entity.position)) {
+        expected_owned.push_back(entity);
+      } else if (make_point_box(entity.position).get_grown(range).intersects(region.bounds)) {
+        expected_ghosts.push_back(entity);
+      }
+    }
+    EXPECT_TRUE(sort_by_id(owned) == expected_owned) << "region " << region.key;
+    EXPECT_TRUE(sort_by_id(ghosts) == expected_ghosts) << "region " << region.key;
+  }
+
+  void check_tick(const RegionMap& source_map, const RegionMap& target_map) {
+    for (EntityExchange& exchange : exchanges_) exchange.set_maps(source_map, target_map);
+    std::vector<Entity> next_entities;
+    std::map<CellKey, std::vector<Entity>> retained;
+    std::vector<size_t> counts(kNodeCount);
+    for (const Region& region : source_map.get_regions()) {
+      retained[region.key] = route_region(region, counts[region.owner]++, next_entities);
+    }
+    entities_ = sort_by_id(next_entities);
+    deliver_messages(source_map, target_map);
+    counts.assign(kNodeCount, 0);
+    for (const Region& region : target_map.get_regions()) {
+      check_target(region, counts[region.owner]++, retained[region.key]);
+    }
+  }
+
+  Random random_{1};
+  ThreadPool pool_{2};
+  std::deque<EntityExchange> exchanges_;
+  EntityId next_id_ = 0;
+  std::vector<Entity> entities_;
+};
+
+TEST_F(EntityExchangeTest, EqualsBruteForceAtCornersEightLevelsApart) {
+  const RegionMap map = make_corner_map(random_);
+  std::vector<uint32_t> indices;
+  map.find_intersecting_regions(make_point_box(kCenter).get_grown(1), indices);
+  const auto get_depth = [&](uint32_t index) { return get_key_depth(map.get_regions()[index].key); };
+  const auto [shallowest, deepest] = std::ranges::minmax(indices, {}, get_depth);
+  ASSERT_EQ(get_depth(deepest) - get_depth(shallowest), 8);
+  for (int tick = 0; tick < 20; ++tick) check_tick(map, map);
+}
+
+TEST_F(EntityExchangeTest, EqualsBruteForceWhileTheMapChanges) {
+  RegionMap map = make_corner_map(random_);
+  for (int tick = 0; tick < 40; ++tick) {
+    const RegionMap next_map = tick % 4 == 3 ? map : make_corner_map(random_);
+    check_tick(map, next_map);
+    map = next_map;
+  }
+}
+
+TEST(EntityExchange, RejectsEntitiesThatBreakTheReach) {
+  const Box3 bounds = {{0, 0, 0}, {10000, 10000, 1}};
+  const RegionMap map(bounds, {}, {{kRootKey, bounds}});
+  ThreadPool pool(1);
+  EntityExchange exchange(0, kReach, pool);
+  exchange.set_maps(map, map);
+  const auto expect_error = [&](const Entity& entity, const char* text) {
+    std::vector<uint32_t> departed_indices;
+    EXPECT_THAT([&] { exchange.route_source(0, {std::span(&entity, 1)}, departed_indices); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr(text)));
+  };
+  expect_error({.position = {10500, 0, 0}}, "maximum displacement");
+  expect_error({.position = {10499, 0, 0}}, "outside the walkable space");
+  expect_error({.position = {5000, 5000, 0}, .flags = Entity::kWideFlag}, "not near lanes");
+}
+
+}  // namespace
+}  // namespace throng

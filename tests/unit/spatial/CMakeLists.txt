@@ -1,0 +1,1 @@
+throng_add_test(spatial throng_spatial)

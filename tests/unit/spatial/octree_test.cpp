@@ -1,0 +1,68 @@
+#include "spatial/octree.h"
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <map>
+#include <set>
+#include <vector>
+
+namespace throng {
+namespace {
+
+void append_cells(const OctreeCell& cell, uint32_t depth, std::vector<OctreeCell>& cells) {
+  if (depth == 0) {
+    cells.push_back(cell);
+    return;
+  }
+  for (uint32_t rank = 0; rank < cell.get_child_count(); ++rank)
+    append_cells(cell.get_child(rank), depth - 1, cells);
+}
+
+TEST(Octree, CurveVisitsFaceNeighborsInKeyOrderForEveryWorldHeight) {
+  for (const int32_t height : {1, 2, 7, 16, 32}) {
+    const OctreeCell root = make_root_cell({{-5, 3, -2}, {27, 20, height - 2}});
+    std::vector<OctreeCell> cells;
+    append_cells(root, 5, cells);
+    ASSERT_EQ(cells.size(), 32 * 32 * std::bit_ceil(static_cast<uint32_t>(height)));
+    std::set<Point3> corners = {cells[0].box.min};
+    for (size_t index = 1; index < cells.size(); ++index) {
+      const Point3& from = cells[index - 1].box.min;
+      const Point3& to = cells[index].box.min;
+      ASSERT_EQ(std::abs(to.x - from.x) + std::abs(to.y - from.y) + std::abs(to.z - from.z), 1) << height;
+      ASSERT_LT(get_last_key(cells[index - 1].key), get_first_key(cells[index].key));
+      corners.insert(to);
+    }
+    EXPECT_EQ(corners.size(), cells.size());
+  }
+}
+
+TEST(Octree, KeysIdentifyCellsOfAllDepths) {
+  const OctreeCell root = make_root_cell({{0, 0, 0}, {1 << 28, 1000, 1 << 12}});
+  const Point3 point = {123456789, 987, 4000};
+  OctreeCell cell = root;
+  for (uint32_t depth = 1; depth <= kMaxCellDepth; ++depth) {
+    const OctreeCell child = cell.get_child(cell.find_child_rank(point));
+    EXPECT_TRUE(child.box.contains(point));
+    EXPECT_EQ(get_key_depth(child.key), depth);
+    EXPECT_EQ(get_parent_key(child.key), cell.key);
+    EXPECT_TRUE(contains_key(cell.key, child.key));
+    EXPECT_FALSE(contains_key(child.key, cell.key));
+    EXPECT_EQ(root.get_descendant(child.key).box, child.box);
+    cell = child;
+  }
+}
+
+TEST(HilbertCurve, ConsecutiveIndicesAreAdjacent) {
+  std::map<uint64_t, Point2> points;
+  for (int32_t cell = 0; cell < 64 * 64; ++cell) {
+    points[compute_hilbert_index(cell % 64, cell / 64, 6)] = {cell % 64, cell / 64};
+  }
+  for (uint64_t index = 1; index < 64 * 64; ++index) {
+    const Point2 from = points.at(index - 1);
+    ASSERT_EQ(std::abs(points.at(index).x - from.x) + std::abs(points.at(index).y - from.y), 1);
+  }
+}
+
+}  // namespace
+}  // namespace throng
