@@ -1,0 +1,58 @@
+# An oscillating load: four platforms, each with a train of 1,500 people every 15, 30, 60 or 90 s.
+levels:
+  - {id: platform-15, elevation: 0, walkable: "POLYGON ((0 0, 120 0, 120 10, 0 10, 0 0))"}
+  - {id: platform-30, elevation: 0, walkable: "POLYGON ((0 300, 120 300, 120 310, 0 310, 0 300))"}
+  - {id: platform-60, elevation: 0, walkable: "POLYGON ((0 600, 120 600, 120 610, 0 610, 0 600))"}
+  - {id: platform-90, elevation: 0, walkable: "POLYGON ((0 900, 120 900, 120 910, 0 910, 0 900))"}
+exits:
+  - {id: exit-15, level: platform-15, area: "POLYGON ((0 9, 120 9, 120 10, 0 10, 0 9))"}
+  - {id: exit-30, level: platform-30, area: "POLYGON ((0 309, 120 309, 120 310, 0 310, 0 309))"}
+  - {id: exit-60, level: platform-60, area: "POLYGON ((0 609, 120 609, 120 610, 0 610, 0 609))"}
+  - {id: exit-90, level: platform-90, area: "POLYGON ((0 909, 120 909, 120 910, 0 910, 0 909))"}
+sources:
+  - {id: train-15-0, level: platform-15, area: &doors-15 "POLYGON ((0 0, 120 0, 120 6, 0 6, 0 0))", count: 1500, start: 5, end: 8}
+  - {id: train-15-1, level: platform-15, area: *doors-15, count: 1500, start: 20, end: 23}
+  - {id: train-15-2, level: platform-15, area: *doors-15, count: 1500, start: 35, end: 38}
+  - {id: train-15-3, level: platform-15, area: *doors-15, count: 1500, start: 50, end: 53}
+  - {id: train-15-4, level: platform-15, area: *doors-15, count: 1500, start: 65, end: 68}
+  - {id: train-15-5, level: platform-15, area: *doors-15, count: 1500, start: 80, end: 83}
+  - {id: train-15-6, level: platform-15, area: *doors-15, count: 1500, start: 95, end: 98}
+  - {id: train-15-7, level: platform-15, area: *doors-15, count: 1500, start: 110, end: 113}
+  - {id: train-15-8, level: platform-15, area: *doors-15, count: 1500, start: 125, end: 128}
+  - {id: train-15-9, level: platform-15, area: *doors-15, count: 1500, start: 140, end: 143}
+  - {id: train-15-10, level: platform-15, area: *doors-15, count: 1500, start: 155, end: 158}
+  - {id: train-15-11, level: platform-15, area: *doors-15, count: 1500, start: 170, end: 173}
+  - {id: train-15-12, level: platform-15, area: *doors-15, count: 1500, start: 185, end: 188}
+  - {id: train-15-13, level: platform-15, area: *doors-15, count: 1500, start: 200, end: 203}
+  - {id: train-15-14, level: platform-15, area: *doors-15, count: 1500, start: 215, end: 218}
+  - {id: train-15-15, level: platform-15, area: *doors-15, count: 1500, start: 230, end: 233}
+  - {id: train-15-16, level: platform-15, area: *doors-15, count: 1500, start: 245, end: 248}
+  - {id: train-15-17, level: platform-15, area: *doors-15, count: 1500, start: 260, end: 263}
+  - {id: train-15-18, level: platform-15, area: *doors-15, count: 1500, start: 275, end: 278}
+  - {id: train-15-19, level: platform-15, area: *doors-15, count: 1500, start: 290, end: 293}
+  - {id: train-15-20, level: platform-15, area: *doors-15, count: 1500, start: 305, end: 308}
+  - {id: train-15-21, level: platform-15, area: *doors-15, count: 1500, start: 320, end: 323}
+  - {id: train-15-22, level: platform-15, area: *doors-15, count: 1500, start: 335, end: 338}
+  - {id: train-15-23, level: platform-15, area: *doors-15, count: 1500, start: 350, end: 353}
+  - {id: train-30-0, level: platform-30, area: &doors-30 "POLYGON ((0 300, 120 300, 120 306, 0 306, 0 300))", count: 1500, start: 5, end: 8}
+  - {id: train-30-1, level: platform-30, area: *doors-30, count: 1500, start: 35, end: 38}
+  - {id: train-30-2, level: platform-30, area: *doors-30, count: 1500, start: 65, end: 68}
+  - {id: train-30-3, level: platform-30, area: *doors-30, count: 1500, start: 95, end: 98}
+  - {id: train-30-4, level: platform-30, area: *doors-30, count: 1500, start: 125, end: 128}
+  - {id: train-30-5, level: platform-30, area: *doors-30, count: 1500, start: 155, end: 158}
+  - {id: train-30-6, level: platform-30, area: *doors-30, count: 1500, start: 185, end: 188}
+  - {id: train-30-7, level: platform-30, area: *doors-30, count: 1500, start: 215, end: 218}
+  - {id: train-30-8, level: platform-30, area: *doors-30, count: 1500, start: 245, end: 248}
+  - {id: train-30-9, level: platform-30, area: *doors-30, count: 1500, start: 275, end: 278}
+  - {id: train-30-10, level: platform-30, area: *doors-30, count: 1500, start: 305, end: 308}
+  - {id: train-30-11, level: platform-30, area: *doors-30, count: 1500, start: 335, end: 338}
+  - {id: train-60-0, level: platform-60, area: &doors-60 "POLYGON ((0 600, 120 600, 120 606, 0 606, 0 600))", count: 1500, start: 5, end: 8}
+  - {id: train-60-1, level: platform-60, area: *doors-60, count: 1500, start: 65, end: 68}
+  - {id: train-60-2, level: platform-60, area: *doors-60, count: 1500, start: 125, end: 128}
+  - {id: train-60-3, level: platform-60, area: *doors-60, count: 1500, start: 185, end: 188}
+  - {id: train-60-4, level: platform-60, area: *doors-60, count: 1500, start: 245, end: 248}
+  - {id: train-60-5, level: platform-60, area: *doors-60, count: 1500, start: 305, end: 308}
+  - {id: train-90-0, level: platform-90, area: &doors-90 "POLYGON ((0 900, 120 900, 120 906, 0 906, 0 900))", count: 1500, start: 5, end: 8}
+  - {id: train-90-1, level: platform-90, area: *doors-90, count: 1500, start: 95, end: 98}
+  - {id: train-90-2, level: platform-90, area: *doors-90, count: 1500, start: 185, end: 188}
+  - {id: train-90-3, level: platform-90, area: *doors-90, count: 1500, start: 275, end: 278}
