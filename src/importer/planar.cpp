@@ -5,6 +5,12 @@
 
 namespace throng {
 
+std::vector<Point2> round_to_millimetres(const VectorRing& points) {
+  std::vector<Point2> result;
+  for (const Vector2& point : points) result.push_back(round_to_millimetres(point));
+  return result;
+}
+
 Vector2 make_direction(double turns) {
   constexpr int kTermCount = 30;
   const double angle = 2 * std::numbers::pi * (turns - std::round(turns));

@@ -52,6 +52,12 @@ inline Point2 round_to_millimetres(const Vector2& point) {
           static_cast<int32_t>(std::lround(point.y * 1000))};
 }
 
+std::vector<Point2> round_to_millimetres(const VectorRing& points);
+
+inline Vector2 convert_to_vector(const Point2& point) {
+  return {point.x / 1000.0, point.y / 1000.0};
+}
+
 /// The unit vector at `turns` full turns from the x axis.
 Vector2 make_direction(double turns);
 

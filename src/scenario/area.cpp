@@ -250,6 +250,21 @@ bool contains_point(const Area& area, const Point2& point) {
   });
 }
 
+std::vector<bool> locate_points(const Area& area, std::span<const Point2> points) {
+  const Geometry geometry = make_multipolygon(area);
+  const auto destroy = [](const GEOSPreparedGeometry* index) {
+    GEOSPreparedGeom_destroy_r(context.handle, index);
+  };
+  const std::unique_ptr<const GEOSPreparedGeometry, decltype(destroy)> index(
+      GEOSPrepare_r(context.handle, geometry.get()));
+  std::vector<bool> is_inside;
+  for (const Point2& point : points) {
+    const Geometry probe = adopt_geometry(GEOSGeom_createPointFromXY_r(context.handle, point.x, point.y));
+    is_inside.push_back(GEOSPreparedIntersects_r(context.handle, index.get(), probe.get()) == 1);
+  }
+  return is_inside;
+}
+
 double measure_polygon(const Polygon& polygon) {
   double double_area = std::abs(compute_double_area(polygon.shell));
   for (const auto& hole : polygon.holes) double_area -= std::abs(compute_double_area(hole));

@@ -46,6 +46,9 @@ Point2 find_interior_point(const Area& area);
 /// Whether `point` is inside `area` or on its boundary. Exact, and linear in the vertex count.
 bool contains_point(const Area& area, const Point2& point);
 
+/// Whether `area` contains each of `points`; faster than contains_point for many points.
+std::vector<bool> locate_points(const Area& area, std::span<const Point2> points);
+
 /// The size of `polygon` in square metres.
 double measure_polygon(const Polygon& polygon);
 

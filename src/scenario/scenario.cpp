@@ -11,7 +11,6 @@
 namespace throng {
 namespace {
 
-constexpr Tick kDefaultDuration = 86'400 * kTicksPerSecond;
 constexpr std::string_view kDefaultProfileId = "adult";
 constexpr Distribution kDefaultSpeed = {Distribution::Kind::kNormal, 1.34, 0.26, 0.56, 2.12};
 constexpr Distribution kDefaultRadius = {Distribution::Kind::kConstant, 0.15, 0, 0.15, 0.15};
@@ -59,7 +58,7 @@ class ScenarioParser {
   explicit ScenarioParser(const std::filesystem::path& path) : errors_(path), geometry_(path.parent_path()) {
     scenario_.path = path;
     scenario_.name = path.stem().string();
-    scenario_.duration = kDefaultDuration;
+    scenario_.duration = kDefaultScenarioDuration;
   }
 
   Scenario parse_document(const std::string& text) {
@@ -259,9 +258,7 @@ class ScenarioParser {
     default_profile_ =
         std::ranges::find(profiles, kDefaultProfileId, [](auto& profile) { return profile.name.id; }) -
         profiles.begin();
-    if (default_profile_ == profiles.size()) {
-      profiles.push_back({{std::string(kDefaultProfileId)}, kDefaultSpeed, kDefaultRadius});
-    }
+    if (default_profile_ == profiles.size()) profiles.push_back(make_default_profile());
   }
 
   /// Adds one cohort of `count` agents to the totals; each limit is reported once.
@@ -403,6 +400,10 @@ class ScenarioParser {
 };
 
 }  // namespace
+
+ProfileSpec make_default_profile() {
+  return {{std::string(kDefaultProfileId)}, kDefaultSpeed, kDefaultRadius};
+}
 
 Scenario load_scenario(const std::filesystem::path& path) {
   return parse_scenario(read_input_file(path), path);

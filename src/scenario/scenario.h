@@ -152,6 +152,12 @@ struct Scenario {
   std::vector<EventSpec> events;
 };
 
+/// The duration of a scenario that states none.
+inline constexpr Tick kDefaultScenarioDuration = 86'400 * kTicksPerSecond;
+
+/// The profile `adult`, which also supplies the keys that another profile omits.
+ProfileSpec make_default_profile();
+
 /// Reads and validates a scenario file. Throws one InputError that lists the errors, a line each.
 Scenario load_scenario(const std::filesystem::path& path);
 
