@@ -115,9 +115,12 @@ struct ClusterStatus {
   std::vector<RunStatus> runs;
   /// Committed region records and history batches that have fewer than two reachable copies.
   uint64_t under_replicated_record_count = 0;
+  /// The count predates a change of the nodes, and is about to be updated.
+  bool is_audit_pending = false;
 };
 
-/// What a reader needs of a run. Thread-safe, and valid for as long as it is held.
+/// What a reader needs of a run. Thread-safe, and valid for as long as it is held; but its history stops
+/// growing when the coordinator stops leading, so each request should open the run.
 struct RunView {
   RunDefinition definition;
   std::shared_ptr<const World> world;
@@ -162,7 +165,7 @@ class Coordinator : public Machine {
   virtual void read_records(RecordQuery query, Callback<std::vector<Bytes>> callback) = 0;
 };
 
-std::unique_ptr<Coordinator> make_coordinator(CoordinatorConfig config, Environment& environment,
+std::unique_ptr<Coordinator> make_coordinator(const CoordinatorConfig& config, Environment& environment,
                                               MetadataStore& metadata_store);
 
 }  // namespace throng

@@ -1,0 +1,124 @@
+#include "protocol/common/messenger.h"
+
+#include <spdlog/spdlog.h>
+
+namespace throng {
+namespace {
+
+/// The resolution of call timeouts.
+constexpr Duration kExpiryInterval = std::chrono::milliseconds(250);
+
+const SharedBytes& get_empty_payload() {
+  static const SharedBytes payload = share_bytes({});
+  return payload;
+}
+
+}  // namespace
+
+void Messenger::Responder::send_response(wire::Response response, SharedBytes payload) const {
+  wire::Envelope envelope;
+  envelope.set_call_id(call_id);
+  *envelope.mutable_response() = std::move(response);
+  messenger->send_envelope(address, channel, std::move(envelope), std::move(payload));
+}
+
+void Messenger::Responder::send_status(const std::string& error) const {
+  wire::Response response;
+  response.set_error(error);
+  send_response(std::move(response));
+}
+
+void Messenger::Responder::send_payload(TaskResult<Bytes>& result) const {
+  if (!result.error.empty()) return send_status(result.error);
+  send_response({}, share_bytes(std::move(result.value)));
+}
+
+Messenger::Messenger(Environment& environment, Address address)
+    : environment_(environment),
+      address_(std::move(address)),
+      // Random, so that a response to the previous process at this address matches no call.
+      next_call_id_(environment.generate_random() >> 16),
+      expiry_(environment, kExpiryInterval, [this] { expire_calls(); }),
+      scheduler_(environment) {}
+
+void Messenger::send_envelope(const Address& address, Channel channel, wire::Envelope envelope,
+                              SharedBytes payload) {
+  envelope.set_sender(address_);
+  if (term_ != 0) {
+    envelope.set_term(term_);
+    envelope.set_stamp_us(environment_.get_time().count());
+  }
+  environment_.send_message(address, channel, {serialize_message(envelope), std::move(payload)});
+}
+
+void Messenger::start_call(const Address& address, Channel channel, wire::Envelope envelope,
+                           SharedBytes payload, Duration timeout, ReplyHandler handler) {
+  envelope.set_call_id(++next_call_id_);
+  calls_.emplace(next_call_id_, Call{address, environment_.get_time() + timeout, std::move(handler)});
+  send_envelope(address, channel, std::move(envelope), std::move(payload));
+  expiry_.request_call();
+}
+
+void Messenger::fail_calls(const Address& address) {
+  fail_calls_if([&](const Call& call) { return call.address == address; }, "was interrupted");
+}
+
+void Messenger::expire_calls() {
+  const Time now = environment_.get_time();
+  fail_calls_if([&](const Call& call) { return call.deadline <= now; }, "timed out");
+  if (!calls_.empty()) expiry_.request_call();
+}
+
+void Messenger::fail_calls_if(const std::function<bool(const Call&)>& predicate, std::string_view reason) {
+  std::erase_if(calls_, [&](const auto& entry) {
+    const Call& call = entry.second;
+    if (!predicate(call)) return false;
+    Reply reply{{}, get_empty_payload()};
+    reply.response.set_error(fmt::format("the call to {} {}", call.address, reason));
+    scheduler_.defer_call([handler = call.handler, reply] { handler(reply); });
+    return true;
+  });
+}
+
+std::optional<wire::Envelope> Messenger::receive_message(Message& message) {
+  wire::Envelope envelope;
+  if (!envelope.ParseFromArray(message.envelope.data(), static_cast<int>(message.envelope.size()))) {
+    spdlog::debug("ignoring a malformed envelope of {} bytes", message.envelope.size());
+    return std::nullopt;
+  }
+  if (!message.payload) message.payload = get_empty_payload();
+  if (!envelope.has_response()) return envelope;
+  if (auto call = calls_.extract(envelope.call_id())) {
+    call.mapped().handler({std::move(*envelope.mutable_response()), message.payload});
+  }
+  return std::nullopt;
+}
+
+Bytes serialize_message(const google::protobuf::MessageLite& message) {
+  Bytes bytes(message.ByteSizeLong());
+  message.SerializeWithCachedSizesToArray(bytes.data());
+  return bytes;
+}
+
+void append_span(wire::Spans& spans, const RecordSpan& span) {
+  spans.add_generations(span.generation);
+  spans.add_regions(span.region);
+  spans.add_first_ticks(span.first_tick);
+  spans.add_last_ticks(span.last_tick);
+}
+
+std::vector<RecordSpan> parse_spans(const wire::Spans& spans) {
+  const int count = spans.regions_size();
+  if (spans.generations_size() != count || spans.first_ticks_size() != count ||
+      spans.last_ticks_size() != count) {
+    throw CorruptDataError("the columns of {} spans differ in length", count);
+  }
+  std::vector<RecordSpan> result;
+  for (int index = 0; index < count; ++index) {
+    result.push_back(
+        {spans.generations(index), spans.regions(index), spans.first_ticks(index), spans.last_ticks(index)});
+  }
+  return result;
+}
+
+}  // namespace throng

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "proto/protocol.pb.h"
+#include "protocol/common/scheduler.h"
+#include "storage/span_index.h"
+
+namespace throng {
+
+/// The outcome of a call.
+struct Reply {
+  wire::Response response;
+  /// Never null.
+  SharedBytes payload;
+
+  bool is_failed() const { return !response.error().empty(); }
+};
+
+/// Addresses envelopes, and matches responses to calls.
+class Messenger {
+ public:
+  using ReplyHandler = std::function<void(const Reply&)>;
+
+  /// Answers one request.
+  struct Responder {
+    Messenger* messenger;
+    Address address;
+    Channel channel;
+    uint64_t call_id;
+
+    void send_response(wire::Response response = {}, SharedBytes payload = nullptr) const;
+    /// An empty `error` reports success.
+    void send_status(const std::string& error) const;
+    void send_payload(TaskResult<Bytes>& result) const;
+  };
+
+  Messenger(Environment& environment, Address address);
+
+  const Address& get_address() const { return address_; }
+
+  /// Later envelopes carry `term` and a stamp; zero ends that.
+  void set_term(Generation term) { term_ = term; }
+
+  void send_envelope(const Address& address, Channel channel, wire::Envelope envelope,
+                     SharedBytes payload = nullptr);
+
+  /// Calls `handler` exactly once, later: with the response, or with an error after `timeout` or fail_calls.
+  void start_call(const Address& address, Channel channel, wire::Envelope envelope, SharedBytes payload,
+                  Duration timeout, ReplyHandler handler);
+
+  void fail_calls(const Address& address);
+
+  /// Returns the envelope of `message`, unless it is malformed or is a response, which goes to its handler.
+  /// Afterwards the message's payload is not null.
+  std::optional<wire::Envelope> receive_message(Message& message);
+
+  Responder make_responder(const wire::Envelope& request, Channel channel) {
+    return {this, request.sender(), channel, request.call_id()};
+  }
+
+ private:
+  struct Call {
+    Address address;
+    Time deadline;
+    ReplyHandler handler;
+  };
+
+  void fail_calls_if(const std::function<bool(const Call&)>& predicate, std::string_view reason);
+  void expire_calls();
+
+  Environment& environment_;
+  Address address_;
+  Generation term_ = 0;
+  uint64_t next_call_id_;
+  std::map<uint64_t, Call> calls_;
+  Throttle expiry_;
+  Scheduler scheduler_;
+};
+
+inline SharedBytes share_bytes(Bytes bytes) {
+  return std::make_shared<const Bytes>(std::move(bytes));
+}
+
+Bytes serialize_message(const google::protobuf::MessageLite& message);
+
+/// Throws CorruptDataError.
+template <typename Proto>
+Proto parse_message(ByteSpan bytes) {
+  Proto message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    throw CorruptDataError("malformed {} of {} bytes", message.GetTypeName(), bytes.size());
+  }
+  return message;
+}
+
+void append_span(wire::Spans& spans, const RecordSpan& span);
+
+/// Throws CorruptDataError.
+std::vector<RecordSpan> parse_spans(const wire::Spans& spans);
+
+}  // namespace throng

@@ -1,0 +1,100 @@
+#include "protocol/coordinator/committer.h"
+
+namespace throng {
+namespace {
+
+constexpr Duration kMinBatchInterval = std::chrono::milliseconds(4);
+
+bool is_empty(const HistoryBatch& batch) {
+  return batch.ticks.empty() && batch.commits.empty() && !batch.final_tick;
+}
+
+}  // namespace
+
+Committer::Committer(const LeaderContext& context, RunId run, History history,
+                     std::vector<StoredBatch> batches)
+    : context_(context),
+      run_(run),
+      history_(std::make_shared<SharedHistory>(std::move(history))),
+      log_(context, run, std::move(batches)),
+      counters_(get_history().get_counters()),
+      // A batch beyond the watermark may be on one disk only.
+      durable_tick_count_(
+          std::max(get_history().get_committed_tick_count(),
+                   std::min(get_history().get_known_tick_count(), edit_entry().watermark_tick_count()))),
+      marked_tick_count_(get_history().get_committed_tick_count()),
+      batches_(context.environment, kMinBatchInterval, [this] { append_batch(); }),
+      scheduler_(context.environment) {}
+
+void Committer::begin_generation(Generation generation) {
+  next_batch_ = {.generation = generation, .commits = std::move(next_batch_.commits)};
+  stored_tick_count_ = 0;
+  // An earlier leader may have failed between a watermark and its mark.
+  if (durable_tick_count_ > marked_tick_count_) store_watermark(durable_tick_count_, [] {});
+}
+
+void Committer::add_tick(TickSummary summary, std::optional<Layout> layout) {
+  next_batch_.ticks.push_back(std::move(summary));
+  if (layout) next_batch_.layouts.push_back(std::move(*layout));
+  batches_.request_call();
+}
+
+void Committer::set_final_tick(Tick tick) {
+  next_batch_.final_tick = tick;
+  batches_.request_call();
+}
+
+void Committer::append_batch() {
+  if (log_.is_appending() || is_empty(next_batch_)) return;
+  if (cpu_seconds_) {
+    const double previous = std::exchange(*cpu_seconds_, context_.membership.get_cpu_seconds());
+    counters_.cpu_seconds += *cpu_seconds_ - previous;
+  }
+  next_batch_.counters = counters_;
+  const auto batch = std::make_shared<HistoryBatch>(std::exchange(
+      next_batch_, {.generation = next_batch_.generation, .sequence = next_batch_.sequence + 1}));
+  log_.append_batch(*batch, [this, batch, start_time = scheduler_.get_time()] {
+    handle_durable_batch(*batch, start_time);
+  });
+}
+
+void Committer::handle_durable_batch(const HistoryBatch& batch, Time start_time) {
+  history_->apply_batch(batch);
+  edit_entry().set_marked_tick_count(
+      std::max(edit_entry().marked_tick_count(), get_history().get_committed_tick_count()));
+  if (!batch.ticks.empty()) {
+    const Tick tick_count = batch.ticks.back().tick + 1;
+    durable_tick_count_ = std::max(durable_tick_count_, tick_count);
+    store_watermark(tick_count, [this, generation = batch.generation, tick_count, start_time] {
+      if (generation == next_batch_.generation) stored_tick_count_ = tick_count;
+      latency_ = scheduler_.get_time() - start_time;
+    });
+  }
+  if (!is_empty(next_batch_)) batches_.request_call();
+  if (listener_) listener_();
+}
+
+void Committer::store_watermark(Tick tick_count, std::function<void()> callback) {
+  edit_entry().set_watermark_tick_count(std::max(edit_entry().watermark_tick_count(), tick_count));
+  ++pending_write_count_;
+  context_.leadership.store_state(
+      scheduler_.guard_callback([this, tick_count, callback = std::move(callback)] {
+        --pending_write_count_;
+        if (tick_count > marked_tick_count_) {
+          marked_tick_count_ = tick_count;
+          next_batch_.commits.push_back({tick_count - 1, context_.environment.get_unix_time_us()});
+          batches_.request_call();
+        }
+        callback();
+        if (listener_) listener_();
+      }));
+}
+
+std::optional<Wait> Committer::describe_wait() const {
+  if (pending_write_count_ > 0) return Wait{"the metadata store"};
+  if (log_.is_appending() || !is_empty(next_batch_))
+    return Wait{"fsync of the history", log_.find_awaited_holder()};
+  return std::nullopt;
+}
+
+}  // namespace throng

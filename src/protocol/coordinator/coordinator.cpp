@@ -1,0 +1,224 @@
+#include "protocol/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/coordinator/run_submission.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// For calls that wait for the metadata store or for a run to load, and for those that move much data.
+constexpr Duration kCallTimeout = 10s;
+constexpr Duration kTransferTimeout = 150s;
+
+/// Calls a client's callback exactly once: with UnavailableError if the call is dropped without an answer.
+template <typename... Result>
+class ClientCall {
+ public:
+  explicit ClientCall(Callback<Result...> callback) : callback_(std::move(callback)) {}
+  ClientCall(const ClientCall&) = delete;
+  ~ClientCall() { fail_call("the call was interrupted by a change of leader or by the run's deletion"); }
+
+  void complete_call(std::exception_ptr error, Result... result) {
+    if (callback_) std::exchange(callback_, nullptr)(std::move(error), std::move(result)...);
+  }
+
+  void fail_call(const char* reason) {
+    if (callback_) complete_call(std::make_exception_ptr(UnavailableError("{}", reason)), Result()...);
+  }
+
+ private:
+  Callback<Result...> callback_;
+};
+
+class CoordinatorMachine final : public Coordinator {
+ public:
+  CoordinatorMachine(const CoordinatorConfig& config, Environment& environment, MetadataStore& metadata_store)
+      : messenger_(environment, config.address),
+        worlds_(environment, messenger_, config.world_directory),
+        membership_(environment, messenger_),
+        leadership_(environment, metadata_store, config,
+                    {[this] { change_role(); }, [this] { return membership_.count_hosts(); }}),
+        context_{environment, metadata_store, messenger_, worlds_, membership_, leadership_},
+        updates_(environment, 1ms, [this] { update_runs(); }),
+        scheduler_(environment) {
+    scheduler_.defer_call([this] { check_members(); });
+  }
+
+  void handle_message(Message message) override {
+    const uint64_t version = membership_.get_version();
+    std::optional<wire::Envelope> envelope = messenger_.receive_message(message);
+    try {
+      if (envelope && envelope->has_heartbeat())
+        handle_heartbeat(envelope->sender(), *envelope->mutable_heartbeat());
+      if (envelope && envelope->has_world_chunk_request()) worlds_.serve_chunk(*envelope);
+    } catch (const CorruptDataError& error) {
+      spdlog::warn("ignoring a message from {}: {}", envelope->sender(), error.what());
+    }
+    if (membership_.get_version() != version) updates_.request_call();
+  }
+
+  void handle_connection_loss(const Address& address) override {
+    messenger_.fail_calls(address);
+    membership_.handle_connection_loss(address);
+    leadership_.handle_connection_loss(address);
+    updates_.request_call();
+  }
+
+  ClusterStatus get_status() override {
+    ClusterStatus status{leadership_.is_leader(), leadership_.get_state().leader_url()};
+    update_runs();
+    if (term_) term_->queue.describe_cluster(status);
+    return status;
+  }
+
+  void submit_run(RunRequest request, Callback<RunId> callback) override {
+    serve_call(std::move(callback), kTransferTimeout, [&](const auto& answer) {
+      start_submission(context_, term_->scheduler, term_->queue, std::move(request), answer);
+    });
+  }
+
+  void cancel_run(RunId run, Callback<> callback) override {
+    serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
+      wire::RunEntry& entry = get_listed_run(run);
+      if (get_run_state(entry) == RunState::kQueued || get_run_state(entry) == RunState::kRunning) {
+        entry.set_state(static_cast<uint32_t>(RunState::kCancelled));
+        term_->queue.stop_run(run);
+      }
+      store_edits(answer);
+    });
+  }
+
+  void delete_run(RunId run, Callback<> callback) override {
+    serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
+      get_listed_run(run).set_is_deleted(true);
+      store_edits([this, run, answer](const std::exception_ptr& error) {
+        remove_spec(run);
+        answer(error);
+      });
+    });
+  }
+
+  void set_draining(NodeId node, bool is_draining, Callback<> callback) override {
+    serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
+      auto& nodes = *leadership_.edit_state().mutable_draining_nodes();
+      const auto position = std::ranges::find(nodes, node);
+      if (position == nodes.end() && membership_.find_member(node) == nullptr) {
+        throw InputError("the cluster has no node {}", node);
+      }
+      if (position != nodes.end()) nodes.erase(position);
+      if (is_draining) nodes.Add(node);
+      membership_.set_draining(std::vector(nodes.begin(), nodes.end()));
+      store_edits(answer);
+    });
+  }
+
+  void open_run(RunId run, Callback<RunView> callback) override {
+    serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
+      RunArchive& archive = term_->queue.get_archive(run);
+      archive.call_when_loaded([&archive, answer] { answer(nullptr, archive.make_view()); });
+    });
+  }
+
+  void read_records(RecordQuery query, Callback<std::vector<Bytes>> callback) override {
+    serve_call(std::move(callback), kTransferTimeout, [&](const auto& answer) {
+      RunArchive& archive = term_->queue.get_archive(query.run);
+      if (!archive.is_loaded()) throw UnavailableError("the run waits for {}", archive.get_loading_step());
+      archive.read_records(std::move(query), answer);
+    });
+  }
+
+ private:
+  /// What exists only while this coordinator leads.
+  struct Term {
+    explicit Term(const LeaderContext& context) : queue(context), scheduler(context.environment) {}
+
+    RunQueue queue;
+    Scheduler scheduler;
+  };
+
+  /// Passes `serve` a callback that answers the client, unless this coordinator does not lead.
+  template <typename... Result, typename Serve>
+  void serve_call(Callback<Result...> callback, Duration timeout, const Serve& serve) {
+    const auto call = std::make_shared<ClientCall<Result...>>(std::move(callback));
+    if (!term_) return call->fail_call("this coordinator is not the leader");
+    scheduler_.start_timer(timeout, [weak_call = std::weak_ptr(call)] {
+      if (const auto pending = weak_call.lock()) pending->fail_call("the cluster did not answer in time");
+    });
+    try {
+      serve(Callback<Result...>([call](std::exception_ptr error, Result... result) {
+        call->complete_call(std::move(error), std::move(result)...);
+      }));
+    } catch (const Error&) {
+      call->complete_call(std::current_exception(), Result()...);
+    }
+  }
+
+  wire::RunEntry& get_listed_run(RunId run) {
+    wire::RunEntry* const entry = leadership_.find_run(run);
+    if (entry == nullptr || entry->is_deleted()) throw InputError("the cluster has no run {:016x}", run);
+    return *entry;
+  }
+
+  void store_edits(const Callback<>& answer) {
+    update_runs();
+    leadership_.store_state([answer] { answer(nullptr); });
+  }
+
+  /// A failure leaves an unused key.
+  void remove_spec(RunId run) {
+    const std::string key = get_run_spec_key(run);
+    context_.metadata_store.get_value(
+        key,
+        scheduler_.guard_callback([this, key](MetadataStore::Outcome, const MetadataStore::Value& value) {
+          if (value)
+            context_.metadata_store.compare_and_swap(key, value, std::nullopt, [](MetadataStore::Outcome) {});
+        }));
+  }
+
+  void change_role() {
+    term_.reset();
+    membership_.set_term(leadership_.is_leader() ? leadership_.get_state().term() : 0);
+    if (leadership_.is_leader()) term_ = std::make_unique<Term>(context_);
+    update_runs();
+  }
+
+  void update_runs() {
+    if (term_) term_->queue.update_runs();
+  }
+
+  void check_members() {
+    membership_.check_members();
+    update_runs();
+    scheduler_.start_timer(Membership::kCheckInterval, [this] { check_members(); });
+  }
+
+  void handle_heartbeat(const Address& address, wire::Heartbeat& heartbeat) {
+    leadership_.observe_term(heartbeat.term());
+    if (membership_.handle_heartbeat(address, heartbeat) && heartbeat.has_progress()) {
+      term_->queue.handle_progress(heartbeat.node(), *heartbeat.mutable_progress());
+    }
+  }
+
+  Messenger messenger_;
+  WorldCache worlds_;
+  Membership membership_;
+  Leadership leadership_;
+  const LeaderContext context_;
+  std::unique_ptr<Term> term_;
+  Throttle updates_;
+  Scheduler scheduler_;
+};
+
+}  // namespace
+
+std::unique_ptr<Coordinator> make_coordinator(const CoordinatorConfig& config, Environment& environment,
+                                              MetadataStore& metadata_store) {
+  return std::make_unique<CoordinatorMachine>(config, environment, metadata_store);
+}
+
+}  // namespace throng

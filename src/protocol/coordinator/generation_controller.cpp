@@ -1,0 +1,360 @@
+#include "protocol/coordinator/generation_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+using Stage = Participant::Stage;
+
+constexpr Duration kStartAttemptInterval = 5ms;
+/// How long to wait for nodes that prepare much more slowly than the rest.
+constexpr Duration kStragglerWait = 3s;
+constexpr Duration kRecoveryStragglerWait = 200ms;
+/// Before it recomputes committed ticks, a generation waits until no node has come or gone for this long.
+constexpr Duration kRecomputationDelay = 2s;
+constexpr Duration kMinPlanInterval = 10ms;
+constexpr size_t kForcedEpochCount = 16;
+
+wire::Prepare make_prepare(const RunArchive& archive, Generation generation) {
+  wire::Prepare prepare;
+  prepare.set_generation(generation);
+  *prepare.mutable_lineage() = archive.get_lineage();
+  prepare.set_definition(archive.get_spec().definition());
+  return prepare;
+}
+
+Wait describe_missing_hosts(const Membership& membership) {
+  Wait wait{"working nodes on two hosts"};
+  for (const auto& [id, member] : membership.get_members()) {
+    if (member.can_store()) continue;
+    return {fmt::format("{}; node {}: {}", wait.reason, id,
+                        member.disk_error.empty() ? member.fault : member.disk_error),
+            id};
+  }
+  return wait;
+}
+
+}  // namespace
+
+GenerationController::GenerationController(const LeaderContext& context, RunArchive& archive,
+                                           std::shared_ptr<RunPlanner> planner, Generation generation,
+                                           const GenerationGoal& goal,
+                                           std::function<void(const GenerationEnd&)> handle_end)
+    : context_(context),
+      archive_(archive),
+      committer_(archive.get_committer()),
+      planner_(std::move(planner)),
+      generation_(generation),
+      goal_(goal),
+      handle_end_(std::move(handle_end)),
+      roster_(context, make_prepare(archive, generation),
+              [this] { is_started() ? start_late_nodes() : start_attempts_.request_call(); }),
+      last_tick_(goal.last_tick),
+      start_attempts_(context.environment, kStartAttemptInterval, [this] { plan_start_if_ready(); }),
+      start_retries_(context.environment, Membership::kCheckInterval, [this] { plan_start_if_ready(); }),
+      plans_(context.environment, kMinPlanInterval, [this] { plan_epochs(); }),
+      scheduler_(context.environment) {
+  context.membership.set_generation(generation);
+  handle_membership_change();
+}
+
+void GenerationController::end_generation(GenerationEnd::Kind kind, std::string reason) {
+  if (std::exchange(is_ended_, true)) return;
+  scheduler_.defer_call(
+      [handle_end = handle_end_, end = GenerationEnd{kind, std::move(reason)}] { handle_end(end); });
+}
+
+void GenerationController::handle_membership_change() {
+  if (is_ended_) return;
+  // Once the last tick is reported, no node is needed any more.
+  const Tick next_tick = is_started() ? assembler_->get_next_tick() : 0;
+  if (next_tick > last_tick_) return;
+  if (const Member* const member = roster_.update_participants(next_tick)) {
+    return end_generation(GenerationEnd::Kind::kInterrupted,
+                          fmt::format("node {}: {}", member->id, member->fault));
+  }
+  is_started() ? plans_.request_call() : start_attempts_.request_call();
+}
+
+void GenerationController::plan_start_if_ready() {
+  if (is_ended_ || is_planning_ || is_started()) return;
+  std::vector<PlannerNode> nodes = roster_.list_placement_nodes();
+  const std::optional<NodeId> preparing_node = roster_.find_preparing_node();
+  const auto wait_for = [this](Wait wait) {
+    start_wait_ = std::move(wait);
+    start_retries_.request_call();
+  };
+  const Wait preparation{"a node to load the world and list its records", preparing_node};
+  const bool is_urgent = goal_.is_recovery && goal_.start_tick_count > 0;
+  if (preparing_node && !roster_.has_only_stragglers(is_urgent ? kRecoveryStragglerWait : kStragglerWait)) {
+    return wait_for(preparation);
+  }
+  if (nodes.empty())
+    return wait_for(preparing_node ? preparation : describe_missing_hosts(context_.membership));
+  const auto catalog = std::make_shared<RecordCatalog>(roster_.build_catalog());
+  if (goal_.start_tick_count > 0 && !catalog->has_tick(archive_.get_history(), goal_.start_tick_count - 1)) {
+    if (preparing_node && !roster_.has_only_stragglers(kStragglerWait)) return wait_for(preparation);
+    if (context_.membership.get_time_since_change() < kRecomputationDelay) {
+      return wait_for({fmt::format("nodes that hold tick {}", goal_.start_tick_count - 1)});
+    }
+  }
+  is_planning_ = true;
+  start_wait_ = {"the first region map"};
+  scheduler_.run_task(
+      Executor::kCompute,
+      [planner = planner_, history = committer_.get_shared_history(), tick_count = goal_.start_tick_count,
+       catalog,
+       nodes = std::move(nodes)] { return planner->plan_start(*history, tick_count, *catalog, nodes); },
+      [this](TaskResult<StartPlan>& plan) {
+        is_planning_ = false;
+        plan.error.empty() ? start_nodes(plan.value)
+                           : end_generation(GenerationEnd::Kind::kFailed, plan.error);
+      });
+}
+
+void GenerationController::start_nodes(StartPlan& plan) {
+  const auto is_prepared = [this](NodeId node) {
+    const Participant* const participant = roster_.find_participant(node);
+    return participant != nullptr && participant->stage == Stage::kPrepared;
+  };
+  if (!roster_.has_placement_nodes(*plan.map) || !std::ranges::all_of(plan.loaders, is_prepared)) {
+    return start_attempts_.request_call();
+  }
+  horizon_ = plan.start.tick();
+  first_tick_ = plan.start.is_initial() ? 0 : horizon_ + 1;
+  if (first_tick_ < goal_.start_tick_count) {
+    spdlog::warn("no copy of tick {} is reachable; recomputing from tick {}", goal_.start_tick_count - 1,
+                 first_tick_);
+  }
+  spdlog::info("generation {} starts at tick {} with {} regions on {} nodes", generation_, first_tick_,
+               plan.map->layout.regions.size(), plan.map->owned_region_counts.size());
+  assembler_.emplace(generation_, first_tick_,
+                     first_tick_ == 0 ? StateSummary() : archive_.get_history().get_summary(horizon_).state,
+                     plan.start.epoch(), plan.map);
+  for (const NodeId loader : plan.loaders)
+    roster_.find_participant(loader)->needed_tick_count = first_tick_ + 1;
+  roster_.record_map(*plan.map, first_tick_);
+  committer_.edit_counters().recovery_count += goal_.is_recovery ? 1 : 0;
+  send_start(std::move(plan.start), plan.map->encoding);
+  next_grant_.clear_addresses();
+  window_.record_commit(scheduler_.get_time(), first_tick_, {});
+  plans_.request_call();
+  extend_horizon();
+}
+
+void GenerationController::send_start(wire::Start start, const Bytes& map_encoding) {
+  start.set_map(map_encoding.data(), map_encoding.size());
+  for (const auto& [id, participant] : roster_.get_participants()) {
+    if (participant.stage != Stage::kPreparing)
+      (*start.mutable_addresses())[id] = participant.member->address;
+  }
+  const SharedBytes payload = share_bytes(serialize_message(start));
+  wire::Envelope envelope;
+  envelope.set_start_generation(generation_);
+  for (auto& [id, participant] : roster_.get_participants()) {
+    if (participant.stage != Stage::kPrepared) continue;
+    participant.stage = Stage::kStarted;
+    participant.inventory = {};
+    (*next_grant_.mutable_addresses())[id] = participant.member->address;
+    context_.messenger.send_envelope(participant.member->address, Channel::kControl, envelope, payload);
+  }
+}
+
+void GenerationController::start_late_nodes() {
+  if (is_ended_) return;
+  wire::Start start;
+  start.set_tick(horizon_);
+  start.set_epoch(assembler_->get_last_epoch());
+  send_start(std::move(start), encode_region_map(*assembler_->get_last_map().map));
+  plans_.request_call();
+}
+
+void GenerationController::handle_progress(NodeId node, wire::Progress& progress) {
+  Participant* const participant = roster_.find_participant(node);
+  if (is_ended_ || progress.generation() != generation_ || participant == nullptr ||
+      participant->stage != Stage::kStarted || assembler_->get_next_tick() > last_tick_) {
+    return;
+  }
+  try {
+    for (wire::TickReport& report : *progress.mutable_reports()) {
+      assembler_->add_report(report);
+      if (report.load_report().empty()) continue;
+      load_reports_.push_back(std::move(*report.mutable_load_report()));
+      plans_.request_call();
+    }
+    progress.clear_reports();
+    assemble_ticks();
+    if (!progress.error().empty()) throw Error("node {}: {}", node, progress.error());
+  } catch (const Error& error) {
+    return end_generation(GenerationEnd::Kind::kFailed, error.what());
+  }
+  if (progress.is_load_failed()) {
+    return end_generation(GenerationEnd::Kind::kInterrupted,
+                          fmt::format("node {} has corrupt records", node));
+  }
+  for (const NodeId peer : progress.disconnected_peers()) {
+    const Participant* const other = roster_.find_participant(peer);
+    const Tick next_tick = assembler_->get_next_tick();
+    if (other == nullptr || std::min(other->needed_tick_count, participant->needed_tick_count) <= next_tick)
+      continue;
+    context_.membership.report_link_reset({node, peer});
+    return end_generation(GenerationEnd::Kind::kInterrupted,
+                          fmt::format("node {} lost its connection to node {}", node, peer));
+  }
+  std::vector<Link> failed_links = roster_.record_progress(*participant, progress);
+  if (failed_links.empty()) return;
+  context_.membership.quarantine_link_ends(std::move(failed_links));
+  end_generation(GenerationEnd::Kind::kInterrupted, fmt::format("node {} waited too long for a peer", node));
+}
+
+void GenerationController::assemble_ticks() {
+  while (assembler_->get_next_tick() <= last_tick_) {
+    std::optional<AssembledTick> tick = assembler_->take_tick();
+    if (!tick) return;
+    const TickSummary& summary = tick->summary;
+    const History& history = archive_.get_history();
+    if (summary.tick < history.get_known_tick_count() &&
+        history.get_summary(summary.tick).state != summary.state) {
+      throw Error("tick {} was recomputed with digest {}, but is stored with {}", summary.tick,
+                  format_hash(summary.state.digest),
+                  format_hash(history.get_summary(summary.tick).state.digest));
+    }
+    committer_.edit_counters().split_count += tick->changes.split_count;
+    committer_.edit_counters().merge_count += tick->changes.merge_count;
+    if (planner_->get_model().is_finished(summary.tick, summary.tally)) {
+      last_tick_ = summary.tick;
+      committer_.set_final_tick(summary.tick);
+    }
+    committer_.add_tick(std::move(tick->summary), std::move(tick->layout));
+  }
+}
+
+Tick GenerationController::get_uncommitted_tick() const {
+  return std::max(first_tick_, committer_.get_stored_tick_count());
+}
+
+void GenerationController::handle_commit() {
+  if (is_ended_ || !is_started()) return;
+  if (get_uncommitted_tick() > last_tick_) return end_generation(GenerationEnd::Kind::kCompleted, "");
+  window_.record_commit(scheduler_.get_time(), get_uncommitted_tick(), committer_.get_latency());
+  extend_horizon();
+}
+
+void GenerationController::plan_epochs() {
+  if (is_ended_ || is_planning_ || !planned_maps_.empty()) return;
+  std::vector<PlannerNode> nodes = roster_.list_placement_nodes();
+  if (nodes.empty()) return;
+  is_planning_ = true;
+  scheduler_.run_task(
+      Executor::kCompute,
+      [planner = planner_, map = assembler_->get_last_map().map, reports = std::exchange(load_reports_, {}),
+       nodes = std::move(nodes), tick = std::max(get_uncommitted_tick(), Tick{1}) - 1,
+       max_count = archive_.get_spec().changes_epoch_every_tick() ? kForcedEpochCount : 1] {
+        return planner->plan_epochs(map, reports, nodes, tick, max_count);
+      },
+      [this](auto& maps) {
+        is_planning_ = false;
+        if (!maps.error.empty()) return end_generation(GenerationEnd::Kind::kFailed, maps.error);
+        // Planning takes at most a fifth of a core.
+        plans_.set_interval(std::max(kMinPlanInterval, 5 * maps.duration));
+        planned_maps_.assign(maps.value.begin(), maps.value.end());
+        extend_horizon();
+      });
+}
+
+Tick GenerationController::get_paced_tick() {
+  const double rate = archive_.get_spec().ticks_per_second();
+  if (rate == 0) return kNoTick;
+  // Recomputed ticks are not paced.
+  const Tick first_new_tick = std::max(first_tick_, committer_.get_durable_tick_count());
+  if (!pace_origin_ && get_uncommitted_tick() < std::max(first_new_tick, Tick{1})) return first_new_tick;
+  const Time now = scheduler_.get_time();
+  if (!pace_origin_) pace_origin_.emplace(now, horizon_);
+  const auto [origin_time, origin_tick] = *pace_origin_;
+  const double tick_count = std::floor(std::min(convert_to_seconds(now - origin_time) * rate, 1e9));
+  if (!std::exchange(has_pace_timer_, true)) {
+    const Duration delay = origin_time + convert_to_duration(std::min((tick_count + 1) / rate, 1e9)) - now;
+    scheduler_.start_timer(std::max<Duration>(delay, 2ms), [this] {
+      has_pace_timer_ = false;
+      extend_horizon();
+    });
+  }
+  return origin_tick + static_cast<Tick>(tick_count);
+}
+
+void GenerationController::extend_horizon() {
+  if (is_ended_) return;
+  const Tick base = get_uncommitted_tick();
+  const Tick window = window_.get_size();
+  Tick target = std::min({base + window - 1, last_tick_, get_paced_tick()});
+  if (target <= horizon_) return;
+  // A grant goes to every node, so small ones are deferred while the nodes have enough ticks to compute.
+  if (target < horizon_ + window / 4 && horizon_ >= base + window / 2 && planned_maps_.empty()) return;
+  Tick epoch_tick = horizon_;
+  for (; !planned_maps_.empty() && epoch_tick < target; planned_maps_.pop_front()) {
+    const std::shared_ptr<const PlannedMap> map = planned_maps_.front();
+    if (!roster_.has_placement_nodes(*map)) {
+      planned_maps_.clear();
+      break;
+    }
+    assembler_->add_epoch(++epoch_tick, map);
+    roster_.record_map(*map, epoch_tick);
+    wire::Grant::Epoch& epoch = *next_grant_.add_epochs();
+    epoch.set_epoch(assembler_->get_last_epoch());
+    epoch.set_first_tick(epoch_tick);
+    epoch.set_map(map->encoding.data(), map->encoding.size());
+  }
+  if (archive_.get_spec().changes_epoch_every_tick()) {
+    plans_.request_call();
+    target = epoch_tick;
+    if (target == horizon_) return;
+  }
+  horizon_ = target;
+  next_grant_.set_horizon(horizon_);
+  const SharedBytes payload = share_bytes(serialize_message(std::exchange(next_grant_, {})));
+  wire::Envelope envelope;
+  envelope.set_grant_generation(generation_);
+  for (const auto& [id, participant] : roster_.get_participants()) {
+    if (participant.stage != Stage::kStarted) continue;
+    context_.messenger.send_envelope(participant.member->address, Channel::kControl, envelope, payload);
+  }
+}
+
+bool GenerationController::needs_node(NodeId node) {
+  const Participant* const participant = roster_.find_participant(node);
+  return is_started() && participant != nullptr && participant->needed_tick_count > get_uncommitted_tick();
+}
+
+Wait GenerationController::describe_wait() const {
+  if (!is_started()) return start_wait_;
+  if (std::optional<Wait> wait = committer_.describe_wait()) return *wait;
+  if (assembler_->get_next_tick() <= horizon_) return roster_.describe_wait(assembler_->get_next_tick());
+  return {archive_.get_spec().ticks_per_second() > 0 ? "the rate limit" : "the next region map"};
+}
+
+void GenerationController::describe_run(RunStatus& status) const {
+  status.generation = generation_;
+  status.is_recovering =
+      goal_.is_recovery && get_uncommitted_tick() <= std::max(first_tick_, goal_.start_tick_count);
+  Wait wait = describe_wait();
+  status.waiting_reason = std::move(wait.reason);
+  status.waiting_node = wait.node;
+  if (!is_started()) return;
+  status.epoch = assembler_->get_current_epoch();
+  status.region_count = assembler_->get_current_map().layout.regions.size();
+}
+
+void GenerationController::describe_node(NodeStatus& status) {
+  const Participant* const participant = roster_.find_participant(status.id);
+  if (!is_started() || participant == nullptr) return;
+  const auto& region_counts = assembler_->get_current_map().owned_region_counts;
+  status.region_count = region_counts.contains(status.id) ? region_counts.at(status.id) : 0;
+  status.computed_tick_count = participant->progress.computed_tick_count();
+  status.durable_tick_count = participant->progress.durable_tick_count();
+}
+
+}  // namespace throng

@@ -1,0 +1,132 @@
+#include "protocol/coordinator/history_log.h"
+
+#include <algorithm>
+
+#include "storage/frame.h"
+
+namespace throng {
+namespace {
+
+constexpr size_t kHolderCount = 3;
+constexpr size_t kDurableHostCount = 2;
+constexpr size_t kMaxMessageSize = 1 << 20;
+constexpr Duration kStoreTimeout = std::chrono::seconds(60);
+
+}  // namespace
+
+HistoryLog::HistoryLog(const LeaderContext& context, RunId run, std::vector<StoredBatch> batches)
+    : context_(context), run_(run) {
+  for (StoredBatch& batch : batches) {
+    for (const auto& [node, incarnation] : batch.holders) {
+      Copy& copy = copies_[node];
+      copy.incarnation = incarnation;
+      copy.has_batch.resize(batches.size());
+      copy.has_batch[frames_.size()] = true;
+    }
+    add_frame(batch.generation, std::move(batch.payload));
+  }
+  update_holders();
+}
+
+void HistoryLog::add_frame(Generation generation, Bytes payload) {
+  const Record record{{.kind = RecordKind::kHistory}, std::move(payload)};
+  frames_.push_back(encode_frame({run_, generation, 0, static_cast<Tick>(frames_.size())}, {&record, 1}));
+}
+
+void HistoryLog::append_batch(const HistoryBatch& batch, std::function<void()> callback) {
+  THRONG_CHECK(!is_appending());
+  add_frame(batch.generation, encode_history_batch(batch));
+  append_callback_ = std::move(callback);
+  acknowledged_hosts_.clear();
+  for (auto& [node, holder] : holders_) {
+    holder.backlog.push_back(frames_.size() - 1);
+    send_backlog(node);
+  }
+}
+
+void HistoryLog::update_holders() {
+  std::vector<PlannerNode> candidates = context_.membership.list_placement_nodes();
+  std::erase_if(holders_, [&](const auto& entry) {
+    return context_.membership.find_member(entry.first)->session != entry.second.session ||
+           std::ranges::find(candidates, entry.first, &PlannerNode::id) == candidates.end();
+  });
+  // A node that restarted may have another disk.
+  std::erase_if(copies_, [this](const auto& entry) {
+    return context_.membership.find_member(entry.first)->incarnation != entry.second.incarnation;
+  });
+  if (holders_.size() == kHolderCount) return;
+  std::ranges::sort(candidates, {}, [this](const PlannerNode& node) {
+    return std::pair(!copies_.contains(node.id), mix_bits(run_ + node.id));
+  });
+  for (const PlannerNode& node : candidates) {
+    const auto is_on_same_host = [&](const auto& entry) { return entry.second.host == node.host; };
+    if (holders_.size() < kHolderCount && std::ranges::none_of(holders_, is_on_same_host)) {
+      add_holder(*context_.membership.find_member(node.id));
+    }
+  }
+}
+
+void HistoryLog::add_holder(const Member& member) {
+  Copy& copy = copies_[member.id];
+  copy.incarnation = member.incarnation;
+  copy.has_batch.resize(frames_.size());
+  Holder& holder = holders_[member.id] = {member.session, member.host};
+  for (size_t index = 0; index < frames_.size(); ++index) {
+    if (!copy.has_batch[index]) holder.backlog.push_back(index);
+  }
+  holder.scheduler = std::make_unique<Scheduler>(context_.environment);
+  send_backlog(member.id);
+}
+
+void HistoryLog::send_backlog(NodeId node) {
+  Holder& holder = holders_.at(node);
+  if (holder.in_transit_count != 0 || holder.backlog.empty()) return;
+  Bytes frames;
+  std::vector<size_t> indices;
+  for (; !holder.backlog.empty() && frames.size() < kMaxMessageSize; holder.backlog.pop_back()) {
+    indices.push_back(holder.backlog.back());
+    append_bytes(frames, frames_[indices.back()]);
+  }
+  holder.in_transit_count = indices.size();
+  wire::Envelope request;
+  request.set_store_frames_run(run_);
+  const Member& member = *context_.membership.find_member(node);
+  context_.messenger.start_call(
+      member.address, Channel::kBulk, std::move(request), share_bytes(std::move(frames)), kStoreTimeout,
+      holder.scheduler->guard_callback([this, &member, session = holder.session,
+                                        indices](const Reply& reply) {
+        if (member.session != session) return;
+        if (!reply.is_failed()) return acknowledge_batches(member.id, indices);
+        context_.membership.quarantine_node(member.id, "it cannot store history: " + reply.response.error());
+      }));
+}
+
+void HistoryLog::acknowledge_batches(NodeId node, const std::vector<size_t>& indices) {
+  std::vector<bool>& has_batch = copies_.at(node).has_batch;
+  has_batch.resize(frames_.size());
+  for (const size_t index : indices) has_batch[index] = true;
+  Holder& holder = holders_.at(node);
+  holder.in_transit_count = 0;
+  send_backlog(node);
+  if (has_batch.back()) acknowledged_hosts_.insert(holder.host);
+  if (is_appending() && acknowledged_hosts_.size() >= kDurableHostCount)
+    std::exchange(append_callback_, {})();
+}
+
+uint64_t HistoryLog::count_under_replicated_batches() const {
+  std::vector<size_t> missing_counts(kDurableHostCount, frames_.size());
+  for (const auto& [node, holder] : holders_)
+    missing_counts.push_back(holder.backlog.size() + holder.in_transit_count);
+  std::ranges::sort(missing_counts);
+  const size_t count = missing_counts[kDurableHostCount - 1];
+  return count > 0 && is_appending() ? count - 1 : count;
+}
+
+std::optional<NodeId> HistoryLog::find_awaited_holder() const {
+  for (const auto& [node, holder] : holders_) {
+    if (!acknowledged_hosts_.contains(holder.host)) return node;
+  }
+  return std::nullopt;
+}
+
+}  // namespace throng

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <set>
+
+#include "protocol/coordinator/leader_context.h"
+
+namespace throng {
+
+/// A history batch that was found on nodes' disks.
+struct StoredBatch {
+  Generation generation = 0;
+  Bytes payload;
+  /// Each node with its incarnation.
+  std::vector<std::pair<NodeId, int64_t>> holders;
+};
+
+/// Keeps all history batches of a run on up to three nodes of different hosts. A batch is durable on two, so
+/// one slow or failed holder does not delay commits. A new holder receives the newest batches first.
+class HistoryLog {
+ public:
+  HistoryLog(const LeaderContext& context, RunId run, std::vector<StoredBatch> batches);
+
+  /// Calls `callback` once the batch is fsynced on two hosts. The previous batch must be.
+  void append_batch(const HistoryBatch& batch, std::function<void()> callback);
+  bool is_appending() const { return static_cast<bool>(append_callback_); }
+
+  /// Replaces holders that can no longer store; call it when the membership changes.
+  void update_holders();
+
+  /// Durable batches that lack a second copy on a current holder.
+  uint64_t count_under_replicated_batches() const;
+  /// A holder that has not acknowledged the batch being appended.
+  std::optional<NodeId> find_awaited_holder() const;
+
+ private:
+  /// The batches on one node's disk.
+  struct Copy {
+    int64_t incarnation = 0;
+    std::vector<bool> has_batch;
+  };
+  struct Holder {
+    uint64_t session = 0;
+    std::string host;
+    /// The indices of the batches that it lacks, apart from those in transit; the next one to send is last.
+    std::vector<size_t> backlog;
+    size_t in_transit_count = 0;
+    /// Drops the replies to a holder that was replaced.
+    std::unique_ptr<Scheduler> scheduler;
+  };
+
+  void add_frame(Generation generation, Bytes payload);
+  void add_holder(const Member& member);
+  void send_backlog(NodeId node);
+  void acknowledge_batches(NodeId node, const std::vector<size_t>& indices);
+
+  const LeaderContext& context_;
+  const RunId run_;
+  std::vector<Bytes> frames_;
+  std::map<NodeId, Copy> copies_;
+  std::map<NodeId, Holder> holders_;
+  /// Of the last batch, while it is not durable.
+  std::function<void()> append_callback_;
+  std::set<std::string> acknowledged_hosts_;
+};
+
+}  // namespace throng

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "base/types.h"
+#include "protocol/environment.h"
+
+namespace throng {
+
+/// How many ticks nodes may compute beyond the watermark: enough that they never wait for a commit, and no
+/// more, because a new region map takes effect only after them (journal/commit.md).
+class HorizonWindow {
+ public:
+  /// Notes that the watermark is `tick_count` at `time`, and that a commit takes `latency`.
+  void record_commit(Time time, Tick tick_count, Duration latency) {
+    const Duration span = std::min<Duration>(kMinSpan + 3 * latency, kMaxSpan);
+    commits_.emplace_back(time, tick_count);
+    while (commits_.size() > 2 && commits_[1].first < time - span) commits_.pop_front();
+    // Twice the ticks so far, until there is a span's worth of commits to measure the rate.
+    const Duration elapsed = std::max(time - commits_.front().first, span / 2);
+    const int64_t tick_count_per_span = (tick_count - commits_.front().second) * span / elapsed;
+    size_ = static_cast<Tick>(std::clamp<int64_t>(tick_count_per_span, kMinSize, kMaxSize));
+  }
+
+  Tick get_size() const { return size_; }
+
+ private:
+  static constexpr Duration kMinSpan = std::chrono::milliseconds(400);
+  static constexpr Duration kMaxSpan = std::chrono::seconds(2);
+  static constexpr Tick kMinSize = 8;
+  static constexpr Tick kMaxSize = 128;
+
+  std::deque<std::pair<Time, Tick>> commits_;
+  Tick size_ = kMinSize;
+};
+
+}  // namespace throng

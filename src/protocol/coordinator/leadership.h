@@ -1,0 +1,88 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/common/messenger.h"
+#include "protocol/coordinator.h"
+
+namespace throng {
+
+/// Elects the leader and stores its state, both by compare-and-swap of one key. The leader rewrites the key
+/// periodically, and a standby takes over when the value stops changing. Safety does not depend on timing: a
+/// deposed leader's next write fails.
+class Leadership {
+ public:
+  struct Listener {
+    /// Called after is_leader() changes.
+    std::function<void()> handle_role_change;
+    /// The number of hosts that this coordinator can use.
+    std::function<uint32_t()> count_hosts;
+  };
+
+  Leadership(Environment& environment, MetadataStore& store, CoordinatorConfig config, Listener listener);
+
+  bool is_leader() const { return is_leader_; }
+
+  /// On the leader, this includes edits that are not stored yet.
+  const wire::ClusterState& get_state() const { return state_; }
+
+  /// For the leader: the state of its last successful write.
+  const wire::ClusterState& get_stored_state() const { return stored_state_; }
+
+  /// For the leader. The next write stores the edits.
+  wire::ClusterState& edit_state() { return state_; }
+
+  /// The entry of `run`, deleted or not, or null.
+  wire::RunEntry* find_run(RunId run);
+
+  /// Calls `callback` once the edits so far are stored; never, if this leader is deposed first.
+  void store_state(std::function<void()> callback);
+
+  /// Stores and then passes on a generation above all that were allocated or observed.
+  void allocate_generation(std::function<void(Generation)> callback);
+
+  /// Notes a generation or term that was found outside the metadata store, which may have lost writes.
+  void observe_generation(Generation generation);
+
+  /// Steps down if a node has seen a higher term.
+  void observe_term(Generation term);
+
+  void handle_connection_loss(const Address& address);
+
+ private:
+  Generation increment_generation();
+  void poll_state();
+  void examine_state(const MetadataStore::Value& value);
+  bool should_take_over(bool is_changed);
+  void start_write();
+  void send_write();
+  void verify_write();
+  void complete_write();
+  void renew_leadership();
+  void step_down();
+  /// Wraps a callback so that it is dropped after step_down.
+  template <typename Function>
+  auto guard_attempt(Function function);
+
+  Environment& environment_;
+  MetadataStore& store_;
+  const CoordinatorConfig config_;
+  const Listener listener_;
+  bool is_leader_ = false;
+  uint64_t attempt_ = 0;
+  wire::ClusterState state_;
+  wire::ClusterState stored_state_;
+  Generation observed_generation_ = 0;
+  /// The last value that was read or written.
+  MetadataStore::Value stored_value_;
+  /// The write in progress.
+  MetadataStore::Value written_value_;
+  std::vector<std::function<void()>> written_callbacks_;
+  std::vector<std::function<void()>> queued_callbacks_;
+  int unchanged_poll_count_ = 0;
+  int outnumbered_poll_count_ = 0;
+  bool is_leader_disconnected_ = false;
+  Scheduler scheduler_;
+};
+
+}  // namespace throng

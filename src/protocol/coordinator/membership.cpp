@@ -1,0 +1,293 @@
+#include "protocol/coordinator/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kActivePingInterval = 150ms;
+constexpr Duration kIdlePingInterval = 1s;
+constexpr Duration kMinFailureTimeout = 700ms;
+constexpr Duration kMaxFailureTimeout = 15s;
+/// Samples decay by a factor of e in this time.
+constexpr Duration kDecayTime = 20s;
+/// Longer than the interval of a node's registrations.
+constexpr Duration kRegistrationPeriod = 1200ms;
+constexpr Duration kExpectedNodeTimeout = 30s;
+constexpr Duration kMinDiskTimeout = 3s;
+constexpr Duration kMinQuarantine = 5s;
+constexpr int kMaxQuarantineDoublingCount = 4;
+constexpr Duration kFailureMemory = 3min;
+constexpr Duration kLinkResetMemory = 10s;
+constexpr Duration kMaxLinkBackoff = 60s;
+
+}  // namespace
+
+void Membership::DecayingMaximum::decay_value(Duration elapsed) {
+  value -= value * elapsed.count() / kDecayTime.count();
+}
+
+Membership::Membership(Environment& environment, Messenger& messenger)
+    : environment_(environment),
+      messenger_(messenger),
+      change_time_(environment.get_time()),
+      registration_time_(change_time_),
+      check_time_(change_time_) {}
+
+void Membership::record_change() {
+  ++version_;
+  change_time_ = environment_.get_time();
+}
+
+void Membership::set_term(Generation term) {
+  term_ = term;
+  generation_ = 0;
+  messenger_.set_term(term);
+  for (auto& [id, member] : members_) {
+    start_session(member);
+    member.is_reachable = false;
+    member.silence.reset();
+    member.is_unprobed = environment_.get_time() - member.heartbeat_time < 3 * kRegistrationPeriod;
+    if (term != 0 && member.is_unprobed) send_ping(member);
+  }
+}
+
+const Member* Membership::find_member(NodeId node) const {
+  const auto entry = members_.find(node);
+  return entry == members_.end() ? nullptr : &entry->second;
+}
+
+void Membership::start_session(Member& member) {
+  record_change();
+  member.session = version_;
+  messenger_.fail_calls(member.address);
+}
+
+void Membership::send_ping(Member& member) {
+  member.ping_time = environment_.get_time();
+  member.silence = 0s;
+  wire::Envelope envelope;
+  envelope.mutable_ping()->set_generation(generation_);
+  messenger_.send_envelope(member.address, Channel::kControl, std::move(envelope));
+}
+
+Member* Membership::register_member(const Address& address, const wire::Heartbeat& heartbeat) {
+  const auto [entry, is_new] = members_.try_emplace(heartbeat.node());
+  Member& member = entry->second;
+  if (!is_new && heartbeat.incarnation() == member.incarnation) return &member;
+  if (heartbeat.incarnation() < member.incarnation && member.is_reachable) return nullptr;
+  if (is_new) registration_time_ = environment_.get_time();
+  // Streams that were opened to an earlier process at either address are of no use.
+  if (!is_new) mark_unreachable(member.address, "its process restarted");
+  if (address != member.address) mark_unreachable(address, "another node has its address");
+  member.id = heartbeat.node();
+  member.host = heartbeat.host();
+  member.address = address;
+  member.incarnation = heartbeat.incarnation();
+  member.thread_count = std::max(heartbeat.thread_count(), 1U);
+  member.cpu_seconds = heartbeat.cpu_seconds();
+  member.is_draining = std::ranges::count(draining_nodes_, member.id) != 0;
+  member.is_unprobed = true;
+  member.quarantine_end.reset();
+  return &member;
+}
+
+bool Membership::handle_heartbeat(const Address& address, const wire::Heartbeat& heartbeat) {
+  Member* const member = register_member(address, heartbeat);
+  if (member == nullptr) return false;
+  member->heartbeat_time = environment_.get_time();
+  node_cpu_seconds_ += heartbeat.cpu_seconds() - std::exchange(member->cpu_seconds, heartbeat.cpu_seconds());
+  if (term_ == 0) return false;
+  if (heartbeat.term() == term_) update_member(*member, heartbeat);
+  if (!member->is_reachable && !member->silence) send_ping(*member);
+  return member->is_reachable && heartbeat.term() == term_;
+}
+
+void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat) {
+  const Time stamp(heartbeat.echoed_stamp_us());
+  const bool is_answer = stamp >= member.ping_time && member.echoed_stamp < member.ping_time;
+  member.echoed_stamp = stamp;
+  if (is_answer) {
+    // An answer after the timeout lengthens it by half, unless it is so late that the node was paused.
+    const Duration round_trip_time = environment_.get_time() - member.ping_time;
+    const Duration timeout = get_failure_timeout();
+    if (round_trip_time < 3 * timeout) round_trip_time_.add_sample(std::min(round_trip_time, timeout / 2));
+  }
+  if (member.silence && stamp >= member.ping_time) {
+    member.silence.reset();
+    member.is_unprobed = false;
+    if (!std::exchange(member.is_reachable, true)) record_change();
+  }
+  const bool has_lost_messages = heartbeat.connection_loss_count() != member.connection_loss_count;
+  const bool has_disk_changed = heartbeat.disk_error().empty() != member.disk_error.empty();
+  member.connection_loss_count = heartbeat.connection_loss_count();
+  member.disk_error = heartbeat.disk_error();
+  member.disk_stall = Duration(heartbeat.disk_stall_us());
+  member.available_disk_bytes = heartbeat.available_disk_bytes();
+  if (has_lost_messages || has_disk_changed) {
+    member.fault = member.disk_error.empty() ? "its connection was reset" : member.disk_error;
+    start_session(member);
+  }
+  if (!member.quarantine_end) disk_stall_.add_sample(Duration(heartbeat.completed_disk_stall_us()));
+}
+
+void Membership::handle_connection_loss(const Address& address) {
+  mark_unreachable(address, "the connection to it was lost");
+}
+
+void Membership::mark_unreachable(const Address& address, const std::string& reason) {
+  for (auto& [id, member] : members_) {
+    if (member.address != address) continue;
+    environment_.close_streams(address);
+    member.silence.reset();
+    member.is_unprobed = false;
+    if (!std::exchange(member.is_reachable, false)) continue;
+    spdlog::info("node {} is unreachable: {}", id, reason);
+    member.fault = reason;
+    start_session(member);
+  }
+}
+
+Duration Membership::get_failure_timeout() const {
+  return std::clamp(3 * round_trip_time_.value, kMinFailureTimeout, kMaxFailureTimeout);
+}
+
+Duration Membership::get_link_timeout() const {
+  return 1s + 3 * get_failure_timeout() + link_backoff_.value;
+}
+
+void Membership::check_members() {
+  const Time now = environment_.get_time();
+  // Time in which this process did not run is not held against the nodes.
+  const Duration elapsed = std::min(now - std::exchange(check_time_, now), 2 * kCheckInterval);
+  if (term_ == 0) return;
+  for (DecayingMaximum* maximum : {&round_trip_time_, &disk_stall_, &link_backoff_})
+    maximum->decay_value(elapsed);
+  check_silence(elapsed);
+  check_disks();
+  const Duration ping_interval = generation_ == 0 ? kIdlePingInterval : kActivePingInterval;
+  for (auto& [id, member] : members_) {
+    if (member.is_reachable && !member.silence && now - member.echoed_stamp >= ping_interval)
+      send_ping(member);
+    if (now > member.failure_expiry) member.quarantine_count = member.link_failure_count = 0;
+    if (member.quarantine_end && now >= *member.quarantine_end && !member.is_disk_hung()) {
+      member.quarantine_end.reset();
+      record_change();
+    }
+  }
+}
+
+void Membership::check_silence(Duration elapsed) {
+  Duration timeout = get_failure_timeout();
+  size_t reachable_count = 0;
+  size_t silent_count = 0;
+  for (auto& [id, member] : members_) {
+    if (member.silence) *member.silence += elapsed;
+    reachable_count += member.is_reachable ? 1 : 0;
+    silent_count += member.is_reachable && member.silence > timeout / 2 ? 1 : 0;
+  }
+  // When most nodes are silent, the cause is probably on this side; and one node cannot continue alone.
+  if (2 * silent_count > reachable_count || reachable_count < silent_count + 2) timeout *= 4;
+  for (auto& [id, member] : members_) {
+    if (member.silence < timeout) continue;
+    mark_unreachable(member.address, fmt::format("no heartbeat for {:.1f} s", convert_to_seconds(timeout)));
+  }
+}
+
+void Membership::check_disks() {
+  const Duration timeout = kMinDiskTimeout + 4 * disk_stall_.value;
+  for (const auto& [id, member] : members_) {
+    if (!member.can_compute() || member.disk_stall < timeout) continue;
+    // Stalls on several hosts at once suggest a shared and overloaded disk.
+    const bool is_shared = std::ranges::any_of(members_, [&, &host = member.host](const auto& other) {
+      return other.second.can_compute() && other.second.host != host && other.second.is_disk_hung();
+    });
+    if (is_shared && member.disk_stall < 5 * timeout) continue;
+    quarantine_node(id, fmt::format("a write has taken {:.1f} s", convert_to_seconds(member.disk_stall)));
+  }
+}
+
+void Membership::quarantine_node(NodeId node, const std::string& reason) {
+  Member& member = members_.at(node);
+  const Duration duration =
+      kMinQuarantine * (1 << std::min(member.quarantine_count++, kMaxQuarantineDoublingCount));
+  spdlog::warn("quarantining node {} for {:.0f} s: {}", node, convert_to_seconds(duration), reason);
+  member.quarantine_end = environment_.get_time() + duration;
+  member.failure_expiry = environment_.get_time() + kFailureMemory;
+  member.fault = reason;
+  start_session(member);
+}
+
+void Membership::quarantine_link_ends(std::vector<Link> links) {
+  // In case the links are only slow.
+  link_backoff_.add_sample(std::min(get_link_timeout(), kMaxLinkBackoff));
+  for (const Link& link : links) {
+    for (const NodeId node : {link.waiter, link.peer}) {
+      ++members_.at(node).link_failure_count;
+      members_.at(node).failure_expiry = environment_.get_time() + kFailureMemory;
+    }
+  }
+  const auto get_failure_count = [this](NodeId node) { return members_.at(node).link_failure_count; };
+  const auto get_suspect = [&](const Link& link) {
+    return std::ranges::max({link.peer, link.waiter}, {}, get_failure_count);
+  };
+  while (!links.empty()) {
+    const Link worst =
+        std::ranges::max(links, {}, [&](const Link& link) { return get_failure_count(get_suspect(link)); });
+    const NodeId node = get_suspect(worst);
+    quarantine_node(node, fmt::format("the link between nodes {} and {} fails", worst.peer, worst.waiter));
+    std::erase_if(links, [&](const Link& link) { return link.waiter == node || link.peer == node; });
+  }
+}
+
+void Membership::report_link_reset(const Link& link) {
+  const std::pair sessions(members_.at(link.waiter).session, members_.at(link.peer).session);
+  const Time now = environment_.get_time();
+  const LinkReset previous = std::exchange(link_resets_[link], {sessions, now + kLinkResetMemory});
+  if (previous.sessions == sessions && now < previous.expiry) quarantine_link_ends({link});
+}
+
+void Membership::set_draining(std::span<const NodeId> nodes) {
+  draining_nodes_.assign(nodes.begin(), nodes.end());
+  for (auto& [id, member] : members_) member.is_draining = std::ranges::count(nodes, id) != 0;
+  record_change();
+}
+
+std::vector<PlannerNode> Membership::list_placement_nodes(const std::function<bool(NodeId)>& filter) const {
+  for (const bool includes_draining : {false, true}) {
+    std::vector<PlannerNode> nodes;
+    for (const auto& [id, member] : members_) {
+      if (member.can_store() && (includes_draining || !member.is_draining) && (!filter || filter(id))) {
+        nodes.push_back({id, member.host, member.thread_count});
+      }
+    }
+    if (std::ranges::any_of(nodes, [&](const PlannerNode& node) { return node.host != nodes[0].host; }))
+      return nodes;
+  }
+  return {};
+}
+
+uint32_t Membership::count_hosts() const {
+  const Time now = environment_.get_time();
+  std::set<std::string_view> hosts;
+  for (const auto& [id, member] : members_) {
+    if (term_ != 0 ? member.is_reachable : now - member.heartbeat_time < 2 * kRegistrationPeriod) {
+      hosts.insert(member.host);
+    }
+  }
+  return hosts.size();
+}
+
+bool Membership::is_settled(uint32_t expected_count) const {
+  if (std::ranges::any_of(members_, [](const auto& entry) { return entry.second.is_unprobed; })) return false;
+  const Duration quiet_time = environment_.get_time() - registration_time_;
+  if (expected_count == 0) return !members_.empty() && quiet_time >= kRegistrationPeriod;
+  return members_.size() >= expected_count || quiet_time >= kExpectedNodeTimeout;
+}
+
+}  // namespace throng

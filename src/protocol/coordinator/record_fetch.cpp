@@ -1,0 +1,107 @@
+#include "protocol/coordinator/record_fetch.h"
+
+#include <algorithm>
+
+namespace throng {
+namespace {
+
+constexpr Duration kReadTimeout = std::chrono::seconds(60);
+/// Bounds the size of a response.
+constexpr size_t kMaxRegionsPerRequest = 64;
+
+struct RecordFetch : std::enable_shared_from_this<RecordFetch> {
+  RecordFetch(const LeaderContext& leader_context, const Scheduler& owner_scheduler, Repairer& run_repairer)
+      : context(leader_context), scheduler(owner_scheduler), repairer(run_repairer) {}
+
+  const LeaderContext& context;
+  const Scheduler& scheduler;
+  Repairer& repairer;
+  wire::ReadRequest request_template;
+  Callback<std::vector<Bytes>> callback;
+  std::vector<uint64_t> keys;
+  std::vector<Bytes> results;
+  /// For the index of each region without a result, the nodes that have not been asked.
+  std::map<size_t, std::vector<NodeId>> candidates;
+
+  void start_round() {
+    if (candidates.empty()) return callback(nullptr, std::move(results));
+    std::map<NodeId, std::vector<size_t>> requests;
+    for (auto& [index, nodes] : candidates) {
+      std::erase_if(nodes, [this](NodeId node) {
+        const Member* const member = context.membership.find_member(node);
+        return member == nullptr || !member->can_serve_reads();
+      });
+      if (nodes.empty()) {
+        return callback(
+            std::make_exception_ptr(UnavailableError("no copy of region {} at tick {} is reachable",
+                                                     keys[index], request_template.tick())),
+            {});
+      }
+      requests[nodes.front()].push_back(index);
+      nodes.erase(nodes.begin());
+    }
+    const auto barrier = std::make_shared<Barrier>([self = shared_from_this()] { self->start_round(); });
+    for (const auto& [node, indices] : requests) {
+      for (size_t first = 0; first < indices.size(); first += kMaxRegionsPerRequest) {
+        const size_t end = std::min(indices.size(), first + kMaxRegionsPerRequest);
+        send_request(node, {indices.begin() + first, indices.begin() + end}, barrier);
+      }
+    }
+    barrier->finish_operation();
+  }
+
+  void send_request(NodeId node, const std::vector<size_t>& indices,
+                    const std::shared_ptr<Barrier>& barrier) {
+    wire::Envelope envelope;
+    *envelope.mutable_read_request() = request_template;
+    for (const size_t index : indices) envelope.mutable_read_request()->add_regions(keys[index]);
+    barrier->add_operation();
+    context.messenger.start_call(context.membership.find_member(node)->address, Channel::kBulk,
+                                 std::move(envelope), nullptr, kReadTimeout,
+                                 scheduler.guard_callback([this, indices, barrier](const Reply& reply) {
+                                   accept_reply(indices, reply);
+                                   barrier->finish_operation();
+                                 }));
+  }
+
+  void accept_reply(const std::vector<size_t>& indices, const Reply& reply) {
+    if (reply.response.sizes_size() != std::ssize(indices)) return;
+    ByteSpan payload = *reply.payload;
+    auto size = reply.response.sizes().begin();
+    for (const size_t index : indices) {
+      if (*size < 0 || *size > std::ssize(payload)) {
+        repairer.request_audit();
+      } else {
+        results[index].assign(payload.begin(), payload.begin() + *size);
+        payload = payload.subspan(*size);
+        candidates.erase(index);
+      }
+      ++size;
+    }
+  }
+};
+
+}  // namespace
+
+void fetch_records(const LeaderContext& context, const Scheduler& scheduler, Repairer& repairer,
+                   const wire::InventoryRequest& run, RecordQuery query,
+                   Callback<std::vector<Bytes>> callback) {
+  const auto fetch = std::make_shared<RecordFetch>(context, scheduler, repairer);
+  *fetch->request_template.mutable_lineage() = run.lineage();
+  fetch->request_template.set_generation(query.generation);
+  fetch->request_template.set_tick(query.tick);
+  if (query.box) fetch->request_template.set_box(&*query.box, sizeof(Box3));
+  fetch->callback = std::move(callback);
+  fetch->results.resize(query.regions.size());
+  for (const RegionPlacement& region : query.regions) {
+    std::vector<NodeId> nodes = repairer.get_catalog().find_holders(query.generation, query.tick, region);
+    for (const NodeId node : {region.owner, region.replica}) {
+      if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+    }
+    fetch->candidates[fetch->keys.size()] = std::move(nodes);
+    fetch->keys.push_back(region.key);
+  }
+  fetch->start_round();
+}
+
+}  // namespace throng

@@ -1,0 +1,186 @@
+#include "protocol/coordinator/run_archive.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/coordinator/record_fetch.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kRetryDelay = 300ms;
+/// How long to wait for the holders of committed history before recomputing it.
+constexpr Duration kRunningHistoryTimeout = 10s;
+constexpr Duration kStoppedHistoryTimeout = 30s;
+
+}  // namespace
+
+std::string get_run_spec_key(RunId run) {
+  return fmt::format("runs/{:016x}", run);
+}
+
+RunArchive::RunArchive(const LeaderContext& context, RunId run, std::function<void()> listener)
+    : context_(context), listener_(std::move(listener)), scheduler_(context.environment) {
+  *inventory_request_.mutable_lineage() = context.leadership.find_run(run)->lineage();
+  load_spec();
+}
+
+void RunArchive::retry_step(void (RunArchive::*step)(), std::string description) {
+  loading_step_ = std::move(description);
+  scheduler_.start_timer(kRetryDelay, [this, step] { (this->*step)(); });
+}
+
+void RunArchive::load_spec() {
+  context_.metadata_store.get_value(
+      get_run_spec_key(get_run()),
+      scheduler_.guard_callback([this](MetadataStore::Outcome outcome, const MetadataStore::Value& value) {
+        if (outcome != MetadataStore::Outcome::kSucceeded) {
+          return retry_step(&RunArchive::load_spec, "the metadata store");
+        }
+        try {
+          spec_ = parse_message<wire::RunSpec>(view_as_bytes(value.value_or("")));
+          definition_ = parse_run_definition(spec_.definition());
+        } catch (const CorruptDataError& error) {
+          error_ = fmt::format("the metadata store has no valid definition of the run: {}", error.what());
+          return listener_();
+        }
+        load_history();
+      }));
+}
+
+void RunArchive::survey_history(RunId run, void (RunArchive::*step)(), std::function<bool(Survey&)> accept) {
+  wire::InventoryRequest request = inventory_request_;
+  request.set_history_run(run);
+  loading_step_ = fmt::format("the history of run {:016x} from the nodes", run);
+  survey_nodes(context_, scheduler_, request,
+               [this, step, accept = std::move(accept)](TaskResult<Survey>& survey) {
+                 if (!survey.error.empty()) {
+                   error_ = fmt::format("the stored history is inconsistent: {}", survey.error);
+                   return listener_();
+                 }
+                 context_.leadership.observe_generation(survey.value.max_generation);
+                 catalog_ = survey.value.catalog;
+                 if (!accept(survey.value)) retry_step(step, loading_step_);
+               });
+}
+
+void RunArchive::load_history() {
+  const bool has_started = get_entry().watermark_tick_count() > 0;
+  if (!context_.membership.is_settled(has_started ? 0 : spec_.initial_node_count())) {
+    loading_step_ = "nodes to register";
+    return scheduler_.start_timer(kPollInterval, [this] { load_history(); });
+  }
+  survey_history(get_run(), &RunArchive::load_history, [this](Survey& survey) {
+    const bool is_running = get_entry().state() == static_cast<uint32_t>(RunState::kRunning);
+    const Tick expected_count =
+        is_running ? get_entry().watermark_tick_count() : get_entry().marked_tick_count();
+    const Tick found_count =
+        is_running ? survey.history.get_known_tick_count() : survey.history.get_committed_tick_count();
+    if (found_count < expected_count) {
+      const Time now = scheduler_.get_time();
+      if (!history_deadline_ || context_.membership.list_placement_nodes().empty()) {
+        history_deadline_ = now + (is_running ? kRunningHistoryTimeout : kStoppedHistoryTimeout);
+      }
+      if (now < *history_deadline_) return false;
+      spdlog::warn("the nodes hold the history of {} of the {} ticks of run {:016x}; recomputing the rest",
+                   found_count, expected_count, get_run());
+    }
+    committer_ = std::make_unique<Committer>(context_, get_run(), std::move(survey.history),
+                                             std::move(survey.batches));
+    committer_->set_listener(listener_);
+    // Once a fork has ticks of its own, its parent may be deleted; lost shared ticks are then recomputed.
+    const Tick shared_count = spec_.shared_tick_count();
+    if (committer_->get_durable_tick_count() < shared_count && expected_count < shared_count) {
+      copy_parent_history();
+    } else {
+      load_world();
+    }
+    return true;
+  });
+}
+
+void RunArchive::copy_parent_history() {
+  survey_history(get_lineage()[1], &RunArchive::copy_parent_history, [this](Survey& survey) {
+    if (survey.history.get_committed_tick_count() < spec_.shared_tick_count()) {
+      history_deadline_ = history_deadline_.value_or(scheduler_.get_time() + kStoppedHistoryTimeout);
+      if (scheduler_.get_time() < *history_deadline_) return false;
+      spdlog::warn("the parent of run {:016x} is not found; computing the run from tick 0", get_run());
+      load_world();
+      return true;
+    }
+    const auto parent = std::make_shared<SharedHistory>(std::move(survey.history));
+    context_.leadership.allocate_generation(scheduler_.guard_callback([this, parent](Generation generation) {
+      committer_->begin_generation(generation);
+      append_shared_ticks(*parent);
+      load_world();
+    }));
+    return true;
+  });
+}
+
+void RunArchive::append_shared_ticks(const SharedHistory& parent) {
+  std::map<Tick, Layout> layouts;
+  visit_layout_ranges(parent, spec_.shared_tick_count(),
+                      [&](const TickRange& range, Generation, Layout& layout) {
+                        layout.first_tick = range.first_tick;
+                        layouts[range.first_tick] = std::move(layout);
+                      });
+  for (Tick tick = 0; tick < spec_.shared_tick_count(); ++tick) {
+    auto layout = layouts.extract(tick);
+    committer_->add_tick(parent.get_history().get_summary(tick),
+                         layout ? std::optional(std::move(layout.mapped())) : std::nullopt);
+  }
+}
+
+void RunArchive::load_world() {
+  std::vector<Address> sources;
+  for (const auto& [id, member] : context_.membership.get_members()) {
+    if (member.can_serve_reads()) sources.push_back(member.address);
+  }
+  loading_step_ = "the world file";
+  context_.worlds.load_world(definition_.world_hash, std::move(sources), false,
+                             scheduler_.guard_callback([this](const WorldCache::WorldResult& world) {
+                               if (!world.value)
+                                 return retry_step(&RunArchive::load_world, "the world file: " + world.error);
+                               world_ = world.value;
+                               finish_loading();
+                             }));
+}
+
+void RunArchive::finish_loading() {
+  if (const std::optional<Wait> wait = committer_->describe_wait()) {
+    loading_step_ = wait->reason;
+    return scheduler_.start_timer(kPollInterval, [this] { finish_loading(); });
+  }
+  repairer_ = std::make_unique<Repairer>(context_, inventory_request_, *committer_, std::move(catalog_));
+  for (const auto& callback : std::exchange(load_callbacks_, {})) callback();
+  listener_();
+}
+
+void RunArchive::call_when_loaded(std::function<void()> callback) {
+  is_loaded() ? callback() : load_callbacks_.push_back(std::move(callback));
+}
+
+RunView RunArchive::make_view() const {
+  return {definition_, world_, [history = committer_->get_shared_history()](const auto& function) {
+            history->read_history(function);
+          }};
+}
+
+void RunArchive::read_records(RecordQuery query, Callback<std::vector<Bytes>> callback) {
+  fetch_records(context_, scheduler_, *repairer_, inventory_request_, std::move(query), std::move(callback));
+}
+
+void RunArchive::handle_membership_change() {
+  if (committer_) committer_->get_log().update_holders();
+  if (repairer_) repairer_->request_audit();
+}
+
+bool RunArchive::is_history_incomplete() const {
+  return get_history().get_committed_tick_count() < get_entry().marked_tick_count() ||
+         (get_entry().state() == static_cast<uint32_t>(RunState::kFinished) && !get_history().is_finished());
+}
+
+}  // namespace throng

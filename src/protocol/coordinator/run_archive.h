@@ -1,0 +1,72 @@
+#pragma once
+
+#include "protocol/coordinator/repairer.h"
+
+namespace throng {
+
+std::string get_run_spec_key(RunId run);
+
+/// Everything stored about one run, whether or not it is running. A leader builds it from the metadata store
+/// and the nodes' disks alone.
+class RunArchive {
+ public:
+  /// Starts loading. `listener` is called when it has finished, and after each step of a commit.
+  RunArchive(const LeaderContext& context, RunId run, std::function<void()> listener);
+
+  RunId get_run() const { return inventory_request_.lineage(0); }
+  const google::protobuf::RepeatedField<uint64_t>& get_lineage() const {
+    return inventory_request_.lineage();
+  }
+  const wire::RunEntry& get_entry() const { return *context_.leadership.find_run(get_run()); }
+
+  bool is_loaded() const { return static_cast<bool>(repairer_); }
+  /// What loading waits for.
+  const std::string& get_loading_step() const { return loading_step_; }
+  /// Why loading cannot succeed; otherwise empty.
+  const std::string& get_error() const { return error_; }
+  /// Calls `callback` once the archive is loaded, which may be now.
+  void call_when_loaded(std::function<void()> callback);
+
+  // The remaining methods need a loaded archive.
+  const wire::RunSpec& get_spec() const { return spec_; }
+  const RunDefinition& get_definition() const { return definition_; }
+  const std::shared_ptr<const World>& get_world() const { return world_; }
+  Committer& get_committer() { return *committer_; }
+  const History& get_history() const { return committer_->get_history(); }
+  Repairer& get_repairer() { return *repairer_; }
+  RunView make_view() const;
+  void read_records(RecordQuery query, Callback<std::vector<Bytes>> callback);
+  void handle_membership_change();
+
+  /// Whether the history lacks ticks, or the end, that clients were told of.
+  bool is_history_incomplete() const;
+
+ private:
+  /// Repeats `step` after a delay.
+  void retry_step(void (RunArchive::*step)(), std::string description);
+  void load_spec();
+  void load_history();
+  /// Calls `accept` with a survey of the history of `run`, or retries `step` if it returns false.
+  void survey_history(RunId run, void (RunArchive::*step)(), std::function<bool(Survey&)> accept);
+  void copy_parent_history();
+  void append_shared_ticks(const SharedHistory& parent);
+  void load_world();
+  void finish_loading();
+
+  const LeaderContext& context_;
+  const std::function<void()> listener_;
+  wire::InventoryRequest inventory_request_;
+  std::string loading_step_ = "the run's definition";
+  std::string error_;
+  std::vector<std::function<void()>> load_callbacks_;
+  std::optional<Time> history_deadline_;
+  wire::RunSpec spec_;
+  RunDefinition definition_;
+  std::shared_ptr<const World> world_;
+  std::shared_ptr<const RecordCatalog> catalog_;
+  std::unique_ptr<Committer> committer_;
+  std::unique_ptr<Repairer> repairer_;
+  Scheduler scheduler_;
+};
+
+}  // namespace throng

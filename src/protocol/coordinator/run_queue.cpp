@@ -1,0 +1,216 @@
+#include "protocol/coordinator/run_queue.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace throng {
+namespace {
+
+/// Lost ticks of a run that is not running are recomputed once their copies have been absent for this long.
+constexpr Duration kLossTimeout = std::chrono::seconds(30);
+
+bool needs_recomputation(RunArchive& archive) {
+  return archive.is_loaded() &&
+         (archive.is_history_incomplete() || archive.get_repairer().get_loss_duration() > kLossTimeout);
+}
+
+}  // namespace
+
+RunQueue::RunQueue(const LeaderContext& context) : context_(context), scheduler_(context.environment) {
+  const auto& nodes = context.leadership.get_state().draining_nodes();
+  context.membership.set_draining(std::vector(nodes.begin(), nodes.end()));
+}
+
+void RunQueue::update_runs() {
+  update_archives();
+  const uint64_t version = context_.membership.get_version();
+  if (std::exchange(membership_version_, version) != version) {
+    for (const auto& [run, archive] : archives_) archive->handle_membership_change();
+    if (driver_ && driver_->get_controller() != nullptr)
+      driver_->get_controller()->handle_membership_change();
+  }
+  if (active_run_ == 0) choose_run();
+  advance_driver();
+  track_draining_nodes();
+  purge_deleted_runs();
+}
+
+void RunQueue::update_archives() {
+  for (const wire::RunEntry& entry : context_.leadership.get_state().runs()) {
+    const RunId run = entry.lineage(0);
+    if (entry.is_deleted()) {
+      stop_run(run);
+      archives_.erase(run);
+    } else if (!archives_.contains(run)) {
+      archives_[run] = std::make_unique<RunArchive>(context_, run, [this, run] {
+        if (run == active_run_) advance_driver();
+      });
+    }
+  }
+}
+
+void RunQueue::choose_run() {
+  const auto choose_if = [this](const auto& predicate) {
+    for (wire::RunEntry& entry : *context_.leadership.edit_state().mutable_runs()) {
+      if (active_run_ != 0 || entry.is_deleted() || !predicate(entry)) continue;
+      active_run_ = entry.lineage(0);
+      if (get_run_state(entry) == RunState::kQueued)
+        entry.set_state(static_cast<uint32_t>(RunState::kRunning));
+    }
+  };
+  choose_if([](const wire::RunEntry& entry) { return get_run_state(entry) == RunState::kRunning; });
+  choose_if([this](const wire::RunEntry& entry) {
+    return get_run_state(entry) != RunState::kFailed && needs_recomputation(*archives_.at(entry.lineage(0)));
+  });
+  choose_if([](const wire::RunEntry& entry) { return get_run_state(entry) == RunState::kQueued; });
+}
+
+void RunQueue::advance_driver() {
+  if (active_run_ == 0) return;
+  RunArchive& archive = *archives_.at(active_run_);
+  if (!archive.get_error().empty()) return finish_run(archive.get_error());
+  if (!driver_ && archive.is_loaded()) {
+    driver_ = std::make_unique<RunDriver>(context_, archive,
+                                          [this](const std::string& error) { finish_run(error); });
+  }
+  if (driver_) driver_->advance_run();
+}
+
+void RunQueue::finish_run(const std::string& error) {
+  wire::RunEntry& entry = *context_.leadership.find_run(active_run_);
+  if (!error.empty()) {
+    spdlog::error("run {:016x} failed: {}", active_run_, error);
+    entry.set_state(static_cast<uint32_t>(RunState::kFailed));
+    entry.set_error(error);
+  } else if (get_run_state(entry) == RunState::kRunning) {
+    entry.set_state(static_cast<uint32_t>(RunState::kFinished));
+  }
+  stop_run(active_run_);
+  context_.leadership.store_state(scheduler_.guard_callback([this] { update_runs(); }));
+}
+
+void RunQueue::stop_run(RunId run) {
+  if (run != active_run_) return;
+  driver_.reset();
+  active_run_ = 0;
+}
+
+void RunQueue::handle_progress(NodeId node, wire::Progress& progress) {
+  if (driver_ && driver_->get_controller() != nullptr)
+    driver_->get_controller()->handle_progress(node, progress);
+}
+
+RunArchive& RunQueue::get_archive(RunId run) {
+  const auto entry = archives_.find(run);
+  if (entry == archives_.end()) throw InputError("the cluster has no run {:016x}", run);
+  if (const std::string& error = entry->second->get_error(); !error.empty()) throw Error("{}", error);
+  return *entry->second;
+}
+
+void RunQueue::track_draining_nodes() {
+  std::set<NodeId> needed_nodes;
+  for (const NodeId node : context_.leadership.get_state().draining_nodes()) {
+    if (driver_ && driver_->get_controller() != nullptr && driver_->get_controller()->needs_node(node)) {
+      needed_nodes.insert(node);
+    }
+  }
+  if (std::exchange(needed_draining_nodes_, needed_nodes) == needed_nodes) return;
+  for (const auto& [run, archive] : archives_) {
+    if (archive->is_loaded()) archive->get_repairer().request_prompt_audit();
+  }
+}
+
+std::shared_ptr<void> RunQueue::retain_world(const std::string& hash) {
+  std::shared_ptr<void> token = retained_worlds_[hash].lock();
+  if (!token) retained_worlds_[hash] = token = std::make_shared<char>();
+  return token;
+}
+
+void RunQueue::purge_deleted_runs() {
+  // Only a stored deletion is final.
+  const auto& entries = context_.leadership.get_stored_state().runs();
+  if (std::ranges::none_of(entries, &wire::RunEntry::is_deleted)) return;
+  std::set<RunId> used_runs;
+  std::set<std::string> kept_worlds;
+  std::erase_if(retained_worlds_, [](const auto& entry) { return entry.second.expired(); });
+  for (const auto& [hash, token] : retained_worlds_) kept_worlds.insert(hash);
+  for (const auto* runs : {&entries, &context_.leadership.get_state().runs()}) {
+    for (const wire::RunEntry& entry : *runs) {
+      if (entry.is_deleted()) continue;
+      used_runs.insert(entry.lineage().begin(), entry.lineage().end());
+      kept_worlds.insert(entry.world_hash());
+    }
+  }
+  wire::Envelope envelope;
+  wire::PurgeRequest& request = *envelope.mutable_purge_request();
+  for (const wire::RunEntry& entry : entries) {
+    if (!used_runs.contains(entry.lineage(0))) request.add_runs(entry.lineage(0));
+    if (kept_worlds.insert(entry.world_hash()).second) request.add_world_hashes(entry.world_hash());
+  }
+  if (Bytes bytes = serialize_message(request); bytes != purge_request_) {
+    purge_request_ = std::move(bytes);
+    purged_sessions_.clear();
+    for (const std::string& hash : request.world_hashes()) context_.worlds.remove_world(parse_hash(hash));
+  }
+  for (const auto& [id, member] : context_.membership.get_members()) {
+    if (member.is_reachable &&
+        std::exchange(purged_sessions_[id], member.session + 1) != member.session + 1) {
+      context_.messenger.send_envelope(member.address, Channel::kControl, envelope);
+    }
+  }
+}
+
+RunStatus RunQueue::describe_run(const wire::RunEntry& entry) {
+  RunStatus status{entry.lineage(0), get_run_state(entry), entry.marked_tick_count(), entry.error()};
+  RunArchive& archive = *archives_.at(status.run);
+  if (!archive.is_loaded()) {
+    status.waiting_reason = archive.get_loading_step();
+    status.is_recovering = status.state == RunState::kRunning && entry.watermark_tick_count() > 0;
+    return status;
+  }
+  const History& history = archive.get_history();
+  const Tick tick_count = history.get_committed_tick_count();
+  status.committed_tick_count = std::max(status.committed_tick_count, tick_count);
+  status.counters = history.get_counters();
+  if (tick_count > 0) status.agent_count = history.get_summary(tick_count - 1).state.agent_count;
+  if (status.run == active_run_ && driver_) driver_->describe_run(status);
+  return status;
+}
+
+NodeState RunQueue::get_node_state(const Member& member, bool is_replicated) const {
+  if (!member.is_reachable) return NodeState::kUnreachable;
+  if (!member.disk_error.empty()) return NodeState::kDiskFull;
+  if (member.quarantine_end) return NodeState::kQuarantined;
+  if (!member.is_draining) return NodeState::kLive;
+  return is_replicated && !needed_draining_nodes_.contains(member.id) ? NodeState::kDrained
+                                                                      : NodeState::kDraining;
+}
+
+void RunQueue::describe_cluster(ClusterStatus& status) {
+  for (const wire::RunEntry& entry : context_.leadership.get_state().runs()) {
+    if (!entry.is_deleted()) status.runs.push_back(describe_run(entry));
+  }
+  // While the other hosts are too few, draining nodes stay in use.
+  const std::vector<PlannerNode> placement_nodes = context_.membership.list_placement_nodes();
+  bool is_replicated =
+      !placement_nodes.empty() && std::ranges::none_of(placement_nodes, [this](const PlannerNode& node) {
+        return context_.membership.find_member(node.id)->is_draining;
+      });
+  for (const auto& [run, archive] : archives_) {
+    status.is_audit_pending |=
+        archive->is_loaded() ? !archive->get_repairer().is_current() : archive->get_error().empty();
+    if (!archive->is_loaded()) continue;
+    status.under_replicated_record_count +=
+        archive->get_repairer().get_audit().under_replicated_count +
+        archive->get_committer().get_log().count_under_replicated_batches();
+  }
+  is_replicated &= !status.is_audit_pending && status.under_replicated_record_count == 0;
+  for (const auto& [id, member] : context_.membership.get_members()) {
+    NodeStatus& node = status.nodes.emplace_back(NodeStatus{
+        id, member.host, member.address, get_node_state(member, is_replicated), member.available_disk_bytes});
+    if (driver_ && driver_->get_controller() != nullptr) driver_->get_controller()->describe_node(node);
+  }
+}
+
+}  // namespace throng

@@ -1,0 +1,246 @@
+#include "protocol/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/common/world_cache.h"
+#include "protocol/node/record_copier.h"
+#include "protocol/node/stepper.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Registrations start at the shorter interval, which doubles.
+constexpr Duration kMinRegistrationInterval = 20ms;
+constexpr Duration kMaxRegistrationInterval = 1s;
+constexpr Duration kMinReportInterval = 2ms;
+
+std::vector<std::filesystem::path> list_data_directories(const NodeConfig& config) {
+  std::vector<std::filesystem::path> directories = config.retired_directories;
+  directories.insert(directories.begin(), config.data_directory);
+  return directories;
+}
+
+class NodeMachine final : public Machine {
+ public:
+  NodeMachine(NodeConfig config, Environment& environment)
+      : config_(std::move(config)),
+        environment_(environment),
+        incarnation_(environment.get_unix_time_us()),
+        messenger_(environment, config_.address),
+        worlds_(environment, messenger_, config_.world_directory),
+        stores_(
+            std::make_shared<RecordStores>(environment.get_file_system(), list_data_directories(config_))),
+        writer_(environment, stores_),
+        copier_(environment, messenger_, stores_),
+        reports_(environment, kMinReportInterval, [this] { send_heartbeat(leader_); }),
+        context_{config_.id, environment, messenger_, stores_, writer_, [this] { reports_.request_call(); }},
+        scheduler_(environment) {
+    scheduler_.defer_call([this] { register_node(kMinRegistrationInterval); });
+  }
+
+  void handle_message(Message message) override {
+    const std::optional<wire::Envelope> envelope = messenger_.receive_message(message);
+    if (!envelope || !accept_term(*envelope)) return;
+    try {
+      dispatch_message(*envelope, message.payload);
+    } catch (const std::exception& error) {
+      spdlog::warn("ignoring a message from {}: {}", envelope->sender(), error.what());
+    }
+  }
+
+  void handle_connection_loss(const Address& address) override {
+    messenger_.fail_calls(address);
+    if (address == leader_) ++connection_loss_count_;
+    if (stepper_) stepper_->handle_connection_loss(address);
+  }
+
+ private:
+  void register_node(Duration interval) {
+    for (const Address& coordinator : config_.coordinators) send_heartbeat(coordinator);
+    writer_.check_disk();
+    scheduler_.start_timer(
+        interval, [this, interval] { register_node(std::min(2 * interval, kMaxRegistrationInterval)); });
+  }
+
+  void send_heartbeat(const Address& coordinator) {
+    wire::Envelope envelope;
+    wire::Heartbeat& heartbeat = *envelope.mutable_heartbeat();
+    heartbeat.set_node(config_.id);
+    heartbeat.set_host(config_.host);
+    heartbeat.set_incarnation(incarnation_);
+    heartbeat.set_thread_count(environment_.get_compute_pool().get_thread_count());
+    heartbeat.set_term(term_);
+    heartbeat.set_cpu_seconds(environment_.get_process_cpu_seconds());
+    if (coordinator == leader_) {
+      heartbeat.set_echoed_stamp_us(leader_stamp_us_);
+      heartbeat.set_connection_loss_count(connection_loss_count_);
+      writer_.report_health(heartbeat);
+      if (stepper_) stepper_->take_progress(*heartbeat.mutable_progress());
+    }
+    messenger_.send_envelope(coordinator, Channel::kControl, std::move(envelope));
+  }
+
+  /// Follows the leader of the highest term, and returns false for a message of an earlier one.
+  bool accept_term(const wire::Envelope& envelope) {
+    if (envelope.term() == 0) return true;
+    if (envelope.term() < term_) {
+      if (envelope.has_ping()) send_heartbeat(envelope.sender());
+      return false;
+    }
+    if (envelope.term() > term_) {
+      term_ = envelope.term();
+      leader_ = envelope.sender();
+      leader_stamp_us_ = 0;
+      stepper_.reset();
+    }
+    // Only the control channel's stamps are echoed, because the leader depends on that stream.
+    if (envelope.has_ping() || envelope.has_grant_generation()) leader_stamp_us_ = envelope.stamp_us();
+    return true;
+  }
+
+  bool is_in_generation(Generation generation) const {
+    return stepper_ && stepper_->get_generation() == generation;
+  }
+
+  void dispatch_message(const wire::Envelope& envelope, const SharedBytes& payload) {
+    switch (envelope.body_case()) {
+      case wire::Envelope::kPing:
+        if (!is_in_generation(envelope.ping().generation())) stepper_.reset();
+        if (envelope.ping().generation() == 0) model_.reset();
+        return send_heartbeat(envelope.sender());
+      case wire::Envelope::kPrepare:
+        return prepare_generation(envelope);
+      case wire::Envelope::kStartGeneration:
+        if (!is_in_generation(envelope.start_generation()) || !model_) return;
+        return stepper_->start_generation(model_, parse_message<wire::Start>(*payload));
+      case wire::Envelope::kGrantGeneration:
+        if (!is_in_generation(envelope.grant_generation())) return;
+        return stepper_->apply_grant(parse_message<wire::Grant>(*payload));
+      case wire::Envelope::kPeerEntities:
+        if (stepper_) stepper_->receive_entities(envelope.peer_entities(), payload);
+        return;
+      case wire::Envelope::kStoreFramesRun:
+        return writer_.write_frames(envelope.store_frames_run(), payload,
+                                    [responder = messenger_.make_responder(envelope, Channel::kControl)](
+                                        const std::string& error) { responder.send_status(error); });
+      case wire::Envelope::kInventoryRequest:
+        return send_inventory(Executor::kRead, envelope.inventory_request().lineage(),
+                              envelope.inventory_request().history_run(),
+                              messenger_.make_responder(envelope, Channel::kBulk));
+      case wire::Envelope::kReadRequest:
+        return send_records(envelope);
+      case wire::Envelope::kCopyRequest:
+        return copier_.start_copy(envelope);
+      case wire::Envelope::kWorldChunkRequest:
+        return worlds_.serve_chunk(envelope);
+      case wire::Envelope::kWorldRequest:
+        return fetch_world(envelope);
+      case wire::Envelope::kPurgeRequest:
+        return purge_files(envelope.purge_request());
+      default:
+        throw CorruptDataError("a node expects no message of kind {}",
+                               static_cast<int>(envelope.body_case()));
+    }
+  }
+
+  void prepare_generation(const wire::Envelope& envelope) {
+    const wire::Prepare& prepare = envelope.prepare();
+    const Messenger::Responder responder = messenger_.make_responder(envelope, Channel::kBulk);
+    const RunDefinition definition = parse_run_definition(prepare.definition());
+    if (prepare.lineage().empty()) throw CorruptDataError("generation {} has no run", prepare.generation());
+    if (definition.model_version != kModelVersion) {
+      return responder.send_status(fmt::format("the node has model version {}, and the run needs {}",
+                                               kModelVersion, definition.model_version));
+    }
+    stepper_ = std::make_unique<Stepper>(context_, prepare.lineage(), prepare.generation());
+    // On the compute executor, so that a recovery does not queue behind client reads.
+    const auto respond = [this, responder, lineage = prepare.lineage()] {
+      send_inventory(Executor::kCompute, lineage, 0, responder);
+    };
+    if (model_ && model_->get_definition() == definition) return respond();
+    model_.reset();
+    const auto adopt_model = [this, responder, respond, generation = prepare.generation()](auto& model) {
+      if (!model.value) return responder.send_status(model.error);
+      if (!is_in_generation(generation)) return responder.send_status("the generation was superseded");
+      model_ = model.value;
+      respond();
+    };
+    worlds_.load_world(
+        definition.world_hash, {prepare.world_sources().begin(), prepare.world_sources().end()}, true,
+        [this, responder, definition, adopt_model](const WorldCache::WorldResult& world) {
+          if (!world.value) return responder.send_status(world.error);
+          scheduler_.run_task(
+              Executor::kCompute,
+              [world, definition] { return std::make_shared<const Model>(world.value, definition); },
+              adopt_model);
+        });
+  }
+
+  void send_inventory(Executor executor, const Lineage& lineage, RunId history_run,
+                      const Messenger::Responder& responder) {
+    scheduler_.run_task(
+        executor,
+        [stores = stores_, lineage, history_run] { return stores->read_inventory(lineage, history_run); },
+        [responder](TaskResult<Bytes>& result) { responder.send_payload(result); });
+  }
+
+  void send_records(const wire::Envelope& envelope) {
+    scheduler_.run_task(
+        Executor::kRead,
+        [stores = stores_, request = envelope.read_request()] { return stores->read_records(request); },
+        [responder = messenger_.make_responder(envelope, Channel::kBulk)](auto& result) {
+          result.value.first.set_error(result.error);
+          responder.send_response(std::move(result.value.first), share_bytes(std::move(result.value.second)));
+        });
+  }
+
+  void fetch_world(const wire::Envelope& envelope) {
+    const wire::WorldRequest& request = envelope.world_request();
+    worlds_.load_world(parse_hash(request.hash()), {request.sources().begin(), request.sources().end()},
+                       false,
+                       [responder = messenger_.make_responder(envelope, Channel::kControl)](
+                           const WorldCache::WorldResult& world) { responder.send_status(world.error); });
+  }
+
+  void purge_files(const wire::PurgeRequest& request) {
+    for (const std::string& hash : request.world_hashes()) worlds_.remove_world(parse_hash(hash));
+    scheduler_.run_task(
+        Executor::kDisk,
+        [stores = stores_, runs = request.runs()] {
+          for (const RunId run : runs) stores->remove_run(run);
+          return true;
+        },
+        [](const TaskResult<bool>& result) {
+          if (!result.value) spdlog::warn("cannot remove a deleted run: {}", result.error);
+        });
+  }
+
+  const NodeConfig config_;
+  Environment& environment_;
+  const int64_t incarnation_;
+  Messenger messenger_;
+  WorldCache worlds_;
+  std::shared_ptr<RecordStores> stores_;
+  FrameWriter writer_;
+  RecordCopier copier_;
+  Throttle reports_;
+  NodeContext context_;
+
+  Generation term_ = 0;
+  Address leader_;
+  int64_t leader_stamp_us_ = 0;
+  uint32_t connection_loss_count_ = 0;
+  std::shared_ptr<const Model> model_;
+  std::unique_ptr<Stepper> stepper_;
+  Scheduler scheduler_;
+};
+
+}  // namespace
+
+std::unique_ptr<Machine> make_node(NodeConfig config, Environment& environment) {
+  return std::make_unique<NodeMachine>(std::move(config), environment);
+}
+
+}  // namespace throng

@@ -1,0 +1,74 @@
+#include "protocol/node/record_copier.h"
+
+#include <algorithm>
+
+namespace throng {
+namespace {
+
+constexpr size_t kChunkSize = 4 << 20;
+constexpr Duration kStoreTimeout = std::chrono::seconds(15);
+
+}  // namespace
+
+/// A sweep over the requested spans, by generation and tick.
+struct RecordCopier::Copy {
+  Lineage lineage;
+  Address target;
+  Messenger::Responder responder;
+  /// The spans that the sweep has not passed. Each starts at the next tick to copy.
+  std::vector<RecordSpan> spans;
+  bool starts_at_snapshots = false;
+
+  /// Extends each span back to the snapshot on which it depends, and drops those that are unreadable.
+  void extend_spans(RecordStores& stores) {
+    std::erase_if(spans, [&](RecordSpan& span) {
+      const auto chains = stores.read_chains(lineage, span.generation, span.first_tick, {&span.region, 1});
+      if (!chains[0].empty()) span.first_tick = chains[0].front().header.tick;
+      return chains[0].empty();
+    });
+  }
+
+  Bytes read_chunk(RecordStores& stores) {
+    if (!std::exchange(starts_at_snapshots, true)) extend_spans(stores);
+    const auto get_position = [](const RecordSpan& span) {
+      return std::pair(span.generation, span.first_tick);
+    };
+    Bytes chunk;
+    while (!spans.empty() && chunk.size() < kChunkSize) {
+      const auto position = get_position(std::ranges::min(spans, {}, get_position));
+      std::set<uint64_t> regions;
+      for (RecordSpan& span : spans) {
+        if (get_position(span) != position) continue;
+        regions.insert(span.region);
+        ++span.first_tick;
+      }
+      stores.copy_frames(lineage, position.first, position.second, regions, chunk);
+      std::erase_if(spans, [](const RecordSpan& span) { return span.first_tick > span.last_tick; });
+    }
+    return chunk;
+  }
+};
+
+void RecordCopier::start_copy(const wire::Envelope& request) {
+  const wire::CopyRequest& body = request.copy_request();
+  copy_chunk(std::make_shared<Copy>(Copy{body.lineage(), body.target(),
+                                         messenger_.make_responder(request, Channel::kControl),
+                                         parse_spans(body.spans())}));
+}
+
+void RecordCopier::copy_chunk(const std::shared_ptr<Copy>& copy) {
+  scheduler_.run_task(
+      Executor::kRead, [copy, stores = stores_] { return copy->read_chunk(*stores); },
+      [this, copy](TaskResult<Bytes>& chunk) {
+        if (chunk.value.empty()) return copy->responder.send_status(chunk.error);
+        wire::Envelope request;
+        request.set_store_frames_run(copy->lineage[0]);
+        messenger_.start_call(
+            copy->target, Channel::kBulk, std::move(request), share_bytes(std::move(chunk.value)),
+            kStoreTimeout, scheduler_.guard_callback([this, copy](const Reply& reply) {
+              reply.is_failed() ? copy->responder.send_status(reply.response.error()) : copy_chunk(copy);
+            }));
+      });
+}
+
+}  // namespace throng

@@ -1,0 +1,147 @@
+#include "protocol/node/record_stores.h"
+
+#include <algorithm>
+
+#include "storage/chain.h"
+#include "storage/run_directory.h"
+
+namespace throng {
+namespace {
+
+/// After a failed write, a node returns to service once its disk has this much space.
+constexpr uint64_t kMinAvailableBytes = 4 << 20;
+
+/// One result per region, from the first store for which `read` does not return a missing one.
+template <typename Read, typename IsMissing>
+auto search_stores(const std::vector<std::shared_ptr<SegmentStore>>& stores,
+                   std::span<const uint64_t> regions, Read read, IsMissing is_missing) {
+  decltype(read(*stores[0], regions)) results(regions.size());
+  for (const auto& store : stores) {
+    std::vector<uint64_t> missing_regions;
+    for (size_t index = 0; index < regions.size(); ++index) {
+      if (is_missing(results[index])) missing_regions.push_back(regions[index]);
+    }
+    if (missing_regions.empty()) break;
+    auto found = read(*store, missing_regions);
+    auto next = found.begin();
+    for (auto& result : results) {
+      if (is_missing(result)) result = std::move(*next++);
+    }
+  }
+  return results;
+}
+
+}  // namespace
+
+std::vector<std::shared_ptr<SegmentStore>> RecordStores::get_run_stores(RunId run) {
+  const std::lock_guard lock(mutex_);
+  const auto [entry, is_new] = stores_.try_emplace(run);
+  if (is_new) {
+    for (const std::filesystem::path& directory : directories_) {
+      entry->second.push_back(
+          std::make_shared<SegmentStore>(file_system_, get_segment_directory(directory, run), run));
+    }
+  }
+  return entry->second;
+}
+
+std::vector<std::shared_ptr<SegmentStore>> RecordStores::get_lineage_stores(const Lineage& lineage) {
+  std::vector<std::shared_ptr<SegmentStore>> stores;
+  for (const RunId run : lineage) std::ranges::move(get_run_stores(run), std::back_inserter(stores));
+  return stores;
+}
+
+std::shared_ptr<SegmentStore> RecordStores::get_own_store(RunId run) {
+  const auto stores = get_run_stores(run);
+  if (stores.empty()) throw CorruptDataError("run {:016x} is deleted", run);
+  return stores.front();
+}
+
+Bytes RecordStores::read_inventory(const Lineage& lineage, RunId history_run) {
+  wire::Inventory inventory;
+  for (const auto& store : get_lineage_stores(lineage)) {
+    for (const RecordSpan& span : store->list_spans()) append_span(*inventory.mutable_spans(), span);
+  }
+  if (history_run != 0) {
+    for (const auto& store : get_run_stores(history_run)) {
+      for (const Bytes& batch : store->read_history())
+        inventory.add_history_batches(batch.data(), batch.size());
+    }
+  }
+  return serialize_message(inventory);
+}
+
+std::vector<std::vector<Frame>> RecordStores::read_chains(const Lineage& lineage, Generation generation,
+                                                          Tick tick, std::span<const uint64_t> regions) {
+  return search_stores(
+      get_lineage_stores(lineage), regions,
+      [&](const SegmentStore& store, const auto& keys) { return store.read_chains(generation, tick, keys); },
+      [](const std::vector<Frame>& chain) { return chain.empty(); });
+}
+
+std::pair<wire::Response, Bytes> RecordStores::read_records(const wire::ReadRequest& request) {
+  const std::vector<uint64_t> regions(request.regions().begin(), request.regions().end());
+  wire::Response response;
+  Bytes payload;
+  const auto add_result = [&](std::optional<ByteSpan> bytes) {
+    response.add_sizes(bytes ? std::ssize(*bytes) : -1);
+    if (bytes) append_bytes(payload, *bytes);
+  };
+  if (request.box().empty()) {
+    const auto read_densities = [&](const SegmentStore& store, const auto& keys) {
+      return store.read_densities(request.generation(), request.tick(), keys);
+    };
+    std::ranges::for_each(search_stores(get_lineage_stores(request.lineage()), regions, read_densities,
+                                        [](const std::optional<Bytes>& density) { return !density; }),
+                          add_result);
+    return {std::move(response), std::move(payload)};
+  }
+  const auto box = ByteReader(view_as_bytes(request.box())).read_value<Box3>();
+  for (const auto& chain : read_chains(request.lineage(), request.generation(), request.tick(), regions)) {
+    if (chain.empty()) {
+      add_result(std::nullopt);
+      continue;
+    }
+    std::vector<Entity> entities = decode_chain(chain);
+    std::erase_if(entities, [&](const Entity& entity) { return !box.contains(entity.position); });
+    add_result(view_array_bytes(std::span(entities)));
+  }
+  return {std::move(response), std::move(payload)};
+}
+
+void RecordStores::copy_frames(const Lineage& lineage, Generation generation, Tick tick,
+                               const std::set<uint64_t>& regions, Bytes& output) {
+  const auto is_selected = [&](const RecordHeader& header) { return regions.contains(header.region); };
+  std::set<uint64_t> unread_regions = regions;
+  for (const auto& store : get_lineage_stores(lineage)) {
+    for (Frame& frame : store->read_frames(generation, tick, is_selected)) {
+      frame.header.run = lineage[0];
+      append_bytes(output, encode_frame(frame.header, frame.records));
+      for (const Record& record : frame.records) {
+        if (record.header.is_state()) unread_regions.erase(record.header.region);
+      }
+    }
+  }
+  // A failed read of their chains removes corrupt records from the inventory.
+  read_chains(lineage, generation, tick, std::vector(unread_regions.begin(), unread_regions.end()));
+}
+
+void RecordStores::remove_run(RunId run) {
+  {
+    const std::lock_guard lock(mutex_);
+    stores_[run].clear();
+  }
+  file_system_.remove_path(get_segment_directory(directories_.front(), run));
+}
+
+void RecordStores::probe_disk() {
+  if (const uint64_t available = get_available_bytes(); available < kMinAvailableBytes) {
+    throw UnavailableError("the disk of {} is full: {} bytes are available", directories_.front().string(),
+                           available);
+  }
+  const std::filesystem::path path = directories_.front() / "probe";
+  file_system_.replace_file(path, view_as_bytes("probe"));
+  file_system_.remove_path(path);
+}
+
+}  // namespace throng

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "protocol/common/messenger.h"
+#include "protocol/coordinator.h"
+#include "storage/segment_store.h"
+
+namespace throng {
+
+/// A run, then the ancestors whose records it shares. Generations are unique in a lineage, so a RecordId
+/// names the same record in each of its stores.
+using Lineage = google::protobuf::RepeatedField<uint64_t>;
+
+/// The segment stores in a node's own and retired data directories. Thread-safe; methods block on the disk.
+class RecordStores {
+ public:
+  /// The first of `directories` is the node's own.
+  RecordStores(FileSystem& file_system, std::vector<std::filesystem::path> directories)
+      : file_system_(file_system), directories_(std::move(directories)) {}
+
+  /// The store to which the node appends the frames of `run`. Throws CorruptDataError for a removed run.
+  std::shared_ptr<SegmentStore> get_own_store(RunId run);
+
+  /// A serialized wire::Inventory.
+  Bytes read_inventory(const Lineage& lineage, RunId history_run);
+
+  /// The chain of each of the distinct `regions`; empty without a copy that verifies.
+  std::vector<std::vector<Frame>> read_chains(const Lineage& lineage, Generation generation, Tick tick,
+                                              std::span<const uint64_t> regions);
+
+  /// The response to a wire::ReadRequest, and its payload.
+  std::pair<wire::Response, Bytes> read_records(const wire::ReadRequest& request);
+
+  /// Appends the records of `regions` at a tick to `output`, as frames of the lineage's first run.
+  void copy_frames(const Lineage& lineage, Generation generation, Tick tick,
+                   const std::set<uint64_t>& regions, Bytes& output);
+
+  void remove_run(RunId run);
+
+  uint64_t get_available_bytes() { return file_system_.get_available_bytes(directories_.front()); }
+
+  /// Throws unless the node's own directory has space and accepts a durable write.
+  void probe_disk();
+
+ private:
+  /// Empty for a removed run.
+  std::vector<std::shared_ptr<SegmentStore>> get_run_stores(RunId run);
+  std::vector<std::shared_ptr<SegmentStore>> get_lineage_stores(const Lineage& lineage);
+
+  FileSystem& file_system_;
+  const std::vector<std::filesystem::path> directories_;
+  std::mutex mutex_;
+  std::map<RunId, std::vector<std::shared_ptr<SegmentStore>>> stores_;
+};
+
+}  // namespace throng

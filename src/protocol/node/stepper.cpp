@@ -1,0 +1,308 @@
+#include "protocol/node/stepper.h"
+
+#include <algorithm>
+
+#include "partition/peers.h"
+#include "storage/chain.h"
+#include "storage/history_codec.h"
+
+namespace throng {
+namespace {
+
+/// The leader detects a replica that does not answer; this timeout only releases the call.
+constexpr Duration kReplicaTimeout = std::chrono::minutes(10);
+
+bool owns_region(const RegionMap& map, NodeId node) {
+  return std::ranges::find(map.get_regions(), node, &Region::owner) != map.get_regions().end();
+}
+
+/// Decodes the regions that `loaded_map` assigns to `node`; absent if one has no readable chain.
+std::optional<std::vector<LoadedRegion>> load_regions(RecordStores& stores, const Lineage& lineage,
+                                                      Generation generation, Tick tick,
+                                                      const RegionMap& loaded_map, NodeId node,
+                                                      ThreadPool& pool) {
+  std::vector<uint64_t> keys;
+  for (const Region& region : loaded_map.get_regions()) {
+    if (region.owner == node) keys.push_back(region.key);
+  }
+  const auto chains = stores.read_chains(lineage, generation, tick, keys);
+  if (std::ranges::any_of(chains, [](const auto& chain) { return chain.empty(); })) return std::nullopt;
+  std::vector<LoadedRegion> regions(keys.size());
+  pool.run_loop(keys.size(),
+                [&](size_t index, size_t) { regions[index] = {keys[index], decode_chain(chains[index])}; });
+  return regions;
+}
+
+}  // namespace
+
+/// The state that compute tasks use. They share it, because they may outlive the stepper.
+struct Stepper::Engine {
+  Engine(std::shared_ptr<const Model> run_model, ThreadPool& pool, NodeId node)
+      : model(std::move(run_model)), shard(*model, pool, node) {}
+
+  EncodedTick finish_tick(std::span<const PeerMessage> incoming, const FrameHeader& header,
+                          std::optional<Duration> busy_time) {
+    const ShardOutput output = shard.finish_tick(incoming);
+    EncodedTick encoded;
+    uint64_t stored_bytes = 0;
+    for (const ReplicaRecords& frame : output.frames) {
+      encoded.frames.emplace_back(frame.replica, share_bytes(encode_frame(header, frame.records)));
+      stored_bytes += encoded.frames.back().second->size();
+    }
+    write_summary({header.tick, header.generation, output.state, output.tally, output.candidate_count,
+                   output.ghost_count, output.ghost_bytes, stored_bytes},
+                  *encoded.report.mutable_summary());
+    encoded.report.set_region_count(output.region_count);
+    encoded.report.set_region_key_hash(output.region_key_hash);
+    if (busy_time) {
+      const Bytes load = encode_load_report(shard.take_load_report(busy_time->count()));
+      encoded.report.set_load_report(load.data(), load.size());
+    }
+    return encoded;
+  }
+
+  std::shared_ptr<const Model> model;
+  Shard shard;
+};
+
+Stepper::Stepper(const NodeContext& context, Lineage lineage, Generation generation)
+    : context_(context),
+      lineage_(std::move(lineage)),
+      generation_(generation),
+      scheduler_(context.environment) {}
+
+Stepper::~Stepper() = default;
+
+void Stepper::start_generation(std::shared_ptr<const Model> model, const wire::Start& start) {
+  if (model_) return;
+  const RegionMapPointer map = decode_region_map(view_as_bytes(start.map()));
+  const RegionMapPointer loaded_map =
+      start.has_loaded_map() ? decode_region_map(view_as_bytes(start.loaded_map()), *map) : map;
+  model_ = std::move(model);
+  addresses_.insert(start.addresses().begin(), start.addresses().end());
+  add_epoch(start.epoch(), start.tick(), map);
+  horizon_ = computed_tick_count_ = sent_tick_count_ = start.tick();
+  restored_tick_count_ = start.is_initial() ? 0 : start.tick() + 1;
+  if (!epochs_.front().has_own_regions && !owns_region(*loaded_map, context_.node)) {
+    sent_tick_count_ = ++computed_tick_count_;
+    return;
+  }
+  connect_to_peers(*map, *map);
+  if (start.is_initial())
+    return begin_tick([map](Engine& engine) { return engine.shard.begin_initial_tick(map); });
+  begin_tick([stores = context_.stores, lineage = lineage_, generation = start.loaded_generation(),
+              tick = start.tick(), loaded_map, map, node = context_.node,
+              &pool = context_.environment.get_compute_pool()](Engine& engine) -> std::optional<Exchange> {
+    auto regions = load_regions(*stores, lineage, generation, tick, *loaded_map, node, pool);
+    if (!regions) return std::nullopt;
+    return engine.shard.begin_restored_tick(tick, *loaded_map, std::move(*regions), map);
+  });
+}
+
+void Stepper::add_epoch(Epoch epoch, Tick first_tick, RegionMapPointer map) {
+  const bool has_own_regions = owns_region(*map, context_.node);
+  epochs_.push_back({epoch, first_tick, std::move(map), has_own_regions});
+}
+
+void Stepper::apply_grant(const wire::Grant& grant) {
+  if (!model_) return;
+  for (const auto& [node, address] : grant.addresses()) addresses_[node] = address;
+  for (const wire::Grant::Epoch& epoch : grant.epochs()) {
+    const RegionMapPointer previous_map = epochs_.back().map;
+    add_epoch(epoch.epoch(), epoch.first_tick(),
+              decode_region_map(view_as_bytes(epoch.map()), *previous_map));
+    connect_to_peers(*previous_map, *epochs_.back().map);
+    connect_to_peers(*epochs_.back().map, *epochs_.back().map);
+  }
+  horizon_ = grant.horizon();
+  begin_next_tick();
+}
+
+void Stepper::connect_to_peers(const RegionMap& source_map, const RegionMap& target_map) {
+  Environment& environment = context_.environment;
+  for (const NodeId peer : find_peers(source_map, target_map, model_->get_reach(), context_.node).receivers) {
+    environment.open_stream(addresses_.at(peer), Channel::kControl);
+  }
+  std::set<std::pair<NodeId, Channel>> streams;
+  for (const Region& region : target_map.get_regions()) {
+    if (region.owner == context_.node) streams.emplace(region.replica, Channel::kBulk);
+    if (region.replica == context_.node) streams.emplace(region.owner, Channel::kControl);
+  }
+  for (const auto& [node, channel] : streams) environment.open_stream(addresses_.at(node), channel);
+}
+
+void Stepper::begin_next_tick() {
+  while (!is_tick_in_progress_ && computed_tick_count_ <= horizon_) {
+    const Tick tick = computed_tick_count_;
+    const EpochMap previous = epochs_.front();
+    if (epochs_.size() > 1 && epochs_[1].first_tick == tick) epochs_.pop_front();
+    if (!previous.has_own_regions && !epochs_.front().has_own_regions) {
+      engine_.reset();
+      sent_tick_count_ = ++computed_tick_count_;
+      continue;
+    }
+    begin_tick([is_resuming = !engine_, tick, previous_map = previous.map,
+                map = epochs_.front().map](Engine& engine) {
+      if (is_resuming) {
+        engine.shard.begin_restored_tick(tick - 1, *previous_map, {}, previous_map);
+        engine.shard.finish_tick({});
+      }
+      return engine.shard.begin_next_tick(map);
+    });
+  }
+}
+
+bool Stepper::record_task(const std::string& error, Duration duration) {
+  busy_time_ += duration;
+  if (error.empty()) return true;
+  events_.set_error(error);
+  context_.request_heartbeat();
+  return false;
+}
+
+void Stepper::begin_tick(std::function<std::optional<Exchange>(Engine&)> begin) {
+  is_tick_in_progress_ = true;
+  if (!engine_) {
+    engine_ = std::make_shared<Engine>(model_, context_.environment.get_compute_pool(), context_.node);
+    busy_time_ = {};
+  }
+  scheduler_.run_task(
+      Executor::kCompute, [engine = engine_, begin = std::move(begin)] { return begin(*engine); },
+      [this](TaskResult<std::optional<Exchange>>& result) {
+        if (!record_task(result.error, result.duration)) return;
+        if (result.value) return send_exchange(*result.value);
+        events_.set_is_load_failed(true);
+        context_.request_heartbeat();
+      });
+}
+
+void Stepper::send_exchange(Exchange& exchange) {
+  const Tick tick = computed_tick_count_;
+  exchange_bytes_ = 0;
+  for (PeerMessage& message : exchange.outgoing) {
+    wire::Envelope envelope;
+    envelope.mutable_peer_entities()->set_generation(generation_);
+    envelope.mutable_peer_entities()->set_tick(tick);
+    envelope.mutable_peer_entities()->set_node(context_.node);
+    exchange_bytes_ += message.payload.size();
+    context_.messenger.send_envelope(addresses_.at(message.peer), Channel::kControl, std::move(envelope),
+                                     share_bytes(std::move(message.payload)));
+  }
+  sent_tick_count_ = tick + 1;
+  const auto await_senders = [this, senders = std::move(exchange.senders)] {
+    senders_ = senders;
+    finish_tick_if_ready();
+  };
+  if (tick == 0 || tick < restored_tick_count_) return await_senders();
+  scheduler_.run_task(
+      Executor::kCompute,
+      [engine = engine_] {
+        engine->shard.step_interior_regions();
+        return true;
+      },
+      [this, await_senders](const TaskResult<bool>& result) {
+        if (record_task(result.error, result.duration)) await_senders();
+      });
+}
+
+void Stepper::receive_entities(const wire::PeerEntities& header, SharedBytes payload) {
+  if (header.generation() != generation_) return;
+  received_entities_.try_emplace({header.tick(), header.node()}, std::move(payload));
+  finish_tick_if_ready();
+}
+
+void Stepper::finish_tick_if_ready() {
+  const Tick tick = computed_tick_count_;
+  const auto has_arrived = [&](NodeId sender) { return received_entities_.contains({tick, sender}); };
+  if (!senders_ || !std::ranges::all_of(*senders_, has_arrived)) return;
+  std::vector<PeerMessage> incoming;
+  for (const NodeId sender : *senders_) {
+    incoming.push_back({sender, *received_entities_.extract({tick, sender}).mapped()});
+  }
+  senders_.reset();
+  // Creating or loading a tick is not representative of the node's speed.
+  if (tick == 0 || tick < restored_tick_count_) busy_time_ = {};
+  std::optional<Duration> busy_time;
+  if (tick % kLoadReportIntervalTicks == 0) busy_time = std::exchange(busy_time_, {});
+  scheduler_.run_task(
+      Executor::kCompute,
+      [engine = engine_, incoming = std::move(incoming), busy_time,
+       header = FrameHeader{lineage_[0], generation_, epochs_.front().epoch, tick}] {
+        return engine->finish_tick(incoming, header, busy_time);
+      },
+      [this](TaskResult<EncodedTick>& result) {
+        if (!record_task(result.error, result.duration)) return;
+        if (computed_tick_count_ >= restored_tick_count_) store_tick(result.value);
+        ++computed_tick_count_;
+        is_tick_in_progress_ = false;
+        begin_next_tick();
+      });
+}
+
+void Stepper::store_tick(EncodedTick& encoded) {
+  const Tick tick = computed_tick_count_;
+  PendingTick& pending = pending_ticks_[tick];
+  pending.report = std::move(encoded.report);
+  pending.byte_count = exchange_bytes_;
+  for (const auto& [replica, frame] : encoded.frames) {
+    pending.byte_count += frame->size();
+    pending.awaited_nodes.insert({context_.node, replica});
+    context_.writer.write_frames(lineage_[0], frame,
+                                 scheduler_.guard_callback([this, tick](const std::string& error) {
+                                   acknowledge_frame(tick, context_.node, error);
+                                 }));
+    wire::Envelope request;
+    request.set_store_frames_run(lineage_[0]);
+    context_.messenger.start_call(addresses_.at(replica), Channel::kBulk, std::move(request), frame,
+                                  kReplicaTimeout,
+                                  scheduler_.guard_callback([this, tick, node = replica](const Reply& reply) {
+                                    acknowledge_frame(tick, node, reply.response.error());
+                                  }));
+  }
+  if (encoded.frames.empty()) context_.request_heartbeat();
+}
+
+void Stepper::acknowledge_frame(Tick tick, NodeId node, const std::string& error) {
+  std::multiset<NodeId>& awaited_nodes = pending_ticks_.at(tick).awaited_nodes;
+  if (error.empty()) {
+    awaited_nodes.erase(awaited_nodes.find(node));
+  } else {
+    events_.add_disconnected_peers(node);
+  }
+  if (!error.empty() || pending_ticks_.begin()->second.awaited_nodes.empty()) context_.request_heartbeat();
+}
+
+void Stepper::handle_connection_loss(const Address& address) {
+  for (const auto& [node, node_address] : addresses_) {
+    if (node_address != address) continue;
+    events_.add_disconnected_peers(node);
+    context_.request_heartbeat();
+  }
+}
+
+void Stepper::take_progress(wire::Progress& progress) {
+  progress = std::exchange(events_, {});
+  while (!pending_ticks_.empty() && pending_ticks_.begin()->second.awaited_nodes.empty()) {
+    *progress.add_reports() = std::move(pending_ticks_.extract(pending_ticks_.begin()).mapped().report);
+  }
+  progress.set_generation(generation_);
+  progress.set_sent_tick_count(sent_tick_count_);
+  progress.set_computed_tick_count(computed_tick_count_);
+  progress.set_durable_tick_count(pending_ticks_.empty() ? computed_tick_count_
+                                                         : pending_ticks_.begin()->first);
+  if (senders_) {
+    for (const NodeId sender : *senders_) {
+      if (!received_entities_.contains({computed_tick_count_, sender})) progress.add_awaited_senders(sender);
+    }
+  }
+  if (!pending_ticks_.empty()) {
+    for (const NodeId node : pending_ticks_.begin()->second.awaited_nodes) {
+      if (node != context_.node) progress.add_awaited_replicas(node);
+    }
+  }
+  uint64_t pending_bytes = exchange_bytes_;
+  for (const auto& [tick, pending] : pending_ticks_) pending_bytes += pending.byte_count;
+  progress.set_pending_bytes(pending_bytes);
+}
+
+}  // namespace throng
