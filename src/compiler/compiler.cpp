@@ -6,6 +6,7 @@
 #include "compiler/cohort_tables.h"
 #include "compiler/mesh_builder.h"
 #include "compiler/placement.h"
+#include "compiler/road_compiler.h"
 #include "compiler/visibility_compiler.h"
 #include "world/sections.h"
 #include "world/world.h"
@@ -82,6 +83,7 @@ Bytes compile_world(const Scenario& scenario, ThreadPool& pool) {
   WorldFileWriter writer;
   add_core_sections(scenario, writer, pool);
   const World world(writer.get_view());
+  add_road_sections(scenario, pool, writer);
   add_visibility_sections(world.get_mesh(), writer);
   return writer.serialize();
 }

@@ -1,0 +1,169 @@
+#include "compiler/road_compiler.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <string>
+
+#include "base/error.h"
+#include "compiler/road_paths.h"
+#include "compiler/road_turns.h"
+#include "world/road_footprint.h"
+#include "world/road_routes.h"
+
+namespace throng {
+namespace {
+
+/// How far the footprint extends to the side of a lane's centre, and along it beyond a vehicle's centre.
+constexpr int32_t kFootprintHalfWidthMm = 2000;
+constexpr int32_t kFootprintHalfLengthMm = kVehicleHalfLengthMm + 600;
+/// Bounds the distance from a vehicle's centre to a pedestrian that touches its part of the footprint.
+constexpr int32_t kFootprintReachMm = 3700;
+
+/// The part of a lane from `begin_mm` to `end_mm`.
+Box3 compute_lane_box(const RoadNetwork& network, const Lane& lane, int32_t begin_mm, int32_t end_mm) {
+  Box3 box = kEmptyBox;
+  if (lane.segment_count == 0) return box;
+  std::vector<LaneSegment> path;
+  append_path(network.get_path(lane), std::max(begin_mm, 0), end_mm, path);
+  for (const LaneSegment& segment : path) {
+    box = box.get_union(make_point_box(segment.start)).get_union(make_point_box(compute_end_point(segment)));
+  }
+  return box;
+}
+
+int32_t get_longest_side_mm(const Box3& box) {
+  return std::max({box.max.x - box.min.x, box.max.y - box.min.y, box.max.z - box.min.z});
+}
+
+/// The largest distance, along one axis, from a spawn point to a vehicle at its birth.
+int32_t compute_birth_distance_mm(const RoadNetwork& network) {
+  int32_t distance_mm = 0;
+  for (const VehicleFlow& flow : network.flows) {
+    const Link& origin = network.links[flow.origin_link];
+    for (const Turn& turn : network.turns.subspan(origin.first_turn, origin.turn_count)) {
+      const Lane& lane = turn.junction == kNoIndex ? network.links[turn.to_link].lane : turn.lane;
+      const Box3 box = compute_lane_box(network, lane, turn.entry_offset_mm, turn.entry_offset_mm + 1);
+      distance_mm = std::max(distance_mm, get_longest_side_mm(box.get_union(make_point_box(flow.position))));
+    }
+  }
+  return distance_mm;
+}
+
+/// A vehicle reads along its link, or within one junction, its approaches and the windows of its exits.
+RoadHeader compute_header(const RoadNetwork& network) {
+  RoadHeader header;
+  std::vector<Box3> boxes(network.junction_turn_counts.size(), kEmptyBox);
+  const auto add_box = [&](uint32_t junction, const Lane& lane, int32_t begin_mm, int32_t end_mm) {
+    if (junction == kNoIndex) return Box3{};
+    const Box3 box = compute_lane_box(network, lane, begin_mm, end_mm);
+    boxes[junction] = boxes[junction].get_union(box);
+    return box;
+  };
+  for (const Link& link : network.links) {
+    add_box(link.start_junction, link.lane, 0, link.get_window_mm());
+    add_box(link.end_junction, link.lane, link.lane.length_mm - link.get_approach_mm(), link.lane.length_mm);
+    header.wide_range_mm = std::max(header.wide_range_mm, link.get_window_mm());
+    // Consecutive segments may be apart by the distance at which their points are merged.
+    header.max_displacement_mm = std::max(header.max_displacement_mm, link.lane.max_step_mm + 500);
+  }
+  for (const Turn& turn : network.turns) {
+    Box3 box = add_box(turn.junction, turn.lane, 0, turn.lane.length_mm);
+    if (turn.junction != kNoIndex && turn.to_link != kNoIndex) {
+      box = box.get_union(compute_lane_box(network, network.links[turn.to_link].lane, 0, 1));
+    }
+    header.max_displacement_mm = std::max(header.max_displacement_mm, box.max.z - box.min.z);
+  }
+  for (const Box3& box : boxes)
+    header.wide_range_mm = std::max(header.wide_range_mm, get_longest_side_mm(box));
+  const int32_t birth_distance_mm = compute_birth_distance_mm(network);
+  header.wide_range_mm += std::max(kVehicleSpacingMm, kFootprintReachMm) + 2 * birth_distance_mm;
+  header.max_displacement_mm = std::max(header.max_displacement_mm, birth_distance_mm);
+  return header;
+}
+
+/// A capsule for each segment of a lane, and a disc for each spawn point and each level of a node.
+std::vector<RoadFootprint::Capsule> list_capsules(const RoadLayout& layout) {
+  std::vector<RoadFootprint::Capsule> capsules;
+  std::map<std::pair<uint32_t, int32_t>, std::vector<Point3>> node_points;
+  for (const Track& track : layout.tracks) {
+    for (LaneSegment segment : track.path) {
+      if (track.is_lane()) {
+        segment.start = segment.compute_point(segment.offset_mm - kFootprintHalfLengthMm);
+        segment.length_mm += 2 * kFootprintHalfLengthMm;
+        capsules.push_back({segment, kFootprintHalfWidthMm});
+      } else {
+        std::vector<Point3>& points = node_points[{track.node, segment.start.z}];
+        points.push_back(segment.compute_point(segment.offset_mm - kFootprintHalfLengthMm));
+        points.push_back(segment.compute_point(segment.get_end_offset_mm() + kFootprintHalfLengthMm));
+      }
+    }
+  }
+  for (const auto& [key, points] : node_points) {
+    Box3 box = kEmptyBox;
+    for (const Point3& point : points) box = box.get_union(make_point_box(point));
+    const Point3 center = {std::midpoint(box.min.x, box.max.x), std::midpoint(box.min.y, box.max.y),
+                           key.second};
+    double radius_mm = 0;
+    for (const Point3& point : points) radius_mm = std::max(radius_mm, compute_distance_mm(center, point));
+    capsules.push_back({{center}, static_cast<int32_t>(radius_mm) + kFootprintHalfWidthMm});
+  }
+  for (const RoadEndpoint& origin : layout.origins) capsules.push_back({{origin.point}, 1});
+  return capsules;
+}
+
+void add_routes(ThreadPool& pool, RoadArrays& arrays) {
+  const RoadNetwork network = arrays.get_view();
+  std::vector<std::vector<uint32_t>> origin_links(arrays.destinations.size());
+  for (const VehicleFlow& flow : arrays.flows) origin_links[flow.destination].push_back(flow.origin_link);
+  std::vector<std::vector<RouteChoice>> routes(arrays.destinations.size());
+  pool.run_loop(routes.size(), [&](size_t destination, size_t) {
+    routes[destination] = find_routes(network, destination, {}, origin_links[destination]);
+  });
+  for (size_t destination = 0; destination < routes.size(); ++destination) {
+    arrays.destinations[destination].first_choice = arrays.route_choices.size();
+    arrays.destinations[destination].choice_count = routes[destination].size();
+    arrays.route_choices.insert(arrays.route_choices.end(), routes[destination].begin(),
+                                routes[destination].end());
+  }
+  const std::vector<uint32_t> components = find_link_components(network, {});
+  for (size_t link = 0; link < components.size(); ++link) arrays.links[link].component = components[link];
+}
+
+void check_routes(const Scenario& scenario, const RoadLayout& layout, const RoadNetwork& network) {
+  std::vector<std::string> errors;
+  for (size_t index = 0; index < network.flows.size(); ++index) {
+    const VehicleFlow& flow = network.flows[index];
+    if (network.find_open_route(flow.destination, flow.origin_link)->turn_mask != 0) continue;
+    const Point3& end = layout.destinations[flow.destination].point;
+    errors.push_back(
+        fmt::format("{}: no road leads from {} to {}, the road points nearest to 'from' and 'to'; roads join "
+                    "only where they "
+                    "share a vertex, and a one-way road runs in the direction of its line",
+                    describe_object(scenario, scenario.vehicles[index].name),
+                    describe_point(scenario, {flow.position.x, flow.position.y}),
+                    describe_point(scenario, {end.x, end.y})));
+  }
+  if (!errors.empty()) throw InputError("{}", fmt::join(errors, "\n"));
+}
+
+}  // namespace
+
+void add_road_sections(const Scenario& scenario, ThreadPool& pool, WorldFileWriter& writer) {
+  RoadLayout layout;
+  RoadArrays arrays;
+  if (!scenario.vehicles.empty()) {
+    layout = make_road_layout(scenario);
+    arrays = make_road_arrays(layout, make_road_graph(layout, pool), pool);
+    add_routes(pool, arrays);
+    check_routes(scenario, layout, arrays.get_view());
+  }
+  writer.add_section(
+      kRoadHeaderSection,
+      std::vector{scenario.vehicles.empty() ? RoadHeader{} : compute_header(arrays.get_view())});
+  visit_road_sections(arrays,
+                      [&](std::string_view name, const auto& values) { writer.add_section(name, values); });
+  RoadFootprint::add_sections(list_capsules(layout), writer);
+}
+
+}  // namespace throng

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "scenario/scenario.h"
+#include "world/road_geometry.h"
+
+// The first stage of the road compiler: all paths that vehicles drive on, before they are cut into links
+// and junctions. A street is the part of a road between two nodes, which are its ends and shared vertices.
+
+namespace throng {
+
+/// A lane of a street, which ends short of each node, or a connection within a node.
+struct Track {
+  std::vector<LaneSegment> path;
+  /// A lane shares its vertices only with connections, and a connection only with lanes.
+  uint32_t from_vertex = 0;
+  uint32_t to_vertex = 0;
+  uint32_t road = 0;
+  int32_t max_step_mm = 0;
+  /// For a lane: twice the street's index, plus one when it runs against the road's line.
+  uint32_t carriageway = kNoIndex;
+  /// kNoIndex for a lane.
+  uint32_t node = kNoIndex;
+  /// Added to the travel time in route costs.
+  uint32_t penalty_ms = 0;
+
+  bool is_lane() const { return node == kNoIndex; }
+};
+
+struct TrackPosition {
+  uint32_t track = 0;
+  int32_t offset_mm = 0;
+};
+
+/// An origin or a destination: a point of a centre line, and its counterpart on each lane or connection.
+struct RoadEndpoint {
+  Point3 point;
+  std::vector<TrackPosition> positions;
+};
+
+struct RoadLayout {
+  std::vector<Track> tracks;
+  uint32_t vertex_count = 0;
+  uint32_t node_count = 0;
+  /// Distinct; each vehicle flow has an index into both.
+  std::vector<RoadEndpoint> origins;
+  std::vector<RoadEndpoint> destinations;
+  std::vector<uint32_t> flow_origins;
+  std::vector<uint32_t> flow_destinations;
+};
+
+/// `scenario` has at least one road.
+RoadLayout make_road_layout(const Scenario& scenario);
+
+}  // namespace throng

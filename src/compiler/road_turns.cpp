@@ -1,0 +1,297 @@
+#include "compiler/road_turns.h"
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <queue>
+#include <set>
+#include <tuple>
+#include <utility>
+
+#include "compiler/road_paths.h"
+
+namespace throng {
+namespace {
+
+/// Bounds on the search for detours within one junction, from one link.
+constexpr size_t kMaxMultipleClosureSearchCount = 64;
+constexpr size_t kMaxDetourArcCount = 4000;
+
+/// What leaves a vertex.
+struct VertexExits {
+  std::vector<uint32_t> junction_arcs;
+  const Arc* link_arc = nullptr;
+  std::vector<uint32_t> destinations;
+};
+
+struct DraftTurn {
+  Turn turn;
+  std::vector<uint32_t> arcs;
+  /// Ascending.
+  std::vector<uint32_t> entered_roads;
+};
+
+/// Lists the fastest path from one vertex to each exit of its junction, and those that avoid closed roads.
+class TurnSearch {
+ public:
+  /// `start_road` is the road that a vehicle at `start_vertex` is on, or kNoIndex for a birth.
+  TurnSearch(const RoadLayout& layout, const RoadGraph& graph, const std::vector<VertexExits>& exits,
+             uint32_t start_vertex, uint32_t start_road)
+      : layout_(layout), graph_(graph), exits_(exits), start_vertex_(start_vertex), start_road_(start_road) {}
+
+  void append_turns(std::vector<DraftTurn>& turns) {
+    std::vector<std::vector<uint32_t>> closures = {{}};
+    size_t arc_count = 0;
+    size_t multiple_closure_count = 0;
+    for (size_t index = 0; index < closures.size() && arc_count < kMaxDetourArcCount; ++index) {
+      const std::vector<uint32_t> closed_roads = closures[index];
+      const bool has_alternatives = label_vertices(closed_roads);
+      std::set<uint32_t> used_roads;
+      for (const auto& [vertex, label] : labels_) {
+        if (vertex == start_vertex_ ||
+            (exits_[vertex].link_arc == nullptr && exits_[vertex].destinations.empty())) {
+          continue;
+        }
+        const DraftTurn draft = trace_path(vertex);
+        used_roads.insert(draft.entered_roads.begin(), draft.entered_roads.end());
+        if (!known_paths_.emplace(vertex, draft.entered_roads).second) continue;
+        if (index > 0) arc_count += draft.arcs.size();
+        append_targets(draft, exits_[vertex], turns);
+      }
+      if (!has_alternatives) continue;
+      for (const uint32_t road : used_roads) {
+        if (index > 0 && multiple_closure_count >= kMaxMultipleClosureSearchCount) break;
+        std::vector<uint32_t> extended = closed_roads;
+        extended.insert(std::ranges::lower_bound(extended, road), road);
+        if (std::ranges::find(closures, extended) != closures.end()) continue;
+        closures.push_back(std::move(extended));
+        if (index > 0) ++multiple_closure_count;
+      }
+    }
+  }
+
+ private:
+  struct Label {
+    uint32_t cost_ms = 0;
+    /// The last arc of the path, and its road.
+    uint32_t arc = kNoIndex;
+    uint32_t road = kNoIndex;
+  };
+
+  /// Dijkstra's search. Returns whether some vertex has more than one path.
+  bool label_vertices(const std::vector<uint32_t>& closed_roads) {
+    using Entry = std::pair<uint32_t, uint32_t>;
+    std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue;
+    labels_ = {{start_vertex_, {0, kNoIndex, start_road_}}};
+    queue.emplace(0, start_vertex_);
+    bool has_alternatives = false;
+    while (!queue.empty()) {
+      const auto [cost_ms, vertex] = queue.top();
+      queue.pop();
+      const Label label = labels_[vertex];
+      if (cost_ms != label.cost_ms) continue;
+      for (const uint32_t arc_index : exits_[vertex].junction_arcs) {
+        const Arc& arc = graph_.arcs[arc_index];
+        const Track& track = layout_.tracks[arc.track];
+        if (track.road != label.road && std::ranges::binary_search(closed_roads, track.road)) continue;
+        const uint32_t travel_ms =
+            Lane{.max_step_mm = track.max_step_mm}.compute_travel_ms(arc.end_mm - arc.begin_mm);
+        const Label next = {cost_ms + travel_ms + track.penalty_ms + 1, arc_index, track.road};
+        const auto [entry, is_new] = labels_.try_emplace(arc.to_vertex, next);
+        has_alternatives |= !is_new;
+        if (!is_new && entry->second.cost_ms <= next.cost_ms) continue;
+        entry->second = next;
+        queue.emplace(next.cost_ms, arc.to_vertex);
+      }
+    }
+    return has_alternatives;
+  }
+
+  DraftTurn trace_path(uint32_t vertex) const {
+    DraftTurn draft;
+    draft.turn.junction = graph_.vertex_junctions[vertex];
+    draft.turn.cost_ms = labels_.at(vertex).cost_ms;
+    std::set<uint32_t> entered_roads;
+    for (Label label = labels_.at(vertex); label.arc != kNoIndex;) {
+      draft.arcs.push_back(label.arc);
+      const Label previous = labels_.at(graph_.arcs[label.arc].from_vertex);
+      if (label.road != previous.road) entered_roads.insert(label.road);
+      label = previous;
+    }
+    std::ranges::reverse(draft.arcs);
+    draft.entered_roads.assign(entered_roads.begin(), entered_roads.end());
+    return draft;
+  }
+
+  void append_targets(const DraftTurn& draft, const VertexExits& exits, std::vector<DraftTurn>& turns) const {
+    if (exits.link_arc != nullptr) {
+      Turn& turn = turns.emplace_back(draft).turn;
+      turn.to_link = exits.link_arc->link;
+      turn.carriageway = layout_.tracks[exits.link_arc->track].carriageway;
+    }
+    for (const uint32_t destination : exits.destinations) {
+      Turn& turn = turns.emplace_back(draft).turn;
+      turn.destination = destination;
+      turn.carriageway = kNoIndex;
+    }
+  }
+
+  const RoadLayout& layout_;
+  const RoadGraph& graph_;
+  const std::vector<VertexExits>& exits_;
+  uint32_t start_vertex_;
+  uint32_t start_road_;
+  std::map<uint32_t, Label> labels_;
+  std::set<std::pair<uint32_t, std::vector<uint32_t>>> known_paths_;
+};
+
+class ArrayBuilder {
+ public:
+  ArrayBuilder(const RoadLayout& layout, const RoadGraph& graph)
+      : layout_(layout),
+        graph_(graph),
+        exits_(graph.vertex_junctions.size()),
+        arrivals_(layout.destinations.size()) {}
+
+  RoadArrays build_arrays(ThreadPool& pool) && {
+    add_links();
+    locate_destinations();
+    std::vector<std::vector<DraftTurn>> drafts(arrays_.links.size());
+    pool.run_loop(drafts.size(), [&](size_t link, size_t) { drafts[link] = list_turns(link); });
+    arrays_.junction_turn_counts.resize(graph_.junction_count);
+    for (uint32_t link = 0; link < drafts.size(); ++link) {
+      arrays_.links[link].first_turn = arrays_.turns.size();
+      arrays_.links[link].turn_count = drafts[link].size();
+      for (const DraftTurn& draft : drafts[link]) add_turn(link, draft);
+    }
+    add_incoming_turns();
+    for (const std::vector<Arrival>& arrivals : arrivals_) {
+      arrays_.destinations.push_back(
+          {static_cast<uint32_t>(arrays_.arrivals.size()), static_cast<uint32_t>(arrivals.size())});
+      arrays_.arrivals.insert(arrays_.arrivals.end(), arrivals.begin(), arrivals.end());
+    }
+    for (size_t flow = 0; flow < layout_.flow_origins.size(); ++flow) {
+      const uint32_t origin = layout_.flow_origins[flow];
+      arrays_.flows.push_back(
+          {layout_.origins[origin].point, graph_.link_count + origin, layout_.flow_destinations[flow]});
+    }
+    return std::move(arrays_);
+  }
+
+ private:
+  Lane add_lane(std::span<const uint32_t> arcs) {
+    std::vector<LaneSegment> path;
+    int32_t max_step_mm = kMaxVehicleStepMm;
+    for (const uint32_t arc_index : arcs) {
+      const Arc& arc = graph_.arcs[arc_index];
+      append_path(layout_.tracks[arc.track].path, arc.begin_mm, arc.end_mm, path);
+      max_step_mm = std::min(max_step_mm, layout_.tracks[arc.track].max_step_mm);
+    }
+    const Lane lane = {static_cast<uint32_t>(arrays_.segments.size()), static_cast<uint32_t>(path.size()),
+                       path.empty() ? 0 : get_path_length_mm(path), max_step_mm};
+    arrays_.segments.insert(arrays_.segments.end(), path.begin(), path.end());
+    return lane;
+  }
+
+  void add_links() {
+    for (uint32_t index = 0; index < graph_.arcs.size(); ++index) {
+      const Arc& arc = graph_.arcs[index];
+      if (arc.link == kNoIndex) {
+        exits_[arc.from_vertex].junction_arcs.push_back(index);
+        continue;
+      }
+      exits_[arc.from_vertex].link_arc = &arc;
+      link_arcs_.push_back(&arc);
+      arrays_.links.push_back({add_lane({&index, 1}), graph_.vertex_junctions[arc.from_vertex],
+                               graph_.vertex_junctions[arc.to_vertex]});
+    }
+    arrays_.links.resize(graph_.link_count + layout_.origins.size());
+  }
+
+  void locate_destinations() {
+    for (uint32_t destination = 0; destination < layout_.destinations.size(); ++destination) {
+      for (const TrackPosition& position : layout_.destinations[destination].positions) {
+        const Arc& arc = graph_.find_arc({position.track, position.offset_mm - 1});
+        if (arc.link == kNoIndex) {
+          exits_[arc.to_vertex].destinations.push_back(destination);
+        } else {
+          arrivals_[destination].push_back({kNoIndex, arc.link, position.offset_mm - arc.begin_mm});
+        }
+      }
+    }
+  }
+
+  std::vector<DraftTurn> list_turns(uint32_t link) const {
+    std::vector<DraftTurn> turns;
+    if (link < graph_.link_count) {
+      const Arc& arc = *link_arcs_[link];
+      TurnSearch(layout_, graph_, exits_, arc.to_vertex, layout_.tracks[arc.track].road).append_turns(turns);
+    } else {
+      for (const TrackPosition& position : layout_.origins[link - graph_.link_count].positions) {
+        const Arc& arc = graph_.find_arc(position);
+        const Track& track = layout_.tracks[arc.track];
+        if (arc.link == kNoIndex) {
+          TurnSearch(layout_, graph_, exits_, arc.from_vertex, kNoIndex).append_turns(turns);
+        } else {
+          const Turn turn = {.to_link = arc.link,
+                             .entry_offset_mm = position.offset_mm - arc.begin_mm,
+                             .carriageway = track.carriageway};
+          turns.push_back({turn, {}, {track.road}});
+        }
+      }
+    }
+    std::ranges::stable_sort(turns, {}, [](const DraftTurn& draft) { return draft.turn.carriageway; });
+    return turns;
+  }
+
+  void add_turn(uint32_t link, const DraftTurn& draft) {
+    Turn turn = draft.turn;
+    turn.lane = add_lane(draft.arcs);
+    turn.from_link = link;
+    if (turn.junction != kNoIndex) turn.index_in_junction = arrays_.junction_turn_counts[turn.junction]++;
+    turn.first_road = arrays_.entered_roads.size();
+    turn.road_count = draft.entered_roads.size();
+    arrays_.entered_roads.insert(arrays_.entered_roads.end(), draft.entered_roads.begin(),
+                                 draft.entered_roads.end());
+    if (turn.to_link == kNoIndex) {
+      arrivals_[turn.destination].push_back({static_cast<uint32_t>(arrays_.turns.size())});
+    } else {
+      const Lane& lane = arrays_.links[turn.to_link].lane;
+      turn.cost_ms += lane.compute_travel_ms(lane.length_mm - turn.entry_offset_mm);
+      ++arrays_.links[turn.to_link].incoming_count;
+    }
+    arrays_.turns.push_back(turn);
+  }
+
+  void add_incoming_turns() {
+    uint32_t total_count = 0;
+    for (Link& link : arrays_.links) {
+      link.first_incoming = total_count;
+      total_count += std::exchange(link.incoming_count, 0);
+    }
+    arrays_.incoming_turns.resize(total_count);
+    for (uint32_t index = 0; index < arrays_.turns.size(); ++index) {
+      const Turn& turn = arrays_.turns[index];
+      if (turn.to_link == kNoIndex) continue;
+      Link& link = arrays_.links[turn.to_link];
+      arrays_.incoming_turns[link.first_incoming + link.incoming_count++] = {index, turn.from_link,
+                                                                             turn.cost_ms};
+    }
+  }
+
+  const RoadLayout& layout_;
+  const RoadGraph& graph_;
+  std::vector<VertexExits> exits_;
+  std::vector<const Arc*> link_arcs_;
+  /// By destination.
+  std::vector<std::vector<Arrival>> arrivals_;
+  RoadArrays arrays_;
+};
+
+}  // namespace
+
+RoadArrays make_road_arrays(const RoadLayout& layout, const RoadGraph& graph, ThreadPool& pool) {
+  return ArrayBuilder(layout, graph).build_arrays(pool);
+}
+
+}  // namespace throng

@@ -1,0 +1,295 @@
+#include "model/crossing.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <numeric>
+#include <tuple>
+
+namespace throng {
+namespace {
+
+/// Between a pedestrian's body and a vehicle's.
+constexpr int32_t kClearanceMm = 100;
+/// A vehicle aims to stop this far short of contact.
+constexpr int32_t kStopMarginMm = 600;
+/// What a vehicle that has been held up claims beyond its braking distance.
+constexpr int32_t kClaimMm = 3500;
+/// A vehicle that pedestrians keep below this step is held up.
+constexpr int32_t kHeldUpStepMm = 200;
+/// From this stall count on, pedestrians in a claim try other directions than the nearest side.
+constexpr uint8_t kBlockedStallCount = 160;
+/// How far ahead a pedestrian looks for a body.
+constexpr float kDetourRangeMm = 500;
+/// The distance from a vehicle's centre to a position whose contact can matter, with rounding.
+constexpr int32_t kPathMarginMm = 3700;
+constexpr int kCellBits = 14;
+
+bool is_claiming(const Vehicle& vehicle) {
+  return vehicle.stall >= kClaimStallCount;
+}
+
+Point3 add_step(const Point3& position, PlaneVector step_mm) {
+  return {position.x + static_cast<int32_t>(std::lrint(step_mm.x)),
+          position.y + static_cast<int32_t>(std::lrint(step_mm.y)), position.z};
+}
+
+/// Converts from components ahead of and to the left of `segment`, and back.
+PlaneVector convert_from_lane(const LaneSegment& segment, PlaneVector vector) {
+  return {vector.x * segment.direction_x - vector.y * segment.direction_y,
+          vector.x * segment.direction_y + vector.y * segment.direction_x};
+}
+
+PlaneVector convert_to_lane(const LaneSegment& segment, PlaneVector vector) {
+  return {vector.x * segment.direction_x + vector.y * segment.direction_y,
+          vector.y * segment.direction_x - vector.x * segment.direction_y};
+}
+
+float get_sign(float value) {
+  return value > 0 ? 1.0F : -1.0F;
+}
+
+}  // namespace
+
+bool Crossings::Contact::precedes(const Contact& other) const {
+  return other.path == nullptr ||
+         std::tie(distance_mm, path->vehicle->id) < std::tie(other.distance_mm, other.path->vehicle->id);
+}
+
+void Crossings::load_traffic(const Traffic& traffic) {
+  traffic_ = &traffic;
+  const int32_t clearance_mm = traffic.get_tables().max_pedestrian_radius_mm + kClearanceMm;
+  half_length_mm_ = kVehicleHalfLengthMm + clearance_mm;
+  half_width_mm_ = kVehicleHalfWidthMm + clearance_mm;
+  sweeps_.clear();
+  paths_.clear();
+  for (const Vehicle& vehicle : traffic.get_vehicles()) add_path(vehicle, false);
+  for (const Vehicle& birth : traffic.get_pending_births()) add_path(birth, true);
+  index_paths();
+}
+
+void Crossings::add_path(const Vehicle& vehicle, bool is_birth) {
+  const RoadNetwork& network = traffic_->get_network();
+  Path& path = paths_.emplace_back(Path{&vehicle, kEmptyBox, static_cast<uint32_t>(sweeps_.size())});
+  if (is_birth && !vehicle.is_admitted()) return;
+  if (!is_birth) {
+    path.max_step_mm = vehicle.step_mm + kAccelerationMm;
+    path.claim_mm = std::max(path.max_step_mm, compute_stopping_distance_mm(vehicle.step_mm, 0)) +
+                    (is_claiming(vehicle) ? kClaimMm : 0);
+  }
+  const int32_t range_mm = compute_stopping_distance_mm(vehicle.step_mm + kAccelerationMm, 1) + kClaimMm;
+  const Lane& lane = network.links[vehicle.link].lane;
+  int32_t distance_mm = 0;
+  if (!traffic_->is_in_junction(vehicle))
+    distance_mm = add_sweeps(path, lane, vehicle.offset_mm, 0, range_mm);
+  if (!vehicle.is_admitted() || vehicle.turn == kNoIndex) return;
+  const Turn& turn = network.turns[vehicle.turn];
+  distance_mm =
+      add_sweeps(path, turn.lane, std::max(vehicle.offset_mm - lane.length_mm, 0), distance_mm, range_mm);
+  if (turn.to_link != kNoIndex) add_sweeps(path, network.links[turn.to_link].lane, 0, distance_mm, range_mm);
+}
+
+int32_t Crossings::add_sweeps(Path& path, const Lane& lane, int32_t offset_mm, int32_t distance_mm,
+                              int32_t max_distance_mm) {
+  const LanePath segments = traffic_->get_network().get_path(lane);
+  for (size_t index = find_segment(segments, offset_mm);
+       index < segments.size() && distance_mm <= max_distance_mm; ++index) {
+    const LaneSegment& segment = segments[index];
+    const int32_t begin_mm = std::max(offset_mm - segment.offset_mm, 0);
+    const int32_t end_mm = std::min(segment.length_mm, begin_mm + max_distance_mm - distance_mm);
+    // Only the first sweep holds the body, even where the next begins at the same point.
+    sweeps_.push_back({&segment, begin_mm, end_mm, std::max(distance_mm, path.sweep_count++ == 0 ? 0 : 1)});
+    for (const int32_t along_mm : {begin_mm, end_mm}) {
+      path.box = path.box.get_union(
+          make_point_box(segment.compute_point(segment.offset_mm + along_mm)).get_grown(kPathMarginMm));
+    }
+    distance_mm += segment.length_mm - begin_mm;
+  }
+  return distance_mm;
+}
+
+uint32_t Crossings::get_bucket(int32_t column, int32_t row) const {
+  const uint32_t hash =
+      (static_cast<uint32_t>(column) * 0x9E3779B1U + static_cast<uint32_t>(row) * 0x85EBCA77U) >> 8;
+  return hash & (bucket_offsets_.size() - 2);
+}
+
+void Crossings::index_paths() {
+  const auto visit_buckets = [&](auto&& visit) {
+    for (uint32_t index = 0; index < paths_.size(); ++index) {
+      const Box3& box = paths_[index].box;
+      for (int32_t row = box.min.y >> kCellBits; row <= box.max.y >> kCellBits; ++row) {
+        for (int32_t column = box.min.x >> kCellBits; column <= box.max.x >> kCellBits; ++column) {
+          visit(bucket_offsets_[get_bucket(column, row)], index);
+        }
+      }
+    }
+  };
+  bucket_offsets_.assign(std::bit_ceil(4 * paths_.size()) + 1, 0);
+  visit_buckets([](uint32_t& count, uint32_t) { ++count; });
+  std::partial_sum(bucket_offsets_.begin(), bucket_offsets_.end(), bucket_offsets_.begin());
+  bucket_paths_.resize(bucket_offsets_.back());
+  visit_buckets([&](uint32_t& end, uint32_t index) { bucket_paths_[--end] = index; });
+}
+
+template <typename Visitor>
+void Crossings::visit_paths(const Point3& position, Visitor&& visit) const {
+  const uint32_t bucket = get_bucket(position.x >> kCellBits, position.y >> kCellBits);
+  for (uint32_t entry = bucket_offsets_[bucket]; entry < bucket_offsets_[bucket + 1]; ++entry) {
+    if (paths_[bucket_paths_[entry]].box.contains(position)) visit(bucket_paths_[entry]);
+  }
+}
+
+Crossings::Contact Crossings::find_contact(const Path& path, const Point3& position,
+                                           int32_t half_width_mm) const {
+  for (const Sweep& sweep : std::span(sweeps_).subspan(path.first_sweep, path.sweep_count)) {
+    const LaneSegment& segment = *sweep.segment;
+    if (std::abs(segment.compute_lateral_mm(position)) > static_cast<float>(half_width_mm)) continue;
+    const auto along_mm = static_cast<int32_t>(segment.compute_along_mm(position));
+    if (along_mm + half_length_mm_ >= sweep.begin_mm && along_mm - half_length_mm_ <= sweep.end_mm &&
+        std::abs(position.z - segment.start.z) < kVehicleHeightMm) {
+      return {sweep.distance_mm + std::max(along_mm - half_length_mm_ - sweep.begin_mm, 0), &sweep, &path};
+    }
+  }
+  return {};
+}
+
+void Crossings::add_pedestrian(const Point3& position) {
+  visit_paths(position, [&](uint32_t index) {
+    Path& path = paths_[index];
+    if (path.vehicle->owned_index == kNoIndex) return;
+    const int32_t lane_contact_mm = find_contact(path, position, kLaneWidthMm / 2).distance_mm;
+    if (lane_contact_mm == PedestrianSighting::kNoContactMm) return;
+    PedestrianSighting& sighting = path.sighting;
+    const auto brake_for_contact = [&](int32_t contact_mm) {
+      sighting.max_step_mm =
+          std::min(sighting.max_step_mm, compute_stop_step_mm(std::max(contact_mm - kStopMarginMm, 0)));
+    };
+    sighting.is_lane_occupied |= lane_contact_mm <= kClaimMm;
+    // It also yields to a pedestrian at the edge of the lane, if it can stop in time.
+    if (!is_claiming(*path.vehicle) && lane_contact_mm > path.claim_mm) brake_for_contact(lane_contact_mm);
+    const int32_t contact_mm = find_contact(path, position, half_width_mm_).distance_mm;
+    if (contact_mm == PedestrianSighting::kNoContactMm) return;
+    sighting.contact_mm = std::min(sighting.contact_mm, contact_mm);
+    brake_for_contact(contact_mm <= path.max_step_mm ? 0 : contact_mm);
+  });
+}
+
+const PedestrianSighting& Crossings::get_sighting(const Vehicle& vehicle) const {
+  const bool is_birth = vehicle.id >= kFirstVehicleSpawnPointId;
+  return paths_[is_birth
+                    ? traffic_->get_vehicles().size() + (&vehicle - traffic_->get_pending_births().data())
+                    : &vehicle - traffic_->get_vehicles().data()]
+      .sighting;
+}
+
+Crossings::Contact Crossings::find_violation(const Point3& from, const Point3& to) const {
+  Contact violation;
+  visit_paths(to, [&](uint32_t index) {
+    const Path& path = paths_[index];
+    const Contact contact = find_contact(path, to, half_width_mm_);
+    if (contact.distance_mm > path.claim_mm || !contact.precedes(violation)) return;
+    const int32_t previous_mm = find_contact(path, from, half_width_mm_).distance_mm;
+    for (const int32_t boundary_mm : {path.claim_mm, path.max_step_mm, 0}) {
+      if (contact.distance_mm <= boundary_mm && previous_mm > boundary_mm) violation = contact;
+    }
+  });
+  return violation;
+}
+
+bool Crossings::is_step_allowed(const Point3& from, const Point3& to) const {
+  return find_violation(from, to).path == nullptr;
+}
+
+bool Crossings::is_birth_allowed(const Point3& position) const {
+  return is_step_allowed({position.x, position.y, position.z + 2 * kMaxCoordinateMm}, position);
+}
+
+void Crossings::slide_step(const Point3& position, PlaneVector& step_mm) const {
+  // Keeps a rounded step from entering the space that it slides along.
+  constexpr float kRetreatMm = 3;
+  const Contact violation = find_violation(position, add_step(position, step_mm));
+  if (violation.path == nullptr) return;
+  const LaneSegment& segment = *violation.sweep->segment;
+  PlaneVector lane_step_mm = convert_to_lane(segment, step_mm);
+  const float lateral_mm = segment.compute_lateral_mm(position);
+  if (std::abs(lateral_mm) > static_cast<float>(half_width_mm_)) {
+    lane_step_mm.y = get_sign(lateral_mm) * kRetreatMm;
+  } else {
+    lane_step_mm.x =
+        get_sign(segment.compute_along_mm(position) - static_cast<float>(violation.sweep->begin_mm)) *
+        kRetreatMm;
+  }
+  step_mm = convert_from_lane(segment, lane_step_mm);
+}
+
+PlaneVector Crossings::compute_evasion(const Entity& pedestrian, const Contact& contact) const {
+  const LaneSegment& segment = *contact.sweep->segment;
+  const float side = get_sign(segment.compute_lateral_mm(pedestrian.position));
+  // A wall or a crowd may block the nearest side.
+  const uint64_t option = contact.path->vehicle->stall < kBlockedStallCount
+                              ? 0
+                              : draw_random_bits(traffic_->get_tables().seed, pedestrian.id, kEvasionPurpose,
+                                                 traffic_->get_tick() / 64) %
+                                    4;
+  if (option == 3) return convert_from_lane(segment, {1, 0});
+  return convert_from_lane(segment, {0.28F, (option == 2 ? -0.96F : 0.96F) * side});
+}
+
+PlaneVector Crossings::compute_detour(const Entity& pedestrian, const Contact& contact,
+                                      PlaneVector direction) const {
+  const LaneSegment& segment = *contact.sweep->segment;
+  const PlaneVector heading = convert_to_lane(segment, direction);
+  const float along_mm =
+      segment.compute_along_mm(pedestrian.position) - static_cast<float>(contact.sweep->begin_mm);
+  const float lateral_mm = segment.compute_lateral_mm(pedestrian.position);
+  const bool is_beside = std::abs(lateral_mm) > static_cast<float>(half_width_mm_);
+  const float tangent = is_beside ? heading.x : heading.y;
+  float sign = get_sign(std::abs(tangent) > 0.7F ? tangent : (is_beside ? along_mm : lateral_mm));
+  // Round a vehicle that may never move, either sense may be the only one that is free.
+  const uint64_t option = draw_random_bits(traffic_->get_tables().seed, pedestrian.id, kEvasionPurpose,
+                                           traffic_->get_tick() / 128) %
+                          4;
+  if (contact.path->vehicle->has_flag(Entity::kTrappedFlag) && option >= 2) {
+    sign = (option == 2 ? 1.0F : -1.0F) * get_sign(is_beside ? -lateral_mm : along_mm);
+  }
+  return convert_from_lane(segment, is_beside ? PlaneVector{sign, 0} : PlaneVector{0, sign});
+}
+
+bool Crossings::steer_pedestrian(const Entity& pedestrian, PlaneVector& direction) const {
+  Contact claim;
+  visit_paths(pedestrian.position, [&](uint32_t index) {
+    const Path& path = paths_[index];
+    if (!is_claiming(*path.vehicle)) return;
+    const Contact contact = find_contact(path, pedestrian.position, half_width_mm_);
+    if (contact.distance_mm <= path.claim_mm && contact.precedes(claim)) claim = contact;
+  });
+  if (claim.path != nullptr) {
+    direction = compute_evasion(pedestrian, claim);
+    return true;
+  }
+  const Contact obstacle = find_violation(
+      pedestrian.position,
+      add_step(pedestrian.position, {direction.x * kDetourRangeMm, direction.y * kDetourRangeMm}));
+  if (obstacle.path == nullptr) return false;
+  const bool is_beside = std::abs(obstacle.sweep->segment->compute_lateral_mm(pedestrian.position)) >
+                         static_cast<float>(half_width_mm_);
+  // Beside a moving vehicle or its claim, a pedestrian waits for it to pass.
+  if (is_beside && (obstacle.distance_mm > 0 || obstacle.path->vehicle->step_mm >= kHeldUpStepMm))
+    return false;
+  direction = compute_detour(pedestrian, obstacle, direction);
+  return true;
+}
+
+uint8_t compute_next_stall(const Vehicle& vehicle, const PedestrianSighting& sighting, int32_t free_step_mm,
+                           int32_t step_mm) {
+  if (free_step_mm == 0) return 0;
+  if (!is_claiming(vehicle)) {
+    return sighting.max_step_mm < std::min(free_step_mm, kHeldUpStepMm) ? vehicle.stall + 1
+                                                                        : std::max(vehicle.stall - 1, 0);
+  }
+  if (!sighting.is_lane_occupied) return 0;
+  return step_mm > 0 ? kClaimStallCount : std::min<int>(vehicle.stall + 1, kBlockedStallCount);
+}
+
+}  // namespace throng

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "model/vehicle_conflicts.h"
+#include "model/vehicle_router.h"
+#include "model/vehicle_rules.h"
+#include "world/road_footprint.h"
+
+namespace throng {
+
+/// What the vehicle rules read that is constant during a run.
+struct VehicleRules::Tables {
+  Tables(const World& world, const RunDefinition& definition)
+      : population(world.get_population()),
+        seed(definition.seed),
+        max_pedestrian_radius_mm(static_cast<int32_t>(world.get_header().max_radius_mm)),
+        network(view_road_network(world.get_file())),
+        footprint(world.get_file()),
+        router(network, world.get_closables(), definition),
+        conflicts(network) {}
+
+  const VehicleFlow& get_flow(uint16_t cohort) const {
+    return network.flows[cohort - population.first_vehicle_cohort];
+  }
+
+  Population population;
+  uint64_t seed;
+  int32_t max_pedestrian_radius_mm;
+  RoadNetwork network;
+  RoadFootprint footprint;
+  VehicleRouter router;
+  TurnConflicts conflicts;
+};
+
+}  // namespace throng

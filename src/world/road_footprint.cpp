@@ -1,0 +1,123 @@
+#include "world/road_footprint.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <set>
+#include <utility>
+
+namespace throng {
+namespace {
+
+constexpr size_t kMaxCellCount = size_t{1} << 22;
+/// Covers the rounding errors of the floating-point tests.
+constexpr int32_t kToleranceMm = 64;
+
+Box3 compute_box(const RoadFootprint::Capsule& capsule) {
+  const LaneSegment& axis = capsule.axis;
+  Box3 box = make_point_box(axis.start)
+                 .get_union(make_point_box(axis.compute_point(axis.get_end_offset_mm())))
+                 .get_grown(capsule.radius_mm + kToleranceMm);
+  box.min.z = axis.start.z - kVehicleHeightMm + 1;
+  box.max.z = axis.start.z + kVehicleHeightMm;
+  return box;
+}
+
+bool intersects_capsule(const RoadFootprint::Capsule& capsule, const Box3& box) {
+  const Box3 common = compute_box(capsule).get_intersection(box);
+  if (common.is_empty()) return false;
+  const Point3 center = {std::midpoint(common.min.x, common.max.x),
+                         std::midpoint(common.min.y, common.max.y)};
+  const float extent = std::abs(capsule.axis.direction_y) * static_cast<float>(common.max.x - center.x) +
+                       std::abs(capsule.axis.direction_x) * static_cast<float>(common.max.y - center.y);
+  return std::abs(capsule.axis.compute_lateral_mm(center)) <=
+         extent + static_cast<float>(capsule.radius_mm + kToleranceMm);
+}
+
+}  // namespace
+
+void RoadFootprint::add_sections(const std::vector<Capsule>& capsules, WorldFileWriter& writer) {
+  Grid grid;
+  for (const Capsule& capsule : capsules) grid.bounds = grid.bounds.get_union(compute_box(capsule));
+  if (capsules.empty()) grid.bounds = {};
+  while (grid.get_cell_count() > kMaxCellCount) ++grid.cell_bits;
+
+  std::vector<std::pair<uint32_t, uint32_t>> entries;
+  for (uint32_t index = 0; index < capsules.size(); ++index) {
+    const Box3 box = compute_box(capsules[index]);
+    for (int32_t row = grid.get_row(box.min.y); row <= grid.get_row(box.max.y); ++row) {
+      for (int32_t column = grid.get_column(box.min.x); column <= grid.get_column(box.max.x); ++column) {
+        const int32_t x = grid.bounds.min.x + (column << grid.cell_bits);
+        const int32_t y = grid.bounds.min.y + (row << grid.cell_bits);
+        const Box3 cell = {{x, y, box.min.z},
+                           {x + (1 << grid.cell_bits), y + (1 << grid.cell_bits), box.max.z}};
+        if (intersects_capsule(capsules[index], cell))
+          entries.emplace_back(grid.get_cell(column, row), index);
+      }
+    }
+  }
+  std::ranges::sort(entries);
+  std::vector<uint32_t> offsets(grid.get_cell_count() + 1);
+  std::vector<uint32_t> members;
+  for (const auto& [cell, capsule] : entries) {
+    ++offsets[cell + 1];
+    members.push_back(capsule);
+  }
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  writer.add_section("road.footprint.grid", std::vector{grid});
+  writer.add_section("road.footprint.capsules", capsules);
+  writer.add_section("road.footprint.offsets", offsets);
+  writer.add_section("road.footprint.members", members);
+}
+
+RoadFootprint::RoadFootprint(const WorldFile& file)
+    : grid_(file.get_section<Grid>("road.footprint.grid")[0]),
+      capsules_(file.get_section<Capsule>("road.footprint.capsules")),
+      offsets_(file.get_section<uint32_t>("road.footprint.offsets")),
+      members_(file.get_section<uint32_t>("road.footprint.members")) {}
+
+bool RoadFootprint::contains(const Point3& point) const {
+  if (!grid_.bounds.contains(point)) return false;
+  const size_t cell = grid_.get_cell(grid_.get_column(point.x), grid_.get_row(point.y));
+  return std::ranges::any_of(get_members(cell, cell), [&](uint32_t index) {
+    const auto& [axis, radius_mm] = capsules_[index];
+    const float along = axis.compute_along_mm(point);
+    const float excess = along - std::clamp(along, 0.0F, static_cast<float>(axis.length_mm));
+    const float lateral = axis.compute_lateral_mm(point);
+    const auto radius = static_cast<float>(radius_mm);
+    return excess * excess + lateral * lateral <= radius * radius &&
+           std::abs(point.z - axis.start.z) < kVehicleHeightMm;
+  });
+}
+
+template <typename Predicate>
+bool RoadFootprint::find_capsule(const Box3& box, Predicate&& predicate) const {
+  const Box3 common = grid_.bounds.get_intersection(box);
+  if (common.is_empty()) return false;
+  const int32_t first_column = grid_.get_column(common.min.x);
+  const int32_t last_column = grid_.get_column(common.max.x - 1);
+  for (int32_t row = grid_.get_row(common.min.y); row <= grid_.get_row(common.max.y - 1); ++row) {
+    for (const uint32_t index :
+         get_members(grid_.get_cell(first_column, row), grid_.get_cell(last_column, row))) {
+      if (intersects_capsule(capsules_[index], common) && predicate(index)) return true;
+    }
+  }
+  return false;
+}
+
+bool RoadFootprint::intersects(const Box3& box) const {
+  return find_capsule(box, [](uint32_t) { return true; });
+}
+
+std::vector<Box3> RoadFootprint::list_boxes(const Box3& box) const {
+  std::set<uint32_t> indices;
+  find_capsule(box, [&](uint32_t index) {
+    indices.insert(index);
+    return false;
+  });
+  std::vector<Box3> boxes;
+  for (const uint32_t index : indices) boxes.push_back(compute_box(capsules_[index]));
+  return boxes;
+}
+
+}  // namespace throng

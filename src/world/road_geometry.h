@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "spatial/geometry.h"
+
+// A vehicle's body is a rectangle, centred on its lane and aligned with the segment that its centre is on.
+
+namespace throng {
+
+inline constexpr int32_t kLaneWidthMm = 3500;
+inline constexpr int32_t kVehicleHalfLengthMm = 2500;
+inline constexpr int32_t kVehicleHalfWidthMm = 900;
+/// The least distance along a lane between the centres of two vehicles.
+inline constexpr int32_t kVehicleSpacingMm = 7500;
+/// A vehicle affects only what is less than this above or below it.
+inline constexpr int32_t kVehicleHeightMm = 1800;
+
+/// A straight, level part of a lane.
+struct LaneSegment {
+  Point3 start;
+  /// A unit vector.
+  float direction_x = 1;
+  float direction_y = 0;
+  /// The distance of `start` along the lane.
+  int32_t offset_mm = 0;
+  int32_t length_mm = 0;
+
+  int32_t get_end_offset_mm() const { return offset_mm + length_mm; }
+
+  /// The point at `lane_offset_mm` along the lane, extrapolated when that is outside the segment.
+  Point3 compute_point(int32_t lane_offset_mm) const;
+
+  /// The distance of `point` ahead of `start`, and to the left of the segment.
+  float compute_along_mm(const Point3& point) const {
+    return static_cast<float>(point.x - start.x) * direction_x +
+           static_cast<float>(point.y - start.y) * direction_y;
+  }
+  float compute_lateral_mm(const Point3& point) const {
+    return static_cast<float>(point.y - start.y) * direction_x -
+           static_cast<float>(point.x - start.x) * direction_y;
+  }
+};
+
+/// Consecutive segments; the first has offset zero.
+using LanePath = std::span<const LaneSegment>;
+
+/// The index of the last segment of `path` that starts at or before `offset_mm`.
+size_t find_segment(LanePath path, int32_t offset_mm);
+
+/// Appends the part of `path` from `begin_mm` to `end_mm` to the path `output`.
+void append_path(LanePath path, int32_t begin_mm, int32_t end_mm, std::vector<LaneSegment>& output);
+
+/// The convex set of lane offsets (first, second) at which bodies on two segments overlap.
+class OverlapRegion {
+ public:
+  struct Vertex {
+    double first = 0;
+    double second = 0;
+  };
+
+  /// Both bodies are grown by `margin_mm` on every side.
+  OverlapRegion(const LaneSegment& first, const LaneSegment& second, int32_t margin_mm);
+
+  /// Keeps the part in which first_factor * first + second_factor * second + constant >= 0.
+  void clip_region(double first_factor, double second_factor, double constant);
+
+  /// Empty when the bodies never overlap.
+  std::span<const Vertex> get_vertices() const { return {vertices_.data(), vertex_count_}; }
+
+ private:
+  std::array<Vertex, 24> vertices_;
+  size_t vertex_count_ = 0;
+};
+
+}  // namespace throng

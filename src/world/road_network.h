@@ -1,0 +1,216 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <ranges>
+#include <span>
+
+#include "base/types.h"
+#include "world/road_geometry.h"
+#include "world/world_file.h"
+
+// The compiled roads (docs/vehicles.md). Every place at which a body can overlap a body on another lane is
+// inside a junction; links join the junctions. A body on a link can overlap only bodies that are less than
+// kVehicleSpacingMm ahead of it or behind it along a route. Speeds are steps: millimetres per tick.
+
+namespace throng {
+
+inline constexpr int32_t kAccelerationMm = 26;
+inline constexpr int32_t kDecelerationMm = 45;
+inline constexpr int32_t kReactionTicks = 10;
+inline constexpr int32_t kMaxVehicleStepMm = 6500;
+
+/// The distance in which a vehicle that brakes after `delay_ticks` stops from `step_mm`.
+constexpr int32_t compute_stopping_distance_mm(int32_t step_mm, int32_t delay_ticks) {
+  return step_mm * step_mm / (2 * kDecelerationMm) + step_mm * delay_ticks;
+}
+
+/// A path with its speed limit.
+struct Lane {
+  uint32_t first_segment = 0;
+  uint32_t segment_count = 0;
+  int32_t length_mm = 0;
+  int32_t max_step_mm = 1;
+
+  /// The free-flow time for `distance_mm`.
+  uint32_t compute_travel_ms(int32_t distance_mm) const {
+    return static_cast<uint32_t>(int64_t{distance_mm} * (1000 / kTicksPerSecond) / max_step_mm);
+  }
+};
+
+/// A lane between junctions, at least kVehicleSpacingMm long; or an origin of vehicles, which has no path.
+struct Link {
+  Lane lane;
+  /// kNoIndex at a dead end.
+  uint32_t start_junction = kNoIndex;
+  uint32_t end_junction = kNoIndex;
+  uint32_t first_turn = 0;
+  uint32_t turn_count = 0;
+  uint32_t first_incoming = 0;
+  uint32_t incoming_count = 0;
+  /// The result of find_link_components while all roads are open.
+  uint32_t component = kNoIndex;
+
+  bool is_origin() const { return lane.segment_count == 0; }
+
+  /// How far a vehicle reads along the link, from its own offset or, in the junction before, from the start.
+  int32_t get_window_mm() const {
+    return std::max(6 * kVehicleSpacingMm,
+                    compute_stopping_distance_mm(lane.max_step_mm, kReactionTicks) + kVehicleSpacingMm);
+  }
+
+  /// The distance from the end within which a vehicle takes part in the next junction.
+  int32_t get_approach_mm() const { return compute_stopping_distance_mm(lane.max_step_mm, 5) + 500; }
+};
+
+/// A way from a link or an origin, through one junction, to a link or a destination.
+struct Turn {
+  /// At least kVehicleSpacingMm long between two links. It has no path when the origin is on `to_link`.
+  Lane lane;
+  uint32_t from_link = 0;
+  /// Exactly one of these two is kNoIndex.
+  uint32_t to_link = kNoIndex;
+  uint32_t destination = kNoIndex;
+  /// Where it joins `to_link`; zero for a turn with a path.
+  int32_t entry_offset_mm = 0;
+  /// kNoIndex for a turn without a path.
+  uint32_t junction = kNoIndex;
+  uint32_t index_in_junction = 0;
+  /// Equal for turns that end on lanes of one direction of one street. These are consecutive.
+  uint32_t carriageway = 0;
+  /// The roads that it enters, in RoadNetwork::entered_roads.
+  uint32_t first_road = 0;
+  uint32_t road_count = 0;
+  /// The free-flow time to the end of `to_link`; at least 1.
+  uint32_t cost_ms = 1;
+};
+
+/// The fields of a turn that the route search reads, stored by Turn::to_link.
+struct IncomingTurn {
+  uint32_t turn = 0;
+  uint32_t from_link = 0;
+  uint32_t cost_ms = 0;
+};
+
+/// One way to reach a destination: at the end of `turn` or, when that is kNoIndex, at an offset of `link`.
+struct Arrival {
+  uint32_t turn = kNoIndex;
+  uint32_t link = kNoIndex;
+  int32_t offset_mm = 0;
+};
+
+/// The turns that a vehicle on `link` may take: `first_turn` + i for each set bit i; none without a route.
+struct RouteChoice {
+  uint32_t link = 0;
+  uint32_t first_turn = 0;
+  uint32_t turn_mask = 0;
+
+  bool contains(uint32_t turn) const {
+    return turn - first_turn < 32 && ((turn_mask >> (turn - first_turn)) & 1) != 0;
+  }
+
+  /// Ascending.
+  auto list_turns() const {
+    const auto end_turn = first_turn + static_cast<uint32_t>(std::bit_width(turn_mask));
+    return std::views::iota(first_turn, end_turn) |
+           std::views::filter([choice = *this](uint32_t turn) { return choice.contains(turn); });
+  }
+};
+
+struct Destination {
+  uint32_t first_arrival = 0;
+  uint32_t arrival_count = 0;
+  /// The routes of its flows while all roads are open, sorted by link.
+  uint32_t first_choice = 0;
+  uint32_t choice_count = 0;
+};
+
+struct VehicleFlow {
+  /// Of its spawn point.
+  Point3 position;
+  uint32_t origin_link = 0;
+  uint32_t destination = 0;
+};
+
+struct RoadHeader {
+  /// Bounds the distance, along every axis, from an entity to a wide entity that it reads.
+  int32_t wide_range_mm = 0;
+  int32_t max_displacement_mm = 0;
+};
+
+/// Views of the road sections, which are empty in a world without vehicles.
+struct RoadNetwork {
+  RoadHeader header;
+  std::span<const LaneSegment> segments;
+  std::span<const Link> links;
+  std::span<const Turn> turns;
+  std::span<const IncomingTurn> incoming_turns;
+  std::span<const uint32_t> entered_roads;
+  std::span<const uint32_t> junction_turn_counts;
+  std::span<const Arrival> arrivals;
+  std::span<const Destination> destinations;
+  std::span<const RouteChoice> route_choices;
+  std::span<const VehicleFlow> flows;
+
+  LanePath get_path(const Lane& lane) const {
+    return segments.subspan(lane.first_segment, lane.segment_count);
+  }
+
+  std::span<const IncomingTurn> get_incoming_turns(uint32_t link) const {
+    return incoming_turns.subspan(links[link].first_incoming, links[link].incoming_count);
+  }
+
+  std::span<const Arrival> get_arrivals(uint32_t destination) const {
+    return arrivals.subspan(destinations[destination].first_arrival, destinations[destination].arrival_count);
+  }
+
+  std::span<const RouteChoice> get_open_routes(uint32_t destination) const {
+    return route_choices.subspan(destinations[destination].first_choice,
+                                 destinations[destination].choice_count);
+  }
+
+  /// The choice on `link` while all roads are open; null unless a flow's route to `destination` passes it.
+  const RouteChoice* find_open_route(uint32_t destination, uint32_t link) const {
+    const std::span<const RouteChoice> choices = get_open_routes(destination);
+    const auto choice = std::ranges::lower_bound(choices, link, {}, &RouteChoice::link);
+    return choice != choices.end() && choice->link == link ? &*choice : nullptr;
+  }
+
+  /// The offset at which `destination` lies on `link`, or -1.
+  int32_t find_arrival_offset_mm(uint32_t destination, uint32_t link) const {
+    for (const Arrival& arrival : get_arrivals(destination)) {
+      if (arrival.link == link) return arrival.offset_mm;
+    }
+    return -1;
+  }
+};
+
+/// Calls `visit(section name, member)` for each array of `network`, a RoadNetwork or a type with like
+/// members.
+template <typename Network, typename Visitor>
+void visit_road_sections(Network& network, Visitor&& visit) {
+  visit("road.segments", network.segments);
+  visit("road.links", network.links);
+  visit("road.turns", network.turns);
+  visit("road.incoming_turns", network.incoming_turns);
+  visit("road.entered_roads", network.entered_roads);
+  visit("road.junction_turn_counts", network.junction_turn_counts);
+  visit("road.arrivals", network.arrivals);
+  visit("road.destinations", network.destinations);
+  visit("road.route_choices", network.route_choices);
+  visit("road.flows", network.flows);
+}
+
+inline constexpr std::string_view kRoadHeaderSection = "road.header";
+
+inline RoadNetwork view_road_network(const WorldFile& file) {
+  RoadNetwork network;
+  network.header = file.get_section<RoadHeader>(kRoadHeaderSection)[0];
+  visit_road_sections(network, [&]<typename T>(std::string_view name, std::span<const T>& member) {
+    member = file.get_section<T>(name);
+  });
+  return network;
+}
+
+}  // namespace throng
