@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "compiler/area_checks.h"
 #include "compiler/catalog_builder.h"
 #include "compiler/cohort_tables.h"
 #include "compiler/mesh_builder.h"
@@ -65,7 +66,9 @@ void add_core_sections(const Scenario& scenario, WorldFileWriter& writer, Thread
   const WorldHeader header = make_header(scenario, catalog.bounds, tables.get_view());
   CompileErrors errors(scenario);
   add_mesh_sections(scenario, header.closables, writer, errors, pool);
-  add_placement_sections(scenario, view_mesh(writer.get_view()), tables.get_view(), writer, errors, pool);
+  const Mesh mesh = view_mesh(writer.get_view());
+  check_exits_and_zones(scenario, mesh, header.min_radius_mm, errors);
+  add_placement_sections(scenario, mesh, tables.get_view(), writer, errors, pool);
   errors.throw_errors();
   writer.add_section(kHeaderSection, std::vector{header});
   writer.add_section_bytes(kCatalogSection, serialize_catalog(catalog));

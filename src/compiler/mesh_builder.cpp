@@ -92,7 +92,6 @@ class MeshBuilder {
   }
 
   void add_sections(WorldFileWriter& writer) {
-    check_areas();
     std::vector<Box2> boxes(cells_.size());
     for (size_t cell = 0; cell < cells_.size(); ++cell) {
       for (const Edge& edge : std::span(edges_).subspan(cells_[cell].first_edge, cells_[cell].edge_count)) {
@@ -147,9 +146,11 @@ class MeshBuilder {
     const uint32_t first_cell = surfaces_[surface].first_cell = cells_.size();
     const uint32_t first_edge = edges_.size();
     surfaces_[surface].cell_count = part.cells.size();
-    std::vector<uint32_t> area_sets;
-    for (const std::vector<uint32_t>& areas : part.area_sets) area_sets.push_back(area_sets_.add_set(areas));
+    // The overlay also lists sets that no cell has.
+    std::vector<uint32_t> area_sets(part.area_sets.size(), kNoIndex);
     for (const Cell& cell : part.cells) {
+      if (area_sets[cell.area_set] == kNoIndex)
+        area_sets[cell.area_set] = area_sets_.add_set(part.area_sets[cell.area_set]);
       cells_.push_back({first_edge + cell.first_edge, cell.edge_count, surface, area_sets[cell.area_set]});
     }
     for (Edge edge : part.edges) {
@@ -210,7 +211,11 @@ class MeshBuilder {
   std::vector<Door> list_doors() {
     std::vector<double> lengths(scenario_.doors.size());
     for (const Edge& edge : edges_) {
-      if (edge.door != kNoIndex) lengths[edge.door] += compute_distance(edge.start, edge.end) / 2;
+      if (edge.door == kNoIndex) continue;
+      const Point2(&line)[2] = scenario_.doors[edge.door].line;
+      const int64_t dot = compute_dot(line[0], line[1], edge.end) - compute_dot(line[0], line[1], edge.start);
+      lengths[edge.door] +=
+          static_cast<double>(std::max<int64_t>(dot, 0)) / compute_distance(line[0], line[1]);
     }
     std::vector<Door> doors;
     for (uint32_t index = 0; index < scenario_.doors.size(); ++index) {
@@ -229,19 +234,6 @@ class MeshBuilder {
                         scenario_.levels[spec.level].name.id);
     }
     return doors;
-  }
-
-  void check_areas() {
-    std::vector<bool> is_walkable(scenario_.exits.size() + scenario_.zones.size());
-    for (const uint32_t area : area_sets_.get_members()) is_walkable[area] = true;
-    for (uint32_t area = 0; area < is_walkable.size(); ++area) {
-      if (is_walkable[area]) continue;
-      const AreaSpec& spec = get_area_spec(scenario_, area);
-      errors_.add_error(
-          spec.name, "the {} at {} is inside an obstacle or outside the walkable area of level '{}'",
-          area < scenario_.exits.size() ? "exit" : "zone",
-          describe_point(scenario_, find_interior_point(spec.area)), scenario_.levels[spec.level].name.id);
-    }
   }
 
   const Scenario& scenario_;

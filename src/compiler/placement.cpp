@@ -84,7 +84,7 @@ class LevelPlacer {
         add_given_positions(index);
       }
     }
-    const FixedBodies bodies = index_bodies(runs, pool);
+    const FixedBodies bodies = index_bodies(runs, {}, {}, pool);
     check_overlaps(bodies);
     append_results(runs, groups, pool, [&](auto requests, ThreadPool& task_pool) {
       return place_groups(bodies, requests, task_pool);
@@ -119,9 +119,9 @@ class LevelPlacer {
     for (const std::vector<T>& result : results) output.insert(output.end(), result.begin(), result.end());
   }
 
-  FixedBodies index_bodies(std::span<const PlacementRun> fixed_runs, ThreadPool& pool) const {
-    std::vector<Point2> centers;
-    std::vector<int32_t> radii_mm;
+  /// The bodies with `centers` and `radii_mm`, followed by those of `fixed_runs`.
+  FixedBodies index_bodies(std::span<const PlacementRun> fixed_runs, std::vector<Point2> centers,
+                           std::vector<int32_t> radii_mm, ThreadPool& pool) const {
     for (const PlacementRun& run : fixed_runs) {
       centers.push_back(run.start);
       radii_mm.push_back(static_cast<int32_t>(population_.cohorts[run.cohort].max_radius_mm));
@@ -192,7 +192,7 @@ class LevelPlacer {
       const Packing::Outcome& outcome = packing.outcomes[index];
       const CohortSpec& spec = get_cohort_spec(scenario_, requests[index].cohort_index);
       const std::string& level_id = scenario_.levels[level_].name.id;
-      const double radius = requests[index].cohort->max_radius_mm / 1000.0;
+      const double radius = requests[index].get_radius_mm() / 1000.0;
       if (outcome.sealed_share > kMaxSealedShare) {
         errors_.add_error(
             spec.name,
@@ -221,9 +221,32 @@ class LevelPlacer {
   std::vector<PlacementRun> place_groups(const FixedBodies& bodies, Requests requests,
                                          ThreadPool& pool) const {
     Packing packing = pack_requests({mesh_, reachability_, level_, bodies}, requests, false, pool);
+    const auto [smallest, largest] = std::ranges::minmax(requests, {}, &PackingRequest::get_radius_mm);
+    if (!packing.is_complete() && smallest.get_radius_mm() < largest.get_radius_mm()) {
+      return place_largest_first(bodies, requests, largest.get_radius_mm(), pool);
+    }
     report_outcomes(requests, packing);
     for (PlacementRun& run : packing.runs) run.first_id += population_.cohorts[run.cohort].first_id;
     return std::move(packing.runs);
+  }
+
+  /// Shared rows are spaced for the largest radius. This gives the bodies of `radius_mm` positions that do
+  /// not vary with the seed, and packs the others around them on closer rows.
+  std::vector<PlacementRun> place_largest_first(const FixedBodies& bodies, Requests requests,
+                                                uint32_t radius_mm, ThreadPool& pool) const {
+    std::vector<PackingRequest> large;
+    std::vector<PackingRequest> small;
+    for (const PackingRequest& request : requests)
+      (request.get_radius_mm() == radius_mm ? large : small).push_back(request);
+    std::vector<PlacementRun> result;
+    visit_positions(place_groups(bodies, large, pool), level_,
+                    [&](const PlacementRun& run, uint32_t index, const Point2& point) {
+                      result.push_back({point, point, run.first_id + index, run.cohort});
+                    });
+    const FixedBodies all_bodies = index_bodies(result, bodies.centers, bodies.radii_mm, pool);
+    append_results(result, small, pool,
+                   [&](auto set, ThreadPool& task_pool) { return place_groups(all_bodies, set, task_pool); });
+    return result;
   }
 
   /// When the sources cannot each have a point of their own, they take turns in `period` independent sets.

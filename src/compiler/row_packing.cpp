@@ -249,7 +249,7 @@ std::vector<std::vector<PackingRequest>> separate_requests(std::span<const Packi
                                                            ThreadPool& pool) {
   std::vector<Box2> boxes;
   for (const PackingRequest& request : requests)
-    boxes.push_back(request.box.get_grown(request.cohort->max_radius_mm));
+    boxes.push_back(request.box.get_grown(request.get_radius_mm()));
   const BoxIndex box_index(boxes, pool);
   DisjointSets sets(requests.size());
   for (uint32_t index = 0; index < requests.size(); ++index) {
@@ -266,7 +266,7 @@ Packing pack_requests(const FreeSpace& space, std::span<const PackingRequest> re
                       bool may_reduce_counts, ThreadPool& pool) {
   RowGrid grid{.origin = get_box_center(requests[0].box)};
   for (const PackingRequest& request : requests) {
-    grid.pitch_mm = std::max(grid.pitch_mm, compute_pitch_mm(request.cohort->max_radius_mm));
+    grid.pitch_mm = std::max(grid.pitch_mm, compute_pitch_mm(request.get_radius_mm()));
   }
   Packing best;
   double best_share = -1;

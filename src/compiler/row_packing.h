@@ -16,6 +16,8 @@ struct PackingRequest {
   /// The bounding box of `area`.
   Box2 box;
   uint32_t count = 0;
+
+  uint32_t get_radius_mm() const { return cohort->max_radius_mm; }
 };
 
 struct Packing {

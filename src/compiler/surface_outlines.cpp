@@ -150,25 +150,30 @@ class WallIndex {
   BoxIndex index_;
 };
 
-/// Adds the door's line, and joins each end that stops short of a wall to that wall.
-void add_door(const Scenario& scenario, uint32_t door, const LevelContents& contents, const WallIndex& walls,
-              std::vector<Segment>& segments) {
-  const Point2(&line)[2] = scenario.doors[door].line;
-  segments.push_back({line[0], line[1], {Kind::kDoor, door}});
-  for (int side = 0; side < 2; ++side) {
-    const Point2& tip = line[side];
-    Point2 post = walls.find_door_post(tip);
-    if (post == tip) continue;
-    // A line that has passed through the wall, or that meets the next door, leaves no gap.
-    const double backward_mm =
-        static_cast<double>(compute_dot(tip, line[1 - side], post)) / compute_distance(line[0], line[1]);
-    if (backward_mm > 0.7 * compute_distance(tip, post)) continue;
-    const bool meets_door = std::ranges::any_of(contents.doors, [&](uint32_t other) {
-      const Point2(&other_line)[2] = scenario.doors[other].line;
-      return other != door &&
-             compute_squared_distance(tip, find_nearest_point(other_line[0], other_line[1], tip)) <= 2;
+/// Adds the lines of `doors`, and joins each end that stops short of a wall to that wall.
+void add_doors(const Scenario& scenario, std::span<const uint32_t> doors, const WallIndex& walls,
+               std::vector<Segment>& segments, ThreadPool& pool) {
+  // A wall within 45 degrees of straight behind the end is one that the line has passed through.
+  constexpr double kMaxBackwardCosine = 0.7;
+  std::vector<Segment> lines;
+  for (const uint32_t door : doors)
+    lines.push_back({scenario.doors[door].line[0], scenario.doors[door].line[1], {Kind::kDoor, door}});
+  const BoxIndex line_index(make_segment_boxes(lines), pool);
+  const auto join_to_wall = [&](const Point2& tip, const Point2& tail, SegmentTag tag) {
+    const Point2 post = walls.find_door_post(tip);
+    bool has_gap = static_cast<double>(compute_dot(tip, tail, post)) <
+                   kMaxBackwardCosine * compute_distance(tip, tail) * compute_distance(tip, post);
+    line_index.visit_boxes(Box2{tip, tip}.get_grown(1), [&](uint32_t index) {
+      const Segment& other = lines[index];
+      has_gap &= other.tag == tag ||
+                 compute_squared_distance(tip, find_nearest_point(other.start, other.end, tip)) > 2;
     });
-    if (!meets_door) segments.push_back({tip, post, {Kind::kDoor, door}});
+    if (has_gap) segments.push_back({tip, post, tag});
+  };
+  for (const Segment& line : lines) {
+    segments.push_back(line);
+    join_to_wall(line.start, line.end, line.tag);
+    join_to_wall(line.end, line.start, line.tag);
   }
 }
 
@@ -226,7 +231,7 @@ Outline build_level_outline(const Scenario& scenario, uint32_t level, const Leve
     add_connector_end(orient_connector(connectors[end / 2], end), end, segments);
   }
   const WallIndex walls(segments, pool);
-  for (const uint32_t door : contents.doors) add_door(scenario, door, contents, walls, segments);
+  add_doors(scenario, contents.doors, walls, segments, pool);
   for (const uint32_t area : contents.areas) {
     add_area(get_area_spec(scenario, area).area, {Kind::kArea, area}, segments);
   }

@@ -37,7 +37,7 @@ struct Door {
   /// As in the scenario; the portals may extend a little further, up to the walls.
   Point2 line[2];
   uint32_t level = 0;
-  /// The total length of its portals.
+  /// The total length of its portals, measured along `line`.
   uint32_t width_mm = 0;
   /// Upper bound on the flow, in persons per metre of width and 1,000 seconds; 0 when there is none.
   uint32_t flow_limit_milli = 0;

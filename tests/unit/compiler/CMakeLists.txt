@@ -1,1 +1,1 @@
-throng_add_test(compiler throng_compiler)
+throng_add_test(compiler throng_compiler throng_importer)

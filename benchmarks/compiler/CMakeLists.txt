@@ -1,0 +1,2 @@
+add_executable(compiler_benchmark compiler_benchmark.cpp)
+target_link_libraries(compiler_benchmark PRIVATE throng_compiler)
