@@ -15,6 +15,8 @@
 
 namespace throng {
 
+class RouteCache;
+
 /// The bit of a pedestrian's Entity::progress that says it is bound somewhere.
 inline constexpr uint32_t kWalkingBit = 1;
 
@@ -67,8 +69,9 @@ class Router {
  private:
   static constexpr Tick kCrowdingInterval = 16;
 
-  class Rules;
-  std::unique_ptr<const Rules> rules_;
+  std::shared_ptr<const World> world_;
+  uint64_t seed_;
+  std::unique_ptr<RouteCache> cache_;
 };
 
 }  // namespace throng

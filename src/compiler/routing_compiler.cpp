@@ -1,0 +1,253 @@
+#include "compiler/routing_compiler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "compiler/routing_patches.h"
+#include "routing/gait.h"
+#include "routing/patch_visibility.h"
+#include "routing/route_choice.h"
+
+namespace throng {
+namespace {
+
+/// The distance between the ports of a gate. Those of an exit are closer, since they decide which is nearest.
+constexpr float kPortSpacingMm = 4000;
+constexpr float kExitPortSpacingMm = 1500;
+constexpr uint32_t kMaxGatePortCount = 12;
+/// A gate shorter than this has one port, at its centre.
+constexpr float kSinglePortGateMm = 1300;
+constexpr float kPortInsetMm = 250;
+constexpr int32_t kMaxAlternativeDistanceMm = 60000;
+/// Scaled coordinates in a patch must fit in 30 bits.
+constexpr int32_t kMaxCellExtentMm = (1 << 30) / kPortFractionScale;
+
+/// The cost of a horizontal millimetre of `connector`, on the way to its gate `edge`.
+float compute_cost_factor(const Surface& connector, const Edge& edge) {
+  constexpr uint16_t kTypicalSpeedMmPerS = 1340;
+  constexpr float kMinStepMm = 5;
+  const Gait gait = compute_gait(connector);
+  const bool is_up =
+      (connector.to_elevation_mm > connector.from_elevation_mm) == is_at_to_end(connector, edge);
+  const float step_mm = gait.compute_free_step(kTypicalSpeedMmPerS, is_up ? gait.uphill : Vector2{});
+  return Gait().compute_free_step(kTypicalSpeedMmPerS, {}) / std::max(step_mm, kMinStepMm);
+}
+
+class RouteGraphBuilder {
+ public:
+  RouteGraphBuilder(const World& world, ThreadPool& pool)
+      : world_(world), mesh_(world.get_mesh()), pool_(pool), partition_(partition_mesh(world, pool)) {}
+
+  void write_sections(WorldFileWriter& writer) {
+    add_patches();
+    add_ports();
+    add_costs();
+    add_bottlenecks();
+    add_area_cells();
+    write_route_graph(get_graph(), writer);
+  }
+
+ private:
+  RouteGraph get_graph() const {
+    return {cell_slots_,  patches_,           patch_cells_, ports_,          costs_,
+            bottlenecks_, area_cell_offsets_, area_cells_,  min_cost_factor_};
+  }
+
+  void add_patches() {
+    patches_.resize(partition_.patch_count);
+    for (uint32_t cell = 0; cell < mesh_.cells.size(); ++cell) {
+      Patch& patch = patches_[partition_.cell_patches[cell]];
+      cell_slots_.push_back({partition_.cell_patches[cell], patch.cell_count++});
+      patch.bounds.add_box(mesh_.cell_tree.get_item_box(cell));
+      patch.room = partition_.cell_rooms[cell];
+    }
+    uint32_t cell_count = 0;
+    for (Patch& patch : patches_) {
+      patch.first_cell = std::exchange(cell_count, cell_count + patch.cell_count);
+      const int32_t extent_mm =
+          std::max(patch.bounds.max.x - patch.bounds.min.x, patch.bounds.max.y - patch.bounds.min.y);
+      if (extent_mm >= kMaxCellExtentMm) {
+        throw InputError("an open area or connector is {} m across; the limit is {} m",
+                         extent_mm / kMillimetresPerMetre, kMaxCellExtentMm / kMillimetresPerMetre);
+      }
+    }
+    patch_cells_.resize(cell_count);
+    for (uint32_t cell = 0; cell < cell_count; ++cell) {
+      patch_cells_[patches_[cell_slots_[cell].patch].first_cell + cell_slots_[cell].index] = cell;
+    }
+  }
+
+  void add_ports() {
+    std::vector<uint32_t> edge_ports(mesh_.edges.size());
+    for (uint32_t patch = 0; patch < patches_.size(); ++patch) {
+      patches_[patch].first_port = ports_.size();
+      for (const uint32_t cell : get_graph().get_cells(patches_[patch])) {
+        const Cell& record = mesh_.cells[cell];
+        for (uint32_t edge = record.first_edge; edge < record.first_edge + record.edge_count; ++edge) {
+          if (mesh_.edges[edge].is_wall()) continue;
+          if (partition_.is_barrier[edge] == 0 && cell_slots_[mesh_.edges[edge].neighbor_cell].patch == patch)
+            continue;
+          edge_ports[edge] = ports_.size();
+          add_gate_ports({cell, edge});
+        }
+      }
+      patches_[patch].port_count = ports_.size() - patches_[patch].first_port;
+    }
+    // Until here, Port::twin is relative to the first port of the twin's gate.
+    for (Port& port : ports_) port.twin += edge_ports[mesh_.edges[port.edge].twin_edge];
+  }
+
+  /// A port of the gate `side` with the fields that all of them share.
+  Port describe_gate(CellEdge side) const {
+    const Edge& edge = mesh_.edges[side.edge];
+    Port port = {.patch = cell_slots_[side.cell].patch, .cell = side.cell, .edge = side.edge};
+    port.gap_mm = partition_.gaps_mm[side.edge];
+    const uint32_t door = std::min(edge.door, mesh_.edges[edge.twin_edge].door);
+    if (door != kNoIndex) port.door_closable = mesh_.doors[door].closable;
+    const Surface& own = mesh_.surfaces[mesh_.cells[side.cell].surface];
+    const Surface& other = mesh_.surfaces[mesh_.cells[edge.neighbor_cell].surface];
+    port.connector_closable = other.closable;
+    if (own.kind != Surface::Kind::kLevel) port.cost_factor = compute_cost_factor(own, edge);
+    if (opposes_escalator(own, other, edge)) port.gap_mm = 0;
+    return port;
+  }
+
+  void add_gate_ports(CellEdge side) {
+    const Edge& edge = mesh_.edges[side.edge];
+    const float length_mm = compute_length(compute_offset(edge.start, edge.end));
+    const bool is_exit_border = is_exit_cell(world_, side.cell) != is_exit_cell(world_, edge.neighbor_cell);
+    const auto inner_count =
+        static_cast<uint32_t>(length_mm / (is_exit_border ? kExitPortSpacingMm : kPortSpacingMm));
+    const uint32_t count = length_mm < kSinglePortGateMm ? 1 : std::min(2 + inner_count, kMaxGatePortCount);
+    const uint32_t inset = std::max(static_cast<uint32_t>(kPortInsetMm / length_mm * kPortFractionScale), 1U);
+    Port port = describe_gate(side);
+    min_cost_factor_ = std::min(min_cost_factor_, port.cost_factor);
+    for (uint32_t index = 0; index < count; ++index) {
+      // Measured from the nearer end, so that both sides of the gate get the same points.
+      const uint32_t mirrored = count - 1 - index;
+      const uint32_t from_end = index == mirrored ? kPortFractionScale / 2
+                                                  : inset + (kPortFractionScale - 2 * inset) *
+                                                                std::min(index, mirrored) / (count - 1);
+      port.fraction = index < mirrored ? from_end : kPortFractionScale - from_end;
+      const auto interpolate = [&](int64_t start, int64_t end) {
+        return static_cast<int32_t>((start * kPortFractionScale + (end - start) * port.fraction) /
+                                    kPortFractionScale);
+      };
+      port.position = {interpolate(edge.start.x, edge.end.x), interpolate(edge.start.y, edge.end.y)};
+      port.twin = mirrored;
+      ports_.push_back(port);
+    }
+  }
+
+  void add_costs() {
+    size_t cost_count = 0;
+    for (Patch& patch : patches_) {
+      patch.first_cost = std::exchange(cost_count, cost_count + size_t{patch.port_count} * patch.port_count);
+    }
+    THRONG_CHECK(cost_count < kNoIndex);
+    costs_.resize(cost_count);
+    const RouteGraph graph = get_graph();
+    pool_.run_loop(patches_.size(), [&](size_t index, size_t) {
+      Patch& patch = patches_[index];
+      const PatchVisibility visibility = compute_patch_visibility(mesh_, graph, patch);
+      std::vector<uint32_t> exit_costs(patch.port_count, kInfiniteCost);
+      for (uint32_t to = 0; to < patch.port_count; ++to) {
+        exit_costs[to] = 0;
+        const std::vector<NodePath> paths = find_node_paths(visibility, graph.get_ports(patch), exit_costs);
+        exit_costs[to] = kInfiniteCost;
+        for (uint32_t from = 0; from < patch.port_count; ++from) {
+          const uint32_t cost = paths[from].cost;
+          costs_[patch.first_cost + size_t{to} * patch.port_count + from] = cost;
+          if (cost != kInfiniteCost) patch.max_cost = std::max(patch.max_cost, cost);
+        }
+      }
+    });
+  }
+
+  void add_bottlenecks() {
+    for (uint32_t index = 0; index < ports_.size(); ++index) {
+      Port& port = ports_[index];
+      if (patches_[port.patch].room == patches_[ports_[port.twin].patch].room) continue;
+      if (port.gap_mm < compute_min_gap_mm(world_.get_header().min_radius_mm)) continue;
+      if (index == 0 || ports_[index - 1].edge != port.edge) bottlenecks_.push_back({.first_port = index});
+      ++bottlenecks_.back().port_count;
+      port.bottleneck = bottlenecks_.size() - 1;
+    }
+    THRONG_CHECK(bottlenecks_.size() < kMaxBottleneckCount);
+    struct Entry {
+      uint32_t room = 0;
+      Point2 position;
+      uint32_t bottleneck = 0;
+      auto operator<=>(const Entry&) const = default;
+    };
+    std::vector<Entry> entries;
+    for (const Bottleneck& bottleneck : bottlenecks_) {
+      const Port& port = ports_[bottleneck.first_port + bottleneck.port_count / 2];
+      entries.push_back({patches_[port.patch].room, port.position, port.bottleneck});
+    }
+    std::ranges::sort(entries);
+    pool_.run_loop(entries.size(), [&](size_t index, size_t) {
+      const Entry& entry = entries[index];
+      const auto find_entry = [&](int32_t offset_mm) {
+        return std::ranges::lower_bound(entries, Entry{entry.room, {entry.position.x + offset_mm, 0}});
+      };
+      std::vector<std::pair<float, uint32_t>> others;
+      for (const Entry& other :
+           std::span(find_entry(-kMaxAlternativeDistanceMm), find_entry(kMaxAlternativeDistanceMm))) {
+        const float distance_mm = compute_length(compute_offset(entry.position, other.position));
+        if (&other != &entry && distance_mm < kMaxAlternativeDistanceMm)
+          others.emplace_back(distance_mm, other.bottleneck);
+      }
+      std::ranges::sort(others);
+      Bottleneck& bottleneck = bottlenecks_[entry.bottleneck];
+      bottleneck.alternative_count = std::min(others.size(), bottleneck.alternatives.size());
+      for (uint32_t rank = 0; rank < bottleneck.alternative_count; ++rank)
+        bottleneck.alternatives[rank] = others[rank].second;
+    });
+  }
+
+  void add_area_cells() {
+    std::vector<std::vector<uint32_t>> areas(world_.get_closables().exit_count +
+                                             world_.get_header().zone_count);
+    for (uint32_t cell = 0; cell < mesh_.cells.size(); ++cell) {
+      for (const uint32_t area : mesh_.get_areas(cell)) areas[area].push_back(cell);
+    }
+    area_cell_offsets_.push_back(0);
+    for (const std::vector<uint32_t>& cells : areas) {
+      std::vector<double> sums;
+      double sum = 0;
+      for (const uint32_t cell : cells) {
+        const std::span<const Edge> edges = mesh_.get_edges(cell);
+        for (const Edge& edge : edges)
+          sum += static_cast<double>(compute_orientation(edges[0].start, edge.start, edge.end));
+        sums.push_back(sum);
+      }
+      for (size_t index = 0; index < cells.size(); ++index) {
+        area_cells_.push_back({cells[index], static_cast<uint32_t>(sums[index] / sum * UINT32_MAX)});
+      }
+      area_cell_offsets_.push_back(area_cells_.size());
+    }
+  }
+
+  const World& world_;
+  const Mesh& mesh_;
+  ThreadPool& pool_;
+  MeshPartition partition_;
+  std::vector<CellSlot> cell_slots_;
+  std::vector<Patch> patches_;
+  std::vector<uint32_t> patch_cells_;
+  std::vector<Port> ports_;
+  std::vector<uint32_t> costs_;
+  std::vector<Bottleneck> bottlenecks_;
+  std::vector<uint32_t> area_cell_offsets_;
+  std::vector<AreaCell> area_cells_;
+  float min_cost_factor_ = 1;
+};
+
+}  // namespace
+
+void add_routing_sections(const World& world, WorldFileWriter& writer, ThreadPool& pool) {
+  RouteGraphBuilder(world, pool).write_sections(writer);
+}
+
+}  // namespace throng

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <memory>
+#include <mutex>
+#include <unordered_map>
+
+#include "base/types.h"
+
+namespace throng {
+
+/// A thread-safe map that drops the values that nobody holds and that were not used for some ticks.
+/// `Key` has `uint64_t compute_hash() const`, with well-mixed high bits.
+template <typename Key, typename Value>
+class ExpiringMap {
+ public:
+  /// Null when `key` is absent.
+  std::shared_ptr<const Value> find_value(const Key& key, Tick tick) {
+    Shard& shard = get_shard(key);
+    const std::scoped_lock lock(shard.mutex);
+    const auto found = shard.entries.find(key);
+    if (found == shard.entries.end()) return nullptr;
+    found->second.last_use = tick;
+    return found->second.value;
+  }
+
+  void set_value(const Key& key, std::shared_ptr<const Value> value, Tick tick) {
+    Shard& shard = get_shard(key);
+    const std::scoped_lock lock(shard.mutex);
+    if (is_expired(shard.last_sweep, tick)) {
+      shard.last_sweep = tick;
+      std::erase_if(shard.entries, [&](const auto& item) {
+        return is_expired(item.second.last_use, tick) && item.second.value.use_count() == 1;
+      });
+    }
+    shard.entries[key] = {std::move(value), tick};
+  }
+
+ private:
+  static constexpr Tick kLifetimeTicks = 300;
+  static constexpr int kShardBits = 6;
+
+  struct Entry {
+    std::shared_ptr<const Value> value;
+    Tick last_use = 0;
+  };
+
+  struct Hasher {
+    size_t operator()(const Key& key) const { return key.compute_hash(); }
+  };
+
+  struct alignas(64) Shard {
+    std::mutex mutex;
+    std::unordered_map<Key, Entry, Hasher> entries;
+    Tick last_sweep = 0;
+  };
+
+  static bool is_expired(Tick last_use, Tick tick) {
+    return std::max(last_use, tick) - std::min(last_use, tick) > kLifetimeTicks;
+  }
+
+  Shard& get_shard(const Key& key) { return shards_[key.compute_hash() >> (64 - kShardBits)]; }
+
+  std::array<Shard, 1 << kShardBits> shards_;
+};
+
+}  // namespace throng

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstdint>
+
+#include "routing/plane.h"
+#include "world/mesh.h"
+
+namespace throng {
+
+/// An edge, with the cell that it belongs to.
+struct CellEdge {
+  uint32_t cell = kNoIndex;
+  uint32_t edge = kNoIndex;
+};
+
+inline CellEdge get_next_edge(const Mesh& mesh, CellEdge side) {
+  const Cell& cell = mesh.cells[side.cell];
+  return {side.cell, side.edge + 1 == cell.first_edge + cell.edge_count ? cell.first_edge : side.edge + 1};
+}
+
+inline CellEdge get_previous_edge(const Mesh& mesh, CellEdge side) {
+  const Cell& cell = mesh.cells[side.cell];
+  return {side.cell, (side.edge == cell.first_edge ? cell.first_edge + cell.edge_count : side.edge) - 1};
+}
+
+/// `side` must be a portal.
+inline CellEdge get_twin_edge(const Mesh& mesh, CellEdge side) {
+  return {mesh.edges[side.edge].neighbor_cell, mesh.edges[side.edge].twin_edge};
+}
+
+/// Turns clockwise around the start of `side`, from `side` on, and returns the first edge from that vertex
+/// for which `is_last(CellEdge)` holds or that is a wall. After a whole turn it returns an edge of kNoIndex.
+template <typename Predicate>
+CellEdge find_outgoing_edge(const Mesh& mesh, CellEdge side, Predicate&& is_last) {
+  CellEdge current = side;
+  while (!is_last(current) && !mesh.edges[current.edge].is_wall()) {
+    current = get_next_edge(mesh, get_twin_edge(mesh, current));
+    if (current.edge == side.edge) return {};
+  }
+  return current;
+}
+
+/// The wall that starts where `side` starts; its edge is kNoIndex when no wall touches that vertex.
+inline CellEdge find_outgoing_wall(const Mesh& mesh, CellEdge side) {
+  return find_outgoing_edge(mesh, side, [](CellEdge) { return false; });
+}
+
+/// Unit vectors along the wall that ends at a vertex, and along the wall that starts there.
+struct WallDirections {
+  Vector2 incoming;
+  Vector2 outgoing;
+};
+
+/// The walls at the start of the wall `outgoing`.
+WallDirections get_wall_directions(const Mesh& mesh, CellEdge outgoing);
+
+/// A mesh vertex, as an obstacle to steer around.
+struct SteeringVertex {
+  enum class Kind : uint8_t {
+    /// No wall touches it; it is an obstacle only while `door_closable` is closed.
+    kOpen,
+    /// Its walls enclose the walkable side, so no path bends around it.
+    kConcave,
+    kFlat,
+    kConvex,
+  };
+
+  /// Relative to the origin of a patch.
+  Vector2 position;
+  /// The width of the passage between the vertex and the opposite walls.
+  float clearance_mm = 0;
+  uint32_t door_closable = kNoIndex;
+  Kind kind = Kind::kOpen;
+};
+
+/// Describes the start of `side`, with its position relative to `origin`.
+SteeringVertex describe_vertex(const Mesh& mesh, CellEdge side, const Point2& origin);
+
+/// Whether the segment from `from`, which is in `cell`, to `to` crosses only portals for which
+/// `is_passable(Edge)` holds.
+template <typename Predicate>
+bool is_segment_free(const Mesh& mesh, uint32_t cell, const Point2& from, const Point2& to,
+                     Predicate&& is_passable) {
+  for (;;) {
+    const auto edges = mesh.get_edges(cell);
+    const auto crossed = std::ranges::find_if(edges, [&](const Edge& edge) {
+      return compute_orientation(edge.start, edge.end, to) < 0 &&
+             compute_orientation(from, to, edge.start) <= 0 && compute_orientation(from, to, edge.end) > 0;
+    });
+    if (crossed == edges.end()) return mesh.contains_point(cell, to);
+    if (crossed->is_wall() || !is_passable(*crossed)) return false;
+    cell = crossed->neighbor_cell;
+  }
+}
+
+}  // namespace throng

@@ -1,0 +1,113 @@
+#include "routing/patch_routes.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "base/error.h"
+
+namespace throng {
+namespace {
+
+/// Whether some point of the cell of `window` would bend around the corner that it sees, to take `leg`.
+bool is_behind_corner(const Mesh& mesh, const Patch& patch, const PatchVisibility& visibility,
+                      const PatchVisibility::Window& window, const PatchVisibility::Leg& leg) {
+  const Point2 corner = visibility.nodes[window.node].position;
+  const Point2 next = visibility.nodes[visibility.windows[leg.window].node].position;
+  const auto is_on_obstacle_side = [&](const Point2& point) {
+    return leg.obstacle_side * compute_orientation(corner, next, point) > 0;
+  };
+  if (window.parent != kNoIndex && !is_on_obstacle_side(window.left) && !is_on_obstacle_side(window.right)) {
+    return false;
+  }
+  return std::ranges::any_of(mesh.get_edges(window.side.cell), [&](const Edge& edge) {
+    return is_on_obstacle_side(scale_patch_point(patch, edge.start));
+  });
+}
+
+}  // namespace
+
+PatchLayout::PatchLayout(const Mesh& mesh, const RouteGraph& graph, uint32_t patch)
+    : origin(graph.patches[patch].bounds.min),
+      first_port(graph.patches[patch].first_port),
+      visibility(compute_patch_visibility(mesh, graph, graph.patches[patch])) {
+  // Every edge from a vertex is entered here when the first is.
+  std::unordered_map<uint32_t, uint32_t> edge_vertices;
+  const auto get_start_vertex = [&](CellEdge side) {
+    if (const auto found = edge_vertices.find(side.edge); found != edge_vertices.end()) return found->second;
+    const CellEdge wall = find_outgoing_wall(mesh, side);
+    const auto [found, is_new] =
+        edge_vertices.try_emplace(wall.edge == kNoIndex ? side.edge : wall.edge, vertices.size());
+    const uint32_t vertex = found->second;
+    if (is_new) vertices.push_back(describe_vertex(mesh, side, origin));
+    edge_vertices.emplace(side.edge, vertex);
+    return vertex;
+  };
+  windows.reserve(visibility.windows.size());
+  for (const PatchVisibility::Window& source : visibility.windows) {
+    const PatchVisibility::Node& node = visibility.nodes[source.node];
+    Window window = {.node_position = compute_offset({}, node.position) * (1.0F / kPortFractionScale),
+                     .node = source.node,
+                     .parent = source.parent};
+    const bool is_root = source.parent == kNoIndex;
+    const CellEdge side = is_root ? node.side : source.side;
+    const bool is_corner = is_root && source.node >= visibility.port_count;
+    window.portal = {get_start_vertex(is_corner ? side : get_next_edge(mesh, side)), get_start_vertex(side)};
+    if (!is_root) {
+      window.right_normal = rotate_left(normalize_vector(compute_offset(node.position, source.right)));
+      window.left_normal = rotate_left(normalize_vector(compute_offset(source.left, node.position)));
+    }
+    windows.push_back(window);
+  }
+}
+
+PatchRoutes::PatchRoutes(const Mesh& mesh, const RouteGraph& graph, uint32_t patch,
+                         std::shared_ptr<const PatchLayout> layout, std::span<const uint32_t> exit_costs,
+                         ClosureDependencies dependencies)
+    : layout_(std::move(layout)), dependencies_(std::move(dependencies)) {
+  if (!exit_costs.empty()) base_cost_ = std::ranges::min(exit_costs);
+  if (!has_route()) return;
+  const PatchVisibility& visibility = layout_->visibility;
+  const std::span<const Port> ports = graph.get_ports(graph.patches[patch]);
+  const std::vector<NodePath> paths = find_node_paths(visibility, ports, exit_costs);
+  nodes_.resize(paths.size());
+  for (size_t index = 0; index < paths.size(); ++index) {
+    const NodePath& path = paths[index];
+    const bool is_port = index < ports.size();
+    Node& node = nodes_[index];
+    node.cost = static_cast<float>((is_port ? exit_costs[index] : path.cost) - base_cost_);
+    node.cost_factor = is_port ? ports[index].cost_factor : path.cost_factor;
+    node.is_arrival = is_port && exit_costs[index] == kGateCost;
+    node.is_shortest_exit = is_port && exit_costs[index] < path.cost;
+    if (path.leg == kNoIndex) continue;
+    node.next_window = visibility.legs[path.leg].window;
+    node.obstacle_side = static_cast<int8_t>(visibility.legs[path.leg].obstacle_side);
+  }
+  select_candidates(mesh, graph, graph.patches[patch], paths);
+}
+
+void PatchRoutes::select_candidates(const Mesh& mesh, const RouteGraph& graph, const Patch& patch,
+                                    std::span<const NodePath> paths) {
+  const PatchVisibility& visibility = layout_->visibility;
+  const auto is_useful = [&](const PatchVisibility::Window& window) {
+    const NodePath& path = paths[window.node];
+    if (window.node < patch.port_count) return nodes_[window.node].is_shortest_exit;
+    return path.leg != kNoIndex &&
+           is_behind_corner(mesh, patch, visibility, window, visibility.legs[path.leg]);
+  };
+  std::vector<std::pair<uint32_t, uint32_t>> cell_windows;
+  for (uint32_t index = 0; index < visibility.windows.size(); ++index) {
+    const PatchVisibility::Window& window = visibility.windows[index];
+    if (is_useful(window)) cell_windows.emplace_back(graph.cell_slots[window.side.cell].index, index);
+  }
+  std::ranges::sort(cell_windows);
+  candidates_.reserve(cell_windows.size());
+  candidate_offsets_.assign(patch.cell_count + 1, 0);
+  for (const auto& [cell_index, window] : cell_windows) {
+    candidates_.push_back(window);
+    candidate_offsets_[cell_index + 1] = candidates_.size();
+  }
+  // The patch is connected, so each of its cells has a route.
+  THRONG_CHECK(std::ranges::count(candidate_offsets_, 0) == 1);
+}
+
+}  // namespace throng

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "routing/patch_visibility.h"
+#include "routing/port_search.h"
+
+namespace throng {
+
+/// The visibility of a patch in the form that steering reads. Positions are millimetres from `origin`.
+struct PatchLayout {
+  /// The ends of a portal as indices into `vertices`, seen in the walking direction.
+  struct Portal {
+    uint32_t left = 0;
+    uint32_t right = 0;
+  };
+
+  struct Window {
+    Vector2 node_position;
+    /// Inward unit normals of the two bounding rays; zero when the whole cell sees the node.
+    Vector2 right_normal;
+    Vector2 left_normal;
+    uint32_t node = 0;
+    uint32_t parent = kNoIndex;
+    /// Towards `parent`. Without a parent: the gate of a port, or twice the vertex of a corner.
+    Portal portal;
+  };
+
+  PatchLayout(const Mesh& mesh, const RouteGraph& graph, uint32_t patch);
+
+  Point2 origin;
+  uint32_t first_port = 0;
+  PatchVisibility visibility;
+  /// Parallel to PatchVisibility::windows.
+  std::vector<Window> windows;
+  std::vector<SteeringVertex> vertices;
+};
+
+/// The routes from every point of one patch to one destination.
+class PatchRoutes {
+ public:
+  struct Node {
+    /// From the node on, less get_base_cost(); a port's route leaves the patch at once.
+    float cost = 0;
+    float cost_factor = 1;
+    /// The window of the first leg inside the patch, or kNoIndex.
+    uint32_t next_window = kNoIndex;
+    /// PatchVisibility::Leg::obstacle_side of that leg.
+    int8_t obstacle_side = 0;
+    /// Whether the node is a port that leads directly into the destination.
+    bool is_arrival = false;
+    /// Whether the node is a port from which leaving the patch is cheaper than any leg inside it.
+    bool is_shortest_exit = false;
+  };
+
+  /// The first leg of the cheapest route from a point.
+  struct Start {
+    uint32_t window = kNoIndex;
+    /// Less get_base_cost().
+    float cost = 0;
+  };
+
+  /// `exit_costs` is the result of PortSearch::find_exit_costs.
+  PatchRoutes(const Mesh& mesh, const RouteGraph& graph, uint32_t patch,
+              std::shared_ptr<const PatchLayout> layout, std::span<const uint32_t> exit_costs,
+              ClosureDependencies dependencies);
+
+  const PatchLayout& get_layout() const { return *layout_; }
+  const ClosureDependencies& get_dependencies() const { return dependencies_; }
+  const Node& get_node(uint32_t node) const { return nodes_[node]; }
+
+  /// The least cost from any port, or kInfiniteCost when the patch has no route.
+  uint32_t get_base_cost() const { return base_cost_; }
+  bool has_route() const { return base_cost_ != kInfiniteCost; }
+
+  /// Requires has_route(). `position` is relative to the layout's origin, in the cell of CellSlot::index.
+  Start find_start(uint32_t cell_index, Vector2 position) const {
+    // Being outside a window is penalised instead of forbidden, so that rounding leaves no point without one.
+    constexpr float kPenaltyPerMillimetre = 1e5F;
+    constexpr float kToleranceMm = 1;
+    Start best;
+    for (uint32_t index = candidate_offsets_[cell_index]; index < candidate_offsets_[cell_index + 1];
+         ++index) {
+      const PatchLayout::Window& window = layout_->windows[candidates_[index]];
+      const Node& node = nodes_[window.node];
+      const Vector2 offset = position - window.node_position;
+      const float margin =
+          std::min(compute_dot(offset, window.right_normal), compute_dot(offset, window.left_normal));
+      const float cost = node.cost + node.cost_factor * compute_length(offset) -
+                         kPenaltyPerMillimetre * std::min(margin + kToleranceMm, 0.0F);
+      if (best.window == kNoIndex || cost < best.cost) best = {candidates_[index], cost};
+    }
+    return best;
+  }
+
+ private:
+  void select_candidates(const Mesh& mesh, const RouteGraph& graph, const Patch& patch,
+                         std::span<const NodePath> paths);
+
+  std::shared_ptr<const PatchLayout> layout_;
+  ClosureDependencies dependencies_;
+  uint32_t base_cost_ = kInfiniteCost;
+  std::vector<Node> nodes_;
+  /// The windows in which the cheapest route from some point of a cell may start, by cell.
+  std::vector<uint32_t> candidate_offsets_;
+  std::vector<uint32_t> candidates_;
+};
+
+}  // namespace throng

@@ -1,0 +1,194 @@
+#include "routing/patch_visibility.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace throng {
+namespace {
+
+using Window = PatchVisibility::Window;
+
+int32_t get_sign(int64_t value) {
+  return static_cast<int32_t>(value > 0) - static_cast<int32_t>(value < 0);
+}
+
+class VisibilityBuilder {
+ public:
+  VisibilityBuilder(const Mesh& mesh, const RouteGraph& graph, const Patch& patch)
+      : mesh_(mesh), graph_(graph), patch_(patch), cell_nodes_(patch.cell_count) {}
+
+  PatchVisibility build_visibility() {
+    add_ports();
+    for (const uint32_t cell : graph_.get_cells(patch_)) {
+      const Cell& record = mesh_.cells[cell];
+      for (uint32_t edge = record.first_edge; edge < record.first_edge + record.edge_count; ++edge) {
+        if (is_boundary(edge)) add_corner_after({cell, edge});
+      }
+    }
+    last_seen_nodes_.assign(result_.nodes.size(), kNoIndex);
+    for (uint32_t node = 0; node < result_.nodes.size(); ++node) {
+      result_.leg_offsets.push_back(result_.legs.size());
+      size_t window = result_.windows.size();
+      for (const uint32_t cell : node_cells_[node]) result_.windows.push_back({.node = node, .side = {cell}});
+      for (; window < result_.windows.size(); ++window) {
+        add_legs(window);
+        add_child_windows(window);
+      }
+    }
+    result_.leg_offsets.push_back(result_.legs.size());
+    return std::move(result_);
+  }
+
+ private:
+  /// The far ends of the two boundary edges at a corner.
+  struct CornerEnds {
+    Point2 before;
+    Point2 after;
+  };
+
+  Point2 scale_point(const Point2& point) const { return scale_patch_point(patch_, point); }
+
+  bool is_boundary(uint32_t edge) const {
+    return mesh_.edges[edge].is_wall() ||
+           std::ranges::binary_search(graph_.get_ports(patch_), edge, {}, &Port::edge);
+  }
+
+  void add_node(const Point2& position, CellEdge side, std::vector<uint32_t> cells) {
+    for (const uint32_t cell : cells)
+      cell_nodes_[graph_.cell_slots[cell].index].push_back(result_.nodes.size());
+    result_.nodes.push_back({position, side});
+    node_cells_.push_back(std::move(cells));
+  }
+
+  void add_ports() {
+    for (const Port& port : graph_.get_ports(patch_)) {
+      const Edge& edge = mesh_.edges[port.edge];
+      const Point2 start = scale_point(edge.start);
+      add_node({start.x + (edge.end.x - edge.start.x) * port.fraction,
+                start.y + (edge.end.y - edge.start.y) * port.fraction},
+               {port.cell, port.edge}, {port.cell});
+    }
+    result_.port_count = patch_.port_count;
+  }
+
+  void add_corner_after(CellEdge incoming) {
+    std::vector<uint32_t> cells;
+    const CellEdge outgoing = find_outgoing_edge(mesh_, get_next_edge(mesh_, incoming), [&](CellEdge side) {
+      cells.push_back(side.cell);
+      return is_boundary(side.edge);
+    });
+    const Edge& before = mesh_.edges[incoming.edge];
+    const Edge& after = mesh_.edges[outgoing.edge];
+    const int64_t turn = compute_orientation(before.start, before.end, after.end);
+    const bool is_slit_end = turn == 0 && compute_dot(compute_offset(before.start, before.end),
+                                                      compute_offset(after.start, after.end)) < 0;
+    if (turn >= 0 && !is_slit_end) return;
+    add_node(scale_point(before.end), outgoing, std::move(cells));
+    corner_ends_.push_back({scale_point(before.start), scale_point(after.end)});
+  }
+
+  void add_child_windows(uint32_t index) {
+    const Window window = result_.windows[index];
+    const Point2 root = result_.nodes[window.node].position;
+    const Cell& cell = mesh_.cells[window.side.cell];
+    for (uint32_t edge = cell.first_edge; edge < cell.first_edge + cell.edge_count; ++edge) {
+      if (mesh_.edges[edge].is_wall()) continue;
+      Point2 right = scale_point(mesh_.edges[edge].start);
+      Point2 left = scale_point(mesh_.edges[edge].end);
+      if (compute_orientation(root, right, left) <= 0) continue;
+      if (window.parent != kNoIndex) {
+        if (compute_orientation(root, window.right, right) < 0) right = window.right;
+        if (compute_orientation(root, window.left, left) > 0) left = window.left;
+        if (compute_orientation(root, right, left) <= 0) continue;
+      }
+      if (is_boundary(edge)) continue;
+      result_.windows.push_back(
+          {window.node, index, get_twin_edge(mesh_, {window.side.cell, edge}), right, left});
+    }
+  }
+
+  void add_legs(uint32_t index) {
+    const Window& window = result_.windows[index];
+    const PatchVisibility::Node& root = result_.nodes[window.node];
+    for (const uint32_t node : cell_nodes_[graph_.cell_slots[window.side.cell].index]) {
+      const PatchVisibility::Node& from = result_.nodes[node];
+      const bool is_port = node < result_.port_count;
+      const bool is_same_gate =
+          is_port && window.node < result_.port_count && from.side.edge == root.side.edge;
+      if (node == window.node || is_same_gate || last_seen_nodes_[node] == window.node) continue;
+      if (window.parent != kNoIndex && (compute_orientation(root.position, window.right, from.position) < 0 ||
+                                        compute_orientation(root.position, window.left, from.position) > 0)) {
+        continue;
+      }
+      last_seen_nodes_[node] = window.node;
+      const double x = from.position.x - root.position.x;
+      const double y = from.position.y - root.position.y;
+      const auto length_mm = static_cast<uint32_t>(std::sqrt(x * x + y * y) / kPortFractionScale) + 1;
+      result_.legs.push_back({node, index, length_mm, is_port ? 0 : find_obstacle_side(node, window)});
+    }
+  }
+
+  int32_t find_obstacle_side(uint32_t corner, const Window& window) const {
+    const Point2 from = result_.nodes[corner].position;
+    const Point2 to = result_.nodes[window.node].position;
+    const CornerEnds& ends = corner_ends_[corner - result_.port_count];
+    const int32_t before_side = get_sign(compute_orientation(from, to, ends.before));
+    const int32_t after_side = get_sign(compute_orientation(from, to, ends.after));
+    if (before_side != 0 || after_side != 0) return get_sign(before_side + after_side);
+    // The leg is collinear with a slit. If it runs along the slit, the obstacle is opposite the window's
+    // cell.
+    if (compute_dot(compute_offset(from, to), compute_offset(from, ends.before)) < 0) return 0;
+    int32_t cell_side = 0;
+    for (const Edge& edge : mesh_.get_edges(window.side.cell)) {
+      cell_side += get_sign(compute_orientation(from, to, scale_point(edge.start)));
+    }
+    return -get_sign(cell_side);
+  }
+
+  const Mesh& mesh_;
+  const RouteGraph& graph_;
+  const Patch& patch_;
+  PatchVisibility result_;
+  std::vector<std::vector<uint32_t>> cell_nodes_;
+  std::vector<std::vector<uint32_t>> node_cells_;
+  std::vector<CornerEnds> corner_ends_;
+  /// For each node, the last node that it got a leg to.
+  std::vector<uint32_t> last_seen_nodes_;
+};
+
+}  // namespace
+
+PatchVisibility compute_patch_visibility(const Mesh& mesh, const RouteGraph& graph, const Patch& patch) {
+  return VisibilityBuilder(mesh, graph, patch).build_visibility();
+}
+
+std::vector<NodePath> find_node_paths(const PatchVisibility& visibility, std::span<const Port> ports,
+                                      std::span<const uint32_t> exit_costs) {
+  std::vector<NodePath> paths(visibility.nodes.size());
+  std::vector<uint32_t> open_corners;
+  const auto relax_legs = [&](uint32_t node, uint32_t node_cost, float cost_factor) {
+    for (uint32_t index = visibility.leg_offsets[node]; index < visibility.leg_offsets[node + 1]; ++index) {
+      const PatchVisibility::Leg& leg = visibility.legs[index];
+      const uint32_t cost =
+          node_cost + static_cast<uint32_t>(static_cast<double>(leg.length_mm) * cost_factor + 0.999);
+      NodePath& path = paths[leg.from_node];
+      if (cost >= path.cost) continue;
+      if (path.cost == kInfiniteCost && leg.from_node >= ports.size()) open_corners.push_back(leg.from_node);
+      path = {cost, index, cost_factor};
+    }
+  };
+  for (uint32_t port = 0; port < ports.size(); ++port) {
+    if (exit_costs[port] != kInfiniteCost) relax_legs(port, exit_costs[port], ports[port].cost_factor);
+  }
+  while (!open_corners.empty()) {
+    const auto best =
+        std::ranges::min_element(open_corners, {}, [&](uint32_t node) { return paths[node].cost; });
+    const uint32_t corner = *best;
+    *best = open_corners.back();
+    open_corners.pop_back();
+    relax_legs(corner, paths[corner].cost, paths[corner].cost_factor);
+  }
+  return paths;
+}
+
+}  // namespace throng

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "routing/mesh_walk.h"
+#include "routing/route_graph.h"
+
+namespace throng {
+
+/// Who sees what inside one patch; it does not depend on destinations or closures.
+///
+/// The nodes are the patch's ports, followed by its corners: the reflex vertices of its boundary. A shortest
+/// path from any point to a port is a chain of straight legs between nodes.
+struct PatchVisibility {
+  struct Node {
+    /// Relative to Patch::bounds.min, in units of 1 / kPortFractionScale millimetres, so that it is exact.
+    Point2 position;
+    /// A port's gate, or an edge that starts at the corner.
+    CellEdge side;
+  };
+
+  /// The part of one cell that sees one node.
+  struct Window {
+    uint32_t node = 0;
+    /// The window that the line of sight enters next, or kNoIndex when the node is on this cell.
+    uint32_t parent = kNoIndex;
+    /// The cell, and its edge towards `parent`.
+    CellEdge side;
+    /// With a parent: points on the two rays from the node that bound the window, as seen from the node.
+    Point2 right;
+    Point2 left;
+  };
+
+  /// A straight leg to the node of `window`.
+  struct Leg {
+    uint32_t from_node = 0;
+    uint32_t window = 0;
+    /// Rounded up, and at least 1.
+    uint32_t length_mm = 0;
+    /// From a corner: 1 if its obstacle is left of the leg, -1 if right, 0 if no shortest path takes the leg.
+    int32_t obstacle_side = 0;
+  };
+
+  std::vector<Node> nodes;
+  uint32_t port_count = 0;
+  std::vector<Window> windows;
+  /// The legs to node i are legs[leg_offsets[i]] up to the next offset.
+  std::vector<uint32_t> leg_offsets;
+  std::vector<Leg> legs;
+};
+
+/// `point` in the coordinates of PatchVisibility::Node.
+inline Point2 scale_patch_point(const Patch& patch, const Point2& point) {
+  return {(point.x - patch.bounds.min.x) * kPortFractionScale,
+          (point.y - patch.bounds.min.y) * kPortFractionScale};
+}
+
+/// Reads neither the costs nor the areas of `graph`.
+PatchVisibility compute_patch_visibility(const Mesh& mesh, const RouteGraph& graph, const Patch& patch);
+
+/// The cheapest path from a node that starts with a leg inside the patch.
+struct NodePath {
+  uint32_t cost = kInfiniteCost;
+  /// Index of the first leg.
+  uint32_t leg = kNoIndex;
+  /// Port::cost_factor of the port at which it leaves the patch.
+  float cost_factor = 1;
+};
+
+/// The path of each node, when leaving through `ports[i]` costs `exit_costs[i]`.
+std::vector<NodePath> find_node_paths(const PatchVisibility& visibility, std::span<const Port> ports,
+                                      std::span<const uint32_t> exit_costs);
+
+}  // namespace throng

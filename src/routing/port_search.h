@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "routing/route_graph.h"
+#include "world/closures.h"
+
+namespace throng {
+
+/// A closure state, and the closables whose state some result depends on.
+class ClosureDependencies {
+ public:
+  /// `changing` lists, in ascending order, the closables that are closed in any state; all three outlive
+  /// this.
+  ClosureDependencies(const ClosureState& state, std::span<const uint32_t> changing)
+      : state_(&state), changing_(changing) {}
+
+  /// Whether `closable`, which may be kNoIndex, is closed; the result depends on it from now on.
+  bool read_is_closed(uint32_t closable);
+
+  /// Whether the result holds in `state` too.
+  bool is_valid_in(const ClosureState& state) const;
+
+  /// Requires is_valid_in(state).
+  void set_state(const ClosureState& state) { state_ = &state; }
+
+ private:
+  const ClosureState* state_;
+  std::span<const uint32_t> changing_;
+  /// A bit per element of `changing_`; empty when none is set.
+  std::vector<uint64_t> words_;
+};
+
+/// A resumable A* search backwards from a destination. It advances only as far as the patches asked for need,
+/// and because costs are integers, no answer depends on the earlier questions.
+class PortSearch {
+ public:
+  /// The destination is reached on entering a patch through one of `arrival_ports`.
+  PortSearch(const RouteGraph& graph, std::span<const uint32_t> arrival_ports, uint32_t min_gap_mm,
+             ClosureDependencies dependencies);
+
+  /// The cost to the destination on leaving `patch` through each of its ports. It is kInfiniteCost where
+  /// there is no route, and where it exceeds the least by more than Patch::max_cost.
+  std::vector<uint32_t> find_exit_costs(uint32_t patch);
+
+  ClosureDependencies& get_dependencies() { return dependencies_; }
+
+  size_t estimate_size_bytes() const;
+
+ private:
+  struct QueueEntry {
+    /// `cost` plus the lower bound on the cost from `focus_`.
+    uint32_t key = 0;
+    uint32_t cost = 0;
+    uint32_t port = 0;
+
+    bool operator<(const QueueEntry& other) const { return key > other.key; }
+  };
+
+  /// The best known costs from the ports of `patch`; valid until the next call.
+  std::span<uint32_t> get_entry_costs(uint32_t patch);
+  uint32_t& get_entry_cost(uint32_t port);
+  bool is_passable(const Port& port);
+  uint32_t compute_key(uint32_t port, uint32_t cost) const;
+  void set_focus(const Box2& bounds);
+  void push_port(uint32_t port, uint32_t cost);
+  void expand_port(const QueueEntry& entry);
+
+  const RouteGraph& graph_;
+  uint32_t min_gap_mm_;
+  ClosureDependencies dependencies_;
+  std::unordered_map<uint32_t, uint32_t> patch_offsets_;
+  std::vector<uint32_t> entry_costs_;
+  std::vector<QueueEntry> queue_;
+  Box2 focus_;
+};
+
+}  // namespace throng

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <unordered_map>
+#include <vector>
+
+#include "routing/expiring_map.h"
+#include "routing/patch_routes.h"
+#include "world/world.h"
+
+namespace throng {
+
+/// What a set of routes leads to, and for how wide a body.
+struct Destination {
+  enum class Kind : uint8_t { kExitSet, kZone, kBottleneck };
+  uint32_t index = 0;
+  uint16_t min_gap_mm = 0;
+  Kind kind = Kind::kExitSet;
+
+  /// The lowest bit is zero.
+  uint64_t get_key() const {
+    return uint64_t{index} << 32 | uint64_t{min_gap_mm} << 8 | uint64_t{static_cast<uint8_t>(kind)} << 1;
+  }
+};
+
+/// Identifies the routes from one patch to one destination.
+struct RoutesKey {
+  uint64_t destination = 0;
+  uint32_t patch = kNoIndex;
+
+  bool operator==(const RoutesKey&) const = default;
+  uint64_t compute_hash() const {
+    return (destination * 0x9E3779B97F4A7C15ULL + patch) * 0xBF58476D1CE4E5B9ULL;
+  }
+};
+
+/// Builds routes on demand and keeps those in use. Thread-safe.
+class RouteCache {
+ public:
+  /// `world` outlives the cache.
+  RouteCache(const World& world, const RunDefinition& definition);
+
+  /// Positive, and unique in the process.
+  uint64_t get_id() const { return id_; }
+  const World& get_world() const { return world_; }
+  const RouteGraph& get_graph() const { return graph_; }
+  const ClosureSchedule& get_schedule() const { return schedule_; }
+
+  const ClosureState& get_state(uint32_t phase) const {
+    return schedule_.get_states()[schedule_.get_phases()[phase].state_index];
+  }
+
+  /// The routes during a phase of get_schedule(). `tick` only tells which entries are old.
+  std::shared_ptr<const PatchRoutes> get_routes(const Destination& destination, uint32_t patch,
+                                                uint32_t phase, Tick tick);
+
+ private:
+  struct SharedSearch {
+    std::mutex mutex;
+    std::unique_ptr<PortSearch> search;
+    /// Guarded by `searches_mutex_`.
+    size_t size_bytes = 0;
+    uint64_t last_use = 0;
+  };
+
+  std::unique_ptr<PortSearch> start_search(const Destination& destination, const ClosureState& state) const;
+  std::shared_ptr<SharedSearch> get_search(uint64_t key);
+  /// Evicts the least recently used searches while all together exceed their memory budget.
+  void record_search_size(uint64_t key, size_t size_bytes);
+
+  uint64_t id_;
+  const World& world_;
+  RouteGraph graph_;
+  ClosureSchedule schedule_;
+  std::vector<uint32_t> changing_closables_;
+  ExpiringMap<RoutesKey, PatchLayout> layouts_;
+  ExpiringMap<RoutesKey, PatchRoutes> routes_;
+  std::mutex searches_mutex_;
+  std::unordered_map<uint64_t, std::shared_ptr<SharedSearch>> searches_;
+  size_t search_bytes_ = 0;
+  uint64_t search_use_count_ = 0;
+};
+
+/// One thread's lock-free view of a RouteCache during one phase of its schedule.
+class RouteView {
+ public:
+  /// Invalidates the references that get_routes returned.
+  void select_phase(RouteCache& cache, uint32_t phase, Tick tick);
+
+  const RouteCache& get_cache() const { return *cache_; }
+  const ClosureState& get_state() const { return *state_; }
+
+  const PatchRoutes& get_routes(const Destination& destination, uint32_t patch) {
+    const RoutesKey key = {destination.get_key(), patch};
+    Slot& slot = slots_[key.compute_hash() >> (64 - kSlotBits)];
+    if (slot.key != key) [[unlikely]]
+      load_slot(slot, destination, patch);
+    return *slot.routes;
+  }
+
+ private:
+  static constexpr int kSlotBits = 12;
+
+  struct Slot {
+    RoutesKey key;
+    std::shared_ptr<const PatchRoutes> routes;
+  };
+
+  void load_slot(Slot& slot, const Destination& destination, uint32_t patch);
+
+  RouteCache* cache_ = nullptr;
+  uint64_t cache_id_ = 0;
+  const ClosureState* state_ = nullptr;
+  uint32_t phase_ = 0;
+  Tick tick_ = 0;
+  std::vector<Slot> slots_;
+  /// Routes that left their slots, and that a caller may still refer to.
+  std::vector<std::shared_ptr<const PatchRoutes>> evicted_;
+};
+
+}  // namespace throng

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+#include "routing/router.h"
+
+namespace throng {
+
+/// How soon the heading needs revising.
+enum class Pace : uint8_t { kTurning, kNearTurn, kStraight };
+
+/// The fields of a pedestrian's Entity::progress.
+struct RouteChoice {
+  uint32_t is_walking : 1;
+  uint32_t is_initialized : 1;
+  /// Entity::stage is a pending zone.
+  uint32_t has_zone : 1;
+  /// It has entered that zone, and waits there or walks to its position.
+  uint32_t is_in_zone : 1;
+  /// None of its own exits is reachable, so it takes any.
+  uint32_t is_fallback : 1;
+  uint32_t pace : 2;
+  /// From 0 for a lone walker to 3 in a dense crowd.
+  uint32_t crowding : 2;
+  /// One more than its detour's bottleneck or, in a zone, than its candidate position; 0 for none.
+  uint32_t option : 23;
+
+  uint32_t get_option() const { return option - 1U; }
+  /// kNoIndex clears it.
+  void set_option(uint32_t index) { option = index + 1; }
+};
+
+inline constexpr uint32_t kMaxBottleneckCount = (1U << 23) - 1;
+
+inline RouteChoice get_route_choice(const Entity& agent) {
+  return std::bit_cast<RouteChoice>(agent.progress);
+}
+
+inline void set_route_choice(Entity& agent, RouteChoice choice) {
+  agent.progress = std::bit_cast<uint32_t>(choice);
+}
+
+}  // namespace throng

@@ -1,0 +1,350 @@
+#include "routing/router.h"
+
+#include <algorithm>
+#include <array>
+
+#include "routing/detour.h"
+#include "routing/route_choice.h"
+#include "routing/zone_position.h"
+#include "world/random.h"
+
+namespace throng {
+namespace {
+
+constexpr RandomPurpose kTraitsPurpose = offset_purpose(RandomPurpose::kRoutingRules, 0);
+constexpr RandomPurpose kZonePurpose = offset_purpose(RandomPurpose::kRoutingRules, 1);
+constexpr RandomPurpose kDetourPurpose = offset_purpose(RandomPurpose::kRoutingRules, 2);
+
+/// Every heading is revised at multiples of this.
+constexpr Tick kMaxRevisionInterval = 16;
+/// Ticks between revisions, by Pace and then by how many of kSpeedClassesMmPerTick the pedestrian exceeds.
+constexpr std::array<std::array<Tick, 3>, 3> kRevisionIntervals = {{{8, 2, 1}, {16, 8, 4}, {16, 16, 16}}};
+constexpr std::array<int32_t, 2> kSpeedClassesMmPerTick = {20, 60};
+/// The free walking time to a turn from which Pace::kNearTurn and Pace::kStraight apply.
+constexpr std::array<float, 2> kPaceSeconds = {1.0F, 3.2F};
+
+/// The neighbour count at which each level of RouteChoice::crowding begins.
+constexpr std::array<uint32_t, 4> kCrowdingThresholds = {0, 4, 10, 20};
+/// By crowding: the share of a passage's spare width over which lanes are distributed.
+constexpr std::array<float, 4> kLaneShares = {0, 0.3F, 0.6F, 0.8F};
+/// By crowding: the error of the heading that is left uncorrected.
+constexpr std::array<Angle, 4> kHeadingTolerances = {200, 400, 600, 700};
+/// From this Entity::stall on, a pedestrian gives up its lane.
+constexpr uint8_t kLaneStall = 60;
+
+/// One in this many revisions in a queue considers a detour; fewer do during one.
+constexpr uint32_t kDetourPeriod = 6;
+constexpr uint32_t kDetourReviewPeriod = 24;
+
+/// A pedestrian stops this near its position in a zone, and farther from it the longer it is stalled.
+constexpr float kZoneArrivalMm = 500;
+constexpr float kZoneArrivalMmPerStall = 60;
+
+int32_t compute_squared_speed(const Entity& agent) {
+  return agent.vx * agent.vx + agent.vy * agent.vy;
+}
+
+bool is_revision_due(const Entity& agent, Tick tick) {
+  const int32_t squared_speed = compute_squared_speed(agent);
+  int speed_class = 0;
+  for (const int32_t speed : kSpeedClassesMmPerTick) speed_class += squared_speed > speed * speed ? 1 : 0;
+  return (tick & (kRevisionIntervals[get_route_choice(agent).pace][speed_class] - 1)) == 0;
+}
+
+float convert_to_share(uint64_t bits) {
+  return static_cast<float>(static_cast<uint16_t>(bits)) / 65535;
+}
+
+/// The first open exit of `exit_set` that contains `cell`, or kNoIndex.
+uint32_t find_open_exit(const World& world, const ClosureState& state, uint32_t cell, uint32_t exit_set) {
+  for (const uint32_t area : world.get_mesh().get_areas(cell)) {
+    if (area < world.get_closables().exit_count &&
+        !state.is_closed(world.get_closables().get_exit_closable(area)) &&
+        std::ranges::binary_search(world.get_population().get_exits(exit_set), area)) {
+      return area;
+    }
+  }
+  return kNoIndex;
+}
+
+/// The decisions of one pedestrian in one step.
+class Decision {
+ public:
+  Decision(RouteView& view, uint64_t seed, Tick tick, Entity& agent)
+      : view_(view),
+        world_(view.get_cache().get_world()),
+        cohort_(world_.get_population().cohorts[agent.cohort]),
+        seed_(seed),
+        tick_(tick),
+        agent_(agent),
+        choice_(get_route_choice(agent)),
+        traits_(draw_random_bits(seed, agent.id, kTraitsPurpose)) {
+    const float lane = convert_to_share(traits_);
+    const float share = agent.stall < kLaneStall ? kLaneShares[choice_.crowding] : 0;
+    walker_ = {.position = {agent.position.x, agent.position.y},
+               .cell = agent.location,
+               .heading = agent.heading * kAnglePerHeading,
+               .radius_mm = static_cast<float>(cohort_.max_radius_mm),
+               .left_share = share * lane,
+               .right_share = share * (1 - lane)};
+  }
+
+  void revise_route() {
+    const std::span<const Via> vias = world_.get_population().get_vias(cohort_);
+    while (agent_.stage < vias.size() && !pursue_zone(vias[agent_.stage])) {
+      ++agent_.stage;
+      choice_.is_in_zone = 0;
+      choice_.set_option(kNoIndex);
+    }
+    choice_.has_zone = agent_.stage < vias.size() ? 1 : 0;
+    bool has_route = choice_.has_zone != 0;
+    for (uint32_t is_fallback = 0; !has_route && is_fallback <= 1; ++is_fallback) {
+      choice_.is_fallback = is_fallback;
+      has_route = pursue_exits(get_exits(is_fallback != 0));
+    }
+    if (!has_route) stop_walking();
+    agent_.flags = has_route ? agent_.flags & ~Entity::kTrappedFlag : agent_.flags | Entity::kTrappedFlag;
+    choice_.is_initialized = 1;
+    set_route_choice(agent_, choice_);
+  }
+
+  /// Whether the closures of this step, against those of `previous`, change a route that the pedestrian uses.
+  bool is_route_changed(RouteView& previous) {
+    const auto is_changed = [&](auto&& compute_cost) {
+      constexpr int64_t kRoundingMm = 2;
+      return std::abs(int64_t{compute_cost(previous)} - compute_cost(view_)) > kRoundingMm;
+    };
+    const auto is_cost_changed = [&](const Destination& destination) {
+      return is_changed([&](RouteView& view) { return compute_cost(view, destination); });
+    };
+    if (choice_.is_in_zone != 0) return false;
+    const Destination destination = get_destination();
+    if (is_cost_changed(destination) || (choice_.is_fallback != 0 && is_cost_changed(get_exits(false)))) {
+      return true;
+    }
+    const uint32_t detour = choice_.get_option();
+    return detour != kNoIndex &&
+           (is_cost_changed(make_detour_destination(destination, detour)) ||
+            is_changed([&](RouteView& view) { return compute_onward_cost(view, destination, detour); }));
+  }
+
+  void drop_detour() { choice_.set_option(kNoIndex); }
+
+  uint32_t compute_remaining_cost() { return compute_cost(view_, get_destination()); }
+
+ private:
+  Destination make_destination(Destination::Kind kind, uint32_t index) const {
+    return {index, static_cast<uint16_t>(compute_min_gap_mm(cohort_.max_radius_mm)), kind};
+  }
+
+  Destination get_exits(bool is_fallback) const {
+    return make_destination(Destination::Kind::kExitSet, is_fallback ? 0 : cohort_.exit_set);
+  }
+
+  Destination get_destination() const {
+    if (choice_.has_zone == 0) return get_exits(choice_.is_fallback != 0);
+    return make_destination(Destination::Kind::kZone,
+                            world_.get_population().get_vias(cohort_)[agent_.stage].zone);
+  }
+
+  bool is_inside(const RouteView& view, const Destination& destination) const {
+    switch (destination.kind) {
+      case Destination::Kind::kExitSet:
+        return find_open_exit(world_, view.get_state(), walker_.cell, destination.index) != kNoIndex;
+      case Destination::Kind::kZone:
+        return is_in_area(world_.get_mesh(), walker_.cell,
+                          world_.get_closables().exit_count + destination.index);
+      case Destination::Kind::kBottleneck: {
+        const RouteGraph& graph = view.get_cache().get_graph();
+        const Port& port = graph.ports[graph.bottlenecks[destination.index].first_port];
+        return graph.get_cell_patch(walker_.cell).room != graph.patches[port.patch].room;
+      }
+    }
+    return false;
+  }
+
+  uint32_t compute_cost(RouteView& view, const Destination& destination) const {
+    return is_inside(view, destination) ? 0 : compute_route_cost(view, destination, walker_);
+  }
+
+  /// Returns false when the pedestrian is done with `via`.
+  bool pursue_zone(const Via& via) {
+    const Destination destination = make_destination(Destination::Kind::kZone, via.zone);
+    if (tick_ >= via.until) return false;
+    if (is_inside(view_, destination)) {
+      if (via.until != kNoTick) wait_in_zone(via.zone);
+      return via.until != kNoTick;
+    }
+    if (choice_.is_in_zone != 0) choice_.set_option(kNoIndex);
+    choice_.is_in_zone = 0;
+    return walk_to(destination);
+  }
+
+  /// Returns false when there is no route.
+  bool pursue_exits(const Destination& destination) {
+    if (!is_inside(view_, destination)) return walk_to(destination);
+    stop_walking();
+    return true;
+  }
+
+  bool walk_to(const Destination& destination) {
+    if (is_considering_detour()) {
+      const uint64_t bits = draw_random_bits(seed_, agent_.id, kDetourPurpose, tick_ + 1);
+      choice_.set_option(choose_detour(view_, destination, walker_, choice_.get_option(),
+                                       convert_to_share(traits_ >> 16), bits));
+    }
+    std::optional<Steering> steering;
+    if (choice_.get_option() != kNoIndex) {
+      // A detour is valid only while the destination that it was chosen for has a route.
+      if (compute_route_cost(view_, destination, walker_) == kInfiniteCost) return false;
+      const Destination detour = make_detour_destination(destination, choice_.get_option());
+      if (!is_inside(view_, detour)) steering = compute_steering(view_, detour, walker_);
+      if (!steering) drop_detour();
+    }
+    if (!steering) steering = compute_steering(view_, destination, walker_);
+    if (steering) apply_steering(*steering);
+    return steering.has_value();
+  }
+
+  bool is_considering_detour() const {
+    constexpr int32_t kQueueSpeedDivisor = 3 * kTicksPerSecond;
+    const int32_t queue_speed = agent_.speed / kQueueSpeedDivisor;
+    if (tick_ % kMaxRevisionInterval != 0 || choice_.crowding < 3 ||
+        compute_squared_speed(agent_) > queue_speed * queue_speed) {
+      return false;
+    }
+    const uint32_t period = choice_.get_option() == kNoIndex ? kDetourPeriod : kDetourReviewPeriod;
+    // It is queueing only once it has been free to move for a while.
+    return reduce_random_bits(draw_random_bits(seed_, agent_.id, kDetourPurpose, tick_), period) == 0 &&
+           tick_ >=
+               world_.get_population().draw_start_delay(cohort_, seed_, agent_.id) + 3 * kMaxRevisionInterval;
+  }
+
+  void wait_in_zone(uint32_t zone) {
+    if (choice_.is_in_zone != 0 && choice_.is_walking == 0) return;
+    const ZonePositions positions(view_, world_.get_closables().exit_count + zone, walker_,
+                                  draw_random_bits(seed_, agent_.id, kZonePurpose, agent_.stage));
+    uint32_t candidate = choice_.is_in_zone != 0 ? choice_.get_option() : kNoIndex;
+    const uint32_t trial = tick_ / kMaxRevisionInterval % ZonePositions::kCandidateCount;
+    if (candidate == kNoIndex || !positions.is_reachable(candidate)) {
+      candidate = positions.find_first_reachable();
+    } else if (trial < candidate && positions.is_reachable(trial)) {
+      candidate = trial;
+    }
+    choice_.is_in_zone = 1;
+    const Vector2 offset = candidate == kNoIndex
+                               ? Vector2{}
+                               : compute_offset(walker_.position, positions.compute_position(candidate));
+    const float distance_mm = compute_length(offset);
+    if (distance_mm < kZoneArrivalMm + kZoneArrivalMmPerStall * static_cast<float>(agent_.stall)) {
+      stop_walking();
+      return;
+    }
+    choice_.set_option(candidate);
+    apply_steering({compute_angle(offset), distance_mm});
+  }
+
+  void stop_walking() {
+    choice_.is_walking = 0;
+    choice_.pace = static_cast<uint32_t>(Pace::kStraight);
+    choice_.set_option(kNoIndex);
+  }
+
+  void apply_steering(const Steering& steering) {
+    if (choice_.is_walking == 0 ||
+        std::abs(wrap_angle(steering.direction - walker_.heading)) > kHeadingTolerances[choice_.crowding]) {
+      agent_.heading = static_cast<uint16_t>(steering.direction + kAnglePerHeading / 2) / kAnglePerHeading;
+    }
+    choice_.is_walking = 1;
+    choice_.pace = std::ranges::count_if(kPaceSeconds, [&](float seconds) {
+      return steering.straight_distance_mm > seconds * static_cast<float>(agent_.speed);
+    });
+  }
+
+  RouteView& view_;
+  const World& world_;
+  const Cohort& cohort_;
+  uint64_t seed_;
+  Tick tick_;
+  Entity& agent_;
+  RouteChoice choice_;
+  /// Constant for the pedestrian: its lane in the low 16 bits, then its tolerance of detours.
+  uint64_t traits_;
+  Walker walker_;
+};
+
+/// Whether `agent`, which has a pending zone, has entered or left it or has run out of time.
+bool is_zone_status_changed(const World& world, Tick tick, const Entity& agent) {
+  const Population& population = world.get_population();
+  const Via& via = population.get_vias(population.cohorts[agent.cohort])[agent.stage];
+  return tick >= via.until ||
+         is_in_area(world.get_mesh(), agent.location, world.get_closables().exit_count + via.zone) !=
+             (get_route_choice(agent).is_in_zone != 0);
+}
+
+}  // namespace
+
+struct RouteWorkspace::Caches {
+  RouteView view;
+  /// The routes before the events of the step.
+  RouteView previous_view;
+};
+
+RouteWorkspace::RouteWorkspace() : caches_(std::make_unique<Caches>()) {}
+RouteWorkspace::RouteWorkspace(RouteWorkspace&&) noexcept = default;
+RouteWorkspace::~RouteWorkspace() = default;
+
+Router::Router(std::shared_ptr<const World> world, const RunDefinition& definition)
+    : world_(std::move(world)),
+      seed_(definition.seed),
+      cache_(std::make_unique<RouteCache>(*world_, definition)) {}
+
+Router::~Router() = default;
+
+void Router::steer_agents(Tick tick, std::span<Entity> entities, RouteWorkspace& workspace) const {
+  RouteWorkspace::Caches& caches = workspace.get_caches();
+  const uint32_t phase = cache_->get_schedule().find_phase(tick);
+  const bool is_event_tick = phase > 0 && cache_->get_schedule().get_phases()[phase].first_tick == tick;
+  caches.view.select_phase(*cache_, phase, tick);
+  if (is_event_tick) caches.previous_view.select_phase(*cache_, phase - 1, tick);
+  for (Entity& agent : entities) {
+    if (agent.get_kind() != EntityKind::kPedestrian) continue;
+    const RouteChoice choice = get_route_choice(agent);
+    const bool is_due = choice.is_initialized == 0 || is_revision_due(agent, tick) ||
+                        (choice.has_zone != 0 && is_zone_status_changed(*world_, tick, agent));
+    if (!is_due && !is_event_tick) [[likely]]
+      continue;
+    Decision decision(caches.view, seed_, tick, agent);
+    // An event leaves those whose routes it does not change exactly as they would be without it.
+    const bool is_rerouted =
+        is_event_tick && choice.is_initialized != 0 && decision.is_route_changed(caches.previous_view);
+    if (is_rerouted) decision.drop_detour();
+    if (is_due || is_rerouted) decision.revise_route();
+  }
+}
+
+void Router::record_crowding(Entity& agent, uint32_t neighbor_count) {
+  constexpr uint32_t kHysteresisFactor = 3;
+  RouteChoice choice = get_route_choice(agent);
+  while (choice.crowding < 3 && neighbor_count >= kCrowdingThresholds[choice.crowding + 1]) ++choice.crowding;
+  if (neighbor_count * kHysteresisFactor < kCrowdingThresholds[choice.crowding]) --choice.crowding;
+  set_route_choice(agent, choice);
+}
+
+uint32_t Router::find_reached_exit(Tick tick, const Entity& agent) const {
+  const RouteChoice choice = get_route_choice(agent);
+  if (choice.has_zone != 0 || choice.is_initialized == 0) return kNoIndex;
+  const uint32_t exit_set =
+      choice.is_fallback != 0 ? 0 : world_->get_population().cohorts[agent.cohort].exit_set;
+  return find_open_exit(*world_, cache_->get_schedule().get_state(tick), agent.location, exit_set);
+}
+
+uint32_t Router::compute_remaining_distance(Tick tick, const Entity& agent, RouteWorkspace& workspace) const {
+  RouteView& view = workspace.get_caches().view;
+  view.select_phase(*cache_, cache_->get_schedule().find_phase(tick), tick);
+  Entity copy = agent;
+  const uint32_t cost = Decision(view, seed_, tick, copy).compute_remaining_cost();
+  return cost == kInfiniteCost ? kNoIndex : cost;
+}
+
+}  // namespace throng

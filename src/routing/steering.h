@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "routing/route_cache.h"
+
+namespace throng {
+
+/// What the walking direction of a pedestrian depends on.
+struct Walker {
+  Point2 position;
+  uint32_t cell = 0;
+  Angle heading = 0;
+  float radius_mm = 0;
+  /// The shares of a passage's spare width that it leaves free on its left and right; at most 1 together.
+  float left_share = 0;
+  float right_share = 0;
+};
+
+struct Steering {
+  Angle direction = 0;
+  /// About how far the walker can go before the direction changes much.
+  float straight_distance_mm = 0;
+};
+
+/// The direction along the cheapest route to `destination`, which the walker is outside of; nothing when
+/// there is no route.
+std::optional<Steering> compute_steering(RouteView& view, const Destination& destination,
+                                         const Walker& walker);
+
+/// The cost of that route, or kInfiniteCost.
+uint32_t compute_route_cost(RouteView& view, const Destination& destination, const Walker& walker);
+
+/// A position on a route: the part of a cell that sees the next node.
+class RouteCursor {
+ public:
+  /// At the walker's position; is_valid() is false when there is no route.
+  RouteCursor(RouteView& view, const Destination& destination, const Walker& walker);
+
+  /// Just after leaving a patch through `port`; is_valid() is false when the route does not go on from there.
+  RouteCursor(RouteView& view, const Destination& destination, const Port& port);
+
+  bool is_valid() const { return window_ != kNoIndex; }
+  const PatchLayout& get_layout() const { return routes_->get_layout(); }
+  const PatchLayout::Window& get_window() const { return get_layout().windows[window_]; }
+  const PatchRoutes::Node& get_node() const { return routes_->get_node(get_window().node); }
+
+  /// The cost of the whole route, from a walker's position.
+  uint32_t get_start_cost() const { return start_cost_; }
+
+  /// The next node as an index into RouteGraph::ports, or kNoIndex when it is a corner.
+  uint32_t get_port() const {
+    const uint32_t node = get_window().node;
+    return node < get_layout().visibility.port_count ? get_layout().first_port + node : kNoIndex;
+  }
+
+  /// Enters the next cell on the way to the node; requires that get_window() has a parent.
+  void enter_parent() { window_ = get_window().parent; }
+
+  /// Passes the node. Returns false, and stays, when the route ends there.
+  bool pass_node();
+
+ private:
+  /// Starts the leg from `node` of `routes`, if there is one.
+  bool start_leg(const PatchRoutes& routes, uint32_t node);
+  bool pass_port(const Port& port);
+
+  RouteView& view_;
+  Destination destination_;
+  const PatchRoutes* routes_ = nullptr;
+  uint32_t window_ = kNoIndex;
+  uint32_t start_cost_ = kInfiniteCost;
+};
+
+}  // namespace throng

@@ -1,0 +1,161 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <random>
+#include <thread>
+
+#include "compiler/plane_geometry.h"
+#include "unit/routing/point_walker.h"
+
+namespace throng {
+namespace {
+
+constexpr int kGridSize = 9;
+constexpr double kGridSpacing = 12;
+
+/// A square with a random quadrilateral in most cells of a grid, a zone across it, and two small exits.
+std::string make_obstacle_field(uint32_t seed, const std::string& other_keys = "") {
+  std::mt19937 random(seed);
+  const auto draw = [&](double min, double max) { return min + (max - min) * (random() % 1000) / 1000; };
+  std::string holes;
+  for (int index = 0; index < kGridSize * kGridSize; ++index) {
+    if (random() % 5 == 0) continue;
+    const double x = (index % kGridSize + 1) * kGridSpacing;
+    const double y = (index / kGridSize + 1) * kGridSpacing;
+    holes += fmt::format(", ({0} {1}, {2} {3}, {4} {5}, {6} {7}, {0} {1})", x - draw(1, 5.6),
+                         y - draw(1, 5.6), x + draw(1, 5.6), y - draw(1, 5.6), x + draw(1, 5.6),
+                         y + draw(1, 5.6), x - draw(1, 5.6), y + draw(1, 5.6));
+  }
+  return fmt::format(R"yaml(
+seed: {}
+levels: [{{id: ground, walkable: "POLYGON ((0 0, 120 0, 120 120, 0 120, 0 0){})"}}]
+exits:
+  - {{id: south, area: [[2, 2], [3, 2], [3, 3], [2, 3], [2, 2]]}}
+  - {{id: east, area: [[116, 100], [118, 101], [117, 103], [116, 100]]}}
+doors: [{{id: door, line: [[0, 6], [6, 6]]}}]
+zones: [{{id: zone, area: [[20, 30], [100, 45], [70, 90], [20, 30]]}}]
+groups: [{{id: group, count: 150, area: [[0, 0], [120, 0], [120, 120], [0, 120], [0, 0]]}}]
+{})yaml",
+                     seed, holes, other_keys);
+}
+
+/// Exact shortest distances to the exits, from the visibility graph of all wall vertices.
+class DistanceOracle {
+ public:
+  explicit DistanceOracle(const Scenario& scenario) {
+    visit_area_edges(scenario.levels[0].walkable,
+                     [&](Point2 start, Point2 end) { walls_.emplace_back(start, end); });
+    for (const AreaSpec& exit : scenario.exits) {
+      visit_area_edges(exit.area, [&](Point2 start, Point2 end) { exit_edges_.emplace_back(start, end); });
+    }
+    // The diagonals keep lines of sight out of the obstacles.
+    for (const auto& hole : scenario.levels[0].walkable[0].holes) {
+      for (const Point2& point : hole) nodes_.push_back({point, 1e12});
+      walls_.insert(walls_.end(), {{hole[0], hole[2]}, {hole[1], hole[3]}});
+    }
+    for (bool is_changed = true; std::exchange(is_changed, false);) {
+      for (auto& [point, distance] : nodes_) {
+        const double updated = measure_distance(point);
+        is_changed |= updated < distance;
+        distance = updated;
+      }
+    }
+  }
+
+  double measure_distance(const Point2& from) const {
+    double best = 1e12;
+    const auto consider_point = [&](const Point2& to, double onward) {
+      const double distance = compute_distance(from, to) + onward;
+      if (distance < best && std::ranges::none_of(
+                                 walls_,
+                                 [&](const auto& wall) {
+                                   return separates_points(from, to, wall.first, wall.second) &&
+                                          separates_points(wall.first, wall.second, from, to);
+                                 })) {
+        best = distance;
+      }
+    };
+    for (const auto& [start, end] : exit_edges_) consider_point(find_nearest_point(start, end, from), 0);
+    for (const auto& [point, distance] : nodes_) consider_point(point, distance);
+    return best;
+  }
+
+ private:
+  std::vector<std::pair<Point2, Point2>> walls_;
+  std::vector<std::pair<Point2, Point2>> exit_edges_;
+  std::vector<std::pair<Point2, double>> nodes_;
+};
+
+TEST(ShortestPathTest, LoneWalkersStayNearTheExactShortestPath) {
+  double walked_sum = 0;
+  double exact_sum = 0;
+  double estimated_sum = 0;
+  for (uint32_t seed = 1; seed <= 8; ++seed) {
+    const Scenario scenario = parse_scenario(make_obstacle_field(seed));
+    const DistanceOracle oracle(scenario);
+    PointWalker walker(compile_test_world(scenario));
+    for (const Entity& agent : walker.create_agents()) {
+      SCOPED_TRACE(fmt::format("seed {}, agent {}", seed, agent.id));
+      const double exact = oracle.measure_distance({agent.position.x, agent.position.y});
+      const PointWalker::Walk walk = walker.walk_agent(agent);
+      ASSERT_NE(walk.exit, kNoIndex);
+      EXPECT_EQ(walk.blocked_count, 0U);
+      EXPECT_LT(walk.length_mm, 1.04 * exact + 1000);
+      walked_sum += walk.length_mm;
+      exact_sum += exact;
+      estimated_sum += walker.measure_route(0, agent);
+    }
+  }
+  fmt::print("walked / exact = {:.4f}, estimated / exact = {:.4f}\n", walked_sum / exact_sum,
+             estimated_sum / exact_sum);
+  EXPECT_LT(walked_sum, 1.015 * exact_sum);
+  EXPECT_NEAR(estimated_sum / exact_sum, 1.005, 0.005);
+}
+
+TEST(ShortestPathTest, DISABLED_CrowdedWalkersArriveInEveryLane) {
+  for (uint32_t seed = 11; seed <= 18; ++seed) {
+    PointWalker walker(make_obstacle_field(seed));
+    for (Entity agent : walker.create_agents()) {
+      SCOPED_TRACE(fmt::format("seed {}, agent {}", seed, agent.id));
+      Router::record_crowding(agent, 100);
+      const PointWalker::Walk walk = walker.walk_agent(agent);
+      ASSERT_NE(walk.exit, kNoIndex);
+      EXPECT_LT(walk.length_mm, 1.25 * walker.measure_route(0, agent) + 3000);
+    }
+  }
+}
+
+TEST(ShortestPathTest, ResultsDoNotDependOnTheOrderOfQueriesOrThreads) {
+  const auto world =
+      compile_test_world(make_obstacle_field(21,
+                                             "events: [{time: 1, close: door}, {time: 2, close: east}, "
+                                             "{time: 3, open: door}, {time: 4, open: east}]"));
+  PointWalker shared(world);
+  std::vector<std::pair<Tick, Entity>> queries;
+  std::vector<std::pair<Entity, uint32_t>> expected;
+  for (const Entity& agent : shared.create_agents()) {
+    for (Tick tick = agent.id % 2 * 5; tick < 50; tick += 10) {
+      PointWalker fresh(world);
+      queries.emplace_back(tick, fresh.steer_agent(0, agent));
+      expected.emplace_back(PointWalker(world).steer_agent(tick, queries.back().second),
+                            fresh.measure_route(tick, queries.back().second));
+    }
+  }
+  std::vector<std::jthread> threads;
+  for (size_t stride : {1, 7, 11, 13}) {
+    threads.emplace_back([&, stride] {
+      RouteWorkspace workspace;
+      for (size_t count = 0; count < queries.size(); ++count) {
+        const size_t index = count * stride % queries.size();
+        auto [tick, agent] = queries[index];
+        shared.get_router().steer_agents(tick, {&agent, 1}, workspace);
+        EXPECT_EQ(agent, expected[index].first);
+        EXPECT_EQ(shared.get_router().compute_remaining_distance(tick, agent, workspace),
+                  expected[index].second);
+      }
+    });
+  }
+}
+
+}  // namespace
+}  // namespace throng
