@@ -43,8 +43,9 @@ class CatalogReader : public ByteReader {
   }
 };
 
-/// The one description of the format: `stream` is a CatalogWriter or a CatalogReader.
-void transfer_catalog(auto& stream, auto& catalog) {
+// The one description of the format: `stream` is a CatalogWriter or a CatalogReader.
+
+void transfer_header(auto& stream, auto& catalog) {
   stream.transfer_string(catalog.name);
   stream.transfer_value(catalog.frame);
   stream.transfer_value(catalog.bounds);
@@ -58,6 +59,9 @@ void transfer_catalog(auto& stream, auto& catalog) {
     stream.transfer_string(cohort.id);
     stream.transfer_value(cohort.count);
   });
+}
+
+void transfer_shapes(auto& stream, auto& catalog) {
   stream.transfer_list(catalog.shapes, [&](auto& shape) {
     stream.transfer_value(shape.kind);
     stream.transfer_string(shape.id);
@@ -68,23 +72,35 @@ void transfer_catalog(auto& stream, auto& catalog) {
   });
 }
 
+Catalog read_header(CatalogReader& reader) {
+  if (const uint64_t version = reader.read_varint(); version != kCatalogVersion) {
+    throw CorruptDataError("unsupported catalog version {}; expected {}", version, kCatalogVersion);
+  }
+  Catalog catalog;
+  transfer_header(reader, catalog);
+  return catalog;
+}
+
 }  // namespace
 
 Bytes serialize_catalog(const Catalog& catalog) {
   CatalogWriter writer;
   append_varint(writer.bytes, kCatalogVersion);
-  transfer_catalog(writer, catalog);
+  transfer_header(writer, catalog);
+  transfer_shapes(writer, catalog);
   return std::move(writer.bytes);
 }
 
 Catalog parse_catalog(ByteSpan bytes) {
   CatalogReader reader(bytes);
-  if (const uint64_t version = reader.read_varint(); version != kCatalogVersion) {
-    throw CorruptDataError("unsupported catalog version {}; expected {}", version, kCatalogVersion);
-  }
-  Catalog catalog;
-  transfer_catalog(reader, catalog);
+  Catalog catalog = read_header(reader);
+  transfer_shapes(reader, catalog);
   return catalog;
+}
+
+Catalog parse_catalog_header(ByteSpan bytes) {
+  CatalogReader reader(bytes);
+  return read_header(reader);
 }
 
 }  // namespace throng

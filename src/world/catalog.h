@@ -48,4 +48,7 @@ Bytes serialize_catalog(const Catalog& catalog);
 /// Throws CorruptDataError.
 Catalog parse_catalog(ByteSpan bytes);
 
+/// As parse_catalog, but leaves `shapes` empty, which are nearly all of the bytes.
+Catalog parse_catalog_header(ByteSpan bytes);
+
 }  // namespace throng

@@ -82,6 +82,7 @@ TEST(Catalog, RoundTripsAndRejectsTruncation) {
   const Catalog catalog = parse_catalog(bytes);
   EXPECT_THAT(catalog.exit_ids, ElementsAre("east", "north"));
   EXPECT_EQ(catalog.cohorts.at(2).id, "cars");
+  EXPECT_EQ(parse_catalog_header(bytes).cohorts.size(), 3U);
   EXPECT_EQ(catalog.bounds, world->get_bounds());
   EXPECT_TRUE(std::ranges::equal(serialize_catalog(catalog), bytes));
   for (size_t size = 0; size < bytes.size(); ++size)
