@@ -1,0 +1,185 @@
+#include "shard/shard.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "compiler/compiler.h"
+#include "reference/reference_simulation.h"
+#include "shard/layout.h"
+#include "storage/chain.h"
+#include "support/box_domain.h"
+#include "support/shard_cluster.h"
+
+namespace throng {
+namespace {
+
+/// Two floors joined by stairs, a source, a closure, and a road that crosses the ground floor and leaves it.
+constexpr const char* kScenario = R"yaml(
+seed: 7
+duration: 600
+levels:
+  - {id: ground, elevation: 0, walkable: "POLYGON ((0 0, 60 0, 60 40, 0 40, 0 0), (44 24, 48 24, 48 28, 44 28, 44 24))"}
+  - {id: upper, elevation: 4, walkable: "POLYGON ((0 0, 28 0, 28 10, 30 10, 30 13, 28 13, 28 20, 0 20, 0 0))"}
+connectors:
+  - id: stair
+    kind: stairs
+    from: {level: upper, edge: [[30, 10], [30, 13]]}
+    to: {level: ground, edge: [[38, 10], [38, 13]]}
+exits:
+  - {id: east, level: ground, area: "POLYGON ((59 18, 60 18, 60 22, 59 22, 59 18))"}
+  - {id: north, level: ground, area: "POLYGON ((30 39, 36 39, 36 40, 30 40, 30 39))"}
+groups:
+  - {id: above, level: upper, area: "POLYGON ((15 1, 27 1, 27 19, 15 19, 15 1))", count: 150}
+  - {id: below, level: ground, area: "POLYGON ((1 1, 28 1, 28 28, 1 28, 1 1))", count: 500}
+sources:
+  - {id: train, level: ground, area: "POLYGON ((40 1, 58 1, 58 8, 40 8, 40 1))", count: 200, start: 1, end: 15}
+roads:
+  - {id: street, level: ground, line: "LINESTRING (-150 33, 30 33, 200 33)", lanes: 1, speed_limit: 13.9}
+vehicles:
+  - {id: eastbound, count: 8, from: [-150, 33], to: [200, 33], start: 0, end: 20}
+  - {id: westbound, count: 8, from: [120, 33], to: [-150, 33], start: 0, end: 20}
+events:
+  - {time: 12, close: east}
+)yaml";
+
+class ShardTest : public testing::Test {
+ protected:
+  struct StoredRegion {
+    std::vector<Entity> entities;
+    Region region;
+  };
+
+  static const Model& get_model() {
+    static const Model model = [] {
+      ThreadPool pool(2);
+      const auto world = make_world(compile_world(parse_scenario(kScenario), pool));
+      RunDefinition definition = make_run_definition(*world);
+      definition.model_version = kModelVersion;
+      return Model(world, definition);
+    }();
+    return model;
+  }
+
+  /// Applies the records of the cluster's tick to `stored_`, as the two holders of each chain would.
+  void store_records(const ShardCluster& cluster) {
+    std::map<CellKey, StoredRegion> previous = std::exchange(stored_, {});
+    for (NodeId node = 0; node < cluster.get_nodes().size(); ++node) {
+      for (const auto& [replica, records] : cluster.get_nodes()[node].output.frames) {
+        for (const Record& record : records) {
+          if (record.header.kind == RecordKind::kDensity) continue;
+          const Region& region = *cluster.get_map()->find_region(record.header.region);
+          ASSERT_EQ(std::pair(region.owner, region.replica), std::pair(node, replica));
+          StoredRegion& stored = stored_[region.key] = std::move(previous[region.key]);
+          ASSERT_TRUE(record.header.kind == RecordKind::kSnapshot || stored.region == region);
+          stored.region = region;
+          apply_record(record, stored.entities);
+          ASSERT_EQ(summarize_entities(stored.entities).digest, record.header.digest);
+          for (const Entity& entity : stored.entities) ASSERT_TRUE(region.bounds.contains(entity.position));
+        }
+      }
+    }
+    ASSERT_EQ(stored_.size(), cluster.get_map()->get_regions().size());
+  }
+
+  void check_tick(const ShardCluster& cluster) {
+    ASSERT_EQ(cluster.get_tick(), reference_.get_summary().tick);
+    StateSummary state;
+    StepTally tally;
+    for (const ShardCluster::Node& node : cluster.get_nodes()) {
+      state += node.output.state;
+      tally += node.output.tally;
+    }
+    ASSERT_TRUE(state == reference_.get_summary().state) << "tick " << cluster.get_tick();
+    ASSERT_TRUE(tally == reference_.get_summary().tally) << "tick " << cluster.get_tick();
+    ASSERT_NO_FATAL_FAILURE(store_records(cluster));
+    StateSummary stored_state;
+    for (const auto& [key, stored] : stored_) stored_state += summarize_entities(stored.entities);
+    ASSERT_TRUE(stored_state == state);
+  }
+
+  void check_ticks(ShardCluster& cluster, Tick tick_count) {
+    for (Tick tick = 0; tick < tick_count && !HasFatalFailure() && !reference_.is_finished(); ++tick) {
+      const RegionMapPointer map = cluster.get_map();
+      cluster.advance_tick();
+      reference_.advance_tick();
+      check_tick(cluster);
+      const RegionMapChanges changes = count_map_changes(*map, *cluster.get_map());
+      changes_.split_count += changes.split_count;
+      changes_.merge_count += changes.merge_count;
+    }
+  }
+
+  void check_run(ShardCluster::Options options, Tick tick_count) {
+    ShardCluster cluster(get_model(), pool_, std::move(options));
+    cluster.start_run();
+    check_tick(cluster);
+    check_ticks(cluster, tick_count);
+  }
+
+  ThreadPool pool_{1};
+  ReferenceSimulation reference_{get_model(), pool_};
+  std::map<CellKey, StoredRegion> stored_;
+  RegionMapChanges changes_;
+};
+
+class ShardConfigurationTest : public ShardTest,
+                               public testing::WithParamInterface<std::tuple<uint32_t, uint32_t, uint32_t>> {
+};
+
+TEST_P(ShardConfigurationTest, EqualsTheReference) {
+  const auto [node_count, thread_count, split_threshold] = GetParam();
+  check_run({{split_threshold}, make_planner_nodes(node_count, 1, thread_count), 7}, 300);
+}
+
+INSTANTIATE_TEST_SUITE_P(NodesThreadsThreshold, ShardConfigurationTest,
+                         testing::Values(std::tuple(2, 1, 0), std::tuple(2, 3, 100), std::tuple(5, 2, 30),
+                                         std::tuple(16, 1, 60), std::tuple(40, 1, 2)));
+
+TEST_F(ShardTest, EqualsTheReferenceWithANewMapOnEveryTick) {
+  check_run({{.split_threshold = 80, .is_change_forced = true}, make_planner_nodes(6, 2)}, 400);
+  EXPECT_GT(changes_.split_count, 100);
+  EXPECT_GT(changes_.merge_count, 100);
+}
+
+TEST_F(ShardTest, SplitsAndMergesAgainInARunToTheEnd) {
+  check_run({{50}, make_planner_nodes(4), 20}, 6000);
+  EXPECT_EQ(reference_.get_summary().state.agent_count, 0);
+  EXPECT_GT(changes_.split_count, 5);
+  EXPECT_GT(changes_.merge_count, 5);
+}
+
+TEST_F(ShardTest, RestartsFromStoredRecordsOnAnotherNodeCountAtEveryTick) {
+  check_run({{40}, make_planner_nodes(3)}, 60);
+  for (uint32_t restart = 0; restart < 150 && !HasFatalFailure(); ++restart) {
+    const uint32_t node_count = 2 + restart * 3 % 7;
+    Layout layout;
+    std::vector<std::vector<LoadedRegion>> loaded(node_count);
+    for (const auto& [key, stored] : stored_) {
+      const auto loader = static_cast<NodeId>(mix_bits(key + restart) % node_count);
+      layout.regions.push_back({key, get_key_depth(key), stored.region.bounds, loader});
+      loaded[loader].push_back({key, stored.entities});
+    }
+    ShardCluster cluster(get_model(), pool_, {{40}, make_planner_nodes(node_count)});
+    cluster.restore_run(reference_.get_summary().tick, *restore_region_map(layout, *make_domain(get_model())),
+                        loaded);
+    check_ticks(cluster, 1);
+  }
+}
+
+TEST_F(ShardTest, RestartsFromTheTilesOfAReferenceRun) {
+  for (int tick = 0; tick < 100; ++tick) reference_.advance_tick();
+  Layout layout;
+  std::vector<std::vector<LoadedRegion>> loaded(4);
+  for (size_t tile = 0; tile < reference_.get_tiles().size(); ++tile) {
+    layout.regions.push_back({tile, 0, reference_.get_tile_box(tile), 3});
+    loaded[3].push_back({tile, reference_.get_tiles()[tile].entities});
+  }
+  ShardCluster cluster(get_model(), pool_, {{40}, make_planner_nodes(4)});
+  cluster.restore_run(100, *restore_region_map(layout, *make_domain(get_model())), loaded);
+  EXPECT_GT(cluster.get_map()->get_regions().size(), 10);
+  check_ticks(cluster, 30);
+}
+
+}  // namespace
+}  // namespace throng
