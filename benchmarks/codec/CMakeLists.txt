@@ -1,0 +1,2 @@
+add_executable(codec_benchmark codec_benchmark.cpp)
+target_link_libraries(codec_benchmark PRIVATE throng_query)
