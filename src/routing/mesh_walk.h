@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "routing/plane.h"
+#include "world/closures.h"
 #include "world/mesh.h"
 
 namespace throng {
@@ -75,6 +76,10 @@ struct SteeringVertex {
 
 /// Describes the start of `side`, with its position relative to `origin`.
 SteeringVertex describe_vertex(const Mesh& mesh, CellEdge side, const Point2& origin);
+
+inline bool is_closed_door(const Mesh& mesh, const ClosureState& state, const Edge& edge) {
+  return edge.door != kNoIndex && state.is_closed(mesh.doors[edge.door].closable);
+}
 
 /// Whether the segment from `from`, which is in `cell`, to `to` crosses only portals for which
 /// `is_passable(Edge)` holds.

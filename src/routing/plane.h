@@ -59,6 +59,10 @@ constexpr Angle wrap_angle(Angle angle) {
   return static_cast<int16_t>(angle);
 }
 
+constexpr uint8_t round_to_heading(Angle angle) {
+  return static_cast<uint16_t>(angle + kAnglePerHeading / 2) / kAnglePerHeading;
+}
+
 /// The direction of `a`, within 0.1 degrees; 0 for the zero vector.
 inline Angle compute_angle(Vector2 a) {
   const float x = std::abs(a.x);

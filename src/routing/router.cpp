@@ -253,7 +253,7 @@ class Decision {
   void apply_steering(const Steering& steering) {
     if (choice_.is_walking == 0 ||
         std::abs(wrap_angle(steering.direction - walker_.heading)) > kHeadingTolerances[choice_.crowding]) {
-      agent_.heading = static_cast<uint16_t>(steering.direction + kAnglePerHeading / 2) / kAnglePerHeading;
+      agent_.heading = round_to_heading(steering.direction);
     }
     choice_.is_walking = 1;
     choice_.pace = std::ranges::count_if(kPaceSeconds, [&](float seconds) {

@@ -47,8 +47,7 @@ Point2 ZonePositions::compute_position(uint32_t candidate) const {
 bool ZonePositions::is_reachable(uint32_t candidate) const {
   return is_segment_free(
       mesh_, walker_.cell, walker_.position, compute_position(candidate), [&](const Edge& edge) {
-        return is_in_area(mesh_, edge.neighbor_cell, area_) &&
-               (edge.door == kNoIndex || !state_.is_closed(mesh_.doors[edge.door].closable));
+        return is_in_area(mesh_, edge.neighbor_cell, area_) && !is_closed_door(mesh_, state_, edge);
       });
 }
 

@@ -112,7 +112,7 @@ TEST(ShortestPathTest, LoneWalkersStayNearTheExactShortestPath) {
   EXPECT_NEAR(estimated_sum / exact_sum, 1.005, 0.005);
 }
 
-TEST(ShortestPathTest, DISABLED_CrowdedWalkersArriveInEveryLane) {
+TEST(ShortestPathTest, CrowdedWalkersArriveInEveryLane) {
   for (uint32_t seed = 11; seed <= 18; ++seed) {
     PointWalker walker(make_obstacle_field(seed));
     for (Entity agent : walker.create_agents()) {

@@ -1,0 +1,112 @@
+// Times the router on one thread, on the states of a reference run.
+// Usage: routing_benchmark SCENARIO FIRST_TICK [CLOSABLE_ID]
+
+#include <ctime>
+
+#include "compiler/compiler.h"
+#include "compiler/routing_compiler.h"
+#include "reference/reference_simulation.h"
+#include "routing/route_graph.h"
+#include "routing/router.h"
+
+namespace throng {
+namespace {
+
+constexpr Tick kMeasuredTickCount = 32;
+constexpr size_t kSimulationThreadCount = 6;
+/// Like the step, the benchmark steers a few agents that are already in the cache at a time.
+constexpr size_t kBlockSize = 16;
+
+template <typename Function>
+double measure_cpu_seconds(Function&& function) {
+  const auto read_clock = [] {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+  };
+  const double start = read_clock();
+  function();
+  return read_clock() - start;
+}
+
+void print_compile_time(const World& world) {
+  ThreadPool pool(1);
+  WorldFileWriter writer;
+  const double seconds = measure_cpu_seconds([&] { add_routing_sections(world, writer, pool); });
+  const RouteGraph graph = read_route_graph(writer.get_view());
+  fmt::print("compile: {:.3f} s; {} cells, {} patches, {} ports, {} bottlenecks, {:.1f} MB\n", seconds,
+             world.get_mesh().cells.size(), graph.patches.size(), graph.ports.size(),
+             graph.bottlenecks.size(), static_cast<double>(writer.serialize().size()) / 1e6);
+}
+
+/// Steers every tile of `simulation`, sorted by cell; counts the changes of heading and of route choice.
+struct SteeringRun {
+  double seconds = 0;
+  double agent_count = 0;
+  double heading_change_count = 0;
+  double choice_change_count = 0;
+
+  void steer_tiles(const Router& router, const ReferenceSimulation& simulation, RouteWorkspace& workspace) {
+    for (const ReferenceSimulation::Tile& tile : simulation.get_tiles()) {
+      std::vector<Entity> before = tile.entities;
+      std::ranges::sort(before, {}, [](const Entity& agent) {
+        return std::pair(agent.position.y >> 11, agent.position.x);
+      });
+      std::vector<Entity> after = before;
+      seconds += measure_cpu_seconds([&] {
+        for (size_t first = 0; first < after.size(); first += kBlockSize) {
+          router.steer_agents(simulation.get_summary().tick,
+                              std::span(after).subspan(first, std::min(kBlockSize, after.size() - first)),
+                              workspace);
+        }
+      });
+      agent_count += static_cast<double>(after.size());
+      for (size_t index = 0; index < after.size(); ++index) {
+        heading_change_count += after[index].heading != before[index].heading ? 1 : 0;
+        choice_change_count += after[index].progress != before[index].progress ? 1 : 0;
+      }
+    }
+  }
+};
+
+void run_benchmark(const std::filesystem::path& path, Tick first_tick, std::string_view closable_id) {
+  ThreadPool pool(kSimulationThreadCount);
+  const auto world = make_world(compile_world(load_scenario(path), pool));
+  print_compile_time(*world);
+  RunDefinition definition = make_run_definition(*world);
+  const Model model(world, definition);
+  if (!closable_id.empty()) add_closure(definition, *world, closable_id, first_tick + kMeasuredTickCount + 1);
+  const Router router(world, definition);
+  RouteWorkspace workspace;
+  ReferenceSimulation simulation(model, pool);
+  const auto measure_ticks = [&](Tick tick_count) {
+    SteeringRun run;
+    for (Tick count = 0; count < tick_count; ++count) {
+      run.steer_tiles(router, simulation, workspace);
+      simulation.advance_tick();
+    }
+    return run;
+  };
+  while (simulation.get_summary().tick < first_tick) simulation.advance_tick();
+  const SteeringRun cold = measure_ticks(1);
+  fmt::print("tick {} with empty caches: {:.3f} s for {} entities\n", first_tick, cold.seconds,
+             cold.agent_count);
+  const SteeringRun warm = measure_ticks(kMeasuredTickCount);
+  fmt::print("steady: {:.1f} ns per agent-step; {:.2f}% change heading, {:.2f}% change route choice\n",
+             warm.seconds / warm.agent_count * 1e9, 100 * warm.heading_change_count / warm.agent_count,
+             100 * warm.choice_change_count / warm.agent_count);
+  if (!closable_id.empty()) fmt::print("closing {}: {:.3f} s\n", closable_id, measure_ticks(1).seconds);
+}
+
+}  // namespace
+}  // namespace throng
+
+int main(int argc, char** argv) {
+  try {
+    if (argc < 3) throw throng::InputError("usage: routing_benchmark SCENARIO FIRST_TICK [CLOSABLE_ID]");
+    throng::run_benchmark(argv[1], std::stoul(argv[2]), argc > 3 ? argv[3] : "");
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "%s\n", error.what());
+    return 1;
+  }
+}

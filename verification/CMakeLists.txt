@@ -1,0 +1,2 @@
+add_executable(record_trajectories record_trajectories.cpp)
+target_link_libraries(record_trajectories PRIVATE throng_compiler throng_reference)
