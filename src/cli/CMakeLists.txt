@@ -2,3 +2,16 @@ find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(throng ${sources})
 target_link_libraries(throng PRIVATE throng_compiler throng_reference throng_runtime throng_importer CLI11::CLI11)
+
+# The daemons are a second executable, so that a thousand node processes load no GIS library.
+file(GLOB daemon_sources CONFIGURE_DEPENDS daemon/*.cpp)
+add_executable(throng-daemon main.cpp ${daemon_sources})
+target_link_libraries(throng-daemon PRIVATE throng_runtime CLI11::CLI11)
+target_link_options(throng-daemon PRIVATE LINKER:--as-needed)
+add_dependencies(throng throng-daemon)
+
+# A bundle (scripts/build-bundle) has its libraries in ../lib. DT_RPATH applies to their dependencies too.
+foreach(executable throng throng-daemon)
+  target_link_options(${executable} PRIVATE LINKER:--disable-new-dtags)
+  set_target_properties(${executable} PROPERTIES BUILD_RPATH "$ORIGIN/../lib" INSTALL_RPATH "$ORIGIN/../lib")
+endforeach()

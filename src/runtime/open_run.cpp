@@ -1,12 +1,76 @@
 #include "runtime/open_run.h"
 
+#include "runtime/api_json.h"
+#include "runtime/array_bytes.h"
+#include "runtime/cluster_client.h"
+
 namespace throng {
+namespace {
+
+/// The client of add_run_routes.
+class HttpRunReader final : public RunReader {
+ public:
+  explicit HttpRunReader(const RunUrl& url)
+      : client_(url.cluster_url),
+        run_path_("/runs/" + url.run_id),
+        definition_(parse_run_definition(fetch_resource("/definition"))) {}
+
+  const RunDefinition& get_definition() override { return definition_; }
+
+  const Catalog& get_catalog() override {
+    const std::lock_guard lock(catalog_mutex_);
+    if (!catalog_) catalog_ = parse_catalog(view_as_bytes(fetch_resource("/catalog.bin")));
+    return *catalog_;
+  }
+
+  RunProgress get_progress() override { return nlohmann::json::parse(fetch_resource("?commits=1")); }
+
+  std::vector<TickSummary> get_summaries(Tick first_tick, Tick max_count) override {
+    std::vector<TickSummary> summaries;
+    while (summaries.size() < max_count) {
+      const std::string body = fetch_resource(fmt::format(
+          "/summaries.bin?first={}&count={}", first_tick + summaries.size(), max_count - summaries.size()));
+      HistoryBatch page = decode_history_batch(view_as_bytes(body));
+      if (page.ticks.empty()) break;
+      std::ranges::move(page.ticks, std::back_inserter(summaries));
+    }
+    return summaries;
+  }
+
+  Layout get_layout(Tick tick) override {
+    return decode_layout(view_as_bytes(fetch_resource(fmt::format("/ticks/{}/layout.bin", tick))));
+  }
+
+  std::vector<Entity> read_entities(Tick tick, const Box3& box) override {
+    return copy_array<Entity>(view_as_bytes(
+        fetch_resource(fmt::format("/ticks/{}/entities.bin?box={},{},{},{},{},{}", tick, box.min.x, box.min.y,
+                                   box.min.z, box.max.x, box.max.y, box.max.z))));
+  }
+
+  std::vector<DensityCell> read_density(Tick tick) override {
+    return copy_array<DensityCell>(view_as_bytes(fetch_resource(fmt::format("/ticks/{}/density.bin", tick))));
+  }
+
+ private:
+  std::string fetch_resource(const std::string& suffix) {
+    return client_.send_request("GET", run_path_ + suffix);
+  }
+
+  ClusterClient client_;
+  const std::string run_path_;
+  const RunDefinition definition_;
+  std::mutex catalog_mutex_;
+  std::optional<Catalog> catalog_;
+};
+
+}  // namespace
 
 bool is_run_url(const std::string& run) {
   return run.starts_with("http://") || run.starts_with("https://");
 }
 
 std::unique_ptr<RunReader> open_run(const std::string& run) {
+  if (is_run_url(run)) return std::make_unique<HttpRunReader>(parse_run_url(run));
   return open_run_directory(run);
 }
 

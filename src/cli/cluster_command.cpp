@@ -1,0 +1,191 @@
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "cli/cluster_options.h"
+#include "cli/command.h"
+#include "cli/run_options.h"
+#include "runtime/api_json.h"
+#include "runtime/lasting_cluster.h"
+#include "storage/run_directory.h"
+
+namespace throng {
+namespace {
+
+using nlohmann::json;
+
+constexpr auto kStatusLeaderTimeout = std::chrono::seconds(2);
+constexpr auto kDrainPollInterval = std::chrono::milliseconds(100);
+
+struct ClusterArguments {
+  std::string directory;
+  std::string url;
+  LocalClusterConfig config;
+  bool is_json = false;
+  NodeId node = 0;
+  bool is_undo = false;
+  std::string run_url;
+
+  std::string get_url() const {
+    if (directory.empty() == url.empty()) throw InputError("expected either --dir DIR or --cluster URL");
+    return url.empty() ? get_cluster_url(read_cluster_config(directory)) : url;
+  }
+};
+
+void execute_up(const std::string& directory, const LocalClusterConfig& requested) {
+  const LocalClusterConfig config = start_cluster(directory, requested);
+  spdlog::info(
+      "{} node processes, labelled as {} hosts but all on this machine; {} coordinators and etcd members",
+      config.node_count, config.host_count, config.coordinator_count);
+  fmt::print("{}\n", get_cluster_url(config));
+}
+
+json describe_processes(const std::string& directory) {
+  const LocalClusterConfig config = read_cluster_config(directory);
+  json processes = json::array();
+  for (const LocalProcess& process : list_local_processes(std::filesystem::canonical(directory), config)) {
+    const std::optional<pid_t> pid = find_lock_holder(process.lock_path);
+    processes.push_back({{"role", process.role},
+                         {"id", process.id},
+                         {"host", process.host},
+                         {"pid", pid ? json(*pid) : json()},
+                         {"url", process.url.empty() ? json() : json(process.url)},
+                         {"data_directory", process.data_directory},
+                         {"log", process.log_path},
+                         {"command", process.command}});
+  }
+  return processes;
+}
+
+void print_leader_status(const ClusterStatus& status) {
+  fmt::print("leader: {}\nunder-replicated records: {}\n", status.leader_url,
+             status.under_replicated_record_count);
+  for (const RunStatus& run : status.runs) {
+    fmt::print("run {}: {}, ", format_run_id(run.run), json(run.state).get<std::string>());
+    fmt::print("{}", run.committed_tick_count == 0
+                         ? "no committed tick"
+                         : fmt::format("committed tick {}", run.committed_tick_count - 1));
+    if (run.state == RunState::kRunning) {
+      fmt::print(", {} agents, {} regions, {} recoveries; {}{}", run.agent_count, run.region_count,
+                 run.counters.recovery_count, run.is_recovering ? "recovering, " : "", describe_wait(run));
+    }
+    fmt::print("{}{}\n", run.error.empty() ? "" : ": ", run.error);
+  }
+  constexpr std::string_view kRowFormat = "{:>5}  {:<20} {:<12} {:>7} {:>9} {:>8} {:>10}\n";
+  fmt::print(kRowFormat, "node", "host", "state", "regions", "computed", "durable", "disk left");
+  for (const NodeStatus& node : status.nodes) {
+    fmt::print(kRowFormat, node.id, node.host, json(node.state).get<std::string>(), node.region_count,
+               node.computed_tick_count, node.durable_tick_count,
+               fmt::format("{:.1f} GB", static_cast<double>(node.available_disk_bytes) / 1e9));
+  }
+}
+
+/// With --dir it succeeds without a leader too, because its commands are what restarts the cluster.
+void execute_status(const ClusterArguments& arguments) {
+  const std::string url = arguments.get_url();
+  json report = {{"url", url}, {"processes", json::array()}};
+  if (!arguments.directory.empty()) report["processes"] = describe_processes(arguments.directory);
+  const bool has_coordinator =
+      arguments.directory.empty() || std::ranges::any_of(report["processes"], [](const json& process) {
+        return process["role"] == "coordinator" && !process["pid"].is_null();
+      });
+  try {
+    if (!has_coordinator) throw UnavailableError("no coordinator is running");
+    report.update(json(ClusterClient(url, kStatusLeaderTimeout).get_status()));
+  } catch (const UnavailableError& error) {
+    if (arguments.directory.empty()) throw;
+    report["error"] = error.what();
+  }
+  if (arguments.is_json)
+    return fmt::print("{}\n", report.dump(2, ' ', false, json::error_handler_t::replace));
+  fmt::print("url: {}\n", url);
+  for (const json& process : report["processes"]) {
+    if (process["pid"].is_null())
+      fmt::print("not running: {} {}\n", process["role"].get<std::string>(), process["id"].get<int>());
+  }
+  if (report.contains("error")) return fmt::print("unavailable: {}\n", report["error"].get<std::string>());
+  print_leader_status(report);
+}
+
+void execute_drain(const ClusterArguments& arguments) {
+  ClusterClient client(arguments.get_url());
+  client.send_request("POST",
+                      fmt::format("/nodes/{}/{}", arguments.node, arguments.is_undo ? "undrain" : "drain"));
+  if (arguments.is_undo) return;
+  spdlog::info("waiting until other hosts have the regions and records of node {}", arguments.node);
+  const auto is_drained = [&](const NodeStatus& node) {
+    return node.id == arguments.node && node.state == NodeState::kDrained;
+  };
+  while (std::ranges::none_of(client.get_status().nodes, is_drained))
+    std::this_thread::sleep_for(kDrainPollInterval);
+  spdlog::info("node {} is drained and may be stopped", arguments.node);
+}
+
+void add_lifecycle_commands(CLI::App& cluster, const std::shared_ptr<ClusterArguments>& arguments) {
+  LocalClusterConfig& config = arguments->config;
+  const auto add_command = [&](const std::string& name, const std::string& description) -> CLI::App& {
+    CLI::App& command = *cluster.add_subcommand(name, description);
+    command.add_option("--dir", arguments->directory, "The local cluster's directory")->required();
+    return command;
+  };
+  CLI::App& up =
+      add_command("up", "Start a lasting local cluster, or those of its processes that are not running");
+  add_cluster_size_options(up, config.node_count, config.host_count, config.thread_count);
+  up.callback([arguments] { execute_up(arguments->directory, arguments->config); });
+
+  CLI::App& add = add_command("add", "Add nodes to a local cluster");
+  add.add_option("--nodes", config.node_count, "Nodes to add")->required()->check(CLI::Range(1U, 1024U));
+  add.callback([arguments] {
+    execute_up(arguments->directory,
+               {read_cluster_config(arguments->directory).node_count + arguments->config.node_count});
+  });
+
+  add_command("down", "Stop a local cluster, and keep its runs").callback([arguments] {
+    stop_cluster(arguments->directory);
+  });
+}
+
+void add_control_commands(CLI::App& cluster, const std::shared_ptr<ClusterArguments>& arguments) {
+  const auto add_command = [&](const std::string& name, const std::string& description) -> CLI::App& {
+    CLI::App& command = *cluster.add_subcommand(name, description);
+    command.add_option("--dir", arguments->directory, "A local cluster's directory");
+    command.add_option("--cluster", arguments->url, "Any cluster's URL, instead of --dir");
+    return command;
+  };
+  CLI::App& status = add_command("status", "Show the runs, the nodes and what the next commit waits for");
+  status.add_flag("--json", arguments->is_json,
+                  "Print JSON, with the command that restarts each local process");
+  status.callback([arguments] { execute_status(*arguments); });
+
+  CLI::App& drain =
+      add_command("drain", "Move a node's regions and records to other nodes, without a rollback");
+  drain.add_option("--node", arguments->node, "The node's ID")->required()->check(kWholeNumber);
+  drain.add_flag("--undo", arguments->is_undo, "Take the node back into service");
+  drain.callback([arguments] { execute_drain(*arguments); });
+
+  const auto add_run_command = [&](const std::string& name, const std::string& description,
+                                   const std::string& method, const std::string& suffix) {
+    CLI::App& command = *cluster.add_subcommand(name, description);
+    command.add_option("RUN", arguments->run_url, "The run's URL")->required();
+    command.callback([arguments, method, suffix] {
+      const RunUrl url = parse_run_url(arguments->run_url);
+      ClusterClient(url.cluster_url).send_request(method, "/runs/" + url.run_id + suffix);
+    });
+  };
+  add_run_command("cancel", "Stop a queued or running run; its committed ticks stay readable", "POST",
+                  "/cancel");
+  add_run_command("delete", "Cancel a run and remove its records from the cluster", "DELETE", "");
+}
+
+void add_cluster_command(CLI::App& app) {
+  const auto arguments = std::make_shared<ClusterArguments>();
+  CLI::App& cluster =
+      *app.add_subcommand("cluster", "Start, inspect and stop a lasting cluster")->require_subcommand(1);
+  add_lifecycle_commands(cluster, arguments);
+  add_control_commands(cluster, arguments);
+}
+
+const CommandRegistration kRegistration(90, add_cluster_command);
+
+}  // namespace
+}  // namespace throng

@@ -1,0 +1,63 @@
+#include <spdlog/spdlog.h>
+
+#include "cli/command.h"
+#include "cli/daemon/daemon_options.h"
+#include "runtime/coordinator_api.h"
+#include "runtime/etcd_client.h"
+#include "runtime/http_server.h"
+#include "runtime/process_environment.h"
+
+namespace throng {
+namespace {
+
+struct CoordinatorArguments {
+  DaemonOptions daemon;
+  MemberOptions member{.listen_address = "127.0.0.1:7400"};
+  std::vector<std::string> etcd_urls;
+  std::string http_address = "127.0.0.1:7401";
+  std::string shared_http_address;
+};
+
+void run_coordinator(const CoordinatorArguments& arguments) {
+  const std::optional<Credentials> credentials = start_daemon(arguments.daemon);
+  const Endpoint http_endpoint = parse_endpoint(arguments.http_address);
+  if (http_endpoint.port == 0)
+    throw InputError("--http {} needs a port other than 0", arguments.http_address);
+  ProcessEnvironment environment(parse_endpoint(arguments.member.listen_address), credentials, 1);
+  const CoordinatorConfig config{
+      .address = get_advertised_address(arguments.member, environment.get_port()),
+      .client_url = (credentials ? "https://" : "http://") +
+                    get_advertised_address(arguments.member, http_endpoint.port),
+      .world_directory = resolve_world_directory(arguments.daemon, arguments.member)};
+  EtcdClient etcd_client(arguments.etcd_urls, credentials);
+  EtcdMetadataStore metadata_store(environment.get_loop(), etcd_client);
+  const std::unique_ptr<Coordinator> coordinator = make_coordinator(config, environment, metadata_store);
+  HttpServer server(credentials);
+  add_coordinator_routes(server.get_routes(), environment.get_loop(), *coordinator, config.world_directory);
+  server.start_listener(http_endpoint);
+  if (!arguments.shared_http_address.empty())
+    server.start_listener(parse_endpoint(arguments.shared_http_address), true);
+  spdlog::info("coordinator listens at {} for nodes and at {} for clients", config.address,
+               config.client_url);
+  environment.run_machine(*coordinator);
+}
+
+void add_coordinator_command(CLI::App& app) {
+  const auto arguments = std::make_shared<CoordinatorArguments>();
+  CLI::App& command =
+      *app.add_subcommand("coordinator", "Run a coordinator, which leads the cluster or stands by");
+  command.add_option("--etcd", arguments->etcd_urls, "The client URL of each etcd member, comma-separated")
+      ->required()
+      ->delimiter(',');
+  add_daemon_options(command, arguments->daemon);
+  add_member_options(command, arguments->member);
+  command.add_option("--http", arguments->http_address, "HOST:PORT for clients")->capture_default_str();
+  command.add_option("--shared-http", arguments->shared_http_address,
+                     "Another HOST:PORT for clients, which the coordinators of one machine share");
+  command.callback([arguments] { run_coordinator(*arguments); });
+}
+
+const CommandRegistration kRegistration(1, add_coordinator_command);
+
+}  // namespace
+}  // namespace throng

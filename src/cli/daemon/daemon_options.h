@@ -1,0 +1,42 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "runtime/credentials.h"
+
+namespace throng {
+
+/// The options that `node`, `coordinator` and `etcd` share.
+struct DaemonOptions {
+  std::string data_directory;
+  std::string credentials_directory;
+  std::string lock_path;
+  pid_t parent_pid = 0;
+};
+
+/// The options of the daemons that exchange cluster messages.
+struct MemberOptions {
+  std::string listen_address;
+  std::string advertised_host;
+  std::string world_directory;
+};
+
+void add_daemon_options(CLI::App& command, DaemonOptions& options);
+
+/// The value of `options.listen_address` is the default of --listen.
+void add_member_options(CLI::App& command, MemberOptions& options);
+
+/// Sets up the process and takes its lock for its whole life. Returns the credentials.
+std::optional<Credentials> start_daemon(const DaemonOptions& options);
+
+/// HOST:PORT under which other processes reach `port` of this one.
+std::string get_advertised_address(const MemberOptions& options, uint16_t port);
+
+std::filesystem::path resolve_world_directory(const DaemonOptions& daemon, const MemberOptions& member);
+
+}  // namespace throng

@@ -1,0 +1,37 @@
+#include "cli/command.h"
+#include "cli/daemon/daemon_options.h"
+#include "runtime/etcd_member.h"
+
+namespace throng {
+namespace {
+
+struct EtcdArguments {
+  DaemonOptions daemon;
+  EtcdMemberConfig config{.listen_host = "0.0.0.0"};
+};
+
+void add_etcd_command(CLI::App& app) {
+  const auto arguments = std::make_shared<EtcdArguments>();
+  EtcdMemberConfig& config = arguments->config;
+  CLI::App& command =
+      *app.add_subcommand("etcd", "Run an etcd member, safely also after its disk was lost or restored");
+  command
+      .add_option("--members", config.member_urls,
+                  "https://HOST:PORT of each member, comma-separated; members also use PORT + 1")
+      ->required()
+      ->delimiter(',');
+  command.add_option("--index", config.index, "This member's index in --members, from 0")->required();
+  command.add_flag("--bootstrap", config.is_bootstrap, "Form a new cluster; only for the first start");
+  command.add_option("--listen", config.listen_host, "The IP address to bind")->capture_default_str();
+  add_daemon_options(command, arguments->daemon);
+  command.callback([arguments] {
+    arguments->config.credentials = start_daemon(arguments->daemon);
+    arguments->config.data_directory = arguments->daemon.data_directory;
+    execute_etcd_member(arguments->config);
+  });
+}
+
+const CommandRegistration kRegistration(2, add_etcd_command);
+
+}  // namespace
+}  // namespace throng

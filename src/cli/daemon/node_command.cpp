@@ -1,0 +1,74 @@
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "cli/command.h"
+#include "cli/daemon/daemon_options.h"
+#include "protocol/node.h"
+#include "runtime/process_environment.h"
+
+namespace throng {
+namespace {
+
+constexpr size_t kMaxThreadCount = 1024;
+
+struct NodeArguments {
+  DaemonOptions daemon;
+  MemberOptions member{.listen_address = "127.0.0.1:0"};
+  NodeConfig config;
+  std::vector<std::string> retired_directories;
+  size_t thread_count = get_core_count();
+};
+
+/// The machine ID tells apart machines with one name.
+std::string get_default_host() {
+  constexpr size_t kMachineIdDigits = 8;
+  std::string machine_id;
+  std::ifstream("/etc/machine-id") >> machine_id;
+  const std::string name = get_default_advertised_host("0.0.0.0");
+  return machine_id.empty() ? name : name + "-" + machine_id.substr(0, kMachineIdDigits);
+}
+
+void run_node(const NodeArguments& arguments) {
+  NodeConfig config = arguments.config;
+  for (const Address& address : config.coordinators) parse_endpoint(address);
+  const std::optional<Credentials> credentials = start_daemon(arguments.daemon);
+  ProcessEnvironment environment(parse_endpoint(arguments.member.listen_address), credentials,
+                                 arguments.thread_count);
+  if (config.host.empty()) config.host = get_default_host();
+  config.address = get_advertised_address(arguments.member, environment.get_port());
+  config.data_directory = arguments.daemon.data_directory;
+  config.retired_directories.assign(arguments.retired_directories.begin(),
+                                    arguments.retired_directories.end());
+  config.world_directory = resolve_world_directory(arguments.daemon, arguments.member);
+  spdlog::info("node {} of host {} listens at {}", config.id, config.host, config.address);
+  environment.run_machine(*make_node(std::move(config), environment));
+}
+
+void add_node_command(CLI::App& app) {
+  const auto arguments = std::make_shared<NodeArguments>();
+  CLI::App& command = *app.add_subcommand("node", "Run a node, which steps regions and stores ticks");
+  command.add_option("--id", arguments->config.id, "A number that no other node of the cluster has")
+      ->required()
+      ->check(CLI::Range(NodeId{0}, kNoIndex - 1));
+  command
+      .add_option("--coordinators", arguments->config.coordinators,
+                  "HOST:PORT of each coordinator, comma-separated")
+      ->required()
+      ->delimiter(',');
+  add_daemon_options(command, arguments->daemon);
+  add_member_options(command, arguments->member);
+  command.add_option(
+      "--host", arguments->config.host,
+      "The failure domain; the two copies of a tick are in different ones (default: this machine)");
+  command.add_option("--threads", arguments->thread_count, "Compute threads (default: one per core)")
+      ->check(CLI::Range(size_t{1}, kMaxThreadCount));
+  command.add_option("--retired-dir", arguments->retired_directories,
+                     "The data directory of a node that no longer runs, to serve read-only; repeatable");
+  command.callback([arguments] { run_node(*arguments); });
+}
+
+const CommandRegistration kRegistration(0, add_node_command);
+
+}  // namespace
+}  // namespace throng

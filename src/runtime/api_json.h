@@ -1,0 +1,50 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "protocol/coordinator.h"
+#include "query/run_reader.h"
+
+// The JSON forms of the HTTP API (docs/http-api.md), as conversions for nlohmann::json.
+
+namespace throng {
+
+/// Inverse of format_run_id. Throws InputError.
+RunId parse_run_id(const std::string& text);
+
+NLOHMANN_JSON_SERIALIZE_ENUM(RunState, {{RunState::kQueued, "queued"},
+                                        {RunState::kRunning, "running"},
+                                        {RunState::kFinished, "finished"},
+                                        {RunState::kCancelled, "cancelled"},
+                                        {RunState::kFailed, "failed"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(NodeState, {{NodeState::kLive, "live"},
+                                         {NodeState::kUnreachable, "unreachable"},
+                                         {NodeState::kQuarantined, "quarantined"},
+                                         {NodeState::kDiskFull, "disk_full"},
+                                         {NodeState::kDraining, "draining"},
+                                         {NodeState::kDrained, "drained"}})
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitMark, tick, unix_time_us)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunCounters, cpu_seconds, recovery_count, split_count, merge_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunProgress, committed_tick_count, is_finished, commits, counters,
+                                   max_region_depth)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunOptions, ticks_per_second, split_threshold,
+                                                merge_threshold, initial_node_count, changes_epoch_every_tick)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, id, host, address, state, available_disk_bytes, region_count,
+                                   computed_tick_count, durable_tick_count)
+
+void to_json(nlohmann::json& output, const RunStatus& status);
+void from_json(const nlohmann::json& input, RunStatus& status);
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, is_leader, leader_url, nodes, runs,
+                                   under_replicated_record_count, is_audit_pending)
+
+/// Without RunRequest::world.
+void to_json(nlohmann::json& output, const RunRequest& request);
+void from_json(const nlohmann::json& input, RunRequest& request);
+
+void to_json(nlohmann::json& output, const Catalog& catalog);
+void to_json(nlohmann::json& output, const TickSummary& summary);
+void to_json(nlohmann::json& output, const Layout& layout);
+
+}  // namespace throng

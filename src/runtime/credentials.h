@@ -1,0 +1,33 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace throng {
+
+/// The PEM files in the `member` or `client` directory that create_credentials writes.
+struct Credentials {
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+  /// Verifies the members of the cluster: nodes, coordinators and etcd.
+  std::filesystem::path member_authority;
+  /// Verifies HTTP clients; only members have it.
+  std::filesystem::path client_authority;
+};
+
+/// Empty for an empty `directory`. Throws InputError when a file is missing.
+std::optional<Credentials> find_credentials(const std::filesystem::path& directory);
+
+/// Writes `directory`/member and `directory`/client. `names` are the host names and IP addresses of the
+/// coordinators and etcd members. Throws InputError unless `directory` is absent or empty.
+void create_credentials(const std::filesystem::path& directory, const std::vector<std::string>& names);
+
+/// Makes `context` present `credentials` and require a peer certificate that `authority` verifies.
+void configure_tls_context(SSL_CTX* context, const Credentials& credentials,
+                           const std::filesystem::path& authority);
+
+}  // namespace throng

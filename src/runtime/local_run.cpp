@@ -1,0 +1,206 @@
+#include "runtime/local_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <thread>
+
+#include "model/model.h"
+#include "runtime/api_json.h"
+#include "runtime/cluster_client.h"
+#include "runtime/supervisor.h"
+#include "storage/run_directory.h"
+
+namespace throng {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+/// With fewer agents, another node or thread costs more in messages and wake-ups than it gains.
+constexpr uint64_t kMinAgentsPerNode = 100'000;
+constexpr uint64_t kMinAgentsPerThread = 2'000;
+constexpr uint64_t kMinThreadsPerNode = 2;
+/// Of one copy; deltas in queues and the periodic snapshots.
+constexpr double kStoredBytesPerAgentStep = 1.5;
+/// etcd preallocates two log files of 64 MB.
+constexpr uint64_t kMetadataBytes = 160'000'000;
+constexpr auto kLockTimeout = std::chrono::milliseconds(300);
+constexpr auto kMinPollInterval = std::chrono::milliseconds(10);
+constexpr auto kMaxPollInterval = std::chrono::milliseconds(100);
+constexpr auto kSubmitTimeout = std::chrono::seconds(120);
+constexpr std::array kStopSignals = {SIGINT, SIGTERM, SIGHUP};
+
+std::atomic<int> received_signal = 0;
+
+/// Records the stop signals while it exists, and then raises the one that it received.
+class DeferredSignals {
+ public:
+  DeferredSignals() {
+    for (size_t index = 0; index < kStopSignals.size(); ++index) {
+      previous_handlers_[index] =
+          std::signal(kStopSignals[index], [](int signal) { received_signal = signal; });
+      // Under nohup, SIGHUP stays ignored.
+      if (kStopSignals[index] == SIGHUP && previous_handlers_[index] == SIG_IGN) std::signal(SIGHUP, SIG_IGN);
+    }
+  }
+
+  ~DeferredSignals() {
+    for (size_t index = 0; index < kStopSignals.size(); ++index)
+      std::signal(kStopSignals[index], previous_handlers_[index]);
+    if (received_signal == 0) return;
+    std::signal(received_signal, SIG_DFL);
+    std::raise(received_signal);
+  }
+
+ private:
+  std::array<void (*)(int), kStopSignals.size()> previous_handlers_{};
+};
+
+/// Removes what only a running cluster needs. Committed ticks are found on the nodes' disks, so each start
+/// has a new etcd.
+class TransientFiles {
+ public:
+  explicit TransientFiles(fs::path directory) : directory_(std::move(directory)) { remove_files(); }
+  ~TransientFiles() { remove_files(); }
+
+ private:
+  void remove_files() const {
+    std::error_code ignored;
+    for (const fs::path& path : {directory_ / "etcd", directory_ / "coordinators", directory_ / "locks",
+                                 get_world_directory(directory_), get_socket_directory(directory_)}) {
+      fs::remove_all(path, ignored);
+    }
+  }
+
+  fs::path directory_;
+};
+
+uint64_t count_agents(const World& world) {
+  uint64_t agent_count = 0;
+  for (const Catalog::Cohort& cohort : parse_catalog(world.get_catalog_bytes()).cohorts)
+    agent_count += cohort.count;
+  return agent_count;
+}
+
+/// Replaces the zeros in `options`, and saves the result for the next start.
+LocalRunOptions resolve_options(const fs::path& directory, LocalRunOptions options) {
+  FileSystem& file_system = get_system_file_system();
+  const fs::path path = directory / "options.json";
+  const json saved = fs::exists(path) ? json::parse(file_system.read_file(path)) : json::object();
+  if (options.run.split_threshold == 0 && options.run.merge_threshold == 0) {
+    options.run.split_threshold = saved.value("split_threshold", 0U);
+    options.run.merge_threshold = saved.value("merge_threshold", 0U);
+  }
+  const uint64_t agent_count = count_agents(*open_world(get_world_path(directory)));
+  const uint64_t core_count = get_core_count();
+  if (options.node_count == 0) {
+    if (options.host_count == 0) options.host_count = saved.value("host_count", 0U);
+    const uint64_t useful_count = std::min(agent_count / kMinAgentsPerNode, core_count / kMinThreadsPerNode);
+    options.node_count = std::max<uint64_t>({2, options.host_count, saved.value("node_count", useful_count)});
+  }
+  if (options.host_count == 0) options.host_count = options.node_count;
+  if (options.thread_count == 0) {
+    const uint64_t useful_count =
+        std::min(agent_count / kMinAgentsPerThread, core_count + options.node_count / 2);
+    options.thread_count = std::max<uint64_t>(1, useful_count / options.node_count);
+  }
+  check_host_count({options.node_count, options.host_count});
+  const json resolved = {{"node_count", options.node_count},
+                         {"host_count", options.host_count},
+                         {"split_threshold", options.run.split_threshold},
+                         {"merge_threshold", options.run.merge_threshold}};
+  file_system.replace_file(path, view_as_bytes(resolved.dump(2) + "\n"));
+  options.run.initial_node_count = options.node_count;
+  return options;
+}
+
+RunRequest make_run_request(const RunManifest& manifest, const RunOptions& options) {
+  RunRequest request{.run = manifest.run, .definition = manifest.definition, .options = options};
+  for (const Ancestor& ancestor : manifest.ancestors) {
+    if (!request.fork) request.fork = ForkOrigin{.tick = ancestor.last_shared_tick};
+    request.fork->ancestors.push_back(ancestor.run);
+  }
+  return request;
+}
+
+/// Returns when the run is finished or a stop signal has arrived.
+void supervise_run(Supervisor& supervisor, ClusterClient& client, const RunRequest& request,
+                   const std::function<void(const RunStatus&)>& report_status) {
+  const Clock::time_point start_time = Clock::now();
+  bool is_submitted = false;
+  while (received_signal == 0) {
+    supervisor.restart_ended_processes();
+    try {
+      if (!is_submitted) client.submit_run(request, {});
+      is_submitted = true;
+      const RunStatus status = client.get_run_status(request.run);
+      report_status(status);
+      if (has_run_finished(status)) return;
+    } catch (const UnavailableError& error) {
+      if (!is_submitted && Clock::now() - start_time > kSubmitTimeout)
+        throw Error("the cluster did not start: {}", error.what());
+    }
+    std::this_thread::sleep_for(
+        std::clamp<Clock::duration>((Clock::now() - start_time) / 100, kMinPollInterval, kMaxPollInterval));
+  }
+}
+
+}  // namespace
+
+void check_disk_space(const fs::path& directory, const World& world, const RunDefinition& definition) {
+  fs::path existing = fs::absolute(directory);
+  while (!fs::exists(existing)) existing = existing.parent_path();
+  const double available_bytes = fs::space(existing).available;
+  const double agent_count = count_agents(world);
+  const double initial_bytes =
+      kMetadataBytes + world.get_file().get_bytes().size() + 2 * agent_count * sizeof(Entity);
+  if (initial_bytes > available_bytes) {
+    throw InputError("{} has {:.0f} MB free, and the first ticks of this run need about {:.0f} MB",
+                     existing.string(), available_bytes / 1e6, initial_bytes / 1e6);
+  }
+  const double bytes_per_tick = 2 * agent_count * kStoredBytesPerAgentStep;
+  if (initial_bytes + bytes_per_tick * definition.last_tick > available_bytes) {
+    spdlog::warn(
+        "{} has {:.1f} GB free, enough for about {:.0f} of up to {} ticks with all agents present; "
+        "on a full disk the run halts until there is space",
+        existing.string(), available_bytes / 1e9, (available_bytes - initial_bytes) / bytes_per_tick,
+        definition.last_tick);
+  }
+}
+
+void run_local_cluster(const fs::path& run_directory, const LocalRunOptions& requested_options,
+                       const std::function<void(const RunStatus&)>& report_status) {
+  const RunManifest manifest = read_run_manifest(run_directory);
+  const fs::path directory = fs::canonical(run_directory);
+  const FileDescriptor lock = acquire_lock_file(directory / "run.lock", kLockTimeout);
+  if (const RunProgress progress = open_run_directory(directory)->get_progress(); progress.is_finished) {
+    spdlog::info("the run is already finished, at tick {}", progress.committed_tick_count - 1);
+    const TransientFiles stale_files(directory);
+    return;
+  }
+  if (manifest.definition.model_version != kModelVersion) {
+    throw InputError("{} has model version {}, and this program can only continue version {}",
+                     directory.string(), manifest.definition.model_version, kModelVersion);
+  }
+  const LocalRunOptions options = resolve_options(directory, requested_options);
+  LocalClusterConfig config{options.node_count, options.host_count, options.thread_count, 1};
+  const std::vector<BoundSocket> reserved_ports = reserve_cluster_ports(config);
+
+  const DeferredSignals signals;
+  const TransientFiles transient_files(directory);
+  fs::create_directories(get_world_directory(directory));
+  fs::create_symlink(get_world_path(".."),
+                     get_cached_world_path(get_world_directory(directory), manifest.definition.world_hash));
+  Supervisor supervisor(list_local_processes(directory, config));
+  ClusterClient client(get_cluster_url(config), Clock::duration::zero());
+  spdlog::info(
+      "{} node processes with {} compute threads each, labelled as {} hosts but all on this machine; live at "
+      "{}",
+      config.node_count, config.thread_count, config.host_count, client.get_run_url(manifest.run));
+  supervise_run(supervisor, client, make_run_request(manifest, options.run), report_status);
+  if (received_signal != 0)
+    spdlog::info("interrupted; continue with: throng run --resume {}", run_directory.string());
+}
+
+}  // namespace throng

@@ -1,0 +1,121 @@
+#include "runtime/process.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <csignal>
+#include <thread>
+
+namespace throng {
+namespace {
+
+constexpr auto kPollInterval = std::chrono::milliseconds(10);
+constexpr int kReadNiceIncrement = 10;
+constexpr mode_t kFileMode = 0666;
+
+/// The argv array of `command`, which must outlive it.
+std::vector<char*> make_argument_pointers(const CommandLine& command) {
+  std::vector<char*> pointers;
+  for (const std::string& argument : command) pointers.push_back(const_cast<char*>(argument.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+}  // namespace
+
+bool wait_until(const std::function<bool()>& condition, Clock::duration timeout) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  while (!condition()) {
+    if (Clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return true;
+}
+
+std::filesystem::path get_sibling_executable(const std::string& name) {
+  return std::filesystem::read_symlink("/proc/self/exe").parent_path() / name;
+}
+
+void create_private_directory(const std::filesystem::path& directory) {
+  struct stat status{};
+  if ((::mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) ||
+      ::lstat(directory.c_str(), &status) != 0) {
+    throw_system_error("cannot create " + directory.string());
+  }
+  if (!S_ISDIR(status.st_mode) || status.st_uid != ::geteuid() ||
+      (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    throw Error("{} must be a directory of user {} with mode 700", directory.string(), ::geteuid());
+  }
+}
+
+FileDescriptor acquire_lock_file(const std::filesystem::path& path, Clock::duration timeout) {
+  std::filesystem::create_directories(std::filesystem::absolute(path).parent_path());
+  FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT, kFileMode), "cannot open " + path.string());
+  const auto try_lock = [&] {
+    struct flock lock{.l_type = F_WRLCK};
+    if (::fcntl(file.get(), F_SETLK, &lock) == 0) return true;
+    if (errno != EACCES && errno != EAGAIN) throw_system_error("cannot lock " + path.string());
+    return false;
+  };
+  if (!wait_until(try_lock, timeout)) {
+    throw InputError("{} is locked by process {}, which is still running", path.string(),
+                     find_lock_holder(path).value_or(0));
+  }
+  return file;
+}
+
+std::optional<pid_t> find_lock_holder(const std::filesystem::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0 && errno == ENOENT) return std::nullopt;
+  const FileDescriptor file(descriptor, "cannot open " + path.string());
+  struct flock lock{.l_type = F_WRLCK};
+  if (::fcntl(file.get(), F_GETLK, &lock) != 0)
+    throw_system_error("cannot query the lock on " + path.string());
+  if (lock.l_type == F_UNLCK) return std::nullopt;
+  if (lock.l_pid <= 0)
+    throw Error("{} is locked by a process of another machine or container", path.string());
+  return lock.l_pid;
+}
+
+void replace_process(const std::string& executable, const CommandLine& command) {
+  ::execvp(executable.c_str(), make_argument_pointers(command).data());
+  throw_system_error("cannot execute " + executable);
+}
+
+pid_t spawn_process(const std::filesystem::path& executable, const CommandLine& command,
+                    const std::filesystem::path& log_path, bool is_detached) {
+  std::filesystem::create_directories(log_path.parent_path());
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND,
+                                   kFileMode);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, is_detached ? POSIX_SPAWN_SETSID : POSIX_SPAWN_SETPGROUP);
+  pid_t pid = 0;
+  const int error = ::posix_spawn(&pid, executable.c_str(), &actions, &attributes,
+                                  make_argument_pointers(command).data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0)
+    throw std::system_error(error, std::generic_category(), "cannot start " + executable.string());
+  return pid;
+}
+
+void bind_lifetime_to_parent(pid_t parent) {
+  if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0) throw_system_error("prctl(PR_SET_PDEATHSIG) failed");
+  if (::getppid() != parent) throw Error("the parent process {} has ended", parent);
+}
+
+void lower_thread_priority() {
+  const auto thread = static_cast<id_t>(::gettid());
+  ::setpriority(PRIO_PROCESS, thread, ::getpriority(PRIO_PROCESS, thread) + kReadNiceIncrement);
+}
+
+}  // namespace throng

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/file_descriptor.h"
+
+namespace throng {
+
+using Clock = std::chrono::steady_clock;
+using CommandLine = std::vector<std::string>;
+
+/// Polls `condition` until it holds, and returns false if `timeout` passes first.
+bool wait_until(const std::function<bool()>& condition, Clock::duration timeout);
+
+/// The file `name` in the directory of the running executable.
+std::filesystem::path get_sibling_executable(const std::string& name);
+
+/// Creates `directory` for this user alone, or checks that it is such a directory.
+void create_private_directory(const std::filesystem::path& directory);
+
+/// Locks `path` until the descriptor is closed or the process ends; exec keeps the lock. Throws InputError
+/// when another process still holds it after `timeout`. The process must not open `path` again.
+FileDescriptor acquire_lock_file(const std::filesystem::path& path, Clock::duration timeout);
+
+/// The other process that holds the lock of acquire_lock_file.
+std::optional<pid_t> find_lock_holder(const std::filesystem::path& path);
+
+/// Replaces this process with `executable`, which is looked up in PATH unless it has a slash.
+[[noreturn]] void replace_process(const std::string& executable, const CommandLine& command);
+
+/// Starts `executable` in a process group of its own, or in a session of its own if `is_detached`. Its output
+/// is appended to `log_path`, and it inherits no other descriptor.
+pid_t spawn_process(const std::filesystem::path& executable, const CommandLine& command,
+                    const std::filesystem::path& log_path, bool is_detached);
+
+/// Has the kernel kill this process when `parent`, which started it, ends.
+void bind_lifetime_to_parent(pid_t parent);
+
+/// Raises the calling thread's nice value, so that reads yield the processor to steps and commits.
+void lower_thread_priority();
+
+}  // namespace throng

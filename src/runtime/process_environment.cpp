@@ -1,0 +1,86 @@
+#include "runtime/process_environment.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <ctime>
+
+#include "runtime/process.h"
+#include "storage/run_directory.h"
+
+namespace throng {
+
+using std::chrono::duration_cast;
+
+ProcessEnvironment::ProcessEnvironment(const Endpoint& listen_endpoint,
+                                       const std::optional<Credentials>& credentials,
+                                       size_t compute_thread_count)
+    : transport_(loop_, listen_endpoint, credentials),
+      random_(generate_run_id()),
+      compute_pool_(compute_thread_count) {}
+
+void ProcessEnvironment::run_machine(Machine& machine) {
+  try {
+    transport_.start_delivery(machine);
+    loop_.run();
+  } catch (const std::exception& error) {
+    spdlog::critical("{}", error.what());
+  }
+  // Unwinding would destroy the machine under its running tasks.
+  std::_Exit(EXIT_FAILURE);
+}
+
+Time ProcessEnvironment::get_time() {
+  return duration_cast<Time>(Clock::now().time_since_epoch());
+}
+
+int64_t ProcessEnvironment::get_unix_time_us() {
+  return duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+double ProcessEnvironment::get_process_cpu_seconds() {
+  return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+}
+
+void ProcessEnvironment::start_timer(Duration delay, std::function<void()> callback) {
+  auto timer = std::make_shared<asio::steady_timer>(loop_, delay);
+  timer->async_wait([timer, callback = std::move(callback)](std::error_code) { callback(); });
+}
+
+void ProcessEnvironment::send_message(const Address& address, Channel channel, Message message) {
+  transport_.send_message(address, channel, std::move(message));
+}
+
+void ProcessEnvironment::open_stream(const Address& address, Channel channel) {
+  transport_.open_stream(address, channel);
+}
+
+void ProcessEnvironment::close_streams(const Address& address) {
+  transport_.close_streams(address);
+}
+
+void ProcessEnvironment::post_task(Executor executor, std::function<void()> task,
+                                   std::function<void(Duration)> completion) {
+  const auto index = static_cast<size_t>(executor);
+  std::optional<asio::thread_pool>& thread = executors_.at(index);
+  if (!thread) {
+    asio::post(thread.emplace(1), [executor, index] {
+      constexpr std::array kThreadNames = {"compute", "disk", "read"};
+      ::pthread_setname_np(::pthread_self(), kThreadNames.at(index));
+      if (executor == Executor::kRead) lower_thread_priority();
+    });
+  }
+  asio::post(*thread, [this, task = std::move(task), completion = std::move(completion)]() mutable {
+    const Time start_time = get_time();
+    task();
+    const Duration elapsed = get_time() - start_time;
+    // The task moves along so that its captures, like the completion's, are destroyed on the event loop.
+    asio::post(loop_, [task = std::move(task), completion = std::move(completion), elapsed] {
+      if (completion) completion(elapsed);
+    });
+  });
+}
+
+}  // namespace throng

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <asio/io_context.hpp>
+#include <asio/thread_pool.hpp>
+#include <random>
+
+#include "protocol/environment.h"
+#include "runtime/transport.h"
+
+namespace throng {
+
+/// The clock, sockets, threads and disk of a node or coordinator process.
+class ProcessEnvironment final : public Environment {
+ public:
+  ProcessEnvironment(const Endpoint& listen_endpoint, const std::optional<Credentials>& credentials,
+                     size_t compute_thread_count);
+
+  uint16_t get_port() const { return transport_.get_port(); }
+  asio::io_context& get_loop() { return loop_; }
+
+  /// Runs the event loop of `machine`. If the machine throws, logs the error and ends the process.
+  [[noreturn]] void run_machine(Machine& machine);
+
+  Time get_time() override;
+  int64_t get_unix_time_us() override;
+  uint64_t generate_random() override { return random_(); }
+  double get_process_cpu_seconds() override;
+  void start_timer(Duration delay, std::function<void()> callback) override;
+  void send_message(const Address& address, Channel channel, Message message) override;
+  void open_stream(const Address& address, Channel channel) override;
+  void close_streams(const Address& address) override;
+  void post_task(Executor executor, std::function<void()> task,
+                 std::function<void(Duration)> completion) override;
+  ThreadPool& get_compute_pool() override { return compute_pool_; }
+  FileSystem& get_file_system() override { return get_system_file_system(); }
+
+ private:
+  asio::io_context loop_{1};
+  Transport transport_;
+  std::mt19937_64 random_;
+  ThreadPool compute_pool_;
+  /// By Executor; each thread starts with its first task.
+  std::array<std::optional<asio::thread_pool>, 3> executors_;
+};
+
+}  // namespace throng
