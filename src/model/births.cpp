@@ -22,21 +22,17 @@ bool is_space_taken(const StepCall& call, uint32_t surface, const Box2& box, con
   const BlockContext& context = call.buffers.context;
   const NeighborGrid& grid = context.grid;
   const int32_t range_mm = box.max.x - newborn.position.x;
-  bool is_taken = false;
-  grid.visit_slot_ranges(surface, box, [&](uint32_t begin, uint32_t end) {
-    for (uint32_t slot = begin; slot < end && !is_taken; ++slot) {
-      const int32_t x = grid.get_x()[slot] - newborn.position.x;
-      const int32_t y = grid.get_y()[slot] - newborn.position.y;
-      if (x * x + y * y >= range_mm * range_mm) continue;
-      const Entity& other = grid.get_entity(slot);
-      const int32_t other_radius_mm = grid.get_traits()[slot].radius_mm;
-      const float clearance = static_cast<float>(radius_mm + other_radius_mm) +
-                              compute_step_bound(context.terrain->get_mesh(), surface, other);
-      is_taken = static_cast<float>(x * x + y * y) < clearance * clearance &&
-                 context.terrain->can_bodies_touch(newborn, radius_mm, other, other_radius_mm);
-    }
+  return grid.find_slot(surface, box, [&](uint32_t slot) {
+    const int32_t x = grid.get_x()[slot] - newborn.position.x;
+    const int32_t y = grid.get_y()[slot] - newborn.position.y;
+    if (x * x + y * y >= range_mm * range_mm) return false;
+    const Entity& other = grid.get_entity(slot);
+    const int32_t other_radius_mm = grid.get_traits()[slot].radius_mm;
+    const float clearance = static_cast<float>(radius_mm + other_radius_mm) +
+                            compute_step_bound(context.terrain->get_mesh(), surface, other);
+    return static_cast<float>(x * x + y * y) < clearance * clearance &&
+           context.terrain->can_bodies_touch(newborn, radius_mm, other, other_radius_mm);
   });
-  return is_taken;
 }
 
 bool has_free_space(const StepCall& call, const Entity& newborn) {
@@ -77,7 +73,8 @@ void initialize_pedestrian(const RunRules& rules, Tick tick, Entity& pedestrian)
 
 void step_spawn_points(const StepCall& call) {
   const Population& population = call.rules.world->get_population();
-  for (const uint32_t index : call.buffers.context.grid.get_spawn_point_indices()) {
+  for (const uint32_t index : call.buffers.context.grid.get_other_indices()) {
+    if (call.owned[index].get_kind() != EntityKind::kPedestrianSpawnPoint) continue;
     Entity& entity = call.output.next[index] = call.owned[index];
     const SpawnPoint& point = population.get_spawn_point(entity.id);
     const Cohort& cohort = population.cohorts[point.cohort];

@@ -34,7 +34,7 @@ struct Block {
   Point2 center;
   /// Whether two points of the surface can be in range horizontally but not vertically.
   bool is_steep = false;
-  float crowd_slowdown = 0;
+  bool is_escalator = false;
 
   /// Lanes from `agent_count` on are idle: they hold stale values, and their results are ignored.
   std::array<Entity, kMaxLaneCount> agents;
@@ -43,6 +43,7 @@ struct Block {
   /// In millimetres from `center`.
   LaneArray<int32_t> x;
   LaneArray<int32_t> y;
+  LaneArray<int32_t> cells;
   LaneArray<int16_t> radius_mm;
   LaneArray<int16_t> rank;
   /// The unit walking direction; zero for a pedestrian that stands.
@@ -65,6 +66,8 @@ struct Block {
   /// Results of BlockKernel::select_steps.
   LaneArray<int16_t> step_x;
   LaneArray<int16_t> step_y;
+  /// Some of the lanes whose step ends in its own cell.
+  LaneSet staying_lanes = 0;
 };
 
 /// Per lane, a half-plane that the step must stay in: (step * kStepScale) . normal / 2^15 <= limit.
@@ -79,8 +82,9 @@ struct Candidates {
   size_t count = 0;
   /// Whether any element of `hidden_lanes` may be non-zero; its content is unspecified otherwise.
   bool has_hidden_lanes = false;
-  /// The scaled offset from the block's centre: x in the low and y in the high 16 bits.
-  std::vector<int32_t> positions;
+  /// The scaled offset from the block's centre.
+  std::vector<DoubledInt16> x;
+  std::vector<DoubledInt16> y;
   std::vector<int32_t> slots;
   /// The lanes that do not see the candidate.
   std::vector<LaneSet> hidden_lanes;
@@ -96,6 +100,8 @@ struct BlockContext {
   const Terrain* terrain = nullptr;
   NeighborGrid grid;
   Surroundings surroundings;
+  /// The rows of the block's surface that are in range of the block's row.
+  std::span<const NeighborGrid::Row> adjacent_rows;
   /// Bodies further apart neither repel each other nor can touch within one step.
   int32_t near_range_mm = 0;
   bool is_stall_due = false;

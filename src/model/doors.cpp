@@ -29,25 +29,20 @@ bool is_approaching(const Entity& pedestrian, const Edge& portal, Tick tick) {
 uint32_t find_permit_winner(const BlockContext& context, Tick tick, const Edge& portal, const Point2& point) {
   const Mesh& mesh = context.terrain->get_mesh();
   const int32_t elevation_mm = mesh.surfaces[mesh.doors[portal.door].level].from_elevation_mm;
-  std::tuple<int64_t, EntityId, uint32_t> winner = {int64_t{kPermitRangeMm} * kPermitRangeMm, 0, kNoIndex};
-  const auto visit_rivals = [&](uint32_t begin, uint32_t end) {
-    for (uint32_t slot = begin; slot < end; ++slot) {
-      const Entity& rival = context.grid.get_entity(slot);
-      if (std::abs(rival.position.z - elevation_mm) > kPermitRangeMm ||
-          !is_approaching(rival, portal, tick)) {
-        continue;
-      }
-      const int64_t x = rival.position.x - point.x;
-      const int64_t y = rival.position.y - point.y;
-      if (std::tuple(x * x + y * y, rival.id, slot) < winner &&
-          x * x + y * y < kPermitRangeMm * kPermitRangeMm) {
-        winner = {x * x + y * y, rival.id, slot};
-      }
+  std::tuple<int64_t, EntityId, uint32_t> winner = {INT64_MAX, 0, kNoIndex};
+  const auto visit_rival = [&](uint32_t slot) {
+    const Entity& rival = context.grid.get_entity(slot);
+    const int64_t x = rival.position.x - point.x;
+    const int64_t y = rival.position.y - point.y;
+    if (x * x + y * y < kPermitRangeMm * kPermitRangeMm &&
+        std::abs(rival.position.z - elevation_mm) <= kPermitRangeMm && is_approaching(rival, portal, tick)) {
+      winner = std::min(winner, {x * x + y * y, rival.id, slot});
     }
+    return false;
   };
   for (const uint32_t cell : {portal.neighbor_cell, mesh.edges[portal.twin_edge].neighbor_cell}) {
-    context.grid.visit_slot_ranges(mesh.cells[cell].surface, Box2{point, point}.get_grown(kPermitRangeMm),
-                                   visit_rivals);
+    context.grid.find_slot(mesh.cells[cell].surface, Box2{point, point}.get_grown(kPermitRangeMm),
+                           visit_rival);
   }
   return std::get<2>(winner);
 }

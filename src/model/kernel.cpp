@@ -104,15 +104,17 @@ HWY_INLINE F32 compute_headway_step(const Block& block, const LaneArray<int16_t>
 HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& sums, size_t lane,
                                           const PartVector& direction, const ObstacleContact& wall) {
   const F32 free_step = load_part(block.free_step_mm, lane);
-  const F32 slowdown = load_part(sums.crowding, lane) * set_f32(block.crowd_slowdown * 2 / kCrowdingUnit);
-  F32 forward = clamp_lanes(compute_headway_step(block, sums.headway, lane), hn::Zero(kF32),
-                            free_step / (set_f32(1) + slowdown));
+  const F32 crowding = load_part(sums.crowding, lane) * set_f32(block.is_escalator ? 0 : 2 / kCrowdingUnit);
+  const F32 jam = crowding * crowding * set_f32(1 / (kJamCrowding * kJamCrowding));
+  const F32 slowdown =
+      hn::Min(set_f32(1) + crowding * set_f32(kCrowdSlowdown) + jam * jam, set_f32(kMaxSlowdown));
+  F32 forward =
+      clamp_lanes(compute_headway_step(block, sums.headway, lane), hn::Zero(kF32), free_step / slowdown);
   const auto is_ranked = load_part(block.rank, lane) > hn::Zero(kF32);
   forward = hn::IfThenElse(is_ranked, hn::Max(forward, set_f32(kRankedStepMm)), forward);
   forward = hn::IfThenElse(make_mask(kF32, sums.retreating_lanes >> lane), set_f32(-kRankedStepMm), forward);
-  const F32 rightward =
-      clamp_lanes(load_part(sums.sidestep, lane) * set_f32(kSidestepGain / kSidestepUnitsPerMm),
-                  set_f32(-kMaxSidestepMm), set_f32(kMaxSidestepMm));
+  const F32 rightward = clamp_lanes(load_part(sums.sidestep, lane) * set_f32(kSidestepMm / kSidestepUnit),
+                                    set_f32(-kMaxSidestepMm), set_f32(kMaxSidestepMm));
   PartVector target = {direction.x * forward + direction.y * rightward,
                        direction.y * forward - direction.x * rightward};
 
@@ -185,6 +187,38 @@ HWY_INLINE Mask16 find_violations(std::span<const StepConstraint> constraints, I
   return max_excess > hn::Zero(kI16);
 }
 
+/// The lanes of one part, from bit 0, whose step ends inside `cell` by a margin that covers the rounding
+/// errors.
+HWY_INLINE LaneSet find_lanes_in_cell(const Mesh& mesh, uint32_t cell, const Block& block, size_t lane) {
+  const F32 x = hn::ConvertTo(kF32, hn::Load(kI32, block.x.data() + lane)) + load_part(block.step_x, lane);
+  const F32 y = hn::ConvertTo(kF32, hn::Load(kI32, block.y.data() + lane)) + load_part(block.step_y, lane);
+  F32 min_orientation = set_f32(1);
+  for (const Edge& edge : mesh.get_edges(cell)) {
+    const int32_t edge_x = edge.end.x - edge.start.x;
+    const int32_t edge_y = edge.end.y - edge.start.y;
+    const int64_t margin = (std::abs(edge_x) + std::abs(edge_y)) / 16;
+    const auto center = static_cast<float>(compute_orientation(edge.start, edge.end, block.center) - margin);
+    const F32 orientation =
+        set_f32(static_cast<float>(edge_x)) * y - set_f32(static_cast<float>(edge_y)) * x + set_f32(center);
+    min_orientation = hn::Min(min_orientation, orientation);
+  }
+  return get_lane_set(kF32, min_orientation > hn::Zero(kF32));
+}
+
+HWY_INLINE LaneSet find_staying_lanes(const Mesh& mesh, const Block& block) {
+  LaneSet staying_lanes = 0;
+  for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
+    const I32 cells = hn::Load(kI32, block.cells.data() + lane);
+    for (LaneSet pending = get_lane_set(kI32, hn::FirstN(kI32, block.agent_count - lane)); pending != 0;) {
+      const int32_t cell = block.cells[lane + std::countr_zero(pending)];
+      const LaneSet cell_lanes = get_lane_set(kI32, cells == hn::Set(kI32, cell));
+      staying_lanes |= (cell_lanes & find_lanes_in_cell(mesh, cell, block, lane)) << lane;
+      pending &= ~cell_lanes;
+    }
+  }
+  return staying_lanes;
+}
+
 void select_steps(BlockContext& context, Block& block) {
   const std::span<const StepConstraint> constraints =
       std::span(context.constraints).first(context.constraint_count);
@@ -207,6 +241,7 @@ void select_steps(BlockContext& context, Block& block) {
   }
   hn::Store(hn::IfThenZeroElse(is_pending, step_x), kI16, block.step_x.data());
   hn::Store(hn::IfThenZeroElse(is_pending, step_y), kI16, block.step_y.data());
+  block.staying_lanes = find_staying_lanes(context.terrain->get_mesh(), block);
 }
 
 }  // namespace

@@ -41,6 +41,14 @@ HWY_INLINE U16 set_u16(int value) {
   return hn::Set(kU16, static_cast<uint16_t>(value));
 }
 
+HWY_INLINE I16 set_doubled(DoubledInt16 value) {
+#if HWY_TARGET == HWY_SCALAR
+  return set_i16(value);
+#else
+  return hn::BitCast(kI16, hn::Set(kI32, value));
+#endif
+}
+
 HWY_INLINE F32 set_f32(float value) {
   return hn::Set(kF32, value);
 }

@@ -19,8 +19,11 @@ namespace throng::HWY_NAMESPACE {
 
 /// The value of PairSums::crowding for one neighbour straight ahead.
 constexpr float kCrowdingUnit = 2048;
-/// The values of PairSums::sidestep and of PairSums::repulsion_x and repulsion_y at unit gain.
-constexpr float kSidestepUnitsPerMm = 7.32F;
+/// The scaled lateral offset from which a neighbour is fully on one side.
+constexpr int kSideRange = 150 * kPositionScale;
+/// The value of PairSums::sidestep for a near neighbour that closes at 4 m/s.
+constexpr float kSidestepUnit = 0.25F * kSideRange;
+/// The length of PairSums::repulsion_x and repulsion_y for two bodies of the default radius in contact.
 constexpr float kRepulsionUnit = 300 * kPositionScale;
 
 struct PairSums {
@@ -67,11 +70,8 @@ struct Offset {
   I16 y;
 };
 
-HWY_INLINE Offset compute_offset(const LaneState& lanes, const int32_t& position) {
-  int16_t coordinates[2];
-  std::memcpy(coordinates, &position, sizeof(coordinates));
-  return {hn::SaturatedSub(hn::Set(kI16, coordinates[0]), lanes.x),
-          hn::SaturatedSub(hn::Set(kI16, coordinates[1]), lanes.y)};
+HWY_INLINE Offset compute_offset(const LaneState& lanes, DoubledInt16 x, DoubledInt16 y) {
+  return {hn::SaturatedSub(set_doubled(x), lanes.x), hn::SaturatedSub(set_doubled(y), lanes.y)};
 }
 
 /// The squared length in units of 4,096 mm^2, up to two units too low.
@@ -85,30 +85,28 @@ constexpr int get_coarse_square(int32_t length_mm) {
 
 /// The component of a neighbour's motion vector along each lane's direction.
 HWY_INLINE I16 compute_alignment(const LaneState& lanes, const NeighborTraits& traits) {
-  return multiply_q15(hn::Set(kI16, traits.motion_x), lanes.direction_x) +
-         multiply_q15(hn::Set(kI16, traits.motion_y), lanes.direction_y);
+  return multiply_q15(set_doubled(traits.motion_x), lanes.direction_x) +
+         multiply_q15(set_doubled(traits.motion_y), lanes.direction_y);
 }
 
 /// Above this alignment, a neighbour walks the same way.
 constexpr int kAlignedMotion = kIntentMm / 2 * kMotionScale;
 
-/// The rightward step that avoids one neighbour at `leftward`; 6,000 is 1 m/s. It passes a slower, standing
-/// or crossing neighbour on the nearer side, and an oncoming one preferably on the right.
-HWY_INLINE I16 compute_avoidance(I16 leftward, I16 alignment, I16 free_motion) {
-  const I16 opposition =
-      clamp_lanes(set_i16(kAlignedMotion) - alignment, hn::Zero(kI16), set_i16(3 * kAlignedMotion));
-  const I16 slowness = hn::Max(free_motion - alignment, hn::Zero(kI16));
-  const I16 side = clamp_lanes(leftward + hn::ShiftRight<1>(opposition), set_i16(-511), set_i16(511));
-  const I16 keep_right = subtract_to_zero(opposition, set_i16(kAlignedMotion));
-  return multiply_q15(opposition + hn::ShiftRight<4>(slowness), hn::ShiftLeft<6>(side)) + keep_right +
-         keep_right;
+/// The rightward step that avoids one neighbour of `weight` (of 2^15) at `leftward`. It grows with the square
+/// of the closing speed, and passes on the nearer side, but an oncoming neighbour preferably on the right.
+HWY_INLINE I16 compute_avoidance(I16 weight, I16 leftward, I16 alignment, I16 free_motion) {
+  const I16 closing = hn::Max(hn::SaturatedSub(free_motion, alignment), hn::Zero(kI16));
+  const I16 side = clamp_lanes(hn::SaturatedSub(leftward, hn::Min(alignment, hn::Zero(kI16))),
+                               set_i16(-kSideRange), set_i16(kSideRange));
+  return multiply_q15(multiply_q15(multiply_q15(closing, closing), weight), side);
 }
 
 /// The terms of all visible neighbours in range. Also lists the near and the ranked candidates.
 template <bool kHasHiddenLanes, bool kIsStallDue>
 HWY_NOINLINE void sum_far_terms(BlockContext& context, Block& block, const LaneState& state, PairSums& sums) {
   Candidates& candidates = context.candidates;
-  const int32_t* const positions = candidates.positions.data();
+  const DoubledInt16* const candidate_x = candidates.x.data();
+  const DoubledInt16* const candidate_y = candidates.y.data();
   const int32_t* const slots = candidates.slots.data();
   const LaneSet* const hidden_lanes = candidates.hidden_lanes.data();
   const NeighborTraits* const all_traits = context.grid.get_traits();
@@ -121,13 +119,13 @@ HWY_NOINLINE void sum_far_terms(BlockContext& context, Block& block, const LaneS
   I16 neighbor_counts = set_i16(-1);
   U16 crowding = hn::Zero(kU16);
   I16 sidestep = hn::Zero(kI16);
-  U16 headway = set_u16(kInteractionRangeMm * kPositionScale / 2);
+  // Just under the range, so that rounding lets no neighbour beyond it count.
+  U16 headway = set_u16((kInteractionRangeMm - 10) * kPositionScale);
   U16 queue_headway = headway;
-  headway = set_u16((kInteractionRangeMm - 10) * kPositionScale);
   const auto candidate_count = static_cast<int32_t>(candidates.count);
   for (int32_t index = 0; index < candidate_count; ++index) {
     const NeighborTraits& traits = all_traits[slots[index]];
-    const Offset offset = compute_offset(lanes, positions[index]);
+    const Offset offset = compute_offset(lanes, candidate_x[index], candidate_y[index]);
     const I16 square = compute_coarse_square(offset);
     *near_index = index;
     near_index += hn::AllFalse(kI16, square < near_square) ? 0 : 1;
@@ -166,8 +164,8 @@ HWY_NOINLINE void sum_far_terms(BlockContext& context, Block& block, const LaneS
     const U16 weight =
         hn::MulHigh(to_unsigned(presence), hn::MulHigh(squared_centrality, squared_centrality));
     crowding = hn::SaturatedAdd(crowding, weight);
-    const I16 avoidance_weight = multiply_q15(hn::ShiftLeft<2>(to_signed(weight)), closeness);
-    sidestep = sidestep + multiply_q15(avoidance_weight, compute_avoidance(leftward, alignment, free_motion));
+    const I16 avoidance_weight = multiply_q15(hn::ShiftLeft<4>(to_signed(weight)), closeness);
+    sidestep = sidestep + compute_avoidance(avoidance_weight, leftward, alignment, free_motion);
   }
   hn::Store(neighbor_counts, kI16, block.neighbor_counts.data());
   hn::Store(to_signed(hn::ShiftRight<1>(crowding)), kI16, sums.crowding.data());
@@ -209,7 +207,7 @@ HWY_NOINLINE void sum_near_terms(BlockContext& context, const Block& block, cons
   StepConstraint* constraint = context.constraints.data();
   for (const int32_t index : std::span(candidates.near_indices).first(sums.near_count)) {
     const NeighborTraits& traits = context.grid.get_traits()[candidates.slots[index]];
-    const Offset offset = compute_offset(lanes, candidates.positions[index]);
+    const Offset offset = compute_offset(lanes, candidates.x[index], candidates.y[index]);
     // A zero offset is the lane's own.
     Mask16 is_constrained =
         hn::And(compute_coarse_square(offset) < near_square, hn::Or(offset.x, offset.y) != hn::Zero(kI16));
@@ -258,7 +256,7 @@ inline void sum_rank_terms(const BlockContext& context, Block& block, const Lane
   I16 repulsion_y = load_lanes(sums.repulsion_y);
   for (const int32_t index : std::span(candidates.ranked_indices).first(sums.ranked_count)) {
     const NeighborTraits& traits = context.grid.get_traits()[candidates.slots[index]];
-    const Offset offset = compute_offset(lanes, candidates.positions[index]);
+    const Offset offset = compute_offset(lanes, candidates.x[index], candidates.y[index]);
     const I16 square = compute_coarse_square(offset);
     const LaneSet hidden_lanes = candidates.has_hidden_lanes ? candidates.hidden_lanes[index] : 0;
     const Mask16 is_outranked = hn::AndNot(make_mask(kI16, hidden_lanes), rank < hn::Set(kI16, traits.rank));

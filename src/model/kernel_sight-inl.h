@@ -12,44 +12,51 @@
 HWY_BEFORE_NAMESPACE();
 namespace throng::HWY_NAMESPACE {
 
-HWY_INLINE int16_t get_scaled_x(int32_t position) {
-  return static_cast<int16_t>(position);
+static_assert(kPositionScale == 1 << 2);
+
+HWY_INLINE I32 encode_coordinate(I32 offset_mm) {
+  return hn::Or(hn::And(hn::ShiftLeft<2>(offset_mm), hn::Set(kI32, 0xFFFF)), hn::ShiftLeft<18>(offset_mm));
 }
 
-HWY_INLINE int16_t get_scaled_y(int32_t position) {
-  return static_cast<int16_t>(position >> 16);
+HWY_INLINE I32 decode_coordinate(I32 coordinate) {
+  return hn::ShiftRight<18>(coordinate);
 }
 
-/// Appends the pedestrians of `surface` that are within `range_mm` of the block's box.
-inline void append_candidates(BlockContext& context, const Block& block, uint32_t surface, int32_t range_mm) {
+/// Appends the pedestrians of `rows`, at most three, that are in range of the block's box.
+inline void append_candidates(BlockContext& context, const Block& block,
+                              std::span<const NeighborGrid::Row> rows) {
   const NeighborGrid& grid = context.grid;
+  const int32_t* const grid_x = grid.get_x();
+  const int32_t* const grid_y = grid.get_y();
   Candidates& candidates = context.candidates;
-  int32_t* const positions = candidates.positions.data();
+  int32_t* const candidate_x = candidates.x.data();
+  int32_t* const candidate_y = candidates.y.data();
   int32_t* const slots = candidates.slots.data();
   size_t count = candidates.count;
   const I32 center_x = hn::Set(kI32, block.center.x);
   const I32 center_y = hn::Set(kI32, block.center.y);
   const I32 half_width = hn::Set(kI32, block.box.max.x - block.center.x);
   const I32 half_height = hn::Set(kI32, block.box.max.y - block.center.y);
-  const I32 squared_range = hn::Set(kI32, range_mm * range_mm);
+  const I32 range = hn::Set(kI32, kInteractionRangeMm);
+  const int32_t max_x = NeighborGrid::get_column_max(block.box.max.x + kInteractionRangeMm);
 
-  std::array<std::pair<uint32_t, uint32_t>, 4> ranges;
-  size_t range_count = 0;
-  grid.visit_slot_ranges(surface, block.box.get_grown(range_mm),
-                         [&](uint32_t begin, uint32_t end) { ranges[range_count++] = {begin, end}; });
-  for (const auto& [begin, end] : std::span(ranges).first(range_count)) {
+  // The searches are independent, so they overlap when they run before the scans.
+  std::array<uint32_t, 3> first_slots;
+  for (size_t row = 0; row < rows.size(); ++row) {
+    first_slots[row] = grid.find_first_slot(rows[row], block.box.min.x - kInteractionRangeMm);
+  }
+  for (size_t row = 0; row < rows.size(); ++row) {
+    const uint32_t end = rows[row].end;
     const I32 end_slot = hn::Set(kI32, static_cast<int32_t>(end));
-    I32 slot_vector = hn::Iota(kI32, static_cast<int32_t>(begin));
-    for (uint32_t slot = begin; slot < end; slot += kPartLaneCount) {
-      const auto is_valid = slot_vector < end_slot;
-      const I32 x = hn::IfThenElseZero(is_valid, hn::LoadU(kI32, grid.get_x() + slot) - center_x);
-      const I32 y = hn::IfThenElseZero(is_valid, hn::LoadU(kI32, grid.get_y() + slot) - center_y);
-      const I32 gap_x = hn::Max(hn::Abs(x) - half_width, hn::Zero(kI32));
-      const I32 gap_y = hn::Max(hn::Abs(y) - half_height, hn::Zero(kI32));
-      const auto is_kept = hn::And(is_valid, gap_x * gap_x + gap_y * gap_y < squared_range);
-      static_assert(kPositionScale == 1 << 2);
-      const I32 position = hn::Or(hn::And(hn::ShiftLeft<2>(x), hn::Set(kI32, 0xFFFF)), hn::ShiftLeft<18>(y));
-      hn::StoreU(hn::Compress(position, is_kept), kI32, positions + count);
+    I32 slot_vector = hn::Iota(kI32, static_cast<int32_t>(first_slots[row]));
+    for (uint32_t slot = first_slots[row]; slot < end && grid_x[slot] <= max_x; slot += kPartLaneCount) {
+      const I32 x = hn::LoadU(kI32, grid_x + slot) - center_x;
+      const I32 y = hn::LoadU(kI32, grid_y + slot) - center_y;
+      const I32 gap_x = clamp_lanes(hn::Abs(x) - half_width, hn::Zero(kI32), range);
+      const I32 gap_y = clamp_lanes(hn::Abs(y) - half_height, hn::Zero(kI32), range);
+      const auto is_kept = hn::And(slot_vector < end_slot, gap_x * gap_x + gap_y * gap_y < range * range);
+      hn::StoreU(hn::Compress(encode_coordinate(x), is_kept), kI32, candidate_x + count);
+      hn::StoreU(hn::Compress(encode_coordinate(y), is_kept), kI32, candidate_y + count);
       hn::StoreU(hn::Compress(slot_vector, is_kept), kI32, slots + count);
       count += hn::CountTrue(kI32, is_kept);
       slot_vector = slot_vector + hn::Set(kI32, kPartLaneCount);
@@ -69,9 +76,8 @@ HWY_INLINE size_t list_candidates_behind(Candidates& candidates, size_t first, c
   int32_t* const behind_indices = candidates.behind_indices.data();
   size_t count = 0;
   for (size_t index = first; index < candidates.count; index += kPartLaneCount) {
-    const I32 position = hn::LoadU(kI32, candidates.positions.data() + index);
-    const I32 x = hn::ShiftRight<18>(hn::ShiftLeft<16>(position));
-    const I32 y = hn::ShiftRight<18>(position);
+    const I32 x = decode_coordinate(hn::LoadU(kI32, candidates.x.data() + index));
+    const I32 y = decode_coordinate(hn::LoadU(kI32, candidates.y.data() + index));
     const auto is_behind = hn::And(edge_x * y - edge_y * x < limit, indices < end_index);
     hn::StoreU(hn::Compress(indices, is_behind), kI32, behind_indices + count);
     count += hn::CountTrue(kI32, is_behind);
@@ -94,7 +100,8 @@ HWY_INLINE void apply_barrier(Candidates& candidates, size_t first, const Block&
     std::fill_n(candidates.hidden_lanes.begin(), candidates.count, 0);
     candidates.has_hidden_lanes = true;
   }
-  const int32_t* const positions = candidates.positions.data();
+  const DoubledInt16* const candidate_x = candidates.x.data();
+  const DoubledInt16* const candidate_y = candidates.y.data();
   const int32_t* const behind_indices = candidates.behind_indices.data();
   LaneSet* const hidden_lanes = candidates.hidden_lanes.data();
   for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
@@ -108,8 +115,8 @@ HWY_INLINE void apply_barrier(Candidates& candidates, size_t first, const Block&
     if (facing_lanes == 0) continue;
     for (size_t item = 0; item < behind_count; ++item) {
       const int32_t index = behind_indices[item];
-      const I32 offset_x = hn::Set(kI32, get_scaled_x(positions[index]) >> 2) - x;
-      const I32 offset_y = hn::Set(kI32, get_scaled_y(positions[index]) >> 2) - y;
+      const I32 offset_x = decode_coordinate(hn::Set(kI32, candidate_x[index])) - x;
+      const I32 offset_y = decode_coordinate(hn::Set(kI32, candidate_y[index])) - y;
       const auto is_missed =
           hn::Or(offset_x * start_y > offset_y * start_x, offset_x * end_y < offset_y * end_x);
       const LaneSet crossing_lanes = (facing_lanes & ~get_lane_set(kI32, is_missed)) << lane;
@@ -130,7 +137,7 @@ inline void apply_vertical_range(BlockContext& context, size_t first, const Bloc
   LaneArray<int32_t> elevations{};
   for (size_t lane = 0; lane < block.agent_count; ++lane) elevations[lane] = block.agents[lane].position.z;
   for (size_t index = first; index < candidates.count; ++index) {
-    const I32 z = hn::Set(kI32, context.grid.get_entity(candidates.slots[index]).position.z);
+    const I32 z = hn::Set(kI32, context.grid.get_traits()[candidates.slots[index]].z);
     for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
       const I32 height = hn::Abs(hn::Load(kI32, elevations.data() + lane) - z);
       candidates.hidden_lanes[index] |= get_lane_set(kI32, height > hn::Set(kI32, kInteractionRangeMm))
@@ -143,7 +150,8 @@ inline void apply_vertical_range(BlockContext& context, size_t first, const Bloc
 inline void append_joined_candidates(BlockContext& context, const Block& block, uint32_t surface) {
   Candidates& candidates = context.candidates;
   const size_t first = candidates.count;
-  append_candidates(context, block, surface, kInteractionRangeMm);
+  append_candidates(context, block,
+                    context.grid.find_rows(surface, block.box.get_grown(kInteractionRangeMm)));
   if (candidates.count == first) return;
   LaneSet* const hidden_lanes = candidates.hidden_lanes.data();
   if (!candidates.has_hidden_lanes) std::fill_n(hidden_lanes, first, 0);
@@ -160,7 +168,7 @@ inline void append_joined_candidates(BlockContext& context, const Block& block, 
 inline void find_candidates(BlockContext& context, const Block& block) {
   Candidates& candidates = context.candidates;
   candidates.count = 0;
-  append_candidates(context, block, block.surface, kInteractionRangeMm);
+  append_candidates(context, block, context.adjacent_rows);
   candidates.has_hidden_lanes = block.is_steep;
   if (block.is_steep) {
     std::fill_n(candidates.hidden_lanes.begin(), candidates.count, 0);

@@ -29,9 +29,8 @@ void step_vehicles(const StepCall& call, std::span<const Entity> halo) {
   call.buffers.vehicles.load_entities(call.rules.vehicles, call.tick, call.owned, halo);
   call.buffers.vehicles.step_vehicles(output);
   const std::vector<uint32_t> removed_indices = std::exchange(output.removed_indices, {});
-  for (uint32_t index = 0; index < call.owned.size(); ++index) {
-    const EntityKind kind = call.owned[index].get_kind();
-    if (kind != EntityKind::kVehicle && kind != EntityKind::kVehicleSpawnPoint) continue;
+  for (const uint32_t index : call.buffers.context.grid.get_other_indices()) {
+    if (call.owned[index].get_kind() == EntityKind::kPedestrianSpawnPoint) continue;
     if (std::ranges::binary_search(removed_indices, index)) {
       call.remove_entity(index);
     } else {

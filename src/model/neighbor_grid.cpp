@@ -10,7 +10,9 @@
 namespace throng {
 namespace {
 
-constexpr int kMaxDigitBits = 11;
+constexpr int kMaxDigitBits = 12;
+/// How many slots ahead fill_slots prefetches.
+constexpr uint32_t kPrefetchDistance = 16;
 
 struct Intent {
   int16_t x;
@@ -26,6 +28,10 @@ constexpr std::array<Intent, kHeadingCount> kIntents = [] {
   return intents;
 }();
 
+DoubledInt16 compute_motion(int step_mm, int intent) {
+  return static_cast<DoubledInt16>(static_cast<uint16_t>(step_mm * kMotionScale + intent) * 0x10001U);
+}
+
 }  // namespace
 
 void NeighborGrid::load_entities(const World& world, uint64_t seed, Tick tick, std::span<const Entity> owned,
@@ -35,104 +41,120 @@ void NeighborGrid::load_entities(const World& world, uint64_t seed, Tick tick, s
   for (const uint32_t surface : surfaces_) surface_indices_[surface] = kNoIndex;
   surfaces_.clear();
   surface_indices_.resize(world.get_mesh().surfaces.size(), kNoIndex);
+  other_indices_.clear();
   rows_.clear();
+  slot_count_ = 0;
+  if (owned.empty()) return;
 
-  const Box2 owned_bounds = scan_owned_entities();
-  if (owned_bounds.min.x > owned_bounds.max.x) {
-    sources_.clear();
-    return;
+  if (const size_t capacity = owned.size() + halo.size() + kPaddingCount; records_.size() < capacity) {
+    const auto resize_arrays = [&](auto&... arrays) { (arrays.resize(capacity), ...); };
+    resize_arrays(records_, row_keys_, items_, sorted_items_, sources_, x_, y_, traits_);
   }
-  // A row boundary at the lowest owned entity gives the fewest rows with owned entities.
-  origin_ = owned_bounds.get_grown(1 << kRowHeightBits).min;
-  const Box2 bounds = owned_bounds.get_grown(kInteractionRangeMm);
-  rows_per_surface_ = ((bounds.max.y - origin_.y) >> kRowHeightBits) + 1;
-  collect_pedestrians(world.get_mesh(), bounds);
-  sort_sources(column_keys_, get_column(bounds.max.x) + 1);
-  sort_sources(row_keys_, uint64_t{rows_per_surface_} * surfaces_.size());
-  fill_slots(world.get_population(), seed, tick);
+  bounds_ = {};
+  add_records<true>(world, seed, tick, owned);
+  bounds_ = bounds_.get_grown(kInteractionRangeMm);
+  add_records<false>(world, seed, tick, halo);
+  sort_records();
+  fill_slots();
 }
 
-Box2 NeighborGrid::scan_owned_entities() {
-  spawn_point_indices_.clear();
-  Box2 bounds;
-  for (uint32_t index = 0; index < owned_.size(); ++index) {
-    bounds.add_point(get_plane_position(owned_[index]));
-    if (owned_[index].get_kind() == EntityKind::kPedestrianSpawnPoint) spawn_point_indices_.push_back(index);
-  }
-  return bounds;
-}
-
-void NeighborGrid::collect_pedestrians(const Mesh& mesh, const Box2& bounds) {
-  const size_t source_count = owned_.size() + halo_.size();
-  sources_.resize(source_count);
-  row_keys_.resize(source_count);
-  column_keys_.resize(source_count);
-  const Point2 origin = origin_;
-  const uint32_t rows_per_surface = rows_per_surface_;
-  size_t count = 0;
-  uint32_t source = 0;
-  for (const std::span<const Entity> entities : {owned_, halo_}) {
-    for (const Entity& entity : entities) {
-      const Point2 position = get_plane_position(entity);
-      if (entity.get_kind() == EntityKind::kPedestrian && bounds.intersects({position, position})) {
-        const uint32_t surface = mesh.cells[entity.location].surface;
-        if (surface_indices_[surface] == kNoIndex) [[unlikely]] {
-          surface_indices_[surface] = surfaces_.size();
-          surfaces_.push_back(surface);
-        }
-        row_keys_[source] =
-            surface_indices_[surface] * rows_per_surface + ((position.y - origin.y) >> kRowHeightBits);
-        column_keys_[source] = (position.x - origin.x) >> kColumnWidthBits;
-        sources_[count++] = source;
-      }
-      ++source;
+template <bool kIsOwned>
+void NeighborGrid::add_records(const World& world, uint64_t seed, Tick tick,
+                               std::span<const Entity> entities) {
+  const Population& population = world.get_population();
+  const Cell* const cells = world.get_mesh().cells.data();
+  const bool is_radius_uniform = world.get_header().min_radius_mm == world.get_header().max_radius_mm;
+  const auto max_radius_mm = static_cast<int32_t>(world.get_header().max_radius_mm);
+  uint32_t* const surface_indices = surface_indices_.data();
+  Box2 bounds = bounds_;
+  Record* record = records_.data() + slot_count_;
+  uint32_t source = kIsOwned ? 0 : owned_.size();
+  for (const Entity* entity = entities.data(); entity != entities.data() + entities.size();
+       ++entity, ++source) {
+    __builtin_prefetch(entity + 32);
+    const Point2 position = get_plane_position(*entity);
+    if constexpr (kIsOwned) bounds.add_point(position);
+    if (entity->get_kind() != EntityKind::kPedestrian) {
+      if constexpr (kIsOwned) other_indices_.push_back(source);
+      continue;
     }
+    if (!kIsOwned && !bounds.intersects({position, position})) continue;
+    const uint32_t surface = cells[entity->location].surface;
+    if (surface_indices[surface] == kNoIndex) [[unlikely]] {
+      surface_indices[surface] = surfaces_.size();
+      surfaces_.push_back(surface);
+    }
+    const Intent intent = kIntents[entity->heading];
+    const int intent_mask = -static_cast<int>(is_under_way(*entity, tick));
+    const int32_t radius_mm =
+        is_radius_uniform ? max_radius_mm
+                          : population.draw_radius_mm(population.cohorts[entity->cohort], seed, entity->id);
+    *record++ = {{compute_motion(entity->vx, intent.x & intent_mask),
+                  compute_motion(entity->vy, intent.y & intent_mask), static_cast<int16_t>(radius_mm),
+                  compute_rank(*entity, seed, tick), entity->position.z},
+                 position,
+                 surface_indices[surface],
+                 source};
   }
-  sources_.resize(count);
+  bounds_ = bounds;
+  slot_count_ = record - records_.data();
 }
 
-// A stable least-significant-digit radix sort; a region of up to 500 m needs one pass per key.
-void NeighborGrid::sort_sources(const std::vector<uint32_t>& keys, uint64_t key_count) {
+void NeighborGrid::sort_records() {
+  const int32_t first_column = bounds_.min.x >> kColumnWidthBits;
+  const int32_t first_row = first_row_ = bounds_.min.y >> kRowHeightBits;
+  const uint32_t rows_per_surface = rows_per_surface_ = (bounds_.max.y >> kRowHeightBits) - first_row + 1;
+  const uint32_t count = slot_count_;
+  for (uint32_t index = 0; index < count; ++index) {
+    const Record& record = records_[index];
+    row_keys_[index] =
+        record.surface_index * rows_per_surface + ((record.position.y >> kRowHeightBits) - first_row);
+    items_[index] =
+        static_cast<uint64_t>((record.position.x >> kColumnWidthBits) - first_column) << 32 | index;
+  }
+  sort_items((bounds_.max.x >> kColumnWidthBits) - first_column + 1);
+  for (uint64_t& item : std::span(items_).first(count)) {
+    const auto index = static_cast<uint32_t>(item);
+    item = uint64_t{row_keys_[index]} << 32 | index;
+  }
+  sort_items(uint64_t{rows_per_surface} * surfaces_.size());
+}
+
+// A stable least-significant-digit radix sort; a region of up to 1 km needs one pass per key.
+void NeighborGrid::sort_items(uint64_t key_count) {
   if (key_count <= 1) return;
   const int key_bits = static_cast<int>(std::bit_width(key_count - 1));
   const int pass_count = (key_bits + kMaxDigitBits - 1) / kMaxDigitBits;
   const int digit_bits = (key_bits + pass_count - 1) / pass_count;
   const uint32_t digit_mask = (1U << digit_bits) - 1;
-  sorted_sources_.resize(sources_.size());
-  for (int shift = 0; shift < key_bits; shift += digit_bits) {
-    bucket_offsets_.assign(digit_mask + 1, 0);
-    for (const uint32_t source : sources_) ++bucket_offsets_[(keys[source] >> shift) & digit_mask];
+  for (int shift = 32; shift < 32 + key_bits; shift += digit_bits) {
+    const std::span<const uint64_t> items = std::span(items_).first(slot_count_);
+    bucket_offsets_.assign(std::min<uint64_t>(digit_mask + 1, key_count), 0);
+    uint32_t* const offsets = bucket_offsets_.data();
+    for (const uint64_t item : items) ++offsets[(item >> shift) & digit_mask];
     std::exclusive_scan(bucket_offsets_.begin(), bucket_offsets_.end(), bucket_offsets_.begin(), 0U);
-    for (const uint32_t source : sources_) {
-      sorted_sources_[bucket_offsets_[(keys[source] >> shift) & digit_mask]++] = source;
-    }
-    sources_.swap(sorted_sources_);
+    for (const uint64_t item : items) sorted_items_[offsets[(item >> shift) & digit_mask]++] = item;
+    items_.swap(sorted_items_);
   }
 }
 
-void NeighborGrid::fill_slots(const Population& population, uint64_t seed, Tick tick) {
-  const auto slot_count = static_cast<uint32_t>(sources_.size());
-  x_.resize(slot_count + kPaddingCount);
-  y_.resize(slot_count + kPaddingCount);
-  traits_.resize(slot_count);
+void NeighborGrid::fill_slots() {
+  const uint32_t count = slot_count_;
+  const uint64_t* const items = items_.data();
+  const Record* const records = records_.data();
   uint32_t row_key = kNoIndex;
-  for (uint32_t slot = 0; slot < slot_count; ++slot) {
-    const uint32_t source = sources_[slot];
-    if (row_keys_[source] != row_key) [[unlikely]] {
-      row_key = row_keys_[source];
+  for (uint32_t slot = 0; slot < count; ++slot) {
+    __builtin_prefetch(records + static_cast<uint32_t>(items[slot + kPrefetchDistance]));
+    if (items[slot] >> 32 != row_key) [[unlikely]] {
+      row_key = items[slot] >> 32;
       if (!rows_.empty()) rows_.back().end = slot;
-      rows_.push_back({row_key, surfaces_[row_key / rows_per_surface_], slot, slot_count});
+      rows_.push_back({row_key, surfaces_[row_key / rows_per_surface_], slot, count});
     }
-    const Entity& entity = get_source_entity(source);
-    const Intent intent = kIntents[entity.heading];
-    const int intent_factor = is_under_way(entity, tick) ? 1 : 0;
-    x_[slot] = entity.position.x;
-    y_[slot] = entity.position.y;
-    traits_[slot] = {
-        static_cast<int16_t>(entity.vx * kMotionScale + intent.x * intent_factor),
-        static_cast<int16_t>(entity.vy * kMotionScale + intent.y * intent_factor),
-        static_cast<int16_t>(population.draw_radius_mm(population.cohorts[entity.cohort], seed, entity.id)),
-        compute_rank(entity, seed, tick)};
+    const Record& record = records[static_cast<uint32_t>(items[slot])];
+    x_[slot] = record.position.x;
+    y_[slot] = record.position.y;
+    traits_[slot] = record.traits;
+    sources_[slot] = record.source;
   }
 }
 
@@ -140,8 +162,8 @@ std::span<const NeighborGrid::Row> NeighborGrid::find_rows(uint32_t surface, con
   const uint32_t surface_index = surface_indices_[surface];
   if (surface_index == kNoIndex) return {};
   const auto get_key = [&](int32_t y) {
-    const int32_t row = std::clamp<int32_t>((y - origin_.y) >> kRowHeightBits, 0, rows_per_surface_ - 1);
-    return surface_index * rows_per_surface_ + row;
+    return surface_index * rows_per_surface_ +
+           std::clamp((y >> kRowHeightBits) - first_row_, 0, static_cast<int32_t>(rows_per_surface_) - 1);
   };
   const auto first = std::ranges::lower_bound(rows_, get_key(box.min.y), {}, &Row::key);
   const uint32_t last_key = get_key(box.max.y);

@@ -27,10 +27,14 @@ THRONG_PARAMETER kStandingGapMm = 250;
 THRONG_PARAMETER kTimeGapTicks = 4.9F;
 /// A pedestrian is queued when its headway to a neighbour with its own direction allows less than this step.
 THRONG_PARAMETER kQueuedStepMm = 30;
-/// The free speed is divided by 1 + kCrowdSlowdown * (the weighted count of the neighbours ahead).
+/// With W the weighted count of the neighbours ahead, the free speed is divided by
+/// 1 + kCrowdSlowdown * W + (W / kJamCrowding)^4, but by at most kMaxSlowdown.
 THRONG_PARAMETER kCrowdSlowdown = 0.035F;
+THRONG_PARAMETER kJamCrowding = 100;
+THRONG_PARAMETER kMaxSlowdown = 4;
 
-THRONG_PARAMETER kSidestepGain = 1;
+/// The sidestep that a near neighbour causes at a closing speed of 4 m/s, and the bound on their sum.
+THRONG_PARAMETER kSidestepMm = 90;
 THRONG_PARAMETER kMaxSidestepMm = 50;
 /// The repulsion between two bodies of the default radius in contact.
 THRONG_PARAMETER kBodyRepulsionMm = 100;
@@ -47,9 +51,5 @@ inline constexpr float kProgressStepMm = 10;
 inline constexpr int32_t kRetreatRangeMm = 1500;
 /// A standing pedestrian gives way to a ranked one within this range.
 inline constexpr int32_t kGiveWayRangeMm = 1000;
-
-/// Horizontal speed on stairs, relative to the free speed.
-inline constexpr float kStairsUpFactor = 0.42F;
-inline constexpr float kStairsDownFactor = 0.54F;
 
 }  // namespace throng

@@ -32,12 +32,13 @@ inline constexpr RandomPurpose kNoisePurpose = offset_purpose(RandomPurpose::kPe
 
 /// Whether the pre-movement time of `pedestrian` is over in the step from `tick`.
 inline bool has_started(const Entity& pedestrian, Tick tick) {
-  return (pedestrian.flags & kDoorPermitFlag) != 0 || tick >= pedestrian.timer;
+  return ((pedestrian.flags & kDoorPermitFlag) != 0) | (tick >= pedestrian.timer);
 }
 
 /// Whether `pedestrian` tries to walk along its heading in the step from `tick`.
 inline bool is_under_way(const Entity& pedestrian, Tick tick) {
-  return is_walking(pedestrian) && has_started(pedestrian, tick);
+  // Without short-circuit evaluation, whose branches would be unpredictable.
+  return static_cast<int>(is_walking(pedestrian)) & static_cast<int>(has_started(pedestrian, tick));
 }
 
 inline bool has_door_permit(const Entity& pedestrian, uint32_t door) {

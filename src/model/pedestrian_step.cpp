@@ -5,50 +5,16 @@
 #include "model/parameters.h"
 #include "model/pedestrian.h"
 #include "model/rules.h"
+#include "routing/gait.h"
+#include "routing/plane.h"
 
 namespace throng {
 namespace {
 
-/// How a surface changes the free step of the pedestrians on it.
-struct Gait {
-  /// Points up the slope; zero on a level.
-  Vector2 uphill;
-  /// From the free speed in mm/s to the horizontal step in mm.
-  float uphill_factor = 1.0F / kTicksPerSecond;
-  float downhill_factor = 1.0F / kTicksPerSecond;
-  /// The step on an escalator, where pedestrians stand.
-  float belt_step_mm = 0;
-  bool is_steep = false;
-
-  float compute_free_step(uint16_t speed_mm_per_s, const Vector2& direction) const {
-    const bool is_uphill = direction.x * uphill.x + direction.y * uphill.y > 0;
-    return static_cast<float>(speed_mm_per_s) * (is_uphill ? uphill_factor : downhill_factor) + belt_step_mm;
-  }
-};
-
-Gait compute_gait(const Surface& surface) {
-  Gait gait;
-  if (surface.kind == Surface::Kind::kLevel) return gait;
-  const Point2* from = surface.from_edge;
-  const Point2* to = surface.to_edge;
-  const auto rise = static_cast<float>(surface.to_elevation_mm - surface.from_elevation_mm);
-  const Vector2 axis = {static_cast<float>(to[0].x - from[0].x + to[1].x - from[1].x) / 2,
-                        static_cast<float>(to[0].y - from[0].y + to[1].y - from[1].y) / 2};
-  const float squared_run = std::max(axis.x * axis.x + axis.y * axis.y, 1.0F);
-  const float slope_cosine = std::sqrt(squared_run / (squared_run + rise * rise));
-  gait.uphill = {axis.x * rise, axis.y * rise};
-  if (surface.kind == Surface::Kind::kStairs) {
-    gait.uphill_factor *= kStairsUpFactor;
-    gait.downhill_factor *= kStairsDownFactor;
-  } else if (surface.kind == Surface::Kind::kRamp) {
-    gait.uphill_factor = gait.downhill_factor *= slope_cosine;
-  } else {
-    gait.uphill_factor = gait.downhill_factor = 0;
-    gait.belt_step_mm = static_cast<float>(surface.belt_speed_mm_per_s) * slope_cosine / kTicksPerSecond;
-  }
-  // Exact for every shape of connector, and cheap because its blocks usually have hidden lanes anyway.
-  gait.is_steep = std::abs(rise) > kInteractionRangeMm;
-  return gait;
+template <bool kIsForWrite>
+void prefetch_entity(const Entity* entity) {
+  __builtin_prefetch(&entity->id, kIsForWrite ? 1 : 0);
+  __builtin_prefetch(&entity->flags, kIsForWrite ? 1 : 0);
 }
 
 /// Steps the owned pedestrians block by block.
@@ -65,8 +31,16 @@ class PedestrianStepper {
   void step_row(const NeighborGrid::Row& row) {
     gait_ = compute_gait(mesh_.surfaces[row.surface]);
     block_.surface = row.surface;
-    block_.is_steep = gait_.is_steep;
-    block_.crowd_slowdown = gait_.belt_step_mm > 0 ? 0 : kCrowdSlowdown;
+    const Surface& surface = mesh_.surfaces[row.surface];
+    block_.is_steep = std::abs(surface.to_elevation_mm - surface.from_elevation_mm) > kInteractionRangeMm;
+    block_.is_escalator = surface.kind == Surface::Kind::kEscalator;
+    const NeighborGrid& grid = context_.grid;
+    const int32_t min_y = grid.get_y()[row.begin] & -NeighborGrid::kRowHeightMm;
+    const Box2 row_box = {
+        {grid.get_x()[row.begin] - NeighborGrid::kColumnWidthMm, min_y},
+        {NeighborGrid::get_column_max(grid.get_x()[row.end - 1]), min_y + NeighborGrid::kRowHeightMm - 1}};
+    context_.adjacent_rows = grid.find_rows(row.surface, row_box.get_grown(kInteractionRangeMm));
+    context_.surroundings.start_row(row.surface, row_box);
     for (uint32_t slot = row.begin; slot < row.end;) {
       slot = collect_agents(slot, row.end);
       if (block_.agent_count != 0) step_block();
@@ -76,18 +50,27 @@ class PedestrianStepper {
  private:
   /// Fills the block with the next owned pedestrians from `slot` on, and returns the slot after them.
   uint32_t collect_agents(uint32_t slot, uint32_t end_slot) {
-    const NeighborGrid& grid = context_.grid;
-    while (slot < end_slot && !grid.is_owned(slot)) ++slot;
-    const int32_t end_x = grid.get_x()[slot] + kMaxBlockWidthMm - NeighborGrid::kColumnWidthMm;
+    const uint32_t* const sources = context_.grid.get_sources();
+    const int32_t* const x = context_.grid.get_x();
+    const int32_t* const y = context_.grid.get_y();
+    const std::span<const Entity> owned = call_.owned;
+    const size_t lane_count = kernel_.lane_count;
+    while (slot < end_slot && sources[slot] >= owned.size()) ++slot;
+    const int32_t end_x = x[slot] + kMaxBlockWidthMm - NeighborGrid::kColumnWidthMm;
     size_t count = 0;
-    for (; slot < end_slot && count < kernel_.lane_count && grid.get_x()[slot] < end_x; ++slot) {
+    for (; slot < end_slot && count < lane_count && x[slot] < end_x; ++slot) {
       block_.slots[count] = slot;
-      count += grid.is_owned(slot) ? 1 : 0;
+      count += sources[slot] < owned.size() ? 1 : 0;
     }
     Box2 box;
+    const Entity* const next = call_.output.next.data();
     for (size_t lane = 0; lane < count; ++lane) {
-      block_.agents[lane] = call_.owned[grid.get_owned_index(block_.slots[lane])];
-      box.add_point({grid.get_x()[block_.slots[lane]], grid.get_y()[block_.slots[lane]]});
+      const uint32_t own_slot = block_.slots[lane];
+      // Entities are in arbitrary order: this block's results and the next block's inputs are not cached.
+      prefetch_entity<true>(next + sources[own_slot]);
+      prefetch_entity<false>(owned.data() + std::min<size_t>(sources[slot + lane], owned.size() - 1));
+      block_.agents[lane] = owned[sources[own_slot]];
+      box.add_point({x[own_slot], y[own_slot]});
     }
     block_.agent_count = count;
     block_.box = box;
@@ -98,8 +81,8 @@ class PedestrianStepper {
   void step_block() {
     const std::span<Entity> agents = std::span(block_.agents).first(block_.agent_count);
     rules_.router.steer_agents(call_.tick, agents, call_.buffers.routes);
-    context_.surroundings.load_barriers(*context_.terrain, block_.surface, block_.box,
-                                        rules_.obstacle_range_mm, rules_.near_range_mm + kRangeMarginMm);
+    context_.surroundings.load_barriers(*context_.terrain, block_.box, rules_.obstacle_range_mm,
+                                        rules_.near_range_mm + kRangeMarginMm);
     if (!context_.surroundings.get_limited_edges().empty()) grant_door_permits(context_, call_.tick, block_);
     load_lanes();
     kernel_.propose_steps(context_, block_);
@@ -120,7 +103,8 @@ class PedestrianStepper {
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
       const Entity& agent = block_.agents[lane];
       const NeighborTraits& traits = context_.grid.get_traits()[block_.slots[lane]];
-      Vector2 direction = is_under_way(agent, call_.tick) ? get_heading_vector(agent.heading) : Vector2{};
+      Vector2 direction =
+          get_heading_vector(agent.heading) * static_cast<float>(is_under_way(agent, call_.tick));
       if (agent.is_wide()) [[unlikely]] {
         has_wide_agents_ = true;
         PlaneVector steered = {direction.x, direction.y};
@@ -129,6 +113,7 @@ class PedestrianStepper {
       }
       block_.x[lane] = agent.position.x - block_.center.x;
       block_.y[lane] = agent.position.y - block_.center.y;
+      block_.cells[lane] = static_cast<int32_t>(agent.location);
       block_.radius_mm[lane] = traits.radius_mm;
       block_.rank[lane] = traits.rank;
       block_.direction_x[lane] = direction.x;
@@ -171,25 +156,29 @@ class PedestrianStepper {
 
   void move_agents() {
     const bool is_near_lanes = is_block_near_lanes();
-    const bool is_on_level = mesh_.surfaces[block_.surface].kind == Surface::Kind::kLevel;
+    const bool is_plain = mesh_.surfaces[block_.surface].kind == Surface::Kind::kLevel && !is_near_lanes;
+    const LaneSet plain_lanes = is_plain ? block_.staying_lanes : 0;
+    const uint32_t* const sources = context_.grid.get_sources();
     StepTally& tally = call_.output.tally;
+    uint64_t neighbor_count = 0;
+    uint64_t trapped_count = 0;
+    uint64_t remaining_count = 0;
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
-      const uint32_t index = context_.grid.get_owned_index(block_.slots[lane]);
+      const uint32_t index = sources[block_.slots[lane]];
       Entity& agent = call_.output.next[index] = block_.agents[lane];
-      agent.vx = block_.step_x[lane];
-      agent.vy = block_.step_y[lane];
-      const Point2 target = {agent.position.x + agent.vx, agent.position.y + agent.vy};
-      if (is_on_level && !is_near_lanes && mesh_.contains_point(agent.location, target)) [[likely]] {
-        agent.position.x = target.x;
-        agent.position.y = target.y;
+      const int16_t step_x = agent.vx = block_.step_x[lane];
+      const int16_t step_y = agent.vy = block_.step_y[lane];
+      if (((plain_lanes >> lane) & 1) != 0) [[likely]] {
+        agent.position.x += step_x;
+        agent.position.y += step_y;
       } else {
-        move_through_mesh(agent, target, is_near_lanes);
+        move_through_mesh(agent, ((block_.staying_lanes >> lane) & 1) != 0, is_near_lanes);
       }
       if ((agent.flags & kDoorCrossedFlag) != 0) [[unlikely]] {
         release_crossed_door(mesh_, agent);
       }
       if (context_.is_stall_due) update_stall(agent, lane);
-      tally.neighbor_count += block_.neighbor_counts[lane];
+      neighbor_count += block_.neighbor_counts[lane];
 
       const bool is_in_area = mesh_.cells[agent.location].area_set != 0;
       const uint32_t exit = is_in_area ? rules_.router.find_reached_exit(call_.tick, agent) : kNoIndex;
@@ -197,14 +186,20 @@ class PedestrianStepper {
         tally.exit_counts.add_count(exit);
         call_.remove_entity(index);
       } else {
-        ++(agent.is_trapped() ? tally.trapped_count : tally.active_count);
+        ++remaining_count;
+        trapped_count += agent.is_trapped() ? 1 : 0;
       }
     }
+    tally.neighbor_count += neighbor_count;
+    tally.trapped_count += trapped_count;
+    tally.active_count += remaining_count - trapped_count;
   }
 
-  /// Moves `agent` to `target`, or stops it when an edge or a vehicle is in the way.
-  void move_through_mesh(Entity& agent, const Point2& target, bool is_near_lanes) const {
-    const MeshWalk walk = context_.terrain->walk_mesh(agent, target);
+  /// Moves `agent` by its velocity, or stops it when an edge or a vehicle is in the way.
+  void move_through_mesh(Entity& agent, bool is_staying_in_cell, bool is_near_lanes) const {
+    const Point2 target = {agent.position.x + agent.vx, agent.position.y + agent.vy};
+    const MeshWalk walk =
+        is_staying_in_cell ? MeshWalk{agent.location} : context_.terrain->walk_mesh(agent, target);
     bool is_allowed = walk.cell != kNoIndex;
     bool is_wide = false;
     Point3 position;
@@ -260,15 +255,16 @@ class PedestrianStepper {
 
 void step_pedestrians(const StepCall& call) {
   BlockContext& context = call.buffers.context;
-  context.surroundings.reset_cache();
+
   context.near_range_mm = call.rules.near_range_mm;
   context.is_stall_due = call.tick % kStallInterval == 0;
   Candidates& candidates = context.candidates;
   const size_t capacity = context.grid.get_slot_count() + NeighborGrid::kPaddingCount;
-  if (candidates.positions.size() < capacity) {
+  if (candidates.slots.size() < capacity) {
     candidates.hidden_lanes.resize(capacity);
-    for (std::vector<int32_t>* list : {&candidates.positions, &candidates.slots, &candidates.near_indices,
-                                       &candidates.ranked_indices, &candidates.behind_indices}) {
+    for (std::vector<int32_t>* list :
+         {&candidates.x, &candidates.y, &candidates.slots, &candidates.near_indices,
+          &candidates.ranked_indices, &candidates.behind_indices}) {
       list->resize(capacity);
     }
   }

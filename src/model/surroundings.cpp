@@ -3,17 +3,12 @@
 #include <algorithm>
 
 #include "model/model.h"
+#include "model/neighbor_grid.h"
 
 namespace throng {
 namespace {
 
-constexpr int32_t kCacheAheadMm = 24000;
-constexpr int32_t kCacheMarginMm = 1000;
-
-bool contains_box(const Box2& outer, const Box2& inner) {
-  return outer.min.x <= inner.min.x && outer.min.y <= inner.min.y && outer.max.x >= inner.max.x &&
-         outer.max.y >= inner.max.y;
-}
+constexpr int32_t kCacheAheadMm = 100000;
 
 /// The range of compute_orientation(barrier.start, barrier.end, point) over the points of `box`.
 struct OrientationRange {
@@ -47,20 +42,36 @@ Passage classify_barrier(const Terrain& terrain, uint32_t surface, const Barrier
 
 }  // namespace
 
-void Surroundings::update_cache(const Terrain& terrain, uint32_t surface) {
-  if (surface == cached_surface_ && contains_box(cached_box_, sight_box_)) return;
-  cached_surface_ = surface;
-  cached_box_ = sight_box_.get_grown(kCacheMarginMm);
-  cached_box_.max.x += kCacheAheadMm;
-  cached_barriers_.clear();
-  terrain.get_barriers().visit_barriers(surface, cached_box_,
-                                        [&](const Barrier& barrier) { cached_barriers_.push_back(barrier); });
+void Surroundings::start_row(uint32_t surface, const Box2& row_box) {
+  surface_ = surface;
+  row_sight_box_ = row_box.get_grown(kInteractionRangeMm);
+  cached_end_x_ = INT32_MIN;
 }
 
-void Surroundings::load_barriers(const Terrain& terrain, uint32_t surface, const Box2& box,
-                                 int32_t obstacle_range_mm, int32_t contact_range_mm) {
+void Surroundings::update_cache(const Terrain& terrain) {
+  if (sight_box_.max.x < cached_end_x_) return;
+  Box2 box = row_sight_box_;
+  box.min.x = sight_box_.min.x - NeighborGrid::kColumnWidthMm;
+  box.max.x = std::min(box.max.x, sight_box_.max.x + kCacheAheadMm);
+  cached_end_x_ = box.max.x + 1;
+  cached_barriers_.clear();
+  terrain.get_barriers().visit_barriers(surface_, box,
+                                        [&](const Barrier& barrier) { cached_barriers_.push_back(barrier); });
+  nearby_indices_.resize(cached_barriers_.size() + 1);
+}
+
+void Surroundings::load_barriers(const Terrain& terrain, const Box2& box, int32_t obstacle_range_mm,
+                                 int32_t contact_range_mm) {
+  const uint32_t surface = surface_;
   sight_box_ = box.get_grown(kInteractionRangeMm);
-  update_cache(terrain, surface);
+  update_cache(terrain);
+  size_t nearby_count = 0;
+  for (uint32_t index = 0; index < cached_barriers_.size(); ++index) {
+    const Box2 barrier_box = cached_barriers_[index].get_box();
+    nearby_indices_[nearby_count] = index;
+    nearby_count +=
+        ((sight_box_.max.x - barrier_box.min.x) | (barrier_box.max.x - sight_box_.min.x)) >= 0 ? 1 : 0;
+  }
   obstacles_.clear();
   occluders_.clear();
   openings_.clear();
@@ -70,8 +81,8 @@ void Surroundings::load_barriers(const Terrain& terrain, uint32_t surface, const
   const Mesh& mesh = terrain.get_mesh();
   const Box2 contact_box = box.get_grown(contact_range_mm + Terrain::kDetourMm);
   bool is_near_other_surface = false;
-  for (const Barrier& barrier : cached_barriers_) {
-    if (!barrier.get_box().intersects(sight_box_)) continue;
+  for (const uint32_t index : std::span(nearby_indices_).first(nearby_count)) {
+    const Barrier& barrier = cached_barriers_[index];
     const Passage passage = classify_barrier(terrain, surface, barrier);
     const bool is_in_sight = is_facing_within(barrier, box, kInteractionRangeMm);
     uint32_t limited_door = kNoIndex;

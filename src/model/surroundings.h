@@ -25,12 +25,12 @@ class Surroundings {
     uint32_t surface = 0;
   };
 
-  /// Forgets the cached barriers; call it whenever the terrain changes.
-  void reset_cache() { cached_surface_ = kNoIndex; }
+  /// Prepares for the blocks of one row of `surface`, which lie in `row_box` and advance along the x axis.
+  void start_row(uint32_t surface, const Box2& row_box);
 
   /// Finds the surroundings of `box`. Obstacles matter up to `obstacle_range_mm`, and other bodies can be
   /// touched up to `contact_range_mm`.
-  void load_barriers(const Terrain& terrain, uint32_t surface, const Box2& box, int32_t obstacle_range_mm,
+  void load_barriers(const Terrain& terrain, const Box2& box, int32_t obstacle_range_mm,
                      int32_t contact_range_mm);
 
   /// The walls and closed doors of the joined surface `surface` that may block the block's sight.
@@ -47,7 +47,7 @@ class Surroundings {
   std::span<const uint32_t> get_other_surfaces() const { return std::span(surfaces_).subspan(1); }
 
  private:
-  void update_cache(const Terrain& terrain, uint32_t surface);
+  void update_cache(const Terrain& terrain);
 
   Box2 sight_box_;
   std::vector<Obstacle> obstacles_;
@@ -57,10 +57,12 @@ class Surroundings {
   std::vector<uint32_t> limited_edges_;
   std::vector<uint32_t> surfaces_;
 
-  /// Blocks advance along the x axis, so one query of the index serves several of them.
-  uint32_t cached_surface_ = kNoIndex;
-  Box2 cached_box_;
+  uint32_t surface_ = 0;
+  Box2 row_sight_box_;
+  /// One query of the index serves the blocks whose sight ends before this x.
+  int32_t cached_end_x_ = 0;
   std::vector<Barrier> cached_barriers_;
+  std::vector<uint32_t> nearby_indices_;
 };
 
 }  // namespace throng

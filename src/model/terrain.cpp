@@ -5,20 +5,13 @@
 
 #include "model/model.h"
 #include "model/pedestrian.h"
+#include "routing/gait.h"
 
 namespace throng {
 namespace {
 
 /// Bounds the cells that one step crosses, which are many only next to a vertex.
 constexpr int kMaxWalkCellCount = 1024;
-
-/// Whether `edge`, a portal between `connector` and a level, is at the connector's `from` end.
-bool is_at_from_end(const Surface& connector, const Edge& edge) {
-  const Point2 middle = {edge.start.x + (edge.end.x - edge.start.x) / 2,
-                         edge.start.y + (edge.end.y - edge.start.y) / 2};
-  return compute_squared_distance(middle, connector.from_edge[0], connector.from_edge[1]) <
-         compute_squared_distance(middle, connector.to_edge[0], connector.to_edge[1]);
-}
 
 bool is_body_on_edge(const Entity& body, int32_t radius_mm, const Edge& edge) {
   return compute_squared_distance(get_plane_position(body), edge.start, edge.end) <
@@ -47,8 +40,7 @@ Passage Terrain::classify_edge(uint32_t surface, const Edge& edge) const {
     const Surface& current = mesh_.surfaces[surface];
     const Surface& next = mesh_.surfaces[next_surface];
     if ((next.closable != kNoIndex && closures_.is_closed(next.closable)) ||
-        (next.kind == Surface::Kind::kEscalator && !is_at_from_end(next, edge)) ||
-        (current.kind == Surface::Kind::kEscalator && is_at_from_end(current, edge))) {
+        opposes_escalator(current, next, edge)) {
       return Passage::kBlocked;
     }
   }

@@ -23,7 +23,9 @@ struct Gait {
 
   float compute_free_step(uint16_t speed_mm_per_s, const Vector2& direction) const {
     const bool is_uphill = direction.x * uphill.x + direction.y * uphill.y > 0;
-    return static_cast<float>(speed_mm_per_s) * (is_uphill ? uphill_factor : downhill_factor) + belt_step_mm;
+    // An index, because a branch would be unpredictable.
+    const float factors[] = {downhill_factor, uphill_factor};
+    return static_cast<float>(speed_mm_per_s) * factors[static_cast<int>(is_uphill)] + belt_step_mm;
   }
 };
 
