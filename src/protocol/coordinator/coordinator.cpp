@@ -57,7 +57,7 @@ class CoordinatorMachine final : public Coordinator {
         handle_heartbeat(envelope->sender(), *envelope->mutable_heartbeat());
       if (envelope && envelope->has_world_chunk_request()) worlds_.serve_chunk(*envelope);
     } catch (const CorruptDataError& error) {
-      spdlog::warn("ignoring a message from {}: {}", envelope->sender(), error.what());
+      spdlog::error("ignoring a message from {}: {}", envelope->sender(), error.what());
     }
     if (membership_.get_version() != version) updates_.request_call();
   }

@@ -139,6 +139,7 @@ void RunArchive::load_world() {
   for (const auto& [id, member] : context_.membership.get_members()) {
     if (member.can_serve_reads()) sources.push_back(member.address);
   }
+  if (spec_.world_source() != context_.messenger.get_address()) sources.push_back(spec_.world_source());
   loading_step_ = "the world file";
   context_.worlds.load_world(definition_.world_hash, std::move(sources), false,
                              scheduler_.guard_callback([this](const WorldCache::WorldResult& world) {

@@ -114,9 +114,9 @@ void RunDriver::handle_generation_end(const GenerationEnd& end) {
   is_completed_ = end.kind == GenerationEnd::Kind::kCompleted;
   final_audit_number_.reset();
   if (!is_completed_) archive_.get_repairer().request_audit();
-  if (end.kind == GenerationEnd::Kind::kFailed &&
-      ++consecutive_failure_count_ >= kMaxConsecutiveFailureCount) {
-    return end_run(end.reason);
+  if (end.kind == GenerationEnd::Kind::kFailed) {
+    spdlog::error("a generation of run {:016x} failed: {}", archive_.get_run(), end.reason);
+    if (++consecutive_failure_count_ >= kMaxConsecutiveFailureCount) return end_run(end.reason);
   }
   if (!is_completed_)
     spdlog::warn("recovering after tick {}: {}", int64_t{committer_.get_durable_tick_count()} - 1,

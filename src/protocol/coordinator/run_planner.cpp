@@ -53,6 +53,7 @@ StartPlan RunPlanner::plan_start(const SharedHistory& history, Tick tick_count, 
     plan.start.set_loaded_map(
         std::string(view_as_text(encode_region_map(*restore_region_map(layout, *domain_), *plan.map->map))));
   }
+  last_map_ = plan.map->map;
   return plan;
 }
 
@@ -63,9 +64,10 @@ std::vector<std::shared_ptr<const PlannedMap>> RunPlanner::plan_epochs(
     planner_.add_load_report(decode_load_report(view_as_bytes(report)));
   std::vector<std::shared_ptr<const PlannedMap>> maps;
   while (maps.size() < max_count) {
-    const RegionMapPointer next = planner_.plan_next_map(nodes, tick);
-    if (!next) break;
-    maps.push_back(std::make_shared<PlannedMap>(next, std::exchange(map, next), list_hosts(nodes)));
+    // The last planned map differs from `map` if it was discarded because one of its nodes had failed.
+    if (RegionMapPointer next = planner_.plan_next_map(nodes, tick)) last_map_ = std::move(next);
+    if (last_map_ == map) break;
+    maps.push_back(std::make_shared<PlannedMap>(last_map_, std::exchange(map, last_map_), list_hosts(nodes)));
   }
   return maps;
 }

@@ -36,6 +36,7 @@ class RunPlanner {
   const Model model_;
   std::shared_ptr<const Domain> domain_;
   Planner planner_;
+  RegionMapPointer last_map_;
 };
 
 }  // namespace throng

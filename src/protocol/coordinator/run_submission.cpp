@@ -52,8 +52,9 @@ void validate_fork(RunArchive& parent, const RunDefinition& definition, Tick tic
   throw UnavailableError("tick {} of the parent is not committed", tick);
 }
 
-std::string serialize_spec(const RunRequest& request) {
+std::string serialize_spec(const RunRequest& request, const Address& world_source) {
   wire::RunSpec spec;
+  spec.set_world_source(world_source);
   spec.set_definition(serialize_run_definition(request.definition));
   spec.set_ticks_per_second(request.options.ticks_per_second);
   spec.set_split_threshold(request.options.split_threshold);
@@ -131,7 +132,7 @@ struct Submission : std::enable_shared_from_this<Submission> {
   /// A conflict is an earlier attempt's write.
   void store_spec() {
     context.metadata_store.compare_and_swap(get_run_spec_key(request.run), std::nullopt,
-                                            serialize_spec(request),
+                                            serialize_spec(request, context.messenger.get_address()),
                                             make_step([this](MetadataStore::Outcome outcome) {
                                               if (outcome == MetadataStore::Outcome::kUnavailable) {
                                                 throw UnavailableError("the metadata store does not answer");

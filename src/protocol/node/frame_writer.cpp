@@ -56,7 +56,7 @@ void FrameWriter::start_batch() {
         completed_stall_ = std::max(completed_stall_, scheduler_.get_time() - *batch_deadline_);
         batch_deadline_.reset();
         if (!result.error.empty()) {
-          if (disk_error_.empty()) spdlog::error("cannot store records: {}", result.error);
+          if (disk_error_.empty()) spdlog::warn("cannot store records: {}", result.error);
           disk_error_ = result.error;
           result.value.assign(handlers.size(), result.error);
         }

@@ -46,7 +46,7 @@ class NodeMachine final : public Machine {
     try {
       dispatch_message(*envelope, message.payload);
     } catch (const std::exception& error) {
-      spdlog::warn("ignoring a message from {}: {}", envelope->sender(), error.what());
+      spdlog::error("ignoring a message from {}: {}", envelope->sender(), error.what());
     }
   }
 

@@ -1,0 +1,349 @@
+#include "simulation/simulator/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/common/messenger.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxNodeCount = 12;
+
+}  // namespace
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, RunId run)
+    : cluster_(cluster),
+      system_(cluster.get_system()),
+      random_(system_.random),
+      run_(run),
+      max_interval_(random_.draw_log_duration(1s, 16s)) {
+  const std::vector<FaultKind> all_kinds = {
+      {"kill_node", &FaultInjector::kill_node},
+      {"kill_host", &FaultInjector::kill_host},
+      {"destroy_node", &FaultInjector::destroy_node},
+      {"pause_node", &FaultInjector::pause_node},
+      {"slow_node", &FaultInjector::slow_node},
+      {"hang_disk", &FaultInjector::hang_disk},
+      {"fill_disk", &FaultInjector::fill_disk},
+      {"fill_all_disks", &FaultInjector::fill_all_disks},
+      {"empty_disk", &FaultInjector::empty_disk},
+      {"restore_old_disk", &FaultInjector::restore_old_disk},
+      {"truncate_files", &FaultInjector::truncate_files},
+      {"flip_bits", &FaultInjector::flip_bits},
+      {"lose_two_disks", &FaultInjector::lose_two_disks},
+      {"lose_power", &FaultInjector::lose_power},
+      {"isolate_node", &FaultInjector::isolate_node},
+      {"partition_network", &FaultInjector::partition_network},
+      {"block_one_link", &FaultInjector::block_one_link},
+      {"reset_connection", &FaultInjector::reset_connection},
+      {"kill_coordinator", &FaultInjector::kill_coordinator},
+      {"pause_coordinator", &FaultInjector::pause_coordinator},
+      {"isolate_coordinator", &FaultInjector::isolate_coordinator},
+      {"stop_metadata_store", &FaultInjector::stop_metadata_store},
+      {"lose_metadata_writes", &FaultInjector::lose_metadata_writes},
+      {"add_node", &FaultInjector::add_node},
+      {"drain_node", &FaultInjector::drain_node},
+  };
+  for (uint32_t count = random_.draw_between(1, 10); count > 0; --count)
+    kinds_.push_back(random_.draw_element(all_kinds));
+}
+
+FaultInjector::~FaultInjector() {
+  system_.send_listener = nullptr;
+}
+
+void FaultInjector::start_faults() {
+  is_active_ = true;
+  system_.send_listener = [this](const Address&, const Address&, const Message& message) {
+    if (!is_armed_) return;
+    const auto envelope = parse_message<wire::Envelope>(message.envelope);
+    if (!envelope.has_prepare() && !envelope.has_start_generation()) return;
+    is_armed_ = false;
+    system_.events.schedule_event(random_.draw_log_duration(50us, 100ms), [this] { inject_fault(); });
+  };
+  schedule_fault();
+}
+
+void FaultInjector::schedule_fault() {
+  const Duration delay = random_.draw_percent(20) ? random_.draw_log_duration(100us, 1s)
+                                                  : random_.draw_duration(0s, max_interval_);
+  system_.events.schedule_event(delay, [this] {
+    inject_fault();
+    if (is_active_) schedule_fault();
+  });
+}
+
+void FaultInjector::inject_fault() {
+  if (!is_active_) return;
+  const FaultKind& kind = random_.draw_element(kinds_);
+  spdlog::info("fault: {}", kind.name);
+  ++fault_counts_[kind.name];
+  (this->*kind.inject)();
+  is_armed_ |= random_.draw_percent(30);
+}
+
+void FaultInjector::schedule_undo(Duration max_duration, std::function<void()> undo) {
+  undo_actions_[++next_undo_number_] = std::move(undo);
+  const Duration delay = random_.draw_percent(50) ? random_.draw_log_duration(1ms, max_duration)
+                                                  : random_.draw_duration(0s, max_duration);
+  system_.events.schedule_event(delay, [this, number = next_undo_number_] {
+    if (const auto action = undo_actions_.extract(number)) action.mapped()();
+  });
+}
+
+void FaultInjector::heal_faults() {
+  spdlog::info("healing all faults");
+  is_active_ = is_armed_ = false;
+  for (const auto& [number, undo] : std::exchange(undo_actions_, {})) undo();
+}
+
+Server& FaultInjector::draw_node() {
+  Server& node = random_.draw_element(cluster_.get_nodes());
+  spdlog::info("  on {}", node.address);
+  return node;
+}
+
+Server& FaultInjector::draw_coordinator() {
+  Server* const leader = cluster_.find_leader();
+  Server& coordinator = leader != nullptr && random_.draw_percent(80)
+                            ? *leader
+                            : random_.draw_element(cluster_.get_coordinators());
+  spdlog::info("  on {}", coordinator.address);
+  return coordinator;
+}
+
+void FaultInjector::restart_later(Server& server) {
+  schedule_undo(20s, [this, &server] {
+    if (server.process || (server.is_node && destroyed_nodes_.contains(server.id))) return;
+    // A node may get another port.
+    if (server.is_node && random_.draw_percent(30)) server.address += "'";
+    spdlog::info("restarting {}", server.address);
+    cluster_.start_server(server);
+  });
+}
+
+void FaultInjector::kill_node() {
+  Server& node = draw_node();
+  cluster_.stop_server(node);
+  restart_later(node);
+}
+
+void FaultInjector::kill_host() {
+  const std::string host = draw_node().host;
+  for (Server& node : cluster_.get_nodes()) {
+    if (node.host != host) continue;
+    cluster_.stop_server(node, true);
+    restart_later(node);
+  }
+}
+
+void FaultInjector::destroy_node() {
+  Server& victim = draw_node();
+  std::set<std::string> remaining_hosts;
+  for (const Server& node : cluster_.get_nodes()) {
+    if (node.id != victim.id && !destroyed_nodes_.contains(node.id)) remaining_hosts.insert(node.host);
+  }
+  if (remaining_hosts.size() < 2) return;
+  destroyed_nodes_.insert(victim.id);
+  has_damaged_disks_ = true;
+  cluster_.stop_server(victim, true);
+  victim.disk.files.clear();
+}
+
+void FaultInjector::pause_server(Server& server) {
+  if (!server.process) return;
+  server.process->pause_process();
+  schedule_undo(15s, [process = server.process] {
+    spdlog::info("resuming {}", process->get_address());
+    process->resume_process();
+  });
+}
+
+void FaultInjector::pause_node() {
+  pause_server(draw_node());
+}
+
+void FaultInjector::slow_node() {
+  const std::shared_ptr<SimulatedProcess> process = draw_node().process;
+  if (!process) return;
+  process->slowdown = 10;
+  schedule_undo(30s, [process] { process->slowdown = 1; });
+}
+
+void FaultInjector::hang_disk() {
+  const std::shared_ptr<SimulatedProcess> process = draw_node().process;
+  if (!process) return;
+  process->disk_hang_end = Time::max();
+  schedule_undo(30s, [process] { process->disk_hang_end = {}; });
+}
+
+void FaultInjector::fill_disk() {
+  Server& node = draw_node();
+  node.disk.is_full = true;
+  schedule_undo(20s, [&node] { node.disk.is_full = false; });
+}
+
+void FaultInjector::fill_all_disks() {
+  for (Server& node : cluster_.get_nodes()) {
+    node.disk.is_full = true;
+    schedule_undo(10s, [&node] { node.disk.is_full = false; });
+  }
+}
+
+void FaultInjector::damage_disk(const std::function<void(Server&)>& damage) {
+  Server& node = draw_node();
+  cluster_.stop_server(node, random_.draw_percent(50));
+  has_damaged_disks_ = true;
+  damage(node);
+  restart_later(node);
+}
+
+void FaultInjector::empty_disk() {
+  damage_disk([](Server& node) { node.disk.files.clear(); });
+}
+
+void FaultInjector::restore_old_disk() {
+  if (old_disks_.empty() || random_.draw_percent(30)) {
+    for (const Server& node : cluster_.get_nodes()) old_disks_[node.id] = node.disk.files;
+    return;
+  }
+  damage_disk([this](Server& node) { node.disk.files = old_disks_[node.id]; });
+}
+
+void FaultInjector::truncate_files() {
+  damage_disk([this](Server& node) {
+    for (uint32_t count = random_.draw_between(1, 3); count > 0; --count) node.disk.truncate_file(random_);
+  });
+}
+
+void FaultInjector::flip_bits() {
+  const auto flip_some = [this](Server& node) {
+    for (uint32_t count = random_.draw_between(1, 8); count > 0; --count) node.disk.flip_bit(random_);
+  };
+  has_damaged_disks_ = true;
+  random_.draw_percent(50) ? damage_disk(flip_some) : flip_some(draw_node());
+}
+
+void FaultInjector::lose_two_disks() {
+  empty_disk();
+  empty_disk();
+}
+
+void FaultInjector::lose_power() {
+  for (std::deque<Server>* servers : {&cluster_.get_nodes(), &cluster_.get_coordinators()}) {
+    for (Server& server : *servers) {
+      cluster_.stop_server(server, true);
+      restart_later(server);
+    }
+  }
+  if (!has_damaged_disks_) cluster_.check_disks(run_, 1);
+}
+
+std::vector<Address> FaultInjector::list_addresses() {
+  std::vector<Address> addresses = {SimulatedSystem::kMetadataAddress};
+  for (const Server& server : cluster_.get_coordinators()) addresses.push_back(server.address);
+  for (const Server& server : cluster_.get_nodes()) addresses.push_back(server.address);
+  return addresses;
+}
+
+void FaultInjector::block_links(const std::vector<Address>& sources, const std::vector<Address>& targets,
+                                bool is_symmetric) {
+  spdlog::info("  {} {} {}", fmt::join(sources, ","), is_symmetric ? "<-/->" : "-/->",
+               fmt::join(targets, ","));
+  std::vector<std::pair<Address, Address>> links;
+  for (const Address& source : sources) {
+    for (const Address& target : targets) {
+      links.emplace_back(source, target);
+      if (is_symmetric) links.emplace_back(target, source);
+    }
+  }
+  system_.blocked_links.insert(links.begin(), links.end());
+  schedule_undo(30s, [this, links] {
+    spdlog::info("unblocking {} links", links.size());
+    for (const auto& link : links) system_.blocked_links.erase(system_.blocked_links.find(link));
+  });
+}
+
+void FaultInjector::isolate_node() {
+  const std::vector<Address> node = {draw_node().address};
+  const bool is_symmetric = random_.draw_percent(50);
+  random_.draw_percent(50) ? block_links(node, list_addresses(), is_symmetric)
+                           : block_links(list_addresses(), node, is_symmetric);
+}
+
+void FaultInjector::partition_network() {
+  const uint32_t percent = random_.draw_between(20, 50);
+  const bool spares_coordinators = random_.draw_percent(30);
+  std::array<std::vector<Address>, 2> sides;
+  for (const Address& address : list_addresses()) {
+    if (!spares_coordinators || address.starts_with("node"))
+      sides.at(random_.draw_percent(percent) ? 1 : 0).push_back(address);
+  }
+  block_links(sides[0], sides[1], random_.draw_percent(70));
+}
+
+void FaultInjector::block_one_link() {
+  const Address source = draw_node().address;
+  const Address target = random_.draw_percent(80) ? draw_node().address : draw_coordinator().address;
+  block_links({source}, {target}, random_.draw_percent(50));
+}
+
+void FaultInjector::reset_connection() {
+  const Server& source = random_.draw_percent(70) ? draw_node() : draw_coordinator();
+  const Server& target = random_.draw_percent(70) ? draw_node() : draw_coordinator();
+  if (source.process) source.process->reset_streams(target.address);
+}
+
+void FaultInjector::kill_coordinator() {
+  Server& coordinator = draw_coordinator();
+  cluster_.stop_server(coordinator, random_.draw_percent(50));
+  restart_later(coordinator);
+}
+
+void FaultInjector::pause_coordinator() {
+  pause_server(draw_coordinator());
+}
+
+void FaultInjector::isolate_coordinator() {
+  const Address coordinator = draw_coordinator().address;
+  std::vector<Address> others = list_addresses();
+  // From everything, from only the metadata store, or from all but it.
+  const uint64_t extent = random_.draw_index(3);
+  if (extent == 1) others.resize(1);
+  if (extent == 2) others.erase(others.begin());
+  const bool is_symmetric = random_.draw_percent(60);
+  random_.draw_percent(50) ? block_links({coordinator}, others, is_symmetric)
+                           : block_links(others, {coordinator}, is_symmetric);
+}
+
+void FaultInjector::stop_metadata_store() {
+  ++system_.metadata_outage_count;
+  schedule_undo(5s, [this] { --system_.metadata_outage_count; });
+}
+
+void FaultInjector::lose_metadata_writes() {
+  schedule_undo(5s, [this, metadata = system_.metadata] {
+    spdlog::info("the metadata store returns to an earlier state");
+    system_.metadata = metadata;
+  });
+}
+
+void FaultInjector::add_node() {
+  if (cluster_.get_nodes().size() < kMaxNodeCount)
+    cluster_.add_node(fmt::format("host-{}", random_.draw_index(6)));
+}
+
+void FaultInjector::drain_node() {
+  const NodeId node = draw_node().id;
+  const auto set_draining = [this, node](bool is_draining) {
+    Server* const leader = cluster_.find_leader();
+    if (leader != nullptr)
+      leader->get_coordinator().set_draining(node, is_draining, [](const std::exception_ptr&) {});
+  };
+  set_draining(true);
+  schedule_undo(20s, [set_draining] { set_draining(false); });
+}
+
+}  // namespace throng

@@ -1,0 +1,87 @@
+#pragma once
+
+#include "simulation/simulator/simulated_cluster.h"
+
+namespace throng {
+
+/// Draws faults, each of which ends by itself or at heal_faults. Each seed enables its own subset of kinds,
+/// which reaches rare states more often than a mixture of all.
+class FaultInjector {
+ public:
+  FaultInjector(SimulatedCluster& cluster, RunId run);
+  ~FaultInjector();
+
+  /// Injects faults at random times until heal_faults: some in bursts, some just after a recovery has begun.
+  void start_faults();
+  /// Ends all faults. Nodes that were destroyed stay down, but two hosts remain.
+  void heal_faults();
+
+  /// Whether stored data was destroyed, so that a committed tick may be absent until it is recomputed.
+  bool has_damaged_disks() const { return has_damaged_disks_; }
+  /// How often each kind was injected.
+  const std::map<std::string, uint64_t>& get_fault_counts() const { return fault_counts_; }
+
+ private:
+  struct FaultKind {
+    const char* name;
+    void (FaultInjector::*inject)();
+  };
+
+  void schedule_fault();
+  void inject_fault();
+  /// Calls `undo` after a random time of at most `max_duration`, or at heal_faults.
+  void schedule_undo(Duration max_duration, std::function<void()> undo);
+  Server& draw_node();
+  Server& draw_coordinator();
+  void restart_later(Server& server);
+  void pause_server(Server& server);
+  void block_links(const std::vector<Address>& sources, const std::vector<Address>& targets,
+                   bool is_symmetric);
+  std::vector<Address> list_addresses();
+  /// Stops a node, lets `damage` change its disk, and restarts it later.
+  void damage_disk(const std::function<void(Server&)>& damage);
+
+  void kill_node();
+  void kill_host();
+  void destroy_node();
+  void pause_node();
+  void slow_node();
+  void hang_disk();
+  void fill_disk();
+  void fill_all_disks();
+  void empty_disk();
+  void restore_old_disk();
+  void truncate_files();
+  void flip_bits();
+  void lose_two_disks();
+  void lose_power();
+  void isolate_node();
+  void partition_network();
+  void block_one_link();
+  void reset_connection();
+  void kill_coordinator();
+  void pause_coordinator();
+  void isolate_coordinator();
+  void stop_metadata_store();
+  void lose_metadata_writes();
+  void add_node();
+  void drain_node();
+
+  SimulatedCluster& cluster_;
+  SimulatedSystem& system_;
+  Random& random_;
+  const RunId run_;
+  std::vector<FaultKind> kinds_;
+  Duration max_interval_;
+  bool is_active_ = false;
+  /// The next Prepare or Start message triggers a fault.
+  bool is_armed_ = false;
+  bool has_damaged_disks_ = false;
+  std::set<NodeId> destroyed_nodes_;
+  std::map<NodeId, SimulatedDisk::Files> old_disks_;
+  std::map<uint64_t, std::function<void()>> undo_actions_;
+  uint64_t next_undo_number_ = 0;
+  std::map<std::string, uint64_t> fault_counts_;
+};
+
+}  // namespace throng

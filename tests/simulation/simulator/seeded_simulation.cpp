@@ -1,0 +1,160 @@
+#include "simulation/simulator/seeded_simulation.h"
+
+#include <spdlog/spdlog.h>
+
+#include "simulation/simulator/fault_injector.h"
+#include "storage/density.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr RunId kRun = 1;
+constexpr RunId kFork = 2;
+constexpr uint32_t kVariantCount = 4;
+constexpr int kFinalReadCount = 6;
+
+ClusterShape draw_shape(Random& random) {
+  const uint32_t node_count = random.draw_between(2, 7);
+  return {node_count, random.draw_between(2, node_count), random.draw_between(1, 3)};
+}
+
+Timing draw_timing(Random& random) {
+  return {random.draw_log_duration(200us, 8ms), random.draw_log_duration(4ms, 64ms),
+          random.draw_log_duration(500us, 60ms), random.draw_log_duration(2ms, 30ms)};
+}
+
+RunOptions draw_options(Random& random, const ClusterShape& shape) {
+  return {.ticks_per_second = random.draw_percent(15) ? random.draw_between(10, 40) : 0.0,
+          .split_threshold = random.draw_between(5, 24),
+          .initial_node_count = random.draw_percent(70) ? shape.node_count : 0,
+          .changes_epoch_every_tick = random.draw_percent(20)};
+}
+
+class SeededSimulation {
+ public:
+  SeededSimulation(uint64_t seed, bool is_verbose, SimulationResult& result)
+      : result_(result),
+        random_(~seed),
+        reference_(get_test_run(seed % kTestScenarioCount, seed / kTestScenarioCount % kVariantCount)),
+        shape_(draw_shape(random_)),
+        options_(draw_options(random_, shape_)),
+        cluster_(seed, shape_, is_verbose),
+        injector_(cluster_, kRun) {
+    cluster_.get_system().timing = draw_timing(random_);
+    spdlog::info("{} ticks on {} nodes, {} hosts and {} coordinators", reference_.get_tick_count(),
+                 shape_.node_count, shape_.host_count, shape_.coordinator_count);
+  }
+
+  void run_phases() {
+    cluster_.submit_run(reference_, reference_.make_request(kRun, options_));
+    schedule_read();
+    injector_.start_faults();
+    const Time deadline = cluster_.get_time() + random_.draw_duration(5s, 60s);
+    const bool has_fork = random_.draw_percent(15);
+    std::optional<Time> finish_time;
+    while (cluster_.get_time() < std::min(deadline, finish_time.value_or(deadline) + 3s)) {
+      cluster_.run_for(500ms);
+      if (has_fork && !fork_reference_ && random_.draw_percent(20)) submit_fork();
+      const RunId last_run = fork_reference_ ? kFork : kRun;
+      if (!finish_time && cluster_.get_checker().get_committed_tick_count(last_run) ==
+                              cluster_.get_checker().get_reference(last_run).get_tick_count()) {
+        finish_time = cluster_.get_time();
+      }
+    }
+    injector_.heal_faults();
+    check_liveness(kRun);
+    if (fork_reference_) check_liveness(kFork);
+    result_.counts.insert(injector_.get_fault_counts().begin(), injector_.get_fault_counts().end());
+    result_.fingerprint =
+        cluster_.get_system().random.draw_bits() ^ cluster_.get_system().events.get_event_count();
+  }
+
+ private:
+  void submit_fork() {
+    const Tick tick_count = cluster_.get_checker().get_committed_tick_count(kRun);
+    if (tick_count == 0) return;
+    const auto tick = static_cast<Tick>(random_.draw_index(tick_count));
+    spdlog::info("forking at tick {}", tick);
+    fork_reference_ = make_closure_run(reference_, tick);
+    RunRequest request = fork_reference_->make_request(kFork, options_);
+    request.fork = ForkOrigin{{kRun}, tick};
+    cluster_.submit_run(*fork_reference_, request);
+    ++result_.counts["forks"];
+  }
+
+  /// A box, or nothing to read the density.
+  std::optional<Box3> draw_box(Tick& tick) {
+    if (random_.draw_percent(15)) {
+      tick -= tick %
+              choose_density_grid(parse_catalog(reference_.get_world()->get_catalog_bytes())).interval_ticks;
+      return std::nullopt;
+    }
+    const std::vector<Entity> entities =
+        reference_.list_entities(std::min(tick, reference_.get_tick_count() - 1), kEverywhere);
+    if (entities.empty() || random_.draw_percent(30)) return kEverywhere;
+    const Box3 point = make_point_box(random_.draw_element(entities).position);
+    return point.get_grown(random_.draw_between(0, 8000));
+  }
+
+  /// Reads go to any coordinator, so also to a deposed leader.
+  void schedule_read() {
+    cluster_.get_system().events.schedule_event(random_.draw_duration(0s, 1s), [this] {
+      if (!is_reading_) return;
+      schedule_read();
+      const RunId run = fork_reference_ && random_.draw_percent(50) ? kFork : kRun;
+      const Tick tick_count = cluster_.get_checker().get_committed_tick_count(run);
+      if (tick_count == 0) return;
+      Tick tick = random_.draw_percent(50) ? tick_count - 1 : random_.draw_index(tick_count);
+      const std::optional<Box3> box = draw_box(tick);
+      cluster_.start_read(
+          random_.draw_element(cluster_.get_coordinators()), run, tick, box,
+          [this](bool has_result) { ++result_.counts[has_result ? "reads" : "refused_reads"]; });
+    });
+  }
+
+  void check_liveness(RunId run) {
+    // A late rollback of the metadata store, or a restart, is noticed within this time.
+    cluster_.run_for(2s);
+    const RunCounters counters = cluster_.run_until_finished(run).counters;
+    is_reading_ = false;
+    result_.counts["recoveries"] += counters.recovery_count;
+    result_.counts["splits"] += counters.split_count;
+    result_.counts["merges"] += counters.merge_count;
+    for (int index = 0; index < kFinalReadCount; ++index) {
+      Tick tick = random_.draw_index(cluster_.get_checker().get_reference(run).get_tick_count());
+      const std::optional<Box3> box = draw_box(tick);
+      cluster_.read_tick(run, tick, box);
+    }
+    cluster_.run_until_replicated();
+    // Damage that no read has touched is not known to the cluster.
+    if (!injector_.get_fault_counts().contains("flip_bits")) cluster_.check_disks(run, 2);
+  }
+
+  SimulationResult& result_;
+  Random random_;
+  const ReferenceRun& reference_;
+  std::unique_ptr<ReferenceRun> fork_reference_;
+  const ClusterShape shape_;
+  const RunOptions options_;
+  bool is_reading_ = true;
+  SimulatedCluster cluster_;
+  FaultInjector injector_;
+};
+
+}  // namespace
+
+SimulationResult simulate_seed(uint64_t seed, bool is_verbose) {
+  SimulationResult result;
+  try {
+    SeededSimulation(seed, is_verbose, result).run_phases();
+  } catch (const Violation& violation) {
+    result.violation = violation.message;
+  } catch (const std::exception& error) {
+    result.violation = fmt::format("unhandled exception: {}", error.what());
+  }
+  return result;
+}
+
+}  // namespace throng

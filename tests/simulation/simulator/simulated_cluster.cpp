@@ -1,0 +1,268 @@
+#include "simulation/simulator/simulated_cluster.h"
+
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "protocol/common/messenger.h"
+#include "protocol/node.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kClientPollInterval = 100ms;
+
+}  // namespace
+
+class SimulatedCluster::LogSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  LogSink(SimulatedCluster& cluster, bool is_verbose) : cluster_(cluster), is_verbose_(is_verbose) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    const SimulatedProcess* const process = cluster_.system_.current_process;
+    const std::string line =
+        fmt::format("{:9.4f} {}: {}", convert_to_seconds(cluster_.get_time()),
+                    process == nullptr ? "simulator" : process->get_address(), message.payload);
+    if (is_verbose_) fmt::print(stderr, "{}\n", line);
+    if (message.level >= spdlog::level::err && cluster_.logged_error_.empty()) cluster_.logged_error_ = line;
+  }
+  void flush_() override {}
+
+  SimulatedCluster& cluster_;
+  bool is_verbose_;
+};
+
+SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterShape& shape, bool is_verbose)
+    : system_(seed), previous_logger_(spdlog::default_logger()) {
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("simulator", std::make_shared<LogSink>(*this, is_verbose)));
+  spdlog::default_logger()->set_level(is_verbose ? spdlog::level::info : spdlog::level::err);
+  system_.metadata_listener = [this] { check_metadata(); };
+  for (uint32_t index = 0; index < shape.coordinator_count; ++index) {
+    start_server(coordinators_.emplace_back(Server{false, index, "", fmt::format("coordinator-{}", index)}));
+  }
+  for (uint32_t index = 0; index < shape.node_count; ++index)
+    add_node(fmt::format("host-{}", index % shape.host_count));
+  poll_coordinators();
+}
+
+SimulatedCluster::~SimulatedCluster() {
+  for (std::deque<Server>* servers : {&nodes_, &coordinators_}) {
+    for (Server& server : *servers) {
+      server.disk.sync_listener = nullptr;
+      stop_server(server, true);
+    }
+  }
+  system_.events.clear_events();
+  spdlog::set_default_logger(previous_logger_);
+}
+
+Server& SimulatedCluster::add_node(const std::string& host) {
+  const auto id = static_cast<NodeId>(nodes_.size());
+  Server& node = nodes_.emplace_back(Server{true, id, host, fmt::format("node-{}", id)});
+  node.disk.sync_listener = [this, &node](ByteSpan frames) {
+    checker_.check_synced_frames(node.host, frames);
+  };
+  start_server(node);
+  return node;
+}
+
+void SimulatedCluster::start_server(Server& server) {
+  if (server.process) return;
+  server.process = std::make_shared<SimulatedProcess>(system_, server.address, server.disk);
+  system_.processes[server.address] = server.process;
+  system_.silent_addresses.erase(server.address);
+  if (!server.is_node) {
+    server.process->machine =
+        make_coordinator({server.address, server.address, "/worlds"}, *server.process, *server.process);
+    return;
+  }
+  NodeConfig config{server.id,
+                    server.host,
+                    server.address,
+                    {},
+                    fmt::format("/nodes/{}", server.id),
+                    server.retired_directories,
+                    "/worlds"};
+  for (const Server& coordinator : coordinators_) config.coordinators.push_back(coordinator.address);
+  server.process->machine = make_node(std::move(config), *server.process);
+}
+
+void SimulatedCluster::stop_server(Server& server, bool is_power_loss) {
+  if (server.process) std::exchange(server.process, nullptr)->end_process(is_power_loss);
+  if (is_power_loss) server.disk.lose_power(system_.random);
+}
+
+void SimulatedCluster::check_metadata() {
+  if (!system_.metadata.contains("state")) return;
+  const auto state = parse_message<wire::ClusterState>(view_as_bytes(system_.metadata.at("state")));
+  leader_address_ = state.leader_address();
+  for (const wire::RunEntry& entry : state.runs())
+    checker_.check_watermark(entry.lineage(0), entry.watermark_tick_count());
+}
+
+Server* SimulatedCluster::find_leader() {
+  const auto leader = std::ranges::find(coordinators_, leader_address_, &Server::address);
+  return leader != coordinators_.end() && leader->process && !leader->process->is_paused() ? &*leader
+                                                                                           : nullptr;
+}
+
+ClusterStatus SimulatedCluster::get_status() {
+  Server* const leader = find_leader();
+  return leader == nullptr ? ClusterStatus() : leader->get_coordinator().get_status();
+}
+
+std::optional<RunStatus> SimulatedCluster::find_run_status(RunId run) {
+  for (RunStatus& status : get_status().runs) {
+    if (status.run == run) return std::move(status);
+  }
+  return std::nullopt;
+}
+
+void SimulatedCluster::submit_run(const ReferenceRun& reference, const RunRequest& request) {
+  checker_.add_run(request.run, reference, request.fork ? request.fork->ancestors.front() : 0);
+  requests_[request.run] = request;
+}
+
+void SimulatedCluster::poll_coordinators() {
+  system_.events.schedule_event(kClientPollInterval, [this] { poll_coordinators(); });
+  for (const auto& [run, request] : requests_) {
+    for (Server& coordinator : coordinators_) observe_run(coordinator, run);
+    if (find_leader() == nullptr || find_run_status(run) || !pending_submissions_.insert(run).second)
+      continue;
+    find_leader()->get_coordinator().submit_run(
+        request, [this, id = run](const std::exception_ptr&, RunId) { pending_submissions_.erase(id); });
+  }
+}
+
+void SimulatedCluster::observe_run(Server& coordinator, RunId run) {
+  if (!coordinator.process || coordinator.process->is_paused()) return;
+  coordinator.get_coordinator().open_run(
+      run, [this, &coordinator, run](const std::exception_ptr& error, RunView view) {
+        if (error) return;
+        // A history that was loaded anew is checked from its start.
+        const auto get_identity = [](const RunView& run_view) {
+          const History* identity = nullptr;
+          if (run_view.access_history)
+            run_view.access_history([&](const History& history) { identity = &history; });
+          return identity;
+        };
+        Observer& observer = observers_[{coordinator.address, run}];
+        if (get_identity(observer.view) != get_identity(view)) observer = {std::move(view)};
+      });
+}
+
+void SimulatedCluster::check_observers() {
+  for (auto& [key, observer] : observers_) {
+    observer.view.access_history([&, run = key.second,
+                                  &checked_count = observer.checked_tick_count](const History& history) {
+      if (history.get_committed_tick_count() == checked_count) return;
+      if (history.get_committed_tick_count() > checker_.get_committed_tick_count(run))
+        commit_times_.push_back(get_time());
+      checker_.check_commits(run, history, std::exchange(checked_count, history.get_committed_tick_count()));
+    });
+  }
+}
+
+void SimulatedCluster::start_read(Server& coordinator, RunId run, Tick tick, std::optional<Box3> box,
+                                  std::function<void(bool)> callback) {
+  const auto entry = observers_.find({coordinator.address, run});
+  if (!coordinator.process || coordinator.process->is_paused() || entry == observers_.end() ||
+      tick >= entry->second.checked_tick_count) {
+    return callback(false);
+  }
+  RecordQuery query{run, 0, tick, {}, box};
+  entry->second.view.access_history([&](const History& history) {
+    query.generation = history.get_summary(tick).generation;
+    query.regions = history.get_layout(tick).regions;
+  });
+  std::erase_if(query.regions,
+                [&](const RegionPlacement& region) { return box && !region.box.intersects(*box); });
+  coordinator.get_coordinator().read_records(
+      query, [this, query, callback = std::move(callback)](const std::exception_ptr& error,
+                                                           const std::vector<Bytes>& results) {
+        if (!error) checker_.check_read(query, results);
+        callback(!error);
+      });
+}
+
+void SimulatedCluster::read_tick(RunId run, Tick tick, std::optional<Box3> box) {
+  enum class State : uint8_t { kIdle, kPending, kSucceeded };
+  const auto state = std::make_shared<State>(State::kIdle);
+  Time next_time = get_time();
+  run_until(fmt::format("a read of tick {} succeeds", tick), [&] {
+    if (*state == State::kIdle && get_time() >= next_time && find_leader() != nullptr) {
+      *state = State::kPending;
+      next_time = get_time() + 500ms;
+      start_read(*find_leader(), run, tick, box,
+                 [state](bool has_result) { *state = has_result ? State::kSucceeded : State::kIdle; });
+    }
+    return *state == State::kSucceeded;
+  });
+}
+
+void SimulatedCluster::run_for(Duration duration) {
+  const Time deadline = get_time() + duration;
+  while (system_.events.run_next_event(deadline)) {
+    require_condition(logged_error_.empty(), "an error was logged: {}", logged_error_);
+    check_observers();
+  }
+}
+
+std::string SimulatedCluster::describe_waits() {
+  const ClusterStatus status = get_status();
+  std::string text = status.is_leader
+                         ? fmt::format("{} records under-replicated", status.under_replicated_record_count)
+                         : "no leader";
+  for (const RunStatus& run : status.runs) {
+    text += fmt::format("; run {} in state {} at tick {} waits for '{}' of node {}", run.run,
+                        static_cast<int>(run.state), run.committed_tick_count, run.waiting_reason,
+                        run.waiting_node ? int64_t{*run.waiting_node} : -1);
+  }
+  return text;
+}
+
+void SimulatedCluster::run_until(std::string_view description, const std::function<bool()>& predicate,
+                                 Duration timeout) {
+  const Time start_time = get_time();
+  while (!predicate()) {
+    if (get_time() - start_time >= timeout) {
+      throw Violation{fmt::format("timed out waiting until {}: {}", description, describe_waits())};
+    }
+    run_for(get_time() - start_time < 1s ? 10ms : 100ms);
+  }
+}
+
+void SimulatedCluster::run_until_committed(RunId run, Tick tick_count) {
+  run_until(fmt::format("{} ticks are committed", tick_count),
+            [&] { return checker_.get_committed_tick_count(run) >= tick_count; });
+}
+
+RunStatus SimulatedCluster::run_until_finished(RunId run) {
+  std::optional<RunStatus> status;
+  run_until("the run finishes", [&] {
+    status = find_run_status(run);
+    return status && status->state == RunState::kFinished &&
+           checker_.get_committed_tick_count(run) == checker_.get_reference(run).get_tick_count();
+  });
+  return *status;
+}
+
+void SimulatedCluster::run_until_replicated() {
+  run_until("all records have two copies", [this] {
+    const ClusterStatus status = get_status();
+    return status.is_leader && !status.is_audit_pending && status.under_replicated_record_count == 0;
+  });
+}
+
+void SimulatedCluster::check_disks(RunId run, size_t host_count) {
+  std::vector<std::pair<std::string, SimulatedDisk*>> disks;
+  for (Server& node : nodes_) {
+    if (node.process || host_count < 2) disks.emplace_back(node.host, &node.disk);
+  }
+  checker_.check_disks(run, disks, host_count);
+}
+
+}  // namespace throng

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include "simulation/simulator/promise_checker.h"
+#include "simulation/simulator/simulated_process.h"
+
+namespace throng {
+
+/// A node or a coordinator: its disk and identity, which outlive its processes.
+struct Server {
+  bool is_node = true;
+  NodeId id = 0;
+  std::string host;
+  Address address;
+  /// The directories of retired nodes on its disk.
+  std::vector<std::filesystem::path> retired_directories;
+  SimulatedDisk disk;
+  /// Null while it is down.
+  std::shared_ptr<SimulatedProcess> process;
+
+  Coordinator& get_coordinator() const { return static_cast<Coordinator&>(*process->machine); }
+};
+
+struct ClusterShape {
+  uint32_t node_count = 3;
+  /// Nodes are dealt out to the hosts in turn.
+  uint32_t host_count = 3;
+  uint32_t coordinator_count = 2;
+};
+
+/// The production node and coordinator code in a simulated system, with the promises checked after every
+/// event. Methods throw Violation, also when the code under test logs an error.
+class SimulatedCluster {
+ public:
+  /// Starts all servers. If `is_verbose`, the log goes to standard error, with simulated times.
+  SimulatedCluster(uint64_t seed, const ClusterShape& shape, bool is_verbose = false);
+  ~SimulatedCluster();
+
+  SimulatedSystem& get_system() { return system_; }
+  Time get_time() const { return system_.events.get_time(); }
+  PromiseChecker& get_checker() { return checker_; }
+  std::deque<Server>& get_nodes() { return nodes_; }
+  std::deque<Server>& get_coordinators() { return coordinators_; }
+
+  Server& add_node(const std::string& host);
+  void start_server(Server& server);
+  /// With `is_power_loss`, unsynced writes are lost and no connection is reset.
+  void stop_server(Server& server, bool is_power_loss = false);
+
+  /// The running coordinator that the metadata store names, unless it is paused.
+  Server* find_leader();
+  /// The leader's; empty without one.
+  ClusterStatus get_status();
+  std::optional<RunStatus> find_run_status(RunId run);
+
+  /// Submits `request` until a leader confirms it, and again whenever the leader does not list the run.
+  void submit_run(const ReferenceRun& reference, const RunRequest& request);
+  /// Stops resubmitting and observing `run`.
+  void forget_run(RunId run) { requests_.erase(run); }
+
+  /// Reads a committed tick, or its density, through `coordinator`, and checks the result. `callback` learns
+  /// whether there was one.
+  void start_read(Server& coordinator, RunId run, Tick tick, std::optional<Box3> box,
+                  std::function<void(bool)> callback);
+  /// Repeats the read through the leader until it succeeds.
+  void read_tick(RunId run, Tick tick, std::optional<Box3> box = kEverywhere);
+
+  void run_for(Duration duration);
+  /// Tests `predicate` at intervals of at most 100 ms.
+  void run_until(std::string_view description, const std::function<bool()>& predicate,
+                 Duration timeout = std::chrono::minutes(10));
+  void run_until_committed(RunId run, Tick tick_count);
+  RunStatus run_until_finished(RunId run);
+  /// Until the leader reports two copies of everything.
+  void run_until_replicated();
+
+  /// PromiseChecker::check_disks of the nodes' disks, which are those of running nodes if `host_count` is 2.
+  void check_disks(RunId run, size_t host_count);
+
+  /// The time of each commit that a coordinator reported for the first time.
+  const std::vector<Time>& get_commit_times() const { return commit_times_; }
+
+ private:
+  /// A client's view of a run on one coordinator.
+  struct Observer {
+    RunView view;
+    Tick checked_tick_count = 0;
+  };
+  class LogSink;
+
+  void poll_coordinators();
+  void observe_run(Server& coordinator, RunId run);
+  void check_observers();
+  void check_metadata();
+  std::string describe_waits();
+
+  SimulatedSystem system_;
+  PromiseChecker checker_;
+  std::shared_ptr<spdlog::logger> previous_logger_;
+  std::deque<Server> coordinators_;
+  std::deque<Server> nodes_;
+  std::map<RunId, RunRequest> requests_;
+  std::set<RunId> pending_submissions_;
+  std::map<std::pair<Address, RunId>, Observer> observers_;
+  Address leader_address_;
+  std::string logged_error_;
+  std::vector<Time> commit_times_;
+};
+
+}  // namespace throng

@@ -1,0 +1,118 @@
+#include "simulation/simulator/simulated_disk.h"
+
+#include <set>
+
+namespace throng {
+namespace {
+
+[[noreturn]] void throw_disk_error(std::errc code, const std::string& path) {
+  throw std::system_error(std::make_error_code(code), path);
+}
+
+}  // namespace
+
+class SimulatedDisk::Appender final : public AppendFile {
+ public:
+  Appender(SimulatedDisk& disk, std::string path) : disk_(disk), path_(std::move(path)) {}
+
+  void append_bytes(ByteSpan bytes) override {
+    throng::append_bytes(disk_.get_file(path_).bytes, disk_.is_full ? bytes.first(bytes.size() / 2) : bytes);
+    if (disk_.is_full) throw_disk_error(std::errc::no_space_on_device, path_);
+    throng::append_bytes(unsynced_bytes_, bytes);
+  }
+
+  void sync_file() override {
+    if (disk_.drops_syncs) return;
+    File& file = disk_.get_file(path_);
+    file.synced_size = file.bytes.size();
+    if (disk_.sync_listener) disk_.sync_listener(unsynced_bytes_);
+    unsynced_bytes_.clear();
+  }
+
+ private:
+  SimulatedDisk& disk_;
+  std::string path_;
+  Bytes unsynced_bytes_;
+};
+
+SimulatedDisk::File& SimulatedDisk::get_file(const std::string& path) {
+  const auto entry = files.find(path);
+  if (entry == files.end()) throw_disk_error(std::errc::no_such_file_or_directory, path);
+  return entry->second;
+}
+
+std::unique_ptr<AppendFile> SimulatedDisk::create_file(const std::filesystem::path& path) {
+  if (!files.try_emplace(path).second) throw_disk_error(std::errc::file_exists, path);
+  return std::make_unique<Appender>(*this, path);
+}
+
+void SimulatedDisk::replace_file(const std::filesystem::path& path, ByteSpan bytes) {
+  if (is_full) throw_disk_error(std::errc::no_space_on_device, path);
+  files[path] = {{bytes.begin(), bytes.end()}, bytes.size()};
+}
+
+Bytes SimulatedDisk::read_range(const std::filesystem::path& path, uint64_t offset, uint64_t size) {
+  const ByteSpan bytes = get_file(path).bytes;
+  const ByteSpan rest = bytes.subspan(std::min(offset, bytes.size()));
+  return {rest.begin(), rest.begin() + std::min(size, rest.size())};
+}
+
+MappedBytes SimulatedDisk::map_file(const std::filesystem::path& path) {
+  const Bytes& bytes = get_file(path).bytes;
+  constexpr std::align_val_t kPageAlignment{4096};
+  const std::shared_ptr<uint8_t> copy(static_cast<uint8_t*>(operator new(bytes.size(), kPageAlignment)),
+                                      [](uint8_t* data) { operator delete(data, kPageAlignment); });
+  std::ranges::copy(bytes, copy.get());
+  return {{copy.get(), bytes.size()}, copy};
+}
+
+bool SimulatedDisk::has_path(const std::filesystem::path& path) {
+  return files.contains(path) || !list_directory(path).empty();
+}
+
+std::vector<std::string> SimulatedDisk::list_directory(const std::filesystem::path& directory) {
+  const std::string prefix = directory.string() + "/";
+  std::set<std::string> names;
+  for (auto entry = files.lower_bound(prefix); entry != files.end() && entry->first.starts_with(prefix);
+       ++entry) {
+    names.insert(entry->first.substr(prefix.size(), entry->first.find('/', prefix.size()) - prefix.size()));
+  }
+  return {names.begin(), names.end()};
+}
+
+void SimulatedDisk::remove_path(const std::filesystem::path& path) {
+  std::erase_if(files,
+                [&](const auto& entry) { return (entry.first + "/").starts_with(path.string() + "/"); });
+}
+
+void SimulatedDisk::lose_power(Random& random) {
+  for (auto& [path, file] : files) {
+    if (file.synced_size == file.bytes.size()) continue;
+    file.synced_size += random.draw_percent(50) ? 0 : random.draw_index(file.bytes.size() - file.synced_size);
+    file.bytes.resize(file.synced_size);
+  }
+}
+
+SimulatedDisk::File* SimulatedDisk::draw_file(Random& random) {
+  std::vector<File*> candidates;
+  for (auto& [path, file] : files) {
+    if (!file.bytes.empty()) candidates.push_back(&file);
+  }
+  return candidates.empty() ? nullptr : random.draw_element(candidates);
+}
+
+void SimulatedDisk::flip_bit(Random& random) {
+  if (File* const file = draw_file(random)) {
+    const uint64_t bit = random.draw_index(8);
+    random.draw_element(file->bytes) ^= 1U << bit;
+  }
+}
+
+void SimulatedDisk::truncate_file(Random& random) {
+  if (File* const file = draw_file(random)) {
+    file->bytes.resize(random.draw_index(file->bytes.size()));
+    file->synced_size = std::min(file->synced_size, file->bytes.size());
+  }
+}
+
+}  // namespace throng

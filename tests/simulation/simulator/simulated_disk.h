@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "simulation/simulator/event_queue.h"
+
+namespace throng {
+
+/// A disk in memory, which knows which bytes are durable.
+class SimulatedDisk final : public FileSystem {
+ public:
+  struct File {
+    Bytes bytes;
+    size_t synced_size = 0;
+  };
+  using Files = std::map<std::string, File>;
+
+  std::unique_ptr<AppendFile> create_file(const std::filesystem::path& path) override;
+  void replace_file(const std::filesystem::path& path, ByteSpan bytes) override;
+  Bytes read_range(const std::filesystem::path& path, uint64_t offset, uint64_t size) override;
+  MappedBytes map_file(const std::filesystem::path& path) override;
+  uint64_t get_file_size(const std::filesystem::path& path) override { return get_file(path).bytes.size(); }
+  bool has_path(const std::filesystem::path& path) override;
+  std::vector<std::string> list_directory(const std::filesystem::path& directory) override;
+  void remove_path(const std::filesystem::path& path) override;
+  uint64_t get_available_bytes(const std::filesystem::path&) override {
+    return is_full ? 0 : uint64_t{1} << 40;
+  }
+
+  /// Keeps a random prefix of each file's unsynced bytes.
+  void lose_power(Random& random);
+  /// In a random file that is not empty, if there is one.
+  void flip_bit(Random& random);
+  void truncate_file(Random& random);
+
+  Files files;
+  /// Appends are cut short and fail.
+  bool is_full = false;
+  /// The process is about to die, so that a sync does not happen.
+  bool drops_syncs = false;
+  /// Receives the appended bytes that each sync makes durable.
+  std::function<void(ByteSpan)> sync_listener;
+
+ private:
+  class Appender;
+  File& get_file(const std::string& path);
+  File* draw_file(Random& random);
+};
+
+}  // namespace throng

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <set>
+
+#include "simulation/simulator/simulated_disk.h"
+
+namespace throng {
+
+class SimulatedProcess;
+
+/// The longest durations of a working system; each operation draws its own.
+struct Timing {
+  Duration network = std::chrono::milliseconds(1);
+  Duration compute = std::chrono::milliseconds(5);
+  Duration disk = std::chrono::milliseconds(4);
+  Duration metadata = std::chrono::milliseconds(4);
+};
+
+/// What the simulated processes share: the clock, the network and the metadata store.
+struct SimulatedSystem {
+  /// The name of the metadata store in `blocked_links`.
+  static constexpr const char* kMetadataAddress = "etcd";
+
+  explicit SimulatedSystem(uint64_t seed) : random(seed) {}
+
+  bool is_link_blocked(const Address& from, const Address& to) const {
+    return !blocked_links.empty() && blocked_links.contains({from, to});
+  }
+
+  Random random;
+  EventQueue events;
+  Timing timing;
+  ThreadPool pool{1};
+  /// The running processes.
+  std::map<Address, std::shared_ptr<SimulatedProcess>> processes;
+  /// Addresses whose machine is off, so that nothing refuses a connection.
+  std::set<Address> silent_addresses;
+  /// Directed links that drop all packets, once for each fault that blocks them.
+  std::multiset<std::pair<Address, Address>> blocked_links;
+  std::map<std::string, std::string> metadata;
+  int metadata_outage_count = 0;
+  /// Sees each message as it is sent.
+  std::function<void(const Address& from, const Address& to, const Message&)> send_listener;
+  /// Called after each successful compare-and-swap.
+  std::function<void()> metadata_listener;
+  /// The process whose code is running.
+  SimulatedProcess* current_process = nullptr;
+};
+
+/// The environment of one process, from its start to its end. Streams behave like TCP with a user timeout.
+class SimulatedProcess final : public Environment,
+                               public MetadataStore,
+                               public std::enable_shared_from_this<SimulatedProcess> {
+ public:
+  SimulatedProcess(SimulatedSystem& system, Address address, SimulatedDisk& disk)
+      : system_(system), address_(std::move(address)), disk_(disk) {}
+
+  Time get_time() override { return system_.events.get_time(); }
+  int64_t get_unix_time_us() override { return get_time().count(); }
+  uint64_t generate_random() override { return system_.random.draw_bits(); }
+  double get_process_cpu_seconds() override { return 0; }
+  void start_timer(Duration delay, std::function<void()> callback) override;
+  void send_message(const Address& address, Channel channel, Message message) override;
+  void open_stream(const Address& address, Channel channel) override;
+  void close_streams(const Address& address) override;
+  void post_task(Executor executor, std::function<void()> task,
+                 std::function<void(Duration)> completion) override;
+  ThreadPool& get_compute_pool() override { return system_.pool; }
+  FileSystem& get_file_system() override { return disk_; }
+  void get_value(const std::string& key, std::function<void(Outcome, Value)> callback) override;
+  void compare_and_swap(const std::string& key, const Value& expected, const Value& desired,
+                        std::function<void(Outcome)> callback) override;
+
+  const Address& get_address() const { return address_; }
+  bool is_paused() const { return pause_count_ > 0; }
+  /// The real time that this process has spent on its event loop.
+  std::chrono::nanoseconds get_real_loop_time() const { return real_loop_time_; }
+
+  /// Ends the process. Unless `is_silent`, its operating system resets the connections to it.
+  void end_process(bool is_silent);
+  void pause_process() { ++pause_count_; }
+  void resume_process();
+  /// Breaks this process's streams to `address`, after delivering some of their messages.
+  void reset_streams(const Address& address);
+
+  std::unique_ptr<Machine> machine;
+  /// Multiplies the duration of compute tasks.
+  uint32_t slowdown = 1;
+  /// Until then, no disk task ends.
+  Time disk_hang_end{};
+
+ private:
+  struct Stream {
+    Address target;
+    Channel channel = Channel::kControl;
+    /// The process that accepted the connection.
+    std::optional<std::weak_ptr<SimulatedProcess>> acceptor;
+    /// Each with its earliest time of delivery.
+    std::deque<std::pair<Time, Message>> messages;
+    std::optional<Time> stall_time;
+    bool is_scheduled = false;
+  };
+  struct Task {
+    std::function<void()> run;
+    std::function<void(Duration)> completion;
+  };
+
+  /// Schedules `action`, which is dropped if this process has ended by then.
+  void schedule_action(Duration delay, std::function<void()> action);
+  /// Runs `callback` on the event loop: now, or when the process resumes.
+  void run_callback(std::function<void()> callback);
+  Duration draw_latency();
+  std::shared_ptr<Stream> get_stream(const Address& address, Channel channel);
+  void schedule_delivery(const std::shared_ptr<Stream>& stream, Duration delay);
+  void deliver_messages(const std::shared_ptr<Stream>& stream);
+  void break_stream(const Stream& stream);
+  void start_task(Executor executor);
+  void finish_task(Executor executor, Time start_time);
+  /// Applies `operation` to the metadata store, if it is reachable, and passes on whether an answer came.
+  void call_metadata_store(std::function<void()> operation, std::function<void(bool)> callback);
+
+  SimulatedSystem& system_;
+  const Address address_;
+  SimulatedDisk& disk_;
+  bool has_ended_ = false;
+  int pause_count_ = 0;
+  std::deque<std::function<void()>> paused_callbacks_;
+  std::map<std::pair<Address, Channel>, std::shared_ptr<Stream>> streams_;
+  /// The first of each executor is running.
+  std::array<std::deque<Task>, 3> tasks_;
+  std::chrono::nanoseconds real_loop_time_{};
+};
+
+}  // namespace throng
