@@ -1,6 +1,7 @@
 #include "model/crossing.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <numeric>
@@ -224,16 +225,16 @@ void Crossings::slide_step(const Point3& position, PlaneVector& step_mm) const {
 }
 
 PlaneVector Crossings::compute_evasion(const Entity& pedestrian, const Contact& contact) const {
+  // Ahead, and towards the nearest side. When walls or vehicles block the first, all try the others in turn.
+  constexpr std::array<PlaneVector, 6> kDirections = {
+      {{0.28F, 0.96F}, {-0.96F, 0.28F}, {0.96F, 0.28F}, {-0.6F, 0.8F}, {0.28F, -0.96F}, {1, 0}}};
+  constexpr Tick kAttemptTicks = 48;
   const LaneSegment& segment = *contact.sweep->segment;
-  const float side = get_sign(segment.compute_lateral_mm(pedestrian.position));
-  // A wall or a crowd may block the nearest side.
-  const uint64_t option = contact.path->vehicle->stall < kBlockedStallCount
-                              ? 0
-                              : draw_random_bits(traffic_->get_tables().seed, pedestrian.id, kEvasionPurpose,
-                                                 traffic_->get_tick() / 64) %
-                                    4;
-  if (option == 3) return convert_from_lane(segment, {1, 0});
-  return convert_from_lane(segment, {0.28F, (option == 2 ? -0.96F : 0.96F) * side});
+  const bool is_blocked = contact.path->vehicle->stall >= kBlockedStallCount;
+  const PlaneVector direction =
+      kDirections[is_blocked ? traffic_->get_tick() / kAttemptTicks % kDirections.size() : 0];
+  return convert_from_lane(
+      segment, {direction.x, direction.y * get_sign(segment.compute_lateral_mm(pedestrian.position))});
 }
 
 PlaneVector Crossings::compute_detour(const Entity& pedestrian, const Contact& contact,
@@ -261,7 +262,7 @@ bool Crossings::steer_pedestrian(const Entity& pedestrian, PlaneVector& directio
   visit_paths(pedestrian.position, [&](uint32_t index) {
     const Path& path = paths_[index];
     if (!is_claiming(*path.vehicle)) return;
-    const Contact contact = find_contact(path, pedestrian.position, half_width_mm_);
+    const Contact contact = find_contact(path, pedestrian.position, kLaneWidthMm / 2);
     if (contact.distance_mm <= path.claim_mm && contact.precedes(claim)) claim = contact;
   });
   if (claim.path != nullptr) {

@@ -56,7 +56,7 @@ std::optional<Vehicle> place_birth(const Traffic& traffic, const Entity& spawn_p
     birth.stage = VehicleStage::kAdmitted;
     birth.timer = compute_rank(0, traffic.get_tick() | 1);
     birth.step_mm = std::min(max_step_mm, traffic.compute_max_step_mm(birth, nullptr));
-    return birth.step_mm >= 0 && traffic.has_room(turn) ? std::optional(birth) : std::nullopt;
+    return birth.step_mm >= 0 && traffic.has_room(turn, 0) ? std::optional(birth) : std::nullopt;
   }
   choose_route(traffic, birth, birth.offset_mm);
   const Vehicle* position = traffic.find_position(birth.link, birth.offset_mm);

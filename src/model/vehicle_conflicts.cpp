@@ -7,6 +7,8 @@ namespace throng {
 namespace {
 
 constexpr int32_t kBodyMarginMm = 100;
+/// A vehicle waits this far short of another's path, which leaves a passage for pedestrians.
+constexpr int32_t kWaitingGapMm = 1000;
 constexpr int32_t kUnboundedMm = 1 << 29;
 /// Bounds the distance between the centres of two grown bodies that overlap.
 constexpr int32_t kOverlapReachMm = 5700;
@@ -32,6 +34,7 @@ TurnConflict compute_conflict(const RoadNetwork& network, const Turn& leader, co
       add_overlap(leader_segment, follower_segment, conflict);
     }
   }
+  if (leader.from_link != follower.from_link) conflict.entry_mm -= kWaitingGapMm;
   if (leader.to_link == follower.to_link && leader.to_link != kNoIndex) {
     conflict.entry_mm = std::min(conflict.entry_mm, follower.lane.length_mm - kVehicleSpacingMm);
     conflict.lag_mm =

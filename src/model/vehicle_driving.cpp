@@ -54,6 +54,10 @@ class VehicleUpdate {
   }
 
  private:
+  Tick count_waited_ticks(const Vehicle& vehicle) const { return traffic_.get_tick() - vehicle.timer; }
+
+  bool has_room(uint32_t turn) const { return traffic_.has_room(turn, count_waited_ticks(vehicle_)); }
+
   bool has_valid_turn(const Vehicle& vehicle) const {
     return traffic_.find_choice(vehicle.cohort, vehicle.link).contains(vehicle.turn);
   }
@@ -100,11 +104,11 @@ class VehicleUpdate {
     const Turn& turn = network_.turns[vehicle_.turn];
     if (turn.to_link == kNoIndex) return true;
     const int32_t slot_count = traffic_.count_free_slots(turn.to_link);
-    return slot_count >= traffic_.count_needed_slots(vehicle_.turn) &&
+    return slot_count >= traffic_.count_needed_slots(vehicle_.turn, count_waited_ticks(vehicle_)) &&
            std::ranges::none_of(traffic_.find_members(turn.junction), [&](const Traffic::Member& member) {
              const Vehicle& rival = *member.vehicle;
              return member.to_link == turn.to_link && !rival.is_admitted() && rival.precedes(vehicle_) &&
-                    slot_count >= traffic_.count_needed_slots(rival.turn);
+                    slot_count >= traffic_.count_needed_slots(rival.turn, count_waited_ticks(rival));
            });
   }
 
@@ -122,21 +126,21 @@ class VehicleUpdate {
   auto list_turns() const { return std::views::iota(link_.first_turn, link_.first_turn + link_.turn_count); }
 
   void reconsider_turn() {
-    if (vehicle_.turn != kNoIndex && traffic_.has_room(vehicle_.turn)) return;
+    if (vehicle_.turn != kNoIndex && has_room(vehicle_.turn)) return;
     for (const uint32_t turn : traffic_.find_choice(vehicle_.cohort, vehicle_.link).list_turns()) {
-      if (!traffic_.has_room(turn)) continue;
+      if (!has_room(turn)) continue;
       next_.turn = turn;
       return;
     }
     const bool may_divert = vehicle_.has_flag(kNoRouteFlag)
                                 ? vehicle_.has_flag(kObstructingFlag)
-                                : traffic_.get_tick() - vehicle_.timer >= kDiversionTimeoutTicks;
+                                : count_waited_ticks(vehicle_) >= kDiversionTimeoutTicks;
     if (!may_divert) return;
     const uint64_t random_bits = draw_bits(traffic_, vehicle_.id, kTurnPurpose);
     uint64_t best_score = 0;
     for (const uint32_t turn : list_turns()) {
       const uint64_t score = mix_bits(random_bits + turn);
-      if (score < best_score || !is_diversion(turn) || !traffic_.has_room(turn)) continue;
+      if (score < best_score || !is_diversion(turn) || !has_room(turn)) continue;
       best_score = score;
       next_.turn = turn;
     }
@@ -175,7 +179,7 @@ class VehicleUpdate {
     const auto is_blocked = [&](uint32_t turn) {
       const uint32_t to_link = network_.turns[turn].to_link;
       const Vehicle* last = to_link == kNoIndex ? nullptr : traffic_.find_last_vehicle(to_link);
-      return last != nullptr && last->has_flag(kImmobileFlag) && !traffic_.has_room(turn);
+      return last != nullptr && last->has_flag(kImmobileFlag) && !has_room(turn);
     };
     if (vehicle_.turn != kNoIndex && !is_blocked(vehicle_.turn)) return false;
     return std::ranges::none_of(list_turns(), [&](uint32_t turn) { return is_diversion(turn); }) &&

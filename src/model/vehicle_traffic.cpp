@@ -113,8 +113,11 @@ int32_t Traffic::count_free_slots(uint32_t link_index) const {
   return slot_count;
 }
 
-int32_t Traffic::count_needed_slots(uint32_t turn_index) const {
+int32_t Traffic::count_needed_slots(uint32_t turn_index, Tick waited_ticks) const {
+  // The last free slot of a component may be in the cycle, where it helps no vehicle to arrive.
+  constexpr Tick kCycleEntryTimeoutTicks = 1200;
   const Turn& turn = get_network().turns[turn_index];
+  if (turn.enters_cycle != 0 && waited_ticks < kCycleEntryTimeoutTicks) return 2;
   const uint32_t component = get_component(turn.to_link);
   return component == kNoIndex || component == get_component(turn.from_link) ? 1 : 2;
 }

@@ -83,13 +83,13 @@ class Traffic {
   /// How many more vehicles can leave the junction before `link`, whatever the vehicles beyond it do.
   int32_t count_free_slots(uint32_t link) const;
 
-  /// The slots that a vehicle needs after `turn`. It leaves one free when it enters a component with cycles,
-  /// so that some vehicle in each component can always move.
-  int32_t count_needed_slots(uint32_t turn) const;
+  /// The slots that a vehicle needs after `turn`. It leaves one free when it enters a cycle of routes, so
+  /// that the cycle keeps moving, or a component, so that some vehicle in each component can always move.
+  int32_t count_needed_slots(uint32_t turn, Tick waited_ticks) const;
 
-  bool has_room(uint32_t turn) const {
+  bool has_room(uint32_t turn, Tick waited_ticks) const {
     const uint32_t to_link = get_network().turns[turn].to_link;
-    return to_link == kNoIndex || count_free_slots(to_link) >= count_needed_slots(turn);
+    return to_link == kNoIndex || count_free_slots(to_link) >= count_needed_slots(turn, waited_ticks);
   }
 
   /// The longest step that speed limits, stop lines and other vehicles allow; negative if `vehicle` is itself

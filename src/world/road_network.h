@@ -84,6 +84,8 @@ struct Turn {
   uint32_t road_count = 0;
   /// The free-flow time to the end of `to_link`; at least 1.
   uint32_t cost_ms = 1;
+  /// Nonzero if routes form a cycle through `to_link`, as on a roundabout, and it enters that from outside.
+  uint32_t enters_cycle = 0;
 };
 
 /// The fields of a turn that the route search reads, stored by Turn::to_link.

@@ -1,0 +1,71 @@
+// Every seeded scenario finishes, under the checks of TrafficRun. THRONG_SEED_COUNT sets the number of seeds
+// of each test, and THRONG_FIRST_SEED the first.
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <numeric>
+
+#include "base/thread_pool.h"
+#include "random_scenarios.h"
+#include "traffic_run.h"
+
+namespace throng {
+namespace {
+
+uint32_t read_setting(const char* name, uint32_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoul(text);
+}
+
+void run_seeds(std::string (*make_scenario)(uint32_t), uint32_t default_seed_count,
+               Tick isolation_period_ticks) {
+  const uint32_t first_seed = read_setting("THRONG_FIRST_SEED", 1);
+  std::vector<Tick> end_ticks(read_setting("THRONG_SEED_COUNT", default_seed_count));
+  ThreadPool pool(std::min<size_t>(get_core_count(), 4));
+  pool.run_loop(end_ticks.size(), [&](size_t index, size_t) {
+    const std::string yaml = make_scenario(first_seed + index);
+    try {
+      TrafficRun run(yaml);
+      run.enable_isolation_check(isolation_period_ticks);
+      run.run_to_end();
+      end_ticks[index] = run.get_tick();
+      EXPECT_EQ(run.count_unfinished(), 0) << "at tick " << run.get_tick() << " of\n" << yaml;
+    } catch (const std::exception& error) {
+      ADD_FAILURE() << error.what() << " in\n" << yaml;
+    }
+  });
+  const size_t slowest_seed = first_seed + (std::ranges::max_element(end_ticks) - end_ticks.begin());
+  std::ranges::sort(end_ticks);
+  fmt::print("{} seeds; last tick: median {}, maximum {} (seed {})\n", end_ticks.size(),
+             end_ticks[end_ticks.size() / 2], end_ticks.back(), slowest_seed);
+}
+
+TEST(VehicleProperties, SaturatedJunctionsEmpty) {
+  run_seeds(make_junction_scenario, 40, 7);
+}
+
+TEST(VehicleProperties, OverloadedGridsEmpty) {
+  run_seeds(make_grid_scenario, 16, 41);
+}
+
+TEST(VehicleProperties, OverloadedRingsEmpty) {
+  run_seeds(make_ring_scenario, 16, 41);
+}
+
+TEST(VehicleProperties, TangledRoadsWithClosuresEmpty) {
+  run_seeds(make_tangle_scenario, 40, 7);
+}
+
+TEST(VehicleProperties, CrossingsInContinuousCrowdsEmpty) {
+  run_seeds(make_crossing_scenario, 16, 41);
+}
+
+TEST(VehicleProperties, CrowdedSquaresEmpty) {
+  run_seeds(make_square_scenario, 8, 41);
+}
+
+}  // namespace
+}  // namespace throng

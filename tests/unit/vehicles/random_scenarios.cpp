@@ -1,0 +1,244 @@
+#include "random_scenarios.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <cmath>
+#include <numbers>
+#include <vector>
+
+#include "traffic_run.h"
+
+namespace throng {
+namespace {
+
+using Position = std::array<double, 2>;
+
+Position make_polar(double radius, double angle) {
+  return {radius * std::cos(angle), radius * std::sin(angle)};
+}
+
+std::string format_rectangle(double min_x, double min_y, double max_x, double max_y) {
+  return fmt::format("'POLYGON (({0} {1}, {2} {1}, {2} {3}, {0} {3}, {0} {1}))'", min_x, min_y, max_x, max_y);
+}
+
+class ScenarioText {
+ public:
+  explicit ScenarioText(uint32_t seed) : seed_(seed) {}
+
+  double draw_number(double min, double max) {
+    return min + (max - min) * static_cast<double>(draw_bits() >> 11) * 0x1p-53;
+  }
+  uint32_t draw_index(size_t count) { return reduce_random_bits(draw_bits(), count); }
+  bool draw_chance(double probability) { return draw_number(0, 1) < probability; }
+
+  void add_road(const std::vector<Position>& line, uint32_t lane_count, bool is_oneway,
+                double speed_limit = 13.9) {
+    std::vector<std::string> points;
+    for (const auto& [x, y] : line) points.push_back(fmt::format("{:.3f} {:.3f}", x, y));
+    roads_.push_back(
+        fmt::format("{{id: road{}, line: 'LINESTRING ({})', lanes: {}, oneway: {}, speed_limit: {}}}",
+                    roads_.size(), fmt::join(points, ", "), lane_count, is_oneway, speed_limit));
+  }
+
+  void add_flow(const Position& from, const Position& to, uint32_t count, double end) {
+    flows_.push_back(fmt::format("{{id: flow{}, count: {}, from: [{:.3f}], to: [{:.3f}], start: 0, end: {}}}",
+                                 flows_.size(), count, fmt::join(from, ", "), fmt::join(to, ", "), end));
+  }
+
+  void add_temporary_closures(uint32_t count) {
+    for (uint32_t index = 0; index < count; ++index) {
+      const uint32_t road = draw_index(roads_.size());
+      const double time = draw_number(0, 90);
+      events_.push_back(fmt::format("{{time: {:.1f}, close: road{}}}", time, road));
+      events_.push_back(fmt::format("{{time: {:.1f}, open: road{}}}", time + draw_number(0.2, 120), road));
+    }
+  }
+
+  std::string format_scenario(const std::string& other_sections = kRemoteLevel) const {
+    return fmt::format("seed: {}\nduration: 7200\n{}roads: [{}]\nvehicles: [{}]\nevents: [{}]\n", seed_,
+                       other_sections, fmt::join(roads_, ",\n  "), fmt::join(flows_, ",\n  "),
+                       fmt::join(events_, ",\n  "));
+  }
+
+ private:
+  uint64_t draw_bits() { return draw_random_bits(seed_, 0, RandomPurpose::kPlacement, draw_count_++); }
+
+  uint32_t seed_;
+  uint32_t draw_count_ = 0;
+  std::vector<std::string> roads_;
+  std::vector<std::string> flows_;
+  std::vector<std::string> events_;
+};
+
+/// A line from `from` to `to` with random vertices between them.
+std::vector<Position> make_winding_line(ScenarioText& text, const Position& from, const Position& to) {
+  std::vector<Position> line = {from};
+  const uint32_t vertex_count = text.draw_index(3) * text.draw_index(15);
+  const double amplitude = text.draw_number(0, 25);
+  const double noise = text.draw_chance(0.3) ? 3 : 0.2;
+  for (uint32_t vertex = 1; vertex <= vertex_count; ++vertex) {
+    const double fraction = vertex / (vertex_count + 1.0);
+    const double bend = amplitude * std::sin(fraction * 2 * std::numbers::pi);
+    line.push_back({std::lerp(from[0], to[0], fraction) + bend + text.draw_number(-noise, noise),
+                    std::lerp(from[1], to[1], fraction) + text.draw_number(-noise, noise)});
+  }
+  line.push_back(to);
+  return line;
+}
+
+}  // namespace
+
+std::string make_junction_scenario(uint32_t seed) {
+  ScenarioText text(seed);
+  std::vector<Position> ends;
+  const double skew = text.draw_chance(0.5) ? 0 : 0.7;
+  for (int arm = 0; arm < 4; ++arm) {
+    const double angle = arm * std::numbers::pi / 2 + text.draw_number(-skew, skew);
+    ends.push_back(make_polar(text.draw_number(30, 150), angle));
+    text.add_road({{0, 0}, ends.back()}, 1 + text.draw_index(2) * text.draw_index(3), false,
+                  text.draw_number(8, 22));
+  }
+  for (const Position& from : ends) {
+    for (const Position& to : ends) {
+      if (from != to) text.add_flow(from, to, 8, 20);
+    }
+  }
+  return text.format_scenario();
+}
+
+std::string make_grid_scenario(uint32_t seed) {
+  ScenarioText text(seed);
+  const uint32_t last = 2 + text.draw_index(3);
+  const double block = text.draw_number(12, 70);
+  const double oneway_share = text.draw_index(3) / 2.0;
+  // The streets of the border form a cycle, and each inner street joins two of its points.
+  for (uint32_t index = 0; index <= last; ++index) {
+    for (const size_t axis : {0, 1}) {
+      std::vector<Position> line;
+      for (uint32_t vertex = 0; vertex <= last; ++vertex) {
+        Position& position = line.emplace_back();
+        position[axis] = vertex * block;
+        position[1 - axis] = index * block;
+      }
+      const bool is_border = index == 0 || index == last;
+      if (is_border ? (index == 0) == (axis == 1) : text.draw_chance(0.5)) std::ranges::reverse(line);
+      const uint32_t lane_count = text.draw_chance(0.2) ? 2 : 1;
+      text.add_road(line, lane_count, text.draw_chance(oneway_share));
+    }
+  }
+  const auto draw_position = [&] {
+    return Position{text.draw_number(0, last * block), text.draw_number(0, last * block)};
+  };
+  for (int flow = 0; flow < 16; ++flow) {
+    const Position from = draw_position();
+    text.add_flow(from, draw_position(), 20, 30);
+  }
+  text.add_temporary_closures(text.draw_index(3));
+  return text.format_scenario();
+}
+
+std::string make_ring_scenario(uint32_t seed) {
+  ScenarioText text(seed);
+  const double radius = text.draw_number(10, 70);
+  const auto get_position = [](int arm, double distance) {
+    return make_polar(distance, arm % 4 * std::numbers::pi / 2);
+  };
+  const bool is_oneway = text.draw_chance(0.5);
+  for (int arm = 0; arm < 4; ++arm) {
+    text.add_road({get_position(arm, radius), get_position(arm + 1, radius)}, 1, true);
+    const Position entry = get_position(arm, radius + 80);
+    const auto get_exit = [&](int exit_arm) {
+      return is_oneway ? make_polar(radius + 80, exit_arm % 4 * std::numbers::pi / 2 - 0.4)
+                       : get_position(exit_arm, radius + 80);
+    };
+    text.add_road({entry, get_position(arm, radius)}, 1, is_oneway);
+    if (is_oneway) text.add_road({get_position(arm, radius), get_exit(arm)}, 1, true);
+    text.add_flow(entry, get_exit(arm + 3), 40, 10);
+  }
+  return text.format_scenario();
+}
+
+std::string make_tangle_scenario(uint32_t seed) {
+  ScenarioText text(seed);
+  const double extent = text.draw_number(60, 600);
+  const auto draw_position = [&] {
+    return Position{text.draw_number(0, extent), text.draw_number(0, extent)};
+  };
+  std::vector<Position> nodes(3 + text.draw_index(8));
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    nodes[node] = draw_position();
+    if (node > 0 && text.draw_chance(0.3)) {
+      nodes[node] = {nodes[node - 1][0] + text.draw_number(0.3, 12),
+                     nodes[node - 1][1] + text.draw_number(-12, 12)};
+    }
+  }
+  const auto add_road = [&](const Position& from, const Position& to, bool is_oneway) {
+    const std::vector<Position> line = make_winding_line(text, from, to);
+    const uint32_t lane_count = text.draw_chance(0.2) ? 2 + text.draw_index(2) : 1;
+    text.add_road(line, lane_count, is_oneway, text.draw_number(4, 28));
+  };
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    add_road(nodes[node], nodes[(node + 1) % nodes.size()], text.draw_chance(0.5));
+    const size_t other = text.draw_index(nodes.size());
+    if (other != node && text.draw_chance(0.3)) add_road(nodes[node], nodes[other], text.draw_chance(0.5));
+    if (text.draw_chance(0.2)) add_road(nodes[node], draw_position(), false);
+  }
+  const auto draw_endpoint = [&] {
+    return text.draw_chance(0.4) ? nodes[text.draw_index(nodes.size())] : draw_position();
+  };
+  for (int flow = 0; flow < 10; ++flow) {
+    const Position from = draw_endpoint();
+    text.add_flow(from, draw_endpoint(), 10, 60);
+  }
+  text.add_temporary_closures(text.draw_index(6));
+  return text.format_scenario();
+}
+
+std::string make_crossing_scenario(uint32_t seed) {
+  ScenarioText text(seed);
+  const double width = text.draw_chance(0.6) ? text.draw_number(2, 5) : text.draw_number(5, 14);
+  const Position end = make_polar(80, text.draw_chance(0.5) ? 0 : text.draw_number(-0.8, 0.8));
+  const Position start = {-end[0], -end[1]};
+  text.add_road({start, end}, text.draw_chance(0.2) ? 2 : 1, false);
+  text.add_flow(start, end, 6, 40);
+  text.add_flow(end, start, 6, 40);
+  const auto format_band = [&](double min_y, double max_y) {
+    return format_rectangle(-width / 2, min_y, width / 2, max_y);
+  };
+  const int count = static_cast<int>(width * text.draw_number(40, 90));
+  const int opposing_count = text.draw_chance(0.5) ? 0 : count / 4;
+  return text.format_scenario(
+      fmt::format("levels: [{{id: ground, walkable: {}}}]\n"
+                  "exits: [{{id: north, area: {}}}, {{id: south, area: {}}}]\n"
+                  "sources: [{{id: up, area: {}, count: {}, start: 0, end: 60, exits: [north]}},\n"
+                  "  {{id: down, area: {}, count: {}, start: 0, end: 60, exits: [south]}}]\n",
+                  format_band(-20, 20), format_band(19, 20), format_band(-20, -19), format_band(-18, -13),
+                  count - 2 * opposing_count, format_band(13, 18), opposing_count));
+}
+
+std::string make_square_scenario(uint32_t seed) {
+  ScenarioText text(seed);
+  std::vector<Position> ends;
+  for (int arm = 0; arm < 4; ++arm) {
+    ends.push_back(make_polar(arm == 0 ? 12 : 60, arm * std::numbers::pi / 2 + text.draw_number(-0.4, 0.4)));
+    text.add_road({{0, 0}, ends.back()}, 1, false);
+  }
+  for (int arm = 0; arm < 4; ++arm) text.add_flow(ends[arm], ends[(arm + 1 + text.draw_index(3)) % 4], 4, 30);
+  const std::string square = format_rectangle(-15, -15, 15, 15);
+  const std::string center = format_rectangle(-9, -9, 9, 9);
+  const double radius = text.draw_chance(0.7) ? 0.15 : 0.25;
+  return text.format_scenario(fmt::format(
+      "levels: [{{id: ground, walkable: {0}}}]\n"
+      "exits: [{{id: corner, area: {2}}}, {{id: side, area: {3}}}]\n"
+      "zones: [{{id: center, area: {1}}}]\n"
+      "profiles: [{{id: walker, speed: {{uniform: [0.8, 2.5]}}, radius: {4}}}]\n"
+      "groups: [{{id: late, area: {0}, count: 200, profile: walker, start_delay: {{uniform: [0, 90]}}}},\n"
+      "  {{id: waiting, area: {1}, count: {5}, profile: walker, via: [{{zone: center, until: 80}}], exits: "
+      "[side]}}]\n"
+      "sources: [{{id: born, area: {0}, count: 100, profile: walker, start: 0, end: 60}}]\n",
+      square, center, format_rectangle(12, 12, 15, 15), format_rectangle(-15, -3, -14, 3), radius,
+      50 + text.draw_index(350)));
+}
+
+}  // namespace throng

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+// Seeded scenarios in which every agent can finish.
+
+namespace throng {
+
+/// A four-way junction with random angles and lane counts, and saturated flows for all turns.
+std::string make_junction_scenario(uint32_t seed);
+
+/// A grid with blocks of 12 to 70 m, one-way streets, and more vehicles than it holds.
+std::string make_grid_scenario(uint32_t seed);
+
+/// A one-way ring round a block, with overloaded entries and exits that lead to dead ends.
+std::string make_ring_scenario(uint32_t seed);
+
+/// Winding roads with dense vertices, acute angles and crossings without a vertex, which close and reopen.
+std::string make_tangle_scenario(uint32_t seed);
+
+/// A road that a continuous crowd crosses in both directions, on a crosswalk or on an open square.
+std::string make_crossing_scenario(uint32_t seed);
+
+/// A junction, origins and destinations in a square full of walking, waiting and newly born pedestrians.
+std::string make_square_scenario(uint32_t seed);
+
+}  // namespace throng

@@ -1,0 +1,224 @@
+#include "traffic_run.h"
+
+#include <algorithm>
+#include <cmath>
+#include <stdexcept>
+
+#include "base/error.h"
+#include "support/compiled_world.h"
+
+namespace throng {
+namespace {
+
+/// A vehicle's body: its position, and the direction of its lane there.
+struct Body {
+  const Entity* entity = nullptr;
+  double direction_x = 0;
+  double direction_y = 0;
+
+  double compute_extent(double axis_x, double axis_y) const {
+    return kVehicleHalfLengthMm * std::abs(direction_x * axis_x + direction_y * axis_y) +
+           kVehicleHalfWidthMm * std::abs(direction_x * axis_y - direction_y * axis_x);
+  }
+};
+
+Body make_body(const RoadNetwork& network, const Entity& vehicle) {
+  const Turn* turn = vehicle.location < network.links.size()
+                         ? nullptr
+                         : &network.turns[vehicle.location - network.links.size()];
+  const Link& link = network.links[turn != nullptr ? turn->from_link : vehicle.location];
+  const auto offset_mm = static_cast<int32_t>(vehicle.progress);
+  const bool is_on_turn = turn != nullptr && (link.is_origin() || offset_mm > link.lane.length_mm);
+  const LanePath path = network.get_path(is_on_turn ? turn->lane : link.lane);
+  const LaneSegment& segment = path[find_segment(path, offset_mm - (is_on_turn ? link.lane.length_mm : 0))];
+  return {&vehicle, segment.direction_x, segment.direction_y};
+}
+
+bool do_bodies_overlap(const Body& first, const Body& second) {
+  const double x = second.entity->position.x - first.entity->position.x;
+  const double y = second.entity->position.y - first.entity->position.y;
+  for (const Body& body : {first, second}) {
+    for (const auto& [axis_x, axis_y] :
+         {std::pair(body.direction_x, body.direction_y), std::pair(-body.direction_y, body.direction_x)}) {
+      if (std::abs(x * axis_x + y * axis_y) >=
+          first.compute_extent(axis_x, axis_y) + second.compute_extent(axis_x, axis_y)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+double compute_distance_mm(const Body& body, const Point3& point) {
+  const double x = point.x - body.entity->position.x;
+  const double y = point.y - body.entity->position.y;
+  return std::hypot(
+      std::max(std::abs(x * body.direction_x + y * body.direction_y) - kVehicleHalfLengthMm, 0.0),
+      std::max(std::abs(y * body.direction_x - x * body.direction_y) - kVehicleHalfWidthMm, 0.0));
+}
+
+bool is_within(const Point3& first, const Point3& second, int32_t range_mm) {
+  return make_point_box(first).get_grown(range_mm).contains(second);
+}
+
+std::string describe_entity(const Entity& entity) {
+  return fmt::format(
+      "{{id {}, position ({}, {}, {}), location {}, progress {}, timer {}, speed {}, stage {}, flags {:#x}}}",
+      entity.id, entity.position.x, entity.position.y, entity.position.z, entity.location, entity.progress,
+      entity.timer, entity.speed, entity.stage, entity.flags);
+}
+
+void require_condition(bool condition, std::string_view fault, Tick tick, const Entity& first,
+                       const Entity& second) {
+  if (!condition) {
+    throw std::logic_error(
+        fmt::format("tick {}: {}: {}, {}", tick, fault, describe_entity(first), describe_entity(second)));
+  }
+}
+
+Model make_model(const std::string& yaml) {
+  const std::shared_ptr<const World> world = compile_test_world(yaml);
+  RunDefinition definition = make_run_definition(*world);
+  definition.model_version = kModelVersion;
+  return {world, definition};
+}
+
+}  // namespace
+
+TrafficRun::TrafficRun(const std::string& yaml)
+    : model_(make_model(yaml)),
+      network_(view_road_network(model_.get_world().get_file())),
+      entities_(model_.create_initial_entities(kEverywhere)) {
+  tally_ = tally_initial_entities(entities_);
+  record_trips();
+}
+
+void TrafficRun::advance_tick() {
+  StepOutput output;
+  model_.step_entities(tick_, entities_, {}, workspace_, output);
+  check_step(output);
+  if (isolation_period_ticks_ != kNoTick && tick_ % isolation_period_ticks_ == 0)
+    check_isolated_steps(output);
+  ++tick_;
+  std::vector<Entity> next = output.births;
+  for (uint32_t index = 0; index < entities_.size(); ++index) {
+    if (!std::ranges::binary_search(output.removed_indices, index)) {
+      next.push_back(output.next[index]);
+    } else if (entities_[index].is_agent()) {
+      trips_.at(entities_[index].id).removal_tick = tick_;
+      ++removal_count_;
+    }
+  }
+  entities_ = std::move(next);
+  tally_ = output.tally;
+  check_overlaps();
+  record_trips();
+}
+
+void TrafficRun::advance_to(Tick tick) {
+  while (tick_ < tick) advance_tick();
+}
+
+void TrafficRun::run_to_end(const std::function<void(const Entity&)>& observe) {
+  while (!model_.is_finished(tick_, tally_)) {
+    advance_tick();
+    for (const Entity& entity : entities_) {
+      if (observe && entity.is_agent()) observe(entity);
+    }
+  }
+}
+
+std::vector<Entity> TrafficRun::list_vehicles() const {
+  std::vector<Entity> vehicles = entities_;
+  std::erase_if(vehicles, [](const Entity& entity) { return entity.get_kind() != EntityKind::kVehicle; });
+  std::ranges::sort(vehicles, {}, &Entity::id);
+  return vehicles;
+}
+
+size_t TrafficRun::count_unfinished() const {
+  return model_.get_world().get_population().agent_count - removal_count_;
+}
+
+void TrafficRun::record_trips() {
+  for (const Entity& entity : entities_) {
+    if (entity.is_agent())
+      trips_.try_emplace(entity.id, Trip{tick_, kNoTick, entity}).first->second.last = entity;
+  }
+}
+
+void TrafficRun::check_step(const StepOutput& output) const {
+  const int32_t max_displacement_mm = model_.get_reach().max_wide_displacement_mm;
+  for (uint32_t index = 0; index < entities_.size(); ++index) {
+    const Entity& before = entities_[index];
+    const Entity& after = output.next[index];
+    if (before.get_kind() != EntityKind::kVehicle ||
+        std::ranges::binary_search(output.removed_indices, index))
+      continue;
+    require_condition(is_within(before.position, after.position, max_displacement_mm) &&
+                          std::hypot(after.vx, after.vy) <= after.speed / 10.0 + 300,
+                      "jump", tick_, before, after);
+    require_condition(model_.get_world().get_bounds().contains(after.position) &&
+                          model_.is_near_lanes(make_point_box(after.position)),
+                      "outside the lanes", tick_, before, after);
+  }
+  for (const Entity& birth : output.births) {
+    if (birth.get_kind() != EntityKind::kVehicle) continue;
+    const Entity& spawn_point = *std::ranges::find_if(
+        entities_, [&](const Entity& entity) { return !entity.is_agent() && entity.cohort == birth.cohort; });
+    require_condition(is_within(birth.position, spawn_point.position, max_displacement_mm), "distant birth",
+                      tick_, spawn_point, birth);
+  }
+}
+
+void TrafficRun::check_isolated_steps(const StepOutput& output) {
+  StepOutput isolated;
+  std::vector<Entity> births;
+  for (uint32_t index = 0; index < entities_.size(); ++index) {
+    const Entity& entity = entities_[index];
+    const bool is_near_lanes = model_.is_near_lanes(make_point_box(entity.position));
+    std::vector<Entity> halo;
+    for (const Entity& other : entities_) {
+      const int32_t range_mm =
+          other.is_wide() && is_near_lanes ? model_.get_reach().wide_range_mm : kInteractionRangeMm;
+      if (other.id != entity.id && is_within(entity.position, other.position, range_mm))
+        halo.push_back(other);
+    }
+    std::ranges::shuffle(halo, shuffle_engine_);
+    model_.step_entities(tick_, {&entity, 1}, halo, workspace_, isolated);
+    const bool is_removed = std::ranges::binary_search(output.removed_indices, index);
+    require_condition(is_removed == !isolated.removed_indices.empty() &&
+                          (is_removed || isolated.next[0] == output.next[index]),
+                      "the isolated step differs", tick_, output.next[index], isolated.next[0]);
+    births.insert(births.end(), isolated.births.begin(), isolated.births.end());
+  }
+  THRONG_CHECK(std::ranges::is_permutation(births, output.births));
+}
+
+void TrafficRun::check_overlaps() const {
+  constexpr int32_t kReachMm = 5400;
+  std::vector<const Entity*> agents;
+  for (const Entity& entity : entities_) {
+    if (entity.is_agent()) agents.push_back(&entity);
+  }
+  const auto get_x = [](const Entity* agent) { return agent->position.x; };
+  std::ranges::sort(agents, {}, get_x);
+  const double radius_mm = model_.get_world().get_header().max_radius_mm;
+  for (const Entity* vehicle : agents) {
+    if (vehicle->get_kind() != EntityKind::kVehicle) continue;
+    const Body body = make_body(network_, *vehicle);
+    for (auto other = std::ranges::lower_bound(agents, vehicle->position.x - kReachMm, {}, get_x);
+         other != agents.end() && get_x(*other) <= vehicle->position.x + kReachMm; ++other) {
+      const Point3& position = (*other)->position;
+      if (*other == vehicle || std::abs(position.y - vehicle->position.y) > kReachMm ||
+          std::abs(position.z - vehicle->position.z) >= kVehicleHeightMm) {
+        continue;
+      }
+      require_condition((*other)->get_kind() == EntityKind::kVehicle
+                            ? !do_bodies_overlap(body, make_body(network_, **other))
+                            : compute_distance_mm(body, position) >= radius_mm,
+                        "overlap", tick_, *vehicle, **other);
+    }
+  }
+}
+
+}  // namespace throng

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "model/model.h"
+#include "world/road_network.h"
+
+namespace throng {
+
+/// The sections that every scenario needs: a level and an exit, far from the roads of the tests.
+inline const std::string kRemoteLevel =
+    "levels: [{id: ground, walkable: 'POLYGON ((-5000 -5000, -4990 -5000, -4990 -4990, -5000 -4990, -5000 "
+    "-5000))'}]\n"
+    "exits: [{id: exit, area: 'POLYGON ((-5000 -5000, -4999 -5000, -4999 -4990, -5000 -4990, -5000 "
+    "-5000))'}]\n";
+
+/// Runs a scenario, and throws std::logic_error in the first tick at which two bodies overlap, a vehicle
+/// jumps, or an entity breaks the model's bounds.
+class TrafficRun {
+ public:
+  /// The first and last state of an agent.
+  struct Trip {
+    Tick birth_tick = 0;
+    Tick removal_tick = kNoTick;
+    Entity first;
+    Entity last;
+  };
+
+  explicit TrafficRun(const std::string& yaml);
+
+  /// Also steps each entity alone, with only what it may read, every `period_ticks`, and compares the
+  /// results.
+  void enable_isolation_check(Tick period_ticks) { isolation_period_ticks_ = period_ticks; }
+
+  void advance_tick();
+  void advance_to(Tick tick);
+
+  /// Runs until the model finishes; calls `observe(agent)` for each agent of each tick.
+  void run_to_end(const std::function<void(const Entity&)>& observe = {});
+
+  const Model& get_model() const { return model_; }
+  const RoadNetwork& get_network() const { return network_; }
+  Tick get_tick() const { return tick_; }
+  const StepTally& get_tally() const { return tally_; }
+  const std::vector<Entity>& get_entities() const { return entities_; }
+  std::vector<Entity> list_vehicles() const;
+  const std::map<EntityId, Trip>& get_trips() const { return trips_; }
+
+  /// The agents that were not removed yet, the unborn included.
+  size_t count_unfinished() const;
+
+ private:
+  void check_step(const StepOutput& output) const;
+  void check_isolated_steps(const StepOutput& output);
+  void check_overlaps() const;
+  void record_trips();
+
+  Model model_;
+  RoadNetwork network_;
+  StepWorkspace workspace_;
+  Tick tick_ = 0;
+  Tick isolation_period_ticks_ = kNoTick;
+  StepTally tally_;
+  std::vector<Entity> entities_;
+  std::map<EntityId, Trip> trips_;
+  size_t removal_count_ = 0;
+  std::mt19937 shuffle_engine_;
+};
+
+}  // namespace throng
