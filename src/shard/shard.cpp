@@ -51,7 +51,7 @@ struct Shard::State {
   ThreadPool& pool;
   NodeId node;
   EntityExchange exchange{node, model.get_reach(), pool};
-  DensityGrid density_grid = choose_density_grid(parse_catalog(model.get_world().get_catalog_bytes()));
+  DensityGrid density_grid = choose_density_grid(parse_catalog_header(model.get_world().get_catalog_bytes()));
   std::vector<Worker> workers{pool.get_thread_count()};
 
   Tick tick = 0;
