@@ -9,7 +9,8 @@
 namespace throng {
 
 /// A passage narrower than this has a portal across its narrowest point, so that routing sees its width.
-inline constexpr int32_t kNarrowPassageMm = 800;
+/// The widest body fits through any other.
+inline constexpr int32_t kNarrowPassageMm = 1100;
 
 /// The cells of one surface. Cell, edge and area set indices are local to it.
 struct SurfaceCells {

@@ -24,6 +24,17 @@ class DisjointSets {
     return parents_[std::max(first, second)] = std::min(first, second);
   }
 
+  /// The number of the set of each element, counting the sets in the order of their roots.
+  std::vector<uint32_t> number_sets() {
+    std::vector<uint32_t> numbers(parents_.size());
+    uint32_t set_count = 0;
+    for (uint32_t element = 0; element < numbers.size(); ++element) {
+      const uint32_t root = find_root(element);
+      numbers[element] = root == element ? set_count++ : numbers[root];
+    }
+    return numbers;
+  }
+
  private:
   std::vector<uint32_t> parents_;
 };

@@ -7,6 +7,7 @@
 #include "compiler/parallel.h"
 #include "compiler/plane_geometry.h"
 #include "compiler/surface_outlines.h"
+#include "routing/gait.h"
 #include "world/sections.h"
 
 namespace throng {
@@ -171,8 +172,7 @@ class MeshBuilder {
     const Edge& edge = edges_[mouth_edge.edge];
     uint32_t level = surface;
     if (surface >= scenario_.levels.size()) {
-      const bool is_to_end =
-          compute_connector_fraction(surfaces_[surface], interpolate_point(edge.start, edge.end, 0.5)) > 0.5;
+      const bool is_to_end = is_at_to_end(surfaces_[surface], edge);
       mouth_edge.end = 2 * (surface - scenario_.levels.size()) + (is_to_end ? 1 : 0);
       level = get_connector_end(scenario_, mouth_edge.end).level;
     }

@@ -8,6 +8,7 @@
 #include "compiler/cohort_tables.h"
 #include "compiler/parallel.h"
 #include "compiler/row_packing.h"
+#include "routing/route_graph.h"
 #include "world/sections.h"
 
 namespace throng {
@@ -130,10 +131,11 @@ class LevelPlacer {
   }
 
   /// Why an agent cannot start at `point`, or nullptr.
-  const char* find_position_fault(const Cohort& cohort, const Point2& point) const {
+  const char* find_position_fault(uint32_t cohort, const Point2& point) const {
     const uint32_t cell = mesh_.find_cell(level_, point);
     if (cell == kNoIndex) return "is inside an obstacle or outside the walkable area";
-    if (!reachability_.reaches_exit(cell, cohort.exit_set)) return "has no route to any of the group's exits";
+    if (!reachability_.reaches_exit(cell, cohort))
+      return "has no route to any of the group's exits that is wide enough for the body";
     bool is_on_wall = false;
     mesh_.visit_cells(level_, {point, point}, [&](uint32_t near_cell) {
       for (const Edge& edge : mesh_.get_edges(near_cell)) {
@@ -149,7 +151,8 @@ class LevelPlacer {
     FaultSummary faults;
     for (uint32_t index = 0; index < spec.positions.size(); ++index) {
       const Point2& point = spec.positions[index];
-      if (const char* fault = find_position_fault(cohort, point); fault != nullptr && faults.count_fault()) {
+      if (const char* fault = find_position_fault(cohort_index, point);
+          fault != nullptr && faults.count_fault()) {
         errors_.add_error(spec.name, "position {} at {} on level '{}' {}", index + 1,
                           describe_point(scenario_, point), scenario_.levels[level_].name.id, fault);
       }
@@ -194,10 +197,11 @@ class LevelPlacer {
       const std::string& level_id = scenario_.levels[level_].name.id;
       const double radius = requests[index].get_radius_mm() / 1000.0;
       if (outcome.sealed_share > kMaxSealedShare) {
-        errors_.add_error(
-            spec.name,
-            "{:.0f}% of the area is unreachable: there is no route from {} on level '{}' to any of its exits",
-            100 * outcome.sealed_share, describe_point(scenario_, outcome.sealed_point), level_id);
+        errors_.add_error(spec.name,
+                          "{:.0f}% of the area is unreachable: there is no route from {} on level '{}' to "
+                          "any of its exits with a width of at least {} m",
+                          100 * outcome.sealed_share, describe_point(scenario_, outcome.sealed_point),
+                          level_id, compute_min_gap_mm(requests[index].get_radius_mm()) / 1000.0);
       } else if (outcome.is_short && !outcome.has_free_space) {
         errors_.add_error(spec.name,
                           "the area at {} is outside the walkable area of level '{}', or has no room for a "
@@ -336,7 +340,7 @@ void add_block_item(const PlacementBlock& item, std::vector<PlacementBlock>& blo
 void add_placement_sections(const Scenario& scenario, const Mesh& mesh, const Population& population,
                             WorldFileWriter& writer, CompileErrors& errors, ThreadPool& pool) {
   // After a fault in the mesh, missing routes are a consequence and not worth reporting.
-  const Reachability reachability(mesh, population, errors.has_errors());
+  const Reachability reachability(mesh, population, errors.has_errors(), pool);
   std::vector<std::vector<uint32_t>> level_cohorts(scenario.levels.size());
   std::vector<double> costs(scenario.levels.size());
   for (uint32_t index = 0; index < scenario.groups.size() + scenario.sources.size(); ++index) {

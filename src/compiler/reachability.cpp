@@ -1,65 +1,99 @@
 #include "compiler/reachability.h"
 
+#include <map>
 #include <set>
 
 #include "compiler/disjoint_sets.h"
 #include "compiler/plane_geometry.h"
+#include "routing/gait.h"
+#include "routing/mesh_walk.h"
+#include "routing/route_graph.h"
 
 namespace throng {
 namespace {
 
-/// Whether `edge` of `cell` leads onto the `to` end or off the `from` end of an escalator.
-bool opposes_escalator(const Mesh& mesh, uint32_t cell, const Edge& edge) {
-  const Surface& source = mesh.surfaces[mesh.cells[cell].surface];
-  const Surface& target = mesh.surfaces[mesh.cells[edge.neighbor_cell].surface];
-  if (&source == &target) return false;
-  const Point2 middle = interpolate_point(edge.start, edge.end, 0.5);
-  return (source.kind == Surface::Kind::kEscalator && compute_connector_fraction(source, middle) < 0.5) ||
-         (target.kind == Surface::Kind::kEscalator && compute_connector_fraction(target, middle) > 0.5);
-}
+/// A portal that is one-way, or too narrow for some bodies.
+struct Passage {
+  uint32_t from = 0;
+  uint32_t to = 0;
+  uint32_t gap_mm = 0;
+};
 
-}  // namespace
-
-Reachability::Reachability(const Mesh& mesh, const Population& population, bool is_unrestricted)
-    : components_(mesh.cells.size()) {
-  DisjointSets sets(mesh.cells.size());
-  std::vector<std::pair<uint32_t, uint32_t>> one_way_portals;
+/// Unites the cells on both sides of each portal that is not a Passage, and returns the passages.
+std::vector<Passage> unite_cells(const Mesh& mesh, uint32_t max_gap_mm, DisjointSets& sets) {
+  std::vector<Passage> passages;
   for (uint32_t cell = 0; cell < mesh.cells.size(); ++cell) {
-    for (const Edge& edge : mesh.get_edges(cell)) {
-      if (edge.is_wall() || opposes_escalator(mesh, cell, edge)) continue;
-      if (opposes_escalator(mesh, edge.neighbor_cell, mesh.edges[edge.twin_edge])) {
-        one_way_portals.emplace_back(cell, edge.neighbor_cell);
+    const Surface& surface = mesh.surfaces[mesh.cells[cell].surface];
+    for (uint32_t index = 0; index < mesh.cells[cell].edge_count; ++index) {
+      const CellEdge side{cell, mesh.cells[cell].first_edge + index};
+      const Edge& edge = mesh.edges[side.edge];
+      if (edge.is_wall()) continue;
+      const Surface& other = mesh.surfaces[mesh.cells[edge.neighbor_cell].surface];
+      if (opposes_escalator(surface, other, edge)) continue;
+      auto gap_mm = static_cast<uint32_t>(compute_distance(edge.start, edge.end));
+      if (gap_mm < max_gap_mm && (find_outgoing_wall(mesh, side).edge == kNoIndex ||
+                                  find_outgoing_wall(mesh, get_twin_edge(mesh, side)).edge == kNoIndex)) {
+        gap_mm = max_gap_mm;
+      }
+      if (gap_mm < max_gap_mm || opposes_escalator(other, surface, edge)) {
+        passages.push_back({cell, edge.neighbor_cell, gap_mm});
       } else if (edge.neighbor_cell < cell) {
         sets.unite_sets(cell, edge.neighbor_cell);
       }
     }
   }
-  uint32_t component_count = 0;
+  return passages;
+}
+
+/// Marks the components from which `incoming` passages of at least `min_gap_mm` lead to those in `stack`.
+void mark_predecessors(std::span<const std::vector<Passage>> incoming, uint32_t min_gap_mm,
+                       std::vector<uint32_t> stack, std::vector<bool>& is_reached) {
+  while (!stack.empty()) {
+    const uint32_t component = stack.back();
+    stack.pop_back();
+    if (is_reached[component]) continue;
+    is_reached[component] = true;
+    for (const Passage& passage : incoming[component]) {
+      if (passage.gap_mm >= min_gap_mm) stack.push_back(passage.from);
+    }
+  }
+}
+
+}  // namespace
+
+Reachability::Reachability(const Mesh& mesh, const Population& population, bool is_unrestricted,
+                           ThreadPool& pool) {
+  // By the minimum gap and the exit set.
+  std::map<std::pair<uint32_t, uint32_t>, uint32_t> classes;
+  for (const Cohort& cohort : population.cohorts) {
+    const std::pair key(compute_min_gap_mm(cohort.max_radius_mm), cohort.exit_set);
+    cohort_classes_.push_back(classes.try_emplace(key, classes.size()).first->second);
+  }
+  if (classes.empty()) return;
+  DisjointSets sets(mesh.cells.size());
+  const std::vector<Passage> passages = unite_cells(mesh, classes.rbegin()->first.first, sets);
+  components_ = sets.number_sets();
+  std::vector<std::vector<Passage>> incoming(components_.empty() ? 0 : std::ranges::max(components_) + 1);
+  for (const auto& [from, to, gap_mm] : passages) {
+    incoming[components_[to]].push_back({components_[from], components_[to], gap_mm});
+  }
   std::vector<std::set<uint32_t>> exit_components(population.get_exits(0).size());
   for (uint32_t cell = 0; cell < mesh.cells.size(); ++cell) {
-    const uint32_t root = sets.find_root(cell);
-    components_[cell] = root == cell ? component_count++ : components_[root];
     for (const uint32_t area : mesh.get_areas(cell)) {
       if (area < exit_components.size()) exit_components[area].insert(components_[cell]);
     }
   }
-  std::vector<std::vector<uint32_t>> predecessors(component_count);
-  for (const auto& [from, to] : one_way_portals) predecessors[components_[to]].push_back(components_[from]);
-
-  for (uint32_t exit_set = 0; exit_set < population.get_exit_set_count(); ++exit_set) {
-    std::vector<bool>& is_reached = reaches_exit_.emplace_back(component_count, is_unrestricted);
-    std::vector<uint32_t> stack;
+  reaches_exit_.assign(classes.size(), std::vector<bool>(incoming.size(), is_unrestricted));
+  const std::vector<std::pair<std::pair<uint32_t, uint32_t>, uint32_t>> entries(classes.begin(),
+                                                                                classes.end());
+  pool.run_loop(entries.size(), [&](size_t index, size_t) {
+    const auto [min_gap_mm, exit_set] = entries[index].first;
+    std::vector<uint32_t> targets;
     for (const uint32_t exit : population.get_exits(exit_set)) {
-      stack.insert(stack.end(), exit_components[exit].begin(), exit_components[exit].end());
+      targets.insert(targets.end(), exit_components[exit].begin(), exit_components[exit].end());
     }
-    while (!stack.empty()) {
-      const uint32_t component = stack.back();
-      stack.pop_back();
-      if (is_reached[component]) continue;
-      is_reached[component] = true;
-      stack.insert(stack.end(), predecessors[component].begin(), predecessors[component].end());
-    }
-  }
+    mark_predecessors(incoming, min_gap_mm, std::move(targets), reaches_exit_[entries[index].second]);
+  });
 }
 
 }  // namespace throng

@@ -86,7 +86,7 @@ class RowPacker {
     const PackingRequest& request = requests_[index];
     RequestState& state = states_[index];
     while (!state.raster) {
-      state.raster = rasterize_area(space_, *request.area, *request.cohort, grid_, state.stride,
+      state.raster = rasterize_area(space_, request, grid_, state.stride,
                                     static_cast<int32_t>(index % state.stride), pool);
       const double free_area_mm2 =
           (state.raster->length_mm + state.raster->sealed_length_mm) * state.stride * grid_.pitch_mm;

@@ -8,18 +8,6 @@
 
 namespace throng {
 
-/// Asks for `count` positions for bodies of `cohort` in `area`.
-struct PackingRequest {
-  uint32_t cohort_index = 0;
-  const Cohort* cohort = nullptr;
-  const Area* area = nullptr;
-  /// The bounding box of `area`.
-  Box2 box;
-  uint32_t count = 0;
-
-  uint32_t get_radius_mm() const { return cohort->max_radius_mm; }
-};
-
 struct Packing {
   struct Outcome {
     /// The number of positions that the request got.

@@ -55,13 +55,13 @@ struct LineSet {
 /// Sweeps the lines of one band over the intervals in which each layer covers them.
 class BandRasterizer {
  public:
-  BandRasterizer(const FreeSpace& space, const Cohort& cohort, const RowGrid& grid, const LineSet& lines,
-                 int32_t first_line)
-      : space_(space), cohort_(cohort), grid_(grid), lines_(lines), first_line_(first_line) {}
+  BandRasterizer(const FreeSpace& space, const PackingRequest& request, const RowGrid& grid,
+                 const LineSet& lines, int32_t first_line)
+      : space_(space), request_(request), grid_(grid), lines_(lines), first_line_(first_line) {}
 
   /// Fills `RowSpan::row` with the line.
   RowRaster rasterize_band(std::span<const GridSegment> area_edges) {
-    const double clearance_mm = cohort_.max_radius_mm + kRoundingMarginMm;
+    const double clearance_mm = request_.get_radius_mm() + kRoundingMarginMm;
     std::vector<uint32_t> cells;
     std::vector<uint32_t> bodies;
     for (const Box2& box : list_query_boxes(add_area(area_edges))) {
@@ -179,7 +179,7 @@ class BandRasterizer {
 
   void add_cell(uint32_t cell, double clearance_mm) {
     const Mesh& mesh = space_.mesh;
-    const Layer layer = space_.reachability.reaches_exit(cell, cohort_.exit_set) ? kConnected : kSealed;
+    const Layer layer = space_.reachability.reaches_exit(cell, request_.cohort_index) ? kConnected : kSealed;
     std::array<Interval, kBandLineCount> intervals;
     for (const Edge& edge : mesh.get_edges(cell)) {
       const GridSegment segment{grid_.convert_to_grid(edge.start), grid_.convert_to_grid(edge.end)};
@@ -220,7 +220,7 @@ class BandRasterizer {
   }
 
   const FreeSpace& space_;
-  const Cohort& cohort_;
+  const PackingRequest& request_;
   const RowGrid& grid_;
   LineSet lines_;
   int32_t first_line_;
@@ -238,12 +238,12 @@ FixedBodies::FixedBodies(std::vector<Point2> body_centers, std::vector<int32_t> 
       max_radius_mm(radii_mm.empty() ? 0 : std::ranges::max(radii_mm)),
       index(make_point_boxes(centers), pool) {}
 
-RowRaster rasterize_area(const FreeSpace& space, const Area& area, const Cohort& cohort, const RowGrid& grid,
+RowRaster rasterize_area(const FreeSpace& space, const PackingRequest& request, const RowGrid& grid,
                          int32_t stride, int32_t phase, ThreadPool& pool) {
   const LineSet lines{1.0 * phase * grid.pitch_mm, 1.0 * stride * grid.pitch_mm};
   std::vector<GridSegment> edges;
   int32_t first_line = std::numeric_limits<int32_t>::max();
-  visit_area_edges(area, [&](const Point2& start, const Point2& end) {
+  visit_area_edges(*request.area, [&](const Point2& start, const Point2& end) {
     edges.push_back({grid.convert_to_grid(start), grid.convert_to_grid(end)});
     first_line = std::min(first_line, lines.find_lines(edges.back(), kRoundingMarginMm).first);
   });
@@ -258,7 +258,7 @@ RowRaster rasterize_area(const FreeSpace& space, const Area& area, const Cohort&
   }
   std::vector<RowRaster> bands(band_edges.size());
   pool.run_loop(bands.size(), [&](size_t band, size_t) {
-    bands[band] = BandRasterizer(space, cohort, grid, lines, first_line + band * kBandLineCount)
+    bands[band] = BandRasterizer(space, request, grid, lines, first_line + band * kBandLineCount)
                       .rasterize_band(band_edges[band]);
   });
   RowRaster raster;

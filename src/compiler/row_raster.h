@@ -67,6 +67,18 @@ struct FreeSpace {
   const FixedBodies& bodies;
 };
 
+/// Asks for `count` positions for bodies of `cohort` in `area`.
+struct PackingRequest {
+  uint32_t cohort_index = 0;
+  const Cohort* cohort = nullptr;
+  const Area* area = nullptr;
+  /// The bounding box of `area`.
+  Box2 box;
+  uint32_t count = 0;
+
+  uint32_t get_radius_mm() const { return cohort->max_radius_mm; }
+};
+
 struct RowRaster {
   /// The valid centres, sorted by row and position.
   std::vector<RowSpan> spans;
@@ -76,9 +88,9 @@ struct RowRaster {
   Point2 sealed_point;
 };
 
-/// Finds the points of `area`, on the rows `phase` + n * `stride`, at which a body of `cohort` is clear of
-/// walls, doors, connectors and fixed bodies.
-RowRaster rasterize_area(const FreeSpace& space, const Area& area, const Cohort& cohort, const RowGrid& grid,
+/// Finds the points of the request's area, on the rows `phase` + n * `stride`, at which one of its bodies is
+/// clear of walls, doors, connectors and fixed bodies.
+RowRaster rasterize_area(const FreeSpace& space, const PackingRequest& request, const RowGrid& grid,
                          int32_t stride, int32_t phase, ThreadPool& pool);
 
 }  // namespace throng

@@ -127,6 +127,18 @@ TEST(Placement, SkipsASmallSealedPartAndRefusesALargeOne) {
               HasSubstr("scenario.yaml:4: 'a': 49% of the area is unreachable"));
 }
 
+TEST(Placement, GapMustBeWideEnoughForTheBody) {
+  const auto get_error = [](double radius) {
+    return get_compile_error(fmt::format(
+        "levels: [{{id: l, walkable: 'POLYGON ((0 0, 20 0, 20 10, 11 10, 10 0.6, 9 10, 0 10, 0 0))'}}]\n"
+        "exits: [{{id: out, area: {}}}]\nprofiles: [{{id: p, speed: 1, radius: {}}}]\ngroups:\n{}",
+        format_rectangle(0, 0, 1, 1), radius,
+        make_cohort("a", format_rectangle(12, 0, 20, 10), 5, "profile: p")));
+  };
+  EXPECT_EQ(get_error(0.2), "");
+  EXPECT_THAT(get_error(0.35), HasSubstr("'a': 100% of the area is unreachable"));
+}
+
 /// Checks that the spawn points of each source share out its agents, and returns how many there are.
 size_t expect_all_births_assigned(const World& world) {
   const Population& population = world.get_population();
