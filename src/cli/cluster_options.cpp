@@ -29,7 +29,7 @@ class StatusDisplay {
     if (status.committed_tick_count != tick_count_) {
       tick_count_ = status.committed_tick_count;
       last_report_time_ = Clock::now();
-      // The status of an ended run has no agent count or region count.
+      // The status of a cancelled or failed run has no counts.
       if (status.region_count > 0)
         progress_.update_progress(tick_count_ - 1, status.agent_count, status.region_count);
     } else if (Clock::now() - last_report_time_ >= kStallReportInterval) {

@@ -135,10 +135,20 @@ RunId submit_run(const CoordinatorProxy& proxy, const std::filesystem::path& wor
       [&run](Coordinator& coordinator, const auto& callback) { coordinator.submit_run(run, callback); }));
 }
 
-RunStatus find_run_status(const ClusterStatus& status, RunId run) {
+RunStatus find_run_status(const CoordinatorProxy& proxy, const ClusterStatus& status, RunId run) {
   const auto entry = std::ranges::find(status.runs, run, &RunStatus::run);
   if (entry == status.runs.end()) throw InputError("the cluster has no run {}", format_run_id(run));
-  return *entry;
+  RunStatus result = *entry;
+  if (result.state != RunState::kFinished) return result;
+  // The coordinator reports these counts only while the run is running.
+  proxy.open_run(run).access_history([&](const History& history) {
+    if (!history.is_finished()) return;
+    const Tick tick = history.get_committed_tick_count() - 1;
+    result.agent_count = history.get_summary(tick).state.agent_count;
+    result.region_count = history.get_layout(tick).regions.size();
+    result.counters = history.get_counters();
+  });
+  return result;
 }
 
 ClusterStatus get_leader_status(const CoordinatorProxy& proxy) {
@@ -204,7 +214,8 @@ void add_coordinator_routes(httplib::Server& routes, asio::io_context& loop, Coo
     set_json_content(response, get_leader_status(proxy).runs);
   });
   routes.Get(std::string(kRunRoute) + "/status", [proxy](const Request& request, Response& response) {
-    set_json_content(response, find_run_status(get_leader_status(proxy), parse_run_id(request.matches[1])));
+    set_json_content(response,
+                     find_run_status(proxy, get_leader_status(proxy), parse_run_id(request.matches[1])));
   });
   routes.Get(std::string(kRunRoute) + R"(/world\.bin)", [proxy](const Request& request, Response& response) {
     set_binary_content(response,

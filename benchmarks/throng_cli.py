@@ -1,0 +1,150 @@
+"""Drives the `throng` executable; shared by the cluster benchmarks and tests."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, TypeVar
+
+THRONG_BINARY = Path(os.environ.get("THRONG_BINARY", Path(__file__).parents[1] / "build/throng")).absolute()
+EXIT_BAD_INPUT = 2
+EXIT_UNAVAILABLE = 3
+
+Json = dict[str, Any]
+Result = TypeVar("Result")
+
+
+def make_command(*arguments: object) -> list[str]:
+    return [str(THRONG_BINARY), *map(str, arguments)]
+
+
+def call_throng(*arguments: object, timeout: float | None = 300) -> subprocess.CompletedProcess[str]:
+    """Runs a command, whatever its exit status."""
+    return subprocess.run(make_command(*arguments), capture_output=True, text=True, timeout=timeout)
+
+
+def run_throng(*arguments: object, timeout: float | None = 300) -> str:
+    """Runs a command that must succeed, and returns its standard output."""
+    result = call_throng(*arguments, timeout=timeout)
+    if result.returncode != 0:
+        raise RuntimeError(f"{result.args} exited with status {result.returncode}:\n{result.stderr}")
+    return result.stdout
+
+
+def read_stats(run: object) -> Json:
+    stats: Json = json.loads(run_throng("stats", run))
+    return stats
+
+
+def wait_until(get_result: Callable[[], Result | None], timeout: float = 120) -> Result:
+    """Polls `get_result` until it returns a true value, and returns that."""
+    deadline = time.monotonic() + timeout
+    while not (result := get_result()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{get_result} returned no true value within {timeout} s")
+        time.sleep(0.02)
+    return result
+
+
+def list_children(pid: int) -> dict[int, list[str]]:
+    """The command line of each running child of process `pid`."""
+    children = {}
+    for directory in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            state, parent = (directory / "stat").read_text().rpartition(")")[2].split()[:2]
+            if int(parent) == pid and state != "Z":
+                children[int(directory.name)] = (directory / "cmdline").read_text().split("\0")
+    return children
+
+
+def is_running(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except OSError:
+        return False
+
+
+class LocalCluster:
+    """A cluster that `throng cluster up` has started."""
+
+    def __init__(self, directory: Path, url: str) -> None:
+        self.directory = directory
+        self.url = url
+        self.restarted_processes: list[subprocess.Popen[bytes]] = []
+
+    def get_status(self) -> Json:
+        status: Json = json.loads(run_throng("cluster", "status", "--dir", self.directory, "--json"))
+        return status
+
+    def list_processes(self, role: str | None = None) -> list[Json]:
+        return [process for process in self.get_status()["processes"] if role in (None, process["role"])]
+
+    def find_leader(self) -> Json:
+        """The process of the leading coordinator."""
+
+        def find_process() -> Json | None:
+            status = self.get_status()
+            return next(
+                (item for item in status["processes"] if item["url"] == status.get("leader_url", "")), None
+            )
+
+        return wait_until(find_process)
+
+    def submit_run(self, scenario: Path, *options: object) -> str:
+        return run_throng("submit", scenario, "--cluster", self.url, *options, timeout=None).strip()
+
+    def get_run_status(self, run_url: str) -> Json:
+        """Waits for a leader if there is none."""
+        runs = wait_until(lambda: self.get_status().get("runs"))
+        status: Json = next(run for run in runs if run_url.endswith(run["run"]))
+        if status["state"] == "failed":
+            raise RuntimeError(f"the run failed: {status['error']}")
+        return status
+
+    def wait_for_ticks(self, run_url: str, added_tick_count: int) -> None:
+        """Waits until the run has committed `added_tick_count` more ticks, or has finished."""
+        expected_count = self.get_run_status(run_url)["committed_tick_count"] + added_tick_count
+
+        def has_advanced() -> bool:
+            status = self.get_run_status(run_url)
+            return bool(status["committed_tick_count"] >= expected_count or status["state"] == "finished")
+
+        wait_until(has_advanced)
+
+    def wait_for_end(self, run_url: str) -> None:
+        wait_until(lambda: self.get_run_status(run_url)["state"] == "finished")
+
+    def wait_for_replication(self) -> None:
+        """Waits until every committed record has two reachable copies."""
+
+        def is_replicated() -> bool:
+            status = self.get_status()
+            return status.get("under_replicated_record_count") == 0 and not status["is_audit_pending"]
+
+        wait_until(is_replicated)
+
+    def kill_processes(self, processes: list[Json]) -> None:
+        for process in processes:
+            os.kill(process["pid"], signal.SIGKILL)
+        wait_until(lambda: not any(is_running(process["pid"]) for process in processes))
+
+    def restart_processes(self, processes: list[Json]) -> None:
+        for process in processes:
+            with open(process["log"], "ab") as log:
+                self.restarted_processes.append(subprocess.Popen(process["command"], stdout=log, stderr=log))
+
+
+@contextlib.contextmanager
+def start_cluster(directory: Path, *options: object) -> Iterator[LocalCluster]:
+    cluster = LocalCluster(directory, run_throng("cluster", "up", "--dir", directory, *options).strip())
+    try:
+        yield cluster
+    finally:
+        for process in cluster.restarted_processes:
+            process.kill()
+            process.wait()
+        run_throng("cluster", "down", "--dir", directory)

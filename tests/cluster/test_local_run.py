@@ -1,0 +1,174 @@
+"""`throng run` and `throng run --resume`."""
+
+import contextlib
+import csv
+import os
+import re
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from throng_cli import (
+    EXIT_BAD_INPUT,
+    call_throng,
+    is_running,
+    list_children,
+    make_command,
+    read_stats,
+    run_throng,
+    wait_until,
+)
+
+SMALL_REGIONS = ["--split-threshold", 60]
+
+
+class BackgroundRun:
+    def __init__(self, process):
+        self.process = process
+        self.url = next(match[0] for line in process.stderr if (match := re.search(r"http://\S+", line)))
+
+    def wait_for_digests(self, tick_count):
+        """Returns the output of `digest` once it has `tick_count` ticks."""
+
+        def read_digests():
+            assert self.process.poll() is None, self.process.stderr.read()
+            digests = call_throng("digest", self.url).stdout
+            return digests if digests.count("\n") > tick_count else None
+
+        return wait_until(read_digests)
+
+    def find_children(self, role):
+        return [pid for pid, command in list_children(self.process.pid).items() if role in command[:2]]
+
+    def wait_for_exit(self):
+        self.errors = self.process.communicate(timeout=120)[1]
+        return self.process.returncode
+
+
+@contextlib.contextmanager
+def start_run(*arguments):
+    command = make_command("run", *arguments, "--rate", 60, *SMALL_REGIONS)
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            yield BackgroundRun(process)
+        finally:
+            process.kill()
+
+
+@pytest.fixture
+def output(tmp_path):
+    return tmp_path / "run with spaces, and a comma"
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        [],
+        ["--nodes", 3, "--threads", 4, "--split-threshold", 200],
+        ["--nodes", 8, "--hosts", 2, "--threads", 1, "--split-threshold", 12, "--merge-threshold", 4],
+        ["--nodes", 5, "--threads", 2, *SMALL_REGIONS, "--change-epoch-every-tick"],
+    ],
+    ids=["defaults", "threads", "tiny-regions", "epoch-every-tick"],
+)
+def test_digests_equal_the_reference(scenario, reference_digests, output, options):
+    run_throng("run", scenario, "--output", output, *options)
+    assert run_throng("digest", output) == reference_digests
+    assert read_stats(output)["recovery_count"] == 0
+    assert not (output / "etcd").exists()
+
+
+def test_reads_across_region_borders_equal_the_reference(scenario, reference_run, output):
+    run_throng("run", scenario, "--output", output, "--nodes", 4, "--hosts", 2, *SMALL_REGIONS)
+    regions = list(csv.DictReader(run_throng("regions", output, "--tick", 150).splitlines()))
+    assert len({region["node"] for region in regions}) > 1
+    assert all(region["host"] != region["replica_host"] for region in regions)
+    assert read_stats(output)["split_count"] > 0
+    for tick in [0, 1, 129, 300]:
+        for box in [[], ["--box=20.5,5,-1,70.25,50,1"], ["--box=25,8,1,40,16,5"]]:
+            expected = run_throng("read", reference_run, "--tick", tick, *box)
+            assert run_throng("read", output, "--tick", tick, *box) == expected
+    assert call_throng("read", output, "--tick", 301).returncode == EXIT_BAD_INPUT
+
+
+@pytest.mark.parametrize("removed_host", [0, 1])
+def test_either_host_alone_has_every_tick(scenario, reference_run, reference_digests, output, removed_host):
+    run_throng("run", scenario, "--output", output, "--nodes", 4, "--hosts", 2, *SMALL_REGIONS)
+    for node in [removed_host, removed_host + 2]:
+        shutil.rmtree(output / "nodes" / str(node))
+    assert run_throng("digest", output) == reference_digests
+    assert run_throng("read", output, "--tick", 300) == run_throng("read", reference_run, "--tick", 300)
+
+
+@pytest.mark.parametrize(("role", "node_count"), [("node", 2), ("node", 5), ("coordinator", 3), ("etcd", 3)])
+def test_run_survives_a_killed_process(scenario, reference_digests, output, role, node_count):
+    with start_run(scenario, "--output", output, "--nodes", node_count) as run:
+        run.wait_for_digests(60)
+        os.kill(run.find_children(role)[0], signal.SIGKILL)
+        assert run.wait_for_exit() == 0, run.errors
+    assert run_throng("digest", output) == reference_digests
+    assert role != "node" or read_stats(output)["recovery_count"] > 0
+
+
+@pytest.mark.parametrize(
+    ("stop_signal", "node_count"), [(signal.SIGKILL, 2), (signal.SIGKILL, 7), (signal.SIGINT, None)]
+)
+def test_stopped_run_resumes_after_a_move(
+    scenario, reference_run, reference_digests, output, stop_signal, node_count
+):
+    with start_run(scenario, "--output", output, "--nodes", 5) as run:
+        reported_digests = run.wait_for_digests(100)
+        children = list_children(run.process.pid)
+        run.process.send_signal(stop_signal)
+        assert run.wait_for_exit() == -stop_signal
+    assert len(children) == 7
+    wait_until(lambda: not any(map(is_running, children)))
+    moved = output.rename(output.with_name("moved"))
+    stored_digests = run_throng("digest", moved)
+    assert stored_digests.startswith(reported_digests)
+    assert stored_digests != reference_digests
+
+    run_throng("run", "--resume", moved, *(["--nodes", node_count] if node_count else []))
+    assert run_throng("digest", moved) == reference_digests
+    for tick in [50, 300]:
+        assert run_throng("read", moved, "--tick", tick) == run_throng("read", reference_run, "--tick", tick)
+
+
+def test_running_or_finished_run_is_never_overwritten(scenario, reference_digests, output):
+    with start_run(scenario, "--output", output) as run:
+        run.wait_for_digests(1)
+        run.process.send_signal(signal.SIGSTOP)
+        assert call_throng("run", "--resume", output).returncode == EXIT_BAD_INPUT
+        run.process.send_signal(signal.SIGCONT)
+        assert run.wait_for_exit() == 0, run.errors
+    assert call_throng("run", scenario, "--output", output, "--seed", 1).returncode == EXIT_BAD_INPUT
+    run_throng("run", "--resume", output)
+    assert run_throng("digest", output) == reference_digests
+
+
+def test_nodes_load_no_gis_library(scenario, output):
+    with start_run(scenario, "--output", output) as run:
+        run.wait_for_digests(1)
+        maps = Path(f"/proc/{run.find_children('node')[0]}/maps").read_text()
+    assert "libc.so" in maps
+    assert not re.search("libproj|libgeos", maps)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        ["--nodes", 1],
+        ["--nodes", 2, "--hosts", 3],
+        ["--hosts", 1],
+        ["--threads", 0],
+        ["--rate", -1],
+        ["--rate", "nan"],
+        ["--split-threshold", 10, "--merge-threshold", 10],
+        ["--close", "absent"],
+        ["--resume", "."],
+    ],
+)
+def test_bad_options_leave_no_directory(scenario, output, options):
+    assert call_throng("run", scenario, "--output", output, *options).returncode == EXIT_BAD_INPUT
+    assert not output.exists()
