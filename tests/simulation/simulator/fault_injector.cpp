@@ -18,7 +18,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, RunId run)
       system_(cluster.get_system()),
       random_(system_.random),
       run_(run),
-      max_interval_(random_.draw_log_duration(1s, 16s)) {
+      max_interval_(random_.draw_log_duration(250ms, 8s)),
+      duration_divisor_(1U << random_.draw_index(4)),
+      waits_for_commits_(random_.draw_percent(70)) {
   const std::vector<FaultKind> all_kinds = {
       {"kill_node", &FaultInjector::kill_node},
       {"kill_host", &FaultInjector::kill_host},
@@ -63,7 +65,7 @@ void FaultInjector::start_faults() {
     is_armed_ = false;
     system_.events.schedule_event(random_.draw_log_duration(50us, 100ms), [this] { inject_fault(); });
   };
-  schedule_fault();
+  await_commit(random_.draw_index(3), cluster_.get_time() + 5s);
 }
 
 void FaultInjector::schedule_fault() {
@@ -71,8 +73,16 @@ void FaultInjector::schedule_fault() {
                                                   : random_.draw_duration(0s, max_interval_);
   system_.events.schedule_event(delay, [this] {
     inject_fault();
-    if (is_active_) schedule_fault();
+    const bool waits = waits_for_commits_ && random_.draw_percent(70);
+    await_commit(cluster_.get_commit_times().size() + 2, cluster_.get_time() + (waits ? 12s : 0s));
   });
+}
+
+void FaultInjector::await_commit(size_t commit_count, Time deadline) {
+  if (!is_active_) return;
+  if (cluster_.get_commit_times().size() >= commit_count || cluster_.get_time() >= deadline)
+    return schedule_fault();
+  system_.events.schedule_event(100ms, [=, this] { await_commit(commit_count, deadline); });
 }
 
 void FaultInjector::inject_fault() {
@@ -86,6 +96,7 @@ void FaultInjector::inject_fault() {
 
 void FaultInjector::schedule_undo(Duration max_duration, std::function<void()> undo) {
   undo_actions_[++next_undo_number_] = std::move(undo);
+  max_duration /= duration_divisor_;
   const Duration delay = random_.draw_percent(50) ? random_.draw_log_duration(1ms, max_duration)
                                                   : random_.draw_duration(0s, max_duration);
   system_.events.schedule_event(delay, [this, number = next_undo_number_] {
@@ -97,6 +108,12 @@ void FaultInjector::heal_faults() {
   spdlog::info("healing all faults");
   is_active_ = is_armed_ = false;
   for (const auto& [number, undo] : std::exchange(undo_actions_, {})) undo();
+  if (!fault_counts_.contains("drain_node")) return;
+  for (const Server& node : cluster_.get_nodes()) {
+    cluster_.call_leader([&](Coordinator& leader, const Callback<>& callback) {
+      leader.set_draining(node.id, false, callback);
+    });
+  }
 }
 
 Server& FaultInjector::draw_node() {

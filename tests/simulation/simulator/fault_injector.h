@@ -13,7 +13,8 @@ class FaultInjector {
 
   /// Injects faults at random times until heal_faults: some in bursts, some just after a recovery has begun.
   void start_faults();
-  /// Ends all faults. Nodes that were destroyed stay down, but two hosts remain.
+  /// Ends all faults, and runs the cluster until no node is draining. Nodes that were destroyed stay down,
+  /// but two hosts remain.
   void heal_faults();
 
   /// Whether stored data was destroyed, so that a committed tick may be absent until it is recomputed.
@@ -28,6 +29,7 @@ class FaultInjector {
   };
 
   void schedule_fault();
+  void await_commit(size_t commit_count, Time deadline);
   void inject_fault();
   /// Calls `undo` after a random time of at most `max_duration`, or at heal_faults.
   void schedule_undo(Duration max_duration, std::function<void()> undo);
@@ -73,6 +75,10 @@ class FaultInjector {
   const RunId run_;
   std::vector<FaultKind> kinds_;
   Duration max_interval_;
+  /// Shortens all faults, so that some seeds spend most of their time running.
+  uint32_t duration_divisor_;
+  /// Whether a fault outside a burst waits, up to a limit, for a commit after the previous one.
+  bool waits_for_commits_;
   bool is_active_ = false;
   /// The next Prepare or Start message triggers a fault.
   bool is_armed_ = false;

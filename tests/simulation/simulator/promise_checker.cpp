@@ -17,7 +17,7 @@ constexpr Tick kMaxUncommittedTickCount = 128;
 void PromiseChecker::add_run(RunId run, const ReferenceRun& reference, RunId parent) {
   Run& entry = runs_[run];
   entry.reference = &reference;
-  if (parent != 0) entry.lineage = runs_.at(parent).lineage;
+  entry.lineage = parent == 0 ? std::vector<RunId>() : runs_.at(parent).lineage;
   entry.lineage.push_back(run);
 }
 

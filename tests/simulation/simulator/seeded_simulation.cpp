@@ -51,7 +51,7 @@ class SeededSimulation {
     cluster_.submit_run(reference_, reference_.make_request(kRun, options_));
     schedule_read();
     injector_.start_faults();
-    const Time deadline = cluster_.get_time() + random_.draw_duration(5s, 60s);
+    const Time deadline = cluster_.get_time() + random_.draw_duration(10s, 100s);
     const bool has_fork = random_.draw_percent(15);
     std::optional<Time> finish_time;
     while (cluster_.get_time() < std::min(deadline, finish_time.value_or(deadline) + 3s)) {

@@ -126,6 +126,23 @@ void SimulatedCluster::submit_run(const ReferenceRun& reference, const RunReques
   requests_[request.run] = request;
 }
 
+std::string SimulatedCluster::call_leader(const std::function<void(Coordinator&, const Callback<>&)>& call) {
+  for (;; run_for(kClientPollInterval)) {
+    run_until("a coordinator leads", [this] { return get_status().is_leader; });
+    const auto answer = std::make_shared<std::optional<std::exception_ptr>>();
+    call(find_leader()->get_coordinator(), [answer](const std::exception_ptr& error) { *answer = error; });
+    run_until("the leader answers", [&] { return answer->has_value(); });
+    try {
+      if (**answer) std::rethrow_exception(**answer);
+      return "";
+    } catch (const InputError& error) {
+      return error.what();
+    } catch (const UnavailableError& error) {
+      spdlog::info("repeating a call: {}", error.what());
+    }
+  }
+}
+
 void SimulatedCluster::poll_coordinators() {
   system_.events.schedule_event(kClientPollInterval, [this] { poll_coordinators(); });
   for (const auto& [run, request] : requests_) {

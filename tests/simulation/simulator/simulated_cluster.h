@@ -56,6 +56,8 @@ class SimulatedCluster {
 
   /// Submits `request` until a leader confirms it, and again whenever the leader does not list the run.
   void submit_run(const ReferenceRun& reference, const RunRequest& request);
+  /// Repeats `call` on the leader while it is unavailable. Returns the message of its InputError, or nothing.
+  std::string call_leader(const std::function<void(Coordinator&, const Callback<>&)>& call);
   /// Stops resubmitting and observing `run`.
   void forget_run(RunId run) { requests_.erase(run); }
 

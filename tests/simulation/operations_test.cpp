@@ -1,0 +1,197 @@
+#include "simulation/cluster_fixture.h"
+#include "storage/run_directory.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr RunId kRun = TestCluster::kRun;
+constexpr RunId kSecondRun = 2;
+constexpr RunId kThirdRun = 3;
+
+bool has_records(TestCluster& cluster, RunId run) {
+  return std::ranges::any_of(cluster.get_nodes(), [run](Server& node) {
+    return node.disk.has_path(get_segment_directory(fmt::format("/nodes/{}", node.id), run));
+  });
+}
+
+std::string delete_run(TestCluster& cluster, RunId run) {
+  cluster.forget_run(run);
+  return cluster.call_leader(
+      [run](Coordinator& leader, const Callback<>& callback) { leader.delete_run(run, callback); });
+}
+
+std::string submit_request(TestCluster& cluster, const RunRequest& request) {
+  return cluster.call_leader([&](Coordinator& leader, const Callback<>& callback) {
+    leader.submit_run(request, [callback](const std::exception_ptr& error, RunId) { callback(error); });
+  });
+}
+
+RunRequest make_fork_request(TestCluster& cluster, const ReferenceRun& reference, RunId run, RunId parent,
+                             Tick tick) {
+  RunRequest request = reference.make_request(run, cluster.options);
+  request.world = nullptr;
+  request.fork = ForkOrigin{{parent}, tick};
+  return request;
+}
+
+SIMULATION_TEST(OperationsTest, AnAddedNodeTakesLoadWithoutARecovery) {
+  TestCluster cluster({2, 2, 1});
+  cluster.start_run();
+  cluster.add_node("new-host");
+  cluster.run_for(200ms);
+  cluster.run_until(
+      "the new node owns regions", [&] { return cluster.get_node_status(2).region_count > 0; }, 5s);
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
+}
+
+SIMULATION_TEST(OperationsTest, ADrainedNodeLeavesWithoutARecovery) {
+  TestCluster cluster;
+  cluster.start_run();
+  Server& node = cluster.find_busiest_node();
+  EXPECT_EQ(cluster.call_leader([&](Coordinator& leader, const Callback<>& callback) {
+    leader.set_draining(node.id, true, callback);
+  }),
+            "");
+  EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kDraining);
+  cluster.run_until("the node is drained",
+                    [&] { return cluster.get_node_status(node.id).state == NodeState::kDrained; });
+  EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kRunning);
+  cluster.stop_server(node);
+  cluster.check_disks(kRun, 2);
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
+}
+
+SIMULATION_TEST(OperationsTest, OneOfTwoHostsIsNeverDrained) {
+  TestCluster cluster({2, 2, 1});
+  cluster.start_run();
+  cluster.call_leader(
+      [](Coordinator& leader, const Callback<>& callback) { leader.set_draining(0, true, callback); });
+  cluster.run_until_finished(kRun);
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.get_node_status(0).state, NodeState::kDraining);
+}
+
+SIMULATION_TEST(OperationsTest, OneHostCommitsNothing) {
+  TestCluster cluster({3, 1, 1});
+  cluster.start_run(0);
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.find_run_status(kRun)->committed_tick_count, 0);
+  EXPECT_THAT(cluster.find_run_status(kRun)->waiting_reason, HasSubstr("two hosts"));
+}
+
+SIMULATION_TEST(OperationsTest, PacesARun) {
+  TestCluster cluster;
+  cluster.options.ticks_per_second = 10;
+  cluster.start_run(1);
+  cluster.run_for(10s);
+  EXPECT_NEAR(cluster.find_run_status(kRun)->committed_tick_count, 100, 3);
+}
+
+SIMULATION_TEST(OperationsTest, RunsTheQueueInOrderAcrossAChangeOfLeader) {
+  TestCluster cluster;
+  cluster.start_run();
+  const ReferenceRun& second = get_test_run(0);
+  cluster.submit_run(second, second.make_request(kSecondRun, cluster.options));
+  cluster.run_for(1s);
+  cluster.forget_run(kSecondRun);
+  EXPECT_EQ(cluster.find_run_status(kSecondRun)->state, RunState::kQueued);
+  cluster.stop_server(*cluster.find_leader());
+  cluster.run_until_finished(kRun);
+  EXPECT_LT(cluster.find_run_status(kSecondRun)->committed_tick_count, 10);
+  cluster.submit_run(second, second.make_request(kSecondRun, cluster.options));
+  cluster.finish_run(kSecondRun);
+  cluster.finish_run(kRun);
+}
+
+SIMULATION_TEST(OperationsTest, ACancelledRunStopsAndStaysReadable) {
+  TestCluster cluster;
+  cluster.start_run();
+  EXPECT_EQ(cluster.call_leader(
+                [](Coordinator& leader, const Callback<>& callback) { leader.cancel_run(kRun, callback); }),
+            "");
+  cluster.run_for(1s);
+  const Tick tick_count = cluster.find_run_status(kRun)->committed_tick_count;
+  cluster.stop_server(*cluster.find_leader());
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kCancelled);
+  EXPECT_EQ(cluster.find_run_status(kRun)->committed_tick_count, tick_count);
+  EXPECT_LT(tick_count, 60);
+  cluster.read_tick(kRun, tick_count - 1);
+}
+
+SIMULATION_TEST(OperationsTest, DeletingARunRemovesItsFilesOnNodesThatReturnLaterToo) {
+  TestCluster cluster;
+  cluster.start_run();
+  Server& node = cluster.find_busiest_node();
+  cluster.stop_server(node);
+  EXPECT_EQ(delete_run(cluster, kRun), "");
+  EXPECT_FALSE(cluster.find_run_status(kRun));
+  EXPECT_THAT(delete_run(cluster, kRun), HasSubstr("has no run"));
+  cluster.run_for(2s);
+  EXPECT_TRUE(has_records(cluster, kRun));
+  cluster.start_server(node);
+  cluster.run_for(2s);
+  for (const Server& server : cluster.get_nodes()) EXPECT_TRUE(server.disk.files.empty()) << server.address;
+  EXPECT_EQ(cluster.get_system().metadata.size(), 1);
+  cluster.submit_run(cluster.reference, cluster.reference.make_request(kSecondRun, cluster.options));
+  cluster.finish_run(kSecondRun);
+}
+
+SIMULATION_TEST(OperationsTest, ForksShareTheirAncestorsTicksAndOutliveThem) {
+  TestCluster cluster;
+  cluster.start_run(150);
+  const auto fork = make_closure_run(cluster.reference, 120);
+  cluster.submit_run(*fork, make_fork_request(cluster, *fork, kSecondRun, kRun, 120));
+  cluster.run_until_committed(kSecondRun, 121);
+  EXPECT_EQ(cluster.find_run_status(kSecondRun)->state, RunState::kQueued);
+  EXPECT_EQ(delete_run(cluster, kRun), "");
+  EXPECT_EQ(cluster.finish_run(kSecondRun).counters.recovery_count, 0);
+  EXPECT_NE(fork->get_summary(200).state, cluster.reference.get_summary(200).state);
+
+  const auto second_fork = make_closure_run(*fork, 60);
+  cluster.submit_run(*second_fork, make_fork_request(cluster, *second_fork, kThirdRun, kSecondRun, 60));
+  cluster.run_until_committed(kThirdRun, 61);
+  EXPECT_EQ(delete_run(cluster, kSecondRun), "");
+  cluster.stop_server(*cluster.find_leader());
+  cluster.finish_run(kThirdRun);
+  EXPECT_TRUE(has_records(cluster, kRun));
+  EXPECT_EQ(delete_run(cluster, kThirdRun), "");
+  cluster.run_for(2s);
+  for (const RunId run : {kRun, kSecondRun, kThirdRun}) EXPECT_FALSE(has_records(cluster, run)) << run;
+}
+
+SIMULATION_TEST(OperationsTest, RefusesInvalidRequests) {
+  TestCluster cluster;
+  cluster.start_run();
+  cluster.run_until_finished(kRun);
+  const RunRequest valid = cluster.reference.make_request(kSecondRun, cluster.options);
+  const std::vector<std::pair<const char*, std::function<void(RunRequest&)>>> cases = {
+      {"model version", [](RunRequest& request) { ++request.definition.model_version; }},
+      {"ticks_per_second", [](RunRequest& request) { request.options.ticks_per_second = -1; }},
+      {"merge_threshold", [](RunRequest& request) { request.options.merge_threshold = 6; }},
+      {"hash", [](RunRequest& request) { ++request.definition.world_hash.low; }},
+      {"needs a parent", [](RunRequest& request) { request.fork = ForkOrigin(); }},
+      {"differs from its parent",
+       [&](RunRequest& request) {
+         request = make_fork_request(cluster, *make_closure_run(cluster.reference, 10), kSecondRun, kRun, 11);
+       }},
+      {"past the parent",
+       [](RunRequest& request) {
+         request.definition.last_tick = 1000;
+         request.fork = ForkOrigin{{kRun}, 900};
+       }},
+  };
+  for (const auto& [expected_error, change] : cases) {
+    RunRequest request = valid;
+    change(request);
+    EXPECT_THAT(submit_request(cluster, request), HasSubstr(expected_error));
+  }
+  EXPECT_EQ(submit_request(cluster, cluster.reference.make_request(kRun, cluster.options)), "");
+  EXPECT_EQ(cluster.get_status().runs.size(), 1);
+}
+
+}  // namespace
+}  // namespace throng

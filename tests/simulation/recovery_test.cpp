@@ -1,0 +1,212 @@
+// Times in these tests are simulated, so they are the same on every machine.
+
+#include "protocol/common/messenger.h"
+#include "simulation/cluster_fixture.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr RunId kRun = TestCluster::kRun;
+
+SIMULATION_TEST(RecoveryTest, FaultFreeRunsHaveNoRecovery) {
+  for (const Timing& timing : {Timing(), Timing{20ms, 2s, 4ms, 4ms}, Timing{5ms, 20ms, 2500ms, 800ms}}) {
+    TestCluster cluster;
+    cluster.get_system().timing = timing;
+    cluster.submit_run(cluster.reference, cluster.reference.make_request(kRun, cluster.options));
+    cluster.run_for(timing.compute * 300);
+    const RunStatus status = cluster.run_until_finished(kRun);
+    EXPECT_EQ(status.counters.recovery_count, 0);
+    EXPECT_GT(status.counters.split_count, 0);
+  }
+}
+
+SIMULATION_TEST(RecoveryTest, CommitsWithAnEpochChangeOnEveryTick) {
+  TestCluster cluster;
+  cluster.options.changes_epoch_every_tick = true;
+  cluster.start_run(200);
+  EXPECT_GE(cluster.find_run_status(kRun)->epoch, 199);
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
+}
+
+SIMULATION_TEST(RecoveryTest, ReplacesAKilledNodeAtOnce) {
+  TestCluster cluster;
+  cluster.start_run();
+  cluster.stop_server(cluster.find_busiest_node());
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 1);
+  EXPECT_LT(cluster.get_longest_commit_gap(), 400ms);
+}
+
+SIMULATION_TEST(RecoveryTest, ReplacesAPausedNodeAndTakesItBack) {
+  TestCluster cluster;
+  cluster.start_run();
+  Server& node = cluster.find_busiest_node();
+  node.process->pause_process();
+  cluster.run_for(600ms);
+  EXPECT_EQ(cluster.find_run_status(kRun)->waiting_node, node.id);
+  EXPECT_THAT(cluster.find_run_status(kRun)->waiting_reason, HasSubstr("heartbeat"));
+  cluster.run_until_committed(kRun, 70);
+  EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kUnreachable);
+  node.process->resume_process();
+  cluster.run_until("the node owns regions again",
+                    [&] { return cluster.get_node_status(node.id).region_count > 0; });
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 1);
+  EXPECT_LT(cluster.get_longest_commit_gap(), 1300ms);
+}
+
+SIMULATION_TEST(RecoveryTest, RestoresTwoCopiesAfterAHostIsLost) {
+  TestCluster cluster({6, 3, 2});
+  cluster.start_run(100);
+  const Time fault_time = cluster.get_time();
+  for (const NodeId node : {0, 3}) cluster.stop_server(cluster.get_nodes().at(node), true);
+  cluster.finish_run();
+  EXPECT_LT(cluster.get_longest_commit_gap(), 1300ms);
+  EXPECT_LT(cluster.get_time() - fault_time, 60s);
+}
+
+SIMULATION_TEST(RecoveryTest, EvictsANodeWhoseFsyncHangs) {
+  TestCluster cluster;
+  cluster.start_run();
+  Server& node = cluster.find_busiest_node();
+  node.process->disk_hang_end = Time::max();
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.find_run_status(kRun)->waiting_node, node.id);
+  EXPECT_THAT(cluster.find_run_status(kRun)->waiting_reason, HasSubstr("fsync"));
+  EXPECT_EQ(cluster.run_until_finished(kRun).counters.recovery_count, 1);
+  EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kQuarantined);
+  EXPECT_LT(cluster.get_longest_commit_gap(), 4s);
+}
+
+SIMULATION_TEST(RecoveryTest, FinishesWhileALinkStaysDead) {
+  TestCluster cluster({4, 4, 2});
+  cluster.start_run();
+  cluster.block_links({cluster.find_busiest_node().address}, {"node-0", "node-1", "node-2", "node-3"});
+  EXPECT_GE(cluster.run_until_finished(kRun).counters.recovery_count, 1);
+  EXPECT_LT(cluster.get_time(), 40s);
+}
+
+SIMULATION_TEST(RecoveryTest, ACutOffMinorityHaltsWhileTheRestContinues) {
+  TestCluster cluster({5, 5, 1});
+  cluster.start_run();
+  cluster.block_links({"node-0", "node-1"}, {"node-2", "node-3", "node-4", "coordinator-0"});
+  cluster.run_for(1s);
+  const SimulatedDisk::Files files = cluster.get_nodes()[0].disk.files;
+  cluster.run_until_finished(kRun);
+  for (const auto& [path, file] : cluster.get_nodes()[0].disk.files)
+    EXPECT_EQ(file.bytes, files.at(path).bytes) << path;
+}
+
+SIMULATION_TEST(RecoveryTest, AStandbyTakesOverFromAKilledLeader) {
+  TestCluster cluster;
+  cluster.start_run();
+  cluster.stop_server(*cluster.find_leader());
+  cluster.finish_run();
+  EXPECT_LT(cluster.get_longest_commit_gap(), 2s);
+}
+
+SIMULATION_TEST(RecoveryTest, APausedLeaderStepsDownWhenItReturns) {
+  TestCluster cluster;
+  cluster.start_run(80);
+  Server& old_leader = *cluster.find_leader();
+  old_leader.process->pause_process();
+  cluster.run_until_committed(kRun, 120);
+  old_leader.process->resume_process();
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 1);
+  EXPECT_LT(cluster.get_longest_commit_gap(), 2500ms);
+  EXPECT_FALSE(old_leader.get_coordinator().get_status().is_leader);
+  EXPECT_EQ(old_leader.get_coordinator().get_status().leader_url, cluster.find_leader()->address);
+}
+
+SIMULATION_TEST(RecoveryTest, ReplacesALeaderThatReachesNoNode) {
+  TestCluster cluster({3, 3, 2});
+  cluster.start_run();
+  cluster.block_links({cluster.find_leader()->address}, {"node-0", "node-1", "node-2"});
+  cluster.finish_run();
+  EXPECT_LT(cluster.get_longest_commit_gap(), 12s);
+}
+
+SIMULATION_TEST(RecoveryTest, AMetadataOutageOnlyDelaysCommits) {
+  TestCluster cluster;
+  cluster.start_run();
+  cluster.get_system().metadata_outage_count = 1;
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.find_run_status(kRun)->waiting_reason, "the metadata store");
+  cluster.read_tick(kRun, 20);
+  cluster.get_system().metadata_outage_count = 0;
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
+}
+
+SIMULATION_TEST(RecoveryTest, HaltsOnFullDisksAndResumesWithSpace) {
+  TestCluster cluster({3, 3, 2});
+  cluster.start_run();
+  for (Server& node : cluster.get_nodes()) node.disk.is_full = true;
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.find_run_status(kRun)->waiting_reason, HasSubstr("is full"));
+  EXPECT_EQ(cluster.get_node_status(0).state, NodeState::kDiskFull);
+  cluster.read_tick(kRun, 20);
+  for (Server& node : cluster.get_nodes()) node.disk.is_full = false;
+  cluster.finish_run();
+}
+
+SIMULATION_TEST(RecoveryTest, RecomputesAFinishedRunWhoseRecordsAreAllLost) {
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  for (Server& node : cluster.get_nodes()) {
+    cluster.stop_server(node);
+    node.disk.files.clear();
+    cluster.start_server(node);
+  }
+  cluster.read_tick(kRun, 100);
+  cluster.finish_run();
+}
+
+SIMULATION_TEST(RecoveryTest, ResumesFromTheLastCommittedTickOnFewerNodesWithANewMetadataStore) {
+  TestCluster cluster({5, 5, 1});
+  cluster.start_run(100);
+  for (Server& node : cluster.get_nodes()) cluster.stop_server(node, true);
+  cluster.stop_server(cluster.get_coordinators()[0], true);
+  cluster.run_for(2s);
+  cluster.check_disks(kRun, 1);
+  const Tick committed_count = cluster.get_checker().get_committed_tick_count(kRun);
+  std::optional<Tick> restored_tick;
+  cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
+    if (restored_tick || !parse_message<wire::Envelope>(message.envelope).has_start_generation()) return;
+    restored_tick = parse_message<wire::Start>(*message.payload).tick();
+  };
+  cluster.get_system().metadata.clear();
+  for (Server& node : cluster.get_nodes()) {
+    if (node.id < 2) continue;
+    Server& heir = cluster.get_nodes().at(node.id % 2);
+    heir.disk.files.merge(node.disk.files);
+    heir.retired_directories.emplace_back(fmt::format("/nodes/{}", node.id));
+  }
+  for (const NodeId node : {0, 1}) cluster.start_server(cluster.get_nodes().at(node));
+  cluster.start_server(cluster.get_coordinators()[0]);
+  cluster.options.initial_node_count = 2;
+  RunRequest request = cluster.reference.make_request(kRun, cluster.options);
+  request.world = nullptr;
+  cluster.submit_run(cluster.reference, request);
+  cluster.finish_run();
+  EXPECT_GE(restored_tick, committed_count - 1);
+}
+
+SIMULATION_TEST(RecoveryTest, IgnoresMalformedMessages) {
+  TestCluster cluster;
+  cluster.start_run();
+  Random random(1);
+  for (int count = 0; count < 2000; ++count) {
+    Bytes envelope(random.draw_between(1, 40));
+    for (uint8_t& byte : envelope) byte = random.draw_bits();
+    // A field number of zero makes any envelope malformed.
+    envelope.front() = 0;
+    for (const auto& [address, process] : cluster.get_system().processes)
+      process->machine->handle_message({envelope});
+  }
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
+}
+
+}  // namespace
+}  // namespace throng
