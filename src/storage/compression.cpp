@@ -9,18 +9,29 @@ namespace {
 
 /// Below this size, the code table and the set-up time outweigh the saving.
 constexpr size_t kMinCompressedSize = 192;
-constexpr int kCompressionLevel = 1;
+
+using Compressor = std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>;
+
+/// The blocks are noise with a skewed distribution. Short matches would cost time and bytes, so these
+/// parameters leave little but Huffman coding and long runs (journal/delta-format.md).
+Compressor make_compressor() {
+  Compressor compressor(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  for (const auto& [parameter, value] :
+       {std::pair(ZSTD_c_compressionLevel, 1), {ZSTD_c_hashLog, 6}, {ZSTD_c_minMatch, 7}}) {
+    THRONG_CHECK(!ZSTD_isError(ZSTD_CCtx_setParameter(compressor.get(), parameter, value)));
+  }
+  return compressor;
+}
 
 }  // namespace
 
 void append_block(ByteSpan bytes, Bytes& output) {
   if (bytes.size() >= kMinCompressedSize) {
-    thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                    ZSTD_freeCCtx);
+    thread_local const Compressor context = make_compressor();
     thread_local Bytes buffer;
     buffer.resize(std::max(buffer.size(), ZSTD_compressBound(bytes.size())));
-    const size_t size = ZSTD_compressCCtx(context.get(), buffer.data(), buffer.size(), bytes.data(),
-                                          bytes.size(), kCompressionLevel);
+    const size_t size =
+        ZSTD_compress2(context.get(), buffer.data(), buffer.size(), bytes.data(), bytes.size());
     THRONG_CHECK(!ZSTD_isError(size));
     if (size < bytes.size()) {
       append_varint(output, 2 * bytes.size() + 1);

@@ -11,14 +11,17 @@ namespace throng {
 namespace {
 
 constexpr uint64_t kMaxEntityCount = 1 << 26;
-/// A motion code holds each component of the velocity change, from -8 to 7, in four bits.
-constexpr int kMotionBias = 8;
+/// A motion code holds each component of the velocity change in four bits: from -7 to 7, or the escape value,
+/// for which the component's low byte is in a separate block.
+constexpr int kMotionBias = 7;
+constexpr uint32_t kMotionEscape = 15;
 
 struct Scratch {
   PatchWriter patch_writer;
   PatchReader patch_reader;
   Bytes motion_codes;
-  Bytes index_gaps;
+  Bytes escaped_changes;
+  Bytes block;
   std::vector<uint32_t> indices;
 };
 
@@ -36,42 +39,77 @@ void displace_entity(Entity& entity, int32_t x, int32_t y) {
   entity.position.y = add_wrapping(entity.position.y, y);
 }
 
-uint8_t encode_motion(const Entity& previous, const Entity& next) {
-  const auto encode_axis = [](int change) { return std::clamp(change + kMotionBias, 0, 15); };
-  return static_cast<uint8_t>(encode_axis(next.vx - previous.vx) | (encode_axis(next.vy - previous.vy) << 4));
+/// The four bits for one component of the velocity change; advances `escaped` past the value if they are the
+/// escape.
+uint32_t encode_change(int8_t change, uint8_t*& escaped) {
+  const uint32_t code = std::min(static_cast<uint32_t>(change + kMotionBias), kMotionEscape);
+  *escaped = static_cast<uint8_t>(change);
+  escaped += (code + 1) >> 4;
+  return code;
 }
 
-void accelerate_entity(Entity& entity, uint8_t motion_code) {
-  entity.vx = static_cast<int16_t>(entity.vx + (motion_code & 15) - kMotionBias);
-  entity.vy = static_cast<int16_t>(entity.vy + (motion_code >> 4) - kMotionBias);
+int decode_change(uint32_t code, const uint8_t*& escaped) {
+  const int is_escape = static_cast<int>((code + 1) >> 4);
+  const int change = (static_cast<int8_t>(*escaped) & -is_escape) |
+                     ((static_cast<int>(code) - kMotionBias) & (is_escape - 1));
+  escaped += is_escape;
+  return change;
 }
 
-/// Whether `next` is `previous` after a velocity change that fits a motion code, and a move by the new
+/// Nonzero unless `next` is `previous` after a velocity change of one byte per axis, and a move by the new
 /// velocity.
-bool is_predicted(const Entity& previous, const Entity& next) {
+uint64_t compare_with_prediction(const Entity& previous, const Entity& next) {
   const auto load_word = [](const Entity& entity, size_t offset) {
     uint64_t word = 0;
     std::memcpy(&word, reinterpret_cast<const uint8_t*>(&entity) + offset, sizeof(word));
     return word;
   };
-  uint64_t difference =
-      static_cast<uint32_t>((next.vx - previous.vx + kMotionBias) | (next.vy - previous.vy + kMotionBias)) >>
-      4;
+  uint32_t difference =
+      static_cast<uint32_t>((next.vx - previous.vx + 128) | (next.vy - previous.vy + 128)) >> 8;
   difference |= add_wrapping(previous.position.x, next.vx) ^ next.position.x;
   difference |= add_wrapping(previous.position.y, next.vy) ^ next.position.y;
   difference |=
       (previous.position.z ^ next.position.z) | (previous.location ^ next.location) | (previous.id ^ next.id);
-  for (const size_t offset : {offsetof(Entity, progress), offsetof(Entity, speed)}) {
-    difference |= load_word(previous, offset) ^ load_word(next, offset);
+  return difference |
+         (load_word(previous, offsetof(Entity, progress)) ^ load_word(next, offsetof(Entity, progress))) |
+         (load_word(previous, offsetof(Entity, speed)) ^ load_word(next, offsetof(Entity, speed)));
+}
+
+/// What the decoder has before it applies a patch to an entity that it has displaced by the true velocity.
+Entity predict_entity(Entity previous, const Entity& next) {
+  previous.vx = static_cast<int16_t>(previous.vx + static_cast<int8_t>(next.vx - previous.vx));
+  previous.vy = static_cast<int16_t>(previous.vy + static_cast<int8_t>(next.vy - previous.vy));
+  displace_entity(previous, next.vx, next.vy);
+  return previous;
+}
+
+void apply_motion(ByteReader& reader, std::span<Entity> entities) {
+  Scratch& scratch = get_scratch();
+  const ByteSpan codes = read_block(reader, entities.size(), scratch.motion_codes);
+  if (codes.size() != entities.size()) {
+    throw CorruptDataError("delta has {} motion codes for {} entities", codes.size(), entities.size());
   }
-  return difference == 0;
+  // decode_change reads ahead, and damaged codes may ask for more values than the block has.
+  const ByteSpan block = read_block(reader, 2 * entities.size(), scratch.block);
+  scratch.escaped_changes.resize(2 * entities.size() + 1);
+  std::ranges::copy(block, scratch.escaped_changes.begin());
+  const uint8_t* escaped = scratch.escaped_changes.data();
+  for (Entity* entity = entities.data(); const uint8_t code : codes) {
+    entity->vx = static_cast<int16_t>(entity->vx + decode_change(code & 15, escaped));
+    entity->vy = static_cast<int16_t>(entity->vy + decode_change(code >> 4, escaped));
+    displace_entity(*entity, entity->vx, entity->vy);
+    ++entity;
+  }
+  if (escaped != scratch.escaped_changes.data() + block.size()) {
+    throw CorruptDataError("the motion codes of a delta do not match its {} escaped values", block.size());
+  }
 }
 
 /// Appends ascending indices as their count and gaps.
 void encode_indices(std::span<const uint32_t> indices, Bytes& output) {
   append_varint(output, indices.size());
   if (indices.empty()) return;
-  Bytes& gaps = get_scratch().index_gaps;
+  Bytes& gaps = get_scratch().block;
   gaps.clear();
   uint32_t lowest_index = 0;
   for (const uint32_t index : indices) {
@@ -88,7 +126,7 @@ std::span<const uint32_t> decode_indices(ByteReader& reader, size_t limit) {
   if (count > limit) throw CorruptDataError("delta lists {} indices for {} entities", count, limit);
   scratch.indices.resize(count);
   if (count == 0) return {};
-  ByteReader gaps(read_block(reader, limit, scratch.index_gaps));
+  ByteReader gaps(read_block(reader, limit, scratch.block));
   size_t lowest_index = 0;
   for (uint32_t& index : scratch.indices) {
     const uint64_t gap = gaps.read_varint();
@@ -133,6 +171,8 @@ void encode_changes(std::span<const Entity> previous, std::span<const Entity> ne
   scratch.motion_codes.resize(previous.size());
   scratch.indices.resize(previous.size());
   uint8_t* const codes = scratch.motion_codes.data();
+  scratch.escaped_changes.resize(2 * previous.size());
+  uint8_t* escaped = scratch.escaped_changes.data();
   uint32_t* const patched_indices = scratch.indices.data();
   size_t patch_count = 0;
   uint32_t index = 0;
@@ -142,20 +182,24 @@ void encode_changes(std::span<const Entity> previous, std::span<const Entity> ne
         departure_count < departed_indices.size() ? departed_indices[departure_count] : previous.size();
     const size_t first_patch = patch_count;
     for (; index < end; ++index) {
-      codes[index - departure_count] = encode_motion(previous[index], next[index]);
+      const Entity& before = previous[index];
+      const Entity& after = next[index];
+      const auto change_x = static_cast<int8_t>(after.vx - before.vx);
+      const auto change_y = static_cast<int8_t>(after.vy - before.vy);
+      const size_t needs_patch = compare_with_prediction(before, after) != 0 ? 1 : 0;
+      const uint32_t code_x = encode_change(change_x, escaped);
+      codes[index - departure_count] = static_cast<uint8_t>(code_x | (encode_change(change_y, escaped) << 4));
       patched_indices[patch_count] = index - departure_count;
-      patch_count += is_predicted(previous[index], next[index]) ? 0 : 1;
+      patch_count += needs_patch;
     }
     for (size_t patch = first_patch; patch < patch_count; ++patch) {
       const size_t old_index = patched_indices[patch] + departure_count;
-      Entity predicted = previous[old_index];
-      accelerate_entity(predicted, codes[patched_indices[patch]]);
-      displace_entity(predicted, next[old_index].vx, next[old_index].vy);
-      scratch.patch_writer.add_patch(predicted, next[old_index]);
+      scratch.patch_writer.add_patch(predict_entity(previous[old_index], next[old_index]), next[old_index]);
     }
   }
   encode_indices(departed_indices, output);
   append_block({codes, previous.size() - departed_indices.size()}, output);
+  append_block({scratch.escaped_changes.data(), escaped}, output);
   encode_indices({patched_indices, patch_count}, output);
   scratch.patch_writer.flush_patches(output);
 }
@@ -163,15 +207,7 @@ void encode_changes(std::span<const Entity> previous, std::span<const Entity> ne
 void apply_delta(ByteReader& reader, std::vector<Entity>& entities) {
   Scratch& scratch = get_scratch();
   remove_entities(entities, decode_indices(reader, entities.size()));
-  const ByteSpan codes = read_block(reader, entities.size(), scratch.motion_codes);
-  if (codes.size() != entities.size()) {
-    throw CorruptDataError("delta has {} motion codes for {} entities", codes.size(), entities.size());
-  }
-  for (Entity* entity = entities.data(); const uint8_t code : codes) {
-    accelerate_entity(*entity, code);
-    displace_entity(*entity, entity->vx, entity->vy);
-    ++entity;
-  }
+  apply_motion(reader, entities);
   const std::span<const uint32_t> patched_indices = decode_indices(reader, entities.size());
   scratch.patch_reader.read_columns(reader, patched_indices.size());
   for (const uint32_t index : patched_indices) {
