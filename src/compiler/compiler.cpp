@@ -72,7 +72,7 @@ void add_core_sections(const Scenario& scenario, WorldFileWriter& writer, Thread
   add_placement_sections(scenario, mesh, tables.get_view(), writer, errors, pool);
   errors.throw_errors();
   writer.add_section(kHeaderSection, std::vector{header});
-  writer.add_section_bytes(kCatalogSection, serialize_catalog(catalog));
+  writer.add_section(kCatalogSection, serialize_catalog(catalog));
   writer.add_section(kCohortsSection, tables.cohorts);
   writer.add_section(kViasSection, tables.vias);
   writer.add_section(kQuantilesSection, tables.quantiles);

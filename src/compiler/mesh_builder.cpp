@@ -1,5 +1,7 @@
 #include "compiler/mesh_builder.h"
 
+#include <spdlog/spdlog.h>
+
 #include <map>
 
 #include "compiler/convex_cells.h"
@@ -100,9 +102,9 @@ class MeshBuilder {
       }
     }
     writer.add_section(kSurfacesSection, surfaces_);
-    writer.add_section(kCellsSection, cells_);
-    writer.add_section(kEdgesSection, edges_);
     writer.add_section(kDoorsSection, list_doors());
+    writer.add_section(kCellsSection, std::move(cells_));
+    writer.add_section(kEdgesSection, std::move(edges_));
     writer.add_section(kCellTreeSection, BoxTree::build_nodes(std::move(boxes)));
     writer.add_section(kAreaSetOffsetsSection, area_sets_.get_offsets());
     writer.add_section(kAreaSetMembersSection, area_sets_.get_members());
@@ -130,6 +132,11 @@ class MeshBuilder {
     for (const auto& [door, point] : find_excess_lengths(outline.overlapped_doors)) {
       errors_.add_error(scenario_.doors[door].name, "the line overlaps another door at {}",
                         describe_point(scenario_, point));
+    }
+    for (const auto& [index, point] : find_excess_lengths(outline.closed_cracks)) {
+      spdlog::warn(
+          "{}: closed gaps under 1.5 mm in the walkable area, such as at {}; a wall must be 3 mm thick",
+          describe_object(scenario_, scenario_.levels[level].name), describe_point(scenario_, point));
     }
     parts_[level] = build_convex_cells(outline, pool);
   }

@@ -123,6 +123,8 @@ void add_edge(const PlanarGraph& graph, Fragments fragments, const CoverTable::C
       edge.door = tag.index;
     } else if (tag.kind == Kind::kDoor && edge.door != tag.index) {
       if (left.region != kNoIndex && right.region != kNoIndex) outline.overlapped_doors.push_back(segment);
+    } else if (tag.kind == Kind::kFloor && left.has_floor && right.has_floor) {
+      outline.closed_cracks.push_back(segment);
     } else if (tag.kind == Kind::kMouth) {
       edge.is_mouth = true;
       outline.mouths.push_back(segment);

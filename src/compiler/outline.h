@@ -33,6 +33,8 @@ struct Outline {
   std::vector<Segment> unsupported_landings;
   /// The fragments of kDoor lines that coincide with an earlier door.
   std::vector<Segment> overlapped_doors;
+  /// The fragments of kFloor rings with walkable area on both sides: snapping closed a gap there.
+  std::vector<Segment> closed_cracks;
 };
 
 /// Overlays the rings of `graph`: walkable is what is in a kFloor or a kLanding, and in no kCutout.

@@ -371,8 +371,8 @@ void add_placement_sections(const Scenario& scenario, const Mesh& mesh, const Po
       spawn_points.push_back(point);
     }
   }
-  writer.add_section(kPlacementRunsSection, runs);
-  writer.add_section(kSpawnPointsSection, spawn_points);
+  writer.add_section(kPlacementRunsSection, std::move(runs));
+  writer.add_section(kSpawnPointsSection, std::move(spawn_points));
   writer.add_section(kPlacementBlocksSection, blocks);
 }
 

@@ -133,6 +133,22 @@ class RowPacker {
       if (active_requests.empty() || end == boundary.along) continue;
       add_slices({boundary.row, boundary.along, end}, active_requests);
     }
+    order_slices(pool);
+  }
+
+  /// Sorts the slices of each request along a Hilbert curve. Rounding errors of the shares then cancel out
+  /// locally; in row order they can skip every other aisle.
+  void order_slices(ThreadPool& pool) {
+    const auto centers = collect_in_parallel<Point2>(pool, slices_.size(), [&](size_t slice, auto& output) {
+      const RowSpan& span = slices_[slice].span;
+      output.push_back(grid_.get_row_point(span.row, (span.begin + span.end) / 2));
+    });
+    std::vector<uint32_t> ranks(slices_.size());
+    uint32_t rank = 0;
+    for (const uint32_t slice : sort_along_curve(centers, pool)) ranks[slice] = rank++;
+    pool.run_loop(states_.size(), [&](size_t request, size_t) {
+      std::ranges::sort(states_[request].slices, {}, [&](uint32_t slice) { return ranks[slice]; });
+    });
   }
 
   void add_slices(RowSpan span, std::span<const uint32_t> requests) {

@@ -54,9 +54,14 @@ void place_run(const World& world, const PlacementRun& run, uint64_t seed, const
 
 std::vector<Entity> place_initial_entities(const World& world, uint64_t seed, const Box3& box) {
   const auto runs = world.get_file().get_section<PlacementRun>(kPlacementRunsSection);
-  std::vector<Entity> entities;
+  std::vector<PlacementBlock> blocks;
+  size_t max_count = 0;
   for (const PlacementBlock& block : world.get_file().get_section<PlacementBlock>(kPlacementBlocksSection)) {
-    if (!block.box.intersects(box)) continue;
+    if (block.box.intersects(box)) max_count += blocks.emplace_back(block).entity_count;
+  }
+  std::vector<Entity> entities;
+  entities.reserve(max_count);
+  for (const PlacementBlock& block : blocks) {
     if (block.has_spawn_points != 0) {
       place_spawn_points(world, block, box, entities);
       continue;

@@ -18,14 +18,16 @@ size_t align_offset(size_t offset) {
 
 }  // namespace
 
-void WorldFileWriter::add_section_bytes(std::string_view name, ByteSpan bytes) {
+void WorldFileWriter::insert_section(std::string_view name, ByteSpan bytes,
+                                     std::shared_ptr<const void> owner) {
   THRONG_CHECK(name.size() < sizeof(DirectoryEntry::name) && !sections_.contains(name));
-  sections_.emplace(name, Bytes(bytes.begin(), bytes.end()));
+  sections_.emplace(name, bytes);
+  owners_.push_back(std::move(owner));
 }
 
 WorldFile WorldFileWriter::get_view() const {
   WorldFile view;
-  view.sections_.insert(sections_.begin(), sections_.end());
+  view.sections_ = sections_;
   return view;
 }
 

@@ -19,11 +19,14 @@ class WorldFile;
 class WorldFileWriter {
  public:
   template <typename T>
-  void add_section(std::string_view name, const std::vector<T>& values) {
-    add_section_bytes(name, view_array_bytes(std::span(values)));
+  void add_section(std::string_view name, std::vector<T> values) {
+    const auto owner = std::make_shared<const std::vector<T>>(std::move(values));
+    insert_section(name, view_array_bytes(std::span(*owner)), owner);
   }
 
-  void add_section_bytes(std::string_view name, ByteSpan bytes);
+  void add_section_bytes(std::string_view name, ByteSpan bytes) {
+    add_section(name, Bytes(bytes.begin(), bytes.end()));
+  }
 
   /// The sections added so far, without copying them. It is valid while the writer is, and has no bytes.
   WorldFile get_view() const;
@@ -32,7 +35,10 @@ class WorldFileWriter {
   Bytes serialize() const;
 
  private:
-  std::map<std::string, Bytes, std::less<>> sections_;
+  void insert_section(std::string_view name, ByteSpan bytes, std::shared_ptr<const void> owner);
+
+  std::map<std::string, ByteSpan, std::less<>> sections_;
+  std::vector<std::shared_ptr<const void>> owners_;
 };
 
 class WorldFile {

@@ -162,6 +162,43 @@ TEST(MeshProperties, RandomBuildingsMatchTheirGeometry) {
   }
 }
 
+/// A stair as wide as the corridors that it joins, or in a hole of its own shape, with imprecise edges.
+Scenario draw_stairwell(RandomShapes& shapes, double width) {
+  Scenario scenario = make_minimal_scenario();
+  const double length = shapes.draw_real(2, 70);
+  const double margin = shapes.draw_integer(0, 1) * 3;
+  const Area footprint = make_area(shapes.make_rectangle(0, 0, length, width));
+  const Area upper =
+      make_area(shapes.make_rectangle(-10, -margin, margin > 0 ? length + 20 : 10, width + 2 * margin));
+  scenario.levels.push_back(
+      {scenario.levels[0].name, 3000, margin > 0 ? subtract_areas(upper, footprint) : upper});
+  scenario.levels[0].walkable = make_area(shapes.make_rectangle(length - margin, 0, 10, width));
+  scenario.exits[0].area = make_area(shapes.make_rectangle(length + shapes.draw_integer(0, 1), 0, 1, width));
+  scenario.groups[0].level = 1;
+  scenario.groups[0].area = upper;
+  const double error = shapes.draw_integer(0, 2) * 0.0035;
+  const auto draw_corner = [&](double x, double y) {
+    return shapes.make_point(x + shapes.draw_real(-error, error), y + shapes.draw_real(-error, error));
+  };
+  scenario.connectors.push_back({scenario.levels[0].name,
+                                 ConnectorSpec::Kind::kStairs,
+                                 {1, {draw_corner(0, 0), draw_corner(0, width)}},
+                                 {0, {draw_corner(length, 0), draw_corner(length, width)}}});
+  return scenario;
+}
+
+TEST(MeshProperties, TightStairwellsKeepTheirFullWidth) {
+  for (int round = 0; round < 500 && !HasFailure(); ++round) {
+    RandomShapes shapes(round);
+    SCOPED_TRACE(fmt::format("seed {}", shapes.get_seed()));
+    const double width = round % 10 == 0 ? shapes.draw_real(30, 80) : shapes.draw_real(0.45, 4);
+    const auto world = compile_test_world(draw_stairwell(shapes, width));
+    expect_valid_mesh(*world);
+    for (const uint32_t level : {0, 1})
+      EXPECT_NEAR(measure_mouth(world->get_mesh(), 2, level), 1000 * width, 20);
+  }
+}
+
 // Coordinates of a few millimetres make most intersections degenerate after rounding.
 TEST(MeshProperties, TangledRingsGiveAPlanarGraphWithClosedBoundaries) {
   ThreadPool pool(1);
