@@ -1,0 +1,1 @@
+"""Verification and validation of the pedestrian model against standards and experiments."""
