@@ -39,8 +39,10 @@ void RunArchive::load_spec() {
         if (outcome != MetadataStore::Outcome::kSucceeded) {
           return retry_step(&RunArchive::load_spec, "the metadata store");
         }
+        if (!value)
+          return retry_step(&RunArchive::load_spec, "its definition; submit it again, or delete it");
         try {
-          spec_ = parse_message<wire::RunSpec>(view_as_bytes(value.value_or("")));
+          spec_ = parse_message<wire::RunSpec>(view_as_bytes(*value));
           definition_ = parse_run_definition(spec_.definition());
         } catch (const CorruptDataError& error) {
           error_ = fmt::format("the metadata store has no valid definition of the run: {}", error.what());

@@ -129,15 +129,15 @@ struct Submission : std::enable_shared_from_this<Submission> {
     barrier->finish_operation();
   }
 
-  /// A conflict is an earlier attempt's write.
-  void store_spec() {
+  /// Calls `next_step` afterwards. A conflict is an earlier write of the same run.
+  void store_spec(void (Submission::*next_step)() = &Submission::list_run) {
     context.metadata_store.compare_and_swap(get_run_spec_key(request.run), std::nullopt,
                                             serialize_spec(request, context.messenger.get_address()),
-                                            make_step([this](MetadataStore::Outcome outcome) {
+                                            make_step([this, next_step](MetadataStore::Outcome outcome) {
                                               if (outcome == MetadataStore::Outcome::kUnavailable) {
                                                 throw UnavailableError("the metadata store does not answer");
                                               }
-                                              list_run();
+                                              (this->*next_step)();
                                             }));
   }
 
@@ -179,8 +179,11 @@ struct Submission : std::enable_shared_from_this<Submission> {
   void confirm_run() {
     if (context.leadership.find_run(request.run)->is_deleted())
       throw InputError("run {:016x} was deleted", request.run);
-    context.leadership.store_state(make_step([this] { callback(nullptr, request.run); }));
+    // The second write of the definition covers a metadata store that has lost the first.
+    context.leadership.store_state(make_step([this] { store_spec(&Submission::answer_client); }));
   }
+
+  void answer_client() { callback(nullptr, request.run); }
 };
 
 }  // namespace

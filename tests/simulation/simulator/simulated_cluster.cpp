@@ -147,10 +147,14 @@ void SimulatedCluster::poll_coordinators() {
   system_.events.schedule_event(kClientPollInterval, [this] { poll_coordinators(); });
   for (const auto& [run, request] : requests_) {
     for (Server& coordinator : coordinators_) observe_run(coordinator, run);
-    if (find_leader() == nullptr || find_run_status(run) || !pending_submissions_.insert(run).second)
-      continue;
-    find_leader()->get_coordinator().submit_run(
-        request, [this, id = run](const std::exception_ptr&, RunId) { pending_submissions_.erase(id); });
+    if (find_leader() == nullptr || (confirmed_submissions_.contains(run) && find_run_status(run))) continue;
+    if (!pending_submissions_.insert(run).second) continue;
+    confirmed_submissions_.erase(run);
+    find_leader()->get_coordinator().submit_run(request,
+                                                [this, id = run](const std::exception_ptr& error, RunId) {
+                                                  pending_submissions_.erase(id);
+                                                  if (!error) confirmed_submissions_.insert(id);
+                                                });
   }
 }
 

@@ -104,6 +104,7 @@ class SimulatedCluster {
   std::deque<Server> nodes_;
   std::map<RunId, RunRequest> requests_;
   std::set<RunId> pending_submissions_;
+  std::set<RunId> confirmed_submissions_;
   std::map<std::pair<Address, RunId>, Observer> observers_;
   Address leader_address_;
   std::string logged_error_;

@@ -1,0 +1,116 @@
+// The protocol's own cost on a large cluster, in the simulator: traffic and event loop time per simulated
+// second, and the commit gap after a fault. The simulator has no system calls and no bandwidth limit.
+
+#include <CLI/CLI.hpp>
+
+#include "protocol/common/scheduler.h"
+#include "simulation/simulator/simulated_cluster.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr RunId kRun = 1;
+constexpr uint32_t kNodesPerHost = 10;
+constexpr uint32_t kAgentsPerNode = 40;
+constexpr uint32_t kSplitThreshold = 24;
+constexpr Tick kWarmUpTickCount = 30;
+constexpr Tick kMeasuredTickCount = 100;
+constexpr Tick kLastTick = 300;
+
+struct Traffic {
+  double message_count = 0;
+  double byte_count = 0;
+};
+
+void measure_steady_state(SimulatedCluster& cluster) {
+  const Server& leader = *cluster.find_leader();
+  Traffic sent;
+  Traffic received;
+  cluster.get_system().send_listener = [&](const Address& from, const Address& to, const Message& message) {
+    if (from != leader.address && to != leader.address) return;
+    Traffic& traffic = from == leader.address ? sent : received;
+    ++traffic.message_count;
+    traffic.byte_count += message.envelope.size() + (message.payload ? message.payload->size() : 0);
+  };
+  const auto sum_node_loop_time = [&] {
+    std::chrono::duration<double> sum{};
+    for (const Server& node : cluster.get_nodes()) sum += node.process->get_real_loop_time();
+    return sum;
+  };
+  const Time start_time = cluster.get_time();
+  const Tick start_count = cluster.get_checker().get_committed_tick_count(kRun);
+  const Epoch start_epoch = cluster.find_run_status(kRun)->epoch;
+  const std::chrono::duration<double> leader_time = leader.process->get_real_loop_time();
+  const auto node_time = sum_node_loop_time();
+  cluster.run_until_committed(kRun, start_count + kMeasuredTickCount);
+  cluster.get_system().send_listener = nullptr;
+  const double seconds = convert_to_seconds(cluster.get_time() - start_time);
+  const RunStatus status = *cluster.find_run_status(kRun);
+  fmt::print("{} regions, {:.1f} ticks/s, {:.1f} epochs/s\n", status.region_count,
+             (status.committed_tick_count - start_count) / seconds, (status.epoch - start_epoch) / seconds);
+  fmt::print("leader receives {:.0f} messages/s ({:.2f} MB/s) and sends {:.0f} ({:.2f} MB/s)\n",
+             received.message_count / seconds, received.byte_count / seconds / 1e6,
+             sent.message_count / seconds, sent.byte_count / seconds / 1e6);
+  fmt::print("event loop: leader {:.1f}% of a core, node {:.3f}%\n",
+             100 * (leader.process->get_real_loop_time() - leader_time).count() / seconds,
+             100 * (sum_node_loop_time() - node_time).count() / seconds / cluster.get_nodes().size());
+}
+
+void measure_commit_gap(SimulatedCluster& cluster, const char* name,
+                        const std::function<void()>& inject_fault) {
+  const size_t first_index = cluster.get_commit_times().size();
+  const Generation generation = cluster.find_run_status(kRun)->generation;
+  inject_fault();
+  cluster.run_until("the run has recovered", [&] {
+    const std::optional<RunStatus> status = cluster.find_run_status(kRun);
+    return status && status->generation > generation && !status->is_recovering;
+  });
+  cluster.run_until_committed(kRun, cluster.get_checker().get_committed_tick_count(kRun) + 10);
+  const std::vector<Time>& times = cluster.get_commit_times();
+  Duration gap{};
+  for (size_t index = first_index; index < times.size(); ++index)
+    gap = std::max(gap, times[index] - times[index - 1]);
+  fmt::print("commit gap, {}: {:.2f} s\n", name, convert_to_seconds(gap));
+}
+
+void run_benchmark(uint32_t node_count, uint32_t tick_rate, bool is_verbose) {
+  const auto reference = make_square_run(node_count * kAgentsPerNode, kLastTick);
+  SimulatedCluster cluster(0, {node_count, std::max(node_count / kNodesPerHost, 2U), 2}, is_verbose);
+  // A tick is three compute tasks.
+  cluster.get_system().timing = {.network = 2ms, .compute = Duration(1s) / tick_rate * 10 / 27};
+  cluster.submit_run(*reference, reference->make_request(kRun, {.split_threshold = kSplitThreshold,
+                                                                .initial_node_count = node_count}));
+  cluster.run_until_committed(kRun, kWarmUpTickCount);
+  measure_steady_state(cluster);
+  const auto find_busiest_node = [&]() -> Server& {
+    return cluster.get_nodes().at(
+        std::ranges::max(cluster.get_status().nodes, {}, &NodeStatus::region_count).id);
+  };
+  measure_commit_gap(cluster, "node killed", [&] { cluster.stop_server(find_busiest_node()); });
+  measure_commit_gap(cluster, "node paused", [&] { find_busiest_node().process->pause_process(); });
+  measure_commit_gap(cluster, "leader killed", [&] { cluster.stop_server(*cluster.find_leader()); });
+}
+
+}  // namespace
+}  // namespace throng
+
+int main(int argument_count, char** arguments) try {
+  CLI::App app("Measures the protocol on a simulated cluster.");
+  uint32_t node_count = 1000;
+  uint32_t tick_rate = 30;
+  bool is_verbose = false;
+  app.add_option("--nodes", node_count, "Simulated nodes")->check(CLI::Range(4, 100000));
+  app.add_option("--rate", tick_rate, "Ticks per second that a node can compute")->check(CLI::Range(1, 100));
+  app.add_flag("--verbose", is_verbose, "Print the log");
+  CLI11_PARSE(app, argument_count, arguments);
+  throng::run_benchmark(node_count, tick_rate, is_verbose);
+  return 0;
+} catch (const throng::Violation& violation) {
+  std::fprintf(stderr, "%s\n", violation.message.c_str());
+  return 1;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
+}

@@ -1,0 +1,146 @@
+#!/usr/bin/env python3
+"""Plants bugs, one at a time, in a copy of the source tree, and checks that the simulator catches each."""
+
+import argparse
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+
+# For each bug: the file under src/, then pairs of the original code and its replacement.
+BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
+    "commit_on_one_copy": (
+        "protocol/node/stepper.cpp",
+        [
+            ("awaited_nodes.insert({context_.node, replica});", "awaited_nodes.insert(context_.node);"),
+            ("acknowledge_frame(tick, node, reply.response.error());", ""),
+        ],
+    ),
+    "history_on_one_host": (
+        "protocol/coordinator/history_log.cpp",
+        [("kDurableHostCount = 2;", "kDurableHostCount = 1;")],
+    ),
+    "skipped_fsync": ("protocol/node/frame_writer.cpp", [("store->sync_frames();", ";")]),
+    "both_copies_on_one_host": (
+        "protocol/coordinator/generation_controller.cpp",
+        [
+            (
+                "is_planning_ = true; start_wait_",
+                "for (PlannerNode& node : nodes) node.host = std::to_string(node.id); is_planning_ = true; start_wait_",
+            ),
+            ("!roster_.has_placement_nodes(*plan.map) ||", ""),
+        ],
+    ),
+    "dropped_migrant": (
+        "shard/entity_exchange.cpp",
+        [
+            (
+                "workspace.entities.push_back(entity);",
+                "if (entity.id % 8 != 3) workspace.entities.push_back(entity);",
+            )
+        ],
+    ),
+    "duplicate_with_drop": (
+        "shard/entity_exchange.cpp",
+        [
+            (
+                "workspace.entities.push_back(entity);",
+                "workspace.entities.push_back(workspace.entities.empty() ? entity : workspace.entities.front());",
+            )
+        ],
+    ),
+    "stale_generation_accepted": (
+        "protocol/node/stepper.cpp",
+        [("if (header.generation() != generation_) return;", "")],
+    ),
+    "narrow_ghost_band": (
+        "partition/peers.cpp",
+        [("get_read_range(source.is_near_lanes && target.is_near_lanes, reach);", "500;")],
+    ),
+    "mixed_tick_read": (
+        "protocol/node/record_stores.cpp",
+        [
+            (
+                "entities = decode_chain(chain);",
+                "entities = decode_chain(std::span(chain).first(chain.size() - (chain.size() % 4 == 0 ? 1 : 0)));",
+            )
+        ],
+    ),
+    "mark_before_watermark": (
+        "protocol/coordinator/committer.cpp",
+        [
+            (
+                "++pending_write_count_;",
+                "++pending_write_count_; next_batch_.commits.push_back({tick_count - 1}); batches_.request_call();",
+            )
+        ],
+    ),
+    "horizon_ignores_commits": (
+        "protocol/coordinator/generation_controller.cpp",
+        [("std::min({base + window - 1, last_tick_,", "std::min({last_tick_,")],
+    ),
+    "repair_to_the_same_host": (
+        "protocol/coordinator/record_catalog.cpp",
+        [
+            ("if (host && *host != entry->second) return;", "if (host) return;"),
+            ("target.host != host &&", ""),
+        ],
+    ),
+}
+
+
+def plant_bug(source: str, replacements: list[tuple[str, str]]) -> str:
+    """Replaces each original, which must occur once, whatever its line breaks."""
+    for original, replacement in replacements:
+        pattern = r"\s+".join(re.escape(token) for token in original.split())
+        source, count = re.subn(pattern, replacement, source)
+        if count != 1:
+            raise SystemExit(f"expected one occurrence of {original!r}, found {count}")
+    return source
+
+
+def run_simulator(tree: Path, seed_count: int) -> subprocess.CompletedProcess[str]:
+    build = ["cmake", "--build", tree / "build", "--target", "simulate"]
+    result = subprocess.run(build, capture_output=True, text=True, check=False)
+    if result.returncode != 0:
+        raise SystemExit(result.stdout)
+    simulate = [tree / "build/simulate", f"--count={seed_count}", "--max-failures=1"]
+    return subprocess.run(simulate, capture_output=True, text=True, check=False)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("bugs", nargs="*", default=list(BUGS), help=f"of: {', '.join(BUGS)}")
+    parser.add_argument("--seeds", type=int, default=500, help="the most seeds to try for each bug")
+    arguments = parser.parse_args()
+    missed_count = 0
+    with tempfile.TemporaryDirectory() as directory:
+        tree = Path(directory)
+        tracked = subprocess.check_output(["git", "ls-files", "-z"], cwd=REPOSITORY, text=True)
+        for name in filter(None, tracked.split("\0")):
+            (tree / name).parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(REPOSITORY / name, tree / name)
+        subprocess.run(
+            ["cmake", "-S", tree, "-B", tree / "build", "-GNinja"], check=True, capture_output=True
+        )
+        if (control := run_simulator(tree, 20)).returncode != 0:
+            raise SystemExit(f"the simulator fails without a planted bug: {control.stdout}")
+        for bug in arguments.bugs:
+            file_name, replacements = BUGS[bug]
+            path = tree / "src" / file_name
+            source = path.read_text()
+            path.write_text(plant_bug(source, replacements))
+            output = run_simulator(tree, arguments.seeds).stdout
+            path.write_text(source)
+            is_caught = output.startswith("seed ")
+            missed_count += not is_caught
+            print(f"{bug}: {output.splitlines()[0] if is_caught else 'NOT CAUGHT'}", flush=True)
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
