@@ -7,7 +7,7 @@ namespace {
 
 /// No source reaches a target from further away; `is_near_lanes` describes either of them.
 int32_t get_search_distance(bool is_near_lanes, const Reach& reach) {
-  return get_read_range(is_near_lanes, reach) + get_max_displacement(true, reach);
+  return get_read_range(RangeClass::kVehicle, is_near_lanes, reach) + get_max_displacement(true, reach);
 }
 
 void sort_distinct_peers(std::vector<NodeId>& nodes, NodeId own_node) {
@@ -30,8 +30,9 @@ std::vector<uint32_t> find_linked_regions(const Region& region, const RegionMap&
 }  // namespace
 
 bool can_reach_region(const Region& source, const Region& target, const Reach& reach) {
-  const int32_t distance = get_max_displacement(source.is_near_lanes, reach) +
-                           get_read_range(source.is_near_lanes && target.is_near_lanes, reach);
+  const int32_t distance =
+      get_max_displacement(source.is_near_lanes, reach) +
+      get_read_range(RangeClass::kVehicle, source.is_near_lanes && target.is_near_lanes, reach);
   return source.bounds.get_grown(distance).intersects(target.bounds);
 }
 

@@ -20,9 +20,20 @@ constexpr int32_t get_max_displacement(bool is_near_lanes, const Reach& reach) {
   return std::max(reach.max_displacement_mm, is_near_lanes ? reach.max_wide_displacement_mm : 0);
 }
 
-/// How far away an entity is read: `is_wide` if it is wide and its reader's region is near lanes.
-constexpr int32_t get_read_range(bool is_wide, const Reach& reach) {
-  return std::max(kInteractionRangeMm, is_wide ? reach.wide_range_mm : 0);
+/// Entities that are read from equally far away.
+enum class RangeClass : uint8_t { kNarrow, kWidePedestrian, kVehicle };
+inline constexpr size_t kRangeClassCount = 3;
+
+inline RangeClass get_range_class(const Entity& entity) {
+  if (!entity.is_wide()) return RangeClass::kNarrow;
+  return entity.get_kind() == EntityKind::kPedestrian ? RangeClass::kWidePedestrian : RangeClass::kVehicle;
+}
+
+/// How far away a region reads an entity. No class is read from further away than kVehicle.
+constexpr int32_t get_read_range(RangeClass range_class, bool is_reader_near_lanes, const Reach& reach) {
+  if (range_class == RangeClass::kNarrow || !is_reader_near_lanes) return kInteractionRangeMm;
+  return std::max(kInteractionRangeMm,
+                  range_class == RangeClass::kVehicle ? reach.wide_range_mm : reach.wide_range_mm);
 }
 
 /// Whether an entity that `source` owns at one tick can be owned or read by `target` at the next.

@@ -24,6 +24,11 @@ Box3 exclude_box(const Box3& box, const Box3& obstacle) {
   return best;
 }
 
+/// Contains the entities of `region` after a step.
+Box3 get_reachable_box(const Region& region, const Reach& reach) {
+  return region.bounds.get_grown(get_max_displacement(region.is_near_lanes, reach));
+}
+
 }  // namespace
 
 EntityExchange::EntityExchange(NodeId node, const Reach& reach, ThreadPool& pool)
@@ -74,7 +79,7 @@ void EntityExchange::link_source(Source& source, const RegionMap& target_map) {
       source.has_peers = true;
     }
     previous_owner = region.owner;
-    source.router.add_target(region, reach_);
+    source.router.add_target(region, get_reachable_box(source.region, reach_), reach_);
     if (region.key != source.region.key)
       interior = exclude_box(interior, region.bounds.get_grown(kInteractionRangeMm));
   }
@@ -90,7 +95,7 @@ void EntityExchange::link_senders(const RegionMap& source_map) {
       EntityRouter& router = senders_[peer].router;
       if (std::ranges::count(target.inputs, &router, &OutboxReference::router) > 0) continue;
       target.inputs.push_back({&router, router.add_outbox()});
-      router.add_target(target.region, reach_);
+      router.add_target(target.region, kEverywhere, reach_);
     }
   }
   for (auto& [peer, sender] : senders_) {
@@ -146,13 +151,13 @@ void EntityExchange::route_source(size_t source_index, const SourceEntities& inp
 
 void EntityExchange::route_movers(Source& source, Workspace& workspace) const {
   const Region& region = source.region;
-  const int32_t max_displacement_mm = get_max_displacement(region.is_near_lanes, reach_);
-  const Box3 reachable = region.bounds.get_grown(max_displacement_mm);
+  const Box3 reachable = get_reachable_box(region, reach_);
   for (const Entity& entity : workspace.entities) {
     if (!reachable.contains(entity.position)) {
       throw Error(
           "entity {} moved to ({}, {}, {}) mm, more than the maximum displacement of {} mm from its region",
-          entity.id, entity.position.x, entity.position.y, entity.position.z, max_displacement_mm);
+          entity.id, entity.position.x, entity.position.y, entity.position.z,
+          get_max_displacement(region.is_near_lanes, reach_));
     }
     if (entity.is_wide() && !region.is_near_lanes)
       throw Error("entity {} is wide, but is not near lanes", entity.id);

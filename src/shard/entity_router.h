@@ -17,7 +17,7 @@ class RouteBatch {
 
   void select_entity(uint32_t index) {
     const Entity& entity = entities_[index];
-    probes_[entity.is_wide() ? 1 : 0].push_back({entity.position, index});
+    probes_[static_cast<size_t>(get_range_class(entity))].push_back({entity.position, index});
   }
 
   /// Empties the batch and selects all of `entities`.
@@ -32,8 +32,8 @@ class RouteBatch {
   };
 
   std::span<const Entity> entities_;
-  /// Of the narrow and of the wide entities.
-  std::vector<Probe> probes_[2];
+  std::vector<Probe> probes_[kRangeClassCount];
+  std::vector<Probe> matches_;
   /// Per entity index: the last outbox to which it was appended.
   std::vector<uint32_t> last_outboxes_;
 };
@@ -44,7 +44,8 @@ class EntityRouter {
  public:
   /// Returns the index of a new outbox, to which the following targets deliver.
   uint32_t add_outbox();
-  void add_target(const Region& region, const Reach& reach);
+  /// `origin` contains every entity that will be routed.
+  void add_target(const Region& region, const Box3& origin, const Reach& reach);
 
   const std::vector<Entity>& get_outbox(uint32_t outbox) const { return outboxes_[outbox]; }
   void clear_outboxes();
@@ -56,15 +57,14 @@ class EntityRouter {
  private:
   struct Target {
     Box3 bounds;
-    /// Where it reads narrow and wide entities.
-    Box3 read_boxes[2];
+    Box3 read_box;
     uint32_t outbox = 0;
   };
 
-  size_t route_probes(RouteBatch& batch, size_t width, std::span<RouteBatch::Probe> probes,
-                      std::span<const Target> targets, uint32_t excluded_outbox);
+  size_t route_probes(RouteBatch& batch, std::span<RouteBatch::Probe> probes, std::span<const Target> targets,
+                      uint32_t excluded_outbox);
 
-  std::vector<Target> targets_;
+  std::vector<Target> targets_[kRangeClassCount];
   std::vector<std::vector<Entity>> outboxes_;
 };
 
