@@ -54,7 +54,6 @@ int32_t compute_birth_distance_mm(const RoadNetwork& network) {
 /// A vehicle reads along its link, or within one junction, its approaches and the windows of its exits.
 RoadHeader compute_header(const RoadNetwork& network) {
   RoadHeader header;
-  int32_t max_step_mm = 0;
   std::vector<Box3> boxes(network.junction_turn_counts.size(), kEmptyBox);
   const auto add_box = [&](uint32_t junction, const Lane& lane, int32_t begin_mm, int32_t end_mm) {
     if (junction == kNoIndex) return Box3{};
@@ -66,7 +65,7 @@ RoadHeader compute_header(const RoadNetwork& network) {
     add_box(link.start_junction, link.lane, 0, link.get_window_mm());
     add_box(link.end_junction, link.lane, link.lane.length_mm - link.get_approach_mm(), link.lane.length_mm);
     header.wide_range_mm = std::max(header.wide_range_mm, link.get_window_mm());
-    max_step_mm = std::max(max_step_mm, link.lane.max_step_mm);
+    header.max_step_mm = std::max(header.max_step_mm, link.lane.max_step_mm);
   }
   for (const Turn& turn : network.turns) {
     Box3 box = add_box(turn.junction, turn.lane, 0, turn.lane.length_mm);
@@ -74,14 +73,15 @@ RoadHeader compute_header(const RoadNetwork& network) {
       box = box.get_union(compute_lane_box(network, network.links[turn.to_link].lane, 0, 1));
     }
     header.max_displacement_mm = std::max(header.max_displacement_mm, box.max.z - box.min.z);
-    if (turn.junction != kNoIndex) max_step_mm = std::max(max_step_mm, turn.lane.max_step_mm);
+    if (turn.junction != kNoIndex) header.max_step_mm = std::max(header.max_step_mm, turn.lane.max_step_mm);
   }
   for (const Box3& box : boxes)
     header.wide_range_mm = std::max(header.wide_range_mm, get_longest_side_mm(box));
   const int32_t birth_distance_mm = compute_birth_distance_mm(network);
   header.wide_range_mm += std::max(kVehicleSpacingMm, kFootprintReachMm) + 2 * birth_distance_mm;
   // Consecutive segments may be apart by the distance at which their points are merged.
-  header.max_displacement_mm = std::max({header.max_displacement_mm, birth_distance_mm, max_step_mm + 1000});
+  header.max_displacement_mm =
+      std::max({header.max_displacement_mm, birth_distance_mm, header.max_step_mm + 1000});
   return header;
 }
 

@@ -26,6 +26,11 @@ constexpr float kDetourRangeMm = 500;
 constexpr int32_t kPathMarginMm = 3700;
 constexpr int kCellBits = 14;
 
+/// How far ahead a vehicle at `step_mm` looks for pedestrians.
+int32_t compute_path_length_mm(int32_t step_mm) {
+  return compute_stopping_distance_mm(step_mm + kAccelerationMm, 1) + kClaimMm;
+}
+
 bool is_claiming(const Vehicle& vehicle) {
   return vehicle.stall >= kClaimStallCount;
 }
@@ -78,7 +83,7 @@ void Crossings::add_path(const Vehicle& vehicle, bool is_birth) {
     path.claim_mm = std::max(path.max_step_mm, compute_stopping_distance_mm(vehicle.step_mm, 0)) +
                     (is_claiming(vehicle) ? kClaimMm : 0);
   }
-  const int32_t range_mm = compute_stopping_distance_mm(vehicle.step_mm + kAccelerationMm, 1) + kClaimMm;
+  const int32_t range_mm = compute_path_length_mm(vehicle.step_mm);
   const Lane& lane = network.links[vehicle.link].lane;
   int32_t distance_mm = 0;
   if (!traffic_->is_in_junction(vehicle))
@@ -224,17 +229,21 @@ void Crossings::slide_step(const Point3& position, PlaneVector& step_mm) const {
   step_mm = convert_from_lane(segment, lane_step_mm);
 }
 
-PlaneVector Crossings::compute_evasion(const Entity& pedestrian, const Contact& contact) const {
-  // Ahead, and towards the nearest side. When walls or vehicles block the first, all try the others in turn.
-  constexpr std::array<PlaneVector, 6> kDirections = {
-      {{0.28F, 0.96F}, {-0.96F, 0.28F}, {0.96F, 0.28F}, {-0.6F, 0.8F}, {0.28F, -0.96F}, {1, 0}}};
-  constexpr Tick kAttemptTicks = 48;
+bool Crossings::evade_claim(const Point3& position, const Contact& contact, PlaneVector& direction) const {
   const LaneSegment& segment = *contact.sweep->segment;
-  const bool is_blocked = contact.path->vehicle->stall >= kBlockedStallCount;
-  const PlaneVector direction =
-      kDirections[is_blocked ? traffic_->get_tick() / kAttemptTicks % kDirections.size() : 0];
-  return convert_from_lane(
-      segment, {direction.x, direction.y * get_sign(segment.compute_lateral_mm(pedestrian.position))});
+  const float side = get_sign(segment.compute_lateral_mm(position));
+  if (contact.path->vehicle->stall < kBlockedStallCount) {
+    // A pedestrian that is crossing completes its crossing, or waits outside the claim.
+    if (std::abs(convert_to_lane(segment, direction).y) > 0.5F) return false;
+    direction = convert_from_lane(segment, {0.28F, 0.96F * side});
+    return true;
+  }
+  // Walls, vehicles or a crowd are in the way, so everybody tries the same directions in turn.
+  constexpr Tick kAttemptTicks = 48;
+  const std::array<PlaneVector, 8> attempts = {
+      {{0, side}, {0, 1}, {-0.8F, 0.6F * side}, {0.8F, 0.6F * side}, {0, side}, {0, -1}, {-1, 0}, {1, 0}}};
+  direction = convert_from_lane(segment, attempts[traffic_->get_tick() / kAttemptTicks % attempts.size()]);
+  return true;
 }
 
 PlaneVector Crossings::compute_detour(const Entity& pedestrian, const Contact& contact,
@@ -265,10 +274,7 @@ bool Crossings::steer_pedestrian(const Entity& pedestrian, PlaneVector& directio
     const Contact contact = find_contact(path, pedestrian.position, kLaneWidthMm / 2);
     if (contact.distance_mm <= path.claim_mm && contact.precedes(claim)) claim = contact;
   });
-  if (claim.path != nullptr) {
-    direction = compute_evasion(pedestrian, claim);
-    return true;
-  }
+  if (claim.path != nullptr && evade_claim(pedestrian.position, claim, direction)) return true;
   const Contact obstacle = find_violation(
       pedestrian.position,
       add_step(pedestrian.position, {direction.x * kDetourRangeMm, direction.y * kDetourRangeMm}));
@@ -280,6 +286,10 @@ bool Crossings::steer_pedestrian(const Entity& pedestrian, PlaneVector& directio
     return false;
   direction = compute_detour(pedestrian, obstacle, direction);
   return true;
+}
+
+int32_t compute_pedestrian_range_mm(const RoadHeader& header) {
+  return compute_path_length_mm(header.max_step_mm) + kPathMarginMm + header.max_displacement_mm;
 }
 
 uint8_t compute_next_stall(const Vehicle& vehicle, const PedestrianSighting& sighting, int32_t free_step_mm,

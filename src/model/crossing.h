@@ -88,7 +88,8 @@ class Crossings {
   /// The contact at `to` with the first vehicle whose space the step enters; it has no path if there is none.
   Contact find_violation(const Point3& from, const Point3& to) const;
 
-  PlaneVector compute_evasion(const Entity& pedestrian, const Contact& contact) const;
+  /// Returns whether it changed `direction`.
+  bool evade_claim(const Point3& position, const Contact& contact, PlaneVector& direction) const;
   PlaneVector compute_detour(const Entity& pedestrian, const Contact& contact, PlaneVector direction) const;
 
   const Traffic* traffic_ = nullptr;
@@ -102,6 +103,9 @@ class Crossings {
   std::vector<uint32_t> bucket_offsets_;
   std::vector<uint32_t> bucket_paths_;
 };
+
+/// Bounds the distance between a pedestrian and a vehicle or spawn point that affect each other.
+int32_t compute_pedestrian_range_mm(const RoadHeader& header);
 
 /// The stall count of `vehicle` after a step of `step_mm`, when other vehicles would allow `free_step_mm`.
 uint8_t compute_next_stall(const Vehicle& vehicle, const PedestrianSighting& sighting, int32_t free_step_mm,

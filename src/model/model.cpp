@@ -96,7 +96,8 @@ const RunDefinition& Model::get_definition() const {
 Reach Model::get_reach() const {
   const int32_t displacement_mm = std::max(rules_->max_step_mm, kMaxClimbMm);
   return {displacement_mm, std::max(displacement_mm, rules_->vehicles.get_max_displacement_mm()),
-          std::max(kInteractionRangeMm, rules_->vehicles.get_wide_range_mm())};
+          std::max(kInteractionRangeMm, rules_->vehicles.get_wide_range_mm()),
+          std::max(kInteractionRangeMm, rules_->vehicles.get_pedestrian_range_mm())};
 }
 
 bool Model::is_near_lanes(const Box3& box) const {

@@ -27,6 +27,9 @@ struct Reach {
   int32_t max_wide_displacement_mm = 0;
   /// Beyond kInteractionRangeMm and up to this range, a wide entity is read only by entities near lanes.
   int32_t wide_range_mm = 0;
+  /// At most `wide_range_mm`, and replaces it where the reader or the wide entity is a pedestrian or its
+  /// spawn point. Only vehicles and their spawn points read a pedestrian beyond kInteractionRangeMm.
+  int32_t wide_pedestrian_range_mm = 0;
 };
 
 struct StepOutput {

@@ -43,10 +43,29 @@ bool has_room_on_link(const Traffic& traffic, const Vehicle& birth, const Vehicl
   return behind_mm >= kVehicleSpacingMm && ahead_mm + behind_mm >= 3 * kVehicleSpacingMm;
 }
 
-/// The vehicle `id` of `spawn_point` on `turn`, at the highest safe speed up to `max_step_mm`, if there is
+/// Births into a queue would fill a cycle of routes until it hardly moves.
+bool is_cycle_congested(const Traffic& traffic, const Turn& turn) {
+  constexpr int32_t kQueueStepMm = 100;
+  if (turn.enters_cycle == 0) return false;
+  const Link& link = traffic.get_network().links[turn.to_link];
+  const int32_t begin_mm = std::max(turn.entry_offset_mm - link.get_window_mm(), 0);
+  for (const Vehicle* vehicle = traffic.find_position(turn.to_link, begin_mm);
+       traffic.get_leader(vehicle, turn.to_link, turn.entry_offset_mm) != nullptr; ++vehicle) {
+    if (vehicle->step_mm < kQueueStepMm) return true;
+  }
+  return turn.entry_offset_mm < link.get_window_mm() && std::ranges::any_of(
+                                                            traffic.find_members(link.start_junction),
+                                                            [](const Traffic::Member& member) {
+                                                              return !member.vehicle->is_admitted() &&
+                                                                     member.vehicle->step_mm == 0;
+                                                            });
+}
+
+/// The next vehicle of `spawn_point` on `turn`, at the highest safe speed up to `max_step_mm`, if there is
 /// room.
 std::optional<Vehicle> place_birth(const Traffic& traffic, const Entity& spawn_point, uint32_t turn,
                                    int32_t max_step_mm) {
+  if (is_cycle_congested(traffic, traffic.get_network().turns[turn])) return std::nullopt;
   Vehicle birth = traffic.make_birth(turn);
   birth.id = traffic.get_tables().population.cohorts[spawn_point.cohort].first_id + spawn_point.progress;
   birth.cohort = spawn_point.cohort;

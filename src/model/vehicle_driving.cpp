@@ -64,13 +64,14 @@ class VehicleUpdate {
 
   /// A vehicle before the junction loses its admission with its turn, and so do those behind it.
   void revise_route() {
-    if (traffic_.is_in_junction(vehicle_) || vehicle_.is_arriving()) return;
+    if (vehicle_.is_arriving()) return;
+    next_.set_flag(kNoRouteFlag, false);
+    if (traffic_.is_in_junction(vehicle_)) return;
     if (!has_valid_turn(vehicle_)) {
       choose_route(traffic_, next_, next_.offset_mm);
       next_.stage = VehicleStage::kIdle;
       return;
     }
-    next_.set_flag(kNoRouteFlag, false);
     if (!vehicle_.is_admitted()) return;
     for (const Vehicle* ahead = leader_; ahead != nullptr && !traffic_.is_in_junction(*ahead);
          ahead = traffic_.get_leader(ahead + 1, vehicle_.link, vehicle_.offset_mm)) {

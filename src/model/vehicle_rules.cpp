@@ -27,6 +27,11 @@ int32_t VehicleRules::get_wide_range_mm() const {
   return tables_->network.header.wide_range_mm;
 }
 
+int32_t VehicleRules::get_pedestrian_range_mm() const {
+  return has_lanes() ? std::min(compute_pedestrian_range_mm(tables_->network.header), get_wide_range_mm())
+                     : 0;
+}
+
 int32_t VehicleRules::get_max_displacement_mm() const {
   return tables_->network.header.max_displacement_mm;
 }
@@ -117,6 +122,7 @@ void VehicleStep::step_vehicles(StepOutput& output) {
   }
   for (const uint32_t index : state.spawn_point_indices) {
     output.next[index] = state.owned[index];
+    if (traffic.has_closure_change()) output.next[index].flags &= ~Entity::kTrappedFlag;
     if (is_admission_tick(traffic.get_tick())) prepare_birth(traffic, output.next[index]);
   }
   for (const Vehicle& pending : traffic.get_pending_births()) {

@@ -28,6 +28,9 @@ class VehicleRules {
   /// Reach::wide_range_mm; zero without lanes.
   int32_t get_wide_range_mm() const;
 
+  /// Reach::wide_pedestrian_range_mm; zero without lanes.
+  int32_t get_pedestrian_range_mm() const;
+
   /// Bounds a vehicle's step and its distance at birth from its spawn point; zero without lanes.
   int32_t get_max_displacement_mm() const;
 

@@ -115,7 +115,7 @@ int32_t Traffic::count_free_slots(uint32_t link_index) const {
 
 int32_t Traffic::count_needed_slots(uint32_t turn_index, Tick waited_ticks) const {
   // The last free slot of a component may be in the cycle, where it helps no vehicle to arrive.
-  constexpr Tick kCycleEntryTimeoutTicks = 1200;
+  constexpr Tick kCycleEntryTimeoutTicks = 150;
   const Turn& turn = get_network().turns[turn_index];
   if (turn.enters_cycle != 0 && waited_ticks < kCycleEntryTimeoutTicks) return 2;
   const uint32_t component = get_component(turn.to_link);

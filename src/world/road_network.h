@@ -138,7 +138,10 @@ struct VehicleFlow {
 struct RoadHeader {
   /// Bounds the distance, along every axis, from an entity to a wide entity that it reads.
   int32_t wide_range_mm = 0;
+  /// Bounds a vehicle's displacement in one tick and its distance at birth from its spawn point, likewise.
   int32_t max_displacement_mm = 0;
+  /// The highest speed limit.
+  int32_t max_step_mm = 0;
 };
 
 /// Views of the road sections, which are empty in a world without vehicles.

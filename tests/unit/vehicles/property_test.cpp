@@ -39,8 +39,9 @@ void run_seeds(std::string (*make_scenario)(uint32_t), uint32_t default_seed_cou
   });
   const size_t slowest_seed = first_seed + (std::ranges::max_element(end_ticks) - end_ticks.begin());
   std::ranges::sort(end_ticks);
-  fmt::print("{} seeds; last tick: median {}, maximum {} (seed {})\n", end_ticks.size(),
-             end_ticks[end_ticks.size() / 2], end_ticks.back(), slowest_seed);
+  fmt::print("{} seeds; last tick: median {}, 99th percentile {}, maximum {} (seed {})\n", end_ticks.size(),
+             end_ticks[end_ticks.size() / 2], end_ticks[end_ticks.size() * 99 / 100], end_ticks.back(),
+             slowest_seed);
 }
 
 TEST(VehicleProperties, SaturatedJunctionsEmpty) {

@@ -61,6 +61,15 @@ bool is_within(const Point3& first, const Point3& second, int32_t range_mm) {
   return make_point_box(first).get_grown(range_mm).contains(second);
 }
 
+/// `reader` is near lanes.
+int32_t get_visible_range_mm(const Reach& reach, const Entity& reader, const Entity& other) {
+  const auto is_traffic = [](const Entity& entity) {
+    return entity.get_kind() == EntityKind::kVehicle || entity.get_kind() == EntityKind::kVehicleSpawnPoint;
+  };
+  if (!other.is_wide() || (!is_traffic(reader) && !is_traffic(other))) return kInteractionRangeMm;
+  return is_traffic(reader) && is_traffic(other) ? reach.wide_range_mm : reach.wide_pedestrian_range_mm;
+}
+
 std::string describe_entity(const Entity& entity) {
   return fmt::format(
       "{{id {}, position ({}, {}, {}), location {}, progress {}, timer {}, speed {}, stage {}, flags {:#x}}}",
@@ -179,7 +188,7 @@ void TrafficRun::check_isolated_steps(const StepOutput& output) {
     std::vector<Entity> halo;
     for (const Entity& other : entities_) {
       const int32_t range_mm =
-          other.is_wide() && is_near_lanes ? model_.get_reach().wide_range_mm : kInteractionRangeMm;
+          is_near_lanes ? get_visible_range_mm(model_.get_reach(), entity, other) : kInteractionRangeMm;
       if (other.id != entity.id && is_within(entity.position, other.position, range_mm))
         halo.push_back(other);
     }
