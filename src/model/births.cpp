@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 
 #include "model/parameters.h"
 #include "model/pedestrian.h"
@@ -7,6 +8,9 @@
 
 namespace throng {
 namespace {
+
+/// Beyond the clearance that a birth needs, so that an evicted pedestrian is at rest there.
+constexpr int32_t kEvictionMarginMm = 60;
 
 /// Bounds the length of the next step of `pedestrian`, which inertia limits.
 float compute_step_bound(const Mesh& mesh, uint32_t surface, const Entity& pedestrian) {
@@ -69,6 +73,42 @@ void initialize_pedestrian(const RunRules& rules, Tick tick, Entity& pedestrian)
   if (rules.vehicles.has_lanes() && rules.vehicles.is_on_lanes(pedestrian.position)) {
     pedestrian.flags |= Entity::kWideFlag;
   }
+}
+
+void find_evictions(const StepCall& call) {
+  const World& world = *call.rules.world;
+  const Population& population = world.get_population();
+  const BlockContext& context = call.buffers.context;
+  const NeighborGrid& grid = context.grid;
+  std::vector<Eviction>& evictions = call.buffers.evictions;
+  evictions.clear();
+  const auto max_radius_mm = static_cast<int32_t>(world.get_header().max_radius_mm);
+  for (const Entity* entity : grid.get_spawn_points()) {
+    const SpawnPoint& point = population.get_spawn_point(entity->id);
+    const Cohort& cohort = population.cohorts[point.cohort];
+    if (cohort.get_due_tick(point.get_agent_index(entity->progress)) >= call.tick) continue;
+    const auto radius_mm = static_cast<int32_t>(cohort.max_radius_mm);
+    const auto clearance_mm =
+        radius_mm + kEvictionMarginMm + static_cast<int32_t>(kRelaxation * call.rules.max_step_mm);
+    const Point2 position = get_plane_position(*entity);
+    const Box2 box = Box2{position, position}.get_grown(clearance_mm + max_radius_mm);
+    grid.find_slot(world.get_mesh().cells[point.cell].surface, box, [&](uint32_t slot) {
+      const Point2 offset = {grid.get_x()[slot] - position.x, grid.get_y()[slot] - position.y};
+      const int32_t other_radius_mm = grid.get_traits()[slot].radius_mm;
+      const int32_t range_mm = clearance_mm + other_radius_mm;
+      if (offset.x * offset.x + offset.y * offset.y < range_mm * range_mm &&
+          is_evictable(grid.get_entity(slot), call.tick) &&
+          context.terrain->can_bodies_touch(*entity, radius_mm, grid.get_entity(slot), other_radius_mm)) {
+        evictions.push_back({slot, offset});
+      }
+      return false;
+    });
+  }
+  // A pedestrian between several points leaves the nearest.
+  std::ranges::sort(evictions, {}, [](const Eviction& eviction) {
+    const Point2& offset = eviction.offset;
+    return std::tuple(eviction.slot, offset.x * offset.x + offset.y * offset.y, offset);
+  });
 }
 
 void step_spawn_points(const StepCall& call) {

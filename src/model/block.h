@@ -104,6 +104,7 @@ struct BlockContext {
   std::span<const NeighborGrid::Row> adjacent_rows;
   /// Bodies further apart neither repel each other nor can touch within one step.
   int32_t near_range_mm = 0;
+  Tick tick = 0;
   bool is_stall_due = false;
 
   Candidates candidates;

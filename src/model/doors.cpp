@@ -13,11 +13,13 @@ constexpr double kPermitSpacingMm = 1000;
 constexpr int32_t kPermitRangeMm = 1200;
 /// Permits are issued slightly below the limit, because the time from a permit to its crossing varies.
 constexpr double kPermitRateFactor = 0.98;
-constexpr double kReleaseDistanceMm = 600;
+/// No permit is issued where this many are still unused, which bounds the burst after a blockage.
+constexpr int kMaxUnusedPermitCount = 3;
+/// A pedestrian forgets a door at these distances from it.
+constexpr double kCrossedReleaseMm = 600;
+constexpr double kUnusedReleaseMm = 1500;
 
-/// Whether `pedestrian` competes for a permit of `portal`.
-bool is_approaching(const Entity& pedestrian, const Edge& portal, Tick tick) {
-  if (!is_under_way(pedestrian, tick) || has_door_permit(pedestrian, portal.door)) return false;
+bool is_approaching(const Entity& pedestrian, const Edge& portal) {
   const Vector2 direction = get_heading_vector(pedestrian.heading);
   const float leftward = static_cast<float>(portal.end.x - portal.start.x) * direction.y -
                          static_cast<float>(portal.end.y - portal.start.y) * direction.x;
@@ -25,26 +27,34 @@ bool is_approaching(const Entity& pedestrian, const Edge& portal, Tick tick) {
   return side == 0 || (side > 0) == (leftward < 0);
 }
 
-/// The slot of the winner of a permit at `point`, or kNoIndex.
+/// The slot of the winner of a permit at `point`, or kNoIndex. Those who face away from the portal come last;
+/// they need a permit only to retreat from a jam.
 uint32_t find_permit_winner(const BlockContext& context, Tick tick, const Edge& portal, const Point2& point) {
   const Mesh& mesh = context.terrain->get_mesh();
   const int32_t elevation_mm = mesh.surfaces[mesh.doors[portal.door].level].from_elevation_mm;
-  std::tuple<int64_t, EntityId, uint32_t> winner = {INT64_MAX, 0, kNoIndex};
+  std::tuple<bool, int64_t, EntityId, uint32_t> winner = {true, INT64_MAX, 0, kNoIndex};
+  int unused_count = 0;
   const auto visit_rival = [&](uint32_t slot) {
     const Entity& rival = context.grid.get_entity(slot);
     const int64_t x = rival.position.x - point.x;
     const int64_t y = rival.position.y - point.y;
-    if (x * x + y * y < kPermitRangeMm * kPermitRangeMm &&
-        std::abs(rival.position.z - elevation_mm) <= kPermitRangeMm && is_approaching(rival, portal, tick)) {
-      winner = std::min(winner, {x * x + y * y, rival.id, slot});
+    if (x * x + y * y >= kPermitRangeMm * kPermitRangeMm ||
+        std::abs(rival.position.z - elevation_mm) > kPermitRangeMm || !is_under_way(rival, tick)) {
+      return false;
+    }
+    if (!has_door_permit(rival, portal.door)) {
+      winner = std::min(winner, {!is_approaching(rival, portal), x * x + y * y, rival.id, slot});
+    } else if ((rival.flags & kDoorCrossedFlag) == 0 && is_approaching(rival, portal)) {
+      ++unused_count;
     }
     return false;
   };
-  for (const uint32_t cell : {portal.neighbor_cell, mesh.edges[portal.twin_edge].neighbor_cell}) {
-    context.grid.find_slot(mesh.cells[cell].surface, Box2{point, point}.get_grown(kPermitRangeMm),
-                           visit_rival);
-  }
-  return std::get<2>(winner);
+  const Box2 box = Box2{point, point}.get_grown(kPermitRangeMm);
+  const uint32_t left_surface = mesh.cells[mesh.edges[portal.twin_edge].neighbor_cell].surface;
+  const uint32_t right_surface = mesh.cells[portal.neighbor_cell].surface;
+  context.grid.find_slot(left_surface, box, visit_rival);
+  if (right_surface != left_surface) context.grid.find_slot(right_surface, box, visit_rival);
+  return unused_count < kMaxUnusedPermitCount ? std::get<3>(winner) : kNoIndex;
 }
 
 }  // namespace
@@ -93,10 +103,11 @@ void record_door_crossing(Entity& pedestrian, uint32_t door, Tick tick, SparseCo
   pedestrian.timer = door;
 }
 
-void release_crossed_door(const Mesh& mesh, Entity& pedestrian) {
+void release_distant_door(const Mesh& mesh, Entity& pedestrian) {
   const Door& door = mesh.doors[pedestrian.timer];
+  const double release_mm = (pedestrian.flags & kDoorCrossedFlag) != 0 ? kCrossedReleaseMm : kUnusedReleaseMm;
   if (compute_squared_distance(get_plane_position(pedestrian), door.line[0], door.line[1]) >
-      kReleaseDistanceMm * kReleaseDistanceMm) {
+      release_mm * release_mm) {
     pedestrian.flags &= ~(kDoorPermitFlag | kDoorCrossedFlag);
     pedestrian.timer = 0;
   }

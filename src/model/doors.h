@@ -15,7 +15,7 @@ void grant_door_permits(const BlockContext& context, Tick tick, Block& block);
 /// Counts the crossing of `door` by `pedestrian`, unless it only sways back and forth across the line.
 void record_door_crossing(Entity& pedestrian, uint32_t door, Tick tick, SparseCounts& door_counts);
 
-/// For a pedestrian with kDoorCrossedFlag: forgets the door once the pedestrian has left it behind.
-void release_crossed_door(const Mesh& mesh, Entity& pedestrian);
+/// For a pedestrian with kDoorPermitFlag: forgets the door once the pedestrian is away from it.
+void release_distant_door(const Mesh& mesh, Entity& pedestrian);
 
 }  // namespace throng

@@ -40,25 +40,24 @@ struct ObstacleContact {
   F32 gap_mm;
 };
 
-/// The gap is kNoGapMm for lanes that are on the barrier, on its right or far from it.
+/// Both sides of a barrier count, because the free end of a connector's side is a wall of only one side. The
+/// gap is kNoGapMm for lanes that are exactly on the barrier or far from it.
 HWY_INLINE ObstacleContact find_contact(const Block& block, size_t lane, const Barrier& barrier) {
   const auto edge_x = static_cast<float>(barrier.end.x - barrier.start.x);
   const auto edge_y = static_cast<float>(barrier.end.y - barrier.start.y);
   const PartVector edge = {set_f32(edge_x), set_f32(edge_y)};
   const I32 start_x = hn::Set(kI32, barrier.start.x - block.center.x) - hn::Load(kI32, block.x.data() + lane);
   const I32 start_y = hn::Set(kI32, barrier.start.y - block.center.y) - hn::Load(kI32, block.y.data() + lane);
-  const I32 orientation = start_x * hn::Set(kI32, barrier.end.y - barrier.start.y) -
-                          start_y * hn::Set(kI32, barrier.end.x - barrier.start.x);
+
   const PartVector start = {hn::ConvertTo(kF32, start_x), hn::ConvertTo(kF32, start_y)};
   const F32 fraction = compute_dot_product(start, edge) * set_f32(-1 / (edge_x * edge_x + edge_y * edge_y));
   const PartVector nearest = add_scaled(start, edge, clamp_lanes(fraction, hn::Zero(kF32), set_f32(1)));
   const F32 distance = hn::Sqrt(compute_dot_product(nearest, nearest));
   const F32 inverse_distance = set_f32(1) / hn::Max(distance, set_f32(0.01F));
-  const auto is_faced =
-      hn::And(hn::RebindMask(kF32, orientation > hn::Set(kI32, -1)), distance > set_f32(0.01F));
+
   const F32 gap = clamp_lanes(distance - load_part(block.radius_mm, lane), hn::Zero(kF32), set_f32(kNoGapMm));
   return {{nearest.x * inverse_distance, nearest.y * inverse_distance},
-          hn::IfThenElse(is_faced, gap, set_f32(kNoGapMm))};
+          hn::IfThenElse(distance > set_f32(0.01F), gap, set_f32(kNoGapMm))};
 }
 
 LaneSet find_permitted_lanes(const Block& block, uint32_t door) {

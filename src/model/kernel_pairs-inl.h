@@ -246,12 +246,19 @@ HWY_NOINLINE void sum_near_terms(BlockContext& context, const Block& block, cons
   hn::Store(repulsion_y, kI16, sums.repulsion_y.data());
 }
 
-/// The terms of the visible ranked neighbours: lower ranks are pushed aside, and retreat from dominant ones.
-inline void sum_rank_terms(const BlockContext& context, Block& block, const LaneState& lanes,
+/// The terms of the visible ranked neighbours: they push lower ranks aside. Of two who block each other for
+/// long, the one with the lower heading rank retreats, so that a whole stream gives way to the other.
+inline void sum_rank_terms(const BlockContext& context, const Block& block, const LaneState& lanes,
                            PairSums& sums) {
   const Candidates& candidates = context.candidates;
   const I16 rank = load_lanes(block.rank);
+  const LaneSet dominant_lanes = get_lane_set(kI16, rank > set_i16(kDominantRank - 1));
   const I16 radius = hn::ShiftLeft<2>(load_lanes(block.radius_mm));
+  LaneArray<int16_t> heading_ranks{};
+  for (size_t lane = 0; lane < block.agent_count; ++lane) {
+    heading_ranks[lane] = compute_heading_rank(block.agents[lane].heading, context.tick);
+  }
+  const I16 right_of_way = hn::Or(load_lanes(heading_ranks), hn::And(rank, set_i16(kDominantRank / 2 - 1)));
   I16 repulsion_x = load_lanes(sums.repulsion_x);
   I16 repulsion_y = load_lanes(sums.repulsion_y);
   for (const int32_t index : std::span(candidates.ranked_indices).first(sums.ranked_count)) {
@@ -271,13 +278,15 @@ inline void sum_rank_terms(const BlockContext& context, Block& block, const Lane
 
     const I16 give_way_square = hn::MulHigh(contact, contact) + set_i16(get_coarse_square(kGiveWayRangeMm));
     sums.disturbed_lanes |= get_lane_set(kI16, hn::And(is_outranked, square < give_way_square));
-    if (traits.rank >= kDominantRank) {
-      const Mask16 is_retreating =
-          hn::And(is_outranked, square < set_i16(get_coarse_square(kRetreatRangeMm)));
-      const Mask16 is_aligned = compute_alignment(lanes, traits) > set_i16(kAlignedMotion);
-      sums.retreating_lanes |= get_lane_set(kI16, is_retreating);
-      block.queued_lanes |= get_lane_set(kI16, hn::And(is_retreating, is_aligned));
-    }
+
+    LaneSet lanes_to_retreat = traits.rank >= kDominantRank ? kAllLanes : dominant_lanes;
+    if (lanes_to_retreat == 0) continue;
+    const I16 forward = multiply_q15(offset.x, lanes.direction_x) + multiply_q15(offset.y, lanes.direction_y);
+    lanes_to_retreat &= get_lane_set(kI16, square < set_i16(get_coarse_square(kRetreatRangeMm))) &
+                        get_lane_set(kI16, forward > hn::Zero(kI16)) &
+                        get_lane_set(kI16, compute_alignment(lanes, traits) < set_i16(-kAlignedMotion / 2)) &
+                        get_lane_set(kI16, right_of_way < set_i16(traits.rank & (kDominantRank - 1)));
+    sums.retreating_lanes |= lanes_to_retreat & ~hidden_lanes;
   }
   hn::Store(repulsion_x, kI16, sums.repulsion_x.data());
   hn::Store(repulsion_y, kI16, sums.repulsion_y.data());

@@ -131,6 +131,7 @@ void Model::step_entities(Tick tick, std::span<const Entity> owned, std::span<co
   buffers.context.terrain = &terrain;
   buffers.context.grid.load_entities(*rules_->world, rules_->definition.seed, tick, owned, halo);
   if (rules_->vehicles.has_lanes()) step_vehicles(call, halo);
+  find_evictions(call);
   step_pedestrians(call);
   step_spawn_points(call);
   buffers.context.terrain = nullptr;

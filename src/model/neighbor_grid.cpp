@@ -42,6 +42,7 @@ void NeighborGrid::load_entities(const World& world, uint64_t seed, Tick tick, s
   surfaces_.clear();
   surface_indices_.resize(world.get_mesh().surfaces.size(), kNoIndex);
   other_indices_.clear();
+  spawn_points_.clear();
   rows_.clear();
   slot_count_ = 0;
   if (owned.empty()) return;
@@ -74,11 +75,12 @@ void NeighborGrid::add_records(const World& world, uint64_t seed, Tick tick,
     __builtin_prefetch(entity + 32);
     const Point2 position = get_plane_position(*entity);
     if constexpr (kIsOwned) bounds.add_point(position);
+    if (!kIsOwned && !bounds.intersects({position, position})) continue;
     if (entity->get_kind() != EntityKind::kPedestrian) {
       if constexpr (kIsOwned) other_indices_.push_back(source);
+      if (entity->get_kind() == EntityKind::kPedestrianSpawnPoint) spawn_points_.push_back(entity);
       continue;
     }
-    if (!kIsOwned && !bounds.intersects({position, position})) continue;
     const uint32_t surface = cells[entity->location].surface;
     if (surface_indices[surface] == kNoIndex) [[unlikely]] {
       surface_indices[surface] = surfaces_.size();

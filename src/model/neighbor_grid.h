@@ -67,6 +67,9 @@ class NeighborGrid {
   /// The indices in `owned` of the entities that are not pedestrians, ascending.
   std::span<const uint32_t> get_other_indices() const { return other_indices_; }
 
+  /// The pedestrian spawn points of both spans that may be in range of an owned entity.
+  std::span<const Entity* const> get_spawn_points() const { return spawn_points_; }
+
   /// The rows of `surface` that may hold pedestrians in `box`.
   std::span<const Row> find_rows(uint32_t surface, const Box2& box) const;
 
@@ -121,6 +124,7 @@ class NeighborGrid {
   std::vector<uint32_t> surfaces_;
   std::vector<uint32_t> surface_indices_;
   std::vector<uint32_t> other_indices_;
+  std::vector<const Entity*> spawn_points_;
 
   /// The arrays below only grow; this many of their elements are in use.
   uint32_t slot_count_ = 0;

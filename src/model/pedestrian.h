@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "routing/router.h"
+#include "routing/route_choice.h"
 #include "world/entity.h"
 #include "world/random.h"
 
@@ -21,7 +21,7 @@ inline constexpr Tick kStallInterval = 5;
 inline constexpr int kStallIncrement = 4;
 /// From this Entity::stall on, a pedestrian has a rank and pushes past those who rank lower.
 inline constexpr int kRankedStall = 16;
-/// From this Entity::stall on, pedestrians who rank lower retreat from it.
+/// From this Entity::stall of either on, one of two pedestrians who face each other retreats.
 inline constexpr int kDominantStall = 48;
 inline constexpr int kMaxStall = 51;
 /// The lowest rank of a pedestrian with kDominantStall.
@@ -41,6 +41,11 @@ inline bool is_under_way(const Entity& pedestrian, Tick tick) {
   return static_cast<int>(is_walking(pedestrian)) & static_cast<int>(has_started(pedestrian, tick));
 }
 
+/// Whether `pedestrian` steps aside for a birth: it stands, or only looks for a position in its zone.
+inline bool is_evictable(const Entity& pedestrian, Tick tick) {
+  return !is_under_way(pedestrian, tick) || get_route_choice(pedestrian).is_in_zone != 0;
+}
+
 inline bool has_door_permit(const Entity& pedestrian, uint32_t door) {
   return (pedestrian.flags & kDoorPermitFlag) != 0 && pedestrian.timer == door;
 }
@@ -49,20 +54,20 @@ inline Point2 get_plane_position(const Entity& entity) {
   return {entity.position.x, entity.position.y};
 }
 
-/// The priority that resolves a deadlock; zero for a pedestrian that is not stalled. Among dominant
-/// pedestrians one walking direction has priority, and it alternates every 1,024 ticks.
+/// The part of a rank that favours half of the headings; the half alternates every 1,024 ticks.
+inline int16_t compute_heading_rank(uint8_t heading, Tick tick) {
+  // The offset keeps the boundary between the halves away from the axes and the diagonals.
+  return static_cast<int16_t>(((heading + 49 + (tick >> 10) * 128) & 128) << 6);
+}
+
+/// The priority that resolves a deadlock; zero for a pedestrian that is not stalled.
 inline int16_t compute_rank(const Entity& pedestrian, uint64_t seed, Tick tick) {
   if (pedestrian.stall < kRankedStall) [[likely]] {
     return 0;
   }
-  const uint32_t period = tick >> 10;
-  int rank = 1 << 12 | static_cast<int>(draw_random_bits(seed, pedestrian.id, kRankPurpose, period) >> 52);
-  if (pedestrian.stall >= kDominantStall) {
-    // The offset keeps the boundary between the two directions away from the axes and the diagonals.
-    const auto rotated_heading = static_cast<uint8_t>(pedestrian.heading + 49 + period * 128);
-    rank |= kDominantRank | (rotated_heading < 128 ? 1 << 13 : 0);
-  }
-  return static_cast<int16_t>(rank);
+  const auto lot = static_cast<int>(draw_random_bits(seed, pedestrian.id, kRankPurpose, tick >> 10) >> 52);
+  return static_cast<int16_t>((pedestrian.stall >= kDominantStall ? kDominantRank : 0) |
+                              compute_heading_rank(pedestrian.heading, tick) | 1 << 12 | lot);
 }
 
 }  // namespace throng

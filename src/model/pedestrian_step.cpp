@@ -26,7 +26,8 @@ class PedestrianStepper {
         mesh_(call.rules.world->get_mesh()),
         context_(call.buffers.context),
         block_(call.buffers.block),
-        kernel_(get_block_kernel()) {}
+        kernel_(get_block_kernel()),
+        evictions_(call.buffers.evictions) {}
 
   void step_row(const NeighborGrid::Row& row) {
     gait_ = compute_gait(mesh_.surfaces[row.surface]);
@@ -105,6 +106,9 @@ class PedestrianStepper {
       const NeighborTraits& traits = context_.grid.get_traits()[block_.slots[lane]];
       Vector2 direction =
           get_heading_vector(agent.heading) * static_cast<float>(is_under_way(agent, call_.tick));
+      if (block_.slots[lane] >= next_evicted_slot_) [[unlikely]] {
+        apply_eviction(agent, block_.slots[lane], direction);
+      }
       if (agent.is_wide()) [[unlikely]] {
         has_wide_agents_ = true;
         PlaneVector steered = {direction.x, direction.y};
@@ -131,6 +135,16 @@ class PedestrianStepper {
     // An idle lane at the position of a real one adds no near candidate.
     std::fill(block_.x.begin() + block_.agent_count, block_.x.end(), block_.x[0]);
     std::fill(block_.y.begin() + block_.agent_count, block_.y.end(), block_.y[0]);
+  }
+
+  /// Sends a standing `agent` away from the spawn point that it blocks, if any. Slots must ascend.
+  void apply_eviction(const Entity& agent, uint32_t slot, Vector2& direction) {
+    while (!evictions_.empty() && evictions_.front().slot < slot) evictions_ = evictions_.subspan(1);
+    next_evicted_slot_ = evictions_.empty() ? kNoIndex : evictions_.front().slot;
+    if (next_evicted_slot_ != slot || !is_evictable(agent, call_.tick)) return;
+    const Point2& offset = evictions_.front().offset;
+    direction = offset == Point2{} ? get_heading_vector(static_cast<uint8_t>(mix_bits(agent.id)))
+                                   : normalize_vector(compute_offset({}, offset));
   }
 
   void slide_along_vehicles() {
@@ -174,8 +188,8 @@ class PedestrianStepper {
       } else {
         move_through_mesh(agent, ((block_.staying_lanes >> lane) & 1) != 0, is_near_lanes);
       }
-      if ((agent.flags & kDoorCrossedFlag) != 0) [[unlikely]] {
-        release_crossed_door(mesh_, agent);
+      if ((agent.flags & kDoorPermitFlag) != 0) [[unlikely]] {
+        release_distant_door(mesh_, agent);
       }
       if (context_.is_stall_due) update_stall(agent, lane);
       neighbor_count += block_.neighbor_counts[lane];
@@ -247,6 +261,8 @@ class PedestrianStepper {
   BlockContext& context_;
   Block& block_;
   const BlockKernel kernel_;
+  std::span<const Eviction> evictions_;
+  uint32_t next_evicted_slot_ = 0;
   Gait gait_;
   bool has_wide_agents_ = false;
 };
@@ -257,6 +273,7 @@ void step_pedestrians(const StepCall& call) {
   BlockContext& context = call.buffers.context;
 
   context.near_range_mm = call.rules.near_range_mm;
+  context.tick = call.tick;
   context.is_stall_due = call.tick % kStallInterval == 0;
   Candidates& candidates = context.candidates;
   const size_t capacity = context.grid.get_slot_count() + NeighborGrid::kPaddingCount;

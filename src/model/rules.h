@@ -31,7 +31,15 @@ struct RunRules {
   int32_t obstacle_range_mm = 0;
 };
 
+/// A standing pedestrian that blocks an overdue spawn point, and its offset from that point.
+struct Eviction {
+  uint32_t slot = 0;
+  Point2 offset;
+};
+
 struct StepWorkspace::Buffers {
+  /// Sorted by slot.
+  std::vector<Eviction> evictions;
   BlockContext context;
   Block block;
   RouteWorkspace routes;
@@ -49,6 +57,9 @@ struct StepCall {
   /// Tallies the removal of owned[index].
   void remove_entity(uint32_t index) const;
 };
+
+/// Fills the workspace's evictions.
+void find_evictions(const StepCall& call);
 
 /// Steps the owned pedestrians, and tallies them.
 void step_pedestrians(const StepCall& call);

@@ -10,30 +10,30 @@ namespace {
 
 constexpr int32_t kCacheAheadMm = 100000;
 
-/// The range of compute_orientation(barrier.start, barrier.end, point) over the points of `box`.
-struct OrientationRange {
-  int64_t min;
-  int64_t max;
+/// Bounds the signed distances of the points of a box from the line of a barrier, positive on its left.
+class SideRange {
+ public:
+  SideRange(const Barrier& barrier, const Box2& box) {
+    const int64_t edge_x = barrier.end.x - barrier.start.x;
+    const int64_t edge_y = barrier.end.y - barrier.start.y;
+    const int64_t corner = compute_orientation(barrier.start, barrier.end, box.min);
+    const int64_t x_change = -edge_y * (box.max.x - box.min.x);
+    const int64_t y_change = edge_x * (box.max.y - box.min.y);
+    min_ = corner + std::min<int64_t>(x_change, 0) + std::min<int64_t>(y_change, 0);
+    max_ = corner + std::max<int64_t>(x_change, 0) + std::max<int64_t>(y_change, 0);
+    length_bound_ = std::abs(edge_x) + std::abs(edge_y);
+  }
+
+  /// False only if no point has a distance from `min_mm` (not positive) to `max_mm` (not negative).
+  bool may_reach(int32_t min_mm, int32_t max_mm) const {
+    return max_ >= length_bound_ * min_mm && min_ <= length_bound_ * max_mm;
+  }
+
+ private:
+  int64_t min_;
+  int64_t max_;
+  int64_t length_bound_;
 };
-
-OrientationRange compute_orientation_range(const Barrier& barrier, const Box2& box) {
-  const int64_t edge_x = barrier.end.x - barrier.start.x;
-  const int64_t edge_y = barrier.end.y - barrier.start.y;
-  const int64_t corner = compute_orientation(barrier.start, barrier.end, box.min);
-  const int64_t x_change = -edge_y * (box.max.x - box.min.x);
-  const int64_t y_change = edge_x * (box.max.y - box.min.y);
-  return {corner + std::min<int64_t>(x_change, 0) + std::min<int64_t>(y_change, 0),
-          corner + std::max<int64_t>(x_change, 0) + std::max<int64_t>(y_change, 0)};
-}
-
-/// False only if `barrier` is further than `range_mm` from every point of `box` that is on its left.
-bool is_facing_within(const Barrier& barrier, const Box2& box, int32_t range_mm) {
-  if (!barrier.get_box().intersects(box.get_grown(range_mm))) return false;
-  const OrientationRange range = compute_orientation_range(barrier, box);
-  const int64_t length_bound =
-      std::abs(barrier.end.x - barrier.start.x) + std::abs(barrier.end.y - barrier.start.y);
-  return range.max >= 0 && range.min <= length_bound * range_mm;
-}
 
 Passage classify_barrier(const Terrain& terrain, uint32_t surface, const Barrier& barrier) {
   if (barrier.portal_edge == kNoIndex) return Passage::kWall;
@@ -84,7 +84,8 @@ void Surroundings::load_barriers(const Terrain& terrain, const Box2& box, int32_
   for (const uint32_t index : std::span(nearby_indices_).first(nearby_count)) {
     const Barrier& barrier = cached_barriers_[index];
     const Passage passage = classify_barrier(terrain, surface, barrier);
-    const bool is_in_sight = is_facing_within(barrier, box, kInteractionRangeMm);
+    const SideRange side(barrier, box);
+    const bool is_in_sight = side.may_reach(0, kInteractionRangeMm);
     uint32_t limited_door = kNoIndex;
     if (barrier.portal_edge != kNoIndex) {
       const Edge& edge = mesh.edges[barrier.portal_edge];
@@ -98,9 +99,11 @@ void Surroundings::load_barriers(const Terrain& terrain, const Box2& box, int32_
         if (is_in_sight && passage != Passage::kWall) openings_.push_back({barrier, next_surface});
       }
     }
-    if (!is_in_sight || passage == Passage::kOpen) continue;
-    if (passage == Passage::kWall) occluders_.push_back(barrier);
-    if (is_facing_within(barrier, box, obstacle_range_mm)) obstacles_.push_back({barrier, limited_door});
+    if (passage == Passage::kWall && is_in_sight) occluders_.push_back(barrier);
+    if (passage != Passage::kOpen && side.may_reach(-obstacle_range_mm, obstacle_range_mm) &&
+        barrier.get_box().intersects(box.get_grown(obstacle_range_mm))) {
+      obstacles_.push_back({barrier, limited_door});
+    }
   }
 
   if (is_near_other_surface) terrain.add_connected_surfaces(contact_box, surfaces_);
@@ -115,7 +118,7 @@ std::span<const Barrier> Surroundings::find_joined_occluders(const Terrain& terr
   joined_occluders_.clear();
   const Box2 box = sight_box_.get_grown(-kInteractionRangeMm);
   terrain.get_barriers().visit_barriers(surface, sight_box_, [&](const Barrier& barrier) {
-    if (is_facing_within(barrier, box, kInteractionRangeMm) &&
+    if (SideRange(barrier, box).may_reach(0, kInteractionRangeMm) &&
         classify_barrier(terrain, surface, barrier) == Passage::kWall) {
       joined_occluders_.push_back(barrier);
     }

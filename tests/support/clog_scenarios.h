@@ -112,6 +112,9 @@ inline std::vector<ClogLayout> list_clog_layouts() {
       {"crowded_door", [](Sketch& sketch) { add_rooms(sketch, 0.8, 1, 150, 0); }},
       {"head_on_pair", [](Sketch& sketch) { add_rooms(sketch, 0.5, 2, 1, 1); }},
       {"two_way_door", [](Sketch& sketch) { add_rooms(sketch, 1, 0.3, 30, 30); }},
+      {"narrow_two_way_door", [](Sketch& sketch) { add_rooms(sketch, 0.5, 0.3, 30, 30); }},
+      {"single_file_passage", [](Sketch& sketch) { add_rooms(sketch, 0.55, 5, 15, 15); }},
+      {"two_way_crowds", [](Sketch& sketch) { add_rooms(sketch, 1.5, 4, 120, 120); }},
       {"late_starters",
        [](Sketch& sketch) {
          add_rooms(sketch, 0.7, 1, 20, 0);

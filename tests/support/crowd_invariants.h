@@ -155,12 +155,13 @@ class StepInspector {
     }
     const double radius_mm = get_radius(before) - 1;
     const auto is_penetrated = [&](const Edge& edge) {
-      return is_solid(edge) && compute_orientation(edge.start, edge.end, {from.x, from.y}) > 0 &&
+      return is_solid(edge) &&
              measure_edge_distance(to, edge) < std::min(radius_mm, measure_edge_distance(from, edge) - 1e-6);
     };
     return has_edge(get_surface(before), to, 1000, is_penetrated) ? "moved into a wall or a closed door" : "";
   }
 
+  /// The walls of two surfaces coincide only to within 1 mm.
   std::string find_overlap() const {
     std::vector<Entity> agents = simulation_.get_entities();
     std::erase_if(agents, [](const Entity& entity) { return entity.get_kind() != EntityKind::kPedestrian; });
@@ -172,7 +173,8 @@ class StepInspector {
         if (std::abs(first->position.y - second->position.y) < max_contact_mm &&
             std::abs(first->position.z - second->position.z) < 1500 &&
             measure_plane_distance(first->position, second->position) <
-                get_radius(*first) + get_radius(*second)) {
+                get_radius(*first) + get_radius(*second) -
+                    (get_surface(*first) == get_surface(*second) ? 0 : 1)) {
           return describe_agent(*first) + " overlaps " + describe_agent(*second);
         }
       }
