@@ -59,12 +59,16 @@ Area make_area(std::vector<Point2> shell) {
   return unite_polygons(Area{{std::move(shell)}});
 }
 
+Scenario make_minimal_scenario() {
+  return parse_scenario(
+      fmt::format("levels: [{{id: a, walkable: {0}}}]\nexits: [{{id: b, area: {0}}}]\n"
+                  "groups: [{{id: c, area: {0}, count: 1}}]",
+                  format_rectangle(0, 0, 9, 9)));
+}
+
 /// Floors of 60 x 40 m with obstacles at x >= 20, and at x < 20 a stair and doors to the next floor.
 Scenario draw_building(RandomShapes& shapes) {
-  Scenario scenario =
-      parse_scenario(fmt::format("levels: [{{id: a, walkable: {0}}}]\nexits: [{{id: b, area: {0}}}]\n"
-                                 "groups: [{{id: c, area: {0}, count: 1}}]",
-                                 format_rectangle(0, 0, 9, 9)));
+  Scenario scenario = make_minimal_scenario();
   const CohortSpec group = scenario.groups[0];
   const ObjectName name = group.name;
   scenario.levels.clear();

@@ -149,6 +149,17 @@ TEST(Connector, EscalatorIsOneWay) {
               HasSubstr("'one': position 1 at (1, 1) on level 'high' has no route"));
 }
 
+TEST(Connector, FlightsJoinWithoutALanding) {
+  const auto world = compile_test_world(
+      make_two_levels(make_stair(10) + "- {id: t, kind: ramp, from: {level: low, edge: [[18, 4], [18, 6]]}, "
+                                       "to: {level: low, edge: [[22, 4], [22, 6]]}}"));
+  expect_valid_mesh(*world);
+  const Mesh& mesh = world->get_mesh();
+  EXPECT_TRUE(std::ranges::any_of(mesh.get_edges(mesh.find_cell(2, {17999, 5000})), [&](const Edge& edge) {
+    return !edge.is_wall() && mesh.cells[edge.neighbor_cell].surface == 3;
+  }));
+}
+
 TEST(Connector, FootBlockedByAnotherConnectorIsAnError) {
   EXPECT_THAT(get_compile_error(make_two_levels(
                   make_stair(10) + "- {id: t, kind: ramp, from: {level: low, edge: [[17, 1], [20, 1]]}, "
