@@ -17,22 +17,9 @@ constexpr int32_t kMaxPatchExtentMm = 400000;
 constexpr float kMaxDoorwayMm = 3100;
 constexpr size_t kCellsPerTask = 4096;
 
-/// The number of the set of each of `count` elements, counting the sets in the order of their roots.
-std::vector<uint32_t> number_sets(DisjointSets& sets, size_t count) {
-  std::vector<uint32_t> numbers(count);
-  uint32_t set_count = 0;
-  for (uint32_t element = 0; element < count; ++element) {
-    const uint32_t root = sets.find_root(element);
-    numbers[element] = root == element ? set_count++ : numbers[root];
-  }
-  return numbers;
-}
-
 /// Whether the walls turn away from the walkable side by more than 45 degrees at the start of `wall`.
 bool is_sharp_corner(const Mesh& mesh, CellEdge wall) {
-  const WallDirections walls = get_wall_directions(mesh, wall);
-  return compute_cross(walls.incoming, walls.outgoing) <= 0 &&
-         compute_dot(walls.incoming, walls.outgoing) < 0.7F;
+  return measure_wall_corner(mesh, wall).angle > 5 * kQuarterTurn / 2;
 }
 
 void classify_portal(const World& world, CellEdge side, MeshPartition& partition) {
@@ -89,7 +76,7 @@ std::vector<uint32_t> merge_cells(const Mesh& mesh, std::vector<Link> links, Thr
     edge_counts[low] = edge_count;
     boxes[low] = box;
   }
-  return number_sets(patches, mesh.cells.size());
+  return patches.number_sets();
 }
 
 }  // namespace
@@ -129,7 +116,7 @@ MeshPartition partition_mesh(const World& world, ThreadPool& pool) {
     }
     rooms.unite_sets(side.cell, edge.neighbor_cell);
   });
-  partition.cell_rooms = number_sets(rooms, mesh.cells.size());
+  partition.cell_rooms = rooms.number_sets();
   partition.cell_patches = merge_cells(mesh, std::move(links), pool);
   partition.patch_count = mesh.cells.empty() ? 0 : std::ranges::max(partition.cell_patches) + 1;
   return partition;

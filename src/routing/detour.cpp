@@ -11,7 +11,8 @@ namespace {
 constexpr float kMinQueueDepthMm = 2000;
 constexpr float kMaxQueueDepthMm = 40000;
 /// The extra distance that the most tolerant pedestrian accepts, per unit of the queue's depth.
-constexpr float kMaxExtraPerDepth = 2.5F;
+constexpr float kMaxExtraPerDepth = 2;
+constexpr Angle kMaxEnclosedTurn = kQuarterTurn / 3;
 /// How many nodes of a route are examined for bottlenecks.
 constexpr int kMaxNodeCount = 10;
 
@@ -28,18 +29,20 @@ uint32_t find_bottleneck(const RouteGraph& graph, RouteCursor cursor, Predicate&
   return kNoIndex;
 }
 
-float measure_distance(const RouteGraph& graph, const Walker& walker, uint32_t bottleneck) {
-  float distance_mm = kMaxCoordinateMm;
+/// The offset from `walker` to the nearest port of `bottleneck`.
+Vector2 find_offset(const RouteGraph& graph, const Walker& walker, uint32_t bottleneck) {
+  Vector2 nearest = {kMaxCoordinateMm, kMaxCoordinateMm};
   for (const Port& port : graph.get_ports(graph.bottlenecks[bottleneck])) {
-    distance_mm = std::min(distance_mm, compute_length(compute_offset(walker.position, port.position)));
+    const Vector2 offset = compute_offset(walker.position, port.position);
+    if (compute_dot(offset, offset) < compute_dot(nearest, nearest)) nearest = offset;
   }
-  return distance_mm;
+  return nearest;
 }
 
 }  // namespace
 
 uint32_t compute_onward_cost(RouteView& view, const Destination& destination, uint32_t bottleneck) {
-  const RouteGraph& graph = view.get_cache().get_graph();
+  const RouteGraph& graph = view.get_graph();
   uint32_t best_cost = kInfiniteCost;
   for (const Port& port : graph.get_ports(graph.bottlenecks[bottleneck])) {
     const PatchRoutes& routes = view.get_routes(destination, port.patch);
@@ -61,23 +64,27 @@ uint32_t compute_onward_cost(RouteView& view, const Destination& destination, ui
 }
 
 uint32_t choose_detour(RouteView& view, const Destination& destination, const Walker& walker, uint32_t detour,
-                       float tolerance, uint64_t random_bits) {
-  const RouteGraph& graph = view.get_cache().get_graph();
+                       DetourAttitude attitude, uint64_t random_bits) {
+  const RouteGraph& graph = view.get_graph();
   const RouteCursor cursor(view, destination, walker);
   if (!cursor.is_valid()) return detour;
   const uint32_t nearest = find_bottleneck(graph, cursor, [](const Port&) { return true; });
   const uint32_t current = detour == kNoIndex ? nearest : detour;
   if (current == kNoIndex || graph.bottlenecks[current].alternative_count == 0) return detour;
-  const float depth_mm = measure_distance(graph, walker, current);
+  const float depth_mm = compute_length(find_offset(graph, walker, current));
   if (depth_mm < kMinQueueDepthMm || depth_mm > kMaxQueueDepthMm) return detour;
 
   const Bottleneck& record = graph.bottlenecks[current];
-  const float max_extra_mm = kMaxExtraPerDepth * tolerance * depth_mm;
+  const float max_extra_mm = kMaxExtraPerDepth * attitude.tolerance * attitude.tolerance * depth_mm;
   const uint32_t first = reduce_random_bits(random_bits, record.alternative_count);
   for (uint32_t index = 0; index < record.alternative_count; ++index) {
     const uint32_t other = record.alternatives[(first + index) % record.alternative_count];
-    const float distance_mm = measure_distance(graph, walker, other);
+    const Vector2 offset = find_offset(graph, walker, other);
+    const float distance_mm = compute_length(offset);
     if (distance_mm > depth_mm + max_extra_mm) continue;
+    if (attitude.is_enclosed &&
+        std::abs(wrap_angle(compute_angle(offset) - walker.heading)) > kMaxEnclosedTurn)
+      continue;
     if (other == nearest) return kNoIndex;
     const uint32_t onward_cost = compute_onward_cost(view, destination, other);
     if (onward_cost == kInfiniteCost) continue;

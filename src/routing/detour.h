@@ -12,10 +12,17 @@ namespace throng {
 /// The cost to `destination` from beyond `bottleneck`, or kInfiniteCost when that route leads back.
 uint32_t compute_onward_cost(RouteView& view, const Destination& destination, uint32_t bottleneck);
 
+struct DetourAttitude {
+  /// The willingness to walk further, in [0, 1].
+  float tolerance = 0;
+  /// Inside a queue, a pedestrian can only change to a bottleneck in about the same direction.
+  bool is_enclosed = false;
+};
+
 /// The bottleneck that the queueing `walker` goes to from now on, or kNoIndex for the cheapest route.
-/// `detour` is its present choice. `tolerance` in [0, 1] is its willingness to walk further.
+/// `detour` is its present choice.
 uint32_t choose_detour(RouteView& view, const Destination& destination, const Walker& walker, uint32_t detour,
-                       float tolerance, uint64_t random_bits);
+                       DetourAttitude attitude, uint64_t random_bits);
 
 constexpr Destination make_detour_destination(const Destination& destination, uint32_t bottleneck) {
   return {bottleneck, destination.min_gap_mm, Destination::Kind::kBottleneck};

@@ -10,19 +10,22 @@ constexpr float kMaxClearanceMm = 24000;
 /// The clearance of the end of a closed door that stands in the open.
 constexpr float kDoorEndClearanceMm = 2000;
 constexpr size_t kMaxSearchedCells = 96;
-/// The sine of the turn below which a wall counts as straight.
-constexpr float kFlatSine = 0.17F;
+/// The turn below which a wall counts as straight.
+constexpr Angle kFlatAngle = kQuarterTurn / 9;
+/// Nearer walls touch the vertex.
+constexpr float kTouchingMm = 20;
 /// The sine of the angle by which the normal cone of a vertex is widened on each side.
 constexpr float kConeSine = 0.35F;
 
 /// The distance from a vertex with `walls` to the wall from `start` to `end`, which are relative to it. Only
 /// the normal cone counts: the directions in which the vertex is the nearest point of its own walls.
-float measure_wall(const WallDirections& walls, Vector2 start, Vector2 end) {
-  const auto [incoming, outgoing] = walls;
+float measure_wall(const WallCorner& walls, Vector2 start, Vector2 end) {
+  const Vector2 incoming = walls.incoming;
+  const Vector2 outgoing = walls.outgoing;
   float result = kMaxClearanceMm;
   const Vector2 nearest = find_nearest_point(start, end);
   const float distance = compute_length(nearest);
-  if (distance < 1) return result;
+  if (distance < kTouchingMm) return result;
   if (compute_dot(nearest, outgoing) <= kConeSine * distance &&
       compute_dot(nearest, incoming) >= -kConeSine * distance &&
       compute_dot(nearest, rotate_left(incoming + outgoing) + incoming - outgoing) > 0) {
@@ -39,7 +42,7 @@ float measure_wall(const WallDirections& walls, Vector2 start, Vector2 end) {
 }
 
 float measure_clearance(const Mesh& mesh, uint32_t first_cell, const Point2& vertex,
-                        const WallDirections& walls) {
+                        const WallCorner& walls) {
   float clearance = kMaxClearanceMm;
   std::array<uint32_t, kMaxSearchedCells> cells = {first_cell};
   size_t cell_count = 1;
@@ -62,14 +65,20 @@ float measure_clearance(const Mesh& mesh, uint32_t first_cell, const Point2& ver
 
 }  // namespace
 
-WallDirections get_wall_directions(const Mesh& mesh, CellEdge outgoing) {
-  CellEdge incoming = get_previous_edge(mesh, outgoing);
-  while (!mesh.edges[incoming.edge].is_wall())
-    incoming = get_previous_edge(mesh, get_twin_edge(mesh, incoming));
-  const auto get_direction = [&](CellEdge side) {
-    return normalize_vector(compute_offset(mesh.edges[side.edge].start, mesh.edges[side.edge].end));
+WallCorner measure_wall_corner(const Mesh& mesh, CellEdge outgoing) {
+  const auto get_vector = [&](CellEdge side) {
+    return compute_offset(mesh.edges[side.edge].start, mesh.edges[side.edge].end);
   };
-  return {get_direction(incoming), get_direction(outgoing)};
+  Angle angle = 0;
+  for (CellEdge side = outgoing;;) {
+    const CellEdge incoming = get_previous_edge(mesh, side);
+    const Vector2 before = get_vector(incoming);
+    const Vector2 after = get_vector(side);
+    angle += compute_angle({-compute_dot(before, after), std::abs(compute_cross(before, after))});
+    if (mesh.edges[incoming.edge].is_wall())
+      return {normalize_vector(before), normalize_vector(get_vector(outgoing)), angle};
+    side = get_twin_edge(mesh, incoming);
+  }
 }
 
 SteeringVertex describe_vertex(const Mesh& mesh, CellEdge side, const Point2& origin) {
@@ -83,13 +92,9 @@ SteeringVertex describe_vertex(const Mesh& mesh, CellEdge side, const Point2& or
     vertex.clearance_mm = kDoorEndClearanceMm;
     return vertex;
   }
-  const WallDirections walls = get_wall_directions(mesh, wall);
-  const float turn_sine = compute_cross(walls.incoming, walls.outgoing);
-  if (std::abs(turn_sine) < kFlatSine && compute_dot(walls.incoming, walls.outgoing) > 0) {
-    vertex.kind = SteeringVertex::Kind::kFlat;
-  } else {
-    vertex.kind = turn_sine > 0 ? SteeringVertex::Kind::kConcave : SteeringVertex::Kind::kConvex;
-  }
+  const WallCorner walls = measure_wall_corner(mesh, wall);
+  const Angle bulge = walls.angle - 2 * kQuarterTurn;
+  vertex.kind = bulge < -kFlatAngle ? SteeringVertex::Kind::kConcave : SteeringVertex::Kind::kConvex;
   if (vertex.kind != SteeringVertex::Kind::kConcave) {
     vertex.clearance_mm = measure_clearance(mesh, wall.cell, position, walls);
   }

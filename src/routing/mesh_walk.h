@@ -46,14 +46,17 @@ inline CellEdge find_outgoing_wall(const Mesh& mesh, CellEdge side) {
   return find_outgoing_edge(mesh, side, [](CellEdge) { return false; });
 }
 
-/// Unit vectors along the wall that ends at a vertex, and along the wall that starts there.
-struct WallDirections {
+/// The two walls at a vertex.
+struct WallCorner {
+  /// Unit vectors along the wall that ends at the vertex, and along the wall that starts there.
   Vector2 incoming;
   Vector2 outgoing;
+  /// The walkable angle between them. It can exceed a whole turn where a connector passes over a level.
+  Angle angle = 0;
 };
 
-/// The walls at the start of the wall `outgoing`.
-WallDirections get_wall_directions(const Mesh& mesh, CellEdge outgoing);
+/// The corner at the start of the wall `outgoing`.
+WallCorner measure_wall_corner(const Mesh& mesh, CellEdge outgoing);
 
 /// A mesh vertex, as an obstacle to steer around.
 struct SteeringVertex {
@@ -62,7 +65,6 @@ struct SteeringVertex {
     kOpen,
     /// Its walls enclose the walkable side, so no path bends around it.
     kConcave,
-    kFlat,
     kConvex,
   };
 

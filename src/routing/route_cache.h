@@ -89,7 +89,9 @@ class RouteView {
   /// Invalidates the references that get_routes returned.
   void select_phase(RouteCache& cache, uint32_t phase, Tick tick);
 
-  const RouteCache& get_cache() const { return *cache_; }
+  const World& get_world() const { return cache_->get_world(); }
+  const Mesh& get_mesh() const { return get_world().get_mesh(); }
+  const RouteGraph& get_graph() const { return cache_->get_graph(); }
   const ClosureState& get_state() const { return *state_; }
 
   const PatchRoutes& get_routes(const Destination& destination, uint32_t patch) {

@@ -23,15 +23,17 @@ struct RouteChoice {
   uint32_t pace : 2;
   /// From 0 for a lone walker to 3 in a dense crowd.
   uint32_t crowding : 2;
+  /// It is inside a dense queue, not at its edge.
+  uint32_t is_enclosed : 1;
   /// One more than its detour's bottleneck or, in a zone, than its candidate position; 0 for none.
-  uint32_t option : 23;
+  uint32_t option : 22;
 
   uint32_t get_option() const { return option - 1U; }
   /// kNoIndex clears it.
   void set_option(uint32_t index) { option = index + 1; }
 };
 
-inline constexpr uint32_t kMaxBottleneckCount = (1U << 23) - 1;
+inline constexpr uint32_t kMaxBottleneckCount = (1U << 22) - 1;
 
 inline RouteChoice get_route_choice(const Entity& agent) {
   return std::bit_cast<RouteChoice>(agent.progress);

@@ -25,8 +25,10 @@ constexpr std::array<float, 2> kPaceSeconds = {1.0F, 3.2F};
 
 /// The neighbour count at which each level of RouteChoice::crowding begins.
 constexpr std::array<uint32_t, 4> kCrowdingThresholds = {0, 4, 10, 20};
+/// The neighbour counts at which RouteChoice::is_enclosed ends and begins.
+constexpr std::array<uint32_t, 2> kEnclosedCounts = {55, 70};
 /// By crowding: the share of a passage's spare width over which lanes are distributed.
-constexpr std::array<float, 4> kLaneShares = {0, 0.3F, 0.6F, 0.8F};
+constexpr std::array<float, 4> kLaneShares = {0, 0.4F, 0.75F, 0.95F};
 /// By crowding: the error of the heading that is left uncorrected.
 constexpr std::array<Angle, 4> kHeadingTolerances = {200, 400, 600, 700};
 /// From this Entity::stall on, a pedestrian gives up its lane.
@@ -39,6 +41,11 @@ constexpr uint32_t kDetourReviewPeriod = 24;
 /// A pedestrian stops this near its position in a zone, and farther from it the longer it is stalled.
 constexpr float kZoneArrivalMm = 500;
 constexpr float kZoneArrivalMmPerStall = 60;
+
+/// The destinations to try, in order: whether through gaps that the body only just fits, and whether to any
+/// exit.
+constexpr std::array<std::pair<bool, bool>, 4> kExitChoices = {
+    {{false, false}, {false, true}, {true, false}, {true, true}}};
 
 int32_t compute_squared_speed(const Entity& agent) {
   return agent.vx * agent.vx + agent.vy * agent.vy;
@@ -72,7 +79,7 @@ class Decision {
  public:
   Decision(RouteView& view, uint64_t seed, Tick tick, Entity& agent)
       : view_(view),
-        world_(view.get_cache().get_world()),
+        world_(view.get_world()),
         cohort_(world_.get_population().cohorts[agent.cohort]),
         seed_(seed),
         tick_(tick),
@@ -85,8 +92,7 @@ class Decision {
                .cell = agent.location,
                .heading = agent.heading * kAnglePerHeading,
                .radius_mm = static_cast<float>(cohort_.max_radius_mm),
-               .left_share = share * lane,
-               .right_share = share * (1 - lane)};
+               .lane_shares = {share * lane, share * (1 - lane)}};
   }
 
   void revise_route() {
@@ -98,9 +104,10 @@ class Decision {
     }
     choice_.has_zone = agent_.stage < vias.size() ? 1 : 0;
     bool has_route = choice_.has_zone != 0;
-    for (uint32_t is_fallback = 0; !has_route && is_fallback <= 1; ++is_fallback) {
-      choice_.is_fallback = is_fallback;
-      has_route = pursue_exits(get_exits(is_fallback != 0));
+    for (const auto& [is_squeezing, is_fallback] : kExitChoices) {
+      if (has_route) break;
+      choice_.is_fallback = is_fallback ? 1 : 0;
+      has_route = pursue_exits(get_exits(is_fallback, is_squeezing));
     }
     if (!has_route) stop_walking();
     agent_.flags = has_route ? agent_.flags & ~Entity::kTrappedFlag : agent_.flags | Entity::kTrappedFlag;
@@ -110,41 +117,55 @@ class Decision {
 
   /// Whether the closures of this step, against those of `previous`, change a route that the pedestrian uses.
   bool is_route_changed(RouteView& previous) {
-    const auto is_changed = [&](auto&& compute_cost) {
+    const auto is_changed = [&](auto&& compute_value) {
       constexpr int64_t kRoundingMm = 2;
-      return std::abs(int64_t{compute_cost(previous)} - compute_cost(view_)) > kRoundingMm;
-    };
-    const auto is_cost_changed = [&](const Destination& destination) {
-      return is_changed([&](RouteView& view) { return compute_cost(view, destination); });
+      return std::abs(int64_t{compute_value(previous)} - compute_value(view_)) > kRoundingMm;
     };
     if (choice_.is_in_zone != 0) return false;
-    const Destination destination = get_destination();
-    if (is_cost_changed(destination) || (choice_.is_fallback != 0 && is_cost_changed(get_exits(false)))) {
+    const Destination destination = select_destination(view_).first;
+    if (destination.get_key() != select_destination(previous).first.get_key() ||
+        is_changed([&](RouteView& view) { return compute_cost(view, destination); })) {
       return true;
     }
     const uint32_t detour = choice_.get_option();
     return detour != kNoIndex &&
-           (is_cost_changed(make_detour_destination(destination, detour)) ||
+           (is_changed([&](RouteView& view) {
+              return compute_cost(view, make_detour_destination(destination, detour));
+            }) ||
             is_changed([&](RouteView& view) { return compute_onward_cost(view, destination, detour); }));
   }
 
   void drop_detour() { choice_.set_option(kNoIndex); }
 
-  uint32_t compute_remaining_cost() { return compute_cost(view_, get_destination()); }
+  uint32_t compute_remaining_cost() { return select_destination(view_).second; }
 
  private:
-  Destination make_destination(Destination::Kind kind, uint32_t index) const {
-    return {index, static_cast<uint16_t>(compute_min_gap_mm(cohort_.max_radius_mm)), kind};
+  /// A crowd can push a body through a gap that no route uses; `is_squeezing` allows the way back.
+  Destination make_destination(Destination::Kind kind, uint32_t index, bool is_squeezing) const {
+    constexpr int32_t kRoundingMm = 3;
+    const uint32_t min_gap_mm =
+        is_squeezing ? 2 * world_.get_population().draw_radius_mm(cohort_, seed_, agent_.id) - kRoundingMm
+                     : compute_min_gap_mm(cohort_.max_radius_mm);
+    return {index, static_cast<uint16_t>(min_gap_mm), kind};
   }
 
-  Destination get_exits(bool is_fallback) const {
-    return make_destination(Destination::Kind::kExitSet, is_fallback ? 0 : cohort_.exit_set);
+  Destination get_exits(bool is_fallback, bool is_squeezing) const {
+    return make_destination(Destination::Kind::kExitSet, is_fallback ? 0 : cohort_.exit_set, is_squeezing);
   }
 
-  Destination get_destination() const {
-    if (choice_.has_zone == 0) return get_exits(choice_.is_fallback != 0);
-    return make_destination(Destination::Kind::kZone,
-                            world_.get_population().get_vias(cohort_)[agent_.stage].zone);
+  /// The first destination of the present stage that has a route in `view`, with its cost.
+  std::pair<Destination, uint32_t> select_destination(RouteView& view) const {
+    std::pair<Destination, uint32_t> result;
+    for (const auto& [is_squeezing, is_fallback] : kExitChoices) {
+      result.first =
+          choice_.has_zone == 0
+              ? get_exits(is_fallback, is_squeezing)
+              : make_destination(Destination::Kind::kZone,
+                                 world_.get_population().get_vias(cohort_)[agent_.stage].zone, is_squeezing);
+      result.second = compute_cost(view, result.first);
+      if (result.second != kInfiniteCost) break;
+    }
+    return result;
   }
 
   bool is_inside(const RouteView& view, const Destination& destination) const {
@@ -155,7 +176,7 @@ class Decision {
         return is_in_area(world_.get_mesh(), walker_.cell,
                           world_.get_closables().exit_count + destination.index);
       case Destination::Kind::kBottleneck: {
-        const RouteGraph& graph = view.get_cache().get_graph();
+        const RouteGraph& graph = view.get_graph();
         const Port& port = graph.ports[graph.bottlenecks[destination.index].first_port];
         return graph.get_cell_patch(walker_.cell).room != graph.patches[port.patch].room;
       }
@@ -169,7 +190,7 @@ class Decision {
 
   /// Returns false when the pedestrian is done with `via`.
   bool pursue_zone(const Via& via) {
-    const Destination destination = make_destination(Destination::Kind::kZone, via.zone);
+    const Destination destination = make_destination(Destination::Kind::kZone, via.zone, false);
     if (tick_ >= via.until) return false;
     if (is_inside(view_, destination)) {
       if (via.until != kNoTick) wait_in_zone(via.zone);
@@ -177,7 +198,7 @@ class Decision {
     }
     if (choice_.is_in_zone != 0) choice_.set_option(kNoIndex);
     choice_.is_in_zone = 0;
-    return walk_to(destination);
+    return walk_to(destination) || walk_to(make_destination(Destination::Kind::kZone, via.zone, true));
   }
 
   /// Returns false when there is no route.
@@ -190,8 +211,8 @@ class Decision {
   bool walk_to(const Destination& destination) {
     if (is_considering_detour()) {
       const uint64_t bits = draw_random_bits(seed_, agent_.id, kDetourPurpose, tick_ + 1);
-      choice_.set_option(choose_detour(view_, destination, walker_, choice_.get_option(),
-                                       convert_to_share(traits_ >> 16), bits));
+      const DetourAttitude attitude = {convert_to_share(traits_ >> 16), choice_.is_enclosed != 0};
+      choice_.set_option(choose_detour(view_, destination, walker_, choice_.get_option(), attitude, bits));
     }
     std::optional<Steering> steering;
     if (choice_.get_option() != kNoIndex) {
@@ -226,15 +247,14 @@ class Decision {
                                   draw_random_bits(seed_, agent_.id, kZonePurpose, agent_.stage));
     uint32_t candidate = choice_.is_in_zone != 0 ? choice_.get_option() : kNoIndex;
     const uint32_t trial = tick_ / kMaxRevisionInterval % ZonePositions::kCandidateCount;
-    if (candidate == kNoIndex || !positions.is_reachable(candidate)) {
+    if (candidate == kNoIndex ||
+        (candidate != ZonePositions::kOwnCell && !positions.is_reachable(candidate))) {
       candidate = positions.find_first_reachable();
     } else if (trial < candidate && positions.is_reachable(trial)) {
       candidate = trial;
     }
     choice_.is_in_zone = 1;
-    const Vector2 offset = candidate == kNoIndex
-                               ? Vector2{}
-                               : compute_offset(walker_.position, positions.compute_position(candidate));
+    const Vector2 offset = compute_offset(walker_.position, positions.compute_position(candidate));
     const float distance_mm = compute_length(offset);
     if (distance_mm < kZoneArrivalMm + kZoneArrivalMmPerStall * static_cast<float>(agent_.stall)) {
       stop_walking();
@@ -328,6 +348,8 @@ void Router::record_crowding(Entity& agent, uint32_t neighbor_count) {
   RouteChoice choice = get_route_choice(agent);
   while (choice.crowding < 3 && neighbor_count >= kCrowdingThresholds[choice.crowding + 1]) ++choice.crowding;
   if (neighbor_count * kHysteresisFactor < kCrowdingThresholds[choice.crowding]) --choice.crowding;
+  choice.is_enclosed =
+      neighbor_count >= (choice.is_enclosed != 0 ? kEnclosedCounts[0] : kEnclosedCounts[1]) ? 1 : 0;
   set_route_choice(agent, choice);
 }
 

@@ -3,26 +3,10 @@
 #include <cstdint>
 #include <optional>
 
+#include "routing/funnel.h"
 #include "routing/route_cache.h"
 
 namespace throng {
-
-/// What the walking direction of a pedestrian depends on.
-struct Walker {
-  Point2 position;
-  uint32_t cell = 0;
-  Angle heading = 0;
-  float radius_mm = 0;
-  /// The shares of a passage's spare width that it leaves free on its left and right; at most 1 together.
-  float left_share = 0;
-  float right_share = 0;
-};
-
-struct Steering {
-  Angle direction = 0;
-  /// About how far the walker can go before the direction changes much.
-  float straight_distance_mm = 0;
-};
 
 /// The direction along the cheapest route to `destination`, which the walker is outside of; nothing when
 /// there is no route.

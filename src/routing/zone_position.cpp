@@ -7,8 +7,8 @@
 namespace throng {
 
 ZonePositions::ZonePositions(const RouteView& view, uint32_t area, const Walker& walker, uint64_t random_bits)
-    : mesh_(view.get_cache().get_world().get_mesh()),
-      graph_(view.get_cache().get_graph()),
+    : mesh_(view.get_mesh()),
+      graph_(view.get_graph()),
       state_(view.get_state()),
       area_(area),
       walker_(walker),
@@ -19,7 +19,7 @@ Point2 ZonePositions::compute_position(uint32_t candidate) const {
   const auto cells = graph_.get_area_cells(area_);
   const auto found =
       std::ranges::lower_bound(cells, static_cast<uint32_t>(bits), {}, &AreaCell::cumulative_share);
-  const std::span<const Edge> edges = mesh_.get_edges(found->cell);
+  const std::span<const Edge> edges = mesh_.get_edges(candidate == kOwnCell ? walker_.cell : found->cell);
 
   const Point2 apex = edges[0].start;
   const auto compute_area = [&](const Edge& edge) {
@@ -55,7 +55,7 @@ uint32_t ZonePositions::find_first_reachable() const {
   for (uint32_t candidate = 0; candidate < kCandidateCount; ++candidate) {
     if (is_reachable(candidate)) return candidate;
   }
-  return kNoIndex;
+  return kOwnCell;
 }
 
 }  // namespace throng

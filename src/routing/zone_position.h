@@ -11,7 +11,9 @@ namespace throng {
 /// It walks to the first that it can reach in a straight line.
 class ZonePositions {
  public:
-  static constexpr uint32_t kCandidateCount = 12;
+  static constexpr uint32_t kCandidateCount = 32;
+  /// A last resort after the others: a position in the pedestrian's own cell.
+  static constexpr uint32_t kOwnCell = kCandidateCount;
 
   /// `area` is the zone as a member of Mesh::area_set_members. `random_bits` is constant for the pedestrian.
   ZonePositions(const RouteView& view, uint32_t area, const Walker& walker, uint64_t random_bits);
@@ -21,7 +23,7 @@ class ZonePositions {
   /// Whether the straight line to the candidate stays in the zone and passes no closed door.
   bool is_reachable(uint32_t candidate) const;
 
-  /// The first reachable candidate, or kNoIndex.
+  /// The first reachable candidate, or kOwnCell.
   uint32_t find_first_reachable() const;
 
  private:

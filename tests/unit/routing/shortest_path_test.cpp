@@ -119,7 +119,9 @@ TEST(ShortestPathTest, CrowdedWalkersArriveInEveryLane) {
       SCOPED_TRACE(fmt::format("seed {}, agent {}", seed, agent.id));
       Router::record_crowding(agent, 100);
       const PointWalker::Walk walk = walker.walk_agent(agent);
-      ASSERT_NE(walk.exit, kNoIndex);
+      ASSERT_NE(walk.exit, kNoIndex) << "stuck at " << walk.states.back().position.x << ", "
+                                     << walk.states.back().position.y << " with heading "
+                                     << int{walk.states.back().heading};
       EXPECT_LT(walk.length_mm, 1.25 * walker.measure_route(0, agent) + 3000);
     }
   }

@@ -1,0 +1,203 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <ranges>
+#include <span>
+
+#include "routing/plane.h"
+
+namespace throng {
+
+enum Side : uint8_t { kLeft, kRight };
+
+constexpr Side get_opposite_side(Side side) {
+  return side == kLeft ? kRight : kLeft;
+}
+
+/// What the walking direction of a pedestrian depends on.
+struct Walker {
+  Point2 position;
+  uint32_t cell = 0;
+  Angle heading = 0;
+  float radius_mm = 0;
+  /// By side: the share of a passage's spare width that it keeps from a corner that it goes round. Both are
+  /// zero for a lone walker.
+  std::array<float, 2> lane_shares = {};
+
+  bool has_lane() const { return lane_shares[kLeft] + lane_shares[kRight] > 0; }
+};
+
+struct Steering {
+  Angle direction = 0;
+  /// About how far the walker can go before the direction changes much.
+  float straight_distance_mm = 0;
+};
+
+/// The cone of directions in which a body passes the vertices along a route on their proper sides.
+///
+/// Angles are relative to a reference direction, and a bound on the right is mirrored, so that a smaller
+/// angle is a tighter bound on both sides.
+class Funnel {
+ public:
+  /// The route is followed no further than the capacity of the funnel allows.
+  static constexpr size_t kMaxVertexCount = 64;
+
+  Funnel(const Walker& walker, Angle reference) : walker_(walker), reference_(reference) {}
+
+  /// The distance that a body keeps from the sides of a passage.
+  float compute_inset_mm(float width_mm) const {
+    return std::clamp(0.5F * width_mm, walker_.radius_mm + kMinCornerGapMm, walker_.radius_mm + kCornerGapMm);
+  }
+
+  /// Adds a vertex at `offset` from the walker, beside a passage of `clearance_mm`. Returns false when the
+  /// cone closes, which determines the direction.
+  bool add_vertex(Side side, Vector2 offset, float clearance_mm) {
+    const float distance_mm = std::max(compute_length(offset), 1.0F);
+    const Angle angle = advance_side(side, offset);
+    const Angle bound = angle - compute_arcsine(compute_inset_mm(clearance_mm) / distance_mm);
+    vertices_[vertex_count_] = {angle, bound, distance_mm, clearance_mm, side};
+    if (bound < bounds_[side]) {
+      bounds_[side] = bound;
+      tightest_[side] = vertex_count_;
+    }
+    ++vertex_count_;
+    return bounds_[kLeft] + bounds_[kRight] >= 0 && vertex_count_ < kMaxVertexCount;
+  }
+
+  /// Notes a vertex that is no obstacle, for leaves_route.
+  void add_open_vertex(Side side, Vector2 offset) {
+    open_bounds_[side] = std::min(open_bounds_[side], advance_side(side, offset));
+  }
+
+  /// Whether `direction` passes an open vertex on the wrong side, and so leaves the cells of the route.
+  bool leaves_route(Angle direction) const {
+    const Angle angle = wrap_angle(direction - reference_);
+    return angle > open_bounds_[kLeft] || -angle > open_bounds_[kRight];
+  }
+
+  /// The result after add_vertex returned false.
+  Steering get_closed_steering() const {
+    if (bounds_[kLeft] + bounds_[kRight] >= 0) return aim_along(0, vertices_.back().distance_mm);
+    const Vertex& last = vertices_[tightest_[last_side_]];
+    const Vertex& opposite = vertices_[tightest_[get_opposite_side(last_side_)]];
+    // Where only the body's width closes the cone, the nearer vertex is passed first.
+    const bool is_last_first = last.angle + opposite.angle >= 0 && last.distance_mm < opposite.distance_mm;
+    return go_round(is_last_first ? last.side : opposite.side);
+  }
+
+  /// The result for a route that goes on towards `offset` for `distance_mm`. A walker in a crowd may pass
+  /// that point by `slack_mm`.
+  Steering aim_at(Vector2 offset, float slack_mm, float distance_mm) const {
+    Angle angle = mirror_angle(last_side_, unwrap_angle(last_side_, offset));
+    if (slack_mm > 0 && walker_.has_lane()) {
+      const Angle slack = compute_arcsine(slack_mm / distance_mm);
+      angle += std::clamp(wrap_angle(get_heading() - angle), -slack, slack);
+    }
+    return aim_along(angle, distance_mm);
+  }
+
+ private:
+  /// The gap that a body keeps to a corner.
+  static constexpr float kCornerGapMm = 170;
+  static constexpr float kMinCornerGapMm = 20;
+  /// The first vertex can be behind the walker on its own side, but not on the other.
+  static constexpr Angle kFirstAngle = kQuarterTurn / 2;
+  /// The most that a walker turns away from a corner to reach its lane.
+  static constexpr Angle kMaxLaneAngle = kQuarterTurn * 25 / 90;
+  static constexpr Angle kUnbounded = 4 * kQuarterTurn;
+
+  /// Not initialised by default, since a funnel is made for every revision of a heading.
+  struct Vertex {
+    Angle angle;
+    /// The direction in which the body just passes.
+    Angle bound;
+    float distance_mm;
+    float clearance_mm;
+    Side side;
+  };
+
+  static Angle mirror_angle(Side side, Angle angle) { return side == kLeft ? angle : -angle; }
+
+  Angle get_heading() const { return wrap_angle(walker_.heading - reference_); }
+
+  /// The angle of `offset` within half a turn of the last on `side`, so that a U-turn does not wrap around.
+  Angle unwrap_angle(Side side, Vector2 offset) const {
+    return last_angles_[side] +
+           wrap_angle(mirror_angle(side, compute_angle(offset) - reference_) - last_angles_[side]);
+  }
+
+  Angle advance_side(Side side, Vector2 offset) {
+    last_side_ = side;
+    return last_angles_[side] = unwrap_angle(side, offset);
+  }
+
+  Steering aim_along(Angle angle, float distance_mm) const {
+    for (const Side side : {kLeft, kRight}) {
+      if (mirror_angle(side, angle) > bounds_[side]) return go_round(side);
+    }
+    return keep_lane(kLeft, angle, distance_mm, kMaxCoordinateMm);
+  }
+
+  Steering go_round(Side side) const {
+    const Vertex& corner = vertices_[tightest_[side]];
+    return keep_lane(side, corner.bound + 1, corner.distance_mm, corner.distance_mm);
+  }
+
+  /// Turns the shortest direction into the walker's lane. That direction is `side_angle` as a bound on
+  /// `side`, and is straight for `straight_mm`. Vertices beyond `range_mm` do not count.
+  Steering keep_lane(Side side, Angle side_angle, float straight_mm, float range_mm) const {
+    const std::span<const Vertex> vertices = std::span(vertices_).first(vertex_count_);
+    Angle angle = mirror_angle(side, side_angle);
+    const Vertex* decisive = nullptr;
+    for (const Vertex& vertex : vertices | std::views::reverse) {
+      if (vertex.distance_mm > range_mm) continue;
+      const Angle own_angle = mirror_angle(vertex.side, angle);
+      // A walker that is pushed aside may have to avoid a vertex near its way.
+      if (vertex.bound - own_angle < kQuarterTurn / 3)
+        straight_mm = std::min(straight_mm, 2 * vertex.distance_mm);
+      if (!walker_.has_lane()) continue;
+      const Angle bound = compute_lane_bound(vertex, own_angle);
+      if (bound >= own_angle) continue;
+      angle = mirror_angle(vertex.side, bound);
+      decisive = &vertex;
+    }
+    if (decisive == nullptr) return {angle + reference_, straight_mm};
+    // The order along the route is not always that of distance.
+    angle = mirror_angle(decisive->side, angle);
+    for (const Vertex& vertex : vertices) {
+      if (vertex.side != decisive->side && vertex.distance_mm < decisive->distance_mm)
+        angle = std::max(angle, -vertex.bound);
+    }
+    return {mirror_angle(decisive->side, angle) + reference_, straight_mm};
+  }
+
+  /// A walker whose direction `angle` is blocked by `vertex` turns towards its lane. Any other merely holds
+  /// its heading until it is abeam. Both then circle the vertex.
+  Angle compute_lane_bound(const Vertex& vertex, Angle angle) const {
+    const Angle held_turn = vertex.angle - mirror_angle(vertex.side, get_heading());
+    const Angle max_turn = std::max(held_turn < kQuarterTurn + 2 * kMaxLaneAngle ? held_turn : 0,
+                                    angle > vertex.bound ? kMaxLaneAngle : 0);
+    if (vertex.angle - max_turn >= angle) return vertex.bound;
+    const float inset_mm = compute_inset_mm(vertex.clearance_mm);
+    const float lane_mm =
+        inset_mm + walker_.lane_shares[vertex.side] * std::max(vertex.clearance_mm - 2 * inset_mm, 0.0F);
+    return std::min(vertex.bound,
+                    vertex.angle - std::min(compute_arcsine(lane_mm / vertex.distance_mm), max_turn));
+  }
+
+  const Walker& walker_;
+  Angle reference_;
+  /// By side: the angle of the last vertex, open ones included.
+  std::array<Angle, 2> last_angles_ = {kFirstAngle, kFirstAngle};
+  Side last_side_ = kLeft;
+  std::array<Angle, 2> bounds_ = {kUnbounded, kUnbounded};
+  std::array<Angle, 2> open_bounds_ = {kUnbounded, kUnbounded};
+  /// By side: the vertex that gives the bound.
+  std::array<size_t, 2> tightest_ = {};
+  size_t vertex_count_ = 0;
+  std::array<Vertex, kMaxVertexCount> vertices_;
+};
+
+}  // namespace throng
