@@ -15,6 +15,10 @@ namespace {
 /// The kernel's repulsion ends where the squared distance exceeds the squared contact distance by this.
 constexpr double kRepulsionSquareMm2 = 4096 * 128;
 
+bool is_event_due(const RunDefinition& definition, Tick tick) {
+  return !definition.events.empty() && definition.events.back().tick >= tick;
+}
+
 void tally_remaining_entity(const Entity& entity, StepTally& tally) {
   if (!entity.is_trapped()) {
     ++tally.active_count;
@@ -33,6 +37,9 @@ void step_vehicles(const StepCall& call, std::span<const Entity> halo) {
     if (call.owned[index].get_kind() == EntityKind::kPedestrianSpawnPoint) continue;
     if (std::ranges::binary_search(removed_indices, index)) {
       call.remove_entity(index);
+    } else if (!output.next[index].is_agent() && is_event_due(call.rules.definition, call.tick + 1)) {
+      // A trapped spawn point is in no other count, and the event may open its road.
+      ++output.tally.active_count;
     } else {
       tally_remaining_entity(output.next[index], output.tally);
     }
@@ -146,9 +153,8 @@ void Model::step_entities(Tick tick, std::span<const Entity> owned, std::span<co
 
 bool Model::is_finished(Tick tick, const StepTally& tally) const {
   const RunDefinition& definition = rules_->definition;
-  const bool is_event_due = !definition.events.empty() && definition.events.back().tick >= tick;
   return tick >= definition.last_tick ||
-         (tally.active_count == 0 && (tally.trapped_count == 0 || !is_event_due));
+         (tally.active_count == 0 && (tally.trapped_count == 0 || !is_event_due(definition, tick)));
 }
 
 }  // namespace throng

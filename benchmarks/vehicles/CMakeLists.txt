@@ -1,0 +1,2 @@
+add_executable(vehicle_benchmark vehicle_benchmark.cpp)
+target_link_libraries(vehicle_benchmark PRIVATE throng_model throng_compiler)
