@@ -23,16 +23,19 @@ constexpr double kRowSpacing = 6;
 constexpr double kDensity = 2;
 /// In persons per metre of gate and second.
 constexpr double kGateFlow = 1.8;
+/// The same, measured for a crowd that walks in among people who have stopped (journal/benchmark-city.md).
+constexpr double kEntryFlow = 1.4;
 /// The gates are sized to empty the stadium in this time, where they fit into the wall.
 constexpr double kEgressTimeS = 480;
 constexpr double kMinGateWidth = 1.2;
 constexpr double kMaxGateWidth = 8;
 
-/// The last arrival at the gates, the last birth inside, and the end of the event.
-constexpr int kArrivalEndS = 160;
-constexpr int kBirthEndS = 165;
+/// The last birth of the surge, which leaves 30 s to pass the gates, and the end of the event.
+constexpr int kBirthEndS = 150;
 constexpr int kEventEndS = 240;
 constexpr int kMaxWedgeCount = 16;
+/// The walkway, the stairs and the barriers take the rest of the floors.
+constexpr double kUsableShare = 0.9;
 constexpr double kArenaElevation = 1;
 constexpr double kRampLength = 30;
 
@@ -193,24 +196,26 @@ void add_surge(CityBuilder& builder, const Bowl& bowl, const std::vector<uint32_
   const int sector_count = bowl.get_sector_count();
   const int wedge_count = std::min(sector_count / 2, kMaxWedgeCount);
   const double radius = bowl.get_radius();
-  const double concourse_share = arrival_count / (kDensity * bowl.measure_floor(0));
-  const double pitch_radius = radius * std::sqrt(1 - std::clamp(concourse_share, 0.2, 0.9));
+  // Nobody waits in the walkway behind the gates.
+  const double concourse_radius = radius - std::min(0.2 * radius, 25.0);
+  const double concourse_share = arrival_count / (kDensity * measure_ring(bowl.make_ring(concourse_radius)));
+  const double pitch_radius = concourse_radius * std::sqrt(1 - std::clamp(concourse_share, 0.2, 0.9));
   const auto add_wedges = [&](const std::string& id, uint32_t level, double inner, double outer,
                               bool is_arrival) {
     for (int wedge = 0; wedge < wedge_count; ++wedge) {
       const int first = wedge * sector_count / wedge_count;
       const int end = (wedge + 1) * sector_count / wedge_count;
       const VectorRing zone = bowl.make_wedge(first, end, inner, outer);
-      const VectorRing area = is_arrival ? bowl.make_wedge(first, end, radius + 3, forecourt_radius) : zone;
+      const VectorRing area = is_arrival ? bowl.make_wedge(first, end, radius + 9, forecourt_radius) : zone;
       auto& zones = builder.get_scenario().zones;
       zones.push_back(builder.make_area(fmt::format("arena-{}-zone-{}", id, wedge + 1), level, zone));
       CohortSpec& source =
           builder.add_source(fmt::format("surge-{}-{}", is_arrival ? "arrivals" : id, wedge + 1), level, area,
-                             measure_ring(zone), 0, is_arrival ? kArrivalEndS : kBirthEndS);
+                             measure_ring(zone), 0, kBirthEndS);
       source.via = {{static_cast<uint32_t>(zones.size() - 1), kEventEndS * kTicksPerSecond}};
     }
   };
-  add_wedges("concourse", levels[0], pitch_radius, radius, true);
+  add_wedges("concourse", levels[0], pitch_radius, concourse_radius, true);
   builder.assign_population(arrival_count);
   add_wedges("pitch", levels[0], 0, pitch_radius, false);
   for (int floor = 1; floor < bowl.get_floor_count(); ++floor) {
@@ -236,7 +241,7 @@ void build_stadium(CityBuilder& builder, const std::string& id, const Pose& pose
 std::pair<Vector2, double> build_arena(CityBuilder& builder, uint32_t surge_count, const Segment& entrance,
                                        double min_x) {
   double radius = kMinRadius;
-  while (Bowl({}, radius).get_capacity() < surge_count) radius += 1;
+  while (Bowl({}, radius).get_capacity() * kUsableShare < surge_count) radius += 1;
   const double forecourt_radius = 1.1 * radius + 15;
   const Vector2 entrance_middle = interpolate_points(entrance[0], entrance[1], 0.5);
   const Vector2 center = {min_x + kRampLength + forecourt_radius * kAspectRatio, entrance_middle.y};
@@ -262,7 +267,7 @@ std::pair<Vector2, double> build_arena(CityBuilder& builder, uint32_t surge_coun
                                           forecourt_radius)));
   }
 
-  const auto gate_capacity = static_cast<uint32_t>(sector_count * gate_width * kGateFlow * kArrivalEndS);
+  const auto gate_capacity = static_cast<uint32_t>(sector_count * gate_width * kEntryFlow * kBirthEndS);
   add_surge(builder, bowl, levels, forecourt_radius, surge_count, std::min(surge_count, gate_capacity));
   return {center, forecourt_radius * kAspectRatio + kRampLength};
 }

@@ -47,7 +47,7 @@ void build_hall(CityBuilder& builder, const std::string& id, const Pose& pose) {
 void build_flight(CityBuilder& builder, const std::string& id, const Pose& pose, uint32_t lower_level,
                   double bottom, uint32_t upper_level, double top, double stairs_width) {
   constexpr double kEscalatorWidth = 1.2;
-  constexpr double kBalustradeWidth = 0.3;
+  constexpr double kBalustradeWidth = 0.2;
   const auto add_connector = [&](const char* suffix, ConnectorSpec::Kind kind, double y0, double y1) {
     builder.add_connector(id + suffix, kind, lower_level,
                           {pose.transform_point(bottom, y0), pose.transform_point(bottom, y1)}, upper_level,

@@ -37,14 +37,17 @@ std::pair<GridIndex, GridIndex> choose_extent(const StreetGrid& grid, uint32_t v
 /// Adds the roads that are connected to the town's first junction.
 RoadPoints build_roads(CityBuilder& builder, const StreetGrid& grid, GridIndex min, GridIndex max,
                        const std::pair<Vector2, double>& excluded_circle) {
+  const auto is_on_rim = [&](GridIndex node) {
+    return node.column == min.column || node.column == max.column || node.row == min.row ||
+           node.row == max.row;
+  };
   RoadPoints points;
   std::vector<GridIndex> junctions = {{kStep, kStep}};
   std::set<GridIndex> reached = {junctions[0]};
   std::set<GridIndex> expanded;
   for (size_t next = 0; next < junctions.size(); ++next) {
     const GridIndex from = junctions[next];
-    if (from.column == min.column || from.column == max.column || from.row == min.row ||
-        from.row == max.row) {
+    if (is_on_rim(from)) {
       points.rim.push_back(grid.get_position(from));
       continue;
     }
@@ -68,7 +71,7 @@ RoadPoints build_roads(CityBuilder& builder, const StreetGrid& grid, GridIndex m
       road.lines = {builder.convert_points(line)};
       road.lane_count = grid.get_lane_count();
       road.speed_limit = is_in_town ? 8.3 : 13.9;
-      for (int i = 0; i < kStep; ++i) {
+      for (int i = 0; i < kStep && !is_on_rim(to); ++i) {
         points.origins.push_back(interpolate_points(line[i], line[i + 1], 0.5));
         if (is_in_town) points.town_origins.push_back(points.origins.back());
       }

@@ -6,11 +6,12 @@
 #include <set>
 
 #include "base/error.h"
+#include "compiler/plane_geometry.h"
+#include "importer/osm/osm_exits.h"
 #include "importer/osm/osm_ground.h"
 #include "importer/osm/osm_traffic.h"
 #include "importer/planar.h"
 #include "scenario/value_parsers.h"
-#include "world/box_tree.h"
 
 namespace throng {
 namespace {
@@ -26,10 +27,6 @@ constexpr uint32_t kVehicleDivisor = 100;
 constexpr Distribution kResidentDelay = {Distribution::Kind::kUniform, 30, 0, 0, 60};
 constexpr Distribution kSpectatorDelay = {Distribution::Kind::kUniform, 10, 0, 0, 20};
 
-constexpr int kExitDirectionCount = 16;
-/// The least distance between exits, as a share of the map's diagonal.
-constexpr double kExitSpacingShare = 0.05;
-constexpr size_t kMaxExitCount = 100;
 constexpr int32_t kSeparatedElevationMm = -8000;
 constexpr size_t kMaxNameSize = 80;
 
@@ -60,70 +57,10 @@ class IdAllocator {
   std::map<std::string, int> use_counts_;
 };
 
-struct ExitSite {
-  const OsmWay* way = nullptr;
-  Point2 point;
-};
-
-Box2 compute_bounds(const Area& network) {
-  Box2 box;
-  for (const Point2& point : network[0].shell) box.add_point(point);
-  return box;
-}
-
-/// The points at which people can leave the map, best first: where a main road or a clipped street ends, then
-/// the outermost street point in each direction. Paths count only in a map without streets.
-std::vector<ExitSite> list_exit_sites(const OsmMap& map, const Area& walkable) {
-  std::vector<ExitSite> sites;
-  std::vector<Point2> points;
-  std::map<Point2, int> road_degrees;
-  for (const OsmWay& way : map.ways) {
-    for (const Point2& point : way.points) {
-      road_degrees[point] += way.properties.rank < 2
-                                 ? 0
-                                 : (&point == &way.points.front() || &point == &way.points.back() ? 1 : 2);
-      if (!way.properties.is_walkable) continue;
-      sites.push_back({&way, point});
-      points.push_back(point);
-    }
-  }
-  const std::vector<bool> is_inside = locate_points(walkable, points);
-  std::vector<ExitSite> usable;
-  for (const int min_rank : {2, 1, 0}) {
-    for (size_t i = 0; i < sites.size(); ++i) {
-      if (is_inside[i] && sites[i].way->properties.rank >= min_rank) usable.push_back(sites[i]);
-    }
-    if (!usable.empty()) break;
-  }
-  std::vector<ExitSite> result;
-  std::ranges::copy_if(usable, std::back_inserter(result), [&](const ExitSite& site) {
-    const OsmWay& way = *site.way;
-    return (way.properties.rank == 3 && road_degrees[site.point] == 1) ||
-           (way.is_clipped[0] && site.point == way.points.front()) ||
-           (way.is_clipped[1] && site.point == way.points.back());
-  });
-  std::ranges::stable_sort(result, std::greater(),
-                           [](const ExitSite& site) { return site.way->properties.rank; });
-  for (int i = 0; i < kExitDirectionCount && !usable.empty(); ++i) {
-    const Vector2 direction = make_direction(1.0 * i / kExitDirectionCount);
-    result.push_back(std::ranges::max(
-        usable, {}, [&](const ExitSite& site) { return convert_to_vector(site.point).dot(direction); }));
-  }
-  return result;
-}
-
-const char* get_compass_name(const Vector2& offset) {
-  constexpr const char* kNames[] = {"east", "northeast", "north", "northwest",
-                                    "west", "southwest", "south", "southeast"};
-  return *std::ranges::max_element(kNames, {}, [&](const char* const& name) {
-    return offset.dot(make_direction(static_cast<double>(&name - kNames) / std::size(kNames)));
-  });
-}
-
 class MapImporter {
  public:
   explicit MapImporter(const std::filesystem::path& path)
-      : map_(read_osm_map(path)), ground_(build_ground(map_)), bounds_(compute_bounds(ground_.network)) {
+      : map_(read_osm_map(path)), ground_(build_ground(map_)), bounds_(compute_area_box(ground_.network)) {
     const std::string file_name = path.filename().string();
     scenario_.name = file_name.substr(0, file_name.find('.', 1));
   }
@@ -186,32 +123,17 @@ class MapImporter {
     level.walkable = unite_polygons(separated);
   }
 
-  void add_exit(const Point2& point, double width_m, const std::string& name) {
-    const Vector2 center =
-        interpolate_points(convert_to_vector(bounds_.min), convert_to_vector(bounds_.max), 0.5);
-    AreaSpec& exit = scenario_.exits.emplace_back();
-    exit.name.id = ids_.allocate_id(
-        fmt::format("exit {} {}", get_compass_name(convert_to_vector(point) - center), name));
-    const double reach = 0.75 * width_m;
-    exit.area = {
-        {round_to_millimetres(Pose{convert_to_vector(point)}.make_rectangle(-reach, -reach, reach, reach))}};
-  }
-
   /// Returns the centres of the exits.
   std::vector<Point2> add_exits() {
-    const double spacing =
-        kExitSpacingShare * (convert_to_vector(bounds_.max) - convert_to_vector(bounds_.min)).get_length();
     std::vector<Point2> points;
-    for (const auto& [way, point] : list_exit_sites(map_, ground_.walkable)) {
-      const auto is_near = [&, site = convert_to_vector(point)](const Point2& other) {
-        return (convert_to_vector(other) - site).get_length() < spacing;
-      };
-      if (points.size() == kMaxExitCount || std::ranges::any_of(points, is_near)) continue;
-      points.push_back(point);
-      add_exit(point, way->properties.width_m, way->properties.name);
+    for (const ExitSite& site : choose_exit_sites(map_, ground_.walkable)) {
+      AreaSpec& exit = scenario_.exits.emplace_back();
+      exit.name.id = ids_.allocate_id("exit " + site.name);
+      const double reach = 0.75 * site.width_m;
+      exit.area = {{round_to_millimetres(
+          Pose{convert_to_vector(site.point)}.make_rectangle(-reach, -reach, reach, reach))}};
+      points.push_back(site.point);
     }
-    // A square or a stadium that no way reaches is left at a corner.
-    if (points.empty()) add_exit(ground_.network[0].shell[0], 4, "");
     return points;
   }
 

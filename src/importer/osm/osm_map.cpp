@@ -33,7 +33,9 @@ class MapReader {
   OsmMap read_map() {
     read_objects(osmium::osm_entity_bits::relation,
                  [&](const osmium::Relation& relation) { keep_relation(relation); });
-    read_objects(osmium::osm_entity_bits::node, locations_);
+    read_objects(osmium::osm_entity_bits::node, locations_, [&](const osmium::Node& node) {
+      if (get_terminal_name(node.tags())) keep_object(node);
+    });
     read_objects(osmium::osm_entity_bits::way, locations_, [&](const osmium::Way& way) { keep_way(way); });
     if (!bounds_.valid()) throw InputError("the extract has no street, path or square with coordinates");
     const auto compute_middle = [](double min, double max) { return std::round((min + max) * 500) / 1000; };
@@ -49,6 +51,10 @@ class MapReader {
         add_way(way, *properties);
     }
     for (const osmium::Relation& relation : objects_.select<osmium::Relation>()) add_multipolygon(relation);
+    for (const osmium::Node& node : objects_.select<osmium::Node>()) {
+      if (!node.location().valid() || !bounds_.contains(node.location())) continue;
+      map_.terminals.push_back({*get_terminal_name(node.tags()), convert_location(node.location())});
+    }
     return std::move(map_);
   }
 

@@ -44,6 +44,12 @@ struct OsmStadium {
   Area outline;
 };
 
+/// A railway station or a ferry terminal.
+struct OsmTerminal {
+  std::string name;
+  Point2 point;
+};
+
 /// The parts of an extract that concern an evacuation, in world millimetres.
 struct OsmMap {
   CoordinateFrame frame;
@@ -51,6 +57,7 @@ struct OsmMap {
   /// They may overlap.
   std::vector<Polygon> squares;
   std::vector<OsmStadium> stadiums;
+  std::vector<OsmTerminal> terminals;
 };
 
 /// Reads an OpenStreetMap file in any order, in the format that its name's suffix gives. Throws InputError.

@@ -120,6 +120,16 @@ bool is_square(const osmium::TagList& tags, bool is_relation) {
          get_tag(tags, "place") == "square" || has_any_value(tags, "area:highway", {"pedestrian", "footway"});
 }
 
+std::optional<std::string> get_terminal_name(const osmium::TagList& tags) {
+  const std::string name(get_tag(tags, "name"));
+  if (get_tag(tags, "amenity") == "ferry_terminal") return "ferry " + name;
+  if (!has_any_value(tags, "railway", {"station", "halt"}) ||
+      !has_any_value(tags, "station", {"", "train"})) {
+    return std::nullopt;
+  }
+  return "station " + name;
+}
+
 bool is_stadium(const osmium::TagList& tags) {
   return get_tag(tags, "leisure") == "stadium" || get_tag(tags, "building") == "stadium";
 }

@@ -15,4 +15,7 @@ bool is_square(const osmium::TagList& tags, bool is_relation);
 
 bool is_stadium(const osmium::TagList& tags);
 
+/// "station NAME" for a main-line railway station, "ferry NAME" for a ferry terminal; otherwise absent.
+std::optional<std::string> get_terminal_name(const osmium::TagList& tags);
+
 }  // namespace throng

@@ -1,1 +1,1 @@
-throng_add_test(importer throng_importer)
+throng_add_test(importer throng_importer throng_compiler throng_reference)
