@@ -54,7 +54,8 @@ void measure_steady_state(SimulatedCluster& cluster) {
              received.message_count / seconds, received.byte_count / seconds / 1e6,
              sent.message_count / seconds, sent.byte_count / seconds / 1e6);
   fmt::print("event loop: leader {:.1f}% of a core, node {:.3f}%\n",
-             100 * (leader.process->get_real_loop_time() - leader_time).count() / seconds,
+             100 * std::chrono::duration<double>(leader.process->get_real_loop_time() - leader_time).count() /
+                 seconds,
              100 * (sum_node_loop_time() - node_time).count() / seconds / cluster.get_nodes().size());
 }
 
