@@ -33,6 +33,8 @@ struct Steering {
   Angle direction = 0;
   /// About how far the walker can go before the direction changes much.
   float straight_distance_mm = 0;
+  /// Whether the direction is not the shortest, but that of the walker's lane.
+  bool is_in_lane = false;
 };
 
 /// The cone of directions in which a body passes the vertices along a route on their proper sides.
@@ -170,7 +172,7 @@ class Funnel {
       if (vertex.side != decisive->side && vertex.distance_mm < decisive->distance_mm)
         angle = std::max(angle, -vertex.bound);
     }
-    return {mirror_angle(decisive->side, angle) + reference_, straight_mm};
+    return {mirror_angle(decisive->side, angle) + reference_, straight_mm, true};
   }
 
   /// A walker whose direction `angle` is blocked by `vertex` turns towards its lane. Any other merely holds

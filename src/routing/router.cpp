@@ -28,7 +28,7 @@ constexpr std::array<uint32_t, 4> kCrowdingThresholds = {0, 4, 10, 20};
 /// The neighbour counts at which RouteChoice::is_enclosed ends and begins.
 constexpr std::array<uint32_t, 2> kEnclosedCounts = {55, 70};
 /// By crowding: the share of a passage's spare width over which lanes are distributed.
-constexpr std::array<float, 4> kLaneShares = {0, 0.4F, 0.75F, 0.95F};
+constexpr std::array<float, 4> kLaneShares = {0, 0.45F, 0.75F, 0.85F};
 /// By crowding: the error of the heading that is left uncorrected.
 constexpr std::array<Angle, 4> kHeadingTolerances = {200, 400, 600, 700};
 /// From this Entity::stall on, a pedestrian gives up its lane.

@@ -10,6 +10,9 @@ namespace {
 /// The route is followed through gates and around corners until a node is this far away.
 constexpr float kLookaheadMm = 25000;
 constexpr int kMaxNodeCount = 12;
+/// A direction that leaves the cells of the route, or that a lane gives, must be free for this distance.
+constexpr float kOffRouteProbeMm = 5000;
+constexpr float kLaneProbeMm = 700;
 /// A walker aims this far beyond a gate, so that it has a direction while it stands on the gate.
 constexpr float kAimDepthMm = 150;
 
@@ -84,10 +87,10 @@ Steering follow_route(const RouteView& view, const Walker& walker, RouteCursor c
   }
 }
 
-/// Whether the walker meets no wall, closed door or connector soon in `direction`.
-bool is_way_free(const Mesh& mesh, const ClosureState& state, const Walker& walker, Angle direction) {
-  constexpr float kProbeMm = 5000;
-  const Vector2 probe = get_heading_vector(round_to_heading(direction)) * kProbeMm;
+/// Whether the walker meets no wall, closed door or connector within `distance_mm` in `direction`.
+bool is_way_free(const Mesh& mesh, const ClosureState& state, const Walker& walker, Angle direction,
+                 float distance_mm) {
+  const Vector2 probe = get_heading_vector(round_to_heading(direction)) * distance_mm;
   const Point2 end = {walker.position.x + static_cast<int32_t>(probe.x),
                       walker.position.y + static_cast<int32_t>(probe.y)};
   return is_segment_free(mesh, walker.cell, walker.position, end, [&](const Edge& edge) {
@@ -142,15 +145,18 @@ std::optional<Steering> compute_steering(RouteView& view, const Destination& des
   if (!cursor.is_valid()) return std::nullopt;
   const Angle reference = compute_angle(
       compute_node_aim(view, cursor, compute_offset(walker.position, cursor.get_layout().origin)));
-  Steering steering;
-  for (const bool is_strict : {false, true}) {
-    Funnel funnel(walker, reference);
-    steering = follow_route(view, walker, cursor, funnel, is_strict);
-    if (!funnel.leaves_route(steering.direction) ||
-        is_way_free(view.get_mesh(), view.get_state(), walker, steering.direction))
-      break;
+  Funnel funnel(walker, reference);
+  const Steering steering = follow_route(view, walker, cursor, funnel, false);
+  const bool leaves_route = funnel.leaves_route(steering.direction);
+  if ((!leaves_route && !steering.is_in_lane) ||
+      is_way_free(view.get_mesh(), view.get_state(), walker, steering.direction,
+                  leaves_route ? kOffRouteProbeMm : kLaneProbeMm)) {
+    return steering;
   }
-  return steering;
+  Walker lone_walker = walker;
+  lone_walker.lane_shares = {};
+  Funnel strict_funnel(lone_walker, reference);
+  return follow_route(view, lone_walker, cursor, strict_funnel, true);
 }
 
 }  // namespace throng
