@@ -31,7 +31,7 @@ include(cmake/targets.cmake)
 
 # Each module depends only on modules before it in this list (docs/architecture.md).
 foreach(module base spatial scenario world routing compiler model storage reference partition shard protocol
-               query runtime importer cli)
+               query report exporter runtime importer cli)
   add_subdirectory(src/${module})
 endforeach()
 

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(throng ${sources})
-target_link_libraries(throng PRIVATE throng_compiler throng_reference throng_runtime throng_importer CLI11::CLI11)
+target_link_libraries(throng PRIVATE throng_compiler throng_reference throng_runtime throng_importer throng_report throng_exporter CLI11::CLI11)
 
 # The daemons are a second executable, so that a thousand node processes load no GIS library.
 file(GLOB daemon_sources CONFIGURE_DEPENDS daemon/*.cpp)

@@ -1,8 +1,9 @@
 #include <nlohmann/json.hpp>
 
-#include "cli/agent_table.h"
 #include "cli/command.h"
 #include "cli/read_options.h"
+#include "exporter/agent_selection.h"
+#include "exporter/agent_table.h"
 #include "query/csv.h"
 #include "query/run_statistics.h"
 #include "runtime/open_run.h"
@@ -32,8 +33,7 @@ void print_digests(RunReader& reader, const InspectArguments& /*arguments*/) {
 }
 
 void print_agents(RunReader& reader, const InspectArguments& arguments) {
-  const CoordinateConverter converter(reader.get_catalog().frame);
-  const std::vector<Entity> agents = read_agents(reader, converter, arguments.tick, arguments.box);
+  const std::vector<Entity> agents = AgentSelection(reader, arguments.box).read_agents(arguments.tick);
   fmt::print("{}\n", AgentTableWriter::kHeader);
   AgentTableWriter(reader.get_catalog()).write_rows(stdout, agents);
 }

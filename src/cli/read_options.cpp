@@ -1,6 +1,7 @@
 #include "cli/read_options.h"
 
 #include <charconv>
+#include <filesystem>
 
 #include "cli/run_options.h"
 
@@ -43,13 +44,12 @@ void add_box_option(CLI::App& command, std::optional<ScenarioBox>& box) {
       ->type_name("X0,Y0,Z0,X1,Y1,Z1");
 }
 
-std::vector<Entity> read_agents(RunReader& reader, const CoordinateConverter& converter, Tick tick,
-                                const std::optional<ScenarioBox>& box) {
-  std::vector<Entity> entities = reader.read_entities(tick, box ? converter.convert_box(*box) : kEverywhere);
-  std::erase_if(entities, [&](const Entity& entity) {
-    return !entity.is_agent() || (box && !converter.is_in_box(*box, entity.position));
-  });
-  return entities;
+void check_output_file(const std::string& path) {
+  namespace fs = std::filesystem;
+  if (path.empty() ||
+      (fs::exists(path) ? !fs::is_regular_file(path) : !fs::is_directory(fs::absolute(path).parent_path()))) {
+    throw InputError("--output {}: expected a regular file in an existing directory", path);
+  }
 }
 
 }  // namespace throng

@@ -3,9 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <optional>
 #include <string>
-#include <vector>
 
-#include "query/run_reader.h"
+#include "base/types.h"
 #include "scenario/coordinate_converter.h"
 
 // Arguments shared by the commands that read a run.
@@ -21,8 +20,7 @@ void add_tick_option(CLI::App& command, Tick& tick);
 /// Adds --box; `box` stays absent without it.
 void add_box_option(CLI::App& command, std::optional<ScenarioBox>& box);
 
-/// The agents of `tick` in `box`, sorted by ID.
-std::vector<Entity> read_agents(RunReader& reader, const CoordinateConverter& converter, Tick tick,
-                                const std::optional<ScenarioBox>& box);
+/// Throws InputError unless `path` is a regular file, or can be created in an existing directory.
+void check_output_file(const std::string& path);
 
 }  // namespace throng

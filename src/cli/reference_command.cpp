@@ -7,8 +7,6 @@
 namespace throng {
 namespace {
 
-constexpr size_t kMaxThreadCount = 1024;
-
 struct ReferenceArguments {
   ScenarioOptions scenario;
   std::string output_directory;
@@ -35,8 +33,7 @@ void add_reference_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("reference", "Run a scenario in one process, without a cluster");
   add_scenario_options(command, arguments->scenario)->required();
   command.add_option("--output", arguments->output_directory, "The run's output directory")->required();
-  command.add_option("--threads", arguments->thread_count, "Compute threads (default: one per core)")
-      ->check(CLI::Range(size_t{1}, kMaxThreadCount));
+  add_thread_option(command, arguments->thread_count);
   command.add_flag("--digests-only", arguments->is_digests_only, "Store digests and counts, but no states");
   command.callback([arguments] { run_reference_command(*arguments); });
 }

@@ -1,9 +1,7 @@
-#include <nlohmann/json.hpp>
-
 #include "cli/command.h"
 #include "cli/read_options.h"
 #include "query/comparison.h"
-#include "query/evacuation_report.h"
+#include "report/run_pages.h"
 #include "runtime/open_run.h"
 
 namespace throng {
@@ -12,31 +10,73 @@ namespace {
 struct ReportArguments {
   std::string run;
   std::string other_run;
-  bool is_json = false;
+  /// "html", "json" or "csv"; empty for the command's default.
+  std::string format;
+  std::optional<std::string> output_path;
 };
 
-void print_report(const ReportArguments& arguments) {
-  const auto reader = open_run(arguments.run);
-  fmt::print("{}\n", convert_report_to_json(build_evacuation_report(*reader), *reader).dump(2));
+/// Takes the format from the output file's extension, unless a flag gave it.
+std::string choose_format(const ReportArguments& arguments) {
+  if (!arguments.output_path) return arguments.format;
+  check_output_file(*arguments.output_path);
+  if (!arguments.format.empty()) return arguments.format;
+  const std::string extension =
+      CLI::detail::to_lower(std::filesystem::path(*arguments.output_path).extension());
+  return extension == ".json" || extension == ".csv" ? extension.substr(1) : "html";
 }
 
-void print_comparison(const ReportArguments& arguments) {
-  const auto comparison = compare_runs(*open_run(arguments.run), *open_run(arguments.other_run));
-  fmt::print("{}", arguments.is_json ? comparison.dump(2) + "\n" : format_comparison(comparison));
+void write_result(const ReportArguments& arguments, const std::string& text) {
+  if (arguments.output_path) {
+    get_system_file_system().replace_file(*arguments.output_path, view_as_bytes(text));
+  } else {
+    fmt::print("{}", text);
+  }
+}
+
+std::string format_report(const ReportArguments& arguments) {
+  const std::string format = choose_format(arguments);
+  const RunAnalysis analysis = analyze_run(*open_run(arguments.run));
+  if (format == "json") return analysis.document.dump(2) + "\n";
+  return format == "csv" ? convert_to_csv(analysis.document, false) : render_report_page(analysis);
+}
+
+std::string format_run_comparison(const ReportArguments& arguments) {
+  const std::string format = choose_format(arguments);
+  const auto run_a = open_run(arguments.run);
+  const auto run_b = open_run(arguments.other_run);
+  const RunAnalysis a = analyze_run(*run_a);
+  const RunAnalysis b = analyze_run(*run_b);
+  const nlohmann::ordered_json comparison = compare_runs(*run_a, a, *run_b, b);
+  if (format == "json") return comparison.dump(2) + "\n";
+  if (format == "csv") return convert_to_csv(comparison, true);
+  return format == "html" ? render_comparison_page(a, b, comparison) : format_comparison(comparison);
+}
+
+void add_output_options(CLI::App& command, ReportArguments& arguments) {
+  CLI::Option_group& formats = *command.add_option_group("Format");
+  formats.require_option(0, 1);
+  for (const char* format : {"html", "json", "csv"}) {
+    formats.add_flag_callback(std::string("--") + format,
+                              [&arguments, format] { arguments.format = format; });
+  }
+  command.add_option("--output", arguments.output_path,
+                     "Write this file (.html, .json or .csv) instead of standard output");
 }
 
 void add_report_commands(CLI::App& app) {
   const auto arguments = std::make_shared<ReportArguments>();
-  CLI::App& report = *app.add_subcommand("report", "Summarize the evacuation of a run");
+  CLI::App& report =
+      *app.add_subcommand("report", "Describe the evacuation of a run, as an HTML page by default");
   add_run_argument(report, arguments->run);
-  report.add_flag("--json", arguments->is_json, "Print JSON");
-  report.callback([arguments] { print_report(*arguments); });
+  add_output_options(report, *arguments);
+  report.callback([arguments] { write_result(*arguments, format_report(*arguments)); });
 
-  CLI::App& compare = *app.add_subcommand("compare", "Show what changed between two runs");
+  CLI::App& compare =
+      *app.add_subcommand("compare", "Show what changed between two runs, as a table by default");
   add_run_argument(compare, arguments->run, "RUN_A");
   add_run_argument(compare, arguments->other_run, "RUN_B");
-  compare.add_flag("--json", arguments->is_json, "Print JSON");
-  compare.callback([arguments] { print_comparison(*arguments); });
+  add_output_options(compare, *arguments);
+  compare.callback([arguments] { write_result(*arguments, format_run_comparison(*arguments)); });
 }
 
 const CommandRegistration kRegistration(30, add_report_commands);

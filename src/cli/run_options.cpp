@@ -9,6 +9,7 @@
 namespace throng {
 namespace {
 
+constexpr size_t kMaxThreadCount = 1024;
 constexpr double kMaxClosureSeconds = 1e8;
 
 std::string normalize_whole_number(std::string& text) {
@@ -52,6 +53,11 @@ CLI::Option* add_scenario_options(CLI::App& command, ScenarioOptions& options) {
   command.add_option("--seed", options.seed, "Replace the scenario's seed")->transform(kWholeNumber);
   add_close_option(command, options.closures, "Close an exit, door, connector or road (repeatable)");
   return scenario;
+}
+
+void add_thread_option(CLI::App& command, size_t& thread_count) {
+  command.add_option("--threads", thread_count, "Compute threads (default: one per core)")
+      ->check(CLI::Range(size_t{1}, kMaxThreadCount));
 }
 
 void add_closures(RunDefinition& definition, const World& world, const std::vector<std::string>& closures,

@@ -35,6 +35,9 @@ CLI::Option* add_scenario_options(CLI::App& command, ScenarioOptions& options);
 CLI::Option* add_close_option(CLI::App& command, std::vector<std::string>& closures,
                               const std::string& description);
 
+/// Adds --threads, for a command that computes in its own process.
+void add_thread_option(CLI::App& command, size_t& thread_count);
+
 /// Adds each "ID[@SECONDS]" to `definition`, at `default_tick` when it has no time. Throws InputError.
 void add_closures(RunDefinition& definition, const World& world, const std::vector<std::string>& closures,
                   Tick default_tick = 0);

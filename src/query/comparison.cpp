@@ -5,8 +5,6 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "query/evacuation_report.h"
-
 namespace throng {
 namespace {
 
@@ -20,7 +18,7 @@ Json compare_values(const Json& a, const Json& b) {
   if (a.is_number_integer() && b.is_number_integer()) {
     difference = b.get<int64_t>() - a.get<int64_t>();
   } else if (a.is_number() && b.is_number()) {
-    difference = std::round((b.get<double>() - a.get<double>()) * kTicksPerSecond) / kTicksPerSecond;
+    difference = std::round((b.get<double>() - a.get<double>()) * 1000) / 1000;
   }
   return {{"a", a}, {"b", b}, {"difference", difference}};
 }
@@ -82,16 +80,14 @@ std::optional<Tick> find_first_different_tick(RunReader& run_a, RunReader& run_b
   return first_tick;
 }
 
-Json compare_runs(RunReader& run_a, RunReader& run_b) {
-  const Json a = convert_report_to_json(build_evacuation_report(run_a), run_a);
-  const Json b = convert_report_to_json(build_evacuation_report(run_b), run_b);
-  const std::optional<Tick> first_tick = find_first_different_tick(run_a, run_b);
+Json compare_reports(const Json& a, const Json& b, std::optional<Tick> first_tick) {
   Json comparison = {{"first_different_tick", first_tick ? Json(*first_tick) : Json()}};
   for (const char* key : {"name", "seed", "closures", "finished"})
     comparison[key] = {{"a", a[key]}, {"b", b[key]}};
-  for (const char* key : {"ticks", "evacuation_time", "evacuation_time_50", "evacuation_time_95",
-                          "removal_count", "remaining_count", "trapped_count"}) {
-    comparison[key] = compare_values(a[key], b[key]);
+  for (const char* key :
+       {"ticks", "evacuation_time", "evacuation_time_50", "evacuation_time_95", "removal_count",
+        "remaining_count", "trapped_count", "peak_density", "congested_time", "congested_person_seconds"}) {
+    comparison[key] = compare_values(a.value(key, Json()), b.value(key, Json()));
   }
   for (const char* key : {"exits", "doors", "groups"}) comparison[key] = compare_objects(a[key], b[key]);
   return comparison;
@@ -114,6 +110,7 @@ std::string format_comparison(const Json& comparison) {
        {std::pair("Evacuation time (s)", "evacuation_time"),
         std::pair("95% evacuated (s)", "evacuation_time_95"),
         std::pair("50% evacuated (s)", "evacuation_time_50"),
+        std::pair("Peak density (1/m2)", "peak_density"), std::pair("Time above 4/m2 (s)", "congested_time"),
         std::pair("Agents remaining", "remaining_count"), std::pair("Agents trapped", "trapped_count"),
         std::pair("Ticks", "ticks")}) {
     text += format_row(label, comparison[key]);

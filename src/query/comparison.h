@@ -11,10 +11,11 @@ namespace throng {
 /// The first tick, among those committed in both runs, at which their digests differ.
 std::optional<Tick> find_first_different_tick(RunReader& run_a, RunReader& run_b);
 
-/// The output of `compare --json`. Each measure is {a, b, difference}, where difference is b - a.
-nlohmann::ordered_json compare_runs(RunReader& run_a, RunReader& run_b);
+/// Compares two outputs of `report --json`. Each measure is {a, b, difference}, where difference is b - a.
+nlohmann::ordered_json compare_reports(const nlohmann::ordered_json& a, const nlohmann::ordered_json& b,
+                                       std::optional<Tick> first_tick);
 
-/// The result of compare_runs as a table for the terminal.
+/// The result of compare_reports as a table for the terminal.
 std::string format_comparison(const nlohmann::ordered_json& comparison);
 
 }  // namespace throng

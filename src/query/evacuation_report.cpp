@@ -1,6 +1,7 @@
 #include "query/evacuation_report.h"
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 namespace throng {
@@ -13,9 +14,11 @@ void add_counts(std::vector<EventSeries>& series, Tick tick, const SparseCounts&
 }
 
 Json convert_series(const EventSeries& series) {
+  const std::optional<double> flow = series.measure_flow();
   return {{"count", series.get_count()},
           {"first_time", convert_to_seconds(series.find_tick(1))},
-          {"last_time", convert_to_seconds(series.find_tick(std::max<uint64_t>(series.get_count(), 1)))}};
+          {"last_time", convert_to_seconds(series.find_tick(std::max<uint64_t>(series.get_count(), 1)))},
+          {"flow", flow ? Json(std::round(*flow * 1000) / 1000) : Json()}};
 }
 
 Json convert_named_series(const std::vector<std::string>& ids, const std::vector<EventSeries>& series) {
@@ -47,24 +50,34 @@ std::optional<Tick> EventSeries::find_percentile_tick(uint64_t total_count, uint
   return find_tick((total_count * percent + 99) / 100);
 }
 
+std::optional<double> EventSeries::measure_flow() const {
+  if (steps_.size() < 2) return std::nullopt;
+  return static_cast<double>(get_count() - 1) * kTicksPerSecond / (steps_.back().tick - steps_.front().tick);
+}
+
+EvacuationReport::EvacuationReport(const Catalog& catalog)
+    : exits(catalog.exit_ids.size()), doors(catalog.door_ids.size()), cohorts(catalog.cohorts.size()) {
+  for (const Catalog::Cohort& cohort : catalog.cohorts) scheduled_count += cohort.count;
+}
+
+void EvacuationReport::add_summary(const TickSummary& summary) {
+  last_tick = summary.tick;
+  birth_count += summary.tally.birth_count;
+  remaining_count = summary.state.agent_count;
+  trapped_count = summary.tally.trapped_count;
+  removals.add_events(summary.tick, summary.tally.removal_count);
+  add_counts(exits, summary.tick, summary.tally.exit_counts);
+  add_counts(doors, summary.tick, summary.tally.door_counts);
+  add_counts(cohorts, summary.tick, summary.tally.cohort_removal_counts);
+}
+
 EvacuationReport build_evacuation_report(RunReader& reader) {
   const RunProgress progress = reader.get_progress();
   if (progress.committed_tick_count == 0) throw UnavailableError("the run has no committed tick yet");
-  const Catalog& catalog = reader.get_catalog();
-  EvacuationReport report{progress.committed_tick_count - 1, progress.is_finished};
-  for (const Catalog::Cohort& cohort : catalog.cohorts) report.scheduled_count += cohort.count;
-  report.exits.resize(catalog.exit_ids.size());
-  report.doors.resize(catalog.door_ids.size());
-  report.cohorts.resize(catalog.cohorts.size());
-  visit_summaries(reader, progress.committed_tick_count, [&](const TickSummary& summary) {
-    report.birth_count += summary.tally.birth_count;
-    report.remaining_count = summary.state.agent_count;
-    report.trapped_count = summary.tally.trapped_count;
-    report.removals.add_events(summary.tick, summary.tally.removal_count);
-    add_counts(report.exits, summary.tick, summary.tally.exit_counts);
-    add_counts(report.doors, summary.tick, summary.tally.door_counts);
-    add_counts(report.cohorts, summary.tick, summary.tally.cohort_removal_counts);
-  });
+  EvacuationReport report(reader.get_catalog());
+  report.is_finished = progress.is_finished;
+  visit_summaries(reader, progress.committed_tick_count,
+                  [&](const TickSummary& summary) { report.add_summary(summary); });
   return report;
 }
 
@@ -72,11 +85,11 @@ Json convert_to_seconds(std::optional<Tick> tick) {
   return tick ? Json(static_cast<double>(*tick) / kTicksPerSecond) : Json();
 }
 
-Json convert_report_to_json(const EvacuationReport& report, RunReader& reader) {
-  const Catalog& catalog = reader.get_catalog();
+Json convert_report_to_json(const EvacuationReport& report, const Catalog& catalog,
+                            const RunDefinition& definition) {
   Json document = {{"name", catalog.name},
-                   {"seed", reader.get_definition().seed},
-                   {"closures", reader.get_definition().added_closures},
+                   {"seed", definition.seed},
+                   {"closures", definition.added_closures},
                    {"ticks", report.last_tick},
                    {"finished", report.is_finished},
                    {"birth_count", report.birth_count},

@@ -27,6 +27,8 @@ class EventSeries {
   std::optional<Tick> find_tick(uint64_t count) const;
   /// The first tick by which `percent` of `total_count` events had occurred.
   std::optional<Tick> find_percentile_tick(uint64_t total_count, uint32_t percent) const;
+  /// Events per second between the first event and the last; absent when they are in one tick.
+  std::optional<double> measure_flow() const;
 
  private:
   std::vector<Step> steps_;
@@ -34,6 +36,11 @@ class EventSeries {
 
 /// The outcome of a run up to its last committed tick, from its history alone.
 struct EvacuationReport {
+  explicit EvacuationReport(const Catalog& catalog);
+
+  /// Adds the next tick.
+  void add_summary(const TickSummary& summary);
+
   Tick last_tick = 0;
   bool is_finished = false;
   /// All agents of the scenario, born or not.
@@ -57,7 +64,8 @@ EvacuationReport build_evacuation_report(RunReader& reader);
 /// Seconds, or null.
 nlohmann::ordered_json convert_to_seconds(std::optional<Tick> tick);
 
-/// The output of `report --json`, except the list of trapped agents.
-nlohmann::ordered_json convert_report_to_json(const EvacuationReport& report, RunReader& reader);
+/// The part of `report --json` that the history alone determines.
+nlohmann::ordered_json convert_report_to_json(const EvacuationReport& report, const Catalog& catalog,
+                                              const RunDefinition& definition);
 
 }  // namespace throng

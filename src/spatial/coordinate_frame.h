@@ -15,6 +15,8 @@ struct CoordinateFrame {
   double origin_latitude = 0;
   /// 1 when the scenario is in longitude and latitude.
   uint64_t is_geographic = 0;
+
+  bool operator==(const CoordinateFrame&) const = default;
 };
 
 }  // namespace throng

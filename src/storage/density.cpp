@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <tuple>
 
 #include "storage/compression.h"
 
@@ -23,10 +22,6 @@ constexpr size_t kMaxColumnSize = 1 << 28;
 
 int32_t divide_rounding_down(int32_t value, int32_t divisor) {
   return (value / divisor) - (value % divisor < 0 ? 1 : 0);
-}
-
-auto get_cell_key(const DensityCell& cell) {
-  return std::tuple(cell.layer, cell.row, cell.column);
 }
 
 }  // namespace
@@ -113,7 +108,7 @@ void decode_density(ByteSpan payload, std::vector<DensityCell>& cells) {
 }
 
 void merge_density_cells(std::vector<DensityCell>& cells) {
-  std::ranges::sort(cells, {}, get_cell_key);
+  std::ranges::sort(cells, {}, [](const DensityCell& cell) { return get_cell_key(cell); });
   size_t size = 0;
   for (const DensityCell& cell : cells) {
     if (size > 0 && get_cell_key(cells[size - 1]) == get_cell_key(cell)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "base/bytes.h"
@@ -18,6 +19,7 @@ struct DensityGrid {
 
   bool is_sampled(Tick tick) const { return tick % interval_ticks == 0; }
   uint32_t find_layer(int32_t elevation_mm) const;
+  bool operator==(const DensityGrid&) const = default;
 };
 
 /// The pedestrians in the square from (column, row) * cell_size_mm.
@@ -29,6 +31,11 @@ struct DensityCell {
 
   auto operator<=>(const DensityCell&) const = default;
 };
+
+/// The order of merged cells.
+inline auto get_cell_key(const DensityCell& cell) {
+  return std::tuple(cell.layer, cell.row, cell.column);
+}
 
 DensityGrid choose_density_grid(const Catalog& catalog);
 

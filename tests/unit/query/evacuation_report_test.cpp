@@ -32,7 +32,12 @@ std::unique_ptr<RunReader> make_reader(const std::vector<Tick>& removal_ticks, u
 }
 
 nlohmann::ordered_json build_json(RunReader& reader) {
-  return convert_report_to_json(build_evacuation_report(reader), reader);
+  return convert_report_to_json(build_evacuation_report(reader), reader.get_catalog(),
+                                reader.get_definition());
+}
+
+nlohmann::ordered_json compare_runs(RunReader& run_a, RunReader& run_b) {
+  return compare_reports(build_json(run_a), build_json(run_b), find_first_different_tick(run_a, run_b));
 }
 
 TEST(EvacuationReport, GivesTimesPerRunExitAndGroup) {
@@ -40,8 +45,8 @@ TEST(EvacuationReport, GivesTimesPerRunExitAndGroup) {
   EXPECT_EQ(report["ticks"], 31);
   EXPECT_EQ(report["evacuation_time"], 3.1);
   EXPECT_EQ(report["evacuation_time_50"], 1.2);
-  EXPECT_EQ(report["exits"].dump(), R"({"east":{"count":4,"first_time":0.5,"last_time":3.1},)"
-                                    R"("west":{"count":0,"first_time":null,"last_time":null}})");
+  EXPECT_EQ(report["exits"].dump(), R"({"east":{"count":4,"first_time":0.5,"last_time":3.1,"flow":1.154},)"
+                                    R"("west":{"count":0,"first_time":null,"last_time":null,"flow":null}})");
   EXPECT_EQ(report["groups"]["fans"]["evacuation_time_95"], 3.1);
 }
 

@@ -1,4 +1,4 @@
-#include "cli/agent_table.h"
+#include "exporter/agent_table.h"
 
 #include <fmt/compile.h>
 
@@ -16,8 +16,7 @@ void AgentTableWriter::write_rows(std::FILE* file, std::span<const Entity> agent
   std::string text;
   for (const Entity& agent : agents) {
     std::array<char, 6 * kMaxPointTextSize> row;
-    const std::string_view kind = agent.get_kind() == EntityKind::kVehicle ? "vehicle" : "pedestrian";
-    char* end = fmt::format_to(row.data(), FMT_COMPILE("{},{},"), agent.id, kind);
+    char* end = fmt::format_to(row.data(), FMT_COMPILE("{},{},"), agent.id, get_kind_name(agent));
     end = converter_.write_point(end, {agent.position.x, agent.position.y});
     for (const int32_t value_mm :
          {agent.position.z, agent.vx * kTicksPerSecond, agent.vy * kTicksPerSecond}) {

@@ -11,6 +11,10 @@
 
 namespace throng {
 
+inline std::string_view get_kind_name(const Entity& agent) {
+  return agent.get_kind() == EntityKind::kVehicle ? "vehicle" : "pedestrian";
+}
+
 /// Writes agents as CSV rows, with exact values in scenario coordinates.
 class AgentTableWriter {
  public:

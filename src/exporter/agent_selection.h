@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "query/run_reader.h"
+#include "scenario/area.h"
+#include "scenario/coordinate_converter.h"
+
+namespace throng {
+
+/// The outline of a level or a connector as polygons.
+Area convert_to_area(const Catalog::Shape& shape);
+
+/// The agents of a run that are in a box, on a level, or both.
+class AgentSelection {
+ public:
+  /// Throws InputError when `level_id` names no level.
+  AgentSelection(RunReader& reader, const std::optional<ScenarioBox>& box,
+                 const std::optional<std::string>& level_id = {});
+
+  /// The index of the level, or kNoIndex.
+  uint32_t get_level() const { return level_; }
+
+  /// Sorted by ID.
+  std::vector<Entity> read_agents(Tick tick) const;
+
+ private:
+  RunReader& reader_;
+  CoordinateConverter converter_;
+  std::optional<ScenarioBox> box_;
+  Box3 world_box_;
+  uint32_t level_ = kNoIndex;
+  /// Set when other levels have the same elevation.
+  std::optional<Area> level_area_;
+};
+
+}  // namespace throng

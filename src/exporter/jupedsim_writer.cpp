@@ -1,0 +1,147 @@
+#include <sqlite3.h>
+
+#include <cmath>
+
+#include "exporter/agent_selection.h"
+#include "exporter/trajectory_writer.h"
+#include "world/box_tree.h"
+
+namespace throng {
+namespace {
+
+constexpr int kGeometryHash = 1;
+
+// The file is written under a temporary name, so it needs no journal.
+constexpr const char* kSchema = R"sql(
+PRAGMA journal_mode = OFF;
+BEGIN;
+CREATE TABLE trajectory_data (frame INTEGER NOT NULL, id INTEGER NOT NULL, pos_x REAL NOT NULL, pos_y REAL NOT NULL,
+                              ori_x REAL NOT NULL, ori_y REAL NOT NULL);
+CREATE TABLE metadata (key TEXT NOT NULL UNIQUE PRIMARY KEY, value TEXT NOT NULL);
+CREATE TABLE geometry (hash INTEGER NOT NULL, wkt TEXT NOT NULL);
+CREATE TABLE frame_data (frame INTEGER NOT NULL, geometry_hash INTEGER NOT NULL);
+CREATE UNIQUE INDEX geometry_hash ON geometry (hash);
+CREATE INDEX frame_id_idx ON trajectory_data (frame, id);
+)sql";
+
+class JupedsimWriter final : public TrajectoryWriter {
+ public:
+  JupedsimWriter(const std::filesystem::path& path, const Catalog& catalog, uint32_t level,
+                 Tick interval_ticks)
+      : frame_(catalog.frame), interval_ticks_(interval_ticks) {
+    sqlite3* database = nullptr;
+    const int status = sqlite3_open(path.c_str(), &database);
+    database_.reset(database);
+    check_status(status);
+    check_status(sqlite3_exec(database, kSchema, nullptr, nullptr, nullptr));
+    insert_position_ = prepare_statement("INSERT INTO trajectory_data VALUES (?, ?, ?, ?, ?, ?)");
+    write_geometry(catalog, level);
+  }
+
+  void write_tick(Tick tick, std::span<const Entity> agents) override {
+    const Tick frame = tick / interval_ticks_;
+    run_statement(prepare_statement("INSERT INTO frame_data VALUES (?, ?)"), frame, kGeometryHash);
+    for (const Entity& agent : agents) {
+      if (agent.get_kind() != EntityKind::kPedestrian) continue;
+      const auto [x, y] = convert_to_metres({agent.position.x, agent.position.y});
+      const double speed = std::max(std::hypot(agent.vx, agent.vy), 1.0);
+      run_statement(insert_position_, frame, agent.id, x, y, agent.vx / speed, agent.vy / speed);
+    }
+  }
+
+  void finish_file() override { run_statement(prepare_statement("COMMIT")); }
+
+ private:
+  using Statement = std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)>;
+
+  /// The origin is zero for a scenario in degrees, which leaves its local projection.
+  ScenarioPoint convert_to_metres(const Point2& point) const {
+    return {static_cast<double>(frame_.origin_x_mm + point.x) / kMillimetresPerMetre,
+            static_cast<double>(frame_.origin_y_mm + point.y) / kMillimetresPerMetre};
+  }
+
+  std::string format_ring(const std::vector<Point2>& ring) const {
+    std::string text = "(";
+    for (size_t index = 0; index <= ring.size(); ++index) {
+      const auto [x, y] = convert_to_metres(ring[index % ring.size()]);
+      text += fmt::format("{:.3f} {:.3f}{}", x, y, index < ring.size() ? ", " : ")");
+    }
+    return text;
+  }
+
+  void write_geometry(const Catalog& catalog, uint32_t level) {
+    Area parts;
+    for (const Catalog::Shape& shape : catalog.shapes) {
+      const bool is_level = shape.kind == Catalog::Shape::Kind::kLevel;
+      if (level == kNoIndex ? is_level || shape.kind == Catalog::Shape::Kind::kConnector
+                            : is_level && shape.level == level) {
+        std::ranges::move(convert_to_area(shape), std::back_inserter(parts));
+      }
+    }
+    std::vector<std::string> polygons;
+    Box2 bounds;
+    for (const Polygon& polygon : unite_polygons(parts)) {
+      std::string rings = format_ring(polygon.shell);
+      for (const std::vector<Point2>& hole : polygon.holes) rings += ", " + format_ring(hole);
+      polygons.push_back("POLYGON (" + rings + ")");
+      for (const Point2& point : polygon.shell) bounds.add_point(point);
+    }
+    run_statement(prepare_statement("INSERT INTO geometry VALUES (?, ?)"), kGeometryHash,
+                  fmt::format("GEOMETRYCOLLECTION ({})", fmt::join(polygons, ", ")));
+    const ScenarioPoint min = convert_to_metres(bounds.min);
+    const ScenarioPoint max = convert_to_metres(bounds.max);
+    for (const auto& [key, value] : {std::pair("version", 2.0),
+                                     {"fps", static_cast<double>(kTicksPerSecond) / interval_ticks_},
+                                     {"xmin", min.x},
+                                     {"xmax", max.x},
+                                     {"ymin", min.y},
+                                     {"ymax", max.y}}) {
+      run_statement(prepare_statement("INSERT INTO metadata VALUES (?, ?)"), std::string(key),
+                    fmt::format("{}", value));
+    }
+  }
+
+  void check_status(int status) const {
+    if (status != SQLITE_OK && status != SQLITE_DONE)
+      throw Error("cannot write the SQLite file: {}", sqlite3_errmsg(database_.get()));
+  }
+
+  Statement prepare_statement(const char* sql) const {
+    sqlite3_stmt* statement = nullptr;
+    check_status(sqlite3_prepare_v2(database_.get(), sql, -1, &statement, nullptr));
+    return {statement, sqlite3_finalize};
+  }
+
+  template <typename... Values>
+  void run_statement(const Statement& statement, const Values&... values) const {
+    int index = 0;
+    [[maybe_unused]] const auto bind_value = [&]<typename Value>(const Value& value) {
+      if constexpr (std::is_integral_v<Value>) {
+        return sqlite3_bind_int64(statement.get(), ++index, value);
+      } else if constexpr (std::is_floating_point_v<Value>) {
+        return sqlite3_bind_double(statement.get(), ++index, value);
+      } else {
+        return sqlite3_bind_text64(statement.get(), ++index, value.data(), value.size(), SQLITE_STATIC,
+                                   SQLITE_UTF8);
+      }
+    };
+    (check_status(bind_value(values)), ...);
+    check_status(sqlite3_step(statement.get()));
+    check_status(sqlite3_reset(statement.get()));
+  }
+
+  CoordinateFrame frame_;
+  Tick interval_ticks_;
+  std::unique_ptr<sqlite3, decltype(&sqlite3_close)> database_{nullptr, sqlite3_close};
+  Statement insert_position_{nullptr, sqlite3_finalize};
+};
+
+}  // namespace
+
+std::unique_ptr<TrajectoryWriter> make_jupedsim_writer(const std::filesystem::path& path,
+                                                       const Catalog& catalog, uint32_t level,
+                                                       Tick interval_ticks) {
+  return std::make_unique<JupedsimWriter>(path, catalog, level, interval_ticks);
+}
+
+}  // namespace throng

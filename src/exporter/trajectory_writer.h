@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+
+#include "world/catalog.h"
+#include "world/entity.h"
+
+namespace throng {
+
+/// Writes trajectories to a new file, one tick at a time. The catalog must outlive it.
+class TrajectoryWriter {
+ public:
+  virtual ~TrajectoryWriter() = default;
+  /// `tick` ascends from call to call, and `agents` are sorted by ID.
+  virtual void write_tick(Tick tick, std::span<const Entity> agents) = 0;
+  /// Completes the file.
+  virtual void finish_file() = 0;
+};
+
+/// The columns of `read`, after the tick and the time.
+std::unique_ptr<TrajectoryWriter> make_csv_writer(const std::filesystem::path& path, const Catalog& catalog);
+
+/// A feature for each uninterrupted appearance of an agent.
+std::unique_ptr<TrajectoryWriter> make_geojson_writer(const std::filesystem::path& path,
+                                                      const Catalog& catalog);
+
+/// JuPedSim's SQLite format, version 2: pedestrians only, in metres, without elevation. The geometry is that
+/// of `level`, or of all levels and connectors when it is kNoIndex.
+std::unique_ptr<TrajectoryWriter> make_jupedsim_writer(const std::filesystem::path& path,
+                                                       const Catalog& catalog, uint32_t level,
+                                                       Tick interval_ticks);
+
+}  // namespace throng

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "storage/density.h"
+
+namespace throng {
+
+/// A range of values that a map draws in one colour.
+struct ColorClass {
+  /// The class covers the values above the previous class's bound, up to this one.
+  double upper_bound;
+  /// Null for values that are not drawn.
+  const char* color;
+  const char* label;
+};
+
+struct MapValue {
+  DensityCell cell;
+  double value = 0;
+};
+
+/// Draws values of density cells over the floor plan of one layer.
+class LayerMap {
+ public:
+  /// `catalog` and `grid` must outlive the map.
+  LayerMap(const Catalog& catalog, const DensityGrid& grid, uint32_t layer);
+
+  /// The IDs of the layer's levels, and its elevation.
+  std::string describe_layer() const;
+
+  /// An SVG figure of those `values` that are in the layer. When cells are smaller than a pixel, each pixel
+  /// shows the value of the largest magnitude.
+  std::string render_values(std::string_view caption, std::span<const MapValue> values,
+                            std::span<const ColorClass> classes) const;
+
+ private:
+  /// Path data for the layer's shapes of `kind`, without detail below a pixel.
+  std::string trace_shapes(Catalog::Shape::Kind kind) const;
+
+  const Catalog& catalog_;
+  const DensityGrid& grid_;
+  uint32_t layer_;
+  std::vector<const Catalog::Shape*> shapes_;
+  /// The top left corner of pixel (0, 0); a corner of a cell.
+  Point2 origin_;
+  int32_t pixel_size_mm_ = 0;
+  int32_t column_count_ = 0;
+  int32_t row_count_ = 0;
+};
+
+}  // namespace throng

@@ -1,0 +1,88 @@
+#include "report/html.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+namespace throng {
+namespace {
+
+constexpr std::string_view kStyle = R"css(
+body { font: 15px/1.45 system-ui, sans-serif; color: #1c2430; max-width: 1100px; margin: 2em auto; padding: 0 1em }
+h1 { font-size: 1.7em; margin-bottom: 0.1em }
+h2 { font-size: 1.2em; margin-top: 1.8em; border-bottom: 1px solid #d5dae1 }
+h3 { font-size: 1em; margin-bottom: 0.3em }
+.table { max-height: 28em; overflow: auto; width: fit-content; max-width: 100% }
+table { border-collapse: collapse; font-variant-numeric: tabular-nums }
+th, td { padding: 0.25em 0.9em; text-align: right; border-bottom: 1px solid #e8ebef }
+th { position: sticky; top: 0; background: #f3f5f8 }
+th:first-child, td:first-child { text-align: left }
+.figures { display: grid; grid-template-columns: repeat(auto-fit, minmax(320px, 1fr)); gap: 1.5em }
+figure { margin: 0 }
+figcaption { font-size: 0.9em; font-weight: 600 }
+svg { display: block; width: 100%; max-height: 520px }
+svg text { font-size: 12px; fill: #566070 }
+.note, .entry { font-size: 0.85em; color: #566070 }
+.entry { display: inline-block; margin-right: 1em }
+.entry i { display: inline-block; width: 0.85em; height: 0.85em; margin-right: 0.3em }
+@media print { .table { max-height: none } figure { break-inside: avoid } }
+)css";
+
+std::string render_row(std::string_view tag, const std::vector<std::string>& cells) {
+  std::string html = "<tr>";
+  for (const std::string& cell : cells) html += fmt::format("<{0}>{1}</{0}>", tag, escape_html(cell));
+  return html + "</tr>\n";
+}
+
+}  // namespace
+
+std::string escape_html(std::string_view text) {
+  std::string html;
+  for (const char character : text) {
+    if (std::string_view("<>&\"'").find(character) == std::string_view::npos) {
+      html += character;
+    } else {
+      html += fmt::format("&#{};", int{character});
+    }
+  }
+  return html;
+}
+
+std::string render_page(std::string_view title, std::string_view body) {
+  return fmt::format(R"html(<!DOCTYPE html>
+<html lang="en"><head><meta charset="utf-8"><meta name="viewport" content="width=device-width">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+<title>{0}</title><style>{1}</style></head>
+<body><h1>{0}</h1>
+{2}</body></html>
+)html",
+                     escape_html(title), kStyle, body);
+}
+
+std::string format_value(const nlohmann::ordered_json& value, bool is_signed) {
+  if (value.is_null()) return "–";
+  if (value.is_string()) return value.get<std::string>();
+  const std::string sign = is_signed && value > 0 ? "+" : "";
+  return sign + (value.is_number_integer() ? fmt::format("{}{}", value < 0 ? "-" : "",
+                                                         fmt::group_digits(std::abs(value.get<int64_t>())))
+                                           : value.dump());
+}
+
+std::string render_table(const std::vector<std::string>& headings,
+                         const std::vector<std::vector<std::string>>& rows) {
+  if (rows.empty()) return {};
+  std::string html = "<div class=\"table\"><table>" + render_row("th", headings);
+  for (const std::vector<std::string>& row : rows) html += render_row("td", row);
+  return html + "</table></div>\n";
+}
+
+std::string render_section(std::string_view heading, std::string_view content) {
+  return content.empty() ? std::string() : fmt::format("<h2>{}</h2>\n{}", escape_html(heading), content);
+}
+
+std::string render_legend_entry(std::string_view color, std::string_view label) {
+  return fmt::format(R"(<span class="entry"><i style="background:{}"></i>{}</span>)", color,
+                     escape_html(label));
+}
+
+}  // namespace throng

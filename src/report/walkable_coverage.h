@@ -1,0 +1,36 @@
+#pragma once
+
+#include <vector>
+
+#include "storage/density.h"
+
+namespace throng {
+
+/// The layers in which the pedestrians on `shape`, a level or a connector, are counted.
+std::pair<uint32_t, uint32_t> find_layer_range(const DensityGrid& grid, const Catalog::Shape& shape);
+
+/// Measures how much of each density cell is walkable, along a few scanlines per row of cells.
+class WalkableCoverage {
+ public:
+  WalkableCoverage(const Catalog& catalog, const DensityGrid& grid);
+
+  /// From 0 to 1.
+  double measure_fraction(const DensityCell& cell) const;
+
+ private:
+  /// A walkable part of a scanline.
+  struct Interval {
+    uint32_t layer;
+    int32_t scanline;
+    int32_t end_x;
+    int32_t start_x;
+
+    auto operator<=>(const Interval&) const = default;
+  };
+
+  int32_t cell_size_mm_;
+  /// Sorted and disjoint.
+  std::vector<Interval> intervals_;
+};
+
+}  // namespace throng
