@@ -6,6 +6,7 @@
 
 #include "cli/progress.h"
 #include "cli/run_options.h"
+#include "runtime/local_cluster.h"
 
 namespace throng {
 namespace {
@@ -87,7 +88,16 @@ void complete_local_run(const std::filesystem::path& directory, const LocalRunOp
   run_local_cluster(directory, options, [&](const RunStatus& status) { display.show_status(status); });
 }
 
-void wait_for_run(ClusterClient& client, RunId run) {
+void check_local_run_options(const LocalRunOptions& options) {
+  check_run_options(options.run);
+  if (options.node_count != 0 && options.host_count != 0)
+    check_host_count({options.node_count, options.host_count});
+}
+
+void announce_run(ClusterClient& client, RunId run, bool is_waiting) {
+  fmt::print("{}\n", client.get_run_url(run));
+  std::fflush(stdout);
+  if (!is_waiting) return;
   StatusDisplay display;
   for (Clock::time_point last_response_time = Clock::now();; std::this_thread::sleep_for(kPollInterval)) {
     try {

@@ -20,11 +20,14 @@ void add_cluster_run_options(CLI::App& command, RunOptions& options);
 /// Throws InputError for values that contradict each other.
 void check_run_options(const RunOptions& options);
 
+void check_local_run_options(const LocalRunOptions& options);
+
 /// run_local_cluster, with progress on standard error.
 void complete_local_run(const std::filesystem::path& directory, const LocalRunOptions& options);
 
-/// Waits for a run on a live cluster to finish, with progress on standard error.
-void wait_for_run(ClusterClient& client, RunId run);
+/// Prints the URL of a run on a live cluster. If `is_waiting`, then waits for it to finish, with progress on
+/// standard error.
+void announce_run(ClusterClient& client, RunId run, bool is_waiting);
 
 /// Such as "waiting for node 3: fsync of tick 120".
 std::string describe_wait(const RunStatus& status);

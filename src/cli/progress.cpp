@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "reference/reference_simulation.h"
+
 namespace throng {
 namespace {
 
@@ -32,6 +34,13 @@ void ProgressLine::print_line(const Sample& start, bool is_last) const {
       "{}tick {}, {:.1f} ticks/s, {} agents left, {} regions{}", is_terminal_ ? "\r\033[K" : "", latest_.tick,
       rate, latest_.agent_count, latest_.region_count, is_terminal_ && !is_last ? "" : "\n");
   std::fputs(line.c_str(), stderr);
+}
+
+std::function<void(const ReferenceSimulation&)> make_progress_observer() {
+  return [progress = std::make_shared<ProgressLine>()](const ReferenceSimulation& simulation) {
+    const TickSummary& summary = simulation.get_summary();
+    progress->update_progress(summary.tick, summary.state.agent_count, simulation.get_tiles().size());
+  };
 }
 
 }  // namespace throng

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "base/types.h"
@@ -36,5 +37,10 @@ class ProgressLine {
   Sample printed_;
   Sample latest_;
 };
+
+class ReferenceSimulation;
+
+/// Shows the progress of each tick that it is called with.
+std::function<void(const ReferenceSimulation&)> make_progress_observer();
 
 }  // namespace throng

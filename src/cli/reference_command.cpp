@@ -18,14 +18,9 @@ void run_reference_command(const ReferenceArguments& arguments) {
   check_output_directory(arguments.output_directory);
   ThreadPool pool(arguments.thread_count);
   const PreparedRun run = prepare_run(arguments.scenario, pool);
-  ProgressLine progress;
   write_reference_run(Model(run.world, run.definition), arguments.output_directory,
                       arguments.is_digests_only ? StoredDetail::kDigests : StoredDetail::kStates, pool,
-                      [&](const ReferenceSimulation& simulation) {
-                        const TickSummary& summary = simulation.get_summary();
-                        progress.update_progress(summary.tick, summary.state.agent_count,
-                                                 simulation.get_tiles().size());
-                      });
+                      make_progress_observer());
 }
 
 void add_reference_command(CLI::App& app) {

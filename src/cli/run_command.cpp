@@ -3,7 +3,6 @@
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "cli/run_options.h"
-#include "runtime/local_cluster.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -30,9 +29,7 @@ void create_run(const RunArguments& arguments) {
 
 void execute_run(const RunArguments& arguments) {
   const LocalRunOptions& options = arguments.options;
-  check_run_options(options.run);
-  if (options.node_count != 0 && options.host_count != 0)
-    check_host_count({options.node_count, options.host_count});
+  check_local_run_options(options);
   if (!arguments.resume_directory.empty()) return complete_local_run(arguments.resume_directory, options);
   create_run(arguments);
   ::malloc_trim(0);
@@ -77,10 +74,7 @@ RunId submit_scenario(ClusterClient& client, const SubmitArguments& arguments) {
 void execute_submit(const SubmitArguments& arguments) {
   check_run_options(arguments.options);
   ClusterClient client(arguments.cluster_url);
-  const RunId run = submit_scenario(client, arguments);
-  fmt::print("{}\n", client.get_run_url(run));
-  std::fflush(stdout);
-  if (arguments.is_waiting) wait_for_run(client, run);
+  announce_run(client, submit_scenario(client, arguments), arguments.is_waiting);
 }
 
 void add_submit_command(CLI::App& app) {

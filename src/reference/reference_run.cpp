@@ -5,7 +5,6 @@
 
 #include "storage/density.h"
 #include "storage/entity_codec.h"
-#include "storage/run_directory.h"
 #include "storage/segment_store.h"
 
 namespace throng {
@@ -13,31 +12,34 @@ namespace {
 
 /// An interrupted run stays readable up to its last flush.
 constexpr std::chrono::seconds kFlushInterval{1};
-constexpr Generation kGeneration = 1;
 
 /// Stores the ticks of a ReferenceSimulation in the format of a cluster's run, with tiles as regions.
 class ReferenceWriter {
  public:
   ReferenceWriter(const Model& model, const std::filesystem::path& directory, StoredDetail detail,
-                  ThreadPool& pool)
+                  ThreadPool& pool, const ReferenceFork& fork)
       : run_(generate_run_id()),
+        generation_(fork.ancestors.size() + 1),
         detail_(detail),
         pool_(pool),
         grid_(choose_density_grid(parse_catalog(model.get_world().get_catalog_bytes()))),
         store_(get_system_file_system(), get_segment_directory(get_nodes_directory(directory) / "0", run_),
-               run_) {
-    create_run_directory(directory, {run_, model.get_definition()}, model.get_world());
+               run_),
+        batch_(fork.history) {
+    batch_.generation = generation_;
+    create_run_directory(directory, {run_, model.get_definition(), fork.ancestors, true}, model.get_world(),
+                         fork.parent_directory);
   }
 
   void write_tick(const ReferenceSimulation& simulation) {
     TickSummary summary = simulation.get_summary();
-    summary.generation = kGeneration;
+    summary.generation = generation_;
     if (summary.tick == 0 ||
         (detail_ == StoredDetail::kStates && simulation.get_tiling_tick() == summary.tick)) {
       add_layout(simulation);
     }
     if (detail_ == StoredDetail::kStates) {
-      const Bytes frame = encode_frame({run_, kGeneration, epoch_, summary.tick}, encode_records(simulation));
+      const Bytes frame = encode_frame({run_, generation_, epoch_, summary.tick}, encode_records(simulation));
       store_.append_frame(frame);
       summary.stored_bytes = frame.size();
     }
@@ -87,19 +89,21 @@ class ReferenceWriter {
     batch_.counters.cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
     const Record record{{.kind = RecordKind::kHistory}, encode_history_batch(batch_)};
     store_.append_frame(
-        encode_frame({run_, kGeneration, epoch_, batch_.ticks.back().tick}, std::span(&record, 1)));
+        encode_frame({run_, generation_, epoch_, batch_.ticks.back().tick}, std::span(&record, 1)));
     store_.sync_frames();
-    batch_ = {kGeneration, batch_.sequence + 1};
+    batch_ = {generation_, batch_.sequence + 1};
     flush_time_ = std::chrono::system_clock::now();
   }
 
   uint64_t run_;
+  /// Differs from every ancestor's.
+  Generation generation_;
   StoredDetail detail_;
   ThreadPool& pool_;
   DensityGrid grid_;
   SegmentStore store_;
   Epoch epoch_ = 0;
-  HistoryBatch batch_{kGeneration};
+  HistoryBatch batch_;
   std::chrono::system_clock::time_point flush_time_ = std::chrono::system_clock::now();
 };
 
@@ -107,9 +111,12 @@ class ReferenceWriter {
 
 void write_reference_run(const Model& model, const std::filesystem::path& output_directory,
                          StoredDetail detail, ThreadPool& pool,
-                         const std::function<void(const ReferenceSimulation&)>& observe_tick) {
-  ReferenceWriter writer(model, output_directory, detail, pool);
-  ReferenceSimulation simulation(model, pool, detail == StoredDetail::kStates);
+                         const std::function<void(const ReferenceSimulation&)>& observe_tick,
+                         std::optional<ReferenceFork> fork) {
+  const ReferenceFork no_fork;
+  ReferenceWriter writer(model, output_directory, detail, pool, fork ? *fork : no_fork);
+  ReferenceSimulation simulation(model, pool, detail == StoredDetail::kStates,
+                                 fork ? std::optional(std::move(fork->start)) : std::nullopt);
   while (true) {
     writer.write_tick(simulation);
     observe_tick(simulation);

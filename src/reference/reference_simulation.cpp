@@ -16,15 +16,19 @@ constexpr size_t kTileGrowthLimit = 3;
 
 }  // namespace
 
-ReferenceSimulation::ReferenceSimulation(const Model& model, ThreadPool& pool, bool encodes_deltas)
+ReferenceSimulation::ReferenceSimulation(const Model& model, ThreadPool& pool, bool encodes_deltas,
+                                         std::optional<Start> start)
     : model_(model),
       pool_(pool),
       encodes_deltas_(encodes_deltas),
       wide_range_mm_(std::max(model.get_reach().wide_range_mm, kInteractionRangeMm)),
       workers_(pool.get_thread_count()) {
-  std::vector<Entity> entities = model.create_initial_entities(kEverywhere);
-  summary_.tally = tally_initial_entities(entities);
-  rebuild_tiles(std::move(entities));
+  if (!start) {
+    start = {{}, model.create_initial_entities(kEverywhere)};
+    start->summary.tally = tally_initial_entities(start->entities);
+  }
+  summary_ = std::move(start->summary);
+  rebuild_tiles(std::move(start->entities));
 }
 
 std::vector<Entity> ReferenceSimulation::concatenate_tiles() const {

@@ -22,8 +22,15 @@ class ReferenceSimulation {
     Bytes delta;
   };
 
-  /// Starts at tick 0. `model` and `pool` must outlive the simulation.
-  ReferenceSimulation(const Model& model, ThreadPool& pool, bool encodes_deltas = false);
+  /// A tick to start from.
+  struct Start {
+    TickSummary summary;
+    std::vector<Entity> entities;
+  };
+
+  /// Starts at `start`, or else at tick 0. `model` and `pool` must outlive the simulation.
+  ReferenceSimulation(const Model& model, ThreadPool& pool, bool encodes_deltas = false,
+                      std::optional<Start> start = {});
 
   bool is_finished() const { return model_.is_finished(summary_.tick, summary_.tally); }
   void advance_tick();

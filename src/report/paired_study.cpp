@@ -35,7 +35,6 @@ Json run_case(const StudyPlan& plan, const Catalog& catalog, const RunDefinition
   Json result = {{"seed", definition.seed}};
   for (const char* measure : kMeasures) result[measure] = document[measure];
   result["ticks"] = report.last_tick;
-  result["digest"] = format_hash(simulation.get_summary().state.digest);
   return result;
 }
 

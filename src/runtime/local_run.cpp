@@ -179,10 +179,10 @@ void run_local_cluster(const fs::path& run_directory, const LocalRunOptions& req
     const TransientFiles stale_files(directory);
     return;
   }
-  if (manifest.definition.model_version != kModelVersion) {
-    throw InputError("{} has model version {}, and this program can only continue version {}",
-                     directory.string(), manifest.definition.model_version, kModelVersion);
+  if (manifest.is_reference) {
+    throw InputError("{} is a reference run, which a cluster cannot resume", directory.string());
   }
+  check_model_version(manifest.definition);
   const LocalRunOptions options = resolve_options(directory, requested_options);
   LocalClusterConfig config{options.node_count, options.host_count, options.thread_count, 1};
   const std::vector<BoundSocket> reserved_ports = reserve_cluster_ports(config);

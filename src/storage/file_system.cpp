@@ -143,6 +143,12 @@ class SystemFileSystem final : public FileSystem {
 
 }  // namespace
 
+void link_file(const fs::path& source, const fs::path& target) {
+  create_parent_directories(fs::absolute(target));
+  if (::link(source.c_str(), target.c_str()) == 0) return sync_directory(fs::absolute(target).parent_path());
+  get_system_file_system().replace_file(target, get_system_file_system().map_file(source).bytes);
+}
+
 FileSystem& get_system_file_system() {
   static SystemFileSystem file_system;
   return file_system;

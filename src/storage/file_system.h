@@ -46,6 +46,10 @@ class FileSystem {
   Bytes read_file(const std::filesystem::path& path) { return read_range(path, 0, get_file_size(path)); }
 };
 
+/// Durably creates `target` and its missing parent directories, as a hard link to `source`, or as a copy
+/// where the file systems allow no link.
+void link_file(const std::filesystem::path& source, const std::filesystem::path& target);
+
 /// The operating system's file system.
 FileSystem& get_system_file_system();
 

@@ -16,6 +16,17 @@ fs::path get_manifest_path(const fs::path& directory) {
   return directory / "run.json";
 }
 
+/// Segments are append-only, so links stay right while the parent runs on.
+void link_segments(const fs::path& source_directory, const fs::path& target_directory, uint64_t run) {
+  FileSystem& file_system = get_system_file_system();
+  for (const std::string& node : file_system.list_directory(get_nodes_directory(source_directory))) {
+    const fs::path source = get_segment_directory(get_nodes_directory(source_directory) / node, run);
+    const fs::path target = get_segment_directory(get_nodes_directory(target_directory) / node, run);
+    for (const std::string& name : file_system.list_directory(source))
+      link_file(source / name, target / name);
+  }
+}
+
 uint64_t read_run_id(const nlohmann::json& object) {
   return parse_hash(std::string(16, '0') + object.at("run").get<std::string>()).low;
 }
@@ -58,7 +69,8 @@ void check_output_directory(const fs::path& directory) {
   }
 }
 
-void create_run_directory(const fs::path& directory, const RunManifest& manifest, const World& world) {
+void create_run_directory(const fs::path& directory, const RunManifest& manifest, const World& world,
+                          const fs::path& parent_directory) {
   check_output_directory(directory);
   FileSystem& file_system = get_system_file_system();
   // Exclusive creation fails for the second of two processes that passed the check at once.
@@ -66,7 +78,10 @@ void create_run_directory(const fs::path& directory, const RunManifest& manifest
   catalog_file->append_bytes(world.get_catalog_bytes());
   catalog_file->sync_file();
   file_system.replace_file(get_world_path(directory), world.get_file().get_bytes());
+  for (const Ancestor& ancestor : manifest.ancestors)
+    link_segments(parent_directory, directory, ancestor.run);
   nlohmann::json document = {
+      {"is_reference", manifest.is_reference},
       {"format_version", kFormatVersion},
       {"run", format_run_id(manifest.run)},
       {"definition", nlohmann::json::parse(serialize_run_definition(manifest.definition))}};
@@ -91,6 +106,7 @@ RunManifest read_run_manifest(const fs::path& directory) {
     for (const nlohmann::json& ancestor : document.value("ancestors", nlohmann::json::array())) {
       manifest.ancestors.push_back({read_run_id(ancestor), ancestor.at("last_shared_tick")});
     }
+    manifest.is_reference = document.at("is_reference");
     return manifest;
   } catch (const nlohmann::json::exception& error) {
     throw CorruptDataError("{} is damaged: {}", path.string(), error.what());

@@ -26,6 +26,8 @@ struct RunManifest {
   RunDefinition definition;
   /// Of a fork: its parent first.
   std::vector<Ancestor> ancestors;
+  /// Whether the single-machine engine wrote it, whose regions a cluster cannot continue.
+  bool is_reference = false;
 };
 
 /// 16 hexadecimal digits.
@@ -36,8 +38,9 @@ uint64_t generate_run_id();
 
 /// Creates `directory` with the manifest, catalog and world file. Throws InputError unless it is absent or
 /// empty.
+/// For a fork, it hard-links the segments of `parent_directory`, so that either directory may be deleted.
 void create_run_directory(const std::filesystem::path& directory, const RunManifest& manifest,
-                          const World& world);
+                          const World& world, const std::filesystem::path& parent_directory = {});
 
 /// Throws InputError unless `directory` is absent or empty.
 void check_output_directory(const std::filesystem::path& directory);

@@ -4,6 +4,14 @@
 
 namespace throng {
 
+bool RunDefinition::has_same_states(const RunDefinition& other, Tick tick) const {
+  const auto list_earlier_events = [tick](const RunDefinition& run) {
+    return std::span(run.events.begin(), std::ranges::lower_bound(run.events, tick, {}, &Event::tick));
+  };
+  return world_hash == other.world_hash && seed == other.seed && model_version == other.model_version &&
+         std::ranges::equal(list_earlier_events(*this), list_earlier_events(other));
+}
+
 std::string serialize_run_definition(const RunDefinition& definition) {
   auto events = nlohmann::ordered_json::array();
   for (const Event& event : definition.events) {

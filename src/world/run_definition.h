@@ -32,6 +32,8 @@ struct RunDefinition {
   /// The closures added to the scenario's events, as "ID@SECONDS", for reports.
   std::vector<std::string> added_closures;
 
+  /// Whether both definitions give the same states up to `tick`.
+  bool has_same_states(const RunDefinition& other, Tick tick) const;
   bool operator==(const RunDefinition&) const = default;
 };
 

@@ -14,10 +14,7 @@ constexpr size_t kWorldHostCount = 2;
 
 void validate_request(const RunRequest& request) {
   const RunOptions& options = request.options;
-  if (request.definition.model_version != kModelVersion) {
-    throw InputError("the run has model version {}, and the cluster has {}", request.definition.model_version,
-                     kModelVersion);
-  }
+  check_model_version(request.definition);
   if (!std::isfinite(options.ticks_per_second) || options.ticks_per_second < 0) {
     throw InputError("ticks_per_second is {}, expected a number that is not negative",
                      options.ticks_per_second);
@@ -34,15 +31,7 @@ void validate_request(const RunRequest& request) {
 
 /// Throws unless the parent has committed `tick`, and `definition` gives the same states up to it.
 void validate_fork(RunArchive& parent, const RunDefinition& definition, Tick tick) {
-  const auto list_earlier_events = [tick](const RunDefinition& run) {
-    std::vector<Event> events = run.events;
-    std::erase_if(events, [tick](const Event& event) { return event.tick >= tick; });
-    return events;
-  };
-  const RunDefinition& base = parent.get_definition();
-  if (base.world_hash != definition.world_hash || base.seed != definition.seed ||
-      base.model_version != definition.model_version ||
-      list_earlier_events(base) != list_earlier_events(definition)) {
+  if (!definition.has_same_states(parent.get_definition(), tick)) {
     throw InputError("the fork's definition differs from its parent's before tick {}", tick);
   }
   const Tick tick_count = parent.get_history().get_committed_tick_count();

@@ -1,0 +1,124 @@
+#include <spdlog/spdlog.h>
+
+#include "cli/cluster_options.h"
+#include "cli/command.h"
+#include "cli/progress.h"
+#include "cli/read_options.h"
+#include "cli/run_options.h"
+#include "reference/reference_run.h"
+#include "runtime/api_json.h"
+#include "runtime/open_run.h"
+
+namespace throng {
+namespace {
+
+struct ForkArguments {
+  std::string run;
+  Tick tick = 0;
+  std::vector<std::string> closures;
+  std::string output_directory;
+  LocalRunOptions options;
+  bool is_waiting = false;
+};
+
+RunDefinition make_fork_definition(const RunDefinition& parent, const World& world,
+                                   const ForkArguments& arguments) {
+  RunDefinition definition = parent;
+  add_closures(definition, world, arguments.closures, arguments.tick);
+  if (!definition.has_same_states(parent, arguments.tick)) {
+    throw InputError("--close: a fork at tick {} cannot close anything earlier", arguments.tick);
+  }
+  return definition;
+}
+
+ReferenceFork read_reference_fork(RunReader& parent, const ForkArguments& arguments,
+                                  std::vector<Ancestor> ancestors) {
+  ReferenceFork fork{arguments.run, std::move(ancestors)};
+  std::vector<Layout>& layouts = fork.history.layouts;
+  visit_summaries(parent, arguments.tick, [&](const TickSummary& summary) {
+    fork.history.ticks.push_back(summary);
+    if (Layout layout = parent.get_layout(summary.tick); layout.first_tick == summary.tick)
+      layouts.push_back(std::move(layout));
+  });
+  fork.start = {parent.get_summaries(arguments.tick, 1).at(0),
+                parent.read_entities(arguments.tick, kEverywhere)};
+  return fork;
+}
+
+void fork_directory(RunReader& parent, const ForkArguments& arguments) {
+  if (arguments.output_directory.empty()) throw InputError("a fork of a directory needs --output DIR");
+  const RunManifest parent_manifest = read_run_manifest(arguments.run);
+  const std::shared_ptr<const World> world = open_world(get_world_path(arguments.run));
+  if (hash_bytes(world->get_file().get_bytes()) != parent_manifest.definition.world_hash) {
+    throw CorruptDataError("{} does not have the hash in run.json", get_world_path(arguments.run).string());
+  }
+  RunManifest manifest{generate_run_id(),
+                       make_fork_definition(parent_manifest.definition, *world, arguments),
+                       {{parent_manifest.run, arguments.tick}}};
+  for (const Ancestor& ancestor : parent_manifest.ancestors) {
+    manifest.ancestors.push_back({ancestor.run, std::min(ancestor.last_shared_tick, arguments.tick)});
+  }
+  if (parent_manifest.is_reference) {
+    ThreadPool pool(arguments.options.thread_count == 0 ? get_core_count() : arguments.options.thread_count);
+    return write_reference_run(Model(world, manifest.definition), arguments.output_directory,
+                               StoredDetail::kStates, pool, make_progress_observer(),
+                               read_reference_fork(parent, arguments, manifest.ancestors));
+  }
+  create_run_directory(arguments.output_directory, manifest, *world, arguments.run);
+  complete_local_run(arguments.output_directory, arguments.options);
+}
+
+void fork_live_run(RunReader& parent, const ForkArguments& arguments) {
+  const RunUrl url = parse_run_url(arguments.run);
+  ClusterClient client(url.cluster_url);
+  const std::string world_file = client.send_request("GET", fmt::format("/runs/{}/world.bin", url.run_id));
+  const std::shared_ptr<const World> world = make_world({world_file.begin(), world_file.end()});
+  const RunDefinition definition = make_fork_definition(parent.get_definition(), *world, arguments);
+  if (!arguments.output_directory.empty()) {
+    spdlog::info(
+        "a directory cannot share a cluster's records, so it recomputes the ticks up to {}; without --output "
+        "the fork runs on the cluster",
+        arguments.tick);
+    create_run_directory(arguments.output_directory, {generate_run_id(), definition}, *world);
+    return complete_local_run(arguments.output_directory, arguments.options);
+  }
+  const RunRequest request{.run = generate_run_id(),
+                           .definition = definition,
+                           .options = arguments.options.run,
+                           .fork = ForkOrigin{{parse_run_id(url.run_id)}, arguments.tick}};
+  client.submit_run(request, {});
+  announce_run(client, request.run, arguments.is_waiting);
+}
+
+void run_fork_command(const ForkArguments& arguments) {
+  check_local_run_options(arguments.options);
+  if (!arguments.output_directory.empty()) check_output_directory(arguments.output_directory);
+  const auto parent = open_run(arguments.run);
+  check_model_version(parent->get_definition());
+  // Throws for a tick whose state the parent does not have.
+  parent->get_layout(arguments.tick);
+  (is_run_url(arguments.run) ? fork_live_run : fork_directory)(*parent, arguments);
+}
+
+void add_fork_command(CLI::App& app) {
+  const auto arguments = std::make_shared<ForkArguments>();
+  LocalRunOptions& options = arguments->options;
+  CLI::App& command =
+      *app.add_subcommand("fork", "Continue a run from a committed tick, with something closed");
+  add_run_argument(command, arguments->run);
+  add_tick_option(command, arguments->tick);
+  add_close_option(command, arguments->closures,
+                   "Close an exit, door, connector or road, at --tick by default (repeatable)");
+  command.add_option("--output", arguments->output_directory,
+                     "The fork's output directory; without it, a fork of a URL runs on that cluster");
+  command.add_flag("--wait", arguments->is_waiting,
+                   "On a live cluster, show progress until the fork is finished");
+  add_cluster_size_options(command, options.node_count, options.host_count, options.thread_count);
+  add_cluster_run_options(command, options.run);
+  command.callback([arguments] { run_fork_command(*arguments); });
+}
+
+const CommandRegistration kRegistration(22, add_fork_command);
+
+}  // namespace
+}  // namespace throng

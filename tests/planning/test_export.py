@@ -1,0 +1,67 @@
+import csv
+import json
+
+import pedpy
+import pytest
+from throng_cli import EXIT_BAD_INPUT, call_throng, run_throng
+
+
+def test_pedpy_measures_the_flow_that_the_report_gives(baseline, tmp_path):
+    path = tmp_path / "ground.sqlite"
+    run_throng("export", baseline, "--format", "jupedsim", "--level", "ground", "--output", path)
+    trajectories = pedpy.load_trajectory_from_jupedsim_sqlite(trajectory_file=path)
+    walkable_area = pedpy.load_walkable_area_from_jupedsim_sqlite(trajectory_file=path)
+    assert walkable_area.area == pytest.approx(202)
+    assert pedpy.is_trajectory_valid(traj_data=trajectories, walkable_area=walkable_area)
+
+    line = pedpy.MeasurementLine([(10.5, 4), (10.5, 6)])
+    _, crossings = pedpy.compute_n_t(traj_data=trajectories, measurement_line=line)
+    times = crossings.frame / trajectories.frame_rate
+    door = json.loads(run_throng("report", baseline, "--json"))["doors"]["<b>door</b>"]
+    assert len(times) == door["count"] == 160
+    assert times.min() == pytest.approx(door["first_time"], abs=0.11)
+    assert times.max() == pytest.approx(door["last_time"], abs=0.11)
+    assert (len(times) - 1) / (times.max() - times.min()) == pytest.approx(door["flow"], rel=0.01)
+
+
+def test_csv_has_the_rows_of_read_for_the_selected_ticks(baseline, tmp_path):
+    box = "--box=2,0,0,9,8,1"
+    path = tmp_path / "agents.csv"
+    run_throng(
+        "export", baseline, "--format", "csv", box, "--from", 5, "--to", 30, "--every", 12, "--output", path
+    )
+    expected = ["tick,time,id,kind,x,y,z,vx,vy,group"]
+    for tick in (5, 17, 29):
+        rows = run_throng("read", baseline, "--tick", tick, box).splitlines()[1:]
+        expected += [f"{tick},{tick / 10},{row}" for row in rows]
+    assert path.read_text().splitlines() == expected
+    assert {row["group"] for row in csv.DictReader(expected)} == {"'=guests, all"}
+
+
+def test_geojson_has_a_line_for_each_agent(baseline, tmp_path):
+    path = tmp_path / "gallery.geojson"
+    run_throng("export", baseline, "--format", "geojson", "--level", "gallery", "--output", path)
+    features = sorted(
+        json.loads(path.read_text())["features"], key=lambda feature: feature["properties"]["id"]
+    )
+    assert [feature["geometry"]["coordinates"][0] for feature in features] == [
+        [1, 1, 5],
+        [2, 2, 5],
+        [3, 3, 5],
+    ]
+    for feature in features:
+        assert len(feature["geometry"]["coordinates"]) == round(feature["properties"]["end_time"] * 10) + 1
+
+
+@pytest.mark.parametrize(
+    "options", [("--level", "roof"), ("--from", 9, "--to", 3), ("--to", 99999), ("--every", 0)]
+)
+def test_bad_export_keeps_the_existing_file(baseline, tmp_path, options):
+    path = tmp_path / "agents.csv"
+    path.write_text("earlier")
+    assert (
+        call_throng("export", baseline, "--format", "csv", "--output", path, *options).returncode
+        == EXIT_BAD_INPUT
+    )
+    assert path.read_text() == "earlier"
+    assert list(tmp_path.iterdir()) == [path]
