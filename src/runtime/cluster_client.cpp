@@ -1,5 +1,6 @@
 #include "runtime/cluster_client.h"
 
+#include <future>
 #include <regex>
 #include <sstream>
 #include <thread>
@@ -14,7 +15,9 @@ using nlohmann::json;
 
 /// A coordinator that does not name the leader within this time is taken to be paused or cut off.
 constexpr auto kDiscoveryTimeout = std::chrono::milliseconds(700);
-constexpr auto kResponseTimeout = std::chrono::seconds(60);
+constexpr auto kResponseTimeout = std::chrono::seconds(180);
+constexpr auto kLeaderCheckInterval = std::chrono::milliseconds(500);
+constexpr int kMaxFailedCheckCount = 4;
 constexpr auto kRetryDelay = std::chrono::milliseconds(10);
 
 std::string_view get_scheme(std::string_view url) {
@@ -88,6 +91,10 @@ ClusterClient::LeaderConnection ClusterClient::acquire_connection() {
     idle_connections_.pop_back();
     return connection;
   }
+  return connect_to_leader();
+}
+
+ClusterClient::LeaderConnection ClusterClient::connect_to_leader() const {
   std::string failure;
   for (std::string url : coordinator_urls_) {
     // A standby names the leader, which must then name itself.
@@ -102,8 +109,9 @@ ClusterClient::LeaderConnection ClusterClient::acquire_connection() {
       const json body = json::parse(result->body, nullptr, false);
       // Status 404 is from a server that has only the read routes.
       if (result->status == 404 || (body.is_object() && body.value("is_leader", false))) {
-        set_http_timeout(*client, kResponseTimeout);
-        return {url, std::move(client)};
+        client->set_read_timeout(kResponseTimeout);
+        client->set_write_timeout(kResponseTimeout);
+        return {result->status == 404 ? url : body.value("leader_url", url), std::move(client)};
       }
       failure = fmt::format("the cluster at {} has no leader", url);
       url = body.is_object() ? body.value("leader_url", "") : "";
@@ -113,6 +121,21 @@ ClusterClient::LeaderConnection ClusterClient::acquire_connection() {
   throw UnavailableError("{}", failure);
 }
 
+httplib::Result ClusterClient::send_to_leader(LeaderConnection& connection, const std::string& method,
+                                              const std::string& target, std::string_view body) const {
+  auto result =
+      std::async(std::launch::async, [&] { return send_once(*connection.client, method, target, body); });
+  for (int failed_check_count = 0; result.wait_for(kLeaderCheckInterval) != std::future_status::ready;) {
+    try {
+      failed_check_count = connect_to_leader().url == connection.url ? 0 : kMaxFailedCheckCount;
+    } catch (const UnavailableError&) {
+      ++failed_check_count;
+    }
+    if (failed_check_count >= kMaxFailedCheckCount) connection.client->stop();
+  }
+  return result.get();
+}
+
 std::string ClusterClient::send_request(const std::string& method, const std::string& target,
                                         std::string_view body) {
   std::optional<Clock::time_point> deadline;
@@ -120,7 +143,7 @@ std::string ClusterClient::send_request(const std::string& method, const std::st
     std::unique_ptr<httplib::Response> response;
     try {
       LeaderConnection connection = acquire_connection();
-      httplib::Result result = send_once(*connection.client, method, target, body);
+      httplib::Result result = send_to_leader(connection, method, target, body);
       if (!result) throw UnavailableError("{}", describe_failure(connection.url, result.error()));
       if (result->has_header("Throng-Standby"))
         throw UnavailableError("{} is no longer the leader", connection.url);

@@ -35,6 +35,10 @@ class ClusterClient {
 
   /// Throws UnavailableError.
   LeaderConnection acquire_connection();
+  LeaderConnection connect_to_leader() const;
+  /// A slow response is awaited only while its server is still the leader and answers other requests.
+  httplib::Result send_to_leader(LeaderConnection& connection, const std::string& method,
+                                 const std::string& target, std::string_view body) const;
 
   std::string url_;
   std::vector<std::string> coordinator_urls_;

@@ -11,7 +11,12 @@ namespace {
 
 using nlohmann::json;
 
-constexpr auto kCallTimeout = std::chrono::milliseconds(1000);
+// A request that a follower forwards to a dead etcd leader is never answered, so the timeout bounds how soon
+// after the election the next one is sent. It starts short, and grows when etcd is slow
+// (journal/transport.md).
+constexpr Clock::duration kMinCallTimeout = std::chrono::milliseconds(200);
+constexpr Clock::duration kMaxCallTimeout = std::chrono::seconds(2);
+constexpr int kTimeoutPerLatency = 4;
 constexpr auto kRetryDelay = std::chrono::milliseconds(5);
 constexpr auto kMinWarningInterval = std::chrono::seconds(5);
 constexpr size_t kConcurrentCallCount = 4;
@@ -40,7 +45,7 @@ std::string encode_key(const std::string& key) {
 EtcdClient::EtcdClient(std::vector<std::string> urls, std::optional<Credentials> credentials)
     : urls_(std::move(urls)),
       credentials_(std::move(credentials)),
-      next_warning_time_(Clock::now() + kCallTimeout) {
+      next_warning_time_(Clock::now() + kMaxCallTimeout) {
   THRONG_CHECK(!urls_.empty());
   // Reports an invalid URL now rather than at the first failover.
   for (const std::string& url : urls_) make_http_client(url, credentials_);
@@ -87,7 +92,7 @@ void EtcdClient::record_failure(size_t member_index, const std::string& reason) 
 }
 
 EtcdMetadataStore::EtcdMetadataStore(asio::io_context& loop, EtcdClient& client)
-    : loop_(loop), client_(client), threads_(kConcurrentCallCount) {}
+    : loop_(loop), client_(client), call_timeout_(kMinCallTimeout), threads_(kConcurrentCallCount) {}
 
 void EtcdMetadataStore::get_value(const std::string& key, std::function<void(Outcome, Value)> callback) {
   start_call("kv/range", {{"key", encode_key(key)}},
@@ -117,10 +122,19 @@ void EtcdMetadataStore::compare_and_swap(const std::string& key, const Value& ex
 
 void EtcdMetadataStore::start_call(std::string method, json request,
                                    std::function<void(const Response&)> callback) {
+  const Clock::time_point start_time = Clock::now();
   asio::post(threads_, [this, method = std::move(method), request = std::move(request),
-                        callback = std::move(callback), deadline = Clock::now() + kCallTimeout]() mutable {
-    asio::post(loop_, [callback = std::move(callback),
-                       response = client_.call_method(method, request, deadline)] { callback(response); });
+                        callback = std::move(callback), start_time,
+                        deadline = start_time + call_timeout_]() mutable {
+    Response response = client_.call_method(method, request, deadline);
+    asio::post(loop_, [this, callback = std::move(callback), response = std::move(response),
+                       latency = Clock::now() - start_time] {
+      const Clock::duration timeout = response
+                                          ? std::max(call_timeout_ * 15 / 16, latency * kTimeoutPerLatency)
+                                          : std::max(call_timeout_, latency * 5 / 4);
+      call_timeout_ = std::clamp(timeout, kMinCallTimeout, kMaxCallTimeout);
+      callback(response);
+    });
   });
 }
 

@@ -55,6 +55,7 @@ class EtcdMetadataStore final : public MetadataStore {
 
   asio::io_context& loop_;
   EtcdClient& client_;
+  Clock::duration call_timeout_;
   asio::thread_pool threads_;
 };
 

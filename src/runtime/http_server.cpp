@@ -124,8 +124,6 @@ class HttpServer::Implementation : public httplib::Server {
   }
 
   void accept_connections(int listener) {
-    // The connections' threads inherit the priority.
-    lower_thread_priority();
     while (!is_stopping_) {
       try {
         FileDescriptor socket(::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK),

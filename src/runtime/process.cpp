@@ -114,8 +114,7 @@ void bind_lifetime_to_parent(pid_t parent) {
 }
 
 void lower_thread_priority() {
-  const auto thread = static_cast<id_t>(::gettid());
-  ::setpriority(PRIO_PROCESS, thread, ::getpriority(PRIO_PROCESS, thread) + kReadNiceIncrement);
+  ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, ::getpid()) + kReadNiceIncrement);
 }
 
 }  // namespace throng

@@ -6,6 +6,7 @@
 
 #include "runtime/api_json.h"
 #include "runtime/http_server.h"
+#include "runtime/process.h"
 
 namespace throng {
 namespace {
@@ -134,6 +135,7 @@ void add_run_routes(httplib::Server& routes, const RunLookup& find_run) {
             });
   add_route(R"(/ticks/([^/]+)/entities\.bin)", [read_limit](RunReader& reader, const Request& request,
                                                             Response& response) {
+    lower_thread_priority();
     const std::lock_guard permit(*read_limit);
     set_array_content(response, reader.read_entities(get_path_tick(request), get_box_parameter(request)));
   });

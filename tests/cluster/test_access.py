@@ -28,7 +28,7 @@ def connect_as(user_id, family, address):
 
 
 def exchange_bytes(connection, request):
-    """The first bytes of the response; empty when the server closes the connection, and None when it keeps it open."""
+    """The start of the response; empty when the server closes the connection, and None when it is silent."""
     with connection:
         try:
             connection.sendall(request)
@@ -68,7 +68,7 @@ def test_daemons_require_credentials_off_loopback(tmp_path, arguments):
 
 
 def reserve_ports(stack, count):
-    """Holds `count` consecutive ports, which a listener with SO_REUSEADDR can still bind, and returns the first."""
+    """Holds `count` consecutive ports, which only SO_REUSEADDR can bind, and returns the first."""
 
     def bind_port(port):
         reserved = stack.enter_context(socket.socket())

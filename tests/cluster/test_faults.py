@@ -1,4 +1,4 @@
-"""Faults of real processes while regions split and clients read. The clients' history is checked against the reference."""
+"""Faults of real processes while regions split and clients read, checked against the reference."""
 
 import contextlib
 import os
@@ -16,7 +16,7 @@ LAST_TICK = 300
 
 
 def issue_reads(run, seed, stop_event, history):
-    """Appends (command, options, result) to `history`; most reads are of ticks near the last committed one."""
+    """Appends (command, options, result) to `history`; most reads are near the last committed tick."""
     generator = random.Random(seed)
     tick_count = 1
     while not stop_event.is_set():

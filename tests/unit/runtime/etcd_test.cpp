@@ -26,7 +26,7 @@ class EtcdTest : public testing::Test {
       urls_.push_back(fmt::format("unix://{}/a/b/etcd-{}:0", directory_.get_path().string(), index));
     }
     for (size_t index = 0; index < kMemberCount; ++index) start_member(index, true);
-    ASSERT_TRUE(wait_until([&] { return get_value("key").first == Outcome::kSucceeded; }, kTimeout));
+    ASSERT_EQ(get_value().first, Outcome::kSucceeded);
   }
 
   void TearDown() override {
@@ -55,44 +55,45 @@ class EtcdTest : public testing::Test {
     ::waitpid(std::exchange(pids_[index], 0), nullptr, 0);
   }
 
+  /// Repeats `call` with one store until it sets `outcome` to an answer, or `timeout` passes.
   template <typename Call>
-  void complete_call(const std::vector<std::string>& urls, const Call& call) {
+  void complete_call(const std::vector<std::string>& urls, const Outcome& outcome, Clock::duration timeout,
+                     const Call& call) {
     asio::io_context loop;
     const auto work = asio::make_work_guard(loop);
     EtcdClient client(urls, std::nullopt);
     EtcdMetadataStore store(loop, client);
-    call(store);
-    loop.run_one();
+    wait_until(
+        [&] {
+          call(store);
+          loop.run_one();
+          return outcome != Outcome::kUnavailable;
+        },
+        timeout);
   }
 
-  std::pair<Outcome, Value> get_value(const std::string& key, std::optional<size_t> member = std::nullopt) {
+  std::pair<Outcome, Value> get_value(std::optional<size_t> member = std::nullopt,
+                                      Clock::duration timeout = kTimeout) {
     std::pair<Outcome, Value> result;
-    complete_call(member ? std::vector{urls_[*member]} : urls_, [&](MetadataStore& store) {
-      store.get_value(key, [&](Outcome outcome, Value value) { result = {outcome, std::move(value)}; });
-    });
+    complete_call(
+        member ? std::vector{urls_[*member]} : urls_, result.first, timeout, [&](MetadataStore& store) {
+          store.get_value("key", [&](Outcome outcome, Value value) { result = {outcome, std::move(value)}; });
+        });
     return result;
   }
 
   Outcome swap_value(const Value& expected, const Value& desired) {
     Outcome result = Outcome::kUnavailable;
-    complete_call(urls_, [&](MetadataStore& store) {
+    complete_call(urls_, result, kTimeout, [&](MetadataStore& store) {
       store.compare_and_swap("key", expected, desired, [&](Outcome outcome) { result = outcome; });
     });
     return result;
   }
 
-  /// Repeats a write whose outcome is unknown.
+  /// A repeated write conflicts with its own first attempt.
   bool write_value(const Value& expected, const Value& desired) {
-    return wait_until(
-        [&] {
-          return swap_value(expected, desired) == Outcome::kSucceeded || get_value("key").second == desired;
-        },
-        kTimeout);
-  }
-
-  bool wait_for_value(size_t member, const Value& expected) {
-    return wait_until([&] { return get_value("key", member) == std::pair(Outcome::kSucceeded, expected); },
-                      kTimeout);
+    swap_value(expected, desired);
+    return get_value() == std::pair(Outcome::kSucceeded, desired);
   }
 
  private:
@@ -106,12 +107,12 @@ TEST_F(EtcdTest, ComparesAndSwapsBinaryValues) {
   for (const std::string& value :
        {std::string(1, '\0'), std::string("\xff\0", 2), std::string("abc"), std::string(99'999, '\xfe')}) {
     ASSERT_TRUE(write_value(current, value));
-    EXPECT_EQ(get_value("key").second, value);
+    EXPECT_EQ(get_value().second, value);
     EXPECT_EQ(swap_value(current, "stale"), Outcome::kConflict);
     current = value;
   }
   EXPECT_EQ(swap_value(current, std::nullopt), Outcome::kSucceeded);
-  EXPECT_EQ(get_value("key"), std::pair(Outcome::kSucceeded, Value()));
+  EXPECT_EQ(get_value(), std::pair(Outcome::kSucceeded, Value()));
   EXPECT_EQ(swap_value(current, "stale"), Outcome::kConflict);
 }
 
@@ -120,7 +121,7 @@ TEST_F(EtcdTest, MemberWithAnOldDiskRejoinsWithTheCurrentData) {
   kill_member(0);
   ASSERT_TRUE(write_value("old", "new"));
   start_member(0);
-  EXPECT_TRUE(wait_for_value(0, "new"));
+  EXPECT_EQ(get_value(0).second, "new");
 }
 
 TEST_F(EtcdTest, MemberWithAnEmptyDiskFormsNoQuorumWithALaggingMember) {
@@ -132,9 +133,9 @@ TEST_F(EtcdTest, MemberWithAnEmptyDiskFormsNoQuorumWithALaggingMember) {
   fs::remove_all(get_data_directory(0));
   start_member(0);
   start_member(2);
-  for (int attempt = 0; attempt < 3; ++attempt) EXPECT_EQ(get_value("key").first, Outcome::kUnavailable);
+  EXPECT_EQ(get_value(std::nullopt, std::chrono::seconds(3)).first, Outcome::kUnavailable);
   start_member(1);
-  EXPECT_TRUE(wait_for_value(0, "new"));
+  EXPECT_EQ(get_value(0).second, "new");
 }
 
 }  // namespace
