@@ -12,7 +12,7 @@
 namespace throng {
 namespace {
 
-constexpr Tick kMeasuredTickCount = 32;
+constexpr Tick kMeasuredTickCount = 64;
 constexpr size_t kSimulationThreadCount = 6;
 /// Like the step, the benchmark steers a few agents that are already in the cache at a time.
 constexpr size_t kBlockSize = 16;

@@ -166,6 +166,8 @@ class Funnel {
       decisive = &vertex;
     }
     if (decisive == nullptr) return {angle + reference_, straight_mm};
+    const bool is_circling = decisive->angle - mirror_angle(decisive->side, angle) > 2 * kQuarterTurn / 3;
+    if (is_circling) straight_mm = std::min(straight_mm, 0.4F * decisive->distance_mm);
     // The order along the route is not always that of distance.
     angle = mirror_angle(decisive->side, angle);
     for (const Vertex& vertex : vertices) {

@@ -1,6 +1,7 @@
 #include "routing/patch_routes.h"
 
 #include <algorithm>
+#include <limits>
 #include <unordered_map>
 
 #include "base/error.h"
@@ -108,6 +109,51 @@ void PatchRoutes::select_candidates(const Mesh& mesh, const RouteGraph& graph, c
   }
   // The patch is connected, so each of its cells has a route.
   THRONG_CHECK(std::ranges::count(candidate_offsets_, 0) == 1);
+}
+
+void StartSelector::load_candidates(const PatchRoutes& routes, uint32_t cell_index) {
+  const std::span<const uint32_t> candidates = routes.get_candidates(cell_index);
+  groups_.resize((candidates.size() + kLaneCount - 1) / kLaneCount);
+  for (size_t index = 0; index < groups_.size() * kLaneCount; ++index) {
+    const uint32_t candidate = candidates[std::min(index, candidates.size() - 1)];
+    const PatchLayout::Window& window = routes.get_layout().windows[candidate];
+    Group& group = groups_[index / kLaneCount];
+    const size_t lane = index % kLaneCount;
+    group.x[lane] = window.node_position.x;
+    group.y[lane] = window.node_position.y;
+    group.right_x[lane] = window.right_normal.x;
+    group.right_y[lane] = window.right_normal.y;
+    group.left_x[lane] = window.left_normal.x;
+    group.left_y[lane] = window.left_normal.y;
+    group.cost[lane] = routes.get_node(window.node).cost;
+    group.cost_factor[lane] = routes.get_node(window.node).cost_factor;
+    group.window[lane] = candidate;
+  }
+}
+
+StartSelector::Start StartSelector::find_start(Vector2 position) const {
+  // Being outside a window is penalised instead of forbidden, so that rounding leaves no point without one.
+  constexpr float kPenaltyPerMillimetre = 1e5F;
+  constexpr float kToleranceMm = 1;
+  const auto select_less = [](Floats a, Floats b) { return a < b ? a : b; };
+  Floats best_costs = Floats{} + std::numeric_limits<float>::max();
+  Indices best_windows = {};
+  for (const Group& group : groups_) {
+    const Floats x = position.x - group.x;
+    const Floats y = position.y - group.y;
+    const Floats margin =
+        select_less(x * group.right_x + y * group.right_y, x * group.left_x + y * group.left_y);
+    const Floats squares = x * x + y * y;
+    Floats distances = {};
+    for (size_t lane = 0; lane < kLaneCount; ++lane) distances[lane] = std::sqrt(squares[lane]);
+    const Floats costs = group.cost + group.cost_factor * distances -
+                         kPenaltyPerMillimetre * select_less(margin + kToleranceMm, Floats{});
+    best_windows = costs < best_costs ? group.window : best_windows;
+    best_costs = select_less(costs, best_costs);
+  }
+  size_t best = 0;
+  for (size_t lane = 1; lane < kLaneCount; ++lane) best = best_costs[lane] < best_costs[best] ? lane : best;
+  return {best_windows[best], best_costs[best]};
 }
 
 }  // namespace throng

@@ -56,13 +56,6 @@ class PatchRoutes {
     bool is_shortest_exit = false;
   };
 
-  /// The first leg of the cheapest route from a point.
-  struct Start {
-    uint32_t window = kNoIndex;
-    /// Less get_base_cost().
-    float cost = 0;
-  };
-
   /// `exit_costs` is the result of PortSearch::find_exit_costs.
   PatchRoutes(const Mesh& mesh, const RouteGraph& graph, uint32_t patch,
               std::shared_ptr<const PatchLayout> layout, std::span<const uint32_t> exit_costs,
@@ -76,24 +69,11 @@ class PatchRoutes {
   uint32_t get_base_cost() const { return base_cost_; }
   bool has_route() const { return base_cost_ != kInfiniteCost; }
 
-  /// Requires has_route(). `position` is relative to the layout's origin, in the cell of CellSlot::index.
-  Start find_start(uint32_t cell_index, Vector2 position) const {
-    // Being outside a window is penalised instead of forbidden, so that rounding leaves no point without one.
-    constexpr float kPenaltyPerMillimetre = 1e5F;
-    constexpr float kToleranceMm = 1;
-    Start best;
-    for (uint32_t index = candidate_offsets_[cell_index]; index < candidate_offsets_[cell_index + 1];
-         ++index) {
-      const PatchLayout::Window& window = layout_->windows[candidates_[index]];
-      const Node& node = nodes_[window.node];
-      const Vector2 offset = position - window.node_position;
-      const float margin =
-          std::min(compute_dot(offset, window.right_normal), compute_dot(offset, window.left_normal));
-      const float cost = node.cost + node.cost_factor * compute_length(offset) -
-                         kPenaltyPerMillimetre * std::min(margin + kToleranceMm, 0.0F);
-      if (best.window == kNoIndex || cost < best.cost) best = {candidates_[index], cost};
-    }
-    return best;
+  /// The windows in which the cheapest route from some point of a cell may start. Requires has_route().
+  std::span<const uint32_t> get_candidates(uint32_t cell_index) const {
+    return std::span(candidates_)
+        .subspan(candidate_offsets_[cell_index],
+                 candidate_offsets_[cell_index + 1] - candidate_offsets_[cell_index]);
   }
 
  private:
@@ -104,9 +84,36 @@ class PatchRoutes {
   ClosureDependencies dependencies_;
   uint32_t base_cost_ = kInfiniteCost;
   std::vector<Node> nodes_;
-  /// The windows in which the cheapest route from some point of a cell may start, by cell.
   std::vector<uint32_t> candidate_offsets_;
   std::vector<uint32_t> candidates_;
+};
+
+/// The candidates of one cell of a PatchRoutes, laid out for vectorised evaluation.
+class StartSelector {
+ public:
+  /// The first leg of the cheapest route from a point.
+  struct Start {
+    uint32_t window = kNoIndex;
+    /// Less PatchRoutes::get_base_cost().
+    float cost = 0;
+  };
+
+  void load_candidates(const PatchRoutes& routes, uint32_t cell_index);
+
+  /// `position` is in the cell, and relative to the layout's origin.
+  Start find_start(Vector2 position) const;
+
+ private:
+  static constexpr size_t kLaneCount = 4;
+  using Floats = float __attribute__((vector_size(kLaneCount * sizeof(float))));
+  using Indices = uint32_t __attribute__((vector_size(kLaneCount * sizeof(uint32_t))));
+
+  struct Group {
+    Floats x, y, right_x, right_y, left_x, left_y, cost, cost_factor;
+    Indices window;
+  };
+
+  std::vector<Group> groups_;
 };
 
 }  // namespace throng

@@ -123,6 +123,7 @@ void RouteView::select_phase(RouteCache& cache, uint32_t phase, Tick tick) {
   state_ = &cache.get_state(phase);
   phase_ = phase;
   slots_.assign(size_t{1} << kSlotBits, {});
+  selector_slots_.assign(size_t{1} << kSelectorSlotBits, {});
 }
 
 void RouteView::load_slot(Slot& slot, const Destination& destination, uint32_t patch) {

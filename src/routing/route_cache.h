@@ -102,8 +102,27 @@ class RouteView {
     return *slot.routes;
   }
 
+  /// `routes` is the result of get_routes for `destination` and the patch of `cell`, and has a route.
+  const StartSelector& get_selector(const Destination& destination, const PatchRoutes& routes,
+                                    uint32_t cell) {
+    const RoutesKey key = {destination.get_key(), cell};
+    SelectorSlot& slot = selector_slots_[key.compute_hash() >> (64 - kSelectorSlotBits)];
+    if (slot.key != key) [[unlikely]] {
+      slot.selector.load_candidates(routes, get_graph().cell_slots[cell].index);
+      slot.key = key;
+    }
+    return slot.selector;
+  }
+
  private:
   static constexpr int kSlotBits = 12;
+  static constexpr int kSelectorSlotBits = 8;
+
+  struct SelectorSlot {
+    /// Holds a cell instead of a patch.
+    RoutesKey key;
+    StartSelector selector;
+  };
 
   struct Slot {
     RoutesKey key;
@@ -118,6 +137,7 @@ class RouteView {
   uint32_t phase_ = 0;
   Tick tick_ = 0;
   std::vector<Slot> slots_;
+  std::vector<SelectorSlot> selector_slots_;
   /// Routes that left their slots, and that a caller may still refer to.
   std::vector<std::shared_ptr<const PatchRoutes>> evicted_;
 };

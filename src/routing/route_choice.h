@@ -8,7 +8,7 @@
 namespace throng {
 
 /// How soon the heading needs revising.
-enum class Pace : uint8_t { kTurning, kNearTurn, kStraight };
+enum class Pace : uint8_t { kTurning, kNearTurn, kStraight, kLongStraight };
 
 /// The fields of a pedestrian's Entity::progress.
 struct RouteChoice {

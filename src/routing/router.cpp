@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "routing/detour.h"
 #include "routing/route_choice.h"
@@ -15,13 +16,16 @@ constexpr RandomPurpose kTraitsPurpose = offset_purpose(RandomPurpose::kRoutingR
 constexpr RandomPurpose kZonePurpose = offset_purpose(RandomPurpose::kRoutingRules, 1);
 constexpr RandomPurpose kDetourPurpose = offset_purpose(RandomPurpose::kRoutingRules, 2);
 
-/// Every heading is revised at multiples of this.
-constexpr Tick kMaxRevisionInterval = 16;
 /// Ticks between revisions, by Pace and then by how many of kSpeedClassesMmPerTick the pedestrian exceeds.
-constexpr std::array<std::array<Tick, 3>, 3> kRevisionIntervals = {{{8, 2, 1}, {16, 8, 4}, {16, 16, 16}}};
+constexpr std::array<std::array<Tick, 3>, 4> kRevisionIntervals = {
+    {{8, 2, 1}, {16, 8, 4}, {32, 32, 16}, {64, 64, 64}}};
 constexpr std::array<int32_t, 2> kSpeedClassesMmPerTick = {20, 60};
-/// The free walking time to a turn from which Pace::kNearTurn and Pace::kStraight apply.
-constexpr std::array<float, 2> kPaceSeconds = {1.0F, 3.2F};
+/// The free walking time to a turn from which each Pace after the first applies.
+constexpr std::array<float, 3> kPaceSeconds = {1.0F, 3.2F, 9.0F};
+/// Every heading is revised at multiples of this.
+constexpr Tick kMaxRevisionInterval = 64;
+/// A pedestrian with a positive Entity::stall is revised at least this often.
+constexpr Tick kStalledRevisionInterval = 16;
 
 /// The neighbour count at which each level of RouteChoice::crowding begins.
 constexpr std::array<uint32_t, 4> kCrowdingThresholds = {0, 4, 10, 20};
@@ -32,15 +36,15 @@ constexpr std::array<float, 4> kLaneShares = {0, 0.45F, 0.75F, 0.85F};
 /// By crowding: the error of the heading that is left uncorrected.
 constexpr std::array<Angle, 4> kHeadingTolerances = {200, 400, 600, 700};
 /// From this Entity::stall on, a pedestrian gives up its lane.
-constexpr uint8_t kLaneStall = 60;
+constexpr uint8_t kLaneStall = 12;
 
-/// One in this many revisions in a queue considers a detour; fewer do during one.
-constexpr uint32_t kDetourPeriod = 6;
-constexpr uint32_t kDetourReviewPeriod = 24;
+/// A queueing pedestrian considers a detour every kMaxRevisionInterval ticks, or once in this many during
+/// one.
+constexpr uint32_t kDetourReviewPeriod = 5;
 
 /// A pedestrian stops this near its position in a zone, and farther from it the longer it is stalled.
 constexpr float kZoneArrivalMm = 500;
-constexpr float kZoneArrivalMmPerStall = 60;
+constexpr float kZoneArrivalMmPerStall = 300;
 
 /// The destinations to try, in order: whether through gaps that the body only just fits, and whether to any
 /// exit.
@@ -55,7 +59,19 @@ bool is_revision_due(const Entity& agent, Tick tick) {
   const int32_t squared_speed = compute_squared_speed(agent);
   int speed_class = 0;
   for (const int32_t speed : kSpeedClassesMmPerTick) speed_class += squared_speed > speed * speed ? 1 : 0;
-  return (tick & (kRevisionIntervals[get_route_choice(agent).pace][speed_class] - 1)) == 0;
+  const Tick interval = kRevisionIntervals[get_route_choice(agent).pace][speed_class];
+  return (tick & (interval - 1) & (agent.stall > 0 ? kStalledRevisionInterval - 1 : kNoTick)) == 0;
+}
+
+/// Bit i is set when some pedestrian with Pace i may be due at `tick`.
+uint32_t find_due_paces(Tick tick) {
+  uint32_t paces = 0;
+  for (size_t pace = 0; pace < kRevisionIntervals.size(); ++pace) {
+    paces |= (tick & (std::min(kRevisionIntervals[pace].back(), kStalledRevisionInterval) - 1)) == 0
+                 ? 1U << pace
+                 : 0;
+  }
+  return paces;
 }
 
 float convert_to_share(uint64_t bits) {
@@ -107,7 +123,7 @@ class Decision {
     for (const auto& [is_squeezing, is_fallback] : kExitChoices) {
       if (has_route) break;
       choice_.is_fallback = is_fallback ? 1 : 0;
-      has_route = pursue_exits(get_exits(is_fallback, is_squeezing));
+      has_route = pursue_exits(get_destination(is_fallback, is_squeezing));
     }
     if (!has_route) stop_walking();
     agent_.flags = has_route ? agent_.flags & ~Entity::kTrappedFlag : agent_.flags | Entity::kTrappedFlag;
@@ -122,6 +138,12 @@ class Decision {
       return std::abs(int64_t{compute_value(previous)} - compute_value(view_)) > kRoundingMm;
     };
     if (choice_.is_in_zone != 0) return false;
+    const Destination usual = get_destination(false, false);
+    const uint32_t patch = view_.get_graph().cell_slots[walker_.cell].patch;
+    const PatchRoutes& routes = view_.get_routes(usual, patch);
+    if (&routes == &previous.get_routes(usual, patch) && routes.has_route() &&
+        choice_.get_option() == kNoIndex)
+      return false;
     const Destination destination = select_destination(view_).first;
     if (destination.get_key() != select_destination(previous).first.get_key() ||
         is_changed([&](RouteView& view) { return compute_cost(view, destination); })) {
@@ -149,19 +171,19 @@ class Decision {
     return {index, static_cast<uint16_t>(min_gap_mm), kind};
   }
 
-  Destination get_exits(bool is_fallback, bool is_squeezing) const {
-    return make_destination(Destination::Kind::kExitSet, is_fallback ? 0 : cohort_.exit_set, is_squeezing);
+  Destination get_destination(bool is_fallback, bool is_squeezing) const {
+    const std::span<const Via> vias = world_.get_population().get_vias(cohort_);
+    return agent_.stage < vias.size()
+               ? make_destination(Destination::Kind::kZone, vias[agent_.stage].zone, is_squeezing)
+               : make_destination(Destination::Kind::kExitSet, is_fallback ? 0 : cohort_.exit_set,
+                                  is_squeezing);
   }
 
   /// The first destination of the present stage that has a route in `view`, with its cost.
   std::pair<Destination, uint32_t> select_destination(RouteView& view) const {
     std::pair<Destination, uint32_t> result;
     for (const auto& [is_squeezing, is_fallback] : kExitChoices) {
-      result.first =
-          choice_.has_zone == 0
-              ? get_exits(is_fallback, is_squeezing)
-              : make_destination(Destination::Kind::kZone,
-                                 world_.get_population().get_vias(cohort_)[agent_.stage].zone, is_squeezing);
+      result.first = get_destination(is_fallback, is_squeezing);
       result.second = compute_cost(view, result.first);
       if (result.second != kInfiniteCost) break;
     }
@@ -190,7 +212,7 @@ class Decision {
 
   /// Returns false when the pedestrian is done with `via`.
   bool pursue_zone(const Via& via) {
-    const Destination destination = make_destination(Destination::Kind::kZone, via.zone, false);
+    const Destination destination = get_destination(false, false);
     if (tick_ >= via.until) return false;
     if (is_inside(view_, destination)) {
       if (via.until != kNoTick) wait_in_zone(via.zone);
@@ -198,7 +220,7 @@ class Decision {
     }
     if (choice_.is_in_zone != 0) choice_.set_option(kNoIndex);
     choice_.is_in_zone = 0;
-    return walk_to(destination) || walk_to(make_destination(Destination::Kind::kZone, via.zone, true));
+    return walk_to(destination) || walk_to(get_destination(false, true));
   }
 
   /// Returns false when there is no route.
@@ -234,11 +256,12 @@ class Decision {
         compute_squared_speed(agent_) > queue_speed * queue_speed) {
       return false;
     }
-    const uint32_t period = choice_.get_option() == kNoIndex ? kDetourPeriod : kDetourReviewPeriod;
     // It is queueing only once it has been free to move for a while.
-    return reduce_random_bits(draw_random_bits(seed_, agent_.id, kDetourPurpose, tick_), period) == 0 &&
-           tick_ >=
-               world_.get_population().draw_start_delay(cohort_, seed_, agent_.id) + 3 * kMaxRevisionInterval;
+    return tick_ >=
+               world_.get_population().draw_start_delay(cohort_, seed_, agent_.id) + kMaxRevisionInterval &&
+           (choice_.get_option() == kNoIndex ||
+            reduce_random_bits(draw_random_bits(seed_, agent_.id, kDetourPurpose, tick_),
+                               kDetourReviewPeriod) == 0);
   }
 
   void wait_in_zone(uint32_t zone) {
@@ -246,7 +269,7 @@ class Decision {
     const ZonePositions positions(view_, world_.get_closables().exit_count + zone, walker_,
                                   draw_random_bits(seed_, agent_.id, kZonePurpose, agent_.stage));
     uint32_t candidate = choice_.is_in_zone != 0 ? choice_.get_option() : kNoIndex;
-    const uint32_t trial = tick_ / kMaxRevisionInterval % ZonePositions::kCandidateCount;
+    const uint32_t trial = mix_bits(traits_ + tick_) % ZonePositions::kCandidateCount;
     if (candidate == kNoIndex ||
         (candidate != ZonePositions::kOwnCell && !positions.is_reachable(candidate))) {
       candidate = positions.find_first_reachable();
@@ -266,7 +289,7 @@ class Decision {
 
   void stop_walking() {
     choice_.is_walking = 0;
-    choice_.pace = static_cast<uint32_t>(Pace::kStraight);
+    choice_.pace = static_cast<uint32_t>(Pace::kLongStraight);
     choice_.set_option(kNoIndex);
   }
 
@@ -293,14 +316,31 @@ class Decision {
   Walker walker_;
 };
 
-/// Whether `agent`, which has a pending zone, has entered or left it or has run out of time.
-bool is_zone_status_changed(const World& world, Tick tick, const Entity& agent) {
-  const Population& population = world.get_population();
-  const Via& via = population.get_vias(population.cohorts[agent.cohort])[agent.stage];
-  return tick >= via.until ||
-         is_in_area(world.get_mesh(), agent.location, world.get_closables().exit_count + via.zone) !=
-             (get_route_choice(agent).is_in_zone != 0);
-}
+/// Tells whether pedestrians with a pending zone have entered or left it or have run out of time. Consecutive
+/// pedestrians usually share the answer.
+class ZoneMonitor {
+ public:
+  ZoneMonitor(const World& world, Tick tick) : world_(world), tick_(tick) {}
+
+  bool is_status_changed(const Entity& agent) {
+    const uint64_t key = uint64_t{agent.location} << 32 | uint64_t{agent.cohort} << 8 | agent.stage;
+    if (key != std::exchange(key_, key)) {
+      const Population& population = world_.get_population();
+      const Via& via = population.get_vias(population.cohorts[agent.cohort])[agent.stage];
+      is_expired_ = tick_ >= via.until;
+      is_inside_ =
+          is_in_area(world_.get_mesh(), agent.location, world_.get_closables().exit_count + via.zone);
+    }
+    return is_expired_ || is_inside_ != (get_route_choice(agent).is_in_zone != 0);
+  }
+
+ private:
+  const World& world_;
+  Tick tick_;
+  uint64_t key_ = UINT64_MAX;
+  bool is_expired_ = false;
+  bool is_inside_ = false;
+};
 
 }  // namespace
 
@@ -327,11 +367,14 @@ void Router::steer_agents(Tick tick, std::span<Entity> entities, RouteWorkspace&
   const bool is_event_tick = phase > 0 && cache_->get_schedule().get_phases()[phase].first_tick == tick;
   caches.view.select_phase(*cache_, phase, tick);
   if (is_event_tick) caches.previous_view.select_phase(*cache_, phase - 1, tick);
+  ZoneMonitor zones(*world_, tick);
+  const uint32_t due_paces = find_due_paces(tick);
   for (Entity& agent : entities) {
     if (agent.get_kind() != EntityKind::kPedestrian) continue;
     const RouteChoice choice = get_route_choice(agent);
-    const bool is_due = choice.is_initialized == 0 || is_revision_due(agent, tick) ||
-                        (choice.has_zone != 0 && is_zone_status_changed(*world_, tick, agent));
+    const bool is_due = choice.is_initialized == 0 ||
+                        (((due_paces >> choice.pace) & 1) != 0 && is_revision_due(agent, tick)) ||
+                        (choice.has_zone != 0 && zones.is_status_changed(agent));
     if (!is_due && !is_event_tick) [[likely]]
       continue;
     Decision decision(caches.view, seed_, tick, agent);

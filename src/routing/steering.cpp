@@ -106,8 +106,8 @@ RouteCursor::RouteCursor(RouteView& view, const Destination& destination, const 
   const CellSlot slot = view.get_graph().cell_slots[walker.cell];
   routes_ = &view.get_routes(destination, slot.patch);
   if (!routes_->has_route()) return;
-  const PatchRoutes::Start start =
-      routes_->find_start(slot.index, compute_offset(get_layout().origin, walker.position));
+  const StartSelector::Start start = view.get_selector(destination, *routes_, walker.cell)
+                                         .find_start(compute_offset(get_layout().origin, walker.position));
   window_ = start.window;
   start_cost_ = routes_->get_base_cost() + static_cast<uint32_t>(std::min(start.cost, 1e9F));
 }
