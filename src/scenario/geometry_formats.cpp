@@ -215,7 +215,8 @@ RawGeometry parse_geometry_text(std::string_view text) {
     throw LineError(1, "the file is binary or UTF-16; save it as WKT or GeoJSON in UTF-8");
   }
   const size_t start = text.find_first_not_of(kWhitespace);
-  const bool is_json = start != std::string_view::npos && (text[start] == '{' || text[start] == '[');
+  if (start == std::string_view::npos) throw LineError(1, "the text is empty; expected WKT or GeoJSON");
+  const bool is_json = text[start] == '{' || text[start] == '[';
   return is_json ? parse_geojson(YamlDocument(text).get_root()) : parse_wkt(text);
 }
 

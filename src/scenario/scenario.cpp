@@ -64,6 +64,7 @@ class ScenarioParser {
   Scenario parse_document(const std::string& text) {
     try {
       const YamlDocument document(text);
+      if (document.get_root().kind == YamlNode::Kind::kNull) throw LineError(1, "the scenario is empty");
       MappingReader::read_mapping(errors_, document.get_root(), "", [&](MappingReader& root) {
         read_settings(root);
         read_sections(root);
@@ -88,7 +89,9 @@ class ScenarioParser {
       if (parse_number(value) != 1)
         throw LineError(value.line, "{} is not supported; expected 1", value.text);
     });
-    root.read_optional("name", [&](auto& value) { scenario_.name = parse_text(value); });
+    root.read_optional("name", [&](auto& value) {
+      if (value.kind != YamlNode::Kind::kScalar || !value.text.empty()) scenario_.name = parse_text(value);
+    });
     root.read_optional("seed", [&](auto& value) { scenario_.seed = parse_integer(value, 0, UINT64_MAX); });
     root.read_optional("duration", [&](auto& value) { scenario_.duration = parse_time(value); });
     root.read_optional("crs", [&](auto& value) {

@@ -68,6 +68,25 @@ void resolve_merge_keys(YamlNode& mapping) {
   }
 }
 
+/// `index` counts from 0.
+std::string_view get_text_line(std::string_view text, size_t index) {
+  for (; index > 0 && !text.empty(); --index)
+    text.remove_prefix(std::min(text.find('\n'), text.size() - 1) + 1);
+  return text.substr(0, text.find_first_of("\r\n"));
+}
+
+/// Names a cause of a syntax error that is hard to see. libyaml may notice it only in the next line.
+std::string_view find_syntax_hint(std::string_view text, size_t line_index) {
+  for (const size_t index : {line_index, std::max<size_t>(line_index, 1) - 1}) {
+    const std::string_view line = get_text_line(text, index);
+    const size_t indent = std::min(line.find_first_not_of(" \t"), line.size());
+    if (line.find("\u00A0") != std::string_view::npos) return "; replace the no-break space by a space";
+    if (line.substr(indent).starts_with("//")) return "; comments start with #";
+    if (line.find('\t') < indent) return "; indent with spaces, not tabs";
+  }
+  return "";
+}
+
 /// Builds nodes from libyaml's events.
 class TreeBuilder {
  public:
@@ -111,14 +130,14 @@ class TreeBuilder {
       throw LineError(1 + std::ranges::count(text_.substr(0, parser_.problem_offset), '\n'),
                       "{}; save the file as UTF-8 text", parser_.problem);
     }
-    const size_t offset = parser_.problem_mark.index;
-    const bool is_tab = offset < text_.size() && text_[offset] == '\t';
-    throw LineError(parser_.problem_mark.line + 1, "invalid YAML in column {}: {}{}{}",
-                    parser_.problem_mark.column + 1, parser_.problem,
-                    parser_.context == nullptr
-                        ? ""
-                        : fmt::format(" ({} from line {})", parser_.context, parser_.context_mark.line + 1),
-                    is_tab ? "; indent with spaces, not tabs" : "");
+    const yaml_mark_t& mark = parser_.problem_mark;
+    const std::string_view line = get_text_line(text_, mark.line);
+    const std::string context =
+        parser_.context == nullptr
+            ? ""
+            : fmt::format(" ({} from line {})", parser_.context, parser_.context_mark.line + 1);
+    throw LineError(mark.line + 1, "invalid YAML in column {} of {}: {}{}{}", mark.column + 1,
+                    quote_text(line), parser_.problem, context, find_syntax_hint(text_, mark.line));
   }
 
   const YamlNode* resolve_alias(uint32_t line) {

@@ -187,6 +187,8 @@ TEST(ScenarioTest, NamesTheCauseOfEachError) {
            {"levels:", "version: 2\nlevels:", ":1: version: 2 is not supported"},
            {"exits:", "exit:", ":3: unknown key 'exit'; did you mean 'exits'?"},
            {"  - {id: east", "\t- {id: east", "indent with spaces"},
+           {"levels:", "seed:\u00A01\nname: a\nlevels:", "replace the no-break space"},
+           {"levels:", "// plan\nlevels:", "comments start with #"},
            {"crowd", "cr\xF6wd", ":6: invalid trailing UTF-8 octet; save the file as UTF-8"},
            {end, end + "---\nseed: 1", ":8: a second YAML document"},
            {end, end + "events: [{time: 1, close: crowd}]",
@@ -201,7 +203,7 @@ TEST(ScenarioTest, NamesTheCauseOfEachError) {
     EXPECT_THAT(get_error(replace_text(kRoom, test_case.old_text, test_case.new_text)),
                 HasSubstr(test_case.expected));
   }
-  EXPECT_THAT(get_error(""), HasSubstr("expected a mapping"));
+  EXPECT_THAT(get_error(""), HasSubstr("the scenario is empty"));
 }
 
 TEST(ScenarioTest, RefusesInputPastTheLimits) {
