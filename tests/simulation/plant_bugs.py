@@ -14,10 +14,10 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 # For each bug: the file under src/, then pairs of the original code and its replacement.
 BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     "commit_on_one_copy": (
-        "protocol/node/stepper.cpp",
+        "protocol/node/tick_replicator.cpp",
         [
             ("awaited_nodes.insert({context_.node, replica});", "awaited_nodes.insert(context_.node);"),
-            ("acknowledge_frame(tick, node, reply.response.error());", ""),
+            ("acknowledge_write(batch, node, reply.response.error());", ""),
         ],
     ),
     "history_on_one_host": (
@@ -75,7 +75,7 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         [
             (
                 "++pending_write_count_;",
-                "++pending_write_count_; next_batch_.commits.push_back({tick_count - 1}); batches_.request_call();",
+                "++pending_write_count_; next_batch_.commits.push_back({tick_count - 1}); request_batch();",
             )
         ],
     ),

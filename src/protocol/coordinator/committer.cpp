@@ -3,7 +3,10 @@
 namespace throng {
 namespace {
 
-constexpr Duration kMinBatchInterval = std::chrono::milliseconds(4);
+/// Each batch costs three fsyncs and a write to the metadata store, so small batches are spaced out.
+constexpr Duration kBatchInterval = std::chrono::milliseconds(20);
+constexpr Duration kUrgentBatchInterval = std::chrono::milliseconds(2);
+constexpr size_t kUrgentTickCount = 8;
 
 bool is_empty(const HistoryBatch& batch) {
   return batch.ticks.empty() && batch.commits.empty() && !batch.final_tick;
@@ -23,12 +26,14 @@ Committer::Committer(const LeaderContext& context, RunId run, History history,
           std::max(get_history().get_committed_tick_count(),
                    std::min(get_history().get_known_tick_count(), edit_entry().watermark_tick_count()))),
       marked_tick_count_(get_history().get_committed_tick_count()),
-      batches_(context.environment, kMinBatchInterval, [this] { append_batch(); }),
+      batches_(context.environment, kBatchInterval, [this] { append_batch(); }),
+      urgent_batches_(context.environment, kUrgentBatchInterval, [this] { append_batch(); }),
       scheduler_(context.environment) {}
 
 void Committer::begin_generation(Generation generation) {
   next_batch_ = {.generation = generation, .commits = std::move(next_batch_.commits)};
   stored_tick_count_ = 0;
+  has_final_tick_ = false;
   // An earlier leader may have failed between a watermark and its mark.
   if (durable_tick_count_ > marked_tick_count_) store_watermark(durable_tick_count_, [] {});
 }
@@ -36,12 +41,18 @@ void Committer::begin_generation(Generation generation) {
 void Committer::add_tick(TickSummary summary, std::optional<Layout> layout) {
   next_batch_.ticks.push_back(std::move(summary));
   if (layout) next_batch_.layouts.push_back(std::move(*layout));
-  batches_.request_call();
+  request_batch();
 }
 
 void Committer::set_final_tick(Tick tick) {
   next_batch_.final_tick = tick;
-  batches_.request_call();
+  has_final_tick_ = true;
+  request_batch();
+}
+
+void Committer::request_batch() {
+  const bool is_urgent = next_batch_.ticks.size() >= kUrgentTickCount || has_final_tick_;
+  if (!is_empty(next_batch_)) (is_urgent ? urgent_batches_ : batches_).request_call();
 }
 
 void Committer::append_batch() {
@@ -70,7 +81,7 @@ void Committer::handle_durable_batch(const HistoryBatch& batch, Time start_time)
       latency_ = scheduler_.get_time() - start_time;
     });
   }
-  if (!is_empty(next_batch_)) batches_.request_call();
+  request_batch();
   if (listener_) listener_();
 }
 
@@ -83,7 +94,7 @@ void Committer::store_watermark(Tick tick_count, std::function<void()> callback)
         if (tick_count > marked_tick_count_) {
           marked_tick_count_ = tick_count;
           next_batch_.commits.push_back({tick_count - 1, context_.environment.get_unix_time_us()});
-          batches_.request_call();
+          request_batch();
         }
         callback();
         if (listener_) listener_();

@@ -40,6 +40,7 @@ class Committer {
   void set_listener(std::function<void()> listener) { listener_ = std::move(listener); }
 
  private:
+  void request_batch();
   void append_batch();
   void handle_durable_batch(const HistoryBatch& batch, Time start_time);
   void store_watermark(Tick tick_count, std::function<void()> callback);
@@ -56,10 +57,12 @@ class Committer {
   Tick stored_tick_count_ = 0;
   /// Ticks with a mark in some batch, the next one included.
   Tick marked_tick_count_;
+  bool has_final_tick_ = false;
   int pending_write_count_ = 0;
   Duration latency_{};
   std::function<void()> listener_;
   Throttle batches_;
+  Throttle urgent_batches_;
   Scheduler scheduler_;
 };
 

@@ -172,8 +172,10 @@ void Membership::check_members() {
   check_disks();
   const Duration ping_interval = generation_ == 0 ? kIdlePingInterval : kActivePingInterval;
   for (auto& [id, member] : members_) {
-    if (member.is_reachable && !member.silence && now - member.echoed_stamp >= ping_interval)
-      send_ping(member);
+    // Reports stand in for answers, as long as they echo recent grants.
+    const bool is_due =
+        now - member.heartbeat_time >= ping_interval || now - member.echoed_stamp >= 3 * ping_interval;
+    if (member.is_reachable && !member.silence && is_due) send_ping(member);
     if (now > member.failure_expiry) member.quarantine_count = member.link_failure_count = 0;
     if (member.quarantine_end && now >= *member.quarantine_end && !member.is_disk_hung()) {
       member.quarantine_end.reset();

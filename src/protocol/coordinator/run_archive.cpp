@@ -92,6 +92,7 @@ void RunArchive::load_history() {
     committer_ = std::make_unique<Committer>(context_, get_run(), std::move(survey.history),
                                              std::move(survey.batches));
     committer_->set_listener(listener_);
+    surveyed_incarnations_ = std::move(survey.incarnations);
     // Once a fork has ticks of its own, its parent may be deleted; lost shared ticks are then recomputed.
     const Tick shared_count = spec_.shared_tick_count();
     if (committer_->get_durable_tick_count() < shared_count && expected_count < shared_count) {
@@ -158,6 +159,7 @@ void RunArchive::finish_loading() {
     return scheduler_.start_timer(kPollInterval, [this] { finish_loading(); });
   }
   repairer_ = std::make_unique<Repairer>(context_, inventory_request_, *committer_, std::move(catalog_));
+  search_for_unknown_batches();
   for (const auto& callback : std::exchange(load_callbacks_, {})) callback();
   listener_();
 }
@@ -178,7 +180,37 @@ void RunArchive::read_records(RecordQuery query, Callback<std::vector<Bytes>> ca
 
 void RunArchive::handle_membership_change() {
   if (committer_) committer_->get_log().update_holders();
-  if (repairer_) repairer_->request_audit();
+  if (!is_loaded()) return;
+  repairer_->request_audit();
+  search_for_unknown_batches();
+}
+
+void RunArchive::search_for_unknown_batches() {
+  wire::Envelope envelope;
+  envelope.mutable_inventory_request()->set_history_run(get_run());
+  for (const auto& [id, member] : context_.membership.get_members()) {
+    if (!member.can_serve_reads() ||
+        std::exchange(surveyed_incarnations_[id], member.incarnation) == member.incarnation)
+      continue;
+    ++pending_search_count_;
+    context_.messenger.start_call(
+        member.address, Channel::kControl, envelope, nullptr, kInventoryTimeout,
+        scheduler_.guard_callback([this, node = id](const Reply& reply) {
+          --pending_search_count_;
+          wire::Inventory inventory;
+          if (reply.is_failed() || !inventory.ParseFromString(std::string(view_as_text(*reply.payload)))) {
+            surveyed_incarnations_.erase(node);
+          }
+          for (const std::string& batch : inventory.history_batches()) {
+            has_unknown_batches_ |= !committer_->get_log().has_batch(view_as_bytes(batch));
+          }
+        }));
+  }
+}
+
+bool RunArchive::is_audit_pending() const {
+  if (!is_loaded()) return error_.empty();
+  return !repairer_->is_current() || pending_search_count_ > 0;
 }
 
 bool RunArchive::is_history_incomplete() const {

@@ -40,6 +40,11 @@ class RunArchive {
 
   /// Whether the history lacks ticks, or the end, that clients were told of.
   bool is_history_incomplete() const;
+  /// Whether a node has returned with batches of an earlier leader that this archive was loaded without. They
+  /// may name other records for some ticks, so the archive should be loaded again.
+  bool has_unknown_batches() const { return has_unknown_batches_; }
+  /// Whether the archive may not reflect the nodes' disks yet.
+  bool is_audit_pending() const;
 
  private:
   /// Repeats `step` after a delay.
@@ -52,6 +57,7 @@ class RunArchive {
   void append_shared_ticks(const SharedHistory& parent);
   void load_world();
   void finish_loading();
+  void search_for_unknown_batches();
 
   const LeaderContext& context_;
   const std::function<void()> listener_;
@@ -60,6 +66,10 @@ class RunArchive {
   std::string error_;
   std::vector<std::function<void()>> load_callbacks_;
   std::optional<Time> history_deadline_;
+  /// The incarnation of each node whose history batches are known, or are being fetched.
+  std::map<NodeId, int64_t> surveyed_incarnations_;
+  size_t pending_search_count_ = 0;
+  bool has_unknown_batches_ = false;
   wire::RunSpec spec_;
   RunDefinition definition_;
   std::shared_ptr<const World> world_;

@@ -15,6 +15,12 @@ bool needs_recomputation(RunArchive& archive) {
          (archive.is_history_incomplete() || archive.get_repairer().get_loss_duration() > kLossTimeout);
 }
 
+/// The loaded history is not given up while it is the only copy of some batch.
+bool should_reload(RunArchive& archive) {
+  return archive.has_unknown_batches() && !archive.get_committer().describe_wait() &&
+         archive.get_committer().get_log().count_under_replicated_batches() == 0;
+}
+
 }  // namespace
 
 RunQueue::RunQueue(const LeaderContext& context) : context_(context), scheduler_(context.environment) {
@@ -42,7 +48,7 @@ void RunQueue::update_archives() {
     if (entry.is_deleted()) {
       stop_run(run);
       archives_.erase(run);
-    } else if (!archives_.contains(run)) {
+    } else if (!archives_.contains(run) || (run != active_run_ && should_reload(*archives_.at(run)))) {
       archives_[run] = std::make_unique<RunArchive>(context_, run, [this, run] {
         if (run == active_run_) advance_driver();
       });
@@ -199,7 +205,7 @@ void RunQueue::describe_cluster(ClusterStatus& status) {
       });
   for (const auto& [run, archive] : archives_) {
     status.is_audit_pending |=
-        archive->is_loaded() ? !archive->get_repairer().is_current() : archive->get_error().empty();
+        archive->is_audit_pending() || (run != active_run_ && archive->has_unknown_batches());
     if (!archive->is_loaded()) continue;
     status.under_replicated_record_count +=
         archive->get_repairer().get_audit().under_replicated_count +

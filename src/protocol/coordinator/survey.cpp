@@ -3,8 +3,6 @@
 namespace throng {
 namespace {
 
-constexpr Duration kInventoryTimeout = std::chrono::seconds(60);
-
 struct Answer {
   NodeId node;
   int64_t incarnation;
@@ -19,6 +17,7 @@ Survey assemble_survey(const std::vector<Answer>& answers) {
   std::map<Hash128, StoredBatch*> batches_by_hash;
   for (const Answer& answer : answers) {
     survey.is_complete &= !answer.reply.is_failed();
+    if (!answer.reply.is_failed()) survey.incarnations[answer.node] = answer.incarnation;
     const auto inventory = parse_message<wire::Inventory>(*answer.reply.payload);
     inventories[answer.node] = parse_spans(inventory.spans());
     for (const std::string& text : inventory.history_batches()) {

@@ -5,6 +5,8 @@
 
 namespace throng {
 
+inline constexpr Duration kInventoryTimeout = std::chrono::seconds(60);
+
 /// What the nodes that answered hold of a run.
 struct Survey {
   std::shared_ptr<const RecordCatalog> catalog;
@@ -14,6 +16,8 @@ struct Survey {
   History history;
   /// Of all records and batches.
   Generation max_generation = 0;
+  /// The incarnation of each node that answered.
+  std::map<NodeId, int64_t> incarnations;
   /// Every node that was asked has answered.
   bool is_complete = true;
 };

@@ -9,9 +9,6 @@
 namespace throng {
 namespace {
 
-/// The leader detects a replica that does not answer; this timeout only releases the call.
-constexpr Duration kReplicaTimeout = std::chrono::minutes(10);
-
 bool owns_region(const RegionMap& map, NodeId node) {
   return std::ranges::find(map.get_regions(), node, &Region::owner) != map.get_regions().end();
 }
@@ -63,12 +60,15 @@ struct Stepper::Engine {
 
   std::shared_ptr<const Model> model;
   Shard shard;
+  /// A task has thrown, so that the shard is unusable.
+  bool has_failed = false;
 };
 
 Stepper::Stepper(const NodeContext& context, Lineage lineage, Generation generation)
     : context_(context),
       lineage_(std::move(lineage)),
       generation_(generation),
+      replicator_(context, lineage_[0], addresses_),
       scheduler_(context.environment) {}
 
 Stepper::~Stepper() = default;
@@ -81,21 +81,20 @@ void Stepper::start_generation(std::shared_ptr<const Model> model, const wire::S
   model_ = std::move(model);
   addresses_.insert(start.addresses().begin(), start.addresses().end());
   add_epoch(start.epoch(), start.tick(), map);
-  horizon_ = computed_tick_count_ = sent_tick_count_ = start.tick();
+  horizon_ = computed_tick_count_ = sent_tick_count_ = begun_tick_count_ = start.tick();
   restored_tick_count_ = start.is_initial() ? 0 : start.tick() + 1;
   if (!epochs_.front().has_own_regions && !owns_region(*loaded_map, context_.node)) {
-    sent_tick_count_ = ++computed_tick_count_;
+    computed_tick_count_ = sent_tick_count_ = ++begun_tick_count_;
     return;
   }
   connect_to_peers(*map, *map);
-  if (start.is_initial())
-    return begin_tick([map](Engine& engine) { return engine.shard.begin_initial_tick(map); });
+  if (start.is_initial()) return begin_tick([map](Shard& shard) { return shard.begin_initial_tick(map); });
   begin_tick([stores = context_.stores, lineage = lineage_, generation = start.loaded_generation(),
               tick = start.tick(), loaded_map, map, node = context_.node,
-              &pool = context_.environment.get_compute_pool()](Engine& engine) -> std::optional<Exchange> {
+              &pool = context_.environment.get_compute_pool()](Shard& shard) -> std::optional<Exchange> {
     auto regions = load_regions(*stores, lineage, generation, tick, *loaded_map, node, pool);
     if (!regions) return std::nullopt;
-    return engine.shard.begin_restored_tick(tick, *loaded_map, std::move(*regions), map);
+    return shard.begin_restored_tick(tick, *loaded_map, std::move(*regions), map);
   });
 }
 
@@ -131,78 +130,83 @@ void Stepper::connect_to_peers(const RegionMap& source_map, const RegionMap& tar
   for (const auto& [node, channel] : streams) environment.open_stream(addresses_.at(node), channel);
 }
 
-void Stepper::begin_next_tick() {
-  while (!is_tick_in_progress_ && computed_tick_count_ <= horizon_) {
-    const Tick tick = computed_tick_count_;
-    const EpochMap previous = epochs_.front();
-    if (epochs_.size() > 1 && epochs_[1].first_tick == tick) epochs_.pop_front();
-    if (!previous.has_own_regions && !epochs_.front().has_own_regions) {
-      engine_.reset();
-      sent_tick_count_ = ++computed_tick_count_;
-      continue;
-    }
-    begin_tick([is_resuming = !engine_, tick, previous_map = previous.map,
-                map = epochs_.front().map](Engine& engine) {
-      if (is_resuming) {
-        engine.shard.begin_restored_tick(tick - 1, *previous_map, {}, previous_map);
-        engine.shard.finish_tick({});
-      }
-      return engine.shard.begin_next_tick(map);
-    });
-  }
-}
-
-bool Stepper::record_task(const std::string& error, Duration duration) {
-  busy_time_ += duration;
-  if (error.empty()) return true;
-  events_.set_error(error);
-  context_.request_heartbeat();
-  return false;
-}
-
-void Stepper::begin_tick(std::function<std::optional<Exchange>(Engine&)> begin) {
-  is_tick_in_progress_ = true;
-  if (!engine_) {
-    engine_ = std::make_shared<Engine>(model_, context_.environment.get_compute_pool(), context_.node);
-    busy_time_ = {};
-  }
+template <typename Task, typename Completion>
+void Stepper::queue_task(Task task, Completion completion) {
   scheduler_.run_task(
-      Executor::kCompute, [engine = engine_, begin = std::move(begin)] { return begin(*engine); },
-      [this](TaskResult<std::optional<Exchange>>& result) {
-        if (!record_task(result.error, result.duration)) return;
-        if (result.value) return send_exchange(*result.value);
-        events_.set_is_load_failed(true);
+      Executor::kCompute,
+      [engine = engine_, task = std::move(task)] {
+        THRONG_CHECK(!std::exchange(engine->has_failed, true));
+        auto result = task(*engine);
+        engine->has_failed = false;
+        return result;
+      },
+      [this, completion = std::move(completion)](auto& result) {
+        busy_time_ += result.duration;
+        if (result.error.empty()) return completion(result.value);
+        if (events_.error().empty()) events_.set_error(result.error);
         context_.request_heartbeat();
       });
 }
 
+void Stepper::begin_next_tick() {
+  while (!is_tick_open_ && begun_tick_count_ <= horizon_) {
+    const Tick tick = begun_tick_count_;
+    const EpochMap previous = epochs_.front();
+    const bool starts_epoch = epochs_.size() > 1 && epochs_[1].first_tick == tick;
+    const bool is_idle = !previous.has_own_regions && !epochs_[starts_epoch ? 1 : 0].has_own_regions;
+    if (is_idle && computed_tick_count_ < tick) return;
+    if (starts_epoch) epochs_.pop_front();
+    if (is_idle) {
+      engine_.reset();
+      computed_tick_count_ = sent_tick_count_ = ++begun_tick_count_;
+      continue;
+    }
+    begin_tick(
+        [is_resuming = !engine_, tick, previous_map = previous.map, map = epochs_.front().map](Shard& shard) {
+          if (is_resuming) {
+            shard.begin_restored_tick(tick - 1, *previous_map, {}, previous_map);
+            shard.finish_tick({});
+          }
+          return shard.begin_next_tick(map);
+        });
+    queue_task(
+        [](Engine& engine) {
+          engine.shard.step_interior_regions();
+          return true;
+        },
+        [](bool) {});
+  }
+}
+
+void Stepper::begin_tick(std::function<std::optional<Exchange>(Shard&)> begin) {
+  is_tick_open_ = true;
+  ++begun_tick_count_;
+  if (!engine_) {
+    engine_ = std::make_shared<Engine>(model_, context_.environment.get_compute_pool(), context_.node);
+    busy_time_ = {};
+  }
+  queue_task([begin = std::move(begin)](Engine& engine) { return begin(engine.shard); },
+             [this](std::optional<Exchange>& exchange) {
+               if (exchange) return send_exchange(*exchange);
+               events_.set_is_load_failed(true);
+               context_.request_heartbeat();
+             });
+}
+
 void Stepper::send_exchange(Exchange& exchange) {
-  const Tick tick = computed_tick_count_;
   exchange_bytes_ = 0;
   for (PeerMessage& message : exchange.outgoing) {
     wire::Envelope envelope;
     envelope.mutable_peer_entities()->set_generation(generation_);
-    envelope.mutable_peer_entities()->set_tick(tick);
+    envelope.mutable_peer_entities()->set_tick(exchange.tick);
     envelope.mutable_peer_entities()->set_node(context_.node);
     exchange_bytes_ += message.payload.size();
     context_.messenger.send_envelope(addresses_.at(message.peer), Channel::kControl, std::move(envelope),
                                      share_bytes(std::move(message.payload)));
   }
-  sent_tick_count_ = tick + 1;
-  const auto await_senders = [this, senders = std::move(exchange.senders)] {
-    senders_ = senders;
-    finish_tick_if_ready();
-  };
-  if (tick == 0 || tick < restored_tick_count_) return await_senders();
-  scheduler_.run_task(
-      Executor::kCompute,
-      [engine = engine_] {
-        engine->shard.step_interior_regions();
-        return true;
-      },
-      [this, await_senders](const TaskResult<bool>& result) {
-        if (record_task(result.error, result.duration)) await_senders();
-      });
+  sent_tick_count_ = exchange.tick + 1;
+  senders_ = std::move(exchange.senders);
+  finish_tick_if_ready();
 }
 
 void Stepper::receive_entities(const wire::PeerEntities& header, SharedBytes payload) {
@@ -224,52 +228,17 @@ void Stepper::finish_tick_if_ready() {
   if (tick == 0 || tick < restored_tick_count_) busy_time_ = {};
   std::optional<Duration> busy_time;
   if (tick % kLoadReportIntervalTicks == 0) busy_time = std::exchange(busy_time_, {});
-  scheduler_.run_task(
-      Executor::kCompute,
-      [engine = engine_, incoming = std::move(incoming), busy_time,
-       header = FrameHeader{lineage_[0], generation_, epochs_.front().epoch, tick}] {
-        return engine->finish_tick(incoming, header, busy_time);
-      },
-      [this](TaskResult<EncodedTick>& result) {
-        if (!record_task(result.error, result.duration)) return;
-        if (computed_tick_count_ >= restored_tick_count_) store_tick(result.value);
-        ++computed_tick_count_;
-        is_tick_in_progress_ = false;
-        begin_next_tick();
-      });
-}
-
-void Stepper::store_tick(EncodedTick& encoded) {
-  const Tick tick = computed_tick_count_;
-  PendingTick& pending = pending_ticks_[tick];
-  pending.report = std::move(encoded.report);
-  pending.byte_count = exchange_bytes_;
-  for (const auto& [replica, frame] : encoded.frames) {
-    pending.byte_count += frame->size();
-    pending.awaited_nodes.insert({context_.node, replica});
-    context_.writer.write_frames(lineage_[0], frame,
-                                 scheduler_.guard_callback([this, tick](const std::string& error) {
-                                   acknowledge_frame(tick, context_.node, error);
-                                 }));
-    wire::Envelope request;
-    request.set_store_frames_run(lineage_[0]);
-    context_.messenger.start_call(addresses_.at(replica), Channel::kBulk, std::move(request), frame,
-                                  kReplicaTimeout,
-                                  scheduler_.guard_callback([this, tick, node = replica](const Reply& reply) {
-                                    acknowledge_frame(tick, node, reply.response.error());
-                                  }));
-  }
-  if (encoded.frames.empty()) context_.request_heartbeat();
-}
-
-void Stepper::acknowledge_frame(Tick tick, NodeId node, const std::string& error) {
-  std::multiset<NodeId>& awaited_nodes = pending_ticks_.at(tick).awaited_nodes;
-  if (error.empty()) {
-    awaited_nodes.erase(awaited_nodes.find(node));
-  } else {
-    events_.add_disconnected_peers(node);
-  }
-  if (!error.empty() || pending_ticks_.begin()->second.awaited_nodes.empty()) context_.request_heartbeat();
+  queue_task([incoming = std::move(incoming), busy_time,
+              header = FrameHeader{lineage_[0], generation_, epochs_.front().epoch, tick}](
+                 Engine& engine) { return engine.finish_tick(incoming, header, busy_time); },
+             [this, tick](EncodedTick& encoded) {
+               computed_tick_count_ = tick + 1;
+               if (tick >= restored_tick_count_)
+                 replicator_.add_tick(tick, std::move(encoded), tick == horizon_);
+               begin_next_tick();
+             });
+  is_tick_open_ = false;
+  begin_next_tick();
 }
 
 void Stepper::handle_connection_loss(const Address& address) {
@@ -282,27 +251,15 @@ void Stepper::handle_connection_loss(const Address& address) {
 
 void Stepper::take_progress(wire::Progress& progress) {
   progress = std::exchange(events_, {});
-  while (!pending_ticks_.empty() && pending_ticks_.begin()->second.awaited_nodes.empty()) {
-    *progress.add_reports() = std::move(pending_ticks_.extract(pending_ticks_.begin()).mapped().report);
-  }
   progress.set_generation(generation_);
   progress.set_sent_tick_count(sent_tick_count_);
   progress.set_computed_tick_count(computed_tick_count_);
-  progress.set_durable_tick_count(pending_ticks_.empty() ? computed_tick_count_
-                                                         : pending_ticks_.begin()->first);
-  if (senders_) {
-    for (const NodeId sender : *senders_) {
-      if (!received_entities_.contains({computed_tick_count_, sender})) progress.add_awaited_senders(sender);
-    }
+  progress.set_pending_bytes(exchange_bytes_);
+  replicator_.take_progress(progress);
+  if (!senders_) return;
+  for (const NodeId sender : *senders_) {
+    if (!received_entities_.contains({computed_tick_count_, sender})) progress.add_awaited_senders(sender);
   }
-  if (!pending_ticks_.empty()) {
-    for (const NodeId node : pending_ticks_.begin()->second.awaited_nodes) {
-      if (node != context_.node) progress.add_awaited_replicas(node);
-    }
-  }
-  uint64_t pending_bytes = exchange_bytes_;
-  for (const auto& [tick, pending] : pending_ticks_) pending_bytes += pending.byte_count;
-  progress.set_pending_bytes(pending_bytes);
 }
 
 }  // namespace throng

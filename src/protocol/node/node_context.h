@@ -1,0 +1,18 @@
+#pragma once
+
+#include "protocol/node/frame_writer.h"
+
+namespace throng {
+
+/// The parts of a node that outlive a generation.
+struct NodeContext {
+  NodeId node;
+  Environment& environment;
+  Messenger& messenger;
+  std::shared_ptr<RecordStores> stores;
+  FrameWriter& writer;
+  /// Asks for a heartbeat, because there is an event to report.
+  std::function<void()> request_heartbeat;
+};
+
+}  // namespace throng
