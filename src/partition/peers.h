@@ -33,7 +33,7 @@ inline RangeClass get_range_class(const Entity& entity) {
 constexpr int32_t get_read_range(RangeClass range_class, bool is_reader_near_lanes, const Reach& reach) {
   if (range_class == RangeClass::kNarrow || !is_reader_near_lanes) return kInteractionRangeMm;
   return std::max(kInteractionRangeMm,
-                  range_class == RangeClass::kVehicle ? reach.wide_range_mm : reach.wide_range_mm);
+                  range_class == RangeClass::kVehicle ? reach.wide_range_mm : reach.wide_pedestrian_range_mm);
 }
 
 /// Whether an entity that `source` owns at one tick can be owned or read by `target` at the next.

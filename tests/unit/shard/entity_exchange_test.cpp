@@ -11,8 +11,10 @@
 namespace throng {
 namespace {
 
-constexpr Reach kReach = {
-    .max_displacement_mm = 500, .max_wide_displacement_mm = 4500, .wide_range_mm = 70000};
+constexpr Reach kReach = {.max_displacement_mm = 500,
+                          .max_wide_displacement_mm = 4500,
+                          .wide_range_mm = 70000,
+                          .wide_pedestrian_range_mm = 30000};
 constexpr int32_t kSideMm = 1 << 20;
 constexpr Point3 kCenter = {kSideMm / 2, kSideMm / 2, 4096};
 constexpr NodeId kNodeCount = 7;
@@ -59,7 +61,7 @@ void move_entity(Entity& entity, Random& random) {
   const int32_t limit = entity.is_wide() ? kReach.max_wide_displacement_mm : kReach.max_displacement_mm;
   entity.position = {from.x + draw_offset(random, limit), from.y + draw_offset(random, limit),
                      std::clamp(from.z + draw_offset(random, 500), 0, 8191)};
-  entity.flags = lane.contains(entity.position) ? Entity::kWideFlag : 0;
+  entity.flags = (lane.contains(entity.position) ? Entity::kWideFlag : 0) | (entity.id & Entity::kKindMask);
   entity.timer = random();
 }
 
@@ -131,8 +133,10 @@ class EntityExchangeTest : public testing::Test {
     std::vector<Entity> expected_owned;
     std::vector<Entity> expected_ghosts;
     for (const Entity& entity : entities_) {
-      const int32_t range =
-          entity.is_wide() && region.is_near_lanes ? kReach.wide_range_mm : kInteractionRangeMm;
+      const int32_t wide_range = entity.get_kind() == EntityKind::kPedestrian
+                                     ? kReach.wide_pedestrian_range_mm
+                                     : kReach.wide_range_mm;
+      const int32_t range = entity.is_wide() && region.is_near_lanes ? wide_range : kInteractionRangeMm;
       if (region.bounds.contains(entity.position)) {
         expected_owned.push_back(entity);
       } else if (make_point_box(entity.position).get_grown(range).intersects(region.bounds)) {
