@@ -194,7 +194,18 @@ class CoordinatorMachine final : public Coordinator {
   void check_members() {
     membership_.check_members();
     update_runs();
+    if (!term_) prefetch_world();
     scheduler_.start_timer(Membership::kCheckInterval, [this] { check_members(); });
+  }
+
+  /// Fetches the running run's world from the leader, so that a takeover does not have to.
+  void prefetch_world() {
+    const wire::ClusterState& state = leadership_.get_state();
+    const auto running = std::ranges::find(state.runs(), RunState::kRunning, get_run_state);
+    if (running == state.runs().end()) return prefetched_world_.reset();
+    if (std::exchange(prefetched_run_, running->lineage(0)) == running->lineage(0)) return;
+    worlds_.load_world(parse_hash(running->world_hash()), {state.leader_address()}, false,
+                       [this](const WorldCache::WorldResult& world) { prefetched_world_ = world.value; });
   }
 
   void handle_heartbeat(const Address& address, wire::Heartbeat& heartbeat) {
@@ -210,6 +221,8 @@ class CoordinatorMachine final : public Coordinator {
   Leadership leadership_;
   const LeaderContext context_;
   std::unique_ptr<Term> term_;
+  RunId prefetched_run_ = 0;
+  std::shared_ptr<const World> prefetched_world_;
   Throttle updates_;
   Scheduler scheduler_;
 };

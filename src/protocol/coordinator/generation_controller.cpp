@@ -52,7 +52,7 @@ GenerationController::GenerationController(const LeaderContext& context, RunArch
       goal_(goal),
       handle_end_(std::move(handle_end)),
       roster_(context, make_prepare(archive, generation),
-              [this] { is_started() ? start_late_nodes() : start_attempts_.request_call(); }),
+              [this] { (is_started() ? plans_ : start_attempts_).request_call(); }),
       last_tick_(goal.last_tick),
       start_attempts_(context.environment, kStartAttemptInterval, [this] { plan_start_if_ready(); }),
       start_retries_(context.environment, Membership::kCheckInterval, [this] { plan_start_if_ready(); }),
@@ -77,7 +77,7 @@ void GenerationController::handle_membership_change() {
     return end_generation(GenerationEnd::Kind::kInterrupted,
                           fmt::format("node {}: {}", member->id, member->fault));
   }
-  is_started() ? plans_.request_call() : start_attempts_.request_call();
+  (is_started() ? plans_ : start_attempts_).request_call();
 }
 
 void GenerationController::plan_start_if_ready() {
@@ -165,12 +165,12 @@ void GenerationController::send_start(wire::Start start, const Bytes& map_encodi
 }
 
 void GenerationController::start_late_nodes() {
-  if (is_ended_) return;
+  const auto is_prepared = [](const auto& entry) { return entry.second.stage == Stage::kPrepared; };
+  if (std::ranges::none_of(roster_.get_participants(), is_prepared)) return;
   wire::Start start;
   start.set_tick(horizon_);
   start.set_epoch(assembler_->get_last_epoch());
   send_start(std::move(start), encode_region_map(*assembler_->get_last_map().map));
-  plans_.request_call();
 }
 
 void GenerationController::handle_progress(NodeId node, wire::Progress& progress) {
@@ -294,6 +294,7 @@ void GenerationController::extend_horizon() {
   if (target <= horizon_) return;
   // A grant goes to every node, so small ones are deferred while the nodes have enough ticks to compute.
   if (target < horizon_ + window / 4 && horizon_ >= base + window / 2 && planned_maps_.empty()) return;
+  start_late_nodes();
   Tick epoch_tick = horizon_;
   for (; !planned_maps_.empty() && epoch_tick < target; planned_maps_.pop_front()) {
     const std::shared_ptr<const PlannedMap> map = planned_maps_.front();

@@ -8,6 +8,7 @@ namespace throng {
 namespace {
 
 constexpr double kSlowDiskBytesPerSecond = 5e6;
+constexpr Duration kMaxProbeDelay = std::chrono::seconds(30);
 
 void append_frames(SegmentStore& store, ByteSpan frames) {
   for (ByteReader reader(frames); !reader.get_remaining().empty();) {
@@ -56,7 +57,11 @@ void FrameWriter::start_batch() {
         completed_stall_ = std::max(completed_stall_, scheduler_.get_time() - *batch_deadline_);
         batch_deadline_.reset();
         if (!result.error.empty()) {
-          if (disk_error_.empty()) spdlog::warn("cannot store records: {}", result.error);
+          if (disk_error_.empty()) {
+            spdlog::warn("cannot store records: {}", result.error);
+            probe_time_ = scheduler_.get_time() + probe_delay_;
+            probe_delay_ = std::clamp<Duration>(2 * probe_delay_, std::chrono::seconds(1), kMaxProbeDelay);
+          }
           disk_error_ = result.error;
           result.value.assign(handlers.size(), result.error);
         }
@@ -67,7 +72,7 @@ void FrameWriter::start_batch() {
 
 void FrameWriter::check_disk() {
   if (std::exchange(is_checking_, true)) return;
-  const bool needs_probe = !disk_error_.empty();
+  const bool needs_probe = !disk_error_.empty() && scheduler_.get_time() >= probe_time_;
   scheduler_.run_task(
       Executor::kDisk,
       [stores = stores_, needs_probe] {

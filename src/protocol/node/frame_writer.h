@@ -41,6 +41,9 @@ class FrameWriter {
   std::optional<Time> batch_deadline_;
   Duration completed_stall_{};
   std::string disk_error_;
+  /// Grows with each failure, so that a disk that fails repeatedly does not cause a recovery every second.
+  Duration probe_delay_{};
+  Time probe_time_{};
   uint64_t available_bytes_ = 0;
   bool is_checking_ = false;
   Scheduler scheduler_;

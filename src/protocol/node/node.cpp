@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 constexpr Duration kMinRegistrationInterval = 20ms;
 constexpr Duration kMaxRegistrationInterval = 1s;
 constexpr Duration kMinReportInterval = 2ms;
+/// How long a model is kept for a next generation, such as a new leader's.
+constexpr Duration kModelRetention = 30s;
 
 std::vector<std::filesystem::path> list_data_directories(const NodeConfig& config) {
   std::vector<std::filesystem::path> directories = config.retired_directories;
@@ -60,6 +62,8 @@ class NodeMachine final : public Machine {
   void register_node(Duration interval) {
     for (const Address& coordinator : config_.coordinators) send_heartbeat(coordinator);
     writer_.check_disk();
+    if (stepper_) model_expiry_ = scheduler_.get_time() + kModelRetention;
+    if (!stepper_ && scheduler_.get_time() > model_expiry_) model_.reset();
     scheduler_.start_timer(
         interval, [this, interval] { register_node(std::min(2 * interval, kMaxRegistrationInterval)); });
   }
@@ -108,7 +112,7 @@ class NodeMachine final : public Machine {
     switch (envelope.body_case()) {
       case wire::Envelope::kPing:
         if (!is_in_generation(envelope.ping().generation())) stepper_.reset();
-        if (envelope.ping().generation() == 0) model_.reset();
+
         return send_heartbeat(envelope.sender());
       case wire::Envelope::kPrepare:
         return prepare_generation(envelope);
@@ -155,6 +159,7 @@ class NodeMachine final : public Machine {
                                                kModelVersion, definition.model_version));
     }
     stepper_ = std::make_unique<Stepper>(context_, prepare.lineage(), prepare.generation());
+    model_expiry_ = scheduler_.get_time() + kModelRetention;
     // On the compute executor, so that a recovery does not queue behind client reads.
     const auto respond = [this, responder, lineage = prepare.lineage()] {
       send_inventory(Executor::kCompute, lineage, 0, responder);
@@ -233,6 +238,7 @@ class NodeMachine final : public Machine {
   int64_t leader_stamp_us_ = 0;
   uint32_t connection_loss_count_ = 0;
   std::shared_ptr<const Model> model_;
+  Time model_expiry_{};
   std::unique_ptr<Stepper> stepper_;
   Scheduler scheduler_;
 };
