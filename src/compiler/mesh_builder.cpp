@@ -48,7 +48,9 @@ std::map<uint32_t, Point2> find_excess_lengths(std::span<const Segment> segments
   std::map<uint32_t, double> lengths;
   std::map<uint32_t, Point2> points;
   for (const Segment& segment : segments) {
-    if ((lengths[segment.tag.index] += compute_distance(segment.start, segment.end)) > kToleratedLengthMm) {
+    double& length = lengths[segment.tag.index];
+    length += compute_distance(segment.start, segment.end);
+    if (length > kToleratedLengthMm) {
       points.try_emplace(segment.tag.index, interpolate_point(segment.start, segment.end, 0.5));
     }
   }

@@ -21,12 +21,17 @@ constexpr double kBirthIntervalTicks = 40;
 /// A slow source still gets a point for each such area, up to a limit, so that its births are spread out.
 constexpr double kSpawnPointAreaM2 = 2;
 constexpr double kMaxSpreadPointCount = 256;
+/// The limit is lower, down to the minimum, where all sources together would exceed the total.
+constexpr double kMinSpreadPointCount = 16;
+constexpr double kTotalSpreadPointCount = 65536;
 constexpr uint32_t kMaxBlockItemCount = 64;
 constexpr uint32_t kMaxBlockEntityCount = 1024;
 
-uint32_t count_spawn_points(const CohortSpec& source) {
+uint32_t count_spawn_points(const CohortSpec& source, size_t source_count) {
+  const double limit =
+      std::clamp(kTotalSpreadPointCount / source_count, kMinSpreadPointCount, kMaxSpreadPointCount);
   const double for_rate = source.count * kBirthIntervalTicks / (source.end - source.start + 1);
-  const double for_spread = std::min(measure_area(source.area) / kSpawnPointAreaM2, kMaxSpreadPointCount);
+  const double for_spread = std::min(measure_area(source.area) / kSpawnPointAreaM2, limit);
   return static_cast<uint32_t>(std::ceil(std::min<double>(source.count, std::max(for_rate, for_spread))));
 }
 
@@ -78,7 +83,7 @@ class LevelPlacer {
       const PackingRequest request{index, &population_.cohorts[index], &spec.area,
                                    compute_area_box(spec.area), spec.count};
       if (request.cohort->kind == Cohort::Kind::kSource) {
-        sources.emplace_back(request).count = count_spawn_points(spec);
+        sources.emplace_back(request).count = count_spawn_points(spec, scenario_.sources.size());
       } else if (spec.positions.empty()) {
         groups.push_back(request);
       } else {

@@ -10,7 +10,8 @@ namespace {
 constexpr double kMinSampleCount = 4096;
 /// Reduced counts occupy at most this share of the densest packing.
 constexpr double kMaxReducedFill = 0.5;
-/// Other row directions are not tried for a request that got less than this share of its count.
+/// Two or more attempts with kMaxHopelessWork bodies in total suffice when a request never gets this share.
+constexpr double kMaxHopelessWork = 1e7;
 constexpr double kHopelessShare = 0.4;
 
 /// The first direction is oblique because rows can miss a parallel aisle, and aisles tend to follow the axes.
@@ -137,7 +138,7 @@ class RowPacker {
   }
 
   /// Sorts the slices of each request along a Hilbert curve. Rounding errors of the shares then cancel out
-  /// locally; in row order they can skip every other aisle.
+  /// between neighbours, which in row order they often are not.
   void order_slices(ThreadPool& pool) {
     const auto centers = collect_in_parallel<Point2>(pool, slices_.size(), [&](size_t slice, auto& output) {
       const RowSpan& span = slices_[slice].span;
@@ -286,6 +287,7 @@ Packing pack_requests(const FreeSpace& space, std::span<const PackingRequest> re
   }
   Packing best;
   double best_share = -1;
+  double work = 0;
   for (const Point2& direction : kRowDirections) {
     grid.direction_x = direction.x / compute_distance({}, direction);
     grid.direction_y = direction.y / compute_distance({}, direction);
@@ -296,7 +298,8 @@ Packing pack_requests(const FreeSpace& space, std::span<const PackingRequest> re
       best = std::move(packing);
       best_share = share;
     }
-    if (share < kHopelessShare && requests[worst].count > kMinSampleCount) break;
+    for (const PackingRequest& request : requests) work += request.count;
+    if (best_share < kHopelessShare && work > kMaxHopelessWork && &direction != kRowDirections) break;
     grid.origin = find_interior_point(*requests[worst].area);
   }
   return best;

@@ -16,6 +16,7 @@ using Kind = SegmentTag::Kind;
 constexpr double kHeadroomMm = 2000;
 /// The walkable strip in front of a connector's edge, which bridges the gap of up to 1 cm to its level.
 constexpr double kLandingDepthMm = 13;
+constexpr double kMinConnectorLengthMm = 20;
 /// The end of a door is joined to a wall that is at most this far away.
 constexpr int32_t kMaxDoorGapMm = 300;
 
@@ -28,14 +29,16 @@ void add_area(const Area& area, SegmentTag tag, std::vector<Segment>& segments) 
   visit_rings(area, [&](std::span<const Point2> ring) { add_ring(ring, tag, segments); });
 }
 
-/// Whether the corners turn in only one direction, and neither end is collinear with the other.
+/// Whether the corners turn in one direction, and each is at least kMinConnectorLengthMm from the other end.
 bool is_convex_connector(const Point2 (&from)[2], const Point2 (&to)[2]) {
-  const auto [min_turn, max_turn] =
-      std::minmax({compute_orientation(from[0], from[1], to[1]), compute_orientation(from[0], from[1], to[0]),
-                   compute_orientation(to[1], to[0], from[0]), compute_orientation(to[1], to[0], from[1])});
-  return (min_turn >= 0) != (max_turn <= 0) &&
-         compute_orientation(from[0], from[1], to[0]) + compute_orientation(from[0], from[1], to[1]) != 0 &&
-         compute_orientation(to[0], to[1], from[0]) + compute_orientation(to[0], to[1], from[1]) != 0;
+  const double from_length = compute_distance(from[0], from[1]);
+  const double to_length = compute_distance(to[0], to[1]);
+  const auto [min_distance, max_distance] =
+      std::minmax({compute_orientation(from[0], from[1], to[1]) / from_length,
+                   compute_orientation(from[0], from[1], to[0]) / from_length,
+                   compute_orientation(to[1], to[0], from[0]) / to_length,
+                   compute_orientation(to[1], to[0], from[1]) / to_length});
+  return min_distance >= kMinConnectorLengthMm || max_distance <= -kMinConnectorLengthMm;
 }
 
 /// `connector` with `from` and `to` exchanged if `end` is its `to` end, and with the connector on the right
@@ -60,7 +63,7 @@ Point2 find_cutout_corner(const Surface& connector, int side) {
   const Point2& end = connector.to_edge[side];
   const double fraction =
       kHeadroomMm / std::max(1, std::abs(connector.to_elevation_mm - connector.from_elevation_mm));
-  if (fraction >= 1 || start == end) return end;
+  if (fraction >= 1) return end;
   // The odds of compute_connector_fraction are proportional to the odds of the position along the side.
   const double middle = compute_connector_fraction(connector, interpolate_point(start, end, 0.5));
   const double weight = fraction * (1 - middle);
@@ -207,7 +210,8 @@ std::vector<LevelContents> list_level_contents(const Scenario& scenario, Compile
       levels[connector.to.level].connector_ends.push_back(2 * index + 1);
       continue;
     }
-    errors.add_error(connector.name, "the corners {}, {}, {} and {} do not form a convex quadrilateral{}",
+    errors.add_error(connector.name,
+                     "the corners {}, {}, {} and {} do not form a convex quadrilateral at least 2 cm long{}",
                      describe_point(scenario, from[0]), describe_point(scenario, from[1]),
                      describe_point(scenario, to[1]), describe_point(scenario, to[0]),
                      is_convex_connector(from, {to[1], to[0]})

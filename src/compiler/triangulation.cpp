@@ -183,6 +183,7 @@ void Triangulation::insert_constraint(uint32_t from, uint32_t to, uint32_t const
 bool Triangulation::insert_circumcenter(uint32_t triangle, double max_radius_mm) {
   // Refinement to a ratio of at least 1 between circumradius and shortest edge terminates.
   constexpr double kMaxRadiusToEdgeRatio = 1.1;
+  constexpr double kMaxOpenRadiusMm = 2e6;
   const Point2 a = get_start(3 * triangle);
   const Point2 b = get_start(3 * triangle + 1);
   const Point2 c = get_start(3 * triangle + 2);
@@ -193,7 +194,8 @@ bool Triangulation::insert_circumcenter(uint32_t triangle, double max_radius_mm)
   const double dx = ((c.y - a.y) * ab - (b.y - a.y) * ac) * scale;
   const double dy = ((b.x - a.x) * ac - (c.x - a.x) * ab) * scale;
   const double radius = std::sqrt(dx * dx + dy * dy);
-  if (radius <= std::max(max_radius_mm, kMaxRadiusToEdgeRatio * std::sqrt(std::min({ab, ac, bc}))) ||
+  const double shape_limit = kMaxRadiusToEdgeRatio * std::sqrt(std::min({ab, ac, bc}));
+  if (radius <= std::clamp(shape_limit, max_radius_mm, kMaxOpenRadiusMm) ||
       std::max(std::abs(a.x + dx), std::abs(a.y + dy)) > kMaxCoordinateMm) {
     return false;
   }

@@ -19,8 +19,9 @@ class Triangulation {
   /// 2 * `constraint` + 1. It must not cross another constraint, nor pass through a vertex.
   void insert_constraint(uint32_t from, uint32_t to, uint32_t constraint);
 
-  /// Splits the triangles that are both larger than `max_radius_mm` and thin, far from any constraint.
-  /// `regions` has a value for each triangle and is extended; triangles with kNoIndex are left alone.
+  /// Splits each triangle whose circumradius exceeds `max_radius_mm`, if it is thin or the radius exceeds 2
+  /// km. New vertices are far from any constraint. `regions` has a value for each triangle and is extended;
+  /// triangles with kNoIndex are left alone.
   void refine_triangles(double max_radius_mm, std::vector<uint32_t>& regions);
 
   static uint32_t get_next(uint32_t edge) { return edge % 3 == 2 ? edge - 2 : edge + 1; }

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <array>
 #include <numbers>
 #include <random>
 
@@ -201,6 +202,50 @@ TEST(MeshProperties, TightStairwellsKeepTheirFullWidth) {
     for (const uint32_t level : {0, 1})
       EXPECT_NEAR(measure_mouth(world->get_mesh(), 2, level), 1000 * width, 20);
   }
+}
+
+/// Objects at random points of a coarse grid, so that they coincide, cross and degenerate in every way.
+Scenario draw_nonsense(RandomShapes& shapes) {
+  Scenario scenario = make_minimal_scenario();
+  const ObjectName name = scenario.levels[0].name;
+  const double step = std::array{0.002, 0.013, 0.3, 2.0}[shapes.draw_integer(0, 3)];
+  const auto draw_point = [&] {
+    return shapes.make_point(2 + step * shapes.draw_integer(0, 4), 2 + step * shapes.draw_integer(0, 4));
+  };
+  const auto draw_level = [&] { return static_cast<uint32_t>(shapes.draw_integer(0, 1)); };
+  const Polygon floor{shapes.make_rectangle(0, 0, 10, 10), {{draw_point(), draw_point(), draw_point()}}};
+  scenario.levels[0].walkable = unite_polygons({&floor, 1});
+  scenario.levels.push_back({name, shapes.draw_integer(0, 2) * 1500, scenario.levels[0].walkable});
+  scenario.exits[0].area = scenario.groups[0].area = make_area(shapes.make_rectangle(0, 0, 1, 1));
+  for (int count = shapes.draw_integer(1, 3); count > 0; --count) {
+    const ConnectorSpec connector{name,
+                                  ConnectorSpec::Kind::kStairs,
+                                  {draw_level(), {draw_point(), draw_point()}},
+                                  {draw_level(), {draw_point(), draw_point()}}};
+    const DoorSpec door{name, draw_level(), {draw_point(), draw_point()}};
+    if (connector.from.edge[0] != connector.from.edge[1] && connector.to.edge[0] != connector.to.edge[1]) {
+      scenario.connectors.push_back(connector);
+    }
+    if (door.line[0] != door.line[1]) scenario.doors.push_back(door);
+  }
+  return scenario;
+}
+
+TEST(MeshProperties, NonsenseGivesAValidMeshOrAnInputError) {
+  int accepted_count = 0;
+  for (int round = 0; round < 3000 && !HasFailure(); ++round) {
+    RandomShapes shapes(round);
+    SCOPED_TRACE(fmt::format("seed {}", shapes.get_seed()));
+    try {
+      expect_valid_mesh(*compile_test_world(draw_nonsense(shapes)));
+      ++accepted_count;
+    } catch (const InputError& error) {
+      EXPECT_TRUE(std::string_view(error.what()).starts_with("scenario.yaml:")) << error.what();
+    } catch (const std::logic_error& error) {
+      ADD_FAILURE() << error.what();
+    }
+  }
+  EXPECT_GT(accepted_count, 100);
 }
 
 // Coordinates of a few millimetres make most intersections degenerate after rounding.

@@ -63,7 +63,7 @@ TEST(Placement, GroupsShareSpaceWithEachOtherAndWithGivenPositions) {
   EXPECT_EQ(count_in_box(entities, {{10000, 10000, 0}, {20000, 20000, 1}}, 2), 300U);
   EXPECT_EQ(entities[5301].position, (Point3{3000, 4000, 0}));
   for (const int32_t x : {0, 30000}) {
-    EXPECT_NEAR(count_in_box(entities, {{x, 30000, 0}, {x + 10000, 40000, 1}}, 1), 2000 / 16, 25);
+    EXPECT_NEAR(count_in_box(entities, {{x, 30000, 0}, {x + 10000, 40000, 1}}, 1), 2000.0 / 16, 25);
   }
 }
 

@@ -44,7 +44,15 @@ void expect_valid_cell(const World& world, uint32_t cell) {
     ASSERT_LT(edge.twin_edge - neighbor.first_edge, neighbor.edge_count);
     ASSERT_TRUE(twin.start == edge.end && twin.end == edge.start && twin.door == edge.door);
     ASSERT_TRUE(twin.neighbor_cell == cell && twin.twin_edge == mesh.cells[cell].first_edge + index);
-    ASSERT_NEAR(compute_elevation(mesh.surfaces[neighbor.surface], edge.start), elevation_mm, 20);
+    // Snapping moves the end of a connector by up to 3 mm.
+    const Box2 box = Box2{edge.start, edge.start}.get_grown(3);
+    const auto [min_z, max_z] =
+        std::minmax({compute_elevation(surface, box.min), compute_elevation(surface, box.max),
+                     compute_elevation(surface, {box.min.x, box.max.y}),
+                     compute_elevation(surface, {box.max.x, box.min.y})});
+    const Surface& other = mesh.surfaces[neighbor.surface];
+    ASSERT_TRUE(other.kind != Surface::Kind::kLevel ||
+                (min_z <= other.from_elevation_mm && other.from_elevation_mm <= max_z));
   }
 }
 
