@@ -25,6 +25,8 @@ constexpr double kSquareShare = 0.03;
 constexpr double kDiagonalShare = 0.18;
 constexpr double kDoubleBlockShare = 0.33;
 constexpr double kDiagonalWidth = 9;
+/// The side of a hub, as a share of its square's.
+constexpr double kHubScale = 0.45;
 
 /// The convex `ring` with side i, from vertex i to the next, moved inwards by `offsets[i]`.
 VectorRing inset_ring(const VectorRing& ring, const std::vector<double>& offsets) {
@@ -119,11 +121,10 @@ class TownBuilder {
             static_cast<int>(size_.column * (random.draw_uniform(0.1, 0.4) + (hub % 2 == 0 ? 0 : 0.5)));
         cell.row = static_cast<int>(size_.row * (random.draw_uniform(0.1, 0.4) + (hub < 2 ? 0 : 0.5)));
       } while (!is_free(cell));
-      const Pose pose = {compute_center(get_ring(cell, {1, 1})), make_direction(random.draw_uniform())};
-      const double half_side = 0.08 * grid_.get_pitch();
-      builder_.get_scenario().exits[hub] =
-          builder_.make_area(fmt::format("hub-{}", hub + 1), kGround,
-                             pose.make_rectangle(-half_side, -half_side, half_side, half_side));
+      VectorRing ring = get_ring(cell, {1, 1});
+      const Vector2 center = compute_center(ring);
+      for (Vector2& corner : ring) corner = interpolate_points(center, corner, kHubScale);
+      builder_.get_scenario().exits[hub] = builder_.make_area(fmt::format("hub-{}", hub + 1), kGround, ring);
       finish_parcel(cell, {1, 1}, 0);
     }
   }
