@@ -55,10 +55,6 @@ class CoordinatorMachine final : public Coordinator {
     try {
       if (envelope && envelope->has_heartbeat())
         handle_heartbeat(envelope->sender(), *envelope->mutable_heartbeat());
-      if (envelope && envelope->has_relayed_envelopes()) {
-        for (wire::Envelope& relayed : *envelope->mutable_relayed_envelopes()->mutable_envelopes())
-          handle_heartbeat(relayed.sender(), *relayed.mutable_heartbeat());
-      }
       if (envelope && envelope->has_world_chunk_request()) worlds_.serve_chunk(*envelope);
     } catch (const CorruptDataError& error) {
       spdlog::error("ignoring a message from {}: {}", envelope->sender(), error.what());

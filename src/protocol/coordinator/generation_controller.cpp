@@ -155,12 +155,12 @@ void GenerationController::send_start(wire::Start start, const Bytes& map_encodi
   const SharedBytes payload = share_bytes(serialize_message(start));
   wire::Envelope envelope;
   envelope.set_start_generation(generation_);
-  roster_.broadcast_message(Stage::kPrepared, envelope, payload);
   for (auto& [id, participant] : roster_.get_participants()) {
     if (participant.stage != Stage::kPrepared) continue;
     participant.stage = Stage::kStarted;
     participant.inventory = {};
     (*next_grant_.mutable_addresses())[id] = participant.member->address;
+    context_.messenger.send_envelope(participant.member->address, Channel::kControl, envelope, payload);
   }
 }
 
@@ -319,7 +319,10 @@ void GenerationController::extend_horizon() {
   const SharedBytes payload = share_bytes(serialize_message(std::exchange(next_grant_, {})));
   wire::Envelope envelope;
   envelope.set_grant_generation(generation_);
-  roster_.broadcast_message(Stage::kStarted, envelope, payload);
+  for (const auto& [id, participant] : roster_.get_participants()) {
+    if (participant.stage != Stage::kStarted) continue;
+    context_.messenger.send_envelope(participant.member->address, Channel::kControl, envelope, payload);
+  }
 }
 
 bool GenerationController::needs_node(NodeId node) {

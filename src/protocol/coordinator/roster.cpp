@@ -116,27 +116,9 @@ RecordCatalog Roster::build_catalog() const {
   return RecordCatalog(inventories);
 }
 
-void Roster::broadcast_message(Participant::Stage stage, const wire::Envelope& envelope,
-                               const SharedBytes& payload) {
-  constexpr NodeId kRelayGroupSize = 32;
-  std::map<NodeId, std::pair<Participant*, wire::Envelope>> groups;
-  for (auto& [id, participant] : participants_) {
-    auto& [relay, message] = groups.try_emplace(id / kRelayGroupSize, &participant, envelope).first->second;
-    if (participant.is_relay) relay = &participant;
-    if (participant.stage == stage) message.add_relay_targets(participant.member->address);
-  }
-  for (auto& [group, entry] : groups) {
-    if (entry.second.relay_targets().empty()) continue;
-    entry.first->is_relay = true;
-    entry.first->needed_tick_count = kNoTick;
-    context_.messenger.send_envelope(entry.first->member->address, Channel::kControl, std::move(entry.second),
-                                     payload);
-  }
-}
-
 void Roster::record_map(const PlannedMap& map, Tick first_tick) {
   for (auto& [id, participant] : participants_) {
-    if (participant.is_relay || map.layout.hosts.contains(id)) {
+    if (map.layout.hosts.contains(id)) {
       participant.needed_tick_count = kNoTick;
     } else if (participant.needed_tick_count == kNoTick) {
       // A former owner still sends its entities at the first tick.

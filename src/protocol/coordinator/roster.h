@@ -14,7 +14,6 @@ struct Participant {
   Stage stage = Stage::kPreparing;
   /// Ticks below this count depend on the node; kNoTick while the last map uses it.
   Tick needed_tick_count = 0;
-  bool is_relay = false;
   /// Until the generation starts.
   std::vector<RecordSpan> inventory;
   /// Without its events.
@@ -46,11 +45,6 @@ class Roster {
   bool has_only_stragglers(Duration min_wait) const;
   std::optional<NodeId> find_preparing_node() const;
   RecordCatalog build_catalog() const;
-
-  /// Sends a message to the participants in `stage`, through one relay for each group of consecutive IDs. The
-  /// generation then depends on the relays.
-  void broadcast_message(Participant::Stage stage, const wire::Envelope& envelope,
-                         const SharedBytes& payload);
 
   /// Notes that `map` applies from `first_tick` on.
   void record_map(const PlannedMap& map, Tick first_tick);

@@ -36,32 +36,14 @@ class NodeMachine final : public Machine {
             std::make_shared<RecordStores>(environment.get_file_system(), list_data_directories(config_))),
         writer_(environment, stores_),
         copier_(environment, messenger_, stores_),
-        reports_(environment, kMinReportInterval,
-                 [this] { send_heartbeat(leader_, stepper_ && !relay_.empty()); }),
-        relayed_reports_(
-            environment, 20ms,
-            [this] { messenger_.send_envelope(leader_, Channel::kControl, std::exchange(relayed_, {})); }),
+        reports_(environment, kMinReportInterval, [this] { send_heartbeat(leader_); }),
         context_{config_.id, environment, messenger_, stores_, writer_, [this] { reports_.request_call(); }},
         scheduler_(environment) {
     scheduler_.defer_call([this] { register_node(kMinRegistrationInterval); });
   }
 
   void handle_message(Message message) override {
-    std::optional<wire::Envelope> envelope = messenger_.receive_message(message);
-    if (envelope && !envelope->relay_targets().empty()) {
-      const auto targets = std::move(*envelope->mutable_relay_targets());
-      envelope->clear_relay_targets();
-      envelope->set_relay(config_.address);
-      for (const Address& target : targets)
-        environment_.send_message(target, Channel::kControl, {serialize_message(*envelope), message.payload});
-      return;
-    }
-    if (envelope && envelope->has_heartbeat()) {
-      *relayed_.mutable_relayed_envelopes()->add_envelopes() = std::move(*envelope);
-      return relayed_reports_.request_call();
-    }
-    if (envelope && envelope->has_prepare()) relay_.clear();
-    if (envelope && !envelope->relay().empty()) relay_ = envelope->relay();
+    const std::optional<wire::Envelope> envelope = messenger_.receive_message(message);
     if (!envelope || !accept_term(*envelope)) return;
     try {
       dispatch_message(*envelope, message.payload);
@@ -86,7 +68,7 @@ class NodeMachine final : public Machine {
         interval, [this, interval] { register_node(std::min(2 * interval, kMaxRegistrationInterval)); });
   }
 
-  void send_heartbeat(const Address& coordinator, bool is_relayed = false) {
+  void send_heartbeat(const Address& coordinator) {
     wire::Envelope envelope;
     wire::Heartbeat& heartbeat = *envelope.mutable_heartbeat();
     heartbeat.set_node(config_.id);
@@ -101,7 +83,7 @@ class NodeMachine final : public Machine {
       writer_.report_health(heartbeat);
       if (stepper_) stepper_->take_progress(*heartbeat.mutable_progress());
     }
-    messenger_.send_envelope(is_relayed ? relay_ : coordinator, Channel::kControl, std::move(envelope));
+    messenger_.send_envelope(coordinator, Channel::kControl, std::move(envelope));
   }
 
   /// Follows the leader of the highest term, and returns false for a message of an earlier one.
@@ -118,8 +100,7 @@ class NodeMachine final : public Machine {
       stepper_.reset();
     }
     // Only the control channel's stamps are echoed, because the leader depends on that stream.
-    if (envelope.has_ping() || envelope.has_grant_generation())
-      leader_stamp_us_ = std::max(leader_stamp_us_, envelope.stamp_us());
+    if (envelope.has_ping() || envelope.has_grant_generation()) leader_stamp_us_ = envelope.stamp_us();
     return true;
   }
 
@@ -250,9 +231,6 @@ class NodeMachine final : public Machine {
   FrameWriter writer_;
   RecordCopier copier_;
   Throttle reports_;
-  Throttle relayed_reports_;
-  wire::Envelope relayed_;
-  Address relay_;
   NodeContext context_;
 
   Generation term_ = 0;
