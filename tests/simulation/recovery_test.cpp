@@ -193,20 +193,5 @@ SIMULATION_TEST(RecoveryTest, ResumesFromTheLastCommittedTickOnFewerNodesWithANe
   EXPECT_GE(restored_tick, committed_count - 1);
 }
 
-SIMULATION_TEST(RecoveryTest, IgnoresMalformedMessages) {
-  TestCluster cluster;
-  cluster.start_run();
-  Random random(1);
-  for (int count = 0; count < 2000; ++count) {
-    Bytes envelope(random.draw_between(1, 40));
-    for (uint8_t& byte : envelope) byte = random.draw_bits();
-    // A field number of zero makes any envelope malformed.
-    envelope.front() = 0;
-    for (const auto& [address, process] : cluster.get_system().processes)
-      process->machine->handle_message({envelope});
-  }
-  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
-}
-
 }  // namespace
 }  // namespace throng

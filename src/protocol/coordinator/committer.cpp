@@ -50,6 +50,11 @@ void Committer::set_final_tick(Tick tick) {
   request_batch();
 }
 
+void Committer::repeat_last_mark() {
+  next_batch_.commits.insert(next_batch_.commits.begin(), get_history().get_commits().back());
+  request_batch();
+}
+
 void Committer::request_batch() {
   const bool is_urgent = next_batch_.ticks.size() >= kUrgentTickCount || has_final_tick_;
   if (!is_empty(next_batch_)) (is_urgent ? urgent_batches_ : batches_).request_call();

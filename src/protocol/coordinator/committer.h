@@ -24,6 +24,8 @@ class Committer {
   /// Ticks are consecutive within a generation. `layout` is present if it starts at this tick.
   void add_tick(TickSummary summary, std::optional<Layout> layout);
   void set_final_tick(Tick tick);
+  /// Stores the last commit mark again. One that was found on a disk may never have been fsynced.
+  void repeat_last_mark();
   /// The next batch stores the edits.
   RunCounters& edit_counters() { return counters_; }
   /// Counts the cluster's CPU time from now on.

@@ -97,6 +97,8 @@ void RunArchive::load_history() {
     const Tick shared_count = spec_.shared_tick_count();
     if (committer_->get_durable_tick_count() < shared_count && expected_count < shared_count) {
       copy_parent_history();
+    } else if (get_history().get_committed_tick_count() > get_entry().marked_tick_count()) {
+      write_history([this] { committer_->repeat_last_mark(); });
     } else {
       load_world();
     }
@@ -114,13 +116,19 @@ void RunArchive::copy_parent_history() {
       return true;
     }
     const auto parent = std::make_shared<SharedHistory>(std::move(survey.history));
-    context_.leadership.allocate_generation(scheduler_.guard_callback([this, parent](Generation generation) {
-      committer_->begin_generation(generation);
-      append_shared_ticks(*parent);
-      load_world();
-    }));
+    write_history([this, parent] { append_shared_ticks(*parent); });
     return true;
   });
+}
+
+void RunArchive::write_history(std::function<void()> write) {
+  loading_step_ = "the metadata store";
+  context_.leadership.allocate_generation(
+      scheduler_.guard_callback([this, write = std::move(write)](Generation generation) {
+        committer_->begin_generation(generation);
+        write();
+        load_world();
+      }));
 }
 
 void RunArchive::append_shared_ticks(const SharedHistory& parent) {

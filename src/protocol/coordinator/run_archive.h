@@ -54,6 +54,8 @@ class RunArchive {
   /// Calls `accept` with a survey of the history of `run`, or retries `step` if it returns false.
   void survey_history(RunId run, void (RunArchive::*step)(), std::function<bool(Survey&)> accept);
   void copy_parent_history();
+  /// Calls `write` in a generation of its own. Loading ends only when its batches are committed.
+  void write_history(std::function<void()> write);
   void append_shared_ticks(const SharedHistory& parent);
   void load_world();
   void finish_loading();

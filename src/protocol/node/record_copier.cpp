@@ -51,6 +51,7 @@ struct RecordCopier::Copy {
 
 void RecordCopier::start_copy(const wire::Envelope& request) {
   const wire::CopyRequest& body = request.copy_request();
+  if (body.lineage().empty()) throw CorruptDataError("the copy request names no run");
   copy_chunk(std::make_shared<Copy>(Copy{body.lineage(), body.target(),
                                          messenger_.make_responder(request, Channel::kControl),
                                          parse_spans(body.spans())}));

@@ -113,7 +113,7 @@ void Stepper::apply_grant(const wire::Grant& grant) {
     connect_to_peers(*previous_map, *epochs_.back().map);
     connect_to_peers(*epochs_.back().map, *epochs_.back().map);
   }
-  horizon_ = grant.horizon();
+  horizon_ = std::min(grant.horizon(), model_->get_definition().last_tick);
   begin_next_tick();
 }
 

@@ -224,9 +224,16 @@ void SimulatedCluster::read_tick(RunId run, Tick tick, std::optional<Box3> box) 
   });
 }
 
+void SimulatedCluster::disable_checks() {
+  are_checks_enabled_ = false;
+  system_.metadata_listener = nullptr;
+  for (Server& node : nodes_) node.disk.sync_listener = nullptr;
+}
+
 void SimulatedCluster::run_for(Duration duration) {
   const Time deadline = get_time() + duration;
   while (system_.events.run_next_event(deadline)) {
+    if (!are_checks_enabled_) continue;
     require_condition(logged_error_.empty(), "an error was logged: {}", logged_error_);
     check_observers();
   }

@@ -68,6 +68,9 @@ class SimulatedCluster {
   /// Repeats the read through the leader until it succeeds.
   void read_tick(RunId run, Tick tick, std::optional<Box3> box = kEverywhere);
 
+  /// Turns off all checks, for tests that forge messages.
+  void disable_checks();
+
   void run_for(Duration duration);
   /// Tests `predicate` at intervals of at most 100 ms.
   void run_until(std::string_view description, const std::function<bool()>& predicate,
@@ -107,6 +110,7 @@ class SimulatedCluster {
   std::set<RunId> confirmed_submissions_;
   std::map<std::pair<Address, RunId>, Observer> observers_;
   Address leader_address_;
+  bool are_checks_enabled_ = true;
   std::string logged_error_;
   std::vector<Time> commit_times_;
 };
