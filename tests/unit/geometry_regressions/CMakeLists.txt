@@ -1,0 +1,1 @@
+throng_add_test(geometry_regressions throng_compiler throng_model)
