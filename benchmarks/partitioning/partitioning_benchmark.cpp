@@ -92,6 +92,9 @@ class Series {
   }
 
   void print_summary() const {
+    print_row("mean", [](const auto& values) {
+      return divide_counts(std::reduce(values.begin(), values.end()), values.size());
+    });
     for (const auto& [label, fraction] : {std::pair("median", 0.5), {"p95", 0.95}, {"max", 1.0}}) {
       print_row(label,
                 [fraction = fraction](const auto& values) { return get_percentile(values, fraction); });

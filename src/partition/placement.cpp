@@ -12,7 +12,7 @@ namespace {
 
 /// A new placement may exceed the best imbalance by the slack, so that most cuts stay where they are, and is
 /// replaced once it exceeds it by twice the slack. The slack grows with the coarseness of the regions.
-constexpr double kMinSlack = 0.02;
+constexpr double kMinSlack = 0.01;
 constexpr double kMaxSlack = 0.06;
 /// A node leaves its range when the nodes before it lack this fraction of its share.
 constexpr double kRelocationDeficit = 0.75;

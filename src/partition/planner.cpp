@@ -24,8 +24,10 @@ constexpr double kThresholdChangeRatio = 1.3;
 constexpr uint32_t kSplitToMergeRatio = 3;
 constexpr int32_t kAdaptiveMinSideMm = 8192;
 constexpr Tick kPlanIntervalTicks = kLoadReportIntervalTicks;
-/// A moderate imbalance is corrected at most once in this time; a severe one at once.
-constexpr Tick kRebalanceIntervalTicks = 40;
+/// Each map is stored whole, so maps follow at an interval that grows with their size, unless the imbalance
+/// is severe.
+constexpr Tick kMinMapIntervalTicks = 10;
+constexpr size_t kRegionsPerIntervalTick = 500;
 constexpr double kSevereImbalance = 1.5;
 
 /// The nodes of a plan, ordered by host so that neighbours on the curve tend to share one.
@@ -77,7 +79,9 @@ struct Planner::State {
   std::unordered_map<NodeId, NodeId> replicas;
   RegionMapPointer map;
   Tick plan_tick = 0;
-  Tick rebalance_tick = 0;
+  Tick map_tick = 0;
+  /// From the latest reports to the middle of the next map's lifetime.
+  Tick forecast_ticks = 0;
   uint64_t random_counter = 0;
 
   /// Returns whether the nodes differ from the previous ones.
@@ -163,23 +167,26 @@ struct Planner::State {
     const double node_cost = std::max(1.0, known_cost / static_cast<double>(region_counts.size()));
     PlacementProblem problem = {.speeds = estimate_speeds()};
     for (const Leaf& leaf : tree.get_leaves()) {
-      problem.costs.push_back(leaf.has_load ? leaf.cost : node_cost / region_counts[leaf.region.owner]);
+      problem.costs.push_back(leaf.has_load ? leaf.forecast_cost(forecast_ticks)
+                                            : node_cost / region_counts[leaf.region.owner]);
       problem.owners.push_back(node_table.find_index(leaf.region.owner));
     }
     return problem;
   }
 
-  /// Returns whether any owner changed.
-  bool update_owners(bool is_urgent) {
+  bool is_severely_imbalanced() {
     const PlacementProblem problem = describe_placement();
-    const bool is_due = is_urgent || plan_tick >= rebalance_tick + kRebalanceIntervalTicks;
-    if (!is_due && compute_imbalance(problem, problem.owners) < kSevereImbalance) return false;
+    return compute_imbalance(problem, problem.owners) >= kSevereImbalance;
+  }
+
+  /// Returns whether any owner changed.
+  bool update_owners() {
+    const PlacementProblem problem = describe_placement();
     const std::vector<uint32_t> owners = place_regions(problem);
     if (owners == problem.owners) return false;
     for (size_t index = 0; index < owners.size(); ++index) {
       tree.get_leaves()[index].region.owner = node_table.get_nodes()[owners[index]].id;
     }
-    rebalance_tick = plan_tick;
     return true;
   }
 
@@ -209,12 +216,13 @@ struct Planner::State {
       leaf.region.replica = replicas.at(leaf.region.owner);
       regions.push_back(leaf.region);
     }
+    map_tick = plan_tick;
     map = std::make_shared<const RegionMap>(domain->get_bounds(), split_rule, std::move(regions));
     return map;
   }
 
   RegionMapPointer place_first_map() {
-    update_owners(true);
+    update_owners();
     update_replicas();
     return publish_map();
   }
@@ -248,18 +256,22 @@ RegionMapPointer Planner::plan_recovery_map(const RegionMap& stored_map, std::sp
 
 void Planner::add_load_report(const LoadReport& report) {
   state_->speeds[report.node].add_report(report);
-  for (const RegionLoad& load : report.regions) state_->tree.set_load(load);
+  for (const RegionLoad& load : report.regions) state_->tree.set_load(load, report.tick);
 }
 
-RegionMapPointer Planner::plan_next_map(std::span<const PlannerNode> nodes, Tick tick) {
+RegionMapPointer Planner::plan_next_map(std::span<const PlannerNode> nodes, Tick tick, Tick delay_ticks) {
   State& state = *state_;
   THRONG_CHECK(state.map != nullptr);
   const bool is_forced = state.options.is_change_forced;
   const bool is_urgent = state.set_nodes(nodes) || is_forced;
   if (!is_urgent && (tick < state.plan_tick + kPlanIntervalTicks || !state.has_all_loads())) return nullptr;
   state.plan_tick = tick;
+  const Tick interval_ticks =
+      std::max<Tick>(kMinMapIntervalTicks, state.tree.get_leaves().size() / kRegionsPerIntervalTick);
+  state.forecast_ticks = delay_ticks + interval_ticks / 2;
+  if (!is_urgent && tick < state.map_tick + interval_ticks && !state.is_severely_imbalanced()) return nullptr;
   const bool has_new_tree = state.has_all_loads() && state.update_tree(tick);
-  const bool has_new_owners = state.update_owners(is_urgent);
+  const bool has_new_owners = state.update_owners();
   if (is_forced) state.force_moves();
   if (is_urgent) state.update_replicas();
   if (!is_urgent && !has_new_tree && !has_new_owners) return nullptr;

@@ -49,8 +49,9 @@ class Planner {
   void add_load_report(const LoadReport& report);
 
   /// The successor of the map that this planner returned last, or null when no change is due. `tick` is the
-  /// latest committed tick. It may be called at any rate, also before the previous map has taken effect.
-  RegionMapPointer plan_next_map(std::span<const PlannerNode> nodes, Tick tick);
+  /// latest committed tick, and the map will take effect about `delay_ticks` later. It may be called at any
+  /// rate, also before the previous map has taken effect.
+  RegionMapPointer plan_next_map(std::span<const PlannerNode> nodes, Tick tick, Tick delay_ticks);
 
  private:
   struct State;

@@ -11,6 +11,8 @@ namespace {
 constexpr Tick kMaxPeriodTicks = 1500;
 /// Neighbour pairs per entity, assumed until a region reports.
 constexpr uint64_t kAssumedCandidateCount = 100;
+/// The weight of the latest report in Leaf::cost_trend.
+constexpr double kTrendWeight = 0.3;
 
 double get_volume(const Box3& box) {
   return static_cast<double>(box.max.x - box.min.x) * (box.max.y - box.min.y) * (box.max.z - box.min.z);
@@ -67,10 +69,19 @@ bool RegionTree::restore_leaves(const RegionMap& map) {
   return true;
 }
 
-void RegionTree::set_load(const RegionLoad& load) {
+void RegionTree::set_load(const RegionLoad& load, Tick tick) {
   Leaf* leaf = find_leaf(load.key);
   if (leaf == nullptr) return;
-  leaf->cost = load.cost > 0 ? static_cast<double>(load.cost) : scale_cost(*leaf, load.entity_count);
+  if (load.cost == 0) {
+    leaf->cost = scale_cost(*leaf, load.entity_count);
+  } else {
+    const auto cost = static_cast<double>(load.cost);
+    if (tick > leaf->cost_tick) {
+      leaf->cost_trend += kTrendWeight * ((cost - leaf->cost) / (tick - leaf->cost_tick) - leaf->cost_trend);
+    }
+    leaf->cost = cost;
+    leaf->cost_tick = tick;
+  }
   leaf->entity_count = load.entity_count;
   leaf->has_load = true;
   leaf->proposed_cells = load.proposed_cells;
@@ -157,7 +168,8 @@ void RegionTree::append_split_leaves(const OctreeCell& cell, const Leaf& parent,
     if (update.split_rule.should_split(child, entity_count) && child_counts.front().key != child.key) {
       append_split_leaves(child, parent, child_counts, update);
     } else {
-      append_leaf(child, {parent.region, entity_count, scale_cost(parent, entity_count)});
+      const double cost = scale_cost(parent, entity_count);
+      append_leaf(child, {parent.region, entity_count, cost, parent.cost_trend * cost / parent.cost});
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <span>
 #include <unordered_map>
@@ -19,9 +20,15 @@ struct Leaf {
   Region region;
   uint32_t entity_count = 0;
   double cost = 0;
+  /// The smoothed change of the cost per tick.
+  double cost_trend = 0;
+  /// The tick of the last report that measured the cost; kNoTick before the first.
+  Tick cost_tick = kNoTick;
   /// False from RegionTree::restore_leaves until the region's first report.
   bool has_load = true;
   std::vector<CellCount> proposed_cells;
+
+  double forecast_cost(Tick tick_count) const { return std::max(cost / 2, cost + cost_trend * tick_count); }
 };
 
 /// What one RegionTree::update_leaves does.
@@ -51,7 +58,7 @@ class RegionTree {
   bool restore_leaves(const RegionMap& map);
 
   /// Ignores a region that is no longer a leaf.
-  void set_load(const RegionLoad& load);
+  void set_load(const RegionLoad& load, Tick tick);
 
   /// Splits and merges; returns whether anything changed. Every leaf must have a load.
   bool update_leaves(const TreeUpdate& update);

@@ -57,7 +57,8 @@ class ShardCluster {
   void advance_tick() {
     const Tick tick = get_tick();
     if (const RegionMapPointer map =
-            options_.is_adaptive ? planner_.plan_next_map(options_.nodes, tick) : nullptr) {
+            options_.is_adaptive ? planner_.plan_next_map(options_.nodes, tick, options_.map_delay_ticks)
+                                 : nullptr) {
       pending_maps_.emplace_back(tick + options_.map_delay_ticks, map);
     }
     if (!pending_maps_.empty() && pending_maps_.front().first == tick) {

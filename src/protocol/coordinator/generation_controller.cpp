@@ -253,8 +253,9 @@ void GenerationController::plan_epochs() {
       Executor::kCompute,
       [planner = planner_, map = assembler_->get_last_map().map, reports = std::exchange(load_reports_, {}),
        nodes = std::move(nodes), tick = std::max(get_uncommitted_tick(), Tick{1}) - 1,
+       delay_ticks = window_.get_size(),
        max_count = archive_.get_spec().changes_epoch_every_tick() ? kForcedEpochCount : 1] {
-        return planner->plan_epochs(map, reports, nodes, tick, max_count);
+        return planner->plan_epochs(map, reports, nodes, tick, delay_ticks, max_count);
       },
       [this](auto& maps) {
         is_planning_ = false;

@@ -30,7 +30,7 @@ class RunPlanner {
   std::vector<std::shared_ptr<const PlannedMap>> plan_epochs(RegionMapPointer map,
                                                              std::span<const std::string> load_reports,
                                                              std::span<const PlannerNode> nodes, Tick tick,
-                                                             size_t max_count);
+                                                             Tick delay_ticks, size_t max_count);
 
  private:
   const Model model_;

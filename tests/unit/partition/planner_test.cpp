@@ -101,7 +101,7 @@ class PlannerTest : public testing::Test {
       for (const auto& [node, report] : make_reports()) {
         planner_->add_load_report(decode_load_report(encode_load_report(report)));
       }
-      if (const RegionMapPointer map = planner_->plan_next_map(nodes_, tick_)) {
+      if (const RegionMapPointer map = planner_->plan_next_map(nodes_, tick_, kMapDelayTicks)) {
         check_map(*map);
         pending_maps_.emplace_back(tick_ + kMapDelayTicks, map);
       }
@@ -277,7 +277,7 @@ TEST_F(PlannerTest, MapEncodingRejectsAnotherBaseAndTruncation) {
   start_planner(10);
   const RegionMapPointer base = map_;
   nodes_.pop_back();
-  const Bytes diff = encode_region_map(*planner_->plan_next_map(nodes_, 0), *base);
+  const Bytes diff = encode_region_map(*planner_->plan_next_map(nodes_, 0, 0), *base);
   EXPECT_LT(diff.size(), encode_region_map(*base).size() / 5);
   EXPECT_THROW(decode_region_map(diff), CorruptDataError);
   for (size_t size = 0; size < diff.size(); ++size) {
