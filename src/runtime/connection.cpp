@@ -15,12 +15,31 @@ using asio::ip::tcp;
 
 /// The first bytes of a stream; the last one is the version of the framing.
 constexpr std::array<uint8_t, 8> kPreamble = {'T', 'H', 'R', 'O', 'N', 'G', 0, 1};
-constexpr auto kConnectTimeout = std::chrono::seconds(10);
 constexpr size_t kReadBufferBytes = 16 << 10;
-/// Unacknowledged data breaks a connection after this time. Otherwise exponential retransmission backoff
-/// would keep it silent for up to two minutes after a partition heals.
-constexpr int kUnacknowledgedTimeoutMs = 10'000;
-constexpr int kKeepAliveSeconds = 15;
+
+// A stream must either break during a partition or work right after it: one that breaks later costs another
+// recovery (journal/transport.md). So each timeout ends soon after a retransmission, which Linux makes 7 s
+// after the first SYN and 6.2 s after the first copy of data, and only the sender gives up early.
+constexpr auto kConnectTimeout = std::chrono::seconds(8);
+/// TCP_RTO_MAX_MS; Linux before 6.15 rejects it.
+constexpr int kMaxRetransmissionTimeoutOption = 44;
+using TcpOptions = std::array<std::pair<int, int>, 4>;
+constexpr TcpOptions kSenderOptions = {{{TCP_USER_TIMEOUT, 7'000},
+                                        {TCP_KEEPIDLE, 3},
+                                        {TCP_KEEPINTVL, 1},
+                                        {kMaxRetransmissionTimeoutOption, 1'000}}};
+constexpr TcpOptions kReceiverOptions = {
+    {{TCP_USER_TIMEOUT, 0}, {TCP_KEEPIDLE, 60}, {TCP_KEEPINTVL, 10}, {TCP_KEEPCNT, 6}}};
+
+/// Over loopback the kernel reports every failure at once, and a timeout could only expire on a busy
+/// receiver.
+void set_socket_options(tcp::socket& socket, const TcpOptions& options) {
+  socket.set_option(tcp::no_delay(true));
+  if (socket.remote_endpoint().address().is_loopback()) return;
+  socket.set_option(tcp::socket::keep_alive(true));
+  for (const auto& [name, value] : options)
+    ::setsockopt(socket.native_handle(), IPPROTO_TCP, name, &value, sizeof(value));
+}
 
 }  // namespace
 
@@ -43,7 +62,7 @@ asio::awaitable<void> Connection::connect_to_server(Endpoint endpoint) {
   }
   if (!is_open_) throw std::system_error(asio::error::timed_out);
   co_await asio::async_connect(socket_, candidates, use_awaitable);
-  set_socket_options();
+  set_socket_options(socket_, kSenderOptions);
   if (tls_stream_) {
     co_await tls_stream_->async_handshake(asio::ssl::stream_base::client, use_awaitable);
   } else if (!is_server_trusted(socket_.native_handle())) {
@@ -56,7 +75,7 @@ asio::awaitable<void> Connection::connect_to_server(Endpoint endpoint) {
 
 asio::awaitable<void> Connection::authenticate_client() {
   start_handshake_timer();
-  set_socket_options();
+  set_socket_options(socket_, kReceiverOptions);
   if (tls_stream_) {
     co_await tls_stream_->async_handshake(asio::ssl::stream_base::server, use_awaitable);
   } else if (!is_client_trusted(socket_.native_handle())) {
@@ -113,16 +132,6 @@ void Connection::start_handshake_timer() {
   handshake_timer_.async_wait([weak_self = weak_from_this()](std::error_code) {
     if (const auto self = weak_self.lock(); self && !self->is_authenticated_) self->close_socket();
   });
-}
-
-void Connection::set_socket_options() {
-  socket_.set_option(tcp::no_delay(true));
-  socket_.set_option(tcp::socket::keep_alive(true));
-  for (const auto& [name, value] :
-       {std::pair(TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs), std::pair(TCP_KEEPIDLE, kKeepAliveSeconds),
-        std::pair(TCP_KEEPINTVL, kKeepAliveSeconds)}) {
-    ::setsockopt(socket_.native_handle(), IPPROTO_TCP, name, &value, sizeof(value));
-  }
 }
 
 }  // namespace throng

@@ -32,7 +32,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   void start_handshake_timer();
-  void set_socket_options();
   asio::awaitable<size_t> read_some(std::span<uint8_t> output);
 
   asio::ip::tcp::socket socket_;
