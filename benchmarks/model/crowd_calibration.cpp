@@ -22,6 +22,7 @@ int main(int argc, char** argv) try {
     fmt::print("wide_corridor_speed,{},{:.2f},\n", density,
                measure_corridor_speed(5, density, first_seed, seed_count));
   }
+  fmt::print("queue_density,,{:.2f},\n", measure_queue_density(first_seed, seed_count));
   fmt::print("door_flow,0.5,{:.2f},2.32\n", measure_door_flow(0.5, first_seed, seed_count));
   for (const auto& [width, flow] : kMeasuredDoorFlows) {
     fmt::print("door_flow,{},{:.2f},{}\n", width, measure_door_flow(width, first_seed, seed_count), flow);

@@ -17,7 +17,7 @@ float compute_step_bound(const Mesh& mesh, uint32_t surface, const Entity& pedes
   const float max_speed = std::max<uint32_t>(pedestrian.speed, mesh.surfaces[surface].belt_speed_mm_per_s);
   const float last_step =
       std::sqrt(static_cast<float>(pedestrian.vx * pedestrian.vx + pedestrian.vy * pedestrian.vy));
-  return (1 - kRelaxation) * last_step + kRelaxation * max_speed / kTicksPerSecond + 2;
+  return (1 - kRelaxation) * last_step + kRelaxation * max_speed / kTicksPerSecond + kStepRoundingMm;
 }
 
 /// Whether a pedestrian of `surface` might overlap `newborn` after this step.

@@ -62,6 +62,7 @@ struct Block {
   LaneArray<int16_t> neighbor_counts;
   /// The pedestrians that wait behind another or at a door's flow limit; only in a step that updates stalls.
   LaneSet queued_lanes = 0;
+  LaneSet retreating_lanes = 0;
 
   /// Results of BlockKernel::select_steps.
   LaneArray<int16_t> step_x;

@@ -33,6 +33,12 @@ HWY_INLINE PartVector add_scaled(const PartVector& base, const PartVector& direc
   return {base.x + direction.x * length, base.y + direction.y * length};
 }
 
+HWY_INLINE PartVector limit_length(const PartVector& vector, F32 max_length) {
+  const F32 length = hn::Sqrt(compute_dot_product(vector, vector));
+  const F32 scale = hn::Min(max_length / hn::Max(length, set_f32(0.01F)), set_f32(1));
+  return {vector.x * scale, vector.y * scale};
+}
+
 /// An obstacle as one part of the lanes faces it.
 struct ObstacleContact {
   /// The unit vector towards its nearest point.
@@ -103,15 +109,20 @@ HWY_INLINE F32 compute_headway_step(const Block& block, const LaneArray<int16_t>
 HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& sums, size_t lane,
                                           const PartVector& direction, const ObstacleContact& wall) {
   const F32 free_step = load_part(block.free_step_mm, lane);
-  const F32 crowding = load_part(sums.crowding, lane) * set_f32(block.is_escalator ? 0 : 2 / kCrowdingUnit);
+  const F32 crowding = load_part(sums.crowding, lane) * set_f32(2 / kCrowdingUnit);
   const F32 jam = crowding * crowding * set_f32(1 / (kJamCrowding * kJamCrowding));
-  const F32 slowdown =
-      hn::Min(set_f32(1) + crowding * set_f32(kCrowdSlowdown) + jam * jam, set_f32(kMaxSlowdown));
+  const F32 slowdown = set_f32(1) + crowding * set_f32(block.is_escalator ? 0 : kCrowdSlowdown);
   F32 forward =
-      clamp_lanes(compute_headway_step(block, sums.headway, lane), hn::Zero(kF32), free_step / slowdown);
-  const auto is_ranked = load_part(block.rank, lane) > hn::Zero(kF32);
+      clamp_lanes(compute_headway_step(block, sums.headway, lane), hn::Zero(kF32), free_step / slowdown) *
+      hn::Max(set_f32(1) - jam * jam, hn::Zero(kF32));
+  const F32 imbalance =
+      load_part(sums.total_crowding, lane) * set_f32(2 / kCrowdingUnit) - (crowding + crowding);
+  forward =
+      hn::Min(forward * clamp_lanes(set_f32(1) + imbalance * set_f32(kUrge), set_f32(1), set_f32(kMaxUrge)),
+              free_step);
+  const auto is_ranked = load_part(block.rank, lane) > set_f32(kRetreatingRank);
   forward = hn::IfThenElse(is_ranked, hn::Max(forward, set_f32(kRankedStepMm)), forward);
-  forward = hn::IfThenElse(make_mask(kF32, sums.retreating_lanes >> lane), set_f32(-kRankedStepMm), forward);
+  forward = hn::IfThenElse(make_mask(kF32, block.retreating_lanes >> lane), set_f32(-kRankedStepMm), forward);
   const F32 rightward = clamp_lanes(load_part(sums.sidestep, lane) * set_f32(kSidestepMm / kSidestepUnit),
                                     set_f32(-kMaxSidestepMm), set_f32(kMaxSidestepMm));
   PartVector target = {direction.x * forward + direction.y * rightward,
@@ -125,9 +136,7 @@ HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& su
   target = {target.x + hn::IfThenElseZero(is_ranked, load_part(block.noise_x, lane)),
             target.y + hn::IfThenElseZero(is_ranked, load_part(block.noise_y, lane))};
 
-  const F32 length = hn::Sqrt(compute_dot_product(target, target));
-  const F32 scale = hn::Min(free_step / hn::Max(length, set_f32(0.01F)), set_f32(1));
-  return {target.x * scale, target.y * scale};
+  return limit_length(target, free_step);
 }
 
 void propose_steps(BlockContext& context, Block& block) {
@@ -136,10 +145,19 @@ void propose_steps(BlockContext& context, Block& block) {
   sum_pair_terms(context, block, sums);
   for (size_t lane = 0; lane < kLaneCount; lane += kPartLaneCount) {
     const ObstacleContact wall = apply_obstacles(context, block, lane);
+
     const PartVector direction = {load_part(block.direction_x, lane), load_part(block.direction_y, lane)};
     const PartVector target = compute_target_step(block, sums, lane, direction, wall);
     const PartVector last = {load_part(block.last_step_x, lane), load_part(block.last_step_y, lane)};
-    PartVector step = add_scaled(last, {target.x - last.x, target.y - last.y}, set_f32(kRelaxation));
+    const F32 quantum =
+        hn::IfThenElse(load_part(block.neighbor_counts, lane) < set_f32(kQuantizedNeighborCount), set_f32(1),
+                       set_f32(kStepQuantumMm));
+    const F32 gain = set_f32(kRelaxation) / quantum;
+    PartVector step = add_scaled(
+        last, {round_lanes((target.x - last.x) * gain), round_lanes((target.y - last.y) * gain)}, quantum);
+
+    // Inertia does not carry the speed of a level onto stairs.
+    step = limit_length(step, load_part(block.free_step_mm, lane) + set_f32(kStepRoundingMm));
 
     // Slides along the nearest wall, with a margin for rounding to millimetres.
     const F32 allowance = hn::Max(wall.gap_mm - set_f32(1), hn::Zero(kF32));
@@ -151,7 +169,10 @@ void propose_steps(BlockContext& context, Block& block) {
     hn::Store(hn::IfThenElseZero(is_mobile, step.x), kF32, block.proposed_step_x.data() + lane);
     hn::Store(hn::IfThenElseZero(is_mobile, step.y), kF32, block.proposed_step_y.data() + lane);
     if (context.is_stall_due) {
-      const auto is_queued = compute_headway_step(block, sums.queue_headway, lane) < set_f32(kQueuedStepMm);
+      const auto is_queued =
+          hn::Or(compute_headway_step(block, sums.queue_headway, lane) < set_f32(kQueuedStepMm),
+                 load_part(sums.queue_crowding, lane) >
+                     set_f32(kQueuedCrowdingShare * kJamCrowding * kCrowdingUnit / 2));
       block.queued_lanes |= get_lane_set(kF32, is_queued) << lane;
     }
   }

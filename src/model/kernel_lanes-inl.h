@@ -96,6 +96,37 @@ HWY_INLINE hn::Mask<D> make_mask(D tag, LaneSet lanes) {
   return hn::LoadMaskBits(tag, bytes);
 }
 
+/// Packs the lanes of a mask at the start of a vector. Without AVX-512, hn::Compress of Highway 1.0.3 is ten
+/// times slower, because GCC copies its table to the stack in every call.
+class LanePacker {
+ public:
+  HWY_INLINE explicit LanePacker(hn::Mask<decltype(kI32)> mask) : mask_(mask) {}
+
+  HWY_INLINE size_t count_lanes() const { return hn::CountTrue(kI32, mask_); }
+
+  /// Writes a whole vector.
+  HWY_INLINE void store_packed(I32 values, int32_t* destination) const {
+#if HWY_TARGET <= HWY_AVX3
+    hn::StoreU(hn::Compress(values, mask_), kI32, destination);
+#else
+    static constexpr auto kPermutations = [] {
+      std::array<std::array<int32_t, kPartLaneCount>, 1 << kPartLaneCount> permutations{};
+      for (size_t lanes = 0; lanes < permutations.size(); ++lanes) {
+        for (size_t lane = 0, count = 0; lane < kPartLaneCount; ++lane) {
+          if (((lanes >> lane) & 1) != 0) permutations[lanes][count++] = static_cast<int32_t>(lane);
+        }
+      }
+      return permutations;
+    }();
+    const auto indices = hn::SetTableIndices(kI32, kPermutations[get_lane_set(kI32, mask_)].data());
+    hn::StoreU(hn::TableLookupLanes(values, indices), kI32, destination);
+#endif
+  }
+
+ private:
+  hn::Mask<decltype(kI32)> mask_;
+};
+
 HWY_INLINE F32 load_part(const LaneArray<float>& lanes, size_t first_lane) {
   return hn::Load(kF32, lanes.data() + first_lane);
 }
@@ -104,9 +135,16 @@ HWY_INLINE F32 load_part(const LaneArray<int16_t>& lanes, size_t first_lane) {
   return hn::ConvertTo(kF32, hn::PromoteTo(kI32, hn::Load(kPartI16, lanes.data() + first_lane)));
 }
 
-/// Stores `value`, which must fit in 16 bits, rounded to the nearest integer by IEEE addition.
+/// Adding this rounds a small float to an integer, on every target alike.
+constexpr float kRoundingOffset = 0x1.8p23F;
+
+HWY_INLINE F32 round_lanes(F32 value) {
+  return (value + set_f32(kRoundingOffset)) - set_f32(kRoundingOffset);
+}
+
+/// Stores `value`, which must fit in 16 bits, rounded to the nearest integer.
 HWY_INLINE void store_part(F32 value, LaneArray<int16_t>& lanes, size_t first_lane) {
-  const F32 offset = set_f32(0x1.8p23F);
+  const F32 offset = set_f32(kRoundingOffset);
   const I32 rounded = hn::BitCast(kI32, value + offset) - hn::BitCast(kI32, offset);
   hn::Store(hn::DemoteTo(kPartI16, rounded), kPartI16, lanes.data() + first_lane);
 }

@@ -21,23 +21,30 @@ namespace throng::HWY_NAMESPACE {
 constexpr float kCrowdingUnit = 2048;
 /// The scaled lateral offset from which a neighbour is fully on one side.
 constexpr int kSideRange = 150 * kPositionScale;
+/// The weight of a neighbour in the sidestep falls from 17,568 plus this to this at the interaction range.
+constexpr int kFarAttention = 2500;
 /// The value of PairSums::sidestep for a near neighbour that closes at 4 m/s.
-constexpr float kSidestepUnit = 0.25F * kSideRange;
+constexpr float kSidestepUnit = 0.29F * kSideRange;
 /// The length of PairSums::repulsion_x and repulsion_y for two bodies of the default radius in contact.
 constexpr float kRepulsionUnit = 300 * kPositionScale;
 
 struct PairSums {
   /// The weighted count of the neighbours ahead, halved.
   LaneArray<int16_t> crowding;
+  /// The same for the neighbours ahead and behind.
+  LaneArray<int16_t> total_crowding;
   /// To the right.
   LaneArray<int16_t> sidestep;
   /// Scaled like a position, and at most the interaction range.
   LaneArray<int16_t> headway;
+  /// Over the neighbours with the same direction; only in a step that updates stalls.
   LaneArray<int16_t> queue_headway;
+  LaneArray<int16_t> queue_crowding;
   /// Towards the neighbours.
   LaneArray<int16_t> repulsion_x;
   LaneArray<int16_t> repulsion_y;
-  LaneSet retreating_lanes = 0;
+
+  /// The lanes close to a higher rank.
   LaneSet disturbed_lanes = 0;
   size_t near_count = 0;
   size_t ranked_count = 0;
@@ -118,6 +125,8 @@ HWY_NOINLINE void sum_far_terms(BlockContext& context, Block& block, const LaneS
   const I16 near_square = set_i16(get_coarse_square(context.near_range_mm));
   I16 neighbor_counts = set_i16(-1);
   U16 crowding = hn::Zero(kU16);
+  U16 total_crowding = hn::Zero(kU16);
+  U16 queue_crowding = hn::Zero(kU16);
   I16 sidestep = hn::Zero(kI16);
   // Just under the range, so that rounding lets no neighbour beyond it count.
   U16 headway = set_u16((kInteractionRangeMm - 10) * kPositionScale);
@@ -153,22 +162,28 @@ HWY_NOINLINE void sum_far_terms(BlockContext& context, Block& block, const LaneS
                                 hn::SaturatedSub(hn::SaturatedAdd(quadruple_lateral, lateral), ahead));
     headway = hn::Min(headway, spacing);
     const I16 alignment = compute_alignment(lanes, traits);
-    if constexpr (kIsStallDue) {
-      const auto is_aligned = hn::RebindMask(kU16, alignment > set_i16(kAlignedMotion));
-      queue_headway = hn::IfThenElse(is_aligned, hn::Min(queue_headway, spacing), queue_headway);
-    }
 
     const U16 centrality = hn::Not(quadruple_lateral);
     const U16 squared_centrality = hn::MulHigh(centrality, centrality);
-    const I16 presence = clamp_lanes(hn::Min(forward, closeness), hn::Zero(kI16), set_i16(kCrowdingUnit));
-    const U16 weight =
-        hn::MulHigh(to_unsigned(presence), hn::MulHigh(squared_centrality, squared_centrality));
+    const U16 presence =
+        hn::Min(hn::Min(to_unsigned(hn::Abs(forward)), to_unsigned(closeness)), set_u16(kCrowdingUnit));
+    const U16 two_sided_weight = hn::MulHigh(presence, hn::MulHigh(squared_centrality, squared_centrality));
+    const U16 weight = hn::IfThenElseZero(hn::RebindMask(kU16, forward > hn::Zero(kI16)), two_sided_weight);
     crowding = hn::SaturatedAdd(crowding, weight);
-    const I16 avoidance_weight = multiply_q15(hn::ShiftLeft<4>(to_signed(weight)), closeness);
+    total_crowding = hn::SaturatedAdd(total_crowding, two_sided_weight);
+    if constexpr (kIsStallDue) {
+      const auto is_aligned = hn::RebindMask(kU16, alignment > set_i16(kAlignedMotion));
+      queue_headway = hn::IfThenElse(is_aligned, hn::Min(queue_headway, spacing), queue_headway);
+      queue_crowding = hn::SaturatedAdd(queue_crowding, hn::IfThenElseZero(is_aligned, weight));
+    }
+    const I16 avoidance_weight =
+        multiply_q15(hn::ShiftLeft<4>(to_signed(weight)), closeness + set_i16(kFarAttention));
     sidestep = sidestep + compute_avoidance(avoidance_weight, leftward, alignment, free_motion);
   }
   hn::Store(neighbor_counts, kI16, block.neighbor_counts.data());
   hn::Store(to_signed(hn::ShiftRight<1>(crowding)), kI16, sums.crowding.data());
+  hn::Store(to_signed(hn::ShiftRight<1>(total_crowding)), kI16, sums.total_crowding.data());
+  hn::Store(to_signed(hn::ShiftRight<1>(queue_crowding)), kI16, sums.queue_crowding.data());
   hn::Store(sidestep, kI16, sums.sidestep.data());
   hn::Store(to_signed(headway), kI16, sums.headway.data());
   hn::Store(to_signed(queue_headway), kI16, sums.queue_headway.data());
@@ -248,7 +263,7 @@ HWY_NOINLINE void sum_near_terms(BlockContext& context, const Block& block, cons
 
 /// The terms of the visible ranked neighbours: they push lower ranks aside. Of two who block each other for
 /// long, the one with the lower heading rank retreats, so that a whole stream gives way to the other.
-inline void sum_rank_terms(const BlockContext& context, const Block& block, const LaneState& lanes,
+inline void sum_rank_terms(const BlockContext& context, Block& block, const LaneState& lanes,
                            PairSums& sums) {
   const Candidates& candidates = context.candidates;
   const I16 rank = load_lanes(block.rank);
@@ -258,7 +273,7 @@ inline void sum_rank_terms(const BlockContext& context, const Block& block, cons
   for (size_t lane = 0; lane < block.agent_count; ++lane) {
     heading_ranks[lane] = compute_heading_rank(block.agents[lane].heading, context.tick);
   }
-  const I16 right_of_way = hn::Or(load_lanes(heading_ranks), hn::And(rank, set_i16(kDominantRank / 2 - 1)));
+  const I16 right_of_way = hn::Or(load_lanes(heading_ranks), hn::And(rank, set_i16(kDominantRank / 2 - 2)));
   I16 repulsion_x = load_lanes(sums.repulsion_x);
   I16 repulsion_y = load_lanes(sums.repulsion_y);
   for (const int32_t index : std::span(candidates.ranked_indices).first(sums.ranked_count)) {
@@ -279,14 +294,28 @@ inline void sum_rank_terms(const BlockContext& context, const Block& block, cons
     const I16 give_way_square = hn::MulHigh(contact, contact) + set_i16(get_coarse_square(kGiveWayRangeMm));
     sums.disturbed_lanes |= get_lane_set(kI16, hn::And(is_outranked, square < give_way_square));
 
-    LaneSet lanes_to_retreat = traits.rank >= kDominantRank ? kAllLanes : dominant_lanes;
-    if (lanes_to_retreat == 0) continue;
+    const LaneSet blocked_lanes = traits.rank >= kDominantRank ? kAllLanes : dominant_lanes;
+    const bool is_retreating = (traits.rank & kRetreatingRank) != 0;
+    if (blocked_lanes == 0 && !is_retreating) continue;
     const I16 forward = multiply_q15(offset.x, lanes.direction_x) + multiply_q15(offset.y, lanes.direction_y);
-    lanes_to_retreat &= get_lane_set(kI16, square < set_i16(get_coarse_square(kRetreatRangeMm))) &
-                        get_lane_set(kI16, forward > hn::Zero(kI16)) &
-                        get_lane_set(kI16, compute_alignment(lanes, traits) < set_i16(-kAlignedMotion / 2)) &
-                        get_lane_set(kI16, right_of_way < set_i16(traits.rank & (kDominantRank - 1)));
-    sums.retreating_lanes |= lanes_to_retreat & ~hidden_lanes;
+    const I16 lateral =
+        hn::Abs(multiply_q15(offset.y, lanes.direction_x) - multiply_q15(offset.x, lanes.direction_y));
+    const I16 alignment = compute_alignment(lanes, traits);
+    const LaneSet lanes_behind = ~hidden_lanes & get_lane_set(kI16, forward > lateral) &
+                                 get_lane_set(kI16, square < set_i16(get_coarse_square(kRetreatRangeMm)));
+    block.retreating_lanes |= lanes_behind & blocked_lanes &
+                              get_lane_set(kI16, alignment < set_i16(-kAlignedMotion / 2)) &
+                              get_lane_set(kI16, right_of_way < set_i16(traits.rank & (kDominantRank - 2)));
+    if (is_retreating) {
+      const LaneSet following_lanes =
+          lanes_behind & get_lane_set(kI16, alignment > set_i16(kAlignedMotion)) &
+          get_lane_set(kI16, lateral < contact) &
+          get_lane_set(kI16, forward < contact + set_i16(kFollowGapMm * kPositionScale)) &
+          get_lane_set(kI16,
+                       load_lanes(block.neighbor_counts) < set_i16(static_cast<int>(kFollowNeighborCount)));
+      block.retreating_lanes |= following_lanes;
+      block.queued_lanes |= following_lanes;
+    }
   }
   hn::Store(repulsion_x, kI16, sums.repulsion_x.data());
   hn::Store(repulsion_y, kI16, sums.repulsion_y.data());
@@ -305,6 +334,7 @@ inline void sum_pair_terms(BlockContext& context, Block& block, PairSums& sums) 
   if (context.constraints.size() < max_constraint_count) context.constraints.resize(max_constraint_count);
   (has_hidden_lanes ? sum_near_terms<true> : sum_near_terms<false>)(context, block, lanes, sums);
   block.queued_lanes = 0;
+  block.retreating_lanes = 0;
   if (sums.ranked_count != 0) sum_rank_terms(context, block, lanes, sums);
 }
 

@@ -54,11 +54,11 @@ inline void append_candidates(BlockContext& context, const Block& block,
       const I32 y = hn::LoadU(kI32, grid_y + slot) - center_y;
       const I32 gap_x = clamp_lanes(hn::Abs(x) - half_width, hn::Zero(kI32), range);
       const I32 gap_y = clamp_lanes(hn::Abs(y) - half_height, hn::Zero(kI32), range);
-      const auto is_kept = hn::And(slot_vector < end_slot, gap_x * gap_x + gap_y * gap_y < range * range);
-      hn::StoreU(hn::Compress(encode_coordinate(x), is_kept), kI32, candidate_x + count);
-      hn::StoreU(hn::Compress(encode_coordinate(y), is_kept), kI32, candidate_y + count);
-      hn::StoreU(hn::Compress(slot_vector, is_kept), kI32, slots + count);
-      count += hn::CountTrue(kI32, is_kept);
+      const LanePacker kept(hn::And(slot_vector < end_slot, gap_x * gap_x + gap_y * gap_y < range * range));
+      kept.store_packed(encode_coordinate(x), candidate_x + count);
+      kept.store_packed(encode_coordinate(y), candidate_y + count);
+      kept.store_packed(slot_vector, slots + count);
+      count += kept.count_lanes();
       slot_vector = slot_vector + hn::Set(kI32, kPartLaneCount);
     }
   }
@@ -78,9 +78,9 @@ HWY_INLINE size_t list_candidates_behind(Candidates& candidates, size_t first, c
   for (size_t index = first; index < candidates.count; index += kPartLaneCount) {
     const I32 x = decode_coordinate(hn::LoadU(kI32, candidates.x.data() + index));
     const I32 y = decode_coordinate(hn::LoadU(kI32, candidates.y.data() + index));
-    const auto is_behind = hn::And(edge_x * y - edge_y * x < limit, indices < end_index);
-    hn::StoreU(hn::Compress(indices, is_behind), kI32, behind_indices + count);
-    count += hn::CountTrue(kI32, is_behind);
+    const LanePacker behind(hn::And(edge_x * y - edge_y * x < limit, indices < end_index));
+    behind.store_packed(indices, behind_indices + count);
+    count += behind.count_lanes();
     indices = indices + hn::Set(kI32, kPartLaneCount);
   }
   return count;

@@ -64,8 +64,8 @@ RunRules::RunRules(std::shared_ptr<const World> compiled_world, RunDefinition ru
     throw InputError("speed {} mm/s or radius {} mm exceeds the supported {} mm/s and {} mm",
                      max_speed_mm_per_s, max_radius_mm, kMaxStepMm * kTicksPerSecond, kMaxRadiusMm);
   }
-  // Rounding to millimetres can add up to 0.71 mm in each tick, and relaxation accumulates that to 1.8 mm.
-  max_step_mm = static_cast<int32_t>(max_speed_mm_per_s / kTicksPerSecond) + 3;
+  max_step_mm =
+      static_cast<int32_t>(static_cast<float>(max_speed_mm_per_s) / kTicksPerSecond + kStepRoundingMm) + 2;
   const auto repulsion_range_mm =
       static_cast<int32_t>(std::sqrt(4.0 * max_radius_mm * max_radius_mm + kRepulsionSquareMm2));
   near_range_mm = std::max(repulsion_range_mm, 2 * (max_radius_mm + max_step_mm) + 10);

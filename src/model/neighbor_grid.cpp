@@ -91,9 +91,11 @@ void NeighborGrid::add_records(const World& world, uint64_t seed, Tick tick,
     const int32_t radius_mm =
         is_radius_uniform ? max_radius_mm
                           : population.draw_radius_mm(population.cohorts[entity->cohort], seed, entity->id);
-    *record++ = {{compute_motion(entity->vx, intent.x & intent_mask),
-                  compute_motion(entity->vy, intent.y & intent_mask), static_cast<int16_t>(radius_mm),
-                  compute_rank(*entity, seed, tick), entity->position.z},
+    // A pedestrian that retreats still belongs to the stream of its heading.
+    const int step_mask = (entity->flags & kRetreatingFlag) != 0 ? 0 : -1;
+    *record++ = {{compute_motion(entity->vx & step_mask, intent.x & intent_mask),
+                  compute_motion(entity->vy & step_mask, intent.y & intent_mask),
+                  static_cast<int16_t>(radius_mm), compute_rank(*entity, seed, tick), entity->position.z},
                  position,
                  surface_indices[surface],
                  source};

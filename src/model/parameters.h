@@ -20,27 +20,40 @@ inline constexpr int32_t kMaxRadiusMm = 500;
 inline constexpr int32_t kMaxClimbMm = 500;
 
 /// The fraction of the difference between the target step and the last step that one tick removes.
-THRONG_PARAMETER kRelaxation = 0.4F;
+THRONG_PARAMETER kRelaxation = 0.28F;
 
 /// Speed from headway: (headway - 2 * radius - kStandingGapMm) / kTimeGapTicks.
-THRONG_PARAMETER kStandingGapMm = 250;
-THRONG_PARAMETER kTimeGapTicks = 4.9F;
+THRONG_PARAMETER kStandingGapMm = 154;
+THRONG_PARAMETER kTimeGapTicks = 6.6F;
 /// A pedestrian is queued when its headway to a neighbour with its own direction allows less than this step.
 THRONG_PARAMETER kQueuedStepMm = 30;
-/// With W the weighted count of the neighbours ahead, the free speed is divided by
-/// 1 + kCrowdSlowdown * W + (W / kJamCrowding)^4, but by at most kMaxSlowdown.
-THRONG_PARAMETER kCrowdSlowdown = 0.035F;
-THRONG_PARAMETER kJamCrowding = 100;
-THRONG_PARAMETER kMaxSlowdown = 4;
+/// With W the weighted count of the neighbours ahead, the free speed is divided by 1 + kCrowdSlowdown * W,
+/// and the resulting speed is multiplied by 1 - (W / kJamCrowding)^4. The latter bounds a queue's density.
+THRONG_PARAMETER kCrowdSlowdown = 0.011F;
+THRONG_PARAMETER kJamCrowding = 21;
+/// A pedestrian is also queued when the weighted count of those with its own direction reaches this share of
+/// kJamCrowding.
+THRONG_PARAMETER kQueuedCrowdingShare = 0.7F;
+/// Pressure from behind: the step grows by this fraction for each weighted neighbour that there is more
+/// behind than ahead, up to a factor of kMaxUrge.
+THRONG_PARAMETER kUrge = 0.4F;
+THRONG_PARAMETER kMaxUrge = 2;
+
+/// With at least kQuantizedNeighborCount neighbours, a step changes by multiples of kStepQuantumMm per axis,
+/// which keeps deltas small.
+THRONG_PARAMETER kStepQuantumMm = 4;
+inline constexpr float kQuantizedNeighborCount = 3;
+/// Bounds what the quantum and the rounding to millimetres add to the length of a step.
+THRONG_PARAMETER kStepRoundingMm = 0.71F * (kStepQuantumMm + 1);
 
 /// The sidestep that a near neighbour causes at a closing speed of 4 m/s, and the bound on their sum.
-THRONG_PARAMETER kSidestepMm = 90;
-THRONG_PARAMETER kMaxSidestepMm = 50;
+THRONG_PARAMETER kSidestepMm = 190;
+THRONG_PARAMETER kMaxSidestepMm = 28;
 /// The repulsion between two bodies of the default radius in contact.
-THRONG_PARAMETER kBodyRepulsionMm = 100;
+THRONG_PARAMETER kBodyRepulsionMm = 48;
 /// The repulsion of the nearest wall at contact, and the gap at which it ends.
-THRONG_PARAMETER kWallRepulsionMm = 68;
-THRONG_PARAMETER kWallRepulsionRangeMm = 280;
+THRONG_PARAMETER kWallRepulsionMm = 108;
+THRONG_PARAMETER kWallRepulsionRangeMm = 340;
 
 /// The least target step of a ranked pedestrian, and the step of one that retreats.
 THRONG_PARAMETER kRankedStepMm = 40;
@@ -49,7 +62,11 @@ THRONG_PARAMETER kRankedNoiseMm = 30;
 /// A pedestrian that advances less than this, or a quarter of its free step, makes no progress.
 inline constexpr float kProgressStepMm = 10;
 inline constexpr int32_t kRetreatRangeMm = 1500;
+/// A pedestrian with fewer neighbours, as in a narrow passage, retreats with the one in front of it, up to
+/// kFollowGapMm from it. In the open, a retreat would spread backwards through a whole crowd.
+THRONG_PARAMETER kFollowNeighborCount = 75;
+inline constexpr int32_t kFollowGapMm = 500;
 /// A standing pedestrian gives way to a ranked one within this range.
-inline constexpr int32_t kGiveWayRangeMm = 1000;
+inline constexpr int32_t kGiveWayRangeMm = 750;
 
 }  // namespace throng

@@ -16,6 +16,9 @@ inline constexpr uint8_t kDoorPermitFlag = 0x10;
 /// With kDoorPermitFlag: the pedestrian has crossed that door, was counted, and is still close to it.
 inline constexpr uint8_t kDoorCrossedFlag = 0x20;
 
+/// The pedestrian steps backwards to let an opposed stream pass.
+inline constexpr uint8_t kRetreatingFlag = 0x40;
+
 /// Entity::stall changes only in the steps from multiples of this many ticks, which keeps deltas small.
 inline constexpr Tick kStallInterval = 5;
 inline constexpr int kStallIncrement = 4;
@@ -26,6 +29,9 @@ inline constexpr int kDominantStall = 48;
 inline constexpr int kMaxStall = 51;
 /// The lowest rank of a pedestrian with kDominantStall.
 inline constexpr int16_t kDominantRank = 1 << 14;
+
+/// The bit of a rank that shows kRetreatingFlag.
+inline constexpr int16_t kRetreatingRank = 1;
 
 inline constexpr RandomPurpose kRankPurpose = offset_purpose(RandomPurpose::kPedestrianRules, 0);
 inline constexpr RandomPurpose kNoisePurpose = offset_purpose(RandomPurpose::kPedestrianRules, 1);
@@ -60,14 +66,15 @@ inline int16_t compute_heading_rank(uint8_t heading, Tick tick) {
   return static_cast<int16_t>(((heading + 49 + (tick >> 10) * 128) & 128) << 6);
 }
 
-/// The priority that resolves a deadlock; zero for a pedestrian that is not stalled.
+/// The priority that resolves a deadlock; zero for a pedestrian that neither is stalled nor retreats.
 inline int16_t compute_rank(const Entity& pedestrian, uint64_t seed, Tick tick) {
+  const int16_t retreat = (pedestrian.flags & kRetreatingFlag) != 0 ? kRetreatingRank : 0;
   if (pedestrian.stall < kRankedStall) [[likely]] {
-    return 0;
+    return retreat;
   }
-  const auto lot = static_cast<int>(draw_random_bits(seed, pedestrian.id, kRankPurpose, tick >> 10) >> 52);
+  const auto lot = static_cast<int>(draw_random_bits(seed, pedestrian.id, kRankPurpose, tick >> 10) >> 53);
   return static_cast<int16_t>((pedestrian.stall >= kDominantStall ? kDominantRank : 0) |
-                              compute_heading_rank(pedestrian.heading, tick) | 1 << 12 | lot);
+                              compute_heading_rank(pedestrian.heading, tick) | 1 << 12 | lot << 1 | retreat);
 }
 
 }  // namespace throng

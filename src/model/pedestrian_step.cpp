@@ -191,6 +191,8 @@ class PedestrianStepper {
       if ((agent.flags & kDoorPermitFlag) != 0) [[unlikely]] {
         release_distant_door(mesh_, agent);
       }
+      agent.flags =
+          (agent.flags & ~kRetreatingFlag) | (((block_.retreating_lanes >> lane) & 1) * kRetreatingFlag);
       if (context_.is_stall_due) update_stall(agent, lane);
       neighbor_count += block_.neighbor_counts[lane];
 

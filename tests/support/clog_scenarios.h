@@ -105,6 +105,16 @@ inline void add_waiting_zone(ScenarioSketch& sketch) {
   sketch.add_area("groups", "passing", "floor", box(0, 0, 5, 4), "count: 20, start_delay: 15");
 }
 
+/// Two dense crowds fill a street and meet head on.
+inline void add_opposed_crowds(ScenarioSketch& sketch) {
+  const auto box = ScenarioSketch::make_box;
+  sketch.add_level("floor", 0, {box(-22, 0, 22, 4)});
+  sketch.add_area("exits", "east", "floor", box(21, 0, 22, 4));
+  sketch.add_area("exits", "west", "floor", box(-22, 0, -21, 4));
+  sketch.add_area("groups", "eastbound", "floor", box(-20, 0, 0, 4), "count: 300, exits: [east]");
+  sketch.add_area("groups", "westbound", "floor", box(0, 0, 20, 4), "count: 300, exits: [west]");
+}
+
 inline std::vector<ClogLayout> list_clog_layouts() {
   using Sketch = ScenarioSketch;
   return {
@@ -121,6 +131,7 @@ inline std::vector<ClogLayout> list_clog_layouts() {
          sketch.add_area("groups", "late", "floor", Sketch::make_box(-2, -2, 1, 2),
                          "count: 15, exits: [east], start_delay: {uniform: [20, 60]}");
        }},
+      {"opposed_crowds", add_opposed_crowds},
       {"corner", [](Sketch& sketch) { add_corner(sketch, 0); }},
       {"corner_counterflow", [](Sketch& sketch) { add_corner(sketch, 30); }},
       {"stairs_counterflow", [](Sketch& sketch) { add_stairs(sketch, "stairs", 1.5, 30); }},

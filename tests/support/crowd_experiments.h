@@ -142,6 +142,23 @@ inline double measure_door_flow(double width, uint64_t first_seed, int seed_coun
   return average_over_seeds(make_bottleneck(width), first_seed, seed_count, measure_door_rate) / width;
 }
 
+/// The density in the core of a queue of 2,000 at a 3 m door, after a minute.
+inline double measure_queue_density(uint64_t first_seed, int seed_count) {
+  const auto box = ScenarioSketch::make_box;
+  ScenarioSketch sketch;
+  sketch.add_level("floor", 0, {make_two_rooms(50, 3, 1)});
+  sketch.add_area("exits", "out", "floor", box(7, -25, 8, 25));
+  sketch.add_area("groups", "crowd", "floor", box(-22, -22, 0, 22), "count: 2000");
+  return average_over_seeds(sketch, first_seed, seed_count, [](CrowdSimulation& simulation) {
+    simulation.advance_to_tick(600);
+    const Box3 core = {{-9000, -4000, -1}, {-3000, 4000, 1}};
+    return static_cast<double>(
+               std::ranges::count_if(simulation.get_entities(),
+                                     [&](const Entity& agent) { return core.contains(agent.position); })) /
+           48;
+  });
+}
+
 /// The horizontal speed of `count` default adults on a flight that is 2 m wide.
 inline double measure_stair_speed(double rise, int count, uint64_t first_seed, int seed_count) {
   const auto box = ScenarioSketch::make_box;

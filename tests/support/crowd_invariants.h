@@ -143,7 +143,7 @@ class StepInspector {
     const Point3& to = after.position;
     const Surface& surface = mesh_.surfaces[get_surface(after)];
     if (to.x != from.x + after.vx || to.y != from.y + after.vy) return "did not move by its velocity";
-    if (measure_plane_distance(from, to) > std::max<uint32_t>(before.speed, 500) / 10.0 + 3)
+    if (measure_plane_distance(from, to) > std::max<uint32_t>(before.speed, 500) / 10.0 + 10)
       return "is too fast";
     if (!mesh_.contains_point(after.location, {to.x, to.y})) return "is outside its cell";
     if (to.z != compute_elevation(surface, {to.x, to.y})) return "left the floor";
