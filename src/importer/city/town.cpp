@@ -16,9 +16,8 @@ constexpr uint32_t kGround = CityBuilder::kGroundLevel;
 /// In persons per square metre.
 constexpr double kMinDensity = 1.5;
 constexpr double kMaxDensity = 2.5;
-/// Shares of the parcels: bound for the nearest hub, and for one given hub. The rest take any exit.
-constexpr double kNearestHubShare = 0.62;
-constexpr double kGivenHubShare = 0.04;
+/// The share of the parcels that are bound for the nearest hub; the rest take the nearest exit of any kind.
+constexpr double kHubShare = 0.66;
 constexpr double kSeniorShare = 0.1;
 /// Cumulative shares of the cells without a venue.
 constexpr double kSquareShare = 0.03;
@@ -252,12 +251,7 @@ class TownBuilder {
     CohortSpec& group =
         builder_.add_group(fmt::format("street-{}-{}", first.column, first.row), kGround, ring, capacity);
     if (random.draw_uniform() < kSeniorShare) group.profile = CityBuilder::kSeniorProfile;
-    const double choice = random.draw_uniform();
-    if (choice < kNearestHubShare) {
-      group.exits = CityBuilder::get_hub_exits();
-    } else if (choice < kNearestHubShare + kGivenHubShare) {
-      group.exits = {static_cast<uint32_t>(random.draw_index(CityBuilder::kHubCount))};
-    }
+    if (random.draw_uniform() < kHubShare) group.exits = CityBuilder::get_hub_exits();
   }
 
   CityBuilder& builder_;
