@@ -1,7 +1,7 @@
 #include "compiler/area_checks.h"
 
-#include "compiler/plane_geometry.h"
 #include "compiler/surface_outlines.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {

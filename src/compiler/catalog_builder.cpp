@@ -1,6 +1,6 @@
 #include "compiler/catalog_builder.h"
 
-#include "compiler/plane_geometry.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <utility>
 
-#include "compiler/box_index.h"
 #include "compiler/disjoint_sets.h"
-#include "compiler/parallel.h"
-#include "compiler/plane_geometry.h"
-#include "compiler/triangulation.h"
+#include "spatial/box_index.h"
+#include "spatial/parallel.h"
+#include "spatial/plane_geometry.h"
+#include "spatial/triangulation.h"
 
 namespace throng {
 namespace {

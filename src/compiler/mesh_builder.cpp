@@ -6,10 +6,10 @@
 
 #include "compiler/convex_cells.h"
 #include "compiler/index_sets.h"
-#include "compiler/parallel.h"
-#include "compiler/plane_geometry.h"
 #include "compiler/surface_outlines.h"
 #include "routing/gait.h"
+#include "spatial/parallel.h"
+#include "spatial/plane_geometry.h"
 #include "world/sections.h"
 
 namespace throng {

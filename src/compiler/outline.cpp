@@ -4,8 +4,8 @@
 #include <unordered_map>
 #include <utility>
 
-#include "compiler/plane_geometry.h"
-#include "compiler/triangulation.h"
+#include "spatial/plane_geometry.h"
+#include "spatial/triangulation.h"
 
 namespace throng {
 namespace {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "compiler/noding.h"
+#include "spatial/noding.h"
 
 namespace throng {
 

@@ -6,9 +6,9 @@
 #include <numeric>
 
 #include "compiler/cohort_tables.h"
-#include "compiler/parallel.h"
 #include "compiler/row_packing.h"
 #include "routing/route_graph.h"
+#include "spatial/parallel.h"
 #include "world/sections.h"
 
 namespace throng {

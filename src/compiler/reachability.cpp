@@ -4,10 +4,10 @@
 #include <set>
 
 #include "compiler/disjoint_sets.h"
-#include "compiler/plane_geometry.h"
 #include "routing/gait.h"
 #include "routing/mesh_walk.h"
 #include "routing/route_graph.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "world/box_tree.h"
+#include "spatial/box_tree.h"
 #include "world/road_geometry.h"
 
 // Constructs and searches the paths of centre lines and lanes.

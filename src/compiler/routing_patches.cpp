@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "compiler/disjoint_sets.h"
-#include "compiler/parallel.h"
 #include "routing/mesh_walk.h"
 #include "routing/route_graph.h"
+#include "spatial/parallel.h"
 
 namespace throng {
 namespace {

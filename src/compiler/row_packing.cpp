@@ -1,7 +1,8 @@
 #include "compiler/row_packing.h"
 
 #include "compiler/disjoint_sets.h"
-#include "compiler/parallel.h"
+#include "scenario/area.h"
+#include "spatial/parallel.h"
 
 namespace throng {
 namespace {

@@ -3,7 +3,7 @@
 #include <array>
 #include <limits>
 
-#include "compiler/parallel.h"
+#include "spatial/parallel.h"
 
 namespace throng {
 namespace {

@@ -3,9 +3,9 @@
 #include <optional>
 #include <vector>
 
-#include "compiler/box_index.h"
-#include "compiler/plane_geometry.h"
 #include "compiler/reachability.h"
+#include "spatial/box_index.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 

@@ -2,10 +2,10 @@
 
 #include <array>
 
-#include "compiler/box_index.h"
 #include "compiler/convex_cells.h"
-#include "compiler/parallel.h"
-#include "compiler/plane_geometry.h"
+#include "spatial/box_index.h"
+#include "spatial/parallel.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {

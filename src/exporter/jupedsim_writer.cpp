@@ -4,7 +4,7 @@
 
 #include "exporter/agent_selection.h"
 #include "exporter/trajectory_writer.h"
-#include "world/box_tree.h"
+#include "spatial/box_tree.h"
 
 namespace throng {
 namespace {

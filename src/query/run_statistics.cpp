@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "model/model.h"
-#include "world/box_tree.h"
+#include "spatial/box_tree.h"
 
 namespace throng {
 

@@ -5,7 +5,7 @@
 
 #include "report/html.h"
 #include "report/walkable_coverage.h"
-#include "world/box_tree.h"
+#include "spatial/box_tree.h"
 
 namespace throng {
 namespace {

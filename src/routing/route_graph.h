@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 
-#include "world/box_tree.h"
+#include "spatial/box_tree.h"
 #include "world/mesh.h"
 #include "world/world_file.h"
 

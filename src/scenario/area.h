@@ -3,25 +3,13 @@
 #include <span>
 #include <vector>
 
-#include "spatial/geometry.h"
+#include "spatial/polygon.h"
 
 // Polygon operations in world millimetres, on GEOS. Every result is valid (OGC) and snap-rounded to whole
 // millimetres; lines and points that an operation collapses to are dropped. All functions are thread-safe and
 // throw Error when GEOS fails.
 
 namespace throng {
-
-/// A ring does not repeat its first vertex. The shell is counter-clockwise and holes are clockwise.
-/// Rings may touch each other in single points.
-struct Polygon {
-  std::vector<Point2> shell;
-  std::vector<std::vector<Point2>> holes;
-
-  bool operator==(const Polygon&) const = default;
-};
-
-/// Polygons with disjoint interiors.
-using Area = std::vector<Polygon>;
 
 /// The union of `polygons`, which may overlap and may be invalid: any orientation, repeated vertices,
 /// self-intersections, and holes that touch or cross each other or the shell.

@@ -4,7 +4,7 @@
 #include <span>
 #include <string_view>
 
-#include "world/box_tree.h"
+#include "spatial/box_tree.h"
 #include "world/world_file.h"
 
 namespace throng {

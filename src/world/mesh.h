@@ -5,8 +5,8 @@
 #include <span>
 
 #include "base/types.h"
+#include "spatial/box_tree.h"
 #include "spatial/geometry.h"
-#include "world/box_tree.h"
 #include "world/world_file.h"
 
 namespace throng {

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "compiler/plane_geometry.h"
 #include "importer/planar.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "importer/planar.h"
-#include "world/box_tree.h"
+#include "spatial/box_tree.h"
 
 namespace throng {
 namespace {

@@ -6,12 +6,12 @@
 #include <set>
 
 #include "base/error.h"
-#include "compiler/plane_geometry.h"
 #include "importer/osm/osm_exits.h"
 #include "importer/osm/osm_ground.h"
 #include "importer/osm/osm_traffic.h"
 #include "importer/planar.h"
 #include "scenario/value_parsers.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {

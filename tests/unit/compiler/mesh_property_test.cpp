@@ -5,7 +5,7 @@
 #include <random>
 
 #include "compiler/convex_cells.h"
-#include "compiler/plane_geometry.h"
+#include "spatial/plane_geometry.h"
 #include "world_checks.h"
 
 // Random geometry against independent oracles. `--gtest_repeat=N --gtest_shuffle` tries further seeds.

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "compiler/plane_geometry.h"
+#include "spatial/plane_geometry.h"
 #include "world_checks.h"
 
 namespace throng {

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "compiler/box_index.h"
-#include "compiler/plane_geometry.h"
+#include "spatial/box_index.h"
+#include "spatial/plane_geometry.h"
 #include "world/initial_state.h"
 
 namespace throng {

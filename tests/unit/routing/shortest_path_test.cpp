@@ -4,7 +4,7 @@
 #include <random>
 #include <thread>
 
-#include "compiler/plane_geometry.h"
+#include "spatial/plane_geometry.h"
 #include "unit/routing/point_walker.h"
 
 namespace throng {

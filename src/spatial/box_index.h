@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/thread_pool.h"
-#include "world/box_tree.h"
+#include "spatial/box_tree.h"
 
 namespace throng {
 

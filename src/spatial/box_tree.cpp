@@ -1,4 +1,4 @@
-#include "world/box_tree.h"
+#include "spatial/box_tree.h"
 
 namespace throng {
 

@@ -1,8 +1,8 @@
-#include "compiler/noding.h"
+#include "spatial/noding.h"
 
-#include "compiler/box_index.h"
-#include "compiler/parallel.h"
-#include "compiler/plane_geometry.h"
+#include "spatial/box_index.h"
+#include "spatial/parallel.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {

@@ -1,10 +1,10 @@
-#include "compiler/box_index.h"
+#include "spatial/box_index.h"
 
 #include <bit>
 
-#include "compiler/parallel.h"
-#include "compiler/plane_geometry.h"
 #include "spatial/hilbert_curve.h"
+#include "spatial/parallel.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 

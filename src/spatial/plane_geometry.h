@@ -3,8 +3,8 @@
 #include <cmath>
 #include <span>
 
-#include "scenario/area.h"
-#include "world/box_tree.h"
+#include "spatial/box_tree.h"
+#include "spatial/polygon.h"
 
 namespace throng {
 

@@ -1,7 +1,7 @@
-#include "compiler/triangulation.h"
+#include "spatial/triangulation.h"
 
 #include "base/error.h"
-#include "compiler/plane_geometry.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {
