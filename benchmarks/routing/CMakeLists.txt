@@ -1,2 +1,4 @@
 add_executable(routing_benchmark routing_benchmark.cpp)
 target_link_libraries(routing_benchmark PRIVATE throng_compiler throng_reference)
+add_executable(route_sweep route_sweep.cpp)
+target_link_libraries(route_sweep PRIVATE throng_compiler throng_model)

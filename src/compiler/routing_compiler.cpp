@@ -14,7 +14,8 @@ namespace {
 /// The distance between the ports of a gate. Those of an exit are closer, since they decide which is nearest.
 constexpr float kPortSpacingMm = 4000;
 constexpr float kExitPortSpacingMm = 1500;
-constexpr uint32_t kMaxGatePortCount = 12;
+constexpr uint32_t kMaxGatePortCount = 6;
+constexpr uint32_t kMaxExitGatePortCount = 12;
 /// A gate shorter than this has one port, at its centre.
 constexpr float kSinglePortGateMm = 1300;
 constexpr float kPortInsetMm = 250;
@@ -118,7 +119,10 @@ class RouteGraphBuilder {
     const bool is_exit_border = is_exit_cell(world_, side.cell) != is_exit_cell(world_, edge.neighbor_cell);
     const auto inner_count =
         static_cast<uint32_t>(length_mm / (is_exit_border ? kExitPortSpacingMm : kPortSpacingMm));
-    const uint32_t count = length_mm < kSinglePortGateMm ? 1 : std::min(2 + inner_count, kMaxGatePortCount);
+    const uint32_t count =
+        length_mm < kSinglePortGateMm
+            ? 1
+            : std::min(2 + inner_count, is_exit_border ? kMaxExitGatePortCount : kMaxGatePortCount);
     const uint32_t inset = std::max(static_cast<uint32_t>(kPortInsetMm / length_mm * kPortFractionScale), 1U);
     Port port = describe_gate(side);
     min_cost_factor_ = std::min(min_cost_factor_, port.cost_factor);

@@ -12,7 +12,7 @@ namespace {
 
 /// Bounds on a patch of a level (journal/routing.md). A single cell may exceed them.
 constexpr uint32_t kMaxPatchEdgeCount = 160;
-constexpr int32_t kMaxPatchExtentMm = 400000;
+constexpr int32_t kMaxPatchExtentMm = 2000000;
 /// A portal up to this long between two sharp corners is a doorway.
 constexpr float kMaxDoorwayMm = 3100;
 constexpr size_t kCellsPerTask = 4096;

@@ -22,11 +22,23 @@ struct Walker {
   uint32_t cell = 0;
   Angle heading = 0;
   float radius_mm = 0;
-  /// By side: the share of a passage's spare width that it keeps from a corner that it goes round. Both are
-  /// zero for a lone walker.
-  std::array<float, 2> lane_shares = {};
+  /// Its lateral position in a crowd, from 0 on the left to 1 on the right.
+  float lane = 0;
+  /// The share of a passage's spare width over which lanes are distributed; 0 for a lone walker.
+  float wall_spread = 0;
+  /// The same for an edge of an exit or zone that ends in the open.
+  float open_spread = 0;
 
-  bool has_lane() const { return lane_shares[kLeft] + lane_shares[kRight] > 0; }
+  bool has_lane() const { return open_spread > 0; }
+};
+
+/// What a walker keeps its distance from.
+enum class Obstacle : uint8_t {
+  kWall,
+  /// The end, in the open, of the edge through which it arrives.
+  kOpenEnd,
+  /// A vertex in the open, which it may touch.
+  kPoint,
 };
 
 struct Steering {
@@ -48,18 +60,22 @@ class Funnel {
 
   Funnel(const Walker& walker, Angle reference) : walker_(walker), reference_(reference) {}
 
-  /// The distance that a body keeps from the sides of a passage.
-  float compute_inset_mm(float width_mm) const {
-    return std::clamp(0.5F * width_mm, walker_.radius_mm + kMinCornerGapMm, walker_.radius_mm + kCornerGapMm);
-  }
-
   /// Adds a vertex at `offset` from the walker, beside a passage of `clearance_mm`. Returns false when the
   /// cone closes, which determines the direction.
-  bool add_vertex(Side side, Vector2 offset, float clearance_mm) {
+  bool add_vertex(Side side, Vector2 offset, float clearance_mm, Obstacle obstacle) {
     const float distance_mm = std::max(compute_length(offset), 1.0F);
     const Angle angle = advance_side(side, offset);
-    const Angle bound = angle - compute_arcsine(compute_inset_mm(clearance_mm) / distance_mm);
-    vertices_[vertex_count_] = {angle, bound, distance_mm, clearance_mm, side};
+    const float inset_mm = obstacle == Obstacle::kPoint
+                               ? 0
+                               : std::clamp(0.5F * clearance_mm, walker_.radius_mm + kMinCornerGapMm,
+                                            walker_.radius_mm + kCornerGapMm);
+    const Angle bound = angle - compute_arcsine(inset_mm / distance_mm);
+    const bool is_wall = obstacle == Obstacle::kWall;
+    const float lane_share = (is_wall ? walker_.wall_spread : walker_.open_spread) *
+                             (side == kLeft ? walker_.lane : 1 - walker_.lane);
+    const float lane_mm = inset_mm + lane_share * std::max(clearance_mm - 2 * inset_mm, 0.0F);
+    vertices_[vertex_count_] = {
+        angle, bound, distance_mm, lane_mm, is_wall ? kMaxLaneAngle : 2 * kMaxLaneAngle, side};
     if (bound < bounds_[side]) {
       bounds_[side] = bound;
       tightest_[side] = vertex_count_;
@@ -116,7 +132,8 @@ class Funnel {
     /// The direction in which the body just passes.
     Angle bound;
     float distance_mm;
-    float clearance_mm;
+    float lane_mm;
+    Angle max_lane_angle;
     Side side;
   };
 
@@ -182,13 +199,10 @@ class Funnel {
   Angle compute_lane_bound(const Vertex& vertex, Angle angle) const {
     const Angle held_turn = vertex.angle - mirror_angle(vertex.side, get_heading());
     const Angle max_turn = std::max(held_turn < kQuarterTurn + 2 * kMaxLaneAngle ? held_turn : 0,
-                                    angle > vertex.bound ? kMaxLaneAngle : 0);
+                                    angle > vertex.bound ? vertex.max_lane_angle : 0);
     if (vertex.angle - max_turn >= angle) return vertex.bound;
-    const float inset_mm = compute_inset_mm(vertex.clearance_mm);
-    const float lane_mm =
-        inset_mm + walker_.lane_shares[vertex.side] * std::max(vertex.clearance_mm - 2 * inset_mm, 0.0F);
     return std::min(vertex.bound,
-                    vertex.angle - std::min(compute_arcsine(lane_mm / vertex.distance_mm), max_turn));
+                    vertex.angle - std::min(compute_arcsine(vertex.lane_mm / vertex.distance_mm), max_turn));
   }
 
   const Walker& walker_;

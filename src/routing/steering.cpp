@@ -16,8 +16,8 @@ constexpr float kLaneProbeMm = 700;
 /// A walker aims this far beyond a gate, so that it has a direction while it stands on the gate.
 constexpr float kAimDepthMm = 150;
 
-/// A walker in a crowd may miss a distant port by this much, so that the crowd does not form a file per port.
-constexpr float kPortSlackMm = 2000;
+/// A walker in a crowd may miss a distant port by this share of its gate, so that no file forms per port.
+constexpr float kPortSlackShare = 0.1F;
 
 /// The offset from the walker of the point beyond the next node; `origin` is that of the cursor's patch.
 Vector2 compute_node_aim(const RouteView& view, const RouteCursor& cursor, Vector2 origin) {
@@ -28,15 +28,27 @@ Vector2 compute_node_aim(const RouteView& view, const RouteCursor& cursor, Vecto
   return position + rotate_left(normalize_vector(compute_offset(gate.end, gate.start))) * kAimDepthMm;
 }
 
-/// Steers through the gate from `left` to `right`, which leads into the destination.
-Steering steer_to_arrival(Funnel& funnel, Vector2 left, Vector2 right) {
+/// Steers through the gate from `left_end` to `right_end`, which leads into the destination.
+Steering steer_to_arrival(Funnel& funnel, const SteeringVertex& left_end, const SteeringVertex& right_end,
+                          Vector2 origin) {
+  const Vector2 left = origin + left_end.position;
+  const Vector2 right = origin + right_end.position;
   const float width_mm = compute_length(right - left);
-  if (!funnel.add_vertex(kLeft, left, width_mm) || !funnel.add_vertex(kRight, right, width_mm)) {
+  const Vector2 normal = rotate_left(right - left) * (1 / width_mm);
+  const float depth_mm = compute_dot(left, normal);
+  // From behind the gate, the way to it crosses the destination or meets a wall that the funnel holds.
+  if (depth_mm < -1) {
+    const Vector2 centre = (left + right) * 0.5F + normal * kAimDepthMm;
+    return funnel.aim_at(centre, 0, compute_length(centre));
+  }
+  const auto add_end = [&](Side side, const SteeringVertex& end) {
+    const Obstacle obstacle = end.kind == SteeringVertex::Kind::kOpen ? Obstacle::kOpenEnd : Obstacle::kWall;
+    return funnel.add_vertex(side, origin + end.position, width_mm, obstacle);
+  };
+  if (!add_end(kLeft, left_end) || !add_end(kRight, right_end)) {
     return funnel.get_closed_steering();
   }
-  const Vector2 normal = rotate_left(right - left) * (1 / width_mm);
-  return funnel.aim_at(normal * (std::max(compute_dot(left, normal), 0.0F) + kAimDepthMm), 0,
-                       compute_length(find_nearest_point(left, right)));
+  return funnel.aim_at(normal * width_mm, 0, compute_length(find_nearest_point(left, right)));
 }
 
 /// Adds the vertices along the route from `cursor` to `funnel`, until they determine the direction. Vertices
@@ -53,7 +65,8 @@ Steering follow_route(const RouteView& view, const Walker& walker, RouteCursor c
     if (std::exchange(last_vertices[side], &vertex) == &vertex) return true;
     const bool is_open = is_in_open(vertex);
     if (!is_open || is_strict)
-      return funnel.add_vertex(side, origin + vertex.position, is_open ? 0 : vertex.clearance_mm);
+      return funnel.add_vertex(side, origin + vertex.position, is_open ? 0 : vertex.clearance_mm,
+                               is_open ? Obstacle::kPoint : Obstacle::kWall);
     funnel.add_open_vertex(side, origin + vertex.position);
     return true;
   };
@@ -61,8 +74,7 @@ Steering follow_route(const RouteView& view, const Walker& walker, RouteCursor c
     const PatchLayout::Window& window = cursor.get_window();
     if (window.parent == kNoIndex && cursor.get_node().is_arrival) {
       const auto& vertices = cursor.get_layout().vertices;
-      return steer_to_arrival(funnel, origin + vertices[window.portal.left].position,
-                              origin + vertices[window.portal.right].position);
+      return steer_to_arrival(funnel, vertices[window.portal.left], vertices[window.portal.right], origin);
     }
     const bool is_at_corner = window.parent == kNoIndex && cursor.get_port() == kNoIndex;
     const int obstacle_side = cursor.get_node().obstacle_side;
@@ -80,8 +92,11 @@ Steering follow_route(const RouteView& view, const Walker& walker, RouteCursor c
     if (is_bend || compute_dot(offset, offset) > kLookaheadMm * kLookaheadMm ||
         ++node_count > kMaxNodeCount || !cursor.pass_node()) {
       const float distance_mm = compute_length(offset);
+      const auto& vertices = cursor.get_layout().vertices;
+      const float gate_mm =
+          compute_length(vertices[window.portal.left].position - vertices[window.portal.right].position);
       return funnel.aim_at(compute_node_aim(view, cursor, origin),
-                           is_at_corner || distance_mm < kLookaheadMm ? 0 : kPortSlackMm, distance_mm);
+                           distance_mm < kLookaheadMm ? 0 : kPortSlackShare * gate_mm, distance_mm);
     }
     origin = compute_offset(walker.position, cursor.get_layout().origin);
   }
@@ -150,11 +165,11 @@ std::optional<Steering> compute_steering(RouteView& view, const Destination& des
   const bool leaves_route = funnel.leaves_route(steering.direction);
   if ((!leaves_route && !steering.is_in_lane) ||
       is_way_free(view.get_mesh(), view.get_state(), walker, steering.direction,
-                  leaves_route ? kOffRouteProbeMm : kLaneProbeMm)) {
+                  leaves_route ? std::min(kOffRouteProbeMm, steering.straight_distance_mm) : kLaneProbeMm)) {
     return steering;
   }
   Walker lone_walker = walker;
-  lone_walker.lane_shares = {};
+  lone_walker.wall_spread = lone_walker.open_spread = 0;
   Funnel strict_funnel(lone_walker, reference);
   return follow_route(view, lone_walker, cursor, strict_funnel, true);
 }
