@@ -86,7 +86,7 @@ class CoordinatorMachine final : public Coordinator {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
       wire::RunEntry& entry = get_listed_run(run);
       if (get_run_state(entry) == RunState::kQueued || get_run_state(entry) == RunState::kRunning) {
-        entry.set_state(static_cast<uint32_t>(RunState::kCancelled));
+        set_run_state(entry, RunState::kCancelled);
         term_->queue.stop_run(run);
       }
       store_edits(answer);

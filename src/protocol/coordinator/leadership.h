@@ -7,6 +7,14 @@
 
 namespace throng {
 
+inline RunState get_run_state(const wire::RunEntry& entry) {
+  return static_cast<RunState>(entry.state());
+}
+
+inline void set_run_state(wire::RunEntry& entry, RunState state) {
+  entry.set_state(static_cast<uint32_t>(state));
+}
+
 /// Elects the leader and stores its state, both by compare-and-swap of one key. The leader rewrites the key
 /// periodically, and a standby takes over when the value stops changing. Safety does not depend on timing: a
 /// deposed leader's next write fails.

@@ -75,7 +75,7 @@ void RunArchive::load_history() {
     return scheduler_.start_timer(kPollInterval, [this] { load_history(); });
   }
   survey_history(get_run(), &RunArchive::load_history, [this](Survey& survey) {
-    const bool is_running = get_entry().state() == static_cast<uint32_t>(RunState::kRunning);
+    const bool is_running = get_run_state(get_entry()) == RunState::kRunning;
     const Tick expected_count =
         is_running ? get_entry().watermark_tick_count() : get_entry().marked_tick_count();
     const Tick found_count =
@@ -221,9 +221,10 @@ bool RunArchive::is_audit_pending() const {
   return !repairer_->is_current() || pending_search_count_ > 0;
 }
 
-bool RunArchive::is_history_incomplete() const {
-  return get_history().get_committed_tick_count() < get_entry().marked_tick_count() ||
-         (get_entry().state() == static_cast<uint32_t>(RunState::kFinished) && !get_history().is_finished());
+Tick RunArchive::count_lost_summaries() const {
+  const Tick tick_count = get_history().get_committed_tick_count();
+  if (tick_count < get_entry().marked_tick_count()) return get_entry().marked_tick_count() - tick_count;
+  return get_run_state(get_entry()) == RunState::kFinished && !get_history().is_finished() ? 1 : 0;
 }
 
 }  // namespace throng

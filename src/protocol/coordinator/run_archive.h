@@ -38,8 +38,8 @@ class RunArchive {
   void read_records(RecordQuery query, Callback<std::vector<Bytes>> callback);
   void handle_membership_change();
 
-  /// Whether the history lacks ticks, or the end, that clients were told of.
-  bool is_history_incomplete() const;
+  /// The ticks that clients were told of and that the history lacks; the lost end of a run counts as one.
+  Tick count_lost_summaries() const;
   /// Whether a node has returned with batches of an earlier leader that this archive was loaded without. They
   /// may name other records for some ticks, so the archive should be loaded again.
   bool has_unknown_batches() const { return has_unknown_batches_; }

@@ -44,7 +44,7 @@ void RunDriver::end_run(const std::string& error) {
 }
 
 bool RunDriver::is_cancelled() const {
-  return archive_.get_entry().state() == static_cast<uint32_t>(RunState::kCancelled);
+  return get_run_state(archive_.get_entry()) == RunState::kCancelled;
 }
 
 void RunDriver::advance_run() {

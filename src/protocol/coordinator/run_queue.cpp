@@ -12,7 +12,7 @@ constexpr Duration kLossTimeout = std::chrono::seconds(30);
 
 bool needs_recomputation(RunArchive& archive) {
   return archive.is_loaded() &&
-         (archive.is_history_incomplete() || archive.get_repairer().get_loss_duration() > kLossTimeout);
+         (archive.count_lost_summaries() > 0 || archive.get_repairer().get_loss_duration() > kLossTimeout);
 }
 
 /// The loaded history is not given up while it is the only copy of some batch.
@@ -61,8 +61,7 @@ void RunQueue::choose_run() {
     for (wire::RunEntry& entry : *context_.leadership.edit_state().mutable_runs()) {
       if (active_run_ != 0 || entry.is_deleted() || !predicate(entry)) continue;
       active_run_ = entry.lineage(0);
-      if (get_run_state(entry) == RunState::kQueued)
-        entry.set_state(static_cast<uint32_t>(RunState::kRunning));
+      if (get_run_state(entry) == RunState::kQueued) set_run_state(entry, RunState::kRunning);
     }
   };
   choose_if([](const wire::RunEntry& entry) { return get_run_state(entry) == RunState::kRunning; });
@@ -87,10 +86,10 @@ void RunQueue::finish_run(const std::string& error) {
   wire::RunEntry& entry = *context_.leadership.find_run(active_run_);
   if (!error.empty()) {
     spdlog::error("run {:016x} failed: {}", active_run_, error);
-    entry.set_state(static_cast<uint32_t>(RunState::kFailed));
+    set_run_state(entry, RunState::kFailed);
     entry.set_error(error);
   } else if (get_run_state(entry) == RunState::kRunning) {
-    entry.set_state(static_cast<uint32_t>(RunState::kFinished));
+    set_run_state(entry, RunState::kFinished);
   }
   stop_run(active_run_);
   context_.leadership.store_state(scheduler_.guard_callback([this] { update_runs(); }));
@@ -208,7 +207,7 @@ void RunQueue::describe_cluster(ClusterStatus& status) {
         archive->is_audit_pending() || (run != active_run_ && archive->has_unknown_batches());
     if (!archive->is_loaded()) continue;
     status.under_replicated_record_count +=
-        archive->get_repairer().get_audit().under_replicated_count +
+        archive->get_repairer().get_audit().under_replicated_count + archive->count_lost_summaries() +
         archive->get_committer().get_log().count_under_replicated_batches();
   }
   is_replicated &= !status.is_audit_pending && status.under_replicated_record_count == 0;

@@ -4,10 +4,6 @@
 
 namespace throng {
 
-inline RunState get_run_state(const wire::RunEntry& entry) {
-  return static_cast<RunState>(entry.state());
-}
-
 /// What a coordinator does for as long as it leads: it keeps an archive of every listed run, drives one run
 /// at a time, and has the nodes remove deleted runs.
 class RunQueue {

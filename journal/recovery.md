@@ -1,0 +1,49 @@
+# Recovery
+
+## Problem
+
+A failure, a resume on another node count, a fork and a disk that returns old, empty or damaged all ask the same question:
+which tick can be restored, and from where? The budget is a commit gap of 2 s, with a goal of 1 s.
+
+## Decisions
+
+- **The catalogue is the nodes' answer, not stored state.** Each node lists the spans of records that it can decode, in its
+  reply to `Prepare`. A stored catalogue would have to be kept true through truncations, restores from backup and retired
+  directories; an answer is true by construction. The same list drives repair.
+- **Two round trips.** A separate load phase with its own acknowledgement was dropped before it was built. A loader that meets
+  a corrupt record reports it, the record leaves its list, and the next generation chooses again.
+- **Everyone decodes from the page cache.** The design had survivors restore from memory, which needs a copy of the state for
+  every tick in the window: up to 128 times 40 bytes per agent, against a budget of 250. Decoding averages 64 deltas. Not built.
+- **Every region starts a new chain.** Continuing unchanged chains across generations would save one snapshot (about 11 bytes
+  per agent and copy), but availability and repair would have to follow chains through generations. Not built.
+- **Generations end in three random digits.** Persisting the highest generation on each node was the plan. It costs an fsync
+  per node in every recovery, and still does not stop two leaders with disjoint nodes from using one number after etcd has lost
+  a write. Distinct numbers are enough, because both leaders compute the same states. Two leaders collide with probability
+  1/1,000 in that case, and reads of the affected ticks then fail their digest check.
+- **Liveness is a round trip.** One-way heartbeats miss a node that can send but not receive. The leader pings only nodes whose
+  reports have stopped, and counts silence only while it is running itself.
+- **Standbys count polls, not seconds,** so a stall of etcd or of the whole machine deposes nobody.
+
+## Commit gap in the simulator
+
+1,000 nodes at 30 ticks/s, with round trips of about 2 ms. These hold the protocol's timeouts and round trips, but not the time
+to decode or to write snapshots.
+
+| Fault | Gap |
+| --- | --- |
+| Node killed | 0.19-0.28 s |
+| Node paused | 0.91-0.94 s |
+| Leader killed | 1.1-1.3 s |
+
+The pause is almost all timeout, and the rollback of all nodes is about 0.2 s. Replaying only the lost regions would need each
+node to log its outgoing messages, and could save at most that; it was not built.
+
+The ping timeout of 0.7 s is longer than the 0.4 s in the design. Three runs of 1,000 processes on 32 shared cores, at load
+averages of 240 to 630 and with commit gaps of up to 2.7 s, had no recovery with it. A shorter one was not tried there.
+
+## Planted bugs
+
+`tests/simulation/plant_bugs.py` plants each in a copy of the source. Switches in the production code were rejected, because
+they would ship.
+
+BUG_TABLE
