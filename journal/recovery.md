@@ -46,4 +46,17 @@ averages of 240 to 630 and with commit gaps of up to 2.7 s, had no recovery with
 `tests/simulation/plant_bugs.py` plants each in a copy of the source. Switches in the production code were rejected, because
 they would ship.
 
-BUG_TABLE
+| Bug | First failing seed | Check |
+| --- | --- | --- |
+| `commit_on_one_copy` | 0 | P1 |
+| `history_on_one_host` | 0 | P1 |
+| `skipped_fsync` | 0 | P1 |
+| `both_copies_on_one_host` | 0 | P1 |
+| `dropped_migrant` | 0 | P5 |
+| `duplicate_with_drop` | 0 | P5 |
+| `stale_generation_accepted` | 0 | P5 |
+| `narrow_ghost_band` | 1 | P5 |
+| `mixed_tick_read` | 0 | P4 |
+| `mark_before_watermark` | 0 | P1 |
+| `horizon_ignores_commits` | 11 | P5 |
+| `repair_to_the_same_host` | 4 | P1 |
