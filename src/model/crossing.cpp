@@ -12,14 +12,23 @@ namespace {
 
 /// Between a pedestrian's body and a vehicle's.
 constexpr int32_t kClearanceMm = 100;
-/// A vehicle aims to stop this far short of contact.
-constexpr int32_t kStopMarginMm = 600;
-/// What a vehicle that has been held up claims beyond its braking distance.
-constexpr int32_t kClaimMm = 3500;
+/// A vehicle stops this far short of contact, so that it stays out of a crosswalk.
+constexpr int32_t kStopMarginMm = 3000;
+/// What a vehicle claims beyond its braking distance, and what must be free before it starts from rest.
+constexpr int32_t kClaimMm = 8000;
 /// A vehicle that pedestrians keep below this step is held up.
 constexpr int32_t kHeldUpStepMm = 200;
-/// From this stall count on, pedestrians in a claim try other directions than the nearest side.
+
+// The stall count escalates. Below kClaimStallCount, a vehicle only yields.
+constexpr uint8_t kClaimStallCount = 80;
+/// From here it counts one tick in kSlowCountTicks, and the claim lasts for the first half of each period.
 constexpr uint8_t kBlockedStallCount = 160;
+/// Here the crowd retreats instead, and the claim is no barrier, since that could enclose a part of the
+/// crowd.
+constexpr uint8_t kRetreatStallCount = 255;
+constexpr Tick kSlowCountTicks = 8;
+constexpr Tick kBlockedPeriodTicks = 500;
+
 /// How far ahead a pedestrian looks for a body.
 constexpr float kDetourRangeMm = 500;
 /// The distance from a vehicle's centre to a position whose contact can matter, with rounding.
@@ -31,8 +40,11 @@ int32_t compute_path_length_mm(int32_t step_mm) {
   return compute_stopping_distance_mm(step_mm + kAccelerationMm, 1) + kClaimMm;
 }
 
-bool is_claiming(const Vehicle& vehicle) {
-  return vehicle.stall >= kClaimStallCount;
+/// Whether pedestrians leave the lane ahead. Blocked vehicles all pause at the same times, so that a crowd
+/// that cannot leave their lanes passes.
+bool is_claiming(const Vehicle& vehicle, Tick tick) {
+  return vehicle.stall >= kClaimStallCount &&
+         (vehicle.stall < kBlockedStallCount || tick % kBlockedPeriodTicks < kBlockedPeriodTicks / 2);
 }
 
 Point3 add_step(const Point3& position, PlaneVector step_mm) {
@@ -69,6 +81,7 @@ void Crossings::load_traffic(const Traffic& traffic) {
   half_width_mm_ = kVehicleHalfWidthMm + clearance_mm;
   sweeps_.clear();
   paths_.clear();
+  retreat_paths_.clear();
   for (const Vehicle& vehicle : traffic.get_vehicles()) add_path(vehicle, false);
   for (const Vehicle& birth : traffic.get_pending_births()) add_path(birth, true);
   index_paths();
@@ -78,10 +91,12 @@ void Crossings::add_path(const Vehicle& vehicle, bool is_birth) {
   const RoadNetwork& network = traffic_->get_network();
   Path& path = paths_.emplace_back(Path{&vehicle, kEmptyBox, static_cast<uint32_t>(sweeps_.size())});
   if (is_birth && !vehicle.is_admitted()) return;
+  if (is_requesting_retreat(vehicle, traffic_->get_tick())) retreat_paths_.push_back(paths_.size() - 1);
   if (!is_birth) {
     path.max_step_mm = vehicle.step_mm + kAccelerationMm;
-    path.claim_mm = std::max(path.max_step_mm, compute_stopping_distance_mm(vehicle.step_mm, 0)) +
-                    (is_claiming(vehicle) ? kClaimMm : 0);
+    path.claim_mm =
+        std::max(path.max_step_mm, compute_stopping_distance_mm(vehicle.step_mm, 0)) +
+        (is_claiming(vehicle, traffic_->get_tick()) && vehicle.stall != kRetreatStallCount ? kClaimMm : 0);
   }
   const int32_t range_mm = compute_path_length_mm(vehicle.step_mm);
   const Lane& lane = network.links[vehicle.link].lane;
@@ -173,11 +188,14 @@ void Crossings::add_pedestrian(const Point3& position) {
     };
     sighting.is_lane_occupied |= lane_contact_mm <= kClaimMm;
     // It also yields to a pedestrian at the edge of the lane, if it can stop in time.
-    if (!is_claiming(*path.vehicle) && lane_contact_mm > path.claim_mm) brake_for_contact(lane_contact_mm);
+    if (!is_claiming(*path.vehicle, traffic_->get_tick()) && lane_contact_mm > path.claim_mm)
+      brake_for_contact(lane_contact_mm);
     const int32_t contact_mm = find_contact(path, position, half_width_mm_).distance_mm;
     if (contact_mm == PedestrianSighting::kNoContactMm) return;
     sighting.contact_mm = std::min(sighting.contact_mm, contact_mm);
-    brake_for_contact(contact_mm <= path.max_step_mm ? 0 : contact_mm);
+    // A vehicle that has stopped does not creep into a crosswalk, which it would then block.
+    brake_for_contact(contact_mm <= (path.vehicle->step_mm == 0 ? kClaimMm : path.max_step_mm) ? 0
+                                                                                               : contact_mm);
   });
 }
 
@@ -240,8 +258,8 @@ bool Crossings::evade_claim(const Point3& position, const Contact& contact, Plan
   }
   // Walls, vehicles or a crowd are in the way, so everybody tries the same directions in turn.
   constexpr Tick kAttemptTicks = 48;
-  const std::array<PlaneVector, 8> attempts = {
-      {{0, side}, {0, 1}, {-0.8F, 0.6F * side}, {0.8F, 0.6F * side}, {0, side}, {0, -1}, {-1, 0}, {1, 0}}};
+  const std::array<PlaneVector, 7> attempts = {
+      {{0, side}, {0, 1}, {-0.8F, 0.6F * side}, {0.8F, 0.6F * side}, {0, -1}, {-1, 0}, {1, 0}}};
   direction = convert_from_lane(segment, attempts[traffic_->get_tick() / kAttemptTicks % attempts.size()]);
   return true;
 }
@@ -270,9 +288,9 @@ bool Crossings::steer_pedestrian(const Entity& pedestrian, PlaneVector& directio
   Contact claim;
   visit_paths(pedestrian.position, [&](uint32_t index) {
     const Path& path = paths_[index];
-    if (!is_claiming(*path.vehicle)) return;
+    if (!is_claiming(*path.vehicle, traffic_->get_tick())) return;
     const Contact contact = find_contact(path, pedestrian.position, kLaneWidthMm / 2);
-    if (contact.distance_mm <= path.claim_mm && contact.precedes(claim)) claim = contact;
+    if (contact.distance_mm <= std::max(path.claim_mm, kClaimMm) && contact.precedes(claim)) claim = contact;
   });
   if (claim.path != nullptr && evade_claim(pedestrian.position, claim, direction)) return true;
   const Contact obstacle = find_violation(
@@ -285,22 +303,58 @@ bool Crossings::steer_pedestrian(const Entity& pedestrian, PlaneVector& directio
   if (is_beside && (obstacle.distance_mm > 0 || obstacle.path->vehicle->step_mm >= kHeldUpStepMm))
     return false;
   direction = compute_detour(pedestrian, obstacle, direction);
-  return true;
+  return false;
+}
+
+std::optional<Point2> Crossings::find_retreat_origin(const Point3& position, PlaneVector direction) const {
+  constexpr float kHalfWidthMm = kLaneWidthMm / 2.0F;
+  // In every other period, those in the lane that are walking out of it go on.
+  const bool includes_leaving = traffic_->get_tick() / kBlockedPeriodTicks % 2 == 0;
+  std::optional<float> nearest_mm;
+  for (const uint32_t index : retreat_paths_) {
+    const Sweep& sweep = sweeps_[paths_[index].first_sweep];
+    const LaneSegment& segment = *sweep.segment;
+    const PlaneVector heading = convert_to_lane(segment, direction);
+    const float lateral_mm = segment.compute_lateral_mm(position);
+    const float outside_mm = std::max(std::abs(lateral_mm) - kHalfWidthMm, 0.0F);
+    const bool is_leaving = lateral_mm * heading.y > 0;
+    if (std::abs(heading.y) < 0.3F || (is_leaving && (outside_mm > 0 || !includes_leaving))) continue;
+    const float distance_mm = outside_mm / std::abs(heading.y);
+    const float along_mm =
+        segment.compute_along_mm(position) + distance_mm * heading.x - static_cast<float>(sweep.begin_mm);
+    if (distance_mm <= kRetreatRangeMm && along_mm >= -2 * kVehicleHalfLengthMm &&
+        along_mm <= kVehicleHalfLengthMm + kClaimMm &&
+        std::abs(position.z - segment.start.z) < kVehicleHeightMm &&
+        traffic_->get_tables().footprint.contains(
+            add_step(position, {direction.x * distance_mm, direction.y * distance_mm}))) {
+      nearest_mm = std::min(nearest_mm.value_or(distance_mm), distance_mm);
+    }
+  }
+  if (!nearest_mm) return std::nullopt;
+  const Point3 origin = add_step(position, {direction.x * *nearest_mm, direction.y * *nearest_mm});
+  return Point2{origin.x, origin.y};
+}
+
+bool is_requesting_retreat(const Vehicle& vehicle, Tick tick) {
+  return vehicle.stall == kRetreatStallCount && is_claiming(vehicle, tick);
 }
 
 int32_t compute_pedestrian_range_mm(const RoadHeader& header) {
-  return compute_path_length_mm(header.max_step_mm) + kPathMarginMm + header.max_displacement_mm;
+  return std::max(compute_path_length_mm(header.max_step_mm), kClaimMm + kRetreatRangeMm) + kPathMarginMm +
+         header.max_displacement_mm;
 }
 
-uint8_t compute_next_stall(const Vehicle& vehicle, const PedestrianSighting& sighting, int32_t free_step_mm,
-                           int32_t step_mm) {
+uint8_t compute_next_stall(const Vehicle& vehicle, const PedestrianSighting& sighting, Tick tick,
+                           int32_t free_step_mm, int32_t step_mm) {
   if (free_step_mm == 0) return 0;
-  if (!is_claiming(vehicle)) {
+  if (vehicle.stall < kClaimStallCount) {
     return sighting.max_step_mm < std::min(free_step_mm, kHeldUpStepMm) ? vehicle.stall + 1
                                                                         : std::max(vehicle.stall - 1, 0);
   }
   if (!sighting.is_lane_occupied) return 0;
-  return step_mm > 0 ? kClaimStallCount : std::min<int>(vehicle.stall + 1, kBlockedStallCount);
+  if (step_mm > 0) return kClaimStallCount;
+  const bool is_counted = vehicle.stall < kBlockedStallCount || tick % kSlowCountTicks == 1;
+  return std::min<int>(vehicle.stall + (is_counted ? 1 : 0), kRetreatStallCount);
 }
 
 }  // namespace throng

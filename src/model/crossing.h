@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <vector>
 
 #include "model/vehicle_traffic.h"
@@ -12,6 +13,9 @@
 // - a pedestrian never enters a vehicle's claim, its longest next step or its body from outside.
 
 namespace throng {
+
+/// How far from its lane a vehicle that has long been blocked makes a crowd retreat.
+inline constexpr int32_t kRetreatRangeMm = 10000;
 
 /// What a vehicle has in its lane.
 struct PedestrianSighting {
@@ -41,6 +45,7 @@ class Crossings {
   void slide_step(const Point3& position, PlaneVector& step_mm) const;
   bool is_step_allowed(const Point3& from, const Point3& to) const;
   bool is_birth_allowed(const Point3& position) const;
+  std::optional<Point2> find_retreat_origin(const Point3& position, PlaneVector direction) const;
 
  private:
   /// The positions of a vehicle's centre on one segment, from the segment's start.
@@ -99,16 +104,19 @@ class Crossings {
   std::vector<Sweep> sweeps_;
   /// Those of the vehicles, then those of the pending births, which have no sweeps without room.
   std::vector<Path> paths_;
+  std::vector<uint32_t> retreat_paths_;
   /// A spatial hash table of path indices.
   std::vector<uint32_t> bucket_offsets_;
   std::vector<uint32_t> bucket_paths_;
 };
 
+bool is_requesting_retreat(const Vehicle& vehicle, Tick tick);
+
 /// Bounds the distance between a pedestrian and a vehicle or spawn point that affect each other.
 int32_t compute_pedestrian_range_mm(const RoadHeader& header);
 
 /// The stall count of `vehicle` after a step of `step_mm`, when other vehicles would allow `free_step_mm`.
-uint8_t compute_next_stall(const Vehicle& vehicle, const PedestrianSighting& sighting, int32_t free_step_mm,
-                           int32_t step_mm);
+uint8_t compute_next_stall(const Vehicle& vehicle, const PedestrianSighting& sighting, Tick tick,
+                           int32_t free_step_mm, int32_t step_mm);
 
 }  // namespace throng

@@ -27,7 +27,8 @@ class PedestrianStepper {
         context_(call.buffers.context),
         block_(call.buffers.block),
         kernel_(get_block_kernel()),
-        evictions_(call.buffers.evictions) {}
+        evictions_(call.buffers.evictions),
+        has_retreat_(call.rules.vehicles.has_lanes() && call.buffers.vehicles.has_retreat()) {}
 
   void step_row(const NeighborGrid::Row& row) {
     gait_ = compute_gait(mesh_.surfaces[row.surface]);
@@ -87,6 +88,7 @@ class PedestrianStepper {
     if (!context_.surroundings.get_limited_edges().empty()) grant_door_permits(context_, call_.tick, block_);
     load_lanes();
     kernel_.propose_steps(context_, block_);
+    if (retreating_lanes_ != 0) propose_retreat_steps();
     if (has_wide_agents_) slide_along_vehicles();
     kernel_.select_steps(context_, block_);
 
@@ -101,6 +103,7 @@ class PedestrianStepper {
 
   void load_lanes() {
     has_wide_agents_ = false;
+    retreating_lanes_ = 0;
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
       const Entity& agent = block_.agents[lane];
       const NeighborTraits& traits = context_.grid.get_traits()[block_.slots[lane]];
@@ -109,11 +112,8 @@ class PedestrianStepper {
       if (block_.slots[lane] >= next_evicted_slot_) [[unlikely]] {
         apply_eviction(agent, block_.slots[lane], direction);
       }
-      if (agent.is_wide()) [[unlikely]] {
-        has_wide_agents_ = true;
-        PlaneVector steered = {direction.x, direction.y};
-        call_.buffers.vehicles.steer_pedestrian(agent, steered);
-        direction = {steered.x, steered.y};
+      if (agent.is_wide() || has_retreat_) [[unlikely]] {
+        steer_for_vehicles(lane, direction);
       }
       block_.x[lane] = agent.position.x - block_.center.x;
       block_.y[lane] = agent.position.y - block_.center.y;
@@ -147,6 +147,33 @@ class PedestrianStepper {
                                    : normalize_vector(compute_offset({}, offset));
   }
 
+  void steer_for_vehicles(size_t lane, Vector2& direction) {
+    Entity& agent = block_.agents[lane];
+    const VehicleStep& vehicles = call_.buffers.vehicles;
+    has_wide_agents_ |= agent.is_wide();
+    PlaneVector steered = {direction.x, direction.y};
+    const std::optional<Point2> origin =
+        has_retreat_ ? vehicles.find_retreat_origin(agent.position, steered) : std::nullopt;
+    const bool is_retreating = origin && context_.terrain->walk_mesh(agent, *origin).cell != kNoIndex;
+    if (is_retreating || (agent.is_wide() && vehicles.steer_pedestrian(agent, steered))) agent.stall = 0;
+    if (is_retreating) retreating_lanes_ |= LaneSet{1} << lane;
+    direction = is_retreating ? direction * -1.0F : Vector2{steered.x, steered.y};
+  }
+
+  /// A packed crowd has no headway, so only the collision test limits these steps.
+  void propose_retreat_steps() {
+    constexpr float kRetreatStepMm = 60;
+    for (size_t lane = 0; lane < block_.agent_count; ++lane) {
+      if (((retreating_lanes_ >> lane) & 1) == 0) continue;
+      const uint64_t bits =
+          draw_random_bits(rules_.definition.seed, block_.agents[lane].id, kNoisePurpose, call_.tick >> 4);
+      const float forward = std::min(kRetreatStepMm, block_.free_step_mm[lane] / 2);
+      const float leftward = forward * static_cast<int16_t>(bits) / 32768;
+      block_.proposed_step_x[lane] = forward * block_.direction_x[lane] - leftward * block_.direction_y[lane];
+      block_.proposed_step_y[lane] = forward * block_.direction_y[lane] + leftward * block_.direction_x[lane];
+    }
+  }
+
   void slide_along_vehicles() {
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
       if (!block_.agents[lane].is_wide()) continue;
@@ -165,7 +192,7 @@ class PedestrianStepper {
     const auto [min_z, max_z] = std::minmax(surface.from_elevation_mm, surface.to_elevation_mm);
     const Box3 box = {{block_.box.min.x, block_.box.min.y, min_z},
                       {block_.box.max.x + 1, block_.box.max.y + 1, max_z + 1}};
-    return rules_.vehicles.is_near_lanes(box.get_grown(rules_.max_step_mm));
+    return rules_.vehicles.intersects_lanes(box.get_grown(rules_.max_step_mm));
   }
 
   void move_agents() {
@@ -264,6 +291,8 @@ class PedestrianStepper {
   Block& block_;
   const BlockKernel kernel_;
   std::span<const Eviction> evictions_;
+  const bool has_retreat_;
+  LaneSet retreating_lanes_ = 0;
   uint32_t next_evicted_slot_ = 0;
   Gait gait_;
   bool has_wide_agents_ = false;

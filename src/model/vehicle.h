@@ -34,9 +34,6 @@ inline constexpr uint8_t kObstructingFlag = 0x20;
 /// It cannot move until a road opens.
 inline constexpr uint8_t kImmobileFlag = 0x40;
 
-/// From this stall count on, a vehicle claims the lane ahead and pedestrians leave it.
-inline constexpr uint8_t kClaimStallCount = 80;
-
 inline constexpr RandomPurpose kDawdlePurpose = offset_purpose(RandomPurpose::kVehicleRules, 0);
 inline constexpr RandomPurpose kTurnPurpose = offset_purpose(RandomPurpose::kVehicleRules, 1);
 inline constexpr RandomPurpose kBirthOrderPurpose = offset_purpose(RandomPurpose::kVehicleRules, 2);

@@ -168,7 +168,7 @@ std::optional<Entity> complete_birth(const Traffic& traffic, const Vehicle& pend
   if (!pending.is_admitted() || traffic.has_closure_change()) return std::nullopt;
   if (sighting.contact_mm == 0) {
     // Only every other step counts.
-    entity.stall = compute_next_stall(pending, sighting, pending.step_mm, 0);
+    entity.stall = compute_next_stall(pending, sighting, traffic.get_tick(), pending.step_mm, 0);
     return std::nullopt;
   }
   const std::optional<Vehicle> vehicle = place_birth(traffic, entity, entity.location, sighting.max_step_mm);

@@ -45,7 +45,7 @@ class VehicleUpdate {
           reduce_random_bits(draw_bits(traffic_, vehicle_.id, kDawdlePurpose), kAccelerationMm / 2 + 1));
     }
     next_.step_mm = step_mm;
-    next_.stall = compute_next_stall(vehicle_, sighting, free_step_mm, step_mm);
+    next_.stall = compute_next_stall(vehicle_, sighting, traffic_.get_tick(), free_step_mm, step_mm);
     next_.set_flag(kObstructingFlag,
                    next_.has_flag(kNoRouteFlag) && (sighting.is_lane_occupied || is_obstructing()));
     if (!next_.is_admitted()) request_admission();

@@ -7,12 +7,6 @@
 #include "model/vehicle_driving.h"
 
 namespace throng {
-namespace {
-
-/// Bounds how far from the footprint a pedestrian or its spawn point is when it reads a vehicle.
-constexpr int32_t kReaderMarginMm = 1000;
-
-}  // namespace
 
 VehicleRules::VehicleRules(const World& world, const RunDefinition& definition)
     : tables_(std::make_unique<Tables>(world, definition)) {}
@@ -37,7 +31,16 @@ int32_t VehicleRules::get_max_displacement_mm() const {
 }
 
 bool VehicleRules::is_near_lanes(const Box3& box) const {
-  return !box.is_empty() && tables_->footprint.intersects(box.get_grown(kReaderMarginMm));
+  // A pedestrian also reads the vehicles of a lane that its next step or a birth reaches.
+  constexpr int32_t kMaxStepMm = 1000;
+  Box3 grown = box.get_grown(kRetreatRangeMm + kMaxStepMm);
+  grown.min.z = box.min.z - kMaxStepMm;
+  grown.max.z = box.max.z + kMaxStepMm;
+  return !box.is_empty() && intersects_lanes(grown);
+}
+
+bool VehicleRules::intersects_lanes(const Box3& box) const {
+  return tables_->footprint.intersects(box);
 }
 
 bool VehicleRules::is_on_lanes(const Point3& position) const {
@@ -82,6 +85,7 @@ struct VehicleStep::State {
   Crossings crossings;
   bool has_crossings = false;
   bool has_owned_traffic = false;
+  bool has_retreat = false;
   std::vector<Point3> pedestrians;
   std::vector<uint32_t> spawn_point_indices;
 };
@@ -102,6 +106,9 @@ void VehicleStep::load_entities(const VehicleRules& rules, Tick tick, std::span<
   state.add_entities(owned, true);
   state.add_entities(halo, false);
   state.traffic.sort_entities();
+  const auto is_requesting = [&](const Vehicle& vehicle) { return is_requesting_retreat(vehicle, tick); };
+  state.has_retreat = std::ranges::any_of(state.traffic.get_vehicles(), is_requesting) ||
+                      std::ranges::any_of(state.traffic.get_pending_births(), is_requesting);
 }
 
 void VehicleStep::step_vehicles(StepOutput& output) {
@@ -139,6 +146,14 @@ void VehicleStep::step_vehicles(StepOutput& output) {
 
 bool VehicleStep::steer_pedestrian(const Entity& pedestrian, PlaneVector& direction) const {
   return state_->ensure_crossings().steer_pedestrian(pedestrian, direction);
+}
+
+bool VehicleStep::has_retreat() const {
+  return state_->has_retreat;
+}
+
+std::optional<Point2> VehicleStep::find_retreat_origin(const Point3& position, PlaneVector direction) const {
+  return state_->ensure_crossings().find_retreat_origin(position, direction);
 }
 
 void VehicleStep::slide_step(const Point3& position, PlaneVector& step_mm) const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -36,6 +37,9 @@ class VehicleRules {
 
   /// Model::is_near_lanes.
   bool is_near_lanes(const Box3& box) const;
+
+  /// False only if is_on_lanes is false throughout `box`.
+  bool intersects_lanes(const Box3& box) const;
 
   /// Whether a pedestrian at `position` is wide.
   bool is_on_lanes(const Point3& position) const;
@@ -72,9 +76,16 @@ class VehicleStep {
   void step_vehicles(StepOutput& output);
 
   /// For a wide pedestrian, before forces: turns `direction` (its unit route direction, or zero when it
-  /// stands) out of a vehicle's path or round its body. Returns true when it changed `direction`, which is
-  /// then a unit vector that the pedestrian walks along even if it would otherwise stand.
+  /// stands) out of a vehicle's lane or round its body. Returns true in the first case, in which the
+  /// pedestrian gives way and must not gain a rank.
   bool steer_pedestrian(const Entity& pedestrian, PlaneVector& direction) const;
+
+  /// Rarely true: some vehicle has been blocked for so long that the crowd retreats from it.
+  bool has_retreat() const;
+
+  /// For any pedestrian, if has_retreat: the point at which `direction` leads it into the lane of such a
+  /// vehicle. Unless a wall is before that point, the pedestrian gives way by walking backwards.
+  std::optional<Point2> find_retreat_origin(const Point3& position, PlaneVector direction) const;
 
   /// For a wide pedestrian, before collision tests: removes the part of `step_mm` that enters a vehicle's
   /// space, so that the pedestrian slides along it.

@@ -36,9 +36,9 @@ class ScenarioText {
                 double speed_limit = 13.9) {
     std::vector<std::string> points;
     for (const auto& [x, y] : line) points.push_back(fmt::format("{:.3f} {:.3f}", x, y));
-    roads_.push_back(
-        fmt::format("{{id: road{}, line: 'LINESTRING ({})', lanes: {}, oneway: {}, speed_limit: {}}}",
-                    roads_.size(), fmt::join(points, ", "), lane_count, is_oneway, speed_limit));
+    roads_.push_back(fmt::format(
+        "{{id: road{}, level: ground, line: 'LINESTRING ({})', lanes: {}, oneway: {}, speed_limit: {}}}",
+        roads_.size(), fmt::join(points, ", "), lane_count, is_oneway, speed_limit));
   }
 
   void add_flow(const Position& from, const Position& to, uint32_t count, double end) {
@@ -197,24 +197,40 @@ std::string make_tangle_scenario(uint32_t seed) {
 
 std::string make_crossing_scenario(uint32_t seed) {
   ScenarioText text(seed);
-  const double width = text.draw_chance(0.6) ? text.draw_number(2, 5) : text.draw_number(5, 14);
-  const Position end = make_polar(80, text.draw_chance(0.5) ? 0 : text.draw_number(-0.8, 0.8));
+  const Position end = make_polar(100, text.draw_chance(0.5) ? 0 : text.draw_number(-0.8, 0.8));
   const Position start = {-end[0], -end[1]};
   text.add_road({start, end}, text.draw_chance(0.2) ? 2 : 1, false);
-  text.add_flow(start, end, 6, 40);
-  text.add_flow(end, start, 6, 40);
-  const auto format_band = [&](double min_y, double max_y) {
-    return format_rectangle(-width / 2, min_y, width / 2, max_y);
-  };
-  const int count = static_cast<int>(width * text.draw_number(40, 90));
-  const int opposing_count = text.draw_chance(0.5) ? 0 : count / 4;
-  return text.format_scenario(
-      fmt::format("levels: [{{id: ground, walkable: {}}}]\n"
-                  "exits: [{{id: north, area: {}}}, {{id: south, area: {}}}]\n"
-                  "sources: [{{id: up, area: {}, count: {}, start: 0, end: 60, exits: [north]}},\n"
-                  "  {{id: down, area: {}, count: {}, start: 0, end: 60, exits: [south]}}]\n",
-                  format_band(-20, 20), format_band(19, 20), format_band(-20, -19), format_band(-18, -13),
-                  count - 2 * opposing_count, format_band(13, 18), opposing_count));
+  text.add_flow(start, end, 8, 20);
+  text.add_flow(end, start, 8, 20);
+  std::string levels = "\n  - {id: ground, walkable: " + format_rectangle(-200, -200, -199, -199) + "}";
+  std::string exits;
+  std::string sources;
+  double min_x = -15;
+  for (uint32_t index = 0, crosswalk_count = 1 + text.draw_index(2); index < crosswalk_count; ++index) {
+    const double width = text.draw_chance(0.7) ? text.draw_number(2, 5) : text.draw_number(5, 14);
+    const double center_y = (min_x + width / 2) * end[1] / end[0];
+    const auto format_band = [&](double min_y, double max_y) {
+      return format_rectangle(min_x, center_y + min_y, min_x + width, center_y + max_y);
+    };
+    const int count = static_cast<int>(width * text.draw_number(40, 90));
+    const int opposing_count = text.draw_chance(0.5) ? 0 : count / 4;
+    const double start_time = text.draw_number(0, 20);
+    levels += fmt::format("\n  - {{id: level{}, walkable: {}}}", index, format_band(-22, 22));
+    exits += fmt::format(
+        "\n  - {{id: north{0}, level: level{0}, area: {1}}}\n  - {{id: south{0}, level: level{0}, area: "
+        "{2}}}",
+        index, format_band(21, 22), format_band(-22, -21));
+    for (const bool is_northbound : {true, false}) {
+      sources += fmt::format(
+          "\n  - {{id: to-{0}{1}, level: level{1}, area: {2}, count: {3}, start: {4}, end: {5}, exits: "
+          "[{0}{1}]}}",
+          is_northbound ? "north" : "south", index,
+          is_northbound ? format_band(-20, -15) : format_band(15, 20),
+          is_northbound ? count - 2 * opposing_count : opposing_count, start_time, start_time + 60);
+    }
+    min_x += width + text.draw_number(1, 12);
+  }
+  return text.format_scenario(fmt::format("levels:{}\nexits:{}\nsources:{}\n", levels, exits, sources));
 }
 
 std::string make_square_scenario(uint32_t seed) {

@@ -19,7 +19,7 @@ std::string make_ring_scenario(uint32_t seed);
 /// Winding roads with dense vertices, acute angles and crossings without a vertex, which close and reopen.
 std::string make_tangle_scenario(uint32_t seed);
 
-/// A road that a continuous crowd crosses in both directions, on a crosswalk or on an open square.
+/// A road with one or two crosswalks for continuous crowds; the queue at one reaches across the other.
 std::string make_crossing_scenario(uint32_t seed);
 
 /// A junction, origins and destinations in a square full of walking, waiting and newly born pedestrians.

@@ -15,6 +15,7 @@ struct Body {
   const Entity* entity = nullptr;
   double direction_x = 0;
   double direction_y = 0;
+  bool is_on_turn = false;
 
   double compute_extent(double axis_x, double axis_y) const {
     return kVehicleHalfLengthMm * std::abs(direction_x * axis_x + direction_y * axis_y) +
@@ -31,7 +32,7 @@ Body make_body(const RoadNetwork& network, const Entity& vehicle) {
   const bool is_on_turn = turn != nullptr && (link.is_origin() || offset_mm > link.lane.length_mm);
   const LanePath path = network.get_path(is_on_turn ? turn->lane : link.lane);
   const LaneSegment& segment = path[find_segment(path, offset_mm - (is_on_turn ? link.lane.length_mm : 0))];
-  return {&vehicle, segment.direction_x, segment.direction_y};
+  return {&vehicle, segment.direction_x, segment.direction_y, is_on_turn};
 }
 
 bool do_bodies_overlap(const Body& first, const Body& second) {
@@ -97,6 +98,7 @@ Model make_model(const std::string& yaml) {
 TrafficRun::TrafficRun(const std::string& yaml)
     : model_(make_model(yaml)),
       network_(view_road_network(model_.get_world().get_file())),
+      frame_(parse_catalog(model_.get_world().get_catalog_bytes()).frame),
       entities_(model_.create_initial_entities(kEverywhere)) {
   tally_ = tally_initial_entities(entities_);
   record_trips();
@@ -142,6 +144,15 @@ std::vector<Entity> TrafficRun::list_vehicles() const {
   std::erase_if(vehicles, [](const Entity& entity) { return entity.get_kind() != EntityKind::kVehicle; });
   std::ranges::sort(vehicles, {}, &Entity::id);
   return vehicles;
+}
+
+TrafficRun::Position TrafficRun::locate_entity(const Entity& entity) const {
+  return {static_cast<double>(frame_.origin_x_mm + entity.position.x) / kMillimetresPerMetre,
+          static_cast<double>(frame_.origin_y_mm + entity.position.y) / kMillimetresPerMetre};
+}
+
+bool TrafficRun::is_past_stop_line(const Entity& vehicle) const {
+  return make_body(network_, vehicle).is_on_turn;
 }
 
 size_t TrafficRun::count_unfinished() const {

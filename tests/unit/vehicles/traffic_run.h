@@ -30,6 +30,12 @@ class TrafficRun {
     Entity last;
   };
 
+  /// In the metres of the scenario file.
+  struct Position {
+    double x = 0;
+    double y = 0;
+  };
+
   explicit TrafficRun(const std::string& yaml);
 
   /// Also steps each entity alone, with only what it may read, every `period_ticks`, and compares the
@@ -50,6 +56,9 @@ class TrafficRun {
   std::vector<Entity> list_vehicles() const;
   const std::map<EntityId, Trip>& get_trips() const { return trips_; }
 
+  Position locate_entity(const Entity& entity) const;
+  bool is_past_stop_line(const Entity& vehicle) const;
+
   /// The agents that were not removed yet, the unborn included.
   size_t count_unfinished() const;
 
@@ -61,6 +70,7 @@ class TrafficRun {
 
   Model model_;
   RoadNetwork network_;
+  CoordinateFrame frame_;
   StepWorkspace workspace_;
   Tick tick_ = 0;
   Tick isolation_period_ticks_ = kNoTick;

@@ -1,0 +1,112 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "traffic_run.h"
+
+namespace throng {
+namespace {
+
+/// A crosswalk, 4 m wide and `elevation` above a two-way road along y = 0.
+std::string make_crosswalk(std::string_view agents, double elevation = 0) {
+  return fmt::format(
+      "duration: 900\n"
+      "levels: [{{id: walk, elevation: {}, walkable: 'POLYGON ((-2 -20, 2 -20, 2 20, -2 20, -2 -20))'}},"
+      " {{id: ground, walkable: 'POLYGON ((90 90, 91 90, 91 91, 90 90))'}}]\n"
+      "exits: [{{id: north, level: walk, area: 'POLYGON ((-2 19, 2 19, 2 20, -2 20, -2 19))'}},"
+      " {{id: south, level: walk, area: 'POLYGON ((-2 -20, 2 -20, 2 -19, -2 -19, -2 -20))'}}]\n"
+      "profiles: [{{id: steady, speed: 1.2}}]\n"
+      "roads: [{{id: road, level: ground, line: 'LINESTRING (-100 0, 100 0)'}}]\n{}\n",
+      elevation, agents);
+}
+
+const std::string kOneCar =
+    "vehicles: [{id: cars, count: 1, from: [-100, 0], to: [100, 0], start: 0, end: 0}]\n";
+const std::string kSaturatedRoad =
+    "vehicles: [{id: eastbound, count: 100, from: [-100, 0], to: [100, 0], start: 0, end: 0},"
+    " {id: westbound, count: 100, from: [100, 0], to: [-100, 0], start: 0, end: 0}]\n";
+
+std::string make_walker(double y, double start_delay) {
+  return fmt::format(
+      "groups: [{{id: walker, level: walk, positions: [[0, {}]], profile: steady, start_delay: {}, exits: "
+      "[north]}}]\n",
+      y, start_delay);
+}
+
+/// The removal tick of each agent, by ID.
+std::vector<Tick> list_removal_ticks(const std::string& yaml) {
+  TrafficRun run(yaml);
+  run.enable_isolation_check(97);
+  run.run_to_end();
+  EXPECT_EQ(run.count_unfinished(), 0);
+  std::vector<Tick> ticks;
+  for (const auto& [id, trip] : run.get_trips()) ticks.push_back(trip.removal_tick);
+  return ticks;
+}
+
+TEST(Crossings, AVehicleYieldsToACrossingPedestrian) {
+  const std::string walker = make_walker(-4, 4);
+  const std::vector<Tick> ticks = list_removal_ticks(make_crosswalk(walker + kOneCar));
+  EXPECT_EQ(ticks[0], list_removal_ticks(make_crosswalk(walker))[0]);
+  EXPECT_GT(ticks[1], list_removal_ticks(make_crosswalk(kOneCar))[0] + 5);
+}
+
+TEST(Crossings, APedestrianWaitsForAVehicleThatCannotStop) {
+  const std::string walker = make_walker(-3.6, 6.2);
+  const std::vector<Tick> ticks = list_removal_ticks(make_crosswalk(walker + kOneCar));
+  EXPECT_GT(ticks[0], list_removal_ticks(make_crosswalk(walker))[0]);
+  EXPECT_EQ(ticks[1], 147);
+}
+
+TEST(Crossings, APedestrianCrossesASaturatedRoad) {
+  const std::string walker = make_walker(-10, 20);
+  EXPECT_LT(list_removal_ticks(make_crosswalk(walker + kSaturatedRoad))[0],
+            list_removal_ticks(make_crosswalk(walker))[0] + 60);
+}
+
+TEST(Crossings, AStandingPedestrianStepsAsideAfterTheVehicleHasWaited) {
+  const std::vector<Tick> ticks = list_removal_ticks(make_crosswalk(make_walker(-1.75, 300) + kOneCar));
+  EXPECT_GT(ticks[1], 147 + 80);
+  EXPECT_LT(ticks[1], 147 + 160);
+}
+
+TEST(Crossings, BothSidesPassWhileTheOtherIsStillContinuous) {
+  const std::vector<Tick> ticks =
+      list_removal_ticks(make_crosswalk("sources: [{id: crowd, level: walk, area: 'POLYGON ((-2 -18, 2 -18, "
+                                        "2 -12, -2 -12, -2 -18))', count: 1500,"
+                                        " start: 0, end: 300, exits: [north]}]\n" +
+                                        kSaturatedRoad));
+  for (Tick minute = 1; minute < 5; ++minute) {
+    const auto is_in_minute = [&](Tick tick) { return tick / 600 == minute; };
+    EXPECT_GE(std::count_if(ticks.begin(), ticks.begin() + 1500, is_in_minute), 100) << "minute " << minute;
+    EXPECT_GE(std::count_if(ticks.begin() + 1500, ticks.end(), is_in_minute), 2) << "minute " << minute;
+  }
+}
+
+TEST(Crossings, ACrowdOnAFootbridgeAndTheVehiclesBelowDoNotAffectEachOther) {
+  const std::string crowd =
+      "groups: [{id: crowd, level: walk, area: 'POLYGON ((-2 -15, 2 -15, 2 5, -2 5, -2 -15))', count: "
+      "150}]\n";
+  std::vector<Tick> ticks = list_removal_ticks(make_crosswalk(crowd + kOneCar, 2));
+  EXPECT_EQ(ticks.back(), 147);
+  ticks.pop_back();
+  EXPECT_EQ(ticks, list_removal_ticks(make_crosswalk(crowd, 2)));
+}
+
+// SUMO issue 5662: a deadlock at a crossing.
+TEST(Crossings, OneCarOnePedestrianAndTwentyOppositeAllFinish) {
+  for (int seed = 1; seed <= 20; ++seed) {
+    const std::vector<Tick> ticks = list_removal_ticks(
+        make_crosswalk(fmt::format("seed: {}\ngroups: [{{id: walker, level: walk, positions: [[0, -2.5]], "
+                                   "start_delay: 5, exits: [north]}},"
+                                   " {{id: waiting, level: walk, area: 'POLYGON ((-2 0, 2 0, 2 2, -2 2, -2 "
+                                   "0))', count: 20, start_delay: {}, exits: [south]}}]\n{}",
+                                   seed, seed, kOneCar)));
+    EXPECT_LT(std::ranges::max(ticks), 600) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace throng
