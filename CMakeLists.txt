@@ -35,6 +35,9 @@ foreach(module base spatial scenario world routing compiler model storage refere
   add_subdirectory(src/${module})
 endforeach()
 
+add_subdirectory(viewer)
+add_subdirectory(packaging)
+
 if(THRONG_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

@@ -1,7 +1,8 @@
 find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(throng ${sources})
-target_link_libraries(throng PRIVATE throng_compiler throng_reference throng_runtime throng_importer throng_report throng_exporter CLI11::CLI11)
+target_link_libraries(throng PRIVATE throng_compiler throng_reference throng_runtime throng_importer throng_report throng_exporter
+                                     throng_viewer CLI11::CLI11)
 
 # The daemons are a second executable, so that a thousand node processes load no GIS library.
 file(GLOB daemon_sources CONFIGURE_DEPENDS daemon/*.cpp)
@@ -10,8 +11,8 @@ target_link_libraries(throng-daemon PRIVATE throng_runtime CLI11::CLI11)
 target_link_options(throng-daemon PRIVATE LINKER:--as-needed)
 add_dependencies(throng throng-daemon)
 
-# A bundle (scripts/build-bundle) has its libraries in ../lib. DT_RPATH applies to their dependencies too.
+# A bundle (packaging/) has its libraries in ../lib. DT_RPATH applies to their dependencies too.
 foreach(executable throng throng-daemon)
   target_link_options(${executable} PRIVATE LINKER:--disable-new-dtags)
-  set_target_properties(${executable} PROPERTIES BUILD_RPATH "$ORIGIN/../lib" INSTALL_RPATH "$ORIGIN/../lib")
+  set_target_properties(${executable} PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
 endforeach()

@@ -6,7 +6,6 @@
 #include "cli/run_options.h"
 
 namespace throng {
-namespace {
 
 ScenarioBox parse_box(const std::string& text) {
   const std::vector<std::string> fields = CLI::detail::split(text, ',');
@@ -25,8 +24,6 @@ ScenarioBox parse_box(const std::string& text) {
   }
   return box;
 }
-
-}  // namespace
 
 void add_run_argument(CLI::App& command, std::string& run, const std::string& name) {
   command.add_option(name, run, "A run's output directory, or http(s)://HOST:PORT/runs/ID")->required();

@@ -17,6 +17,9 @@ void add_run_argument(CLI::App& command, std::string& run, const std::string& na
 /// Adds the required --tick.
 void add_tick_option(CLI::App& command, Tick& tick);
 
+/// Parses X0,Y0,Z0,X1,Y1,Z1. Throws InputError.
+ScenarioBox parse_box(const std::string& text);
+
 /// Adds --box; `box` stays absent without it.
 void add_box_option(CLI::App& command, std::optional<ScenarioBox>& box);
 

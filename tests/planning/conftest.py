@@ -1,7 +1,7 @@
 import pytest
 from throng_cli import run_throng
 
-# Two rooms joined by a door, and a gallery whose only way out closes. IDs and the name try to be markup and formulas.
+# Two rooms joined by a door, and a gallery with one way out. Some names look like markup or formulas.
 SCENARIO = """
 name: "<script>alert(1)</script>"
 duration: 200

@@ -1,0 +1,14 @@
+"""Starts, forks and reads Throng runs. It needs the `throng` executable, on PATH or named by THRONG_BINARY."""
+
+from throng._command import InputError, ThrongError, UnavailableError
+from throng._run import AGENT_DTYPE, Run, run_scenario, submit_scenario
+
+__all__ = [
+    "AGENT_DTYPE",
+    "InputError",
+    "Run",
+    "ThrongError",
+    "UnavailableError",
+    "run_scenario",
+    "submit_scenario",
+]

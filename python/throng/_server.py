@@ -1,0 +1,46 @@
+"""The HTTP server of `throng view`, which decodes records and follows a cluster's leader."""
+
+import json
+import subprocess
+import urllib.error
+import urllib.parse
+import urllib.request
+import weakref
+
+from throng._command import InputError, ThrongError, UnavailableError, make_command, make_error
+
+
+def _stop_process(process: subprocess.Popen[str]) -> None:
+    process.terminate()
+    process.communicate()
+
+
+class RunServer:
+    """A child process that serves one run until this object is closed or collected, or Python exits."""
+
+    def __init__(self, location: str) -> None:
+        pipe = subprocess.PIPE
+        command = make_command("view", [location], until_eof=True)
+        # Its own session keeps Ctrl-C in an interactive interpreter from ending the server.
+        process = subprocess.Popen(
+            command, stdin=pipe, stdout=pipe, stderr=pipe, text=True, start_new_session=True
+        )
+        assert process.stdout is not None
+        self.url: str = process.stdout.readline().strip()
+        if not self.url:
+            standard_error = process.communicate()[1]
+            raise make_error(process.returncode, standard_error)
+        self.close = weakref.finalize(self, _stop_process, process)
+        self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+    def fetch_route(self, route: str, **parameters: str | None) -> bytes:
+        query = urllib.parse.urlencode(
+            {name: value for name, value in parameters.items() if value is not None}
+        )
+        try:
+            with self._opener.open(f"{self.url}runs/a{route}?{query}") as response:
+                body: bytes = response.read()
+                return body
+        except urllib.error.HTTPError as error:
+            error_type = {400: InputError, 503: UnavailableError}.get(error.code, ThrongError)
+            raise error_type(json.load(error)["error"]) from None

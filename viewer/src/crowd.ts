@@ -1,0 +1,133 @@
+// Agents and density cells as point clouds.
+
+import * as THREE from "three";
+import { type ElevationRange, METRES_PER_MILLIMETRE, makeGeometry } from "./floor_plan";
+import type { Catalog } from "./run_client";
+
+export interface ColorClass {
+  upperBound: number;
+  color: THREE.Color;
+  label: string;
+}
+
+function makeClass(upperBound: number, color: number, label: string): ColorClass {
+  return { upperBound, color: new THREE.Color(color), label };
+}
+
+const VEHICLE_CLASS = makeClass(NaN, 0xffffff, "vehicle");
+export const AGENT_CLASSES = [
+  makeClass(0.2, 0xff5a4d, "under 0.2 m/s"),
+  makeClass(0.5, 0xffa53d, "0.5"),
+  makeClass(1, 0xf2e96b, "1"),
+  makeClass(Infinity, 0x5cc8ff, "faster"),
+  VEHICLE_CLASS,
+];
+export const DENSITY_CLASSES = [
+  makeClass(0.43, 0x3d7fbf, "up to 0.43/m²"),
+  makeClass(1.08, 0x7fd0a0, "1.08"),
+  makeClass(2.15, 0xf2e96b, "2.15"),
+  makeClass(4, 0xffa53d, "4"),
+  makeClass(Infinity, 0xff3b30, "denser"),
+];
+
+/** The layout of an entity (docs/http-api.md). */
+const ENTITY = { size: 40, x: 4, y: 8, z: 12, vx: 16, vy: 18, flags: 39, kindMask: 3, vehicleKind: 1 };
+const METRES_PER_SECOND_PER_VELOCITY_UNIT = 0.01;
+const PEDESTRIAN_DIAMETER = 0.42;
+const VEHICLE_DIAMETER = 2.2;
+
+/** Points with a diameter in metres, and at least a pixel and a half. */
+export const pointMaterial = new THREE.ShaderMaterial({
+  uniforms: { pixelsPerRadian: { value: 1 } },
+  vertexColors: THREE.VertexColors,
+  transparent: true,
+  vertexShader: `
+    uniform float pixelsPerRadian;
+    attribute float diameter;
+    varying vec3 pointColor;
+    void main() {
+      vec4 viewPosition = modelViewMatrix * vec4(position, 1.0);
+      gl_Position = projectionMatrix * viewPosition;
+      gl_PointSize = max(diameter * pixelsPerRadian / -viewPosition.z, 1.5);
+      pointColor = color;
+    }`,
+  fragmentShader: `
+    varying vec3 pointColor;
+    void main() {
+      if (length(gl_PointCoord - 0.5) > 0.55) discard;
+      gl_FragColor = vec4(pointColor, 1.0);
+    }`,
+});
+
+class PointCloudBuilder {
+  private readonly positions: Float32Array;
+  private readonly colors: Float32Array;
+  private readonly diameters: Float32Array;
+  private count = 0;
+
+  constructor(capacity: number, private readonly range: ElevationRange) {
+    this.positions = new Float32Array(3 * capacity);
+    this.colors = new Float32Array(3 * capacity);
+    this.diameters = new Float32Array(capacity);
+  }
+
+  /** The position is in millimetres. */
+  addPoint(x: number, y: number, z: number, diameter: number, color: THREE.Color): void {
+    if (z < this.range.min || z >= this.range.max) return;
+    const offset = 3 * this.count;
+    this.positions[offset] = x * METRES_PER_MILLIMETRE;
+    this.positions[offset + 1] = y * METRES_PER_MILLIMETRE;
+    this.positions[offset + 2] = z * METRES_PER_MILLIMETRE;
+    color.toArray(this.colors, offset);
+    this.diameters[this.count++] = diameter;
+  }
+
+  buildPoints(): THREE.Points {
+    const geometry = makeGeometry(this.positions.subarray(0, 3 * this.count), this.colors.subarray(0, 3 * this.count));
+    geometry.setAttribute("diameter", new THREE.BufferAttribute(this.diameters.subarray(0, this.count), 1));
+    const points = new THREE.Points(geometry, pointMaterial);
+    points.frustumCulled = false;
+    points.renderOrder = 1;
+    return points;
+  }
+}
+
+function findColor(classes: ColorClass[], value: number): THREE.Color {
+  return (classes.find(({ upperBound }) => value <= upperBound) ?? classes[0]).color;
+}
+
+export function buildAgents(entities: ArrayBuffer, range: ElevationRange): THREE.Points {
+  const view = new DataView(entities);
+  const builder = new PointCloudBuilder(entities.byteLength / ENTITY.size, range);
+  for (let offset = 0; offset < entities.byteLength; offset += ENTITY.size) {
+    const kind = view.getUint8(offset + ENTITY.flags) & ENTITY.kindMask;
+    if (kind > ENTITY.vehicleKind) continue;
+    const isVehicle = kind === ENTITY.vehicleKind;
+    const velocity = Math.hypot(view.getInt16(offset + ENTITY.vx, true), view.getInt16(offset + ENTITY.vy, true));
+    builder.addPoint(
+      view.getInt32(offset + ENTITY.x, true),
+      view.getInt32(offset + ENTITY.y, true),
+      view.getInt32(offset + ENTITY.z, true),
+      isVehicle ? VEHICLE_DIAMETER : PEDESTRIAN_DIAMETER,
+      isVehicle ? VEHICLE_CLASS.color : findColor(AGENT_CLASSES, velocity * METRES_PER_SECOND_PER_VELOCITY_UNIT),
+    );
+  }
+  return builder.buildPoints();
+}
+
+export function buildDensity(cells: ArrayBuffer, grid: Catalog["density_grid"], range: ElevationRange): THREE.Points {
+  const values = new Int32Array(cells);
+  const side = grid.cell_size_mm * METRES_PER_MILLIMETRE;
+  const builder = new PointCloudBuilder(values.length / 4, range);
+  // A cell is its layer, row, column and count.
+  for (let index = 0; index < values.length; index += 4) {
+    builder.addPoint(
+      (values[index + 2] + 0.5) * grid.cell_size_mm,
+      (values[index + 1] + 0.5) * grid.cell_size_mm,
+      grid.layer_elevations_mm[values[index]],
+      1.3 * side,
+      findColor(DENSITY_CLASSES, values[index + 3] / side ** 2),
+    );
+  }
+  return builder.buildPoints();
+}

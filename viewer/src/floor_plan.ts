@@ -1,0 +1,82 @@
+// The static geometry of a scenario. Scene coordinates are metres, with z up.
+
+import * as THREE from "three";
+import type { Shape } from "./run_client";
+
+export const METRES_PER_MILLIMETRE = 0.001;
+
+const OUTLINE_COLORS = { level: 0x8fa0b5, connector: 0xc9a86a, exit: 0x37e07a, zone: 0x4a5a8a, door: 0xc58aff, road: 0x4d5866 };
+const FILL_COLORS: Partial<Record<Shape["kind"], number>> = { level: 0x2c3644, connector: 0x6b5a38, exit: 0x1f9e52 };
+/** Triangulation takes time in holes times vertices; a polygon above this product only gets its outline. */
+const MAX_TRIANGULATION_COST = 4e8;
+
+type Point = number[];
+
+/** The elevations, in millimetres, that are shown. */
+export interface ElevationRange {
+  min: number;
+  max: number;
+}
+
+export function makeGeometry(positions: ArrayLike<number>, colors?: ArrayLike<number>): THREE.BufferGeometry {
+  const geometry = new THREE.BufferGeometry();
+  geometry.setAttribute("position", new THREE.BufferAttribute(Float32Array.from(positions), 3));
+  if (colors) geometry.setAttribute("color", new THREE.BufferAttribute(Float32Array.from(colors), 3));
+  return geometry;
+}
+
+function convertRing(ring: Point[]): THREE.Vector2[] {
+  return ring.map(([x, y]) => new THREE.Vector2(x, y));
+}
+
+function addPoint(positions: number[], point: Point): void {
+  for (const value of point) positions.push(value * METRES_PER_MILLIMETRE);
+}
+
+function addTriangles(positions: number[], rings: Point[][]): void {
+  const polygons: Point[][][] = [];
+  for (const ring of rings) {
+    if (polygons.length === 0 || !THREE.ShapeUtils.isClockWise(convertRing(ring))) polygons.push([]);
+    polygons[polygons.length - 1].push(ring);
+  }
+  for (const polygon of polygons) {
+    const points = polygon.flat();
+    if (points.length * polygon.length > MAX_TRIANGULATION_COST) continue;
+    const [shell, ...holes] = polygon.map(convertRing);
+    for (const index of THREE.ShapeUtils.triangulateShape(shell, holes).flat()) addPoint(positions, points[index]);
+  }
+}
+
+function splitPoints(values: number[]): Point[] {
+  return Array.from({ length: values.length / 3 }, (_, index) => values.slice(3 * index, 3 * index + 3));
+}
+
+function addOutline(positions: number[], rings: Point[][], isOpen: boolean): void {
+  for (const ring of rings) {
+    for (let index = isOpen ? 1 : 0; index < ring.length; ++index) {
+      addPoint(positions, ring[(index + ring.length - 1) % ring.length]);
+      addPoint(positions, ring[index]);
+    }
+  }
+}
+
+/** Floors are translucent, so that the crowd below them stays visible. */
+export function buildFloorPlan(shapes: Shape[], range: ElevationRange): THREE.Group {
+  const plan = new THREE.Group();
+  for (const [kind, outlineColor] of Object.entries(OUTLINE_COLORS)) {
+    const fillColor = FILL_COLORS[kind as Shape["kind"]];
+    const triangles: number[] = [];
+    const lines: number[] = [];
+    for (const shape of shapes) {
+      const rings = shape.kind === kind ? shape.rings.map(splitPoints) : [];
+      if (!rings[0]?.some(([, , z]) => z >= range.min && z < range.max)) continue;
+      if (fillColor !== undefined) addTriangles(triangles, rings);
+      addOutline(lines, rings, kind === "door" || kind === "road");
+    }
+    const fill = { color: fillColor ?? 0, opacity: 0.6, transparent: true, depthWrite: false, side: THREE.DoubleSide };
+    const outline = { color: outlineColor, opacity: 0.8, transparent: true, depthWrite: false };
+    plan.add(new THREE.Mesh(makeGeometry(triangles), new THREE.MeshBasicMaterial(fill)));
+    plan.add(new THREE.LineSegments(makeGeometry(lines), new THREE.LineBasicMaterial(outline)));
+  }
+  return plan;
+}
