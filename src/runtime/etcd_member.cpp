@@ -151,6 +151,8 @@ void execute_etcd_member(const EtcdMemberConfig& config) {
 #ifdef __aarch64__
   ::setenv("ETCD_UNSUPPORTED_ARCH", "arm64", 0);
 #endif
+  // Members and the JSON gateway connect directly, whatever proxy the user has for the internet.
+  ::setenv("NO_PROXY", "*", 1);
   // A few threads serve this load, and more only cost processor time in the Go scheduler.
   ::setenv("GOMAXPROCS", "2", 0);
   const fs::path bundled_etcd = get_sibling_executable("etcd");

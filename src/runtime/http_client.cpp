@@ -1,7 +1,5 @@
 #include "runtime/http_client.h"
 
-#include <csignal>
-
 #include "runtime/network.h"
 
 namespace throng {
@@ -33,8 +31,7 @@ std::unique_ptr<httplib::Client> make_http_client(const std::string& url,
   } else {
     throw InputError("URL '{}' does not start with http:// or https://", url);
   }
-  // cpp-httplib and OpenSSL write to sockets without MSG_NOSIGNAL.
-  std::signal(SIGPIPE, SIG_IGN);
+  ignore_socket_sigpipe();
   client->set_tcp_nodelay(scheme != "unix");
   client->set_keep_alive(true);
   return client;

@@ -1,6 +1,7 @@
 #include "runtime/process.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -111,6 +112,20 @@ pid_t spawn_process(const std::filesystem::path& executable, const CommandLine& 
 void bind_lifetime_to_parent(pid_t parent) {
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0) throw_system_error("prctl(PR_SET_PDEATHSIG) failed");
   if (::getppid() != parent) throw Error("the parent process {} has ended", parent);
+}
+
+void ignore_socket_sigpipe() {
+  struct sigaction action{};
+  if (::sigaction(SIGPIPE, nullptr, &action) != 0 || action.sa_handler != SIG_DFL) return;
+  std::signal(SIGPIPE, [](int) {
+    const int saved_errno = errno;
+    if (pollfd output{STDOUT_FILENO, POLLOUT, 0};
+        ::poll(&output, 1, 0) == 1 && (output.revents & POLLERR) != 0) {
+      std::signal(SIGPIPE, SIG_DFL);
+      std::raise(SIGPIPE);
+    }
+    errno = saved_errno;
+  });
 }
 
 void lower_thread_priority() {

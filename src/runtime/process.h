@@ -43,6 +43,10 @@ pid_t spawn_process(const std::filesystem::path& executable, const CommandLine& 
 /// Has the kernel kill this process when `parent`, which started it, ends.
 void bind_lifetime_to_parent(pid_t parent);
 
+/// Makes a write to a closed socket fail instead of ending the process; cpp-httplib and OpenSSL do not use
+/// MSG_NOSIGNAL. A closed pipe on standard output still ends it silently, as `throng read | head` needs.
+void ignore_socket_sigpipe();
+
 /// Raises the calling thread's nice value, so that reads yield the processor to steps and commits.
 void lower_thread_priority();
 

@@ -15,6 +15,8 @@ constexpr auto kStableUptime = std::chrono::seconds(60);
 }  // namespace
 
 Supervisor::Supervisor(const std::vector<LocalProcess>& processes) {
+  // With an inherited SIG_IGN, the kernel would reap the children and waitpid would never report them.
+  std::signal(SIGCHLD, SIG_DFL);
   for (const LocalProcess& process : processes) children_.items.emplace_back(process);
 }
 
