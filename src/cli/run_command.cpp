@@ -36,12 +36,22 @@ void execute_run(const RunArguments& arguments) {
   complete_local_run(arguments.output_directory, options);
 }
 
+void add_retention_option(CLI::App& command, RunOptions& options) {
+  command
+      .add_option("--retain-ticks", options.retained_tick_count,
+                  "Keep every tick's agents only for this many recent ticks, and one tick in 10 to 200 "
+                  "before them (default: keep all)")
+      ->check(kWholeNumber)
+      ->check(CLI::Range(1U, kNoTick));
+}
+
 void add_run_command(CLI::App& app) {
   const auto arguments = std::make_shared<RunArguments>();
   LocalRunOptions& options = arguments->options;
   CLI::App& command = *app.add_subcommand("run", "Run a scenario on a local cluster");
   add_scenario_options(command, arguments->scenario);
   command.add_option("--output", arguments->output_directory, "The run's output directory");
+  add_retention_option(command, options.run);
   // The options so far define the run, and a definition never changes.
   const std::vector<CLI::Option*> defining_options = command.get_options();
   CLI::Option* resume =
@@ -91,6 +101,7 @@ void add_submit_command(CLI::App& app) {
                   "Start once this many nodes have registered")
       ->check(kWholeNumber);
   add_cluster_run_options(command, arguments->options);
+  add_retention_option(command, arguments->options);
   command.callback([arguments] { execute_submit(*arguments); });
 }
 

@@ -39,6 +39,9 @@ struct RunOptions {
   uint32_t initial_node_count = 0;
   /// For tests: every tick has another region map.
   bool changes_epoch_every_tick = false;
+  /// Unless zero, older ticks keep their state only where the run samples density. It is fixed when the run
+  /// starts, and a fork has its parent's.
+  Tick retained_tick_count = 0;
 };
 
 /// A fork shares the ticks up to `tick` with its parent.

@@ -84,6 +84,12 @@ class HistoryRunReader final : public RunReader {
       tick_count = history.get_committed_tick_count();
       is_finished = history.is_finished();
       if (tick >= tick_count) return;
+      if (const Retention& retention = history.get_retention(); !retention.has_state(tick)) {
+        throw InputError(
+            "the state of tick {} is not stored: with --retain-ticks, only multiples of {} remain below tick "
+            "{}",
+            tick, retention.interval_ticks, retention.thinned_tick_count);
+      }
       location = {history.get_summary(tick).generation, history.get_summary(tick).state,
                   history.get_layout(tick)};
     });

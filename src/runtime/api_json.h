@@ -29,7 +29,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunCounters, cpu_seconds, recovery_count, spl
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunProgress, committed_tick_count, is_finished, commits, counters,
                                    max_region_depth)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunOptions, ticks_per_second, split_threshold,
-                                                merge_threshold, initial_node_count, changes_epoch_every_tick)
+                                                merge_threshold, initial_node_count, changes_epoch_every_tick,
+                                                retained_tick_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, id, host, address, state, available_disk_bytes, region_count,
                                    computed_tick_count, durable_tick_count)
 

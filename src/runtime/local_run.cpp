@@ -163,7 +163,7 @@ void check_disk_space(const fs::path& directory, const World& world, const RunDe
   if (initial_bytes + bytes_per_tick * definition.last_tick > available_bytes) {
     spdlog::warn(
         "{} has {:.1f} GB free, enough for about {:.0f} of up to {} ticks with all agents present; "
-        "on a full disk the run halts until there is space",
+        "on a full disk the run halts until there is space, and --retain-ticks stores less",
         existing.string(), available_bytes / 1e9, (available_bytes - initial_bytes) / bytes_per_tick,
         definition.last_tick);
   }

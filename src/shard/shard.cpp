@@ -50,6 +50,7 @@ struct Shard::State {
   const Model& model;
   ThreadPool& pool;
   NodeId node;
+  Tick retention_interval_ticks;
   EntityExchange exchange{node, model.get_reach(), pool};
   DensityGrid density_grid = choose_density_grid(parse_catalog_header(model.get_world().get_catalog_bytes()));
   std::vector<Worker> workers{pool.get_thread_count()};
@@ -66,6 +67,10 @@ struct Shard::State {
   std::vector<uint32_t> interior_sources;
   uint64_t sent_bytes = 0;
   uint64_t completed_cost = 0;
+
+  bool is_tick_retained() const {
+    return retention_interval_ticks != 0 && tick % retention_interval_ticks == 0;
+  }
 
   void set_maps(const RegionMap& source_map, RegionMapPointer target_map) {
     const bool is_steady = &source_map == target_map.get();
@@ -106,7 +111,8 @@ struct Shard::State {
       state = {};
       return;
     }
-    if (state.has_chain && !is_snapshot_due(state.region.key, tick)) state.delta.emplace();
+    if (state.has_chain && !is_snapshot_due(state.region.key, tick) && !is_tick_retained())
+      state.delta.emplace();
     state.keep_entities(stepped.entities, scratch.departed_indices);
   }
 
@@ -150,6 +156,7 @@ struct Shard::State {
     std::vector<Record> records;
     if (is_restored) return records;
     records.push_back(state.take_record());
+    if (is_tick_retained()) records.push_back({{state.region.key, RecordKind::kRetained}});
     if (density_grid.is_sampled(tick) && !state.entities.empty()) {
       records.push_back(
           {{state.region.key, RecordKind::kDensity}, encode_density(density_grid, state.entities)});
@@ -158,7 +165,8 @@ struct Shard::State {
   }
 };
 
-Shard::Shard(const Model& model, ThreadPool& pool, NodeId node) : state_(new State{model, pool, node}) {}
+Shard::Shard(const Model& model, ThreadPool& pool, NodeId node, Tick retention_interval_ticks)
+    : state_(new State{model, pool, node, retention_interval_ticks}) {}
 
 Shard::~Shard() = default;
 

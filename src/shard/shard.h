@@ -57,7 +57,9 @@ struct LoadedRegion {
 class Shard {
  public:
   /// `model` and `pool` must outlive the shard.
-  Shard(const Model& model, ThreadPool& pool, NodeId node);
+  /// At each multiple of `retention_interval_ticks`, unless that is zero, all regions write retained
+  /// snapshots.
+  Shard(const Model& model, ThreadPool& pool, NodeId node, Tick retention_interval_ticks = 0);
   ~Shard();
 
   /// Creates this node's entities of tick 0.

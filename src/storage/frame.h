@@ -11,7 +11,8 @@
 
 namespace throng {
 
-enum class RecordKind : uint8_t { kSnapshot, kDelta, kDensity, kHistory };
+/// A kRetained record has no payload, and exempts its frame from SegmentStore::thin_frames.
+enum class RecordKind : uint8_t { kSnapshot, kDelta, kDensity, kHistory, kRetained };
 
 /// What a frame's directory says of one record.
 struct RecordHeader {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "storage/frame_layout.h"
 
@@ -78,7 +79,7 @@ void FrameLog::run_write(const std::function<void()>& write) {
     std::erase_if(locations_, [this](const Location& location) {
       return location.segment == last_segment_ && location.offset >= synced_size_;
     });
-    ++failure_count_;
+    ++removal_count_;
     throw;
   }
 }
@@ -111,6 +112,26 @@ void FrameLog::sync_frames() {
   if (!file_ || synced_size_ == file_size_) return;
   run_write([&] { file_->sync_file(); });
   synced_size_ = file_size_;
+}
+
+void FrameLog::remove_segments(Tick tick_count) {
+  sync_frames();
+  std::set<uint32_t> old_segments;
+  {
+    const auto lock = lock_index();
+    for (const Location& location : locations_) {
+      if (location.tick < tick_count) old_segments.insert(location.segment);
+    }
+    if (old_segments.contains(last_segment_)) file_.reset();
+    for (const Location& location : locations_) {
+      if (location.tick >= tick_count) old_segments.erase(location.segment);
+    }
+    if (old_segments.empty()) return;
+    std::erase_if(locations_,
+                  [&](const Location& location) { return old_segments.contains(location.segment); });
+    ++removal_count_;
+  }
+  for (const uint32_t segment : old_segments) file_system_.remove_path(get_segment_path(segment));
 }
 
 std::vector<FrameHeader> FrameLog::list_frames() {

@@ -28,8 +28,12 @@ class FrameLog {
   /// Distinct headers, by generation and tick.
   std::vector<FrameHeader> list_frames();
 
-  /// The number of failed writes, each of which may have dropped frames from the index.
-  uint64_t get_failure_count() const { return failure_count_; }
+  /// Removes the segments whose frames are all below `tick_count`. If the open segment has any such frame, it
+  /// is closed, so that a later call can remove it. For the appending thread.
+  void remove_segments(Tick tick_count);
+
+  /// Changes whenever frames may have been dropped from the index.
+  uint64_t get_removal_count() const { return removal_count_; }
 
   /// The records that satisfy `filter` and verify; frames without such records are omitted.
   std::vector<Frame> read_frames(Generation generation, Tick tick, const RecordFilter& filter);
@@ -65,7 +69,7 @@ class FrameLog {
   bool is_indexed_ = false;
   std::vector<Location> locations_;
   uint32_t last_segment_ = 0;
-  std::atomic<uint64_t> failure_count_ = 0;
+  std::atomic<uint64_t> removal_count_ = 0;
 
   // Used by the appending thread only.
   std::unique_ptr<AppendFile> file_;

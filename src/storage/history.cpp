@@ -34,6 +34,7 @@ void History::apply_batch(const HistoryBatch& batch) {
     if (commits_.empty() || commit.tick > commits_.back().tick) commits_.push_back(commit);
   }
   counters_ = batch.counters;
+  if (batch.retention.thinned_tick_count >= retention_.thinned_tick_count) retention_ = batch.retention;
   if (batch.final_tick) final_tick_ = batch.final_tick;
 }
 

@@ -70,6 +70,19 @@ struct CommitMark {
   bool operator==(const CommitMark&) const = default;
 };
 
+/// Which ticks keep their state records. The default keeps all.
+struct Retention {
+  /// At least this many recent ticks are kept.
+  Tick recent_tick_count = 0;
+  /// Every region has a retained snapshot at each multiple of this.
+  Tick interval_ticks = 0;
+  /// Below this multiple of the interval, the other ticks' state records may be removed.
+  Tick thinned_tick_count = 0;
+
+  bool has_state(Tick tick) const { return tick >= thinned_tick_count || tick % interval_ticks == 0; }
+  bool operator==(const Retention&) const = default;
+};
+
 /// The payload of a kHistory record. Batches apply in the order of (generation, sequence).
 struct HistoryBatch {
   Generation generation = 0;
@@ -85,6 +98,7 @@ struct HistoryBatch {
   RunCounters counters;
   /// The tick at which the run ends, once a batch has included it.
   std::optional<Tick> final_tick;
+  Retention retention;
 
   bool operator==(const HistoryBatch&) const = default;
 };
@@ -117,6 +131,7 @@ class History {
   Layout get_layout(Tick tick) const;
   const std::vector<CommitMark>& get_commits() const { return commits_; }
   const RunCounters& get_counters() const { return counters_; }
+  const Retention& get_retention() const { return retention_; }
   uint32_t get_max_region_depth() const { return max_region_depth_; }
 
  private:
@@ -125,6 +140,7 @@ class History {
   std::map<std::pair<Generation, Tick>, Bytes> layouts_;
   std::vector<CommitMark> commits_;
   RunCounters counters_;
+  Retention retention_;
   std::optional<Tick> final_tick_;
   uint32_t max_region_depth_ = 0;
 };

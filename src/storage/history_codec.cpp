@@ -144,6 +144,9 @@ Bytes encode_history_batch(const HistoryBatch& batch) {
   message.set_split_count(batch.counters.split_count);
   message.set_merge_count(batch.counters.merge_count);
   if (batch.final_tick) message.set_final_tick(*batch.final_tick);
+  message.set_recent_tick_count(batch.retention.recent_tick_count);
+  message.set_retention_interval_ticks(batch.retention.interval_ticks);
+  message.set_thinned_tick_count(batch.retention.thinned_tick_count);
   const std::string text = message.SerializeAsString();
   return {text.begin(), text.end()};
 }
@@ -159,6 +162,10 @@ HistoryBatch decode_history_batch(ByteSpan bytes) {
   batch.counters = {message.cpu_seconds(), message.recovery_count(), message.split_count(),
                     message.merge_count()};
   if (message.has_final_tick()) batch.final_tick = message.final_tick();
+  if (message.retention_interval_ticks() != 0) {
+    batch.retention = {message.recent_tick_count(), message.retention_interval_ticks(),
+                       message.thinned_tick_count()};
+  }
   return batch;
 }
 

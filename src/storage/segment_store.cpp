@@ -10,22 +10,26 @@ namespace throng {
 SegmentStore::SegmentStore(FileSystem& file_system, std::filesystem::path directory, uint64_t run)
     : run_(run),
       state_log_(std::make_unique<FrameLog>(file_system, directory, "state", run)),
+      retained_log_(std::make_unique<FrameLog>(file_system, directory, "retained", run)),
       history_log_(std::make_unique<FrameLog>(file_system, std::move(directory), "history", run)),
       spans_(std::make_unique<SpanIndex>()) {}
 
 void SegmentStore::append_frame(ByteSpan frame) {
   const auto [header, entries] = verify_frame(frame);
   if (header.run != run_) throw CorruptDataError("frame is of run {:x}, expected {:x}", header.run, run_);
-  const auto is_history = [](const DirectoryEntry& entry) {
-    return entry.header.kind == RecordKind::kHistory;
-  };
-  (std::ranges::any_of(entries, is_history) ? history_log_ : state_log_)->append_frame(frame);
+  FrameLog* log = state_log_.get();
+  for (const DirectoryEntry& entry : entries) {
+    if (entry.header.kind == RecordKind::kHistory) log = history_log_.get();
+    if (entry.header.kind == RecordKind::kRetained) log = retained_log_.get();
+  }
+  log->append_frame(frame);
   for (const DirectoryEntry& entry : entries)
     spans_->add_record(header.generation, header.tick, entry.header);
 }
 
 void SegmentStore::sync_frames() {
   state_log_->sync_frames();
+  retained_log_->sync_frames();
   history_log_->sync_frames();
 }
 
@@ -45,7 +49,7 @@ std::vector<std::vector<Frame>> SegmentStore::read_chains(Generation generation,
   };
   for (Tick chain_tick = tick; !pending.empty() && chain_tick + 1 > first_tick; --chain_tick) {
     std::unordered_map<uint64_t, size_t> bases;
-    for (Frame& frame : state_log_->read_frames(generation, chain_tick, is_needed)) {
+    for (Frame& frame : read_frames(generation, chain_tick, is_needed)) {
       for (Record& record : frame.records) {
         auto entry = pending.extract(record.header.region);
         if (entry.empty()) continue;
@@ -76,19 +80,13 @@ std::vector<std::optional<Bytes>> SegmentStore::read_densities(Generation genera
     if (header.is_state() && header.entity_count == 0) payloads[indices[header.region]].emplace();
     return header.kind == RecordKind::kDensity;
   };
-  for (Frame& frame : state_log_->read_frames(generation, tick, is_needed)) {
+  for (Frame& frame : read_frames(generation, tick, is_needed)) {
     for (Record& record : frame.records) payloads[indices[record.header.region]] = std::move(record.payload);
   }
+  for (size_t index = 0; index < regions.size(); ++index) {
+    if (!payloads[index]) mark_unreadable({generation, tick, regions[index]});
+  }
   return payloads;
-}
-
-std::optional<Record> SegmentStore::read_density(const RecordId& id) const {
-  std::vector<Frame> frames =
-      state_log_->read_frames(id.generation, id.tick, [&](const RecordHeader& header) {
-        return header.kind == RecordKind::kDensity && header.region == id.region;
-      });
-  if (frames.empty()) return std::nullopt;
-  return std::move(frames.front().records.front());
 }
 
 std::vector<Bytes> SegmentStore::read_history() const {
@@ -103,16 +101,14 @@ std::vector<Bytes> SegmentStore::read_history() const {
 }
 
 std::vector<RecordSpan> SegmentStore::list_spans() const {
-  return spans_->list_spans(*state_log_);
-}
-
-std::vector<FrameHeader> SegmentStore::list_frames() const {
-  return state_log_->list_frames();
+  return spans_->list_spans({state_log_.get(), retained_log_.get()});
 }
 
 std::vector<Frame> SegmentStore::read_frames(Generation generation, Tick tick,
                                              const RecordFilter& filter) const {
-  return state_log_->read_frames(generation, tick, filter);
+  std::vector<Frame> frames = retained_log_->read_frames(generation, tick, filter);
+  std::ranges::move(state_log_->read_frames(generation, tick, filter), std::back_inserter(frames));
+  return frames;
 }
 
 }  // namespace throng

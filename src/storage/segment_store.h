@@ -25,6 +25,10 @@ class SegmentStore {
   /// Throws std::system_error; frames appended since the last successful call must then be appended again.
   void sync_frames();
 
+  /// Frees the space of most frames below `tick_count`, but of none with a kRetained or kHistory record. For
+  /// the appending thread. Throws std::system_error.
+  void thin_frames(Tick tick_count) { state_log_->remove_segments(tick_count); }
+
   /// The record's chain: a snapshot and then the deltas up to `id`, each as a frame with that one record.
   /// Empty when any of them is absent.
   std::vector<Frame> read_chain(const RecordId& id) const;
@@ -39,9 +43,6 @@ class SegmentStore {
   std::vector<std::optional<Bytes>> read_densities(Generation generation, Tick tick,
                                                    std::span<const uint64_t> regions) const;
 
-  /// The kDensity record with `id`.
-  std::optional<Record> read_density(const RecordId& id) const;
-
   /// The payloads of all kHistory records, in no particular order.
   std::vector<Bytes> read_history() const;
 
@@ -49,8 +50,9 @@ class SegmentStore {
   /// record that read_chain finds unreadable is omitted afterwards.
   std::vector<RecordSpan> list_spans() const;
 
-  /// One header for each generation and tick that has frames, in that order; history frames excluded.
-  std::vector<FrameHeader> list_frames() const;
+  /// Makes list_spans omit `id`, so that repair replaces it; for a region with any unreadable record at a
+  /// tick.
+  void mark_unreadable(const RecordId& id) const { spans_->remove_record(id); }
 
   /// The non-history frames of a generation and tick, with only the records that satisfy `filter`.
   std::vector<Frame> read_frames(Generation generation, Tick tick, const RecordFilter& filter) const;
@@ -59,6 +61,7 @@ class SegmentStore {
   uint64_t run_;
   // History has its own segments, so that summaries are read without indexing the state.
   std::unique_ptr<FrameLog> state_log_;
+  std::unique_ptr<FrameLog> retained_log_;
   std::unique_ptr<FrameLog> history_log_;
   std::unique_ptr<SpanIndex> spans_;
 };

@@ -46,18 +46,21 @@ void SpanIndex::remove_record(const RecordId& id) {
   unreadable_records_.insert(id);
 }
 
-std::vector<RecordSpan> SpanIndex::list_spans(FrameLog& log) {
+std::vector<RecordSpan> SpanIndex::list_spans(std::initializer_list<FrameLog*> logs) {
   const std::lock_guard lock(mutex_);
-  if (const uint64_t failure_count = log.get_failure_count();
-      !intervals_ || failure_count != log_failure_count_) {
-    log_failure_count_ = failure_count;
+  uint64_t removal_count = 0;
+  for (const FrameLog* log : logs) removal_count += log->get_removal_count();
+  if (!intervals_ || removal_count != log_removal_count_) {
+    log_removal_count_ = removal_count;
     intervals_.emplace();
-    for (const FrameHeader& frame : log.list_frames()) {
-      log.read_frames(frame.generation, frame.tick, [&](const RecordHeader& header) {
-        const RecordId id{frame.generation, frame.tick, header.region};
-        if (header.is_state() && !unreadable_records_.contains(id)) insert_record(id, header.kind);
-        return false;
-      });
+    for (FrameLog* log : logs) {
+      for (const FrameHeader& frame : log->list_frames()) {
+        log->read_frames(frame.generation, frame.tick, [&](const RecordHeader& header) {
+          const RecordId id{frame.generation, frame.tick, header.region};
+          if (header.is_state() && !unreadable_records_.contains(id)) insert_record(id, header.kind);
+          return false;
+        });
+      }
     }
   }
   std::vector<RecordSpan> spans;

@@ -21,13 +21,13 @@ struct RecordSpan {
   auto operator<=>(const RecordSpan&) const = default;
 };
 
-/// The spans of a FrameLog: built on first use, then updated as records are appended or found unreadable.
+/// The spans of some FrameLogs: built on first use, then updated as records are appended or found unreadable.
 /// Thread-safe.
 class SpanIndex {
  public:
   void add_record(Generation generation, Tick tick, const RecordHeader& header);
   void remove_record(const RecordId& id);
-  std::vector<RecordSpan> list_spans(FrameLog& log);
+  std::vector<RecordSpan> list_spans(std::initializer_list<FrameLog*> logs);
 
  private:
   /// Consecutive ticks with a record, from the tick that is its key.
@@ -44,7 +44,7 @@ class SpanIndex {
 
   std::mutex mutex_;
   std::optional<Intervals> intervals_;
-  uint64_t log_failure_count_ = 0;
+  uint64_t log_removal_count_ = 0;
   std::set<RecordId> unreadable_records_;
 };
 

@@ -1,5 +1,6 @@
 #include "simulation/cluster_fixture.h"
 #include "storage/run_directory.h"
+#include "storage/segment_store.h"
 
 namespace throng {
 namespace {
@@ -34,6 +35,7 @@ RunRequest make_fork_request(TestCluster& cluster, const ReferenceRun& reference
   RunRequest request = reference.make_request(run, cluster.options);
   request.world = nullptr;
   request.fork = ForkOrigin{{parent}, tick};
+  request.options.retained_tick_count = 0;
   return request;
 }
 
@@ -161,6 +163,30 @@ SIMULATION_TEST(OperationsTest, ForksShareTheirAncestorsTicksAndOutliveThem) {
   EXPECT_EQ(delete_run(cluster, kThirdRun), "");
   cluster.run_for(2s);
   for (const RunId run : {kRun, kSecondRun, kThirdRun}) EXPECT_FALSE(has_records(cluster, run)) << run;
+}
+
+SIMULATION_TEST(OperationsTest, RetentionRemovesOnlyOldTicksBetweenTheRetainedOnes) {
+  TestCluster cluster;
+  cluster.options.retained_tick_count = 25;
+  cluster.start_run();
+  const Generation generation = cluster.find_run_status(kRun)->generation;
+  const Tick tick_count = cluster.finish_run().committed_tick_count;
+  std::set<Tick> stored_ticks;
+  for (Server& node : cluster.get_nodes()) {
+    const SegmentStore store(node.disk, get_segment_directory(fmt::format("/nodes/{}", node.id), kRun), kRun);
+    for (Tick tick = 0; tick < tick_count; ++tick) {
+      if (!store.read_frames(generation, tick, &RecordHeader::is_state).empty()) stored_ticks.insert(tick);
+    }
+  }
+  for (Tick tick = 0; tick < tick_count; ++tick) {
+    const bool is_retained = tick % 10 == 0 || tick + 25 >= tick_count;
+    if (is_retained || tick < 120) {
+      EXPECT_EQ(stored_ticks.contains(tick), is_retained) << tick;
+    }
+  }
+  const auto fork = make_closure_run(cluster.reference, 57);
+  cluster.submit_run(*fork, make_fork_request(cluster, *fork, kSecondRun, kRun, 57));
+  cluster.finish_run(kSecondRun);
 }
 
 SIMULATION_TEST(OperationsTest, RefusesInvalidRequests) {

@@ -21,6 +21,7 @@ Committer::Committer(const LeaderContext& context, RunId run, History history,
       history_(std::make_shared<SharedHistory>(std::move(history))),
       log_(context, run, std::move(batches)),
       counters_(get_history().get_counters()),
+      retention_(get_history().get_retention()),
       // A batch beyond the watermark may be on one disk only.
       durable_tick_count_(
           std::max(get_history().get_committed_tick_count(),
@@ -67,6 +68,13 @@ void Committer::append_batch() {
     counters_.cpu_seconds += *cpu_seconds_ - previous;
   }
   next_batch_.counters = counters_;
+  if (const Tick count = get_history().get_committed_tick_count();
+      retention_.interval_ticks != 0 && count > retention_.recent_tick_count) {
+    const Tick old_count = count - retention_.recent_tick_count;
+    retention_.thinned_tick_count =
+        std::max(retention_.thinned_tick_count, old_count - old_count % retention_.interval_ticks);
+  }
+  next_batch_.retention = retention_;
   const auto batch = std::make_shared<HistoryBatch>(std::exchange(
       next_batch_, {.generation = next_batch_.generation, .sequence = next_batch_.sequence + 1}));
   log_.append_batch(*batch, [this, batch, start_time = scheduler_.get_time()] {

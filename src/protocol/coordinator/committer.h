@@ -28,6 +28,9 @@ class Committer {
   void repeat_last_mark();
   /// The next batch stores the edits.
   RunCounters& edit_counters() { return counters_; }
+  /// For a run without ticks. Each batch then advances the thinned ticks.
+  void set_retention(const Retention& retention) { retention_ = retention; }
+  const Retention& get_retention() const { return retention_; }
   /// Counts the cluster's CPU time from now on.
   void start_cpu_accounting() { cpu_seconds_ = context_.membership.get_cpu_seconds(); }
 
@@ -54,6 +57,7 @@ class Committer {
   HistoryLog log_;
   HistoryBatch next_batch_;
   RunCounters counters_;
+  Retention retention_;
   std::optional<double> cpu_seconds_;
   Tick durable_tick_count_;
   Tick stored_tick_count_ = 0;

@@ -148,6 +148,7 @@ void GenerationController::start_nodes(StartPlan& plan) {
 
 void GenerationController::send_start(wire::Start start, const Bytes& map_encoding) {
   start.set_map(map_encoding.data(), map_encoding.size());
+  start.set_retention_interval_ticks(committer_.get_retention().interval_ticks);
   for (const auto& [id, participant] : roster_.get_participants()) {
     if (participant.stage != Stage::kPreparing)
       (*start.mutable_addresses())[id] = participant.member->address;

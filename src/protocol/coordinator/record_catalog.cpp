@@ -98,13 +98,17 @@ void visit_layout_ranges(const SharedHistory& history, Tick tick_count,
   }
 }
 
-Audit audit_records(const SharedHistory& history, Tick tick_count, const RecordCatalog& catalog,
-                    const AuditNodes& nodes) {
+Audit audit_records(const SharedHistory& history, Tick tick_count, const Retention& retention,
+                    const RecordCatalog& catalog, const AuditNodes& nodes) {
   std::vector<RecordSpan> needed_spans;
   visit_layout_ranges(history, tick_count,
                       [&](const TickRange& range, Generation generation, Layout& layout) {
-                        for (const RegionPlacement& region : layout.regions) {
-                          needed_spans.push_back({generation, region.key, range.first_tick, range.last_tick});
+                        for (Tick tick = range.first_tick; tick <= range.last_tick; ++tick) {
+                          if (!retention.has_state(tick)) continue;
+                          const Tick last_tick = tick < retention.thinned_tick_count ? tick : range.last_tick;
+                          for (const RegionPlacement& region : layout.regions)
+                            needed_spans.push_back({generation, region.key, tick, last_tick});
+                          tick = last_tick;
                         }
                       });
   merge_ranges(needed_spans, get_chain_key);

@@ -68,8 +68,8 @@ struct Audit {
   std::map<std::pair<NodeId, NodeId>, std::vector<RecordSpan>> transfers;
 };
 
-/// Compares the records that the ticks below `tick_count` need with the catalog.
-Audit audit_records(const SharedHistory& history, Tick tick_count, const RecordCatalog& catalog,
-                    const AuditNodes& nodes);
+/// Compares the records that the ticks below `tick_count` need under `retention` with the catalog.
+Audit audit_records(const SharedHistory& history, Tick tick_count, const Retention& retention,
+                    const RecordCatalog& catalog, const AuditNodes& nodes);
 
 }  // namespace throng

@@ -62,9 +62,9 @@ void Repairer::audit_catalog(Tick tick_count) {
   }
   scheduler_.run_task(
       Executor::kRead,
-      [history = committer_.get_shared_history(), tick_count, catalog = catalog_, nodes = std::move(nodes)] {
-        return audit_records(*history, tick_count, *catalog, nodes);
-      },
+      [history = committer_.get_shared_history(), tick_count,
+       retention = committer_.get_history().get_retention(), catalog = catalog_,
+       nodes = std::move(nodes)] { return audit_records(*history, tick_count, retention, *catalog, nodes); },
       [this](TaskResult<Audit>& result) {
         if (!result.error.empty())
           spdlog::error("cannot audit run {:016x}: {}", request_.lineage(0), result.error);

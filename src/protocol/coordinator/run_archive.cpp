@@ -91,7 +91,10 @@ void RunArchive::load_history() {
     }
     committer_ = std::make_unique<Committer>(context_, get_run(), std::move(survey.history),
                                              std::move(survey.batches));
-    committer_->set_listener(listener_);
+    committer_->set_listener([this] {
+      if (get_history().get_retention().thinned_tick_count != thinned_tick_count_) thin_records();
+      listener_();
+    });
     surveyed_incarnations_ = std::move(survey.incarnations);
     // Once a fork has ticks of its own, its parent may be deleted; lost shared ticks are then recomputed.
     const Tick shared_count = spec_.shared_tick_count();
@@ -132,6 +135,11 @@ void RunArchive::write_history(std::function<void()> write) {
 }
 
 void RunArchive::append_shared_ticks(const SharedHistory& parent) {
+  Retention retention = parent.get_history().get_retention();
+  if (const Tick count = spec_.shared_tick_count(); retention.thinned_tick_count > count) {
+    retention.thinned_tick_count = count - count % retention.interval_ticks;
+  }
+  committer_->set_retention(retention);
   std::map<Tick, Layout> layouts;
   visit_layout_ranges(parent, spec_.shared_tick_count(),
                       [&](const TickRange& range, Generation, Layout& layout) {
@@ -191,6 +199,18 @@ void RunArchive::handle_membership_change() {
   if (!is_loaded()) return;
   repairer_->request_audit();
   search_for_unknown_batches();
+  thin_records();
+}
+
+void RunArchive::thin_records() {
+  thinned_tick_count_ = get_history().get_retention().thinned_tick_count;
+  if (thinned_tick_count_ == 0) return;
+  wire::Envelope envelope;
+  envelope.mutable_thin_request()->set_run(get_run());
+  envelope.mutable_thin_request()->set_tick_count(thinned_tick_count_);
+  for (const auto& [id, member] : context_.membership.get_members()) {
+    if (member.is_reachable) context_.messenger.send_envelope(member.address, Channel::kControl, envelope);
+  }
 }
 
 void RunArchive::search_for_unknown_batches() {

@@ -60,6 +60,8 @@ class RunArchive {
   void load_world();
   void finish_loading();
   void search_for_unknown_batches();
+  /// Tells the nodes to remove the records that the durable history has given up.
+  void thin_records();
 
   const LeaderContext& context_;
   const std::function<void()> listener_;
@@ -72,6 +74,7 @@ class RunArchive {
   std::map<NodeId, int64_t> surveyed_incarnations_;
   size_t pending_search_count_ = 0;
   bool has_unknown_batches_ = false;
+  Tick thinned_tick_count_ = 0;
   wire::RunSpec spec_;
   RunDefinition definition_;
   std::shared_ptr<const World> world_;

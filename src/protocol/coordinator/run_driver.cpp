@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/density.h"
+
 namespace throng {
 namespace {
 
@@ -21,6 +23,12 @@ RunDriver::RunDriver(const LeaderContext& context, RunArchive& archive,
       has_started_generation_(committer_.get_durable_tick_count() > archive.get_spec().shared_tick_count()),
       scheduler_(context.environment) {
   committer_.start_cpu_accounting();
+  if (const Tick count = archive.get_spec().retained_tick_count();
+      count != 0 && archive.get_history().get_known_tick_count() == 0) {
+    const DensityGrid grid =
+        choose_density_grid(parse_catalog_header(archive.get_world()->get_catalog_bytes()));
+    committer_.set_retention({count, grid.interval_ticks});
+  }
   scheduler_.run_task(
       Executor::kCompute,
       [world = archive.get_world(), definition = archive.get_definition(), spec = archive.get_spec()] {

@@ -15,7 +15,7 @@ std::map<NodeId, std::string> list_hosts(std::span<const PlannerNode> nodes) {
 Tick count_restorable_ticks(const SharedHistory& history, Tick tick_count, const RecordCatalog& catalog) {
   const auto has_last_tick = [&](const History& locked) { return catalog.has_tick(locked, tick_count - 1); };
   if (tick_count == 0 || history.read_history(has_last_tick)) return tick_count;
-  const std::vector<TickRange> lost_ticks = audit_records(history, tick_count, catalog, {}).lost_ticks;
+  const std::vector<TickRange> lost_ticks = audit_records(history, tick_count, {}, catalog, {}).lost_ticks;
   return lost_ticks.empty() ? tick_count : lost_ticks.back().first_tick;
 }
 

@@ -23,6 +23,10 @@ void validate_request(const RunRequest& request) {
     throw InputError("merge_threshold is {}, expected less than split_threshold {}", options.merge_threshold,
                      options.split_threshold);
   }
+  if (request.fork && options.retained_tick_count != 0) {
+    throw InputError("retained_tick_count is {}, but a fork has its parent's retention",
+                     options.retained_tick_count);
+  }
   if (request.fork &&
       (request.fork->ancestors.empty() || request.fork->tick > request.definition.last_tick)) {
     throw InputError("a fork needs a parent, and a tick of at most {}", request.definition.last_tick);
@@ -51,6 +55,7 @@ std::string serialize_spec(const RunRequest& request, const Address& world_sourc
   spec.set_initial_node_count(request.options.initial_node_count);
   spec.set_changes_epoch_every_tick(request.options.changes_epoch_every_tick);
   spec.set_shared_tick_count(request.fork ? request.fork->tick + 1 : 0);
+  spec.set_retained_tick_count(request.options.retained_tick_count);
   return spec.SerializeAsString();
 }
 

@@ -143,6 +143,10 @@ class NodeMachine final : public Machine {
         return fetch_world(envelope);
       case wire::Envelope::kPurgeRequest:
         return purge_files(envelope.purge_request());
+      case wire::Envelope::kThinRequest:
+        return remove_files([request = envelope.thin_request()](RecordStores& stores) {
+          stores.get_own_store(request.run())->thin_frames(request.tick_count());
+        });
       default:
         throw CorruptDataError("a node expects no message of kind {}",
                                static_cast<int>(envelope.body_case()));
@@ -211,14 +215,20 @@ class NodeMachine final : public Machine {
 
   void purge_files(const wire::PurgeRequest& request) {
     for (const std::string& hash : request.world_hashes()) worlds_.remove_world(parse_hash(hash));
+    remove_files([runs = request.runs()](RecordStores& stores) {
+      for (const RunId run : runs) stores.remove_run(run);
+    });
+  }
+
+  void remove_files(std::function<void(RecordStores&)> remove) {
     scheduler_.run_task(
         Executor::kDisk,
-        [stores = stores_, runs = request.runs()] {
-          for (const RunId run : runs) stores->remove_run(run);
+        [stores = stores_, remove = std::move(remove)] {
+          remove(*stores);
           return true;
         },
         [](const TaskResult<bool>& result) {
-          if (!result.value) spdlog::warn("cannot remove a deleted run: {}", result.error);
+          if (!result.value) spdlog::warn("cannot remove records: {}", result.error);
         });
   }
 

@@ -111,19 +111,30 @@ std::pair<wire::Response, Bytes> RecordStores::read_records(const wire::ReadRequ
 
 void RecordStores::copy_frames(const Lineage& lineage, Generation generation, Tick tick,
                                const std::set<uint64_t>& regions, Bytes& output) {
-  const auto is_selected = [&](const RecordHeader& header) { return regions.contains(header.region); };
-  std::set<uint64_t> unread_regions = regions;
+  std::set<uint64_t> uncopied_regions = regions;
   for (const auto& store : get_lineage_stores(lineage)) {
-    for (Frame& frame : store->read_frames(generation, tick, is_selected)) {
-      frame.header.run = lineage[0];
-      append_bytes(output, encode_frame(frame.header, frame.records));
-      for (const Record& record : frame.records) {
-        if (record.header.is_state()) unread_regions.erase(record.header.region);
-      }
+    // For each region, the kinds of record that a directory lists, and those that verify, as bit masks.
+    std::map<uint64_t, std::pair<uint32_t, uint32_t>> kinds;
+    std::vector<Frame> frames = store->read_frames(generation, tick, [&](const RecordHeader& header) {
+      if (!uncopied_regions.contains(header.region)) return false;
+      kinds[header.region].first |= 1U << static_cast<int>(header.kind);
+      return true;
+    });
+    for (const Frame& frame : frames) {
+      for (const Record& record : frame.records)
+        kinds[record.header.region].second |= 1U << static_cast<int>(record.header.kind);
     }
+    const auto is_whole = [&](uint64_t region) {
+      return kinds[region].first != 0 && kinds[region].first == kinds[region].second;
+    };
+    for (Frame& frame : frames) {
+      frame.header.run = lineage[0];
+      std::erase_if(frame.records, [&](const Record& record) { return !is_whole(record.header.region); });
+      if (!frame.records.empty()) append_bytes(output, encode_frame(frame.header, frame.records));
+    }
+    std::erase_if(uncopied_regions, is_whole);
+    for (const uint64_t region : uncopied_regions) store->mark_unreadable({generation, tick, region});
   }
-  // A failed read of their chains removes corrupt records from the inventory.
-  read_chains(lineage, generation, tick, std::vector(unread_regions.begin(), unread_regions.end()));
 }
 
 void RecordStores::remove_run(RunId run) {

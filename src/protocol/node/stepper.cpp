@@ -34,8 +34,8 @@ std::optional<std::vector<LoadedRegion>> load_regions(RecordStores& stores, cons
 
 /// The state that compute tasks use. They share it, because they may outlive the stepper.
 struct Stepper::Engine {
-  Engine(std::shared_ptr<const Model> run_model, ThreadPool& pool, NodeId node)
-      : model(std::move(run_model)), shard(*model, pool, node) {}
+  Engine(std::shared_ptr<const Model> run_model, ThreadPool& pool, NodeId node, Tick retention_interval_ticks)
+      : model(std::move(run_model)), shard(*model, pool, node, retention_interval_ticks) {}
 
   EncodedTick finish_tick(std::span<const PeerMessage> incoming, const FrameHeader& header,
                           std::optional<Duration> busy_time) {
@@ -79,6 +79,7 @@ void Stepper::start_generation(std::shared_ptr<const Model> model, const wire::S
   const RegionMapPointer loaded_map =
       start.has_loaded_map() ? decode_region_map(view_as_bytes(start.loaded_map()), *map) : map;
   model_ = std::move(model);
+  retention_interval_ticks_ = start.retention_interval_ticks();
   addresses_.insert(start.addresses().begin(), start.addresses().end());
   add_epoch(start.epoch(), start.tick(), map);
   horizon_ = computed_tick_count_ = sent_tick_count_ = begun_tick_count_ = start.tick();
@@ -182,7 +183,8 @@ void Stepper::begin_tick(std::function<std::optional<Exchange>(Shard&)> begin) {
   is_tick_open_ = true;
   ++begun_tick_count_;
   if (!engine_) {
-    engine_ = std::make_shared<Engine>(model_, context_.environment.get_compute_pool(), context_.node);
+    engine_ = std::make_shared<Engine>(model_, context_.environment.get_compute_pool(), context_.node,
+                                       retention_interval_ticks_);
     busy_time_ = {};
   }
   queue_task([begin = std::move(begin)](Engine& engine) { return begin(engine.shard); },

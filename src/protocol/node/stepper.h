@@ -59,6 +59,7 @@ class Stepper {
   std::deque<EpochMap> epochs_;
   /// Null while the node has no regions.
   std::shared_ptr<Engine> engine_;
+  Tick retention_interval_ticks_ = 0;
   Tick horizon_ = 0;
   /// Ticks whose first task is queued, whose messages are sent, and whose last task has ended.
   Tick begun_tick_count_ = 0;

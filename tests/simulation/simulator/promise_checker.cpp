@@ -143,6 +143,7 @@ void PromiseChecker::check_disks(RunId run_id,
                     "P1: the disks hold {} committed ticks, but {} were reported",
                     history.get_committed_tick_count(), run.committed_tick_count);
   for (Tick tick = 0; tick < run.committed_tick_count; ++tick) {
+    if (!history.get_retention().has_state(tick)) continue;
     for (const RegionPlacement& region : history.get_layout(tick).regions) {
       const size_t count = hosts[{history.get_summary(tick).generation, tick, region.key}].size();
       require_condition(count >= host_count, "P1: region {:x} of tick {} is on {} hosts, expected {}",

@@ -29,7 +29,8 @@ RunOptions draw_options(Random& random, const ClusterShape& shape) {
   return {.ticks_per_second = random.draw_percent(15) ? random.draw_between(10, 40) : 0.0,
           .split_threshold = random.draw_between(5, 24),
           .initial_node_count = random.draw_percent(70) ? shape.node_count : 0,
-          .changes_epoch_every_tick = random.draw_percent(20)};
+          .changes_epoch_every_tick = random.draw_percent(20),
+          .retained_tick_count = random.draw_percent(20) ? random.draw_between(1, 60) : 0};
 }
 
 class SeededSimulation {
@@ -80,6 +81,7 @@ class SeededSimulation {
     fork_reference_ = make_closure_run(reference_, tick);
     RunRequest request = fork_reference_->make_request(kFork, options_);
     request.fork = ForkOrigin{{kRun}, tick};
+    request.options.retained_tick_count = 0;
     cluster_.submit_run(*fork_reference_, request);
     ++result_.counts["forks"];
   }

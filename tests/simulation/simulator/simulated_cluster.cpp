@@ -196,8 +196,10 @@ void SimulatedCluster::start_read(Server& coordinator, RunId run, Tick tick, std
   }
   RecordQuery query{run, 0, tick, {}, box};
   entry->second.view.access_history([&](const History& history) {
-    query.generation = history.get_summary(tick).generation;
-    query.regions = history.get_layout(tick).regions;
+    const Retention& retention = history.get_retention();
+    if (!retention.has_state(tick)) query.tick -= tick % retention.interval_ticks;
+    query.generation = history.get_summary(query.tick).generation;
+    query.regions = history.get_layout(query.tick).regions;
   });
   std::erase_if(query.regions,
                 [&](const RegionPlacement& region) { return box && !region.box.intersects(*box); });

@@ -62,7 +62,7 @@ class SimulatedCluster {
   void forget_run(RunId run) { requests_.erase(run); }
 
   /// Reads a committed tick, or its density, through `coordinator`, and checks the result. `callback` learns
-  /// whether there was one.
+  /// whether there was one. A thinned tick stands for the retained one before it.
   void start_read(Server& coordinator, RunId run, Tick tick, std::optional<Box3> box,
                   std::function<void(bool)> callback);
   /// Repeats the read through the leader until it succeeds.

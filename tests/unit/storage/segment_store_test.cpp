@@ -124,7 +124,7 @@ TEST_F(SegmentStoreTest, RefusesDamagedFramesAndOtherRuns) {
   Bytes frame = make_frame(0);
   frame.back() ^= 1;
   EXPECT_THROW(store.append_frame(frame), CorruptDataError);
-  EXPECT_THAT(store.list_frames(), IsEmpty());
+  EXPECT_THAT(store.list_spans(), IsEmpty());
 }
 
 }  // namespace
