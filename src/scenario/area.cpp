@@ -8,11 +8,11 @@
 #include <string>
 
 #include "base/error.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {
 
-constexpr double kGridSizeMm = 1;
 constexpr double kMitreLimit = 2;
 
 /// The GEOS context of one thread, with its last error message.
@@ -84,28 +84,15 @@ Geometry make_multipolygon(std::span<const Polygon> polygons) {
   return make_collection(GEOS_MULTIPOLYGON, std::move(parts));
 }
 
-/// Twice the signed area of `ring` in square millimetres; positive when counter-clockwise.
-double compute_double_area(std::span<const Point2> ring) {
-  __int128_t sum = 0;
-  for (size_t i = 2; i < ring.size(); ++i) sum += compute_orientation(ring[0], ring[i - 1], ring[i]);
-  return static_cast<double>(sum);
-}
-
-Point2 round_point(double x, double y) {
-  return {static_cast<int32_t>(std::lround(x)), static_cast<int32_t>(std::lround(y))};
-}
-
-std::vector<Point2> read_ring(const GEOSGeometry* ring, bool is_shell) {
+std::vector<Point2> read_ring(const GEOSGeometry* ring) {
   const GEOSCoordSequence* sequence = GEOSGeom_getCoordSeq_r(context.handle, ring);
   unsigned size = 0;
   GEOSCoordSeq_getSize_r(context.handle, sequence, &size);
   std::vector<double> coordinates(2 * size_t{size});
   GEOSCoordSeq_copyToBuffer_r(context.handle, sequence, coordinates.data(), 0, 0);
   std::vector<Point2> points;
-  for (size_t i = 0; i < size; ++i) points.push_back(round_point(coordinates[2 * i], coordinates[2 * i + 1]));
-  points.erase(std::unique(points.begin(), points.end()), points.end());
-  points.pop_back();
-  if ((compute_double_area(points) > 0) != is_shell) std::reverse(points.begin() + 1, points.end());
+  for (size_t i = 0; i < size; ++i)
+    points.push_back(round_to_point(coordinates[2 * i], coordinates[2 * i + 1]));
   return points;
 }
 
@@ -120,63 +107,22 @@ void visit_polygons(const GEOSGeometry* geometry, const Visitor& visit) {
   }
 }
 
-/// `geometry` has integer coordinates.
+/// Rounds to millimetres, and repairs what that breaks.
 Area read_area(const Geometry& geometry) {
   Area area;
   visit_polygons(geometry.get(), [&](const GEOSGeometry* part) {
     Polygon& polygon = area.emplace_back();
-    polygon.shell = read_ring(GEOSGetExteriorRing_r(context.handle, part), true);
+    polygon.shell = read_ring(GEOSGetExteriorRing_r(context.handle, part));
     for (int i = 0; i < GEOSGetNumInteriorRings_r(context.handle, part); ++i) {
-      polygon.holes.push_back(read_ring(GEOSGetInteriorRingN_r(context.handle, part, i), false));
+      polygon.holes.push_back(read_ring(GEOSGetInteriorRingN_r(context.handle, part, i)));
     }
   });
-  return area;
-}
-
-/// Snap-rounds the valid `geometry`, which has fractional coordinates.
-Area round_geometry(const Geometry& geometry) {
-  return read_area(adopt_geometry(GEOSGeom_setPrecision_r(context.handle, geometry.get(), kGridSizeMm, 0)));
-}
-
-bool is_valid(const Geometry& geometry) {
-  return GEOSisValid_r(context.handle, geometry.get()) == 1;
-}
-
-/// The region that `ring` encloses; a loop of a self-intersecting ring counts as enclosed.
-Area repair_ring(std::span<const Point2> ring) {
-  const Geometry polygon = make_polygon(ring, {});
-  if (is_valid(polygon)) return read_area(polygon);
-  GEOSMakeValidParams* parameters = GEOSMakeValidParams_create_r(context.handle);
-  GEOSMakeValidParams_setMethod_r(context.handle, parameters, GEOS_MAKE_VALID_STRUCTURE);
-  GEOSMakeValidParams_setKeepCollapsed_r(context.handle, parameters, 0);
-  GEOSGeometry* repaired = GEOSMakeValidWithParams_r(context.handle, polygon.get(), parameters);
-  GEOSMakeValidParams_destroy_r(context.handle, parameters);
-  return round_geometry(adopt_geometry(repaired));
-}
-
-void append_area(Area& output, Area area) {
-  output.insert(output.end(), std::make_move_iterator(area.begin()), std::make_move_iterator(area.end()));
-}
-
-/// The union of polygons that are each valid.
-Area unite_valid_polygons(Area polygons) {
-  const Geometry parts = make_multipolygon(polygons);
-  if (polygons.size() <= 1 || is_valid(parts)) return polygons;
-  return read_area(adopt_geometry(GEOSUnaryUnionPrec_r(context.handle, parts.get(), kGridSizeMm)));
-}
-
-/// The shell minus the holes. GEOS's own repair would turn a hole outside the shell into walkable area.
-Area repair_polygon(const Polygon& polygon) {
-  const Geometry geometry = make_polygon(polygon.shell, polygon.holes);
-  if (is_valid(geometry)) return read_area(geometry);
-  Area holes;
-  for (const auto& hole : polygon.holes) append_area(holes, repair_ring(hole));
-  return subtract_areas(repair_ring(polygon.shell), unite_valid_polygons(std::move(holes)));
+  return unite_polygons(area);
 }
 
 Area buffer_geometry(const Geometry& geometry, double distance_mm, int cap_style) {
-  return round_geometry(adopt_geometry(GEOSBufferWithStyle_r(context.handle, geometry.get(), distance_mm, 2,
-                                                             cap_style, GEOSBUF_JOIN_MITRE, kMitreLimit)));
+  return read_area(adopt_geometry(GEOSBufferWithStyle_r(context.handle, geometry.get(), distance_mm, 2,
+                                                        cap_style, GEOSBUF_JOIN_MITRE, kMitreLimit)));
 }
 
 enum class RingSide : uint8_t { kInside, kBoundary, kOutside };
@@ -198,24 +144,6 @@ RingSide locate_point(std::span<const Point2> ring, const Point2& point) {
 
 }  // namespace
 
-Area unite_polygons(std::span<const Polygon> polygons) {
-  Area parts;
-  for (const Polygon& polygon : polygons) append_area(parts, repair_polygon(polygon));
-  return unite_valid_polygons(std::move(parts));
-}
-
-Area intersect_areas(const Area& first, const Area& second) {
-  if (first.empty() || second.empty()) return {};
-  return read_area(adopt_geometry(GEOSIntersectionPrec_r(context.handle, make_multipolygon(first).get(),
-                                                         make_multipolygon(second).get(), kGridSizeMm)));
-}
-
-Area subtract_areas(const Area& minuend, const Area& subtrahend) {
-  if (minuend.empty() || subtrahend.empty()) return minuend;
-  return read_area(adopt_geometry(GEOSDifferencePrec_r(context.handle, make_multipolygon(minuend).get(),
-                                                       make_multipolygon(subtrahend).get(), kGridSizeMm)));
-}
-
 Area buffer_area(const Area& area, double distance_mm) {
   return buffer_geometry(make_multipolygon(area), distance_mm, GEOSBUF_CAP_FLAT);
 }
@@ -227,8 +155,8 @@ Area buffer_line(std::span<const Point2> line, double distance_mm, bool has_caps
 }
 
 Area simplify_area(const Area& area, double tolerance_mm) {
-  return unite_polygons(read_area(adopt_geometry(
-      GEOSTopologyPreserveSimplify_r(context.handle, make_multipolygon(area).get(), tolerance_mm))));
+  return read_area(adopt_geometry(
+      GEOSTopologyPreserveSimplify_r(context.handle, make_multipolygon(area).get(), tolerance_mm)));
 }
 
 Point2 find_interior_point(const Area& area) {
@@ -238,7 +166,7 @@ Point2 find_interior_point(const Area& area) {
   double y = 0;
   GEOSGeomGetX_r(context.handle, point.get(), &x);
   GEOSGeomGetY_r(context.handle, point.get(), &y);
-  return round_point(x, y);
+  return round_to_point(x, y);
 }
 
 bool contains_point(const Area& area, const Point2& point) {
@@ -265,10 +193,16 @@ std::vector<bool> locate_points(const Area& area, std::span<const Point2> points
   return is_inside;
 }
 
+double measure_ring(std::span<const Point2> ring) {
+  __int128_t double_size = 0;
+  for (size_t i = 2; i < ring.size(); ++i) double_size += compute_orientation(ring[0], ring[i - 1], ring[i]);
+  return static_cast<double>(double_size) / 2e6;
+}
+
 double measure_polygon(const Polygon& polygon) {
-  double double_area = std::abs(compute_double_area(polygon.shell));
-  for (const auto& hole : polygon.holes) double_area -= std::abs(compute_double_area(hole));
-  return double_area / 2e6;
+  double size = std::abs(measure_ring(polygon.shell));
+  for (const auto& hole : polygon.holes) size -= std::abs(measure_ring(hole));
+  return size;
 }
 
 double measure_area(const Area& area) {

@@ -5,18 +5,21 @@
 
 #include "spatial/polygon.h"
 
-// Polygon operations in world millimetres, on GEOS. Every result is valid (OGC) and snap-rounded to whole
-// millimetres; lines and points that an operation collapses to are dropped. All functions are thread-safe and
-// throw Error when GEOS fails.
+// Polygon operations in world millimetres. Results have no overlaps or crossings, and are snap-rounded to
+// whole millimetres; lines and points that an operation collapses to are dropped. All functions are
+// thread-safe. Buffering, simplification and point location use GEOS, and throw Error when it fails.
 
 namespace throng {
 
 /// The union of `polygons`, which may overlap and may be invalid: any orientation, repeated vertices,
-/// self-intersections, and holes that touch or cross each other or the shell.
+/// self-intersections (even-odd rule), and holes that touch or cross each other or the shell. Polygons and
+/// holes are sorted, and each ring starts at its least vertex.
 Area unite_polygons(std::span<const Polygon> polygons);
 
+/// Each operand is taken as by unite_polygons.
 Area intersect_areas(const Area& first, const Area& second);
 
+/// Each operand is taken as by unite_polygons.
 Area subtract_areas(const Area& minuend, const Area& subtrahend);
 
 /// `area` grown by `distance_mm`, or shrunk when that is negative; corners are mitred.
@@ -36,6 +39,9 @@ bool contains_point(const Area& area, const Point2& point);
 
 /// Whether `area` contains each of `points`; faster than contains_point for many points.
 std::vector<bool> locate_points(const Area& area, std::span<const Point2> points);
+
+/// The signed size of `ring` in square metres; positive when it is counter-clockwise.
+double measure_ring(std::span<const Point2> ring);
 
 /// The size of `polygon` in square metres.
 double measure_polygon(const Polygon& polygon);

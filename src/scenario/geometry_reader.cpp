@@ -62,10 +62,6 @@ std::span<const std::vector<PointList>> get_polygons(const RawGeometry& geometry
   return geometry.polygons;
 }
 
-void remove_repeated_points(std::vector<Point2>& points) {
-  points.erase(std::unique(points.begin(), points.end()), points.end());
-}
-
 }  // namespace
 
 std::string read_input_file(const std::filesystem::path& path) {
@@ -217,21 +213,17 @@ Area GeometryReader::read_area(const YamlNode& node) {
     if (rings.empty() || rings[0].empty()) continue;
     Polygon& polygon = polygons.emplace_back();
     for (const PointList& ring : rings) {
-      std::vector<Point2> points = convert_points(ring, node.line);
-      remove_repeated_points(points);
-      if (points.size() > 1 && points.front() == points.back()) points.pop_back();
-      (&ring == rings.data() ? polygon.shell : polygon.holes.emplace_back()) = std::move(points);
+      (&ring == rings.data() ? polygon.shell : polygon.holes.emplace_back()) =
+          convert_points(ring, node.line);
     }
   }
   if (polygons.empty()) throw LineError(node.line, "the geometry is empty");
-  const std::string location = converter_->describe_point(polygons[0].shell[0]);
-  try {
-    Area area = unite_polygons(polygons);
-    if (!area.empty()) return area;
-  } catch (const Error& error) {
-    throw LineError(node.line, "the polygon at {} cannot be repaired: {}", location, error.what());
+  Area area = unite_polygons(polygons);
+  if (area.empty()) {
+    throw LineError(node.line, "the polygon at {} encloses no area at the resolution of 1 mm",
+                    converter_->describe_point(polygons[0].shell[0]));
   }
-  throw LineError(node.line, "the polygon at {} encloses no area at the resolution of 1 mm", location);
+  return area;
 }
 
 std::vector<std::vector<Point2>> GeometryReader::read_lines(const YamlNode& node) {
@@ -244,7 +236,7 @@ std::vector<std::vector<Point2>> GeometryReader::read_lines(const YamlNode& node
   std::optional<Point2> degenerate_line;
   for (const PointList& raw_line : geometry->lines) {
     std::vector<Point2> points = convert_points(raw_line, node.line);
-    remove_repeated_points(points);
+    points.erase(std::unique(points.begin(), points.end()), points.end());
     if (points.size() == 1) degenerate_line = points[0];
     if (points.size() > 1) lines.push_back(std::move(points));
   }

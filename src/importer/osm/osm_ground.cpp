@@ -1,8 +1,12 @@
 #include "importer/osm/osm_ground.h"
 
+#include <map>
+
 #include "base/error.h"
 #include "importer/planar.h"
-#include "spatial/box_tree.h"
+#include "spatial/box_index.h"
+#include "spatial/parallel.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {
@@ -10,6 +14,9 @@ namespace {
 /// Gaps between streets, and necks between them, that are narrower than twice this are removed.
 constexpr double kCleaningRadiusMm = 500;
 constexpr double kSimplificationToleranceMm = 100;
+/// GEOS buffers in quadratic time, so the map is cleaned in tiles, each with a margin that is then cut off.
+constexpr int32_t kTileSideMm = 500'000;
+constexpr int32_t kTileMarginMm = 10'000;
 
 /// The wall stands inside the outline, which streets often touch.
 constexpr double kWallInsetMm = 3000;
@@ -79,18 +86,49 @@ Area add_stadiums(const OsmMap& map, Area& pieces, OsmGround& ground) {
   return unite_polygons(walls);
 }
 
+/// The union of `pieces` minus `walls`, without narrow gaps and necks.
+Area merge_pieces(const Area& pieces, const Area& walls, ThreadPool& pool) {
+  std::map<Point2, Area> tiles;
+  for (const Polygon& piece : pieces) {
+    const Box2 box = compute_area_box({piece}).get_grown(kTileMarginMm);
+    const auto get_tile_start = [](int32_t value) {
+      return value - (value % kTileSideMm + kTileSideMm) % kTileSideMm;
+    };
+    for (int32_t x = get_tile_start(box.min.x); x <= box.max.x; x += kTileSideMm) {
+      for (int32_t y = get_tile_start(box.min.y); y <= box.max.y; y += kTileSideMm)
+        tiles[{x, y}].push_back(piece);
+    }
+  }
+  const std::vector<std::pair<Point2, Area>> jobs(std::make_move_iterator(tiles.begin()),
+                                                  std::make_move_iterator(tiles.end()));
+  const auto clean_tile = [&](size_t index, Area& output) {
+    const auto& [corner, tile_pieces] = jobs[index];
+    const Box2 box = {corner, {corner.x + kTileSideMm, corner.y + kTileSideMm}};
+    Area area = intersect_areas(tile_pieces, make_box_area(box.get_grown(kTileMarginMm)));
+    area = subtract_areas(buffer_area(buffer_area(area, kCleaningRadiusMm), -kCleaningRadiusMm), walls);
+    area = buffer_area(buffer_area(area, -kCleaningRadiusMm), kCleaningRadiusMm);
+    append_area(output, intersect_areas(simplify_area(area, kSimplificationToleranceMm), make_box_area(box)));
+  };
+  return unite_polygons(collect_in_parallel<Polygon>(pool, jobs.size(), clean_tile, 1));
+}
+
 struct WaySegment {
   const OsmWay* way = nullptr;
   Vector2 from;
   Vector2 to;
+  /// Contains the way and the clearance of stairs.
+  Box2 box;
 };
 
 /// The longest stretch of `segments[index]` that is clear of all other segments, as distances from its start.
-std::pair<double, double> find_clear_stretch(const std::vector<WaySegment>& segments, const BoxTree& tree,
-                                             uint32_t index) {
-  const auto& [way, from, to] = segments[index];
+std::pair<double, double> find_clear_stretch(const std::vector<WaySegment>& segments,
+                                             const BoxIndex& box_index, uint32_t index) {
+  const WaySegment& segment = segments[index];
+  const OsmWay* way = segment.way;
+  const Vector2 from = segment.from;
+  const Vector2 to = segment.to;
   std::vector<const WaySegment*> others;
-  tree.visit_items(tree.get_item_box(index), 0, segments.size(), [&](uint32_t other) {
+  box_index.visit_boxes(segments[index].box, [&](uint32_t other) {
     if (other != index) others.push_back(&segments[other]);
   });
   const double length = (to - from).get_length();
@@ -110,27 +148,26 @@ std::pair<double, double> find_clear_stretch(const std::vector<WaySegment>& segm
 }
 
 /// Replaces the straight stretches of steps that no other way touches by connectors.
-void add_stairs(const OsmMap& map, OsmGround& ground) {
+void add_stairs(const OsmMap& map, OsmGround& ground, ThreadPool& pool) {
   std::vector<WaySegment> segments;
   std::vector<Box2> boxes;
   for (const OsmWay& way : map.ways) {
     for (size_t i = 1; way.properties.is_walkable && i < way.points.size(); ++i) {
-      segments.push_back({&way, convert_to_vector(way.points[i - 1]), convert_to_vector(way.points[i])});
-      Box2 box = {way.points[i - 1], way.points[i - 1]};
-      box.add_point(way.points[i]);
-      boxes.push_back(box.get_grown(static_cast<int32_t>(way.properties.width_m * kMillimetresPerMetre)));
+      const auto margin_mm = static_cast<int32_t>(way.properties.width_m * kMillimetresPerMetre);
+      boxes.push_back(make_segment_box(way.points[i - 1], way.points[i]).get_grown(margin_mm));
+      segments.push_back(
+          {&way, convert_to_vector(way.points[i - 1]), convert_to_vector(way.points[i]), boxes.back()});
     }
   }
-  const std::vector<Box2> nodes = BoxTree::build_nodes(boxes);
-  const BoxTree tree(nodes, boxes.size());
+  const BoxIndex box_index(boxes, pool);
 
   std::vector<ConnectorSpec> stairs;
   Area cuts;
   std::vector<Point2> probes;
   for (uint32_t index = 0; index < segments.size(); ++index) {
-    const auto& [way, from, to] = segments[index];
+    const auto& [way, from, to, box] = segments[index];
     if (!way->properties.is_steps) continue;
-    const auto [start, end] = find_clear_stretch(segments, tree, index);
+    const auto [start, end] = find_clear_stretch(segments, box_index, index);
     if (end - start < kMinStairsLengthM) continue;
     const Pose pose = {from, (to - from).get_unit()};
     // Simplification may have moved the sides of the way by its tolerance.
@@ -155,7 +192,7 @@ void add_stairs(const OsmMap& map, OsmGround& ground) {
     ground.stairs.push_back(stairs[i]);
     used_cuts.push_back(cuts[i]);
   }
-  ground.walkable = subtract_areas(ground.network, unite_polygons(used_cuts));
+  ground.walkable = subtract_areas(ground.network, used_cuts);
 }
 
 }  // namespace
@@ -168,10 +205,8 @@ OsmGround build_ground(const OsmMap& map) {
     append_area(pieces, buffer_line(way.points, way.properties.width_m * kMillimetresPerMetre / 2, true));
   }
   const Area walls = add_stadiums(map, pieces, ground);
-  const Area closed = buffer_area(buffer_area(unite_polygons(pieces), kCleaningRadiusMm), -kCleaningRadiusMm);
-  const Area opened =
-      buffer_area(buffer_area(subtract_areas(closed, walls), -kCleaningRadiusMm), kCleaningRadiusMm);
-  const Area parts = simplify_area(opened, kSimplificationToleranceMm);
+  ThreadPool pool(get_core_count());
+  const Area parts = merge_pieces(pieces, walls, pool);
   if (parts.empty())
     throw InputError("the extract has no street, path or square on which pedestrians may walk");
   ground.network = {std::ranges::max(parts, {}, measure_polygon)};
@@ -179,7 +214,7 @@ OsmGround build_ground(const OsmMap& map) {
   std::erase_if(ground.stadiums, [&](const OsmStadium& stadium) {
     return !contains_point(ground.network, find_interior_point(stadium.outline));
   });
-  add_stairs(map, ground);
+  add_stairs(map, ground, pool);
   return ground;
 }
 

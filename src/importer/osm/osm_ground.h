@@ -2,6 +2,7 @@
 
 #include "importer/osm/osm_map.h"
 #include "scenario/scenario.h"
+#include "spatial/box_tree.h"
 
 namespace throng {
 
@@ -18,6 +19,10 @@ struct OsmGround {
   /// The size of the other connected parts, in square metres.
   double dropped_size = 0;
 };
+
+inline Area make_box_area(const Box2& box) {
+  return {{{box.min, {box.max.x, box.min.y}, box.max, {box.min.x, box.max.y}}}};
+}
 
 /// Throws InputError when nothing is walkable.
 OsmGround build_ground(const OsmMap& map);

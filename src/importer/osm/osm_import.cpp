@@ -158,9 +158,8 @@ class MapImporter {
       const OsmStadium& stadium = ground_.stadiums[index++];
       add_group("spectators " + stadium.name, stadium.outline, count, kSpectatorDelay);
     }
-    const Area everywhere = {
-        {{bounds_.min, {bounds_.max.x, bounds_.min.y}, bounds_.max, {bounds_.min.x, bounds_.max.y}}}};
-    add_group("residents", everywhere, pedestrian_count - spectator_count, kResidentDelay);
+
+    add_group("residents", make_box_area(bounds_), pedestrian_count - spectator_count, kResidentDelay);
   }
 
   OsmMap map_;

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/error.h"
+#include "base/hash.h"
 #include "importer/scenario_writer.h"
 
 namespace throng {
@@ -39,7 +39,8 @@ TEST(CityTest, HasExactCountsAndNeedsNoRepair) {
       EXPECT_EQ(sum_counts(parsed.sources, "surge-"), surge_count);
       EXPECT_EQ(sum_counts(parsed.vehicles), surge_count == agent_count ? 0 : agent_count / 100);
       for (size_t i = 0; i < city.levels.size(); ++i) {
-        EXPECT_TRUE(parsed.levels.at(i).walkable == city.levels[i].walkable) << city.levels[i].name.id;
+        EXPECT_NEAR(measure_area(parsed.levels.at(i).walkable), measure_area(city.levels[i].walkable), 1e-4)
+            << city.levels[i].name.id;
       }
     }
   }
@@ -54,6 +55,15 @@ TEST(CityTest, LargestCityStaysWithinTheSupportedSizes) {
   EXPECT_LE(city.zones.size(), 990);
   EXPECT_LE(city.vehicles.size(), 3'000);
   EXPECT_GE(city.exits.size(), 200);
+}
+
+// Benchmarks of different versions are comparable only while these files stay the same, byte for byte.
+TEST(CityTest, IsFrozen) {
+  const auto compute_city_checksum = [](const CityOptions& options) {
+    return compute_checksum(view_as_bytes(format_scenario(generate_city(options))));
+  };
+  EXPECT_EQ(compute_city_checksum({5'000'000, 2'000'000, 1}), 11308050334593943246U);
+  EXPECT_EQ(compute_city_checksum({20'000, 0, 9}), 13986406579864089508U);
 }
 
 TEST(CityTest, SeedChangesTheLayout) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace throng {
 namespace {
 
@@ -40,6 +42,53 @@ TEST(AreaTest, RepairsTouchingOverlappingAndOutlyingHoles) {
 TEST(AreaTest, RepairsSelfIntersection) {
   const Polygon bow_tie = {{{0, 0}, {4000, 4000}, {4000, 0}, {0, 4000}}};
   EXPECT_EQ(measure_area(unite_polygons(Area{bow_tie})), 8);
+}
+
+TEST(AreaTest, SplitsRingsThatTouchThemselves) {
+  const Polygon keyhole = {
+      {{0, 0}, {4000, 0}, {3000, 2000}, {5000, 2000}, {4000, 0}, {8000, 0}, {8000, 4000}, {0, 4000}}};
+  EXPECT_EQ(unite_polygons(Area{keyhole}), (Area{{{{0, 0}, {4000, 0}, {8000, 0}, {8000, 4000}, {0, 4000}},
+                                                  {{{3000, 2000}, {5000, 2000}, {4000, 0}}}}}));
+  EXPECT_EQ(unite_polygons(Area{{make_rectangle(0, 0, 1, 1)}, {make_rectangle(1, 1, 2, 2)}}).size(), 2);
+}
+
+TEST(AreaTest, KeepsLongEdgesWhole) {
+  const Polygon lower = {{{0, 0}, {900'000, 0}, {900'000, 300'001}}};
+  EXPECT_EQ(unite_polygons(Area{lower}), Area{lower});
+}
+
+/// Whether `point` is in a shell and in none of its holes.
+bool is_covered(const Area& polygons, const Point2& point) {
+  return std::ranges::any_of(polygons,
+                             [&](const Polygon& polygon) { return contains_point({polygon}, point); });
+}
+
+TEST(AreaTest, OverlayOfRandomRingsMatchesPointTests) {
+  std::mt19937 random(7);
+  for (int trial = 0; trial < 600; ++trial) {
+    // On a coarse grid, edges and vertices often coincide.
+    const int step = trial % 2 == 0 ? 20'000 : 1;
+    const auto draw_ring = [&] {
+      std::vector<Point2> ring(3 + random() % 5);
+      for (Point2& point : ring)
+        point = {int32_t(random() % 100'001 / step * step), int32_t(random() % 100'001 / step * step)};
+      return ring;
+    };
+    const Area first = {{draw_ring(), {draw_ring(), draw_ring()}}, {draw_ring()}};
+    const Area second = {{draw_ring(), {draw_ring()}}};
+    const Area difference = subtract_areas(first, second);
+    const Area intersection = intersect_areas(first, second);
+    ASSERT_NEAR(measure_area(difference) + measure_area(intersection), measure_area(unite_polygons(first)), 1)
+        << trial;
+    int mismatch_count = 0;
+    for (int sample = 0; sample < 200; ++sample) {
+      const Point2 point = {int32_t(random() % 100'000), int32_t(random() % 100'000)};
+      mismatch_count +=
+          contains_point(difference, point) != (is_covered(first, point) && !is_covered(second, point));
+    }
+    // A sample within a millimetre of an edge may fall on either side.
+    ASSERT_LE(mismatch_count, 1) << trial;
+  }
 }
 
 TEST(AreaTest, LocatesPointsExactly) {
