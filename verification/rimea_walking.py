@@ -175,6 +175,11 @@ def verify_rimea_15(runner: Runner, results: Results) -> None:
     runs = [runner.run_seeds(scenario, 5) for scenario in scenarios]
     times = [compute_mean(run.measure_clearance_time() for run in seed_runs) for seed_runs in runs]
     results.check_increasing("Time (s): short, corner, long", times)
+    for scenario in scenarios:
+        scenario.items["groups"].clear()
+        scenario.add_group(500, (0, 0, 20, 6), 1.34)
+    times = [runner.measure_mean(scenario, interval_ticks=5) for scenario in scenarios]
+    results.check_increasing("The same with equal speeds", times)
     width = compute_mean(
         measure_used_width(run, run.y - 24 > 20 - run.x, np.hypot(run.x - 20, run.y - 24)) for run in runs[1]
     )

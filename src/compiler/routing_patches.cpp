@@ -17,11 +17,6 @@ constexpr int32_t kMaxPatchExtentMm = 2000000;
 constexpr float kMaxDoorwayMm = 3100;
 constexpr size_t kCellsPerTask = 4096;
 
-/// Whether the walls turn away from the walkable side by more than 45 degrees at the start of `wall`.
-bool is_sharp_corner(const Mesh& mesh, CellEdge wall) {
-  return measure_wall_corner(mesh, wall).angle > 5 * kQuarterTurn / 2;
-}
-
 void classify_portal(const World& world, CellEdge side, MeshPartition& partition) {
   const Mesh& mesh = world.get_mesh();
   const Edge& edge = mesh.edges[side.edge];
@@ -37,7 +32,8 @@ void classify_portal(const World& world, CellEdge side, MeshPartition& partition
       const auto gap_mm = static_cast<uint16_t>(length_mm);
       partition.gaps_mm[side.edge] = gap_mm;
       is_barrier = is_barrier || gap_mm < compute_min_gap_mm(world.get_header().max_radius_mm) ||
-                   (is_sharp_corner(mesh, start_wall) && is_sharp_corner(mesh, end_wall));
+                   (measure_wall_corner(mesh, start_wall).is_sharp() &&
+                    measure_wall_corner(mesh, end_wall).is_sharp());
     }
   }
   partition.is_barrier[side.edge] = is_barrier ? 1 : 0;

@@ -6,15 +6,9 @@
 #include <ranges>
 #include <span>
 
-#include "routing/plane.h"
+#include "routing/mesh_walk.h"
 
 namespace throng {
-
-enum Side : uint8_t { kLeft, kRight };
-
-constexpr Side get_opposite_side(Side side) {
-  return side == kLeft ? kRight : kLeft;
-}
 
 /// What the walking direction of a pedestrian depends on.
 struct Walker {
@@ -25,11 +19,14 @@ struct Walker {
   /// Its lateral position in a crowd, from 0 on the left to 1 on the right.
   float lane = 0;
   /// The share of a passage's spare width over which lanes are distributed; 0 for a lone walker.
-  float wall_spread = 0;
-  /// The same for an edge of an exit or zone that ends in the open.
-  float open_spread = 0;
+  float spread = 0;
+  /// The same for an opening in a wall.
+  float opening_spread = 0;
+  /// In a street: the distance that it keeps from the next corner, relative to that from the wall.
+  float street_scale = 0;
 
-  bool has_lane() const { return open_spread > 0; }
+  bool has_lane() const { return spread > 0; }
+  void drop_lane() { spread = 0; }
 };
 
 /// What a walker keeps its distance from.
@@ -60,22 +57,14 @@ class Funnel {
 
   Funnel(const Walker& walker, Angle reference) : walker_(walker), reference_(reference) {}
 
-  /// Adds a vertex at `offset` from the walker, beside a passage of `clearance_mm`. Returns false when the
-  /// cone closes, which determines the direction.
-  bool add_vertex(Side side, Vector2 offset, float clearance_mm, Obstacle obstacle) {
-    const float distance_mm = std::max(compute_length(offset), 1.0F);
-    const Angle angle = advance_side(side, offset);
-    const float inset_mm = obstacle == Obstacle::kPoint
-                               ? 0
-                               : std::clamp(0.5F * clearance_mm, walker_.radius_mm + kMinCornerGapMm,
-                                            walker_.radius_mm + kCornerGapMm);
-    const Angle bound = angle - compute_arcsine(inset_mm / distance_mm);
-    const bool is_wall = obstacle == Obstacle::kWall;
-    const float lane_share = (is_wall ? walker_.wall_spread : walker_.open_spread) *
-                             (side == kLeft ? walker_.lane : 1 - walker_.lane);
-    const float lane_mm = inset_mm + lane_share * std::max(clearance_mm - 2 * inset_mm, 0.0F);
-    vertices_[vertex_count_] = {
-        angle, bound, distance_mm, lane_mm, is_wall ? kMaxLaneAngle : 2 * kMaxLaneAngle, side};
+  /// Adds a vertex at `offset` from the walker, beside a passage of `clearance_mm`. `street_gradient` is
+  /// SteeringVertex::street_gradients[side]. Returns false when the cone closes, which determines the
+  /// direction.
+  bool add_vertex(Side side, Vector2 offset, float clearance_mm, Obstacle obstacle,
+                  Vector2 street_gradient = {}) {
+    vertices_[vertex_count_] =
+        make_vertex(side, advance_side(side, offset), offset, clearance_mm, obstacle, street_gradient);
+    const Angle bound = vertices_[vertex_count_].bound;
     if (bound < bounds_[side]) {
       bounds_[side] = bound;
       tightest_[side] = vertex_count_;
@@ -93,6 +82,24 @@ class Funnel {
   bool leaves_route(Angle direction) const {
     const Angle angle = wrap_angle(direction - reference_);
     return angle > open_bounds_[kLeft] || -angle > open_bounds_[kRight];
+  }
+
+  /// Keeps `steering` from cutting in towards `corner`, at `offset`, which is beside the route but not on it.
+  void hold_lane(const SteeringVertex& corner, Vector2 offset, Steering& steering) const {
+    const float range_mm = std::min(corner.clearance_mm, 2 * steering.straight_distance_mm);
+    if (compute_dot(offset, offset) > range_mm * range_mm) return;
+    const Angle angle = wrap_angle(steering.direction - reference_);
+    const Angle bearing = wrap_angle(compute_angle(offset) - steering.direction);
+    if (std::abs(bearing) > kQuarterTurn) return;
+    const Side side = bearing > 0 ? kLeft : kRight;
+    if (compute_dot(corner.street_gradients[side], corner.street_gradients[side]) == 0) return;
+    const Angle own_angle = mirror_angle(side, angle);
+    const Vertex vertex = make_vertex(side, own_angle + std::abs(bearing), offset, corner.clearance_mm,
+                                      Obstacle::kWall, corner.street_gradients[side]);
+    const Angle bound = compute_lane_bound(vertex, own_angle);
+    if (bound >= own_angle || own_angle > vertex.bound) return;
+    steering = {mirror_angle(side, bound) + reference_,
+                std::min(steering.straight_distance_mm, kCirclingShare * vertex.distance_mm), true};
   }
 
   /// The result after add_vertex returned false.
@@ -124,6 +131,11 @@ class Funnel {
   static constexpr Angle kFirstAngle = kQuarterTurn / 2;
   /// The most that a walker turns away from a corner to reach its lane.
   static constexpr Angle kMaxLaneAngle = kQuarterTurn * 25 / 90;
+  /// Further from the wall than this many widths of its street, a walker is not in that street.
+  static constexpr float kMaxPresentLane = 1.0F;
+  /// How far a walker that circles a vertex goes straight, relative to its radius.
+  static constexpr float kCirclingShare = 0.4F;
+  static constexpr float kMaxStreetLane = 0.9F;
   static constexpr Angle kUnbounded = 4 * kQuarterTurn;
 
   /// Not initialised by default, since a funnel is made for every revision of a heading.
@@ -150,6 +162,28 @@ class Funnel {
   Angle advance_side(Side side, Vector2 offset) {
     last_side_ = side;
     return last_angles_[side] = unwrap_angle(side, offset);
+  }
+
+  Vertex make_vertex(Side side, Angle angle, Vector2 offset, float clearance_mm, Obstacle obstacle,
+                     Vector2 street_gradient) const {
+    const float distance_mm = std::max(compute_length(offset), 1.0F);
+    const float inset_mm = obstacle == Obstacle::kPoint
+                               ? 0
+                               : std::clamp(0.5F * clearance_mm, walker_.radius_mm + kMinCornerGapMm,
+                                            walker_.radius_mm + kCornerGapMm);
+    const Angle bound = angle - compute_arcsine(inset_mm / distance_mm);
+    const bool is_wall = obstacle == Obstacle::kWall;
+    const float own_lane = side == kLeft ? walker_.lane : 1 - walker_.lane;
+    // In a street a walker mostly keeps the lane that it is in, so that the crowd does not cross over.
+    const bool is_abeam = compute_cross(street_gradient, offset) * (side == kLeft ? 1.0F : -1.0F) < 0;
+    const float present_lane =
+        is_abeam ? distance_mm * compute_length(street_gradient) : -compute_dot(offset, street_gradient);
+    const bool is_in_street = present_lane > 0 && present_lane < kMaxPresentLane;
+    float lane_share = (is_wall ? walker_.opening_spread : walker_.spread) * own_lane;
+    if (is_in_street) lane_share = std::min(walker_.street_scale * present_lane, kMaxStreetLane);
+    const float lane_mm = inset_mm + lane_share * std::max(clearance_mm - 2 * inset_mm, 0.0F);
+    return {angle, bound, distance_mm, lane_mm, is_wall && !is_in_street ? kMaxLaneAngle : 2 * kMaxLaneAngle,
+            side};
   }
 
   Steering aim_along(Angle angle, float distance_mm) const {
@@ -184,7 +218,7 @@ class Funnel {
     }
     if (decisive == nullptr) return {angle + reference_, straight_mm};
     const bool is_circling = decisive->angle - mirror_angle(decisive->side, angle) > 2 * kQuarterTurn / 3;
-    if (is_circling) straight_mm = std::min(straight_mm, 0.4F * decisive->distance_mm);
+    if (is_circling) straight_mm = std::min(straight_mm, kCirclingShare * decisive->distance_mm);
     // The order along the route is not always that of distance.
     angle = mirror_angle(decisive->side, angle);
     for (const Vertex& vertex : vertices) {

@@ -16,34 +16,56 @@ constexpr Angle kFlatAngle = kQuarterTurn / 9;
 constexpr float kTouchingMm = 20;
 /// The sine of the angle by which the normal cone of a vertex is widened on each side.
 constexpr float kConeSine = 0.35F;
+constexpr float kConeCosine = 0.937F;
+/// A space more than this many times as wide as the clearance is no street.
+constexpr float kMaxStreetRatio = 2;
+constexpr float kUnlimitedMm = kMaxCoordinateMm;
 
-/// The distance from a vertex with `walls` to the wall from `start` to `end`, which are relative to it. Only
-/// the normal cone counts: the directions in which the vertex is the nearest point of its own walls.
-float measure_wall(const WallCorner& walls, Vector2 start, Vector2 end) {
-  const Vector2 incoming = walls.incoming;
-  const Vector2 outgoing = walls.outgoing;
-  float result = kMaxClearanceMm;
-  const Vector2 nearest = find_nearest_point(start, end);
-  const float distance = compute_length(nearest);
-  if (distance < kTouchingMm) return result;
-  if (compute_dot(nearest, outgoing) <= kConeSine * distance &&
-      compute_dot(nearest, incoming) >= -kConeSine * distance &&
-      compute_dot(nearest, rotate_left(incoming + outgoing) + incoming - outgoing) > 0) {
-    return distance;
-  }
-  for (const Vector2 normal : {rotate_left(incoming), rotate_left(outgoing)}) {
-    const float start_side = compute_cross(normal, start);
-    const float end_side = compute_cross(normal, end);
-    if (start_side > 0 || end_side <= 0) continue;
-    const float hit = compute_dot(start + (end - start) * (start_side / (start_side - end_side)), normal);
-    if (hit > 0) result = std::min(result, hit);
-  }
-  return result;
+/// The distance from the origin along the unit vector `direction` to the wall from `start` to `end`.
+float cast_ray(Vector2 direction, Vector2 start, Vector2 end) {
+  const float start_side = compute_cross(direction, start);
+  const float end_side = compute_cross(direction, end);
+  if (start_side > 0 || end_side <= 0) return kUnlimitedMm;
+  const float distance =
+      compute_dot(start + (end - start) * (start_side / (start_side - end_side)), direction);
+  return distance > kTouchingMm ? distance : kUnlimitedMm;
 }
 
-float measure_clearance(const Mesh& mesh, uint32_t first_cell, const Point2& vertex,
-                        const WallCorner& walls) {
-  float clearance = kMaxClearanceMm;
+/// The free distances from a wall vertex.
+struct VertexSpace {
+  WallCorner walls;
+  /// Within the normal cone: the directions in which the vertex is the nearest point of its own walls.
+  float clearance_mm = kMaxClearanceMm;
+  /// By Side: across the street that leads up to the vertex.
+  std::array<float, 2> street_mm = {kUnlimitedMm, kUnlimitedMm};
+
+  /// `start` and `end` are relative to the vertex.
+  void add_wall(Vector2 start, Vector2 end) {
+    const Vector2 nearest = find_nearest_point(start, end);
+    const float distance = compute_length(nearest);
+    if (distance < kTouchingMm) return;
+    if (compute_dot(nearest, walls.outgoing) <= kConeSine * distance &&
+        compute_dot(nearest, walls.incoming) >= -kConeSine * distance &&
+        compute_dot(nearest, rotate_left(walls.incoming + walls.outgoing) + walls.incoming - walls.outgoing) >
+            0) {
+      clearance_mm = std::min(clearance_mm, distance);
+    }
+    for (const Side side : {kLeft, kRight}) {
+      const Vector2 normal = get_normal(side);
+      const Vector2 back = side == kLeft ? walls.outgoing : walls.incoming * -1;
+      clearance_mm = std::min(clearance_mm, cast_ray(normal, start, end));
+      // Tilted back, so that it does not miss the opposite corner of a junction.
+      street_mm[side] = std::min(street_mm[side],
+                                 kConeCosine * cast_ray(normal * kConeCosine + back * kConeSine, start, end));
+    }
+  }
+
+  Vector2 get_normal(Side side) const { return rotate_left(side == kLeft ? walls.outgoing : walls.incoming); }
+};
+
+VertexSpace measure_space(const Mesh& mesh, uint32_t first_cell, const Point2& vertex,
+                          const WallCorner& walls) {
+  VertexSpace space = {walls};
   std::array<uint32_t, kMaxSearchedCells> cells = {first_cell};
   size_t cell_count = 1;
   for (size_t index = 0; index < cell_count; ++index) {
@@ -52,15 +74,15 @@ float measure_clearance(const Mesh& mesh, uint32_t first_cell, const Point2& ver
       const Vector2 end = compute_offset(vertex, edge.end);
       const auto known = std::span(cells).first(cell_count);
       if (edge.is_wall()) {
-        clearance = std::min(clearance, measure_wall(walls, start, end));
+        space.add_wall(start, end);
       } else if (cell_count < cells.size() && compute_orientation(edge.start, edge.end, vertex) >= 0 &&
-                 compute_length(find_nearest_point(start, end)) < clearance &&
+                 compute_length(find_nearest_point(start, end)) < kMaxStreetRatio * space.clearance_mm &&
                  std::ranges::find(known, edge.neighbor_cell) == known.end()) {
         cells[cell_count++] = edge.neighbor_cell;
       }
     }
   }
-  return clearance;
+  return space;
 }
 
 }  // namespace
@@ -93,10 +115,16 @@ SteeringVertex describe_vertex(const Mesh& mesh, CellEdge side, const Point2& or
     return vertex;
   }
   const WallCorner walls = measure_wall_corner(mesh, wall);
-  const Angle bulge = walls.angle - 2 * kQuarterTurn;
-  vertex.kind = bulge < -kFlatAngle ? SteeringVertex::Kind::kConcave : SteeringVertex::Kind::kConvex;
-  if (vertex.kind != SteeringVertex::Kind::kConcave) {
-    vertex.clearance_mm = measure_clearance(mesh, wall.cell, position, walls);
+  if (walls.angle < 2 * kQuarterTurn - kFlatAngle) {
+    vertex.kind = SteeringVertex::Kind::kConcave;
+    return vertex;
+  }
+  vertex.kind = walls.is_sharp() ? SteeringVertex::Kind::kSharp : SteeringVertex::Kind::kBlunt;
+  const VertexSpace space = measure_space(mesh, wall.cell, position, walls);
+  vertex.clearance_mm = space.clearance_mm;
+  for (const Side side : {kLeft, kRight}) {
+    if (space.street_mm[side] > kMaxStreetRatio * space.clearance_mm) continue;
+    vertex.street_gradients[side] = space.get_normal(side) * (1 / space.street_mm[side]);
   }
   return vertex;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "routing/plane.h"
@@ -53,6 +54,9 @@ struct WallCorner {
   Vector2 outgoing;
   /// The walkable angle between them. It can exceed a whole turn where a connector passes over a level.
   Angle angle = 0;
+
+  /// Whether the walls turn away from the walkable side by more than 45 degrees.
+  bool is_sharp() const { return angle > 5 * kQuarterTurn / 2; }
 };
 
 /// The corner at the start of the wall `outgoing`.
@@ -65,13 +69,17 @@ struct SteeringVertex {
     kOpen,
     /// Its walls enclose the walkable side, so no path bends around it.
     kConcave,
-    kConvex,
+    kBlunt,
+    kSharp,
   };
 
   /// Relative to the origin of a patch.
   Vector2 position;
   /// The width of the passage between the vertex and the opposite walls.
   float clearance_mm = 0;
+  /// By the side on which it is passed: the normal of the wall that leads up to it, divided by the width of
+  /// the street along that wall. Zero where the wall faces an open space, as beside a door.
+  std::array<Vector2, 2> street_gradients = {};
   uint32_t door_closable = kNoIndex;
   Kind kind = Kind::kOpen;
 };

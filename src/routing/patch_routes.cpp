@@ -43,6 +43,13 @@ PatchLayout::PatchLayout(const Mesh& mesh, const RouteGraph& graph, uint32_t pat
     edge_vertices.emplace(side.edge, vertex);
     return vertex;
   };
+  for (const uint32_t cell : graph.get_cells(graph.patches[patch])) {
+    std::vector<uint32_t>& corners = cell_corners.emplace_back();
+    for (uint32_t index = 0; index < mesh.cells[cell].edge_count; ++index) {
+      const uint32_t vertex = get_start_vertex({cell, mesh.cells[cell].first_edge + index});
+      if (vertices[vertex].kind == SteeringVertex::Kind::kSharp) corners.push_back(vertex);
+    }
+  }
   windows.reserve(visibility.windows.size());
   for (const PatchVisibility::Window& source : visibility.windows) {
     const PatchVisibility::Node& node = visibility.nodes[source.node];

@@ -37,6 +37,8 @@ struct PatchLayout {
   /// Parallel to PatchVisibility::windows.
   std::vector<Window> windows;
   std::vector<SteeringVertex> vertices;
+  /// By CellSlot::index: the sharp corners of the cell, as indices into `vertices`.
+  std::vector<std::vector<uint32_t>> cell_corners;
 };
 
 /// The routes from every point of one patch to one destination.

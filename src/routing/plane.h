@@ -48,6 +48,13 @@ inline Vector2 find_nearest_point(Vector2 start, Vector2 end) {
   return start + along * std::clamp(-compute_dot(start, along) / compute_dot(along, along), 0.0F, 1.0F);
 }
 
+/// Of a walking direction.
+enum Side : uint8_t { kLeft, kRight };
+
+constexpr Side get_opposite_side(Side side) {
+  return side == kLeft ? kRight : kLeft;
+}
+
 /// Counter-clockwise, in 65,536ths of a turn.
 using Angle = int32_t;
 

@@ -33,14 +33,14 @@ constexpr std::array<uint32_t, 4> kCrowdingThresholds = {0, 4, 10, 20};
 constexpr std::array<uint32_t, 2> kEnclosedCounts = {55, 70};
 /// By crowding: the share of a passage's spare width over which lanes are distributed.
 constexpr std::array<float, 4> kLaneShares = {0, 0.45F, 0.75F, 0.85F};
+/// By crowding: Walker::street_scale.
+constexpr std::array<float, 4> kStreetScales = {0, 0.6F, 0.8F, 0.9F};
+constexpr float kEnclosedStreetScale = 0.95F;
 /// By crowding: the error of the heading that is left uncorrected.
 constexpr std::array<Angle, 4> kHeadingTolerances = {200, 400, 600, 700};
 /// The share inside a dense queue, where changing lanes lowers the flow of a wide door by a fifth.
-constexpr float kEnclosedLaneShare = 0.3F;
-/// From this Entity::stall on, a pedestrian probably faces an opposed stream, and keeps to the right.
-constexpr uint8_t kKeepRightStall = 3;
-constexpr float kKeepRightShare = 0.7F;
-/// From this Entity::stall on, it gives up its lane.
+constexpr float kEnclosedLaneShare = 0.1F;
+/// From this Entity::stall on, a pedestrian gives up its lane.
 constexpr uint8_t kLaneStall = 40;
 
 /// A queueing pedestrian considers a detour every kMaxRevisionInterval ticks, or once in this many during
@@ -107,19 +107,16 @@ class Decision {
         agent_(agent),
         choice_(get_route_choice(agent)),
         traits_(draw_random_bits(seed, agent.id, kTraitsPurpose)) {
-    walker_ = {.position = {agent.position.x, agent.position.y},
-               .cell = agent.location,
-               .heading = agent.heading * kAnglePerHeading,
-               .radius_mm = static_cast<float>(cohort_.max_radius_mm),
-               .lane = convert_to_share(traits_),
-               .wall_spread = choice_.is_enclosed != 0 ? kEnclosedLaneShare : kLaneShares[choice_.crowding],
-               .open_spread = kLaneShares[choice_.crowding]};
-    if (agent.stall >= kLaneStall) {
-      walker_.wall_spread = 0;
-    } else if (agent.stall >= kKeepRightStall && walker_.has_lane()) {
-      walker_.lane = 1;
-      walker_.wall_spread = kKeepRightShare;
-    }
+    walker_ = {
+        .position = {agent.position.x, agent.position.y},
+        .cell = agent.location,
+        .heading = agent.heading * kAnglePerHeading,
+        .radius_mm = static_cast<float>(cohort_.max_radius_mm),
+        .lane = convert_to_share(traits_),
+        .spread = kLaneShares[choice_.crowding],
+        .opening_spread = choice_.is_enclosed != 0 ? kEnclosedLaneShare : kLaneShares[choice_.crowding],
+        .street_scale = choice_.is_enclosed != 0 ? kEnclosedStreetScale : kStreetScales[choice_.crowding]};
+    if (agent.stall >= kLaneStall) walker_.drop_lane();
   }
 
   void revise_route() {

@@ -13,6 +13,8 @@ constexpr int kMaxNodeCount = 12;
 /// A direction that leaves the cells of the route, or that a lane gives, must be free for this distance.
 constexpr float kOffRouteProbeMm = 5000;
 constexpr float kLaneProbeMm = 700;
+/// A passage that has room for only one lane.
+constexpr float kLanelessWidthMm = 700;
 /// A walker aims this far beyond a gate, so that it has a direction while it stands on the gate.
 constexpr float kAimDepthMm = 150;
 
@@ -43,7 +45,11 @@ Steering steer_to_arrival(Funnel& funnel, const SteeringVertex& left_end, const 
   }
   const auto add_end = [&](Side side, const SteeringVertex& end) {
     const Obstacle obstacle = end.kind == SteeringVertex::Kind::kOpen ? Obstacle::kOpenEnd : Obstacle::kWall;
-    return funnel.add_vertex(side, origin + end.position, width_mm, obstacle);
+    // An edge that spans a street needs no lanes.
+    const bool is_corner =
+        end.kind == SteeringVertex::Kind::kOpen || end.kind == SteeringVertex::Kind::kSharp;
+    return funnel.add_vertex(side, origin + end.position,
+                             is_corner ? width_mm : std::min(width_mm, kLanelessWidthMm), obstacle);
   };
   if (!add_end(kLeft, left_end) || !add_end(kRight, right_end)) {
     return funnel.get_closed_steering();
@@ -66,7 +72,7 @@ Steering follow_route(const RouteView& view, const Walker& walker, RouteCursor c
     const bool is_open = is_in_open(vertex);
     if (!is_open || is_strict)
       return funnel.add_vertex(side, origin + vertex.position, is_open ? 0 : vertex.clearance_mm,
-                               is_open ? Obstacle::kPoint : Obstacle::kWall);
+                               is_open ? Obstacle::kPoint : Obstacle::kWall, vertex.street_gradients[side]);
     funnel.add_open_vertex(side, origin + vertex.position);
     return true;
   };
@@ -158,10 +164,16 @@ std::optional<Steering> compute_steering(RouteView& view, const Destination& des
                                          const Walker& walker) {
   const RouteCursor cursor(view, destination, walker);
   if (!cursor.is_valid()) return std::nullopt;
-  const Angle reference = compute_angle(
-      compute_node_aim(view, cursor, compute_offset(walker.position, cursor.get_layout().origin)));
+  const Vector2 origin = compute_offset(walker.position, cursor.get_layout().origin);
+  const Angle reference = compute_angle(compute_node_aim(view, cursor, origin));
   Funnel funnel(walker, reference);
-  const Steering steering = follow_route(view, walker, cursor, funnel, false);
+  Steering steering = follow_route(view, walker, cursor, funnel, false);
+  if (walker.has_lane()) {
+    const PatchLayout& layout = cursor.get_layout();
+    for (const uint32_t corner : layout.cell_corners[view.get_graph().cell_slots[walker.cell].index]) {
+      funnel.hold_lane(layout.vertices[corner], origin + layout.vertices[corner].position, steering);
+    }
+  }
   const bool leaves_route = funnel.leaves_route(steering.direction);
   if ((!leaves_route && !steering.is_in_lane) ||
       is_way_free(view.get_mesh(), view.get_state(), walker, steering.direction,
@@ -169,7 +181,7 @@ std::optional<Steering> compute_steering(RouteView& view, const Destination& des
     return steering;
   }
   Walker lone_walker = walker;
-  lone_walker.wall_spread = lone_walker.open_spread = 0;
+  lone_walker.drop_lane();
   Funnel strict_funnel(lone_walker, reference);
   return follow_route(view, lone_walker, cursor, strict_funnel, true);
 }

@@ -41,6 +41,22 @@ TEST_P(GeometryRegression, TouchingPillarsFormOneObstacle) {
   EXPECT_GE(simulation.get_total().door_counts.get_entries()[0].count, 100U);
 }
 
+// JuPedSim 426; the geometry is that of RiMEA test 15.
+TEST_P(GeometryRegression, CornerTakesBetweenTheShortAndTheLongStraight) {
+  const auto measure_ticks = [&](const ScenarioSketch::Ring& walkable, const ScenarioSketch::Ring& exit) {
+    ScenarioSketch sketch = sketch_;
+    sketch.add_level("hall", 0, {walkable});
+    sketch.add_area("exits", "out", "hall", exit);
+    sketch.add_area("groups", "crowd", "hall", make_box(0, 0, 20, 6), "count: 500, profile: even");
+    sketch.add_item("profiles", "id: even, speed: 1.34");
+    return expect_evacuation(sketch.format_scenario(300));
+  };
+  const Tick corner_ticks =
+      measure_ticks({{0, 0}, {20, 0}, {20, 34}, {30, 34}, {30, 54}, {0, 54}}, make_box(29, 34, 30, 54));
+  EXPECT_GT(corner_ticks, measure_ticks(make_box(0, 0, 20, 44), make_box(0, 43, 20, 44)));
+  EXPECT_LT(corner_ticks, measure_ticks(make_box(0, 0, 20, 75.4), make_box(0, 74.4, 20, 75.4)));
+}
+
 // JuPedSim 1281.
 TEST_P(GeometryRegression, TargetInsideAPillarIsAnErrorAtLoad) {
   sketch_.add_level("hall", 0, {make_box(0, 0, 20, 10), make_box(9, 4, 11, 6)});
