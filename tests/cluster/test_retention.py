@@ -18,7 +18,7 @@ def test_retention_thins_old_ticks_and_keeps_reports_and_forks(scenario, tmp_pat
     assert result.returncode == EXIT_BAD_INPUT
     assert "only multiples of 10 remain" in result.stderr
 
-    run_throng("fork", thinned, "--tick", 105, "--close", "north", "--output", fork)
-    run_throng("reference", scenario, "--output", closed, "--close", "north@10.5")
+    run_throng("fork", thinned, "--tick", 100, "--close", "north", "--output", fork)
+    run_throng("reference", scenario, "--output", closed, "--close", "north@10")
     assert run_throng("digest", fork) == run_throng("digest", closed)
     assert run_throng("read", fork, "--tick", 50) == run_throng("read", closed, "--tick", 50)
