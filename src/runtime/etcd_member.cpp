@@ -46,11 +46,12 @@ enum class JoinOutcome : uint8_t {
 
 /// Registers a new member ID for this member, if the other members have a quorum.
 JoinOutcome replace_membership(const EtcdMemberConfig& config, EtcdClient& others) {
-  // A linearizable read succeeds only with a quorum.
-  const auto has_quorum = [&] {
-    return others.call_method("kv/range", {{"key", "AA=="}}, Clock::now() + kProbeTimeout).has_value();
-  };
-  if (!has_quorum() && !has_quorum()) return JoinOutcome::kNoQuorum;
+  // A linearizable read succeeds only with a quorum. Each attempt after a failure goes to another member.
+  bool has_quorum = false;
+  for (size_t attempt = 1; attempt < config.member_urls.size() && !has_quorum; ++attempt) {
+    has_quorum = others.call_method("kv/range", {{"key", "AA=="}}, Clock::now() + kProbeTimeout).has_value();
+  }
+  if (!has_quorum) return JoinOutcome::kNoQuorum;
   const auto call_cluster = [&](const std::string& method, const json& request) {
     return others.call_method("cluster/member/" + method, request, Clock::now() + kMembershipTimeout);
   };

@@ -191,7 +191,7 @@ void set_json_content(httplib::Response& response, const nlohmann::json& value) 
 }
 
 void set_binary_content(httplib::Response& response, ByteSpan bytes) {
-  response.set_content(view_as_text(bytes).data(), bytes.size(), "application/octet-stream");
+  response.set_content(reinterpret_cast<const char*>(bytes.data()), bytes.size(), "application/octet-stream");
 }
 
 }  // namespace throng

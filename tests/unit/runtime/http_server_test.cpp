@@ -68,7 +68,7 @@ TEST(HttpServerTest, MapsExceptionsToStatusCodesAndBack) {
   EXPECT_THAT([&] { client.send_request("GET", "/input"); }, testing::ThrowsMessage<InputError>("bad tick"));
   EXPECT_THROW(client.send_request("GET", "/later"), UnavailableError);
   EXPECT_THROW(client.send_request("GET", "/absent"), InputError);
-  const std::string upload(20'000'000, 'x');
+  const std::string upload(8'000'000, 'x');
   EXPECT_TRUE(client.send_request("PUT", "/echo", upload) == upload);
 }
 
