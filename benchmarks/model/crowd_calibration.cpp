@@ -41,9 +41,9 @@ int main(int argc, char** argv) try {
   }
   for (const int count : {1, 100}) {
     fmt::print("stairs_up_speed,{},{:.2f},0.32-0.58\n", count,
-               measure_stair_speed(4, count, first_seed, seed_count));
+               measure_stair_speed(4, count, first_seed, seed_count * 100 / count));
     fmt::print("stairs_down_speed,{},{:.2f},0.42-0.81\n", count,
-               measure_stair_speed(-4, count, first_seed, seed_count));
+               measure_stair_speed(-4, count, first_seed, seed_count * 100 / count));
   }
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -55,7 +55,7 @@ bool has_free_space(const StepCall& call, const Entity& newborn) {
   }
   thread_local std::vector<uint32_t> surfaces;
   surfaces.assign(1, surface);
-  call.buffers.context.terrain->add_connected_surfaces(box.get_grown(Terrain::kDetourMm), surfaces);
+  call.buffers.context.terrain->add_connected_surfaces(box.get_grown(Terrain::kDetourMm), 0, surfaces);
   return std::none_of(surfaces.begin() + 1, surfaces.end(), [&](uint32_t other_surface) {
     return is_space_taken(call, other_surface, box, newborn, radius_mm);
   });

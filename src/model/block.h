@@ -7,6 +7,7 @@
 #include "model/neighbor_grid.h"
 #include "model/surroundings.h"
 #include "model/terrain.h"
+#include "routing/gait.h"
 
 // A block is a group of nearby pedestrians on one surface that the kernel steps together, one per 16-bit
 // SIMD lane. No lane's result depends on the other lanes, on the block's centre or on the lane count.
@@ -27,6 +28,10 @@ struct alignas(64) LaneArray : std::array<T, kMaxLaneCount> {};
 /// One bit per lane.
 using LaneSet = uint32_t;
 
+constexpr bool has_lane(LaneSet lanes, size_t lane) {
+  return ((lanes >> lane) & 1) != 0;
+}
+
 struct Block {
   size_t agent_count = 0;
   uint32_t surface = 0;
@@ -35,10 +40,13 @@ struct Block {
   /// Whether two points of the surface can be in range horizontally but not vertically.
   bool is_steep = false;
   bool is_escalator = false;
+  Gait gait;
 
   /// Lanes from `agent_count` on are idle: they hold stale values, and their results are ignored.
   std::array<Entity, kMaxLaneCount> agents;
   std::array<uint32_t, kMaxLaneCount> slots;
+  /// In the owned span.
+  std::array<uint32_t, kMaxLaneCount> indices;
 
   /// In millimetres from `center`.
   LaneArray<int32_t> x;
@@ -49,7 +57,7 @@ struct Block {
   /// The unit walking direction; zero for a pedestrian that stands.
   LaneArray<float> direction_x;
   LaneArray<float> direction_y;
-  LaneArray<float> free_step_mm;
+  LaneArray<int16_t> speed_mm_per_s;
   LaneArray<int16_t> last_step_x;
   LaneArray<int16_t> last_step_y;
   /// Read only in lanes with a rank.
@@ -57,6 +65,8 @@ struct Block {
   LaneArray<float> noise_y;
 
   /// Results of BlockKernel::propose_steps.
+  LaneSet walking_lanes = 0;
+  LaneArray<float> free_step_mm;
   LaneArray<float> proposed_step_x;
   LaneArray<float> proposed_step_y;
   LaneArray<int16_t> neighbor_counts;
@@ -67,9 +77,17 @@ struct Block {
   /// Results of BlockKernel::select_steps.
   LaneArray<int16_t> step_x;
   LaneArray<int16_t> step_y;
-  /// Some of the lanes whose step ends in its own cell.
+  /// Some of the lanes whose step ends in its own cell, and the lanes whose cell is in an exit.
   LaneSet staying_lanes = 0;
+  LaneSet exit_lanes = 0;
+  /// The lanes that make progress; only in a step that updates stalls.
+  LaneSet advancing_lanes = 0;
 };
+
+/// The lanes that are not idle.
+inline LaneSet get_agent_lanes(const Block& block) {
+  return ~LaneSet{0} >> (kMaxLaneCount - block.agent_count);
+}
 
 /// Per lane, a half-plane that the step must stay in: (step * kStepScale) . normal / 2^15 <= limit.
 struct StepConstraint {
@@ -103,6 +121,8 @@ struct BlockContext {
   Surroundings surroundings;
   /// The rows of the block's surface that are in range of the block's row.
   std::span<const NeighborGrid::Row> adjacent_rows;
+  /// For each of them, a slot that is not after the first one in range of the block.
+  std::array<uint32_t, 3> row_cursors{};
   /// Bodies further apart neither repel each other nor can touch within one step.
   int32_t near_range_mm = 0;
   Tick tick = 0;

@@ -46,6 +46,14 @@ struct ObstacleContact {
   F32 gap_mm;
 };
 
+/// `first` where the gaps are equal.
+HWY_INLINE ObstacleContact select_nearer(const ObstacleContact& first, const ObstacleContact& second) {
+  const auto is_second_nearer = second.gap_mm < first.gap_mm;
+  return {{hn::IfThenElse(is_second_nearer, second.normal.x, first.normal.x),
+           hn::IfThenElse(is_second_nearer, second.normal.y, first.normal.y)},
+          hn::Min(first.gap_mm, second.gap_mm)};
+}
+
 /// Both sides of a barrier count, because the free end of a connector's side is a wall of only one side. The
 /// gap is kNoGapMm for lanes that are exactly on the barrier or far from it.
 HWY_INLINE ObstacleContact find_contact(const Block& block, size_t lane, const Barrier& barrier) {
@@ -90,12 +98,33 @@ HWY_INLINE ObstacleContact apply_obstacles(BlockContext& context, Block& block, 
     store_part(hn::Max(contact.gap_mm * set_f32(kWallLimitScale) - set_f32(2), set_f32(-1)),
                constraint->limit, lane);
     ++constraint;
-    const auto is_nearer = contact.gap_mm < nearest.gap_mm;
-    nearest = {{hn::IfThenElse(is_nearer, contact.normal.x, nearest.normal.x),
-                hn::IfThenElse(is_nearer, contact.normal.y, nearest.normal.y)},
-               hn::Min(contact.gap_mm, nearest.gap_mm)};
+    nearest = select_nearer(nearest, contact);
   }
   return nearest;
+}
+
+/// The repulsion of the nearest obstacle and of the nearest one opposite it, in units of that at contact.
+/// The two cancel along the middle of a narrow passage.
+HWY_INLINE PartVector compute_wall_repulsion(const BlockContext& context, const ObstacleContact& nearest,
+                                             size_t lane) {
+  ObstacleContact opposite = {{hn::Zero(kF32), hn::Zero(kF32)}, set_f32(kNoGapMm)};
+  for (const StepConstraint& constraint :
+       std::span(context.constraints)
+           .subspan(context.constraint_count, context.surroundings.get_obstacles().size())) {
+    const PartVector normal = {load_part(constraint.normal_x, lane) * set_f32(1 / kWallNormalLength),
+                               load_part(constraint.normal_y, lane) * set_f32(1 / kWallNormalLength)};
+    const F32 gap =
+        hn::IfThenElse(compute_dot_product(normal, nearest.normal) < set_f32(-0.5F),
+                       load_part(constraint.limit, lane) * set_f32(1 / kWallLimitScale), set_f32(kNoGapMm));
+    opposite = select_nearer(opposite, {normal, gap});
+  }
+  PartVector repulsion = {hn::Zero(kF32), hn::Zero(kF32)};
+  for (const ObstacleContact& contact : {nearest, opposite}) {
+    const F32 closeness =
+        hn::Max(set_f32(1) - contact.gap_mm * set_f32(1 / kWallRepulsionRangeMm), hn::Zero(kF32));
+    repulsion = add_scaled(repulsion, contact.normal, hn::Neg(closeness * closeness));
+  }
+  return repulsion;
 }
 
 /// The step that a scaled `headway` allows.
@@ -107,7 +136,7 @@ HWY_INLINE F32 compute_headway_step(const Block& block, const LaneArray<int16_t>
 
 /// The step that a pedestrian would take without inertia.
 HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& sums, size_t lane,
-                                          const PartVector& direction, const ObstacleContact& wall) {
+                                          const PartVector& direction, const PartVector& wall_repulsion) {
   const F32 free_step = load_part(block.free_step_mm, lane);
   const F32 crowding = load_part(sums.crowding, lane) * set_f32(2 / kCrowdingUnit);
   const F32 jam = crowding * crowding * set_f32(1 / (kJamCrowding * kJamCrowding));
@@ -130,42 +159,72 @@ HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& su
 
   target = add_scaled(target, {load_part(sums.repulsion_x, lane), load_part(sums.repulsion_y, lane)},
                       set_f32(-kBodyRepulsionMm / kRepulsionUnit));
-  const F32 wall_closeness =
-      hn::Max(set_f32(1) - wall.gap_mm * set_f32(1 / kWallRepulsionRangeMm), hn::Zero(kF32));
-  target = add_scaled(target, wall.normal, wall_closeness * wall_closeness * set_f32(-kWallRepulsionMm));
+  target = add_scaled(target, wall_repulsion, free_step * set_f32(kWallRepulsion));
   target = {target.x + hn::IfThenElseZero(is_ranked, load_part(block.noise_x, lane)),
             target.y + hn::IfThenElseZero(is_ranked, load_part(block.noise_y, lane))};
 
   return limit_length(target, free_step);
 }
 
+/// Moves the last step towards `target`, as far as inertia and the nearest wall allow.
+HWY_INLINE PartVector relax_step(const Block& block, size_t lane, const PartVector& target,
+                                 const ObstacleContact& wall) {
+  const PartVector last = {load_part(block.last_step_x, lane), load_part(block.last_step_y, lane)};
+  const auto is_alone = load_part(block.neighbor_counts, lane) < set_f32(kQuantizedNeighborCount);
+  const F32 quantum = hn::IfThenElse(is_alone, set_f32(1), set_f32(kStepQuantumMm));
+  const F32 gain = hn::IfThenElse(is_alone, set_f32(kRelaxation), set_f32(kRelaxation / kStepQuantumMm));
+  PartVector step = add_scaled(
+      last, {round_lanes((target.x - last.x) * gain), round_lanes((target.y - last.y) * gain)}, quantum);
+
+  // Inertia does not carry the speed of a level onto stairs.
+  step = limit_length(step, load_part(block.free_step_mm, lane) + set_f32(kStepRoundingMm));
+
+  // Slides along the wall, with a margin for rounding to millimetres.
+  const F32 allowance = hn::Max(wall.gap_mm - set_f32(1), hn::Zero(kF32));
+  return add_scaled(step, wall.normal,
+                    hn::Min(allowance - compute_dot_product(step, wall.normal), hn::Zero(kF32)));
+}
+
+HWY_INLINE PartVector load_direction(const Block& block, size_t lane) {
+  return {load_part(block.direction_x, lane), load_part(block.direction_y, lane)};
+}
+
+/// Gait::compute_free_step for all lanes. Also finds the walking lanes.
+HWY_INLINE void apply_gait(Block& block) {
+  const Gait& gait = block.gait;
+  LaneSet walking_lanes = 0;
+  for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
+    const PartVector direction = load_direction(block, lane);
+    const auto is_uphill =
+        compute_dot_product(direction, {set_f32(gait.uphill.x), set_f32(gait.uphill.y)}) > hn::Zero(kF32);
+    const F32 factor = hn::IfThenElse(is_uphill, set_f32(gait.uphill_factor), set_f32(gait.downhill_factor));
+    hn::Store(load_part(block.speed_mm_per_s, lane) * factor + set_f32(gait.belt_step_mm), kF32,
+              block.free_step_mm.data() + lane);
+    walking_lanes |= get_lane_set(kF32, compute_dot_product(direction, direction) > hn::Zero(kF32)) << lane;
+  }
+  block.walking_lanes = walking_lanes & get_agent_lanes(block);
+}
+
 void propose_steps(BlockContext& context, Block& block) {
+  apply_gait(block);
   find_candidates(context, block);
+  const LaneState lanes = load_lane_state(block);
+  block.queued_lanes = 0;
+  block.retreating_lanes = 0;
+  if (block.walking_lanes == 0 && count_unranked_neighbors(context, block, lanes)) {
+    block.proposed_step_x = {};
+    block.proposed_step_y = {};
+    context.constraint_count = 0;
+    return;
+  }
   PairSums sums;
-  sum_pair_terms(context, block, sums);
-  for (size_t lane = 0; lane < kLaneCount; lane += kPartLaneCount) {
+  sum_pair_terms(context, block, lanes, sums);
+  for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
     const ObstacleContact wall = apply_obstacles(context, block, lane);
-
-    const PartVector direction = {load_part(block.direction_x, lane), load_part(block.direction_y, lane)};
-    const PartVector target = compute_target_step(block, sums, lane, direction, wall);
-    const PartVector last = {load_part(block.last_step_x, lane), load_part(block.last_step_y, lane)};
-    const F32 quantum =
-        hn::IfThenElse(load_part(block.neighbor_counts, lane) < set_f32(kQuantizedNeighborCount), set_f32(1),
-                       set_f32(kStepQuantumMm));
-    const F32 gain = set_f32(kRelaxation) / quantum;
-    PartVector step = add_scaled(
-        last, {round_lanes((target.x - last.x) * gain), round_lanes((target.y - last.y) * gain)}, quantum);
-
-    // Inertia does not carry the speed of a level onto stairs.
-    step = limit_length(step, load_part(block.free_step_mm, lane) + set_f32(kStepRoundingMm));
-
-    // Slides along the nearest wall, with a margin for rounding to millimetres.
-    const F32 allowance = hn::Max(wall.gap_mm - set_f32(1), hn::Zero(kF32));
-    step = add_scaled(step, wall.normal,
-                      hn::Min(allowance - compute_dot_product(step, wall.normal), hn::Zero(kF32)));
-
-    const auto is_mobile = hn::Or(compute_dot_product(direction, direction) > hn::Zero(kF32),
-                                  make_mask(kF32, sums.disturbed_lanes >> lane));
+    const PartVector target = compute_target_step(block, sums, lane, load_direction(block, lane),
+                                                  compute_wall_repulsion(context, wall, lane));
+    const PartVector step = relax_step(block, lane, target, wall);
+    const auto is_mobile = make_mask(kF32, (block.walking_lanes | sums.disturbed_lanes) >> lane);
     hn::Store(hn::IfThenElseZero(is_mobile, step.x), kF32, block.proposed_step_x.data() + lane);
     hn::Store(hn::IfThenElseZero(is_mobile, step.y), kF32, block.proposed_step_y.data() + lane);
     if (context.is_stall_due) {
@@ -207,36 +266,69 @@ HWY_INLINE Mask16 find_violations(std::span<const StepConstraint> constraints, I
   return max_excess > hn::Zero(kI16);
 }
 
-/// The lanes of one part, from bit 0, whose step ends inside `cell` by a margin that covers the rounding
-/// errors.
-HWY_INLINE LaneSet find_lanes_in_cell(const Mesh& mesh, uint32_t cell, const Block& block, size_t lane) {
-  const F32 x = hn::ConvertTo(kF32, hn::Load(kI32, block.x.data() + lane)) + load_part(block.step_x, lane);
-  const F32 y = hn::ConvertTo(kF32, hn::Load(kI32, block.y.data() + lane)) + load_part(block.step_y, lane);
-  F32 min_orientation = set_f32(1);
+/// The ends of the steps, in millimetres from the block's centre.
+struct StepEnds {
+  LaneArray<float> x;
+  LaneArray<float> y;
+};
+
+/// The lanes whose step ends inside `cell` by a margin that covers the rounding errors.
+HWY_INLINE LaneSet find_lanes_in_cell(const Mesh& mesh, uint32_t cell, const Block& block,
+                                      const StepEnds& ends) {
+  LaneSet lanes = kAllLanes;
   for (const Edge& edge : mesh.get_edges(cell)) {
     const int32_t edge_x = edge.end.x - edge.start.x;
     const int32_t edge_y = edge.end.y - edge.start.y;
     const int64_t margin = (std::abs(edge_x) + std::abs(edge_y)) / 16;
-    const auto center = static_cast<float>(compute_orientation(edge.start, edge.end, block.center) - margin);
-    const F32 orientation =
-        set_f32(static_cast<float>(edge_x)) * y - set_f32(static_cast<float>(edge_y)) * x + set_f32(center);
-    min_orientation = hn::Min(min_orientation, orientation);
-  }
-  return get_lane_set(kF32, min_orientation > hn::Zero(kF32));
-}
-
-HWY_INLINE LaneSet find_staying_lanes(const Mesh& mesh, const Block& block) {
-  LaneSet staying_lanes = 0;
-  for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
-    const I32 cells = hn::Load(kI32, block.cells.data() + lane);
-    for (LaneSet pending = get_lane_set(kI32, hn::FirstN(kI32, block.agent_count - lane)); pending != 0;) {
-      const int32_t cell = block.cells[lane + std::countr_zero(pending)];
-      const LaneSet cell_lanes = get_lane_set(kI32, cells == hn::Set(kI32, cell));
-      staying_lanes |= (cell_lanes & find_lanes_in_cell(mesh, cell, block, lane)) << lane;
-      pending &= ~cell_lanes;
+    const F32 limit =
+        set_f32(static_cast<float>(compute_orientation(edge.start, edge.end, block.center) - margin));
+    for (size_t lane = 0; lane < kLaneCount; lane += kPartLaneCount) {
+      const F32 rightward = set_f32(static_cast<float>(edge_y)) * load_part(ends.x, lane) -
+                            set_f32(static_cast<float>(edge_x)) * load_part(ends.y, lane);
+      lanes &= ~(get_lane_set(kF32, rightward >= limit) << lane);
     }
   }
-  return staying_lanes;
+  return lanes;
+}
+
+/// Sets Block::staying_lanes and Block::exit_lanes, cell by cell.
+HWY_INLINE void classify_cells(const Terrain& terrain, Block& block) {
+  StepEnds ends;
+  for (size_t lane = 0; lane < kLaneCount; lane += kPartLaneCount) {
+    const F32 x = hn::ConvertTo(kF32, hn::Load(kI32, block.x.data() + lane));
+    const F32 y = hn::ConvertTo(kF32, hn::Load(kI32, block.y.data() + lane));
+    hn::Store(x + load_part(block.step_x, lane), kF32, ends.x.data() + lane);
+    hn::Store(y + load_part(block.step_y, lane), kF32, ends.y.data() + lane);
+  }
+  block.staying_lanes = 0;
+  block.exit_lanes = 0;
+  for (LaneSet pending = get_agent_lanes(block); pending != 0;) {
+    const int32_t cell = block.cells[std::countr_zero(pending)];
+    LaneSet cell_lanes = 0;
+    for (size_t lane = 0; lane < kLaneCount; lane += kPartLaneCount) {
+      cell_lanes |= get_lane_set(kI32, hn::Load(kI32, block.cells.data() + lane) == hn::Set(kI32, cell))
+                    << lane;
+    }
+    block.staying_lanes |= cell_lanes & find_lanes_in_cell(terrain.get_mesh(), cell, block, ends);
+    if (terrain.is_in_exit(cell)) block.exit_lanes |= cell_lanes;
+    pending &= ~cell_lanes;
+  }
+}
+
+/// Progress is the lesser of the last two steps, so that an oscillation does not count.
+HWY_INLINE LaneSet find_advancing_lanes(const Block& block) {
+  LaneSet lanes = 0;
+  for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
+    const PartVector direction = load_direction(block, lane);
+    const F32 progress = hn::Min(
+        compute_dot_product(direction, {load_part(block.step_x, lane), load_part(block.step_y, lane)}),
+        compute_dot_product(direction,
+                            {load_part(block.last_step_x, lane), load_part(block.last_step_y, lane)}));
+    const F32 threshold =
+        hn::Min(set_f32(kProgressStepMm), load_part(block.free_step_mm, lane) * set_f32(0.25F));
+    lanes |= get_lane_set(kF32, progress >= threshold) << lane;
+  }
+  return lanes;
 }
 
 void select_steps(BlockContext& context, Block& block) {
@@ -261,7 +353,8 @@ void select_steps(BlockContext& context, Block& block) {
   }
   hn::Store(hn::IfThenZeroElse(is_pending, step_x), kI16, block.step_x.data());
   hn::Store(hn::IfThenZeroElse(is_pending, step_y), kI16, block.step_y.data());
-  block.staying_lanes = find_staying_lanes(context.terrain->get_mesh(), block);
+  classify_cells(*context.terrain, block);
+  if (context.is_stall_due) block.advancing_lanes = find_advancing_lanes(block);
 }
 
 }  // namespace

@@ -108,6 +108,27 @@ HWY_INLINE I16 compute_avoidance(I16 weight, I16 leftward, I16 alignment, I16 fr
   return multiply_q15(multiply_q15(multiply_q15(closing, closing), weight), side);
 }
 
+/// Falls linearly with the squared distance, to zero at the interaction range.
+HWY_INLINE I16 compute_closeness(I16 coarse_square) {
+  return subtract_to_zero(set_i16(get_coarse_square(kInteractionRangeMm) - 1), coarse_square);
+}
+
+/// All that a block of standing pedestrians needs, unless a candidate has a rank; returns false then.
+inline bool count_unranked_neighbors(const BlockContext& context, Block& block, const LaneState& lanes) {
+  const Candidates& candidates = context.candidates;
+  I16 neighbor_counts = set_i16(-1);
+  for (size_t index = 0; index < candidates.count; ++index) {
+    if (context.grid.get_traits()[candidates.slots[index]].rank != 0) return false;
+    const I16 square = compute_coarse_square(compute_offset(lanes, candidates.x[index], candidates.y[index]));
+    I16 presence = hn::Min(compute_closeness(square), set_i16(1));
+    if (candidates.has_hidden_lanes)
+      presence = hn::IfThenZeroElse(make_mask(kI16, candidates.hidden_lanes[index]), presence);
+    neighbor_counts = neighbor_counts + presence;
+  }
+  hn::Store(neighbor_counts, kI16, block.neighbor_counts.data());
+  return true;
+}
+
 /// The terms of all visible neighbours in range. Also lists the near and the ranked candidates.
 template <bool kHasHiddenLanes, bool kIsStallDue>
 HWY_NOINLINE void sum_far_terms(BlockContext& context, Block& block, const LaneState& state, PairSums& sums) {
@@ -141,8 +162,7 @@ HWY_NOINLINE void sum_far_terms(BlockContext& context, Block& block, const LaneS
     *ranked_index = index;
     ranked_index += traits.rank != 0 ? 1 : 0;
 
-    // `closeness` falls linearly with the squared distance, to zero at the interaction range.
-    I16 closeness = subtract_to_zero(set_i16(get_coarse_square(kInteractionRangeMm) - 1), square);
+    I16 closeness = compute_closeness(square);
     I16 forward = multiply_q15(offset.x, lanes.direction_x) + multiply_q15(offset.y, lanes.direction_y);
     if constexpr (kHasHiddenLanes) {
       const Mask16 is_hidden = make_mask(kI16, hidden_lanes[index]);
@@ -321,8 +341,7 @@ inline void sum_rank_terms(const BlockContext& context, Block& block, const Lane
   hn::Store(repulsion_y, kI16, sums.repulsion_y.data());
 }
 
-inline void sum_pair_terms(BlockContext& context, Block& block, PairSums& sums) {
-  const LaneState lanes = load_lane_state(block);
+inline void sum_pair_terms(BlockContext& context, Block& block, const LaneState& lanes, PairSums& sums) {
   const bool has_hidden_lanes = context.candidates.has_hidden_lanes;
   if (context.is_stall_due) {
     (has_hidden_lanes ? sum_far_terms<true, true> : sum_far_terms<false, true>)(context, block, lanes, sums);
@@ -333,8 +352,7 @@ inline void sum_pair_terms(BlockContext& context, Block& block, PairSums& sums) 
   const size_t max_constraint_count = sums.near_count + context.surroundings.get_obstacles().size();
   if (context.constraints.size() < max_constraint_count) context.constraints.resize(max_constraint_count);
   (has_hidden_lanes ? sum_near_terms<true> : sum_near_terms<false>)(context, block, lanes, sums);
-  block.queued_lanes = 0;
-  block.retreating_lanes = 0;
+
   if (sums.ranked_count != 0) sum_rank_terms(context, block, lanes, sums);
 }
 

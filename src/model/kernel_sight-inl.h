@@ -6,6 +6,8 @@
 #define THRONG_MODEL_KERNEL_SIGHT_INL_H
 #endif
 
+#include <bit>
+
 #include "model/kernel_lanes-inl.h"
 #include "model/model.h"
 
@@ -22,9 +24,22 @@ HWY_INLINE I32 decode_coordinate(I32 coordinate) {
   return hn::ShiftRight<18>(coordinate);
 }
 
-/// Appends the pedestrians of `rows`, at most three, that are in range of the block's box.
+/// The first slot from `slot` on, and at most `end`, that is in or after the column of `x`.
+HWY_INLINE uint32_t skip_columns(const NeighborGrid& grid, uint32_t slot, uint32_t end, int32_t x) {
+  const I32 column_x = hn::Set(kI32, x & -NeighborGrid::kColumnWidthMm);
+  while (slot < end) {
+    const LaneSet lanes_before = get_lane_set(kI32, hn::LoadU(kI32, grid.get_x() + slot) < column_x);
+    const auto skipped_count = static_cast<uint32_t>(std::countr_one(lanes_before));
+    if (skipped_count < kPartLaneCount) return std::min(slot + skipped_count, end);
+    slot += kPartLaneCount;
+  }
+  return end;
+}
+
+/// Appends the pedestrians of `rows`, from `first_slots` on, that are in range of the block's box.
 inline void append_candidates(BlockContext& context, const Block& block,
-                              std::span<const NeighborGrid::Row> rows) {
+                              std::span<const NeighborGrid::Row> rows,
+                              const std::array<uint32_t, 3>& first_slots) {
   const NeighborGrid& grid = context.grid;
   const int32_t* const grid_x = grid.get_x();
   const int32_t* const grid_y = grid.get_y();
@@ -40,11 +55,6 @@ inline void append_candidates(BlockContext& context, const Block& block,
   const I32 range = hn::Set(kI32, kInteractionRangeMm);
   const int32_t max_x = NeighborGrid::get_column_max(block.box.max.x + kInteractionRangeMm);
 
-  // The searches are independent, so they overlap when they run before the scans.
-  std::array<uint32_t, 3> first_slots;
-  for (size_t row = 0; row < rows.size(); ++row) {
-    first_slots[row] = grid.find_first_slot(rows[row], block.box.min.x - kInteractionRangeMm);
-  }
   for (size_t row = 0; row < rows.size(); ++row) {
     const uint32_t end = rows[row].end;
     const I32 end_slot = hn::Set(kI32, static_cast<int32_t>(end));
@@ -65,23 +75,35 @@ inline void append_candidates(BlockContext& context, const Block& block,
   candidates.count = count;
 }
 
-/// Lists the candidates from index `first` on whose orientation to the segment is below `threshold`.
-HWY_INLINE size_t list_candidates_behind(Candidates& candidates, size_t first, const Point2& start,
-                                         const Point2& end, int32_t threshold) {
+/// An upper bound on cross(candidate - lane, point - lane) * `sign` over the lanes in the block's box.
+HWY_INLINE I32 bound_orientation(I32 x, I32 y, const Point2& point, int32_t sign, const Point2& half_size) {
+  return x * hn::Set(kI32, sign * point.y) - y * hn::Set(kI32, sign * point.x) +
+         hn::Abs(y - hn::Set(kI32, point.y)) * hn::Set(kI32, half_size.x) +
+         hn::Abs(x - hn::Set(kI32, point.x)) * hn::Set(kI32, half_size.y);
+}
+
+/// Lists the candidates from index `first` on whose orientation to the segment is below `threshold`, and that
+/// are in its shadow from some point of the block's box.
+HWY_INLINE size_t list_candidates_behind(Candidates& candidates, size_t first, const Block& block,
+                                         const Point2& start, const Point2& end, int32_t threshold) {
+  const Point2 half_size = {block.box.max.x - block.center.x, block.box.max.y - block.center.y};
   const I32 edge_x = hn::Set(kI32, end.x - start.x);
   const I32 edge_y = hn::Set(kI32, end.y - start.y);
   const I32 end_index = hn::Set(kI32, static_cast<int32_t>(candidates.count));
   const I32 limit = hn::Set(kI32, threshold - static_cast<int32_t>(compute_orientation(start, end, {})));
-  I32 indices = hn::Iota(kI32, static_cast<int32_t>(first));
   int32_t* const behind_indices = candidates.behind_indices.data();
   size_t count = 0;
   for (size_t index = first; index < candidates.count; index += kPartLaneCount) {
+    const I32 indices = hn::Iota(kI32, 0) + hn::Set(kI32, static_cast<int32_t>(index));
     const I32 x = decode_coordinate(hn::LoadU(kI32, candidates.x.data() + index));
     const I32 y = decode_coordinate(hn::LoadU(kI32, candidates.y.data() + index));
-    const LanePacker behind(hn::And(edge_x * y - edge_y * x < limit, indices < end_index));
+    const auto is_behind = hn::And(edge_x * y - edge_y * x < limit, indices < end_index);
+    if (hn::AllFalse(kI32, is_behind)) continue;
+    const I32 bounds =
+        hn::Or(bound_orientation(x, y, start, -1, half_size), bound_orientation(x, y, end, 1, half_size));
+    const LanePacker behind(hn::AndNot(bounds < hn::Zero(kI32), is_behind));
     behind.store_packed(indices, behind_indices + count);
     count += behind.count_lanes();
-    indices = indices + hn::Set(kI32, kPartLaneCount);
   }
   return count;
 }
@@ -94,7 +116,8 @@ HWY_INLINE void apply_barrier(Candidates& candidates, size_t first, const Block&
                               const Barrier& barrier) {
   const Point2 start = {barrier.start.x - block.center.x, barrier.start.y - block.center.y};
   const Point2 end = {barrier.end.x - block.center.x, barrier.end.y - block.center.y};
-  const size_t behind_count = list_candidates_behind(candidates, first, start, end, kIsOpening ? 1 : 0);
+  const size_t behind_count =
+      list_candidates_behind(candidates, first, block, start, end, kIsOpening ? 1 : 0);
   if (behind_count == 0) return;
   if (!candidates.has_hidden_lanes) {
     std::fill_n(candidates.hidden_lanes.begin(), candidates.count, 0);
@@ -150,8 +173,12 @@ inline void apply_vertical_range(BlockContext& context, size_t first, const Bloc
 inline void append_joined_candidates(BlockContext& context, const Block& block, uint32_t surface) {
   Candidates& candidates = context.candidates;
   const size_t first = candidates.count;
-  append_candidates(context, block,
-                    context.grid.find_rows(surface, block.box.get_grown(kInteractionRangeMm)));
+  const Box2 sight_box = block.box.get_grown(kInteractionRangeMm);
+  const std::span<const NeighborGrid::Row> rows = context.grid.find_rows(surface, sight_box);
+  std::array<uint32_t, 3> first_slots{};
+  for (size_t row = 0; row < rows.size(); ++row)
+    first_slots[row] = context.grid.find_first_slot(rows[row], sight_box.min.x);
+  append_candidates(context, block, rows, first_slots);
   if (candidates.count == first) return;
   LaneSet* const hidden_lanes = candidates.hidden_lanes.data();
   if (!candidates.has_hidden_lanes) std::fill_n(hidden_lanes, first, 0);
@@ -168,7 +195,13 @@ inline void append_joined_candidates(BlockContext& context, const Block& block, 
 inline void find_candidates(BlockContext& context, const Block& block) {
   Candidates& candidates = context.candidates;
   candidates.count = 0;
-  append_candidates(context, block, context.adjacent_rows);
+  for (size_t row = 0; row < context.adjacent_rows.size(); ++row) {
+    // The next block may start up to one column before this one.
+    const int32_t min_x = block.box.min.x - kInteractionRangeMm - NeighborGrid::kColumnWidthMm;
+    context.row_cursors[row] =
+        skip_columns(context.grid, context.row_cursors[row], context.adjacent_rows[row].end, min_x);
+  }
+  append_candidates(context, block, context.adjacent_rows, context.row_cursors);
   candidates.has_hidden_lanes = block.is_steep;
   if (block.is_steep) {
     std::fill_n(candidates.hidden_lanes.begin(), candidates.count, 0);

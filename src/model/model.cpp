@@ -134,7 +134,7 @@ void Model::step_entities(Tick tick, std::span<const Entity> owned, std::span<co
 
   StepWorkspace::Buffers& buffers = workspace.get_buffers();
   const StepCall call = {*rules_, tick, owned, buffers, output};
-  const Terrain terrain(rules_->world->get_mesh(), rules_->barriers, rules_->closures.get_state(tick));
+  const Terrain terrain(*rules_->world, rules_->barriers, rules_->closures.get_state(tick));
   buffers.context.terrain = &terrain;
   buffers.context.grid.load_entities(*rules_->world, rules_->definition.seed, tick, owned, halo);
   if (rules_->vehicles.has_lanes()) step_vehicles(call, halo);

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "model/doors.h"
@@ -31,7 +32,7 @@ class PedestrianStepper {
         has_retreat_(call.rules.vehicles.has_lanes() && call.buffers.vehicles.has_retreat()) {}
 
   void step_row(const NeighborGrid::Row& row) {
-    gait_ = compute_gait(mesh_.surfaces[row.surface]);
+    block_.gait = compute_gait(mesh_.surfaces[row.surface]);
     block_.surface = row.surface;
     const Surface& surface = mesh_.surfaces[row.surface];
     block_.is_steep = std::abs(surface.to_elevation_mm - surface.from_elevation_mm) > kInteractionRangeMm;
@@ -42,6 +43,10 @@ class PedestrianStepper {
         {grid.get_x()[row.begin] - NeighborGrid::kColumnWidthMm, min_y},
         {NeighborGrid::get_column_max(grid.get_x()[row.end - 1]), min_y + NeighborGrid::kRowHeightMm - 1}};
     context_.adjacent_rows = grid.find_rows(row.surface, row_box.get_grown(kInteractionRangeMm));
+    for (size_t index = 0; index < context_.adjacent_rows.size(); ++index) {
+      context_.row_cursors[index] =
+          grid.find_first_slot(context_.adjacent_rows[index], row_box.min.x - kInteractionRangeMm);
+    }
     context_.surroundings.start_row(row.surface, row_box);
     for (uint32_t slot = row.begin; slot < row.end;) {
       slot = collect_agents(slot, row.end);
@@ -64,14 +69,16 @@ class PedestrianStepper {
       block_.slots[count] = slot;
       count += sources[slot] < owned.size() ? 1 : 0;
     }
+    Block& block = block_;
     Box2 box;
     const Entity* const next = call_.output.next.data();
     for (size_t lane = 0; lane < count; ++lane) {
-      const uint32_t own_slot = block_.slots[lane];
+      const uint32_t own_slot = block.slots[lane];
+      const uint32_t index = block.indices[lane] = sources[own_slot];
       // Entities are in arbitrary order: this block's results and the next block's inputs are not cached.
-      prefetch_entity<true>(next + sources[own_slot]);
+      prefetch_entity<true>(next + index);
       prefetch_entity<false>(owned.data() + std::min<size_t>(sources[slot + lane], owned.size() - 1));
-      block_.agents[lane] = owned[sources[own_slot]];
+      block.agents[lane] = owned[index];
       box.add_point({x[own_slot], y[own_slot]});
     }
     block_.agent_count = count;
@@ -88,8 +95,8 @@ class PedestrianStepper {
     if (!context_.surroundings.get_limited_edges().empty()) grant_door_permits(context_, call_.tick, block_);
     load_lanes();
     kernel_.propose_steps(context_, block_);
-    if (retreating_lanes_ != 0) propose_retreat_steps();
-    if (has_wide_agents_) slide_along_vehicles();
+    if ((yielding_lanes_ & block_.walking_lanes) != 0) propose_retreat_steps();
+    if ((block_flags_ & Entity::kWideFlag) != 0) slide_along_vehicles();
     kernel_.select_steps(context_, block_);
 
     if (Router::is_crowding_due(call_.tick)) {
@@ -102,75 +109,106 @@ class PedestrianStepper {
   }
 
   void load_lanes() {
-    has_wide_agents_ = false;
-    retreating_lanes_ = 0;
-    for (size_t lane = 0; lane < block_.agent_count; ++lane) {
-      const Entity& agent = block_.agents[lane];
-      const NeighborTraits& traits = context_.grid.get_traits()[block_.slots[lane]];
-      Vector2 direction =
-          get_heading_vector(agent.heading) * static_cast<float>(is_under_way(agent, call_.tick));
-      if (block_.slots[lane] >= next_evicted_slot_) [[unlikely]] {
-        apply_eviction(agent, block_.slots[lane], direction);
-      }
-      if (agent.is_wide() || has_retreat_) [[unlikely]] {
-        steer_for_vehicles(lane, direction);
-      }
-      block_.x[lane] = agent.position.x - block_.center.x;
-      block_.y[lane] = agent.position.y - block_.center.y;
-      block_.cells[lane] = static_cast<int32_t>(agent.location);
-      block_.radius_mm[lane] = traits.radius_mm;
-      block_.rank[lane] = traits.rank;
-      block_.direction_x[lane] = direction.x;
-      block_.direction_y[lane] = direction.y;
-      block_.free_step_mm[lane] = gait_.compute_free_step(agent.speed, direction);
-      block_.last_step_x[lane] = agent.vx;
-      block_.last_step_y[lane] = agent.vy;
-      if (traits.rank != 0) [[unlikely]] {
-        const uint64_t bits =
-            draw_random_bits(rules_.definition.seed, agent.id, kNoisePurpose, call_.tick >> 3);
-        block_.noise_x[lane] = static_cast<int16_t>(bits) * (kRankedNoiseMm / 32768);
-        block_.noise_y[lane] = static_cast<int16_t>(bits >> 16) * (kRankedNoiseMm / 32768);
-      }
+    Block& block = block_;
+    const NeighborTraits* const all_traits = context_.grid.get_traits();
+    const Tick tick = call_.tick;
+    const Point2 center = block.center;
+    const size_t count = block.agent_count;
+    unsigned flags = 0;
+    int ranks = 0;
+    for (size_t lane = 0; lane < count; ++lane) {
+      const Entity& agent = block.agents[lane];
+      const NeighborTraits& traits = all_traits[block.slots[lane]];
+      const Vector2 direction =
+          get_heading_vector(agent.heading) * static_cast<float>(is_under_way(agent, tick));
+      flags |= agent.flags;
+      ranks |= traits.rank;
+      block.x[lane] = agent.position.x - center.x;
+      block.y[lane] = agent.position.y - center.y;
+      block.cells[lane] = static_cast<int32_t>(agent.location);
+      block.radius_mm[lane] = traits.radius_mm;
+      block.rank[lane] = traits.rank;
+      block.direction_x[lane] = direction.x;
+      block.direction_y[lane] = direction.y;
+      block.speed_mm_per_s[lane] = static_cast<int16_t>(agent.speed);
+      block.last_step_x[lane] = agent.vx;
+      block.last_step_y[lane] = agent.vy;
     }
     // An idle lane at the position of a real one adds no near candidate.
-    std::fill(block_.x.begin() + block_.agent_count, block_.x.end(), block_.x[0]);
-    std::fill(block_.y.begin() + block_.agent_count, block_.y.end(), block_.y[0]);
+    std::fill(block.x.begin() + count, block.x.end(), block.x[0]);
+    std::fill(block.y.begin() + count, block.y.end(), block.y[0]);
+    block_flags_ = flags;
+    if (ranks != 0) draw_noise();
+    if (!evictions_.empty() && evictions_.front().slot <= block.slots[count - 1]) apply_evictions();
+    yielding_lanes_ = 0;
+    if ((flags & Entity::kWideFlag) != 0 || has_retreat_) steer_for_vehicles();
   }
 
-  /// Sends a standing `agent` away from the spawn point that it blocks, if any. Slots must ascend.
-  void apply_eviction(const Entity& agent, uint32_t slot, Vector2& direction) {
-    while (!evictions_.empty() && evictions_.front().slot < slot) evictions_ = evictions_.subspan(1);
-    next_evicted_slot_ = evictions_.empty() ? kNoIndex : evictions_.front().slot;
-    if (next_evicted_slot_ != slot || !is_evictable(agent, call_.tick)) return;
-    const Point2& offset = evictions_.front().offset;
-    direction = offset == Point2{} ? get_heading_vector(static_cast<uint8_t>(mix_bits(agent.id)))
-                                   : normalize_vector(compute_offset({}, offset));
+  void draw_noise() {
+    for (size_t lane = 0; lane < block_.agent_count; ++lane) {
+      if (block_.rank[lane] == 0) continue;
+      const uint64_t bits =
+          draw_random_bits(rules_.definition.seed, block_.agents[lane].id, kNoisePurpose, call_.tick >> 3);
+      block_.noise_x[lane] = static_cast<int16_t>(bits) * (kRankedNoiseMm / 32768);
+      block_.noise_y[lane] = static_cast<int16_t>(bits >> 16) * (kRankedNoiseMm / 32768);
+    }
   }
 
-  void steer_for_vehicles(size_t lane, Vector2& direction) {
-    Entity& agent = block_.agents[lane];
+  void set_direction(size_t lane, const Vector2& direction) {
+    block_.direction_x[lane] = direction.x;
+    block_.direction_y[lane] = direction.y;
+  }
+
+  /// Sends standing pedestrians away from the spawn points that they block.
+  void apply_evictions() {
+    for (size_t lane = 0; lane < block_.agent_count; ++lane) {
+      const Entity& agent = block_.agents[lane];
+      while (!evictions_.empty() && evictions_.front().slot < block_.slots[lane])
+        evictions_ = evictions_.subspan(1);
+      if (evictions_.empty() || evictions_.front().slot != block_.slots[lane] ||
+          !is_evictable(agent, call_.tick))
+        continue;
+      const Point2& offset = evictions_.front().offset;
+      set_direction(lane, offset == Point2{} ? get_heading_vector(static_cast<uint8_t>(mix_bits(agent.id)))
+                                             : normalize_vector(compute_offset({}, offset)));
+    }
+  }
+
+  void steer_for_vehicles() {
     const VehicleStep& vehicles = call_.buffers.vehicles;
-    has_wide_agents_ |= agent.is_wide();
-    PlaneVector steered = {direction.x, direction.y};
-    const std::optional<Point2> origin =
-        has_retreat_ ? vehicles.find_retreat_origin(agent.position, steered) : std::nullopt;
-    const bool is_retreating = origin && context_.terrain->walk_mesh(agent, *origin).cell != kNoIndex;
-    if (is_retreating || (agent.is_wide() && vehicles.steer_pedestrian(agent, steered))) agent.stall = 0;
-    if (is_retreating) retreating_lanes_ |= LaneSet{1} << lane;
-    direction = is_retreating ? direction * -1.0F : Vector2{steered.x, steered.y};
+    for (size_t lane = 0; lane < block_.agent_count; ++lane) {
+      Entity& agent = block_.agents[lane];
+      PlaneVector direction = {block_.direction_x[lane], block_.direction_y[lane]};
+      const std::optional<Point2> origin =
+          has_retreat_ ? vehicles.find_retreat_origin(agent.position, direction) : std::nullopt;
+      if (origin && context_.terrain->walk_mesh(agent, *origin).cell != kNoIndex) {
+        yielding_lanes_ |= LaneSet{1} << lane;
+        direction = {-direction.x, -direction.y};
+      } else if (!agent.is_wide() || !vehicles.steer_pedestrian(agent, direction)) {
+        continue;
+      }
+      agent.stall = 0;
+      set_direction(lane, {direction.x, direction.y});
+    }
   }
 
   /// A packed crowd has no headway, so only the collision test limits these steps.
   void propose_retreat_steps() {
     constexpr float kRetreatStepMm = 60;
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
-      if (((retreating_lanes_ >> lane) & 1) == 0) continue;
+      if ((((yielding_lanes_ & block_.walking_lanes) >> lane) & 1) == 0) continue;
       const uint64_t bits =
           draw_random_bits(rules_.definition.seed, block_.agents[lane].id, kNoisePurpose, call_.tick >> 4);
       const float forward = std::min(kRetreatStepMm, block_.free_step_mm[lane] / 2);
       const float leftward = forward * static_cast<int16_t>(bits) / 32768;
-      block_.proposed_step_x[lane] = forward * block_.direction_x[lane] - leftward * block_.direction_y[lane];
-      block_.proposed_step_y[lane] = forward * block_.direction_y[lane] + leftward * block_.direction_x[lane];
+      const Vector2 direction = {block_.direction_x[lane], block_.direction_y[lane]};
+      const Vector2 last = {static_cast<float>(block_.last_step_x[lane]),
+                            static_cast<float>(block_.last_step_y[lane])};
+      // Births rely on the bound that inertia sets on every step.
+      const Vector2 step =
+          last + (direction * forward + rotate_left(direction) * leftward - last) * kRelaxation;
+      block_.proposed_step_x[lane] = step.x;
+      block_.proposed_step_y[lane] = step.y;
     }
   }
 
@@ -195,51 +233,67 @@ class PedestrianStepper {
     return rules_.vehicles.intersects_lanes(box.get_grown(rules_.max_step_mm));
   }
 
+  /// Writes the results of the block.
   void move_agents() {
+    const Block& block = block_;
+    const size_t count = block.agent_count;
     const bool is_near_lanes = is_block_near_lanes();
-    const bool is_plain = mesh_.surfaces[block_.surface].kind == Surface::Kind::kLevel && !is_near_lanes;
-    const LaneSet plain_lanes = is_plain ? block_.staying_lanes : 0;
-    const uint32_t* const sources = context_.grid.get_sources();
-    StepTally& tally = call_.output.tally;
+    const bool is_plain = mesh_.surfaces[block.surface].kind == Surface::Kind::kLevel && !is_near_lanes;
+    const LaneSet plain_lanes = is_plain ? block.staying_lanes : 0;
+    Entity* const next = call_.output.next.data();
     uint64_t neighbor_count = 0;
-    uint64_t trapped_count = 0;
-    uint64_t remaining_count = 0;
-    for (size_t lane = 0; lane < block_.agent_count; ++lane) {
-      const uint32_t index = sources[block_.slots[lane]];
-      Entity& agent = call_.output.next[index] = block_.agents[lane];
-      const int16_t step_x = agent.vx = block_.step_x[lane];
-      const int16_t step_y = agent.vy = block_.step_y[lane];
-      if (((plain_lanes >> lane) & 1) != 0) [[likely]] {
-        agent.position.x += step_x;
-        agent.position.y += step_y;
-      } else {
-        move_through_mesh(agent, ((block_.staying_lanes >> lane) & 1) != 0, is_near_lanes);
-      }
-      if ((agent.flags & kDoorPermitFlag) != 0) [[unlikely]] {
-        release_distant_door(mesh_, agent);
-      }
-      agent.flags =
-          (agent.flags & ~kRetreatingFlag) | (((block_.retreating_lanes >> lane) & 1) * kRetreatingFlag);
-      if (context_.is_stall_due) update_stall(agent, lane);
-      neighbor_count += block_.neighbor_counts[lane];
-
-      const bool is_in_area = mesh_.cells[agent.location].area_set != 0;
-      const uint32_t exit = is_in_area ? rules_.router.find_reached_exit(call_.tick, agent) : kNoIndex;
-      if (exit != kNoIndex) [[unlikely]] {
-        tally.exit_counts.add_count(exit);
-        call_.remove_entity(index);
-      } else {
-        ++remaining_count;
-        trapped_count += agent.is_trapped() ? 1 : 0;
-      }
+    for (size_t lane = 0; lane < count; ++lane) {
+      Entity& agent = next[block.indices[lane]] = block.agents[lane];
+      agent.position.x = block.agents[lane].position.x + (agent.vx = block.step_x[lane]);
+      agent.position.y = block.agents[lane].position.y + (agent.vy = block.step_y[lane]);
+      neighbor_count += block.neighbor_counts[lane];
     }
-    tally.neighbor_count += neighbor_count;
-    tally.trapped_count += trapped_count;
-    tally.active_count += remaining_count - trapped_count;
+    call_.output.tally.neighbor_count += neighbor_count;
+    call_.output.tally.active_count += count;
+
+    // The loop above completes most lanes of most blocks.
+    const bool has_other_changes =
+        context_.is_stall_due || block.retreating_lanes != 0 ||
+        (block_flags_ & (kDoorPermitFlag | kRetreatingFlag | Entity::kTrappedFlag)) != 0;
+    const LaneSet other_lanes = has_other_changes ? ~LaneSet{0} : ~plain_lanes | block.exit_lanes;
+    for (LaneSet lanes = other_lanes & get_agent_lanes(block); lanes != 0; lanes &= lanes - 1) {
+      const size_t lane = std::countr_zero(lanes);
+      complete_move(lane, next[block.indices[lane]], has_lane(plain_lanes, lane), is_near_lanes);
+    }
   }
 
-  /// Moves `agent` by its velocity, or stops it when an edge or a vehicle is in the way.
-  void move_through_mesh(Entity& agent, bool is_staying_in_cell, bool is_near_lanes) const {
+  void complete_move(size_t lane, Entity& agent, bool is_plain, bool is_near_lanes) const {
+    bool is_advancing = has_lane(block_.advancing_lanes, lane);
+    bool is_in_exit = has_lane(block_.exit_lanes, lane);
+    if (!is_plain) {
+      agent.position = block_.agents[lane].position;
+      is_advancing &= move_through_mesh(agent, has_lane(block_.staying_lanes, lane), is_near_lanes);
+      is_in_exit = context_.terrain->is_in_exit(agent.location);
+    }
+    if ((agent.flags & kDoorPermitFlag) != 0) release_distant_door(mesh_, agent);
+    agent.flags =
+        (agent.flags & ~kRetreatingFlag) | (has_lane(block_.retreating_lanes, lane) ? kRetreatingFlag : 0);
+    if (context_.is_stall_due) {
+      const int is_stalled =
+          static_cast<int>(!is_advancing) & static_cast<int>(!has_lane(block_.queued_lanes, lane));
+      const int stall = std::clamp(agent.stall + is_stalled * (kStallIncrement + 1) - 1, 0, kMaxStall);
+      agent.stall = static_cast<uint8_t>(stall * static_cast<int>(has_lane(block_.walking_lanes, lane)));
+    }
+
+    StepTally& tally = call_.output.tally;
+    const uint32_t exit = is_in_exit ? rules_.router.find_reached_exit(call_.tick, agent) : kNoIndex;
+    if (exit != kNoIndex) {
+      tally.exit_counts.add_count(exit);
+      call_.remove_entity(block_.indices[lane]);
+      --tally.active_count;
+    } else if (agent.is_trapped()) {
+      ++tally.trapped_count;
+      --tally.active_count;
+    }
+  }
+
+  /// Moves `agent` by its velocity. Stops it and returns false when an edge or a vehicle is in the way.
+  bool move_through_mesh(Entity& agent, bool is_staying_in_cell, bool is_near_lanes) const {
     const Point2 target = {agent.position.x + agent.vx, agent.position.y + agent.vy};
     const MeshWalk walk =
         is_staying_in_cell ? MeshWalk{agent.location} : context_.terrain->walk_mesh(agent, target);
@@ -258,7 +312,7 @@ class PedestrianStepper {
     }
     if (!is_allowed) {
       agent.vx = agent.vy = 0;
-      return;
+      return false;
     }
     agent.position = position;
     agent.location = walk.cell;
@@ -266,19 +320,7 @@ class PedestrianStepper {
     for (const uint32_t door : std::span(walk.doors).first(walk.door_count)) {
       record_door_crossing(agent, door, call_.tick, call_.output.tally.door_counts);
     }
-  }
-
-  /// Progress is the lesser of the last two steps, so that an oscillation does not count.
-  void update_stall(Entity& agent, size_t lane) const {
-    const Vector2 direction = {block_.direction_x[lane], block_.direction_y[lane]};
-    const float progress =
-        std::min(direction.x * static_cast<float>(agent.vx) + direction.y * static_cast<float>(agent.vy),
-                 direction.x * static_cast<float>(block_.last_step_x[lane]) +
-                     direction.y * static_cast<float>(block_.last_step_y[lane]));
-    const bool is_stalled = progress < std::min(kProgressStepMm, block_.free_step_mm[lane] / 4) &&
-                            ((block_.queued_lanes >> lane) & 1) == 0;
-    const int stall = std::clamp(agent.stall + (is_stalled ? kStallIncrement : -1), 0, kMaxStall);
-    agent.stall = direction.x == 0 && direction.y == 0 ? 0 : static_cast<uint8_t>(stall);
+    return true;
   }
 
   /// Covers the rounding of the kernel's distance test.
@@ -292,10 +334,9 @@ class PedestrianStepper {
   const BlockKernel kernel_;
   std::span<const Eviction> evictions_;
   const bool has_retreat_;
-  LaneSet retreating_lanes_ = 0;
-  uint32_t next_evicted_slot_ = 0;
-  Gait gait_;
-  bool has_wide_agents_ = false;
+  /// Of the current block: the lanes that back away for a vehicle, and the union of the entities' flags.
+  LaneSet yielding_lanes_ = 0;
+  unsigned block_flags_ = 0;
 };
 
 }  // namespace

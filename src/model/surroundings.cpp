@@ -55,63 +55,66 @@ void Surroundings::update_cache(const Terrain& terrain) {
   box.max.x = std::min(box.max.x, sight_box_.max.x + kCacheAheadMm);
   cached_end_x_ = box.max.x + 1;
   cached_barriers_.clear();
-  terrain.get_barriers().visit_barriers(surface_, box,
-                                        [&](const Barrier& barrier) { cached_barriers_.push_back(barrier); });
+  const Mesh& mesh = terrain.get_mesh();
+  terrain.get_barriers().visit_barriers(surface_, box, [&](const Barrier& barrier) {
+    CachedBarrier cached = {barrier, barrier.get_box(), classify_barrier(terrain, surface_, barrier),
+                            kNoIndex, surface_};
+    if (barrier.portal_edge != kNoIndex) {
+      const Edge& edge = mesh.edges[barrier.portal_edge];
+      if (cached.passage == Passage::kLimited) cached.limited_door = edge.door;
+      cached.next_surface = mesh.cells[edge.neighbor_cell].surface;
+    }
+    if (cached.passage != Passage::kOpen || cached.next_surface != surface_)
+      cached_barriers_.push_back(cached);
+  });
   nearby_indices_.resize(cached_barriers_.size() + 1);
+}
+
+void Surroundings::add_surface(uint32_t surface) {
+  if (std::ranges::find(surfaces_, surface) == surfaces_.end()) surfaces_.push_back(surface);
 }
 
 void Surroundings::load_barriers(const Terrain& terrain, const Box2& box, int32_t obstacle_range_mm,
                                  int32_t contact_range_mm) {
-  const uint32_t surface = surface_;
-  sight_box_ = box.get_grown(kInteractionRangeMm);
+  const Box2 sight_box = sight_box_ = box.get_grown(kInteractionRangeMm);
   update_cache(terrain);
+  uint32_t* const nearby_indices = nearby_indices_.data();
   size_t nearby_count = 0;
-  for (uint32_t index = 0; index < cached_barriers_.size(); ++index) {
-    const Box2 barrier_box = cached_barriers_[index].get_box();
-    nearby_indices_[nearby_count] = index;
+  uint32_t cached_index = 0;
+  for (const CachedBarrier& cached : cached_barriers_) {
+    nearby_indices[nearby_count] = cached_index++;
     nearby_count +=
-        ((sight_box_.max.x - barrier_box.min.x) | (barrier_box.max.x - sight_box_.min.x)) >= 0 ? 1 : 0;
+        ((sight_box.max.x - cached.box.min.x) | (cached.box.max.x - sight_box.min.x)) >= 0 ? 1 : 0;
   }
   obstacles_.clear();
   occluders_.clear();
   openings_.clear();
   limited_edges_.clear();
-  surfaces_.assign(1, surface);
+  surfaces_.resize(1);
+  surfaces_[0] = surface_;
 
-  const Mesh& mesh = terrain.get_mesh();
   const Box2 contact_box = box.get_grown(contact_range_mm + Terrain::kDetourMm);
-  bool is_near_other_surface = false;
-  for (const uint32_t index : std::span(nearby_indices_).first(nearby_count)) {
-    const Barrier& barrier = cached_barriers_[index];
-    const Passage passage = classify_barrier(terrain, surface, barrier);
-    const SideRange side(barrier, box);
+  const Box2 obstacle_box = box.get_grown(obstacle_range_mm);
+  for (const uint32_t index : std::span(nearby_indices, nearby_count)) {
+    const CachedBarrier& cached = cached_barriers_[index];
+    const SideRange side(cached.barrier, box);
+    if (!side.may_reach(-kInteractionRangeMm, kInteractionRangeMm)) continue;
     const bool is_in_sight = side.may_reach(0, kInteractionRangeMm);
-    uint32_t limited_door = kNoIndex;
-    if (barrier.portal_edge != kNoIndex) {
-      const Edge& edge = mesh.edges[barrier.portal_edge];
-      if (passage == Passage::kLimited) {
-        limited_door = edge.door;
-        limited_edges_.push_back(barrier.portal_edge);
-      }
-      const uint32_t next_surface = mesh.cells[edge.neighbor_cell].surface;
-      if (next_surface != surface) {
-        is_near_other_surface |= barrier.get_box().intersects(contact_box);
-        if (is_in_sight && passage != Passage::kWall) openings_.push_back({barrier, next_surface});
+    if (cached.barrier.portal_edge != kNoIndex) {
+      if (cached.limited_door != kNoIndex) limited_edges_.push_back(cached.barrier.portal_edge);
+      if (cached.box.intersects(contact_box)) add_surface(cached.next_surface);
+      if (cached.next_surface != surface_ && is_in_sight && cached.passage != Passage::kWall) {
+        openings_.push_back({cached.barrier, cached.next_surface});
       }
     }
-    if (passage == Passage::kWall && is_in_sight) occluders_.push_back(barrier);
-    if (passage != Passage::kOpen && side.may_reach(-obstacle_range_mm, obstacle_range_mm) &&
-        barrier.get_box().intersects(box.get_grown(obstacle_range_mm))) {
-      obstacles_.push_back({barrier, limited_door});
+    if (cached.passage == Passage::kWall && is_in_sight) occluders_.push_back(cached.barrier);
+    if (cached.passage != Passage::kOpen && side.may_reach(-obstacle_range_mm, obstacle_range_mm) &&
+        cached.box.intersects(obstacle_box)) {
+      obstacles_.push_back({cached.barrier, cached.limited_door});
     }
   }
-
-  if (is_near_other_surface) terrain.add_connected_surfaces(contact_box, surfaces_);
-  for (const Opening& opening : openings_) {
-    if (std::ranges::find(surfaces_, opening.surface) == surfaces_.end()) {
-      surfaces_.push_back(opening.surface);
-    }
-  }
+  if (surfaces_.size() > 1) terrain.add_connected_surfaces(contact_box, 1, surfaces_);
+  for (const Opening& opening : openings_) add_surface(opening.surface);
 }
 
 std::span<const Barrier> Surroundings::find_joined_occluders(const Terrain& terrain, uint32_t surface) {

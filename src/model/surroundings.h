@@ -47,7 +47,18 @@ class Surroundings {
   std::span<const uint32_t> get_other_surfaces() const { return std::span(surfaces_).subspan(1); }
 
  private:
+  /// A barrier with what the blocks need to know of it.
+  struct CachedBarrier {
+    Barrier barrier;
+    Box2 box;
+    Passage passage = Passage::kWall;
+    uint32_t limited_door = kNoIndex;
+    /// The surface across it; the block's own for a wall or a door.
+    uint32_t next_surface = 0;
+  };
+
   void update_cache(const Terrain& terrain);
+  void add_surface(uint32_t surface);
 
   Box2 sight_box_;
   std::vector<Obstacle> obstacles_;
@@ -61,7 +72,8 @@ class Surroundings {
   Box2 row_sight_box_;
   /// One query of the index serves the blocks whose sight ends before this x.
   int32_t cached_end_x_ = 0;
-  std::vector<Barrier> cached_barriers_;
+  std::vector<CachedBarrier> cached_barriers_;
+
   std::vector<uint32_t> nearby_indices_;
 };
 

@@ -113,8 +113,8 @@ bool Terrain::can_bodies_touch(const Entity& first, int32_t first_radius_mm, con
   return false;
 }
 
-void Terrain::add_connected_surfaces(const Box2& box, std::vector<uint32_t>& surfaces) const {
-  for (size_t index = 0; index < surfaces.size(); ++index) {
+void Terrain::add_connected_surfaces(const Box2& box, size_t first, std::vector<uint32_t>& surfaces) const {
+  for (size_t index = first; index < surfaces.size(); ++index) {
     barriers_.visit_barriers(surfaces[index], box, [&](const Barrier& barrier) {
       if (barrier.portal_edge == kNoIndex) return;
       const uint32_t surface = mesh_.cells[mesh_.edges[barrier.portal_edge].neighbor_cell].surface;

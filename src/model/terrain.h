@@ -7,7 +7,7 @@
 #include "world/barriers.h"
 #include "world/closures.h"
 #include "world/entity.h"
-#include "world/mesh.h"
+#include "world/world.h"
 
 namespace throng {
 
@@ -37,11 +37,18 @@ double compute_squared_distance(const Point2& point, const Point2& start, const 
 /// The walkable space during one step.
 class Terrain {
  public:
-  Terrain(const Mesh& mesh, const BarrierIndex& barriers, const ClosureState& closures)
-      : mesh_(mesh), barriers_(barriers), closures_(closures) {}
+  Terrain(const World& world, const BarrierIndex& barriers, const ClosureState& closures)
+      : mesh_(world.get_mesh()),
+        exit_count_(world.get_closables().exit_count),
+        barriers_(barriers),
+        closures_(closures) {}
 
   const Mesh& get_mesh() const { return mesh_; }
   const BarrierIndex& get_barriers() const { return barriers_; }
+
+  bool is_in_exit(uint32_t cell) const {
+    return mesh_.cells[cell].area_set != 0 && std::ranges::min(mesh_.get_areas(cell)) < exit_count_;
+  }
 
   /// `edge` belongs to a cell of `surface`.
   Passage classify_edge(uint32_t surface, const Edge& edge) const;
@@ -54,14 +61,16 @@ class Terrain {
   bool can_bodies_touch(const Entity& first, int32_t first_radius_mm, const Entity& second,
                         int32_t second_radius_mm) const;
 
-  /// Appends to `surfaces` every other surface that open portals near `box` connect to those in it.
-  void add_connected_surfaces(const Box2& box, std::vector<uint32_t>& surfaces) const;
+  /// Appends to `surfaces` every other surface that portals near `box` connect to those from index `first`
+  /// on.
+  void add_connected_surfaces(const Box2& box, size_t first, std::vector<uint32_t>& surfaces) const;
 
   /// can_bodies_touch uses only portals within half the bodies' distance, plus this, of their midpoint.
   static constexpr int32_t kDetourMm = 250;
 
  private:
   const Mesh& mesh_;
+  uint32_t exit_count_;
   const BarrierIndex& barriers_;
   const ClosureState& closures_;
 };

@@ -1,0 +1,1 @@
+throng_add_test(model throng_model throng_compiler)

@@ -1,0 +1,181 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "support/crowd_experiments.h"
+#include "support/crowd_invariants.h"
+
+namespace throng {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::Ge;
+using testing::Le;
+
+constexpr auto kBox = ScenarioSketch::make_box;
+constexpr int kSeedCount = 10;
+
+TEST(Experiments, CorridorSpeedIsWithin15CentimetresPerSecond) {
+  for (const auto& [density, speed] : kMeasuredCorridorSpeeds) {
+    EXPECT_NEAR(measure_corridor_speed(1.8, density, 0, kSeedCount), speed, 0.15) << "density " << density;
+  }
+}
+
+TEST(Experiments, DoorFlowIsWithin15Percent) {
+  for (const auto& [width, flow] : kMeasuredDoorFlows) {
+    EXPECT_NEAR(measure_door_flow(width, 0, kSeedCount), flow, 0.15 * flow) << "width " << width;
+  }
+}
+
+TEST(Experiments, CounterflowFormsLanes) {
+  EXPECT_NEAR(measure_counterflow_speed(1, 0, kSeedCount), 1.04, 0.15);
+  CrowdSimulation simulation(make_corridor(4, 1, true).format_scenario(60));
+  EXPECT_LT(measure_lane_order(simulation), 0.45);
+  simulation.advance_to_tick(250);
+  EXPECT_GT(measure_lane_order(simulation), 0.8);
+}
+
+TEST(Experiments, StairSpeedsAreInFruinsRanges) {
+  // Equal samples of people: alone, and in crowds.
+  for (const auto& [count, seed_count] : {std::pair(1, 300), std::pair(100, 3)}) {
+    EXPECT_THAT(measure_stair_speed(4, count, 0, seed_count), AllOf(Ge(0.32), Le(0.58))) << "count " << count;
+    EXPECT_THAT(measure_stair_speed(-4, count, 0, seed_count), AllOf(Ge(0.42), Le(0.81)))
+        << "count " << count;
+  }
+}
+
+/// A 40 m hall whose whole east side is the exit.
+ScenarioSketch make_hall() {
+  ScenarioSketch sketch;
+  sketch.add_level("floor", 0, {kBox(0, 0, 40, 10)});
+  sketch.add_area("exits", "out", "floor", kBox(39, 0, 40, 10));
+  sketch.add_item("profiles", "id: steady, speed: 1.5");
+  return sketch;
+}
+
+TEST(Range, NeighborCountsUpTo3Metres) {
+  const auto step_once = [](double neighbor_x) {
+    ScenarioSketch sketch = make_hall();
+    sketch.add_individuals("walker", "floor", {{5, 5}}, "profile: steady");
+    sketch.add_individuals("bystander", "floor", {{neighbor_x, 5.2}}, "start_delay: 100");
+    CrowdSimulation simulation(sketch.format_scenario(60));
+    simulation.advance_tick();
+    return std::pair(*simulation.find_entity(0), simulation.get_output().tally.neighbor_count);
+  };
+  const auto alone = step_once(30);
+  EXPECT_EQ(step_once(7.995), alone);
+  EXPECT_EQ(step_once(7.99).second, 2);
+  EXPECT_NE(step_once(7.9).first, alone.first);
+}
+
+TEST(PreMovement, WalkerStartsOnTimeAndReachesFreeSpeed) {
+  ScenarioSketch sketch = make_hall();
+  sketch.add_individuals("walker", "floor", {{5, 5}}, "profile: steady, start_delay: 12.3");
+  CrowdSimulation simulation(sketch.format_scenario(60));
+  const Point3 start = simulation.find_entity(0)->position;
+  simulation.advance_to_tick(123);
+  EXPECT_EQ(simulation.find_entity(0)->position, start);
+  simulation.advance_tick();
+  EXPECT_GT(simulation.find_entity(0)->vx, 0);
+  simulation.advance_to_tick(140);
+  EXPECT_NEAR(simulation.find_entity(0)->vx, 150, 1);
+}
+
+TEST(Connectors, EscalatorMovesAtBeltSpeedAndRampAtFreeSpeedAlongTheSlope) {
+  for (const auto& [kind, expected_speed] : {std::pair("escalator", 0.4), std::pair("ramp", 1.2)}) {
+    ScenarioSketch sketch;
+    sketch.add_level("lower", 0, {kBox(-4, -2, 0, 2)});
+    sketch.add_level("upper", 6, {kBox(8, -2, 12, 2)});
+    sketch.add_connector("link", kind, "lower", 0, "upper", 8, -0.6, 0.6);
+    sketch.add_area("exits", "out", "upper", kBox(11, -2, 12, 2));
+    sketch.add_item("profiles", "id: steady, speed: 1.5");
+    sketch.add_individuals("walker", "lower", {{-2, 0}}, "profile: steady");
+    CrowdSimulation simulation(sketch.format_scenario(60));
+    EXPECT_NEAR(measure_mean_speed(simulation, 2, 7, 0, 300), expected_speed, 0.02) << kind;
+  }
+}
+
+TEST(Doors, EachPersonIsCountedOnce) {
+  for (const double width : {0.6, 1.0, 3.0}) {
+    CrowdSimulation simulation(make_bottleneck(width).format_scenario(600));
+    const auto agent_count = static_cast<uint32_t>(simulation.get_agent_count());
+    simulation.advance_to_end();
+    EXPECT_THAT(simulation.get_total().door_counts.get_entries(),
+                ElementsAre(SparseCounts::Entry{0, agent_count}));
+  }
+}
+
+TEST(Doors, FlowLimitIsRespectedAndAlmostReached) {
+  for (const double width : {1.0, 2.5, 5.0}) {
+    const ScenarioSketch sketch = make_bottleneck(width, "flow_limit: 1.33");
+    for (uint64_t seed = 0; seed < 3; ++seed) {
+      EXPECT_THAT(average_over_seeds(sketch, seed, 1, measure_door_rate) / width, AllOf(Ge(1.2), Le(1.33)))
+          << "width " << width << ", seed " << seed;
+    }
+  }
+}
+
+TEST(Doors, EnclosedCrowdIsTrappedUntilTheDoorOpens) {
+  ScenarioSketch sketch = make_bottleneck(1);
+  sketch.add_item("events", "time: 0, close: door");
+  CrowdSimulation enclosed(sketch.format_scenario(600));
+  enclosed.advance_to_end();
+  EXPECT_LT(enclosed.get_tick(), 10);
+  EXPECT_EQ(enclosed.get_output().tally.trapped_count, 150);
+
+  sketch.add_item("events", "time: 60, open: door");
+  CrowdSimulation released(sketch.format_scenario(600));
+  released.advance_to_tick(600);
+  EXPECT_FALSE(released.is_finished());
+  EXPECT_EQ(released.get_agent_count(), 150);
+  EXPECT_EQ(run_inspected(released), "");
+}
+
+TEST(Births, AreSpreadEvenlyOverTheInterval) {
+  ScenarioSketch sketch = make_hall();
+  sketch.add_area("sources", "arrivals", "floor", kBox(0, 0, 10, 10), "count: 100, start: 10, end: 30");
+  CrowdSimulation simulation(sketch.format_scenario(200));
+  simulation.advance_to_tick(99);
+  EXPECT_EQ(simulation.get_total().birth_count, 0);
+  EXPECT_FALSE(simulation.is_finished());
+  simulation.advance_to_tick(200);
+  EXPECT_NEAR(static_cast<double>(simulation.get_total().birth_count), 50, 3);
+}
+
+TEST(Births, AreNotBlockedByPeopleWhoWaitInTheSourceArea) {
+  ScenarioSketch sketch = make_hall();
+  sketch.add_area("zones", "stand", "floor", kBox(0, 0, 20, 10));
+  sketch.add_area("sources", "arrivals", "floor", kBox(0, 0, 20, 10),
+                  "count: 500, start: 0, end: 100, via: [{zone: stand, until: 150}]");
+  CrowdSimulation simulation(sketch.format_scenario(400));
+  simulation.advance_to_tick(1050);
+  EXPECT_EQ(simulation.get_total().birth_count, 500);
+  EXPECT_EQ(run_inspected(simulation), "");
+}
+
+TEST(Births, WithoutFreeSpaceAreDelayedAndNeverDropped) {
+  ScenarioSketch sketch = make_hall();
+  for (const char* id : {"first", "second"}) {
+    sketch.add_area("sources", id, "floor", kBox(0, 0, 2, 2), "count: 150, start: 0, end: 1");
+  }
+  CrowdSimulation simulation(sketch.format_scenario(600));
+  const StepInspector inspector(simulation);
+  std::set<EntityId> ids;
+  Tick last_birth_tick = 0;
+  while (!simulation.is_finished()) {
+    simulation.advance_tick();
+    ASSERT_EQ(inspector.find_violation(), "");
+    for (const Entity& birth : simulation.get_output().births) {
+      EXPECT_TRUE(ids.insert(birth.id).second);
+      last_birth_tick = simulation.get_tick();
+    }
+  }
+  EXPECT_EQ(ids.size(), 300);
+  EXPECT_GT(last_birth_tick, 100);
+  EXPECT_TRUE(simulation.get_entities().empty());
+}
+
+}  // namespace
+}  // namespace throng

@@ -1,0 +1,105 @@
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "base/error.h"
+#include "model/simd_target.h"
+#include "support/crowd_scenarios.h"
+#include "support/crowd_simulation.h"
+
+namespace throng {
+namespace {
+
+std::vector<Entity> sort_by_id(std::vector<Entity> entities) {
+  std::ranges::sort(entities, {}, &Entity::id);
+  return entities;
+}
+
+/// Repeats the last step of `simulation` on shuffled groups, each with the smallest halo that is allowed.
+void check_grouped_step(const CrowdSimulation& simulation, int32_t group_size_mm, std::mt19937& random) {
+  std::vector<Entity> entities = simulation.get_previous_entities();
+  std::ranges::shuffle(entities, random);
+  std::map<Point3, std::vector<Entity>> groups;
+  for (const Entity& entity : entities) {
+    const Point3& position = entity.position;
+    groups[{position.x / group_size_mm, position.y / group_size_mm, position.z / group_size_mm}].push_back(
+        entity);
+  }
+  StepWorkspace workspace;
+  StepOutput output;
+  StepTally tally;
+  std::vector<Entity> stepped;
+  for (const auto& [key, owned] : groups) {
+    std::vector<Entity> halo;
+    for (const Entity& entity : entities) {
+      const Box3 range = make_point_box(entity.position).get_grown(kInteractionRangeMm);
+      const auto is_in_range = [&](const Entity& reader) { return range.contains(reader.position); };
+      if (std::ranges::any_of(owned, is_in_range) && std::ranges::count(owned, entity.id, &Entity::id) == 0) {
+        halo.push_back(entity);
+      }
+    }
+    simulation.get_model().step_entities(simulation.get_tick() - 1, owned, halo, workspace, output);
+    append_stepped_entities(output, stepped);
+    tally += output.tally;
+  }
+  ASSERT_TRUE(sort_by_id(stepped) == sort_by_id(simulation.get_entities()));
+  ASSERT_TRUE(tally == simulation.get_output().tally);
+}
+
+TEST(Determinism, StepIsIndependentOfOrderGroupingAndHalo) {
+  std::mt19937 random(1);
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    CrowdSimulation simulation(make_random_building(seed), seed);
+    while (simulation.get_tick() < 500) {
+      simulation.advance_tick();
+      const int32_t group_size_mm = std::array{1, 1700, 6000, 1000000}[random() % 4];
+      SCOPED_TRACE(
+          fmt::format("seed {}, tick {}, group size {} mm", seed, simulation.get_tick(), group_size_mm));
+      ASSERT_NO_FATAL_FAILURE(check_grouped_step(simulation, group_size_mm, random));
+    }
+  }
+}
+
+TEST(Determinism, AllSimdTargetsGiveTheSameStates) {
+  for (uint64_t seed = 10; seed < 13; ++seed) {
+    const std::shared_ptr<const World> world = compile_test_world(make_random_building(seed));
+    std::map<std::string, std::string> targets_by_result;
+    for (const std::string& target : list_simd_targets()) {
+      select_simd_target(target);
+      CrowdSimulation simulation(world, seed);
+      simulation.advance_to_tick(700);
+      const Hash128 digest = summarize_entities(simulation.get_entities()).digest;
+      targets_by_result[fmt::format("{} {}", format_hash(digest), simulation.get_total().neighbor_count)] +=
+          target + " ";
+    }
+    select_simd_target("");
+    EXPECT_EQ(targets_by_result.size(), 1)
+        << "seed " << seed << ": " << testing::PrintToString(targets_by_result);
+  }
+}
+
+TEST(Determinism, UnknownSimdTargetIsRefused) {
+  EXPECT_THROW(select_simd_target("MMX"), InputError);
+}
+
+TEST(Determinism, OwnedEntitiesMaySpanTensOfKilometres) {
+  const auto box = ScenarioSketch::make_box;
+  ScenarioSketch sketch(0.4);
+  for (int site = 0; site < 3; ++site) {
+    const std::string level = fmt::format("site{}", site);
+    const double x = site * 25000;
+    sketch.add_level(level, 0, {box(x, 0, x + 20, 6)});
+    sketch.add_area("exits", level + "-exit", level, box(x + 19, 2, x + 20, 4));
+    sketch.add_area("groups", level + "-crowd", level, box(x, 0, x + 10, 6), "count: 120");
+  }
+  CrowdSimulation simulation(sketch.format_scenario(60));
+  std::mt19937 random(2);
+  while (simulation.get_tick() < 50) {
+    simulation.advance_tick();
+    ASSERT_NO_FATAL_FAILURE(check_grouped_step(simulation, 8000, random));
+  }
+}
+
+}  // namespace
+}  // namespace throng

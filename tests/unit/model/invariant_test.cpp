@@ -1,0 +1,116 @@
+#include <gtest/gtest.h>
+
+#include "support/clog_scenarios.h"
+#include "support/crowd_invariants.h"
+
+namespace throng {
+namespace {
+
+constexpr auto kBox = ScenarioSketch::make_box;
+
+class RandomBuilding : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomBuilding, EveryoneLeavesWithoutPassingThroughAnything) {
+  CrowdSimulation simulation(make_random_building(GetParam()), GetParam());
+  EXPECT_EQ(run_inspected(simulation), "");
+  EXPECT_EQ(simulation.get_total().removal_count,
+            simulation.get_model().get_world().get_population().agent_count);
+  EXPECT_EQ(simulation.get_total().id_hash_change, 0);
+}
+
+// The kernel resolves the range to within 1 mm, and never exceeds it.
+TEST_P(RandomBuilding, NeighborCountEqualsBruteForceSearch) {
+  CrowdSimulation simulation(make_random_building(GetParam()), GetParam());
+  const StepInspector inspector(simulation);
+  for (Tick tick = 1; tick < 500; tick += 23) {
+    simulation.advance_to_tick(tick);
+    const uint64_t count = simulation.get_output().tally.neighbor_count;
+    ASSERT_GE(count, inspector.count_visible_pairs(kInteractionRangeMm - 1)) << "tick " << tick;
+    ASSERT_LE(count, inspector.count_visible_pairs(kInteractionRangeMm)) << "tick " << tick;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomBuilding, testing::Range<uint64_t>(100, 106));
+
+class ClogLayouts : public testing::TestWithParam<ClogLayout> {};
+
+TEST_P(ClogLayouts, EveryoneLeaves) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    CrowdSimulation simulation(make_clog_scenario(GetParam(), seed), seed);
+    EXPECT_EQ(run_inspected(simulation), "") << "seed " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(All, ClogLayouts, testing::ValuesIn(list_clog_layouts()),
+                         [](const auto& info) { return info.param.name; });
+
+/// A crowd presses along a 2 cm partition; `other_level` holds `other_count` people behind or above it.
+std::string make_partitioned_hall(const std::string& other_level, int other_count) {
+  ScenarioSketch sketch(0.21);
+  sketch.add_level("floor", 0, {kBox(0, -4, 30, 4), kBox(0.01, -0.01, 29.99, 0.01)});
+  sketch.add_level("above", 2.2, {kBox(0, -4, 30, 4)});
+  sketch.add_area("exits", "near", "floor", kBox(24, 0.01, 25, 0.6));
+  sketch.add_area("exits", "behind", "floor", kBox(5, -0.6, 6, -0.01));
+  sketch.add_area("exits", "upstairs", "above", kBox(5, 0, 6, 1));
+  ScenarioSketch::Ring positions;
+  for (int index = 0; index < 200; ++index) {
+    const int row = index / 25;
+    positions.push_back({8 + index % 25 * 0.5, 0.2 + row * 0.5});
+  }
+  sketch.add_individuals("observed", "floor", positions, "exits: [near]");
+  const bool is_behind = other_level == "floor";
+  sketch.add_area("groups", "other", other_level, is_behind ? kBox(8, -4, 22, -0.01) : kBox(8, 0, 22, 4),
+                  fmt::format("count: {}, exits: [{}]", other_count, is_behind ? "behind" : "upstairs"));
+  return sketch.format_scenario(300);
+}
+
+TEST(Isolation, CrowdBehindWallOrOneFloorUpChangesNothing) {
+  for (const std::string other_level : {"floor", "above"}) {
+    CrowdSimulation alone(make_partitioned_hall(other_level, 0));
+    CrowdSimulation accompanied(make_partitioned_hall(other_level, 200));
+
+    const StepInspector inspector(accompanied);
+    while (!alone.is_finished()) {
+      alone.advance_tick();
+      accompanied.advance_tick();
+      ASSERT_EQ(inspector.find_violation(), "");
+      for (const Entity& agent : alone.get_entities()) {
+        const Entity* counterpart = accompanied.find_entity(agent.id);
+        ASSERT_TRUE(counterpart != nullptr && *counterpart == agent)
+            << other_level << ", tick " << alone.get_tick() << ", agent " << agent.id;
+      }
+    }
+    EXPECT_EQ(alone.get_agent_count(), 0);
+  }
+}
+
+TEST(Isolation, BodiesDoNotOverlapAcrossAShortConnector) {
+  ScenarioSketch sketch(0.1);
+  sketch.add_level("west", 0, {kBox(-8, -3, 0, 3)});
+  sketch.add_level("east", 0.15, {kBox(0.2, -3, 8, 3)});
+  sketch.add_connector("step", "stairs", "west", 0, "east", 0.2, -1, 1);
+  sketch.add_area("exits", "west-exit", "west", kBox(-8, -3, -7, 3));
+  sketch.add_area("exits", "east-exit", "east", kBox(7, -3, 8, 3));
+  sketch.add_area("groups", "eastbound", "west", kBox(-6, -3, -1, 3), "count: 50, exits: [east-exit]");
+  sketch.add_area("groups", "westbound", "east", kBox(1, -3, 6, 3), "count: 50, exits: [west-exit]");
+  CrowdSimulation simulation(sketch.format_scenario(600));
+  EXPECT_EQ(run_inspected(simulation), "");
+}
+
+TEST(Limits, LargestAndFastestBodiesKeepTheInvariants) {
+  ScenarioSketch sketch(0.3);
+  sketch.add_level("floor", 0, {make_two_rooms(20, 4, 1)});
+  sketch.add_area("exits", "east", "floor", kBox(20, -10, 21, 10));
+  sketch.add_area("exits", "west", "floor", kBox(-20, -10, -19, 10));
+  sketch.add_item("profiles", "id: extreme, speed: {uniform: [1, 5]}, radius: {uniform: [0.05, 0.5]}");
+  sketch.add_item("profiles", "id: sprinter, speed: 5, radius: 0.05");
+  sketch.add_area("groups", "eastbound", "floor", kBox(-18, -10, 0, 10),
+                  "count: 100, exits: [east], profile: extreme");
+  sketch.add_area("groups", "westbound", "floor", kBox(1, -10, 18, 10),
+                  "count: 50, exits: [west], profile: sprinter");
+  CrowdSimulation simulation(sketch.format_scenario(600));
+  EXPECT_EQ(run_inspected(simulation), "");
+}
+
+}  // namespace
+}  // namespace throng
