@@ -31,8 +31,7 @@ Box3 get_reachable_box(const Region& region, const Reach& reach) {
 
 }  // namespace
 
-EntityExchange::EntityExchange(NodeId node, const Reach& reach, ThreadPool& pool)
-    : node_(node), reach_(reach), pool_(pool) {}
+EntityExchange::EntityExchange(NodeId node, const Reach& reach) : node_(node), reach_(reach) {}
 
 void EntityExchange::set_maps(const RegionMap& source_map, const RegionMap& target_map) {
   sources_.clear();
@@ -76,7 +75,7 @@ void EntityExchange::link_source(Source& source, const RegionMap& target_map) {
       }
     } else if (region.owner != previous_owner) {
       receivers_[region.owner].inputs.push_back({&source.router, source.router.add_outbox()});
-      source.has_peers = true;
+      source.has_receivers = true;
     }
     previous_owner = region.owner;
     source.router.add_target(region, get_reachable_box(source.region, reach_), reach_);
@@ -92,6 +91,7 @@ void EntityExchange::link_senders(const RegionMap& source_map) {
     for (const uint32_t index : find_source_regions(source_map, target.region, reach_)) {
       const NodeId peer = source_map.get_regions()[index].owner;
       if (peer == node_) continue;
+      target.has_senders = true;
       EntityRouter& router = senders_[peer].router;
       if (std::ranges::count(target.inputs, &router, &OutboxReference::router) > 0) continue;
       target.inputs.push_back({&router, router.add_outbox()});
@@ -104,9 +104,10 @@ void EntityExchange::link_senders(const RegionMap& source_map) {
   }
 }
 
-std::vector<NodeId> EntityExchange::list_senders() const {
-  std::vector<NodeId> peers;
-  for (const auto& [peer, sender] : senders_) peers.push_back(peer);
+Peers EntityExchange::list_peers() const {
+  Peers peers;
+  for (const auto& [peer, receiver] : receivers_) peers.receivers.push_back(peer);
+  for (const auto& [peer, sender] : senders_) peers.senders.push_back(peer);
   return peers;
 }
 
@@ -170,19 +171,16 @@ void EntityExchange::route_movers(Source& source, Workspace& workspace) const {
   }
 }
 
-std::vector<PeerMessage> EntityExchange::encode_messages() {
-  std::vector<PeerMessage> messages;
-  for (const auto& [peer, receiver] : receivers_) messages.push_back({peer});
-  pool_.run_loop(messages.size(), [&](size_t index, size_t) {
-    Receiver& receiver = receivers_.at(messages[index].peer);
-    std::vector<Entity>& entities = get_workspace().entities;
-    entities.clear();
-    for (const OutboxReference& input : receiver.inputs) {
-      entities.insert(entities.end(), input.get_entities().begin(), input.get_entities().end());
-    }
-    receiver.encoder.encode_set(entities, messages[index].payload);
-  });
-  return messages;
+Bytes EntityExchange::encode_message(NodeId peer) {
+  Receiver& receiver = receivers_.at(peer);
+  std::vector<Entity>& entities = get_workspace().entities;
+  entities.clear();
+  for (const OutboxReference& input : receiver.inputs) {
+    entities.insert(entities.end(), input.get_entities().begin(), input.get_entities().end());
+  }
+  Bytes payload;
+  receiver.encoder.encode_set(entities, payload);
+  return payload;
 }
 
 uint64_t EntityExchange::count_sent_entities() const {
@@ -199,20 +197,14 @@ uint64_t EntityExchange::count_received_entities() const {
   return count;
 }
 
-void EntityExchange::decode_messages(std::span<const PeerMessage> messages) {
-  std::vector<NodeId> peers;
-  for (const PeerMessage& message : messages) peers.push_back(message.peer);
-  std::ranges::sort(peers);
-  THRONG_CHECK(peers == list_senders());
-  pool_.run_loop(messages.size(), [&](size_t index, size_t) {
-    Sender& sender = senders_.at(messages[index].peer);
-    ByteReader reader(messages[index].payload);
-    apply_delta(reader, sender.entities);
-    RouteBatch& batch = get_workspace().batch;
-    batch.select_entities(sender.entities);
-    sender.router.clear_outboxes();
-    sender.router.route_batch(batch);
-  });
+void EntityExchange::decode_message(const PeerMessage& message) {
+  Sender& sender = senders_.at(message.peer);
+  ByteReader reader(message.payload);
+  apply_delta(reader, sender.entities);
+  RouteBatch& batch = get_workspace().batch;
+  batch.select_entities(sender.entities);
+  sender.router.clear_outboxes();
+  sender.router.route_batch(batch);
 }
 
 void EntityExchange::collect_target(size_t target, std::vector<Entity>& arrivals,

@@ -4,7 +4,6 @@
 #include <span>
 #include <vector>
 
-#include "base/thread_pool.h"
 #include "shard/entity_router.h"
 #include "storage/entity_codec.h"
 
@@ -28,38 +27,39 @@ struct SourceEntities {
 
 /// One node's side of the exchange that follows each step: every entity goes to the target region that
 /// contains its position and to each one that can read it. Sources are the node's regions under the source
-/// map and targets those under the target map, each indexed in key order. A tick calls route_source for every
-/// source, encode_messages (once the sources with peers are routed), decode_messages, and collect_target for
-/// every target.
+/// map and targets those under the target map, each indexed in key order. A tick calls route_source for each
+/// source, encode_message for each receiver, decode_message for each sender, and collect_target for each
+/// target. Calls with distinct arguments may run concurrently.
 class EntityExchange {
  public:
-  EntityExchange(NodeId node, const Reach& reach, ThreadPool& pool);
+  EntityExchange(NodeId node, const Reach& reach);
 
   /// Applies to the following ticks.
   void set_maps(const RegionMap& source_map, const RegionMap& target_map);
 
   /// The target that is the same region as `source`, or kNoIndex.
   uint32_t get_successor(size_t source) const { return sources_[source].successor; }
-  bool has_peers(size_t source) const { return sources_[source].has_peers; }
-  std::vector<NodeId> list_senders() const;
+  bool has_receivers(size_t source) const { return sources_[source].has_receivers; }
+  bool has_senders(size_t target) const { return targets_[target].has_senders; }
+  Peers list_peers() const;
 
   /// Sets `departed_indices` to the ascending indices of the entities that are removed or do not remain in
-  /// the successor; the remaining ones are not delivered to it. Thread-safe for distinct sources.
+  /// the successor; the remaining ones are not delivered to it.
   /// Throws Error for an entity that has moved beyond the reach or out of the world.
   void route_source(size_t source, const SourceEntities& input, std::vector<uint32_t>& departed_indices);
 
-  /// One message for each receiver.
-  std::vector<PeerMessage> encode_messages();
+  /// Requires that the sources with receivers are routed.
+  Bytes encode_message(NodeId peer);
 
   /// The number of entities in the last encoded and decoded messages.
   uint64_t count_sent_entities() const;
   uint64_t count_received_entities() const;
 
-  /// `messages` has one from each sender. Throws CorruptDataError.
-  void decode_messages(std::span<const PeerMessage> messages);
+  /// Throws CorruptDataError.
+  void decode_message(const PeerMessage& message);
 
-  /// Overwrites `arrivals` and `ghosts` with the delivered entities that `target` owns and reads.
-  /// Thread-safe.
+  /// Overwrites `arrivals` and `ghosts` with the delivered entities that `target` owns and reads. Requires
+  /// that all sources are routed and, if it has senders, that all messages are decoded.
   void collect_target(size_t target, std::vector<Entity>& arrivals, std::vector<Entity>& ghosts) const;
 
  private:
@@ -75,12 +75,13 @@ class EntityExchange {
     uint32_t successor_outbox = kNoIndex;
     /// Only the successor owns or reads a narrow entity in this box.
     Box3 interior = kEmptyBox;
-    bool has_peers = false;
+    bool has_receivers = false;
     EntityRouter router;
   };
   struct Target {
     Region region;
     std::vector<OutboxReference> inputs;
+    bool has_senders = false;
   };
   struct Receiver {
     std::vector<OutboxReference> inputs;
@@ -104,7 +105,6 @@ class EntityExchange {
 
   NodeId node_;
   Reach reach_;
-  ThreadPool& pool_;
   std::vector<Source> sources_;
   std::vector<Target> targets_;
   /// The stream to or from a peer lasts for as long as it remains a peer, on both sides.

@@ -1,6 +1,7 @@
 #include "shard/shard.h"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "shard/region_state.h"
@@ -51,7 +52,7 @@ struct Shard::State {
   ThreadPool& pool;
   NodeId node;
   Tick retention_interval_ticks;
-  EntityExchange exchange{node, model.get_reach(), pool};
+  EntityExchange exchange{node, model.get_reach()};
   DensityGrid density_grid = choose_density_grid(parse_catalog_header(model.get_world().get_catalog_bytes()));
   std::vector<Worker> workers{pool.get_thread_count()};
 
@@ -63,7 +64,7 @@ struct Shard::State {
   bool is_exchange_steady = false;
   /// The exchange's sources while a tick is open, and its targets otherwise.
   std::vector<RegionState> regions;
-  /// The sources that are still to be stepped.
+  /// The sources without receivers that are still to be stepped, costliest first.
   std::vector<uint32_t> interior_sources;
   uint64_t sent_bytes = 0;
   uint64_t completed_cost = 0;
@@ -116,20 +117,37 @@ struct Shard::State {
     state.keep_entities(stepped.entities, scratch.departed_indices);
   }
 
-  /// Starts the costliest first, so that the threads finish together.
-  void step_regions(std::vector<uint32_t>& sources) {
-    if (workers.size() > 1) {
-      std::ranges::sort(sources, std::greater(),
-                        [&](uint32_t source) { return regions[source].entities.size(); });
-    }
-    pool.run_loop(sources.size(),
-                  [&](size_t index, size_t worker_index) { step_region(sources[index], worker_index); });
-    sources.clear();
+  /// Starting the costliest first lets the threads finish together.
+  void sort_by_cost(std::vector<uint32_t>& sources) const {
+    if (workers.size() == 1) return;
+    std::ranges::sort(sources, std::greater(), [&](uint32_t source) { return regions[source].cost; });
+  }
+
+  /// Runs a loop that peers wait for. Threads that it leaves idle step the cheapest interior sources.
+  void run_urgent_loop(size_t item_count, const ThreadPool::LoopBody& body) {
+    const size_t filler_count = item_count > 0 ? std::min(workers.size() - 1, interior_sources.size()) : 0;
+    std::atomic<size_t> pending_count = item_count;
+    std::atomic<size_t> taken_count = 0;
+    pool.run_loop(item_count + filler_count, [&](size_t index, size_t worker_index) {
+      if (index < item_count) {
+        body(index, worker_index);
+        --pending_count;
+        return;
+      }
+      for (size_t rank = 0; pending_count > 0 && (rank = taken_count++) < interior_sources.size();) {
+        step_region(interior_sources.rbegin()[rank], worker_index);
+      }
+    });
+    interior_sources.resize(interior_sources.size() - std::min<size_t>(taken_count, interior_sources.size()));
   }
 
   Exchange open_exchange() {
     is_tick_open = true;
-    Exchange result = {tick, exchange.encode_messages(), exchange.list_senders()};
+    Peers peers = exchange.list_peers();
+    Exchange result = {tick, std::vector<PeerMessage>(peers.receivers.size()), std::move(peers.senders)};
+    run_urgent_loop(peers.receivers.size(), [&](size_t index, size_t) {
+      result.outgoing[index] = {peers.receivers[index], exchange.encode_message(peers.receivers[index])};
+    });
     sent_bytes = 0;
     for (const PeerMessage& message : result.outgoing) sent_bytes += message.payload.size();
     return result;
@@ -160,6 +178,30 @@ struct Shard::State {
     if (density_grid.is_sampled(tick) && !state.entities.empty()) {
       records.push_back(
           {{state.region.key, RecordKind::kDensity}, encode_density(density_grid, state.entities)});
+    }
+    return records;
+  }
+
+  /// Returns the records of each region. Those without senders finish while the messages are decoded.
+  std::vector<std::vector<Record>> finish_regions(std::span<const PeerMessage> incoming) {
+    std::vector<NodeId> senders;
+    for (const PeerMessage& message : incoming) senders.push_back(message.peer);
+    std::ranges::sort(senders);
+    THRONG_CHECK(senders == exchange.list_peers().senders);
+    replace_sources_by_targets();
+    std::vector<std::vector<Record>> records(regions.size());
+    for (const bool has_senders : {false, true}) {
+      std::vector<uint32_t> targets;
+      for (uint32_t target = 0; target < regions.size(); ++target) {
+        if (exchange.has_senders(target) == has_senders) targets.push_back(target);
+      }
+      // Snapshots take longest.
+      std::ranges::partition(targets, [&](uint32_t target) { return !regions[target].delta; });
+      const size_t message_count = has_senders ? 0 : incoming.size();
+      pool.run_loop(message_count + targets.size(), [&](size_t index, size_t) {
+        if (index < message_count) return exchange.decode_message(incoming[index]);
+        records[targets[index - message_count]] = finish_region(targets[index - message_count]);
+      });
     }
     return records;
   }
@@ -211,25 +253,28 @@ Exchange Shard::begin_next_tick(RegionMapPointer map) {
   state.set_maps(*state.map, std::move(map));
   std::vector<uint32_t> border_sources;
   for (uint32_t source = 0; source < state.regions.size(); ++source) {
-    (state.exchange.has_peers(source) ? border_sources : state.interior_sources).push_back(source);
+    (state.exchange.has_receivers(source) ? border_sources : state.interior_sources).push_back(source);
   }
-  state.step_regions(border_sources);
+  state.sort_by_cost(border_sources);
+  state.sort_by_cost(state.interior_sources);
+  state.run_urgent_loop(border_sources.size(), [&](size_t index, size_t worker_index) {
+    state.step_region(border_sources[index], worker_index);
+  });
   return state.open_exchange();
 }
 
 void Shard::step_interior_regions() {
-  state_->step_regions(state_->interior_sources);
+  const std::vector<uint32_t> sources = std::exchange(state_->interior_sources, {});
+  state_->pool.run_loop(sources.size(), [&](size_t index, size_t worker_index) {
+    state_->step_region(sources[index], worker_index);
+  });
 }
 
 ShardOutput Shard::finish_tick(std::span<const PeerMessage> incoming) {
   State& state = *state_;
   THRONG_CHECK(std::exchange(state.is_tick_open, false));
   step_interior_regions();
-  state.exchange.decode_messages(incoming);
-  state.replace_sources_by_targets();
-  std::vector<std::vector<Record>> records(state.regions.size());
-  state.pool.run_loop(records.size(),
-                      [&](size_t target, size_t) { records[target] = state.finish_region(target); });
+  std::vector<std::vector<Record>> records = state.finish_regions(incoming);
 
   ShardOutput output = {.tick = state.tick,
                         .region_count = static_cast<uint32_t>(records.size()),

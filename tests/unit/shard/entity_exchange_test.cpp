@@ -74,7 +74,7 @@ std::vector<Entity> sort_by_id(std::vector<Entity> entities) {
 class EntityExchangeTest : public testing::Test {
  protected:
   EntityExchangeTest() {
-    for (NodeId node = 0; node < kNodeCount; ++node) exchanges_.emplace_back(node, kReach, pool_);
+    for (NodeId node = 0; node < kNodeCount; ++node) exchanges_.emplace_back(node, kReach);
     for (; next_id_ < 3000; ++next_id_) {
       const int32_t spread = next_id_ % 3 == 0 ? 90000 : 12000;
       entities_.push_back(
@@ -110,18 +110,17 @@ class EntityExchangeTest : public testing::Test {
   void deliver_messages(const RegionMap& source_map, const RegionMap& target_map) {
     std::vector<std::vector<PeerMessage>> inboxes(kNodeCount);
     for (NodeId node = 0; node < kNodeCount; ++node) {
-      std::vector<NodeId> receivers;
-      for (PeerMessage& message : exchanges_[node].encode_messages()) {
-        receivers.push_back(message.peer);
-        inboxes[message.peer].push_back({node, std::move(message.payload)});
-      }
-      const Peers peers = find_peers(source_map, target_map, kReach, node);
-      EXPECT_EQ(receivers, peers.receivers);
-      EXPECT_EQ(exchanges_[node].list_senders(), peers.senders);
+      const Peers peers = exchanges_[node].list_peers();
+      for (const NodeId peer : peers.receivers)
+        inboxes[peer].push_back({node, exchanges_[node].encode_message(peer)});
+      const Peers expected_peers = find_peers(source_map, target_map, kReach, node);
+      EXPECT_EQ(peers.receivers, expected_peers.receivers);
+      EXPECT_EQ(peers.senders, expected_peers.senders);
     }
     for (NodeId node = 0; node < kNodeCount; ++node) {
       std::ranges::shuffle(inboxes[node], random_);
-      exchanges_[node].decode_messages(inboxes[node]);
+      EXPECT_EQ(inboxes[node].size(), exchanges_[node].list_peers().senders.size());
+      for (const PeerMessage& message : inboxes[node]) exchanges_[node].decode_message(message);
     }
   }
 
@@ -164,7 +163,6 @@ class EntityExchangeTest : public testing::Test {
   }
 
   Random random_{1};
-  ThreadPool pool_{2};
   std::deque<EntityExchange> exchanges_;
   EntityId next_id_ = 0;
   std::vector<Entity> entities_;
@@ -192,8 +190,7 @@ TEST_F(EntityExchangeTest, EqualsBruteForceWhileTheMapChanges) {
 TEST(EntityExchange, RejectsEntitiesThatBreakTheReach) {
   const Box3 bounds = {{0, 0, 0}, {10000, 10000, 1}};
   const RegionMap map(bounds, {}, {{kRootKey, bounds}});
-  ThreadPool pool(1);
-  EntityExchange exchange(0, kReach, pool);
+  EntityExchange exchange(0, kReach);
   exchange.set_maps(map, map);
   const auto expect_error = [&](const Entity& entity, const char* text) {
     std::vector<uint32_t> departed_indices;
