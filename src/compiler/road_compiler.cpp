@@ -115,6 +115,23 @@ std::vector<RoadFootprint::Capsule> list_capsules(const RoadLayout& layout) {
   return capsules;
 }
 
+/// The landmarks are the outermost destinations in 16 directions.
+void add_landmarks(const RoadLayout& layout, ThreadPool& pool, RoadArrays& arrays) {
+  constexpr std::array<Point2, std::tuple_size_v<LandmarkTimes> / 2> kAxes = {
+      {{1, 0}, {2, 1}, {1, 1}, {1, 2}, {0, 1}, {-1, 2}, {-1, 1}, {-2, 1}}};
+  arrays.landmark_times_ms.resize(arrays.links.size());
+  pool.run_loop(2 * kAxes.size(), [&](size_t landmark, size_t) {
+    const Point2& axis = kAxes[landmark / 2];
+    const auto [lowest, highest] = std::ranges::minmax_element(
+        layout.destinations, {},
+        [&](const RoadEndpoint& endpoint) { return axis.x * endpoint.point.x + axis.y * endpoint.point.y; });
+    const std::vector<int32_t> times_ms = compute_travel_times_ms(
+        arrays.get_view(), (landmark % 2 == 0 ? lowest : highest) - layout.destinations.begin());
+    for (size_t link = 0; link < times_ms.size(); ++link)
+      arrays.landmark_times_ms[link][landmark] = times_ms[link];
+  });
+}
+
 void add_routes(ThreadPool& pool, RoadArrays& arrays) {
   const RoadNetwork network = arrays.get_view();
   std::vector<std::vector<uint32_t>> origin_links(arrays.destinations.size());
@@ -158,6 +175,7 @@ void add_road_sections(const Scenario& scenario, ThreadPool& pool, WorldFileWrit
   if (!scenario.vehicles.empty()) {
     layout = make_road_layout(scenario);
     arrays = make_road_arrays(layout, make_road_graph(layout, pool), pool);
+    add_landmarks(layout, pool, arrays);
     add_routes(pool, arrays);
     mark_cycle_entries(pool, arrays);
     check_routes(scenario, layout, arrays.get_view());

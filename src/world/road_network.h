@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <ranges>
@@ -128,6 +129,10 @@ struct Destination {
   uint32_t choice_count = 0;
 };
 
+/// The free-flow times from the end of a link to some outlying destinations, which bound the time between
+/// links.
+using LandmarkTimes = std::array<int32_t, 16>;
+
 struct VehicleFlow {
   /// Of its spawn point.
   Point3 position;
@@ -157,6 +162,8 @@ struct RoadNetwork {
   std::span<const Destination> destinations;
   std::span<const RouteChoice> route_choices;
   std::span<const VehicleFlow> flows;
+  /// By link.
+  std::span<const LandmarkTimes> landmark_times_ms;
 
   LanePath get_path(const Lane& lane) const {
     return segments.subspan(lane.first_segment, lane.segment_count);
@@ -205,6 +212,7 @@ void visit_road_sections(Network& network, Visitor&& visit) {
   visit("road.destinations", network.destinations);
   visit("road.route_choices", network.route_choices);
   visit("road.flows", network.flows);
+  visit("road.landmark_times", network.landmark_times_ms);
 }
 
 inline constexpr std::string_view kRoadHeaderSection = "road.header";

@@ -13,13 +13,16 @@ constexpr uint64_t kNoRoute = std::numeric_limits<uint64_t>::max();
 /// How much slower than the fastest turn a turn to a parallel lane may be.
 constexpr uint64_t kLaneToleranceMs = 4000;
 
-/// Dijkstra's search, backwards from a destination, for the time from the end of each link.
+/// An A* search with landmarks, backwards from a destination, for the time from the end of each link.
 class RouteSearch {
  public:
-  RouteSearch(const RoadNetwork& network, uint32_t destination, ClosedRoads closed_roads)
+  /// Without `target_times_ms`, the search has no direction.
+  RouteSearch(const RoadNetwork& network, uint32_t destination, ClosedRoads closed_roads,
+              const LandmarkTimes* target_times_ms)
       : network_(network),
         destination_(destination),
         closed_roads_(closed_roads),
+        target_times_ms_(target_times_ms),
         costs_ms_(network.links.size(), kNoRoute) {
     const auto add_turn = [&](uint32_t turn) {
       relax_turn(turn, network.turns[turn].from_link, compute_arrival_cost_ms(turn));
@@ -33,16 +36,20 @@ class RouteSearch {
     }
   }
 
-  /// Searches until the costs of `link` and of all cheaper links are final.
-  void settle_link(uint32_t link) {
-    while (!queue_.empty() && queue_.top().first < costs_ms_[link]) {
-      const auto [cost_ms, reached_link] = queue_.top();
+  /// Searches until the cost of `link` is final, and those of the links that a nearly as fast turn leads to.
+  uint64_t settle_link(uint32_t link) {
+    const uint64_t slack_ms = estimate_time_ms(link) + kLaneToleranceMs;
+    while (!queue_.empty() &&
+           (costs_ms_[link] == kNoRoute || queue_.top().first <= costs_ms_[link] + slack_ms)) {
+      const auto [priority_ms, reached_link] = queue_.top();
       queue_.pop();
-      if (cost_ms != costs_ms_[reached_link]) continue;
+      const uint64_t cost_ms = costs_ms_[reached_link];
+      if (priority_ms != cost_ms + estimate_time_ms(reached_link)) continue;
       for (const IncomingTurn& incoming : network_.get_incoming_turns(reached_link)) {
         relax_turn(incoming.turn, incoming.from_link, cost_ms + incoming.cost_ms);
       }
     }
+    return costs_ms_[link];
   }
 
   /// `link` is settled.
@@ -73,10 +80,21 @@ class RouteSearch {
   }
 
  private:
+  /// A consistent lower bound on the time from the target to `link`, whatever is closed.
+  uint64_t estimate_time_ms(uint32_t link) const {
+    if (target_times_ms_ == nullptr) return 0;
+    const LandmarkTimes& times_ms = network_.landmark_times_ms[link];
+    int32_t bound_ms = 0;
+    for (size_t landmark = 0; landmark < times_ms.size(); ++landmark) {
+      bound_ms = std::max(bound_ms, (*target_times_ms_)[landmark] - times_ms[landmark]);
+    }
+    return bound_ms;
+  }
+
   void relax_turn(uint32_t turn, uint32_t from_link, uint64_t cost_ms) {
     if (cost_ms >= costs_ms_[from_link] || !is_turn_open(network_, turn, closed_roads_)) return;
     costs_ms_[from_link] = cost_ms;
-    queue_.emplace(cost_ms, from_link);
+    queue_.emplace(cost_ms + estimate_time_ms(from_link), from_link);
   }
 
   /// The time to the destination through `turn_index`; kNoRoute unless the turn reduces the remaining time.
@@ -94,6 +112,7 @@ class RouteSearch {
   const RoadNetwork& network_;
   uint32_t destination_;
   ClosedRoads closed_roads_;
+  const LandmarkTimes* target_times_ms_;
   std::vector<uint64_t> costs_ms_;
   std::priority_queue<QueueEntry, std::vector<QueueEntry>, std::greater<>> queue_;
 };
@@ -135,7 +154,7 @@ bool is_turn_open(const RoadNetwork& network, uint32_t turn, ClosedRoads closed_
 
 std::vector<RouteChoice> find_routes(const RoadNetwork& network, uint32_t destination,
                                      ClosedRoads closed_roads, std::span<const uint32_t> start_links) {
-  RouteSearch search(network, destination, closed_roads);
+  RouteSearch search(network, destination, closed_roads, &network.landmark_times_ms[start_links.back()]);
   std::vector<RouteChoice> choices;
   std::vector<bool> is_listed(network.links.size());
   std::vector<uint32_t> stack(start_links.begin(), start_links.end());
@@ -154,6 +173,15 @@ std::vector<RouteChoice> find_routes(const RoadNetwork& network, uint32_t destin
   }
   std::ranges::sort(choices, {}, &RouteChoice::link);
   return choices;
+}
+
+std::vector<int32_t> compute_travel_times_ms(const RoadNetwork& network, uint32_t destination) {
+  RouteSearch search(network, destination, {}, nullptr);
+  std::vector<int32_t> times_ms(network.links.size());
+  for (uint32_t link = 0; link < times_ms.size(); ++link) {
+    times_ms[link] = static_cast<int32_t>(std::min<uint64_t>(search.settle_link(link), 1 << 30));
+  }
+  return times_ms;
 }
 
 // Kosaraju's algorithm.

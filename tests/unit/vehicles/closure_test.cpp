@@ -3,10 +3,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <set>
 
+#include "random_scenarios.h"
 #include "reference/reference_simulation.h"
 #include "traffic_run.h"
+#include "world/road_routes.h"
 
 namespace throng {
 namespace {
@@ -126,6 +129,29 @@ TEST(RoadClosures, ADetourWithinOneJunctionIsFound) {
   ASSERT_EQ(run.get_network().junction_turn_counts.size(), 3);
   run.run_to_end();
   EXPECT_EQ(run.count_unfinished(), 0);
+}
+
+// The route cache keeps the choices of whichever search ran first.
+TEST(RoadClosures, AChoiceDoesNotDependOnWhereTheSearchStarts) {
+  size_t route_count = 0;
+  for (uint32_t seed = 1; seed <= 30; ++seed) {
+    const TrafficRun run(seed % 2 == 0 ? make_grid_scenario(seed) : make_tangle_scenario(seed));
+    const RoadNetwork& network = run.get_network();
+    const std::vector<uint32_t> closed_roads = {seed % 3};
+    std::vector<uint32_t> all_links(network.links.size());
+    std::iota(all_links.begin(), all_links.end(), 0);
+    for (uint32_t destination = 0; destination < network.destinations.size(); ++destination) {
+      const std::vector<RouteChoice> expected = find_routes(network, destination, closed_roads, all_links);
+      for (const uint32_t& link : all_links) {
+        for (const RouteChoice& choice : find_routes(network, destination, closed_roads, {&link, 1})) {
+          ASSERT_EQ(choice.first_turn, expected[choice.link].first_turn) << "seed " << seed;
+          ASSERT_EQ(choice.turn_mask, expected[choice.link].turn_mask) << "seed " << seed;
+          route_count += choice.turn_mask != 0 ? 1 : 0;
+        }
+      }
+    }
+  }
+  EXPECT_GT(route_count, 10000);
 }
 
 // SUMO issue 15994: parallel rerouting varies.

@@ -1,0 +1,82 @@
+# Vehicles: junctions, gridlock and crossings
+
+## Problem
+
+Vehicles must never overlap and never lock up, on roads as OpenStreetMap has them: vertices a metre apart, acute
+angles, roads that cross without a vertex. Each decision must be a function of the vehicle's own state and of
+entities within a bounded range. SUMO's ways out, teleporting and letting jammed pedestrians ignore obstacles, are
+excluded.
+
+Figures are the last tick of seeded runs from `tests/unit/vehicles/random_scenarios.cpp`; 72,000 is the timeout.
+
+## Junctions
+
+Considered and not built:
+
+- **A lock per shared vertex.** It misses roads that overlap without a vertex, and deadlocks when a link is shorter
+  than a car.
+- **A controller entity per junction.** It still has to see all approaches, and adds a tick of latency.
+- **A compiled conflict matrix.** Estimated at 480 MB for 10,000 two-lane junctions. Few pairs ever meet, so
+  conflicts are computed on first use.
+
+Built: the set of offsets at which bodies on two straight segments overlap is a convex polygon, so junctions follow
+exactly from the geometry. Two turns reduce to three numbers (entry, lag, exit), and a vehicle follows each earlier
+admitted vehicle as a virtual leader. Crossing, merging and diverging are one rule. No test has produced an overlap.
+
+The price is the range: the largest junction, 596 m in Monaco, where tunnels share the level of the streets. At
+first pedestrians on lanes were copied over that range too, and made 60% of the ghosts of the 5-million city; they
+now have their own range.
+
+Admissions happen on even ticks and births on odd ones, which removes every race for the same room.
+
+Vehicles that are admitted to the *next* junction still count as occupying their link. Not counting them would help
+short links, but a closure can revoke their admission, and the vehicle behind would then stand in a junction.
+
+## Gridlock
+
+One free slot per strongly connected component, and a diversion after 30 s, make progress possible but not quick.
+
+| change | rings, median | grids, maximum |
+| --- | --- | --- |
+| those two rules alone (16 seeds) | 14,658 | 7,083 |
+| entering a cycle of used routes leaves a slot, for up to 120 s (100 seeds) | 3,575 | 53,677 |
+| the same, and no births into a queue on a cycle | 3,575 | 56,025 |
+| the same, with a timeout of 30 s | 3,575 | 11,739 |
+| the same, with a timeout of 10 s | 3,774 | 11,279 |
+
+Wrong guess: that holding back births would be what mattered. By itself it changed nothing. With a short timeout it
+cut the maximum over 400 grids from 26,497 to 17,574 (30 s) and from 18,916 to 11,659 (10 s). Leaving two slots
+(maximum 52,062) or diverting after 10 s (43,705) did not help. The timeout is 15 s.
+
+## Crossings
+
+Safety came from one function, the contact distance, that both sides evaluate on the same state. Liveness was the
+hard part. A crowd that waits for a car packs to 8 per m2, and the people between the car's nose and the edge of
+the crosswalk then have nowhere to go.
+
+| variant | timeouts |
+| --- | --- |
+| claim 3.5 m after 8 s, step to the nearest side | 2 of 8 squares |
+| vehicles wait 1 m further back; evasion directions in turn | 0 of 100 squares, later 2 of 200 single crosswalks |
+| pause the claim periodically | 2 of 150 |
+| claim 8 m and do not start until it is free, without the pause | 0 of 150, maximum 32,547 |
+| both | 0 of 150, maximum 3,401 |
+| stop 3 m short instead of 0.6 m | 0 of 300; with a second crosswalk to queue across, 4 of 300 |
+| keep 2.5 m ahead of every vehicle free | 1 of 300; not kept |
+| steer everybody within 6 m of the lane | 2 of 300; not kept |
+| the crowd within 15 m reverses its direction | 3 of 600 |
+| the same, with steps that ignore the headway | 0 of 600, maximum 14,189 |
+| the same, within 10 m | 0 of 600, maximum 4,344 |
+
+Failed: letting pedestrians that slide along a car gain ranks (4 or 5 timeouts in 300 either way). Ranked pedestrians
+yield backwards along their direction, against the evasion, so those who give way now lose their rank. A claim that
+stays a barrier during the retreat enclosed the people between two lanes.
+
+Freedom from deadlock at crossings is empirical: 0 timeouts in 2,000 crosswalk and 2,000 square runs on new seeds.
+
+## Routes
+
+A table per destination is 3,000 x 71,544 entries on a large grid. Only the links on the flows' routes are stored,
+and other queries search. A choice is defined by exact costs, so it does not depend on the search that found it,
+and the cache cannot affect results. A* with 16 landmarks cut that grid's compilation from 37 to 21 CPU seconds and
+its closure tick from 17.5 to 9.5. I expected a factor of ten, but a grid has too many nearly equal routes.
