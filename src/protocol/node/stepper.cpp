@@ -211,9 +211,9 @@ void Stepper::send_exchange(Exchange& exchange) {
   finish_tick_if_ready();
 }
 
-void Stepper::receive_entities(const wire::PeerEntities& header, SharedBytes payload) {
+void Stepper::receive_entities(const wire::PeerEntities& header, const SharedBytes& payload) {
   if (header.generation() != generation_) return;
-  received_entities_.try_emplace({header.tick(), header.node()}, std::move(payload));
+  received_entities_.try_emplace({header.tick(), header.node()}, payload);
   finish_tick_if_ready();
 }
 

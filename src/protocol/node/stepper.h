@@ -23,7 +23,7 @@ class Stepper {
   void start_generation(std::shared_ptr<const Model> model, const wire::Start& start);
   /// Throws CorruptDataError.
   void apply_grant(const wire::Grant& grant);
-  void receive_entities(const wire::PeerEntities& header, SharedBytes payload);
+  void receive_entities(const wire::PeerEntities& header, const SharedBytes& payload);
   void handle_connection_loss(const Address& address);
 
   /// Describes the current state, and moves the events since the previous call to `progress`.
