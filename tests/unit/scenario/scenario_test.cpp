@@ -93,8 +93,7 @@ TEST(ScenarioTest, AcceptsGeometryAsToolsWriteIt) {
           "\xEF\xBB\xBFPOLYGON((0 0,20 0,20 10,0 10,0 0))\r\n\r\n",
           "SRID=25832;Polygon Z ((0 0 3, 0 10 3, 20 10 3, 20 10 3, 2e1 0 3))",
           "MultiPolygonZM (((0 0 1 nan, 20 0 1 nan, 20 10 1 nan)), EMPTY, ((0 0 1 1, 20 10 1 1, 0 10 1 1)))",
-          "GEOMETRYCOLLECTION (POINT (1 1), GEOMETRYCOLLECTION (POLYGON ((0 0, 20 0, 20 10, 0 10))), "
-          "LINESTRING EMPTY)",
+          "GEOMETRYCOLLECTION(POINT(1 1),GEOMETRYCOLLECTION(POLYGON((0 0,20 0,20 10,0 10))),POINT EMPTY)",
           "\"POLYGON ((0 0, 12 0, 12 10, 0 10))\"\n\"POLYGON ((8 0, 20 0, 20 10, 8 10))\"\n",
           "LINESTRING (0 0, 20 0, 20 10, 0 10, 0 0)",
           "POLYGON ((0 0, 20 0, 25 0, 20 0, 20 10, 0 10, 0 0), (3 3, 4 4, 3 3))",
