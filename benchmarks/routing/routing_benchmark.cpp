@@ -1,4 +1,5 @@
 // Times the router on one thread, on the states of a reference run.
+// With FIRST_TICK 0, it times only the start.
 // Usage: routing_benchmark SCENARIO FIRST_TICK [CLOSABLE_ID]
 
 #include <ctime>
@@ -83,7 +84,7 @@ void run_benchmark(const std::filesystem::path& path, Tick first_tick, std::stri
     SteeringRun run;
     for (Tick count = 0; count < tick_count; ++count) {
       run.steer_tiles(router, simulation, workspace);
-      simulation.advance_tick();
+      if (first_tick != 0) simulation.advance_tick();
     }
     return run;
   };
@@ -91,6 +92,7 @@ void run_benchmark(const std::filesystem::path& path, Tick first_tick, std::stri
   const SteeringRun cold = measure_ticks(1);
   fmt::print("tick {} with empty caches: {:.3f} s for {} entities\n", first_tick, cold.seconds,
              cold.agent_count);
+  if (first_tick == 0) return;
   const SteeringRun warm = measure_ticks(kMeasuredTickCount);
   fmt::print("steady: {:.1f} ns per agent-step; {:.2f}% change heading, {:.2f}% change route choice\n",
              warm.seconds / warm.agent_count * 1e9, 100 * warm.heading_change_count / warm.agent_count,

@@ -1,6 +1,7 @@
 #include "compiler/routing_compiler.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "compiler/routing_patches.h"
@@ -14,7 +15,10 @@ namespace {
 /// The distance between the ports of a gate. Those of an exit are closer, since they decide which is nearest.
 constexpr float kPortSpacingMm = 4000;
 constexpr float kExitPortSpacingMm = 1500;
-constexpr uint32_t kMaxGatePortCount = 6;
+/// The first of these limits on the ports of a gate that keeps the cost matrices within kMaxCostCount
+/// applies.
+constexpr std::array<uint32_t, 4> kMaxGatePortCounts = {6, 4, 3, 2};
+constexpr size_t kMaxCostCount = size_t{32} << 20;
 constexpr uint32_t kMaxExitGatePortCount = 12;
 /// A gate shorter than this has one port, at its centre.
 constexpr float kSinglePortGateMm = 1300;
@@ -41,7 +45,10 @@ class RouteGraphBuilder {
 
   void write_sections(WorldFileWriter& writer) {
     add_patches();
-    add_ports();
+    for (const uint32_t max_port_count : kMaxGatePortCounts) {
+      assign_ports(max_port_count);
+      if (cost_count_ <= kMaxCostCount) break;
+    }
     add_costs();
     add_bottlenecks();
     add_area_cells();
@@ -78,7 +85,9 @@ class RouteGraphBuilder {
     }
   }
 
-  void add_ports() {
+  void assign_ports(uint32_t max_port_count) {
+    ports_.clear();
+    cost_count_ = 0;
     std::vector<uint32_t> edge_ports(mesh_.edges.size());
     for (uint32_t patch = 0; patch < patches_.size(); ++patch) {
       patches_[patch].first_port = ports_.size();
@@ -89,10 +98,12 @@ class RouteGraphBuilder {
           if (partition_.is_barrier[edge] == 0 && cell_slots_[mesh_.edges[edge].neighbor_cell].patch == patch)
             continue;
           edge_ports[edge] = ports_.size();
-          add_gate_ports({cell, edge});
+          add_gate_ports({cell, edge}, max_port_count);
         }
       }
-      patches_[patch].port_count = ports_.size() - patches_[patch].first_port;
+      const size_t port_count = ports_.size() - patches_[patch].first_port;
+      patches_[patch].port_count = port_count;
+      patches_[patch].first_cost = std::exchange(cost_count_, cost_count_ + port_count * port_count);
     }
     // Until here, Port::twin is relative to the first port of the twin's gate.
     for (Port& port : ports_) port.twin += edge_ports[mesh_.edges[port.edge].twin_edge];
@@ -113,7 +124,7 @@ class RouteGraphBuilder {
     return port;
   }
 
-  void add_gate_ports(CellEdge side) {
+  void add_gate_ports(CellEdge side, uint32_t max_port_count) {
     const Edge& edge = mesh_.edges[side.edge];
     const float length_mm = compute_length(compute_offset(edge.start, edge.end));
     const bool is_exit_border = is_exit_cell(world_, side.cell) != is_exit_cell(world_, edge.neighbor_cell);
@@ -122,7 +133,7 @@ class RouteGraphBuilder {
     const uint32_t count =
         length_mm < kSinglePortGateMm
             ? 1
-            : std::min(2 + inner_count, is_exit_border ? kMaxExitGatePortCount : kMaxGatePortCount);
+            : std::min(2 + inner_count, is_exit_border ? kMaxExitGatePortCount : max_port_count);
     const uint32_t inset = std::max(static_cast<uint32_t>(kPortInsetMm / length_mm * kPortFractionScale), 1U);
     Port port = describe_gate(side);
     min_cost_factor_ = std::min(min_cost_factor_, port.cost_factor);
@@ -144,12 +155,8 @@ class RouteGraphBuilder {
   }
 
   void add_costs() {
-    size_t cost_count = 0;
-    for (Patch& patch : patches_) {
-      patch.first_cost = std::exchange(cost_count, cost_count + size_t{patch.port_count} * patch.port_count);
-    }
-    THRONG_CHECK(cost_count < kNoIndex);
-    costs_.resize(cost_count);
+    THRONG_CHECK(cost_count_ < kNoIndex);
+    costs_.resize(cost_count_);
     const RouteGraph graph = get_graph();
     pool_.run_loop(patches_.size(), [&](size_t index, size_t) {
       Patch& patch = patches_[index];
@@ -241,6 +248,7 @@ class RouteGraphBuilder {
   std::vector<Patch> patches_;
   std::vector<uint32_t> patch_cells_;
   std::vector<Port> ports_;
+  size_t cost_count_ = 0;
   std::vector<uint32_t> costs_;
   std::vector<Bottleneck> bottlenecks_;
   std::vector<uint32_t> area_cell_offsets_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <utility>
 
 namespace throng {
 namespace {
@@ -37,57 +38,56 @@ PortSearch::PortSearch(const RouteGraph& graph, std::span<const uint32_t> arriva
                        ClosureDependencies dependencies)
     : graph_(graph), min_gap_mm_(min_gap_mm), dependencies_(std::move(dependencies)) {
   for (const uint32_t port : arrival_ports) {
-    get_entry_cost(port) = 0;
-    queue_.push_back({.port = port});
+    const uint32_t patch = graph_.ports[port].patch;
+    Visit& visit = get_visit(patch);
+    costs_[visit.offset + port - graph_.patches[patch].first_port] = 0;
+    push_patch(patch, visit, 0);
   }
 }
 
 std::vector<uint32_t> PortSearch::find_exit_costs(uint32_t patch) {
   const Patch& record = graph_.patches[patch];
+  const bool is_enclosed =
+      std::ranges::none_of(graph_.get_ports(record), [&](const Port& port) { return is_passable(port); });
+  if (is_enclosed) return read_exit_costs(record);
   set_focus(record.bounds);
-  const auto get_exit_cost = [&](const Port& port) {
-    return is_passable(port) ? std::min(get_entry_cost(port.twin) + kGateCost, kInfiniteCost) : kInfiniteCost;
-  };
-  uint32_t limit = kInfiniteCost - 1;
-  bool has_open_port = false;
-  for (const Port& port : graph_.get_ports(record)) {
-    has_open_port |= is_passable(port);
-    limit = std::min(limit, get_exit_cost(port) + record.max_cost);
+  for (size_t batch_size = 4;; batch_size += batch_size / 4) {
+    std::vector<uint32_t> costs = read_exit_costs(record);
+    const uint32_t limit = std::min(std::ranges::min(costs) + record.max_cost, kInfiniteCost - 1);
+    const auto is_complete = [&] { return queue_.empty() || queue_.front().key > limit; };
+    if (is_complete()) {
+      std::ranges::replace_if(costs, [&](uint32_t cost) { return cost > limit; }, kInfiniteCost);
+      return costs;
+    }
+    for (size_t count = 0; count < batch_size && !is_complete(); ++count) expand_next_patch();
   }
-  while (has_open_port && !queue_.empty() && queue_.front().key <= limit) {
-    std::pop_heap(queue_.begin(), queue_.end());
-    const QueueEntry entry = queue_.back();
-    queue_.pop_back();
-    if (entry.cost != get_entry_cost(entry.port)) continue;
-    expand_port(entry);
-    const Port& twin = graph_.ports[graph_.ports[entry.port].twin];
-    if (twin.patch == patch) limit = std::min(limit, get_exit_cost(twin) + record.max_cost);
-  }
-  std::vector<uint32_t> costs;
-  costs.reserve(record.port_count);
-  for (const Port& port : graph_.get_ports(record)) {
-    const uint32_t cost = get_exit_cost(port);
-    costs.push_back(cost <= limit ? cost : kInfiniteCost);
-  }
-  return costs;
 }
 
 size_t PortSearch::estimate_size_bytes() const {
   constexpr size_t kMapEntryBytes = 40;
-  return sizeof(*this) + patch_offsets_.size() * kMapEntryBytes + entry_costs_.capacity() * sizeof(uint32_t) +
+  return sizeof(*this) + visits_.size() * kMapEntryBytes + costs_.capacity() * sizeof(uint32_t) +
          queue_.capacity() * sizeof(QueueEntry);
 }
 
-std::span<uint32_t> PortSearch::get_entry_costs(uint32_t patch) {
-  const uint32_t port_count = graph_.patches[patch].port_count;
-  const auto [found, is_new] = patch_offsets_.try_emplace(patch, entry_costs_.size());
-  if (is_new) entry_costs_.resize(entry_costs_.size() + port_count, kInfiniteCost);
-  return std::span(entry_costs_).subspan(found->second, port_count);
+PortSearch::Visit& PortSearch::get_visit(uint32_t patch) {
+  const auto [found, is_new] = visits_.try_emplace(patch, Visit{static_cast<uint32_t>(costs_.size())});
+  if (is_new) costs_.resize(costs_.size() + 2 * size_t{graph_.patches[patch].port_count}, kInfiniteCost);
+  return found->second;
 }
 
-uint32_t& PortSearch::get_entry_cost(uint32_t port) {
-  const uint32_t patch = graph_.ports[port].patch;
-  return get_entry_costs(patch)[port - graph_.patches[patch].first_port];
+std::vector<uint32_t> PortSearch::read_exit_costs(const Patch& patch) {
+  std::vector<uint32_t> costs;
+  costs.reserve(patch.port_count);
+  for (const Port& port : graph_.get_ports(patch)) {
+    const uint32_t neighbor = graph_.ports[port.twin].patch;
+    const auto found = visits_.find(neighbor);
+    const bool is_known = is_passable(port) && found != visits_.end();
+    const uint32_t cost = is_known
+                              ? costs_[found->second.offset + port.twin - graph_.patches[neighbor].first_port]
+                              : kInfiniteCost;
+    costs.push_back(std::min(cost + kGateCost, kInfiniteCost));
+  }
+  return costs;
 }
 
 bool PortSearch::is_passable(const Port& port) {
@@ -95,10 +95,10 @@ bool PortSearch::is_passable(const Port& port) {
          !dependencies_.read_is_closed(port.connector_closable);
 }
 
-uint32_t PortSearch::compute_key(uint32_t port, uint32_t cost) const {
-  const Point2 position = graph_.ports[port].position;
-  const double x = std::max({focus_.min.x - position.x, position.x - focus_.max.x, 0});
-  const double y = std::max({focus_.min.y - position.y, position.y - focus_.max.y, 0});
+uint32_t PortSearch::compute_key(uint32_t patch, uint32_t cost) const {
+  const Box2& bounds = graph_.patches[patch].bounds;
+  const double x = std::max({focus_.min.x - bounds.max.x, bounds.min.x - focus_.max.x, 0});
+  const double y = std::max({focus_.min.y - bounds.max.y, bounds.min.y - focus_.max.y, 0});
   return cost + static_cast<uint32_t>(std::sqrt(x * x + y * y) * graph_.min_cost_factor);
 }
 
@@ -108,30 +108,49 @@ void PortSearch::set_focus(const Box2& bounds) {
     return;
   }
   focus_ = bounds.get_grown(kFocusMarginMm);
-  for (QueueEntry& entry : queue_) entry.key = compute_key(entry.port, entry.cost);
+  for (QueueEntry& entry : queue_) entry.key = compute_key(entry.patch, entry.cost);
   std::make_heap(queue_.begin(), queue_.end());
 }
 
-void PortSearch::push_port(uint32_t port, uint32_t cost) {
-  queue_.push_back({compute_key(port, cost), cost, port});
+void PortSearch::push_patch(uint32_t patch, Visit& visit, uint32_t cost) {
+  if (cost >= visit.pending_cost) return;
+  visit.pending_cost = cost;
+  queue_.push_back({compute_key(patch, cost), cost, patch});
   std::push_heap(queue_.begin(), queue_.end());
 }
 
-void PortSearch::expand_port(const QueueEntry& entry) {
-  const uint32_t twin = graph_.ports[entry.port].twin;
-  const Port& port = graph_.ports[twin];
-  const Patch& patch = graph_.patches[port.patch];
-  const uint32_t index = twin - patch.first_port;
-  const std::span<uint32_t> costs = get_entry_costs(port.patch);
-  // A path that stays in the patch is cheaper from this very point, and so from everywhere in the patch.
-  if (costs[index] < entry.cost || !is_passable(port)) return;
-  const uint32_t* row = &graph_.costs[patch.first_cost + size_t{index} * patch.port_count];
-  for (uint32_t from = 0; from < patch.port_count; ++from) {
-    const uint64_t cost = uint64_t{entry.cost} + kGateCost + row[from];
-    if (cost >= costs[from]) continue;
-    costs[from] = cost;
-    push_port(patch.first_port + from, cost);
+void PortSearch::expand_next_patch() {
+  std::pop_heap(queue_.begin(), queue_.end());
+  const QueueEntry entry = queue_.back();
+  queue_.pop_back();
+  Visit& visit = get_visit(entry.patch);
+  if (entry.cost != visit.pending_cost) return;
+  visit.pending_cost = kInfiniteCost;
+  const Patch& patch = graph_.patches[entry.patch];
+  for (uint32_t index = 0; index < patch.port_count; ++index) {
+    const uint32_t cost = costs_[visit.offset + index];
+    if (std::exchange(costs_[visit.offset + patch.port_count + index], cost) == cost) continue;
+    const uint32_t twin = graph_.ports[patch.first_port + index].twin;
+    if (is_passable(graph_.ports[twin])) relax_patch(twin, std::min(cost + kGateCost, kInfiniteCost));
   }
+}
+
+void PortSearch::relax_patch(uint32_t port, uint32_t exit_cost) {
+  const uint32_t patch = graph_.ports[port].patch;
+  const Patch& record = graph_.patches[patch];
+  const size_t port_count = record.port_count;
+  Visit& visit = get_visit(patch);
+  const uint32_t* row = &graph_.costs[record.first_cost + (port - record.first_port) * port_count];
+  uint32_t* costs = &costs_[visit.offset];
+  uint32_t least_cost = kInfiniteCost;
+  for (size_t from = 0; from < port_count; ++from) {
+    const uint32_t cost = exit_cost + row[from];
+    const uint32_t known_cost = costs[from];
+    const uint32_t improved_cost = cost < known_cost ? cost : kInfiniteCost;
+    least_cost = std::min(least_cost, improved_cost);
+    costs[from] = std::min(cost, known_cost);
+  }
+  push_patch(patch, visit, least_cost);
 }
 
 }  // namespace throng

@@ -34,8 +34,9 @@ class ClosureDependencies {
   std::vector<uint64_t> words_;
 };
 
-/// A resumable A* search backwards from a destination. It advances only as far as the patches asked for need,
-/// and because costs are integers, no answer depends on the earlier questions.
+/// A resumable, label-correcting A* search backwards from a destination; its queue holds whole patches. It
+/// advances only as far as the requested patches need, and because costs are integers, no result depends on
+/// the earlier requests.
 class PortSearch {
  public:
   /// The destination is reached on entering a patch through one of `arrival_ports`.
@@ -51,29 +52,39 @@ class PortSearch {
   size_t estimate_size_bytes() const;
 
  private:
+  /// The state of a patch that the search has reached.
+  struct Visit {
+    /// Into `costs_`: the best known cost from each port, then the cost that each has passed on to its twin.
+    uint32_t offset = 0;
+    /// The least cost that is not passed on yet.
+    uint32_t pending_cost = kInfiniteCost;
+  };
+
   struct QueueEntry {
     /// `cost` plus the lower bound on the cost from `focus_`.
     uint32_t key = 0;
+    /// The entry is stale unless this is Visit::pending_cost.
     uint32_t cost = 0;
-    uint32_t port = 0;
+    uint32_t patch = 0;
 
     bool operator<(const QueueEntry& other) const { return key > other.key; }
   };
 
-  /// The best known costs from the ports of `patch`; valid until the next call.
-  std::span<uint32_t> get_entry_costs(uint32_t patch);
-  uint32_t& get_entry_cost(uint32_t port);
+  Visit& get_visit(uint32_t patch);
+  std::vector<uint32_t> read_exit_costs(const Patch& patch);
   bool is_passable(const Port& port);
-  uint32_t compute_key(uint32_t port, uint32_t cost) const;
+  uint32_t compute_key(uint32_t patch, uint32_t cost) const;
   void set_focus(const Box2& bounds);
-  void push_port(uint32_t port, uint32_t cost);
-  void expand_port(const QueueEntry& entry);
+  void push_patch(uint32_t patch, Visit& visit, uint32_t cost);
+  void expand_next_patch();
+  /// Relaxes the ports of the patch that `port` leaves at `exit_cost`.
+  void relax_patch(uint32_t port, uint32_t exit_cost);
 
   const RouteGraph& graph_;
   uint32_t min_gap_mm_;
   ClosureDependencies dependencies_;
-  std::unordered_map<uint32_t, uint32_t> patch_offsets_;
-  std::vector<uint32_t> entry_costs_;
+  std::unordered_map<uint32_t, Visit> visits_;
+  std::vector<uint32_t> costs_;
   std::vector<QueueEntry> queue_;
   Box2 focus_;
 };
