@@ -164,9 +164,9 @@ class LayoutBuilder {
     }
     std::vector<LaneSegment> center;
     append_path(street.center, street.setbacks_mm[0], length_mm - street.setbacks_mm[1], center);
-    const int32_t max_step_mm =
-        std::clamp(static_cast<int32_t>(road.speed_limit * kMillimetresPerMetre + 0.5) / kTicksPerSecond, 1,
-                   kMaxVehicleStepMm);
+    const int32_t max_step_mm = std::clamp(
+        static_cast<int32_t>(std::lround(road.speed_limit * kMillimetresPerMetre)) / kTicksPerSecond, 1,
+        kMaxVehicleStepMm);
     street.first_track = layout_.tracks.size();
     for (uint32_t direction = 0; direction < (road.is_oneway ? 1 : 2); ++direction) {
       if (direction == 1) center = make_reversed_path(center);

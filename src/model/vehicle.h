@@ -13,7 +13,7 @@
 //   progress  the offset along the link, which continues along the turn
 //   timer     kWaiting: the tick of arrival at the junction; kAdmitted: the rank, lowest first
 //   stage     VehicleStage
-//   stall     the ticks for which pedestrians have held it up
+//   stall     how long pedestrians have held it up (crossing.cpp)
 // A spawn point uses `location` for the turn of its next birth, `stage` and `stall`.
 
 namespace throng {
