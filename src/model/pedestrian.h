@@ -60,10 +60,11 @@ inline Point2 get_plane_position(const Entity& entity) {
   return {entity.position.x, entity.position.y};
 }
 
-/// The part of a rank that favours half of the headings; the half alternates every 1,024 ticks.
+/// The part of a rank that favours half of the headings. Streams along the boundary of that half have no
+/// clear winner, so the half turns by 225 degrees every 1,024 ticks, and starts away from the axes and the
+/// diagonals.
 inline int16_t compute_heading_rank(uint8_t heading, Tick tick) {
-  // The offset keeps the boundary between the halves away from the axes and the diagonals.
-  return static_cast<int16_t>(((heading + 49 + (tick >> 10) * 128) & 128) << 6);
+  return static_cast<int16_t>(((heading + 48 + (tick >> 10) * 160) & 128) << 6);
 }
 
 /// The priority that resolves a deadlock; zero for a pedestrian that neither is stalled nor retreats.
