@@ -28,9 +28,9 @@ class CoordinatorProxy {
   /// Calls `start` with the coordinator and a callback, and returns what the callback receives, as a tuple.
   template <typename... Result, typename Start>
   std::tuple<Result...> await_result(Start start) const {
-    const auto promise = std::make_shared<std::promise<std::tuple<Result...>>>();
+    auto promise = std::make_shared<std::promise<std::tuple<Result...>>>();
     auto future = promise->get_future();
-    asio::post(loop_, [&coordinator = coordinator_, start = std::move(start), promise] {
+    asio::post(loop_, [&coordinator = coordinator_, start = std::move(start), promise = std::move(promise)] {
       start(coordinator, [promise](const std::exception_ptr& error, Result... result) {
         if (error) return promise->set_exception(error);
         promise->set_value({std::move(result)...});

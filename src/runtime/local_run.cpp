@@ -25,6 +25,7 @@ constexpr uint64_t kMinThreadsPerNode = 2;
 constexpr double kStoredBytesPerAgentStep = 1.5;
 /// etcd preallocates two log files of 64 MB.
 constexpr uint64_t kMetadataBytes = 160'000'000;
+constexpr uint64_t kRestartBytes = 200'000'000;
 constexpr auto kLockTimeout = std::chrono::milliseconds(300);
 constexpr auto kMinPollInterval = std::chrono::milliseconds(10);
 constexpr auto kMaxPollInterval = std::chrono::milliseconds(100);
@@ -129,20 +130,49 @@ void supervise_run(Supervisor& supervisor, ClusterClient& client, const RunReque
                    const std::function<void(const RunStatus&)>& report_status) {
   const Clock::time_point start_time = Clock::now();
   bool is_submitted = false;
+  RunStatus status;
   while (received_signal == 0) {
     supervisor.restart_ended_processes();
     try {
       if (!is_submitted) client.submit_run(request, {});
       is_submitted = true;
-      const RunStatus status = client.get_run_status(request.run);
-      report_status(status);
-      if (has_run_finished(status)) return;
+      status = client.get_run_status(request.run);
     } catch (const UnavailableError& error) {
-      if (!is_submitted && Clock::now() - start_time > kSubmitTimeout)
+      if (!is_submitted && Clock::now() - start_time > kSubmitTimeout) {
         throw Error("the cluster did not start: {}", error.what());
+      }
+      status.waiting_node.reset();
+      status.waiting_reason = fmt::format("the coordinator ({})", error.what());
     }
+    report_status(status);
+    if (has_run_finished(status)) return;
     std::this_thread::sleep_for(
         std::clamp<Clock::duration>((Clock::now() - start_time) / 100, kMinPollInterval, kMaxPollInterval));
+  }
+}
+
+/// Starts the cluster, supervises the run and stops the cluster. Returns false when a process failed on a
+/// full disk, as etcd does.
+bool run_until_disk_is_full(const fs::path& directory, const LocalClusterConfig& config,
+                            const RunRequest& request,
+                            const std::function<void(const RunStatus&)>& report_status) {
+  const TransientFiles transient_files(directory);
+  try {
+    fs::create_directories(get_world_directory(directory));
+    fs::create_symlink(get_world_path(".."),
+                       get_cached_world_path(get_world_directory(directory), request.definition.world_hash));
+    Supervisor supervisor(list_local_processes(directory, config));
+    ClusterClient client(get_cluster_url(config), Clock::duration::zero());
+    spdlog::info(
+        "{} node processes with {} compute threads each, labelled as {} hosts but all on this machine; live "
+        "at {}",
+        config.node_count, config.thread_count, config.host_count, client.get_run_url(request.run));
+    supervise_run(supervisor, client, request, report_status);
+    return true;
+  } catch (const std::runtime_error& error) {
+    if (fs::space(directory).available >= kMetadataBytes / 2) throw;
+    spdlog::warn("{}", error.what());
+    return false;
   }
 }
 
@@ -188,17 +218,13 @@ void run_local_cluster(const fs::path& run_directory, const LocalRunOptions& req
   const std::vector<BoundSocket> reserved_ports = reserve_cluster_ports(config);
 
   const DeferredSignals signals;
-  const TransientFiles transient_files(directory);
-  fs::create_directories(get_world_directory(directory));
-  fs::create_symlink(get_world_path(".."),
-                     get_cached_world_path(get_world_directory(directory), manifest.definition.world_hash));
-  Supervisor supervisor(list_local_processes(directory, config));
-  ClusterClient client(get_cluster_url(config), Clock::duration::zero());
-  spdlog::info(
-      "{} node processes with {} compute threads each, labelled as {} hosts but all on this machine; live at "
-      "{}",
-      config.node_count, config.thread_count, config.host_count, client.get_run_url(manifest.run));
-  supervise_run(supervisor, client, make_run_request(manifest, options.run), report_status);
+  const RunRequest request = make_run_request(manifest, options.run);
+  while (received_signal == 0 && !run_until_disk_is_full(directory, config, request, report_status)) {
+    spdlog::warn("the disk of {} is full; the run continues when {} MB are free", directory.string(),
+                 kRestartBytes / 1'000'000);
+    wait_until([&] { return received_signal != 0 || fs::space(directory).available >= kRestartBytes; },
+               std::chrono::years(1));
+  }
   if (received_signal != 0)
     spdlog::info("interrupted; continue with: throng run --resume {}", run_directory.string());
 }

@@ -172,3 +172,19 @@ def test_nodes_load_no_gis_library(scenario, output):
 def test_bad_options_leave_no_directory(scenario, output, options):
     assert call_throng("run", scenario, "--output", output, *options).returncode == EXIT_BAD_INPUT
     assert not output.exists()
+
+
+def test_run_halts_on_a_full_disk_and_continues(scenario, reference_digests, tmp_path):
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300M", "tmpfs", tmp_path]).returncode != 0:
+        pytest.skip("mounting a small file system requires root")
+    try:
+        with start_run(scenario, "--output", tmp_path / "run") as run:
+            run.wait_for_digests(30)
+            with pytest.raises(OSError, match="No space"):
+                (tmp_path / "filler").write_bytes(bytes(300 << 20))
+            assert any(re.search("disk .* is full|No space left", line) for line in run.process.stderr)
+            (tmp_path / "filler").unlink()
+            assert run.wait_for_exit() == 0, run.errors
+        assert run_throng("digest", tmp_path / "run") == reference_digests
+    finally:
+        subprocess.run(["umount", "--lazy", tmp_path], check=True)
