@@ -149,14 +149,14 @@ void run_benchmark(const Model& model, ShardCluster& cluster, Tick tick_count, T
   cluster.start_run();
   Series series;
   ChurnMeter churn;
-  std::map<CellKey, uint32_t> entity_counts;
+  std::map<CellKey, uint32_t> weights;
   double agent_steps = 0;
   const std::clock_t start_time = std::clock();
   for (bool is_finished = false; !is_finished && cluster.get_tick() < tick_count;) {
     const RegionMapPointer map = cluster.get_map();
     cluster.advance_tick();
     const Tick tick = cluster.get_tick();
-    if (cluster.get_map() != map) churn.add_change(*map, cluster, entity_counts);
+    if (cluster.get_map() != map) churn.add_change(*map, cluster, weights);
     StepTally tally;
     for (const ShardCluster::Node& node : cluster.get_nodes()) {
       agent_steps += static_cast<double>(node.output.state.agent_count);
@@ -167,7 +167,7 @@ void run_benchmark(const Model& model, ShardCluster& cluster, Tick tick_count, T
     if (tick % kLoadReportIntervalTicks != 0) continue;
     series.add_sample(cluster, tick % print_interval == 0);
     for (const ShardCluster::Node& node : cluster.get_nodes()) {
-      for (const RegionLoad& region : node.report.regions) entity_counts[region.key] = region.entity_count;
+      for (const RegionLoad& region : node.report.regions) weights[region.key] = region.weight;
     }
   }
   series.print_summary();

@@ -1,7 +1,9 @@
 #include "partition/domain.h"
 
 #include "partition/peers.h"
+#include "world/placement_run.h"
 #include "world/road_footprint.h"
+#include "world/sections.h"
 
 namespace throng {
 namespace {
@@ -31,8 +33,13 @@ class ModelDomain final : public Domain {
     return model_.is_near_lanes(bounds.get_grown(get_max_displacement(true, model_.get_reach())));
   }
 
-  std::vector<PopulationBlock> estimate_initial_population() const override {
-    return model_.estimate_initial_population();
+  std::vector<InitialBlock> estimate_initial_population() const override {
+    std::vector<InitialBlock> blocks;
+    for (const PlacementBlock& block :
+         model_.get_world().get_file().get_section<PlacementBlock>(kPlacementBlocksSection)) {
+      blocks.push_back({block.box, block.entity_count, block.has_spawn_points != 0});
+    }
+    return blocks;
   }
 
  private:

@@ -8,6 +8,13 @@
 
 namespace throng {
 
+/// Approximately `count` agents of tick 0, or spawn points, lie in `box`.
+struct InitialBlock {
+  Box3 box;
+  uint32_t count = 0;
+  bool has_spawn_points = false;
+};
+
 /// What partitioning needs to know of a world. Results depend only on the arguments.
 class Domain {
  public:
@@ -18,7 +25,7 @@ class Domain {
   virtual Box3 clip_box(const Box3& box) const = 0;
   /// Region::is_near_lanes of a region with `bounds`.
   virtual bool is_near_lanes(const Box3& bounds) const = 0;
-  virtual std::vector<PopulationBlock> estimate_initial_population() const = 0;
+  virtual std::vector<InitialBlock> estimate_initial_population() const = 0;
 };
 
 /// The domain of `model`, which must outlive it.

@@ -44,13 +44,13 @@ Bytes encode_load_report(const LoadReport& report) {
   append_varint(output, report.regions.size());
   for (const RegionLoad& region : report.regions) {
     append_value(output, region.key);
-    append_varint(output, region.entity_count);
+    append_varint(output, region.weight);
     append_varint(output, region.ghost_count);
     append_varint(output, region.cost);
     append_varint(output, region.proposed_cells.size());
     for (const CellCount& cell : region.proposed_cells) {
       append_value(output, cell.key);
-      append_varint(output, cell.entity_count);
+      append_varint(output, cell.weight);
     }
   }
   return output;

@@ -13,21 +13,30 @@ namespace throng {
 /// A node reports its load once in this many ticks.
 inline constexpr Tick kLoadReportIntervalTicks = 5;
 
-/// The counted work of one step of a region, in approximate nanoseconds of one core (docs/partitioning.md).
-constexpr uint64_t compute_step_cost(uint64_t entity_count, uint64_t ghost_count, uint64_t candidate_count) {
-  return 1000 + 80 * entity_count + 20 * ghost_count + candidate_count / 3;
-}
+/// The counted work of one step of a region.
+struct StepWork {
+  uint64_t agent_count = 0;
+  uint64_t spawn_point_count = 0;
+  uint64_t ghost_count = 0;
+  uint64_t candidate_count = 0;
+
+  /// Approximate nanoseconds of one core, fitted to measured step times (journal/placement.md).
+  constexpr uint64_t get_cost() const {
+    return 3000 + 140 * agent_count + 450 * spawn_point_count + 50 * ghost_count + 2 * candidate_count / 5;
+  }
+};
 
 struct CellCount {
   CellKey key = kRootKey;
-  uint32_t entity_count = 0;
+  uint32_t weight = 0;
 
   bool operator==(const CellCount&) const = default;
 };
 
 struct RegionLoad {
   CellKey key = kRootKey;
-  uint32_t entity_count = 0;
+  /// See SplitRule::compute_weight.
+  uint32_t weight = 0;
   /// Entities of other regions that this region reads.
   uint32_t ghost_count = 0;
   /// Counted work of one step; 0 before the region's first step.
@@ -51,7 +60,7 @@ struct LoadReport {
   bool operator==(const LoadReport&) const = default;
 };
 
-/// RegionLoad::proposed_cells for the entities at `positions` in `cell`; reorders `positions`.
+/// RegionLoad::proposed_cells for a weight of one at each of `positions` in `cell`; reorders `positions`.
 std::vector<CellCount> propose_split(const OctreeCell& cell, const SplitRule& rule,
                                      std::span<Point3> positions);
 

@@ -215,11 +215,13 @@ std::vector<uint32_t> place_regions(const PlacementProblem& problem) {
                                     cutter.find_best_imbalance(orders[1])};
   const double best_imbalance = std::ranges::min(best_imbalances);
   const double slack = std::clamp(cutter.compute_coarseness() / 2, kMinSlack, kMaxSlack);
-  if (std::ranges::count(problem.owners, kNoIndex) == 0 &&
-      compute_imbalance(problem, problem.owners) <= best_imbalance * (1 + 2 * slack)) {
+  const double tolerated_imbalance = best_imbalance * (1 + 2 * slack);
+  const bool has_all_owners = std::ranges::count(problem.owners, kNoIndex) == 0;
+  if (has_all_owners && compute_imbalance(problem, problem.owners) <= tolerated_imbalance)
     return problem.owners;
-  }
-  const double imbalance = best_imbalance * (1 + slack);
+  // After the loss of a node, moving little matters more than leaving room for growth.
+  const double imbalance =
+      has_all_owners || current.empty() ? best_imbalance * (1 + slack) : tolerated_imbalance;
   std::vector<uint32_t> best_owners;
   for (size_t index = 0; index < std::size(orders); ++index) {
     if (best_imbalances[index] > imbalance) continue;

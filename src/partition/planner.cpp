@@ -108,9 +108,9 @@ struct Planner::State {
   }
 
   void create_tree() {
-    const std::vector<PopulationBlock> blocks = domain->estimate_initial_population();
+    const std::vector<InitialBlock> blocks = domain->estimate_initial_population();
     uint64_t population = 0;
-    for (const PopulationBlock& block : blocks) population += block.count;
+    for (const InitialBlock& block : blocks) population += block.count;
     update_split_rule(population);
     tree.create_leaves(blocks, split_rule);
   }
@@ -122,12 +122,12 @@ struct Planner::State {
     const std::vector<Leaf>& leaves = tree.get_leaves();
     const Leaf& first = leaves[draw_index(leaves.size())];
     const Leaf& second = leaves[draw_index(leaves.size())];
-    return (first.entity_count >= second.entity_count ? first : second).region.key;
+    return (first.weight >= second.weight ? first : second).region.key;
   }
 
   bool update_tree(Tick tick) {
     uint64_t population = 0;
-    for (const Leaf& leaf : tree.get_leaves()) population += leaf.entity_count;
+    for (const Leaf& leaf : tree.get_leaves()) population += leaf.weight;
     update_split_rule(population);
     const uint32_t default_merge_threshold = std::max(1U, split_rule.threshold / kSplitToMergeRatio);
     TreeUpdate update = {tick, split_rule,

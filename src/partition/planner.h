@@ -20,9 +20,9 @@ struct PlannerNode {
 };
 
 struct PlannerOptions {
-  /// Entities per region; 0 adapts to the population and the cluster.
+  /// Agents per region; 0 adapts to the population and the cluster.
   uint32_t split_threshold = 0;
-  /// Entities per set of siblings; 0 is a third of the split threshold.
+  /// Agents per set of siblings; 0 is a third of the split threshold.
   uint32_t merge_threshold = 0;
   /// For tests: every plan_next_map splits, merges or moves pseudo-random regions, whatever the load.
   bool is_change_forced = false;

@@ -11,6 +11,8 @@ namespace throng {
 namespace {
 
 constexpr size_t kFanout = 8;
+constexpr uint64_t kMaxIdleSpawnPointCount = 65536;
+constexpr uint64_t kActiveSpawnPointsPerAgent = 4;
 
 template <typename Item, typename BoxGetter>
 std::vector<Box3> bound_runs(const std::vector<Item>& items, BoxGetter get_box) {
@@ -69,6 +71,11 @@ std::vector<CellKey> list_divided_cells(const RegionMap& map) {
 }
 
 }  // namespace
+
+uint32_t SplitRule::compute_weight(uint64_t agent_count, uint64_t spawn_point_count) const {
+  const uint64_t idle_weight = spawn_point_count * threshold / kMaxIdleSpawnPointCount;
+  return agent_count + std::min(spawn_point_count, idle_weight + kActiveSpawnPointsPerAgent * agent_count);
+}
 
 RegionMap::RegionMap(const Box3& world_bounds, SplitRule split_rule, std::vector<Region> regions)
     : world_bounds_(world_bounds), split_rule_(split_rule), regions_(std::move(regions)) {

@@ -27,14 +27,18 @@ struct Region {
 
 /// When the owner of a region proposes to split it.
 struct SplitRule {
-  /// Regions with more entities split.
+  /// Regions with a greater weight split.
   uint32_t threshold = 0;
   /// No split produces a narrower cell.
   int32_t min_side_mm = 2048;
 
+  /// A region's agents, plus its spawn points: in full where many agents are born, but so lightly in an empty
+  /// region that only tens of thousands of them split it.
+  uint32_t compute_weight(uint64_t agent_count, uint64_t spawn_point_count) const;
+
   bool can_split(const OctreeCell& cell) const { return cell.get_side_mm() / 2 >= min_side_mm; }
-  bool should_split(const OctreeCell& cell, uint64_t entity_count) const {
-    return entity_count > threshold && can_split(cell);
+  bool should_split(const OctreeCell& cell, uint64_t weight) const {
+    return weight > threshold && can_split(cell);
   }
   bool operator==(const SplitRule&) const = default;
 };

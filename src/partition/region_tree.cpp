@@ -10,7 +10,7 @@ namespace {
 /// A cell that splits again within this time of being busy has a periodic load.
 constexpr Tick kMaxPeriodTicks = 1500;
 /// Neighbour pairs per entity, assumed until a region reports.
-constexpr uint64_t kAssumedCandidateCount = 100;
+constexpr uint64_t kAssumedCandidateCount = 150;
 /// The weight of the latest report in Leaf::cost_trend.
 constexpr double kTrendWeight = 0.3;
 
@@ -18,14 +18,14 @@ double get_volume(const Box3& box) {
   return static_cast<double>(box.max.x - box.min.x) * (box.max.y - box.min.y) * (box.max.z - box.min.z);
 }
 
-double estimate_cost(uint64_t entity_count) {
-  return static_cast<double>(compute_step_cost(entity_count, 0, entity_count * kAssumedCandidateCount));
+double estimate_cost(uint64_t weight) {
+  return static_cast<double>(StepWork{weight, 0, 0, weight * kAssumedCandidateCount}.get_cost());
 }
 
-/// The cost of `entity_count` entities like those of `leaf`.
-double scale_cost(const Leaf& leaf, uint32_t entity_count) {
-  if (!leaf.has_load) return estimate_cost(entity_count);
-  return leaf.cost * estimate_cost(entity_count) / estimate_cost(leaf.entity_count);
+/// The cost of a region of `weight` whose entities are like those of `leaf`.
+double scale_cost(const Leaf& leaf, uint32_t weight) {
+  if (!leaf.has_load) return estimate_cost(weight);
+  return leaf.cost * estimate_cost(weight) / estimate_cost(leaf.weight);
 }
 
 CellKey get_leaf_key(const Leaf& leaf) {
@@ -40,10 +40,10 @@ std::span<Item> select_descendants(std::span<Item> items, CellKey key, KeyGetter
 }
 
 template <typename Item>
-uint32_t sum_entity_counts(std::span<Item> items) {
-  uint32_t entity_count = 0;
-  for (const Item& item : items) entity_count += item.entity_count;
-  return entity_count;
+uint32_t sum_weights(std::span<Item> items) {
+  uint32_t weight = 0;
+  for (const Item& item : items) weight += item.weight;
+  return weight;
 }
 
 }  // namespace
@@ -51,7 +51,7 @@ uint32_t sum_entity_counts(std::span<Item> items) {
 RegionTree::RegionTree(std::shared_ptr<const Domain> domain)
     : domain_(std::move(domain)), root_(make_root_cell(domain_->get_bounds())) {}
 
-void RegionTree::create_leaves(std::span<const PopulationBlock> blocks, const SplitRule& rule) {
+void RegionTree::create_leaves(std::span<const InitialBlock> blocks, const SplitRule& rule) {
   leaves_.clear();
   append_initial_leaves(root_, blocks, rule);
 }
@@ -73,7 +73,7 @@ void RegionTree::set_load(const RegionLoad& load, Tick tick) {
   Leaf* leaf = find_leaf(load.key);
   if (leaf == nullptr) return;
   if (load.cost == 0) {
-    leaf->cost = scale_cost(*leaf, load.entity_count);
+    leaf->cost = scale_cost(*leaf, load.weight);
   } else {
     const auto cost = static_cast<double>(load.cost);
     if (tick > leaf->cost_tick) {
@@ -82,7 +82,7 @@ void RegionTree::set_load(const RegionLoad& load, Tick tick) {
     leaf->cost = cost;
     leaf->cost_tick = tick;
   }
-  leaf->entity_count = load.entity_count;
+  leaf->weight = load.weight;
   leaf->has_load = true;
   leaf->proposed_cells = load.proposed_cells;
 }
@@ -111,18 +111,20 @@ void RegionTree::append_leaf(const OctreeCell& cell, Leaf leaf) {
   leaves_.push_back(std::move(leaf));
 }
 
-void RegionTree::append_initial_leaves(const OctreeCell& cell, std::span<const PopulationBlock> blocks,
+void RegionTree::append_initial_leaves(const OctreeCell& cell, std::span<const InitialBlock> blocks,
                                        const SplitRule& rule) {
-  std::vector<PopulationBlock> overlapping;
-  double expected_count = 0;
-  for (const PopulationBlock& block : blocks) {
+  std::vector<InitialBlock> overlapping;
+  double agent_count = 0;
+  double spawn_point_count = 0;
+  for (const InitialBlock& block : blocks) {
     if (!block.box.intersects(cell.box)) continue;
     overlapping.push_back(block);
-    expected_count += block.count * get_volume(block.box.get_intersection(cell.box)) / get_volume(block.box);
+    (block.has_spawn_points ? spawn_point_count : agent_count) +=
+        block.count * get_volume(block.box.get_intersection(cell.box)) / get_volume(block.box);
   }
-  const auto entity_count = static_cast<uint32_t>(std::lround(expected_count));
-  if (!rule.should_split(cell, entity_count)) {
-    append_leaf(cell, {{.owner = kNoIndex, .replica = kNoIndex}, entity_count, estimate_cost(entity_count)});
+  const uint32_t weight = rule.compute_weight(std::llround(agent_count), std::llround(spawn_point_count));
+  if (!rule.should_split(cell, weight)) {
+    append_leaf(cell, {{.owner = kNoIndex, .replica = kNoIndex}, weight, estimate_cost(weight)});
     return;
   }
   for (uint32_t rank = 0; rank < cell.get_child_count(); ++rank) {
@@ -135,8 +137,7 @@ void RegionTree::append_updated_leaves(const OctreeCell& cell, std::span<Leaf> l
   if (leaves.empty()) return;
   if (Leaf& leaf = leaves.front(); leaf.region.key == cell.key) {
     const bool is_forced = cell.key == update.forced_split_key && update.split_rule.can_split(cell);
-    if (is_forced ||
-        (!leaf.proposed_cells.empty() && update.split_rule.should_split(cell, leaf.entity_count))) {
+    if (is_forced || (!leaf.proposed_cells.empty() && update.split_rule.should_split(cell, leaf.weight))) {
       append_split_leaves(cell, leaf, leaf.proposed_cells, update);
     } else {
       leaves_.push_back(std::move(leaf));
@@ -144,8 +145,7 @@ void RegionTree::append_updated_leaves(const OctreeCell& cell, std::span<Leaf> l
     return;
   }
   CellHistory& history = histories_.try_emplace(cell.key, CellHistory{update.tick}).first->second;
-  if (history.is_merged || sum_entity_counts(leaves) >= update.merge_threshold)
-    history.busy_tick = update.tick;
+  if (history.is_merged || sum_weights(leaves) >= update.merge_threshold) history.busy_tick = update.tick;
   history.is_merged =
       update.tick >= history.busy_tick + history.merge_delay_ticks || cell.key == update.forced_merge_key;
   if (history.is_merged) {
@@ -164,19 +164,19 @@ void RegionTree::append_split_leaves(const OctreeCell& cell, const Leaf& parent,
   for (uint32_t rank = 0; rank < cell.get_child_count(); ++rank) {
     const OctreeCell child = cell.get_child(rank);
     const auto child_counts = select_descendants(counts, child.key, &CellCount::key);
-    const uint32_t entity_count = sum_entity_counts(child_counts);
-    if (update.split_rule.should_split(child, entity_count) && child_counts.front().key != child.key) {
+    const uint32_t weight = sum_weights(child_counts);
+    if (update.split_rule.should_split(child, weight) && child_counts.front().key != child.key) {
       append_split_leaves(child, parent, child_counts, update);
     } else {
-      const double cost = scale_cost(parent, entity_count);
-      append_leaf(child, {parent.region, entity_count, cost, parent.cost_trend * cost / parent.cost});
+      const double cost = scale_cost(parent, weight);
+      append_leaf(child, {parent.region, weight, cost, parent.cost_trend * cost / parent.cost});
     }
   }
 }
 
 void RegionTree::append_merged_leaf(const OctreeCell& cell, std::span<const Leaf> leaves) {
   has_changed_ = true;
-  Leaf merged = {std::ranges::max_element(leaves, {}, &Leaf::cost)->region, sum_entity_counts(leaves)};
+  Leaf merged = {std::ranges::max_element(leaves, {}, &Leaf::cost)->region, sum_weights(leaves)};
   for (const Leaf& leaf : leaves) {
     merged.cost += leaf.cost;
     for (CellKey key = get_parent_key(leaf.region.key); key != cell.key; key = get_parent_key(key)) {

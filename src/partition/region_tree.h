@@ -18,7 +18,7 @@ inline constexpr Tick kMinMergeDelayTicks = 120;
 /// A region with its latest load: reported, or inherited through a split or merge.
 struct Leaf {
   Region region;
-  uint32_t entity_count = 0;
+  uint32_t weight = 0;
   double cost = 0;
   /// The smoothed change of the cost per tick.
   double cost_trend = 0;
@@ -51,7 +51,7 @@ class RegionTree {
   std::vector<Leaf>& get_leaves() { return leaves_; }
 
   /// Starts from `blocks`, with kNoIndex as every owner.
-  void create_leaves(std::span<const PopulationBlock> blocks, const SplitRule& rule);
+  void create_leaves(std::span<const InitialBlock> blocks, const SplitRule& rule);
 
   /// Starts from `map`, and keeps the loads already known. Returns false, and changes nothing, if the regions
   /// are not leaves of this octree, as in a reference run.
@@ -73,7 +73,7 @@ class RegionTree {
 
   Leaf* find_leaf(CellKey key);
   void append_leaf(const OctreeCell& cell, Leaf leaf);
-  void append_initial_leaves(const OctreeCell& cell, std::span<const PopulationBlock> blocks,
+  void append_initial_leaves(const OctreeCell& cell, std::span<const InitialBlock> blocks,
                              const SplitRule& rule);
   void append_updated_leaves(const OctreeCell& cell, std::span<Leaf> leaves, const TreeUpdate& update);
   void append_split_leaves(const OctreeCell& cell, const Leaf& parent, std::span<const CellCount> counts,

@@ -43,6 +43,21 @@ void RegionState::add_arrivals(std::span<Entity> arrivals) {
   entities.insert(entities.end(), arrivals.begin(), arrivals.end());
 }
 
+std::vector<Point3> RegionState::sample_positions(size_t count) const {
+  const size_t spawn_point_count = entities.size() - summary.agent_count;
+  std::vector<Point3> positions;
+  size_t credit = 0;
+  for (const Entity& entity : entities) {
+    if (!entity.is_agent()) {
+      credit += count - summary.agent_count;
+      if (credit < spawn_point_count) continue;
+      credit -= spawn_point_count;
+    }
+    positions.push_back(entity.position);
+  }
+  return positions;
+}
+
 Record RegionState::take_record() {
   Record record = {
       {region.key, RecordKind::kSnapshot, static_cast<uint32_t>(entities.size()), summary.digest}};

@@ -32,6 +32,9 @@ struct RegionState {
   /// Reorders `arrivals`.
   void add_arrivals(std::span<Entity> arrivals);
 
+  /// The positions of all agents and of evenly spaced spawn points: `count` in all.
+  std::vector<Point3> sample_positions(size_t count) const;
+
   /// The delta, or else a snapshot, which sorts the entities by ID.
   Record take_record();
 };

@@ -98,14 +98,16 @@ struct Shard::State {
     Scratch& scratch = get_scratch();
     StepOutput& output = scratch.output;
     SourceEntities stepped;
-    state.cost = compute_step_cost(0, 0, 0);
+    StepWork work;
     if (!state.entities.empty()) {
       model.step_entities(tick - 1, state.entities, state.ghosts, scratch.workspace, output);
       stepped = {std::span(output.next).first(state.entities.size()), output.removed_indices, output.births};
-      state.cost = compute_step_cost(state.entities.size(), state.ghosts.size(), output.candidate_count);
+      const uint64_t agent_count = state.summary.agent_count;
+      work = {agent_count, state.entities.size() - agent_count, state.ghosts.size(), output.candidate_count};
       worker.tally += output.tally;
       worker.candidate_count += output.candidate_count;
     }
+    state.cost = work.get_cost();
     worker.cost += state.cost;
     exchange.route_source(source, stepped, scratch.departed_indices);
     if (exchange.get_successor(source) == kNoIndex) {
@@ -302,13 +304,13 @@ LoadReport Shard::take_load_report(uint64_t busy_time_us) {
   LoadReport report = {state.node, state.tick, std::exchange(state.completed_cost, 0), busy_time_us};
   const OctreeCell root = make_root_cell(state.map->get_world_bounds());
   const SplitRule& rule = state.map->get_split_rule();
-  std::vector<Point3> positions;
   for (const RegionState& region : state.regions) {
-    RegionLoad load = {region.region.key, static_cast<uint32_t>(region.entities.size()),
+    const uint64_t agent_count = region.summary.agent_count;
+    RegionLoad load = {region.region.key,
+                       rule.compute_weight(agent_count, region.entities.size() - agent_count),
                        static_cast<uint32_t>(region.ghosts.size()), region.cost};
-    if (const OctreeCell cell = root.get_descendant(load.key); rule.should_split(cell, load.entity_count)) {
-      positions.clear();
-      for (const Entity& entity : region.entities) positions.push_back(entity.position);
+    if (const OctreeCell cell = root.get_descendant(load.key); rule.should_split(cell, load.weight)) {
+      std::vector<Point3> positions = region.sample_positions(load.weight);
       load.proposed_cells = propose_split(cell, rule, positions);
     }
     report.regions.push_back(std::move(load));

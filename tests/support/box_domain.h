@@ -13,7 +13,7 @@ namespace throng {
 struct BoxDomain final : Domain {
   std::vector<Box3> walkable_boxes;
   std::vector<Box3> lane_boxes;
-  std::vector<PopulationBlock> population;
+  std::vector<InitialBlock> population;
 
   Box3 get_bounds() const override { return clip_box(kEverywhere); }
 
@@ -30,7 +30,7 @@ struct BoxDomain final : Domain {
                                [&](const Box3& lane) { return lane.get_grown(5000).intersects(bounds); });
   }
 
-  std::vector<PopulationBlock> estimate_initial_population() const override { return population; }
+  std::vector<InitialBlock> estimate_initial_population() const override { return population; }
 };
 
 /// Nodes 0 to `node_count` - 1, with `nodes_per_host` consecutive ones on each host.

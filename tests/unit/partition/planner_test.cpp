@@ -37,7 +37,7 @@ class PlannerTest : public testing::Test {
 
   uint32_t count_entities(const Box3& box) const {
     double count = 0;
-    for (const auto& [block, block_count] : blocks_) {
+    for (const auto& [block, block_count, has_spawn_points] : blocks_) {
       const Box3 part = block.get_intersection(box);
       const auto get_area = [](const Box3& area) {
         return 1.0 * (area.max.x - area.min.x) * (area.max.y - area.min.y);
@@ -61,7 +61,7 @@ class PlannerTest : public testing::Test {
     std::map<NodeId, LoadReport> reports;
     for (const Region& region : map_->get_regions()) {
       const uint32_t count = count_entities(region.bounds);
-      RegionLoad load = {region.key, count, 0, compute_step_cost(count, 0, 100ULL * count)};
+      RegionLoad load = {region.key, count, 0, StepWork{count, 0, 0, 150ULL * count}.get_cost()};
       const OctreeCell cell = make_root_cell(kWorld).get_descendant(region.key);
       if (map_->get_split_rule().should_split(cell, count)) append_proposal(cell, load.proposed_cells);
       LoadReport& report = reports.try_emplace(region.owner, LoadReport{region.owner, tick_}).first->second;
@@ -135,8 +135,8 @@ class PlannerTest : public testing::Test {
   }
 
   std::shared_ptr<BoxDomain> domain_ = std::make_shared<BoxDomain>();
-  std::vector<PopulationBlock> blocks_ = {{make_square(1000, 1000, 900), 700'000},
-                                          {make_square(5000, 300, 400), 300'000}};
+  std::vector<InitialBlock> blocks_ = {{make_square(1000, 1000, 900), 700'000},
+                                       {make_square(5000, 300, 400), 300'000}};
   std::function<double(NodeId)> get_slowdown_ = [](NodeId) { return 1.0; };
   std::vector<PlannerNode> nodes_;
   std::unique_ptr<Planner> planner_;
@@ -295,6 +295,18 @@ TEST(Planner, SeparateIslandsAreNotPeers) {
   ASSERT_EQ(map->get_regions().size(), 2);
   EXPECT_NE(map->get_regions()[0].owner, map->get_regions()[1].owner);
   EXPECT_TRUE(find_peers(*map, *map, {500}, 0).senders.empty());
+}
+
+TEST(Planner, IdleSpawnPointsSplitARegionOnlyInTensOfThousands) {
+  const auto domain = std::make_shared<BoxDomain>();
+  domain->walkable_boxes = {make_square(0, 0, 300)};
+  const auto count_regions = [&](uint32_t spawn_point_count) {
+    domain->population = {{make_square(0, 0, 300), spawn_point_count, true}};
+    return Planner(domain, {1000}).plan_initial_map(make_planner_nodes(2))->get_regions().size();
+  };
+  EXPECT_EQ(count_regions(30'000), 1);
+  EXPECT_GT(count_regions(100'000), 1);
+  EXPECT_EQ(SplitRule{1000}.compute_weight(10'000, 30'000), 40'000);
 }
 
 TEST(LoadReport, ProposalSplitsUntilEveryCellIsUnderTheThreshold) {
