@@ -20,7 +20,8 @@ IMAGE_DIRECTORY = "images/verification"
 
 
 def format_row(check: Check) -> str:
-    return f"| {check.quantity} | {check.result} | {check.criterion} | {'pass' if check.is_passed else '**miss**'} |"
+    status = "pass" if check.is_passed else "**miss**"
+    return f"| {check.quantity} | {check.result} | {check.criterion} | {status} |"
 
 
 def format_case(case: Case, results: Results, output_directory: Path) -> str:

@@ -54,8 +54,8 @@ def measure_corridor_speed(runner: Runner, density: float) -> float:
 
 
 def verify_corridor_speed(runner: Runner, results: Results) -> None:
-    """A corridor of 100 m by 1.8 m is filled evenly; speed is averaged from x = 40 to 65 m and from 10 to 25 s. The
-    measured values are those of the Jülich series `uo`, with a tolerance of 0.15 m/s."""
+    """A corridor of 100 m by 1.8 m is filled evenly; speed is averaged from x = 40 to 65 m and from 10 to 25
+    s. The measured values are those of the Jülich series `uo`, with a tolerance of 0.15 m/s."""
     labels = ["Speed (m/s) at {} per m²", "density (1/m²)", "speed (m/s)"]
     compare_series(
         runner, results, CORRIDOR_SPEEDS, labels, measure_corridor_speed, lambda _: SPEED_TOLERANCE
@@ -72,10 +72,10 @@ def measure_door_flow(runner: Runner, width: float) -> float:
 
 
 def verify_door_flow(runner: Runner, results: Results) -> None:
-    """75 to 350 people wait at 3 per m² in front of a passage 1 m long; flow is measured from the 10% to the 90%
-    crossing, with a tolerance of 15%. The values at 0.5 and 3 m are from Jülich trajectories. Those from 1 to 2 m
-    are the middle of Xu's range of 1.77 to 2.05, and that at 5 m is the top of the Hermes range, both as
-    JuPedSim's documentation gives them; that at 4 m is interpolated."""
+    """75 to 350 people wait at 3 per m² in front of a passage 1 m long; flow is measured from the 10% to the
+    90% crossing, with a tolerance of 15%. The values at 0.5 and 3 m are from Jülich trajectories. Those from
+    1 to 2 m are the middle of Xu's range of 1.77 to 2.05, and that at 5 m is the top of the Hermes range,
+    both as JuPedSim's documentation gives them; that at 4 m is interpolated."""
     labels = ["Flow (1/(m s)) at {} m", "width (m)", "flow (1/(m s))"]
     compare_series(runner, results, DOOR_FLOWS, labels, measure_door_flow, lambda flow: FLOW_TOLERANCE * flow)
 
@@ -122,7 +122,8 @@ def verify_counterflow(runner: Runner, results: Results) -> None:
 
 
 def verify_stair_speed(runner: Runner, results: Results) -> None:
-    """Twenty default adults take a flight one at a time; the criteria are Fruin's ranges of horizontal speed."""
+    """Twenty default adults take a flight one at a time; the criteria are Fruin's ranges of horizontal
+    speed."""
     for direction, rise in [("up", 4), ("down", -4)]:
         scenario = make_flight(rise, 7, (-10, -10, 0, 10))
         for index in range(20):

@@ -40,7 +40,9 @@ def simulate_peer(scenario: Scenario, seed: int, interval_ticks: int) -> Traject
         stage = stages[scenario.items["groups"][group].get("exits", list(stages))[0]]
         speed = scenario.items["profiles"][group]["speed"]
         free_speed = next(
-            value for value in random.normal(*speed["normal"], 100) if speed["min"] <= value <= speed["max"]
+            value
+            for value in speed["normal"][0] + speed["normal"][1] * random.standard_normal(100)
+            if speed["min"] <= value <= speed["max"]
         )
         parameters = jupedsim.CollisionFreeSpeedModelV2AgentParameters(
             position=(x, y),

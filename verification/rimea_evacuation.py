@@ -35,8 +35,9 @@ def make_building(speed: object) -> Scenario:
 
 
 def verify_rimea_8(runner: Runner, results: Results) -> None:
-    """Three storeys of twenty rooms with four people each, and one switchback staircase. The floor plan is not the
-    guideline's. The mean speed is 1.5, 1.25, 1 or 0.75 m/s, equal for all or uniform within ±0.25 m/s."""
+    """Three storeys of twenty rooms with four people each, and one switchback staircase. The floor plan is
+    not the guideline's. The mean speed is 1.5, 1.25, 1 or 0.75 m/s, equal for all or uniform within ±0.25
+    m/s."""
     means = [1.5, 1.25, 1, 0.75]
     equal = [runner.measure_mean(make_building(mean), interval_ticks=5) for mean in means]
     spread = [
@@ -58,7 +59,8 @@ def make_hall(doors: list[tuple[float, bool]]) -> Scenario:
 
 
 def verify_rimea_9(runner: Runner, results: Results) -> None:
-    """1,000 people leave a hall of 30 m by 20 m through four 1 m doors, then with the two of one wall closed."""
+    """1,000 people leave a hall of 30 m by 20 m through four 1 m doors, then with the two of one wall
+    closed."""
     scenario = make_hall([(4, True), (25, True), (4, False), (25, False)])
     scenario.add_group(1000, (2, 2, 28, 18))
     times = []
@@ -84,15 +86,16 @@ def verify_rimea_10(runner: Runner, results: Results) -> None:
         np.sum(run.get_last_mask() & np.where(run.group % 6 < 4, run.x < -1, run.x > 19))
         for run in runner.run_seeds(scenario)
     ]
-    results.check_range("Fewest people at their assigned exit", min(counts), 23, np.inf)
+    results.check_range("Fewest people at their assigned exit", int(min(counts)), 23, np.inf)
 
 
 def verify_rimea_11(runner: Runner, results: Results) -> None:
-    """1,000 people start at 4 per m² in the left of the hall. Its two 1 m doors are 21 m and 27 m from the left."""
+    """1,000 people start at 4 per m² in the left of the hall. Its two 1 m doors are 21 m and 27 m from the
+    left."""
     scenario = make_hall([(21, True), (27, True)])
     scenario.add_group(1000, (0, 0, 12.5, 20))
     runs = runner.run_seeds(scenario, 5)
-    share = compute_mean(np.mean(run.x[run.get_last_mask()] > 24.5) for run in runs)
+    share = compute_mean(float(np.mean(run.x[run.get_last_mask()] > 24.5)) for run in runs)
     results.check_range("Share that uses the farther door", share, 0.05, 0.5)
     plot_paths(results.create_axes()[0], scenario, runs[0])
 
@@ -103,8 +106,8 @@ def measure_room_time(runner: Runner, scenario: Scenario) -> float:
 
 
 def verify_rimea_12(runner: Runner, results: Results) -> None:
-    """150 people leave a room of 10 m by 10 m through a passage, 1 m wide and 0.2 m long unless stated. In (a) a
-    small goal lies beyond it. In (c) a second room and a second door follow."""
+    """150 people leave a room of 10 m by 10 m through a passage, 1 m wide and 0.2 m long unless stated. In
+    (a) a small goal lies beyond it. In (c) a second room and a second door follow."""
     times = []
     for distance in (0, 1, 2, 5, 9):
         scenario = make_bottleneck(1, 0.2)
@@ -154,8 +157,8 @@ def measure_upper_share(run: Trajectories, agent_count: int) -> float:
 
 
 def verify_rimea_14(runner: Runner, results: Results) -> None:
-    """Twenty people choose between a route over two flights of 5 m and a level route that is 6 m or 30 m longer.
-    The flights cost as much time as about 11 m of level walking."""
+    """Twenty people choose between a route over two flights of 5 m and a level route that is 6 m or 30 m
+    longer. The flights cost as much time as about 11 m of level walking."""
     shares = []
     for depth in (4, 16):
         scenario = Scenario(

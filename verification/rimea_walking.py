@@ -12,7 +12,7 @@ from verification.scenario import Runner, Scenario, Trajectories, compute_mean
 BODY_RADIUS = 0.15
 # Fruin's ranges of the horizontal speed on stairs.
 STAIR_SPEEDS = {"up": (0.32, 0.58), "down": (0.42, 0.81)}
-# Density (1/m), 10th and 90th percentile of speed (m/s); RiMEA's reference data, as distributed with JuPedSim.
+# Density (1/m), 10th and 90th percentile of speed (m/s); RiMEA's reference data, from JuPedSim.
 SINGLE_FILE_BAND = [
     (0.3, 0.84, 1.47), (0.5, 0.71, 1.39), (0.7, 0.60, 1.31), (0.9, 0.45, 1.10), (1.1, 0.32, 0.84),
     (1.3, 0.19, 0.61), (1.5, 0.11, 0.49), (1.7, 0.07, 0.38), (1.9, 0.05, 0.31), (2.1, 0.03, 0.27),
@@ -116,8 +116,8 @@ def verify_rimea_6(runner: Runner, results: Results) -> None:
 
 
 def verify_rimea_7(runner: Runner, results: Results) -> None:
-    """Fifty default adults walk 4 m apart. Weidmann's distribution is 1.34 ± 0.26 m/s; the tolerances are three
-    standard errors."""
+    """Fifty default adults walk 4 m apart. Weidmann's distribution is 1.34 ± 0.26 m/s; the tolerances are
+    three standard errors."""
     scenario = make_corridor(40, 200, duration=10)
     scenario.add_people([(1, 2 + 4 * index) for index in range(50)], exits=["east"])
     speeds = np.concatenate(
@@ -131,8 +131,8 @@ def verify_rimea_7(runner: Runner, results: Results) -> None:
 
 
 def verify_rimea_13(runner: Runner, results: Results) -> None:
-    """100 people leave a room of 10 m by 10 m over stairs 2 m wide and 5 m long. The criteria are Fruin's ranges
-    of horizontal speed, in place of the guideline's figure."""
+    """100 people leave a room of 10 m by 10 m over stairs 2 m wide and 5 m long. The criteria are Fruin's
+    ranges of horizontal speed, in place of the guideline's figure."""
     axes = results.create_axes()[0]
     means = []
     for direction, rise in [("up", 2.9), ("down", -2.9)]:
@@ -146,7 +146,7 @@ def verify_rimea_13(runner: Runner, results: Results) -> None:
             counts = run.count_per_frame(run.select_box((0.5, -1, 4, 1)))
             points += [
                 (counts[time] / 7, measure_speed(run, 0.5, 4, time, time + 1))
-                for time in np.flatnonzero(counts > 2)
+                for time in np.flatnonzero(counts > 2).tolist()
             ]
         axes.plot(*np.transpose(points), ".", markersize=2, label=direction)
     results.check_increasing("Speed up, down (m/s)", means)
@@ -189,8 +189,8 @@ def verify_rimea_15(runner: Runner, results: Results) -> None:
 
 
 def verify_rimea_16(runner: Runner, results: Results) -> None:
-    """Default adults walk in single file in a 200 m corridor; speed is averaged from x = 80 to 120 m and from 10
-    to 40 s."""
+    """Default adults walk in single file in a 200 m corridor; speed is averaged from x = 80 to 120 m and from
+    10 to 40 s."""
     densities, lows, highs = np.transpose(SINGLE_FILE_BAND)
     measure = partial(measure_speed, min_x=80, max_x=120, start=10, end=40)
     speeds = np.array(

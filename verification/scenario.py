@@ -154,7 +154,8 @@ Engine = Callable[[Scenario, int, int], Trajectories]
 
 @dataclass
 class Runner:
-    """Runs a scenario with each of its seeds. `peer` runs the cases that are compared with another simulator."""
+    """Runs a scenario with each of its seeds. `peer` runs the cases that are compared with another
+    simulator."""
 
     seeds: Sequence[int]
     job_count: int = 1

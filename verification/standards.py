@@ -26,8 +26,8 @@ def verify_imo_4(runner: Runner, results: Results) -> None:
 
 
 def verify_imo_8(runner: Runner, results: Results) -> None:
-    """100 people cross between two rooms of 10 m by 10 m through a corridor of 10 m by 2 m, against 0, 10, 50 and
-    100 others."""
+    """100 people cross between two rooms of 10 m by 10 m through a corridor of 10 m by 2 m, against 0, 10, 50
+    and 100 others."""
     times = []
     for count in (0, 10, 50, 100):
         scenario = make_bottleneck(2, 10)
@@ -50,8 +50,8 @@ def measure_peak_density(run: Trajectories, box: Box) -> float:
 
 
 def verify_imo_11(runner: Runner, results: Results) -> None:
-    """150 people leave a room of 8 m by 5 m along a corridor of 12 m by 2 m and climb stairs. Congestion is taken
-    as a density above Fruin's level of service F."""
+    """150 people leave a room of 8 m by 5 m along a corridor of 12 m by 2 m and climb stairs. Congestion is
+    taken as a density above Fruin's level of service F."""
     scenario = make_flight(2.9, 5, (-12, -1, 0, 1), (-17, -4, -12, 4))
     scenario.add_group(150, (-17, -4, -12, 4), IMO_SPEED)
     runs = runner.run_seeds(scenario, 5)
@@ -92,9 +92,9 @@ def check_shares(
 
 
 def verify_parallel_routes(runner: Runner, results: Results) -> None:
-    """800 people start in one corner of a hall, and are bound for an exit on the same side. They pass six 0.8 m
-    gates, three 2 m stairs, or one 8 m opening. Each must carry half of an equal share; this is not a published
-    test."""
+    """800 people start in one corner of a hall, and are bound for an exit on the same side. They pass six 0.8
+    m gates, three 2 m stairs, or one 8 m opening. Each must carry half of an equal share; this is not a
+    published test."""
     hall = (-30, 0, 0, 20)
     gates = Scenario(hall, (1, 0, 30, 20), *((0, y, 1, y + 0.8) for y in (5, 6.5, 8, 9.5, 11, 12.5)))
     opening = Scenario(hall, (1, 0, 30, 20), (0, 6, 1, 14))
@@ -102,8 +102,8 @@ def verify_parallel_routes(runner: Runner, results: Results) -> None:
     stairs.add_level("lower", -3, (5, 0, 30, 20))
     for y in (4, 9, 14):
         stairs.add_stairs("ground", [(0, y), (0, y + 2)], "lower", [(5, y), (5, y + 2)])
-    setups = [
-        ("Share of each gate", gates, "ground", list(np.arange(4.6, 14, 1.5))),
+    setups: list[tuple[str, Scenario, str, list[float]]] = [
+        ("Share of each gate", gates, "ground", [4.6 + 1.5 * index for index in range(7)]),
         ("Share of each flight", stairs, "lower", [3, 8, 13, 18]),
         ("Share of each quarter of the opening", opening, "ground", [6, 8, 10, 12, 14]),
     ]

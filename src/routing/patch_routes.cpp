@@ -88,7 +88,7 @@ PatchRoutes::PatchRoutes(const Mesh& mesh, const RouteGraph& graph, uint32_t pat
     node.is_shortest_exit = is_port && exit_costs[index] < path.cost;
     if (path.leg == kNoIndex) continue;
     node.next_window = visibility.legs[path.leg].window;
-    node.obstacle_side = static_cast<int8_t>(visibility.legs[path.leg].obstacle_side);
+    node.obstacle_side = static_cast<int16_t>(visibility.legs[path.leg].obstacle_side);
   }
   select_candidates(mesh, graph, graph.patches[patch], paths);
 }

@@ -51,7 +51,7 @@ class PatchRoutes {
     /// The window of the first leg inside the patch, or kNoIndex.
     uint32_t next_window = kNoIndex;
     /// PatchVisibility::Leg::obstacle_side of that leg.
-    int8_t obstacle_side = 0;
+    int16_t obstacle_side = 0;
     /// Whether the node is a port that leads directly into the destination.
     bool is_arrival = false;
     /// Whether the node is a port from which leaving the patch is cheaper than any leg inside it.

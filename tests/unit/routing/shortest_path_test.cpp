@@ -21,7 +21,8 @@ std::string make_obstacle_field(uint32_t seed, const std::string& other_keys = "
   for (int index = 0; index < kGridSize * kGridSize; ++index) {
     if (random() % 5 == 0) continue;
     const double x = (index % kGridSize + 1) * kGridSpacing;
-    const double y = (index / kGridSize + 1) * kGridSpacing;
+    const int row = index / kGridSize;
+    const double y = (row + 1) * kGridSpacing;
     holes += fmt::format(", ({0} {1}, {2} {3}, {4} {5}, {6} {7}, {0} {1})", x - draw(1, 5.6),
                          y - draw(1, 5.6), x + draw(1, 5.6), y - draw(1, 5.6), x + draw(1, 5.6),
                          y + draw(1, 5.6), x - draw(1, 5.6), y + draw(1, 5.6));

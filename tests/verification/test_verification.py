@@ -1,0 +1,19 @@
+"""Runs the quick verification cases, with the seeds of the published results."""
+
+import pytest
+
+from verification.cases import CASES
+from verification.scenario import Runner
+
+# The misses that docs/verification.md states, as (case, quantity).
+KNOWN_MISSES = {
+    ("imo_4", "Flow (1/s) without `flow_limit`"),
+}
+
+
+@pytest.mark.parametrize("case", [case for case in CASES if case.is_quick], ids=lambda case: case.get_name())
+def test_case_meets_its_criteria(case):
+    checks = case.compute_results(Runner(range(1, 11), job_count=2)).checks
+    assert checks
+    misses = [check for check in checks if not check.is_passed]
+    assert [check for check in misses if (case.get_name(), check.quantity) not in KNOWN_MISSES] == []
