@@ -90,9 +90,9 @@ class Throttle {
 };
 
 /// Calls a function once all operations have finished. Starting them counts as the first operation.
-class Barrier {
+class CompletionBarrier {
  public:
-  explicit Barrier(std::function<void()> callback) : callback_(std::move(callback)) {}
+  explicit CompletionBarrier(std::function<void()> callback) : callback_(std::move(callback)) {}
 
   void add_operation() { ++pending_count_; }
   void finish_operation() {

@@ -206,7 +206,7 @@ void GenerationController::handle_progress(NodeId node, wire::Progress& progress
     return end_generation(GenerationEnd::Kind::kInterrupted,
                           fmt::format("node {} lost its connection to node {}", node, peer));
   }
-  std::vector<Link> failed_links = roster_.record_progress(*participant, progress);
+  std::vector<NodeLink> failed_links = roster_.record_progress(*participant, progress);
   if (failed_links.empty()) return;
   context_.membership.quarantine_link_ends(std::move(failed_links));
   end_generation(GenerationEnd::Kind::kInterrupted, fmt::format("node {} waited too long for a peer", node));

@@ -225,29 +225,29 @@ void Membership::quarantine_node(NodeId node, const std::string& reason) {
   start_session(member);
 }
 
-void Membership::quarantine_link_ends(std::vector<Link> links) {
+void Membership::quarantine_link_ends(std::vector<NodeLink> links) {
   // In case the links are only slow.
   link_backoff_.add_sample(std::min(get_link_timeout(), kMaxLinkBackoff));
-  for (const Link& link : links) {
+  for (const NodeLink& link : links) {
     for (const NodeId node : {link.waiter, link.peer}) {
       ++members_.at(node).link_failure_count;
       members_.at(node).failure_expiry = environment_.get_time() + kFailureMemory;
     }
   }
   const auto get_failure_count = [this](NodeId node) { return members_.at(node).link_failure_count; };
-  const auto get_suspect = [&](const Link& link) {
+  const auto get_suspect = [&](const NodeLink& link) {
     return std::ranges::max({link.peer, link.waiter}, {}, get_failure_count);
   };
   while (!links.empty()) {
-    const Link worst =
-        std::ranges::max(links, {}, [&](const Link& link) { return get_failure_count(get_suspect(link)); });
+    const NodeLink worst = std::ranges::max(
+        links, {}, [&](const NodeLink& link) { return get_failure_count(get_suspect(link)); });
     const NodeId node = get_suspect(worst);
     quarantine_node(node, fmt::format("the link between nodes {} and {} fails", worst.peer, worst.waiter));
-    std::erase_if(links, [&](const Link& link) { return link.waiter == node || link.peer == node; });
+    std::erase_if(links, [&](const NodeLink& link) { return link.waiter == node || link.peer == node; });
   }
 }
 
-void Membership::report_link_reset(const Link& link) {
+void Membership::report_link_reset(const NodeLink& link) {
   const std::pair sessions(members_.at(link.waiter).session, members_.at(link.peer).session);
   const Time now = environment_.get_time();
   const LinkReset previous = std::exchange(link_resets_[link], {sessions, now + kLinkResetMemory});

@@ -52,11 +52,11 @@ struct Member {
 };
 
 /// A link on which `waiter` does not get what `peer` has sent or should acknowledge.
-struct Link {
+struct NodeLink {
   NodeId waiter = 0;
   NodeId peer = 0;
 
-  auto operator<=>(const Link&) const = default;
+  auto operator<=>(const NodeLink&) const = default;
 };
 
 /// The registered nodes, and the failure detector. A standby only records registrations.
@@ -79,9 +79,9 @@ class Membership {
   /// Takes a node out of service, for longer each time.
   void quarantine_node(NodeId node, const std::string& reason);
   /// Quarantines few nodes that together cover `links`, preferring those with earlier link failures.
-  void quarantine_link_ends(std::vector<Link> links);
+  void quarantine_link_ends(std::vector<NodeLink> links);
   /// Tolerates a reset of the link, but not a second one soon after.
-  void report_link_reset(const Link& link);
+  void report_link_reset(const NodeLink& link);
   void set_draining(std::span<const NodeId> nodes);
 
   const std::map<NodeId, Member>& get_members() const { return members_; }
@@ -135,7 +135,7 @@ class Membership {
   Generation generation_ = 0;
   std::map<NodeId, Member> members_;
   std::vector<NodeId> draining_nodes_;
-  std::map<Link, LinkReset> link_resets_;
+  std::map<NodeLink, LinkReset> link_resets_;
   uint64_t version_ = 0;
   Time change_time_;
   Time registration_time_;

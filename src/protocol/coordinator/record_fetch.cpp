@@ -40,7 +40,8 @@ struct RecordFetch : std::enable_shared_from_this<RecordFetch> {
       requests[nodes.front()].push_back(index);
       nodes.erase(nodes.begin());
     }
-    const auto barrier = std::make_shared<Barrier>([self = shared_from_this()] { self->start_round(); });
+    const auto barrier =
+        std::make_shared<CompletionBarrier>([self = shared_from_this()] { self->start_round(); });
     for (const auto& [node, indices] : requests) {
       for (size_t first = 0; first < indices.size(); first += kMaxRegionsPerRequest) {
         const size_t end = std::min(indices.size(), first + kMaxRegionsPerRequest);
@@ -51,7 +52,7 @@ struct RecordFetch : std::enable_shared_from_this<RecordFetch> {
   }
 
   void send_request(NodeId node, const std::vector<size_t>& indices,
-                    const std::shared_ptr<Barrier>& barrier) {
+                    const std::shared_ptr<CompletionBarrier>& barrier) {
     wire::Envelope envelope;
     *envelope.mutable_read_request() = request_template;
     for (const size_t index : indices) envelope.mutable_read_request()->add_regions(keys[index]);

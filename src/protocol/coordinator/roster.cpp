@@ -127,7 +127,7 @@ void Roster::record_map(const PlannedMap& map, Tick first_tick) {
   }
 }
 
-std::vector<Link> Roster::record_progress(Participant& participant, const wire::Progress& progress) {
+std::vector<NodeLink> Roster::record_progress(Participant& participant, const wire::Progress& progress) {
   const Time now = scheduler_.get_time();
   const Duration timeout = context_.membership.get_link_timeout();
   const auto previous_times = std::exchange(participant.wait_times, {});
@@ -151,7 +151,7 @@ std::vector<Link> Roster::record_progress(Participant& participant, const wire::
     }
   }
   participant.progress = progress;
-  std::vector<Link> links;
+  std::vector<NodeLink> links;
   if (!is_timed_out) return links;
   for (const auto& [id, waiter] : participants_) {
     for (const auto& [key, start_time] : waiter.wait_times) {

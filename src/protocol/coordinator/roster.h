@@ -50,7 +50,7 @@ class Roster {
   void record_map(const PlannedMap& map, Tick first_tick);
 
   /// Stores a participant's progress, and returns the failed links if one of its waits has timed out.
-  std::vector<Link> record_progress(Participant& participant, const wire::Progress& progress);
+  std::vector<NodeLink> record_progress(Participant& participant, const wire::Progress& progress);
 
   /// Who keeps `tick` from being reported.
   Wait describe_wait(Tick tick) const;

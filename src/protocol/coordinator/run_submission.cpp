@@ -108,7 +108,7 @@ struct Submission : std::enable_shared_from_this<Submission> {
 
   /// So that a standby can run it. Every node that computes a tick stores the world too.
   void replicate_world() {
-    const auto barrier = std::make_shared<Barrier>(make_step([this] { store_spec(); }));
+    const auto barrier = std::make_shared<CompletionBarrier>(make_step([this] { store_spec(); }));
     wire::Envelope envelope;
     envelope.mutable_world_request()->set_hash(format_hash(request.definition.world_hash));
     envelope.mutable_world_request()->add_sources(context.messenger.get_address());

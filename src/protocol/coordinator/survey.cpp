@@ -51,9 +51,10 @@ Survey assemble_survey(const std::vector<Answer>& answers) {
 void survey_nodes(const LeaderContext& context, const Scheduler& scheduler,
                   const wire::InventoryRequest& request, std::function<void(TaskResult<Survey>&)> callback) {
   const auto answers = std::make_shared<std::vector<Answer>>();
-  const auto barrier = std::make_shared<Barrier>([&scheduler, answers, callback = std::move(callback)] {
-    scheduler.run_task(Executor::kRead, [answers] { return assemble_survey(*answers); }, callback);
-  });
+  const auto barrier =
+      std::make_shared<CompletionBarrier>([&scheduler, answers, callback = std::move(callback)] {
+        scheduler.run_task(Executor::kRead, [answers] { return assemble_survey(*answers); }, callback);
+      });
   wire::Envelope envelope;
   *envelope.mutable_inventory_request() = request;
   for (const auto& [id, member] : context.membership.get_members()) {
