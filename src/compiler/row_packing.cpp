@@ -222,7 +222,10 @@ class RowPacker {
         raster.sealed_point};
     if (free_count < count) return;
     EntityId next_id = 0;
-    uint64_t remainder = free_count / 2;
+    // Each request rounds at another phase, or small groups that share an area would all take the same
+    // slices.
+    constexpr uint32_t kGoldenPhase = 40503;
+    uint64_t remainder = free_count * static_cast<uint16_t>(32768 + index * kGoldenPhase) >> 16;
     for (const uint32_t slice_index : states_[index].slices) {
       Slice& slice = slices_[slice_index];
       remainder += uint64_t{slice.capacity - slice.used_count} * count;

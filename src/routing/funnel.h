@@ -20,8 +20,8 @@ struct Walker {
   float lane = 0;
   /// The share of a passage's spare width over which lanes are distributed; 0 for a lone walker.
   float spread = 0;
-  /// The same for an opening in a wall.
-  float opening_spread = 0;
+  /// Inside a dense queue.
+  bool is_enclosed = false;
   /// In a street: the distance that it keeps from the next corner, relative to that from the wall.
   float street_scale = 0;
 
@@ -136,6 +136,11 @@ class Funnel {
   /// How far a walker that circles a vertex goes straight, relative to its radius.
   static constexpr float kCirclingShare = 0.4F;
   static constexpr float kMaxStreetLane = 0.9F;
+  /// In a queue, changing lanes lowers the flow through a narrow opening, and keeping them leaves part of a
+  /// wide one unused. The spread rises from kMinQueueSpread to all of it between these widths.
+  static constexpr float kNarrowOpeningMm = 4700;
+  static constexpr float kWideOpeningMm = 8000;
+  static constexpr float kMinQueueSpread = 0.15F;
   static constexpr Angle kUnbounded = 4 * kQuarterTurn;
 
   /// Not initialised by default, since a funnel is made for every revision of a heading.
@@ -179,7 +184,10 @@ class Funnel {
     const float present_lane =
         is_abeam ? distance_mm * compute_length(street_gradient) : -compute_dot(offset, street_gradient);
     const bool is_in_street = present_lane > 0 && present_lane < kMaxPresentLane;
-    float lane_share = (is_wall ? walker_.opening_spread : walker_.spread) * own_lane;
+    float lane_share = walker_.spread * own_lane;
+    if (is_wall && walker_.is_enclosed)
+      lane_share *= std::clamp((clearance_mm - kNarrowOpeningMm) / (kWideOpeningMm - kNarrowOpeningMm),
+                               kMinQueueSpread, 1.0F);
     if (is_in_street) lane_share = std::min(walker_.street_scale * present_lane, kMaxStreetLane);
     const float lane_mm = inset_mm + lane_share * std::max(clearance_mm - 2 * inset_mm, 0.0F);
     return {angle, bound, distance_mm, lane_mm, is_wall && !is_in_street ? kMaxLaneAngle : 2 * kMaxLaneAngle,

@@ -31,7 +31,13 @@ PatchLayout::PatchLayout(const Mesh& mesh, const RouteGraph& graph, uint32_t pat
     : origin(graph.patches[patch].bounds.min),
       first_port(graph.patches[patch].first_port),
       visibility(compute_patch_visibility(mesh, graph, graph.patches[patch])) {
-  // Every edge from a vertex is entered here when the first is.
+  for (const Port& port : graph.get_ports(graph.patches[patch])) {
+    const Edge& edge = mesh.edges[port.edge];
+    const uint32_t twin_patch = graph.ports[port.twin].patch;
+    gates.push_back({rotate_left(normalize_vector(compute_offset(edge.end, edge.start))), twin_patch,
+                     port.twin - graph.patches[twin_patch].first_port});
+  }
+  // Maps an edge to the vertex at its start; the edges of one vertex find it through their wall.
   std::unordered_map<uint32_t, uint32_t> edge_vertices;
   const auto get_start_vertex = [&](CellEdge side) {
     if (const auto found = edge_vertices.find(side.edge); found != edge_vertices.end()) return found->second;

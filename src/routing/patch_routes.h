@@ -29,16 +29,26 @@ struct PatchLayout {
     Portal portal;
   };
 
+  /// What lies beyond a port.
+  struct Gate {
+    /// Unit length, and out of the patch.
+    Vector2 normal;
+    uint32_t twin_patch = 0;
+    uint32_t twin_node = 0;
+  };
+
   PatchLayout(const Mesh& mesh, const RouteGraph& graph, uint32_t patch);
 
   Point2 origin;
   uint32_t first_port = 0;
-  PatchVisibility visibility;
+  /// By port.
+  std::vector<Gate> gates;
   /// Parallel to PatchVisibility::windows.
   std::vector<Window> windows;
   std::vector<SteeringVertex> vertices;
   /// By CellSlot::index: the sharp corners of the cell, as indices into `vertices`.
   std::vector<std::vector<uint32_t>> cell_corners;
+  PatchVisibility visibility;
 };
 
 /// The routes from every point of one patch to one destination.

@@ -123,12 +123,25 @@ void RouteView::select_phase(RouteCache& cache, uint32_t phase, Tick tick) {
   state_ = &cache.get_state(phase);
   phase_ = phase;
   slots_.assign(size_t{1} << kSlotBits, {});
-  selector_slots_.assign(size_t{1} << kSelectorSlotBits, {});
+  cell_slots_.assign(size_t{1} << kSlotBits, {});
 }
 
 void RouteView::load_slot(Slot& slot, const Destination& destination, uint32_t patch) {
   evicted_.push_back(std::exchange(slot.routes, cache_->get_routes(destination, patch, phase_, tick_)));
   slot.key = {destination.get_key(), patch};
+}
+
+void RouteView::load_cell_slot(CellRoutes& slot, const Destination& destination, uint32_t cell) {
+  const CellSlot patch_slot = get_graph().cell_slots[cell];
+  evicted_.push_back(
+      std::exchange(slot.routes, cache_->get_routes(destination, patch_slot.patch, phase_, tick_)));
+  slot.key = {destination.get_key(), cell};
+  if (!slot.routes->has_route()) return;
+  slot.selector.load_candidates(*slot.routes, patch_slot.index);
+  const PatchLayout& layout = slot.routes->get_layout();
+  slot.corners.clear();
+  for (const uint32_t corner : layout.cell_corners[patch_slot.index])
+    slot.corners.push_back(layout.vertices[corner]);
 }
 
 }  // namespace throng

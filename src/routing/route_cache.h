@@ -83,6 +83,16 @@ class RouteCache {
   uint64_t search_use_count_ = 0;
 };
 
+/// What steering from one cell to one destination reads first, close together in memory.
+struct CellRoutes {
+  /// Holds the cell instead of a patch.
+  RoutesKey key;
+  std::shared_ptr<const PatchRoutes> routes;
+  /// Both only when the patch has a route.
+  StartSelector selector;
+  std::vector<SteeringVertex> corners;
+};
+
 /// One thread's lock-free view of a RouteCache during one phase of its schedule.
 class RouteView {
  public:
@@ -102,27 +112,17 @@ class RouteView {
     return *slot.routes;
   }
 
-  /// `routes` is the result of get_routes for `destination` and the patch of `cell`, and has a route.
-  const StartSelector& get_selector(const Destination& destination, const PatchRoutes& routes,
-                                    uint32_t cell) {
+  /// Valid until the next call; its `routes` stay valid like a result of get_routes.
+  const CellRoutes& get_cell_routes(const Destination& destination, uint32_t cell) {
     const RoutesKey key = {destination.get_key(), cell};
-    SelectorSlot& slot = selector_slots_[key.compute_hash() >> (64 - kSelectorSlotBits)];
-    if (slot.key != key) [[unlikely]] {
-      slot.selector.load_candidates(routes, get_graph().cell_slots[cell].index);
-      slot.key = key;
-    }
-    return slot.selector;
+    CellRoutes& slot = cell_slots_[key.compute_hash() >> (64 - kSlotBits)];
+    if (slot.key != key) [[unlikely]]
+      load_cell_slot(slot, destination, cell);
+    return slot;
   }
 
  private:
   static constexpr int kSlotBits = 12;
-  static constexpr int kSelectorSlotBits = 8;
-
-  struct SelectorSlot {
-    /// Holds a cell instead of a patch.
-    RoutesKey key;
-    StartSelector selector;
-  };
 
   struct Slot {
     RoutesKey key;
@@ -131,13 +131,15 @@ class RouteView {
 
   void load_slot(Slot& slot, const Destination& destination, uint32_t patch);
 
+  void load_cell_slot(CellRoutes& slot, const Destination& destination, uint32_t cell);
+
   RouteCache* cache_ = nullptr;
   uint64_t cache_id_ = 0;
   const ClosureState* state_ = nullptr;
   uint32_t phase_ = 0;
   Tick tick_ = 0;
   std::vector<Slot> slots_;
-  std::vector<SelectorSlot> selector_slots_;
+  std::vector<CellRoutes> cell_slots_;
   /// Routes that left their slots, and that a caller may still refer to.
   std::vector<std::shared_ptr<const PatchRoutes>> evicted_;
 };

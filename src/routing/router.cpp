@@ -18,7 +18,7 @@ constexpr RandomPurpose kDetourPurpose = offset_purpose(RandomPurpose::kRoutingR
 
 /// Ticks between revisions, by Pace and then by how many of kSpeedClassesMmPerTick the pedestrian exceeds.
 constexpr std::array<std::array<Tick, 3>, 4> kRevisionIntervals = {
-    {{8, 2, 1}, {16, 8, 4}, {32, 32, 16}, {64, 64, 64}}};
+    {{8, 4, 2}, {16, 8, 4}, {32, 32, 16}, {64, 64, 64}}};
 constexpr std::array<int32_t, 2> kSpeedClassesMmPerTick = {20, 60};
 /// The free walking time to a turn from which each Pace after the first applies.
 constexpr std::array<float, 3> kPaceSeconds = {1.0F, 3.2F, 9.0F};
@@ -38,8 +38,6 @@ constexpr std::array<float, 4> kStreetScales = {0, 0.6F, 0.8F, 0.9F};
 constexpr float kEnclosedStreetScale = 0.95F;
 /// By crowding: the error of the heading that is left uncorrected.
 constexpr std::array<Angle, 4> kHeadingTolerances = {200, 400, 600, 700};
-/// The share inside a dense queue, where changing lanes lowers the flow of a wide door by a fifth.
-constexpr float kEnclosedLaneShare = 0.1F;
 /// From this Entity::stall on, a pedestrian gives up its lane.
 constexpr uint8_t kLaneStall = 40;
 
@@ -114,7 +112,7 @@ class Decision {
         .radius_mm = static_cast<float>(cohort_.max_radius_mm),
         .lane = convert_to_share(traits_),
         .spread = kLaneShares[choice_.crowding],
-        .opening_spread = choice_.is_enclosed != 0 ? kEnclosedLaneShare : kLaneShares[choice_.crowding],
+        .is_enclosed = choice_.is_enclosed != 0,
         .street_scale = choice_.is_enclosed != 0 ? kEnclosedStreetScale : kStreetScales[choice_.crowding]};
     if (agent.stall >= kLaneStall) walker_.drop_lane();
   }

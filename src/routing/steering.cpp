@@ -22,12 +22,12 @@ constexpr float kAimDepthMm = 150;
 constexpr float kPortSlackShare = 0.1F;
 
 /// The offset from the walker of the point beyond the next node; `origin` is that of the cursor's patch.
-Vector2 compute_node_aim(const RouteView& view, const RouteCursor& cursor, Vector2 origin) {
+Vector2 compute_node_aim(const RouteCursor& cursor, Vector2 origin) {
+  const PatchLayout& layout = cursor.get_layout();
   const Vector2 position = origin + cursor.get_window().node_position;
-  const uint32_t port = cursor.get_port();
-  if (port == kNoIndex) return position;
-  const Edge& gate = view.get_mesh().edges[view.get_graph().ports[port].edge];
-  return position + rotate_left(normalize_vector(compute_offset(gate.end, gate.start))) * kAimDepthMm;
+  return cursor.get_port() == kNoIndex
+             ? position
+             : position + layout.gates[cursor.get_window().node].normal * kAimDepthMm;
 }
 
 /// Steers through the gate from `left_end` to `right_end`, which leads into the destination.
@@ -101,7 +101,7 @@ Steering follow_route(const RouteView& view, const Walker& walker, RouteCursor c
       const auto& vertices = cursor.get_layout().vertices;
       const float gate_mm =
           compute_length(vertices[window.portal.left].position - vertices[window.portal.right].position);
-      return funnel.aim_at(compute_node_aim(view, cursor, origin),
+      return funnel.aim_at(compute_node_aim(cursor, origin),
                            distance_mm < kLookaheadMm ? 0 : kPortSlackShare * gate_mm, distance_mm);
     }
     origin = compute_offset(walker.position, cursor.get_layout().origin);
@@ -124,24 +124,27 @@ bool is_way_free(const Mesh& mesh, const ClosureState& state, const Walker& walk
 
 RouteCursor::RouteCursor(RouteView& view, const Destination& destination, const Walker& walker)
     : view_(view), destination_(destination) {
-  const CellSlot slot = view.get_graph().cell_slots[walker.cell];
-  routes_ = &view.get_routes(destination, slot.patch);
+  const CellRoutes& cell = view.get_cell_routes(destination, walker.cell);
+  routes_ = cell.routes.get();
   if (!routes_->has_route()) return;
-  const StartSelector::Start start = view.get_selector(destination, *routes_, walker.cell)
-                                         .find_start(compute_offset(get_layout().origin, walker.position));
+  corners_ = cell.corners;
+  const StartSelector::Start start =
+      cell.selector.find_start(compute_offset(get_layout().origin, walker.position));
   window_ = start.window;
   start_cost_ = routes_->get_base_cost() + static_cast<uint32_t>(std::min(start.cost, 1e9F));
 }
 
 RouteCursor::RouteCursor(RouteView& view, const Destination& destination, const Port& port)
     : view_(view), destination_(destination) {
-  pass_port(port);
+  const uint32_t patch = view.get_graph().ports[port.twin].patch;
+  start_leg(view.get_routes(destination, patch), port.twin - view.get_graph().patches[patch].first_port);
 }
 
 bool RouteCursor::pass_node() {
   if (get_node().is_arrival) return false;
-  const uint32_t port = get_port();
-  return port == kNoIndex ? start_leg(*routes_, get_window().node) : pass_port(view_.get_graph().ports[port]);
+  if (get_port() == kNoIndex) return start_leg(*routes_, get_window().node);
+  const PatchLayout::Gate& gate = get_layout().gates[get_window().node];
+  return start_leg(view_.get_routes(destination_, gate.twin_patch), gate.twin_node);
 }
 
 bool RouteCursor::start_leg(const PatchRoutes& routes, uint32_t node) {
@@ -149,11 +152,6 @@ bool RouteCursor::start_leg(const PatchRoutes& routes, uint32_t node) {
   routes_ = &routes;
   window_ = routes.get_node(node).next_window;
   return true;
-}
-
-bool RouteCursor::pass_port(const Port& port) {
-  const PatchRoutes& routes = view_.get_routes(destination_, view_.get_graph().ports[port.twin].patch);
-  return start_leg(routes, port.twin - routes.get_layout().first_port);
 }
 
 uint32_t compute_route_cost(RouteView& view, const Destination& destination, const Walker& walker) {
@@ -165,14 +163,12 @@ std::optional<Steering> compute_steering(RouteView& view, const Destination& des
   const RouteCursor cursor(view, destination, walker);
   if (!cursor.is_valid()) return std::nullopt;
   const Vector2 origin = compute_offset(walker.position, cursor.get_layout().origin);
-  const Angle reference = compute_angle(compute_node_aim(view, cursor, origin));
+  const Angle reference = compute_angle(compute_node_aim(cursor, origin));
   Funnel funnel(walker, reference);
   Steering steering = follow_route(view, walker, cursor, funnel, false);
   if (walker.has_lane()) {
-    const PatchLayout& layout = cursor.get_layout();
-    for (const uint32_t corner : layout.cell_corners[view.get_graph().cell_slots[walker.cell].index]) {
-      funnel.hold_lane(layout.vertices[corner], origin + layout.vertices[corner].position, steering);
-    }
+    for (const SteeringVertex& corner : cursor.get_start_corners())
+      funnel.hold_lane(corner, origin + corner.position, steering);
   }
   const bool leaves_route = funnel.leaves_route(steering.direction);
   if ((!leaves_route && !steering.is_in_lane) ||

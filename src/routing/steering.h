@@ -30,13 +30,16 @@ class RouteCursor {
   const PatchLayout::Window& get_window() const { return get_layout().windows[window_]; }
   const PatchRoutes::Node& get_node() const { return routes_->get_node(get_window().node); }
 
+  /// The sharp corners of the walker's cell; valid until the next cursor is made at a walker's position.
+  std::span<const SteeringVertex> get_start_corners() const { return corners_; }
+
   /// The cost of the whole route, from a walker's position.
   uint32_t get_start_cost() const { return start_cost_; }
 
   /// The next node as an index into RouteGraph::ports, or kNoIndex when it is a corner.
   uint32_t get_port() const {
     const uint32_t node = get_window().node;
-    return node < get_layout().visibility.port_count ? get_layout().first_port + node : kNoIndex;
+    return node < get_layout().gates.size() ? get_layout().first_port + node : kNoIndex;
   }
 
   /// Enters the next cell on the way to the node; requires that get_window() has a parent.
@@ -48,11 +51,11 @@ class RouteCursor {
  private:
   /// Starts the leg from `node` of `routes`, if there is one.
   bool start_leg(const PatchRoutes& routes, uint32_t node);
-  bool pass_port(const Port& port);
 
   RouteView& view_;
   Destination destination_;
   const PatchRoutes* routes_ = nullptr;
+  std::span<const SteeringVertex> corners_;
   uint32_t window_ = kNoIndex;
   uint32_t start_cost_ = kInfiniteCost;
 };
