@@ -135,7 +135,7 @@ class Series {
             {"load_p95", divide_counts(get_percentile(costs, 0.95), mean_cost)},
             {"load_max", divide_counts(get_percentile(costs, 1), mean_cost)},
             {"node_ghosts", divide_counts(sums["sent"], sums["owned"])},
-            {"region_ghosts", divide_counts(sums["halo"], sums["owned"])},
+            {"step_ghosts", divide_counts(sums["halo"], sums["owned"])},
             {"ghost_bytes", divide_counts(sums["bytes"], sums["sent"])},
             {"nodes_over_1", sums["flooded"]},
             {"peers_mean", sums["peers"] / static_cast<double>(costs.size())},

@@ -37,7 +37,7 @@ struct RegionLoad {
   CellKey key = kRootKey;
   /// See SplitRule::compute_weight.
   uint32_t weight = 0;
-  /// Entities of other regions that this region reads.
+  /// The region's part of the ghosts that its last step read.
   uint32_t ghost_count = 0;
   /// Counted work of one step; 0 before the region's first step.
   uint64_t cost = 0;

@@ -1,6 +1,7 @@
 #include "shard/entity_exchange.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace throng {
@@ -24,6 +25,10 @@ Box3 exclude_box(const Box3& box, const Box3& obstacle) {
   return best;
 }
 
+void append_entities(std::vector<Entity>& output, std::span<const Entity> entities) {
+  output.insert(output.end(), entities.begin(), entities.end());
+}
+
 /// Contains the entities of `region` after a step.
 Box3 get_reachable_box(const Region& region, const Reach& reach) {
   return region.bounds.get_grown(get_max_displacement(region.is_near_lanes, reach));
@@ -33,7 +38,8 @@ Box3 get_reachable_box(const Region& region, const Reach& reach) {
 
 EntityExchange::EntityExchange(NodeId node, const Reach& reach) : node_(node), reach_(reach) {}
 
-void EntityExchange::set_maps(const RegionMap& source_map, const RegionMap& target_map) {
+void EntityExchange::set_maps(const RegionMap& source_map, const RegionMap& target_map,
+                              std::span<const BatchRange> batches) {
   sources_.clear();
   targets_.clear();
   for (const Region& region : source_map.get_regions()) {
@@ -41,6 +47,11 @@ void EntityExchange::set_maps(const RegionMap& source_map, const RegionMap& targ
   }
   for (const Region& region : target_map.get_regions()) {
     if (region.owner == node_) targets_.push_back({region});
+  }
+  batches_.assign(batches.size(), {});
+  for (uint32_t batch = 0; batch < batches.size(); ++batch) {
+    for (uint32_t target = batches[batch].begin; target < batches[batch].end; ++target)
+      targets_.at(target).batch = batch;
   }
   for (auto& [peer, receiver] : receivers_) receiver.inputs.clear();
   for (Source& source : sources_) link_source(source, target_map);
@@ -62,39 +73,44 @@ void EntityExchange::link_source(Source& source, const RegionMap& target_map) {
   const std::vector<Region>& regions = target_map.get_regions();
   std::vector<uint32_t> indices = find_target_regions(source.region, target_map, reach_);
   std::ranges::stable_sort(indices, {}, [&](uint32_t index) { return regions[index].owner; });
-  Box3 interior = source.region.bounds;
-  NodeId previous_owner = node_;
+  const Region* successor = target_map.find_region(source.region.key);
+  if (successor != nullptr && successor->owner == node_ && successor->bounds == source.region.bounds) {
+    source.successor = find_target(successor->key);
+    source.interior = successor->bounds;
+  }
+  uint32_t outbox = kNoIndex;
   for (const uint32_t index : indices) {
     const Region& region = regions[index];
-    if (region.owner == node_) {
-      const OutboxReference input = {&source.router, source.router.add_outbox()};
-      targets_[find_target(region.key)].inputs.push_back(input);
-      if (region.key == source.region.key && region.bounds == source.region.bounds) {
-        source.successor = find_target(region.key);
-        source.successor_outbox = input.outbox;
-      }
-    } else if (region.owner != previous_owner) {
-      receivers_[region.owner].inputs.push_back({&source.router, source.router.add_outbox()});
-      source.has_receivers = true;
+    const uint32_t batch = region.owner == node_ ? targets_[find_target(region.key)].batch : kNoIndex;
+    auto& inputs = batch != kNoIndex ? batches_[batch].inputs : receivers_[region.owner].inputs;
+    if (inputs.empty() || inputs.back().router != &source.router) {
+      outbox = source.router.add_outbox();
+      inputs.push_back({&source.router, outbox});
     }
-    previous_owner = region.owner;
+    source.has_receivers |= batch == kNoIndex;
     source.router.add_target(region, get_reachable_box(source.region, reach_), reach_);
-    if (region.key != source.region.key)
-      interior = exclude_box(interior, region.bounds.get_grown(kInteractionRangeMm));
+    if (source.successor != kNoIndex && batch == targets_[source.successor].batch) {
+      source.successor_outbox = outbox;
+    } else {
+      source.interior = exclude_box(source.interior, region.bounds.get_grown(kInteractionRangeMm));
+    }
   }
-  if (source.successor != kNoIndex) source.interior = interior;
 }
 
 void EntityExchange::link_senders(const RegionMap& source_map) {
   std::map<NodeId, Sender> previous = std::exchange(senders_, {});
-  for (Target& target : targets_) {
+  for (const Target& target : targets_) {
+    std::set<NodeId> peers;
     for (const uint32_t index : find_source_regions(source_map, target.region, reach_)) {
-      const NodeId peer = source_map.get_regions()[index].owner;
-      if (peer == node_) continue;
-      target.has_senders = true;
+      peers.insert(source_map.get_regions()[index].owner);
+    }
+    peers.erase(node_);
+    Batch& batch = batches_[target.batch];
+    for (const NodeId peer : peers) {
+      batch.has_senders = true;
       EntityRouter& router = senders_[peer].router;
-      if (std::ranges::count(target.inputs, &router, &OutboxReference::router) > 0) continue;
-      target.inputs.push_back({&router, router.add_outbox()});
+      if (std::ranges::count(batch.inputs, &router, &OutboxReference::router) == 0)
+        batch.inputs.push_back({&router, router.add_outbox()});
       router.add_target(target.region, kEverywhere, reach_);
     }
   }
@@ -127,7 +143,7 @@ void EntityExchange::route_source(size_t source_index, const SourceEntities& inp
   }
 
   source.router.clear_outboxes();
-  workspace.batch.reset_batch(entities);
+  workspace.selection.clear_selection();
   workspace.entities.assign(input.births.begin(), input.births.end());
   departed_indices.clear();
   const BoxFilter retained(source.successor != kNoIndex ? source.region.bounds : kEmptyBox);
@@ -139,32 +155,36 @@ void EntityExchange::route_source(size_t source_index, const SourceEntities& inp
     const Entity& entity = entities[index];
     // A wide entity in a region that is not near lanes takes the movers' path, which rejects it.
     if (retained.contains(entity.position) && (source.region.is_near_lanes || !entity.is_wide())) {
-      workspace.batch.select_entity(index);
+      workspace.selection.select_entity(entity);
     } else {
       departed_indices.push_back(index);
       workspace.entities.push_back(entity);
     }
   }
   departed_indices.insert(departed_indices.end(), removed, removed_end);
-  source.router.route_batch(workspace.batch, source.successor_outbox);
-  route_movers(source, workspace);
+  source.router.route_selection(workspace.selection, source.successor_outbox);
+  route_movers(source_index, workspace);
 }
 
-void EntityExchange::route_movers(Source& source, Workspace& workspace) const {
+bool EntityExchange::is_within_reach(size_t source, const Entity& entity) const {
+  const Region& region = sources_[source].region;
+  return get_reachable_box(region, reach_).contains(entity.position) &&
+         (region.is_near_lanes || !entity.is_wide());
+}
+
+void EntityExchange::route_movers(size_t source_index, Workspace& workspace) {
+  Source& source = sources_[source_index];
   const Region& region = source.region;
-  const Box3 reachable = get_reachable_box(region, reach_);
   for (const Entity& entity : workspace.entities) {
-    if (!reachable.contains(entity.position)) {
-      throw Error(
-          "entity {} moved to ({}, {}, {}) mm, more than the maximum displacement of {} mm from its region",
-          entity.id, entity.position.x, entity.position.y, entity.position.z,
-          get_max_displacement(region.is_near_lanes, reach_));
-    }
-    if (entity.is_wide() && !region.is_near_lanes)
-      throw Error("entity {} is wide, but is not near lanes", entity.id);
+    if (is_within_reach(source_index, entity)) continue;
+    throw Error(
+        "entity {} at ({}, {}, {}) mm is beyond the maximum displacement of {} mm from its region, or is "
+        "wide but not near lanes",
+        entity.id, entity.position.x, entity.position.y, entity.position.z,
+        get_max_displacement(region.is_near_lanes, reach_));
   }
-  workspace.batch.select_entities(workspace.entities);
-  const size_t owned_count = source.router.route_batch(workspace.batch);
+  workspace.selection.select_entities(workspace.entities);
+  const size_t owned_count = source.router.route_selection(workspace.selection);
   if (owned_count != workspace.entities.size()) {
     throw Error("{} entities of region {:#x} moved to positions outside the walkable space and the lanes",
                 workspace.entities.size() - owned_count, region.key);
@@ -176,7 +196,8 @@ Bytes EntityExchange::encode_message(NodeId peer) {
   std::vector<Entity>& entities = get_workspace().entities;
   entities.clear();
   for (const OutboxReference& input : receiver.inputs) {
-    entities.insert(entities.end(), input.get_entities().begin(), input.get_entities().end());
+    append_entities(entities, input.get_outbox().arrivals);
+    append_entities(entities, input.get_outbox().ghosts);
   }
   Bytes payload;
   receiver.encoder.encode_set(entities, payload);
@@ -186,7 +207,8 @@ Bytes EntityExchange::encode_message(NodeId peer) {
 uint64_t EntityExchange::count_sent_entities() const {
   uint64_t count = 0;
   for (const auto& [peer, receiver] : receivers_) {
-    for (const OutboxReference& input : receiver.inputs) count += input.get_entities().size();
+    for (const OutboxReference& input : receiver.inputs)
+      count += input.get_outbox().arrivals.size() + input.get_outbox().ghosts.size();
   }
   return count;
 }
@@ -201,21 +223,19 @@ void EntityExchange::decode_message(const PeerMessage& message) {
   Sender& sender = senders_.at(message.peer);
   ByteReader reader(message.payload);
   apply_delta(reader, sender.entities);
-  RouteBatch& batch = get_workspace().batch;
-  batch.select_entities(sender.entities);
+  RouteSelection& selection = get_workspace().selection;
+  selection.select_entities(sender.entities);
   sender.router.clear_outboxes();
-  sender.router.route_batch(batch);
+  sender.router.route_selection(selection);
 }
 
-void EntityExchange::collect_target(size_t target, std::vector<Entity>& arrivals,
-                                    std::vector<Entity>& ghosts) const {
+void EntityExchange::collect_batch(size_t batch, std::vector<Entity>& arrivals,
+                                   std::vector<Entity>& ghosts) const {
   arrivals.clear();
   ghosts.clear();
-  const BoxFilter owned(targets_[target].region.bounds);
-  for (const OutboxReference& input : targets_[target].inputs) {
-    for (const Entity& entity : input.get_entities()) {
-      (owned.contains(entity.position) ? arrivals : ghosts).push_back(entity);
-    }
+  for (const OutboxReference& input : batches_[batch].inputs) {
+    append_entities(arrivals, input.get_outbox().arrivals);
+    append_entities(ghosts, input.get_outbox().ghosts);
   }
 }
 

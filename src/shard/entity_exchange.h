@@ -25,23 +25,33 @@ struct SourceEntities {
   std::span<const Entity> births;
 };
 
-/// One node's side of the exchange that follows each step: every entity goes to the target region that
-/// contains its position and to each one that can read it. Sources are the node's regions under the source
-/// map and targets those under the target map, each indexed in key order. A tick calls route_source for each
-/// source, encode_message for each receiver, decode_message for each sender, and collect_target for each
-/// target. Calls with distinct arguments may run concurrently.
+/// The consecutive regions of one node that are stepped together, and need no ghosts of each other.
+struct BatchRange {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+};
+
+/// One node's side of the exchange that follows each step: every entity goes to the batch of target regions
+/// that contains its position and to each one that can read it. Sources are the node's regions under the
+/// source map and targets those under the target map, each indexed in key order. A tick calls route_source
+/// for each source, encode_message for each receiver, decode_message for each sender, and collect_batch for
+/// each batch. Calls with distinct arguments may run concurrently.
 class EntityExchange {
  public:
   EntityExchange(NodeId node, const Reach& reach);
 
-  /// Applies to the following ticks.
-  void set_maps(const RegionMap& source_map, const RegionMap& target_map);
+  /// Applies to the following ticks. `batches` cover the targets in order.
+  void set_maps(const RegionMap& source_map, const RegionMap& target_map,
+                std::span<const BatchRange> batches);
 
   /// The target that is the same region as `source`, or kNoIndex.
   uint32_t get_successor(size_t source) const { return sources_[source].successor; }
   bool has_receivers(size_t source) const { return sources_[source].has_receivers; }
-  bool has_senders(size_t target) const { return targets_[target].has_senders; }
+  bool has_senders(size_t batch) const { return batches_[batch].has_senders; }
   Peers list_peers() const;
+
+  /// Whether `entity` is within the reach of `source`, which may then route it as a birth.
+  bool is_within_reach(size_t source, const Entity& entity) const;
 
   /// Sets `departed_indices` to the ascending indices of the entities that are removed or do not remain in
   /// the successor; the remaining ones are not delivered to it.
@@ -58,28 +68,31 @@ class EntityExchange {
   /// Throws CorruptDataError.
   void decode_message(const PeerMessage& message);
 
-  /// Overwrites `arrivals` and `ghosts` with the delivered entities that `target` owns and reads. Requires
+  /// Overwrites `arrivals` and `ghosts` with the delivered entities that `batch` owns and reads. Requires
   /// that all sources are routed and, if it has senders, that all messages are decoded.
-  void collect_target(size_t target, std::vector<Entity>& arrivals, std::vector<Entity>& ghosts) const;
+  void collect_batch(size_t batch, std::vector<Entity>& arrivals, std::vector<Entity>& ghosts) const;
 
  private:
   struct OutboxReference {
     const EntityRouter* router = nullptr;
     uint32_t outbox = 0;
 
-    const std::vector<Entity>& get_entities() const { return router->get_outbox(outbox); }
+    const Outbox& get_outbox() const { return router->get_outbox(outbox); }
   };
   struct Source {
     Region region;
     uint32_t successor = kNoIndex;
     uint32_t successor_outbox = kNoIndex;
-    /// Only the successor owns or reads a narrow entity in this box.
+    /// Only the successor's batch owns or reads a narrow entity in this box.
     Box3 interior = kEmptyBox;
     bool has_receivers = false;
     EntityRouter router;
   };
   struct Target {
     Region region;
+    uint32_t batch = 0;
+  };
+  struct Batch {
     std::vector<OutboxReference> inputs;
     bool has_senders = false;
   };
@@ -92,7 +105,7 @@ class EntityExchange {
     EntityRouter router;
   };
   struct Workspace {
-    RouteBatch batch;
+    RouteSelection selection;
     std::vector<uint32_t> border_indices;
     std::vector<Entity> entities;
   };
@@ -101,12 +114,13 @@ class EntityExchange {
   uint32_t find_target(CellKey key) const;
   void link_source(Source& source, const RegionMap& target_map);
   void link_senders(const RegionMap& source_map);
-  void route_movers(Source& source, Workspace& workspace) const;
+  void route_movers(size_t source_index, Workspace& workspace);
 
   NodeId node_;
   Reach reach_;
   std::vector<Source> sources_;
   std::vector<Target> targets_;
+  std::vector<Batch> batches_;
   /// The stream to or from a peer lasts for as long as it remains a peer, on both sides.
   std::map<NodeId, Receiver> receivers_;
   std::map<NodeId, Sender> senders_;

@@ -36,15 +36,14 @@ std::span<Item> filter_by_box(std::span<Item> items, const Box3& box, std::vecto
 
 }  // namespace
 
-void RouteBatch::reset_batch(std::span<const Entity> entities) {
-  entities_ = entities;
+void RouteSelection::clear_selection() {
+  selected_.clear();
   for (std::vector<Probe>& probes : probes_) probes.clear();
-  last_outboxes_.assign(entities.size(), kNoIndex);
 }
 
-void RouteBatch::select_entities(std::span<const Entity> entities) {
-  reset_batch(entities);
-  for (uint32_t index = 0; index < entities.size(); ++index) select_entity(index);
+void RouteSelection::select_entities(std::span<const Entity> entities) {
+  clear_selection();
+  for (const Entity& entity : entities) select_entity(entity);
 }
 
 uint32_t EntityRouter::add_outbox() {
@@ -62,41 +61,50 @@ void EntityRouter::add_target(const Region& region, const Box3& origin, const Re
 }
 
 void EntityRouter::clear_outboxes() {
-  for (std::vector<Entity>& outbox : outboxes_) outbox.clear();
+  for (Outbox& outbox : outboxes_) {
+    outbox.arrivals.clear();
+    outbox.ghosts.clear();
+  }
 }
 
-size_t EntityRouter::route_batch(RouteBatch& batch, uint32_t excluded_outbox) {
-  size_t owned_count = 0;
+size_t EntityRouter::route_selection(RouteSelection& selection, uint32_t excluded_outbox) {
+  selection.deliveries_.clear();
   for (size_t index = 0; index < kRangeClassCount; ++index) {
-    owned_count += route_probes(batch, batch.probes_[index], targets_[index], excluded_outbox);
+    route_probes(selection, selection.probes_[index], targets_[index], excluded_outbox);
+  }
+  size_t owned_count = 0;
+  for (const auto& [index, outbox] : selection.deliveries_) {
+    const RouteSelection::Selected& selected = selection.selected_[index];
+    const bool is_owned = selected.owning_outbox == outbox;
+    owned_count += is_owned ? 1 : 0;
+    (is_owned ? outboxes_[outbox].arrivals : outboxes_[outbox].ghosts).push_back(*selected.entity);
   }
   return owned_count;
 }
 
-size_t EntityRouter::route_probes(RouteBatch& batch, std::span<RouteBatch::Probe> probes,
-                                  std::span<const Target> targets, uint32_t excluded_outbox) {
-  if (probes.empty()) return 0;
-  size_t owned_count = 0;
+void EntityRouter::route_probes(RouteSelection& selection, std::span<RouteSelection::Probe> probes,
+                                std::span<const Target> targets, uint32_t excluded_outbox) {
+  if (probes.empty()) return;
   if (targets.size() > kMaxScannedTargetCount) {
     for (const auto half : {targets.first(targets.size() / 2), targets.subspan(targets.size() / 2)}) {
       Box3 box = kEmptyBox;
-      for (const Target& target : half) box = box.get_union(target.read_box);
-      owned_count += route_probes(batch, partition_by_box(probes, box), half, excluded_outbox);
+      for (const Target& target : half) {
+        if (target.outbox != excluded_outbox) box = box.get_union(target.read_box);
+      }
+      if (!box.is_empty()) route_probes(selection, partition_by_box(probes, box), half, excluded_outbox);
     }
-    return owned_count;
+    return;
   }
   for (const Target& target : targets) {
     if (target.outbox == excluded_outbox) continue;
     const BoxFilter owned_filter(target.bounds);
-    std::vector<Entity>& outbox = outboxes_[target.outbox];
-    for (const auto& [position, index] : filter_by_box(probes, target.read_box, batch.matches_)) {
-      owned_count += owned_filter.contains(position) ? 1 : 0;
-      if (std::exchange(batch.last_outboxes_[index], target.outbox) != target.outbox) {
-        outbox.push_back(batch.entities_[index]);
-      }
+    for (const auto& [position, index] : filter_by_box(probes, target.read_box, selection.matches_)) {
+      RouteSelection::Selected& selected = selection.selected_[index];
+      if (owned_filter.contains(position)) selected.owning_outbox = target.outbox;
+      if (std::exchange(selected.last_outbox, target.outbox) != target.outbox)
+        selection.deliveries_.push_back({index, target.outbox});
     }
   }
-  return owned_count;
 }
 
 }  // namespace throng

@@ -10,17 +10,18 @@
 namespace throng {
 
 /// Entities selected for routing, and scratch memory that one thread reuses.
-class RouteBatch {
+class RouteSelection {
  public:
-  /// Empties the batch; `entities` must stay unchanged until it has been routed.
-  void reset_batch(std::span<const Entity> entities);
+  void clear_selection();
 
-  void select_entity(uint32_t index) {
-    const Entity& entity = entities_[index];
-    probes_[static_cast<size_t>(get_range_class(entity))].push_back({entity.position, index});
+  /// `entity` must stay unchanged until it has been routed.
+  void select_entity(const Entity& entity) {
+    probes_[static_cast<size_t>(get_range_class(entity))].push_back(
+        {entity.position, static_cast<uint32_t>(selected_.size())});
+    selected_.push_back({&entity});
   }
 
-  /// Empties the batch and selects all of `entities`.
+  /// Empties the selection and selects all of `entities`.
   void select_entities(std::span<const Entity> entities);
 
  private:
@@ -28,14 +29,29 @@ class RouteBatch {
 
   struct Probe {
     Point3 position;
+    /// In `selected_`.
     uint32_t index = 0;
   };
+  struct Selected {
+    const Entity* entity = nullptr;
+    uint32_t last_outbox = kNoIndex;
+    uint32_t owning_outbox = kNoIndex;
+  };
+  struct Delivery {
+    uint32_t index = 0;
+    uint32_t outbox = 0;
+  };
 
-  std::span<const Entity> entities_;
+  std::vector<Selected> selected_;
   std::vector<Probe> probes_[kRangeClassCount];
   std::vector<Probe> matches_;
-  /// Per entity index: the last outbox to which it was appended.
-  std::vector<uint32_t> last_outboxes_;
+  std::vector<Delivery> deliveries_;
+};
+
+/// The entities that a set of regions owns, and the others that it reads.
+struct Outbox {
+  std::vector<Entity> arrivals;
+  std::vector<Entity> ghosts;
 };
 
 /// Copies entities to the outboxes of the regions that own or read them. Several regions may share an outbox,
@@ -47,12 +63,12 @@ class EntityRouter {
   /// `origin` contains every entity that will be routed.
   void add_target(const Region& region, const Box3& origin, const Reach& reach);
 
-  const std::vector<Entity>& get_outbox(uint32_t outbox) const { return outboxes_[outbox]; }
+  const Outbox& get_outbox(uint32_t outbox) const { return outboxes_[outbox]; }
   void clear_outboxes();
 
   /// Appends the selected entities to all outboxes but `excluded_outbox`. Returns how many of them the
   /// targets of those outboxes own.
-  size_t route_batch(RouteBatch& batch, uint32_t excluded_outbox = kNoIndex);
+  size_t route_selection(RouteSelection& selection, uint32_t excluded_outbox = kNoIndex);
 
  private:
   struct Target {
@@ -61,11 +77,11 @@ class EntityRouter {
     uint32_t outbox = 0;
   };
 
-  size_t route_probes(RouteBatch& batch, std::span<RouteBatch::Probe> probes, std::span<const Target> targets,
-                      uint32_t excluded_outbox);
+  static void route_probes(RouteSelection& selection, std::span<RouteSelection::Probe> probes,
+                           std::span<const Target> targets, uint32_t excluded_outbox);
 
   std::vector<Target> targets_[kRangeClassCount];
-  std::vector<std::vector<Entity>> outboxes_;
+  std::vector<Outbox> outboxes_;
 };
 
 /// A box test without branches, for loops over entities in no spatial order.

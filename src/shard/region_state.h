@@ -16,13 +16,12 @@ struct RegionState {
   Region region;
   /// In the chain's order: the survivors of the previous tick, then the arrivals.
   std::vector<Entity> entities;
-  /// The entities of other regions that this one can read.
-  std::vector<Entity> ghosts;
   StateSummary summary;
   /// Whether both the owner and the replica hold the region's record of the previous tick.
   bool has_chain = false;
-  /// Of the region's last step; 0 before the first.
+  /// The region's part of its batch's last step; 0 before the first.
   uint64_t cost = 0;
+  uint32_t ghost_count = 0;
   /// The current tick's delta so far; absent when the tick gets a snapshot or no record.
   std::optional<Bytes> delta;
 

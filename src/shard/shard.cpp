@@ -11,12 +11,19 @@
 namespace throng {
 namespace {
 
+/// A batch has as many regions as would hold this many agents at the split threshold; most hold half as many.
+constexpr size_t kMaxBatchAgentCount = 12288;
+constexpr size_t kMaxBatchRegionCount = 32;
+constexpr size_t kMinBatchesPerThread = 4;
+
 /// One thread's scratch memory, which outlasts the shards that use it.
 struct Scratch {
   StepWorkspace workspace;
   StepOutput output;
   std::vector<uint32_t> departed_indices;
   std::vector<Entity> arrivals;
+  std::vector<Entity> owned;
+  std::vector<uint32_t> removed_indices;
 };
 
 Scratch& get_scratch() {
@@ -39,6 +46,30 @@ std::vector<RegionState> make_region_states(const RegionMap& map, NodeId node) {
   return states;
 }
 
+std::vector<BatchRange> divide_into_batches(const RegionMap& map, NodeId node, size_t thread_count) {
+  const auto region_count = static_cast<size_t>(std::ranges::count(map.get_regions(), node, &Region::owner));
+  const size_t max_size = std::clamp<size_t>(
+      kMaxBatchAgentCount / std::max(1U, map.get_split_rule().threshold), 1, kMaxBatchRegionCount);
+  const size_t min_batch_count = thread_count > 1 ? kMinBatchesPerThread * thread_count : 1;
+  const size_t batch_count =
+      std::min(region_count, std::max(min_batch_count, (region_count + max_size - 1) / max_size));
+  std::vector<BatchRange> batches;
+  for (size_t batch = 0; batch < batch_count; ++batch) {
+    batches.push_back({static_cast<uint32_t>(batch * region_count / batch_count),
+                       static_cast<uint32_t>((batch + 1) * region_count / batch_count)});
+  }
+  return batches;
+}
+
+std::span<const Entity> concatenate_entities(std::span<const RegionState> regions,
+                                             std::vector<Entity>& buffer) {
+  if (regions.size() == 1) return regions.front().entities;
+  buffer.clear();
+  for (const RegionState& region : regions)
+    buffer.insert(buffer.end(), region.entities.begin(), region.entities.end());
+  return buffer;
+}
+
 void append_record(std::vector<ReplicaRecords>& frames, NodeId replica, Record record) {
   auto frame = std::ranges::find(frames, replica, &ReplicaRecords::replica);
   if (frame == frames.end()) frame = frames.insert(frame, {replica});
@@ -48,6 +79,12 @@ void append_record(std::vector<ReplicaRecords>& frames, NodeId replica, Record r
 }  // namespace
 
 struct Shard::State {
+  struct Batch {
+    BatchRange range;
+    std::vector<Entity> ghosts;
+    uint64_t cost = 0;
+  };
+
   const Model& model;
   ThreadPool& pool;
   NodeId node;
@@ -64,8 +101,12 @@ struct Shard::State {
   bool is_exchange_steady = false;
   /// The exchange's sources while a tick is open, and its targets otherwise.
   std::vector<RegionState> regions;
-  /// The sources without receivers that are still to be stepped, costliest first.
-  std::vector<uint32_t> interior_sources;
+  /// Of `regions`.
+  std::vector<Batch> batches;
+  /// Of the exchange's targets.
+  std::vector<BatchRange> target_batches;
+  /// The batches without receivers that are still to be stepped, costliest first.
+  std::vector<uint32_t> interior_batches;
   uint64_t sent_bytes = 0;
   uint64_t completed_cost = 0;
 
@@ -75,7 +116,10 @@ struct Shard::State {
 
   void set_maps(const RegionMap& source_map, RegionMapPointer target_map) {
     const bool is_steady = &source_map == target_map.get();
-    if (!is_steady || !is_exchange_steady) exchange.set_maps(source_map, *target_map);
+    if (!is_steady || !is_exchange_steady) {
+      target_batches = divide_into_batches(*target_map, node, workers.size());
+      exchange.set_maps(source_map, *target_map, target_batches);
+    }
     is_exchange_steady = is_steady;
     for (RegionState& state : regions) {
       const Region* target = is_steady ? &state.region : target_map->find_region(state.region.key);
@@ -92,23 +136,59 @@ struct Shard::State {
     state.keep_entities(state.entities, departed_indices);
   }
 
-  void step_region(size_t source, size_t worker_index) {
-    RegionState& state = regions[source];
+  std::span<RegionState> get_regions(const Batch& batch) {
+    return std::span(regions).subspan(batch.range.begin, batch.range.end - batch.range.begin);
+  }
+
+  bool has_receivers(const Batch& batch) const {
+    for (uint32_t source = batch.range.begin; source < batch.range.end; ++source) {
+      if (exchange.has_receivers(source)) return true;
+    }
+    return false;
+  }
+
+  void step_batch(size_t batch_index, size_t worker_index) {
+    Batch& batch = batches[batch_index];
     Worker& worker = workers[worker_index];
     Scratch& scratch = get_scratch();
+    const std::span<const Entity> owned = concatenate_entities(get_regions(batch), scratch.owned);
     StepOutput& output = scratch.output;
-    SourceEntities stepped;
-    StepWork work;
-    if (!state.entities.empty()) {
-      model.step_entities(tick - 1, state.entities, state.ghosts, scratch.workspace, output);
-      stepped = {std::span(output.next).first(state.entities.size()), output.removed_indices, output.births};
-      const uint64_t agent_count = state.summary.agent_count;
-      work = {agent_count, state.entities.size() - agent_count, state.ghosts.size(), output.candidate_count};
+    if (!owned.empty()) {
+      model.step_entities(tick - 1, owned, batch.ghosts, scratch.workspace, output);
       worker.tally += output.tally;
       worker.candidate_count += output.candidate_count;
     }
-    state.cost = work.get_cost();
-    worker.cost += state.cost;
+    batch.cost = 0;
+    std::span<Entity> births = owned.empty() ? std::span<Entity>() : output.births;
+    for (uint32_t source = batch.range.begin, offset = 0; source < batch.range.end; ++source) {
+      RegionState& state = regions[source];
+      const size_t count = state.entities.size();
+      const auto get_part = [&](uint64_t total) { return count == 0 ? 0 : total * count / owned.size(); };
+      state.ghost_count = get_part(batch.ghosts.size());
+      const uint64_t agent_count = state.summary.agent_count;
+      state.cost =
+          StepWork{agent_count, count - agent_count, state.ghost_count, get_part(output.candidate_count)}
+              .get_cost();
+      batch.cost += state.cost;
+      scratch.removed_indices.clear();
+      for (const uint32_t index : output.removed_indices) {
+        if (index >= offset && index - offset < count) scratch.removed_indices.push_back(index - offset);
+      }
+      // The last region takes the births that are within no region's reach, and rejects them.
+      const std::span<Entity> other_births = std::ranges::partition(births, [&](const Entity& birth) {
+        return source + 1 == batch.range.end || exchange.is_within_reach(source, birth);
+      });
+      route_stepped_region(source, {std::span(output.next).subspan(offset, count), scratch.removed_indices,
+                                    births.first(births.size() - other_births.size())});
+      births = other_births;
+      offset += count;
+    }
+    worker.cost += batch.cost;
+  }
+
+  void route_stepped_region(size_t source, const SourceEntities& stepped) {
+    RegionState& state = regions[source];
+    Scratch& scratch = get_scratch();
     exchange.route_source(source, stepped, scratch.departed_indices);
     if (exchange.get_successor(source) == kNoIndex) {
       state = {};
@@ -120,14 +200,14 @@ struct Shard::State {
   }
 
   /// Starting the costliest first lets the threads finish together.
-  void sort_by_cost(std::vector<uint32_t>& sources) const {
+  void sort_by_cost(std::vector<uint32_t>& indices) const {
     if (workers.size() == 1) return;
-    std::ranges::sort(sources, std::greater(), [&](uint32_t source) { return regions[source].cost; });
+    std::ranges::sort(indices, std::greater(), [&](uint32_t index) { return batches[index].cost; });
   }
 
-  /// Runs a loop that peers wait for. Threads that it leaves idle step the cheapest interior sources.
+  /// Runs a loop that peers wait for. Threads that it leaves idle step the cheapest interior batches.
   void run_urgent_loop(size_t item_count, const ThreadPool::LoopBody& body) {
-    const size_t filler_count = item_count > 0 ? std::min(workers.size() - 1, interior_sources.size()) : 0;
+    const size_t filler_count = item_count > 0 ? std::min(workers.size() - 1, interior_batches.size()) : 0;
     std::atomic<size_t> pending_count = item_count;
     std::atomic<size_t> taken_count = 0;
     pool.run_loop(item_count + filler_count, [&](size_t index, size_t worker_index) {
@@ -136,11 +216,11 @@ struct Shard::State {
         --pending_count;
         return;
       }
-      for (size_t rank = 0; pending_count > 0 && (rank = taken_count++) < interior_sources.size();) {
-        step_region(interior_sources.rbegin()[rank], worker_index);
+      for (size_t rank = 0; pending_count > 0 && (rank = taken_count++) < interior_batches.size();) {
+        step_batch(interior_batches.rbegin()[rank], worker_index);
       }
     });
-    interior_sources.resize(interior_sources.size() - std::min<size_t>(taken_count, interior_sources.size()));
+    interior_batches.resize(interior_batches.size() - std::min<size_t>(taken_count, interior_batches.size()));
   }
 
   Exchange open_exchange() {
@@ -156,6 +236,8 @@ struct Shard::State {
   }
 
   void replace_sources_by_targets() {
+    batches.resize(target_batches.size());
+    for (size_t index = 0; index < batches.size(); ++index) batches[index].range = target_batches[index];
     if (is_exchange_steady) return;
     std::vector<RegionState> targets = make_region_states(*map, node);
     for (size_t source = 0; source < regions.size(); ++source) {
@@ -167,14 +249,22 @@ struct Shard::State {
     regions = std::move(targets);
   }
 
-  /// Returns the region's records.
-  std::vector<Record> finish_region(size_t target) {
-    RegionState& state = regions[target];
-    std::vector<Entity>& arrivals = get_scratch().arrivals;
-    exchange.collect_target(target, arrivals, state.ghosts);
-    state.add_arrivals(arrivals);
+  void finish_batch(size_t batch_index, std::span<std::vector<Record>> records) {
+    Batch& batch = batches[batch_index];
+    exchange.collect_batch(batch_index, get_scratch().arrivals, batch.ghosts);
+    std::span<Entity> arrivals = get_scratch().arrivals;
+    for (uint32_t target = batch.range.begin; target < batch.range.end; ++target) {
+      RegionState& state = regions[target];
+      const std::span<Entity> others = std::ranges::partition(
+          arrivals, [&](const Entity& entity) { return state.region.bounds.contains(entity.position); });
+      state.add_arrivals(arrivals.first(arrivals.size() - others.size()));
+      arrivals = others;
+      if (!is_restored) records[target] = take_records(state);
+    }
+  }
+
+  std::vector<Record> take_records(RegionState& state) const {
     std::vector<Record> records;
-    if (is_restored) return records;
     records.push_back(state.take_record());
     if (is_tick_retained()) records.push_back({{state.region.key, RecordKind::kRetained}});
     if (density_grid.is_sampled(tick) && !state.entities.empty()) {
@@ -193,16 +283,17 @@ struct Shard::State {
     replace_sources_by_targets();
     std::vector<std::vector<Record>> records(regions.size());
     for (const bool has_senders : {false, true}) {
-      std::vector<uint32_t> targets;
-      for (uint32_t target = 0; target < regions.size(); ++target) {
-        if (exchange.has_senders(target) == has_senders) targets.push_back(target);
+      std::vector<uint32_t> indices;
+      for (uint32_t index = 0; index < batches.size(); ++index) {
+        if (exchange.has_senders(index) == has_senders) indices.push_back(index);
       }
       // Snapshots take longest.
-      std::ranges::partition(targets, [&](uint32_t target) { return !regions[target].delta; });
+      std::ranges::partition(indices,
+                             [&](uint32_t index) { return !regions[batches[index].range.begin].delta; });
       const size_t message_count = has_senders ? 0 : incoming.size();
-      pool.run_loop(message_count + targets.size(), [&](size_t index, size_t) {
-        if (index < message_count) return exchange.decode_message(incoming[index]);
-        records[targets[index - message_count]] = finish_region(targets[index - message_count]);
+      pool.run_loop(message_count + indices.size(), [&](size_t item, size_t) {
+        item < message_count ? exchange.decode_message(incoming[item])
+                             : finish_batch(indices[item - message_count], records);
       });
     }
     return records;
@@ -253,22 +344,22 @@ Exchange Shard::begin_next_tick(RegionMapPointer map) {
   ++state.tick;
   state.is_restored = false;
   state.set_maps(*state.map, std::move(map));
-  std::vector<uint32_t> border_sources;
-  for (uint32_t source = 0; source < state.regions.size(); ++source) {
-    (state.exchange.has_receivers(source) ? border_sources : state.interior_sources).push_back(source);
+  std::vector<uint32_t> border_batches;
+  for (uint32_t index = 0; index < state.batches.size(); ++index) {
+    (state.has_receivers(state.batches[index]) ? border_batches : state.interior_batches).push_back(index);
   }
-  state.sort_by_cost(border_sources);
-  state.sort_by_cost(state.interior_sources);
-  state.run_urgent_loop(border_sources.size(), [&](size_t index, size_t worker_index) {
-    state.step_region(border_sources[index], worker_index);
+  state.sort_by_cost(border_batches);
+  state.sort_by_cost(state.interior_batches);
+  state.run_urgent_loop(border_batches.size(), [&](size_t index, size_t worker_index) {
+    state.step_batch(border_batches[index], worker_index);
   });
   return state.open_exchange();
 }
 
 void Shard::step_interior_regions() {
-  const std::vector<uint32_t> sources = std::exchange(state_->interior_sources, {});
-  state_->pool.run_loop(sources.size(), [&](size_t index, size_t worker_index) {
-    state_->step_region(sources[index], worker_index);
+  const std::vector<uint32_t> indices = std::exchange(state_->interior_batches, {});
+  state_->pool.run_loop(indices.size(), [&](size_t index, size_t worker_index) {
+    state_->step_batch(indices[index], worker_index);
   });
 }
 
@@ -308,7 +399,7 @@ LoadReport Shard::take_load_report(uint64_t busy_time_us) {
     const uint64_t agent_count = region.summary.agent_count;
     RegionLoad load = {region.region.key,
                        rule.compute_weight(agent_count, region.entities.size() - agent_count),
-                       static_cast<uint32_t>(region.ghosts.size()), region.cost};
+                       region.ghost_count, region.cost};
     if (const OctreeCell cell = root.get_descendant(load.key); rule.should_split(cell, load.weight)) {
       std::vector<Point3> positions = region.sample_positions(load.weight);
       load.proposed_cells = propose_split(cell, rule, positions);

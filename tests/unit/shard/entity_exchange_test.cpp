@@ -124,10 +124,11 @@ class EntityExchangeTest : public testing::Test {
     }
   }
 
-  void check_target(const Region& region, size_t target, std::vector<Entity> owned) {
+  /// `owned` has the entities that stayed in `regions`.
+  void check_batch(std::span<const Region> regions, size_t batch, std::vector<Entity> owned) {
     std::vector<Entity> arrivals;
     std::vector<Entity> ghosts;
-    exchanges_[region.owner].collect_target(target, arrivals, ghosts);
+    exchanges_[regions.front().owner].collect_batch(batch, arrivals, ghosts);
     owned.insert(owned.end(), arrivals.begin(), arrivals.end());
     std::vector<Entity> expected_owned;
     std::vector<Entity> expected_ghosts;
@@ -135,19 +136,33 @@ class EntityExchangeTest : public testing::Test {
       const int32_t wide_range = entity.get_kind() == EntityKind::kPedestrian
                                      ? kReach.wide_pedestrian_range_mm
                                      : kReach.wide_range_mm;
-      const int32_t range = entity.is_wide() && region.is_near_lanes ? wide_range : kInteractionRangeMm;
-      if (region.bounds.contains(entity.position)) {
+      const auto can_read = [&](const Region& region) {
+        const int32_t range = entity.is_wide() && region.is_near_lanes ? wide_range : kInteractionRangeMm;
+        return make_point_box(entity.position).get_grown(range).intersects(region.bounds);
+      };
+      if (std::ranges::any_of(
+              regions, [&](const Region& region) { return region.bounds.contains(entity.position); })) {
         expected_owned.push_back(entity);
-      } else if (make_point_box(entity.position).get_grown(range).intersects(region.bounds)) {
+      } else if (std::ranges::any_of(regions, can_read)) {
         expected_ghosts.push_back(entity);
       }
     }
-    EXPECT_TRUE(sort_by_id(owned) == expected_owned) << "region " << region.key;
-    EXPECT_TRUE(sort_by_id(ghosts) == expected_ghosts) << "region " << region.key;
+    EXPECT_TRUE(sort_by_id(owned) == expected_owned) << "region " << regions.front().key;
+    EXPECT_TRUE(sort_by_id(ghosts) == expected_ghosts) << "region " << regions.front().key;
   }
 
-  void check_tick(const RegionMap& source_map, const RegionMap& target_map) {
-    for (EntityExchange& exchange : exchanges_) exchange.set_maps(source_map, target_map);
+  /// Batches have from one to `max_batch_size` regions.
+  void check_tick(const RegionMap& source_map, const RegionMap& target_map, uint32_t max_batch_size) {
+    std::vector<std::vector<Region>> targets(kNodeCount);
+    std::vector<std::vector<BatchRange>> batches(kNodeCount);
+    for (const Region& region : target_map.get_regions()) targets[region.owner].push_back(region);
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      for (uint32_t begin = 0; begin < targets[node].size(); begin = batches[node].back().end) {
+        const size_t end = std::min<size_t>(begin + 1 + random_() % max_batch_size, targets[node].size());
+        batches[node].push_back({begin, static_cast<uint32_t>(end)});
+      }
+      exchanges_[node].set_maps(source_map, target_map, batches[node]);
+    }
     std::vector<Entity> next_entities;
     std::map<CellKey, std::vector<Entity>> retained;
     std::vector<size_t> counts(kNodeCount);
@@ -156,9 +171,14 @@ class EntityExchangeTest : public testing::Test {
     }
     entities_ = sort_by_id(next_entities);
     deliver_messages(source_map, target_map);
-    counts.assign(kNodeCount, 0);
-    for (const Region& region : target_map.get_regions()) {
-      check_target(region, counts[region.owner]++, retained[region.key]);
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      for (size_t batch = 0; const auto [begin, end] : batches[node]) {
+        const auto regions = std::span(targets[node]).subspan(begin, end - begin);
+        std::vector<Entity> owned;
+        for (const Region& region : regions)
+          std::ranges::copy(retained[region.key], std::back_inserter(owned));
+        check_batch(regions, batch++, owned);
+      }
     }
   }
 
@@ -175,14 +195,14 @@ TEST_F(EntityExchangeTest, EqualsBruteForceAtCornersEightLevelsApart) {
   const auto get_depth = [&](uint32_t index) { return get_key_depth(map.get_regions()[index].key); };
   const auto [shallowest, deepest] = std::ranges::minmax(indices, {}, get_depth);
   ASSERT_EQ(get_depth(deepest) - get_depth(shallowest), 8);
-  for (int tick = 0; tick < 20; ++tick) check_tick(map, map);
+  for (int tick = 0; tick < 20; ++tick) check_tick(map, map, tick < 10 ? 1 : 6);
 }
 
 TEST_F(EntityExchangeTest, EqualsBruteForceWhileTheMapChanges) {
   RegionMap map = make_corner_map(random_);
   for (int tick = 0; tick < 40; ++tick) {
     const RegionMap next_map = tick % 4 == 3 ? map : make_corner_map(random_);
-    check_tick(map, next_map);
+    check_tick(map, next_map, 1 + tick % 7);
     map = next_map;
   }
 }
@@ -191,7 +211,7 @@ TEST(EntityExchange, RejectsEntitiesThatBreakTheReach) {
   const Box3 bounds = {{0, 0, 0}, {10000, 10000, 1}};
   const RegionMap map(bounds, {}, {{kRootKey, bounds}});
   EntityExchange exchange(0, kReach);
-  exchange.set_maps(map, map);
+  exchange.set_maps(map, map, std::vector<BatchRange>{{0, 1}});
   const auto expect_error = [&](const Entity& entity, const char* text) {
     std::vector<uint32_t> departed_indices;
     EXPECT_THAT([&] { exchange.route_source(0, {std::span(&entity, 1)}, departed_indices); },
