@@ -7,7 +7,7 @@
 #include "compiler/routing_patches.h"
 #include "routing/gait.h"
 #include "routing/patch_visibility.h"
-#include "routing/route_choice.h"
+#include "routing/route_state.h"
 
 namespace throng {
 namespace {
@@ -34,7 +34,7 @@ float compute_cost_factor(const Surface& connector, const Edge& edge) {
   const Gait gait = compute_gait(connector);
   const bool is_up =
       (connector.to_elevation_mm > connector.from_elevation_mm) == is_at_to_end(connector, edge);
-  const float step_mm = gait.compute_free_step(kTypicalSpeedMmPerS, is_up ? gait.uphill : Vector2{});
+  const float step_mm = gait.compute_free_step(kTypicalSpeedMmPerS, is_up ? gait.uphill : FloatVector{});
   return Gait().compute_free_step(kTypicalSpeedMmPerS, {}) / std::max(step_mm, kMinStepMm);
 }
 

@@ -39,17 +39,17 @@ void classify_portal(const World& world, CellEdge side, MeshPartition& partition
   partition.is_barrier[side.edge] = is_barrier ? 1 : 0;
 }
 
-struct Link {
+struct CellLink {
   /// Negated, so that the longest is first.
   float length_mm = 0;
   uint32_t cell = 0;
   uint32_t other_cell = 0;
 
-  auto operator<=>(const Link&) const = default;
+  auto operator<=>(const CellLink&) const = default;
 };
 
 /// Merges cells across the longest portals first, so that patches meet at short gates, which need few ports.
-std::vector<uint32_t> merge_cells(const Mesh& mesh, std::vector<Link> links, ThreadPool& pool) {
+std::vector<uint32_t> merge_cells(const Mesh& mesh, std::vector<CellLink> links, ThreadPool& pool) {
   sort_in_parallel(pool, links);
   DisjointSets patches(mesh.cells.size());
   std::vector<uint32_t> edge_counts;
@@ -58,7 +58,7 @@ std::vector<uint32_t> merge_cells(const Mesh& mesh, std::vector<Link> links, Thr
     edge_counts.push_back(mesh.cells[cell].edge_count);
     boxes.push_back(mesh.cell_tree.get_item_box(cell));
   }
-  for (const Link& link : links) {
+  for (const CellLink& link : links) {
     const auto [low, high] = std::minmax({patches.find_root(link.cell), patches.find_root(link.other_cell)});
     Box2 box = boxes[low];
     box.add_box(boxes[high]);
@@ -101,7 +101,7 @@ MeshPartition partition_mesh(const World& world, ThreadPool& pool) {
   });
 
   DisjointSets rooms(mesh.cells.size());
-  std::vector<Link> links;
+  std::vector<CellLink> links;
   visit_portals(0, mesh.cells.size(), [&](CellEdge side) {
     const Edge& edge = mesh.edges[side.edge];
     if (side.cell > edge.neighbor_cell || partition.is_barrier[side.edge] != 0) return;

@@ -20,7 +20,7 @@ constexpr double kCrossedReleaseMm = 600;
 constexpr double kUnusedReleaseMm = 1500;
 
 bool is_approaching(const Entity& pedestrian, const Edge& portal) {
-  const Vector2 direction = get_heading_vector(pedestrian.heading);
+  const FloatVector direction = get_heading_vector(pedestrian.heading);
   const float leftward = static_cast<float>(portal.end.x - portal.start.x) * direction.y -
                          static_cast<float>(portal.end.y - portal.start.y) * direction.x;
   const int64_t side = compute_orientation(portal.start, portal.end, get_plane_position(pedestrian));

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "routing/route_choice.h"
+#include "routing/route_state.h"
 #include "world/entity.h"
 #include "world/random.h"
 
@@ -49,7 +49,7 @@ inline bool is_under_way(const Entity& pedestrian, Tick tick) {
 
 /// Whether `pedestrian` steps aside for a birth: it stands, or only looks for a position in its zone.
 inline bool is_evictable(const Entity& pedestrian, Tick tick) {
-  return !is_under_way(pedestrian, tick) || get_route_choice(pedestrian).is_in_zone != 0;
+  return !is_under_way(pedestrian, tick) || get_route_state(pedestrian).is_in_zone != 0;
 }
 
 inline bool has_door_permit(const Entity& pedestrian, uint32_t door) {

@@ -119,7 +119,7 @@ class PedestrianStepper {
     for (size_t lane = 0; lane < count; ++lane) {
       const Entity& agent = block.agents[lane];
       const NeighborTraits& traits = all_traits[block.slots[lane]];
-      const Vector2 direction =
+      const FloatVector direction =
           get_heading_vector(agent.heading) * static_cast<float>(is_under_way(agent, tick));
       flags |= agent.flags;
       ranks |= traits.rank;
@@ -154,7 +154,7 @@ class PedestrianStepper {
     }
   }
 
-  void set_direction(size_t lane, const Vector2& direction) {
+  void set_direction(size_t lane, const FloatVector& direction) {
     block_.direction_x[lane] = direction.x;
     block_.direction_y[lane] = direction.y;
   }
@@ -201,11 +201,11 @@ class PedestrianStepper {
           draw_random_bits(rules_.definition.seed, block_.agents[lane].id, kNoisePurpose, call_.tick >> 4);
       const float forward = std::min(kRetreatStepMm, block_.free_step_mm[lane] / 2);
       const float leftward = forward * static_cast<int16_t>(bits) / 32768;
-      const Vector2 direction = {block_.direction_x[lane], block_.direction_y[lane]};
-      const Vector2 last = {static_cast<float>(block_.last_step_x[lane]),
-                            static_cast<float>(block_.last_step_y[lane])};
+      const FloatVector direction = {block_.direction_x[lane], block_.direction_y[lane]};
+      const FloatVector last = {static_cast<float>(block_.last_step_x[lane]),
+                                static_cast<float>(block_.last_step_y[lane])};
       // Births rely on the bound that inertia sets on every step.
-      const Vector2 step =
+      const FloatVector step =
           last + (direction * forward + rotate_left(direction) * leftward - last) * kRelaxation;
       block_.proposed_step_x[lane] = step.x;
       block_.proposed_step_y[lane] = step.y;

@@ -30,10 +30,10 @@ uint32_t find_bottleneck(const RouteGraph& graph, RouteCursor cursor, Predicate&
 }
 
 /// The offset from `walker` to the nearest port of `bottleneck`.
-Vector2 find_offset(const RouteGraph& graph, const Walker& walker, uint32_t bottleneck) {
-  Vector2 nearest = {kMaxCoordinateMm, kMaxCoordinateMm};
+FloatVector find_offset(const RouteGraph& graph, const Walker& walker, uint32_t bottleneck) {
+  FloatVector nearest = {kMaxCoordinateMm, kMaxCoordinateMm};
   for (const Port& port : graph.get_ports(graph.bottlenecks[bottleneck])) {
-    const Vector2 offset = compute_offset(walker.position, port.position);
+    const FloatVector offset = compute_offset(walker.position, port.position);
     if (compute_dot(offset, offset) < compute_dot(nearest, nearest)) nearest = offset;
   }
   return nearest;
@@ -41,7 +41,7 @@ Vector2 find_offset(const RouteGraph& graph, const Walker& walker, uint32_t bott
 
 }  // namespace
 
-uint32_t compute_onward_cost(RouteView& view, const Destination& destination, uint32_t bottleneck) {
+uint32_t compute_onward_cost(RouteView& view, const RouteTarget& destination, uint32_t bottleneck) {
   const RouteGraph& graph = view.get_graph();
   uint32_t best_cost = kInfiniteCost;
   for (const Port& port : graph.get_ports(graph.bottlenecks[bottleneck])) {
@@ -63,7 +63,7 @@ uint32_t compute_onward_cost(RouteView& view, const Destination& destination, ui
   return best_cost;
 }
 
-uint32_t choose_detour(RouteView& view, const Destination& destination, const Walker& walker, uint32_t detour,
+uint32_t choose_detour(RouteView& view, const RouteTarget& destination, const Walker& walker, uint32_t detour,
                        DetourAttitude attitude, uint64_t random_bits) {
   const RouteGraph& graph = view.get_graph();
   const RouteCursor cursor(view, destination, walker);
@@ -79,7 +79,7 @@ uint32_t choose_detour(RouteView& view, const Destination& destination, const Wa
   const uint32_t first = reduce_random_bits(random_bits, record.alternative_count);
   for (uint32_t index = 0; index < record.alternative_count; ++index) {
     const uint32_t other = record.alternatives[(first + index) % record.alternative_count];
-    const Vector2 offset = find_offset(graph, walker, other);
+    const FloatVector offset = find_offset(graph, walker, other);
     const float distance_mm = compute_length(offset);
     if (distance_mm > depth_mm + max_extra_mm) continue;
     if (attitude.is_enclosed &&

@@ -10,7 +10,7 @@
 namespace throng {
 
 /// The cost to `destination` from beyond `bottleneck`, or kInfiniteCost when that route leads back.
-uint32_t compute_onward_cost(RouteView& view, const Destination& destination, uint32_t bottleneck);
+uint32_t compute_onward_cost(RouteView& view, const RouteTarget& destination, uint32_t bottleneck);
 
 struct DetourAttitude {
   /// The willingness to walk further, in [0, 1].
@@ -21,11 +21,11 @@ struct DetourAttitude {
 
 /// The bottleneck that the queueing `walker` goes to from now on, or kNoIndex for the cheapest route.
 /// `detour` is its present choice.
-uint32_t choose_detour(RouteView& view, const Destination& destination, const Walker& walker, uint32_t detour,
+uint32_t choose_detour(RouteView& view, const RouteTarget& destination, const Walker& walker, uint32_t detour,
                        DetourAttitude attitude, uint64_t random_bits);
 
-constexpr Destination make_detour_destination(const Destination& destination, uint32_t bottleneck) {
-  return {bottleneck, destination.min_gap_mm, Destination::Kind::kBottleneck};
+constexpr RouteTarget make_detour_destination(const RouteTarget& destination, uint32_t bottleneck) {
+  return {bottleneck, destination.min_gap_mm, RouteTarget::Kind::kBottleneck};
 }
 
 }  // namespace throng

@@ -60,8 +60,8 @@ class Funnel {
   /// Adds a vertex at `offset` from the walker, beside a passage of `clearance_mm`. `street_gradient` is
   /// SteeringVertex::street_gradients[side]. Returns false when the cone closes, which determines the
   /// direction.
-  bool add_vertex(Side side, Vector2 offset, float clearance_mm, Obstacle obstacle,
-                  Vector2 street_gradient = {}) {
+  bool add_vertex(Side side, FloatVector offset, float clearance_mm, Obstacle obstacle,
+                  FloatVector street_gradient = {}) {
     vertices_[vertex_count_] =
         make_vertex(side, advance_side(side, offset), offset, clearance_mm, obstacle, street_gradient);
     const Angle bound = vertices_[vertex_count_].bound;
@@ -74,7 +74,7 @@ class Funnel {
   }
 
   /// Notes a vertex that is no obstacle, for leaves_route.
-  void add_open_vertex(Side side, Vector2 offset) {
+  void add_open_vertex(Side side, FloatVector offset) {
     open_bounds_[side] = std::min(open_bounds_[side], advance_side(side, offset));
   }
 
@@ -85,7 +85,7 @@ class Funnel {
   }
 
   /// Keeps `steering` from cutting in towards `corner`, at `offset`, which is beside the route but not on it.
-  void hold_lane(const SteeringVertex& corner, Vector2 offset, Steering& steering) const {
+  void hold_lane(const SteeringVertex& corner, FloatVector offset, Steering& steering) const {
     const float range_mm = std::min(corner.clearance_mm, 2 * steering.straight_distance_mm);
     if (compute_dot(offset, offset) > range_mm * range_mm) return;
     const Angle angle = wrap_angle(steering.direction - reference_);
@@ -114,7 +114,7 @@ class Funnel {
 
   /// The result for a route that goes on towards `offset` for `distance_mm`. A walker in a crowd may pass
   /// that point by `slack_mm`.
-  Steering aim_at(Vector2 offset, float slack_mm, float distance_mm) const {
+  Steering aim_at(FloatVector offset, float slack_mm, float distance_mm) const {
     Angle angle = mirror_angle(last_side_, unwrap_angle(last_side_, offset));
     if (slack_mm > 0 && walker_.has_lane()) {
       const Angle slack = compute_arcsine(slack_mm / distance_mm);
@@ -159,18 +159,18 @@ class Funnel {
   Angle get_heading() const { return wrap_angle(walker_.heading - reference_); }
 
   /// The angle of `offset` within half a turn of the last on `side`, so that a U-turn does not wrap around.
-  Angle unwrap_angle(Side side, Vector2 offset) const {
+  Angle unwrap_angle(Side side, FloatVector offset) const {
     return last_angles_[side] +
            wrap_angle(mirror_angle(side, compute_angle(offset) - reference_) - last_angles_[side]);
   }
 
-  Angle advance_side(Side side, Vector2 offset) {
+  Angle advance_side(Side side, FloatVector offset) {
     last_side_ = side;
     return last_angles_[side] = unwrap_angle(side, offset);
   }
 
-  Vertex make_vertex(Side side, Angle angle, Vector2 offset, float clearance_mm, Obstacle obstacle,
-                     Vector2 street_gradient) const {
+  Vertex make_vertex(Side side, Angle angle, FloatVector offset, float clearance_mm, Obstacle obstacle,
+                     FloatVector street_gradient) const {
     const float distance_mm = std::max(compute_length(offset), 1.0F);
     const float inset_mm = obstacle == Obstacle::kPoint
                                ? 0

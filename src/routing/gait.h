@@ -14,14 +14,14 @@ inline constexpr float kStairsDownFactor = 0.54F;
 /// How a surface changes the free step of the pedestrians on it.
 struct Gait {
   /// Points up the slope; zero on a level.
-  Vector2 uphill;
+  FloatVector uphill;
   /// From the free speed in mm/s to the horizontal step in mm.
   float uphill_factor = 1.0F / kTicksPerSecond;
   float downhill_factor = 1.0F / kTicksPerSecond;
   /// The step on an escalator, where pedestrians stand.
   float belt_step_mm = 0;
 
-  float compute_free_step(uint16_t speed_mm_per_s, const Vector2& direction) const {
+  float compute_free_step(uint16_t speed_mm_per_s, const FloatVector& direction) const {
     const bool is_uphill = direction.x * uphill.x + direction.y * uphill.y > 0;
     // An index, because a branch would be unpredictable.
     const float factors[] = {downhill_factor, uphill_factor};

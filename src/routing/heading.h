@@ -5,7 +5,7 @@
 
 namespace throng {
 
-struct Vector2 {
+struct FloatVector {
   float x = 0;
   float y = 0;
 };
@@ -14,7 +14,7 @@ struct Vector2 {
 inline constexpr int kHeadingCount = 256;
 
 /// The unit vector of each heading; exactly symmetric about the axes and the diagonals.
-inline constexpr std::array<Vector2, kHeadingCount> kHeadingVectors = [] {
+inline constexpr std::array<FloatVector, kHeadingCount> kHeadingVectors = [] {
   constexpr int kQuarter = kHeadingCount / 4;
   const auto compute_sine = [](int heading) {
     const double angle = heading * (6.283185307179586 / kHeadingCount);
@@ -26,16 +26,16 @@ inline constexpr std::array<Vector2, kHeadingCount> kHeadingVectors = [] {
     }
     return static_cast<float>(sum);
   };
-  std::array<Vector2, kHeadingCount> vectors;
+  std::array<FloatVector, kHeadingCount> vectors;
   for (int heading = 0; heading < kHeadingCount; ++heading) {
     vectors[heading] = heading < kQuarter
-                           ? Vector2{compute_sine(kQuarter - heading), compute_sine(heading)}
-                           : Vector2{0.0F - vectors[heading - kQuarter].y, vectors[heading - kQuarter].x};
+                           ? FloatVector{compute_sine(kQuarter - heading), compute_sine(heading)}
+                           : FloatVector{0.0F - vectors[heading - kQuarter].y, vectors[heading - kQuarter].x};
   }
   return vectors;
 }();
 
-constexpr Vector2 get_heading_vector(uint8_t heading) {
+constexpr FloatVector get_heading_vector(uint8_t heading) {
   return kHeadingVectors[heading];
 }
 

@@ -22,7 +22,7 @@ constexpr float kMaxStreetRatio = 2;
 constexpr float kUnlimitedMm = kMaxCoordinateMm;
 
 /// The distance from the origin along the unit vector `direction` to the wall from `start` to `end`.
-float cast_ray(Vector2 direction, Vector2 start, Vector2 end) {
+float cast_ray(FloatVector direction, FloatVector start, FloatVector end) {
   const float start_side = compute_cross(direction, start);
   const float end_side = compute_cross(direction, end);
   if (start_side > 0 || end_side <= 0) return kUnlimitedMm;
@@ -40,8 +40,8 @@ struct VertexSpace {
   std::array<float, 2> street_mm = {kUnlimitedMm, kUnlimitedMm};
 
   /// `start` and `end` are relative to the vertex.
-  void add_wall(Vector2 start, Vector2 end) {
-    const Vector2 nearest = find_nearest_point(start, end);
+  void add_wall(FloatVector start, FloatVector end) {
+    const FloatVector nearest = find_nearest_point(start, end);
     const float distance = compute_length(nearest);
     if (distance < kTouchingMm) return;
     if (compute_dot(nearest, walls.outgoing) <= kConeSine * distance &&
@@ -51,8 +51,8 @@ struct VertexSpace {
       clearance_mm = std::min(clearance_mm, distance);
     }
     for (const Side side : {kLeft, kRight}) {
-      const Vector2 normal = get_normal(side);
-      const Vector2 back = side == kLeft ? walls.outgoing : walls.incoming * -1;
+      const FloatVector normal = get_normal(side);
+      const FloatVector back = side == kLeft ? walls.outgoing : walls.incoming * -1;
       clearance_mm = std::min(clearance_mm, cast_ray(normal, start, end));
       // Tilted back, so that it does not miss the opposite corner of a junction.
       street_mm[side] = std::min(street_mm[side],
@@ -60,7 +60,9 @@ struct VertexSpace {
     }
   }
 
-  Vector2 get_normal(Side side) const { return rotate_left(side == kLeft ? walls.outgoing : walls.incoming); }
+  FloatVector get_normal(Side side) const {
+    return rotate_left(side == kLeft ? walls.outgoing : walls.incoming);
+  }
 };
 
 VertexSpace measure_space(const Mesh& mesh, uint32_t first_cell, const Point2& vertex,
@@ -70,8 +72,8 @@ VertexSpace measure_space(const Mesh& mesh, uint32_t first_cell, const Point2& v
   size_t cell_count = 1;
   for (size_t index = 0; index < cell_count; ++index) {
     for (const Edge& edge : mesh.get_edges(cells[index])) {
-      const Vector2 start = compute_offset(vertex, edge.start);
-      const Vector2 end = compute_offset(vertex, edge.end);
+      const FloatVector start = compute_offset(vertex, edge.start);
+      const FloatVector end = compute_offset(vertex, edge.end);
       const auto known = std::span(cells).first(cell_count);
       if (edge.is_wall()) {
         space.add_wall(start, end);
@@ -94,8 +96,8 @@ WallCorner measure_wall_corner(const Mesh& mesh, CellEdge outgoing) {
   Angle angle = 0;
   for (CellEdge side = outgoing;;) {
     const CellEdge incoming = get_previous_edge(mesh, side);
-    const Vector2 before = get_vector(incoming);
-    const Vector2 after = get_vector(side);
+    const FloatVector before = get_vector(incoming);
+    const FloatVector after = get_vector(side);
     angle += compute_angle({-compute_dot(before, after), std::abs(compute_cross(before, after))});
     if (mesh.edges[incoming.edge].is_wall())
       return {normalize_vector(before), normalize_vector(get_vector(outgoing)), angle};

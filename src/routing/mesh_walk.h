@@ -50,8 +50,8 @@ inline CellEdge find_outgoing_wall(const Mesh& mesh, CellEdge side) {
 /// The two walls at a vertex.
 struct WallCorner {
   /// Unit vectors along the wall that ends at the vertex, and along the wall that starts there.
-  Vector2 incoming;
-  Vector2 outgoing;
+  FloatVector incoming;
+  FloatVector outgoing;
   /// The walkable angle between them. It can exceed a whole turn where a connector passes over a level.
   Angle angle = 0;
 
@@ -74,12 +74,12 @@ struct SteeringVertex {
   };
 
   /// Relative to the origin of a patch.
-  Vector2 position;
+  FloatVector position;
   /// The width of the passage between the vertex and the opposite walls.
   float clearance_mm = 0;
   /// By the side on which it is passed: the normal of the wall that leads up to it, divided by the width of
   /// the street along that wall. Zero where the wall faces an open space, as beside a door.
-  std::array<Vector2, 2> street_gradients = {};
+  std::array<FloatVector, 2> street_gradients = {};
   uint32_t door_closable = kNoIndex;
   Kind kind = Kind::kOpen;
 };

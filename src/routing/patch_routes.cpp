@@ -144,7 +144,7 @@ void StartSelector::load_candidates(const PatchRoutes& routes, uint32_t cell_ind
   }
 }
 
-StartSelector::Start StartSelector::find_start(Vector2 position) const {
+StartSelector::Start StartSelector::find_start(FloatVector position) const {
   // Being outside a window is penalised instead of forbidden, so that rounding leaves no point without one.
   constexpr float kPenaltyPerMillimetre = 1e5F;
   constexpr float kToleranceMm = 1;

@@ -19,10 +19,10 @@ struct PatchLayout {
   };
 
   struct Window {
-    Vector2 node_position;
+    FloatVector node_position;
     /// Inward unit normals of the two bounding rays; zero when the whole cell sees the node.
-    Vector2 right_normal;
-    Vector2 left_normal;
+    FloatVector right_normal;
+    FloatVector left_normal;
     uint32_t node = 0;
     uint32_t parent = kNoIndex;
     /// Towards `parent`. Without a parent: the gate of a port, or twice the vertex of a corner.
@@ -32,7 +32,7 @@ struct PatchLayout {
   /// What lies beyond a port.
   struct Gate {
     /// Unit length, and out of the patch.
-    Vector2 normal;
+    FloatVector normal;
     uint32_t twin_patch = 0;
     uint32_t twin_node = 0;
   };
@@ -113,7 +113,7 @@ class StartSelector {
   void load_candidates(const PatchRoutes& routes, uint32_t cell_index);
 
   /// `position` is in the cell, and relative to the layout's origin.
-  Start find_start(Vector2 position) const;
+  Start find_start(FloatVector position) const;
 
  private:
   static constexpr size_t kLaneCount = 4;

@@ -11,40 +11,40 @@
 
 namespace throng {
 
-constexpr Vector2 operator+(Vector2 a, Vector2 b) {
+constexpr FloatVector operator+(FloatVector a, FloatVector b) {
   return {a.x + b.x, a.y + b.y};
 }
-constexpr Vector2 operator-(Vector2 a, Vector2 b) {
+constexpr FloatVector operator-(FloatVector a, FloatVector b) {
   return {a.x - b.x, a.y - b.y};
 }
-constexpr Vector2 operator*(Vector2 a, float scale) {
+constexpr FloatVector operator*(FloatVector a, float scale) {
   return {a.x * scale, a.y * scale};
 }
-constexpr float compute_dot(Vector2 a, Vector2 b) {
+constexpr float compute_dot(FloatVector a, FloatVector b) {
   return a.x * b.x + a.y * b.y;
 }
-constexpr float compute_cross(Vector2 a, Vector2 b) {
+constexpr float compute_cross(FloatVector a, FloatVector b) {
   return a.x * b.y - a.y * b.x;
 }
-constexpr Vector2 rotate_left(Vector2 a) {
+constexpr FloatVector rotate_left(FloatVector a) {
   return {-a.y, a.x};
 }
-inline float compute_length(Vector2 a) {
+inline float compute_length(FloatVector a) {
   return std::sqrt(compute_dot(a, a));
 }
 
 /// `a` must not be zero.
-inline Vector2 normalize_vector(Vector2 a) {
+inline FloatVector normalize_vector(FloatVector a) {
   return a * (1 / compute_length(a));
 }
 
-constexpr Vector2 compute_offset(const Point2& from, const Point2& to) {
+constexpr FloatVector compute_offset(const Point2& from, const Point2& to) {
   return {static_cast<float>(to.x - from.x), static_cast<float>(to.y - from.y)};
 }
 
 /// The point of the segment from `start` to `end` that is nearest the origin.
-inline Vector2 find_nearest_point(Vector2 start, Vector2 end) {
-  const Vector2 along = end - start;
+inline FloatVector find_nearest_point(FloatVector start, FloatVector end) {
+  const FloatVector along = end - start;
   return start + along * std::clamp(-compute_dot(start, along) / compute_dot(along, along), 0.0F, 1.0F);
 }
 
@@ -71,7 +71,7 @@ constexpr uint8_t round_to_heading(Angle angle) {
 }
 
 /// The direction of `a`, within 0.1 degrees; 0 for the zero vector.
-inline Angle compute_angle(Vector2 a) {
+inline Angle compute_angle(FloatVector a) {
   const float x = std::abs(a.x);
   const float y = std::abs(a.y);
   const float ratio = std::min(x, y) / std::max(std::max(x, y), 1e-6F);

@@ -35,7 +35,7 @@ RouteCache::RouteCache(const World& world, const RunDefinition& definition)
   changing_closables_.erase(std::ranges::unique(changing_closables_).begin(), changing_closables_.end());
 }
 
-std::shared_ptr<const PatchRoutes> RouteCache::get_routes(const Destination& destination, uint32_t patch,
+std::shared_ptr<const PatchRoutes> RouteCache::get_routes(const RouteTarget& destination, uint32_t patch,
                                                           uint32_t phase, Tick tick) {
   // The step at an event reads two consecutive phases, so they have separate entries.
   const RoutesKey key = {destination.get_key() | phase % 2, patch};
@@ -70,21 +70,21 @@ std::shared_ptr<const PatchRoutes> RouteCache::get_routes(const Destination& des
   return routes;
 }
 
-std::unique_ptr<PortSearch> RouteCache::start_search(const Destination& destination,
+std::unique_ptr<PortSearch> RouteCache::start_search(const RouteTarget& destination,
                                                      const ClosureState& state) const {
   ClosureDependencies dependencies(state, changing_closables_);
   std::vector<uint32_t> ports;
   switch (destination.kind) {
-    case Destination::Kind::kExitSet:
+    case RouteTarget::Kind::kExitSet:
       for (const uint32_t exit : world_.get_population().get_exits(destination.index)) {
         if (dependencies.read_is_closed(world_.get_closables().get_exit_closable(exit))) continue;
         append_area_ports(graph_, exit, ports);
       }
       break;
-    case Destination::Kind::kZone:
+    case RouteTarget::Kind::kZone:
       append_area_ports(graph_, world_.get_closables().exit_count + destination.index, ports);
       break;
-    case Destination::Kind::kBottleneck:
+    case RouteTarget::Kind::kBottleneck:
       for (const Port& port : graph_.get_ports(graph_.bottlenecks[destination.index]))
         ports.push_back(port.twin);
       break;
@@ -126,12 +126,12 @@ void RouteView::select_phase(RouteCache& cache, uint32_t phase, Tick tick) {
   cell_slots_.assign(size_t{1} << kSlotBits, {});
 }
 
-void RouteView::load_slot(Slot& slot, const Destination& destination, uint32_t patch) {
+void RouteView::load_slot(Slot& slot, const RouteTarget& destination, uint32_t patch) {
   evicted_.push_back(std::exchange(slot.routes, cache_->get_routes(destination, patch, phase_, tick_)));
   slot.key = {destination.get_key(), patch};
 }
 
-void RouteView::load_cell_slot(CellRoutes& slot, const Destination& destination, uint32_t cell) {
+void RouteView::load_cell_slot(CellRoutes& slot, const RouteTarget& destination, uint32_t cell) {
   const CellSlot patch_slot = get_graph().cell_slots[cell];
   evicted_.push_back(
       std::exchange(slot.routes, cache_->get_routes(destination, patch_slot.patch, phase_, tick_)));

@@ -13,7 +13,7 @@
 namespace throng {
 
 /// What a set of routes leads to, and for how wide a body.
-struct Destination {
+struct RouteTarget {
   enum class Kind : uint8_t { kExitSet, kZone, kBottleneck };
   uint32_t index = 0;
   uint16_t min_gap_mm = 0;
@@ -53,7 +53,7 @@ class RouteCache {
   }
 
   /// The routes during a phase of get_schedule(). `tick` only tells which entries are old.
-  std::shared_ptr<const PatchRoutes> get_routes(const Destination& destination, uint32_t patch,
+  std::shared_ptr<const PatchRoutes> get_routes(const RouteTarget& destination, uint32_t patch,
                                                 uint32_t phase, Tick tick);
 
  private:
@@ -65,7 +65,7 @@ class RouteCache {
     uint64_t last_use = 0;
   };
 
-  std::unique_ptr<PortSearch> start_search(const Destination& destination, const ClosureState& state) const;
+  std::unique_ptr<PortSearch> start_search(const RouteTarget& destination, const ClosureState& state) const;
   std::shared_ptr<SharedSearch> get_search(uint64_t key);
   /// Evicts the least recently used searches while all together exceed their memory budget.
   void record_search_size(uint64_t key, size_t size_bytes);
@@ -104,7 +104,7 @@ class RouteView {
   const RouteGraph& get_graph() const { return cache_->get_graph(); }
   const ClosureState& get_state() const { return *state_; }
 
-  const PatchRoutes& get_routes(const Destination& destination, uint32_t patch) {
+  const PatchRoutes& get_routes(const RouteTarget& destination, uint32_t patch) {
     const RoutesKey key = {destination.get_key(), patch};
     Slot& slot = slots_[key.compute_hash() >> (64 - kSlotBits)];
     if (slot.key != key) [[unlikely]]
@@ -113,7 +113,7 @@ class RouteView {
   }
 
   /// Valid until the next call; its `routes` stay valid like a result of get_routes.
-  const CellRoutes& get_cell_routes(const Destination& destination, uint32_t cell) {
+  const CellRoutes& get_cell_routes(const RouteTarget& destination, uint32_t cell) {
     const RoutesKey key = {destination.get_key(), cell};
     CellRoutes& slot = cell_slots_[key.compute_hash() >> (64 - kSlotBits)];
     if (slot.key != key) [[unlikely]]
@@ -129,9 +129,9 @@ class RouteView {
     std::shared_ptr<const PatchRoutes> routes;
   };
 
-  void load_slot(Slot& slot, const Destination& destination, uint32_t patch);
+  void load_slot(Slot& slot, const RouteTarget& destination, uint32_t patch);
 
-  void load_cell_slot(CellRoutes& slot, const Destination& destination, uint32_t cell);
+  void load_cell_slot(CellRoutes& slot, const RouteTarget& destination, uint32_t cell);
 
   RouteCache* cache_ = nullptr;
   uint64_t cache_id_ = 0;

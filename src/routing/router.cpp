@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "routing/detour.h"
-#include "routing/route_choice.h"
+#include "routing/route_state.h"
 #include "routing/zone_position.h"
 #include "world/random.h"
 
@@ -27,9 +27,9 @@ constexpr Tick kMaxRevisionInterval = 64;
 /// A pedestrian with a positive Entity::stall is revised at least this often.
 constexpr Tick kStalledRevisionInterval = 16;
 
-/// The neighbour count at which each level of RouteChoice::crowding begins.
+/// The neighbour count at which each level of RouteState::crowding begins.
 constexpr std::array<uint32_t, 4> kCrowdingThresholds = {0, 4, 10, 20};
-/// The neighbour counts at which RouteChoice::is_enclosed ends and begins.
+/// The neighbour counts at which RouteState::is_enclosed ends and begins.
 constexpr std::array<uint32_t, 2> kEnclosedCounts = {55, 70};
 /// By crowding: the share of a passage's spare width over which lanes are distributed.
 constexpr std::array<float, 4> kLaneShares = {0, 0.45F, 0.75F, 0.85F};
@@ -62,7 +62,7 @@ bool is_revision_due(const Entity& agent, Tick tick) {
   const int32_t squared_speed = compute_squared_speed(agent);
   int speed_class = 0;
   for (const int32_t speed : kSpeedClassesMmPerTick) speed_class += squared_speed > speed * speed ? 1 : 0;
-  const Tick interval = kRevisionIntervals[get_route_choice(agent).pace][speed_class];
+  const Tick interval = kRevisionIntervals[get_route_state(agent).pace][speed_class];
   return (tick & (interval - 1) & (agent.stall > 0 ? kStalledRevisionInterval - 1 : kNoTick)) == 0;
 }
 
@@ -103,7 +103,7 @@ class Decision {
         seed_(seed),
         tick_(tick),
         agent_(agent),
-        choice_(get_route_choice(agent)),
+        state_(get_route_state(agent)),
         traits_(draw_random_bits(seed, agent.id, kTraitsPurpose)) {
     walker_ = {
         .position = {agent.position.x, agent.position.y},
@@ -111,9 +111,9 @@ class Decision {
         .heading = agent.heading * kAnglePerHeading,
         .radius_mm = static_cast<float>(cohort_.max_radius_mm),
         .lane = convert_to_share(traits_),
-        .spread = kLaneShares[choice_.crowding],
-        .is_enclosed = choice_.is_enclosed != 0,
-        .street_scale = choice_.is_enclosed != 0 ? kEnclosedStreetScale : kStreetScales[choice_.crowding]};
+        .spread = kLaneShares[state_.crowding],
+        .is_enclosed = state_.is_enclosed != 0,
+        .street_scale = state_.is_enclosed != 0 ? kEnclosedStreetScale : kStreetScales[state_.crowding]};
     if (agent.stall >= kLaneStall) walker_.drop_lane();
   }
 
@@ -121,20 +121,20 @@ class Decision {
     const std::span<const Via> vias = world_.get_population().get_vias(cohort_);
     while (agent_.stage < vias.size() && !pursue_zone(vias[agent_.stage])) {
       ++agent_.stage;
-      choice_.is_in_zone = 0;
-      choice_.set_option(kNoIndex);
+      state_.is_in_zone = 0;
+      state_.set_option(kNoIndex);
     }
-    choice_.has_zone = agent_.stage < vias.size() ? 1 : 0;
-    bool has_route = choice_.has_zone != 0;
+    state_.has_zone = agent_.stage < vias.size() ? 1 : 0;
+    bool has_route = state_.has_zone != 0;
     for (const auto& [is_squeezing, is_fallback] : kExitChoices) {
       if (has_route) break;
-      choice_.is_fallback = is_fallback ? 1 : 0;
+      state_.is_fallback = is_fallback ? 1 : 0;
       has_route = pursue_exits(get_destination(is_fallback, is_squeezing));
     }
     if (!has_route) stop_walking();
     agent_.flags = has_route ? agent_.flags & ~Entity::kTrappedFlag : agent_.flags | Entity::kTrappedFlag;
-    choice_.is_initialized = 1;
-    set_route_choice(agent_, choice_);
+    state_.is_initialized = 1;
+    set_route_state(agent_, state_);
   }
 
   /// Whether the closures of this step, against those of `previous`, change a route that the pedestrian uses.
@@ -143,19 +143,19 @@ class Decision {
       constexpr int64_t kRoundingMm = 2;
       return std::abs(int64_t{compute_value(previous)} - compute_value(view_)) > kRoundingMm;
     };
-    if (choice_.is_in_zone != 0) return false;
-    const Destination usual = get_destination(false, false);
+    if (state_.is_in_zone != 0) return false;
+    const RouteTarget usual = get_destination(false, false);
     const uint32_t patch = view_.get_graph().cell_slots[walker_.cell].patch;
     const PatchRoutes& routes = view_.get_routes(usual, patch);
     if (&routes == &previous.get_routes(usual, patch) && routes.has_route() &&
-        choice_.get_option() == kNoIndex)
+        state_.get_option() == kNoIndex)
       return false;
-    const Destination destination = select_destination(view_).first;
+    const RouteTarget destination = select_destination(view_).first;
     if (destination.get_key() != select_destination(previous).first.get_key() ||
         is_changed([&](RouteView& view) { return compute_cost(view, destination); })) {
       return true;
     }
-    const uint32_t detour = choice_.get_option();
+    const uint32_t detour = state_.get_option();
     return detour != kNoIndex &&
            (is_changed([&](RouteView& view) {
               return compute_cost(view, make_detour_destination(destination, detour));
@@ -163,13 +163,13 @@ class Decision {
             is_changed([&](RouteView& view) { return compute_onward_cost(view, destination, detour); }));
   }
 
-  void drop_detour() { choice_.set_option(kNoIndex); }
+  void drop_detour() { state_.set_option(kNoIndex); }
 
   uint32_t compute_remaining_cost() { return select_destination(view_).second; }
 
  private:
   /// A crowd can push a body through a gap that no route uses; `is_squeezing` allows the way back.
-  Destination make_destination(Destination::Kind kind, uint32_t index, bool is_squeezing) const {
+  RouteTarget make_destination(RouteTarget::Kind kind, uint32_t index, bool is_squeezing) const {
     constexpr int32_t kRoundingMm = 3;
     const uint32_t min_gap_mm =
         is_squeezing ? 2 * world_.get_population().draw_radius_mm(cohort_, seed_, agent_.id) - kRoundingMm
@@ -177,17 +177,17 @@ class Decision {
     return {index, static_cast<uint16_t>(min_gap_mm), kind};
   }
 
-  Destination get_destination(bool is_fallback, bool is_squeezing) const {
+  RouteTarget get_destination(bool is_fallback, bool is_squeezing) const {
     const std::span<const Via> vias = world_.get_population().get_vias(cohort_);
     return agent_.stage < vias.size()
-               ? make_destination(Destination::Kind::kZone, vias[agent_.stage].zone, is_squeezing)
-               : make_destination(Destination::Kind::kExitSet, is_fallback ? 0 : cohort_.exit_set,
+               ? make_destination(RouteTarget::Kind::kZone, vias[agent_.stage].zone, is_squeezing)
+               : make_destination(RouteTarget::Kind::kExitSet, is_fallback ? 0 : cohort_.exit_set,
                                   is_squeezing);
   }
 
   /// The first destination of the present stage that has a route in `view`, with its cost.
-  std::pair<Destination, uint32_t> select_destination(RouteView& view) const {
-    std::pair<Destination, uint32_t> result;
+  std::pair<RouteTarget, uint32_t> select_destination(RouteView& view) const {
+    std::pair<RouteTarget, uint32_t> result;
     for (const auto& [is_squeezing, is_fallback] : kExitChoices) {
       result.first = get_destination(is_fallback, is_squeezing);
       result.second = compute_cost(view, result.first);
@@ -196,14 +196,14 @@ class Decision {
     return result;
   }
 
-  bool is_inside(const RouteView& view, const Destination& destination) const {
+  bool is_inside(const RouteView& view, const RouteTarget& destination) const {
     switch (destination.kind) {
-      case Destination::Kind::kExitSet:
+      case RouteTarget::Kind::kExitSet:
         return find_open_exit(world_, view.get_state(), walker_.cell, destination.index) != kNoIndex;
-      case Destination::Kind::kZone:
+      case RouteTarget::Kind::kZone:
         return is_in_area(world_.get_mesh(), walker_.cell,
                           world_.get_closables().exit_count + destination.index);
-      case Destination::Kind::kBottleneck: {
+      case RouteTarget::Kind::kBottleneck: {
         const RouteGraph& graph = view.get_graph();
         const Port& port = graph.ports[graph.bottlenecks[destination.index].first_port];
         return graph.get_cell_patch(walker_.cell).room != graph.patches[port.patch].room;
@@ -212,41 +212,41 @@ class Decision {
     return false;
   }
 
-  uint32_t compute_cost(RouteView& view, const Destination& destination) const {
+  uint32_t compute_cost(RouteView& view, const RouteTarget& destination) const {
     return is_inside(view, destination) ? 0 : compute_route_cost(view, destination, walker_);
   }
 
   /// Returns false when the pedestrian is done with `via`.
   bool pursue_zone(const Via& via) {
-    const Destination destination = get_destination(false, false);
+    const RouteTarget destination = get_destination(false, false);
     if (tick_ >= via.until) return false;
     if (is_inside(view_, destination)) {
       if (via.until != kNoTick) wait_in_zone(via.zone);
       return via.until != kNoTick;
     }
-    if (choice_.is_in_zone != 0) choice_.set_option(kNoIndex);
-    choice_.is_in_zone = 0;
+    if (state_.is_in_zone != 0) state_.set_option(kNoIndex);
+    state_.is_in_zone = 0;
     return walk_to(destination) || walk_to(get_destination(false, true));
   }
 
   /// Returns false when there is no route.
-  bool pursue_exits(const Destination& destination) {
+  bool pursue_exits(const RouteTarget& destination) {
     if (!is_inside(view_, destination)) return walk_to(destination);
     stop_walking();
     return true;
   }
 
-  bool walk_to(const Destination& destination) {
+  bool walk_to(const RouteTarget& destination) {
     if (is_considering_detour()) {
       const uint64_t bits = draw_random_bits(seed_, agent_.id, kDetourPurpose, tick_ + 1);
-      const DetourAttitude attitude = {convert_to_share(traits_ >> 16), choice_.is_enclosed != 0};
-      choice_.set_option(choose_detour(view_, destination, walker_, choice_.get_option(), attitude, bits));
+      const DetourAttitude attitude = {convert_to_share(traits_ >> 16), state_.is_enclosed != 0};
+      state_.set_option(choose_detour(view_, destination, walker_, state_.get_option(), attitude, bits));
     }
     std::optional<Steering> steering;
-    if (choice_.get_option() != kNoIndex) {
+    if (state_.get_option() != kNoIndex) {
       // A detour is valid only while the destination that it was chosen for has a route.
       if (compute_route_cost(view_, destination, walker_) == kInfiniteCost) return false;
-      const Destination detour = make_detour_destination(destination, choice_.get_option());
+      const RouteTarget detour = make_detour_destination(destination, state_.get_option());
       if (!is_inside(view_, detour)) steering = compute_steering(view_, detour, walker_);
       if (!steering) drop_detour();
     }
@@ -258,23 +258,23 @@ class Decision {
   bool is_considering_detour() const {
     constexpr int32_t kQueueSpeedDivisor = 3 * kTicksPerSecond;
     const int32_t queue_speed = agent_.speed / kQueueSpeedDivisor;
-    if (tick_ % kMaxRevisionInterval != 0 || choice_.crowding < 3 ||
+    if (tick_ % kMaxRevisionInterval != 0 || state_.crowding < 3 ||
         compute_squared_speed(agent_) > queue_speed * queue_speed) {
       return false;
     }
     // It is queueing only once it has been free to move for a while.
     return tick_ >=
                world_.get_population().draw_start_delay(cohort_, seed_, agent_.id) + kMaxRevisionInterval &&
-           (choice_.get_option() == kNoIndex ||
+           (state_.get_option() == kNoIndex ||
             reduce_random_bits(draw_random_bits(seed_, agent_.id, kDetourPurpose, tick_),
                                kDetourReviewPeriod) == 0);
   }
 
   void wait_in_zone(uint32_t zone) {
-    if (choice_.is_in_zone != 0 && choice_.is_walking == 0) return;
+    if (state_.is_in_zone != 0 && state_.is_walking == 0) return;
     const ZonePositions positions(view_, world_.get_closables().exit_count + zone, walker_,
                                   draw_random_bits(seed_, agent_.id, kZonePurpose, agent_.stage));
-    uint32_t candidate = choice_.is_in_zone != 0 ? choice_.get_option() : kNoIndex;
+    uint32_t candidate = state_.is_in_zone != 0 ? state_.get_option() : kNoIndex;
     const uint32_t trial = mix_bits(traits_ + tick_) % ZonePositions::kCandidateCount;
     if (candidate == kNoIndex ||
         (candidate != ZonePositions::kOwnCell && !positions.is_reachable(candidate))) {
@@ -282,30 +282,30 @@ class Decision {
     } else if (trial < candidate && positions.is_reachable(trial)) {
       candidate = trial;
     }
-    choice_.is_in_zone = 1;
-    const Vector2 offset = compute_offset(walker_.position, positions.compute_position(candidate));
+    state_.is_in_zone = 1;
+    const FloatVector offset = compute_offset(walker_.position, positions.compute_position(candidate));
     const float distance_mm = compute_length(offset);
     if (distance_mm < kZoneArrivalMm + kZoneArrivalMmPerStall * static_cast<float>(agent_.stall)) {
       stop_walking();
       return;
     }
-    choice_.set_option(candidate);
+    state_.set_option(candidate);
     apply_steering({compute_angle(offset), distance_mm});
   }
 
   void stop_walking() {
-    choice_.is_walking = 0;
-    choice_.pace = static_cast<uint32_t>(Pace::kLongStraight);
-    choice_.set_option(kNoIndex);
+    state_.is_walking = 0;
+    state_.pace = static_cast<uint32_t>(Pace::kLongStraight);
+    state_.set_option(kNoIndex);
   }
 
   void apply_steering(const Steering& steering) {
-    if (choice_.is_walking == 0 ||
-        std::abs(wrap_angle(steering.direction - walker_.heading)) > kHeadingTolerances[choice_.crowding]) {
+    if (state_.is_walking == 0 ||
+        std::abs(wrap_angle(steering.direction - walker_.heading)) > kHeadingTolerances[state_.crowding]) {
       agent_.heading = round_to_heading(steering.direction);
     }
-    choice_.is_walking = 1;
-    choice_.pace = std::ranges::count_if(kPaceSeconds, [&](float seconds) {
+    state_.is_walking = 1;
+    state_.pace = std::ranges::count_if(kPaceSeconds, [&](float seconds) {
       return steering.straight_distance_mm > seconds * static_cast<float>(agent_.speed);
     });
   }
@@ -316,7 +316,7 @@ class Decision {
   uint64_t seed_;
   Tick tick_;
   Entity& agent_;
-  RouteChoice choice_;
+  RouteState state_;
   /// Constant for the pedestrian: its lane in the low 16 bits, then its tolerance of detours.
   uint64_t traits_;
   Walker walker_;
@@ -337,7 +337,7 @@ class ZoneMonitor {
       is_inside_ =
           is_in_area(world_.get_mesh(), agent.location, world_.get_closables().exit_count + via.zone);
     }
-    return is_expired_ || is_inside_ != (get_route_choice(agent).is_in_zone != 0);
+    return is_expired_ || is_inside_ != (get_route_state(agent).is_in_zone != 0);
   }
 
  private:
@@ -377,16 +377,16 @@ void Router::steer_agents(Tick tick, std::span<Entity> entities, RouteWorkspace&
   const uint32_t due_paces = find_due_paces(tick);
   for (Entity& agent : entities) {
     if (agent.get_kind() != EntityKind::kPedestrian) continue;
-    const RouteChoice choice = get_route_choice(agent);
-    const bool is_due = choice.is_initialized == 0 ||
-                        (((due_paces >> choice.pace) & 1) != 0 && is_revision_due(agent, tick)) ||
-                        (choice.has_zone != 0 && zones.is_status_changed(agent));
+    const RouteState state = get_route_state(agent);
+    const bool is_due = state.is_initialized == 0 ||
+                        (((due_paces >> state.pace) & 1) != 0 && is_revision_due(agent, tick)) ||
+                        (state.has_zone != 0 && zones.is_status_changed(agent));
     if (!is_due && !is_event_tick) [[likely]]
       continue;
     Decision decision(caches.view, seed_, tick, agent);
     // An event leaves those whose routes it does not change exactly as they would be without it.
     const bool is_rerouted =
-        is_event_tick && choice.is_initialized != 0 && decision.is_route_changed(caches.previous_view);
+        is_event_tick && state.is_initialized != 0 && decision.is_route_changed(caches.previous_view);
     if (is_rerouted) decision.drop_detour();
     if (is_due || is_rerouted) decision.revise_route();
   }
@@ -394,19 +394,19 @@ void Router::steer_agents(Tick tick, std::span<Entity> entities, RouteWorkspace&
 
 void Router::record_crowding(Entity& agent, uint32_t neighbor_count) {
   constexpr uint32_t kHysteresisFactor = 3;
-  RouteChoice choice = get_route_choice(agent);
-  while (choice.crowding < 3 && neighbor_count >= kCrowdingThresholds[choice.crowding + 1]) ++choice.crowding;
-  if (neighbor_count * kHysteresisFactor < kCrowdingThresholds[choice.crowding]) --choice.crowding;
-  choice.is_enclosed =
-      neighbor_count >= (choice.is_enclosed != 0 ? kEnclosedCounts[0] : kEnclosedCounts[1]) ? 1 : 0;
-  set_route_choice(agent, choice);
+  RouteState state = get_route_state(agent);
+  while (state.crowding < 3 && neighbor_count >= kCrowdingThresholds[state.crowding + 1]) ++state.crowding;
+  if (neighbor_count * kHysteresisFactor < kCrowdingThresholds[state.crowding]) --state.crowding;
+  state.is_enclosed =
+      neighbor_count >= (state.is_enclosed != 0 ? kEnclosedCounts[0] : kEnclosedCounts[1]) ? 1 : 0;
+  set_route_state(agent, state);
 }
 
 uint32_t Router::find_reached_exit(Tick tick, const Entity& agent) const {
-  const RouteChoice choice = get_route_choice(agent);
-  if (choice.has_zone != 0 || choice.is_initialized == 0) return kNoIndex;
+  const RouteState state = get_route_state(agent);
+  if (state.has_zone != 0 || state.is_initialized == 0) return kNoIndex;
   const uint32_t exit_set =
-      choice.is_fallback != 0 ? 0 : world_->get_population().cohorts[agent.cohort].exit_set;
+      state.is_fallback != 0 ? 0 : world_->get_population().cohorts[agent.cohort].exit_set;
   return find_open_exit(*world_, cache_->get_schedule().get_state(tick), agent.location, exit_set);
 }
 

@@ -22,9 +22,9 @@ constexpr float kAimDepthMm = 150;
 constexpr float kPortSlackShare = 0.1F;
 
 /// The offset from the walker of the point beyond the next node; `origin` is that of the cursor's patch.
-Vector2 compute_node_aim(const RouteCursor& cursor, Vector2 origin) {
+FloatVector compute_node_aim(const RouteCursor& cursor, FloatVector origin) {
   const PatchLayout& layout = cursor.get_layout();
-  const Vector2 position = origin + cursor.get_window().node_position;
+  const FloatVector position = origin + cursor.get_window().node_position;
   return cursor.get_port() == kNoIndex
              ? position
              : position + layout.gates[cursor.get_window().node].normal * kAimDepthMm;
@@ -32,15 +32,15 @@ Vector2 compute_node_aim(const RouteCursor& cursor, Vector2 origin) {
 
 /// Steers through the gate from `left_end` to `right_end`, which leads into the destination.
 Steering steer_to_arrival(Funnel& funnel, const SteeringVertex& left_end, const SteeringVertex& right_end,
-                          Vector2 origin) {
-  const Vector2 left = origin + left_end.position;
-  const Vector2 right = origin + right_end.position;
+                          FloatVector origin) {
+  const FloatVector left = origin + left_end.position;
+  const FloatVector right = origin + right_end.position;
   const float width_mm = compute_length(right - left);
-  const Vector2 normal = rotate_left(right - left) * (1 / width_mm);
+  const FloatVector normal = rotate_left(right - left) * (1 / width_mm);
   const float depth_mm = compute_dot(left, normal);
   // From behind the gate, the way to it crosses the destination or meets a wall that the funnel holds.
   if (depth_mm < -1) {
-    const Vector2 centre = (left + right) * 0.5F + normal * kAimDepthMm;
+    const FloatVector centre = (left + right) * 0.5F + normal * kAimDepthMm;
     return funnel.aim_at(centre, 0, compute_length(centre));
   }
   const auto add_end = [&](Side side, const SteeringVertex& end) {
@@ -61,7 +61,7 @@ Steering steer_to_arrival(Funnel& funnel, const SteeringVertex& left_end, const 
 /// in the open are no obstacles unless `is_strict`, since walkers would converge on them.
 Steering follow_route(const RouteView& view, const Walker& walker, RouteCursor cursor, Funnel& funnel,
                       bool is_strict) {
-  Vector2 origin = compute_offset(walker.position, cursor.get_layout().origin);
+  FloatVector origin = compute_offset(walker.position, cursor.get_layout().origin);
   std::array<const SteeringVertex*, 2> last_vertices = {};
   const auto is_in_open = [&](const SteeringVertex& vertex) {
     return vertex.kind == SteeringVertex::Kind::kOpen && !view.get_state().is_closed(vertex.door_closable);
@@ -92,7 +92,7 @@ Steering follow_route(const RouteView& view, const Walker& walker, RouteCursor c
       cursor.enter_parent();
       continue;
     }
-    const Vector2 offset = origin + window.node_position;
+    const FloatVector offset = origin + window.node_position;
     const bool is_bend =
         is_at_corner && obstacle_side != 0 && !is_in_open(cursor.get_layout().vertices[window.portal.left]);
     if (is_bend || compute_dot(offset, offset) > kLookaheadMm * kLookaheadMm ||
@@ -111,7 +111,7 @@ Steering follow_route(const RouteView& view, const Walker& walker, RouteCursor c
 /// Whether the walker meets no wall, closed door or connector within `distance_mm` in `direction`.
 bool is_way_free(const Mesh& mesh, const ClosureState& state, const Walker& walker, Angle direction,
                  float distance_mm) {
-  const Vector2 probe = get_heading_vector(round_to_heading(direction)) * distance_mm;
+  const FloatVector probe = get_heading_vector(round_to_heading(direction)) * distance_mm;
   const Point2 end = {walker.position.x + static_cast<int32_t>(probe.x),
                       walker.position.y + static_cast<int32_t>(probe.y)};
   return is_segment_free(mesh, walker.cell, walker.position, end, [&](const Edge& edge) {
@@ -122,7 +122,7 @@ bool is_way_free(const Mesh& mesh, const ClosureState& state, const Walker& walk
 
 }  // namespace
 
-RouteCursor::RouteCursor(RouteView& view, const Destination& destination, const Walker& walker)
+RouteCursor::RouteCursor(RouteView& view, const RouteTarget& destination, const Walker& walker)
     : view_(view), destination_(destination) {
   const CellRoutes& cell = view.get_cell_routes(destination, walker.cell);
   routes_ = cell.routes.get();
@@ -134,7 +134,7 @@ RouteCursor::RouteCursor(RouteView& view, const Destination& destination, const 
   start_cost_ = routes_->get_base_cost() + static_cast<uint32_t>(std::min(start.cost, 1e9F));
 }
 
-RouteCursor::RouteCursor(RouteView& view, const Destination& destination, const Port& port)
+RouteCursor::RouteCursor(RouteView& view, const RouteTarget& destination, const Port& port)
     : view_(view), destination_(destination) {
   const uint32_t patch = view.get_graph().ports[port.twin].patch;
   start_leg(view.get_routes(destination, patch), port.twin - view.get_graph().patches[patch].first_port);
@@ -154,15 +154,15 @@ bool RouteCursor::start_leg(const PatchRoutes& routes, uint32_t node) {
   return true;
 }
 
-uint32_t compute_route_cost(RouteView& view, const Destination& destination, const Walker& walker) {
+uint32_t compute_route_cost(RouteView& view, const RouteTarget& destination, const Walker& walker) {
   return RouteCursor(view, destination, walker).get_start_cost();
 }
 
-std::optional<Steering> compute_steering(RouteView& view, const Destination& destination,
+std::optional<Steering> compute_steering(RouteView& view, const RouteTarget& destination,
                                          const Walker& walker) {
   const RouteCursor cursor(view, destination, walker);
   if (!cursor.is_valid()) return std::nullopt;
-  const Vector2 origin = compute_offset(walker.position, cursor.get_layout().origin);
+  const FloatVector origin = compute_offset(walker.position, cursor.get_layout().origin);
   const Angle reference = compute_angle(compute_node_aim(cursor, origin));
   Funnel funnel(walker, reference);
   Steering steering = follow_route(view, walker, cursor, funnel, false);

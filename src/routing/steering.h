@@ -10,20 +10,20 @@ namespace throng {
 
 /// The direction along the cheapest route to `destination`, which the walker is outside of; nothing when
 /// there is no route.
-std::optional<Steering> compute_steering(RouteView& view, const Destination& destination,
+std::optional<Steering> compute_steering(RouteView& view, const RouteTarget& destination,
                                          const Walker& walker);
 
 /// The cost of that route, or kInfiniteCost.
-uint32_t compute_route_cost(RouteView& view, const Destination& destination, const Walker& walker);
+uint32_t compute_route_cost(RouteView& view, const RouteTarget& destination, const Walker& walker);
 
 /// A position on a route: the part of a cell that sees the next node.
 class RouteCursor {
  public:
   /// At the walker's position; is_valid() is false when there is no route.
-  RouteCursor(RouteView& view, const Destination& destination, const Walker& walker);
+  RouteCursor(RouteView& view, const RouteTarget& destination, const Walker& walker);
 
   /// Just after leaving a patch through `port`; is_valid() is false when the route does not go on from there.
-  RouteCursor(RouteView& view, const Destination& destination, const Port& port);
+  RouteCursor(RouteView& view, const RouteTarget& destination, const Port& port);
 
   bool is_valid() const { return window_ != kNoIndex; }
   const PatchLayout& get_layout() const { return routes_->get_layout(); }
@@ -53,7 +53,7 @@ class RouteCursor {
   bool start_leg(const PatchRoutes& routes, uint32_t node);
 
   RouteView& view_;
-  Destination destination_;
+  RouteTarget destination_;
   const PatchRoutes* routes_ = nullptr;
   std::span<const SteeringVertex> corners_;
   uint32_t window_ = kNoIndex;

@@ -67,6 +67,17 @@ TEST(Placement, GroupsShareSpaceWithEachOtherAndWithGivenPositions) {
   }
 }
 
+TEST(Placement, GroupsOfOneSpreadOverTheirSharedArea) {
+  std::string groups = "groups:\n";
+  for (int index = 0; index < 20; ++index)
+    groups += make_cohort(fmt::format("g{}", index), format_rectangle(0, 0, 10, 10), 1);
+  std::set<std::pair<bool, bool>> quadrants;
+  for (const Entity& agent : expect_valid_placement(*compile_test_world(make_hall(10, 10, groups)), 1)) {
+    quadrants.emplace(agent.position.x < 5000, agent.position.y < 5000);
+  }
+  EXPECT_EQ(quadrants.size(), 4U);
+}
+
 TEST(Placement, FewLargeBodiesDoNotThinOutTheRest) {
   const std::string whole = format_rectangle(0, 0, 20, 20);
   expect_valid_placement(

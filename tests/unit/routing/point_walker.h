@@ -54,7 +54,7 @@ class PointWalker {
       const uint8_t heading = agent.heading;
       agent = steer_agent(tick, agent);
       walk.heading_change_count += tick > 0 && agent.heading != heading ? 1 : 0;
-      const Vector2 step = get_heading_vector(agent.heading) * (is_walking(agent) ? kStepMm : 0);
+      const FloatVector step = get_heading_vector(agent.heading) * (is_walking(agent) ? kStepMm : 0);
       agent.vx = static_cast<int16_t>(std::lround(step.x));
       agent.vy = static_cast<int16_t>(std::lround(step.y));
       walk.blocked_count += move_agent(agent) ? 0 : 1;

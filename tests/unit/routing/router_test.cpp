@@ -173,5 +173,35 @@ groups: [{{id: group, profile: body, positions: [[2, 1]]}}])yaml",
   EXPECT_EQ(measure_walk(0.35).exit, 0U);
 }
 
+TEST(RouterTest, SqueezesBackThroughAGapThatItWasPushedThrough) {
+  const auto world = compile_test_world(R"yaml(
+levels: [{id: ground, walkable: [[0, 0], [9, 0], [9, 4], [4.32, 4], [4.32, 5], [6, 5], [6, 7], [2, 7], [2, 5], [4, 5],
+                                 [4, 4], [0, 4], [0, 0]]}]
+exits: [{id: exit, area: [[8, 0], [9, 0], [9, 4], [8, 4], [8, 0]]}]
+groups: [{id: group, positions: [[3, 2]]}])yaml");
+  PointWalker walker(world);
+  Entity agent = walker.create_agents().front();
+  agent.position.y += 4000;
+  agent.location = world->get_mesh().find_cell(0, {agent.position.x, agent.position.y});
+  EXPECT_EQ(walker.walk_agent(agent).exit, 0U);
+}
+
+TEST(RouterTest, SomeLeaveAQueueForAnotherExit) {
+  PointWalker walker(fmt::format(R"(
+levels: [{{id: ground, walkable: {}}}]
+exits: [{{id: near, area: {}}}, {{id: far, area: {}}}]
+groups: [{{id: group, count: 200, area: {}}}])",
+                                 format_box(0, 0, 30, 20), format_box(10, 19.5, 11, 20),
+                                 format_box(20, 19.5, 21, 20), format_box(5, 10, 12, 15)));
+  size_t diverted_count = 0;
+  for (Entity agent : walker.create_agents()) {
+    EXPECT_EQ(walker.walk_agent(agent).exit, 0U);
+    Router::record_crowding(agent, 40);
+    diverted_count += walker.walk_agent(walker.steer_agent(64, agent)).exit == 1 ? 1 : 0;
+  }
+  EXPECT_GT(diverted_count, 10U);
+  EXPECT_LT(diverted_count, 100U);
+}
+
 }  // namespace
 }  // namespace throng

@@ -11,7 +11,7 @@ namespace throng {
 enum class Pace : uint8_t { kTurning, kNearTurn, kStraight, kLongStraight };
 
 /// The fields of a pedestrian's Entity::progress.
-struct RouteChoice {
+struct RouteState {
   uint32_t is_walking : 1;
   uint32_t is_initialized : 1;
   /// Entity::stage is a pending zone.
@@ -35,12 +35,12 @@ struct RouteChoice {
 
 inline constexpr uint32_t kMaxBottleneckCount = (1U << 22) - 1;
 
-inline RouteChoice get_route_choice(const Entity& agent) {
-  return std::bit_cast<RouteChoice>(agent.progress);
+inline RouteState get_route_state(const Entity& agent) {
+  return std::bit_cast<RouteState>(agent.progress);
 }
 
-inline void set_route_choice(Entity& agent, RouteChoice choice) {
-  agent.progress = std::bit_cast<uint32_t>(choice);
+inline void set_route_state(Entity& agent, RouteState state) {
+  agent.progress = std::bit_cast<uint32_t>(state);
 }
 
 }  // namespace throng

@@ -1,0 +1,86 @@
+# Pedestrian routing
+
+## Problem
+
+Each of 30 million pedestrians needs a direction in each tick, within about 20 ns and bit for bit on any partition. Worlds
+have up to 2 million vertices, 1,000 destinations and 1,000 events, and a node simulates a small part. Paths must not depend
+on the triangulation, crowds must use whole streets, and a jittering direction costs stored bytes.
+
+Timings below come from a machine under a load of 10 to 70 on 32 cores, and vary by up to a factor of two.
+
+## The distance structure
+
+| Option | Why not, or result |
+| --- | --- |
+| Dijkstra on portal midpoints | Not built. Its error depends on the triangles, and it cannot tell which of two exits is nearer within one large cell. |
+| An interpolated distance field | Not built. Interpolation is not a graph, so a partial search could depend on its order. |
+| A multi-level overlay with cliques | Not built. A door event needs new cliques on every level; estimated at seconds for the top level of a large grid. |
+| Exact window propagation per destination | Not built. Estimated at 1 µs per cell and destination, with floating-point pruning that depends on the order. |
+| **Exact visibility in patches, integer costs between sampled ports, lazy A\*** | Estimated distance 0.4% and walked length 0.6-0.7% above the exact visibility graph. No table per destination is stored, and a closure is only a filter on ports. |
+
+The search first queued single ports. On a 60 km field of 2 million vertices, re-keying that queue for each requested patch
+took 56% of the time, and the first tick of 226 groups did not end in 200 s. A label-correcting queue of whole patches does
+it in 1.8 s for the nearest of 1,000 exits, and 19.7 s when each group has one random exit. That figure includes the next
+change. The old search skipped a port whose patch had a cheaper route from the same point; with label correction that rule
+makes the result depend on the order, so it was removed.
+
+Six ports per gate took 929 MB on that world. A budget on the matrices, which lowers the port count, gives 182 MB. Five
+ports instead of six put one of 1,200 test walks 7.5% above the shortest path.
+
+## Steering cost
+
+The heading is state, so it need not be computed in every tick. Per agent-step on the city of 500,000:
+
+| Change | ns | Note |
+| --- | --- | --- |
+| Revise every 1 to 16 ticks | 50-67 | 0.072 revisions per agent-step, 30 candidates each |
+| Up to 64 ticks, candidates in 4-wide vectors | 44-50 | 0.048 revisions; the two were not measured apart |
+| At least 2 ticks, routes cached per cell | 42 | 31 on the city of 5 million |
+
+The guess was 100 ns per revision; it is 700 to 850. A revision visits only 2.2 windows, so the time is dependent cache
+misses: the entities of a tick evict the tables. The budget of 20 ns is missed. Prefetching would need the step to
+announce its agents earlier than one block ahead.
+
+## Lanes
+
+RiMEA 15 with equal speeds is the test: 500 people round a corner must take less than the long straight, 73 s.
+
+| Variant | Result |
+| --- | --- |
+| A random lane per pedestrian, sought at every vertex | Crowds converged on the middle of straight streets and crossed over. Flow through a 5 m door was 1.46 per m and s. |
+| Sought only at a vertex that blocks the way; otherwise the heading is held | Straight streets are right. 5 m door 1.7. Corner 77 s. |
+| Little spread inside a queue | 5 m door 2.5, but corner 80 s: a denser crowd got narrower, and so denser. |
+| Lane = 0.7 × present position + 0.3 × random | Corner 75-80 s. Any random part empties the inside and squeezes the middle; 0.1 still cost 4 s. |
+| Present position only, and corners of the own cell count even off the route | 70.5 s |
+| **The same, and no lanes for an exit that spans the street** | 65-67 s. Two opposed crowds of 400 round an 8 m corner: mean exit time 134 s before, 108 s now. |
+
+Wrong guesses:
+
+- Applying a lane only to the corner that the shortest path bends at. The corner stops being that one exactly when it lies
+  between the walker and the next target, so everybody would pass right beside it.
+- A larger turn towards the lane, 30° or 40° instead of 25°: 0.7 m more width at 30°, longer paths, and no time gained.
+- Keeping right when stalled: no measurable gain, so it was removed.
+- Treating vertices in the open as obstacles makes crowds converge on them, but ignoring them let a lane aim at a pillar
+  beside the route. A short ray now checks such directions.
+
+## Leaving queues
+
+Share of 1,000 people at the farther door of RiMEA 11, and the evacuation time, by the factor in the accepted detour:
+
+| Factor | 0.01 | 1 | **2** | 3 |
+| --- | --- | --- | --- | --- |
+| Share | 0.25 | 0.37 | 0.46 | 0.49 |
+| Seconds | 359 | 303 | 260 | 270 |
+
+When anybody could leave in any direction, people inside one queue pushed out towards another, and RiMEA 9 with two doors
+took 287 s. Limiting the turn of enclosed pedestrians and squaring the tolerance gave 203 s.
+
+## Failures that tests found
+
+- Angles wrapped around after a U-turn, and "the nearer vertex is passed first" picked a wall beyond the turn. Walkers
+  went back up escalators or stood at partitions. Angles are now unwrapped along each side.
+- The tip of a stair's side wall has an angle of a whole turn, which a cross product took for none.
+- Crowds pushed bodies through gaps that routes refuse, where they counted as trapped.
+- An exit that ended 4 cm short of a wall had a port in that gap, and a walker circled its corner into the wall for ever.
+- Revising every heading at an event changed distant agents, so that closing an unused exit changed the run. Costs
+  before and after are now compared.
