@@ -36,5 +36,8 @@ The first version passed its first 600 seeds apart from a fault in the test itse
 | 1 | etcd lost the write of a definition but kept the later write that listed the run | The definition is written again after the listing, and by any resubmission |
 | 1 | The status showed no under-replicated data while lost history was being recomputed | Lost summaries are counted |
 
-For the second, the first idea was to relax the checker, since a later leader would have recomputed the ticks. The system was
+Under AddressSanitizer the simulator also showed a heap overflow in the road compiler. My first guess was a stale build. The
+cause was two types named `throng::Link`, for which the linker had kept one `std::vector<Link>`.
+
+For the second row of the table, the first idea was to relax the checker, since a later leader would have recomputed the ticks. The system was
 fixed instead.

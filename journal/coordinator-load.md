@@ -32,8 +32,9 @@ time: it fell by about a seventh, because adding up the reports costs the same h
 make a generation depend on 32 nodes that may own nothing. The relay commit is an experiment: it cannot drain a relay, and does
 not detect a dead link to one.
 
-From about 5,000 nodes the direct path would fill the leader's event loop. Relays should then also add up their group's
-reports.
+By extrapolation, the direct path fills the leader's event loop at about 5,000 nodes. Relays should then also add up their
+group's reports. That is not measured: a simulation of 4,000 nodes was stopped after nine minutes at 42 GB, since each
+simulated node holds its own model and region maps.
 
 ## Also changed
 
