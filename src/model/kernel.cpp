@@ -144,16 +144,19 @@ HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& su
   F32 forward =
       clamp_lanes(compute_headway_step(block, sums.headway, lane), hn::Zero(kF32), free_step / slowdown) *
       hn::Max(set_f32(1) - jam * jam, hn::Zero(kF32));
-  const F32 imbalance =
-      load_part(sums.total_crowding, lane) * set_f32(2 / kCrowdingUnit) - (crowding + crowding);
+  const F32 total_crowding = load_part(sums.total_crowding, lane) * set_f32(2 / kCrowdingUnit);
+  const F32 imbalance = total_crowding - (crowding + crowding);
   forward =
       hn::Min(forward * clamp_lanes(set_f32(1) + imbalance * set_f32(kUrge), set_f32(1), set_f32(kMaxUrge)),
               free_step);
   const auto is_ranked = load_part(block.rank, lane) > set_f32(kRetreatingRank);
   forward = hn::IfThenElse(is_ranked, hn::Max(forward, set_f32(kRankedStepMm)), forward);
   forward = hn::IfThenElse(make_mask(kF32, block.retreating_lanes >> lane), set_f32(-kRankedStepMm), forward);
-  const F32 rightward = clamp_lanes(load_part(sums.sidestep, lane) * set_f32(kSidestepMm / kSidestepUnit),
-                                    set_f32(-kMaxSidestepMm), set_f32(kMaxSidestepMm));
+  const F32 agility = hn::Max(
+      set_f32(kMaxAgility) - total_crowding * set_f32((kMaxAgility - 1) / kAgilityCrowding), set_f32(1));
+  const F32 rightward =
+      agility * clamp_lanes(load_part(sums.sidestep, lane) * set_f32(kSidestepMm / kSidestepUnit),
+                            set_f32(-kMaxSidestepMm), set_f32(kMaxSidestepMm));
   PartVector target = {direction.x * forward + direction.y * rightward,
                        direction.y * forward - direction.x * rightward};
 
@@ -170,14 +173,22 @@ HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& su
 HWY_INLINE PartVector relax_step(const Block& block, size_t lane, const PartVector& target,
                                  const ObstacleContact& wall) {
   const PartVector last = {load_part(block.last_step_x, lane), load_part(block.last_step_y, lane)};
-  const auto is_alone = load_part(block.neighbor_counts, lane) < set_f32(kQuantizedNeighborCount);
-  const F32 quantum = hn::IfThenElse(is_alone, set_f32(1), set_f32(kStepQuantumMm));
-  const F32 gain = hn::IfThenElse(is_alone, set_f32(kRelaxation), set_f32(kRelaxation / kStepQuantumMm));
-  PartVector step = add_scaled(
-      last, {round_lanes((target.x - last.x) * gain), round_lanes((target.y - last.y) * gain)}, quantum);
+  const F32 free_step = load_part(block.free_step_mm, lane);
+  const auto is_exact = hn::Or(load_part(block.neighbor_counts, lane) < set_f32(kQuantizedNeighborCount),
+                               free_step < set_f32(kQuantizedFreeStepMm));
+  const auto relax_axis = [&](F32 last_step, F32 target_step) HWY_ATTR {
+    const F32 difference = target_step - last_step;
+    const F32 quanta = round_lanes(difference * set_f32(kRelaxation / kStepQuantumMm));
+    // At least 1 mm, so that the step reaches its target.
+    const F32 magnitude =
+        hn::Max(hn::Abs(difference) * set_f32(kRelaxation), hn::Min(hn::Abs(difference), set_f32(1)));
+    return last_step + hn::IfThenElse(is_exact, round_lanes(hn::CopySignToAbs(magnitude, difference)),
+                                      quanta * set_f32(kStepQuantumMm));
+  };
+  PartVector step = {relax_axis(last.x, target.x), relax_axis(last.y, target.y)};
 
   // Inertia does not carry the speed of a level onto stairs.
-  step = limit_length(step, load_part(block.free_step_mm, lane) + set_f32(kStepRoundingMm));
+  step = limit_length(step, free_step + set_f32(kStepRoundingMm));
 
   // Slides along the wall, with a margin for rounding to millimetres.
   const F32 allowance = hn::Max(wall.gap_mm - set_f32(1), hn::Zero(kF32));
@@ -211,7 +222,7 @@ void propose_steps(BlockContext& context, Block& block) {
   const LaneState lanes = load_lane_state(block);
   block.queued_lanes = 0;
   block.retreating_lanes = 0;
-  if (block.walking_lanes == 0 && count_unranked_neighbors(context, block, lanes)) {
+  if (block.walking_lanes == 0 && count_undisturbed_neighbors(context, block, lanes)) {
     block.proposed_step_x = {};
     block.proposed_step_y = {};
     context.constraint_count = 0;

@@ -44,7 +44,7 @@ struct PairSums {
   LaneArray<int16_t> repulsion_x;
   LaneArray<int16_t> repulsion_y;
 
-  /// The lanes close to a higher rank.
+  /// The lanes close to a dominant pedestrian with a higher rank.
   LaneSet disturbed_lanes = 0;
   size_t near_count = 0;
   size_t ranked_count = 0;
@@ -113,12 +113,12 @@ HWY_INLINE I16 compute_closeness(I16 coarse_square) {
   return subtract_to_zero(set_i16(get_coarse_square(kInteractionRangeMm) - 1), coarse_square);
 }
 
-/// All that a block of standing pedestrians needs, unless a candidate has a rank; returns false then.
-inline bool count_unranked_neighbors(const BlockContext& context, Block& block, const LaneState& lanes) {
+/// All that a block of standing pedestrians needs, unless a candidate is dominant; returns false then.
+inline bool count_undisturbed_neighbors(const BlockContext& context, Block& block, const LaneState& lanes) {
   const Candidates& candidates = context.candidates;
   I16 neighbor_counts = set_i16(-1);
   for (size_t index = 0; index < candidates.count; ++index) {
-    if (context.grid.get_traits()[candidates.slots[index]].rank != 0) return false;
+    if (context.grid.get_traits()[candidates.slots[index]].rank >= kDominantRank) return false;
     const I16 square = compute_coarse_square(compute_offset(lanes, candidates.x[index], candidates.y[index]));
     I16 presence = hn::Min(compute_closeness(square), set_i16(1));
     if (candidates.has_hidden_lanes)
@@ -312,7 +312,9 @@ inline void sum_rank_terms(const BlockContext& context, Block& block, const Lane
     repulsion_y = repulsion_y + hn::ShiftLeft<1>(multiply_q15(strength, offset.y));
 
     const I16 give_way_square = hn::MulHigh(contact, contact) + set_i16(get_coarse_square(kGiveWayRangeMm));
-    sums.disturbed_lanes |= get_lane_set(kI16, hn::And(is_outranked, square < give_way_square));
+    if (traits.rank >= kDominantRank) {
+      sums.disturbed_lanes |= get_lane_set(kI16, hn::And(is_outranked, square < give_way_square));
+    }
 
     const LaneSet blocked_lanes = traits.rank >= kDominantRank ? kAllLanes : dominant_lanes;
     const bool is_retreating = (traits.rank & kRetreatingRank) != 0;

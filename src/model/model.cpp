@@ -8,6 +8,7 @@
 #include "model/parameters.h"
 #include "model/rules.h"
 #include "model/simd_target.h"
+#include "world/initial_state.h"
 
 namespace throng {
 namespace {
@@ -118,10 +119,6 @@ std::vector<Entity> Model::create_initial_entities(const Box3& box) const {
   }
   if (rules_->vehicles.has_lanes()) rules_->vehicles.create_spawn_points(box, entities);
   return entities;
-}
-
-std::vector<PopulationBlock> Model::estimate_initial_population() const {
-  return list_population_blocks(*rules_->world);
 }
 
 void Model::step_entities(Tick tick, std::span<const Entity> owned, std::span<const Entity> halo,

@@ -7,7 +7,7 @@
 
 #include "model/tally.h"
 #include "world/entity.h"
-#include "world/initial_state.h"
+
 #include "world/run_definition.h"
 #include "world/world.h"
 
@@ -82,9 +82,6 @@ class Model {
 
   /// The entities of tick 0 whose position is in `box`.
   std::vector<Entity> create_initial_entities(const Box3& box) const;
-
-  /// The approximate distribution of tick 0, without creating it.
-  std::vector<PopulationBlock> estimate_initial_population() const;
 
   /// Computes the state at `tick` + 1 of the entities in `owned`, and overwrites `output`. `halo` holds at
   /// least every other entity that they may read. An entity's result does not depend on the order of either

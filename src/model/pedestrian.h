@@ -24,7 +24,8 @@ inline constexpr Tick kStallInterval = 5;
 inline constexpr int kStallIncrement = 4;
 /// From this Entity::stall on, a pedestrian has a rank and pushes past those who rank lower.
 inline constexpr int kRankedStall = 16;
-/// From this Entity::stall of either on, one of two pedestrians who face each other retreats.
+/// From this Entity::stall on, a pedestrian is dominant: those who stand give way to it, and if it faces an
+/// opposed pedestrian, one of the two retreats.
 inline constexpr int kDominantStall = 48;
 inline constexpr int kMaxStall = 51;
 /// The lowest rank of a pedestrian with kDominantStall.

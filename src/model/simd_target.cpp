@@ -11,10 +11,24 @@
 namespace throng {
 namespace {
 
-const std::vector<int64_t>& get_available_targets() {
+// A build for one target has no dispatch, and needs no Highway library.
+#if HWY_TARGETS == HWY_STATIC_TARGET
+std::vector<int64_t> get_available_targets() {
+  return {HWY_STATIC_TARGET};
+}
+
+void dispatch_to_target(int64_t /*target*/) {}
+#else
+std::vector<int64_t> get_available_targets() {
+  // Queried once, because Highway reports only the selected target afterwards.
   static const std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
   return targets;
 }
+
+void dispatch_to_target(int64_t target) {
+  hwy::SetSupportedTargetsForTest(target);
+}
+#endif
 
 }  // namespace
 
@@ -27,7 +41,7 @@ std::vector<std::string> list_simd_targets() {
 void select_simd_target(std::string_view name) {
   for (const int64_t target : get_available_targets()) {
     if (name.empty() || name == hwy::TargetName(target)) {
-      hwy::SetSupportedTargetsForTest(target);
+      dispatch_to_target(target);
       return;
     }
   }

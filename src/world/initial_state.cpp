@@ -73,12 +73,4 @@ std::vector<Entity> place_initial_entities(const World& world, uint64_t seed, co
   return entities;
 }
 
-std::vector<PopulationBlock> list_population_blocks(const World& world) {
-  std::vector<PopulationBlock> blocks;
-  for (const PlacementBlock& block : world.get_file().get_section<PlacementBlock>(kPlacementBlocksSection)) {
-    blocks.push_back({block.box, block.entity_count});
-  }
-  return blocks;
-}
-
 }  // namespace throng

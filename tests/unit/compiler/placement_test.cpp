@@ -3,6 +3,7 @@
 #include <set>
 
 #include "world/initial_state.h"
+#include "world/sections.h"
 #include "world_checks.h"
 
 namespace throng {
@@ -119,7 +120,9 @@ TEST(Placement, SeedMovesAgentsAndBoxesPartitionThem) {
   std::ranges::sort(joined, {}, &Entity::id);
   EXPECT_EQ(joined, first);
   uint32_t block_total = 0;
-  for (const PopulationBlock& block : list_population_blocks(*world)) block_total += block.count;
+  for (const PlacementBlock& block : world->get_file().get_section<PlacementBlock>(kPlacementBlocksSection)) {
+    block_total += block.entity_count;
+  }
   EXPECT_EQ(block_total, 30000U);
 }
 

@@ -83,6 +83,14 @@ TEST(PreMovement, WalkerStartsOnTimeAndReachesFreeSpeed) {
   EXPECT_NEAR(simulation.find_entity(0)->vx, 150, 1);
 }
 
+TEST(Speed, SlowestWalkersMoveInCompany) {
+  ScenarioSketch sketch = make_hall();
+  sketch.add_item("profiles", "id: slowest, speed: 0.05");
+  sketch.add_individuals("walkers", "floor", {{5, 4}, {5, 4.9}, {5, 5.8}, {5, 6.7}}, "profile: slowest");
+  CrowdSimulation simulation(sketch.format_scenario(60));
+  EXPECT_NEAR(measure_mean_speed(simulation, 0, 40, 20, 100), 0.05, 0.005);
+}
+
 TEST(Connectors, EscalatorMovesAtBeltSpeedAndRampAtFreeSpeedAlongTheSlope) {
   for (const auto& [kind, expected_speed] : {std::pair("escalator", 0.4), std::pair("ramp", 1.2)}) {
     ScenarioSketch sketch;

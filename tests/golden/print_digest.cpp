@@ -1,0 +1,21 @@
+// Prints "TARGET DIGEST" for each SIMD target: the digest of the last state of a world file's run.
+// It needs only the rules, so scripts/test-portability can build it for another processor.
+
+#include "base/error.h"
+#include "model/simd_target.h"
+#include "support/crowd_simulation.h"
+
+int main(int argc, char** argv) try {
+  using namespace throng;
+  if (argc != 2) throw Error("usage: print_digest WORLD_FILE");
+  const std::shared_ptr<const World> world = open_world(argv[1]);
+  for (const std::string& target : list_simd_targets()) {
+    select_simd_target(target);
+    CrowdSimulation simulation(world, world->get_header().seed);
+    simulation.advance_to_end();
+    fmt::print("{} {}\n", target, format_hash(summarize_entities(simulation.get_entities()).digest));
+  }
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 1;
+}
