@@ -3,6 +3,7 @@
 #include <set>
 
 #include "world/initial_state.h"
+#include "world/placement_run.h"
 #include "world/sections.h"
 #include "world_checks.h"
 
