@@ -1,0 +1,259 @@
+"""Checks a record (see record.py) against the promises of docs/architecture.md and reference runs."""
+
+import argparse
+import bisect
+import collections
+import functools
+import itertools
+import json
+import sys
+import tempfile
+from pathlib import Path
+
+from record import read_record, summarize_agents, summarize_rows
+from throng_cli import EXIT_BAD_INPUT, EXIT_UNAVAILABLE, run_throng
+
+EXPORT_INTERVAL_TICKS = 16
+AGENT_OPERATIONS = ("read", "http_entities")
+
+
+class Reference:
+    """The expected answers for one run definition. Boxes are applied here, not by the program under test."""
+
+    def __init__(self, scenario, definition, directory):
+        self.directory = directory
+        options = ["--seed", definition["seed"], "--ticks", definition["last_tick"]]
+        options += [f"--close={closure}" for closure in definition["closures"]]
+        run_throng("reference", scenario, "--output", directory, "--threads", 2, *options)
+        self.digest_rows = run_throng("digest", directory).splitlines()[1:]
+        self.counts = [tuple(map(int, row.split(",")[1:4])) for row in self.digest_rows]
+        self.report = json.loads(run_throng("report", directory, "--json"))
+        self.list_rows = functools.lru_cache(1)(self.list_rows)
+        self.summarize_read = functools.cache(self.summarize_read)
+        self.summarize_export = functools.cache(self.summarize_export)
+
+    def list_rows(self, tick):
+        return run_throng("read", self.directory, "--tick", tick).splitlines()[1:]
+
+    def summarize_read(self, operation, tick, box):
+        rows = self.list_rows(tick)
+        if box:
+            x0, y0, z0, x1, y1, z1 = (value / 1000 for value in box)
+            rows = [
+                row
+                for row in rows
+                if x0 <= float((fields := row.split(",", 5))[2]) < x1
+                and y0 <= float(fields[3]) < y1
+                and z0 <= float(fields[4]) < z1
+            ]
+        return summarize_agents(rows if operation == "read" else list(map(convert_to_millimetres, rows)))
+
+    def summarize_export(self):
+        path = self.directory / "export.csv"
+        run_throng(*make_export_arguments(self.directory, path))
+        return summarize_export_file(path)
+
+
+def convert_to_millimetres(row):
+    agent_id, _, *values = row.split(",")[:7]
+    scales = (1000, 1000, 1000, 100, 100)
+    return ",".join([agent_id, *(str(round(float(v) * s)) for v, s in zip(values, scales, strict=True))])
+
+
+def make_export_arguments(run_directory, path):
+    return ("export", run_directory, "--format", "csv", "--every", EXPORT_INTERVAL_TICKS, "--output", path)
+
+
+def summarize_export_file(path):
+    rows = path.read_text().splitlines()
+    path.unlink()
+    return summarize_rows(rows)
+
+
+class References:
+    def __init__(self, scenario, directory):
+        self.scenario = scenario
+        self.directory = directory
+        self.by_definition = {}
+
+    def get_reference(self, definition):
+        key = json.dumps(definition, sort_keys=True)
+        if key not in self.by_definition:
+            directory = self.directory / f"reference-{len(self.by_definition)}"
+            self.by_definition[key] = Reference(self.scenario, definition, directory)
+        return self.by_definition[key]
+
+
+def list_tick_counts(request):
+    """The (run, committed tick count) pairs that a successful request has reported or implies."""
+    answer = request["answer"]
+    if request["operation"] == "status":
+        return [(run, status["tick_count"]) for run, status in answer.items()]
+    if request["operation"] == "http_summaries":
+        return [(request["run"], row[0] + 1) for row in answer[-1:]]
+    if "tick" in request["parameters"]:
+        return [(request["run"], request["parameters"]["tick"] + 1)]
+    return [(request["run"], answer["tick_count"])] if "tick_count" in answer else []
+
+
+class Checker:
+    """Each `check_` method yields one `PROMISE: cause` for each violation."""
+
+    def __init__(self, entries, references):
+        self.entries = collections.defaultdict(list)
+        for entry in entries:
+            self.entries[entry["type"]].append(entry)
+        self.references = {
+            entry["run"]: references.get_reference(entry["definition"]) for entry in self.entries["run"]
+        }
+        observations = collections.defaultdict(lambda: [(0, 0)])
+        for request in self.entries["request"]:
+            for run, tick_count in list_tick_counts(request) if request["status"] == 0 else ():
+                observations[run].append((request["end"], tick_count))
+        self.reported_counts = {
+            run: list(itertools.accumulate(sorted(pairs), lambda a, b: (b[0], max(a[1], b[1]))))
+            for run, pairs in observations.items()
+        }
+
+    def get_reported_tick_count(self, run, time):
+        """The highest committed tick count that any client had been told before `time`."""
+        pairs = self.reported_counts.get(run, [(0, 0)])
+        return pairs[bisect.bisect_left(pairs, (time, 0)) - 1][1]
+
+    def may_lag(self, request):
+        return not request.get("is_required") and any(
+            fault["start"] <= request["end"] and request["start"] <= fault["end"]
+            for fault in self.entries["fault"]
+        )
+
+    def check_refusal(self, request, reference):
+        is_past_end = reference and request["parameters"].get("tick", 0) >= len(reference.counts)
+        if request.get("output_size"):
+            yield "P4: a failed command printed part of an answer"
+        if request.get("is_required"):
+            yield "P1: committed data is not readable"
+        elif request["status"] not in (EXIT_UNAVAILABLE, EXIT_BAD_INPUT if is_past_end else 0):
+            yield f"P4: exit status {request['status']} instead of an answer or status 3"
+
+    def check_no_regression(self, request):
+        if "tick" in request["parameters"] or request["operation"] == "http_summaries":
+            return
+        for run, tick_count in list_tick_counts(request):
+            reported_count = self.get_reported_tick_count(run, request["start"])
+            if tick_count < reported_count and not self.may_lag(request):
+                yield f"P1: run {run} has {tick_count} ticks after {reported_count} were reported"
+
+    def check_status(self, request):
+        for entry in self.entries["run"]:
+            status = request["answer"].get(entry["run"])
+            if not status:
+                if entry["end"] < request["start"] and not self.may_lag(request):
+                    yield f"P1: the acknowledged run {entry['run']} is not listed"
+            elif status["state"] not in ("queued", "running", "finished"):
+                yield f"progress: run {entry['run']} is {status['state']}"
+            elif status["tick_count"] > len(self.references[entry["run"]].counts):
+                yield f"P3: run {entry['run']} has more ticks than the reference"
+
+    def check_tick_answer(self, request, reference):
+        operation, answer, parameters = request["operation"], request["answer"], request["parameters"]
+        agent_count = reference.counts[parameters["tick"]][0]
+        if operation in AGENT_OPERATIONS:
+            box = parameters["box"] and tuple(parameters["box"])
+            if answer["id_count"] != answer["row_count"] or (not box and answer["row_count"] != agent_count):
+                yield "P2: an agent is missing or duplicated"
+            if answer != (expected := reference.summarize_read(operation, parameters["tick"], box)):
+                yield f"P4: the agents differ from the reference's, {expected}"
+        elif operation == "regions":
+            if answer["agent_count"] != agent_count or answer["key_count"] != answer["region_count"]:
+                yield f"P2: the regions do not hold {agent_count} agents once"
+            if answer["epoch_count"] != 1:
+                yield "P4: the regions are of several epochs"
+            if answer["single_host_count"]:
+                yield "P1: both copies of a region are on one host"
+
+    def check_run_answer(self, request, reference):
+        operation, answer = request["operation"], request["answer"]
+        if operation == "http_summaries":
+            first_tick = request["parameters"]["first_tick"]
+            rows = [row.split(",") for row in reference.digest_rows[first_tick : first_tick + len(answer)]]
+            if answer != [[int(row[0]), int(row[1]), row[4]] for row in rows]:
+                yield "P3: the summaries differ from the reference's"
+            return
+        if operation == "export" and answer != reference.summarize_export():
+            yield "P3: the exported ticks differ from the reference's"
+        if not (tick_count := answer.get("tick_count")):
+            return
+        if answer.get("finished") and tick_count != len(reference.counts) and not self.may_lag(request):
+            yield f"P1: the run is finished with {tick_count} of {len(reference.counts)} ticks"
+        if operation == "digest":
+            if answer["unbalanced_count"]:
+                yield "P2: the agent count is not births minus removals"
+            if answer["sha256"] != summarize_rows(reference.digest_rows[:tick_count])["sha256"]:
+                yield "P3: the digests differ from the reference's"
+        elif operation == "report":
+            counts = (answer["remaining_count"], answer["birth_count"], answer["removal_count"])
+            if counts != reference.counts[tick_count - 1]:
+                yield f"P4: the report's counts are not those of its tick, {reference.counts[tick_count - 1]}"
+            final_counts = {name: usage["count"] for name, usage in reference.report["exits"].items()}
+            if tick_count == len(reference.counts) and answer["exit_counts"] != final_counts:
+                yield "P3: the exit counts differ from the reference's"
+        elif operation == "stats":
+            step_count = sum(counts[0] for counts in reference.counts[: tick_count - 1])
+            if answer["agent_steps"] != step_count:
+                yield "P4: agent_steps is not the sum over the committed ticks"
+
+    def check_request(self, request):
+        reference = self.references.get(request["run"])
+        if request["status"] != 0:
+            yield from self.check_refusal(request, reference)
+        elif reference and any(count > len(reference.counts) for _, count in list_tick_counts(request)):
+            yield "P4: the answer has a tick that the reference does not have"
+        elif request["operation"] != "submit":
+            yield from self.check_no_regression(request)
+            if request["operation"] == "status":
+                yield from self.check_status(request)
+            elif "tick" in request["parameters"]:
+                yield from self.check_tick_answer(request, reference)
+            else:
+                yield from self.check_run_answer(request, reference)
+
+    def list_violations(self):
+        # In this order, each tick of a reference is read once.
+        requests = sorted(self.entries["request"], key=lambda request: request["parameters"].get("tick", 0))
+        violations = [
+            f"{cause}: {json.dumps(request)[:900]}"
+            for request in requests
+            for cause in self.check_request(request)
+        ]
+        violations += [f"progress: {fault}" for fault in self.entries["fault"] if fault.get("error")]
+        violations += [f"P5: {halt}" for halt in self.entries["halt"] if halt["tick"] > halt["max_tick"]]
+        violations += [f"processes: {end}" for end in self.entries["end"] if end["stray_pids"]]
+        for run, reference in self.references.items():
+            if self.get_reported_tick_count(run, float("inf")) < len(reference.counts):
+                violations.append(f"progress: run {run} did not reach its last tick")
+        return violations
+
+
+def count_outcomes(entries):
+    """The number of requests by operation and exit status."""
+    counts = collections.defaultdict(collections.Counter)
+    for entry in entries:
+        if entry["type"] == "request":
+            counts[entry["operation"]][entry["status"]] += 1
+    return counts
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", type=Path)
+    parser.add_argument("records", type=Path, nargs="+")
+    arguments = parser.parse_args()
+    entries = [entry for path in arguments.records for entry in read_record(path)]
+    with tempfile.TemporaryDirectory() as directory:
+        violations = Checker(entries, References(arguments.scenario, Path(directory))).list_violations()
+    print(*violations, json.dumps(count_outcomes(entries)), f"{len(violations)} violations", sep="\n")
+    return bool(violations)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,60 @@
+"""Damages and inspects data directories, by the layout of docs/formats.md."""
+
+import contextlib
+import os
+import shutil
+import struct
+from pathlib import Path
+
+FRAME_PREFIX = struct.Struct("<4sIQIIIIQQ")
+
+
+def list_segments(directory):
+    return sorted(Path(directory).rglob("*.segment"))
+
+
+def replace_contents(directory, source=None):
+    """Empties `directory`, which may be a mount point, and copies `source` into it."""
+    for path in Path(directory).iterdir():
+        (shutil.rmtree if path.is_dir() else os.unlink)(path)
+    if source:
+        shutil.copytree(source, directory, dirs_exist_ok=True)
+
+
+def truncate_segments(directory, generator):
+    for path in list_segments(directory):
+        os.truncate(path, generator.randint(0, path.stat().st_size))
+
+
+def flip_bits(directory, generator):
+    for path in list_segments(directory):
+        content = bytearray(path.read_bytes())
+        for _ in range(len(content) // 20_000 + 1 if content else 0):
+            content[generator.randrange(len(content))] ^= 1 << generator.randrange(8)
+        path.write_bytes(content)
+
+
+def find_last_stored_tick(directories, run_id):
+    """The highest tick of which any of the nodes' `directories` has a frame of state, or -1."""
+    last_tick = -1
+    for directory in directories:
+        for path in Path(directory, "runs", run_id).glob("state-*.segment"):
+            content = path.read_bytes()
+            offset = 0
+            while (offset := content.find(b"THF\x01", offset)) >= 0:
+                with contextlib.suppress(struct.error):
+                    _, _, run, _, tick, *_ = FRAME_PREFIX.unpack_from(content, offset)
+                    if run == int(run_id, 16):
+                        last_tick = max(last_tick, tick)
+                offset += 1
+    return last_tick
+
+
+def list_processes_using(directory):
+    """The IDs of the processes whose command line names a path in `directory`."""
+    pids = []
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):
+            if os.fsencode(f"{directory}/") in path.read_bytes():
+                pids.append(int(path.parent.name))
+    return pids

@@ -1,0 +1,320 @@
+"""Faults for a lasting local cluster. Each `inject_NAME` method injects one fault and ends it again."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+import disks
+from check import make_export_arguments, summarize_export_file
+from clients import PROGRESS_TIMEOUT_S
+from throng_cli import is_running, run_throng, wait_until
+
+PROGRESS_TICK_COUNT = 10
+MAX_WINDOW_TICKS = 128
+OUTAGE_S = 3
+
+
+class FaultInjector:
+    def __init__(self, cluster, clients, references, seed):
+        self.cluster = cluster
+        self.clients = clients
+        self.references = references
+        self.generator = random.Random(seed)
+        self.cleanup = contextlib.ExitStack()
+        self.scratch_directory = Path(tempfile.mkdtemp(dir=cluster.directory.parent))
+        # A flipped bit is repaired only after a read has met it, so these hosts' copies may stay damaged.
+        self.damaged_hosts = set()
+
+    @classmethod
+    def list_fault_names(cls):
+        return [name.removeprefix("inject_") for name in vars(cls) if name.startswith("inject_")]
+
+    def run_fault(self, name):
+        """Raises TimeoutError if commits or the second copies do not return."""
+        time.sleep(self.generator.random())
+        start, error = time.time(), None
+        try:
+            getattr(self, f"inject_{name}")()
+            self.wait_for_progress()
+            self.wait_for_processes()
+        except TimeoutError:
+            status = self.cluster.get_status()
+            stopped = [(item["role"], item["id"]) for item in status.pop("processes") if not item["pid"]]
+            error = f"timeout; not running: {stopped}; status: {status}"
+            raise
+        finally:
+            self.clients.record.add_entry("fault", start, name=name, error=error)
+
+    def poll_status(self, get_result):
+        def poll():
+            status = self.cluster.get_status()
+            return ("runs" in status and get_result(status)) or time.sleep(0.1)
+
+        return wait_until(poll, PROGRESS_TIMEOUT_S)
+
+    def wait_for_progress(self):
+        """Waits until a run that is not recovering has advanced beyond every tick reported so far."""
+        initial_counts = {run.id: run.tick_count for run in self.clients.runs}
+
+        def has_advanced(status):
+            for run in status["runs"]:
+                if run["state"] == "running" and not run["is_recovering"]:
+                    count = run["committed_tick_count"]
+                    first_count = first_counts.setdefault(run["run"], count)
+                    if count >= max(first_count, initial_counts.get(run["run"], 0)) + PROGRESS_TICK_COUNT:
+                        return True
+            return False
+
+        first_counts = {}
+        self.poll_status(has_advanced)
+
+    def wait_for_processes(self):
+        self.poll_status(lambda status: all(process["pid"] for process in status["processes"]))
+
+    def wait_for_copies(self):
+        self.poll_status(
+            lambda status: (
+                status["under_replicated_record_count"] == 0
+                and not status["is_audit_pending"]
+                and all(node["state"] != "unreachable" for node in status["nodes"])
+            )
+        )
+
+    def get_running_run(self):
+        return self.poll_status(
+            lambda status: next((run for run in status["runs"] if run["state"] == "running"), None)
+        )
+
+    def choose_process(self, role):
+        return self.generator.choice(self.cluster.list_processes(role))
+
+    def choose_hosts(self, host_count):
+        """The nodes of `host_count` hosts."""
+        nodes = self.cluster.list_processes("node")
+        hosts = self.generator.sample(sorted({node["host"] for node in nodes}), host_count)
+        return [node for node in nodes if node["host"] in hosts]
+
+    @contextlib.contextmanager
+    def keep_killed(self, processes):
+        self.cluster.kill_processes(processes)
+        yield
+        self.cluster.restart_processes(self.generator.sample(processes, len(processes)))
+
+    @contextlib.contextmanager
+    def keep_paused(self, processes):
+        for process in processes:
+            os.kill(process["pid"], signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for process in processes:
+                if is_running(process["pid"]):
+                    os.kill(process["pid"], signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def restore_old_disks(self, processes):
+        """Copies the processes' disks, runs the block, and restarts the processes on the copies."""
+        backup_directory = Path(tempfile.mkdtemp(dir=self.scratch_directory))
+        with self.keep_paused(processes):
+            time.sleep(0.05)
+            for process in processes:
+                shutil.copytree(process["data_directory"], backup_directory / str(process["id"]))
+        yield
+        with self.keep_killed(processes):
+            for process in processes:
+                disks.replace_contents(process["data_directory"], backup_directory / str(process["id"]))
+        shutil.rmtree(backup_directory)
+
+    def audit_disks(self, nodes, removed_host=None):
+        """Reads every run from the directories of `nodes`, without those of `removed_host`."""
+        is_required = not self.damaged_hosts - {removed_host}
+        options = {"is_required": True, "removed_host": removed_host}
+        for run in [run for run in self.clients.runs if len(run.ancestors) <= 1 and is_required]:
+            directory = Path(tempfile.mkdtemp(dir=self.scratch_directory))
+            reference_directory = self.references.get_reference(run.definition).directory
+            manifest = json.loads((reference_directory / "run.json").read_text())
+            manifest |= {"run": run.id, "is_reference": False, "ancestors": run.ancestors}
+            (directory / "run.json").write_text(json.dumps(manifest))
+            shutil.copy(reference_directory / "catalog.bin", directory)
+            (directory / "nodes").mkdir()
+            for node in nodes:
+                if node["host"] != removed_host:
+                    (directory / "nodes" / str(node["id"])).symlink_to(node["data_directory"])
+            # A queued fork's ticks are its parent's until it has a history of its own.
+            if run.ancestors and run.tick_count <= run.ancestors[0]["last_shared_tick"] + 1:
+                continue
+            answer = self.clients.request_digest(run, location=directory, **options)
+            if answer and answer["tick_count"] > run.definition["last_tick"]:
+                path = directory / "export.csv"
+                arguments = make_export_arguments(directory, path)
+                self.clients.call_command(
+                    "export", run, arguments, lambda _, path=path: summarize_export_file(path), **options
+                )
+            elif answer and answer["tick_count"]:
+                self.clients.read_tick(run, answer["tick_count"] - 1, location=directory, **options)
+
+    def audit_without_each_host(self, nodes):
+        for host in sorted({node["host"] for node in nodes}):
+            self.audit_disks(nodes, host)
+
+    def inject_node_kill(self):
+        with self.keep_killed([self.choose_process("node")]):
+            self.wait_for_progress()
+
+    def inject_node_pause(self):
+        with self.keep_paused([self.choose_process("node")]):
+            time.sleep(2)
+            self.wait_for_progress()
+
+    def inject_host_kill(self):
+        with self.keep_killed(self.choose_hosts(1)):
+            self.wait_for_progress()
+
+    def inject_host_pause(self):
+        with self.keep_paused(self.choose_hosts(1)):
+            self.wait_for_progress()
+
+    def inject_second_failure(self):
+        """The second process fails during the recovery from the first."""
+        first, second = self.generator.sample(self.cluster.list_processes("node"), 2)
+        second = self.generator.choice([second, self.cluster.find_leader()])
+        with self.keep_killed([first]):
+            time.sleep(self.generator.random() * 0.05)
+            with self.keep_killed([second]):
+                self.wait_for_progress()
+
+    def inject_empty_disk(self):
+        self.wait_for_copies()
+        nodes = self.choose_hosts(1)
+        with self.keep_killed(nodes):
+            for node in nodes:
+                disks.replace_contents(node["data_directory"])
+
+    def inject_old_disk(self):
+        with self.restore_old_disks(self.choose_hosts(1)):
+            self.wait_for_progress()
+            self.wait_for_progress()
+
+    def inject_truncated_disk(self):
+        node = self.choose_process("node")
+        with self.keep_killed([node]):
+            disks.truncate_segments(node["data_directory"], self.generator)
+
+    def inject_flipped_bits(self):
+        node = self.choose_process("node")
+        self.damaged_hosts.add(node["host"])
+        with self.keep_killed([node]):
+            disks.flip_bits(node["data_directory"], self.generator)
+
+    def inject_both_copies_lost(self):
+        nodes = self.choose_hosts(2)
+        with self.keep_killed(nodes):
+            for node in nodes:
+                disks.replace_contents(node["data_directory"])
+
+    def inject_single_host(self):
+        """Each committed tick is on two hosts, so one host alone commits none that the others lack."""
+        self.wait_for_copies()
+        nodes = self.cluster.list_processes("node")
+        remaining_host = self.generator.choice(nodes)["host"]
+        other_nodes = [node for node in nodes if node["host"] != remaining_host]
+        run_id = self.get_running_run()["run"]
+        with self.keep_killed(other_nodes):
+            time.sleep(OUTAGE_S)
+            runs = self.poll_status(lambda status: status["runs"])
+            tick = next(run for run in runs if run["run"] == run_id)["committed_tick_count"] - 1
+            directories = [node["data_directory"] for node in other_nodes]
+            max_tick = max(self.get_fork_tick(run_id), disks.find_last_stored_tick(directories, run_id))
+            self.clients.record.add_entry("halt", name="single_host", tick=tick, max_tick=max_tick)
+
+    def get_fork_tick(self, run_id):
+        """The last tick that a run shares with its parent, or -1; any tick if it is not acknowledged."""
+        run = next((run for run in self.clients.runs if run.id == run_id), None)
+        return 2**32 if not run else run.ancestors[0]["last_shared_tick"] if run.ancestors else -1
+
+    def inject_metadata_outage(self):
+        """Without an etcd majority nothing commits, and the nodes halt at their horizon."""
+        directories = [node["data_directory"] for node in self.cluster.list_processes("node")]
+        with self.keep_paused(self.generator.sample(self.cluster.list_processes("etcd"), 2)):
+            time.sleep(1)
+            runs = self.cluster.get_status().get("runs", [])
+            time.sleep(2 * OUTAGE_S)
+            for run in [run for run in runs if run["state"] == "running" and not run["is_recovering"]]:
+                tick = disks.find_last_stored_tick(directories, run["run"])
+                max_tick = run["committed_tick_count"] + MAX_WINDOW_TICKS
+                self.clients.record.add_entry("halt", name="metadata_outage", tick=tick, max_tick=max_tick)
+
+    def inject_leader_kill(self):
+        with self.keep_killed([self.cluster.find_leader()]):
+            self.wait_for_progress()
+
+    def inject_leader_pause(self):
+        with self.keep_paused([self.cluster.find_leader()]):
+            self.wait_for_progress()
+            time.sleep(self.generator.random() * OUTAGE_S)
+
+    def inject_etcd_kill(self):
+        with self.keep_killed([self.choose_process("etcd")]):
+            self.wait_for_progress()
+
+    def inject_etcd_empty_disk(self):
+        member = self.choose_process("etcd")
+        with self.keep_killed([member]):
+            disks.replace_contents(member["data_directory"])
+        self.wait_for_etcd_data(member)
+
+    def inject_etcd_old_disk(self):
+        member = self.choose_process("etcd")
+        with self.restore_old_disks([member]):
+            self.wait_for_progress()
+
+    def wait_for_etcd_data(self, member):
+        wait_until(lambda: any(Path(member["data_directory"]).glob("member/wal/*.wal")), PROGRESS_TIMEOUT_S)
+
+    def inject_total_crash(self):
+        """Every process is killed at once. No host's disk may be needed for what clients were told."""
+        self.wait_for_copies()
+        processes = self.cluster.list_processes()
+        with self.keep_killed(processes):
+            self.audit_without_each_host([process for process in processes if process["role"] == "node"])
+
+    def inject_added_node(self):
+        run_throng("cluster", "add", "--dir", self.cluster.directory, "--nodes", 1)
+
+    def inject_drain(self):
+        """The drained node's disk is not needed any more."""
+        node = self.choose_process("node")
+        arguments = ("cluster", "drain", "--dir", self.cluster.directory, "--node", node["id"])
+        run_throng(*arguments)
+        with self.keep_killed([node]):
+            disks.replace_contents(node["data_directory"])
+            self.wait_for_progress()
+        self.wait_for_progress()
+        run_throng(*arguments, "--undo")
+
+    def inject_full_disk(self):
+        """Moves a node to a tmpfs, which needs the privilege to mount, and fills that."""
+        node = self.choose_process("node")
+        directory = Path(node["data_directory"])
+        if not directory.is_mount():
+            with self.keep_killed([node]):
+                source = directory.rename(self.scratch_directory / f"node-{node['id']}")
+                directory.mkdir()
+                subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", directory], check=True)
+                self.cleanup.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+                disks.replace_contents(directory, source)
+            self.wait_for_progress()
+        with contextlib.suppress(OSError), (directory / "filler").open("wb", buffering=0) as file:
+            while file.write(bytes(1 << 20)):
+                pass
+        time.sleep(OUTAGE_S)
+        self.wait_for_progress()
+        (directory / "filler").unlink()
+        self.poll_status(lambda status: all(item["state"] != "disk_full" for item in status["nodes"]))

@@ -1,0 +1,195 @@
+"""Records clients during faults, and checks the record against the promises.
+
+THRONG_FAULT_SEEDS=1,2,3 adds long tests for those seeds, with every fault in a random order; they mount a
+tmpfs.
+"""
+
+import contextlib
+import copy
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+
+import disks
+import pytest
+from check import Checker, References, count_outcomes
+from clients import PROGRESS_TIMEOUT_S, Clients, Run, Submitter
+from faults import FaultInjector
+from record import Record, read_record
+from throng_cli import list_children, make_command, run_throng, start_cluster, wait_until
+
+LAST_TICK = 400
+RUN_OPTIONS = ("--rate", 40, "--split-threshold", 150)
+LONG_SEEDS = [int(seed) for seed in os.environ.get("THRONG_FAULT_SEEDS", "").split(",") if seed]
+SHORT_SCHEDULES = {
+    "processes": ["node_kill", "leader_pause", "host_pause", "second_failure", "single_host", "leader_kill"],
+    "disks": ["old_disk", "etcd_empty_disk", "truncated_disk", "total_crash", "flipped_bits"],
+}
+
+
+def make_references(directory, seed):
+    city = directory / "city"
+    run_throng("generate", "city", "--agents", 6000, "--surge", 2500, "--seed", seed, "--output", city)
+    return References(city / "scenario.yaml", directory)
+
+
+def record_cluster_faults(directory, references, seed, fault_names):
+    clients = Clients(Record(directory / "record.jsonl"), seed)
+    with start_cluster(directory / "cluster", "--nodes", 6, "--hosts", 3, "--threads", 1) as cluster:
+        injector = FaultInjector(cluster, clients, references, seed)
+        submitter = Submitter(clients, cluster.url, references.scenario, LAST_TICK, RUN_OPTIONS)
+        # A timeout is in the record, and the checker reports it with the other violations.
+        with injector.cleanup, contextlib.suppress(TimeoutError):
+            with clients.start_load(submitter):
+                injector.wait_for_progress()
+                for name in fault_names:
+                    injector.run_fault(name)
+            submitter.wait_for_empty_queue()
+            clients.read_finished_runs()
+            injector.wait_for_copies()
+            injector.audit_without_each_host(cluster.list_processes("node"))
+            clients.record.add_entry("complete")
+    clients.record.add_entry("end", stray_pids=disks.list_processes_using(cluster.directory))
+    shutil.rmtree(cluster.directory / "etcd")
+    return read_record(clients.record.path)
+
+
+def list_answers(entries, operation):
+    return [entry["answer"] for entry in entries if entry.get("operation") == operation and "answer" in entry]
+
+
+def assert_promises_hold(entries, references, required_operations):
+    outcomes = count_outcomes(entries)
+    print(json.dumps(outcomes))
+    violations = Checker(entries, references).list_violations()
+    assert not violations, "\n".join([f"{len(violations)} violations", *violations[:20]])
+    assert any(entry["type"] == "complete" for entry in entries)
+    assert all(outcomes[operation][0] for operation in required_operations)
+
+
+def check_cluster_faults(directory, seed, fault_names):
+    references = make_references(directory, seed)
+    entries = record_cluster_faults(directory, references, seed, fault_names)
+    operations = ("digest", "read", "regions", "report", "stats", "fork", "http_entities", "http_summaries")
+    assert_promises_hold(entries, references, operations)
+    stats = list_answers(entries, "stats")
+    assert all(any(answer[key] for answer in stats) for key in ("recovery_count", "split_count"))
+
+
+@pytest.mark.parametrize("schedule", SHORT_SCHEDULES)
+def test_short_schedule(tmp_path, schedule):
+    check_cluster_faults(tmp_path, 1, SHORT_SCHEDULES[schedule])
+
+
+@pytest.mark.parametrize("seed", LONG_SEEDS)
+def test_every_fault(tmp_path, seed):
+    names = FaultInjector.list_fault_names()
+    check_cluster_faults(tmp_path, seed, random.Random(seed).sample(names, len(names)))
+
+
+def interrupt_run(process, clients, run, stop_signal, generator):
+    """Kills one of the run's processes, and after more commits the run itself."""
+
+    def wait_for_commits():
+        expected_count = min(run.tick_count + generator.randint(10, 40), LAST_TICK)
+        wait_until(lambda: run.tick_count >= expected_count, PROGRESS_TIMEOUT_S)
+
+    wait_for_commits()
+    for pid in generator.sample(sorted(children := list_children(process.pid)), min(1, len(children))):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    wait_for_commits()
+    process.send_signal(stop_signal)
+    process.wait(PROGRESS_TIMEOUT_S)
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: not disks.list_processes_using(run.location), 30)
+    clients.record.add_entry("end", stray_pids=disks.list_processes_using(run.location))
+    clients.request_digest(run, is_required=True)
+
+
+def record_interrupted_run(directory, references, seed):
+    """`run` is killed three times, loses a node's directory, and resumes on other node counts."""
+    generator = random.Random(seed)
+    clients = Clients(Record(directory / "record.jsonl"), seed)
+    output = directory / "run"
+    run = Run("local", str(output), {"seed": seed, "last_tick": LAST_TICK, "closures": ["hub-1@5"]})
+    arguments = (references.scenario, "--output", output, "--ticks", LAST_TICK, "--close", "hub-1@5")
+    with clients.start_load():
+        for stop_signal in (signal.SIGKILL, signal.SIGINT, signal.SIGKILL):
+            options = ("--nodes", generator.randint(2, 6), "--threads", 1, *RUN_OPTIONS)
+            with subprocess.Popen(make_command("run", *arguments, *options)) as process:
+                try:
+                    if not clients.runs:
+                        wait_until((output / "run.json").exists)
+                        clients.add_run(run)
+                    interrupt_run(process, clients, run, stop_signal, generator)
+                finally:
+                    process.kill()
+            arguments = ("--resume", output)
+        start = time.time()
+        generator.choice(sorted((output / "nodes").iterdir())).rename(directory / "lost-node")
+        clients.record.add_entry("fault", start, name="lost_node_directory")
+        clients.request_digest(run, is_required=True)
+        run_throng("run", *arguments, "--nodes", 3, "--threads", 1)
+    clients.read_finished_runs()
+    clients.record.add_entry("complete")
+    return read_record(clients.record.path)
+
+
+@pytest.mark.parametrize("seed", LONG_SEEDS)
+def test_interrupted_run(tmp_path, seed):
+    references = make_references(tmp_path, seed)
+    assert_promises_hold(record_interrupted_run(tmp_path, references, seed), references, ("read",))
+
+
+def doctor_record(entries, operation, change):
+    """Applies `change` to the last successful request of `operation`."""
+    doctored = copy.deepcopy(entries)
+    change(
+        next(
+            entry
+            for entry in reversed(doctored)
+            if entry.get("operation") == operation and entry["status"] == 0
+        )
+    )
+    return doctored
+
+
+def list_doctored_records(entries):
+    """Pairs of a promise and a record that violates it."""
+    earlier_digests = min(list_answers(entries, "digest"), key=lambda item: item["tick_count"] or LAST_TICK)
+    changes = [
+        ("P1", "digest", lambda entry: entry.update(answer=earlier_digests)),
+        ("P1", "digest", lambda entry: entry.update(status=3)),
+        ("P1", "regions", lambda entry: entry["answer"].update(single_host_count=1)),
+        ("P2", "digest", lambda entry: entry["answer"].update(unbalanced_count=1)),
+        ("P2", "read", lambda entry: entry["answer"].update(id_count=entry["answer"]["id_count"] - 1)),
+        ("P2", "regions", lambda entry: entry["answer"].update(agent_count=-1)),
+        ("P3", "digest", lambda entry: entry["answer"].update(sha256=earlier_digests["sha256"])),
+        ("P4", "read", lambda entry: entry["parameters"].update(tick=LAST_TICK - 1)),
+        ("P4", "read", lambda entry: entry["parameters"].update(tick=LAST_TICK + 1)),
+        ("P4", "read", lambda entry: entry["parameters"].update(box=[0, 0, -9000, 10**6, 10**6, 9000])),
+        ("P4", "read", lambda entry: entry.update(status=2)),
+        ("P4", "read", lambda entry: entry.update(status=3, output_size=100)),
+        ("P4", "stats", lambda entry: entry["answer"].update(agent_steps=-1)),
+    ]
+    return [
+        (promise, doctor_record(entries, operation, change)) for promise, operation, change in changes
+    ] + [
+        ("P5", [*entries, {"type": "halt", "tick": 130, "max_tick": 129}]),
+        ("progress", [*entries, {"type": "fault", "start": 0, "end": 0, "error": "timeout"}]),
+        ("processes", [*entries, {"type": "end", "stray_pids": [1]}]),
+    ]
+
+
+def test_interrupted_run_and_doctored_records(tmp_path):
+    references = make_references(tmp_path, 1)
+    entries = record_interrupted_run(tmp_path, references, 1)
+    assert_promises_hold(entries, references, ("digest", "read", "regions", "report", "stats"))
+    for index, (promise, doctored) in enumerate(list_doctored_records(entries)):
+        violations = Checker(doctored, references).list_violations()
+        assert any(violation.startswith(promise) for violation in violations), (index, violations)
