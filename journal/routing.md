@@ -37,8 +37,8 @@ The heading is state, so it need not be computed in every tick. Per agent-step o
 | Up to 64 ticks, candidates in 4-wide vectors | 44-50 | 0.048 revisions; the two were not measured apart |
 | At least 2 ticks, routes cached per cell | 42 | 31 on the city of 5 million |
 
-The guess was 100 ns per revision; it is 700 to 850. A revision visits only 2.2 windows, so the time is dependent cache
-misses: the entities of a tick evict the tables. The budget of 20 ns is missed. Prefetching would need the step to
+The guess was 100 ns per revision; it is 700 to 850. A revision visits only 2.2 windows, so the time is probably dependent
+cache misses (not counted): the entities of a tick evict the tables. The budget of 20 ns is missed. Prefetching would need the step to
 announce its agents earlier than one block ahead.
 
 ## Lanes
@@ -56,7 +56,7 @@ RiMEA 15 with equal speeds is the test: 500 people round a corner must take less
 
 Wrong guesses:
 
-- Applying a lane only to the corner that the shortest path bends at. The corner stops being that one exactly when it lies
+- Applying a lane only to the corner that the shortest path bends at (dropped before it was built). The corner stops being that one exactly when it lies
   between the walker and the next target, so everybody would pass right beside it.
 - A larger turn towards the lane, 30° or 40° instead of 25°: 0.7 m more width at 30°, longer paths, and no time gained.
 - Keeping right when stalled: no measurable gain, so it was removed.
@@ -82,5 +82,3 @@ took 287 s. Limiting the turn of enclosed pedestrians and squaring the tolerance
 - The tip of a stair's side wall has an angle of a whole turn, which a cross product took for none.
 - Crowds pushed bodies through gaps that routes refuse, where they counted as trapped.
 - An exit that ended 4 cm short of a wall had a port in that gap, and a walker circled its corner into the wall for ever.
-- Revising every heading at an event changed distant agents, so that closing an unused exit changed the run. Costs
-  before and after are now compared.
