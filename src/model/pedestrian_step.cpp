@@ -168,6 +168,11 @@ class PedestrianStepper {
       if (evictions_.empty() || evictions_.front().slot != block_.slots[lane] ||
           !is_evictable(agent, call_.tick))
         continue;
+      if (block_.rank[lane] <= kRetreatingRank) {
+        // The lowest rank lets it squeeze between the others who stand.
+        block_.rank[lane] = kRetreatingRank + 1;
+        block_.noise_x[lane] = block_.noise_y[lane] = 0;
+      }
       const Point2& offset = evictions_.front().offset;
       set_direction(lane, offset == Point2{} ? get_heading_vector(static_cast<uint8_t>(mix_bits(agent.id)))
                                              : normalize_vector(compute_offset({}, offset)));
