@@ -64,7 +64,7 @@ def choose_processes(cluster: LocalCluster, target: str, generator: random.Rando
 
 
 def inject_fault(cluster: LocalCluster, run: str, processes: list[Json], is_kill: bool) -> Json:
-    """Returns the ticks that the fault affected, and the time until two copies existed again without the processes."""
+    """Returns the ticks that the fault affected, and the time until other nodes had restored two copies."""
     first_tick = cluster.get_run_status(run)["committed_tick_count"] - 1
     start_time = time.monotonic()
     for process in processes:

@@ -23,6 +23,20 @@ opened on first use. A frame is two lengths, the envelope and the payload. The s
 A direct `sendmsg` that bypasses the coroutine could save part of the 8%, and only where nodes are almost empty. It was not built.
 Asio 1.22 does not detect Clang's coroutines; two preprocessor definitions enable them.
 
+## The default size of a local cluster
+
+The first default was one node per 100,000 agents, up to one per two cores, and one thread per 2,000 agents. Medians of six runs
+of the generated city on an idle 32-core machine, in ticks/s, as nodes x threads:
+
+| Agents | First default | Others |
+| --- | --- | --- |
+| 10,000 | 2x2: 902 | 2x1: 734, 2x4: 767, 4x1: 795 |
+| 100,000 | 2x16: 273 | 2x8: 355, **4x4: 381**, 4x8: 332, 8x4: 390 |
+| 1,500,000 | 15x2: 70 | 2x16: 75, **4x8: 76.5**, 8x4: 73.5, 16x2: 72, 8x6: 70, 16x3: 71 |
+
+Fewer, larger nodes exchange fewer ghosts, and a thread needs more agents than guessed. The best thread counts fit the square root of
+the agent count divided by 20, which is now the rule.
+
 ## TCP timeouts and partitions
 
 **Problem.** After a partition heals, exponential backoff can keep a connection silent for two minutes.

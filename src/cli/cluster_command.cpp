@@ -58,8 +58,9 @@ json describe_processes(const std::string& directory) {
 }
 
 void print_leader_status(const ClusterStatus& status) {
-  fmt::print("leader: {}\nunder-replicated records: {}\n", status.leader_url,
-             status.under_replicated_record_count);
+  fmt::print("leader: {}\nunder-replicated records: {}{}\n", status.leader_url,
+             status.under_replicated_record_count,
+             status.is_audit_pending ? " (outdated; counting again)" : "");
   for (const RunStatus& run : status.runs) {
     fmt::print("run {}: {}, ", format_run_id(run.run), json(run.state).get<std::string>());
     fmt::print("{}", run.committed_tick_count == 0

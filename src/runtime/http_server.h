@@ -14,8 +14,8 @@ namespace throng {
 
 /// An HTTP server for trusted clients: with credentials, those that present a client certificate over TLS;
 /// without, local processes of this user. It refuses requests from other origins' web pages, and closes
-/// connections whose requests are too large or too slow. Handlers run concurrently, and
-/// report errors by throwing: InputError is status 400, UnavailableError 503, and any other 500.
+/// connections whose requests are too large or too slow. Handlers run concurrently, and report errors by
+/// throwing: InputError is status 400, UnavailableError 503, and any other 500.
 class HttpServer {
  public:
   explicit HttpServer(const std::optional<Credentials>& credentials = std::nullopt);

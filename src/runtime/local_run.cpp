@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <csignal>
 #include <thread>
 
@@ -17,10 +18,11 @@ namespace {
 namespace fs = std::filesystem;
 using nlohmann::json;
 
-/// With fewer agents, another node or thread costs more in messages and wake-ups than it gains.
-constexpr uint64_t kMinAgentsPerNode = 100'000;
-constexpr uint64_t kMinAgentsPerThread = 2'000;
-constexpr uint64_t kMinThreadsPerNode = 2;
+/// The fastest thread count is about the square root of the agent count, divided by this
+/// (journal/transport.md).
+constexpr double kThreadCountDivisor = 20;
+constexpr uint64_t kMinThreadsPerNode = 4;
+constexpr uint64_t kMinCoresPerNode = 8;
 /// Of one copy; deltas in queues and the periodic snapshots.
 constexpr double kStoredBytesPerAgentStep = 1.5;
 /// etcd preallocates two log files of 64 MB.
@@ -93,17 +95,18 @@ LocalRunOptions resolve_options(const fs::path& directory, LocalRunOptions optio
     options.run.split_threshold = saved.value("split_threshold", 0U);
     options.run.merge_threshold = saved.value("merge_threshold", 0U);
   }
-  const uint64_t agent_count = count_agents(*open_world(get_world_path(directory)));
+  const auto useful_thread_count = static_cast<uint64_t>(
+      std::round(std::sqrt(count_agents(*open_world(get_world_path(directory)))) / kThreadCountDivisor));
   const uint64_t core_count = get_core_count();
   if (options.node_count == 0) {
     if (options.host_count == 0) options.host_count = saved.value("host_count", 0U);
-    const uint64_t useful_count = std::min(agent_count / kMinAgentsPerNode, core_count / kMinThreadsPerNode);
+    const uint64_t useful_count =
+        std::min(useful_thread_count / kMinThreadsPerNode, core_count / kMinCoresPerNode);
     options.node_count = std::max<uint64_t>({2, options.host_count, saved.value("node_count", useful_count)});
   }
   if (options.host_count == 0) options.host_count = options.node_count;
   if (options.thread_count == 0) {
-    const uint64_t useful_count =
-        std::min(agent_count / kMinAgentsPerThread, core_count + options.node_count / 2);
+    const uint64_t useful_count = std::min(useful_thread_count, core_count + options.node_count / 2);
     options.thread_count = std::max<uint64_t>(1, useful_count / options.node_count);
   }
   check_host_count({options.node_count, options.host_count});

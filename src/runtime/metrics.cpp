@@ -75,6 +75,8 @@ std::string format_metrics(const ClusterStatus& status) {
   MetricSet metrics;
   metrics.add_sample("under_replicated_records", "Committed records with fewer than two reachable copies.",
                      status.under_replicated_record_count);
+  metrics.add_sample("audit_pending", "1 while that count predates a change of the nodes.",
+                     status.is_audit_pending ? 1 : 0);
   for (const RunStatus& run : status.runs) add_run_metrics(metrics, run);
   for (const NodeStatus& node : status.nodes) add_node_metrics(metrics, node);
   return metrics.serialize();

@@ -10,6 +10,7 @@ from throng_cli import (
     is_running,
     read_stats,
     run_throng,
+    start_cluster,
     wait_until,
 )
 
@@ -105,3 +106,18 @@ def test_up_refuses_a_directory_with_other_files(tmp_path):
     assert call_throng("cluster", "up", "--dir", tmp_path).returncode == EXIT_BAD_INPUT
     assert call_throng("cluster", "down", "--dir", tmp_path).returncode == EXIT_BAD_INPUT
     assert [path.name for path in tmp_path.iterdir()] == ["notes.txt"]
+
+
+def test_added_nodes_take_load_without_a_rollback(tmp_path):
+    run_throng("generate", "city", "--agents", 40_000, "--output", tmp_path / "city")
+    with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
+        run = cluster.submit_run(tmp_path / "city/scenario.yaml", "--rate", 40, "--split-threshold", 500)
+        cluster.wait_for_ticks(run, 10)
+        run_throng("cluster", "add", "--dir", cluster.directory, "--nodes", 2)
+        wait_until(lambda: all(node["region_count"] > 0 for node in cluster.get_status()["nodes"]))
+        cluster.wait_for_ticks(run, 10)
+        assert cluster.get_run_status(run)["counters"]["recovery_count"] == 0
+        digests = run_throng("digest", run)
+    options = ["--ticks", digests.count("\n") - 2, "--threads", 2, "--digests-only"]
+    run_throng("reference", tmp_path / "city/scenario.yaml", *options, "--output", tmp_path / "reference")
+    assert run_throng("digest", tmp_path / "reference") == digests
