@@ -41,6 +41,15 @@ node to log its outgoing messages, and could save at most that; it was not built
 The ping timeout of 0.7 s is longer than the 0.4 s in the design. Three runs of 1,000 processes on 32 shared cores, at load
 averages of 240 to 630 and with commit gaps of up to 2.7 s, had no recovery with it. A shorter one was not tried there.
 
+## Takeover on real machines
+
+With 100 nodes and 5 million agents on 25 machines, a paused leader cost up to 3.2 s, against a target of 3 s. The new leader
+needed about 0.8 ms per stored tick before it started a generation, and longer when finished runs were listed. Every node sent
+every history batch that it had, and the leader decoded each layout twice. Now nodes list checksums and each batch is fetched
+once, layouts are decoded once, stopped runs load 2 s later, and a standby waits 10 polls instead of 12. In a local takeover at
+tick 1,500, the second decoding was 0.1 s of 0.28 s, and the copies were 8.2 MB instead of 2.9. The time still grows with the
+length of the run; a standby that follows the history would remove that.
+
 ## Planted bugs
 
 `tests/simulation/plant_bugs.py` plants each in a copy of the source. Switches in the production code were rejected, because

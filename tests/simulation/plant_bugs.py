@@ -30,7 +30,8 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         [
             (
                 "is_planning_ = true; start_wait_",
-                "for (PlannerNode& node : nodes) node.host = std::to_string(node.id); is_planning_ = true; start_wait_",
+                "for (PlannerNode& node : nodes) node.host = std::to_string(node.id);"
+                "is_planning_ = true; start_wait_",
             ),
             ("!roster_.has_placement_nodes(*plan.map) ||", ""),
         ],
@@ -49,7 +50,7 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         [
             (
                 "workspace.entities.push_back(entity);",
-                "workspace.entities.push_back(workspace.entities.empty() ? entity : workspace.entities.front());",
+                "workspace.entities.push_back(workspace.entities.empty() ? entity : workspace.entities[0]);",
             )
         ],
     ),
@@ -59,14 +60,14 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     ),
     "narrow_ghost_band": (
         "partition/peers.cpp",
-        [("get_read_range(source.is_near_lanes && target.is_near_lanes, reach);", "500;")],
+        [("source.bounds.get_grown(distance).intersects", "source.bounds.get_grown(1000).intersects")],
     ),
     "mixed_tick_read": (
         "protocol/node/record_stores.cpp",
         [
             (
                 "entities = decode_chain(chain);",
-                "entities = decode_chain(std::span(chain).first(chain.size() - (chain.size() % 4 == 0 ? 1 : 0)));",
+                "entities = decode_chain(std::span(chain).first(chain.size() - (chain.size() % 4 == 0)));",
             )
         ],
     ),

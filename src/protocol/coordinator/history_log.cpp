@@ -29,7 +29,7 @@ HistoryLog::HistoryLog(const LeaderContext& context, RunId run, std::vector<Stor
 }
 
 void HistoryLog::add_frame(Generation generation, Bytes payload) {
-  payload_hashes_.insert(hash_bytes(payload));
+  checksums_.insert(compute_checksum(payload));
   const Record record{{.kind = RecordKind::kHistory}, std::move(payload)};
   frames_.push_back(encode_frame({run_, generation, 0, static_cast<Tick>(frames_.size())}, {&record, 1}));
 }

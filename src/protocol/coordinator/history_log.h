@@ -27,8 +27,8 @@ class HistoryLog {
   /// Replaces holders that can no longer store; call it when the membership changes.
   void update_holders();
 
-  /// Whether `payload` is that of one of the log's batches.
-  bool has_batch(ByteSpan payload) const { return payload_hashes_.contains(hash_bytes(payload)); }
+  /// Whether the payload of one of the log's batches has `checksum`.
+  bool has_batch(uint64_t checksum) const { return checksums_.contains(checksum); }
   /// Durable batches that lack a second copy on a current holder.
   uint64_t count_under_replicated_batches() const;
   /// A holder that has not acknowledged the batch being appended.
@@ -58,7 +58,7 @@ class HistoryLog {
   const LeaderContext& context_;
   const RunId run_;
   std::vector<Bytes> frames_;
-  std::set<Hash128> payload_hashes_;
+  std::set<uint64_t> checksums_;
   std::map<NodeId, Copy> copies_;
   std::map<NodeId, Holder> holders_;
   /// Of the last batch, while it is not durable.

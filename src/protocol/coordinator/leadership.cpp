@@ -14,7 +14,7 @@ constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRetryDelay = 50ms;
 // A standby counts successful polls, not time, so that a stall of its own process or of the metadata store
 // does not depose a working leader.
-constexpr int kTakeoverPollCount = 12;
+constexpr int kTakeoverPollCount = 10;
 constexpr int kDisconnectedTakeoverPollCount = 3;
 constexpr int kOutnumberedTakeoverPollCount = 50;
 /// The last digits of a generation are random, so that two leaders choose different ones even when the

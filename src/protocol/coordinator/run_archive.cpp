@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kRetryDelay = 300ms;
+/// Lets a new leader load the running run before those that have stopped.
+constexpr Duration kStoppedRunDelay = 2s;
 /// How long to wait for the holders of committed history before recomputing it.
 constexpr Duration kRunningHistoryTimeout = 10s;
 constexpr Duration kStoppedHistoryTimeout = 30s;
@@ -24,7 +26,13 @@ std::string get_run_spec_key(RunId run) {
 RunArchive::RunArchive(const LeaderContext& context, RunId run, std::function<void()> listener)
     : context_(context), listener_(std::move(listener)), scheduler_(context.environment) {
   *inventory_request_.mutable_lineage() = context.leadership.find_run(run)->lineage();
-  load_spec();
+  const auto& entries = context.leadership.get_state().runs();
+  const auto is_running = [](const wire::RunEntry& entry) {
+    return get_run_state(entry) == RunState::kRunning && !entry.is_deleted();
+  };
+  const bool is_deferred =
+      get_run_state(get_entry()) > RunState::kRunning && std::ranges::any_of(entries, is_running);
+  scheduler_.start_timer(is_deferred ? kStoppedRunDelay : 0s, [this] { load_spec(); });
 }
 
 void RunArchive::retry_step(void (RunArchive::*step)(), std::string description) {
@@ -221,18 +229,17 @@ void RunArchive::search_for_unknown_batches() {
         std::exchange(surveyed_incarnations_[id], member.incarnation) == member.incarnation)
       continue;
     ++pending_search_count_;
-    context_.messenger.start_call(
-        member.address, Channel::kControl, envelope, nullptr, kInventoryTimeout,
-        scheduler_.guard_callback([this, node = id](const Reply& reply) {
-          --pending_search_count_;
-          wire::Inventory inventory;
-          if (reply.is_failed() || !inventory.ParseFromString(std::string(view_as_text(*reply.payload)))) {
-            surveyed_incarnations_.erase(node);
-          }
-          for (const std::string& batch : inventory.history_batches()) {
-            has_unknown_batches_ |= !committer_->get_log().has_batch(view_as_bytes(batch));
-          }
-        }));
+    context_.messenger.start_call(member.address, Channel::kControl, envelope, nullptr, kInventoryTimeout,
+                                  scheduler_.guard_callback([this, node = id](const Reply& reply) {
+                                    --pending_search_count_;
+                                    const std::optional<wire::Inventory> inventory = parse_inventory(reply);
+                                    if (!inventory) {
+                                      surveyed_incarnations_.erase(node);
+                                      return;
+                                    }
+                                    for (const uint64_t checksum : inventory->history_checksums())
+                                      has_unknown_batches_ |= !committer_->get_log().has_batch(checksum);
+                                  }));
   }
 }
 

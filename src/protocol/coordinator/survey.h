@@ -22,6 +22,9 @@ struct Survey {
   bool is_complete = true;
 };
 
+/// Absent if the call failed.
+std::optional<wire::Inventory> parse_inventory(const Reply& reply);
+
 /// Asks every node that can serve reads for its inventory. The survey's history is that of
 /// `request.history_run`. `scheduler` must outlive `callback`, which it guards.
 void survey_nodes(const LeaderContext& context, const Scheduler& scheduler,

@@ -130,8 +130,7 @@ class NodeMachine final : public Machine {
                                     [responder = messenger_.make_responder(envelope, Channel::kControl)](
                                         const std::string& error) { responder.send_status(error); });
       case wire::Envelope::kInventoryRequest:
-        return send_inventory(Executor::kRead, envelope.inventory_request().lineage(),
-                              envelope.inventory_request().history_run(),
+        return send_inventory(Executor::kRead, envelope.inventory_request(),
                               messenger_.make_responder(envelope, Channel::kBulk));
       case wire::Envelope::kReadRequest:
         return send_records(envelope);
@@ -166,7 +165,9 @@ class NodeMachine final : public Machine {
     model_expiry_ = scheduler_.get_time() + kModelRetention;
     // On the compute executor, so that a recovery does not queue behind client reads.
     const auto respond = [this, responder, lineage = prepare.lineage()] {
-      send_inventory(Executor::kCompute, lineage, 0, responder);
+      wire::InventoryRequest request;
+      *request.mutable_lineage() = lineage;
+      send_inventory(Executor::kCompute, request, responder);
     };
     if (model_ && model_->get_definition() == definition) return respond();
     model_.reset();
@@ -187,11 +188,10 @@ class NodeMachine final : public Machine {
         });
   }
 
-  void send_inventory(Executor executor, const Lineage& lineage, RunId history_run,
+  void send_inventory(Executor executor, const wire::InventoryRequest& request,
                       const Messenger::Responder& responder) {
     scheduler_.run_task(
-        executor,
-        [stores = stores_, lineage, history_run] { return stores->read_inventory(lineage, history_run); },
+        executor, [stores = stores_, request] { return stores->read_inventory(request); },
         [responder](TaskResult<Bytes>& result) { responder.send_payload(result); });
   }
 

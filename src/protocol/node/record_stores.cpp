@@ -57,15 +57,19 @@ std::shared_ptr<SegmentStore> RecordStores::get_own_store(RunId run) {
   return stores.front();
 }
 
-Bytes RecordStores::read_inventory(const Lineage& lineage, RunId history_run) {
+Bytes RecordStores::read_inventory(const wire::InventoryRequest& request) {
   wire::Inventory inventory;
-  for (const auto& store : get_lineage_stores(lineage)) {
+  for (const auto& store : get_lineage_stores(request.lineage())) {
     for (const RecordSpan& span : store->list_spans()) append_span(*inventory.mutable_spans(), span);
   }
-  if (history_run != 0) {
-    for (const auto& store : get_run_stores(history_run)) {
-      for (const Bytes& batch : store->read_history())
-        inventory.add_history_batches(batch.data(), batch.size());
+  if (request.history_run() == 0) return serialize_message(inventory);
+  std::set<uint64_t> requested_checksums(request.history_checksums().begin(),
+                                         request.history_checksums().end());
+  for (const auto& store : get_run_stores(request.history_run())) {
+    for (const Bytes& batch : store->read_history()) {
+      const uint64_t checksum = compute_checksum(batch);
+      inventory.add_history_checksums(checksum);
+      if (requested_checksums.erase(checksum) != 0) inventory.add_history_batches(batch.data(), batch.size());
     }
   }
   return serialize_message(inventory);

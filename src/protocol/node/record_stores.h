@@ -28,7 +28,7 @@ class RecordStores {
   std::shared_ptr<SegmentStore> get_own_store(RunId run);
 
   /// A serialized wire::Inventory.
-  Bytes read_inventory(const Lineage& lineage, RunId history_run);
+  Bytes read_inventory(const wire::InventoryRequest& request);
 
   /// The chain of each of the distinct `regions`; empty without a copy that verifies.
   std::vector<std::vector<Frame>> read_chains(const Lineage& lineage, Generation generation, Tick tick,

@@ -109,6 +109,8 @@ void FaultInjector::heal_faults() {
   is_active_ = is_armed_ = false;
   for (const auto& [number, undo] : std::exchange(undo_actions_, {})) undo();
   if (!fault_counts_.contains("drain_node")) return;
+  // A rollback of the metadata store may restore a drain that the current leader does not know of yet.
+  cluster_.run_for(2s);
   for (const Server& node : cluster_.get_nodes()) {
     cluster_.call_leader([&](Coordinator& leader, const Callback<>& callback) {
       leader.set_draining(node.id, false, callback);
