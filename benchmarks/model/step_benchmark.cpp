@@ -1,7 +1,7 @@
 // Times Model::step_entities on one core, on the tiles of a reference run at one tick (docs/model.md).
 
 #include <CLI/CLI.hpp>
-#include <chrono>
+#include <ctime>
 #include <numeric>
 
 #include "compiler/compiler.h"
@@ -10,11 +10,16 @@
 namespace throng {
 namespace {
 
+double get_thread_time_ns() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) * 1e9 + static_cast<double>(time.tv_nsec);
+}
+
 /// Steps the current state as if it were that of each of `tick_count` ticks, to cover the periodic rules.
 /// The least time of each call over the repeats shows the cost without interference from other processes.
 void time_steps(const Model& model, const ReferenceSimulation& simulation, Tick tick_count,
                 int repeat_count) {
-  using Clock = std::chrono::steady_clock;
   StepWorkspace workspace;
   StepOutput output;
   std::vector<double> least_times_ns(tick_count * simulation.get_tiles().size(), 1e18);
@@ -25,10 +30,10 @@ void time_steps(const Model& model, const ReferenceSimulation& simulation, Tick 
     auto least_time_ns = least_times_ns.begin();
     for (Tick offset = 0; offset < tick_count; ++offset) {
       for (const ReferenceSimulation::Tile& tile : simulation.get_tiles()) {
-        const Clock::time_point start = Clock::now();
+        const double start_ns = get_thread_time_ns();
         model.step_entities(simulation.get_summary().tick + offset, tile.entities, tile.halo, workspace,
                             output);
-        const double time_ns = std::chrono::duration<double, std::nano>(Clock::now() - start).count();
+        const double time_ns = get_thread_time_ns() - start_ns;
         total_time_ns += time_ns;
         *least_time_ns = std::min(*least_time_ns, time_ns);
         ++least_time_ns;

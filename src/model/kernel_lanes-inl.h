@@ -142,20 +142,30 @@ HWY_INLINE F32 round_lanes(F32 value) {
   return (value + set_f32(kRoundingOffset)) - set_f32(kRoundingOffset);
 }
 
+HWY_INLINE I32 round_to_integers(F32 value) {
+  return hn::BitCast(kI32, value + set_f32(kRoundingOffset)) - hn::BitCast(kI32, set_f32(kRoundingOffset));
+}
+
 /// Stores `value`, which must fit in 16 bits, rounded to the nearest integer.
 HWY_INLINE void store_part(F32 value, LaneArray<int16_t>& lanes, size_t first_lane) {
-  const F32 offset = set_f32(kRoundingOffset);
-  const I32 rounded = hn::BitCast(kI32, value + offset) - hn::BitCast(kI32, offset);
-  hn::Store(hn::DemoteTo(kPartI16, rounded), kPartI16, lanes.data() + first_lane);
+  hn::Store(hn::DemoteTo(kPartI16, round_to_integers(value)), kPartI16, lanes.data() + first_lane);
+}
+
+/// All lanes in 16 bits, from `compute_part(first_lane)` in 32 bits.
+template <typename PartFunction>
+HWY_INLINE I16 join_parts(PartFunction compute_part) {
+#if HWY_TARGET == HWY_SCALAR
+  return hn::DemoteTo(kPartI16, compute_part(0));
+#else
+  return hn::Combine(kI16, hn::DemoteTo(kPartI16, compute_part(kPartLaneCount)),
+                     hn::DemoteTo(kPartI16, compute_part(0)));
+#endif
 }
 
 /// All lanes of `lanes` * `scale`, rounded.
 HWY_INLINE I16 load_scaled_lanes(const LaneArray<float>& lanes, float scale) {
-  LaneArray<int16_t> scaled;
-  for (size_t lane = 0; lane < kLaneCount; lane += kPartLaneCount) {
-    store_part(load_part(lanes, lane) * set_f32(scale), scaled, lane);
-  }
-  return load_lanes(scaled);
+  return join_parts([&](size_t lane)
+                        HWY_ATTR { return round_to_integers(load_part(lanes, lane) * set_f32(scale)); });
 }
 
 }  // namespace throng::HWY_NAMESPACE

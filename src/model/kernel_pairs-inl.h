@@ -59,11 +59,8 @@ struct LaneState {
 };
 
 HWY_INLINE I16 load_scaled_positions(const LaneArray<int32_t>& lanes) {
-  LaneArray<int16_t> narrowed;
-  for (size_t lane = 0; lane < kLaneCount; lane += kPartLaneCount) {
-    hn::Store(hn::DemoteTo(kPartI16, hn::Load(kI32, lanes.data() + lane)), kPartI16, narrowed.data() + lane);
-  }
-  return hn::ShiftLeft<2>(load_lanes(narrowed));
+  return hn::ShiftLeft<2>(
+      join_parts([&](size_t lane) HWY_ATTR { return hn::Load(kI32, lanes.data() + lane); }));
 }
 
 HWY_INLINE LaneState load_lane_state(const Block& block) {
@@ -90,6 +87,14 @@ constexpr int get_coarse_square(int32_t length_mm) {
   return length_mm * length_mm / 4096;
 }
 
+HWY_INLINE I16 compute_forward(const LaneState& lanes, const Offset& offset) {
+  return multiply_q15(offset.x, lanes.direction_x) + multiply_q15(offset.y, lanes.direction_y);
+}
+
+HWY_INLINE I16 compute_leftward(const LaneState& lanes, const Offset& offset) {
+  return multiply_q15(offset.y, lanes.direction_x) - multiply_q15(offset.x, lanes.direction_y);
+}
+
 /// The component of a neighbour's motion vector along each lane's direction.
 HWY_INLINE I16 compute_alignment(const LaneState& lanes, const NeighborTraits& traits) {
   return multiply_q15(set_doubled(traits.motion_x), lanes.direction_x) +
@@ -98,15 +103,6 @@ HWY_INLINE I16 compute_alignment(const LaneState& lanes, const NeighborTraits& t
 
 /// Above this alignment, a neighbour walks the same way.
 constexpr int kAlignedMotion = kIntentMm / 2 * kMotionScale;
-
-/// The rightward step that avoids one neighbour of `weight` (of 2^15) at `leftward`. It grows with the square
-/// of the closing speed, and passes on the nearer side, but an oncoming neighbour preferably on the right.
-HWY_INLINE I16 compute_avoidance(I16 weight, I16 leftward, I16 alignment, I16 free_motion) {
-  const I16 closing = hn::Max(hn::SaturatedSub(free_motion, alignment), hn::Zero(kI16));
-  const I16 side = clamp_lanes(hn::SaturatedSub(leftward, hn::Min(alignment, hn::Zero(kI16))),
-                               set_i16(-kSideRange), set_i16(kSideRange));
-  return multiply_q15(multiply_q15(multiply_q15(closing, closing), weight), side);
-}
 
 /// Falls linearly with the squared distance, to zero at the interaction range.
 HWY_INLINE I16 compute_closeness(I16 coarse_square) {
@@ -129,6 +125,84 @@ inline bool count_undisturbed_neighbors(const BlockContext& context, Block& bloc
   return true;
 }
 
+/// A candidate in each lane's frame. `closeness` and `forward` are zero where it is hidden.
+struct PairFrame {
+  I16 closeness;
+  I16 forward;
+  I16 leftward;
+  I16 alignment;
+};
+
+/// The running sums over the neighbours in range.
+template <bool kIsStallDue>
+struct FarSums {
+  // The lane itself is a candidate too. The headway starts just under the range, so that rounding lets no
+  // neighbour beyond it count.
+  HWY_INLINE FarSums()
+      : neighbor_counts(set_i16(-1)),
+        crowding(hn::Zero(kU16)),
+        total_crowding(crowding),
+        queue_crowding(crowding),
+        sidestep(hn::Zero(kI16)),
+        headway(set_u16((kInteractionRangeMm - 10) * kPositionScale)),
+        queue_headway(headway) {}
+
+  I16 neighbor_counts;
+  U16 crowding;
+  U16 total_crowding;
+  U16 queue_crowding;
+  I16 sidestep;
+  U16 headway;
+  U16 queue_headway;
+
+  /// The sidestep grows with the square of the closing speed, and passes a neighbour
+  /// on the nearer side, but an oncoming one preferably on the right.
+  HWY_INLINE void add_frame(const PairFrame& frame, I16 free_motion) {
+    neighbor_counts = neighbor_counts + hn::Min(frame.closeness, set_i16(1));
+    const I16 closeness = hn::ShiftLeft<3>(frame.closeness);
+    const U16 lateral = to_unsigned(hn::Abs(frame.leftward));
+    const U16 quadruple_lateral = hn::ShiftLeft<2>(lateral);
+
+    // Unsigned, a position that is not ahead is out of range.
+    const U16 ahead = to_unsigned(frame.forward) - set_u16(1);
+    const U16 spacing = hn::Max(hn::SaturatedAdd(ahead, lateral),
+                                hn::SaturatedSub(hn::SaturatedAdd(quadruple_lateral, lateral), ahead));
+    headway = hn::Min(headway, spacing);
+
+    const U16 centrality = hn::Not(quadruple_lateral);
+    const U16 squared_centrality = hn::MulHigh(centrality, centrality);
+    const U16 presence =
+        hn::Min(hn::Min(to_unsigned(hn::Abs(frame.forward)), to_unsigned(closeness)), set_u16(kCrowdingUnit));
+    const U16 two_sided_weight = hn::MulHigh(presence, hn::MulHigh(squared_centrality, squared_centrality));
+    const U16 weight =
+        hn::IfThenElseZero(hn::RebindMask(kU16, frame.forward > hn::Zero(kI16)), two_sided_weight);
+    crowding = hn::SaturatedAdd(crowding, weight);
+    total_crowding = hn::SaturatedAdd(total_crowding, two_sided_weight);
+    if constexpr (kIsStallDue) {
+      const auto is_aligned = hn::RebindMask(kU16, frame.alignment > set_i16(kAlignedMotion));
+      queue_headway = hn::IfThenElse(is_aligned, hn::Min(queue_headway, spacing), queue_headway);
+      queue_crowding = hn::SaturatedAdd(queue_crowding, hn::IfThenElseZero(is_aligned, weight));
+    }
+
+    const I16 closing = hn::Max(hn::SaturatedSub(free_motion, frame.alignment), hn::Zero(kI16));
+    const I16 side = hn::SaturatedSub(frame.leftward, hn::Min(frame.alignment, hn::Zero(kI16)));
+    const I16 attention =
+        multiply_q15(hn::ShiftLeft<4>(to_signed(weight)), closeness + set_i16(kFarAttention));
+    sidestep = sidestep + multiply_q15(multiply_q15(multiply_q15(closing, closing), attention),
+                                       clamp_lanes(side, set_i16(-kSideRange), set_i16(kSideRange)));
+  }
+
+  HWY_INLINE void store_sums(Block& block, PairSums& sums) const {
+    hn::Store(neighbor_counts, kI16, block.neighbor_counts.data());
+    hn::Store(to_signed(hn::ShiftRight<1>(crowding)), kI16, sums.crowding.data());
+    hn::Store(to_signed(hn::ShiftRight<1>(total_crowding)), kI16, sums.total_crowding.data());
+    hn::Store(to_signed(hn::ShiftRight<1>(queue_crowding)), kI16, sums.queue_crowding.data());
+    hn::Store(sidestep, kI16, sums.sidestep.data());
+    hn::Store(to_signed(headway), kI16, sums.headway.data());
+    hn::Store(to_signed(queue_headway), kI16, sums.queue_headway.data());
+  }
+};
+
 /// The terms of all visible neighbours in range. Also lists the near and the ranked candidates.
 template <bool kHasHiddenLanes, bool kIsStallDue>
 HWY_NOINLINE void sum_far_terms(BlockContext& context, Block& block, const LaneState& state, PairSums& sums) {
@@ -144,14 +218,8 @@ HWY_NOINLINE void sum_far_terms(BlockContext& context, Block& block, const LaneS
   const LaneState lanes = state;
   const I16 free_motion = load_scaled_lanes(block.free_step_mm, kMotionScale) + set_i16(2 * kAlignedMotion);
   const I16 near_square = set_i16(get_coarse_square(context.near_range_mm));
-  I16 neighbor_counts = set_i16(-1);
-  U16 crowding = hn::Zero(kU16);
-  U16 total_crowding = hn::Zero(kU16);
-  U16 queue_crowding = hn::Zero(kU16);
-  I16 sidestep = hn::Zero(kI16);
-  // Just under the range, so that rounding lets no neighbour beyond it count.
-  U16 headway = set_u16((kInteractionRangeMm - 10) * kPositionScale);
-  U16 queue_headway = headway;
+  FarSums<kIsStallDue> far;
+
   const auto candidate_count = static_cast<int32_t>(candidates.count);
   for (int32_t index = 0; index < candidate_count; ++index) {
     const NeighborTraits& traits = all_traits[slots[index]];
@@ -161,52 +229,16 @@ HWY_NOINLINE void sum_far_terms(BlockContext& context, Block& block, const LaneS
     near_index += hn::AllFalse(kI16, square < near_square) ? 0 : 1;
     *ranked_index = index;
     ranked_index += traits.rank != 0 ? 1 : 0;
-
-    I16 closeness = compute_closeness(square);
-    I16 forward = multiply_q15(offset.x, lanes.direction_x) + multiply_q15(offset.y, lanes.direction_y);
+    PairFrame frame = {compute_closeness(square), compute_forward(lanes, offset),
+                       compute_leftward(lanes, offset), compute_alignment(lanes, traits)};
     if constexpr (kHasHiddenLanes) {
       const Mask16 is_hidden = make_mask(kI16, hidden_lanes[index]);
-      closeness = hn::IfThenZeroElse(is_hidden, closeness);
-      forward = hn::IfThenZeroElse(is_hidden, forward);
+      frame.closeness = hn::IfThenZeroElse(is_hidden, frame.closeness);
+      frame.forward = hn::IfThenZeroElse(is_hidden, frame.forward);
     }
-    neighbor_counts = neighbor_counts + hn::Min(closeness, set_i16(1));
-    closeness = hn::ShiftLeft<3>(closeness);
-    const I16 leftward =
-        multiply_q15(offset.y, lanes.direction_x) - multiply_q15(offset.x, lanes.direction_y);
-    const U16 lateral = to_unsigned(hn::Abs(leftward));
-    const U16 quadruple_lateral = hn::ShiftLeft<2>(lateral);
-
-    // Unsigned, a position that is not ahead is out of range.
-    const U16 ahead = to_unsigned(forward) - set_u16(1);
-    const U16 spacing = hn::Max(hn::SaturatedAdd(ahead, lateral),
-                                hn::SaturatedSub(hn::SaturatedAdd(quadruple_lateral, lateral), ahead));
-    headway = hn::Min(headway, spacing);
-    const I16 alignment = compute_alignment(lanes, traits);
-
-    const U16 centrality = hn::Not(quadruple_lateral);
-    const U16 squared_centrality = hn::MulHigh(centrality, centrality);
-    const U16 presence =
-        hn::Min(hn::Min(to_unsigned(hn::Abs(forward)), to_unsigned(closeness)), set_u16(kCrowdingUnit));
-    const U16 two_sided_weight = hn::MulHigh(presence, hn::MulHigh(squared_centrality, squared_centrality));
-    const U16 weight = hn::IfThenElseZero(hn::RebindMask(kU16, forward > hn::Zero(kI16)), two_sided_weight);
-    crowding = hn::SaturatedAdd(crowding, weight);
-    total_crowding = hn::SaturatedAdd(total_crowding, two_sided_weight);
-    if constexpr (kIsStallDue) {
-      const auto is_aligned = hn::RebindMask(kU16, alignment > set_i16(kAlignedMotion));
-      queue_headway = hn::IfThenElse(is_aligned, hn::Min(queue_headway, spacing), queue_headway);
-      queue_crowding = hn::SaturatedAdd(queue_crowding, hn::IfThenElseZero(is_aligned, weight));
-    }
-    const I16 avoidance_weight =
-        multiply_q15(hn::ShiftLeft<4>(to_signed(weight)), closeness + set_i16(kFarAttention));
-    sidestep = sidestep + compute_avoidance(avoidance_weight, leftward, alignment, free_motion);
+    far.add_frame(frame, free_motion);
   }
-  hn::Store(neighbor_counts, kI16, block.neighbor_counts.data());
-  hn::Store(to_signed(hn::ShiftRight<1>(crowding)), kI16, sums.crowding.data());
-  hn::Store(to_signed(hn::ShiftRight<1>(total_crowding)), kI16, sums.total_crowding.data());
-  hn::Store(to_signed(hn::ShiftRight<1>(queue_crowding)), kI16, sums.queue_crowding.data());
-  hn::Store(sidestep, kI16, sums.sidestep.data());
-  hn::Store(to_signed(headway), kI16, sums.headway.data());
-  hn::Store(to_signed(queue_headway), kI16, sums.queue_headway.data());
+  far.store_sums(block, sums);
   sums.near_count = near_index - candidates.near_indices.data();
   sums.ranked_count = ranked_index - candidates.ranked_indices.data();
 }
@@ -319,9 +351,8 @@ inline void sum_rank_terms(const BlockContext& context, Block& block, const Lane
     const LaneSet blocked_lanes = traits.rank >= kDominantRank ? kAllLanes : dominant_lanes;
     const bool is_retreating = (traits.rank & kRetreatingRank) != 0;
     if (blocked_lanes == 0 && !is_retreating) continue;
-    const I16 forward = multiply_q15(offset.x, lanes.direction_x) + multiply_q15(offset.y, lanes.direction_y);
-    const I16 lateral =
-        hn::Abs(multiply_q15(offset.y, lanes.direction_x) - multiply_q15(offset.x, lanes.direction_y));
+    const I16 forward = compute_forward(lanes, offset);
+    const I16 lateral = hn::Abs(compute_leftward(lanes, offset));
     const I16 alignment = compute_alignment(lanes, traits);
     const LaneSet lanes_behind = ~hidden_lanes & get_lane_set(kI16, forward > lateral) &
                                  get_lane_set(kI16, square < set_i16(get_coarse_square(kRetreatRangeMm)));

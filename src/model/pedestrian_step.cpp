@@ -44,8 +44,7 @@ class PedestrianStepper {
         {NeighborGrid::get_column_max(grid.get_x()[row.end - 1]), min_y + NeighborGrid::kRowHeightMm - 1}};
     context_.adjacent_rows = grid.find_rows(row.surface, row_box.get_grown(kInteractionRangeMm));
     for (size_t index = 0; index < context_.adjacent_rows.size(); ++index) {
-      context_.row_cursors[index] =
-          grid.find_first_slot(context_.adjacent_rows[index], row_box.min.x - kInteractionRangeMm);
+      context_.row_cursors[index] = context_.adjacent_rows[index].begin;
     }
     context_.surroundings.start_row(row.surface, row_box);
     for (uint32_t slot = row.begin; slot < row.end;) {

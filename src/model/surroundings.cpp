@@ -83,8 +83,9 @@ void Surroundings::load_barriers(const Terrain& terrain, const Box2& box, int32_
   uint32_t cached_index = 0;
   for (const CachedBarrier& cached : cached_barriers_) {
     nearby_indices[nearby_count] = cached_index++;
-    nearby_count +=
-        ((sight_box.max.x - cached.box.min.x) | (cached.box.max.x - sight_box.min.x)) >= 0 ? 1 : 0;
+    const int32_t margins = (sight_box.max.x - cached.box.min.x) | (cached.box.max.x - sight_box.min.x) |
+                            (sight_box.max.y - cached.box.min.y) | (cached.box.max.y - sight_box.min.y);
+    nearby_count += margins >= 0 ? 1 : 0;
   }
   obstacles_.clear();
   occluders_.clear();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -60,9 +61,18 @@ class BoxTree {
   void visit_nodes(const Box2& box, uint32_t first_item, uint32_t last_item, int layer, uint32_t first_node,
                    uint32_t last_node, Visitor& visit) const {
     last_node = std::min(last_node, last_item >> (kFanoutBits * layer));
-    for (uint32_t node = std::max(first_node, first_item >> (kFanoutBits * layer)); node <= last_node;
-         ++node) {
-      if (!nodes_[layer_offsets_[layer] + node].intersects(box)) continue;
+    first_node = std::max(first_node, first_item >> (kFanoutBits * layer));
+    // The tests are unpredictable, so they fill a mask without branching.
+    uint32_t hits = 0;
+    const Box2* const boxes = nodes_.data() + layer_offsets_[layer];
+    for (uint32_t node = first_node; node <= last_node; ++node) {
+      const Box2& other = boxes[node];
+      const int32_t margins = (box.max.x - other.min.x) | (other.max.x - box.min.x) |
+                              (box.max.y - other.min.y) | (other.max.y - box.min.y);
+      hits |= static_cast<uint32_t>(margins >= 0) << (node - first_node);
+    }
+    for (; hits != 0; hits &= hits - 1) {
+      const uint32_t node = first_node + std::countr_zero(hits);
       if (layer == 0) {
         visit(node);
       } else {
