@@ -52,7 +52,8 @@ def verify_rimea_3(runner: Runner, results: Results) -> None:
 
 def verify_rimea_4(runner: Runner, results: Results) -> None:
     """A corridor of 1,000 m by 10 m is filled with people who walk at 1.2 to 1.4 m/s. Speed is averaged from
-    x = 450 to 550 m and from 10 to 70 s, for one seed. Single file is the same in a 200 m corridor."""
+    x = 450 to 550 m and from 10 to 70 s, for one seed. Single file is the same in a 200 m corridor.
+    The added criterion for flow runs from Weidmann's capacity to the highest in the Jülich corridor series."""
     speed = {"uniform": [1.2, 1.4]}
     densities = np.array([0.5, 1, 2, 3, 4, 5, 6])
     speeds = []
@@ -75,6 +76,7 @@ def verify_rimea_4(runner: Runner, results: Results) -> None:
         criterion,
         max(np.diff(line_speeds)) <= 0.05,
     )
+    results.check_range("Highest flow (1/(m s))", max(speeds * densities), 1.22, 1.6)
     grid = np.linspace(0.3, 5.4, 100)
     weidmann = 1.34 * (1 - np.exp(-1.913 * (1 / grid - 1 / 5.4)))
     for axes, label, power in zip(

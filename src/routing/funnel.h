@@ -166,7 +166,10 @@ class Funnel {
 
   Angle advance_side(Side side, FloatVector offset) {
     last_side_ = side;
-    return last_angles_[side] = unwrap_angle(side, offset);
+    const Angle angle = unwrap_angle(side, offset);
+    // A vertex behind the walker is half a turn from the next, which could then be unwrapped either way.
+    last_angles_[side] = std::min(angle, kFirstAngle);
+    return angle;
   }
 
   Vertex make_vertex(Side side, Angle angle, FloatVector offset, float clearance_mm, Obstacle obstacle,
@@ -249,7 +252,7 @@ class Funnel {
 
   const Walker& walker_;
   Angle reference_;
-  /// By side: the angle of the last vertex, open ones included.
+  /// By side: the angle of the last vertex, open ones included, and at most kFirstAngle.
   std::array<Angle, 2> last_angles_ = {kFirstAngle, kFirstAngle};
   Side last_side_ = kLeft;
   std::array<Angle, 2> bounds_ = {kUnbounded, kUnbounded};

@@ -62,13 +62,15 @@ Steering steer_to_arrival(Funnel& funnel, const SteeringVertex& left_end, const 
 Steering follow_route(const RouteView& view, const Walker& walker, RouteCursor cursor, Funnel& funnel,
                       bool is_strict) {
   FloatVector origin = compute_offset(walker.position, cursor.get_layout().origin);
-  std::array<const SteeringVertex*, 2> last_vertices = {};
+  // Identified by patch and index, never by address: threads can build equal layouts side by side.
+  std::array<uint64_t, 2> last_vertices = {UINT64_MAX, UINT64_MAX};
   const auto is_in_open = [&](const SteeringVertex& vertex) {
     return vertex.kind == SteeringVertex::Kind::kOpen && !view.get_state().is_closed(vertex.door_closable);
   };
   const auto add_vertex = [&](Side side, uint32_t index) {
     const SteeringVertex& vertex = cursor.get_layout().vertices[index];
-    if (std::exchange(last_vertices[side], &vertex) == &vertex) return true;
+    const uint64_t vertex_id = uint64_t{cursor.get_layout().first_port} << 32 | index;
+    if (std::exchange(last_vertices[side], vertex_id) == vertex_id) return true;
     const bool is_open = is_in_open(vertex);
     if (!is_open || is_strict)
       return funnel.add_vertex(side, origin + vertex.position, is_open ? 0 : vertex.clearance_mm,

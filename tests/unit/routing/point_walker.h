@@ -20,7 +20,7 @@ class PointWalker {
     /// The exit that removed the agent, or kNoIndex.
     uint32_t exit = kNoIndex;
     double length_mm = 0;
-    /// Steps that a wall prevented.
+    /// Steps that a wall deflected or prevented.
     uint32_t blocked_count = 0;
     uint32_t heading_change_count = 0;
     std::vector<Entity> states;
@@ -54,10 +54,10 @@ class PointWalker {
       const uint8_t heading = agent.heading;
       agent = steer_agent(tick, agent);
       walk.heading_change_count += tick > 0 && agent.heading != heading ? 1 : 0;
-      const FloatVector step = get_heading_vector(agent.heading) * (is_walking(agent) ? kStepMm : 0);
-      agent.vx = static_cast<int16_t>(std::lround(step.x));
-      agent.vy = static_cast<int16_t>(std::lround(step.y));
-      walk.blocked_count += move_agent(agent) ? 0 : 1;
+      if (!move_agent(agent, 0)) {
+        ++walk.blocked_count;
+        if (!move_agent(agent, kSlideHeadings)) move_agent(agent, -kSlideHeadings);
+      }
       walk.length_mm += std::hypot(agent.vx, agent.vy);
       walk.states.push_back(agent);
       walk.exit = router_.find_reached_exit(tick, agent);
@@ -68,7 +68,13 @@ class PointWalker {
   Walk walk_first_agent(Tick tick_count = 3000) { return walk_agent(create_agents().front(), tick_count); }
 
  private:
-  bool move_agent(Entity& agent) const {
+  /// A body slides along a wall that it meets at up to this angle.
+  static constexpr int kSlideHeadings = 8;
+
+  bool move_agent(Entity& agent, int turn) const {
+    const FloatVector step = get_heading_vector(agent.heading + turn) * (is_walking(agent) ? kStepMm : 0);
+    agent.vx = static_cast<int16_t>(std::lround(step.x));
+    agent.vy = static_cast<int16_t>(std::lround(step.y));
     const Point2 target = {agent.position.x + agent.vx, agent.position.y + agent.vy};
     uint32_t cell = agent.location;
     if (!is_segment_free(world_->get_mesh(), cell, {agent.position.x, agent.position.y}, target,

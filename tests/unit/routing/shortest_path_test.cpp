@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <array>
 #include <random>
 #include <thread>
 
@@ -23,9 +24,11 @@ std::string make_obstacle_field(uint32_t seed, const std::string& other_keys = "
     const double x = (index % kGridSize + 1) * kGridSpacing;
     const int row = index / kGridSize;
     const double y = (row + 1) * kGridSpacing;
-    holes += fmt::format(", ({0} {1}, {2} {3}, {4} {5}, {6} {7}, {0} {1})", x - draw(1, 5.6),
-                         y - draw(1, 5.6), x + draw(1, 5.6), y - draw(1, 5.6), x + draw(1, 5.6),
-                         y + draw(1, 5.6), x - draw(1, 5.6), y + draw(1, 5.6));
+    std::array<double, 8> offsets{};
+    std::ranges::generate(offsets, [&] { return draw(1, 5.6); });
+    holes += fmt::format(", ({0} {1}, {2} {3}, {4} {5}, {6} {7}, {0} {1})", x - offsets[0], y - offsets[1],
+                         x + offsets[2], y - offsets[3], x + offsets[4], y + offsets[5], x - offsets[6],
+                         y + offsets[7]);
   }
   return fmt::format(R"yaml(
 seed: {}
@@ -114,7 +117,8 @@ TEST(ShortestPathTest, LoneWalkersStayNearTheExactShortestPath) {
 }
 
 TEST(ShortestPathTest, CrowdedWalkersArriveInEveryLane) {
-  for (uint32_t seed = 11; seed <= 18; ++seed) {
+  // In the last, walkers follow a zone's edge so closely that its end is half a turn from their direction.
+  for (const uint32_t seed : {11, 12, 13, 14, 15, 16, 17, 18, 223}) {
     PointWalker walker(make_obstacle_field(seed));
     for (Entity agent : walker.create_agents()) {
       SCOPED_TRACE(fmt::format("seed {}, agent {}", seed, agent.id));
