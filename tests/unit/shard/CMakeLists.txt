@@ -1,1 +1,1 @@
-throng_add_test(shard throng_shard throng_reference throng_compiler)
+throng_add_test(shard throng_shard throng_reference throng_compiler throng_importer)

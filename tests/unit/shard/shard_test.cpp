@@ -5,6 +5,7 @@
 #include <map>
 
 #include "compiler/compiler.h"
+#include "importer/city/city.h"
 #include "reference/reference_simulation.h"
 #include "shard/layout.h"
 #include "storage/chain.h"
@@ -179,6 +180,21 @@ TEST_F(ShardTest, RestartsFromTheTilesOfAReferenceRun) {
   cluster.restore_run(100, *restore_region_map(layout, *make_domain(get_model())), loaded);
   EXPECT_GT(cluster.get_map()->get_regions().size(), 10);
   check_ticks(cluster, 30);
+}
+
+TEST(ShardCluster, EqualsTheReferenceInTheBenchmarkCityOnManyThreads) {
+  ThreadPool pool(4);
+  const auto world = make_world(compile_world(generate_city({60'000, 20'000, 5}), pool));
+  // Separate models, so that neither run reads what the other has cached.
+  const Model cluster_model(world, make_run_definition(*world));
+  const Model reference_model(world, make_run_definition(*world));
+  ShardCluster cluster(cluster_model, pool, {{}, make_planner_nodes(24), 10});
+  ReferenceSimulation reference(reference_model, pool);
+  for (cluster.start_run(); cluster.get_tick() < 200; cluster.advance_tick(), reference.advance_tick()) {
+    StateSummary state;
+    for (const ShardCluster::Node& node : cluster.get_nodes()) state += node.output.state;
+    ASSERT_TRUE(state == reference.get_summary().state) << "tick " << cluster.get_tick();
+  }
 }
 
 }  // namespace
