@@ -36,6 +36,10 @@ The first version passed its first 600 seeds apart from a fault in the test itse
 | 1 | etcd lost the write of a definition but kept the later write that listed the run | The definition is written again after the listing, and by any resubmission |
 | 1 | The status showed no under-replicated data while lost history was being recomputed | Lost summaries are counted |
 
+The simulator missed that the world file was never re-replicated: replacing every machine in turn lost a finished run's last
+copy. An independent check with real processes found it. The simulator had never emptied a coordinator's disk, and its checker
+did not count the world's copies; it now counts them.
+
 Under AddressSanitizer the simulator also showed a heap overflow in the road compiler. My first guess was a stale build. The
 cause was two types named `throng::Link`, for which the linker had kept one `std::vector<Link>`.
 

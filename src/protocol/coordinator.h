@@ -116,7 +116,7 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   /// In the order of submission. One run runs at a time.
   std::vector<RunStatus> runs;
-  /// Committed region records and history batches that have fewer than two reachable copies.
+  /// Committed region records, history batches and world files that have fewer than two reachable copies.
   uint64_t under_replicated_record_count = 0;
   /// The count predates a change of the nodes, and is about to be updated.
   bool is_audit_pending = false;

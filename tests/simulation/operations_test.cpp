@@ -66,6 +66,23 @@ SIMULATION_TEST(OperationsTest, ADrainedNodeLeavesWithoutARecovery) {
   EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
 }
 
+SIMULATION_TEST(OperationsTest, AFinishedRunSurvivesTheReplacementOfEveryMachineInTurn) {
+  TestCluster cluster({3, 3, 2});
+  cluster.start_run();
+  cluster.finish_run();
+  for (std::deque<Server>* servers : {&cluster.get_nodes(), &cluster.get_coordinators()}) {
+    for (Server& server : *servers) {
+      cluster.stop_server(server);
+      server.disk.files.clear();
+      cluster.start_server(server);
+      cluster.run_for(2s);
+      cluster.run_until_replicated();
+      cluster.check_disks(kRun, 2);
+    }
+  }
+  cluster.finish_run();
+}
+
 SIMULATION_TEST(OperationsTest, OneOfTwoHostsIsNeverDrained) {
   TestCluster cluster({2, 2, 1});
   cluster.start_run();

@@ -46,32 +46,22 @@ void HistoryLog::append_batch(const HistoryBatch& batch, std::function<void()> c
 }
 
 void HistoryLog::update_holders() {
-  std::vector<PlannerNode> candidates = context_.membership.list_placement_nodes();
-  std::erase_if(holders_, [&](const auto& entry) {
-    return context_.membership.find_member(entry.first)->session != entry.second.session ||
-           std::ranges::find(candidates, entry.first, &PlannerNode::id) == candidates.end();
-  });
   // A node that restarted may have another disk.
   std::erase_if(copies_, [this](const auto& entry) {
     return context_.membership.find_member(entry.first)->incarnation != entry.second.incarnation;
   });
-  if (holders_.size() == kHolderCount) return;
-  std::ranges::sort(candidates, {}, [this](const PlannerNode& node) {
-    return std::pair(!copies_.contains(node.id), mix_bits(run_ + node.id));
-  });
-  for (const PlannerNode& node : candidates) {
-    const auto is_on_same_host = [&](const auto& entry) { return entry.second.host == node.host; };
-    if (holders_.size() < kHolderCount && std::ranges::none_of(holders_, is_on_same_host)) {
-      add_holder(*context_.membership.find_member(node.id));
-    }
-  }
+  const auto get_rank = [this](NodeId node) {
+    return std::pair(!copies_.contains(node), mix_bits(run_ + node));
+  };
+  for (const Member* const member : context_.membership.replace_holders(holders_, kHolderCount, get_rank))
+    add_holder(*member);
 }
 
 void HistoryLog::add_holder(const Member& member) {
   Copy& copy = copies_[member.id];
   copy.incarnation = member.incarnation;
   copy.has_batch.resize(frames_.size());
-  Holder& holder = holders_[member.id] = {member.session, member.host};
+  Holder& holder = holders_.at(member.id);
   for (size_t index = 0; index < frames_.size(); ++index) {
     if (!copy.has_batch[index]) holder.backlog.push_back(index);
   }

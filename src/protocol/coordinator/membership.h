@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <span>
@@ -93,6 +94,27 @@ class Membership {
   /// The members that satisfy `filter` and should receive new records: those that can store, and are not
   /// draining unless fewer than two hosts would remain. Empty with fewer than two hosts.
   std::vector<PlannerNode> list_placement_nodes(const std::function<bool(NodeId)>& filter = nullptr) const;
+  /// Keeps `holders`, whose values start with a session and a host, at up to `count` placement nodes of
+  /// distinct hosts. Adds nodes in the order of `get_rank`, and returns those.
+  template <typename Holder, typename GetRank>
+  std::vector<const Member*> replace_holders(std::map<NodeId, Holder>& holders, size_t count,
+                                             GetRank get_rank) const {
+    std::vector<PlannerNode> candidates = list_placement_nodes();
+    std::erase_if(holders, [&](const auto& entry) {
+      return members_.at(entry.first).session != entry.second.session ||
+             std::ranges::find(candidates, entry.first, &PlannerNode::id) == candidates.end();
+    });
+    std::vector<const Member*> added;
+    if (holders.size() == count) return added;
+    std::ranges::sort(candidates, {}, [&](const PlannerNode& node) { return get_rank(node.id); });
+    for (const PlannerNode& node : candidates) {
+      const auto is_on_same_host = [&](const auto& entry) { return entry.second.host == node.host; };
+      if (holders.size() == count || std::ranges::any_of(holders, is_on_same_host)) continue;
+      added.push_back(&members_.at(node.id));
+      holders[node.id] = {added.back()->session, node.host};
+    }
+    return added;
+  }
   /// The hosts that answer, or on a standby those that register.
   uint32_t count_hosts() const;
   /// Whether the nodes that are running have probably all been found. If `expected_count` is not zero, the

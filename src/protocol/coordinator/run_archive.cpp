@@ -173,6 +173,7 @@ void RunArchive::load_world() {
                                if (!world.value)
                                  return retry_step(&RunArchive::load_world, "the world file: " + world.error);
                                world_ = world.value;
+                               world_replicator_.emplace(context_, definition_.world_hash);
                                finish_loading();
                              }));
 }
@@ -204,6 +205,7 @@ void RunArchive::read_records(RecordQuery query, Callback<std::vector<Bytes>> ca
 
 void RunArchive::handle_membership_change() {
   if (committer_) committer_->get_log().update_holders();
+  if (world_replicator_) world_replicator_->update_holders();
   if (!is_loaded()) return;
   repairer_->request_audit();
   search_for_unknown_batches();
@@ -241,6 +243,12 @@ void RunArchive::search_for_unknown_batches() {
                                       has_unknown_batches_ |= !committer_->get_log().has_batch(checksum);
                                   }));
   }
+}
+
+uint64_t RunArchive::count_under_replicated_items() const {
+  return repairer_->get_audit().under_replicated_count + count_lost_summaries() +
+         committer_->get_log().count_under_replicated_batches() +
+         (world_replicator_->is_replicated() ? 0 : 1);
 }
 
 bool RunArchive::is_audit_pending() const {

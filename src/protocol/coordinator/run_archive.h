@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/repairer.h"
+#include "protocol/coordinator/world_replicator.h"
 
 namespace throng {
 
@@ -40,6 +41,8 @@ class RunArchive {
 
   /// The ticks that clients were told of and that the history lacks; the lost end of a run counts as one.
   Tick count_lost_summaries() const;
+  /// Records, history batches and the world file, if they lack a second copy.
+  uint64_t count_under_replicated_items() const;
   /// Whether a node has returned with batches of an earlier leader that this archive was loaded without. They
   /// may name other records for some ticks, so the archive should be loaded again.
   bool has_unknown_batches() const { return has_unknown_batches_; }
@@ -81,6 +84,7 @@ class RunArchive {
   std::shared_ptr<const RecordCatalog> catalog_;
   std::unique_ptr<Committer> committer_;
   std::unique_ptr<Repairer> repairer_;
+  std::optional<WorldReplicator> world_replicator_;
   Scheduler scheduler_;
 };
 

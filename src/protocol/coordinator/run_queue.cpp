@@ -206,9 +206,7 @@ void RunQueue::describe_cluster(ClusterStatus& status) {
     status.is_audit_pending |=
         archive->is_audit_pending() || (run != active_run_ && archive->has_unknown_batches());
     if (!archive->is_loaded()) continue;
-    status.under_replicated_record_count +=
-        archive->get_repairer().get_audit().under_replicated_count + archive->count_lost_summaries() +
-        archive->get_committer().get_log().count_under_replicated_batches();
+    status.under_replicated_record_count += archive->count_under_replicated_items();
   }
   is_replicated &= !status.is_audit_pending && status.under_replicated_record_count == 0;
   for (const auto& [id, member] : context_.membership.get_members()) {

@@ -9,7 +9,6 @@ namespace {
 /// The list is part of every write to the metadata store.
 constexpr int kMaxListedRunCount = 1000;
 constexpr int kMaxDeletedRunCount = 200;
-constexpr Duration kWorldTimeout = std::chrono::seconds(60);
 constexpr size_t kWorldHostCount = 2;
 
 void validate_request(const RunRequest& request) {
@@ -106,19 +105,29 @@ struct Submission : std::enable_shared_from_this<Submission> {
                                }));
   }
 
-  /// So that a standby can run it. Every node that computes a tick stores the world too.
+  /// So that a standby can run it. Without nodes on two hosts, the run's archive makes the copies later.
   void replicate_world() {
-    const auto barrier = std::make_shared<CompletionBarrier>(make_step([this] { store_spec(); }));
-    wire::Envelope envelope;
-    envelope.mutable_world_request()->set_hash(format_hash(request.definition.world_hash));
-    envelope.mutable_world_request()->add_sources(context.messenger.get_address());
-    std::set<std::string> hosts;
-    for (const PlannerNode& node : context.membership.list_placement_nodes()) {
-      if (hosts.size() == kWorldHostCount || !hosts.insert(node.host).second) continue;
+    const auto error = std::make_shared<std::string>();
+    const auto barrier = std::make_shared<CompletionBarrier>(make_step([this, error] {
+      if (!error->empty()) throw UnavailableError("cannot copy the world file to two hosts: {}", *error);
+      store_spec();
+    }));
+    struct Holder {
+      uint64_t session;
+      std::string host;
+    };
+    std::map<NodeId, Holder> holders;
+    const auto get_rank = [seed = context.environment.generate_random()](NodeId node) {
+      return mix_bits(seed + node);
+    };
+    for (const Member* const member :
+         context.membership.replace_holders(holders, kWorldHostCount, get_rank)) {
       barrier->add_operation();
-      context.messenger.start_call(context.membership.find_member(node.id)->address, Channel::kControl,
-                                   envelope, nullptr, kWorldTimeout,
-                                   [barrier](const Reply&) { barrier->finish_operation(); });
+      request_world_copy(context, *member, request.definition.world_hash,
+                         [barrier, error](const Reply& reply) {
+                           if (reply.is_failed()) *error = reply.response.error();
+                           barrier->finish_operation();
+                         });
     }
     barrier->finish_operation();
   }

@@ -139,6 +139,13 @@ void PromiseChecker::check_disks(RunId run_id,
     }
   }
   const History history = assemble_history(batches);
+  Hosts world_hosts;
+  for (const auto& [host, disk] : disks) {
+    if (disk->has_path(get_cached_world_path("/worlds", run.reference->get_definition().world_hash)))
+      world_hosts.insert(host);
+  }
+  require_condition(run.committed_tick_count == 0 || world_hosts.size() >= host_count,
+                    "P1: the world file is on {} hosts, expected {}", world_hosts.size(), host_count);
   require_condition(history.get_committed_tick_count() >= run.committed_tick_count,
                     "P1: the disks hold {} committed ticks, but {} were reported",
                     history.get_committed_tick_count(), run.committed_tick_count);
