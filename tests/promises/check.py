@@ -13,18 +13,19 @@ from pathlib import Path
 from record import read_record, summarize_agents, summarize_rows
 from throng_cli import EXIT_BAD_INPUT, EXIT_UNAVAILABLE, run_throng
 
-EXPORT_INTERVAL_TICKS = 16
+# With --retain-ticks, a run of up to 50,000 agents keeps every 10th old tick.
+KEPT_INTERVAL_TICKS = 10
 AGENT_OPERATIONS = ("read", "http_entities")
 
 
 class Reference:
     """The expected answers for one run definition. Boxes are applied here, not by the program under test."""
 
-    def __init__(self, scenario, definition, directory):
+    def __init__(self, definition, directory):
         self.directory = directory
         options = ["--seed", definition["seed"], "--ticks", definition["last_tick"]]
         options += [f"--close={closure}" for closure in definition["closures"]]
-        run_throng("reference", scenario, "--output", directory, "--threads", 2, *options)
+        run_throng("reference", definition["scenario"], "--output", directory, "--threads", 2, *options)
         self.digest_rows = run_throng("digest", directory).splitlines()[1:]
         self.counts = [tuple(map(int, row.split(",")[1:4])) for row in self.digest_rows]
         self.report = json.loads(run_throng("report", directory, "--json"))
@@ -61,7 +62,7 @@ def convert_to_millimetres(row):
 
 
 def make_export_arguments(run_directory, path):
-    return ("export", run_directory, "--format", "csv", "--every", EXPORT_INTERVAL_TICKS, "--output", path)
+    return ("export", run_directory, "--format", "csv", "--every", KEPT_INTERVAL_TICKS, "--output", path)
 
 
 def summarize_export_file(path):
@@ -71,16 +72,15 @@ def summarize_export_file(path):
 
 
 class References:
-    def __init__(self, scenario, directory):
-        self.scenario = scenario
+    def __init__(self, directory):
         self.directory = directory
         self.by_definition = {}
 
     def get_reference(self, definition):
-        key = json.dumps(definition, sort_keys=True)
+        key = json.dumps(definition | {"retained_tick_count": None}, sort_keys=True)
         if key not in self.by_definition:
             directory = self.directory / f"reference-{len(self.by_definition)}"
-            self.by_definition[key] = Reference(self.scenario, definition, directory)
+            self.by_definition[key] = Reference(definition, directory)
         return self.by_definition[key]
 
 
@@ -106,6 +106,7 @@ class Checker:
         self.references = {
             entry["run"]: references.get_reference(entry["definition"]) for entry in self.entries["run"]
         }
+        self.definitions = {entry["run"]: entry["definition"] for entry in self.entries["run"]}
         observations = collections.defaultdict(lambda: [(0, 0)])
         for request in self.entries["request"]:
             for run, tick_count in list_tick_counts(request) if request["status"] == 0 else ():
@@ -126,13 +127,20 @@ class Checker:
             for fault in self.entries["fault"]
         )
 
+    def is_bad_tick(self, request, reference):
+        """Whether the request's tick is past the end, or may have been thinned."""
+        tick = request["parameters"].get("tick", 0)
+        retained_count = self.definitions[request["run"]].get("retained_tick_count")
+        is_old = retained_count and tick < len(reference.counts) - retained_count
+        return tick >= len(reference.counts) or (is_old and tick % KEPT_INTERVAL_TICKS != 0)
+
     def check_refusal(self, request, reference):
-        is_past_end = reference and request["parameters"].get("tick", 0) >= len(reference.counts)
+        is_bad_input = reference and self.is_bad_tick(request, reference)
         if request.get("output_size"):
             yield "P4: a failed command printed part of an answer"
         if request.get("is_required"):
             yield "P1: committed data is not readable"
-        elif request["status"] not in (EXIT_UNAVAILABLE, EXIT_BAD_INPUT if is_past_end else 0):
+        elif request["status"] not in (EXIT_UNAVAILABLE, EXIT_BAD_INPUT if is_bad_input else 0):
             yield f"P4: exit status {request['status']} instead of an answer or status 3"
 
     def check_no_regression(self, request):
@@ -245,12 +253,11 @@ def count_outcomes(entries):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", type=Path)
     parser.add_argument("records", type=Path, nargs="+")
     arguments = parser.parse_args()
     entries = [entry for path in arguments.records for entry in read_record(path)]
     with tempfile.TemporaryDirectory() as directory:
-        violations = Checker(entries, References(arguments.scenario, Path(directory))).list_violations()
+        violations = Checker(entries, References(Path(directory))).list_violations()
     print(*violations, json.dumps(count_outcomes(entries)), f"{len(violations)} violations", sep="\n")
     return bool(violations)
 

@@ -33,6 +33,7 @@ COMMAND_TIMEOUT_S = 120
 HTTP_TIMEOUT_S = 5
 PROGRESS_TIMEOUT_S = 120
 REQUEST_INTERVAL_S = 0.1
+RETAINED_TICK_COUNT = 60
 EXIT_STATUS_BY_HTTP_STATUS = {400: EXIT_BAD_INPUT, 503: EXIT_UNAVAILABLE}
 CLOSABLE_EXITS = ("hub-1", "hub-2", "hub-3", "hub-4")
 STATS_KEYS = ("agent_steps", "recovery_count", "split_count", "merge_count")
@@ -258,7 +259,7 @@ class Clients:
         """After the last fault, every run must become readable in full."""
         for run in self.runs:
             last_tick = run.definition["last_tick"]
-            for tick in (*range(self.seed % 50, last_tick, 50), last_tick):
+            for tick in (*range(0, last_tick, 50), last_tick - 1, last_tick):
                 with contextlib.suppress(TimeoutError):
                     wait_until(lambda run=run, tick=tick: self.read_tick(run, tick), PROGRESS_TIMEOUT_S)
                     continue
@@ -272,10 +273,10 @@ class Clients:
 class Submitter:
     """Keeps a run in progress on the cluster: alternately a new one and a fork."""
 
-    def __init__(self, clients, url, scenario, last_tick, run_options):
+    def __init__(self, clients, url, scenarios, last_tick, run_options):
         self.clients = clients
         self.url = url
-        self.scenario = scenario
+        self.scenarios = scenarios
         self.last_tick = last_tick
         self.run_options = run_options
         self.generator = random.Random(clients.seed)
@@ -298,16 +299,22 @@ class Submitter:
         return sum(status["state"] in ("queued", "running") for status in statuses.values())
 
     def submit_run(self):
-        seed = self.generator.randint(1, 2)
-        arguments = ("submit", self.scenario, "--cluster", self.url, "--ticks", self.last_tick)
-        arguments += ("--seed", seed, *self.run_options)
+        """The first scenario is submitted once, so no later run brings its world file back."""
+        scenario = self.scenarios[-1 if self.clients.runs else 0]
+        definition = {"scenario": str(scenario), "seed": 7, "last_tick": self.last_tick, "closures": []}
+        arguments = ("submit", scenario, "--cluster", self.url, "--ticks", self.last_tick)
+        arguments += ("--seed", definition["seed"], *self.run_options)
+        if len(self.clients.runs) % 4 == 2:
+            definition["retained_tick_count"] = RETAINED_TICK_COUNT
+            arguments += ("--retain-ticks", RETAINED_TICK_COUNT)
         if url := self.clients.call_command("submit", None, arguments, str.strip):
-            definition = {"seed": seed, "last_tick": self.last_tick, "closures": []}
             self.clients.add_run(Run(url.rpartition("/")[2], url, definition))
 
     def fork_run(self):
         parent = self.generator.choice(self.clients.runs)
         tick = self.generator.randint(0, min(parent.tick_count + 3, self.last_tick // 2))
+        if "retained_tick_count" in parent.definition:
+            tick -= tick % 50
         exit_id = self.generator.choice(CLOSABLE_EXITS)
         arguments = ("fork", parent.location, "--tick", tick, "--close", exit_id, *self.run_options)
         if url := self.clients.call_command("fork", parent, arguments, str.strip, tick=tick):
@@ -327,7 +334,7 @@ class Submitter:
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", type=Path, help="a city from `throng generate city`")
+    parser.add_argument("scenarios", type=Path, nargs="+", help="cities from `throng generate city`")
     parser.add_argument("--cluster", required=True)
     parser.add_argument("--record", type=Path, required=True)
     parser.add_argument("--seconds", type=float, required=True)
@@ -335,7 +342,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     arguments, run_options = parser.parse_known_args()
     clients = Clients(Record(arguments.record), arguments.seed)
-    submitter = Submitter(clients, arguments.cluster, arguments.scenario, arguments.ticks, run_options)
+    submitter = Submitter(clients, arguments.cluster, arguments.scenarios, arguments.ticks, run_options)
     with clients.start_load(submitter):
         time.sleep(arguments.seconds)
     submitter.wait_for_empty_queue()

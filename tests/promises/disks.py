@@ -9,8 +9,8 @@ from pathlib import Path
 FRAME_PREFIX = struct.Struct("<4sIQIIIIQQ")
 
 
-def list_segments(directory):
-    return sorted(Path(directory).rglob("*.segment"))
+def list_data_files(directory):
+    return sorted([*Path(directory).rglob("*.segment"), *Path(directory).glob("worlds/*.bin")])
 
 
 def replace_contents(directory, source=None):
@@ -21,13 +21,13 @@ def replace_contents(directory, source=None):
         shutil.copytree(source, directory, dirs_exist_ok=True)
 
 
-def truncate_segments(directory, generator):
-    for path in list_segments(directory):
+def truncate_files(directory, generator):
+    for path in list_data_files(directory):
         os.truncate(path, generator.randint(0, path.stat().st_size))
 
 
 def flip_bits(directory, generator):
-    for path in list_segments(directory):
+    for path in list_data_files(directory):
         content = bytearray(path.read_bytes())
         for _ in range(len(content) // 20_000 + 1 if content else 0):
             content[generator.randrange(len(content))] ^= 1 << generator.randrange(8)

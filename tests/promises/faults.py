@@ -21,6 +21,14 @@ MAX_WINDOW_TICKS = 128
 OUTAGE_S = 3
 
 
+def remove_shared_world_directory(process):
+    """On real machines each process has its own world files, and loses them with its disk."""
+    command = list(process["command"])
+    if "--world-dir" in command:
+        del command[command.index("--world-dir") : command.index("--world-dir") + 2]
+    return process | {"command": command}
+
+
 class FaultInjector:
     def __init__(self, cluster, clients, references, seed):
         self.cluster = cluster
@@ -105,7 +113,8 @@ class FaultInjector:
     def keep_killed(self, processes):
         self.cluster.kill_processes(processes)
         yield
-        self.cluster.restart_processes(self.generator.sample(processes, len(processes)))
+        processes = self.generator.sample(processes, len(processes))
+        self.cluster.restart_processes(list(map(remove_shared_world_directory, processes)))
 
     @contextlib.contextmanager
     def keep_paused(self, processes):
@@ -131,6 +140,11 @@ class FaultInjector:
             for process in processes:
                 disks.replace_contents(process["data_directory"], backup_directory / str(process["id"]))
         shutil.rmtree(backup_directory)
+
+    def restart_with_empty_disks(self, processes):
+        with self.keep_killed(processes):
+            for process in processes:
+                disks.replace_contents(process["data_directory"])
 
     def audit_disks(self, nodes, removed_host=None):
         """Reads every run from the directories of `nodes`, without those of `removed_host`."""
@@ -192,10 +206,7 @@ class FaultInjector:
 
     def inject_empty_disk(self):
         self.wait_for_copies()
-        nodes = self.choose_hosts(1)
-        with self.keep_killed(nodes):
-            for node in nodes:
-                disks.replace_contents(node["data_directory"])
+        self.restart_with_empty_disks(self.choose_hosts(1))
 
     def inject_old_disk(self):
         with self.restore_old_disks(self.choose_hosts(1)):
@@ -205,7 +216,7 @@ class FaultInjector:
     def inject_truncated_disk(self):
         node = self.choose_process("node")
         with self.keep_killed([node]):
-            disks.truncate_segments(node["data_directory"], self.generator)
+            disks.truncate_files(node["data_directory"], self.generator)
 
     def inject_flipped_bits(self):
         node = self.choose_process("node")
@@ -214,10 +225,7 @@ class FaultInjector:
             disks.flip_bits(node["data_directory"], self.generator)
 
     def inject_both_copies_lost(self):
-        nodes = self.choose_hosts(2)
-        with self.keep_killed(nodes):
-            for node in nodes:
-                disks.replace_contents(node["data_directory"])
+        self.restart_with_empty_disks(self.choose_hosts(2))
 
     def inject_single_host(self):
         """Each committed tick is on two hosts, so one host alone commits none that the others lack."""
@@ -260,14 +268,29 @@ class FaultInjector:
             self.wait_for_progress()
             time.sleep(self.generator.random() * OUTAGE_S)
 
+    def inject_rolling_replacement(self):
+        """Every disk of a node or coordinator is replaced, one host at a time, as the runbook describes."""
+        processes = [item for item in self.cluster.list_processes() if item["role"] != "etcd"]
+        for host in sorted({process["host"] for process in processes}, reverse=True):
+            self.wait_for_copies()
+            self.restart_with_empty_disks([process for process in processes if process["host"] == host])
+            self.wait_for_progress()
+
+    def inject_etcd_restarts(self):
+        """Members are killed while others are still rejoining."""
+        for _ in range(6):
+            members = [member for member in self.cluster.list_processes("etcd") if member["pid"]]
+            with self.keep_killed(self.generator.sample(members, self.generator.randint(1, len(members)))):
+                pass
+            time.sleep(0.1 + self.generator.random())
+
     def inject_etcd_kill(self):
         with self.keep_killed([self.choose_process("etcd")]):
             self.wait_for_progress()
 
     def inject_etcd_empty_disk(self):
         member = self.choose_process("etcd")
-        with self.keep_killed([member]):
-            disks.replace_contents(member["data_directory"])
+        self.restart_with_empty_disks([member])
         self.wait_for_etcd_data(member)
 
     def inject_etcd_old_disk(self):

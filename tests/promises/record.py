@@ -1,6 +1,7 @@
 """The record of a check: one JSON object per line, with a `type`, and `start` and `end` in Unix seconds.
 
-run      A run that the system acknowledged: `run` and its `definition` (seed, last_tick, closures).
+run      A run that the system acknowledged: `run` and its `definition` (scenario, seed, last_tick, closures
+         and, optionally, retained_tick_count).
 request  `operation`, `run`, `parameters`, `status` (an exit status; null after a timeout), and `answer` or
          `error`. With `is_required`, it may neither be refused nor lag.
 fault    From the injection of fault `name` until commits have resumed; `error` if they have not.

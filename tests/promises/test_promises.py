@@ -1,7 +1,7 @@
 """Records clients during faults, and checks the record against the promises.
 
-THRONG_FAULT_SEEDS=1,2,3 adds long tests for those seeds, with every fault in a random order; they mount a
-tmpfs.
+THRONG_FAULT_SEEDS=1,2,3 adds long tests for those seeds, with every fault in a random order; they need
+root, to mount a tmpfs and to create network namespaces.
 """
 
 import contextlib
@@ -18,7 +18,8 @@ import disks
 import pytest
 from check import Checker, References, count_outcomes
 from clients import PROGRESS_TIMEOUT_S, Clients, Run, Submitter
-from faults import FaultInjector
+from faults import FaultInjector, remove_shared_world_directory
+from partitions import PartitionInjector, start_namespace_cluster
 from record import Record, read_record
 from throng_cli import list_children, make_command, run_throng, start_cluster, wait_until
 
@@ -31,17 +32,28 @@ SHORT_SCHEDULES = {
 }
 
 
-def make_references(directory, seed):
-    city = directory / "city"
+def generate_city(directory, seed):
+    city = directory / f"city-{seed}"
     run_throng("generate", "city", "--agents", 6000, "--surge", 2500, "--seed", seed, "--output", city)
-    return References(city / "scenario.yaml", directory)
+    return city / "scenario.yaml"
 
 
-def record_cluster_faults(directory, references, seed, fault_names):
-    clients = Clients(Record(directory / "record.jsonl"), seed)
-    with start_cluster(directory / "cluster", "--nodes", 6, "--hosts", 3, "--threads", 1) as cluster:
-        injector = FaultInjector(cluster, clients, references, seed)
-        submitter = Submitter(clients, cluster.url, references.scenario, LAST_TICK, RUN_OPTIONS)
+@contextlib.contextmanager
+def start_local_cluster(directory):
+    with start_cluster(directory, "--nodes", 6, "--hosts", 3, "--threads", 1) as cluster:
+        processes = [process for process in cluster.list_processes() if process["role"] != "etcd"]
+        cluster.kill_processes(processes)
+        cluster.restart_processes(list(map(remove_shared_world_directory, processes)))
+        yield cluster
+
+
+def record_cluster_faults(directory, references, seed, fault_names, injector_type):
+    start = start_namespace_cluster if injector_type is PartitionInjector else start_local_cluster
+    with start(directory / "cluster") as cluster:
+        clients = Clients(Record(directory / "record.jsonl"), seed)
+        injector = injector_type(cluster, clients, references, seed)
+        scenarios = [generate_city(directory, seed), generate_city(directory, seed + 1)]
+        submitter = Submitter(clients, cluster.url, scenarios, LAST_TICK, RUN_OPTIONS)
         # A timeout is in the record, and the checker reports it with the other violations.
         with injector.cleanup, contextlib.suppress(TimeoutError):
             with clients.start_load(submitter):
@@ -71,9 +83,9 @@ def assert_promises_hold(entries, references, required_operations):
     assert all(outcomes[operation][0] for operation in required_operations)
 
 
-def check_cluster_faults(directory, seed, fault_names):
-    references = make_references(directory, seed)
-    entries = record_cluster_faults(directory, references, seed, fault_names)
+def check_cluster_faults(directory, seed, fault_names, injector_type=FaultInjector):
+    references = References(directory)
+    entries = record_cluster_faults(directory, references, seed, fault_names, injector_type)
     operations = ("digest", "read", "regions", "report", "stats", "fork", "http_entities", "http_summaries")
     assert_promises_hold(entries, references, operations)
     stats = list_answers(entries, "stats")
@@ -89,6 +101,12 @@ def test_short_schedule(tmp_path, schedule):
 def test_every_fault(tmp_path, seed):
     names = FaultInjector.list_fault_names()
     check_cluster_faults(tmp_path, seed, random.Random(seed).sample(names, len(names)))
+
+
+@pytest.mark.parametrize("seed", LONG_SEEDS)
+def test_partitions(tmp_path, seed):
+    names = PartitionInjector.list_fault_names()
+    check_cluster_faults(tmp_path, seed, random.Random(seed).sample(names, len(names)), PartitionInjector)
 
 
 def interrupt_run(process, clients, run, stop_signal, generator):
@@ -111,13 +129,15 @@ def interrupt_run(process, clients, run, stop_signal, generator):
     clients.request_digest(run, is_required=True)
 
 
-def record_interrupted_run(directory, references, seed):
+def record_interrupted_run(directory, seed):
     """`run` is killed three times, loses a node's directory, and resumes on other node counts."""
     generator = random.Random(seed)
     clients = Clients(Record(directory / "record.jsonl"), seed)
     output = directory / "run"
-    run = Run("local", str(output), {"seed": seed, "last_tick": LAST_TICK, "closures": ["hub-1@5"]})
-    arguments = (references.scenario, "--output", output, "--ticks", LAST_TICK, "--close", "hub-1@5")
+    scenario = generate_city(directory, seed)
+    definition = {"scenario": str(scenario), "seed": seed, "last_tick": LAST_TICK, "closures": ["hub-1@5"]}
+    run = Run("local", str(output), definition)
+    arguments = (scenario, "--output", output, "--ticks", LAST_TICK, "--close", "hub-1@5")
     with clients.start_load():
         for stop_signal in (signal.SIGKILL, signal.SIGINT, signal.SIGKILL):
             options = ("--nodes", generator.randint(2, 6), "--threads", 1, *RUN_OPTIONS)
@@ -142,8 +162,7 @@ def record_interrupted_run(directory, references, seed):
 
 @pytest.mark.parametrize("seed", LONG_SEEDS)
 def test_interrupted_run(tmp_path, seed):
-    references = make_references(tmp_path, seed)
-    assert_promises_hold(record_interrupted_run(tmp_path, references, seed), references, ("read",))
+    assert_promises_hold(record_interrupted_run(tmp_path, seed), References(tmp_path), ("read",))
 
 
 def doctor_record(entries, operation, change):
@@ -187,8 +206,8 @@ def list_doctored_records(entries):
 
 
 def test_interrupted_run_and_doctored_records(tmp_path):
-    references = make_references(tmp_path, 1)
-    entries = record_interrupted_run(tmp_path, references, 1)
+    references = References(tmp_path)
+    entries = record_interrupted_run(tmp_path, 1)
     assert_promises_hold(entries, references, ("digest", "read", "regions", "report", "stats"))
     for index, (promise, doctored) in enumerate(list_doctored_records(entries)):
         violations = Checker(doctored, references).list_violations()
