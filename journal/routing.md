@@ -16,7 +16,7 @@ Timings below come from a machine under a load of 10 to 70 on 32 cores, and vary
 | An interpolated distance field | Not built. Interpolation is not a graph, so a partial search could depend on its order. |
 | A multi-level overlay with cliques | Not built. A door event needs new cliques on every level; estimated at seconds for the top level of a large grid. |
 | Exact window propagation per destination | Not built. Estimated at 1 µs per cell and destination, with floating-point pruning that depends on the order. |
-| **Exact visibility in patches, integer costs between sampled ports, lazy A\*** | Estimated distance 0.4% and walked length 0.6-0.7% above the exact visibility graph. No table per destination is stored, and a closure is only a filter on ports. |
+| **Exact visibility in patches, integer costs between sampled ports, lazy A\*** | Estimated distance 0.4% and walked length 0.6-0.8% above the exact visibility graph. No table per destination is stored, and a closure is only a filter on ports. |
 
 The search first queued single ports. On a 60 km field of 2 million vertices, re-keying that queue for each requested patch
 took 56% of the time, and the first tick of 226 groups did not end in 200 s. A label-correcting queue of whole patches does
@@ -80,5 +80,10 @@ took 287 s. Limiting the turn of enclosed pedestrians and squaring the tolerance
 - Angles wrapped around after a U-turn, and "the nearer vertex is passed first" picked a wall beyond the turn. Walkers
   went back up escalators or stood at partitions. Angles are now unwrapped along each side.
 - The tip of a stair's side wall has an angle of a whole turn, which a cross product took for none.
+- A vertex directly behind a walker was half a turn from the next one, which was then unwrapped the wrong way. One walk in
+  about 30,000 went back and forth for ever; none of 220,000 does now.
+- Consecutive equal vertices were recognised by address. Two threads can build equal copies of a layout, so a route that
+  re-entered its patch counted a vertex twice, depending on timing. Half of the runs of a city of 500,000 diverged within
+  50 ticks, although the test of query order passed: it had no pedestrians in lanes.
 - Crowds pushed bodies through gaps that routes refuse, where they counted as trapped.
 - An exit that ended 4 cm short of a wall had a port in that gap, and a walker circled its corner into the wall for ever.

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <latch>
 #include <random>
 #include <thread>
 
@@ -161,6 +162,37 @@ TEST(ShortestPathTest, ResultsDoNotDependOnTheOrderOfQueriesOrThreads) {
                   expected[index].second);
       }
     });
+  }
+}
+
+// Threads that start together build equal copies of a table, and a route can then pass through both.
+TEST(ShortestPathTest, ResultsDoNotDependOnWhichThreadBuiltATable) {
+  constexpr int kThreadCount = 4;
+  const auto world = compile_test_world(make_obstacle_field(22));
+  PointWalker serial(world);
+  std::vector<Entity> agents;
+  std::vector<Entity> expected;
+  for (Entity agent : serial.create_agents()) {
+    Router::record_crowding(agent, 30);
+    for (const Entity& state : serial.walk_agent(agent, 96).states) {
+      agents.push_back(state);
+      expected.push_back(serial.steer_agent(0, state));
+    }
+  }
+  for (int round = 0; round < 12; ++round) {
+    const Router router(world, make_run_definition(*world));
+    std::latch start(kThreadCount);
+    std::vector<std::jthread> threads;
+    threads.reserve(kThreadCount);
+    for (int index = 0; index < kThreadCount; ++index) {
+      threads.emplace_back([&] {
+        std::vector<Entity> steered = agents;
+        RouteWorkspace workspace;
+        start.arrive_and_wait();
+        router.steer_agents(0, steered, workspace);
+        EXPECT_TRUE(steered == expected);
+      });
+    }
   }
 }
 
