@@ -1,0 +1,55 @@
+# Placement of regions
+
+## Problem
+
+In lockstep the slowest node sets the rate. The surge adds 1,100 agents per tick to one stadium: 0.6% of a node's load
+per tick with 16 nodes, and a whole node's load every 4 ticks with 1,000.
+
+## One range per node
+
+The design first allowed several ranges per node, to avoid shifting every cut. One range has the fewest peers and
+ghosts, and moves turned out to be cheap: a moved agent costs about one snapshot, and rebalancing moves 0.2 to 0.3 agents
+per 100 agent-steps. So placement has two stages: choose the order of the nodes (the current one, or one in which surplus
+nodes move to where load is missing a node; whichever moves less), then the cuts nearest to the current ones.
+
+| Change | Case | Before | After |
+| --- | --- | --- | --- |
+| An overloaded node passes half of its excess each way, not all of it forward; slack grows with region coarseness | 1 of 100 nodes lost | 25% of agents moved | 11% or less |
+| After a loss, accept the imbalance that would be tolerated anyway | The same | 11% | Under 10% |
+| Act every 10 ticks instead of 40, on the extrapolated cost, with a least slack of 1% instead of 2% | 500,000 agents, 16 nodes, threshold 1,000 | Busiest node 1.089 x mean, 0.216 moves per 100 agent-steps | 1.033, 0.239 |
+
+The three parts of the last row were not measured separately. The design's trigger of 1.15 would cost 15% of the rate
+where regions are fine enough for 1.02, so the trigger is relative to the best achievable balance.
+
+## Cost
+
+Step times of 360 tiles of the 500,000-agent city against counted work, as the time-weighted relative error:
+
+| Terms | Error |
+| --- | --- |
+| First guess: 80 per entity, 20 per ghost, 0.33 per pair | 31% |
+| Fitted, with spawn points apart: about 140 per agent, 450 per spawn point, 50 per ghost, 0.4 per pair | 26% |
+| Also vehicles and pedestrians on lanes | 23% |
+| Also SIMD blocks (another sample) | 25% |
+| Also agents off the ground level, instead of blocks | 15% |
+
+The second row was chosen, because it needs no extra counting. Stadium tiers are what the counts miss; the guess that
+half-empty SIMD blocks explain them was wrong. The error that remains goes into the node's measured speed, which is
+correct while its range is stable and takes up to 80 ticks to follow a move.
+
+Timing each region would remove that error, but would charge a slow machine's slowness to its regions, and so mislead
+the next owner by the same factor. It would also put a clock into code that runs under the simulator. Not built.
+
+## Speed
+
+A mean of recent reports lets one pause move a node's whole range. The estimate is the interquartile mean of 16 reports,
+and changes only by more than twice its standard error. A test with 10% noise and a 30-fold pause in one report of 200
+allows at most 10 maps in 2,000 ticks on 50 nodes. Two consecutive reports that are off threefold replace the estimate,
+so a node that drops to a tenth of its speed is relieved 10 ticks later, plus the delay of a map.
+
+## What is left
+
+On an idle 32-core virtual machine, with 5 million agents on 16 nodes of 2 threads, nodes were busy for 86% of the wall
+time. In a typical 5-tick report the slowest node was 12% above the mean, and it was a different node each time; the host
+withheld 2 to 3 cores' worth of time. Single route searches of up to 170 ms stall all nodes. Four threads per node, to
+let the scheduler fill the gaps, gave 18.8 ticks/s against 18.5, which is within the noise.
