@@ -137,7 +137,11 @@ RunId submit_run(const CoordinatorProxy& proxy, const std::filesystem::path& wor
 
 RunStatus find_run_status(const CoordinatorProxy& proxy, const ClusterStatus& status, RunId run) {
   const auto entry = std::ranges::find(status.runs, run, &RunStatus::run);
-  if (entry == status.runs.end()) throw InputError("the cluster has no run {}", format_run_id(run));
+  if (entry == status.runs.end()) {
+    // A status may be a deposed leader's; this throws InputError only if the leader is confirmed.
+    proxy.open_run(run);
+    throw UnavailableError("run {} is being submitted", format_run_id(run));
+  }
   RunStatus result = *entry;
   if (result.state != RunState::kFinished) return result;
   // The coordinator reports these counts only while the run is running.

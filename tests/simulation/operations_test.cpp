@@ -216,6 +216,11 @@ SIMULATION_TEST(OperationsTest, RefusesInvalidRequests) {
       {"ticks_per_second", [](RunRequest& request) { request.options.ticks_per_second = -1; }},
       {"merge_threshold", [](RunRequest& request) { request.options.merge_threshold = 6; }},
       {"hash", [](RunRequest& request) { ++request.definition.world_hash.low; }},
+      {"another definition",
+       [](RunRequest& request) {
+         request.run = kRun;
+         ++request.definition.seed;
+       }},
       {"needs a parent", [](RunRequest& request) { request.fork = ForkOrigin(); }},
       {"differs from its parent",
        [&](RunRequest& request) {

@@ -127,6 +127,23 @@ SIMULATION_TEST(RecoveryTest, ReplacesALeaderThatReachesNoNode) {
   EXPECT_LT(cluster.get_longest_commit_gap(), 12s);
 }
 
+SIMULATION_TEST(RecoveryTest, ACutOffLeaderDoesNotDenyItsSuccessorsRuns) {
+  TestCluster cluster({3, 3, 2});
+  cluster.start_run();
+  Server& old_leader = *cluster.find_leader();
+  cluster.block_links({old_leader.address},
+                      {"node-0", "node-1", "node-2", SimulatedSystem::kMetadataAddress});
+  cluster.run_for(5s);
+  EXPECT_FALSE(old_leader.get_coordinator().get_status().is_leader);
+  cluster.submit_run(cluster.reference, cluster.reference.make_request(kRun + 1, cluster.options));
+  cluster.run_until_committed(kRun + 1, 1);
+  const auto answer = std::make_shared<std::exception_ptr>();
+  old_leader.get_coordinator().open_run(
+      kRun + 1, [answer](const std::exception_ptr& error, const RunView&) { *answer = error; });
+  cluster.run_until("the old leader answers", [&] { return *answer != nullptr; });
+  EXPECT_THROW(std::rethrow_exception(*answer), UnavailableError);
+}
+
 SIMULATION_TEST(RecoveryTest, AMetadataOutageOnlyDelaysCommits) {
   TestCluster cluster;
   cluster.start_run();

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 /// For calls that wait for the metadata store or for a run to load, and for those that move much data.
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kTransferTimeout = 150s;
+constexpr Duration kCutOffTime = 2s;
 
 /// Calls a client's callback exactly once: with UnavailableError if the call is dropped without an answer.
 template <typename... Result>
@@ -70,6 +71,7 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   ClusterStatus get_status() override {
+    if (is_cut_off()) return {};
     ClusterStatus status{leadership_.is_leader(), leadership_.get_state().leader_url()};
     update_runs();
     if (term_) term_->queue.describe_cluster(status);
@@ -153,9 +155,22 @@ class CoordinatorMachine final : public Coordinator {
       serve(Callback<Result...>([call](std::exception_ptr error, Result... result) {
         call->complete_call(std::move(error), std::move(result)...);
       }));
+    } catch (const InputError&) {
+      // A deposed leader may not know a run or a node, so a write must first confirm this one.
+      leadership_.store_state(
+          [call, error = std::current_exception()] { call->complete_call(error, Result()...); });
     } catch (const Error&) {
       call->complete_call(std::current_exception(), Result()...);
     }
+  }
+
+  /// Whether this leader reaches neither the metadata store nor most nodes, so that clients should look for
+  /// another.
+  bool is_cut_off() const {
+    if (!term_ || leadership_.get_unconfirmed_time() < kCutOffTime) return false;
+    const auto& members = membership_.get_members();
+    return 2 * std::ranges::count_if(members, [](const auto& entry) { return entry.second.is_reachable; }) <=
+           std::ssize(members);
   }
 
   wire::RunEntry& get_listed_run(RunId run) {

@@ -147,6 +147,7 @@ void Leadership::verify_write() {
 void Leadership::complete_write() {
   stored_value_ = std::exchange(written_value_, std::nullopt);
   stored_state_.ParseFromString(*stored_value_);
+  write_time_ = scheduler_.get_time();
   if (!std::exchange(is_leader_, true)) {
     spdlog::info("leading the cluster in term {}", state_.term());
     renew_leadership();

@@ -31,6 +31,9 @@ class Leadership {
 
   bool is_leader() const { return is_leader_; }
 
+  /// For how long the leader has not succeeded in a write, so that another may have taken over.
+  Duration get_unconfirmed_time() const { return scheduler_.get_time() - write_time_; }
+
   /// On the leader, this includes edits that are not stored yet.
   const wire::ClusterState& get_state() const { return state_; }
 
@@ -87,6 +90,7 @@ class Leadership {
   MetadataStore::Value written_value_;
   std::vector<std::function<void()>> written_callbacks_;
   std::vector<std::function<void()>> queued_callbacks_;
+  Time write_time_{};
   int unchanged_poll_count_ = 0;
   int outnumbered_poll_count_ = 0;
   bool is_leader_disconnected_ = false;

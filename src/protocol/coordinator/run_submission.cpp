@@ -44,6 +44,10 @@ void validate_fork(RunArchive& parent, const RunDefinition& definition, Tick tic
   throw UnavailableError("tick {} of the parent is not committed", tick);
 }
 
+uint64_t compute_definition_checksum(const RunRequest& request) {
+  return compute_checksum(view_as_bytes(serialize_run_definition(request.definition)));
+}
+
 std::string serialize_spec(const RunRequest& request, const Address& world_source) {
   wire::RunSpec spec;
   spec.set_world_source(world_source);
@@ -71,7 +75,7 @@ struct Submission : std::enable_shared_from_this<Submission> {
 
   /// A callback that runs `step`, and ends the submission if that throws.
   template <typename Step>
-  auto make_step(Step step) {
+  auto make_step(const Step& step) {
     return scheduler.guard_callback([self = shared_from_this(), step](auto&&... arguments) {
       try {
         step(arguments...);
@@ -164,6 +168,7 @@ struct Submission : std::enable_shared_from_this<Submission> {
     entry.add_lineage(request.run);
     if (request.fork)
       entry.mutable_lineage()->Add(request.fork->ancestors.begin(), request.fork->ancestors.end());
+    entry.set_definition_checksum(compute_definition_checksum(request));
     entry.set_world_hash(format_hash(request.definition.world_hash));
     queue.update_runs();
   }
@@ -180,8 +185,10 @@ struct Submission : std::enable_shared_from_this<Submission> {
   }
 
   void confirm_run() {
-    if (context.leadership.find_run(request.run)->is_deleted())
-      throw InputError("run {:016x} was deleted", request.run);
+    const wire::RunEntry& entry = *context.leadership.find_run(request.run);
+    if (entry.is_deleted()) throw InputError("run {:016x} was deleted", request.run);
+    if (entry.definition_checksum() != compute_definition_checksum(request))
+      throw InputError("run {:016x} exists with another definition", request.run);
     // The second write of the definition covers a metadata store that has lost the first.
     context.leadership.store_state(make_step([this] { store_spec(&Submission::answer_client); }));
   }
