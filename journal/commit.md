@@ -36,6 +36,11 @@ The first version passed its first 600 seeds apart from a fault in the test itse
 | 1 | etcd lost the write of a definition but kept the later write that listed the run | The definition is written again after the listing, and by any resubmission |
 | 1 | The status showed no under-replicated data while lost history was being recomputed | Lost summaries are counted |
 
+A later sweep of 100,032 seeds had two failures. In one, pauses of the leader had inflated the round trip estimate, so that
+two destroyed nodes still counted as holding copies after several seconds. The estimate now excludes the leader's own pauses,
+and the status marks its count as pending while any node is overdue. In the other, the log points to a fault of the test: a
+rollback of etcd drained a node again after the faults had ended.
+
 The simulator missed that the world file was never re-replicated: replacing every machine in turn lost a finished run's last
 copy. An independent check with real processes found it. The simulator had never emptied a coordinator's disk, and its checker
 did not count the world's copies; it now counts them.

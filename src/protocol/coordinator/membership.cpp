@@ -114,7 +114,9 @@ void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat)
   member.echoed_stamp = stamp;
   if (is_answer) {
     // An answer after the timeout lengthens it by half, unless it is so late that the node was paused.
-    const Duration round_trip_time = environment_.get_time() - member.ping_time;
+    Duration round_trip_time = environment_.get_time() - member.ping_time;
+    // A pause of this process says nothing about the node.
+    if (member.silence) round_trip_time = std::min(round_trip_time, *member.silence + 2 * kCheckInterval);
     const Duration timeout = get_failure_timeout();
     if (round_trip_time < 3 * timeout) round_trip_time_.add_sample(std::min(round_trip_time, timeout / 2));
   }
@@ -283,6 +285,12 @@ uint32_t Membership::count_hosts() const {
     }
   }
   return hosts.size();
+}
+
+bool Membership::has_overdue_member() const {
+  return std::ranges::any_of(members_, [now = environment_.get_time()](const auto& entry) {
+    return entry.second.is_reachable && now - entry.second.heartbeat_time > kRegistrationPeriod;
+  });
 }
 
 bool Membership::is_settled(uint32_t expected_count) const {

@@ -117,6 +117,8 @@ class Membership {
   }
   /// The hosts that answer, or on a standby those that register.
   uint32_t count_hosts() const;
+  /// Whether a node that still counts as reachable has missed a registration, and so may be lost.
+  bool has_overdue_member() const;
   /// Whether the nodes that are running have probably all been found. If `expected_count` is not zero, the
   /// wait for that many is longer, and ends as soon as they are.
   bool is_settled(uint32_t expected_count) const;

@@ -202,6 +202,7 @@ void RunQueue::describe_cluster(ClusterStatus& status) {
       !placement_nodes.empty() && std::ranges::none_of(placement_nodes, [this](const PlannerNode& node) {
         return context_.membership.find_member(node.id)->is_draining;
       });
+  status.is_audit_pending = context_.membership.has_overdue_member();
   for (const auto& [run, archive] : archives_) {
     status.is_audit_pending |=
         archive->is_audit_pending() || (run != active_run_ && archive->has_unknown_batches());
