@@ -227,6 +227,28 @@ class FaultInjector:
     def inject_both_copies_lost(self):
         self.restart_with_empty_disks(self.choose_hosts(2))
 
+    def inject_all_old_disks(self):
+        """Both copies of the newest ticks, and of their history, are lost."""
+        with self.restore_old_disks(self.cluster.list_processes("node")):
+            self.wait_for_progress()
+            time.sleep(self.generator.random() * OUTAGE_S)
+
+    def inject_slow_node(self):
+        node = self.choose_process("node")
+        for _ in range(40):
+            with self.keep_paused([node]):
+                time.sleep(0.09)
+            time.sleep(0.01)
+
+    def inject_failure_burst(self):
+        """Processes are killed and paused faster than the cluster recovers."""
+        for _ in range(20):
+            processes = [process for process in self.cluster.list_processes() if process["pid"]]
+            keep_failed = self.generator.choice((self.keep_killed, self.keep_paused))
+            with keep_failed(self.generator.sample(processes, self.generator.randint(1, 3))):
+                time.sleep(self.generator.expovariate(3))
+            time.sleep(self.generator.expovariate(5))
+
     def inject_single_host(self):
         """Each committed tick is on two hosts, so one host alone commits none that the others lack."""
         self.wait_for_copies()
