@@ -75,6 +75,12 @@ void initialize_pedestrian(const RunRules& rules, Tick tick, Entity& pedestrian)
   }
 }
 
+void schedule_birth(const Population& population, Entity& spawn_point) {
+  const SpawnPoint& point = population.get_spawn_point(spawn_point.id);
+  spawn_point.timer =
+      population.cohorts[point.cohort].get_due_tick(point.get_agent_index(spawn_point.progress));
+}
+
 void find_evictions(const StepCall& call) {
   const World& world = *call.rules.world;
   const Population& population = world.get_population();
@@ -84,15 +90,14 @@ void find_evictions(const StepCall& call) {
   evictions.clear();
   const auto max_radius_mm = static_cast<int32_t>(world.get_header().max_radius_mm);
   for (const Entity* entity : grid.get_spawn_points()) {
-    const SpawnPoint& point = population.get_spawn_point(entity->id);
-    const Cohort& cohort = population.cohorts[point.cohort];
-    if (cohort.get_due_tick(point.get_agent_index(entity->progress)) >= call.tick) continue;
+    if (entity->timer >= call.tick) continue;
+    const Cohort& cohort = population.cohorts[entity->cohort];
     const auto radius_mm = static_cast<int32_t>(cohort.max_radius_mm);
     const auto clearance_mm =
         radius_mm + kEvictionMarginMm + static_cast<int32_t>(kRelaxation * call.rules.max_step_mm);
     const Point2 position = get_plane_position(*entity);
     const Box2 box = Box2{position, position}.get_grown(clearance_mm + max_radius_mm);
-    grid.find_slot(world.get_mesh().cells[point.cell].surface, box, [&](uint32_t slot) {
+    grid.find_slot(world.get_mesh().cells[entity->location].surface, box, [&](uint32_t slot) {
       const Point2 offset = {grid.get_x()[slot] - position.x, grid.get_y()[slot] - position.y};
       const int32_t other_radius_mm = grid.get_traits()[slot].radius_mm;
       const int32_t range_mm = clearance_mm + other_radius_mm;
@@ -116,25 +121,24 @@ void step_spawn_points(const StepCall& call) {
   for (const uint32_t index : call.buffers.context.grid.get_other_indices()) {
     if (call.owned[index].get_kind() != EntityKind::kPedestrianSpawnPoint) continue;
     Entity& entity = call.output.next[index] = call.owned[index];
-    const SpawnPoint& point = population.get_spawn_point(entity.id);
-    const Cohort& cohort = population.cohorts[point.cohort];
-    const uint32_t agent_index = point.get_agent_index(entity.progress);
-    if (cohort.get_due_tick(agent_index) <= call.tick + 1 && point.is_enabled(call.tick)) {
-      Entity newborn = {.id = cohort.first_id + agent_index,
-                        .position = point.position,
-                        .location = point.cell,
-                        .cohort = entity.cohort};
-      if (has_free_space(call, newborn)) {
+    if (entity.timer <= call.tick + 1) {
+      const SpawnPoint& point = population.get_spawn_point(entity.id);
+      Entity newborn = {
+          .id = population.cohorts[point.cohort].first_id + point.get_agent_index(entity.progress),
+          .position = point.position,
+          .location = point.cell,
+          .cohort = entity.cohort};
+      if (point.is_enabled(call.tick) && has_free_space(call, newborn)) {
         initialize_pedestrian(call.rules, call.tick + 1, newborn);
         call.output.births.push_back(newborn);
-        ++entity.progress;
+        if (++entity.progress == point.birth_count) {
+          call.remove_entity(index);
+          continue;
+        }
+        schedule_birth(population, entity);
       }
     }
-    if (entity.progress == point.birth_count) {
-      call.remove_entity(index);
-    } else {
-      ++call.output.tally.active_count;
-    }
+    ++call.output.tally.active_count;
   }
 }
 

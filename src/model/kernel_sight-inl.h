@@ -75,20 +75,16 @@ inline void append_candidates(BlockContext& context, const Block& block,
   candidates.count = count;
 }
 
-/// An upper bound on cross(candidate - lane, point - lane) * `sign` over the lanes in the block's box.
-HWY_INLINE I32 bound_orientation(I32 x, I32 y, const Point2& point, int32_t sign, const Point2& half_size) {
-  return x * hn::Set(kI32, sign * point.y) - y * hn::Set(kI32, sign * point.x) +
-         hn::Abs(y - hn::Set(kI32, point.y)) * hn::Set(kI32, half_size.x) +
-         hn::Abs(x - hn::Set(kI32, point.x)) * hn::Set(kI32, half_size.y);
-}
-
 /// Lists the candidates from index `first` on whose orientation to the segment is below `threshold`, and that
-/// are in its shadow from some point of the block's box.
-HWY_INLINE size_t list_candidates_behind(Candidates& candidates, size_t first, const Block& block,
-                                         const Point2& start, const Point2& end, int32_t threshold) {
-  const Point2 half_size = {block.box.max.x - block.center.x, block.box.max.y - block.center.y};
+/// are in range of its bounding box.
+HWY_INLINE size_t list_candidates_behind(Candidates& candidates, size_t first, const Point2& start,
+                                         const Point2& end, int32_t threshold) {
   const I32 edge_x = hn::Set(kI32, end.x - start.x);
   const I32 edge_y = hn::Set(kI32, end.y - start.y);
+  const I32 middle_x = hn::Set(kI32, (start.x + end.x) / 2);
+  const I32 middle_y = hn::Set(kI32, (start.y + end.y) / 2);
+  const I32 reach_x = hn::Set(kI32, std::abs(end.x - start.x) / 2 + kInteractionRangeMm + 1);
+  const I32 reach_y = hn::Set(kI32, std::abs(end.y - start.y) / 2 + kInteractionRangeMm + 1);
   const I32 end_index = hn::Set(kI32, static_cast<int32_t>(candidates.count));
   const I32 limit = hn::Set(kI32, threshold - static_cast<int32_t>(compute_orientation(start, end, {})));
   int32_t* const behind_indices = candidates.behind_indices.data();
@@ -97,11 +93,10 @@ HWY_INLINE size_t list_candidates_behind(Candidates& candidates, size_t first, c
     const I32 indices = hn::Iota(kI32, 0) + hn::Set(kI32, static_cast<int32_t>(index));
     const I32 x = decode_coordinate(hn::LoadU(kI32, candidates.x.data() + index));
     const I32 y = decode_coordinate(hn::LoadU(kI32, candidates.y.data() + index));
-    const auto is_behind = hn::And(edge_x * y - edge_y * x < limit, indices < end_index);
-    if (hn::AllFalse(kI32, is_behind)) continue;
-    const I32 bounds =
-        hn::Or(bound_orientation(x, y, start, -1, half_size), bound_orientation(x, y, end, 1, half_size));
-    const LanePacker behind(hn::AndNot(bounds < hn::Zero(kI32), is_behind));
+    const I32 margins = hn::Or(reach_x - hn::Abs(x - middle_x), reach_y - hn::Abs(y - middle_y));
+    const auto is_behind =
+        hn::AndNot(margins < hn::Zero(kI32), hn::And(edge_x * y - edge_y * x < limit, indices < end_index));
+    const LanePacker behind(is_behind);
     behind.store_packed(indices, behind_indices + count);
     count += behind.count_lanes();
   }
@@ -116,8 +111,7 @@ HWY_INLINE void apply_barrier(Candidates& candidates, size_t first, const Block&
                               const Barrier& barrier) {
   const Point2 start = {barrier.start.x - block.center.x, barrier.start.y - block.center.y};
   const Point2 end = {barrier.end.x - block.center.x, barrier.end.y - block.center.y};
-  const size_t behind_count =
-      list_candidates_behind(candidates, first, block, start, end, kIsOpening ? 1 : 0);
+  const size_t behind_count = list_candidates_behind(candidates, first, start, end, kIsOpening ? 1 : 0);
   if (behind_count == 0) return;
   if (!candidates.has_hidden_lanes) {
     std::fill_n(candidates.hidden_lanes.begin(), candidates.count, 0);

@@ -115,7 +115,11 @@ bool Model::is_near_lanes(const Box3& box) const {
 std::vector<Entity> Model::create_initial_entities(const Box3& box) const {
   std::vector<Entity> entities = place_initial_entities(*rules_->world, rules_->definition.seed, box);
   for (Entity& entity : entities) {
-    if (entity.get_kind() == EntityKind::kPedestrian) initialize_pedestrian(*rules_, 0, entity);
+    if (entity.get_kind() == EntityKind::kPedestrian) {
+      initialize_pedestrian(*rules_, 0, entity);
+    } else {
+      schedule_birth(rules_->world->get_population(), entity);
+    }
   }
   if (rules_->vehicles.has_lanes()) rules_->vehicles.create_spawn_points(box, entities);
   return entities;

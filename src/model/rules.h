@@ -67,6 +67,9 @@ void step_pedestrians(const StepCall& call);
 /// Steps the owned pedestrian spawn points, and tallies them but not their births.
 void step_spawn_points(const StepCall& call);
 
+/// Sets the Entity::timer of a pedestrian spawn point to the due tick of its next birth.
+void schedule_birth(const Population& population, Entity& spawn_point);
+
 /// Completes a new pedestrian of the state at `tick`, given its ID, position, cell and cohort.
 void initialize_pedestrian(const RunRules& rules, Tick tick, Entity& pedestrian);
 

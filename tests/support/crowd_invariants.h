@@ -107,6 +107,16 @@ class StepInspector {
                     [&](const Edge& edge) { return is_solid(edge) && is_leaving_through(from, to, edge); });
   }
 
+  /// A centre exactly on a closed door is on the side of its own cell.
+  bool passes_solid_edge(const Entity& agent, const Point3& to) const {
+    const Point3& from = agent.position;
+    return has_edge(get_surface(agent), from, kInteractionRangeMm, [&](const Edge& edge) {
+      const bool is_on_far_side = edge.neighbor_cell == agent.location &&
+                                  compute_orientation(edge.start, edge.end, {from.x, from.y}) == 0;
+      return is_solid(edge) && !is_on_far_side && is_leaving_through(from, to, edge);
+    });
+  }
+
   bool crosses_opening(const Entity& from, const Entity& to) const {
     return has_edge(get_surface(from), from.position, kInteractionRangeMm, [&](const Edge& edge) {
       const Point2 end = {to.position.x, to.position.y};
@@ -148,7 +158,7 @@ class StepInspector {
     if (!mesh_.contains_point(after.location, {to.x, to.y})) return "is outside its cell";
     if (to.z != compute_elevation(surface, {to.x, to.y})) return "left the floor";
     if (std::abs(to.z - from.z) > simulation_.get_model().get_reach().max_displacement_mm) return "jumped";
-    if (crosses_solid_edge(get_surface(before), from, to)) return "crossed a wall or a closed door";
+    if (passes_solid_edge(before, to)) return "crossed a wall or a closed door";
     if (get_surface(before) != get_surface(after) && surface.closable != kNoIndex &&
         is_closed(surface.closable)) {
       return "entered a closed connector";
