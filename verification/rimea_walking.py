@@ -53,7 +53,7 @@ def verify_rimea_3(runner: Runner, results: Results) -> None:
 def verify_rimea_4(runner: Runner, results: Results) -> None:
     """A corridor of 1,000 m by 10 m is filled with people who walk at 1.2 to 1.4 m/s. Speed is averaged from
     x = 450 to 550 m and from 10 to 70 s, for one seed. Single file is the same in a 200 m corridor.
-    The added criterion for flow runs from Weidmann's capacity to the highest in the Jülich corridor series."""
+    The added flow criterion runs from Weidmann's capacity to the highest in the Jülich corridor series."""
     speed = {"uniform": [1.2, 1.4]}
     densities = np.array([0.5, 1, 2, 3, 4, 5, 6])
     speeds = []

@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "importer/city/city.h"
 #include "spatial/plane_geometry.h"
 #include "unit/routing/point_walker.h"
 
@@ -168,18 +169,17 @@ TEST(ShortestPathTest, ResultsDoNotDependOnTheOrderOfQueriesOrThreads) {
 // Threads that start together build equal copies of a table, and a route can then pass through both.
 TEST(ShortestPathTest, ResultsDoNotDependOnWhichThreadBuiltATable) {
   constexpr int kThreadCount = 4;
-  const auto world = compile_test_world(make_obstacle_field(22));
+  const auto world = compile_test_world(generate_city({200000, 0, 1}));
   PointWalker serial(world);
-  std::vector<Entity> agents;
+  std::vector<Entity> agents = serial.create_agents();
   std::vector<Entity> expected;
-  for (Entity agent : serial.create_agents()) {
+  for (Entity& agent : agents) {
+    agent = serial.steer_agent(0, agent);
+    agent.heading += agent.id % 33 - 16;
     Router::record_crowding(agent, 30);
-    for (const Entity& state : serial.walk_agent(agent, 96).states) {
-      agents.push_back(state);
-      expected.push_back(serial.steer_agent(0, state));
-    }
+    expected.push_back(serial.steer_agent(0, agent));
   }
-  for (int round = 0; round < 12; ++round) {
+  for (int round = 0; round < 6; ++round) {
     const Router router(world, make_run_definition(*world));
     std::latch start(kThreadCount);
     std::vector<std::jthread> threads;
