@@ -63,9 +63,9 @@ they would ship.
 | `both_copies_on_one_host` | 0 | P1 |
 | `dropped_migrant` | 0 | P5 |
 | `duplicate_with_drop` | 0 | P5 |
-| `stale_generation_accepted` | 0 | P5 |
-| `narrow_ghost_band` | 1 | P5 |
+| `stale_generation_accepted` | 2 | A node rejects the message |
+| `narrow_ghost_band` | 1 | P3 |
 | `mixed_tick_read` | 0 | P4 |
 | `mark_before_watermark` | 0 | P1 |
-| `horizon_ignores_commits` | 11 | P5 |
-| `repair_to_the_same_host` | 4 | P1 |
+| `horizon_ignores_commits` | 9 | P5 |
+| `repair_to_the_same_host` | 54 | P1 |
