@@ -11,9 +11,7 @@ int main(int argc, char** argv) try {
   const std::shared_ptr<const World> world = open_world(argv[1]);
   for (const std::string& target : list_simd_targets()) {
     select_simd_target(target);
-    CrowdSimulation simulation(world, world->get_header().seed);
-    simulation.advance_to_end();
-    fmt::print("{} {}\n", target, format_hash(summarize_entities(simulation.get_entities()).digest));
+    fmt::print("{} {}\n", target, compute_final_digest(world));
   }
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

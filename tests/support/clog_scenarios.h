@@ -1,5 +1,6 @@
 #pragma once
 
+#include <ostream>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,10 @@ struct ClogLayout {
   std::string name;
   void (*add_objects)(ScenarioSketch& sketch);
 };
+
+inline std::ostream& operator<<(std::ostream& stream, const ClogLayout& layout) {
+  return stream << layout.name;
+}
 
 inline void add_rooms(ScenarioSketch& sketch, double width, double length, int east_count, int west_count) {
   const auto box = ScenarioSketch::make_box;

@@ -85,4 +85,11 @@ class CrowdSimulation {
   StepTally total_;
 };
 
+/// The digest of the last state of the run of `world` with its own seed.
+inline std::string compute_final_digest(const std::shared_ptr<const World>& world) {
+  CrowdSimulation simulation(world, world->get_header().seed);
+  simulation.advance_to_end();
+  return format_hash(summarize_entities(simulation.get_entities()).digest);
+}
+
 }  // namespace throng
