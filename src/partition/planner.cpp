@@ -29,6 +29,8 @@ constexpr Tick kPlanIntervalTicks = kLoadReportIntervalTicks;
 constexpr Tick kMinMapIntervalTicks = 10;
 constexpr size_t kRegionsPerIntervalTick = 500;
 constexpr double kSevereImbalance = 1.5;
+/// The imbalance is a maximum over noisy speeds, so its usual value grows with the node count.
+constexpr double kSevereImbalancePerNode = 0.003;
 
 /// The nodes of a plan, ordered by host so that neighbours on the curve tend to share one.
 class NodeTable {
@@ -176,7 +178,7 @@ struct Planner::State {
 
   bool is_severely_imbalanced() {
     const PlacementProblem problem = describe_placement();
-    return compute_imbalance(problem, problem.owners) >= kSevereImbalance;
+    return compute_imbalance(problem, problem.owners) >= kSevereImbalance + kSevereImbalancePerNode * static_cast<double>(problem.speeds.size());
   }
 
   /// Returns whether any owner changed.

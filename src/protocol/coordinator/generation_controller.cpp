@@ -141,7 +141,7 @@ void GenerationController::start_nodes(StartPlan& plan) {
   committer_.edit_counters().recovery_count += goal_.is_recovery ? 1 : 0;
   send_start(std::move(plan.start), plan.map->encoding);
   next_grant_.clear_addresses();
-  window_.record_commit(scheduler_.get_time(), first_tick_, {});
+  window_.record_commit(scheduler_.get_time(), first_tick_, {}, roster_.get_participants().size());
   plans_.request_call();
   extend_horizon();
 }
@@ -241,7 +241,7 @@ Tick GenerationController::get_uncommitted_tick() const {
 void GenerationController::handle_commit() {
   if (is_ended_ || !is_started()) return;
   if (get_uncommitted_tick() > last_tick_) return end_generation(GenerationEnd::Kind::kCompleted, "");
-  window_.record_commit(scheduler_.get_time(), get_uncommitted_tick(), committer_.get_latency());
+  window_.record_commit(scheduler_.get_time(), get_uncommitted_tick(), committer_.get_latency(), roster_.get_participants().size());
   extend_horizon();
 }
 

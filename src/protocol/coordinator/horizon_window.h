@@ -12,15 +12,17 @@ namespace throng {
 /// more, because a new region map takes effect only after them (journal/commit.md).
 class HorizonWindow {
  public:
-  /// Notes that the watermark is `tick_count` at `time`, and that a commit takes `latency`.
-  void record_commit(Time time, Tick tick_count, Duration latency) {
+  /// Notes that the watermark is `tick_count` at `time`, and that a commit takes `latency`. The least size
+  /// grows with `node_count`, because distant nodes drift apart by several ticks and group their reports longer.
+  void record_commit(Time time, Tick tick_count, Duration latency, size_t node_count) {
     const Duration span = std::min<Duration>(kMinSpan + 3 * latency, kMaxSpan);
     commits_.emplace_back(time, tick_count);
     while (commits_.size() > 2 && commits_[1].first < time - span) commits_.pop_front();
     // Twice the ticks so far, until there is a span's worth of commits to measure the rate.
     const Duration elapsed = std::max(time - commits_.front().first, span / 2);
     const int64_t tick_count_per_span = (tick_count - commits_.front().second) * span / elapsed;
-    size_ = static_cast<Tick>(std::clamp<int64_t>(tick_count_per_span, kMinSize, kMaxSize));
+    const auto min_size = static_cast<int64_t>(kMinSize + node_count / kNodesPerExtraTick);
+    size_ = static_cast<Tick>(std::min<int64_t>(std::max(tick_count_per_span, min_size), kMaxSize));
   }
 
   Tick get_size() const { return size_; }
@@ -30,6 +32,7 @@ class HorizonWindow {
   static constexpr Duration kMaxSpan = std::chrono::seconds(2);
   static constexpr Tick kMinSize = 8;
   static constexpr Tick kMaxSize = 128;
+  static constexpr size_t kNodesPerExtraTick = 50;
 
   std::deque<std::pair<Time, Tick>> commits_;
   Tick size_ = kMinSize;
