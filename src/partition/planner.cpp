@@ -31,6 +31,9 @@ constexpr size_t kRegionsPerIntervalTick = 500;
 constexpr double kSevereImbalance = 1.5;
 /// The imbalance is a maximum over noisy speeds, so its usual value grows with the node count.
 constexpr double kSevereImbalancePerNode = 0.003;
+/// On a host with this many nodes, only a node this much slower than their median keeps its own speed.
+constexpr size_t kMinPooledNodeCount = 5;
+constexpr double kSlowOutlierRatio = 5;
 
 /// The nodes of a plan, ordered by host so that neighbours on the curve tend to share one.
 class NodeTable {
@@ -66,6 +69,23 @@ class NodeTable {
   std::unordered_map<NodeId, uint32_t> indices_;
   uint64_t thread_count_ = 0;
 };
+
+/// Gives the nodes of a host their median speed per thread, except for outliers. Nodes that share processors
+/// differ mainly by scheduling noise and fixed costs, which make a node look slower the less it owns.
+void pool_host_speeds(const NodeTable& table, std::span<double> speeds) {
+  const std::vector<uint32_t>& hosts = table.get_hosts();
+  for (size_t begin = 0, end = 0; begin < hosts.size(); begin = end) {
+    std::vector<double> thread_speeds;
+    for (; end < hosts.size() && hosts[end] == hosts[begin]; ++end)
+      thread_speeds.push_back(speeds[end] / table.get_nodes()[end].thread_count);
+    if (thread_speeds.size() < kMinPooledNodeCount) continue;
+    std::ranges::sort(thread_speeds);
+    for (size_t index = begin; index < end; ++index) {
+      const double pooled_speed = thread_speeds[thread_speeds.size() / 2] * table.get_nodes()[index].thread_count;
+      if (speeds[index] * kSlowOutlierRatio > pooled_speed) speeds[index] = pooled_speed;
+    }
+  }
+}
 
 }  // namespace
 
@@ -155,6 +175,7 @@ struct Planner::State {
     for (size_t index = 0; index < node_speeds.size(); ++index) {
       if (node_speeds[index] == 0) node_speeds[index] = median * node_table.get_nodes()[index].thread_count;
     }
+    pool_host_speeds(node_table, node_speeds);
     return node_speeds;
   }
 

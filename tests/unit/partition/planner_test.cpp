@@ -227,6 +227,17 @@ TEST_F(PlannerTest, PlacementFollowsUnequalSpeeds) {
   EXPECT_LT(measure_imbalance(), 1.2);
 }
 
+TEST_F(PlannerTest, NodesOfOneHostShareTheirSpeedUnlessOneIsVerySlow) {
+  get_slowdown_ = [](NodeId node) { return node % 10 < 3 ? 2.0 : 1.0; };
+  start_planner(50, {}, 10);
+  run_ticks(200);
+  get_slowdown_ = [](NodeId) { return 1.0; };
+  EXPECT_LT(measure_imbalance(), 1.2);
+  get_slowdown_ = [](NodeId node) { return node == 7 ? 10.0 : 1.0; };
+  run_ticks(2 * kLoadReportIntervalTicks + kMapDelayTicks);
+  EXPECT_LT(measure_imbalance(), 1.25);
+}
+
 TEST_F(PlannerTest, TimingNoiseAndPausesCauseFewMaps) {
   std::mt19937 random(1);
   get_slowdown_ = [&](NodeId) {
