@@ -89,6 +89,7 @@ is reused only after a `GET` without a body. The library's timeouts apply to eac
 A proxy process would be a single point of failure. The coordinators instead share one port with `SO_REUSEPORT`, and a standby
 redirects to the leader's own port. A paused coordinator still receives a third of the connections; the client gives up on it
 after 0.7 s and connects again. Ports are chosen by binding them without listening, and stay bound until the children listen.
+They lie below the ephemeral range, so a stopped coordinator finds its ports free ([independent-check.md](independent-check.md)).
 
 ## An etcd member that lost its disk
 

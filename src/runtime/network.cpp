@@ -13,9 +13,28 @@
 #include <cstring>
 #include <memory>
 #include <optional>
+#include <random>
+
+#include "runtime/process.h"
 
 namespace throng {
 namespace {
+
+/// A killed predecessor releases its lock file before its sockets.
+constexpr auto kBindTimeout = std::chrono::seconds(2);
+/// Below Linux's ephemeral ports, which any socket may be assigned while their server is stopped.
+constexpr uint16_t kMinReservedPort = 20'000;
+constexpr uint16_t kMaxReservedPort = 32'767;
+constexpr int kMaxReservationAttemptCount = 1000;
+
+enum class PortReuse : uint8_t {
+  /// No other socket may be bound to the port.
+  kNone,
+  /// Sockets that do not listen may be.
+  kIdle,
+  /// Listeners of this user may be too.
+  kShared,
+};
 
 /// A socket address as inet_diag represents it, in network byte order.
 struct SocketAddress {
@@ -74,7 +93,7 @@ bool is_owner_trusted(const SocketAddress& local, const SocketAddress& remote) {
          (response.body.idiag_uid == ::geteuid() || response.body.idiag_uid == 0);
 }
 
-BoundSocket bind_socket(const Endpoint& endpoint, bool is_shared) {
+BoundSocket bind_socket(const Endpoint& endpoint, PortReuse reuse, Clock::duration timeout = {}) {
   const addrinfo hints{.ai_family = endpoint.host == "localhost" ? AF_INET : AF_UNSPEC,
                        .ai_socktype = SOCK_STREAM};
   addrinfo* first = nullptr;
@@ -86,9 +105,20 @@ BoundSocket bind_socket(const Endpoint& endpoint, bool is_shared) {
   const std::string context = "cannot bind to " + format_endpoint(endpoint);
   FileDescriptor socket(::socket(address->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0), context);
   const int enabled = 1;
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-  if (is_shared) ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEPORT, &enabled, sizeof(enabled));
-  if (::bind(socket.get(), address->ai_addr, address->ai_addrlen) != 0) throw_system_error(context);
+  const auto enable_option = [&](int name) {
+    ::setsockopt(socket.get(), SOL_SOCKET, name, &enabled, sizeof(enabled));
+  };
+  if (reuse != PortReuse::kNone) enable_option(SO_REUSEADDR);
+  if (reuse == PortReuse::kShared) enable_option(SO_REUSEPORT);
+  int bind_error = 0;
+  const auto try_bind = [&] {
+    bind_error = ::bind(socket.get(), address->ai_addr, address->ai_addrlen) == 0 ? 0 : errno;
+    return bind_error != EADDRINUSE;
+  };
+  wait_until(try_bind, timeout);
+  if (bind_error != 0) throw std::system_error(bind_error, std::generic_category(), context);
+  // A listener can then bind the port of a reservation.
+  enable_option(SO_REUSEADDR);
   const uint16_t port = ntohs(get_socket_address(socket.get(), ::getsockname).value().port);
   return {std::move(socket), {endpoint.host, port}};
 }
@@ -132,7 +162,8 @@ BoundSocket open_listener(const Endpoint& endpoint, const ListenOptions& options
     throw InputError("listening on {} requires --credentials; create them with `throng credentials`",
                      format_endpoint(endpoint));
   }
-  BoundSocket socket = bind_socket(endpoint, options.is_shared);
+  BoundSocket socket =
+      bind_socket(endpoint, options.is_shared ? PortReuse::kShared : PortReuse::kIdle, kBindTimeout);
   if (::listen(socket.descriptor.get(), SOMAXCONN) != 0) {
     throw_system_error("cannot listen on " + format_endpoint(endpoint));
   }
@@ -140,7 +171,16 @@ BoundSocket open_listener(const Endpoint& endpoint, const ListenOptions& options
 }
 
 BoundSocket reserve_loopback_port(uint16_t port) {
-  return bind_socket({"127.0.0.1", port}, false);
+  if (port != 0) return bind_socket({"127.0.0.1", port}, PortReuse::kIdle);
+  std::random_device random;
+  std::uniform_int_distribution<uint16_t> ports(kMinReservedPort, kMaxReservedPort);
+  for (int attempt_count = 1;; ++attempt_count) {
+    try {
+      return bind_socket({"127.0.0.1", ports(random)}, PortReuse::kNone);
+    } catch (const std::system_error&) {
+      if (attempt_count == kMaxReservationAttemptCount) throw;
+    }
+  }
 }
 
 bool is_client_trusted(int socket) {

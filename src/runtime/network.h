@@ -38,11 +38,11 @@ struct ListenOptions {
   bool is_shared = false;
 };
 
-/// Throws InputError for an endpoint off loopback without TLS.
+/// Waits briefly for a port that is in use. Throws InputError for an endpoint off loopback without TLS.
 BoundSocket open_listener(const Endpoint& endpoint, const ListenOptions& options);
 
-/// Holds a loopback port, or a free one for port 0, without listening. The kernel assigns it to no other
-/// socket, but open_listener can bind it, in any process.
+/// Holds a loopback port without listening; for port 0, a free one that the kernel never assigns by itself.
+/// open_listener can bind it, in any process.
 BoundSocket reserve_loopback_port(uint16_t port);
 
 /// Whether the other end of an accepted TCP connection is an open socket of this user or root.

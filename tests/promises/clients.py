@@ -299,19 +299,19 @@ class Submitter:
         return sum(status["state"] in ("queued", "running") for status in statuses.values())
 
     def submit_run(self):
-        """The first scenario is submitted once, so no later run brings its world file back."""
+        """The first scenario is used by one run only, so no later run brings its world file back."""
         scenario = self.scenarios[-1 if self.clients.runs else 0]
         definition = {"scenario": str(scenario), "seed": 7, "last_tick": self.last_tick, "closures": []}
         arguments = ("submit", scenario, "--cluster", self.url, "--ticks", self.last_tick)
         arguments += ("--seed", definition["seed"], *self.run_options)
-        if len(self.clients.runs) % 4 == 2:
+        if len(self.clients.runs) % 4 == 3:
             definition["retained_tick_count"] = RETAINED_TICK_COUNT
             arguments += ("--retain-ticks", RETAINED_TICK_COUNT)
         if url := self.clients.call_command("submit", None, arguments, str.strip):
             self.clients.add_run(Run(url.rpartition("/")[2], url, definition))
 
     def fork_run(self):
-        parent = self.generator.choice(self.clients.runs)
+        parent = self.generator.choice(self.clients.runs[1:])
         tick = self.generator.randint(0, min(parent.tick_count + 3, self.last_tick // 2))
         if "retained_tick_count" in parent.definition:
             tick -= tick % 50
@@ -326,7 +326,8 @@ class Submitter:
     def keep_queue_filled(self):
         while not self.clients.stop_event.wait(2 * REQUEST_INTERVAL_S):
             if self.count_unfinished_runs() in (0, 1):
-                (self.fork_run if len(self.clients.runs) % 2 else self.submit_run)()
+                is_fork_due = self.clients.runs and len(self.clients.runs) % 2 == 0
+                (self.fork_run if is_fork_due else self.submit_run)()
 
     def wait_for_empty_queue(self):
         wait_until(lambda: time.sleep(0.2) or self.count_unfinished_runs() == 0, 3 * PROGRESS_TIMEOUT_S)

@@ -293,7 +293,9 @@ class FaultInjector:
     def inject_rolling_replacement(self):
         """Every disk of a node or coordinator is replaced, one host at a time, as the runbook describes."""
         processes = [item for item in self.cluster.list_processes() if item["role"] != "etcd"]
-        for host in sorted({process["host"] for process in processes}, reverse=True):
+        # A successor would fetch what it lacks from the disks that are not replaced yet.
+        leader_host = self.cluster.find_leader()["host"]
+        for host in [*sorted({process["host"] for process in processes} - {leader_host}), leader_host]:
             self.wait_for_copies()
             self.restart_with_empty_disks([process for process in processes if process["host"] == host])
             self.wait_for_progress()

@@ -29,6 +29,7 @@ LONG_SEEDS = [int(seed) for seed in os.environ.get("THRONG_FAULT_SEEDS", "").spl
 SHORT_SCHEDULES = {
     "processes": ["node_kill", "leader_pause", "host_pause", "second_failure", "single_host", "leader_kill"],
     "disks": ["old_disk", "etcd_empty_disk", "truncated_disk", "total_crash", "flipped_bits"],
+    "replacement": ["metadata_outage", "drain", "added_node", "rolling_replacement"],
 }
 
 
@@ -60,6 +61,7 @@ def record_cluster_faults(directory, references, seed, fault_names, injector_typ
                 injector.wait_for_progress()
                 for name in fault_names:
                     injector.run_fault(name)
+                wait_until(lambda: any(run.ancestors for run in clients.runs), PROGRESS_TIMEOUT_S)
             submitter.wait_for_empty_queue()
             clients.read_finished_runs()
             injector.wait_for_copies()

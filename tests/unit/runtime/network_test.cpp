@@ -1,0 +1,38 @@
+#include "runtime/network.h"
+
+#include <gtest/gtest.h>
+
+#include <optional>
+#include <set>
+#include <thread>
+#include <vector>
+
+namespace throng {
+namespace {
+
+TEST(NetworkTest, ReservesDistinctPortsBelowTheEphemeralRange) {
+  std::vector<BoundSocket> sockets;
+  std::set<uint16_t> ports;
+  // Among this many random ports, some would be equal.
+  for (int index = 0; index < 500; ++index) {
+    sockets.push_back(reserve_loopback_port(0));
+    ports.insert(sockets.back().endpoint.port);
+  }
+  EXPECT_EQ(ports.size(), sockets.size());
+  EXPECT_LT(*ports.rbegin(), 32'768);
+  EXPECT_NO_THROW(open_listener(sockets.front().endpoint, {}));
+}
+
+TEST(NetworkTest, WaitsForThePortOfAnEndingProcess) {
+  const BoundSocket reservation = reserve_loopback_port(0);
+  std::optional<BoundSocket> predecessor = open_listener(reservation.endpoint, {});
+  EXPECT_THROW(open_listener(reservation.endpoint, {}), std::system_error);
+  const std::jthread closer([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    predecessor.reset();
+  });
+  EXPECT_NO_THROW(open_listener(reservation.endpoint, {}));
+}
+
+}  // namespace
+}  // namespace throng
