@@ -37,6 +37,11 @@ encoding and cold caches. With regions of 8,192 a batch is one region, and the t
 - Stepping the interior of the next tick before the peers' messages arrive. With 48 nodes, regions without peers are only
   13% of the step time, because the vehicles' range links most of a dense city.
 
+## Memory
+
+With 3.1 million agents on 16 nodes in one process, the shards hold 105 bytes per agent, of which the entities are about
+45. The scratch memory of each compute thread was another 30 MB; it was not broken down.
+
 ## Serial phases
 
 With one peer and 16 threads, encoding and decoding its message took 2.9 ms on one thread, in a tick of 23 ms. Idle

@@ -53,3 +53,6 @@ On an idle 32-core virtual machine, with 5 million agents on 16 nodes of 2 threa
 time. In a typical 5-tick report the slowest node was 12% above the mean, and it was a different node each time; the host
 withheld 2 to 3 cores' worth of time. Single route searches of up to 170 ms stall all nodes. Four threads per node, to
 let the scheduler fill the gaps, gave 18.8 ticks/s against 18.5, which is within the noise.
+
+Over all 1,900 ticks on a quieter host, nodes were busy for 93% of the wall time and 29 of 32 cores were in use. The rate
+fell from 25 to 13 ticks/s as the crowd grew and became denser, while the slowest node stayed 9% to 14% above the mean.
