@@ -50,6 +50,16 @@ once, layouts are decoded once, stopped runs load 2 s later, and a standby waits
 tick 1,500, the second decoding was 0.1 s of 0.28 s, and the copies were 8.2 MB instead of 2.9. The time still grows with the
 length of the run; a standby that follows the history would remove that.
 
+## The timeout at 1,000 nodes
+
+On real machines, no pause of 3.5 s was detected. The timeout was three times the largest recent round trip of any node, and
+each recovery fed it a 2 s stall, probably pings queued behind the region map that the leader sends to every node. Now samples
+from the start of a generation decay in 2 s instead of 20, and the slowest 2% of nodes can raise the timeout only to 2 s. The
+three oversubscribed runs above predate this change.
+
+On the same cluster, a read of all 4 million agents deposed an idle leader. It had asked all 1,000 holders at once; a read now
+has at most 16 requests pending.
+
 ## Planted bugs
 
 `tests/simulation/plant_bugs.py` plants each in a copy of the source. Switches in the production code were rejected, because

@@ -16,6 +16,11 @@ constexpr Duration kMinFailureTimeout = 700ms;
 constexpr Duration kMaxFailureTimeout = 15s;
 /// Samples decay by a factor of e in this time.
 constexpr Duration kDecayTime = 20s;
+constexpr Duration kStartDecayTime = 2s;
+constexpr Duration kStartPeriod = 4s;
+/// The slowest node in this many is an outlier, which raises the timeout only up to kMaxOutlierTimeout.
+constexpr size_t kNodesPerOutlier = 50;
+constexpr Duration kMaxOutlierTimeout = 2s;
 /// Longer than the interval of a node's registrations.
 constexpr Duration kRegistrationPeriod = 1200ms;
 constexpr Duration kExpectedNodeTimeout = 30s;
@@ -28,16 +33,13 @@ constexpr Duration kMaxLinkBackoff = 60s;
 
 }  // namespace
 
-void Membership::DecayingMaximum::decay_value(Duration elapsed) {
-  value -= value * elapsed.count() / kDecayTime.count();
-}
-
 Membership::Membership(Environment& environment, Messenger& messenger)
     : environment_(environment),
       messenger_(messenger),
       change_time_(environment.get_time()),
       registration_time_(change_time_),
-      check_time_(change_time_) {}
+      check_time_(change_time_),
+      failure_timeout_(kMinFailureTimeout) {}
 
 void Membership::record_change() {
   ++version_;
@@ -117,8 +119,10 @@ void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat)
     Duration round_trip_time = environment_.get_time() - member.ping_time;
     // A pause of this process says nothing about the node.
     if (member.silence) round_trip_time = std::min(round_trip_time, *member.silence + 2 * kCheckInterval);
-    const Duration timeout = get_failure_timeout();
-    if (round_trip_time < 3 * timeout) round_trip_time_.add_sample(std::min(round_trip_time, timeout / 2));
+    DecayingMaximum& maximum =
+        member.ping_time < generation_time_ + kStartPeriod ? start_round_trip_time_ : member.round_trip_time;
+    if (round_trip_time < 3 * failure_timeout_)
+      maximum.add_sample(std::min(round_trip_time, failure_timeout_ / 2));
   }
   if (member.silence && stamp >= member.ping_time) {
     member.silence.reset();
@@ -155,12 +159,22 @@ void Membership::mark_unreachable(const Address& address, const std::string& rea
   }
 }
 
-Duration Membership::get_failure_timeout() const {
-  return std::clamp(3 * round_trip_time_.value, kMinFailureTimeout, kMaxFailureTimeout);
+void Membership::update_failure_timeout(Duration elapsed) {
+  start_round_trip_time_.decay_value(elapsed, kStartDecayTime);
+  std::vector<Duration> times = {0s};
+  for (auto& [id, member] : members_) {
+    member.round_trip_time.decay_value(elapsed, kDecayTime);
+    times.push_back(member.round_trip_time.value);
+  }
+  const auto typical = times.begin() + static_cast<ptrdiff_t>(members_.size() / kNodesPerOutlier);
+  std::ranges::nth_element(times, typical, std::greater());
+  const Duration timeout = std::max({3 * *typical, 3 * start_round_trip_time_.value,
+                                     std::min(3 * std::ranges::max(times), kMaxOutlierTimeout)});
+  failure_timeout_ = std::clamp(timeout, kMinFailureTimeout, kMaxFailureTimeout);
 }
 
 Duration Membership::get_link_timeout() const {
-  return 1s + 3 * get_failure_timeout() + link_backoff_.value;
+  return 1s + 3 * failure_timeout_ + link_backoff_.value;
 }
 
 void Membership::check_members() {
@@ -168,8 +182,8 @@ void Membership::check_members() {
   // Time in which this process did not run is not held against the nodes.
   const Duration elapsed = std::min(now - std::exchange(check_time_, now), 2 * kCheckInterval);
   if (term_ == 0) return;
-  for (DecayingMaximum* maximum : {&round_trip_time_, &disk_stall_, &link_backoff_})
-    maximum->decay_value(elapsed);
+  for (DecayingMaximum* maximum : {&disk_stall_, &link_backoff_}) maximum->decay_value(elapsed, kDecayTime);
+  update_failure_timeout(elapsed);
   check_silence(elapsed);
   check_disks();
   const Duration ping_interval = generation_ == 0 ? kIdlePingInterval : kActivePingInterval;
@@ -187,7 +201,7 @@ void Membership::check_members() {
 }
 
 void Membership::check_silence(Duration elapsed) {
-  Duration timeout = get_failure_timeout();
+  Duration timeout = failure_timeout_;
   size_t reachable_count = 0;
   size_t silent_count = 0;
   for (auto& [id, member] : members_) {

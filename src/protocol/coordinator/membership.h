@@ -11,6 +11,17 @@
 
 namespace throng {
 
+/// The largest recent sample; older samples count for less.
+struct DecayingMaximum {
+  Duration value{};
+
+  void add_sample(Duration sample) { value = std::max(value, sample); }
+  /// The value falls by a factor of e in `decay_time`.
+  void decay_value(Duration elapsed, Duration decay_time) {
+    value -= value * elapsed.count() / decay_time.count();
+  }
+};
+
 /// What a coordinator knows of a node.
 struct Member {
   NodeId id = 0;
@@ -39,6 +50,7 @@ struct Member {
   Time ping_time{};
   /// Present while a ping is unanswered: for how long the leader has been watching for the answer.
   std::optional<Duration> silence;
+  DecayingMaximum round_trip_time;
   uint32_t connection_loss_count = 0;
   double cpu_seconds = 0;
   /// Recent quarantines and failed links, which expire together.
@@ -68,7 +80,10 @@ class Membership {
   /// Starts probing the nodes as the leader of `term`; zero stops.
   void set_term(Generation term);
   /// The generation that pings announce; zero while no run is active.
-  void set_generation(Generation generation) { generation_ = generation; }
+  void set_generation(Generation generation) {
+    generation_ = generation;
+    generation_time_ = environment_.get_time();
+  }
 
   /// Returns whether the heartbeat is from a reachable member.
   bool handle_heartbeat(const Address& address, const wire::Heartbeat& heartbeat);
@@ -129,14 +144,6 @@ class Membership {
   double get_cpu_seconds() const { return node_cpu_seconds_ + environment_.get_process_cpu_seconds(); }
 
  private:
-  /// The largest recent sample; older samples count for less.
-  struct DecayingMaximum {
-    Duration value{};
-
-    void add_sample(Duration sample) { value = std::max(value, sample); }
-    void decay_value(Duration elapsed);
-  };
-
   struct LinkReset {
     /// Of the link's two ends.
     std::pair<uint64_t, uint64_t> sessions;
@@ -151,7 +158,7 @@ class Membership {
   void record_change();
   void check_silence(Duration elapsed);
   void check_disks();
-  Duration get_failure_timeout() const;
+  void update_failure_timeout(Duration elapsed);
 
   Environment& environment_;
   Messenger& messenger_;
@@ -164,7 +171,10 @@ class Membership {
   Time change_time_;
   Time registration_time_;
   Time check_time_;
-  DecayingMaximum round_trip_time_;
+  Time generation_time_{};
+  Duration failure_timeout_;
+  /// Of pings sent while a generation starts, which queue behind its maps.
+  DecayingMaximum start_round_trip_time_;
   DecayingMaximum disk_stall_;
   DecayingMaximum link_backoff_;
   double node_cpu_seconds_ = 0;

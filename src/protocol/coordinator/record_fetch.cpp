@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kReadTimeout = std::chrono::seconds(60);
 /// Bounds the size of a response.
 constexpr size_t kMaxRegionsPerRequest = 64;
+/// Keeps the responses to a large read from starving the leader's heartbeats and metadata writes.
+constexpr size_t kMaxPendingRequestCount = 16;
 
 struct RecordFetch : std::enable_shared_from_this<RecordFetch> {
   RecordFetch(const LeaderContext& leader_context, const Scheduler& owner_scheduler, Repairer& run_repairer)
@@ -22,6 +24,10 @@ struct RecordFetch : std::enable_shared_from_this<RecordFetch> {
   std::vector<Bytes> results;
   /// For the index of each region without a result, the nodes that have not been asked.
   std::map<size_t, std::vector<NodeId>> candidates;
+
+  /// The round's requests that are not sent yet: each a node and the indices of its regions.
+  std::vector<std::pair<NodeId, std::vector<size_t>>> queued_requests;
+  size_t pending_request_count = 0;
 
   void start_round() {
     if (candidates.empty()) return callback(nullptr, std::move(results));
@@ -40,29 +46,38 @@ struct RecordFetch : std::enable_shared_from_this<RecordFetch> {
       requests[nodes.front()].push_back(index);
       nodes.erase(nodes.begin());
     }
-    const auto barrier =
-        std::make_shared<CompletionBarrier>([self = shared_from_this()] { self->start_round(); });
+
     for (const auto& [node, indices] : requests) {
       for (size_t first = 0; first < indices.size(); first += kMaxRegionsPerRequest) {
         const size_t end = std::min(indices.size(), first + kMaxRegionsPerRequest);
-        send_request(node, {indices.begin() + first, indices.begin() + end}, barrier);
+        queued_requests.emplace_back(node, std::vector(indices.begin() + first, indices.begin() + end));
       }
     }
-    barrier->finish_operation();
+    send_requests();
   }
 
-  void send_request(NodeId node, const std::vector<size_t>& indices,
-                    const std::shared_ptr<CompletionBarrier>& barrier) {
+  void send_requests() {
+    for (; !queued_requests.empty() && pending_request_count < kMaxPendingRequestCount;
+         queued_requests.pop_back()) {
+      const auto& [node, indices] = queued_requests.back();
+      if (context.membership.find_member(node)->can_serve_reads()) send_request(node, indices);
+    }
+    if (pending_request_count == 0) start_round();
+  }
+
+  void send_request(NodeId node, const std::vector<size_t>& indices) {
     wire::Envelope envelope;
     *envelope.mutable_read_request() = request_template;
     for (const size_t index : indices) envelope.mutable_read_request()->add_regions(keys[index]);
-    barrier->add_operation();
-    context.messenger.start_call(context.membership.find_member(node)->address, Channel::kBulk,
-                                 std::move(envelope), nullptr, kReadTimeout,
-                                 scheduler.guard_callback([this, indices, barrier](const Reply& reply) {
-                                   accept_reply(indices, reply);
-                                   barrier->finish_operation();
-                                 }));
+    ++pending_request_count;
+    context.messenger.start_call(
+        context.membership.find_member(node)->address, Channel::kBulk, std::move(envelope), nullptr,
+        kReadTimeout,
+        scheduler.guard_callback([this, self = shared_from_this(), indices](const Reply& reply) {
+          accept_reply(indices, reply);
+          --pending_request_count;
+          send_requests();
+        }));
   }
 
   void accept_reply(const std::vector<size_t>& indices, const Reply& reply) {
