@@ -1,0 +1,74 @@
+# The independent check
+
+A reviewer who had written none of the code listed the promises from the documents, and wrote `tests/promises` without the
+simulator's checker or the cluster tests' assertions.
+
+## Promises and how each is checked
+
+| Source | Promise | Check of the record |
+| --- | --- | --- |
+| P1 | A committed tick is on two hosts | `regions` never names one host twice. With all processes killed, and at the end, runs are read from the disks without each host in turn. One host alone commits no tick that the others lack |
+| P1 | A crash loses no committed tick | No answer has fewer ticks than an earlier one, except during a fault. The disks after a crash have every tick that any client was told of |
+| P2 | Each agent once; counts balance | Every row of `digest`; distinct IDs and the row count of `read`; the sum over `regions` |
+| P3 | Identical to the reference | Digests, summaries, exit counts and exported ticks, for runs and for forks of forks |
+| P4 | A read is exactly tick T, or refused | The hash of every answer. The checker applies the box itself. A failure must have status 3 (503) and no output; status 2 only past the end or for a thinned tick |
+| P5 | A cut-off side halts | The highest tick on its disks stays within one window, 128 ticks |
+| runbook | The run continues by itself; a process restarts with the same command | After each fault, commits resume and every process runs. Every run finishes |
+| runbook, protocol | Empty, old and damaged disks are repaired; lost ticks are recomputed; machines can be replaced one by one; a drained node is not needed | After the last fault, every run is readable and has two copies |
+| cluster | An acknowledged run stays listed; `--resume` works on any node count; the processes end with `run` | `status`; three interruptions of one run; a search of the process table |
+
+Not checked here: commit gaps and the time to repair (benchmarks), access control (`tests/cluster/test_access.py`), hung
+fsync (the simulator), and that a drain causes no rollback (`tests/cluster`).
+
+## Method
+
+Four clients call `digest`, `read`, `regions`, `report`, `stats` and the HTTP routes, at committed and uncommitted ticks and
+with boxes on agents and region corners. A fifth calls `status`, `submit` and `fork`, so that a run is always in progress.
+The load is a generated city of 6,000 agents with a surge of 2,500, at 40 ticks/s, in about 100 regions on 6 nodes.
+`check.py` then compares the record with reference runs.
+
+| Test | Faults | When |
+| --- | --- | --- |
+| `test_short_schedule` | 15 kinds, in three schedules of about a minute | CI |
+| `test_interrupted_run_and_doctored_records` | `run` killed and resumed; then 16 doctored records, each of which must be caught under the right promise | CI |
+| `test_every_fault` | All 26 kinds of `faults.py`, in a seeded order | `THRONG_FAULT_SEEDS=1,2,3 pytest tests/promises`, as root |
+| `test_partitions` | Six machines as network namespaces, with TLS: one node, one-way, the leader, a half, one link, the leader's machine lost | The same |
+
+The seed fixes the faults and their order, not their timing. `clients.py` and `check.py` are also scripts, for any cluster.
+
+## Findings
+
+| Finding | Found by | Fixed in |
+| --- | --- | --- |
+| **Data loss.** The world file was never copied again, nor counted as under-replicated. Replacing machines one by one, as the runbook says, made a finished run unreadable for ever. `submit` could also be acknowledged with one copy | Reading, then a reproducer. A local cluster shares one world directory, which hid it from every test | a440bbd |
+| **Wrong answer.** A leader that was cut off answered "the cluster has no run" (400) for its successor's runs, and clients kept choosing it | Reading, then `test_partitions` | 607051d |
+| A restarted coordinator exited with "Address already in use" | `test_every_fault`, seed 8 | 615567e |
+| `POST /runs` with a used ID and another definition answered 200 | By hand | 607051d |
+
+The cause of the third is not proven. The port lay in the ephemeral range, where any socket of the machine could take it, and
+a killed process releases its lock file before its sockets; 150 immediate restarts did not reproduce the latter. Both are
+fixed, and the unchanged test then passed with that seed.
+
+The first version of the check passed on the code that lost the world file: a fork, or a new leader, fetched the file again
+before the last copy went. It now gives each process its own world directory, never forks the first run, and replaces the
+leader's disk last.
+
+Every command of the command line was also tried by hand, with about 130 good and bad argument lists, on the documented
+example and on a scenario in degrees near the antimeridian. Outputs and exit statuses were as documented.
+
+## Libraries against their documentation
+
+| Subject | Result |
+| --- | --- |
+| etcd: a write that times out may have been applied | Repeated unchanged, and a conflict is resolved by reading the value |
+| etcd: space quota of 2 GB | With 990 listed runs and unpaced commits, the database stops growing at 508 MB. A member then uses 2 GB of memory |
+| etcd: a reconfiguration needs a majority | A restarted member is always removed and added. Until it has joined, the loss of another member halts commits. Bursts of restarts always recovered |
+| etcd: the gateway cannot authenticate by common name | Not used; the certificate authority decides |
+| cpp-httplib: `select` fails from descriptor 1,024 | Debian's build uses `poll` |
+| Asio: one outstanding write per stream; buffers outlive their operation | Kept by the per-stream queue |
+
+## Limits that remain
+
+- A flipped bit is not repaired until something reads it, so the disks of other hosts are not audited after that fault.
+- Ticks with no copy are refused for 30 s or more before they are recomputed.
+- etcd disks restored from a backup on a majority of members lose the runs submitted since.
