@@ -41,6 +41,8 @@ two destroyed nodes still counted as holding copies after several seconds. The e
 and the status marks its count as pending while any node is overdue. In the other, the log points to a fault of the test: a
 rollback of etcd drained a node again after the faults had ended.
 
+After these fixes, two sweeps of 100,000 seeds each had no failure.
+
 The simulator missed that the world file was never re-replicated: replacing every machine in turn lost a finished run's last
 copy. An independent check with real processes found it. The simulator had never emptied a coordinator's disk, and its checker
 did not count the world's copies; it now counts them.

@@ -58,7 +58,8 @@ from the start of a generation decay in 2 s instead of 20, and the slowest 2% of
 three oversubscribed runs above predate this change.
 
 On the same cluster, a read of all 4 million agents deposed an idle leader. It had asked all 1,000 holders at once; a read now
-has at most 16 requests pending.
+has at most 16 requests pending. Standbys also took over, repeatedly, while a leader sent 1,000 nodes the first map of a generation;
+they now wait one poll per 20 nodes, which is 5 s there.
 
 ## Planted bugs
 

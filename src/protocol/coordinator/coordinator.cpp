@@ -43,7 +43,8 @@ class CoordinatorMachine final : public Coordinator {
         worlds_(environment, messenger_, config.world_directory),
         membership_(environment, messenger_),
         leadership_(environment, metadata_store, config,
-                    {[this] { change_role(); }, [this] { return membership_.count_hosts(); }}),
+                    {[this] { change_role(); }, [this] { return membership_.count_hosts(); },
+                     [this] { return membership_.get_members().size(); }}),
         context_{environment, metadata_store, messenger_, worlds_, membership_, leadership_},
         updates_(environment, 1ms, [this] { update_runs(); }),
         scheduler_(environment) {

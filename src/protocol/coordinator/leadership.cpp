@@ -15,6 +15,8 @@ constexpr Duration kRetryDelay = 50ms;
 // A standby counts successful polls, not time, so that a stall of its own process or of the metadata store
 // does not depose a working leader.
 constexpr int kTakeoverPollCount = 10;
+/// A leader of many nodes is late while it sends them a region map, so a standby waits longer.
+constexpr size_t kNodesPerTakeoverPoll = 20;
 constexpr int kDisconnectedTakeoverPollCount = 3;
 constexpr int kOutnumberedTakeoverPollCount = 50;
 /// The last digits of a generation are random, so that two leaders choose different ones even when the
@@ -108,8 +110,9 @@ bool Leadership::should_take_over(bool is_changed) {
   // A leader that reaches the metadata store but few nodes is replaced too.
   const bool is_outnumbered = listener_.count_hosts() >= 2 * std::max(state_.host_count(), 1U);
   outnumbered_poll_count_ = is_outnumbered ? outnumbered_poll_count_ + 1 : 0;
-  return unchanged_poll_count_ >=
-             (is_leader_disconnected_ ? kDisconnectedTakeoverPollCount : kTakeoverPollCount) ||
+  const int poll_count =
+      std::max(kTakeoverPollCount, static_cast<int>(listener_.count_nodes() / kNodesPerTakeoverPoll));
+  return unchanged_poll_count_ >= (is_leader_disconnected_ ? kDisconnectedTakeoverPollCount : poll_count) ||
          outnumbered_poll_count_ >= kOutnumberedTakeoverPollCount;
 }
 

@@ -25,6 +25,8 @@ class Leadership {
     std::function<void()> handle_role_change;
     /// The number of hosts that this coordinator can use.
     std::function<uint32_t()> count_hosts;
+    /// The number of nodes that have registered.
+    std::function<size_t()> count_nodes;
   };
 
   Leadership(Environment& environment, MetadataStore& store, CoordinatorConfig config, Listener listener);
