@@ -21,7 +21,8 @@ milliseconds and a 1,000-agent tick a fraction of one, so no fixed amount of pip
 - **The window follows the rate.** It holds the ticks of 0.4 s plus three commit latencies, between 8 and 128. A fixed 8
   would cap a small run at 8 ticks per commit latency, and a fixed 128 would delay a split by 13 s at 10 ticks/s. The latency
   term is the leader's own (batch to watermark). The latency from grant to commit was rejected on paper: it includes the
-  queue that the window itself creates, so the window would grow without bound.
+  queue that the window itself creates, so the window would grow without bound. At 1,000 nodes that left the window
+  at 8, so its minimum now grows with the node count ([scale-out.md](scale-out.md)).
 - **Batches are spaced 20 ms apart** unless one holds 8 ticks or the final tick. At 4 ms, etcd used 2.0-2.4 CPU seconds in a
   600-tick run of 40 nodes, as much as one and a half nodes.
 

@@ -46,6 +46,7 @@ A mean of recent reports lets one pause move a node's whole range. The estimate 
 and changes only by more than twice its standard error. A test with 10% noise and a 30-fold pause in one report of 200
 allows at most 10 maps in 2,000 ticks on 50 nodes. Two consecutive reports that are off threefold replace the estimate,
 so a node that drops to a tenth of its speed is relieved 10 ticks later, plus the delay of a map.
+Ten nodes on two cores defeated this filter, so the nodes of a host now share their median ([scale-out.md](scale-out.md)).
 
 ## What is left
 

@@ -31,6 +31,7 @@ constexpr size_t kRegionsPerIntervalTick = 500;
 constexpr double kSevereImbalance = 1.5;
 /// The imbalance is a maximum over noisy speeds, so its usual value grows with the node count.
 constexpr double kSevereImbalancePerNode = 0.003;
+constexpr double kMaxSevereImbalance = 4.5;
 /// On a host with this many nodes, only a node this much slower than their median keeps its own speed.
 constexpr size_t kMinPooledNodeCount = 5;
 constexpr double kSlowOutlierRatio = 5;
@@ -81,7 +82,8 @@ void pool_host_speeds(const NodeTable& table, std::span<double> speeds) {
     if (thread_speeds.size() < kMinPooledNodeCount) continue;
     std::ranges::sort(thread_speeds);
     for (size_t index = begin; index < end; ++index) {
-      const double pooled_speed = thread_speeds[thread_speeds.size() / 2] * table.get_nodes()[index].thread_count;
+      const double pooled_speed =
+          thread_speeds[thread_speeds.size() / 2] * table.get_nodes()[index].thread_count;
       if (speeds[index] * kSlowOutlierRatio > pooled_speed) speeds[index] = pooled_speed;
     }
   }
@@ -199,7 +201,9 @@ struct Planner::State {
 
   bool is_severely_imbalanced() {
     const PlacementProblem problem = describe_placement();
-    return compute_imbalance(problem, problem.owners) >= kSevereImbalance + kSevereImbalancePerNode * static_cast<double>(problem.speeds.size());
+    const double noise_margin = kSevereImbalancePerNode * static_cast<double>(problem.speeds.size());
+    return compute_imbalance(problem, problem.owners) >=
+           std::min(kSevereImbalance + noise_margin, kMaxSevereImbalance);
   }
 
   /// Returns whether any owner changed.

@@ -241,7 +241,8 @@ Tick GenerationController::get_uncommitted_tick() const {
 void GenerationController::handle_commit() {
   if (is_ended_ || !is_started()) return;
   if (get_uncommitted_tick() > last_tick_) return end_generation(GenerationEnd::Kind::kCompleted, "");
-  window_.record_commit(scheduler_.get_time(), get_uncommitted_tick(), committer_.get_latency(), roster_.get_participants().size());
+  window_.record_commit(scheduler_.get_time(), get_uncommitted_tick(), committer_.get_latency(),
+                        roster_.get_participants().size());
   extend_horizon();
 }
 

@@ -13,7 +13,8 @@ namespace throng {
 class HorizonWindow {
  public:
   /// Notes that the watermark is `tick_count` at `time`, and that a commit takes `latency`. The least size
-  /// grows with `node_count`, because distant nodes drift apart by several ticks and group their reports longer.
+  /// grows with `node_count`, because distant nodes drift apart by several ticks and group their reports
+  /// longer.
   void record_commit(Time time, Tick tick_count, Duration latency, size_t node_count) {
     const Duration span = std::min<Duration>(kMinSpan + 3 * latency, kMaxSpan);
     commits_.emplace_back(time, tick_count);
