@@ -42,16 +42,17 @@ The seed fixes the faults and their order, not their timing. `clients.py` and `c
 | --- | --- | --- |
 | **Data loss.** The world file was never copied again, nor counted as under-replicated. Replacing machines one by one, as the runbook says, made a finished run unreadable for ever. `submit` could also be acknowledged with one copy | Reading, then a reproducer. A local cluster shares one world directory, which hid it from every test | a440bbd |
 | **Wrong answer.** A leader that was cut off answered "the cluster has no run" (400) for its successor's runs, and clients kept choosing it | Reading, then `test_partitions` | 607051d |
+| **Wrong answer.** `catalog.bin` and `run.json` had no checksum: 16 of 333 flipped bits in a catalog changed the output of `read`, with status 0 | By hand | The commit that added the checksums to `run.json` |
 | A restarted coordinator exited with "Address already in use" | `test_every_fault`, seed 8 | 615567e |
 | `POST /runs` with a used ID and another definition answered 200 | By hand | 607051d |
 
-The cause of the third is not proven. The port lay in the ephemeral range, where any socket of the machine could take it, and
+The cause of the failed restart is not proven. The port lay in the ephemeral range, where any socket of the machine could take it, and
 a killed process releases its lock file before its sockets; 150 immediate restarts did not reproduce the latter. Both are
 fixed, and the unchanged test then passed with that seed.
 
 The first version of the check passed on the code that lost the world file: a fork, or a new leader, fetched the file again
 before the last copy went. It now gives each process its own world directory, never forks the first run, and replaces the
-leader's disk last.
+leader's disk last. That version fails on the old code.
 
 Every command of the command line was also tried by hand, with about 130 good and bad argument lists, on the documented
 example and on a scenario in degrees near the antimeridian. Outputs and exit statuses were as documented.

@@ -31,6 +31,24 @@ uint64_t read_run_id(const nlohmann::json& object) {
   return parse_hash(std::string(16, '0') + object.at("run").get<std::string>()).low;
 }
 
+std::string format_checksum(ByteSpan bytes) {
+  return fmt::format("{:016x}", compute_checksum(bytes));
+}
+
+/// Both checksums are optional in format version 1.
+void verify_checksums(const fs::path& directory, nlohmann::json document) {
+  const auto verify_file = [](const fs::path& path, const std::string& expected, ByteSpan bytes) {
+    if (const std::string actual = format_checksum(bytes); !expected.empty() && actual != expected)
+      throw CorruptDataError("{} is damaged: its checksum is {}, expected {}", path.string(), actual,
+                             expected);
+  };
+  const std::string manifest_checksum = document.value("checksum", "");
+  document.erase("checksum");
+  verify_file(get_manifest_path(directory), manifest_checksum, view_as_bytes(document.dump()));
+  verify_file(get_catalog_path(directory), document.value("catalog_checksum", ""),
+              get_system_file_system().read_file(get_catalog_path(directory)));
+}
+
 }  // namespace
 
 std::string format_run_id(uint64_t run) {
@@ -83,12 +101,14 @@ void create_run_directory(const fs::path& directory, const RunManifest& manifest
   nlohmann::json document = {
       {"is_reference", manifest.is_reference},
       {"format_version", kFormatVersion},
+      {"catalog_checksum", format_checksum(world.get_catalog_bytes())},
       {"run", format_run_id(manifest.run)},
       {"definition", nlohmann::json::parse(serialize_run_definition(manifest.definition))}};
   for (const Ancestor& ancestor : manifest.ancestors) {
     document["ancestors"].push_back(
         {{"run", format_run_id(ancestor.run)}, {"last_shared_tick", ancestor.last_shared_tick}});
   }
+  document["checksum"] = format_checksum(view_as_bytes(document.dump()));
   file_system.replace_file(get_manifest_path(directory), view_as_bytes(document.dump(2) + "\n"));
 }
 
@@ -102,6 +122,7 @@ RunManifest read_run_manifest(const fs::path& directory) {
       throw InputError("{} has format_version {}; this program reads {}", path.string(), version,
                        kFormatVersion);
     }
+    verify_checksums(directory, document);
     RunManifest manifest{read_run_id(document), parse_run_definition(document.at("definition").dump())};
     for (const nlohmann::json& ancestor : document.value("ancestors", nlohmann::json::array())) {
       manifest.ancestors.push_back({read_run_id(ancestor), ancestor.at("last_shared_tick")});

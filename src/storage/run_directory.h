@@ -45,7 +45,8 @@ void create_run_directory(const std::filesystem::path& directory, const RunManif
 /// Throws InputError unless `directory` is absent or empty.
 void check_output_directory(const std::filesystem::path& directory);
 
-/// Throws InputError when `directory` holds no run.
+/// Throws InputError when `directory` holds no run, and CorruptDataError when its manifest or catalog is
+/// damaged.
 RunManifest read_run_manifest(const std::filesystem::path& directory);
 
 std::filesystem::path get_world_path(const std::filesystem::path& run_directory);

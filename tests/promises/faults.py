@@ -154,6 +154,7 @@ class FaultInjector:
             directory = Path(tempfile.mkdtemp(dir=self.scratch_directory))
             reference_directory = self.references.get_reference(run.definition).directory
             manifest = json.loads((reference_directory / "run.json").read_text())
+            manifest.pop("checksum")
             manifest |= {"run": run.id, "is_reference": False, "ancestors": run.ancestors}
             (directory / "run.json").write_text(json.dumps(manifest))
             shutil.copy(reference_directory / "catalog.bin", directory)

@@ -21,7 +21,7 @@ from clients import PROGRESS_TIMEOUT_S, Clients, Run, Submitter
 from faults import FaultInjector, remove_shared_world_directory
 from partitions import PartitionInjector, start_namespace_cluster
 from record import Record, read_record
-from throng_cli import list_children, make_command, run_throng, start_cluster, wait_until
+from throng_cli import call_throng, list_children, make_command, run_throng, start_cluster, wait_until
 
 LAST_TICK = 400
 RUN_OPTIONS = ("--rate", 40, "--split-threshold", 150)
@@ -165,6 +165,20 @@ def record_interrupted_run(directory, seed):
 @pytest.mark.parametrize("seed", LONG_SEEDS)
 def test_interrupted_run(tmp_path, seed):
     assert_promises_hold(record_interrupted_run(tmp_path, seed), References(tmp_path), ("read",))
+
+
+@pytest.mark.parametrize("file_name", ["catalog.bin", "run.json"])
+def test_flipped_bit_in_a_run_directory_changes_no_answer(tmp_path, file_name):
+    output = tmp_path / "run"
+    run_throng("reference", generate_city(tmp_path, 1), "--ticks", 2, "--threads", 1, "--output", output)
+    commands = [("read", output, "--tick", 2), ("report", output, "--json")]
+    expected_outputs = [run_throng(*command) for command in commands]
+    content = (output / file_name).read_bytes()
+    for index in range(0, min(len(content), 400), 5):
+        (output / file_name).write_bytes(content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :])
+        for command, expected_output in zip(commands, expected_outputs, strict=True):
+            result = call_throng(*command)
+            assert result.stdout == ("" if result.returncode else expected_output), index
 
 
 def doctor_record(entries, operation, change):
