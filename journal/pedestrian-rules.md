@@ -50,6 +50,11 @@ Failed runs, or the median and maximum time to clear, for 15 against 15 in a pas
 The last tail came from passages that lay along the boundary of the half, where a change of heading of one degree
 swapped the winner.
 
+A first search of 10,240 runs found no clog, and a second of 11,200 found one: three bodies spanned a 0.8 m door exactly.
+Each had a clear view ahead, so its drive of 1.3 m/s outweighed every repulsion, and no variation of a step goes backwards.
+Walkers at the maximum stall now back off at random. The median clearing times of the other layouts did not get worse by
+more than 5%.
+
 A limited door first gave permits only to those who faced it, so people on a jammed stair could not retreat through it.
 
 People who stand first gave way to any ranked walker. With ten people in a room, a walker became ranked behind them

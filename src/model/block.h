@@ -72,6 +72,7 @@ struct Block {
   LaneArray<int16_t> neighbor_counts;
   /// The pedestrians that wait behind another or at a door's flow limit; only in a step that updates stalls.
   LaneSet queued_lanes = 0;
+  /// The caller starts it with the lanes that back off.
   LaneSet retreating_lanes = 0;
 
   /// Results of BlockKernel::select_steps.

@@ -221,7 +221,7 @@ void propose_steps(BlockContext& context, Block& block) {
   find_candidates(context, block);
   const LaneState lanes = load_lane_state(block);
   block.queued_lanes = 0;
-  block.retreating_lanes = 0;
+
   if (block.walking_lanes == 0 && count_undisturbed_neighbors(context, block, lanes)) {
     block.proposed_step_x = {};
     block.proposed_step_y = {};

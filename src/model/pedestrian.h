@@ -36,6 +36,15 @@ inline constexpr int16_t kRetreatingRank = 1;
 
 inline constexpr RandomPurpose kRankPurpose = offset_purpose(RandomPurpose::kPedestrianRules, 0);
 inline constexpr RandomPurpose kNoisePurpose = offset_purpose(RandomPurpose::kPedestrianRules, 1);
+inline constexpr RandomPurpose kBackOffPurpose = offset_purpose(RandomPurpose::kPedestrianRules, 2);
+
+/// Whether `pedestrian` backs off in the step from `tick`. One that stays stalled does so in one of 16
+/// periods of 16 ticks, at random. That breaks an arch of bodies at a door, in which everyone has a clear
+/// view ahead.
+inline bool is_backing_off(const Entity& pedestrian, uint64_t seed, Tick tick) {
+  return pedestrian.stall == kMaxStall &&
+         draw_random_bits(seed, pedestrian.id, kBackOffPurpose, tick >> 4) >> 60 == 0;
+}
 
 /// Whether the pre-movement time of `pedestrian` is over in the step from `tick`.
 inline bool has_started(const Entity& pedestrian, Tick tick) {

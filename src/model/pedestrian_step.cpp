@@ -137,6 +137,7 @@ class PedestrianStepper {
     std::fill(block.x.begin() + count, block.x.end(), block.x[0]);
     std::fill(block.y.begin() + count, block.y.end(), block.y[0]);
     block_flags_ = flags;
+    block.retreating_lanes = 0;
     if (ranks != 0) draw_noise();
     if (!evictions_.empty() && evictions_.front().slot <= block.slots[count - 1]) apply_evictions();
     yielding_lanes_ = 0;
@@ -146,6 +147,8 @@ class PedestrianStepper {
   void draw_noise() {
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
       if (block_.rank[lane] == 0) continue;
+      block_.retreating_lanes |=
+          LaneSet{is_backing_off(block_.agents[lane], rules_.definition.seed, call_.tick)} << lane;
       const uint64_t bits =
           draw_random_bits(rules_.definition.seed, block_.agents[lane].id, kNoisePurpose, call_.tick >> 3);
       block_.noise_x[lane] = static_cast<int16_t>(bits) * (kRankedNoiseMm / 32768);
@@ -161,7 +164,7 @@ class PedestrianStepper {
   /// Sends standing pedestrians away from the spawn points that they block.
   void apply_evictions() {
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
-      const Entity& agent = block_.agents[lane];
+      Entity& agent = block_.agents[lane];
       while (!evictions_.empty() && evictions_.front().slot < block_.slots[lane])
         evictions_ = evictions_.subspan(1);
       if (evictions_.empty() || evictions_.front().slot != block_.slots[lane] ||
@@ -172,6 +175,8 @@ class PedestrianStepper {
         block_.rank[lane] = kRetreatingRank + 1;
         block_.noise_x[lane] = block_.noise_y[lane] = 0;
       }
+      // If they still block it, they must give way sooner than they do for a walker.
+      if (agent.stall >= 2 * kStallIncrement) agent.stall = std::max<uint8_t>(agent.stall, kDominantStall);
       const Point2& offset = evictions_.front().offset;
       set_direction(lane, offset == Point2{} ? get_heading_vector(static_cast<uint8_t>(mix_bits(agent.id)))
                                              : normalize_vector(compute_offset({}, offset)));

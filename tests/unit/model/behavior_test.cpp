@@ -157,10 +157,12 @@ TEST(Births, AreNotBlockedByPeopleWhoWaitInTheSourceArea) {
   sketch.add_area("zones", "stand", "floor", kBox(0, 0, 20, 10));
   sketch.add_area("sources", "arrivals", "floor", kBox(0, 0, 20, 10),
                   "count: 500, start: 0, end: 100, via: [{zone: stand, until: 150}]");
-  CrowdSimulation simulation(sketch.format_scenario(400));
-  simulation.advance_to_tick(1050);
-  EXPECT_EQ(simulation.get_total().birth_count, 500);
-  EXPECT_EQ(run_inspected(simulation), "");
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    CrowdSimulation simulation(sketch.format_scenario(400), seed);
+    simulation.advance_to_tick(1050);
+    EXPECT_EQ(simulation.get_total().birth_count, 500) << "seed " << seed;
+    EXPECT_EQ(run_inspected(simulation), "") << "seed " << seed;
+  }
 }
 
 TEST(Births, WithoutFreeSpaceAreDelayedAndNeverDropped) {

@@ -44,6 +44,14 @@ TEST_P(ClogLayouts, EveryoneLeaves) {
 INSTANTIATE_TEST_SUITE_P(All, ClogLayouts, testing::ValuesIn(list_clog_layouts()),
                          [](const auto& info) { return info.param.name; });
 
+// Three bodies span the door exactly, and each has a clear view ahead.
+TEST(Deadlock, ArchAtADoorBreaks) {
+  const std::vector<ClogLayout> layouts = list_clog_layouts();
+  const auto layout = std::ranges::find(layouts, "crowded_door", &ClogLayout::name);
+  CrowdSimulation simulation(make_clog_scenario(*layout, 2466), 2466);
+  EXPECT_EQ(run_inspected(simulation), "");
+}
+
 /// A crowd presses along a 2 cm partition; `other_level` holds `other_count` people behind or above it.
 std::string make_partitioned_hall(const std::string& other_level, int other_count) {
   ScenarioSketch sketch(0.21);
