@@ -42,7 +42,7 @@ The seed fixes the faults and their order, not their timing. `clients.py` and `c
 | --- | --- | --- |
 | **Data loss.** The world file was never copied again, nor counted as under-replicated. Replacing machines one by one, as the runbook says, made a finished run unreadable for ever. `submit` could also be acknowledged with one copy | Reading, then a reproducer. A local cluster shares one world directory, which hid it from every test | a440bbd |
 | **Wrong answer.** A leader that was cut off answered "the cluster has no run" (400) for its successor's runs, and clients kept choosing it | Reading, then `test_partitions` | 607051d |
-| **Wrong answer.** `catalog.bin` and `run.json` had no checksum: 16 of 333 flipped bits in a catalog changed the output of `read`, with status 0 | By hand | The commit that added the checksums to `run.json` |
+| **Wrong answer.** `catalog.bin` and `run.json` had no checksum: 16 of 333 flipped bits in a catalog changed the output of `read`, with status 0 | By hand | 70a8cc0 |
 | A restarted coordinator exited with "Address already in use" | `test_every_fault`, seed 8 | 615567e |
 | `POST /runs` with a used ID and another definition answered 200 | By hand | 607051d |
 
@@ -56,6 +56,18 @@ leader's disk last. That version fails on the old code.
 
 Every command of the command line was also tried by hand, with about 130 good and bad argument lists, on the documented
 example and on a scenario in degrees near the antimeridian. Outputs and exit statuses were as documented.
+
+## Result at commit a115ae4
+
+| Where | Faults | Requests | Result |
+| --- | --- | --- | --- |
+| One machine, load average up to 63 on 32 cores: the CI tests, and the long tests with seeds 8, 21 and 22 | 115 | 25,673 | No violation |
+| 16 virtual machines of 2 cores and a client, with TLS; seven runs and forks of 40,000 agents and 1,000 ticks | Three partitions (a half with the leader, a minority, one-way); power loss on one machine and on all; a pause; a worker destroyed; a control machine destroyed and replaced | 4,564 | No wrong answer; every run finished and equals its reference |
+
+The second record was checked without fault intervals, so that any lag counted. There were 16 lagging answers, all from the
+start of the half partition to 0.3 s after its end, which P4 allows. Thirteen gave the cut-off side's last tick count, and three,
+just after the takeover, were one tick behind. None lagged after the power loss. Each cut-off side stored at most 5 ticks beyond
+the last one reported before the cut, while the other side committed 237 to 352. The disks were not audited there.
 
 ## Libraries against their documentation
 
