@@ -1,5 +1,6 @@
 // Usage: codec_benchmark RUN_DIRECTORY TICK
-// Prints the size and the time, on one core, of the storage codecs and the digest for a stored tick and its successor.
+// Prints the size and the time, on one core, of the storage codecs and the digest for a stored tick and its
+// successor.
 
 #include <algorithm>
 #include <chrono>
@@ -36,7 +37,8 @@ void run_benchmark(const std::string& directory, Tick tick) {
   const auto reader = open_run_directory(directory);
   const std::vector<Entity> entities = reader->read_entities(tick, kEverywhere);
   const std::vector<Entity> successors = reader->read_entities(tick + 1, kEverywhere);
-  std::array<Measurement, 5> results = {{{"encode delta"}, {"apply delta"}, {"encode snapshot"}, {"decode snapshot"}, {"digest"}}};
+  std::array<Measurement, 5> results = {
+      {{"encode delta"}, {"apply delta"}, {"encode snapshot"}, {"decode snapshot"}, {"digest"}}};
   for (const RegionPlacement& region : reader->get_layout(tick).regions) {
     std::vector<Entity> previous;
     std::vector<Entity> next;
@@ -79,8 +81,10 @@ void run_benchmark(const std::string& directory, Tick tick) {
   for (const auto& [name, nanoseconds, byte_count] : results) {
     fmt::print("{:<16} {:6.2f} ns {:7.3f} bytes per entity\n", name, nanoseconds / count, byte_count / count);
   }
-  fmt::print("{:.3f} bytes per entity and tick, with a snapshot every {} ticks\n",
-             (results[0].byte_count + static_cast<double>(results[2].byte_count) / kSnapshotIntervalTicks) / count, kSnapshotIntervalTicks);
+  fmt::print(
+      "{:.3f} bytes per entity and tick, with a snapshot every {} ticks\n",
+      (results[0].byte_count + static_cast<double>(results[2].byte_count) / kSnapshotIntervalTicks) / count,
+      kSnapshotIntervalTicks);
 }
 
 }  // namespace

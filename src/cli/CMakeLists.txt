@@ -16,3 +16,5 @@ foreach(executable throng throng-daemon)
   target_link_options(${executable} PRIVATE LINKER:--disable-new-dtags)
   set_target_properties(${executable} PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
 endforeach()
+
+set_source_files_properties(main.cpp PROPERTIES COMPILE_DEFINITIONS THRONG_VERSION="${PROJECT_VERSION}")

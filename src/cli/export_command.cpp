@@ -104,7 +104,7 @@ void add_export_command(CLI::App& app) {
       ->transform(kWholeNumber);
   command.add_option("--every", arguments->interval_ticks, "The interval in ticks (default: 1)")
       ->transform(kWholeNumber)
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(Tick{1}, kNoTick));
   command.callback([arguments] { run_export_command(*arguments); });
 }
 

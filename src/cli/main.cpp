@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "cli/command.h"
+#include "model/model.h"
 
 namespace throng {
 namespace {
@@ -27,6 +28,8 @@ int report_error(const std::exception& error, int exit_status) {
 int run_command(int argument_count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("throng"));
   CLI::App app("Throng: reproducible evacuation simulation on a cluster", "throng");
+  app.set_version_flag("--version",
+                       fmt::format("throng {}, model version {}", THRONG_VERSION, kModelVersion));
   app.require_subcommand(1);
   for (const auto& [order, factory] : get_command_factories()) factory(app);
   try {

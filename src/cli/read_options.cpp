@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "cli/run_options.h"
+#include "storage/run_directory.h"
 
 namespace throng {
 
@@ -43,6 +44,8 @@ void add_box_option(CLI::App& command, std::optional<ScenarioBox>& box) {
 
 void check_output_file(const std::string& path) {
   namespace fs = std::filesystem;
+  if (!path.empty() && is_run_file(fs::absolute(path)))
+    throw InputError("--output {}: this file is part of a run", path);
   if (path.empty() ||
       (fs::exists(path) ? !fs::is_regular_file(path) : !fs::is_directory(fs::absolute(path).parent_path()))) {
     throw InputError("--output {}: expected a regular file in an existing directory", path);

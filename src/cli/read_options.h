@@ -23,7 +23,8 @@ ScenarioBox parse_box(const std::string& text);
 /// Adds --box; `box` stays absent without it.
 void add_box_option(CLI::App& command, std::optional<ScenarioBox>& box);
 
-/// Throws InputError unless `path` is a regular file, or can be created in an existing directory.
+/// Throws InputError unless `path` is a regular file that is not part of a run, or can be created in an
+/// existing directory.
 void check_output_file(const std::string& path);
 
 }  // namespace throng

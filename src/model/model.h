@@ -14,7 +14,7 @@
 namespace throng {
 
 /// Changes whenever the rules or the world file change the states of some run.
-inline constexpr uint32_t kModelVersion = 1;
+inline constexpr uint32_t kModelVersion = 2;
 
 /// Throws InputError unless this program's rules are those of `definition`.
 inline void check_model_version(const RunDefinition& definition) {

@@ -1,5 +1,7 @@
 #include "storage/run_directory.h"
 
+#include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -69,6 +71,14 @@ fs::path get_nodes_directory(const fs::path& run_directory) {
 
 fs::path get_segment_directory(const fs::path& data_directory, uint64_t run) {
   return data_directory / "runs" / format_run_id(run);
+}
+
+bool is_run_file(const fs::path& path) {
+  const fs::path directory = path.parent_path();
+  const std::array files = {get_manifest_path(directory), get_catalog_path(directory),
+                            get_world_path(directory), directory / "options.json"};
+  return path.extension() == ".segment" ||
+         (fs::exists(get_catalog_path(directory)) && std::ranges::count(files, path) != 0);
 }
 
 uint64_t generate_run_id() {

@@ -49,6 +49,9 @@ void check_output_directory(const std::filesystem::path& directory);
 /// damaged.
 RunManifest read_run_manifest(const std::filesystem::path& directory);
 
+/// Whether `path` is one of the files in which a run is stored.
+bool is_run_file(const std::filesystem::path& path);
+
 std::filesystem::path get_world_path(const std::filesystem::path& run_directory);
 std::filesystem::path get_catalog_path(const std::filesystem::path& run_directory);
 

@@ -60,6 +60,15 @@ function addOutline(positions: number[], rings: Point[][], isOpen: boolean): voi
   }
 }
 
+/** The minimum x and y and the maximum x and y of the levels, in metres; roads may reach much further. */
+export function measureLevels(shapes: Shape[]): number[] {
+  const box = new THREE.Box3();
+  for (const { kind, rings } of shapes) {
+    if (kind === "level") for (const ring of rings) box.union(new THREE.Box3().setFromArray(ring));
+  }
+  return [box.min.x, box.min.y, box.max.x, box.max.y].map((value) => value * METRES_PER_MILLIMETRE);
+}
+
 /** Floors are translucent, so that the crowd below them stays visible. */
 export function buildFloorPlan(shapes: Shape[], range: ElevationRange): THREE.Group {
   const plan = new THREE.Group();

@@ -3,7 +3,7 @@
 import * as THREE from "three";
 import { MapCamera } from "./camera";
 import { AGENT_CLASSES, DENSITY_CLASSES } from "./crowd";
-import { METRES_PER_MILLIMETRE } from "./floor_plan";
+import { METRES_PER_MILLIMETRE, measureLevels } from "./floor_plan";
 import { type FrameRequest, Panel } from "./panel";
 import { type Catalog, RunClient } from "./run_client";
 
@@ -48,7 +48,7 @@ class Viewer {
   constructor(private readonly panels: Panel[], settings: URLSearchParams) {
     const { bounds, levels, density_grid: grid } = panels[0].catalog;
     const getSetting = (name: string, defaultValue: number): number => Number(settings.get(name) ?? defaultValue) || 0;
-    const [x0, y0, , x1, y1] = bounds.map((value) => value * METRES_PER_MILLIMETRE);
+    const [x0, y0, x1, y1] = measureLevels(panels[0].catalog.shapes);
     const target = new THREE.Vector3(getSetting("x", (x0 + x1) / 2), getSetting("y", (y0 + y1) / 2), getSetting("z", THREE.Math.clamp(0, bounds[2], bounds[5]) * METRES_PER_MILLIMETRE));
     getElement("panels").append(...panels.map(({ element }) => element));
     const aspect = panels[0].element.clientWidth / panels[0].element.clientHeight;

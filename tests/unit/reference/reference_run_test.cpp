@@ -22,7 +22,8 @@ groups: [{id: crowd, level: ground, area: "POLYGON ((1 1, 87 1, 87 45, 1 45, 1 1
 sources: [{id: train, level: ground, area: "POLYGON ((1 46, 20 46, 20 59, 1 59, 1 46))", count: 300, start: 1, end: 10}]
 roads: [{id: street, level: ground, line: "LINESTRING (-20 52, 120 52)"}]
 vehicles: [{id: cars, count: 5, from: [-20, 52], to: [120, 52], start: 0, end: 10}]
-)yaml"), pool));
+)yaml"),
+                                              pool));
   RunDefinition definition = make_run_definition(*world);
   definition.last_tick = kLastTick;
   return {world, definition};
@@ -51,8 +52,9 @@ TEST(ReferenceRun, StoredTicksBoxesAndDensitiesEqualTheSimulation) {
   const TemporaryDirectory directory;
   ThreadPool pool(3);
   std::vector<std::vector<Entity>> states;
-  write_reference_run(make_model(), directory.get_path(), StoredDetail::kStates, pool,
-                      [&](const ReferenceSimulation& simulation) { states.push_back(simulation.collect_entities()); });
+  write_reference_run(
+      make_model(), directory.get_path(), StoredDetail::kStates, pool,
+      [&](const ReferenceSimulation& simulation) { states.push_back(simulation.collect_entities()); });
   const auto reader = open_run_directory(directory.get_path());
   ASSERT_EQ(reader->get_progress().committed_tick_count, kLastTick + 1);
   const DensityGrid grid = choose_density_grid(reader->get_catalog());
@@ -75,7 +77,8 @@ TEST(ReferenceRun, NeverOverwritesARunAndExplainsMissingStates) {
   const Model model = make_model();
   ThreadPool pool(1);
   const auto write_run = [&] {
-    write_reference_run(model, directory.get_path(), StoredDetail::kDigests, pool, [](const ReferenceSimulation&) {});
+    write_reference_run(model, directory.get_path(), StoredDetail::kDigests, pool,
+                        [](const ReferenceSimulation&) {});
   };
   write_run();
   EXPECT_THROW(write_run(), InputError);

@@ -90,6 +90,32 @@ TEST(EntityCodec, EveryTruncationOfADeltaThrows) {
   }
 }
 
+TEST(EntityCodec, MutatedPayloadsDecodeOrThrowCorruptData) {
+  std::mt19937 random(5);
+  std::vector<Entity> previous;
+  std::vector<Entity> next;
+  for (EntityId id = 0; id < 300; ++id) {
+    previous.push_back({.id = id});
+    next.push_back(perturb_entity(random, previous.back()));
+  }
+  Bytes delta;
+  encode_changes(previous, next, std::vector<uint32_t>{3, 200}, delta);
+  encode_snapshot(next, delta);
+  size_t rejected_count = 0;
+  for (int trial = 0; trial < 20'000; ++trial) {
+    Bytes bytes = delta;
+    for (uint32_t count = 1 + random() % 4; count > 0; --count) bytes[random() % bytes.size()] = random();
+    ByteReader reader(bytes);
+    std::vector<Entity> entities = previous;
+    try {
+      apply_delta(reader, entities);
+    } catch (const CorruptDataError&) {
+      ++rejected_count;
+    }
+  }
+  EXPECT_GT(rejected_count, 1000);
+}
+
 TEST(Digest, ChangesWithEveryBitOfAnEntityAndNotWithTheOrder) {
   std::mt19937 random(4);
   std::vector<Entity> entities = {make_random_entity(random, 1), make_random_entity(random, 2)};
