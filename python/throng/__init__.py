@@ -1,4 +1,4 @@
-"""Starts, forks and reads Throng runs. It needs the `throng` executable, on PATH or named by THRONG_BINARY."""
+"""Starts, forks and reads Throng runs, through the `throng` executable on PATH or in THRONG_BINARY."""
 
 from throng._command import InputError, ThrongError, UnavailableError
 from throng._run import AGENT_DTYPE, Run, run_scenario, submit_scenario
