@@ -1,5 +1,8 @@
 #include "storage/history_codec.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
 #include "storage/compression.h"
 
 namespace throng {
@@ -95,8 +98,16 @@ Bytes encode_layout(const Layout& layout) {
     previous = region;
   }
   message.mutable_hosts()->insert(layout.hosts.begin(), layout.hosts.end());
+  std::string text;
+  {
+    // By default the order of a map field depends on memory addresses.
+    google::protobuf::io::StringOutputStream stream(&text);
+    google::protobuf::io::CodedOutputStream coded_stream(&stream);
+    coded_stream.SetSerializationDeterministic(true);
+    THRONG_CHECK(message.SerializeToCodedStream(&coded_stream));
+  }
   Bytes bytes;
-  append_block(view_as_bytes(message.SerializeAsString()), bytes);
+  append_block(view_as_bytes(text), bytes);
   return bytes;
 }
 
