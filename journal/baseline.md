@@ -7,6 +7,26 @@ has been frozen since 8b126b0. Later versions are timed against it with
 benchmarks/cluster_benchmark.py --agents 5000000 --surge 2000000 --nodes 16 --seed SEED
 ```
 
+## Figures
+
+An idle 32-core AMD EPYC without AVX-512; seed 23; the two commits alternately, three runs each, in the order shown. Every run's
+digests equal its reference's, and none had a recovery.
+
+| Measure | Baseline, 1ae45ed | 5c2acd7 |
+| --- | --- | --- |
+| Seconds to the first tick | 1.19, 1.22, 1.09 | 1.09, 1.18, 1.12 |
+| Ticks/s, mean | 17.43, 17.48, 17.50 | 17.53, 17.77, 18.12 |
+| Ticks/s, worst 100 ticks | 13.58, 13.87, 13.78 | 13.32, 13.41, 13.78 |
+| Commit gap, p99 (s) | 0.152, 0.147, 0.151 | 0.119, 0.119, 0.120 |
+| Million agent-steps/s per core | 2.48, 2.51, 2.52 | 2.48, 2.56, 2.64 |
+| Memory per agent (bytes) | 473, 472, 484 | 557, 544, 548 |
+| Ghost bytes per agent-step | 0.056, 0.056, 0.059 | 0.057, 0.058, 0.058 |
+| Stored bytes per agent-step | 0.723, 0.723, 0.725 | 0.715, 0.716, 0.716 |
+| Neighbours per agent | 81.2 | 82.6 |
+
+The optimizations between the two commits gained nothing measurable end to end on this processor, and memory grew by 16%. The
+cause of the growth is not measured; the route cache per cell and the batching of small regions came in that interval.
+
 ## Acceptance run
 
 At 0f242b5, seven commits earlier, on 32 AVX-512 cores that other work kept at a load of 60-80, so only the CPU figures mean
