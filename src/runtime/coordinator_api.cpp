@@ -19,6 +19,20 @@ using nlohmann::json;
 
 constexpr size_t kMaxCachedReaderCount = 8;
 
+/// A function that throws a new exception like `error`. Sharing one exception between threads is safe, but
+/// its reference count is inside the standard library, where ThreadSanitizer cannot see it.
+std::function<void()> copy_error(const std::exception_ptr& error) {
+  try {
+    std::rethrow_exception(error);
+  } catch (const InputError& exception) {
+    return [message = std::string(exception.what())] { throw InputError("{}", message); };
+  } catch (const UnavailableError& exception) {
+    return [message = std::string(exception.what())] { throw UnavailableError("{}", message); };
+  } catch (const std::exception& exception) {
+    return [message = std::string(exception.what())] { throw Error("{}", message); };
+  }
+}
+
 /// Makes the coordinator's methods callable, and blocking, on other threads than its event loop.
 class CoordinatorProxy {
  public:
@@ -28,15 +42,17 @@ class CoordinatorProxy {
   /// Calls `start` with the coordinator and a callback, and returns what the callback receives, as a tuple.
   template <typename... Result, typename Start>
   std::tuple<Result...> await_result(Start start) const {
-    auto promise = std::make_shared<std::promise<std::tuple<Result...>>>();
+    auto promise = std::make_shared<std::promise<std::pair<std::function<void()>, std::tuple<Result...>>>>();
     auto future = promise->get_future();
     asio::post(loop_, [&coordinator = coordinator_, start = std::move(start), promise = std::move(promise)] {
       start(coordinator, [promise](const std::exception_ptr& error, Result... result) {
-        if (error) return promise->set_exception(error);
-        promise->set_value({std::move(result)...});
+        promise->set_value(
+            {error ? copy_error(error) : nullptr, std::tuple<Result...>(std::move(result)...)});
       });
     });
-    return future.get();
+    auto [throw_error, results] = future.get();
+    if (throw_error) throw_error();
+    return std::move(results);
   }
 
   ClusterStatus get_status() const {
