@@ -13,14 +13,15 @@
 
 namespace throng {
 
-/// Changes whenever the rules or the world file change the states of some run.
-inline constexpr uint32_t kModelVersion = 2;
+/// A hash of the source files that determine a run's states, computed by the build (model/CMakeLists.txt).
+extern const uint32_t kModelVersion;
 
 /// Throws InputError unless this program's rules are those of `definition`.
 inline void check_model_version(const RunDefinition& definition) {
   if (definition.model_version == kModelVersion) return;
-  throw InputError("the run has model version {}, and this program can only continue version {}",
-                   definition.model_version, kModelVersion);
+  throw InputError(
+      "the run has model version {}, and this program has version {}: use the build that started the run",
+      definition.model_version, kModelVersion);
 }
 
 /// An entity without Entity::kWideFlag is read only by entities at most this far away along every axis.

@@ -71,7 +71,6 @@ class CrowdSimulation {
  private:
   static RunDefinition make_seeded_definition(const World& world, uint64_t seed) {
     RunDefinition definition = make_run_definition(world);
-    definition.model_version = kModelVersion;
     definition.seed = seed;
     return definition;
   }

@@ -18,8 +18,7 @@ TEST(Golden, EverySimdTargetGivesTheRecordedDigest) {
     select_simd_target(target);
     EXPECT_EQ(compute_final_digest(world), expected_digest)
         << target
-        << ": after an intended change of the rules or the world file, increment kModelVersion and run "
-        << "scripts/test-portability --update";
+        << ": after an intended change of the rules or the world file, run scripts/test-portability --update";
   }
   select_simd_target("");
 }
