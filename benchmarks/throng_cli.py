@@ -1,10 +1,14 @@
 """Drives the `throng` executable; shared by the cluster benchmarks and tests."""
 
+import argparse
 import contextlib
+import itertools
 import json
 import os
 import signal
 import subprocess
+import sys
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -38,6 +42,34 @@ def run_throng(*arguments: object, timeout: float | None = 300) -> str:
 def read_stats(run: object) -> Json:
     stats: Json = json.loads(run_throng("stats", run))
     return stats
+
+
+def list_commit_gaps(run: object) -> list[float]:
+    """The seconds between commits; the value at index T precedes the commit of tick T + 1."""
+    return [later - earlier for earlier, later in itertools.pairwise(read_stats(run)["commit_seconds"])]
+
+
+def time_throng(*arguments: object) -> float:
+    """The wall time in seconds of a command that must succeed; its standard output is discarded."""
+    start_time = time.monotonic()
+    result = subprocess.run(make_command(*arguments), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+    if result.returncode != 0:
+        raise RuntimeError(f"{result.args} exited with status {result.returncode}:\n{result.stderr.decode()}")
+    return time.monotonic() - start_time
+
+
+def generate_city(directory: Path, agent_count: int, seed: int) -> Path:
+    """Writes the benchmark city with 40% of its agents in the surge, and returns the scenario file."""
+    options = ["--agents", agent_count, "--surge", agent_count * 2 // 5, "--seed", seed]
+    run_throng("generate", "city", *options, "--output", directory, timeout=None)
+    return directory / "scenario.yaml"
+
+
+def check_digests(run: object, directory: Path, *definition: object) -> None:
+    """Exits unless `run` has the digests of the reference run of `definition`, which goes to `directory`."""
+    run_throng("reference", *definition, "--digests-only", "--output", directory, timeout=None)
+    if run_throng("digest", run) != run_throng("digest", directory):
+        sys.exit(f"the digests of {run} differ from those of the reference run")
 
 
 def wait_until(get_result: Callable[[], Result | None], timeout: float = 120) -> Result:
@@ -148,3 +180,23 @@ def start_cluster(directory: Path, *options: object) -> Iterator[LocalCluster]:
             process.kill()
             process.wait()
         run_throng("cluster", "down", "--dir", directory)
+
+
+def add_cluster_arguments(parser: argparse.ArgumentParser, default_agent_count: int) -> None:
+    """The options of a benchmark that calls open_benchmark_cluster."""
+    parser.add_argument("--agents", type=int, default=default_agent_count)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--cluster", metavar="URL", help="use this cluster instead of a local one")
+    parser.add_argument("--work-directory", type=Path, help="where files are written and then removed")
+
+
+@contextlib.contextmanager
+def open_benchmark_cluster(arguments: argparse.Namespace) -> Iterator[tuple[str, Path]]:
+    """Yields the URL of a cluster and a temporary directory."""
+    with tempfile.TemporaryDirectory(prefix="throng-benchmark-", dir=arguments.work_directory) as name:
+        if arguments.cluster:
+            yield arguments.cluster, Path(name)
+        else:
+            with start_cluster(Path(name) / "cluster", "--nodes", arguments.nodes) as cluster:
+                yield cluster.url, Path(name)
