@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 #include <unordered_map>
+#include <unordered_set>
 #include <utility>
 
 #include "base/hash.h"
@@ -277,8 +278,18 @@ RegionMapPointer Planner::plan_recovery_map(const RegionMap& stored_map, std::sp
   if (!state.tree.restore_leaves(stored_map)) return plan_initial_map(nodes);
   // Until the population is known, assume one that causes no split proposals beyond the necessary.
   if (state.split_rule.threshold == 0) state.update_split_rule(UINT32_MAX);
-  for (const Region& region : stored_map.get_regions()) state.replicas[region.owner] = region.replica;
-  return state.place_first_map();
+  std::unordered_set<uint32_t> owner_indices;
+  for (const Region& region : stored_map.get_regions()) {
+    if (region.replica != region.owner) state.replicas[region.owner] = region.replica;
+    owner_indices.insert(state.node_table.find_index(region.owner));
+  }
+  if (owner_indices.contains(kNoIndex) || 2 * owner_indices.size() < nodes.size())
+    return state.place_first_map();
+  state.update_replicas();
+  state.publish_map();
+  // The map may be unbalanced, so its successor is due at once.
+  state.map_tick = 0;
+  return state.map;
 }
 
 void Planner::add_load_report(const LoadReport& report) {

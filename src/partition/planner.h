@@ -41,8 +41,9 @@ class Planner {
 
   RegionMapPointer plan_initial_map(std::span<const PlannerNode> nodes);
 
-  /// The first map of a generation that resumes from a tick stored under `stored_map`. Regions keep their
-  /// owner and replica where those are in `nodes` and the balance allows.
+  /// The first map of a generation that resumes from a tick stored under `stored_map`. No region
+  /// moves if all owners are in `nodes` and are at least half of them; the next map then restores the
+  /// balance.
   RegionMapPointer plan_recovery_map(const RegionMap& stored_map, std::span<const PlannerNode> nodes);
 
   /// Accepts reports made under any earlier map of the generation.

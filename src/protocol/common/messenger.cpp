@@ -100,6 +100,13 @@ Bytes serialize_message(const google::protobuf::MessageLite& message) {
   return bytes;
 }
 
+uint64_t compute_address_checksum(const AddressBook& addresses) {
+  uint64_t checksum = 0;
+  for (const auto& [node, address] : addresses)
+    checksum += mix_bits(compute_checksum(view_as_bytes(address)) + node);
+  return checksum;
+}
+
 void append_span(wire::Spans& spans, const RecordSpan& span) {
   spans.add_generations(span.generation);
   spans.add_regions(span.region);

@@ -95,6 +95,10 @@ Proto parse_message(ByteSpan bytes) {
   return message;
 }
 
+using AddressBook = std::map<NodeId, Address>;
+
+uint64_t compute_address_checksum(const AddressBook& addresses);
+
 void append_span(wire::Spans& spans, const RecordSpan& span);
 
 /// Throws CorruptDataError.

@@ -19,11 +19,16 @@ constexpr Duration kRecomputationDelay = 2s;
 constexpr Duration kMinPlanInterval = 10ms;
 constexpr size_t kForcedEpochCount = 16;
 
-wire::Prepare make_prepare(const RunArchive& archive, Generation generation) {
+wire::Prepare make_prepare(const RunArchive& archive, Generation generation, const GenerationGoal& goal) {
   wire::Prepare prepare;
   prepare.set_generation(generation);
   *prepare.mutable_lineage() = archive.get_lineage();
   prepare.set_definition(archive.get_spec().definition());
+  if (goal.start_tick_count > 0 && !goal.needs_inventory) {
+    const TickSummary& summary = archive.get_history().get_summary(goal.start_tick_count - 1);
+    prepare.mutable_expected_tick()->set_generation(summary.generation);
+    prepare.mutable_expected_tick()->set_tick(summary.tick);
+  }
   return prepare;
 }
 
@@ -51,7 +56,7 @@ GenerationController::GenerationController(const LeaderContext& context, RunArch
       generation_(generation),
       goal_(goal),
       handle_end_(std::move(handle_end)),
-      roster_(context, make_prepare(archive, generation),
+      roster_(context, make_prepare(archive, generation, goal),
               [this] { (is_started() ? plans_ : start_attempts_).request_call(); }),
       last_tick_(goal.last_tick),
       start_attempts_(context.environment, kStartAttemptInterval, [this] { plan_start_if_ready(); }),
@@ -101,7 +106,12 @@ void GenerationController::plan_start_if_ready() {
     if (context_.membership.get_time_since_change() < kRecomputationDelay) {
       return wait_for({fmt::format("nodes that hold tick {}", goal_.start_tick_count - 1)});
     }
+    if (!goal_.needs_inventory) {
+      return end_generation(GenerationEnd::Kind::kMissingRecords,
+                            fmt::format("tick {} is incomplete", goal_.start_tick_count - 1));
+    }
   }
+  spdlog::info("generation {} is prepared on {} nodes", generation_, nodes.size());
   is_planning_ = true;
   start_wait_ = {"the first region map"};
   scheduler_.run_task(
@@ -139,25 +149,33 @@ void GenerationController::start_nodes(StartPlan& plan) {
     roster_.find_participant(loader)->needed_tick_count = first_tick_ + 1;
   roster_.record_map(*plan.map, first_tick_);
   committer_.edit_counters().recovery_count += goal_.is_recovery ? 1 : 0;
-  send_start(std::move(plan.start), plan.map->encoding);
+  send_start(plan, plan.map->encoding);
   next_grant_.clear_addresses();
   window_.record_commit(scheduler_.get_time(), first_tick_, {}, roster_.get_participants().size());
   plans_.request_call();
   extend_horizon();
 }
 
-void GenerationController::send_start(wire::Start start, const Bytes& map_encoding) {
-  start.set_map(map_encoding.data(), map_encoding.size());
-  start.set_retention_interval_ticks(committer_.get_retention().interval_ticks);
-  for (const auto& [id, participant] : roster_.get_participants()) {
-    if (participant.stage != Stage::kPreparing)
-      (*start.mutable_addresses())[id] = participant.member->address;
-  }
-  const SharedBytes payload = share_bytes(serialize_message(start));
+void GenerationController::send_start(StartPlan& plan, const Bytes& map_encoding) {
+  plan.start.set_retention_interval_ticks(committer_.get_retention().interval_ticks);
+  AddressBook addresses;
+  for (const auto& [id, member] : context_.membership.get_members()) addresses[id] = member.address;
+  const uint64_t address_checksum = compute_address_checksum(addresses);
+  std::map<std::pair<bool, bool>, SharedBytes> payloads;
   wire::Envelope envelope;
   envelope.set_start_generation(generation_);
   for (auto& [id, participant] : roster_.get_participants()) {
     if (participant.stage != Stage::kPrepared) continue;
+    const bool has_map = plan.stored_epoch && participant.cached_epoch == plan.stored_epoch;
+    const bool has_addresses = participant.address_checksum == address_checksum;
+    SharedBytes& payload = payloads[{has_map, has_addresses}];
+    if (!payload) {
+      wire::Start start = plan.start;
+      start.set_is_map_relative(has_map);
+      start.set_map(std::string(view_as_text(has_map ? plan.relative_encoding : map_encoding)));
+      if (!has_addresses) start.mutable_addresses()->insert(addresses.begin(), addresses.end());
+      payload = share_bytes(serialize_message(start));
+    }
     participant.stage = Stage::kStarted;
     participant.inventory = {};
     (*next_grant_.mutable_addresses())[id] = participant.member->address;
@@ -168,10 +186,10 @@ void GenerationController::send_start(wire::Start start, const Bytes& map_encodi
 void GenerationController::start_late_nodes() {
   const auto is_prepared = [](const auto& entry) { return entry.second.stage == Stage::kPrepared; };
   if (std::ranges::none_of(roster_.get_participants(), is_prepared)) return;
-  wire::Start start;
-  start.set_tick(horizon_);
-  start.set_epoch(assembler_->get_last_epoch());
-  send_start(std::move(start), encode_region_map(*assembler_->get_last_map().map));
+  StartPlan plan;
+  plan.start.set_tick(horizon_);
+  plan.start.set_epoch(assembler_->get_last_epoch());
+  send_start(plan, encode_region_map(*assembler_->get_last_map().map));
 }
 
 void GenerationController::handle_progress(NodeId node, wire::Progress& progress) {
@@ -194,7 +212,7 @@ void GenerationController::handle_progress(NodeId node, wire::Progress& progress
     return end_generation(GenerationEnd::Kind::kFailed, error.what());
   }
   if (progress.is_load_failed()) {
-    return end_generation(GenerationEnd::Kind::kInterrupted,
+    return end_generation(GenerationEnd::Kind::kMissingRecords,
                           fmt::format("node {} has corrupt records", node));
   }
   for (const NodeId peer : progress.disconnected_peers()) {
@@ -240,6 +258,8 @@ Tick GenerationController::get_uncommitted_tick() const {
 
 void GenerationController::handle_commit() {
   if (is_ended_ || !is_started()) return;
+  if (has_committed_tick() && !std::exchange(has_logged_commit_, true))
+    spdlog::info("generation {} has committed tick {}", generation_, get_uncommitted_tick() - 1);
   if (get_uncommitted_tick() > last_tick_) return end_generation(GenerationEnd::Kind::kCompleted, "");
   window_.record_commit(scheduler_.get_time(), get_uncommitted_tick(), committer_.get_latency(),
                         roster_.get_participants().size());
@@ -319,6 +339,7 @@ void GenerationController::extend_horizon() {
   }
   horizon_ = target;
   next_grant_.set_horizon(horizon_);
+  next_grant_.set_committed_tick_count(committer_.get_stored_tick_count());
   const SharedBytes payload = share_bytes(serialize_message(std::exchange(next_grant_, {})));
   wire::Envelope envelope;
   envelope.set_grant_generation(generation_);

@@ -15,6 +15,8 @@ struct GenerationGoal {
   Tick last_tick = 0;
   /// Whether starting it counts as a recovery.
   bool is_recovery = false;
+  /// Whether the nodes list all their records, and not only those of the tick before `start_tick_count`.
+  bool needs_inventory = false;
 };
 
 struct GenerationEnd {
@@ -22,6 +24,8 @@ struct GenerationEnd {
     kCompleted,
     /// By the failure of a node, a link or a disk.
     kInterrupted,
+    /// Because a record of the tick to restore is absent or corrupt.
+    kMissingRecords,
     /// By a failure of the model or of a check, which may be deterministic.
     kFailed,
   };
@@ -56,8 +60,8 @@ class GenerationController {
   void end_generation(GenerationEnd::Kind kind, std::string reason);
   void plan_start_if_ready();
   void start_nodes(StartPlan& plan);
-  /// Sends `start` to the prepared nodes.
-  void send_start(wire::Start start, const Bytes& map_encoding);
+  /// Sends `plan.start` to the prepared nodes, each time without what the node has already.
+  void send_start(StartPlan& plan, const Bytes& map_encoding);
   void start_late_nodes();
   void assemble_ticks();
   void plan_epochs();
@@ -75,6 +79,7 @@ class GenerationController {
   Roster roster_;
   bool is_ended_ = false;
   bool is_planning_ = false;
+  bool has_logged_commit_ = false;
   Wait start_wait_;
 
   std::optional<TickAssembler> assembler_;

@@ -15,8 +15,8 @@ constexpr Duration kRetryDelay = 50ms;
 // A standby counts successful polls, not time, so that a stall of its own process or of the metadata store
 // does not depose a working leader.
 constexpr int kTakeoverPollCount = 10;
-/// A leader of many nodes is late while it sends them a region map, so a standby waits longer.
-constexpr size_t kNodesPerTakeoverPoll = 20;
+/// A leader of many nodes is late while it sends them a whole region map, so a standby waits longer.
+constexpr size_t kNodesPerTakeoverPoll = 40;
 constexpr int kDisconnectedTakeoverPollCount = 3;
 constexpr int kOutnumberedTakeoverPollCount = 50;
 /// The last digits of a generation are random, so that two leaders choose different ones even when the

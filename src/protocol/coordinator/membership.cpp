@@ -10,9 +10,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kActivePingInterval = 150ms;
+constexpr Duration kMinPingInterval = 50ms;
+constexpr Duration kPingIntervalPerNode = 100us;
 constexpr Duration kIdlePingInterval = 1s;
-constexpr Duration kMinFailureTimeout = 700ms;
+/// Longer than TCP takes to retransmit a packet.
+constexpr Duration kMinFailureTimeout = 300ms;
+/// Below this timeout, the margin over the slowest recent round trip is doubled.
+constexpr Duration kCautiousFailureTimeout = 700ms;
+constexpr int kTimeoutPerRoundTrip = 3;
 constexpr Duration kMaxFailureTimeout = 15s;
 /// Samples decay by a factor of e in this time.
 constexpr Duration kDecayTime = 20s;
@@ -39,7 +44,7 @@ Membership::Membership(Environment& environment, Messenger& messenger)
       change_time_(environment.get_time()),
       registration_time_(change_time_),
       check_time_(change_time_),
-      failure_timeout_(kMinFailureTimeout) {}
+      failure_timeout_(kCautiousFailureTimeout) {}
 
 void Membership::record_change() {
   ++version_;
@@ -57,6 +62,11 @@ void Membership::set_term(Generation term) {
     member.is_unprobed = environment_.get_time() - member.heartbeat_time < 3 * kRegistrationPeriod;
     if (term != 0 && member.is_unprobed) send_ping(member);
   }
+}
+
+void Membership::set_generation(Generation generation) {
+  generation_ = generation;
+  generation_time_ = environment_.get_time();
 }
 
 const Member* Membership::find_member(NodeId node) const {
@@ -168,13 +178,21 @@ void Membership::update_failure_timeout(Duration elapsed) {
   }
   const auto typical = times.begin() + static_cast<ptrdiff_t>(members_.size() / kNodesPerOutlier);
   std::ranges::nth_element(times, typical, std::greater());
-  const Duration timeout = std::max({3 * *typical, 3 * start_round_trip_time_.value,
-                                     std::min(3 * std::ranges::max(times), kMaxOutlierTimeout)});
+  const Duration slowest = std::max(std::ranges::max(times), start_round_trip_time_.value);
+  const Duration timeout = std::max({kTimeoutPerRoundTrip * std::max(*typical, start_round_trip_time_.value),
+                                     std::min(kTimeoutPerRoundTrip * slowest, kMaxOutlierTimeout),
+                                     std::min(2 * kTimeoutPerRoundTrip * slowest, kCautiousFailureTimeout),
+                                     kTimeoutPerRoundTrip * assumed_round_trip_time_.value});
   failure_timeout_ = std::clamp(timeout, kMinFailureTimeout, kMaxFailureTimeout);
 }
 
+Duration Membership::get_ping_interval() const {
+  return generation_ == 0 ? kIdlePingInterval
+                          : kMinPingInterval + std::ssize(members_) * kPingIntervalPerNode;
+}
+
 Duration Membership::get_link_timeout() const {
-  return 1s + 3 * failure_timeout_ + link_backoff_.value;
+  return 4 * failure_timeout_ + link_backoff_.value;
 }
 
 void Membership::check_members() {
@@ -182,11 +200,13 @@ void Membership::check_members() {
   // Time in which this process did not run is not held against the nodes.
   const Duration elapsed = std::min(now - std::exchange(check_time_, now), 2 * kCheckInterval);
   if (term_ == 0) return;
-  for (DecayingMaximum* maximum : {&disk_stall_, &link_backoff_}) maximum->decay_value(elapsed, kDecayTime);
+  for (DecayingMaximum* maximum : {&assumed_round_trip_time_, &disk_stall_, &link_backoff_})
+    maximum->decay_value(elapsed, kDecayTime);
+  if (generation_ == 0) assumed_round_trip_time_.add_sample(kCautiousFailureTimeout / kTimeoutPerRoundTrip);
   update_failure_timeout(elapsed);
   check_silence(elapsed);
   check_disks();
-  const Duration ping_interval = generation_ == 0 ? kIdlePingInterval : kActivePingInterval;
+  const Duration ping_interval = get_ping_interval();
   for (auto& [id, member] : members_) {
     // Reports stand in for answers, as long as they echo recent grants.
     const bool is_due =
@@ -211,9 +231,15 @@ void Membership::check_silence(Duration elapsed) {
   }
   // When most nodes are silent, the cause is probably on this side; and one node cannot continue alone.
   if (2 * silent_count > reachable_count || reachable_count < silent_count + 2) timeout *= 4;
+  // The nodes of a failed host were pinged at different times, but should cost only one recovery.
+  std::set<std::string> silent_hosts;
+  for (const auto& [id, member] : members_) {
+    if (member.silence >= timeout) silent_hosts.insert(member.host);
+  }
   for (auto& [id, member] : members_) {
-    if (member.silence < timeout) continue;
-    mark_unreachable(member.address, fmt::format("no heartbeat for {:.1f} s", convert_to_seconds(timeout)));
+    if (member.silence < timeout / 2 || !silent_hosts.contains(member.host)) continue;
+    mark_unreachable(member.address,
+                     fmt::format("no heartbeat for {:.2f} s", convert_to_seconds(*member.silence)));
   }
 }
 

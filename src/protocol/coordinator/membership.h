@@ -80,17 +80,14 @@ class Membership {
   /// Starts probing the nodes as the leader of `term`; zero stops.
   void set_term(Generation term);
   /// The generation that pings announce; zero while no run is active.
-  void set_generation(Generation generation) {
-    generation_ = generation;
-    generation_time_ = environment_.get_time();
-  }
+  void set_generation(Generation generation);
 
   /// Returns whether the heartbeat is from a reachable member.
   bool handle_heartbeat(const Address& address, const wire::Heartbeat& heartbeat);
   void handle_connection_loss(const Address& address);
   /// Sends pings and applies timeouts; call it every kCheckInterval.
   void check_members();
-  static constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
+  static constexpr Duration kCheckInterval = std::chrono::milliseconds(25);
 
   /// Takes a node out of service, for longer each time.
   void quarantine_node(NodeId node, const std::string& reason);
@@ -156,6 +153,7 @@ class Membership {
   void start_session(Member& member);
   void mark_unreachable(const Address& address, const std::string& reason);
   void record_change();
+  Duration get_ping_interval() const;
   void check_silence(Duration elapsed);
   void check_disks();
   void update_failure_timeout(Duration elapsed);
@@ -175,6 +173,8 @@ class Membership {
   Duration failure_timeout_;
   /// Of pings sent while a generation starts, which queue behind its maps.
   DecayingMaximum start_round_trip_time_;
+  /// Stands in for the round trips under load until they have been measured.
+  DecayingMaximum assumed_round_trip_time_;
   DecayingMaximum disk_stall_;
   DecayingMaximum link_backoff_;
   double node_cpu_seconds_ = 0;

@@ -62,7 +62,10 @@ void Roster::accept_prepare_reply(NodeId node, uint64_t session, const Reply& re
   if (participant == nullptr || participant->session != session) return;
   try {
     if (reply.is_failed()) throw UnavailableError("{}", reply.response.error());
-    participant->inventory = parse_spans(parse_message<wire::Inventory>(*reply.payload).spans());
+    const auto answer = parse_message<wire::Prepared>(*reply.payload);
+    participant->inventory = parse_spans(answer.spans());
+    if (answer.has_cached_epoch()) participant->cached_epoch = answer.cached_epoch();
+    participant->address_checksum = answer.address_checksum();
   } catch (const Error& error) {
     return context_.membership.quarantine_node(node,
                                                fmt::format("it cannot prepare the run: {}", error.what()));

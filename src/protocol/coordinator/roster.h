@@ -16,6 +16,9 @@ struct Participant {
   Tick needed_tick_count = 0;
   /// Until the generation starts.
   std::vector<RecordSpan> inventory;
+  /// As in wire::Prepared.
+  std::optional<Epoch> cached_epoch;
+  uint64_t address_checksum = 0;
   /// Without its events.
   wire::Progress progress;
   /// Since when it has waited for (tick, peer, whether as a replica) although the peer is ready.

@@ -110,14 +110,18 @@ void RunDriver::start_generation(Tick start_tick_count, Tick last_tick) {
     examined_audit_number_ = archive_.get_repairer().get_audit_number();
     controller_ = std::make_unique<GenerationController>(
         context_, archive_, planner_, generation,
-        GenerationGoal{tick_count, last_tick, has_started_generation_},
+        GenerationGoal{tick_count, last_tick, has_started_generation_, needs_inventory_},
         [this](const GenerationEnd& end) { handle_generation_end(end); });
   }));
 }
 
 void RunDriver::handle_generation_end(const GenerationEnd& end) {
   has_started_generation_ |= controller_->is_started();
-  if (controller_->has_committed_tick()) consecutive_failure_count_ = 0;
+  if (controller_->has_committed_tick()) {
+    consecutive_failure_count_ = 0;
+    needs_inventory_ = false;
+  }
+  needs_inventory_ |= end.kind == GenerationEnd::Kind::kMissingRecords;
   controller_.reset();
   is_completed_ = end.kind == GenerationEnd::Kind::kCompleted;
   final_audit_number_.reset();

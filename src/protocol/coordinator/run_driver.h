@@ -46,6 +46,8 @@ class RunDriver {
   uint64_t examined_audit_number_ = 0;
   /// Whether the generation continues the run, as opposed to recomputing a range of old ticks.
   bool is_extending_ = false;
+  /// Whether records were missing since the last commit.
+  bool needs_inventory_ = false;
   int consecutive_failure_count_ = 0;
   Scheduler scheduler_;
 };

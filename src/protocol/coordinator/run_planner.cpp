@@ -39,19 +39,24 @@ StartPlan RunPlanner::plan_start(const SharedHistory& history, Tick tick_count, 
     auto [generation, layout] = history.read_history([tick](const History& locked) {
       return std::pair(locked.get_summary(tick).generation, locked.get_layout(tick));
     });
-    plan.map = std::make_shared<PlannedMap>(
-        planner_.plan_recovery_map(*restore_region_map(layout, *domain_), nodes), nullptr, list_hosts(nodes));
-    for (RegionPlacement& region : layout.regions) {
-      const std::vector<NodeId> holders = catalog.find_holders(generation, tick, region);
+    const RegionMapPointer stored_map = restore_region_map(layout, *domain_);
+    std::vector<Region> regions = stored_map->get_regions();
+    for (Region& region : regions) {
+      const std::vector<NodeId> holders = catalog.find_holders(
+          generation, tick, {.key = region.key, .owner = region.owner, .replica = region.replica});
       if (holders.empty()) throw UnavailableError("the records of tick {} were replaced meanwhile", tick);
       region.owner = holders.front();
       plan.loaders.insert(region.owner);
     }
+    const RegionMap loaded_map(stored_map->get_world_bounds(), {}, std::move(regions));
+    plan.map = std::make_shared<PlannedMap>(planner_.plan_recovery_map(loaded_map, nodes), nullptr,
+                                            list_hosts(nodes));
+    plan.stored_epoch = layout.epoch;
+    plan.relative_encoding = encode_region_map(*plan.map->map, *stored_map);
     plan.start.set_tick(tick);
     plan.start.set_epoch(layout.epoch + 1);
     plan.start.set_loaded_generation(generation);
-    plan.start.set_loaded_map(
-        std::string(view_as_text(encode_region_map(*restore_region_map(layout, *domain_), *plan.map->map))));
+    plan.start.set_loaded_map(std::string(view_as_text(encode_region_map(loaded_map, *plan.map->map))));
   }
   last_map_ = plan.map->map;
   return plan;

@@ -10,6 +10,9 @@ struct StartPlan {
   /// Without its map and addresses.
   wire::Start start;
   std::shared_ptr<const PlannedMap> map;
+  /// Of the restored tick's map, and `map` as the difference from that.
+  std::optional<Epoch> stored_epoch;
+  Bytes relative_encoding;
   /// The nodes that load the restored tick.
   std::set<NodeId> loaders;
 };

@@ -72,7 +72,8 @@ void FrameWriter::start_batch() {
 
 void FrameWriter::check_disk() {
   if (std::exchange(is_checking_, true)) return;
-  const bool needs_probe = !disk_error_.empty() && scheduler_.get_time() >= probe_time_;
+  const bool is_full = available_bytes_ && *available_bytes_ < kMinAvailableBytes;
+  const bool needs_probe = (!disk_error_.empty() || is_full) && scheduler_.get_time() >= probe_time_;
   scheduler_.run_task(
       Executor::kDisk,
       [stores = stores_, needs_probe] {
@@ -81,13 +82,13 @@ void FrameWriter::check_disk() {
       },
       [this, needs_probe](const TaskResult<uint64_t>& result) {
         is_checking_ = false;
-        available_bytes_ = result.value;
+        if (result.error.empty()) available_bytes_ = result.value;
         if (needs_probe) disk_error_ = result.error;
       });
 }
 
 void FrameWriter::report_health(wire::Heartbeat& heartbeat) {
-  heartbeat.set_available_disk_bytes(available_bytes_);
+  heartbeat.set_available_disk_bytes(available_bytes_.value_or(0));
   heartbeat.set_disk_error(disk_error_);
   if (batch_deadline_) {
     heartbeat.set_disk_stall_us(std::max(Duration(1), scheduler_.get_time() - *batch_deadline_).count());

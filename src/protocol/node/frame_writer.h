@@ -18,7 +18,7 @@ class FrameWriter {
   /// `frames` is a sequence of encoded frames.
   void write_frames(RunId run, SharedBytes frames, WriteHandler handler);
 
-  /// Updates the available space and, after a failed write, tests whether the disk works again.
+  /// Updates the available space and, after a failed write or without space, tests whether the disk works.
   void check_disk();
 
   /// Sets the disk fields of `heartbeat`.
@@ -44,7 +44,7 @@ class FrameWriter {
   /// Grows with each failure, so that a disk that fails repeatedly does not cause a recovery every second.
   Duration probe_delay_{};
   Time probe_time_{};
-  uint64_t available_bytes_ = 0;
+  std::optional<uint64_t> available_bytes_;
   bool is_checking_ = false;
   Scheduler scheduler_;
 };

@@ -37,7 +37,8 @@ class NodeMachine final : public Machine {
         writer_(environment, stores_),
         copier_(environment, messenger_, stores_),
         reports_(environment, kMinReportInterval, [this] { send_heartbeat(leader_); }),
-        context_{config_.id, environment, messenger_, stores_, writer_, [this] { reports_.request_call(); }},
+        context_{config_.id, environment, messenger_, stores_,
+                 writer_,    maps_,       addresses_, [this] { reports_.request_call(); }},
         scheduler_(environment) {
     scheduler_.defer_call([this] { register_node(kMinRegistrationInterval); });
   }
@@ -63,7 +64,10 @@ class NodeMachine final : public Machine {
     for (const Address& coordinator : config_.coordinators) send_heartbeat(coordinator);
     writer_.check_disk();
     if (stepper_) model_expiry_ = scheduler_.get_time() + kModelRetention;
-    if (!stepper_ && scheduler_.get_time() > model_expiry_) model_.reset();
+    if (!stepper_ && scheduler_.get_time() > model_expiry_) {
+      model_.reset();
+      maps_ = {};
+    }
     scheduler_.start_timer(
         interval, [this, interval] { register_node(std::min(2 * interval, kMaxRegistrationInterval)); });
   }
@@ -130,8 +134,7 @@ class NodeMachine final : public Machine {
                                     [responder = messenger_.make_responder(envelope, Channel::kControl)](
                                         const std::string& error) { responder.send_status(error); });
       case wire::Envelope::kInventoryRequest:
-        return send_inventory(Executor::kRead, envelope.inventory_request(),
-                              messenger_.make_responder(envelope, Channel::kBulk));
+        return send_inventory(envelope);
       case wire::Envelope::kReadRequest:
         return send_records(envelope);
       case wire::Envelope::kCopyRequest:
@@ -163,19 +166,17 @@ class NodeMachine final : public Machine {
     }
     stepper_ = std::make_unique<Stepper>(context_, prepare.lineage(), prepare.generation());
     model_expiry_ = scheduler_.get_time() + kModelRetention;
-    // On the compute executor, so that a recovery does not queue behind client reads.
-    const auto respond = [this, responder, lineage = prepare.lineage()] {
-      wire::InventoryRequest request;
-      *request.mutable_lineage() = lineage;
-      send_inventory(Executor::kCompute, request, responder);
-    };
-    if (model_ && model_->get_definition() == definition) return respond();
+    if (model_ && model_->get_definition() == definition) return answer_prepare(prepare, responder);
     model_.reset();
-    const auto adopt_model = [this, responder, respond, generation = prepare.generation()](auto& model) {
+    const auto adopt_model = [this, responder, prepare](auto& model) {
       if (!model.value) return responder.send_status(model.error);
-      if (!is_in_generation(generation)) return responder.send_status("the generation was superseded");
+      if (!is_in_generation(prepare.generation()))
+        return responder.send_status("the generation was superseded");
       model_ = model.value;
-      respond();
+      // Listing all records indexes them, which would delay writes if an audit did it later.
+      wire::Prepare full_prepare = prepare;
+      full_prepare.clear_expected_tick();
+      answer_prepare(full_prepare, responder);
     };
     worlds_.load_world(
         definition.world_hash, {prepare.world_sources().begin(), prepare.world_sources().end()}, true,
@@ -188,11 +189,34 @@ class NodeMachine final : public Machine {
         });
   }
 
-  void send_inventory(Executor executor, const wire::InventoryRequest& request,
-                      const Messenger::Responder& responder) {
+  void answer_prepare(const wire::Prepare& prepare, const Messenger::Responder& responder) {
+    wire::Prepared answer;
+    answer.set_address_checksum(compute_address_checksum(addresses_));
+    const wire::StoredTick& expected = prepare.expected_tick();
+    if (const MapCache::Entry* const entry = maps_.find_entry(expected.generation(), expected.tick()))
+      answer.set_cached_epoch(entry->epoch);
+    // On the compute executor, so that a recovery does not queue behind client reads.
     scheduler_.run_task(
-        executor, [stores = stores_, request] { return stores->read_inventory(request); },
+        Executor::kCompute,
+        [stores = stores_, prepare, answer]() mutable {
+          *answer.mutable_spans() =
+              prepare.has_expected_tick()
+                  ? stores->list_tick_records(prepare.lineage(), prepare.expected_tick())
+                  : stores->list_spans(prepare.lineage());
+          return serialize_message(answer);
+        },
         [responder](TaskResult<Bytes>& result) { responder.send_payload(result); });
+  }
+
+  void send_inventory(const wire::Envelope& envelope) {
+    scheduler_.run_task(
+        Executor::kRead,
+        [stores = stores_, request = envelope.inventory_request()] {
+          return stores->read_inventory(request);
+        },
+        [responder = messenger_.make_responder(envelope, Channel::kBulk)](TaskResult<Bytes>& result) {
+          responder.send_payload(result);
+        });
   }
 
   void send_records(const wire::Envelope& envelope) {
@@ -241,6 +265,8 @@ class NodeMachine final : public Machine {
   FrameWriter writer_;
   RecordCopier copier_;
   Throttle reports_;
+  MapCache maps_;
+  AddressBook addresses_;
   NodeContext context_;
 
   Generation term_ = 0;

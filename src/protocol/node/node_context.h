@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/node/frame_writer.h"
+#include "protocol/node/map_cache.h"
 
 namespace throng {
 
@@ -11,6 +12,8 @@ struct NodeContext {
   Messenger& messenger;
   std::shared_ptr<RecordStores> stores;
   FrameWriter& writer;
+  MapCache& maps;
+  AddressBook& addresses;
   /// Asks for a heartbeat, because there is an event to report.
   std::function<void()> request_heartbeat;
 };

@@ -8,9 +8,6 @@
 namespace throng {
 namespace {
 
-/// After a failed write, a node returns to service once its disk has this much space.
-constexpr uint64_t kMinAvailableBytes = 4 << 20;
-
 /// One result per region, from the first store for which `read` does not return a missing one.
 template <typename Read, typename IsMissing>
 auto search_stores(const std::vector<std::shared_ptr<SegmentStore>>& stores,
@@ -57,11 +54,28 @@ std::shared_ptr<SegmentStore> RecordStores::get_own_store(RunId run) {
   return stores.front();
 }
 
+wire::Spans RecordStores::list_spans(const Lineage& lineage) {
+  wire::Spans spans;
+  for (const auto& store : get_lineage_stores(lineage)) {
+    for (const RecordSpan& span : store->list_spans()) append_span(spans, span);
+  }
+  return spans;
+}
+
+wire::Spans RecordStores::list_tick_records(const Lineage& lineage, const wire::StoredTick& tick) {
+  wire::Spans spans;
+  for (const auto& store : get_lineage_stores(lineage)) {
+    store->read_frames(tick.generation(), tick.tick(), [&](const RecordHeader& header) {
+      if (header.is_state()) append_span(spans, {tick.generation(), header.region, tick.tick(), tick.tick()});
+      return false;
+    });
+  }
+  return spans;
+}
+
 Bytes RecordStores::read_inventory(const wire::InventoryRequest& request) {
   wire::Inventory inventory;
-  for (const auto& store : get_lineage_stores(request.lineage())) {
-    for (const RecordSpan& span : store->list_spans()) append_span(*inventory.mutable_spans(), span);
-  }
+  *inventory.mutable_spans() = list_spans(request.lineage());
   if (request.history_run() == 0) return serialize_message(inventory);
   std::set<uint64_t> requested_checksums(request.history_checksums().begin(),
                                          request.history_checksums().end());

@@ -17,6 +17,9 @@ namespace throng {
 /// names the same record in each of its stores.
 using Lineage = google::protobuf::RepeatedField<uint64_t>;
 
+/// A node whose disk has less space counts as full.
+inline constexpr uint64_t kMinAvailableBytes = 4 << 20;
+
 /// The segment stores in a node's own and retired data directories. Thread-safe; methods block on the disk.
 class RecordStores {
  public:
@@ -26,6 +29,11 @@ class RecordStores {
 
   /// The store to which the node appends the frames of `run`. Throws CorruptDataError for a removed run.
   std::shared_ptr<SegmentStore> get_own_store(RunId run);
+
+  wire::Spans list_spans(const Lineage& lineage);
+
+  /// A span for each region with a record of `tick`. Unlike list_spans, it does not check their chains.
+  wire::Spans list_tick_records(const Lineage& lineage, const wire::StoredTick& tick);
 
   /// A serialized wire::Inventory.
   Bytes read_inventory(const wire::InventoryRequest& request);

@@ -68,6 +68,7 @@ Stepper::Stepper(const NodeContext& context, Lineage lineage, Generation generat
     : context_(context),
       lineage_(std::move(lineage)),
       generation_(generation),
+      addresses_(context.addresses),
       replicator_(context, lineage_[0], addresses_),
       scheduler_(context.environment) {}
 
@@ -75,12 +76,16 @@ Stepper::~Stepper() = default;
 
 void Stepper::start_generation(std::shared_ptr<const Model> model, const wire::Start& start) {
   if (model_) return;
-  const RegionMapPointer map = decode_region_map(view_as_bytes(start.map()));
+  const MapCache::Entry* const base =
+      start.is_map_relative() ? context_.maps.find_entry(start.loaded_generation(), start.tick()) : nullptr;
+  const RegionMapPointer map = base != nullptr ? decode_region_map(view_as_bytes(start.map()), *base->map)
+                                               : decode_region_map(view_as_bytes(start.map()));
   const RegionMapPointer loaded_map =
       start.has_loaded_map() ? decode_region_map(view_as_bytes(start.loaded_map()), *map) : map;
   model_ = std::move(model);
   retention_interval_ticks_ = start.retention_interval_ticks();
-  addresses_.insert(start.addresses().begin(), start.addresses().end());
+  if (!start.addresses().empty()) addresses_ = {start.addresses().begin(), start.addresses().end()};
+  context_.maps.keep_restored_map(start.loaded_generation(), start.tick());
   add_epoch(start.epoch(), start.tick(), map);
   horizon_ = computed_tick_count_ = sent_tick_count_ = begun_tick_count_ = start.tick();
   restored_tick_count_ = start.is_initial() ? 0 : start.tick() + 1;
@@ -101,6 +106,7 @@ void Stepper::start_generation(std::shared_ptr<const Model> model, const wire::S
 
 void Stepper::add_epoch(Epoch epoch, Tick first_tick, RegionMapPointer map) {
   const bool has_own_regions = owns_region(*map, context_.node);
+  context_.maps.add_entry({generation_, epoch, first_tick, map});
   epochs_.push_back({epoch, first_tick, std::move(map), has_own_regions});
 }
 
@@ -114,6 +120,8 @@ void Stepper::apply_grant(const wire::Grant& grant) {
     connect_to_peers(*previous_map, *epochs_.back().map);
     connect_to_peers(*epochs_.back().map, *epochs_.back().map);
   }
+  if (grant.committed_tick_count() > 0)
+    context_.maps.drop_earlier_maps(generation_, grant.committed_tick_count() - 1);
   horizon_ = std::min(grant.horizon(), model_->get_definition().last_tick);
   begin_next_tick();
 }

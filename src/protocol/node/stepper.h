@@ -54,7 +54,7 @@ class Stepper {
   const Lineage lineage_;
   const Generation generation_;
   std::shared_ptr<const Model> model_;
-  std::map<NodeId, Address> addresses_;
+  AddressBook& addresses_;
   /// From the epoch of the last tick that was begun.
   std::deque<EpochMap> epochs_;
   /// Null while the node has no regions.
