@@ -15,8 +15,7 @@ struct Hash128 {
   uint64_t high = 0;
 
   constexpr Hash128& operator+=(const Hash128& other) {
-    low += other.low;
-    high += other.high + (low < other.low ? 1 : 0);
+    high += other.high + static_cast<uint64_t>(__builtin_add_overflow(low, other.low, &low));
     return *this;
   }
   auto operator<=>(const Hash128&) const = default;

@@ -4,8 +4,13 @@
 #include <set>
 #include <utility>
 
+#include "shard/region_state.h"
+
 namespace throng {
 namespace {
+
+/// Bounds a thread's scratch memory when a message carries whole regions.
+constexpr size_t kMaxSelectionSize = 4096;
 
 /// The largest part of `box` that lies on one side of `obstacle`.
 Box3 exclude_box(const Box3& box, const Box3& obstacle) {
@@ -191,10 +196,17 @@ void EntityExchange::route_movers(size_t source_index, Workspace& workspace) {
   }
 }
 
+size_t EntityExchange::count_entities(std::span<const OutboxReference> inputs) {
+  size_t count = 0;
+  for (const OutboxReference& input : inputs)
+    count += input.get_outbox().arrivals.size() + input.get_outbox().ghosts.size();
+  return count;
+}
+
 Bytes EntityExchange::encode_message(NodeId peer) {
   Receiver& receiver = receivers_.at(peer);
-  std::vector<Entity>& entities = get_workspace().entities;
-  entities.clear();
+  std::vector<Entity> entities;
+  entities.reserve(count_entities(receiver.inputs));
   for (const OutboxReference& input : receiver.inputs) {
     append_entities(entities, input.get_outbox().arrivals);
     append_entities(entities, input.get_outbox().ghosts);
@@ -206,10 +218,7 @@ Bytes EntityExchange::encode_message(NodeId peer) {
 
 uint64_t EntityExchange::count_sent_entities() const {
   uint64_t count = 0;
-  for (const auto& [peer, receiver] : receivers_) {
-    for (const OutboxReference& input : receiver.inputs)
-      count += input.get_outbox().arrivals.size() + input.get_outbox().ghosts.size();
-  }
+  for (const auto& [peer, receiver] : receivers_) count += count_entities(receiver.inputs);
   return count;
 }
 
@@ -224,15 +233,22 @@ void EntityExchange::decode_message(const PeerMessage& message) {
   ByteReader reader(message.payload);
   apply_delta(reader, sender.entities);
   RouteSelection& selection = get_workspace().selection;
-  selection.select_entities(sender.entities);
   sender.router.clear_outboxes();
-  sender.router.route_selection(selection);
+  for (std::span<const Entity> remaining = sender.entities; !remaining.empty();) {
+    const size_t count = std::min(remaining.size(), kMaxSelectionSize);
+    selection.select_entities(remaining.first(count));
+    sender.router.route_selection(selection);
+    remaining = remaining.subspan(count);
+  }
 }
 
 void EntityExchange::collect_batch(size_t batch, std::vector<Entity>& arrivals,
                                    std::vector<Entity>& ghosts) const {
   arrivals.clear();
   ghosts.clear();
+  size_t ghost_count = 0;
+  for (const OutboxReference& input : batches_[batch].inputs) ghost_count += input.get_outbox().ghosts.size();
+  fit_capacity(ghosts, ghost_count);
   for (const OutboxReference& input : batches_[batch].inputs) {
     append_entities(arrivals, input.get_outbox().arrivals);
     append_entities(ghosts, input.get_outbox().ghosts);

@@ -111,6 +111,7 @@ class EntityExchange {
   };
 
   static Workspace& get_workspace();
+  static size_t count_entities(std::span<const OutboxReference> inputs);
   uint32_t find_target(CellKey key) const;
   void link_source(Source& source, const RegionMap& target_map);
   void link_senders(const RegionMap& source_map);

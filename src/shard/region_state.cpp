@@ -7,18 +7,14 @@
 #include "storage/entity_codec.h"
 
 namespace throng {
-namespace {
 
-/// Keeps the capacity near `size`: doubling would waste a third of the node's memory.
 void fit_capacity(std::vector<Entity>& entities, size_t size) {
-  if (size <= entities.capacity() && entities.capacity() <= size + size / 2 + 64) return;
+  if (size <= entities.capacity() && entities.capacity() <= size + size / 4 + 64) return;
   std::vector<Entity> resized;
-  resized.reserve(size + size / 8 + 16);
+  resized.reserve(size + size / 16 + 16);
   resized.assign(entities.begin(), entities.end());
   entities.swap(resized);
 }
-
-}  // namespace
 
 void RegionState::keep_entities(std::span<const Entity> next, std::span<const uint32_t> departed_indices) {
   if (delta) encode_changes(entities, next, departed_indices, *delta);

@@ -10,6 +10,10 @@
 
 namespace throng {
 
+/// Makes the capacity of `entities` a little more than `size`: doubling would waste a third of a node's
+/// memory.
+void fit_capacity(std::vector<Entity>& entities, size_t size);
+
 /// The entities of one region and the end of its chain of records. A tick is keep_entities, unless the region
 /// is new, then add_arrivals and take_record.
 struct RegionState {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <numeric>
 #include <utility>
 
 #include "shard/region_state.h"
@@ -11,9 +12,10 @@
 namespace throng {
 namespace {
 
-/// A batch has as many regions as would hold this many agents at the split threshold; most hold half as many.
-constexpr size_t kMaxBatchAgentCount = 12288;
-constexpr size_t kMaxBatchRegionCount = 32;
+/// Larger batches read fewer ghosts per entity, and smaller ones fit a core's cache
+/// (journal/committed-step.md).
+constexpr size_t kMaxBatchEntityCount = 20480;
+constexpr size_t kMaxBatchRegionCount = 48;
 constexpr size_t kMinBatchesPerThread = 4;
 
 /// One thread's scratch memory, which outlasts the shards that use it.
@@ -46,17 +48,34 @@ std::vector<RegionState> make_region_states(const RegionMap& map, NodeId node) {
   return states;
 }
 
-std::vector<BatchRange> divide_into_batches(const RegionMap& map, NodeId node, size_t thread_count) {
-  const auto region_count = static_cast<size_t>(std::ranges::count(map.get_regions(), node, &Region::owner));
-  const size_t max_size = std::clamp<size_t>(
-      kMaxBatchAgentCount / std::max(1U, map.get_split_rule().threshold), 1, kMaxBatchRegionCount);
+/// The entity count of each region that `node` owns under `map`: that in `states`, or else an estimate.
+std::vector<size_t> estimate_entity_counts(const RegionMap& map, NodeId node,
+                                           std::span<const RegionState> states) {
+  std::vector<size_t> counts;
+  for (const Region& region : map.get_regions()) {
+    if (region.owner != node) continue;
+    const auto state = std::ranges::lower_bound(states, region.key, {},
+                                                [](const RegionState& known) { return known.region.key; });
+    const bool is_known = state != states.end() && state->region.key == region.key;
+    counts.push_back(is_known ? state->entities.size() : map.get_split_rule().threshold / 2);
+  }
+  return counts;
+}
+
+std::vector<BatchRange> divide_into_batches(std::span<const size_t> entity_counts, size_t thread_count) {
   const size_t min_batch_count = thread_count > 1 ? kMinBatchesPerThread * thread_count : 1;
-  const size_t batch_count =
-      std::min(region_count, std::max(min_batch_count, (region_count + max_size - 1) / max_size));
+  const size_t max_entity_count = std::min(
+      kMaxBatchEntityCount, std::reduce(entity_counts.begin(), entity_counts.end()) / min_batch_count);
   std::vector<BatchRange> batches;
-  for (size_t batch = 0; batch < batch_count; ++batch) {
-    batches.push_back({static_cast<uint32_t>(batch * region_count / batch_count),
-                       static_cast<uint32_t>((batch + 1) * region_count / batch_count)});
+  size_t entity_count = 0;
+  for (uint32_t index = 0; index < entity_counts.size(); ++index) {
+    entity_count += entity_counts[index];
+    if (batches.empty() || entity_count > max_entity_count ||
+        index - batches.back().begin == kMaxBatchRegionCount) {
+      batches.push_back({index});
+      entity_count = entity_counts[index];
+    }
+    batches.back().end = index + 1;
   }
   return batches;
 }
@@ -117,7 +136,8 @@ struct Shard::State {
   void set_maps(const RegionMap& source_map, RegionMapPointer target_map) {
     const bool is_steady = &source_map == target_map.get();
     if (!is_steady || !is_exchange_steady) {
-      target_batches = divide_into_batches(*target_map, node, workers.size());
+      target_batches =
+          divide_into_batches(estimate_entity_counts(*target_map, node, regions), workers.size());
       exchange.set_maps(source_map, *target_map, target_batches);
     }
     is_exchange_steady = is_steady;
@@ -158,7 +178,6 @@ struct Shard::State {
       worker.tally += output.tally;
       worker.candidate_count += output.candidate_count;
     }
-    batch.cost = 0;
     std::span<Entity> births = owned.empty() ? std::span<Entity>() : output.births;
     for (uint32_t source = batch.range.begin, offset = 0; source < batch.range.end; ++source) {
       RegionState& state = regions[source];
@@ -169,7 +188,7 @@ struct Shard::State {
       state.cost =
           StepWork{agent_count, count - agent_count, state.ghost_count, get_part(output.candidate_count)}
               .get_cost();
-      batch.cost += state.cost;
+      worker.cost += state.cost;
       scratch.removed_indices.clear();
       for (const uint32_t index : output.removed_indices) {
         if (index >= offset && index - offset < count) scratch.removed_indices.push_back(index - offset);
@@ -183,7 +202,6 @@ struct Shard::State {
       births = other_births;
       offset += count;
     }
-    worker.cost += batch.cost;
   }
 
   void route_stepped_region(size_t source, const SourceEntities& stepped) {
@@ -236,9 +254,16 @@ struct Shard::State {
   }
 
   void replace_sources_by_targets() {
+    if (!is_exchange_steady) move_regions_to_targets();
     batches.resize(target_batches.size());
-    for (size_t index = 0; index < batches.size(); ++index) batches[index].range = target_batches[index];
-    if (is_exchange_steady) return;
+    for (size_t index = 0; index < batches.size(); ++index) {
+      batches[index].range = target_batches[index];
+      batches[index].cost = 0;
+      for (const RegionState& state : get_regions(batches[index])) batches[index].cost += state.cost;
+    }
+  }
+
+  void move_regions_to_targets() {
     std::vector<RegionState> targets = make_region_states(*map, node);
     for (size_t source = 0; source < regions.size(); ++source) {
       const uint32_t successor = exchange.get_successor(source);
@@ -310,13 +335,14 @@ Exchange Shard::begin_initial_tick(RegionMapPointer map) {
   THRONG_CHECK(state.map == nullptr);
   const RegionMap& source_map = *map;
   state.regions = make_region_states(source_map, state.node);
-  state.set_maps(source_map, std::move(map));
   state.pool.run_loop(state.regions.size(), [&](size_t source, size_t worker_index) {
     RegionState& region = state.regions[source];
     region.entities = state.model.create_initial_entities(region.region.bounds);
     state.workers[worker_index].tally += tally_initial_entities(region.entities);
-    state.route_unstepped_region(source);
   });
+  state.set_maps(source_map, std::move(map));
+  state.pool.run_loop(state.regions.size(),
+                      [&](size_t source, size_t) { state.route_unstepped_region(source); });
   return state.open_exchange();
 }
 

@@ -1,5 +1,7 @@
 #include "storage/compression.h"
 
+// For ZSTD_c_literalCompressionMode, which changes no format.
+#define ZSTD_STATIC_LINKING_ONLY
 #include <zstd.h>
 
 #include <memory>
@@ -8,7 +10,7 @@ namespace throng {
 namespace {
 
 /// Below this size, the code table and the set-up time outweigh the saving.
-constexpr size_t kMinCompressedSize = 192;
+constexpr size_t kMinCompressedSize = 96;
 
 using Compressor = std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>;
 
@@ -16,8 +18,11 @@ using Compressor = std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>;
 /// parameters leave little but Huffman coding and long runs (journal/delta-format.md).
 Compressor make_compressor() {
   Compressor compressor(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  for (const auto& [parameter, value] :
-       {std::pair(ZSTD_c_compressionLevel, 1), {ZSTD_c_hashLog, 6}, {ZSTD_c_minMatch, 7}}) {
+  for (const auto& [parameter, value] : {std::pair(ZSTD_c_compressionLevel, 1),
+                                         {ZSTD_c_hashLog, 6},
+                                         {ZSTD_c_minMatch, 7},
+                                         {ZSTD_c_targetLength, 1024},
+                                         {ZSTD_c_literalCompressionMode, ZSTD_ps_enable}}) {
     THRONG_CHECK(!ZSTD_isError(ZSTD_CCtx_setParameter(compressor.get(), parameter, value)));
   }
   return compressor;
@@ -28,15 +33,14 @@ Compressor make_compressor() {
 void append_block(ByteSpan bytes, Bytes& output) {
   if (bytes.size() >= kMinCompressedSize) {
     thread_local const Compressor context = make_compressor();
-    thread_local Bytes buffer;
-    buffer.resize(std::max(buffer.size(), ZSTD_compressBound(bytes.size())));
-    const size_t size =
-        ZSTD_compress2(context.get(), buffer.data(), buffer.size(), bytes.data(), bytes.size());
+    const size_t capacity = ZSTD_compressBound(bytes.size());
+    const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(capacity);
+    const size_t size = ZSTD_compress2(context.get(), buffer.get(), capacity, bytes.data(), bytes.size());
     THRONG_CHECK(!ZSTD_isError(size));
     if (size < bytes.size()) {
       append_varint(output, 2 * bytes.size() + 1);
       append_varint(output, size);
-      append_bytes(output, ByteSpan(buffer).first(size));
+      append_bytes(output, {buffer.get(), size});
       return;
     }
   }

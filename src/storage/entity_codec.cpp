@@ -30,6 +30,12 @@ Scratch& get_scratch() {
   return scratch;
 }
 
+/// Frees the scratch memory after `entity_count` entities that no region has, as when many regions move.
+void trim_scratch(size_t entity_count) {
+  constexpr size_t kMaxRetainedEntityCount = 1 << 15;
+  if (entity_count > kMaxRetainedEntityCount) get_scratch() = {};
+}
+
 int32_t add_wrapping(int32_t left, int32_t right) {
   return static_cast<int32_t>(static_cast<uint32_t>(left) + static_cast<uint32_t>(right));
 }
@@ -150,6 +156,7 @@ void encode_snapshot(std::span<const Entity> entities, Bytes& output) {
     predicted = &entity;
   }
   writer.flush_patches(output);
+  trim_scratch(entities.size());
 }
 
 void decode_snapshot(ByteReader& reader, std::vector<Entity>& entities) {
@@ -162,6 +169,7 @@ void decode_snapshot(ByteReader& reader, std::vector<Entity>& entities) {
     patches.apply_patch(entity);
     entities.push_back(entity);
   }
+  trim_scratch(count);
 }
 
 void encode_changes(std::span<const Entity> previous, std::span<const Entity> next,
@@ -231,14 +239,8 @@ void remove_entities(std::vector<Entity>& entities, std::span<const uint32_t> in
 }
 
 void EntityStreamEncoder::encode_set(std::span<const Entity> entities, Bytes& output) {
-  thread_local std::vector<uint32_t> slots;
-  thread_local std::vector<Entity> next;
-  thread_local std::vector<Entity> arrivals;
-  thread_local std::vector<uint8_t> is_present;
-  thread_local std::vector<uint32_t> departed_indices;
-
   // An open-addressing table from ID to the index in previous_.
-  slots.assign(std::bit_ceil(4 * previous_.size() + 1), kNoIndex);
+  std::vector<uint32_t> slots(std::bit_ceil(2 * previous_.size() + 1), kNoIndex);
   const auto find_slot = [&](EntityId id) -> uint32_t& {
     size_t slot = mix_bits(id) & (slots.size() - 1);
     while (slots[slot] != kNoIndex && previous_[slots[slot]].id != id) slot = (slot + 1) & (slots.size() - 1);
@@ -246,9 +248,11 @@ void EntityStreamEncoder::encode_set(std::span<const Entity> entities, Bytes& ou
   };
   for (uint32_t index = 0; index < previous_.size(); ++index) find_slot(previous_[index].id) = index;
 
+  std::vector<Entity> next;
+  next.reserve(std::max(previous_.size(), entities.size()));
   next.resize(previous_.size());
-  is_present.assign(previous_.size(), 0);
-  arrivals.clear();
+  std::vector<uint8_t> is_present(previous_.size());
+  std::vector<Entity> arrivals;
   for (const Entity& entity : entities) {
     if (const uint32_t index = find_slot(entity.id); index == kNoIndex) {
       arrivals.push_back(entity);
@@ -257,15 +261,15 @@ void EntityStreamEncoder::encode_set(std::span<const Entity> entities, Bytes& ou
       is_present[index] = 1;
     }
   }
-  departed_indices.clear();
+  std::vector<uint32_t> departed_indices;
   for (uint32_t index = 0; index < previous_.size(); ++index) {
     if (is_present[index] == 0) departed_indices.push_back(index);
   }
   encode_changes(previous_, next, departed_indices, output);
   encode_snapshot(arrivals, output);
   remove_entities(next, departed_indices);
-  previous_.assign(next.begin(), next.end());
-  previous_.insert(previous_.end(), arrivals.begin(), arrivals.end());
+  next.insert(next.end(), arrivals.begin(), arrivals.end());
+  previous_ = std::move(next);
 }
 
 }  // namespace throng

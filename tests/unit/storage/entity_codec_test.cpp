@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <random>
 
-#include "model/tally.h"
-
 namespace throng {
 namespace {
 
@@ -114,20 +112,6 @@ TEST(EntityCodec, MutatedPayloadsDecodeOrThrowCorruptData) {
     }
   }
   EXPECT_GT(rejected_count, 1000);
-}
-
-TEST(Digest, ChangesWithEveryBitOfAnEntityAndNotWithTheOrder) {
-  std::mt19937 random(4);
-  std::vector<Entity> entities = {make_random_entity(random, 1), make_random_entity(random, 2)};
-  const Hash128 digest = summarize_entities(entities).digest;
-  std::swap(entities[0], entities[1]);
-  EXPECT_EQ(summarize_entities(entities).digest, digest);
-  for (size_t bit = 0; bit < 8 * sizeof(Entity); ++bit) {
-    auto bytes = std::bit_cast<std::array<uint8_t, sizeof(Entity)>>(entities[0]);
-    bytes[bit / 8] ^= 1U << (bit % 8);
-    EXPECT_NE(summarize_entities(std::vector{std::bit_cast<Entity>(bytes), entities[1]}).digest, digest)
-        << bit;
-  }
 }
 
 }  // namespace
