@@ -3,6 +3,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <memory>
 #include <span>
 #include <string_view>
 #include <type_traits>
@@ -15,7 +16,12 @@ namespace throng {
 static_assert(std::endian::native == std::endian::little, "stored and wire formats are little-endian");
 
 using Bytes = std::vector<uint8_t>;
+using SharedBytes = std::shared_ptr<const Bytes>;
 using ByteSpan = std::span<const uint8_t>;
+
+inline SharedBytes share_bytes(Bytes bytes) {
+  return std::make_shared<const Bytes>(std::move(bytes));
+}
 
 inline ByteSpan view_as_bytes(std::string_view text) {
   return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};

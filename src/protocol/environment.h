@@ -22,7 +22,6 @@ using Address = std::string;
 using Duration = std::chrono::microseconds;
 /// Monotonic time since an arbitrary origin.
 using Time = std::chrono::microseconds;
-using SharedBytes = std::shared_ptr<const Bytes>;
 
 /// Two byte strings that the transport delivers together and does not interpret.
 struct Message {

@@ -31,7 +31,7 @@ class DirectoryRecordSource final : public RecordSource {
   }
 
   History read_history() {
-    std::vector<Bytes> payloads;
+    std::vector<SharedBytes> payloads;
     for (const Store& store : stores_) {
       if (store.last_tick == kNoTick)
         std::ranges::move(store.segments.read_history(), std::back_inserter(payloads));

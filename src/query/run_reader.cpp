@@ -90,8 +90,7 @@ class HistoryRunReader final : public RunReader {
             "{}",
             tick, retention.interval_ticks, retention.thinned_tick_count);
       }
-      location = {history.get_summary(tick).generation, history.get_summary(tick).state,
-                  history.get_layout(tick)};
+      location = {history.get_generation(tick), history.get_summary(tick).state, history.get_layout(tick)};
     });
     if (tick >= tick_count) {
       if (is_finished) throw InputError("tick {} is past the end of the run, tick {}", tick, tick_count - 1);

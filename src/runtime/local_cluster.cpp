@@ -136,8 +136,8 @@ std::string describe_process_exit(const LocalProcess& process, int wait_status) 
   constexpr uint64_t kLogTailBytes = 1024;
   FileSystem& file_system = get_system_file_system();
   const uint64_t log_size = file_system.get_file_size(process.log_path);
-  const Bytes tail =
-      file_system.read_range(process.log_path, log_size - std::min(log_size, kLogTailBytes), kLogTailBytes);
+  const Bytes tail = file_system.open_file(process.log_path)
+                         ->read_range(log_size - std::min(log_size, kLogTailBytes), kLogTailBytes);
   std::string_view line = view_as_text(tail);
   line = line.substr(0, line.find_last_not_of('\n') + 1);
   line = line.substr(line.rfind('\n') + 1);

@@ -72,6 +72,27 @@ class SystemAppendFile final : public AppendFile {
   bool is_name_durable_ = false;
 };
 
+class SystemReadFile final : public ReadFile {
+ public:
+  explicit SystemReadFile(const fs::path& path) : file_(path, O_RDONLY) {}
+
+  Bytes read_range(uint64_t offset, uint64_t size) override {
+    Bytes bytes(size);
+    size_t filled = 0;
+    while (filled < size) {
+      const size_t count =
+          file_.check_result(::pread(file_.get(), &bytes[filled], size - filled, offset + filled), "read");
+      if (count == 0) break;
+      filled += count;
+    }
+    bytes.resize(filled);
+    return bytes;
+  }
+
+ private:
+  FileDescriptor file_;
+};
+
 class SystemFileSystem final : public FileSystem {
  public:
   std::unique_ptr<AppendFile> create_file(const fs::path& path) override {
@@ -95,18 +116,8 @@ class SystemFileSystem final : public FileSystem {
     sync_directory(target.parent_path());
   }
 
-  Bytes read_range(const fs::path& path, uint64_t offset, uint64_t size) override {
-    const FileDescriptor file(path, O_RDONLY);
-    Bytes bytes(size);
-    size_t filled = 0;
-    while (filled < size) {
-      const size_t count =
-          file.check_result(::pread(file.get(), &bytes[filled], size - filled, offset + filled), "read");
-      if (count == 0) break;
-      filled += count;
-    }
-    bytes.resize(filled);
-    return bytes;
+  std::unique_ptr<ReadFile> open_file(const fs::path& path) override {
+    return std::make_unique<SystemReadFile>(path);
   }
 
   MappedBytes map_file(const fs::path& path) override {

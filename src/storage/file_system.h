@@ -17,6 +17,13 @@ class AppendFile {
   virtual void sync_file() = 0;
 };
 
+class ReadFile {
+ public:
+  virtual ~ReadFile() = default;
+  /// Returns fewer than `size` bytes at the end of the file.
+  virtual Bytes read_range(uint64_t offset, uint64_t size) = 0;
+};
+
 /// Bytes that stay valid while `owner` exists.
 struct MappedBytes {
   ByteSpan bytes;
@@ -32,8 +39,7 @@ class FileSystem {
   virtual std::unique_ptr<AppendFile> create_file(const std::filesystem::path& path) = 0;
   /// Atomically and durably creates or replaces a file, and creates its missing parent directories.
   virtual void replace_file(const std::filesystem::path& path, ByteSpan bytes) = 0;
-  /// Returns fewer than `size` bytes at the end of the file.
-  virtual Bytes read_range(const std::filesystem::path& path, uint64_t offset, uint64_t size) = 0;
+  virtual std::unique_ptr<ReadFile> open_file(const std::filesystem::path& path) = 0;
   virtual MappedBytes map_file(const std::filesystem::path& path) = 0;
   virtual uint64_t get_file_size(const std::filesystem::path& path) = 0;
   virtual bool has_path(const std::filesystem::path& path) = 0;
@@ -43,7 +49,9 @@ class FileSystem {
   virtual void remove_path(const std::filesystem::path& path) = 0;
   virtual uint64_t get_available_bytes(const std::filesystem::path& directory) = 0;
 
-  Bytes read_file(const std::filesystem::path& path) { return read_range(path, 0, get_file_size(path)); }
+  Bytes read_file(const std::filesystem::path& path) {
+    return open_file(path)->read_range(0, get_file_size(path));
+  }
 };
 
 /// Durably creates `target` and its missing parent directories, as a hard link to `source`, or as a copy

@@ -55,7 +55,8 @@ std::optional<FramePrefix> parse_frame_prefix(ByteSpan bytes) {
   return prefix;
 }
 
-std::pair<FrameHeader, std::vector<DirectoryEntry>> parse_frame_directory(ByteSpan bytes) {
+std::pair<FrameHeader, std::vector<DirectoryEntry>> parse_frame_directory(ByteSpan bytes,
+                                                                          const RecordFilter& filter) {
   const std::optional<FramePrefix> prefix = parse_frame_prefix(bytes);
   if (!prefix) throw CorruptDataError("frame prefix does not verify");
   ByteReader reader(ByteReader(bytes.subspan(sizeof(FramePrefix))).read_bytes(prefix->directory_size));
@@ -65,7 +66,7 @@ std::pair<FrameHeader, std::vector<DirectoryEntry>> parse_frame_directory(ByteSp
   std::vector<DirectoryEntry> entries;
   uint64_t payload_offset = 0;
   while (!reader.get_remaining().empty()) {
-    DirectoryEntry& entry = entries.emplace_back();
+    DirectoryEntry entry;
     const auto kind = reader.read_value<uint8_t>();
     entry.header.kind = static_cast<RecordKind>(kind & ~kHasDigestFlag);
     entry.header.region = reader.read_varint();
@@ -78,12 +79,13 @@ std::pair<FrameHeader, std::vector<DirectoryEntry>> parse_frame_directory(ByteSp
       throw CorruptDataError("record of {} bytes exceeds the frame of tick {}", entry.size, prefix->tick);
     }
     payload_offset += entry.size;
+    if (filter(entry.header)) entries.push_back(entry);
   }
   return {prefix->get_header(), std::move(entries)};
 }
 
 std::pair<FrameHeader, std::vector<DirectoryEntry>> verify_frame(ByteSpan bytes) {
-  auto directory = parse_frame_directory(bytes);
+  auto directory = parse_frame_directory(bytes, [](const RecordHeader&) { return true; });
   const FramePrefix prefix = *parse_frame_prefix(bytes);
   if (prefix.payload_size != bytes.size() - sizeof(FramePrefix) - prefix.directory_size) {
     throw CorruptDataError("frame has {} bytes, expected {}", bytes.size(), prefix.get_frame_size());

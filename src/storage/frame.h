@@ -1,6 +1,7 @@
 #pragma once
 
 #include <compare>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -26,6 +27,8 @@ struct RecordHeader {
   bool is_state() const { return kind == RecordKind::kSnapshot || kind == RecordKind::kDelta; }
   bool operator==(const RecordHeader&) const = default;
 };
+
+using RecordFilter = std::function<bool(const RecordHeader&)>;
 
 struct Record {
   RecordHeader header;

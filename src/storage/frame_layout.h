@@ -43,8 +43,10 @@ struct DirectoryEntry {
 /// The prefix at the start of `bytes`, if it verifies.
 std::optional<FramePrefix> parse_frame_prefix(ByteSpan bytes);
 
-/// Parses the prefix and the directory at the start of `bytes`. Throws CorruptDataError.
-std::pair<FrameHeader, std::vector<DirectoryEntry>> parse_frame_directory(ByteSpan bytes);
+/// Parses the prefix and the directory at the start of `bytes`, and returns the entries that satisfy
+/// `filter`. Throws CorruptDataError.
+std::pair<FrameHeader, std::vector<DirectoryEntry>> parse_frame_directory(ByteSpan bytes,
+                                                                          const RecordFilter& filter);
 
 /// Verifies a whole frame, and returns its directory. Throws CorruptDataError.
 std::pair<FrameHeader, std::vector<DirectoryEntry>> verify_frame(ByteSpan bytes);

@@ -14,6 +14,29 @@ namespace {
 /// The next frame goes to a new segment once a segment has this size, so a frame's offset fits 32 bits.
 constexpr uint64_t kSegmentSize = uint64_t{256} << 20;
 constexpr uint64_t kSearchChunkSize = 1 << 16;
+/// Records of a frame that are at most this far apart are read with one system call.
+constexpr uint64_t kMaxSkippedSize = 8 << 10;
+
+/// The offset of the next possible frame after `offset`.
+uint64_t find_magic(ReadFile& file, uint64_t offset) {
+  const Bytes chunk = file.read_range(offset + 1, kSearchChunkSize + sizeof(FramePrefix::kMagic));
+  const size_t index =
+      view_as_text(chunk).find(view_as_text(view_array_bytes(std::span(&FramePrefix::kMagic, 1))));
+  return offset + 1 + std::min<uint64_t>(index, kSearchChunkSize);
+}
+
+/// Appends those of the ascending `entries` that verify to `records`; their frame starts at `frame_offset`.
+void read_payloads(ReadFile& file, uint64_t frame_offset, std::span<const DirectoryEntry> entries,
+                   std::vector<Record>& records) {
+  const uint64_t start = entries.front().offset;
+  const Bytes bytes =
+      file.read_range(frame_offset + start, entries.back().offset + entries.back().size - start);
+  for (const DirectoryEntry& entry : entries) {
+    if (entry.offset - start + entry.size > bytes.size()) break;
+    const ByteSpan payload = ByteSpan(bytes).subspan(entry.offset - start, entry.size);
+    if (entry.verify_payload(payload)) records.push_back({entry.header, {payload.begin(), payload.end()}});
+  }
+}
 
 }  // namespace
 
@@ -44,10 +67,11 @@ void FrameLog::index_segment(uint32_t segment) {
   const std::filesystem::path path = get_segment_path(segment);
   try {
     const uint64_t file_size = file_system_.get_file_size(path);
+    const std::unique_ptr<ReadFile> file = file_system_.open_file(path);
     for (uint64_t offset = 0; offset < std::min(file_size, kSegmentSize);) {
-      const auto prefix = parse_frame_prefix(file_system_.read_range(path, offset, sizeof(FramePrefix)));
+      const auto prefix = parse_frame_prefix(file->read_range(offset, sizeof(FramePrefix)));
       if (!prefix) {
-        offset = find_magic(path, offset);
+        offset = find_magic(*file, offset);
         continue;
       }
       if (prefix->payload_size > file_size || prefix->get_frame_size() > file_size - offset) return;
@@ -60,14 +84,6 @@ void FrameLog::index_segment(uint32_t segment) {
   } catch (const std::system_error& error) {
     spdlog::warn("ignoring the rest of a segment: {}", error.what());
   }
-}
-
-uint64_t FrameLog::find_magic(const std::filesystem::path& path, uint64_t offset) {
-  const Bytes chunk =
-      file_system_.read_range(path, offset + 1, kSearchChunkSize + sizeof(FramePrefix::kMagic));
-  const size_t index =
-      view_as_text(chunk).find(view_as_text(view_array_bytes(std::span(&FramePrefix::kMagic, 1))));
-  return offset + 1 + std::min<uint64_t>(index, kSearchChunkSize);
 }
 
 void FrameLog::run_write(const std::function<void()>& write) {
@@ -147,7 +163,8 @@ std::vector<FrameHeader> FrameLog::list_frames() {
   return headers;
 }
 
-std::vector<Frame> FrameLog::read_frames(Generation generation, Tick tick, const RecordFilter& filter) {
+std::vector<Frame> FrameLog::read_frames(Generation generation, Tick tick, const RecordFilter& filter,
+                                         OpenSegment& segment) {
   std::vector<Location> locations;
   {
     const auto lock = lock_index();
@@ -158,7 +175,9 @@ std::vector<Frame> FrameLog::read_frames(Generation generation, Tick tick, const
   std::vector<Frame> frames;
   for (const Location& location : locations) {
     try {
-      Frame frame = read_frame(location, filter);
+      if (segment.log != this || segment.number != location.segment)
+        segment = {this, location.segment, file_system_.open_file(get_segment_path(location.segment))};
+      Frame frame = read_frame(location, filter, *segment.file);
       if (!frame.records.empty()) frames.push_back(std::move(frame));
     } catch (const std::runtime_error& error) {
       spdlog::debug("ignoring a frame of tick {} in {}: {}", tick, directory_.string(), error.what());
@@ -167,24 +186,18 @@ std::vector<Frame> FrameLog::read_frames(Generation generation, Tick tick, const
   return frames;
 }
 
-Frame FrameLog::read_frame(const Location& location, const RecordFilter& filter) {
-  const std::filesystem::path path = get_segment_path(location.segment);
-  auto [header, entries] = parse_frame_directory(
-      file_system_.read_range(path, location.offset, sizeof(FramePrefix) + location.directory_size));
+Frame FrameLog::read_frame(const Location& location, const RecordFilter& filter, ReadFile& file) {
+  const auto [header, entries] = parse_frame_directory(
+      file.read_range(location.offset, sizeof(FramePrefix) + location.directory_size), filter);
   if (header != FrameHeader{run_, location.generation, location.epoch, location.tick}) {
     throw CorruptDataError("segment {} changed after it was indexed", location.segment);
   }
   Frame frame{header};
-  std::erase_if(entries, [&](const DirectoryEntry& entry) { return !filter(entry.header); });
-  if (entries.empty()) return frame;
-  const uint64_t start = entries.front().offset;
-  const Bytes bytes = file_system_.read_range(path, location.offset + start,
-                                              entries.back().offset + entries.back().size - start);
-  for (const DirectoryEntry& entry : entries) {
-    if (entry.offset - start + entry.size > bytes.size()) break;
-    const ByteSpan payload = ByteSpan(bytes).subspan(entry.offset - start, entry.size);
-    if (entry.verify_payload(payload))
-      frame.records.push_back({entry.header, {payload.begin(), payload.end()}});
+  for (size_t first = 0, end = 1; first < entries.size(); ++end) {
+    const DirectoryEntry& last = entries[end - 1];
+    if (end < entries.size() && entries[end].offset <= last.offset + last.size + kMaxSkippedSize) continue;
+    read_payloads(file, location.offset, std::span(entries).subspan(first, end - first), frame.records);
+    first = end;
   }
   return frame;
 }

@@ -11,7 +11,12 @@
 
 namespace throng {
 
-using RecordFilter = std::function<bool(const RecordHeader&)>;
+/// Keeps a segment open between the reads of one operation, because opening costs more than most reads.
+struct OpenSegment {
+  const void* log = nullptr;
+  uint32_t number = 0;
+  std::unique_ptr<ReadFile> file;
+};
 
 /// A sequence of append-only segment files `<name>-<number>.segment`, and an index of their frames by
 /// generation and tick. The existing segments are indexed on first use. One thread may append and sync while
@@ -36,7 +41,8 @@ class FrameLog {
   uint64_t get_removal_count() const { return removal_count_; }
 
   /// The records that satisfy `filter` and verify; frames without such records are omitted.
-  std::vector<Frame> read_frames(Generation generation, Tick tick, const RecordFilter& filter);
+  std::vector<Frame> read_frames(Generation generation, Tick tick, const RecordFilter& filter,
+                                 OpenSegment& segment);
 
  private:
   struct Location {
@@ -53,10 +59,8 @@ class FrameLog {
   /// Locks the index, loading it on first use.
   std::unique_lock<std::mutex> lock_index();
   void index_segment(uint32_t segment);
-  /// The offset of the next possible frame after `offset`.
-  uint64_t find_magic(const std::filesystem::path& path, uint64_t offset);
   std::filesystem::path get_segment_path(uint32_t segment) const;
-  Frame read_frame(const Location& location, const RecordFilter& filter);
+  Frame read_frame(const Location& location, const RecordFilter& filter, ReadFile& file);
   /// Runs a write; after a failure the segment's unsynced contents are unknown, so it is never written again.
   void run_write(const std::function<void()>& write);
 

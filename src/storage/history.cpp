@@ -1,34 +1,42 @@
 #include "storage/history.h"
 
 #include <algorithm>
+#include <unordered_set>
+
+#include "storage/history_codec.h"
 
 namespace throng {
 
-void History::apply_batch(const HistoryBatch& batch) {
-  for (size_t index = 0; index < batch.ticks.size(); ++index) {
-    const TickSummary& summary = batch.ticks[index];
-    if (batch.ticks.front().tick > ticks_.size() || summary.tick != batch.ticks.front().tick + index) {
-      throw CorruptDataError("history batch with tick {} leaves a gap after {} ticks", summary.tick,
-                             ticks_.size());
-    }
-    if (summary.tick < ticks_.size() && summary.state != ticks_[summary.tick].state) {
-      throw CorruptDataError("tick {} has digest {} in generation {}, but {} in generation {}", summary.tick,
-                             format_hash(summary.state.digest), summary.generation,
-                             format_hash(ticks_[summary.tick].state.digest), ticks_[summary.tick].generation);
+bool History::apply_batch(SharedBytes payload) {
+  const BatchIndex index = index_history_batch(*payload);
+  return apply_index(index, std::move(payload));
+}
+
+bool History::apply_index(const BatchIndex& index, SharedBytes payload) {
+  const auto& [batch, ticks, layouts] = index;
+  if (!ticks.empty() && ticks.front().tick > ticks_.size()) return false;
+  for (size_t offset = 0; offset < ticks.size(); ++offset) {
+    const auto& [tick, generation, bytes] = ticks[offset];
+    if (tick != ticks.front().tick + offset)
+      throw CorruptDataError("history batch has tick {} at index {} after tick {}", tick, offset,
+                             ticks.front().tick);
+    if (tick >= ticks_.size()) continue;
+    if (const StateSummary state = decode_summary(bytes).state, known = get_summary(tick).state;
+        state != known) {
+      throw CorruptDataError("tick {} has digest {} in generation {}, but {} in generation {}", tick,
+                             format_hash(state.digest), generation, format_hash(known.digest),
+                             get_generation(tick));
     }
   }
-  if (!batch.ticks.empty()) {
-    ticks_.resize(std::max<size_t>(ticks_.size(), batch.ticks.back().tick + 1));
-    std::ranges::copy(batch.ticks, ticks_.begin() + batch.ticks.front().tick);
-  }
-  for (const Layout& layout : batch.layouts) {
+  payloads_.push_back(std::move(payload));
+  if (!ticks.empty()) ticks_.resize(std::max<size_t>(ticks_.size(), ticks.back().tick + 1));
+  for (const auto& [tick, generation, bytes] : ticks) ticks_[tick] = {generation, bytes};
+  for (const auto& [first_tick, max_depth, bytes] : layouts) {
     // A layout belongs to the generation that wrote its ticks, which a batch that copies older history
     // retains.
-    const auto summary = std::ranges::lower_bound(batch.ticks, layout.first_tick, {}, &TickSummary::tick);
-    const Generation generation = summary == batch.ticks.end() ? batch.generation : summary->generation;
-    layouts_[{generation, layout.first_tick}] = encode_layout(layout);
-    for (const RegionPlacement& region : layout.regions)
-      max_region_depth_ = std::max(max_region_depth_, region.depth);
+    const auto entry = std::ranges::lower_bound(ticks, first_tick, {}, &BatchIndex::TickEntry::tick);
+    layouts_[{entry == ticks.end() ? batch.generation : entry->generation, first_tick}] = bytes;
+    max_region_depth_ = std::max(max_region_depth_, max_depth);
   }
   for (const CommitMark& commit : batch.commits) {
     if (commits_.empty() || commit.tick > commits_.back().tick) commits_.push_back(commit);
@@ -36,6 +44,7 @@ void History::apply_batch(const HistoryBatch& batch) {
   counters_ = batch.counters;
   if (batch.retention.thinned_tick_count >= retention_.thinned_tick_count) retention_ = batch.retention;
   if (batch.final_tick) final_tick_ = batch.final_tick;
+  return true;
 }
 
 Tick History::get_committed_tick_count() const {
@@ -46,8 +55,12 @@ bool History::is_finished() const {
   return final_tick_ && *final_tick_ < get_committed_tick_count();
 }
 
+TickSummary History::get_summary(Tick tick) const {
+  return decode_summary(ticks_.at(tick).bytes);
+}
+
 Layout History::get_layout(Tick tick) const {
-  const Generation generation = get_summary(tick).generation;
+  const Generation generation = get_generation(tick);
   const auto next = layouts_.upper_bound({generation, tick});
   if (next == layouts_.begin() || std::prev(next)->first.first != generation) {
     throw CorruptDataError("history has no layout for tick {} of generation {}", tick, generation);
@@ -55,18 +68,17 @@ Layout History::get_layout(Tick tick) const {
   return decode_layout(std::prev(next)->second);
 }
 
-History assemble_history(std::span<const Bytes> payloads) {
-  std::map<std::pair<Generation, uint64_t>, HistoryBatch> batches;
-  for (const Bytes& payload : payloads) {
-    HistoryBatch batch = decode_history_batch(payload);
-    const std::pair key(batch.generation, batch.sequence);
-    batches.try_emplace(key, std::move(batch));
+History assemble_history(std::span<const SharedBytes> payloads) {
+  std::unordered_set<std::string_view> distinct_payloads;
+  std::map<std::pair<Generation, uint64_t>, std::pair<BatchIndex, SharedBytes>> batches;
+  for (const SharedBytes& payload : payloads) {
+    if (!distinct_payloads.insert(view_as_text(*payload)).second) continue;
+    BatchIndex index = index_history_batch(*payload);
+    const std::pair key(index.batch.generation, index.batch.sequence);
+    batches.try_emplace(key, std::move(index), payload);
   }
   History history;
-  for (const auto& [key, batch] : batches) {
-    if (batch.ticks.empty() || batch.ticks.front().tick <= history.get_known_tick_count())
-      history.apply_batch(batch);
-  }
+  for (auto& [key, batch] : batches) history.apply_index(batch.first, std::move(batch.second));
   return history;
 }
 

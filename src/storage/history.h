@@ -113,11 +113,15 @@ Bytes encode_history_batch(const HistoryBatch& batch);
 /// Throws CorruptDataError.
 HistoryBatch decode_history_batch(ByteSpan bytes);
 
-/// The history of a run, accumulated from its batches. Not thread-safe.
+struct BatchIndex;
+
+/// The history of a run, accumulated from its batches. Summaries and layouts stay in their encoded batches,
+/// and are decoded on each access. Not thread-safe.
 class History {
  public:
-  /// Throws CorruptDataError if the batch leaves a gap, or has another digest for a known tick.
-  void apply_batch(const HistoryBatch& batch);
+  /// `payload` is an encoded batch. Returns false, and changes nothing, if it starts after a gap. Throws
+  /// CorruptDataError if it is malformed, or has another digest for a known tick.
+  bool apply_batch(SharedBytes payload);
 
   /// Ticks with a summary, committed or not.
   Tick get_known_tick_count() const { return static_cast<Tick>(ticks_.size()); }
@@ -126,7 +130,9 @@ class History {
   /// Whether the final tick is committed.
   bool is_finished() const;
 
-  const TickSummary& get_summary(Tick tick) const { return ticks_.at(tick); }
+  TickSummary get_summary(Tick tick) const;
+  /// Of the summary, and much faster.
+  Generation get_generation(Tick tick) const { return ticks_.at(tick).generation; }
   /// The layout under which the records of `tick` were written, by the generation in its summary.
   Layout get_layout(Tick tick) const;
   const std::vector<CommitMark>& get_commits() const { return commits_; }
@@ -135,9 +141,18 @@ class History {
   uint32_t get_max_region_depth() const { return max_region_depth_; }
 
  private:
-  std::vector<TickSummary> ticks_;
-  /// Encoded, because a long run has thousands of large layouts.
-  std::map<std::pair<Generation, Tick>, Bytes> layouts_;
+  struct EncodedSummary {
+    Generation generation = 0;
+    ByteSpan bytes;
+  };
+
+  friend History assemble_history(std::span<const SharedBytes> payloads);
+  bool apply_index(const BatchIndex& index, SharedBytes payload);
+
+  /// Own the bytes of `ticks_` and `layouts_`.
+  std::vector<SharedBytes> payloads_;
+  std::vector<EncodedSummary> ticks_;
+  std::map<std::pair<Generation, Tick>, ByteSpan> layouts_;
   std::vector<CommitMark> commits_;
   RunCounters counters_;
   Retention retention_;
@@ -147,6 +162,6 @@ class History {
 
 /// The history in the encoded batches `payloads`, which may be unordered and repeated. Batches after a gap
 /// are skipped. Throws CorruptDataError.
-History assemble_history(std::span<const Bytes> payloads);
+History assemble_history(std::span<const SharedBytes> payloads);
 
 }  // namespace throng

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <google/protobuf/wire_format_lite.h>
 
 #include "storage/compression.h"
 
@@ -39,6 +40,26 @@ SparseCounts read_counts(const stored::SparseCounts& message) {
     counts.add_count(index, message.counts(row));
   }
   return counts;
+}
+
+stored::Layout parse_layout(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  Bytes buffer;
+  return parse_message<stored::Layout>(read_block(reader, kMaxLayoutSize, buffer));
+}
+
+/// The bytes of each occurrence of the length-delimited field `field_number`, within the valid `message`.
+std::vector<ByteSpan> locate_fields(ByteSpan message, int field_number) {
+  using google::protobuf::internal::WireFormatLite;
+  google::protobuf::io::CodedInputStream input(message.data(), static_cast<int>(message.size()));
+  std::vector<ByteSpan> fields;
+  while (const uint32_t tag = input.ReadTag()) {
+    ByteReader reader(message.subspan(input.CurrentPosition()));
+    if (tag == WireFormatLite::MakeTag(field_number, WireFormatLite::WIRETYPE_LENGTH_DELIMITED))
+      fields.push_back(reader.read_bytes(reader.read_varint()));
+    WireFormatLite::SkipField(&input, tag);
+  }
+  return fields;
 }
 
 }  // namespace
@@ -83,6 +104,10 @@ TickSummary read_summary(const stored::TickSummary& message) {
           .stored_bytes = message.stored_bytes()};
 }
 
+TickSummary decode_summary(ByteSpan bytes) {
+  return read_summary(parse_message<stored::TickSummary>(bytes));
+}
+
 Bytes encode_layout(const Layout& layout) {
   stored::Layout message;
   message.set_epoch(layout.epoch);
@@ -112,9 +137,7 @@ Bytes encode_layout(const Layout& layout) {
 }
 
 Layout decode_layout(ByteSpan bytes) {
-  ByteReader reader(bytes);
-  Bytes buffer;
-  const auto message = parse_message<stored::Layout>(read_block(reader, kMaxLayoutSize, buffer));
+  const stored::Layout message = parse_layout(bytes);
   const int region_count = message.key_steps_size();
   if (message.depths_size() != region_count ||
       message.boxes_size() != int64_t{kBoxValueCount} * region_count ||
@@ -162,12 +185,19 @@ Bytes encode_history_batch(const HistoryBatch& batch) {
   return {text.begin(), text.end()};
 }
 
-HistoryBatch decode_history_batch(ByteSpan bytes) {
+BatchIndex index_history_batch(ByteSpan bytes) {
   const auto message = parse_message<stored::HistoryBatch>(bytes);
-  HistoryBatch batch{message.generation(), message.sequence()};
-  for (const stored::TickSummary& summary : message.ticks()) batch.ticks.push_back(read_summary(summary));
-  for (const std::string& layout : message.layouts())
-    batch.layouts.push_back(decode_layout(view_as_bytes(layout)));
+  BatchIndex index{{message.generation(), message.sequence()}};
+  for (const ByteSpan field : locate_fields(bytes, stored::HistoryBatch::kTicksFieldNumber)) {
+    const stored::TickSummary& summary = message.ticks(static_cast<int>(index.ticks.size()));
+    index.ticks.push_back({summary.tick(), summary.generation(), field});
+  }
+  for (const ByteSpan field : locate_fields(bytes, stored::HistoryBatch::kLayoutsFieldNumber)) {
+    const stored::Layout layout = parse_layout(field);
+    index.layouts.push_back(
+        {layout.first_tick(), layout.depths().empty() ? 0 : std::ranges::max(layout.depths()), field});
+  }
+  HistoryBatch& batch = index.batch;
   for (const stored::CommitMark& mark : message.commits())
     batch.commits.push_back({mark.tick(), mark.unix_time_us()});
   batch.counters = {message.cpu_seconds(), message.recovery_count(), message.split_count(),
@@ -177,7 +207,16 @@ HistoryBatch decode_history_batch(ByteSpan bytes) {
     batch.retention = {message.recent_tick_count(), message.retention_interval_ticks(),
                        message.thinned_tick_count()};
   }
-  return batch;
+  return index;
+}
+
+HistoryBatch decode_history_batch(ByteSpan bytes) {
+  BatchIndex index = index_history_batch(bytes);
+  for (const BatchIndex::TickEntry& entry : index.ticks)
+    index.batch.ticks.push_back(decode_summary(entry.bytes));
+  for (const BatchIndex::LayoutEntry& entry : index.layouts)
+    index.batch.layouts.push_back(decode_layout(entry.bytes));
+  return std::move(index.batch);
 }
 
 }  // namespace throng

@@ -47,9 +47,10 @@ std::vector<std::vector<Frame>> SegmentStore::read_chains(Generation generation,
   const auto is_needed = [&](const RecordHeader& header) {
     return header.is_state() && pending.contains(header.region);
   };
+  OpenSegment segment;
   for (Tick chain_tick = tick; !pending.empty() && chain_tick + 1 > first_tick; --chain_tick) {
     std::unordered_map<uint64_t, size_t> bases;
-    for (Frame& frame : read_frames(generation, chain_tick, is_needed)) {
+    for (Frame& frame : read_frames(generation, chain_tick, is_needed, segment)) {
       for (Record& record : frame.records) {
         auto entry = pending.extract(record.header.region);
         if (entry.empty()) continue;
@@ -89,12 +90,13 @@ std::vector<std::optional<Bytes>> SegmentStore::read_densities(Generation genera
   return payloads;
 }
 
-std::vector<Bytes> SegmentStore::read_history() const {
+std::vector<SharedBytes> SegmentStore::read_history() const {
   const auto is_history = [](const RecordHeader& header) { return header.kind == RecordKind::kHistory; };
-  std::vector<Bytes> payloads;
+  std::vector<SharedBytes> payloads;
+  OpenSegment segment;
   for (const FrameHeader& header : history_log_->list_frames()) {
-    for (Frame& frame : history_log_->read_frames(header.generation, header.tick, is_history)) {
-      for (Record& record : frame.records) payloads.push_back(std::move(record.payload));
+    for (Frame& frame : history_log_->read_frames(header.generation, header.tick, is_history, segment)) {
+      for (Record& record : frame.records) payloads.push_back(share_bytes(std::move(record.payload)));
     }
   }
   return payloads;
@@ -106,8 +108,14 @@ std::vector<RecordSpan> SegmentStore::list_spans() const {
 
 std::vector<Frame> SegmentStore::read_frames(Generation generation, Tick tick,
                                              const RecordFilter& filter) const {
-  std::vector<Frame> frames = retained_log_->read_frames(generation, tick, filter);
-  std::ranges::move(state_log_->read_frames(generation, tick, filter), std::back_inserter(frames));
+  OpenSegment segment;
+  return read_frames(generation, tick, filter, segment);
+}
+
+std::vector<Frame> SegmentStore::read_frames(Generation generation, Tick tick, const RecordFilter& filter,
+                                             OpenSegment& segment) const {
+  std::vector<Frame> frames = retained_log_->read_frames(generation, tick, filter, segment);
+  std::ranges::move(state_log_->read_frames(generation, tick, filter, segment), std::back_inserter(frames));
   return frames;
 }
 

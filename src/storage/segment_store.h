@@ -44,7 +44,7 @@ class SegmentStore {
                                                    std::span<const uint64_t> regions) const;
 
   /// The payloads of all kHistory records, in no particular order.
-  std::vector<Bytes> read_history() const;
+  std::vector<SharedBytes> read_history() const;
 
   /// What read_chain can return, by generation and region. The first call reads every frame's directory. A
   /// record that read_chain finds unreadable is omitted afterwards.
@@ -58,6 +58,9 @@ class SegmentStore {
   std::vector<Frame> read_frames(Generation generation, Tick tick, const RecordFilter& filter) const;
 
  private:
+  std::vector<Frame> read_frames(Generation generation, Tick tick, const RecordFilter& filter,
+                                 OpenSegment& segment) const;
+
   uint64_t run_;
   // History has its own segments, so that summaries are read without indexing the state.
   std::unique_ptr<FrameLog> state_log_;

@@ -53,13 +53,17 @@ std::vector<RecordSpan> SpanIndex::list_spans(std::initializer_list<FrameLog*> l
   if (!intervals_ || removal_count != log_removal_count_) {
     log_removal_count_ = removal_count;
     intervals_.emplace();
+    OpenSegment segment;
     for (FrameLog* log : logs) {
       for (const FrameHeader& frame : log->list_frames()) {
-        log->read_frames(frame.generation, frame.tick, [&](const RecordHeader& header) {
-          const RecordId id{frame.generation, frame.tick, header.region};
-          if (header.is_state() && !unreadable_records_.contains(id)) insert_record(id, header.kind);
-          return false;
-        });
+        log->read_frames(
+            frame.generation, frame.tick,
+            [&](const RecordHeader& header) {
+              const RecordId id{frame.generation, frame.tick, header.region};
+              if (header.is_state() && !unreadable_records_.contains(id)) insert_record(id, header.kind);
+              return false;
+            },
+            segment);
       }
     }
   }

@@ -79,10 +79,6 @@ class Messenger {
   Scheduler scheduler_;
 };
 
-inline SharedBytes share_bytes(Bytes bytes) {
-  return std::make_shared<const Bytes>(std::move(bytes));
-}
-
 Bytes serialize_message(const google::protobuf::MessageLite& message);
 
 /// Throws CorruptDataError.

@@ -77,13 +77,14 @@ void Committer::append_batch() {
   next_batch_.retention = retention_;
   const auto batch = std::make_shared<HistoryBatch>(std::exchange(
       next_batch_, {.generation = next_batch_.generation, .sequence = next_batch_.sequence + 1}));
-  log_.append_batch(*batch, [this, batch, start_time = scheduler_.get_time()] {
+  const SharedBytes payload = share_bytes(encode_history_batch(*batch));
+  log_.append_batch(batch->generation, payload, [this, batch, payload, start_time = scheduler_.get_time()] {
+    history_->apply_batch(payload);
     handle_durable_batch(*batch, start_time);
   });
 }
 
 void Committer::handle_durable_batch(const HistoryBatch& batch, Time start_time) {
-  history_->apply_batch(batch);
   edit_entry().set_marked_tick_count(
       std::max(edit_entry().marked_tick_count(), get_history().get_committed_tick_count()));
   if (!batch.ticks.empty()) {

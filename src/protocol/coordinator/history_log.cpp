@@ -21,26 +21,25 @@ HistoryLog::HistoryLog(const LeaderContext& context, RunId run, std::vector<Stor
       Copy& copy = copies_[node];
       copy.incarnation = incarnation;
       copy.has_batch.resize(batches.size());
-      copy.has_batch[frames_.size()] = true;
+      copy.has_batch[batches_.size()] = true;
     }
-    add_frame(batch.generation, std::move(batch.payload));
+    add_batch(batch.generation, std::move(batch.payload));
   }
   update_holders();
 }
 
-void HistoryLog::add_frame(Generation generation, Bytes payload) {
-  checksums_.insert(compute_checksum(payload));
-  const Record record{{.kind = RecordKind::kHistory}, std::move(payload)};
-  frames_.push_back(encode_frame({run_, generation, 0, static_cast<Tick>(frames_.size())}, {&record, 1}));
+void HistoryLog::add_batch(Generation generation, SharedBytes payload) {
+  checksums_.insert(compute_checksum(*payload));
+  batches_.emplace_back(generation, std::move(payload));
 }
 
-void HistoryLog::append_batch(const HistoryBatch& batch, std::function<void()> callback) {
+void HistoryLog::append_batch(Generation generation, SharedBytes payload, std::function<void()> callback) {
   THRONG_CHECK(!is_appending());
-  add_frame(batch.generation, encode_history_batch(batch));
+  add_batch(generation, std::move(payload));
   append_callback_ = std::move(callback);
   acknowledged_hosts_.clear();
   for (auto& [node, holder] : holders_) {
-    holder.backlog.push_back(frames_.size() - 1);
+    holder.backlog.push_back(batches_.size() - 1);
     send_backlog(node);
   }
 }
@@ -60,9 +59,9 @@ void HistoryLog::update_holders() {
 void HistoryLog::add_holder(const Member& member) {
   Copy& copy = copies_[member.id];
   copy.incarnation = member.incarnation;
-  copy.has_batch.resize(frames_.size());
+  copy.has_batch.resize(batches_.size());
   Holder& holder = holders_.at(member.id);
-  for (size_t index = 0; index < frames_.size(); ++index) {
+  for (size_t index = 0; index < batches_.size(); ++index) {
     if (!copy.has_batch[index]) holder.backlog.push_back(index);
   }
   holder.scheduler = std::make_unique<Scheduler>(context_.environment);
@@ -76,7 +75,10 @@ void HistoryLog::send_backlog(NodeId node) {
   std::vector<size_t> indices;
   for (; !holder.backlog.empty() && frames.size() < kMaxMessageSize; holder.backlog.pop_back()) {
     indices.push_back(holder.backlog.back());
-    append_bytes(frames, frames_[indices.back()]);
+    const auto& [generation, payload] = batches_[indices.back()];
+    const Record record{{.kind = RecordKind::kHistory}, *payload};
+    append_bytes(frames,
+                 encode_frame({run_, generation, 0, static_cast<Tick>(indices.back())}, {&record, 1}));
   }
   holder.in_transit_count = indices.size();
   wire::Envelope request;
@@ -94,7 +96,7 @@ void HistoryLog::send_backlog(NodeId node) {
 
 void HistoryLog::acknowledge_batches(NodeId node, const std::vector<size_t>& indices) {
   std::vector<bool>& has_batch = copies_.at(node).has_batch;
-  has_batch.resize(frames_.size());
+  has_batch.resize(batches_.size());
   for (const size_t index : indices) has_batch[index] = true;
   Holder& holder = holders_.at(node);
   holder.in_transit_count = 0;
@@ -105,7 +107,7 @@ void HistoryLog::acknowledge_batches(NodeId node, const std::vector<size_t>& ind
 }
 
 uint64_t HistoryLog::count_under_replicated_batches() const {
-  std::vector<size_t> missing_counts(kDurableHostCount, frames_.size());
+  std::vector<size_t> missing_counts(kDurableHostCount, batches_.size());
   for (const auto& [node, holder] : holders_)
     missing_counts.push_back(holder.backlog.size() + holder.in_transit_count);
   std::ranges::sort(missing_counts);

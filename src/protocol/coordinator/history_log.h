@@ -9,7 +9,7 @@ namespace throng {
 /// A history batch that was found on nodes' disks.
 struct StoredBatch {
   Generation generation = 0;
-  Bytes payload;
+  SharedBytes payload;
   /// Each node with its incarnation.
   std::vector<std::pair<NodeId, int64_t>> holders;
 };
@@ -20,8 +20,8 @@ class HistoryLog {
  public:
   HistoryLog(const LeaderContext& context, RunId run, std::vector<StoredBatch> batches);
 
-  /// Calls `callback` once the batch is fsynced on two hosts. The previous batch must be.
-  void append_batch(const HistoryBatch& batch, std::function<void()> callback);
+  /// Calls `callback` once the encoded batch `payload` is fsynced on two hosts. The previous batch must be.
+  void append_batch(Generation generation, SharedBytes payload, std::function<void()> callback);
   bool is_appending() const { return static_cast<bool>(append_callback_); }
 
   /// Replaces holders that can no longer store; call it when the membership changes.
@@ -50,14 +50,15 @@ class HistoryLog {
     std::unique_ptr<Scheduler> scheduler;
   };
 
-  void add_frame(Generation generation, Bytes payload);
+  void add_batch(Generation generation, SharedBytes payload);
   void add_holder(const Member& member);
   void send_backlog(NodeId node);
   void acknowledge_batches(NodeId node, const std::vector<size_t>& indices);
 
   const LeaderContext& context_;
   const RunId run_;
-  std::vector<Bytes> frames_;
+  /// The payloads are shared with the History.
+  std::vector<std::pair<Generation, SharedBytes>> batches_;
   std::set<uint64_t> checksums_;
   std::map<NodeId, Copy> copies_;
   std::map<NodeId, Holder> holders_;

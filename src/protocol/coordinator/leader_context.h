@@ -38,9 +38,9 @@ class SharedHistory {
     return function(history_);
   }
 
-  void apply_batch(const HistoryBatch& batch) {
+  void apply_batch(SharedBytes payload) {
     const std::lock_guard lock(mutex_);
-    history_.apply_batch(batch);
+    THRONG_CHECK(history_.apply_batch(std::move(payload)));
   }
 
  private:

@@ -75,7 +75,7 @@ std::vector<NodeId> RecordCatalog::find_holders(Generation generation, Tick tick
 
 bool RecordCatalog::has_tick(const History& history, Tick tick) const {
   return std::ranges::none_of(history.get_layout(tick).regions, [&](const RegionPlacement& region) {
-    return find_holders(history.get_summary(tick).generation, tick, region).empty();
+    return find_holders(history.get_generation(tick), tick, region).empty();
   });
 }
 
@@ -85,10 +85,10 @@ void visit_layout_ranges(const SharedHistory& history, Tick tick_count,
     TickRange range{tick_count - 1, tick_count - 1};
     Generation generation = 0;
     Layout layout = history.read_history([&](const History& locked) {
-      generation = locked.get_summary(range.last_tick).generation;
+      generation = locked.get_generation(range.last_tick);
       Layout found = locked.get_layout(range.last_tick);
       while (range.first_tick > found.first_tick &&
-             locked.get_summary(range.first_tick - 1).generation == generation) {
+             locked.get_generation(range.first_tick - 1) == generation) {
         --range.first_tick;
       }
       return found;

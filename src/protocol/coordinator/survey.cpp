@@ -103,10 +103,10 @@ struct SurveyCall : std::enable_shared_from_this<SurveyCall> {
     std::map<std::pair<Generation, uint64_t>, StoredBatch> batches;
     for (auto& [checksum, payload] : payloads) {
       const auto batch = parse_message<stored::HistoryBatch>(payload);
-      batches[{batch.generation(), batch.sequence()}] = {batch.generation(), std::move(payload),
+      batches[{batch.generation(), batch.sequence()}] = {batch.generation(), share_bytes(std::move(payload)),
                                                          holders[checksum]};
     }
-    std::vector<Bytes> usable_payloads;
+    std::vector<SharedBytes> usable_payloads;
     std::map<Generation, uint64_t> next_sequences;
     for (auto& [key, batch] : batches) {
       survey.max_generation = std::max(survey.max_generation, key.first);

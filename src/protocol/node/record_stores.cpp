@@ -80,10 +80,11 @@ Bytes RecordStores::read_inventory(const wire::InventoryRequest& request) {
   std::set<uint64_t> requested_checksums(request.history_checksums().begin(),
                                          request.history_checksums().end());
   for (const auto& store : get_run_stores(request.history_run())) {
-    for (const Bytes& batch : store->read_history()) {
-      const uint64_t checksum = compute_checksum(batch);
+    for (const SharedBytes& batch : store->read_history()) {
+      const uint64_t checksum = compute_checksum(*batch);
       inventory.add_history_checksums(checksum);
-      if (requested_checksums.erase(checksum) != 0) inventory.add_history_batches(batch.data(), batch.size());
+      if (requested_checksums.erase(checksum) != 0)
+        inventory.add_history_batches(batch->data(), batch->size());
     }
   }
   return serialize_message(inventory);

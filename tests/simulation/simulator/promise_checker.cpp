@@ -76,7 +76,7 @@ void PromiseChecker::check_commits(RunId run_id, const History& history, Tick fi
   require_condition(tick_count == 0 || std::ranges::any_of(run.marked_tick_counts, is_marked),
                     "P1: {} ticks are committed without a durable mark", tick_count);
   for (Tick tick = first_tick; tick < tick_count; ++tick) {
-    const TickSummary& summary = history.get_summary(tick);
+    const TickSummary summary = history.get_summary(tick);
     const TickSummary& expected = run.reference->get_summary(tick);
     require_condition(summary.state.agent_count == expected.state.agent_count &&
                           summary.state.id_hash_sum == expected.state.id_hash_sum,
@@ -123,7 +123,7 @@ void PromiseChecker::check_disks(RunId run_id,
                                  const std::vector<std::pair<std::string, SimulatedDisk*>>& disks,
                                  size_t host_count) const {
   const Run& run = runs_.at(run_id);
-  std::vector<Bytes> batches;
+  std::vector<SharedBytes> batches;
   std::map<RecordId, Hosts> hosts;
   for (const auto& [host, disk] : disks) {
     for (const std::string& directory : disk->list_directory("/nodes")) {

@@ -35,6 +35,20 @@ class SimulatedDisk::Appender final : public AppendFile {
   Bytes unsynced_bytes_;
 };
 
+/// Valid during the task that opened it, in which nothing else changes the disk.
+class SimulatedDisk::Reader final : public ReadFile {
+ public:
+  explicit Reader(const File& file) : file_(file) {}
+
+  Bytes read_range(uint64_t offset, uint64_t size) override {
+    const ByteSpan rest = ByteSpan(file_.bytes).subspan(std::min(offset, file_.bytes.size()));
+    return {rest.begin(), rest.begin() + std::min(size, rest.size())};
+  }
+
+ private:
+  const File& file_;
+};
+
 SimulatedDisk::File& SimulatedDisk::get_file(const std::string& path) {
   const auto entry = files.find(path);
   if (entry == files.end()) throw_disk_error(std::errc::no_such_file_or_directory, path);
@@ -51,10 +65,8 @@ void SimulatedDisk::replace_file(const std::filesystem::path& path, ByteSpan byt
   files[path] = {{bytes.begin(), bytes.end()}, bytes.size()};
 }
 
-Bytes SimulatedDisk::read_range(const std::filesystem::path& path, uint64_t offset, uint64_t size) {
-  const ByteSpan bytes = get_file(path).bytes;
-  const ByteSpan rest = bytes.subspan(std::min(offset, bytes.size()));
-  return {rest.begin(), rest.begin() + std::min(size, rest.size())};
+std::unique_ptr<ReadFile> SimulatedDisk::open_file(const std::filesystem::path& path) {
+  return std::make_unique<Reader>(get_file(path));
 }
 
 MappedBytes SimulatedDisk::map_file(const std::filesystem::path& path) {

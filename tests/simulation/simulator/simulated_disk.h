@@ -17,7 +17,7 @@ class SimulatedDisk final : public FileSystem {
 
   std::unique_ptr<AppendFile> create_file(const std::filesystem::path& path) override;
   void replace_file(const std::filesystem::path& path, ByteSpan bytes) override;
-  Bytes read_range(const std::filesystem::path& path, uint64_t offset, uint64_t size) override;
+  std::unique_ptr<ReadFile> open_file(const std::filesystem::path& path) override;
   MappedBytes map_file(const std::filesystem::path& path) override;
   uint64_t get_file_size(const std::filesystem::path& path) override { return get_file(path).bytes.size(); }
   bool has_path(const std::filesystem::path& path) override;
@@ -43,6 +43,7 @@ class SimulatedDisk final : public FileSystem {
 
  private:
   class Appender;
+  class Reader;
   File& get_file(const std::string& path);
   File* draw_file(Random& random);
 };

@@ -15,6 +15,10 @@ HistoryBatch make_batch(Generation generation, uint64_t sequence, Tick first_tic
   return batch;
 }
 
+SharedBytes encode_batch(const HistoryBatch& batch) {
+  return share_bytes(encode_history_batch(batch));
+}
+
 TEST(History, BatchesRoundTrip) {
   HistoryBatch batch = make_batch(2, 5, 10, 12);
   batch.ticks[0] = {10, 2, {1, 2, 3, {4, 5}}, {6, 7, 8, 9, 10, 11}, 12, 13, 14, 15};
@@ -32,24 +36,26 @@ TEST(History, BatchesRoundTrip) {
 TEST(History, ALaterGenerationReplacesTicksAndOnlyMarkedTicksAreCommitted) {
   HistoryBatch recomputed = make_batch(5, 0, 3, 4);
   recomputed.commits = {{7, 0}};
-  const History history = assemble_history(std::vector{encode_history_batch(recomputed),
-                                                       encode_history_batch(make_batch(1, 2, 20, 21)),
-                                                       encode_history_batch(make_batch(1, 0, 0, 9))});
+  const History history = assemble_history(std::vector{encode_batch(recomputed), encode_batch(recomputed),
+                                                       encode_batch(make_batch(1, 2, 20, 21)),
+                                                       encode_batch(make_batch(1, 0, 0, 9))});
   EXPECT_EQ(history.get_known_tick_count(), 10);
   EXPECT_EQ(history.get_committed_tick_count(), 8);
   EXPECT_FALSE(history.is_finished());
+  EXPECT_EQ(history.get_max_region_depth(), 4);
   for (const auto& [tick, generation] : {std::pair(2, 1), {3, 5}, {4, 5}, {5, 1}}) {
     EXPECT_EQ(history.get_layout(tick).epoch, generation);
+    EXPECT_EQ(history.get_summary(tick), make_batch(generation, 0, tick, tick).ticks.front());
   }
 }
 
 TEST(History, RejectsAGapAndAnotherDigest) {
   History history;
-  history.apply_batch(make_batch(1, 0, 0, 4));
-  EXPECT_THROW(history.apply_batch(make_batch(1, 1, 6, 7)), CorruptDataError);
+  EXPECT_TRUE(history.apply_batch(encode_batch(make_batch(1, 0, 0, 4))));
+  EXPECT_FALSE(history.apply_batch(encode_batch(make_batch(1, 1, 6, 7))));
   HistoryBatch divergent = make_batch(2, 0, 3, 6);
   ++divergent.ticks[1].state.digest.high;
-  EXPECT_THROW(history.apply_batch(divergent), CorruptDataError);
+  EXPECT_THROW(history.apply_batch(encode_batch(divergent)), CorruptDataError);
   EXPECT_EQ(history.get_known_tick_count(), 5);
 }
 
