@@ -31,7 +31,7 @@ bool is_space_taken(const StepCall& call, uint32_t surface, const Box2& box, con
     const int32_t y = grid.get_y()[slot] - newborn.position.y;
     if (x * x + y * y >= range_mm * range_mm) return false;
     const Entity& other = grid.get_entity(slot);
-    const int32_t other_radius_mm = grid.get_traits()[slot].radius_mm;
+    const int32_t other_radius_mm = grid.get_radius_mm(slot);
     const float clearance = static_cast<float>(radius_mm + other_radius_mm) +
                             compute_step_bound(context.terrain->get_mesh(), surface, other);
     return static_cast<float>(x * x + y * y) < clearance * clearance &&
@@ -99,7 +99,7 @@ void find_evictions(const StepCall& call) {
     const Box2 box = Box2{position, position}.get_grown(clearance_mm + max_radius_mm);
     grid.find_slot(world.get_mesh().cells[entity->location].surface, box, [&](uint32_t slot) {
       const Point2 offset = {grid.get_x()[slot] - position.x, grid.get_y()[slot] - position.y};
-      const int32_t other_radius_mm = grid.get_traits()[slot].radius_mm;
+      const int32_t other_radius_mm = grid.get_radius_mm(slot);
       const int32_t range_mm = clearance_mm + other_radius_mm;
       if (offset.x * offset.x + offset.y * offset.y < range_mm * range_mm &&
           is_evictable(grid.get_entity(slot), call.tick) &&

@@ -9,16 +9,14 @@
 #include "model/terrain.h"
 #include "routing/gait.h"
 
-// A block is a group of nearby pedestrians on one surface that the kernel steps together, one per 16-bit
-// SIMD lane. No lane's result depends on the other lanes, on the block's centre or on the lane count.
+// A block is a group of nearby pedestrians on one surface, one per lane. The kernel steps it in parts of one
+// SIMD vector of 32-bit lanes. No lane's result depends on the other lanes or on the size of a part.
 
 namespace throng {
 
 inline constexpr size_t kMaxLaneCount = 32;
-/// The scale of block-relative positions, per millimetre.
-inline constexpr int kPositionScale = 4;
-/// With this extent along x, every neighbour's scaled position fits in 16 bits.
-inline constexpr int32_t kMaxBlockWidthMm = 10000;
+/// With this extent along x, every candidate's scaled offset from the centre of a part fits in 16 bits.
+inline constexpr int32_t kMaxBlockWidthMm = 9000;
 /// The scale of the steps in the contact test, per millimetre.
 inline constexpr int kStepScale = 64;
 
@@ -36,7 +34,6 @@ struct Block {
   size_t agent_count = 0;
   uint32_t surface = 0;
   Box2 box;
-  Point2 center;
   /// Whether two points of the surface can be in range horizontally but not vertically.
   bool is_steep = false;
   bool is_escalator = false;
@@ -48,7 +45,7 @@ struct Block {
   /// In the owned span.
   std::array<uint32_t, kMaxLaneCount> indices;
 
-  /// In millimetres from `center`.
+  /// An idle lane has the position of the last pedestrian.
   LaneArray<int32_t> x;
   LaneArray<int32_t> y;
   LaneArray<int32_t> cells;
@@ -69,15 +66,15 @@ struct Block {
   LaneArray<float> free_step_mm;
   LaneArray<float> proposed_step_x;
   LaneArray<float> proposed_step_y;
-  LaneArray<int16_t> neighbor_counts;
+  LaneArray<int32_t> neighbor_counts;
   /// The pedestrians that wait behind another or at a door's flow limit; only in a step that updates stalls.
   LaneSet queued_lanes = 0;
   /// The caller starts it with the lanes that back off.
   LaneSet retreating_lanes = 0;
 
   /// Results of BlockKernel::select_steps.
-  LaneArray<int16_t> step_x;
-  LaneArray<int16_t> step_y;
+  LaneArray<int32_t> step_x;
+  LaneArray<int32_t> step_y;
   /// Some of the lanes whose step ends in its own cell, and the lanes whose cell is in an exit.
   LaneSet staying_lanes = 0;
   LaneSet exit_lanes = 0;
@@ -90,29 +87,58 @@ inline LaneSet get_agent_lanes(const Block& block) {
   return ~LaneSet{0} >> (kMaxLaneCount - block.agent_count);
 }
 
-/// Per lane, a half-plane that the step must stay in: (step * kStepScale) . normal / 2^15 <= limit.
+/// Two half-planes per lane of a part, which the step must stay in:
+/// (step * kStepScale) . normal / 2^15 <= limit.
 struct StepConstraint {
   LaneArray<int16_t> normal_x;
   LaneArray<int16_t> normal_y;
   LaneArray<int16_t> limit;
 };
 
-/// The pedestrians that may be in range of some lane of a block. The arrays are longer than `count`.
+/// The pedestrians that may be in range of some lane of a part. The arrays are longer than `count`.
 struct Candidates {
   size_t count = 0;
   /// Whether any element of `hidden_lanes` may be non-zero; its content is unspecified otherwise.
   bool has_hidden_lanes = false;
-  /// The scaled offset from the block's centre.
-  std::vector<DoubledInt16> x;
-  std::vector<DoubledInt16> y;
+  /// The scaled offset from the part's centre.
+  std::vector<Int16Pair> positions;
+  /// As in NeighborGrid.
+  std::vector<Int16Pair> motions;
+  std::vector<Int16Pair> bodies;
   std::vector<int32_t> slots;
-  /// The lanes that do not see the candidate.
-  std::vector<LaneSet> hidden_lanes;
+  /// The lanes of the part that do not see the candidate.
+  std::vector<int32_t> hidden_lanes;
+
+  /// One field of two candidates in each element.
+  std::vector<Int16Pair> paired_x;
+  std::vector<Int16Pair> paired_y;
+  std::vector<Int16Pair> paired_motion_x;
+  std::vector<Int16Pair> paired_motion_y;
+  std::vector<Int16Pair> paired_hidden_lanes;
 
   /// Lists of candidate indices.
   std::vector<int32_t> near_indices;
   std::vector<int32_t> ranked_indices;
   std::vector<int32_t> behind_indices;
+
+  /// Makes room for `added_count` more candidates and for a vector after them.
+  void reserve_candidates(size_t added_count) {
+    const size_t capacity = count + added_count + NeighborGrid::kPaddingCount;
+    if (slots.size() >= capacity) [[likely]] {
+      return;
+    }
+    for (std::vector<int32_t>* array :
+         {&positions, &motions, &bodies, &slots, &hidden_lanes, &paired_x, &paired_y, &paired_motion_x,
+          &paired_motion_y, &paired_hidden_lanes, &near_indices, &ranked_indices, &behind_indices}) {
+      array->resize(2 * capacity);
+    }
+  }
+};
+
+/// Consecutive slots of one row.
+struct SlotRange {
+  uint32_t begin = 0;
+  uint32_t end = 0;
 };
 
 /// The inputs and scratch memory of the kernel for the blocks of one call of Model::step_entities.
@@ -122,21 +148,25 @@ struct BlockContext {
   Surroundings surroundings;
   /// The rows of the block's surface that are in range of the block's row.
   std::span<const NeighborGrid::Row> adjacent_rows;
-  /// For each of them, a slot that is not after the first one in range of the block.
-  std::array<uint32_t, 3> row_cursors{};
+  /// For each of them, the columns in range of the last part. They only advance.
+  std::array<SlotRange, 3> row_windows{};
+  /// An obstacle further from a pedestrian's centre does not affect its step.
+  int32_t obstacle_range_mm = 0;
   /// Bodies further apart neither repel each other nor can touch within one step.
   int32_t near_range_mm = 0;
   Tick tick = 0;
   bool is_stall_due = false;
 
   Candidates candidates;
-  size_t constraint_count = 0;
+  /// Those of a block's parts follow each other; `constraint_offsets` has the start of each, and the end.
   std::vector<StepConstraint> constraints;
+  std::array<size_t, kMaxLaneCount + 1> constraint_offsets{};
+  /// Sums StepOutput::candidate_count.
+  uint64_t candidate_count = 0;
 };
 
 /// The pedestrian rules for one SIMD target.
 struct BlockKernel {
-  size_t lane_count;
   /// Computes the step that each pedestrian tries, and the constraints on it.
   void (*propose_steps)(BlockContext& context, Block& block);
   /// Selects the first of a fixed series of variations of each proposed step that meets the constraints.

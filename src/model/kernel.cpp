@@ -1,6 +1,8 @@
 // The pedestrian rules (docs/model.md), compiled once per SIMD target. Floats come from integer differences
 // and use only IEEE addition, multiplication, division and square root, so all targets give the same bits.
 
+#include "model/highway_options.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "model/kernel.cpp"
 #include <hwy/foreach_target.h>
@@ -60,8 +62,8 @@ HWY_INLINE ObstacleContact find_contact(const Block& block, size_t lane, const B
   const auto edge_x = static_cast<float>(barrier.end.x - barrier.start.x);
   const auto edge_y = static_cast<float>(barrier.end.y - barrier.start.y);
   const PartVector edge = {set_f32(edge_x), set_f32(edge_y)};
-  const I32 start_x = hn::Set(kI32, barrier.start.x - block.center.x) - hn::Load(kI32, block.x.data() + lane);
-  const I32 start_y = hn::Set(kI32, barrier.start.y - block.center.y) - hn::Load(kI32, block.y.data() + lane);
+  const I32 start_x = set_i32(barrier.start.x) - load_integers(block.x, lane);
+  const I32 start_y = set_i32(barrier.start.y) - load_integers(block.y, lane);
 
   const PartVector start = {hn::ConvertTo(kF32, start_x), hn::ConvertTo(kF32, start_y)};
   const F32 fraction = compute_dot_product(start, edge) * set_f32(-1 / (edge_x * edge_x + edge_y * edge_y));
@@ -82,21 +84,26 @@ LaneSet find_permitted_lanes(const Block& block, uint32_t door) {
   return lanes;
 }
 
-/// Writes one part of each obstacle's constraint, and returns the nearest obstacle.
-HWY_INLINE ObstacleContact apply_obstacles(BlockContext& context, Block& block, size_t lane) {
+/// Writes a constraint for each obstacle near `part`, advances `constraint` past them, and returns the
+/// nearest obstacle.
+HWY_INLINE ObstacleContact apply_obstacles(const BlockContext& context, Block& block, const Part& part,
+                                           StepConstraint*& constraint) {
+  const size_t lane = part.first_lane;
+  const Box2 obstacle_box = part.box.get_grown(context.obstacle_range_mm);
   ObstacleContact nearest = {{hn::Zero(kF32), hn::Zero(kF32)}, set_f32(kNoGapMm)};
-  StepConstraint* constraint = context.constraints.data() + context.constraint_count;
   for (const Surroundings::Obstacle& obstacle : context.surroundings.get_obstacles()) {
+    if (!obstacle.barrier.get_box().intersects(obstacle_box)) continue;
     ObstacleContact contact = find_contact(block, lane, obstacle.barrier);
     if (obstacle.limited_door != kNoIndex) {
       const auto is_permitted = make_mask(kF32, find_permitted_lanes(block, obstacle.limited_door) >> lane);
       contact.gap_mm = hn::IfThenElse(is_permitted, set_f32(kNoGapMm), contact.gap_mm);
       block.queued_lanes |= get_lane_set(kF32, contact.gap_mm < set_f32(kWallRepulsionRangeMm)) << lane;
     }
-    store_part(contact.normal.x * set_f32(kWallNormalLength), constraint->normal_x, lane);
-    store_part(contact.normal.y * set_f32(kWallNormalLength), constraint->normal_y, lane);
-    store_part(hn::Max(contact.gap_mm * set_f32(kWallLimitScale) - set_f32(2), set_f32(-1)),
-               constraint->limit, lane);
+    store_halves(round_to_halves(contact.normal.x * set_f32(kWallNormalLength)), constraint->normal_x);
+    store_halves(round_to_halves(contact.normal.y * set_f32(kWallNormalLength)), constraint->normal_y);
+    store_halves(
+        round_to_halves(hn::Max(contact.gap_mm * set_f32(kWallLimitScale) - set_f32(2), set_f32(-1))),
+        constraint->limit);
     ++constraint;
     nearest = select_nearer(nearest, contact);
   }
@@ -105,17 +112,15 @@ HWY_INLINE ObstacleContact apply_obstacles(BlockContext& context, Block& block, 
 
 /// The repulsion of the nearest obstacle and of the nearest one opposite it, in units of that at contact.
 /// The two cancel along the middle of a narrow passage.
-HWY_INLINE PartVector compute_wall_repulsion(const BlockContext& context, const ObstacleContact& nearest,
-                                             size_t lane) {
+HWY_INLINE PartVector compute_wall_repulsion(std::span<const StepConstraint> walls,
+                                             const ObstacleContact& nearest) {
   ObstacleContact opposite = {{hn::Zero(kF32), hn::Zero(kF32)}, set_f32(kNoGapMm)};
-  for (const StepConstraint& constraint :
-       std::span(context.constraints)
-           .subspan(context.constraint_count, context.surroundings.get_obstacles().size())) {
-    const PartVector normal = {load_part(constraint.normal_x, lane) * set_f32(1 / kWallNormalLength),
-                               load_part(constraint.normal_y, lane) * set_f32(1 / kWallNormalLength)};
-    const F32 gap =
-        hn::IfThenElse(compute_dot_product(normal, nearest.normal) < set_f32(-0.5F),
-                       load_part(constraint.limit, lane) * set_f32(1 / kWallLimitScale), set_f32(kNoGapMm));
+  for (const StepConstraint& wall : walls) {
+    const PartVector normal = {convert_to_float(load_halves(wall.normal_x)) * set_f32(1 / kWallNormalLength),
+                               convert_to_float(load_halves(wall.normal_y)) * set_f32(1 / kWallNormalLength)};
+    const F32 gap = hn::IfThenElse(compute_dot_product(normal, nearest.normal) < set_f32(-0.5F),
+                                   convert_to_float(load_halves(wall.limit)) * set_f32(1 / kWallLimitScale),
+                                   set_f32(kNoGapMm));
     opposite = select_nearer(opposite, {normal, gap});
   }
   PartVector repulsion = {hn::Zero(kF32), hn::Zero(kF32)};
@@ -128,9 +133,9 @@ HWY_INLINE PartVector compute_wall_repulsion(const BlockContext& context, const 
 }
 
 /// The step that a scaled `headway` allows.
-HWY_INLINE F32 compute_headway_step(const Block& block, const LaneArray<int16_t>& headway, size_t lane) {
+HWY_INLINE F32 compute_headway_step(const Block& block, F32 headway, size_t lane) {
   const F32 radius = load_part(block.radius_mm, lane);
-  const F32 gap = load_part(headway, lane) * set_f32(1.0F / kPositionScale) - (radius + radius);
+  const F32 gap = headway * set_f32(1.0F / kPositionScale) - (radius + radius);
   return (gap - set_f32(kStandingGapMm)) * set_f32(1 / kTimeGapTicks);
 }
 
@@ -138,13 +143,13 @@ HWY_INLINE F32 compute_headway_step(const Block& block, const LaneArray<int16_t>
 HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& sums, size_t lane,
                                           const PartVector& direction, const PartVector& wall_repulsion) {
   const F32 free_step = load_part(block.free_step_mm, lane);
-  const F32 crowding = load_part(sums.crowding, lane) * set_f32(2 / kCrowdingUnit);
+  const F32 crowding = sums.crowding * set_f32(2 / kCrowdingUnit);
   const F32 jam = crowding * crowding * set_f32(1 / (kJamCrowding * kJamCrowding));
   const F32 slowdown = set_f32(1) + crowding * set_f32(block.is_escalator ? 0 : kCrowdSlowdown);
   F32 forward =
       clamp_lanes(compute_headway_step(block, sums.headway, lane), hn::Zero(kF32), free_step / slowdown) *
       hn::Max(set_f32(1) - jam * jam, hn::Zero(kF32));
-  const F32 total_crowding = load_part(sums.total_crowding, lane) * set_f32(2 / kCrowdingUnit);
+  const F32 total_crowding = sums.total_crowding * set_f32(2 / kCrowdingUnit);
   const F32 imbalance = total_crowding - (crowding + crowding);
   forward =
       hn::Min(forward * clamp_lanes(set_f32(1) + imbalance * set_f32(kUrge), set_f32(1), set_f32(kMaxUrge)),
@@ -154,14 +159,15 @@ HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& su
   forward = hn::IfThenElse(make_mask(kF32, block.retreating_lanes >> lane), set_f32(-kRankedStepMm), forward);
   const F32 agility = hn::Max(
       set_f32(kMaxAgility) - total_crowding * set_f32((kMaxAgility - 1) / kAgilityCrowding), set_f32(1));
-  const F32 rightward =
-      agility * clamp_lanes(load_part(sums.sidestep, lane) * set_f32(kSidestepMm / kSidestepUnit),
-                            set_f32(-kMaxSidestepMm), set_f32(kMaxSidestepMm));
+  const F32 rightward = agility * clamp_lanes(sums.sidestep * set_f32(kSidestepMm / kSidestepUnit),
+                                              set_f32(-kMaxSidestepMm), set_f32(kMaxSidestepMm));
   PartVector target = {direction.x * forward + direction.y * rightward,
                        direction.y * forward - direction.x * rightward};
 
-  target = add_scaled(target, {load_part(sums.repulsion_x, lane), load_part(sums.repulsion_y, lane)},
-                      set_f32(-kBodyRepulsionMm / kRepulsionUnit));
+  target = add_scaled(
+      target,
+      {convert_to_float(add_halves(sums.repulsion_x)), convert_to_float(add_halves(sums.repulsion_y))},
+      set_f32(-kBodyRepulsionMm / kRepulsionUnit));
   target = add_scaled(target, wall_repulsion, free_step * set_f32(kWallRepulsion));
   target = {target.x + hn::IfThenElseZero(is_ranked, load_part(block.noise_x, lane)),
             target.y + hn::IfThenElseZero(is_ranked, load_part(block.noise_y, lane))};
@@ -170,11 +176,11 @@ HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& su
 }
 
 /// Moves the last step towards `target`, as far as inertia and the nearest wall allow.
-HWY_INLINE PartVector relax_step(const Block& block, size_t lane, const PartVector& target,
-                                 const ObstacleContact& wall) {
+HWY_INLINE PartVector relax_step(const Block& block, const PairSums& sums, size_t lane,
+                                 const PartVector& target, const ObstacleContact& wall) {
   const PartVector last = {load_part(block.last_step_x, lane), load_part(block.last_step_y, lane)};
   const F32 free_step = load_part(block.free_step_mm, lane);
-  const auto is_exact = hn::Or(load_part(block.neighbor_counts, lane) < set_f32(kQuantizedNeighborCount),
+  const auto is_exact = hn::Or(sums.neighbor_counts < set_f32(kQuantizedNeighborCount),
                                free_step < set_f32(kQuantizedFreeStepMm));
   const auto relax_axis = [&](F32 last_step, F32 target_step) HWY_ATTR {
     const F32 difference = target_step - last_step;
@@ -216,37 +222,44 @@ HWY_INLINE void apply_gait(Block& block) {
   block.walking_lanes = walking_lanes & get_agent_lanes(block);
 }
 
+/// Writes the part's constraints from `first_constraint` on, and returns their end.
+HWY_INLINE size_t propose_part_steps(BlockContext& context, Block& block, const Part& part,
+                                     size_t first_constraint) {
+  const size_t lane = part.first_lane;
+  find_candidates(context, block, part);
+  PairSums sums;
+  const std::optional<size_t> first_wall = sum_pair_terms(context, block, part, first_constraint, sums);
+  hn::Store(hn::ConvertTo(kI32, sums.neighbor_counts), kI32, block.neighbor_counts.data() + lane);
+  if (!first_wall) {
+    hn::Store(hn::Zero(kF32), kF32, block.proposed_step_x.data() + lane);
+    hn::Store(hn::Zero(kF32), kF32, block.proposed_step_y.data() + lane);
+    return first_constraint;
+  }
+  StepConstraint* const walls = context.constraints.data() + *first_wall;
+  StepConstraint* walls_end = walls;
+  const ObstacleContact wall = apply_obstacles(context, block, part, walls_end);
+  const PartVector target = compute_target_step(block, sums, lane, load_direction(block, lane),
+                                                compute_wall_repulsion({walls, walls_end}, wall));
+  const PartVector step = relax_step(block, sums, lane, target, wall);
+  const auto is_mobile = make_mask(kF32, block.walking_lanes >> lane | sums.disturbed_lanes);
+  hn::Store(hn::IfThenElseZero(is_mobile, step.x), kF32, block.proposed_step_x.data() + lane);
+  hn::Store(hn::IfThenElseZero(is_mobile, step.y), kF32, block.proposed_step_y.data() + lane);
+  if (context.is_stall_due) {
+    const auto is_queued =
+        hn::Or(compute_headway_step(block, sums.queue_headway, lane) < set_f32(kQueuedStepMm),
+               sums.queue_crowding > set_f32(kQueuedCrowdingShare * kJamCrowding * kCrowdingUnit / 2));
+    block.queued_lanes |= get_lane_set(kF32, is_queued) << lane;
+  }
+  return walls_end - context.constraints.data();
+}
+
 void propose_steps(BlockContext& context, Block& block) {
   apply_gait(block);
-  find_candidates(context, block);
-  const LaneState lanes = load_lane_state(block);
   block.queued_lanes = 0;
-
-  if (block.walking_lanes == 0 && count_undisturbed_neighbors(context, block, lanes)) {
-    block.proposed_step_x = {};
-    block.proposed_step_y = {};
-    context.constraint_count = 0;
-    return;
+  size_t* offset = context.constraint_offsets.data();
+  for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount, ++offset) {
+    offset[1] = propose_part_steps(context, block, make_part(block, lane), offset[0]);
   }
-  PairSums sums;
-  sum_pair_terms(context, block, lanes, sums);
-  for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
-    const ObstacleContact wall = apply_obstacles(context, block, lane);
-    const PartVector target = compute_target_step(block, sums, lane, load_direction(block, lane),
-                                                  compute_wall_repulsion(context, wall, lane));
-    const PartVector step = relax_step(block, lane, target, wall);
-    const auto is_mobile = make_mask(kF32, (block.walking_lanes | sums.disturbed_lanes) >> lane);
-    hn::Store(hn::IfThenElseZero(is_mobile, step.x), kF32, block.proposed_step_x.data() + lane);
-    hn::Store(hn::IfThenElseZero(is_mobile, step.y), kF32, block.proposed_step_y.data() + lane);
-    if (context.is_stall_due) {
-      const auto is_queued =
-          hn::Or(compute_headway_step(block, sums.queue_headway, lane) < set_f32(kQueuedStepMm),
-                 load_part(sums.queue_crowding, lane) >
-                     set_f32(kQueuedCrowdingShare * kJamCrowding * kCrowdingUnit / 2));
-      block.queued_lanes |= get_lane_set(kF32, is_queued) << lane;
-    }
-  }
-  context.constraint_count += context.surroundings.get_obstacles().size();
 }
 
 /// A step relative to the proposed one, in sixteenths: along it, and to its left.
@@ -264,20 +277,20 @@ HWY_INLINE I16 round_step(I16 scaled_step) {
 }
 
 /// The lanes whose step, in millimetres, violates one of `constraints`.
-HWY_INLINE Mask16 find_violations(std::span<const StepConstraint> constraints, I16 step_x, I16 step_y) {
+HWY_INLINE auto find_violations(std::span<const StepConstraint> constraints, I16 step_x, I16 step_y) {
   static_assert(kStepScale == 1 << 6);
   const I16 scaled_x = hn::ShiftLeft<6>(step_x);
   const I16 scaled_y = hn::ShiftLeft<6>(step_y);
   I16 max_excess = hn::Zero(kI16);
   for (const StepConstraint& constraint : constraints) {
-    const I16 approach = hn::SaturatedAdd(multiply_q15(scaled_x, load_lanes(constraint.normal_x)),
-                                          multiply_q15(scaled_y, load_lanes(constraint.normal_y)));
-    max_excess = hn::Max(max_excess, hn::SaturatedSub(approach, load_lanes(constraint.limit)));
+    const I16 approach = hn::SaturatedAdd(multiply_q15(scaled_x, load_halves(constraint.normal_x)),
+                                          multiply_q15(scaled_y, load_halves(constraint.normal_y)));
+    max_excess = hn::Max(max_excess, hn::SaturatedSub(approach, load_halves(constraint.limit)));
   }
-  return max_excess > hn::Zero(kI16);
+  return to_pairs(max_excess) > hn::Zero(kI32);
 }
 
-/// The ends of the steps, in millimetres from the block's centre.
+/// The ends of the steps, in millimetres from the first corner of the block's box.
 struct StepEnds {
   LaneArray<float> x;
   LaneArray<float> y;
@@ -286,14 +299,14 @@ struct StepEnds {
 /// The lanes whose step ends inside `cell` by a margin that covers the rounding errors.
 HWY_INLINE LaneSet find_lanes_in_cell(const Mesh& mesh, uint32_t cell, const Block& block,
                                       const StepEnds& ends) {
-  LaneSet lanes = kAllLanes;
+  LaneSet lanes = ~LaneSet{0};
   for (const Edge& edge : mesh.get_edges(cell)) {
     const int32_t edge_x = edge.end.x - edge.start.x;
     const int32_t edge_y = edge.end.y - edge.start.y;
     const int64_t margin = (std::abs(edge_x) + std::abs(edge_y)) / 16;
     const F32 limit =
-        set_f32(static_cast<float>(compute_orientation(edge.start, edge.end, block.center) - margin));
-    for (size_t lane = 0; lane < kLaneCount; lane += kPartLaneCount) {
+        set_f32(static_cast<float>(compute_orientation(edge.start, edge.end, block.box.min) - margin));
+    for (size_t lane = 0; lane < kMaxLaneCount; lane += kPartLaneCount) {
       const F32 rightward = set_f32(static_cast<float>(edge_y)) * load_part(ends.x, lane) -
                             set_f32(static_cast<float>(edge_x)) * load_part(ends.y, lane);
       lanes &= ~(get_lane_set(kF32, rightward >= limit) << lane);
@@ -305,9 +318,9 @@ HWY_INLINE LaneSet find_lanes_in_cell(const Mesh& mesh, uint32_t cell, const Blo
 /// Sets Block::staying_lanes and Block::exit_lanes, cell by cell.
 HWY_INLINE void classify_cells(const Terrain& terrain, Block& block) {
   StepEnds ends;
-  for (size_t lane = 0; lane < kLaneCount; lane += kPartLaneCount) {
-    const F32 x = hn::ConvertTo(kF32, hn::Load(kI32, block.x.data() + lane));
-    const F32 y = hn::ConvertTo(kF32, hn::Load(kI32, block.y.data() + lane));
+  for (size_t lane = 0; lane < kMaxLaneCount; lane += kPartLaneCount) {
+    const F32 x = hn::ConvertTo(kF32, load_integers(block.x, lane) - set_i32(block.box.min.x));
+    const F32 y = hn::ConvertTo(kF32, load_integers(block.y, lane) - set_i32(block.box.min.y));
     hn::Store(x + load_part(block.step_x, lane), kF32, ends.x.data() + lane);
     hn::Store(y + load_part(block.step_y, lane), kF32, ends.y.data() + lane);
   }
@@ -316,9 +329,8 @@ HWY_INLINE void classify_cells(const Terrain& terrain, Block& block) {
   for (LaneSet pending = get_agent_lanes(block); pending != 0;) {
     const int32_t cell = block.cells[std::countr_zero(pending)];
     LaneSet cell_lanes = 0;
-    for (size_t lane = 0; lane < kLaneCount; lane += kPartLaneCount) {
-      cell_lanes |= get_lane_set(kI32, hn::Load(kI32, block.cells.data() + lane) == hn::Set(kI32, cell))
-                    << lane;
+    for (size_t lane = 0; lane < kMaxLaneCount; lane += kPartLaneCount) {
+      cell_lanes |= get_lane_set(kI32, load_integers(block.cells, lane) == set_i32(cell)) << lane;
     }
     block.staying_lanes |= cell_lanes & find_lanes_in_cell(terrain.get_mesh(), cell, block, ends);
     if (terrain.is_in_exit(cell)) block.exit_lanes |= cell_lanes;
@@ -342,28 +354,33 @@ HWY_INLINE LaneSet find_advancing_lanes(const Block& block) {
   return lanes;
 }
 
-void select_steps(BlockContext& context, Block& block) {
-  const std::span<const StepConstraint> constraints =
-      std::span(context.constraints).first(context.constraint_count);
-  const I16 proposed_x = load_scaled_lanes(block.proposed_step_x, kStepScale);
-  const I16 proposed_y = load_scaled_lanes(block.proposed_step_y, kStepScale);
-  I16 step_x = round_step(proposed_x);
-  I16 step_y = round_step(proposed_y);
-  Mask16 is_pending =
-      hn::And(find_violations(constraints, step_x, step_y),
-              hn::And(hn::Or(step_x, step_y) != hn::Zero(kI16), hn::FirstN(kI16, block.agent_count)));
+HWY_INLINE void select_part_steps(std::span<const StepConstraint> constraints, Block& block, size_t lane) {
+  const I16 proposed_x = round_to_halves(load_part(block.proposed_step_x, lane) * set_f32(kStepScale));
+  const I16 proposed_y = round_to_halves(load_part(block.proposed_step_y, lane) * set_f32(kStepScale));
+  const I16 first_x = round_step(proposed_x);
+  const I16 first_y = round_step(proposed_y);
+  I32 step = to_pairs(hn::OddEven(first_y, first_x));
+  auto is_pending = hn::And(find_violations(constraints, first_x, first_y),
+                            hn::AndNot(step == hn::Zero(kI32), hn::FirstN(kI32, block.agent_count - lane)));
   for (const StepVariation& variation : kStepVariations) {
-    if (hn::AllFalse(kI16, is_pending)) break;
+    if (hn::AllFalse(kI32, is_pending)) break;
     const I16 forward = set_i16(variation.forward * 2048);
     const I16 leftward = set_i16(variation.leftward * 2048);
     const I16 x = round_step(multiply_q15(proposed_x, forward) - multiply_q15(proposed_y, leftward));
     const I16 y = round_step(multiply_q15(proposed_y, forward) + multiply_q15(proposed_x, leftward));
-    step_x = hn::IfThenElse(is_pending, x, step_x);
-    step_y = hn::IfThenElse(is_pending, y, step_y);
+    step = hn::IfThenElse(is_pending, to_pairs(hn::OddEven(y, x)), step);
     is_pending = hn::And(is_pending, find_violations(constraints, x, y));
   }
-  hn::Store(hn::IfThenZeroElse(is_pending, step_x), kI16, block.step_x.data());
-  hn::Store(hn::IfThenZeroElse(is_pending, step_y), kI16, block.step_y.data());
+  step = hn::IfThenZeroElse(is_pending, step);
+  hn::Store(hn::ShiftRight<16>(hn::ShiftLeft<16>(step)), kI32, block.step_x.data() + lane);
+  hn::Store(hn::ShiftRight<16>(step), kI32, block.step_y.data() + lane);
+}
+
+void select_steps(BlockContext& context, Block& block) {
+  const size_t* offset = context.constraint_offsets.data();
+  for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount, ++offset) {
+    select_part_steps(std::span(context.constraints).subspan(offset[0], offset[1] - offset[0]), block, lane);
+  }
   classify_cells(*context.terrain, block);
   if (context.is_stall_due) block.advancing_lanes = find_advancing_lanes(block);
 }
@@ -371,7 +388,7 @@ void select_steps(BlockContext& context, Block& block) {
 }  // namespace
 
 BlockKernel get_target_kernel() {
-  return {kLaneCount, propose_steps, select_steps};
+  return {propose_steps, select_steps};
 }
 
 }  // namespace throng::HWY_NAMESPACE

@@ -17,15 +17,15 @@ namespace throng::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-// Pair terms use all lanes of a block at once, in 16 bits. Terms in 32 bits take the lanes in parts.
-constexpr hn::CappedTag<int16_t, kMaxLaneCount> kI16;
-constexpr hn::RebindToUnsigned<decltype(kI16)> kU16;
+// A part of a block has one pedestrian per 32-bit lane. The terms in 16 bits take two candidates at once:
+// one in the low half of each lane, and one in the high half.
 constexpr hn::CappedTag<int32_t, kMaxLaneCount / 2> kI32;
 constexpr hn::RebindToFloat<decltype(kI32)> kF32;
+constexpr hn::Repartition<int16_t, decltype(kI32)> kI16;
+constexpr hn::RebindToUnsigned<decltype(kI16)> kU16;
 constexpr hn::Rebind<int16_t, decltype(kI32)> kPartI16;
-constexpr size_t kLaneCount = hn::MaxLanes(kI16);
 constexpr size_t kPartLaneCount = hn::MaxLanes(kI32);
-constexpr LaneSet kAllLanes = ~LaneSet{0} >> (kMaxLaneCount - kLaneCount);
+constexpr LaneSet kPartLanes = (LaneSet{1} << kPartLaneCount) - 1;
 
 using I16 = hn::Vec<decltype(kI16)>;
 using U16 = hn::Vec<decltype(kU16)>;
@@ -41,12 +41,55 @@ HWY_INLINE U16 set_u16(int value) {
   return hn::Set(kU16, static_cast<uint16_t>(value));
 }
 
-HWY_INLINE I16 set_doubled(DoubledInt16 value) {
-#if HWY_TARGET == HWY_SCALAR
-  return set_i16(value);
-#else
-  return hn::BitCast(kI16, hn::Set(kI32, value));
-#endif
+HWY_INLINE I32 set_i32(int32_t value) {
+  return hn::Set(kI32, value);
+}
+
+HWY_INLINE I16 to_halves(I32 value) {
+  return hn::BitCast(kI16, value);
+}
+
+HWY_INLINE I32 to_pairs(I16 value) {
+  return hn::BitCast(kI32, value);
+}
+
+HWY_INLINE I16 set_pair(Int16Pair value) {
+  return to_halves(set_i32(value));
+}
+
+/// In each lane, the low half of `first` and the low half of `second`.
+HWY_INLINE I16 join_low_halves(I32 first, I32 second) {
+  return hn::OddEven(to_halves(hn::ShiftLeft<16>(second)), to_halves(first));
+}
+
+HWY_INLINE I16 join_high_halves(I32 first, I32 second) {
+  return hn::OddEven(to_halves(second), to_halves(hn::ShiftRight<16>(first)));
+}
+
+/// Both halves of each lane get its value, which must fit in 16 bits.
+HWY_INLINE I16 duplicate_lanes(I32 value) {
+  return join_low_halves(value, value);
+}
+
+template <typename V>
+HWY_INLINE V swap_halves(V value) {
+  return hn::Reverse2(hn::DFromV<V>(), value);
+}
+
+HWY_INLINE I16 add_halves(I16 value) {
+  return value + swap_halves(value);
+}
+
+/// Of a value whose halves are equal.
+HWY_INLINE F32 convert_to_float(I16 value) {
+  return hn::ConvertTo(kF32, hn::ShiftRight<16>(to_pairs(value)));
+}
+
+/// In each lane, the exact dot product of two pairs.
+HWY_INLINE I32 multiply_pairs(I16 first, I16 second) {
+  I32 high_sums = hn::Zero(kI32);
+  const I32 low_sums = hn::ReorderWidenMulAccumulate(kI32, first, second, hn::Zero(kI32), high_sums);
+  return hn::RearrangeToOddPlusEven(low_sums, high_sums);
 }
 
 HWY_INLINE F32 set_f32(float value) {
@@ -59,10 +102,6 @@ HWY_INLINE U16 to_unsigned(I16 value) {
 
 HWY_INLINE I16 to_signed(U16 value) {
   return hn::BitCast(kI16, value);
-}
-
-HWY_INLINE I16 load_lanes(const LaneArray<int16_t>& lanes) {
-  return hn::Load(kI16, lanes.data());
 }
 
 /// first * second / 2^15, rounded. The targets differ if both are -32768, so one of them must not be.
@@ -94,6 +133,11 @@ HWY_INLINE hn::Mask<D> make_mask(D tag, LaneSet lanes) {
   uint8_t bytes[8] = {};
   std::memcpy(bytes, &lanes, sizeof(lanes));
   return hn::LoadMaskBits(tag, bytes);
+}
+
+/// The lanes in which either half of `mask` is set.
+HWY_INLINE LaneSet find_lanes(Mask16 mask) {
+  return get_lane_set(kI32, to_pairs(hn::VecFromMask(kI16, mask)) == hn::Zero(kI32)) ^ kPartLanes;
 }
 
 /// Packs the lanes of a mask at the start of a vector. Without AVX-512, hn::Compress of Highway 1.0.3 is ten
@@ -131,8 +175,25 @@ HWY_INLINE F32 load_part(const LaneArray<float>& lanes, size_t first_lane) {
   return hn::Load(kF32, lanes.data() + first_lane);
 }
 
-HWY_INLINE F32 load_part(const LaneArray<int16_t>& lanes, size_t first_lane) {
-  return hn::ConvertTo(kF32, hn::PromoteTo(kI32, hn::Load(kPartI16, lanes.data() + first_lane)));
+HWY_INLINE I32 load_integers(const LaneArray<int32_t>& lanes, size_t first_lane) {
+  return hn::Load(kI32, lanes.data() + first_lane);
+}
+
+HWY_INLINE I32 load_integers(const LaneArray<int16_t>& lanes, size_t first_lane) {
+  return hn::PromoteTo(kI32, hn::Load(kPartI16, lanes.data() + first_lane));
+}
+
+template <typename Integer>
+HWY_INLINE F32 load_part(const LaneArray<Integer>& lanes, size_t first_lane) {
+  return hn::ConvertTo(kF32, load_integers(lanes, first_lane));
+}
+
+HWY_INLINE I16 load_halves(const LaneArray<int16_t>& halves) {
+  return hn::Load(kI16, halves.data());
+}
+
+HWY_INLINE void store_halves(I16 value, LaneArray<int16_t>& halves) {
+  hn::Store(value, kI16, halves.data());
 }
 
 /// Adding this rounds a small float to an integer, on every target alike.
@@ -146,26 +207,9 @@ HWY_INLINE I32 round_to_integers(F32 value) {
   return hn::BitCast(kI32, value + set_f32(kRoundingOffset)) - hn::BitCast(kI32, set_f32(kRoundingOffset));
 }
 
-/// Stores `value`, which must fit in 16 bits, rounded to the nearest integer.
-HWY_INLINE void store_part(F32 value, LaneArray<int16_t>& lanes, size_t first_lane) {
-  hn::Store(hn::DemoteTo(kPartI16, round_to_integers(value)), kPartI16, lanes.data() + first_lane);
-}
-
-/// All lanes in 16 bits, from `compute_part(first_lane)` in 32 bits.
-template <typename PartFunction>
-HWY_INLINE I16 join_parts(PartFunction compute_part) {
-#if HWY_TARGET == HWY_SCALAR
-  return hn::DemoteTo(kPartI16, compute_part(0));
-#else
-  return hn::Combine(kI16, hn::DemoteTo(kPartI16, compute_part(kPartLaneCount)),
-                     hn::DemoteTo(kPartI16, compute_part(0)));
-#endif
-}
-
-/// All lanes of `lanes` * `scale`, rounded.
-HWY_INLINE I16 load_scaled_lanes(const LaneArray<float>& lanes, float scale) {
-  return join_parts([&](size_t lane)
-                        HWY_ATTR { return round_to_integers(load_part(lanes, lane) * set_f32(scale)); });
+/// `value` rounded to the nearest integer, which must fit in 16 bits, in both halves of each lane.
+HWY_INLINE I16 round_to_halves(F32 value) {
+  return duplicate_lanes(round_to_integers(value));
 }
 
 }  // namespace throng::HWY_NAMESPACE

@@ -8,6 +8,7 @@
 #endif
 
 #include <bit>
+#include <optional>
 
 #include "model/kernel_lanes-inl.h"
 #include "model/kernel_sight-inl.h"
@@ -29,28 +30,27 @@ constexpr float kSidestepUnit = 0.29F * kSideRange;
 constexpr float kRepulsionUnit = 300 * kPositionScale;
 
 struct PairSums {
+  F32 neighbor_counts;
   /// The weighted count of the neighbours ahead, halved.
-  LaneArray<int16_t> crowding;
+  F32 crowding;
   /// The same for the neighbours ahead and behind.
-  LaneArray<int16_t> total_crowding;
+  F32 total_crowding;
   /// To the right.
-  LaneArray<int16_t> sidestep;
+  F32 sidestep;
   /// Scaled like a position, and at most the interaction range.
-  LaneArray<int16_t> headway;
+  F32 headway;
   /// Over the neighbours with the same direction; only in a step that updates stalls.
-  LaneArray<int16_t> queue_headway;
-  LaneArray<int16_t> queue_crowding;
-  /// Towards the neighbours.
-  LaneArray<int16_t> repulsion_x;
-  LaneArray<int16_t> repulsion_y;
+  F32 queue_headway;
+  F32 queue_crowding;
+  /// Towards the neighbours; the halves of a lane are still to be added.
+  I16 repulsion_x;
+  I16 repulsion_y;
 
   /// The lanes close to a dominant pedestrian with a higher rank.
   LaneSet disturbed_lanes = 0;
-  size_t near_count = 0;
-  size_t ranked_count = 0;
 };
 
-/// The lanes' own state in fixed point.
+/// The lanes' own state in fixed point, in both halves of each lane.
 struct LaneState {
   I16 x;
   I16 y;
@@ -58,14 +58,11 @@ struct LaneState {
   I16 direction_y;
 };
 
-HWY_INLINE I16 load_scaled_positions(const LaneArray<int32_t>& lanes) {
-  return hn::ShiftLeft<2>(
-      join_parts([&](size_t lane) HWY_ATTR { return hn::Load(kI32, lanes.data() + lane); }));
-}
-
-HWY_INLINE LaneState load_lane_state(const Block& block) {
-  return {load_scaled_positions(block.x), load_scaled_positions(block.y),
-          load_scaled_lanes(block.direction_x, 32767), load_scaled_lanes(block.direction_y, 32767)};
+HWY_INLINE LaneState load_lane_state(const Block& block, const Part& part) {
+  const I32 positions = to_pairs(part.positions);
+  return {join_low_halves(positions, positions), join_high_halves(positions, positions),
+          round_to_halves(load_part(block.direction_x, part.first_lane) * set_f32(32767)),
+          round_to_halves(load_part(block.direction_y, part.first_lane) * set_f32(32767))};
 }
 
 /// The scaled offset from each lane to a candidate; it saturates only out of range.
@@ -74,8 +71,78 @@ struct Offset {
   I16 y;
 };
 
-HWY_INLINE Offset compute_offset(const LaneState& lanes, DoubledInt16 x, DoubledInt16 y) {
-  return {hn::SaturatedSub(set_doubled(x), lanes.x), hn::SaturatedSub(set_doubled(y), lanes.y)};
+HWY_INLINE Offset compute_offset(const LaneState& lanes, I16 x, I16 y) {
+  return {hn::SaturatedSub(x, lanes.x), hn::SaturatedSub(y, lanes.y)};
+}
+
+/// Whether each lane is in the set that its half of `lane_sets` holds.
+HWY_INLINE Mask16 test_lane_sets(I16 lane_sets) {
+  static constexpr auto kLaneBits = [] {
+    LaneArray<int16_t> bits{};
+    for (size_t half = 0; half < bits.size(); ++half) bits[half] = static_cast<int16_t>(1 << (half / 2));
+    return bits;
+  }();
+  return hn::TestBit(lane_sets, load_halves(kLaneBits));
+}
+
+/// Two candidates, one for each half of the lanes.
+struct CandidatePair {
+  int32_t first;
+  int32_t second;
+
+  HWY_INLINE I16 load_low_halves(const int32_t* values) const {
+    return join_low_halves(set_i32(values[first]), set_i32(values[second]));
+  }
+
+  HWY_INLINE I16 load_high_halves(const int32_t* values) const {
+    return join_high_halves(set_i32(values[first]), set_i32(values[second]));
+  }
+};
+
+/// Appends a candidate that is out of every lane's range, without counting it. It completes an odd pair.
+HWY_INLINE void append_sentinel(Candidates& candidates) {
+  candidates.positions[candidates.count] = make_int16_pair(INT16_MAX, INT16_MAX);
+  candidates.bodies[candidates.count] = 0;
+  candidates.hidden_lanes[candidates.count] = 0;
+}
+
+/// Lists the candidates within `range_mm` of the part's box whose element of Candidates::bodies exceeds
+/// `min_body`, in a whole number of pairs.
+HWY_INLINE std::span<const int32_t> list_close_candidates(const Candidates& candidates, const Part& part,
+                                                          int32_t range_mm, std::optional<Int16Pair> min_body,
+                                                          std::vector<int32_t>& indices) {
+  const Int16Pair* const positions = candidates.positions.data();
+  const Int16Pair* const bodies = candidates.bodies.data();
+  const I32 squared_range = set_squared_range(range_mm);
+  const I16 half_size = part.half_size;
+  const size_t count = list_indices(0, candidates.count, indices.data(), [&](size_t index) HWY_ATTR {
+    const auto is_close = compute_squared_gap(load_pairs(positions + index), half_size) < squared_range;
+    return min_body ? hn::And(is_close, hn::LoadU(kI32, bodies + index) > set_i32(*min_body)) : is_close;
+  });
+  indices[count] = static_cast<int32_t>(candidates.count);
+  return {indices.data(), count + count % 2};
+}
+
+/// Pairs each candidate of the first half with one of the second half, and returns the number of pairs.
+HWY_INLINE size_t pair_candidates(Candidates& candidates) {
+  const size_t pair_count = (candidates.count + 1) / 2;
+  const auto split_field = [&](const int32_t* values, Int16Pair* low_halves,
+                               Int16Pair* high_halves) HWY_ATTR {
+    for (size_t index = 0; index < pair_count; index += kPartLaneCount) {
+      const I32 first = hn::LoadU(kI32, values + index);
+      const I32 second = hn::LoadU(kI32, values + pair_count + index);
+      hn::StoreU(to_pairs(join_low_halves(first, second)), kI32, low_halves + index);
+      if (high_halves != nullptr)
+        hn::StoreU(to_pairs(join_high_halves(first, second)), kI32, high_halves + index);
+    }
+  };
+  split_field(candidates.positions.data(), candidates.paired_x.data(), candidates.paired_y.data());
+  split_field(candidates.motions.data(), candidates.paired_motion_x.data(),
+              candidates.paired_motion_y.data());
+  if (candidates.has_hidden_lanes) {
+    split_field(candidates.hidden_lanes.data(), candidates.paired_hidden_lanes.data(), nullptr);
+  }
+  return pair_count;
 }
 
 /// The squared length in units of 4,096 mm^2, up to two units too low.
@@ -96,9 +163,8 @@ HWY_INLINE I16 compute_leftward(const LaneState& lanes, const Offset& offset) {
 }
 
 /// The component of a neighbour's motion vector along each lane's direction.
-HWY_INLINE I16 compute_alignment(const LaneState& lanes, const NeighborTraits& traits) {
-  return multiply_q15(set_doubled(traits.motion_x), lanes.direction_x) +
-         multiply_q15(set_doubled(traits.motion_y), lanes.direction_y);
+HWY_INLINE I16 compute_alignment(const LaneState& lanes, I16 motion_x, I16 motion_y) {
+  return multiply_q15(motion_x, lanes.direction_x) + multiply_q15(motion_y, lanes.direction_y);
 }
 
 /// Above this alignment, a neighbour walks the same way.
@@ -109,20 +175,25 @@ HWY_INLINE I16 compute_closeness(I16 coarse_square) {
   return subtract_to_zero(set_i16(get_coarse_square(kInteractionRangeMm) - 1), coarse_square);
 }
 
-/// All that a block of standing pedestrians needs, unless a candidate is dominant; returns false then.
-inline bool count_undisturbed_neighbors(const BlockContext& context, Block& block, const LaneState& lanes) {
-  const Candidates& candidates = context.candidates;
-  I16 neighbor_counts = set_i16(-1);
-  for (size_t index = 0; index < candidates.count; ++index) {
-    if (context.grid.get_traits()[candidates.slots[index]].rank >= kDominantRank) return false;
-    const I16 square = compute_coarse_square(compute_offset(lanes, candidates.x[index], candidates.y[index]));
-    I16 presence = hn::Min(compute_closeness(square), set_i16(1));
-    if (candidates.has_hidden_lanes)
-      presence = hn::IfThenZeroElse(make_mask(kI16, candidates.hidden_lanes[index]), presence);
-    neighbor_counts = neighbor_counts + presence;
+/// Completes the sums of each half, in which the lane itself is counted too.
+HWY_INLINE F32 sum_neighbor_counts(I16 counts) {
+  return convert_to_float(add_halves(counts) - set_i16(1));
+}
+
+/// All that a part of standing pedestrians needs, unless one of them is disturbed.
+HWY_INLINE F32 count_neighbors(Candidates& candidates, const LaneState& lanes) {
+  const size_t pair_count = pair_candidates(candidates);
+  I16 counts = hn::Zero(kI16);
+  for (size_t pair = 0; pair < pair_count; ++pair) {
+    const Offset offset =
+        compute_offset(lanes, set_pair(candidates.paired_x[pair]), set_pair(candidates.paired_y[pair]));
+    I16 presence = hn::Min(compute_closeness(compute_coarse_square(offset)), set_i16(1));
+    if (candidates.has_hidden_lanes) {
+      presence = hn::IfThenZeroElse(test_lane_sets(set_pair(candidates.paired_hidden_lanes[pair])), presence);
+    }
+    counts = counts + presence;
   }
-  hn::Store(neighbor_counts, kI16, block.neighbor_counts.data());
-  return true;
+  return sum_neighbor_counts(counts);
 }
 
 /// A candidate in each lane's frame. `closeness` and `forward` are zero where it is hidden.
@@ -136,10 +207,9 @@ struct PairFrame {
 /// The running sums over the neighbours in range.
 template <bool kIsStallDue>
 struct FarSums {
-  // The lane itself is a candidate too. The headway starts just under the range, so that rounding lets no
-  // neighbour beyond it count.
+  // The headway starts just under the range, so that rounding lets no neighbour beyond it count.
   HWY_INLINE FarSums()
-      : neighbor_counts(set_i16(-1)),
+      : neighbor_counts(hn::Zero(kI16)),
         crowding(hn::Zero(kU16)),
         total_crowding(crowding),
         queue_crowding(crowding),
@@ -192,201 +262,227 @@ struct FarSums {
                                        clamp_lanes(side, set_i16(-kSideRange), set_i16(kSideRange)));
   }
 
-  HWY_INLINE void store_sums(Block& block, PairSums& sums) const {
-    hn::Store(neighbor_counts, kI16, block.neighbor_counts.data());
-    hn::Store(to_signed(hn::ShiftRight<1>(crowding)), kI16, sums.crowding.data());
-    hn::Store(to_signed(hn::ShiftRight<1>(total_crowding)), kI16, sums.total_crowding.data());
-    hn::Store(to_signed(hn::ShiftRight<1>(queue_crowding)), kI16, sums.queue_crowding.data());
-    hn::Store(sidestep, kI16, sums.sidestep.data());
-    hn::Store(to_signed(headway), kI16, sums.headway.data());
-    hn::Store(to_signed(queue_headway), kI16, sums.queue_headway.data());
+  HWY_INLINE void store_sums(PairSums& sums) const {
+    const auto sum_weights = [](U16 weights) HWY_ATTR {
+      return convert_to_float(to_signed(hn::ShiftRight<1>(hn::SaturatedAdd(weights, swap_halves(weights)))));
+    };
+    const auto find_least = [](U16 spacings) HWY_ATTR {
+      return convert_to_float(to_signed(hn::Min(spacings, swap_halves(spacings))));
+    };
+    sums.neighbor_counts = sum_neighbor_counts(neighbor_counts);
+    sums.crowding = sum_weights(crowding);
+    sums.total_crowding = sum_weights(total_crowding);
+    sums.queue_crowding = sum_weights(queue_crowding);
+    sums.sidestep = convert_to_float(add_halves(sidestep));
+    sums.headway = find_least(headway);
+    sums.queue_headway = find_least(queue_headway);
   }
 };
 
-/// The terms of all visible neighbours in range. Also lists the near and the ranked candidates.
+/// The terms of all visible neighbours in range.
 template <bool kHasHiddenLanes, bool kIsStallDue>
-HWY_NOINLINE void sum_far_terms(BlockContext& context, Block& block, const LaneState& state, PairSums& sums) {
-  Candidates& candidates = context.candidates;
-  const DoubledInt16* const candidate_x = candidates.x.data();
-  const DoubledInt16* const candidate_y = candidates.y.data();
-  const int32_t* const slots = candidates.slots.data();
-  const LaneSet* const hidden_lanes = candidates.hidden_lanes.data();
-  const NeighborTraits* const all_traits = context.grid.get_traits();
-  int32_t* near_index = candidates.near_indices.data();
-  int32_t* ranked_index = candidates.ranked_indices.data();
+HWY_NOINLINE void sum_far_terms(Candidates& candidates, const LaneState& state, F32 free_step,
+                                PairSums& sums) {
+  const size_t pair_count = pair_candidates(candidates);
+  const Int16Pair* const x = candidates.paired_x.data();
+  const Int16Pair* const y = candidates.paired_y.data();
+  const Int16Pair* const motion_x = candidates.paired_motion_x.data();
+  const Int16Pair* const motion_y = candidates.paired_motion_y.data();
+  const Int16Pair* const hidden_lanes = candidates.paired_hidden_lanes.data();
 
   const LaneState lanes = state;
-  const I16 free_motion = load_scaled_lanes(block.free_step_mm, kMotionScale) + set_i16(2 * kAlignedMotion);
-  const I16 near_square = set_i16(get_coarse_square(context.near_range_mm));
+  const I16 free_motion = round_to_halves(free_step * set_f32(kMotionScale)) + set_i16(2 * kAlignedMotion);
   FarSums<kIsStallDue> far;
-
-  const auto candidate_count = static_cast<int32_t>(candidates.count);
-  for (int32_t index = 0; index < candidate_count; ++index) {
-    const NeighborTraits& traits = all_traits[slots[index]];
-    const Offset offset = compute_offset(lanes, candidate_x[index], candidate_y[index]);
-    const I16 square = compute_coarse_square(offset);
-    *near_index = index;
-    near_index += hn::AllFalse(kI16, square < near_square) ? 0 : 1;
-    *ranked_index = index;
-    ranked_index += traits.rank != 0 ? 1 : 0;
-    PairFrame frame = {compute_closeness(square), compute_forward(lanes, offset),
-                       compute_leftward(lanes, offset), compute_alignment(lanes, traits)};
+  for (size_t pair = 0; pair < pair_count; ++pair) {
+    const Offset offset = compute_offset(lanes, set_pair(x[pair]), set_pair(y[pair]));
+    PairFrame frame = {compute_closeness(compute_coarse_square(offset)), compute_forward(lanes, offset),
+                       compute_leftward(lanes, offset),
+                       compute_alignment(lanes, set_pair(motion_x[pair]), set_pair(motion_y[pair]))};
+    // With `forward`, the weight and the headway term vanish too.
     if constexpr (kHasHiddenLanes) {
-      const Mask16 is_hidden = make_mask(kI16, hidden_lanes[index]);
+      const Mask16 is_hidden = test_lane_sets(set_pair(hidden_lanes[pair]));
       frame.closeness = hn::IfThenZeroElse(is_hidden, frame.closeness);
       frame.forward = hn::IfThenZeroElse(is_hidden, frame.forward);
     }
     far.add_frame(frame, free_motion);
   }
-  far.store_sums(block, sums);
-  sums.near_count = near_index - candidates.near_indices.data();
-  sums.ranked_count = ranked_index - candidates.ranked_indices.data();
+  far.store_sums(sums);
 }
 
-/// Those of `lanes` whose bodies cannot touch the pedestrian in `slot`, which they do not see.
-HWY_NOINLINE inline LaneSet find_separated_lanes(const BlockContext& context, const Block& block,
-                                                 uint32_t slot, LaneSet lanes) {
-  LaneSet separated_lanes = lanes;
-  for (; lanes != 0; lanes &= lanes - 1) {
-    const size_t lane = std::countr_zero(lanes);
+/// Those of the halves `hidden_halves` whose bodies cannot touch their candidate of `pair`.
+HWY_NOINLINE inline LaneSet find_separated_halves(const BlockContext& context, const Block& block,
+                                                  const Part& part, CandidatePair pair,
+                                                  LaneSet hidden_halves) {
+  LaneSet separated_halves = hidden_halves;
+  for (LaneSet halves = hidden_halves; halves != 0; halves &= halves - 1) {
+    const size_t half = std::countr_zero(halves);
+    const size_t lane = part.first_lane + half / 2;
+    const uint32_t slot = context.candidates.slots[half % 2 == 0 ? pair.first : pair.second];
     if (lane < block.agent_count &&
         context.terrain->can_bodies_touch(block.agents[lane], block.radius_mm[lane],
-                                          context.grid.get_entity(slot),
-                                          context.grid.get_traits()[slot].radius_mm)) {
-      separated_lanes ^= LaneSet{1} << lane;
+                                          context.grid.get_entity(slot), context.grid.get_radius_mm(slot))) {
+      separated_halves ^= LaneSet{1} << half;
     }
   }
-  return separated_lanes;
+  return separated_halves;
 }
 
-/// Sums the repulsion of the visible near neighbours, and adds a constraint for each near candidate. A step
-/// may approach a neighbour at distance d by (d^2 - contact^2) / 4d, which is at most half of their gap.
+/// Sums the repulsion of the visible near neighbours, and writes a constraint for each pair of `indices`. A
+/// step may approach a neighbour at distance d by (d^2 - contact^2) / 4d, which is at most half of their gap.
 template <bool kHasHiddenLanes>
-HWY_NOINLINE void sum_near_terms(BlockContext& context, const Block& block, const LaneState& state,
-                                 PairSums& sums) {
-  const Candidates& candidates = context.candidates;
+HWY_NOINLINE void sum_near_terms(const BlockContext& context, const Block& block, const Part& part,
+                                 const LaneState& state, std::span<const int32_t> indices,
+                                 StepConstraint* constraint, PairSums& sums) {
+  const Int16Pair* const positions = context.candidates.positions.data();
+  const Int16Pair* const bodies = context.candidates.bodies.data();
   const LaneState lanes = state;
-  const I16 radius = hn::ShiftLeft<4>(load_lanes(block.radius_mm));
-  const I16 rank = load_lanes(block.rank);
+  const I16 radius = duplicate_lanes(load_integers(block.radius_mm, part.first_lane));
+  const I16 rank = duplicate_lanes(load_integers(block.rank, part.first_lane));
   const I16 near_square = set_i16(get_coarse_square(context.near_range_mm));
   I16 repulsion_x = hn::Zero(kI16);
   I16 repulsion_y = hn::Zero(kI16);
-  StepConstraint* constraint = context.constraints.data();
-  for (const int32_t index : std::span(candidates.near_indices).first(sums.near_count)) {
-    const NeighborTraits& traits = context.grid.get_traits()[candidates.slots[index]];
-    const Offset offset = compute_offset(lanes, candidates.x[index], candidates.y[index]);
+  for (size_t item = 0; item < indices.size(); item += 2, ++constraint) {
+    const CandidatePair pair = {indices[item], indices[item + 1]};
+    const Offset offset =
+        compute_offset(lanes, pair.load_low_halves(positions), pair.load_high_halves(positions));
     // A zero offset is the lane's own.
     Mask16 is_constrained =
-        hn::And(compute_coarse_square(offset) < near_square, hn::Or(offset.x, offset.y) != hn::Zero(kI16));
-    const I16 normal_x = hn::ShiftLeft<2>(hn::IfThenElseZero(is_constrained, offset.x));
-    const I16 normal_y = hn::ShiftLeft<2>(hn::IfThenElseZero(is_constrained, offset.y));
-    const I16 contact = radius + set_i16(traits.radius_mm * 16);
-    // d^2 - contact^2, in units of 128 mm^2.
+        hn::AndNot(hn::Or(offset.x, offset.y) == hn::Zero(kI16), compute_coarse_square(offset) < near_square);
+    const I16 normal_x = hn::ShiftLeft<2>(offset.x);
+    const I16 normal_y = hn::ShiftLeft<2>(offset.y);
+    const I16 contact = hn::ShiftLeft<4>(radius + pair.load_low_halves(bodies));
+    // d^2 - contact^2, in units of 128 mm^2; meaningless where the lane is not constrained.
     const I16 excess = hn::SaturatedAdd(multiply_q15(normal_x, normal_x), multiply_q15(normal_y, normal_y)) -
                        multiply_q15(contact, contact);
 
     const I16 overlap = hn::ShiftLeft<3>(subtract_to_zero(set_i16(4095), hn::Max(excess, hn::Zero(kI16))));
     const I16 squared_overlap = multiply_q15(overlap, overlap);
-    Mask16 is_repelled = hn::AndNot(rank > hn::Set(kI16, traits.rank), is_constrained);
+    Mask16 is_repelled = hn::AndNot(rank > pair.load_high_halves(bodies), is_constrained);
     if constexpr (kHasHiddenLanes) {
-      const LaneSet hidden_lanes = candidates.hidden_lanes[index] & get_lane_set(kI16, is_constrained);
-      if (hidden_lanes != 0) {
-        const LaneSet separated_lanes =
-            find_separated_lanes(context, block, candidates.slots[index], hidden_lanes);
-        is_repelled = hn::AndNot(make_mask(kI16, hidden_lanes), is_repelled);
-        is_constrained = hn::AndNot(make_mask(kI16, separated_lanes), is_constrained);
+      const Mask16 is_hidden = hn::And(
+          test_lane_sets(pair.load_low_halves(context.candidates.hidden_lanes.data())), is_constrained);
+      if (!hn::AllFalse(kI16, is_hidden)) {
+        const LaneSet separated_halves =
+            find_separated_halves(context, block, part, pair, get_lane_set(kI16, is_hidden));
+        is_repelled = hn::AndNot(is_hidden, is_repelled);
+        is_constrained = hn::AndNot(make_mask(kI16, separated_halves), is_constrained);
       }
     }
     const I16 strength = hn::IfThenElseZero(is_repelled, multiply_q15(squared_overlap, squared_overlap));
     repulsion_x = repulsion_x + multiply_q15(strength, offset.x);
     repulsion_y = repulsion_y + multiply_q15(strength, offset.y);
 
-    // The margin covers the rounding of `excess` and of the contact test.
+    // The margin covers the rounding of `excess` and of the contact test. No step exceeds the greatest limit.
     const I16 limit = hn::Max(excess - set_i16(3), set_i16(-1));
-    hn::Store(normal_x, kI16, constraint->normal_x.data());
-    hn::Store(normal_y, kI16, constraint->normal_y.data());
-    hn::Store(hn::IfThenElse(is_constrained, limit, set_i16(INT16_MAX)), kI16, constraint->limit.data());
-    ++constraint;
+    store_halves(normal_x, constraint->normal_x);
+    store_halves(normal_y, constraint->normal_y);
+    store_halves(hn::IfThenElse(is_constrained, limit, set_i16(INT16_MAX)), constraint->limit);
   }
-  context.constraint_count = sums.near_count;
-  hn::Store(repulsion_x, kI16, sums.repulsion_x.data());
-  hn::Store(repulsion_y, kI16, sums.repulsion_y.data());
+  sums.repulsion_x = repulsion_x;
+  sums.repulsion_y = repulsion_y;
 }
 
-/// The terms of the visible ranked neighbours: they push lower ranks aside. Of two who block each other for
-/// long, the one with the lower heading rank retreats, so that a whole stream gives way to the other.
-inline void sum_rank_terms(const BlockContext& context, Block& block, const LaneState& lanes,
-                           PairSums& sums) {
-  const Candidates& candidates = context.candidates;
-  const I16 rank = load_lanes(block.rank);
-  const LaneSet dominant_lanes = get_lane_set(kI16, rank > set_i16(kDominantRank - 1));
-  const I16 radius = hn::ShiftLeft<2>(load_lanes(block.radius_mm));
-  LaneArray<int16_t> heading_ranks{};
-  for (size_t lane = 0; lane < block.agent_count; ++lane) {
-    heading_ranks[lane] = compute_heading_rank(block.agents[lane].heading, context.tick);
-  }
-  const I16 right_of_way = hn::Or(load_lanes(heading_ranks), hn::And(rank, set_i16(kDominantRank / 2 - 2)));
-  I16 repulsion_x = load_lanes(sums.repulsion_x);
-  I16 repulsion_y = load_lanes(sums.repulsion_y);
-  for (const int32_t index : std::span(candidates.ranked_indices).first(sums.ranked_count)) {
-    const NeighborTraits& traits = context.grid.get_traits()[candidates.slots[index]];
-    const Offset offset = compute_offset(lanes, candidates.x[index], candidates.y[index]);
-    const I16 square = compute_coarse_square(offset);
-    const LaneSet hidden_lanes = candidates.has_hidden_lanes ? candidates.hidden_lanes[index] : 0;
-    const Mask16 is_outranked = hn::AndNot(make_mask(kI16, hidden_lanes), rank < hn::Set(kI16, traits.rank));
+/// No term of a ranked neighbour reaches further.
+constexpr int32_t kRankRangeMm = std::max(kRetreatRangeMm, kMaxRadiusMm + kGiveWayRangeMm + 50);
 
-    const I16 contact = radius + set_i16(traits.radius_mm * kPositionScale);
+/// The terms of the visible ranked neighbours `indices`: they push lower ranks aside. Of two who block each
+/// other for long, the one with the lower heading rank retreats, so that a whole stream gives way to the
+/// other.
+HWY_NOINLINE inline void sum_rank_terms(const BlockContext& context, Block& block, const Part& part,
+                                        const LaneState& lanes, std::span<const int32_t> indices,
+                                        PairSums& sums) {
+  const Candidates& candidates = context.candidates;
+  const I16 rank = duplicate_lanes(load_integers(block.rank, part.first_lane));
+  const I16 radius = duplicate_lanes(load_integers(block.radius_mm, part.first_lane));
+  LaneArray<int32_t> heading_ranks;
+  for (size_t lane = 0; lane < kPartLaneCount; ++lane) {
+    heading_ranks[lane] = compute_heading_rank(block.agents[part.first_lane + lane].heading, context.tick);
+  }
+  const I16 right_of_way =
+      hn::Or(duplicate_lanes(load_integers(heading_ranks, 0)), hn::And(rank, set_i16(kDominantRank / 2 - 2)));
+  Mask16 is_disturbed = hn::FirstN(kI16, 0);
+  Mask16 is_opposed = is_disturbed;
+  Mask16 is_following = is_disturbed;
+  for (size_t item = 0; item < indices.size(); item += 2) {
+    const CandidatePair pair = {indices[item], indices[item + 1]};
+    const Offset offset = compute_offset(lanes, pair.load_low_halves(candidates.positions.data()),
+                                         pair.load_high_halves(candidates.positions.data()));
+    const I16 square = compute_coarse_square(offset);
+    I16 other_rank = pair.load_high_halves(candidates.bodies.data());
+    if (candidates.has_hidden_lanes) {
+      other_rank = hn::IfThenZeroElse(test_lane_sets(pair.load_low_halves(candidates.hidden_lanes.data())),
+                                      other_rank);
+    }
+    const Mask16 is_outranked = rank < other_rank;
+
+    const I16 contact = hn::ShiftLeft<2>(radius + pair.load_low_halves(candidates.bodies.data()));
     const I16 excess = hn::Max(square - hn::MulHigh(contact, contact), hn::Zero(kI16));
     const I16 overlap = hn::ShiftLeft<8>(subtract_to_zero(set_i16(127), excess));
     const I16 squared_overlap = multiply_q15(overlap, overlap);
     const I16 strength = hn::IfThenElseZero(is_outranked, multiply_q15(squared_overlap, squared_overlap));
-    repulsion_x = repulsion_x + hn::ShiftLeft<1>(multiply_q15(strength, offset.x));
-    repulsion_y = repulsion_y + hn::ShiftLeft<1>(multiply_q15(strength, offset.y));
+    sums.repulsion_x = sums.repulsion_x + hn::ShiftLeft<1>(multiply_q15(strength, offset.x));
+    sums.repulsion_y = sums.repulsion_y + hn::ShiftLeft<1>(multiply_q15(strength, offset.y));
 
-    const I16 give_way_square = hn::MulHigh(contact, contact) + set_i16(get_coarse_square(kGiveWayRangeMm));
-    if (traits.rank >= kDominantRank) {
-      sums.disturbed_lanes |= get_lane_set(kI16, hn::And(is_outranked, square < give_way_square));
-    }
+    const Mask16 is_close = excess < set_i16(get_coarse_square(kGiveWayRangeMm));
+    const Mask16 is_dominant = other_rank > set_i16(kDominantRank - 1);
+    is_disturbed = hn::Or(is_disturbed, hn::And(hn::And(is_outranked, is_dominant), is_close));
 
-    const LaneSet blocked_lanes = traits.rank >= kDominantRank ? kAllLanes : dominant_lanes;
-    const bool is_retreating = (traits.rank & kRetreatingRank) != 0;
-    if (blocked_lanes == 0 && !is_retreating) continue;
     const I16 forward = compute_forward(lanes, offset);
     const I16 lateral = hn::Abs(compute_leftward(lanes, offset));
-    const I16 alignment = compute_alignment(lanes, traits);
-    const LaneSet lanes_behind = ~hidden_lanes & get_lane_set(kI16, forward > lateral) &
-                                 get_lane_set(kI16, square < set_i16(get_coarse_square(kRetreatRangeMm)));
-    block.retreating_lanes |= lanes_behind & blocked_lanes &
-                              get_lane_set(kI16, alignment < set_i16(-kAlignedMotion / 2)) &
-                              get_lane_set(kI16, right_of_way < set_i16(traits.rank & (kDominantRank - 2)));
-    if (is_retreating) {
-      const LaneSet following_lanes =
-          lanes_behind & get_lane_set(kI16, alignment > set_i16(kAlignedMotion)) &
-          get_lane_set(kI16, lateral < contact) &
-          get_lane_set(kI16, forward < contact + set_i16(kFollowGapMm * kPositionScale)) &
-          get_lane_set(kI16,
-                       load_lanes(block.neighbor_counts) < set_i16(static_cast<int>(kFollowNeighborCount)));
-      block.retreating_lanes |= following_lanes;
-      block.queued_lanes |= following_lanes;
-    }
+    const I16 alignment = compute_alignment(lanes, pair.load_low_halves(candidates.motions.data()),
+                                            pair.load_high_halves(candidates.motions.data()));
+    const Mask16 is_ahead = hn::And(forward > lateral, square < set_i16(get_coarse_square(kRetreatRangeMm)));
+    const Mask16 is_blocked = hn::And(is_ahead, hn::Max(rank, other_rank) > set_i16(kDominantRank - 1));
+    const Mask16 lacks_right_of_way = right_of_way < hn::And(other_rank, set_i16(kDominantRank - 2));
+    is_opposed = hn::Or(is_opposed, hn::And(hn::And(is_blocked, lacks_right_of_way),
+                                            alignment < set_i16(-kAlignedMotion / 2)));
+    const Mask16 is_in_file =
+        hn::And(hn::And(is_ahead, alignment > set_i16(kAlignedMotion)),
+                hn::And(lateral < contact, forward < contact + set_i16(kFollowGapMm * kPositionScale)));
+    is_following =
+        hn::Or(is_following, hn::And(is_in_file, hn::TestBit(other_rank, set_i16(kRetreatingRank))));
   }
-  hn::Store(repulsion_x, kI16, sums.repulsion_x.data());
-  hn::Store(repulsion_y, kI16, sums.repulsion_y.data());
+  const LaneSet following_lanes =
+      find_lanes(is_following) & get_lane_set(kF32, sums.neighbor_counts < set_f32(kFollowNeighborCount));
+  sums.disturbed_lanes = find_lanes(is_disturbed);
+  block.retreating_lanes |= (find_lanes(is_opposed) | following_lanes) << part.first_lane;
+  block.queued_lanes |= following_lanes << part.first_lane;
 }
 
-inline void sum_pair_terms(BlockContext& context, Block& block, const LaneState& lanes, PairSums& sums) {
-  const bool has_hidden_lanes = context.candidates.has_hidden_lanes;
-  if (context.is_stall_due) {
-    (has_hidden_lanes ? sum_far_terms<true, true> : sum_far_terms<false, true>)(context, block, lanes, sums);
-  } else {
-    (has_hidden_lanes ? sum_far_terms<true, false> : sum_far_terms<false, false>)(context, block, lanes,
-                                                                                  sums);
+/// Also writes the constraints of the neighbours from `first_constraint` on, with room for those of the
+/// obstacles after them, and returns their end. Without anybody who may move, it only counts neighbours.
+HWY_INLINE std::optional<size_t> sum_pair_terms(BlockContext& context, Block& block, const Part& part,
+                                                size_t first_constraint, PairSums& sums) {
+  Candidates& candidates = context.candidates;
+  append_sentinel(candidates);
+  const LaneState lanes = load_lane_state(block, part);
+  const bool is_walking = ((block.walking_lanes >> part.first_lane) & kPartLanes) != 0;
+  const std::span<const int32_t> ranked_indices = list_close_candidates(
+      candidates, part, kRankRangeMm, make_int16_pair(-1, 0), candidates.ranked_indices);
+  const auto is_dominant = [&](int32_t index) { return candidates.bodies[index] >> 16 >= kDominantRank; };
+  if (!is_walking && std::ranges::none_of(ranked_indices, is_dominant)) {
+    sums.neighbor_counts = count_neighbors(candidates, lanes);
+    return std::nullopt;
   }
-  const size_t max_constraint_count = sums.near_count + context.surroundings.get_obstacles().size();
-  if (context.constraints.size() < max_constraint_count) context.constraints.resize(max_constraint_count);
-  (has_hidden_lanes ? sum_near_terms<true> : sum_near_terms<false>)(context, block, lanes, sums);
-
-  if (sums.ranked_count != 0) sum_rank_terms(context, block, lanes, sums);
+  const bool has_hidden_lanes = candidates.has_hidden_lanes;
+  const F32 free_step = load_part(block.free_step_mm, part.first_lane);
+  if (context.is_stall_due) {
+    (has_hidden_lanes ? sum_far_terms<true, true> : sum_far_terms<false, true>)(candidates, lanes, free_step,
+                                                                                sums);
+  } else {
+    (has_hidden_lanes ? sum_far_terms<true, false> : sum_far_terms<false, false>)(candidates, lanes,
+                                                                                  free_step, sums);
+  }
+  const std::span<const int32_t> near_indices =
+      list_close_candidates(candidates, part, context.near_range_mm, std::nullopt, candidates.near_indices);
+  const size_t end_constraint = first_constraint + near_indices.size() / 2;
+  const size_t capacity = end_constraint + context.surroundings.get_obstacles().size();
+  if (context.constraints.size() < capacity) context.constraints.resize(2 * capacity);
+  (has_hidden_lanes ? sum_near_terms<true>
+                    : sum_near_terms<false>)(context, block, part, lanes, near_indices,
+                                             context.constraints.data() + first_constraint, sums);
+  if (!ranked_indices.empty()) sum_rank_terms(context, block, part, lanes, ranked_indices, sums);
+  return end_constraint;
 }
 
 }  // namespace throng::HWY_NAMESPACE

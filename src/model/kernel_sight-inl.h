@@ -1,4 +1,4 @@
-// Finds the candidates of a block and the lanes that see each; included once per SIMD target.
+// Finds the candidates of a part of a block and the lanes that see each; included once per SIMD target.
 #if defined(THRONG_MODEL_KERNEL_SIGHT_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef THRONG_MODEL_KERNEL_SIGHT_INL_H
 #undef THRONG_MODEL_KERNEL_SIGHT_INL_H
@@ -7,6 +7,7 @@
 #endif
 
 #include <bit>
+#include <cmath>
 
 #include "model/kernel_lanes-inl.h"
 #include "model/model.h"
@@ -14,197 +15,271 @@
 HWY_BEFORE_NAMESPACE();
 namespace throng::HWY_NAMESPACE {
 
-static_assert(kPositionScale == 1 << 2);
+/// The lanes of a block from `first_lane` on that one vector holds. A LaneSet of a part starts at that lane.
+struct Part {
+  size_t first_lane;
+  size_t agent_count;
+  Box2 box;
+  Point2 center;
+  /// Scaled pairs of x and y: each lane's offset from `center`, and that of the box's furthest corner.
+  I16 positions;
+  I16 half_size;
+};
 
-HWY_INLINE I32 encode_coordinate(I32 offset_mm) {
-  return hn::Or(hn::And(hn::ShiftLeft<2>(offset_mm), hn::Set(kI32, 0xFFFF)), hn::ShiftLeft<18>(offset_mm));
+HWY_INLINE Part make_part(const Block& block, size_t first_lane) {
+  const I32 x = load_integers(block.x, first_lane);
+  const I32 y = load_integers(block.y, first_lane);
+  const Box2 box = {{hn::GetLane(hn::MinOfLanes(kI32, x)), hn::GetLane(hn::MinOfLanes(kI32, y))},
+                    {hn::GetLane(hn::MaxOfLanes(kI32, x)), hn::GetLane(hn::MaxOfLanes(kI32, y))}};
+  const Point2 center = {(box.min.x + box.max.x) >> 1, (box.min.y + box.max.y) >> 1};
+  static_assert(kPositionScale == 1 << 2);
+  return {first_lane,
+          std::min(block.agent_count - first_lane, kPartLaneCount),
+          box,
+          center,
+          hn::ShiftLeft<2>(join_low_halves(x - set_i32(center.x), y - set_i32(center.y))),
+          set_pair(wrap_position({box.max.x - center.x, box.max.y - center.y}))};
 }
 
-HWY_INLINE I32 decode_coordinate(I32 coordinate) {
-  return hn::ShiftRight<18>(coordinate);
+/// The squared scaled distance of `positions` from the box with `half_size` round their origin.
+HWY_INLINE I32 compute_squared_gap(I16 positions, I16 half_size) {
+  const I16 gap = subtract_to_zero(hn::Abs(positions), half_size);
+  return multiply_pairs(gap, gap);
 }
 
-/// The first slot from `slot` on, and at most `end`, that is in or after the column of `x`.
-HWY_INLINE uint32_t skip_columns(const NeighborGrid& grid, uint32_t slot, uint32_t end, int32_t x) {
-  const I32 column_x = hn::Set(kI32, x & -NeighborGrid::kColumnWidthMm);
-  while (slot < end) {
-    const LaneSet lanes_before = get_lane_set(kI32, hn::LoadU(kI32, grid.get_x() + slot) < column_x);
-    const auto skipped_count = static_cast<uint32_t>(std::countr_one(lanes_before));
-    if (skipped_count < kPartLaneCount) return std::min(slot + skipped_count, end);
-    slot += kPartLaneCount;
-  }
-  return end;
+/// Exceeds the squared scaled length of every offset that compute_coarse_square puts below `range_mm`.
+HWY_INLINE I32 set_squared_range(int32_t range_mm) {
+  return set_i32((range_mm * range_mm + 2 * 4096) * kPositionScale * kPositionScale);
 }
 
-/// Appends the pedestrians of `rows`, from `first_slots` on, that are in range of the block's box.
-inline void append_candidates(BlockContext& context, const Block& block,
-                              std::span<const NeighborGrid::Row> rows,
-                              const std::array<uint32_t, 3>& first_slots) {
-  const NeighborGrid& grid = context.grid;
-  const int32_t* const grid_x = grid.get_x();
-  const int32_t* const grid_y = grid.get_y();
-  Candidates& candidates = context.candidates;
-  int32_t* const candidate_x = candidates.x.data();
-  int32_t* const candidate_y = candidates.y.data();
-  int32_t* const slots = candidates.slots.data();
-  size_t count = candidates.count;
-  const I32 center_x = hn::Set(kI32, block.center.x);
-  const I32 center_y = hn::Set(kI32, block.center.y);
-  const I32 half_width = hn::Set(kI32, block.box.max.x - block.center.x);
-  const I32 half_height = hn::Set(kI32, block.box.max.y - block.center.y);
-  const I32 range = hn::Set(kI32, kInteractionRangeMm);
-  const int32_t max_x = NeighborGrid::get_column_max(block.box.max.x + kInteractionRangeMm);
-
-  for (size_t row = 0; row < rows.size(); ++row) {
-    const uint32_t end = rows[row].end;
-    const I32 end_slot = hn::Set(kI32, static_cast<int32_t>(end));
-    I32 slot_vector = hn::Iota(kI32, static_cast<int32_t>(first_slots[row]));
-    for (uint32_t slot = first_slots[row]; slot < end && grid_x[slot] <= max_x; slot += kPartLaneCount) {
-      const I32 x = hn::LoadU(kI32, grid_x + slot) - center_x;
-      const I32 y = hn::LoadU(kI32, grid_y + slot) - center_y;
-      const I32 gap_x = clamp_lanes(hn::Abs(x) - half_width, hn::Zero(kI32), range);
-      const I32 gap_y = clamp_lanes(hn::Abs(y) - half_height, hn::Zero(kI32), range);
-      const LanePacker kept(hn::And(slot_vector < end_slot, gap_x * gap_x + gap_y * gap_y < range * range));
-      kept.store_packed(encode_coordinate(x), candidate_x + count);
-      kept.store_packed(encode_coordinate(y), candidate_y + count);
-      kept.store_packed(slot_vector, slots + count);
-      count += kept.count_lanes();
-      slot_vector = slot_vector + hn::Set(kI32, kPartLaneCount);
-    }
-  }
-  candidates.count = count;
+HWY_INLINE I16 load_pairs(const Int16Pair* pairs) {
+  return to_halves(hn::LoadU(kI32, pairs));
 }
 
-/// Lists the candidates from index `first` on whose orientation to the segment is below `threshold`, and that
-/// are in range of its bounding box.
-HWY_INLINE size_t list_candidates_behind(Candidates& candidates, size_t first, const Point2& start,
-                                         const Point2& end, int32_t threshold) {
-  const I32 edge_x = hn::Set(kI32, end.x - start.x);
-  const I32 edge_y = hn::Set(kI32, end.y - start.y);
-  const I32 middle_x = hn::Set(kI32, (start.x + end.x) / 2);
-  const I32 middle_y = hn::Set(kI32, (start.y + end.y) / 2);
-  const I32 reach_x = hn::Set(kI32, std::abs(end.x - start.x) / 2 + kInteractionRangeMm + 1);
-  const I32 reach_y = hn::Set(kI32, std::abs(end.y - start.y) / 2 + kInteractionRangeMm + 1);
-  const I32 end_index = hn::Set(kI32, static_cast<int32_t>(candidates.count));
-  const I32 limit = hn::Set(kI32, threshold - static_cast<int32_t>(compute_orientation(start, end, {})));
-  int32_t* const behind_indices = candidates.behind_indices.data();
+/// Writes the indices from `first` to `end` that `select_lanes(index)` selects, vector by vector, and returns
+/// their count.
+template <typename Selector>
+HWY_INLINE size_t list_indices(size_t first, size_t end, int32_t* destination, const Selector& select_lanes) {
+  const I32 end_index = set_i32(static_cast<int32_t>(end));
+  I32 indices = hn::Iota(kI32, 0) + set_i32(static_cast<int32_t>(first));
   size_t count = 0;
-  for (size_t index = first; index < candidates.count; index += kPartLaneCount) {
-    const I32 indices = hn::Iota(kI32, 0) + hn::Set(kI32, static_cast<int32_t>(index));
-    const I32 x = decode_coordinate(hn::LoadU(kI32, candidates.x.data() + index));
-    const I32 y = decode_coordinate(hn::LoadU(kI32, candidates.y.data() + index));
-    const I32 margins = hn::Or(reach_x - hn::Abs(x - middle_x), reach_y - hn::Abs(y - middle_y));
-    const auto is_behind =
-        hn::AndNot(margins < hn::Zero(kI32), hn::And(edge_x * y - edge_y * x < limit, indices < end_index));
-    const LanePacker behind(is_behind);
-    behind.store_packed(indices, behind_indices + count);
-    count += behind.count_lanes();
+  for (size_t index = first; index < end; index += kPartLaneCount) {
+    const LanePacker selected(hn::And(select_lanes(index), indices < end_index));
+    selected.store_packed(indices, destination + count);
+    count += selected.count_lanes();
+    indices = indices + set_i32(kPartLaneCount);
   }
   return count;
 }
 
-/// For each candidate from index `first` on, adds to its hidden lanes (or with kIsOpening, removes from them)
-/// the lanes whose line to it crosses `barrier` from left to right. The tests are exact in 32 bits, because a
-/// barrier is at most 32 m long and is near the block.
-template <bool kIsOpening>
-HWY_INLINE void apply_barrier(Candidates& candidates, size_t first, const Block& block,
-                              const Barrier& barrier) {
-  const Point2 start = {barrier.start.x - block.center.x, barrier.start.y - block.center.y};
-  const Point2 end = {barrier.end.x - block.center.x, barrier.end.y - block.center.y};
-  const size_t behind_count = list_candidates_behind(candidates, first, start, end, kIsOpening ? 1 : 0);
-  if (behind_count == 0) return;
-  if (!candidates.has_hidden_lanes) {
-    std::fill_n(candidates.hidden_lanes.begin(), candidates.count, 0);
-    candidates.has_hidden_lanes = true;
-  }
-  const DoubledInt16* const candidate_x = candidates.x.data();
-  const DoubledInt16* const candidate_y = candidates.y.data();
-  const int32_t* const behind_indices = candidates.behind_indices.data();
-  LaneSet* const hidden_lanes = candidates.hidden_lanes.data();
-  for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
-    const I32 x = hn::Load(kI32, block.x.data() + lane);
-    const I32 y = hn::Load(kI32, block.y.data() + lane);
-    const I32 start_x = hn::Set(kI32, start.x) - x;
-    const I32 start_y = hn::Set(kI32, start.y) - y;
-    const I32 end_x = hn::Set(kI32, end.x) - x;
-    const I32 end_y = hn::Set(kI32, end.y) - y;
-    const LaneSet facing_lanes = get_lane_set(kI32, start_x * end_y - start_y * end_x > hn::Set(kI32, -1));
-    if (facing_lanes == 0) continue;
-    for (size_t item = 0; item < behind_count; ++item) {
-      const int32_t index = behind_indices[item];
-      const I32 offset_x = decode_coordinate(hn::Set(kI32, candidate_x[index])) - x;
-      const I32 offset_y = decode_coordinate(hn::Set(kI32, candidate_y[index])) - y;
-      const auto is_missed =
-          hn::Or(offset_x * start_y > offset_y * start_x, offset_x * end_y < offset_y * end_x);
-      const LaneSet crossing_lanes = (facing_lanes & ~get_lane_set(kI32, is_missed)) << lane;
-      hidden_lanes[index] =
-          kIsOpening ? hidden_lanes[index] & ~crossing_lanes : hidden_lanes[index] | crossing_lanes;
-    }
+/// The first slot from `slot` on, and at most `end`, that is not before `column_x`, the start of a column.
+HWY_INLINE uint32_t skip_columns(const int32_t* x, uint32_t slot, uint32_t end, int32_t column_x) {
+  // A window advances by about one part, so two vectors nearly always end the loop at once.
+  static_assert(2 * kPartLaneCount <= NeighborGrid::kPaddingCount);
+  const auto find_lanes_before = [&](size_t first) HWY_ATTR {
+    return get_lane_set(kI32, hn::LoadU(kI32, x + first) < set_i32(column_x));
+  };
+  while (true) {
+    const auto skipped_count = static_cast<uint32_t>(std::countr_one(
+        find_lanes_before(slot) | find_lanes_before(slot + kPartLaneCount) << kPartLaneCount));
+    slot += skipped_count;
+    if (skipped_count < 2 * kPartLaneCount || slot >= end) return std::min(slot, end);
   }
 }
 
-inline void apply_occluders(Candidates& candidates, size_t first, const Block& block,
-                            std::span<const Barrier> occluders) {
-  for (const Barrier& occluder : occluders) apply_barrier<false>(candidates, first, block, occluder);
+/// Appends the pedestrians of `windows` that are in range of the part's box.
+HWY_INLINE void append_candidates(BlockContext& context, const Part& part,
+                                  std::span<const SlotRange> windows) {
+  Candidates& candidates = context.candidates;
+  size_t slot_count = 0;
+  for (const SlotRange& window : windows) slot_count += window.end - window.begin;
+  candidates.reserve_candidates(slot_count);
+  const Int16Pair* const grid_positions = context.grid.get_wrapped_positions();
+  const Int16Pair* const grid_motions = context.grid.get_motions();
+  const Int16Pair* const grid_bodies = context.grid.get_bodies();
+  Int16Pair* const positions = candidates.positions.data();
+  Int16Pair* const motions = candidates.motions.data();
+  Int16Pair* const bodies = candidates.bodies.data();
+  int32_t* const slots = candidates.slots.data();
+  const I16 center = set_pair(wrap_position(part.center));
+  const I16 half_size = part.half_size;
+  size_t count = candidates.count;
+  for (const SlotRange window : windows) {
+    const I32 end_slot = set_i32(static_cast<int32_t>(window.end));
+    I32 slot_vector = hn::Iota(kI32, 0) + set_i32(static_cast<int32_t>(window.begin));
+    for (size_t slot = window.begin; slot < window.end; slot += kPartLaneCount) {
+      const I16 offsets = load_pairs(grid_positions + slot) - center;
+      const LanePacker kept(hn::And(slot_vector < end_slot, compute_squared_gap(offsets, half_size) <
+                                                                set_squared_range(kInteractionRangeMm)));
+      kept.store_packed(to_pairs(offsets), positions + count);
+      kept.store_packed(hn::LoadU(kI32, grid_motions + slot), motions + count);
+      kept.store_packed(hn::LoadU(kI32, grid_bodies + slot), bodies + count);
+      kept.store_packed(slot_vector, slots + count);
+      count += kept.count_lanes();
+      slot_vector = slot_vector + set_i32(kPartLaneCount);
+    }
+  }
+  // The part's centre fills the last vector.
+  hn::StoreU(hn::Zero(kI32), kI32, positions + count);
+  candidates.count = count;
+}
+
+/// Makes Candidates::hidden_lanes valid for the first `count` candidates.
+HWY_INLINE void enable_hidden_lanes(Candidates& candidates, size_t count) {
+  if (!std::exchange(candidates.has_hidden_lanes, true))
+    std::fill_n(candidates.hidden_lanes.begin(), count, 0);
+}
+
+/// The line of a barrier: a position is on its right if its product with `normal` is below `limit`.
+struct BarrierLine {
+  I16 normal;
+  I32 limit;
+
+  HWY_INLINE auto find_lanes_behind(I16 positions) const { return multiply_pairs(positions, normal) < limit; }
+};
+
+/// Lists the candidates from index `first` on that are behind `line`, and at most `range_mm` from `box`,
+/// which is relative to the part's centre.
+HWY_INLINE size_t list_candidates_behind(Candidates& candidates, size_t first, const BarrierLine& line,
+                                         const Box2& box, int32_t range_mm) {
+  const Int16Pair* const positions = candidates.positions.data();
+  // Most walls have nobody behind them.
+  I32 min_product = set_i32(INT32_MAX);
+  for (size_t index = first; index < candidates.count; index += kPartLaneCount) {
+    min_product = hn::Min(min_product, multiply_pairs(load_pairs(positions + index), line.normal));
+  }
+  if (hn::AllFalse(kI32, min_product < line.limit)) return 0;
+  const auto set_corner = [](const Point2& corner) HWY_ATTR {
+    constexpr int32_t kMaxOffsetMm = INT16_MAX / kPositionScale;
+    return set_pair(wrap_position({std::clamp(corner.x, -kMaxOffsetMm, kMaxOffsetMm),
+                                   std::clamp(corner.y, -kMaxOffsetMm, kMaxOffsetMm)}));
+  };
+  const I16 min = set_corner(box.min);
+  const I16 max = set_corner(box.max);
+  const I32 squared_range = set_squared_range(range_mm);
+  return list_indices(first, candidates.count, candidates.behind_indices.data(), [&](size_t index) HWY_ATTR {
+    const I16 position = load_pairs(positions + index);
+    const I16 gap = hn::SaturatedSub(position, clamp_lanes(position, min, max));
+    return hn::And(line.find_lanes_behind(position), multiply_pairs(gap, gap) < squared_range);
+  });
+}
+
+/// Per lane, a normal of the ray to `point`, which is relative to the part's centre, on the side that `sign`
+/// selects. Zero for a point so far away that no line to a neighbour in range passes beyond it.
+HWY_INLINE I16 compute_ray_normals(const Part& part, const Point2& point, int16_t sign) {
+  constexpr int32_t kMaxOffsetMm = 24000;
+  if (std::max(std::abs(point.x), std::abs(point.y)) > kMaxOffsetMm) return hn::Zero(kI16);
+  const I16 ray = set_pair(make_int16_pair(point.x, point.y)) - hn::ShiftRight<2>(part.positions);
+  return swap_halves(ray) * set_pair(make_int16_pair(-sign, sign));
+}
+
+/// For each candidate from index `first` on, adds to its hidden lanes (or with kIsOpening, removes from them)
+/// the lanes whose line to it crosses `barrier` from left to right. The tests are exact for the pairs in
+/// range, because a barrier is at most 32 m long and its line is near the block.
+template <bool kIsOpening>
+HWY_INLINE void apply_barrier(Candidates& candidates, size_t first, const Part& part,
+                              const Barrier& barrier) {
+  // Exceeds every distance that the rounding of the pair terms puts in range.
+  constexpr int32_t kSightRangeMm = kInteractionRangeMm + 2;
+  const Point2 start = {barrier.start.x - part.center.x, barrier.start.y - part.center.y};
+  const Point2 end = {barrier.end.x - part.center.x, barrier.end.y - part.center.y};
+  const Box2 box = Barrier{start, end}.get_box();
+  const int32_t gap_x = std::max(std::max(box.min.x, -box.max.x) - (part.box.max.x - part.center.x), 0);
+  const int32_t gap_y = std::max(std::max(box.min.y, -box.max.y) - (part.box.max.y - part.center.y), 0);
+  const auto gap_mm = static_cast<int32_t>(std::sqrt(static_cast<float>(gap_x * gap_x + gap_y * gap_y)));
+  if (gap_mm > kSightRangeMm) return;
+
+  BarrierLine line = {set_pair(make_int16_pair(start.y - end.y, end.x - start.x)),
+                      set_i32(static_cast<int32_t>(-kPositionScale * compute_orientation(start, end, {})))};
+  const LaneSet facing_lanes = get_lane_set(kI32, line.find_lanes_behind(part.positions)) ^ kPartLanes;
+  if (facing_lanes == 0) return;
+  if constexpr (kIsOpening) line.limit = line.limit + set_i32(1);
+  const size_t behind_count = list_candidates_behind(candidates, first, line, box, kSightRangeMm - gap_mm);
+  if (behind_count == 0) return;
+
+  enable_hidden_lanes(candidates, candidates.count);
+  const Int16Pair* const positions = candidates.positions.data();
+  int32_t* const hidden_lanes = candidates.hidden_lanes.data();
+  const I16 lane_positions = part.positions;
+  const I16 start_normals = compute_ray_normals(part, start, 1);
+  const I16 end_normals = compute_ray_normals(part, end, -1);
+  for (const int32_t index : std::span(candidates.behind_indices).first(behind_count)) {
+    const I16 offsets = hn::SaturatedSub(set_pair(positions[index]), lane_positions);
+    const I32 sides = hn::Or(multiply_pairs(offsets, start_normals), multiply_pairs(offsets, end_normals));
+    const auto crossing_lanes =
+        static_cast<int32_t>(facing_lanes & ~get_lane_set(kI32, sides < hn::Zero(kI32)));
+    hidden_lanes[index] =
+        kIsOpening ? hidden_lanes[index] & ~crossing_lanes : hidden_lanes[index] | crossing_lanes;
+  }
+}
+
+HWY_NOINLINE inline void apply_occluders(Candidates& candidates, size_t first, const Part& part,
+                                         std::span<const Barrier> occluders) {
+  for (const Barrier& occluder : occluders) apply_barrier<false>(candidates, first, part, occluder);
 }
 
 /// Hides the candidates from index `first` on from the lanes that are out of range vertically.
-inline void apply_vertical_range(BlockContext& context, size_t first, const Block& block) {
+inline void apply_vertical_range(BlockContext& context, size_t first, const Block& block, const Part& part) {
   Candidates& candidates = context.candidates;
+  enable_hidden_lanes(candidates, candidates.count);
   LaneArray<int32_t> elevations{};
-  for (size_t lane = 0; lane < block.agent_count; ++lane) elevations[lane] = block.agents[lane].position.z;
+  for (size_t lane = 0; lane < part.agent_count; ++lane) {
+    elevations[lane] = block.agents[part.first_lane + lane].position.z;
+  }
   for (size_t index = first; index < candidates.count; ++index) {
-    const I32 z = hn::Set(kI32, context.grid.get_traits()[candidates.slots[index]].z);
-    for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
-      const I32 height = hn::Abs(hn::Load(kI32, elevations.data() + lane) - z);
-      candidates.hidden_lanes[index] |= get_lane_set(kI32, height > hn::Set(kI32, kInteractionRangeMm))
-                                        << lane;
-    }
+    const I32 z = set_i32(context.grid.get_entity(candidates.slots[index]).position.z);
+    const I32 height = hn::Abs(load_integers(elevations, 0) - z);
+    candidates.hidden_lanes[index] |=
+        static_cast<int32_t>(get_lane_set(kI32, height > set_i32(kInteractionRangeMm)));
   }
 }
 
 /// Appends the candidates of another surface. A lane sees one only through an opening to that surface.
-inline void append_joined_candidates(BlockContext& context, const Block& block, uint32_t surface) {
+HWY_NOINLINE inline void append_joined_candidates(BlockContext& context, const Block& block, const Part& part,
+                                                  uint32_t surface) {
+  const NeighborGrid& grid = context.grid;
   Candidates& candidates = context.candidates;
   const size_t first = candidates.count;
-  const Box2 sight_box = block.box.get_grown(kInteractionRangeMm);
-  const std::span<const NeighborGrid::Row> rows = context.grid.find_rows(surface, sight_box);
-  std::array<uint32_t, 3> first_slots{};
-  for (size_t row = 0; row < rows.size(); ++row)
-    first_slots[row] = context.grid.find_first_slot(rows[row], sight_box.min.x);
-  append_candidates(context, block, rows, first_slots);
-  if (candidates.count == first) return;
-  LaneSet* const hidden_lanes = candidates.hidden_lanes.data();
-  if (!candidates.has_hidden_lanes) std::fill_n(hidden_lanes, first, 0);
-  candidates.has_hidden_lanes = true;
-  std::fill(hidden_lanes + first, hidden_lanes + candidates.count, kAllLanes);
-  for (const Surroundings::Opening& opening : context.surroundings.get_openings()) {
-    if (opening.surface == surface) apply_barrier<true>(candidates, first, block, opening.barrier);
+  const Box2 sight_box = part.box.get_grown(kInteractionRangeMm);
+  const std::span<const NeighborGrid::Row> rows = grid.find_rows(surface, sight_box);
+  std::array<SlotRange, 3> windows{};
+  for (size_t row = 0; row < rows.size(); ++row) {
+    windows[row] = {grid.find_first_slot(rows[row], sight_box.min.x),
+                    grid.find_first_slot(rows[row], grid.get_column_max(sight_box.max.x) + 1)};
   }
-  apply_vertical_range(context, first, block);
-  apply_occluders(candidates, first, block,
+  append_candidates(context, part, windows);
+  if (candidates.count == first) return;
+  enable_hidden_lanes(candidates, first);
+  std::fill_n(candidates.hidden_lanes.data() + first, candidates.count - first, kPartLanes);
+  for (const Surroundings::Opening& opening : context.surroundings.get_openings()) {
+    if (opening.surface == surface) apply_barrier<true>(candidates, first, part, opening.barrier);
+  }
+  apply_vertical_range(context, first, block, part);
+  apply_occluders(candidates, first, part,
                   context.surroundings.find_joined_occluders(*context.terrain, surface));
 }
 
-inline void find_candidates(BlockContext& context, const Block& block) {
+HWY_INLINE void find_candidates(BlockContext& context, const Block& block, const Part& part) {
+  const NeighborGrid& grid = context.grid;
   Candidates& candidates = context.candidates;
   candidates.count = 0;
-  for (size_t row = 0; row < context.adjacent_rows.size(); ++row) {
-    // The next block may start up to one column before this one.
-    const int32_t min_x = block.box.min.x - kInteractionRangeMm - NeighborGrid::kColumnWidthMm;
-    context.row_cursors[row] =
-        skip_columns(context.grid, context.row_cursors[row], context.adjacent_rows[row].end, min_x);
+  candidates.has_hidden_lanes = false;
+  // From whole columns, because only those ascend from part to part.
+  const int32_t begin_x = grid.get_column_min(grid.get_column_min(part.box.min.x) - kInteractionRangeMm);
+  const int32_t end_x = grid.get_column_max(part.box.max.x + kInteractionRangeMm) + 1;
+  const std::span<SlotRange> windows = std::span(context.row_windows).first(context.adjacent_rows.size());
+  for (size_t row = 0; row < windows.size(); ++row) {
+    const uint32_t row_end = context.adjacent_rows[row].end;
+    const uint32_t begin = skip_columns(grid.get_x(), windows[row].begin, row_end, begin_x);
+    windows[row] = {begin, skip_columns(grid.get_x(), std::max(windows[row].end, begin), row_end, end_x)};
   }
-  append_candidates(context, block, context.adjacent_rows, context.row_cursors);
-  candidates.has_hidden_lanes = block.is_steep;
-  if (block.is_steep) {
-    std::fill_n(candidates.hidden_lanes.begin(), candidates.count, 0);
-    apply_vertical_range(context, 0, block);
-  }
+  append_candidates(context, part, windows);
+  if (block.is_steep) apply_vertical_range(context, 0, block, part);
   for (const uint32_t surface : context.surroundings.get_other_surfaces()) {
-    append_joined_candidates(context, block, surface);
+    append_joined_candidates(context, block, part, surface);
   }
-  apply_occluders(candidates, 0, block, context.surroundings.get_occluders());
+  apply_occluders(candidates, 0, part, context.surroundings.get_occluders());
+  context.candidate_count += candidates.count * part.agent_count;
 }
 
 }  // namespace throng::HWY_NAMESPACE

@@ -11,25 +11,38 @@ namespace throng {
 namespace {
 
 constexpr int kMaxDigitBits = 12;
-/// How many slots ahead fill_slots prefetches.
-constexpr uint32_t kPrefetchDistance = 16;
+/// The narrowest column; the order of a row determines how compact the parts of its blocks are.
+constexpr int kMinColumnBits = 6;
+constexpr int kMaxColumnBits = std::countr_zero<uint32_t>(NeighborGrid::kColumnWidthMm);
+/// A multiple of the row height that makes every y positive.
+constexpr int32_t kRowOffsetMm = NeighborGrid::kRowHeightMm << 17;
+static_assert(kRowOffsetMm > kMaxCoordinateMm + 2 * kInteractionRangeMm &&
+              NeighborGrid::kRowHeightMm >= kInteractionRangeMm);
+
+int32_t compute_row(int32_t y) {
+  return static_cast<int32_t>(static_cast<uint32_t>(y + kRowOffsetMm) / NeighborGrid::kRowHeightMm);
+}
 
 struct Intent {
   int16_t x;
   int16_t y;
 };
 
-constexpr std::array<Intent, kHeadingCount> kIntents = [] {
-  std::array<Intent, kHeadingCount> intents{};
+/// By whether the pedestrian is under way, and by heading.
+constexpr std::array<std::array<Intent, kHeadingCount>, 2> kIntents = [] {
+  std::array<std::array<Intent, kHeadingCount>, 2> intents{};
   for (int heading = 0; heading < kHeadingCount; ++heading) {
-    intents[heading] = {static_cast<int16_t>(kHeadingVectors[heading].x * kIntentMm * kMotionScale),
-                        static_cast<int16_t>(kHeadingVectors[heading].y * kIntentMm * kMotionScale)};
+    intents[1][heading] = {static_cast<int16_t>(kHeadingVectors[heading].x * kIntentMm * kMotionScale),
+                           static_cast<int16_t>(kHeadingVectors[heading].y * kIntentMm * kMotionScale)};
   }
   return intents;
 }();
 
-DoubledInt16 compute_motion(int step_mm, int intent) {
-  return static_cast<DoubledInt16>(static_cast<uint16_t>(step_mm * kMotionScale + intent) * 0x10001U);
+Int16Pair compute_motion(const Entity& pedestrian, Tick tick) {
+  const Intent intent = kIntents[is_under_way(pedestrian, tick) ? 1 : 0][pedestrian.heading];
+  // A pedestrian that retreats still belongs to the stream of its heading.
+  const int scale = (pedestrian.flags & kRetreatingFlag) != 0 ? 0 : kMotionScale;
+  return make_int16_pair(pedestrian.vx * scale + intent.x, pedestrian.vy * scale + intent.y);
 }
 
 }  // namespace
@@ -49,7 +62,7 @@ void NeighborGrid::load_entities(const World& world, uint64_t seed, Tick tick, s
 
   if (const size_t capacity = owned.size() + halo.size() + kPaddingCount; records_.size() < capacity) {
     const auto resize_arrays = [&](auto&... arrays) { (arrays.resize(capacity), ...); };
-    resize_arrays(records_, row_keys_, items_, sorted_items_, sources_, x_, y_, traits_);
+    resize_arrays(records_, order_, next_order_, sources_, x_, y_, wrapped_positions_, motions_, bodies_);
   }
   bounds_ = {};
   add_records<true>(world, seed, tick, owned);
@@ -86,18 +99,11 @@ void NeighborGrid::add_records(const World& world, uint64_t seed, Tick tick,
       surface_indices[surface] = surfaces_.size();
       surfaces_.push_back(surface);
     }
-    const Intent intent = kIntents[entity->heading];
-    const int intent_mask = -static_cast<int>(is_under_way(*entity, tick));
     const int32_t radius_mm =
         is_radius_uniform ? max_radius_mm
                           : population.draw_radius_mm(population.cohorts[entity->cohort], seed, entity->id);
-    // A pedestrian that retreats still belongs to the stream of its heading.
-    const int step_mask = (entity->flags & kRetreatingFlag) != 0 ? 0 : -1;
-    *record++ = {{compute_motion(entity->vx & step_mask, intent.x & intent_mask),
-                  compute_motion(entity->vy & step_mask, intent.y & intent_mask),
-                  static_cast<int16_t>(radius_mm), compute_rank(*entity, seed, tick), entity->position.z},
-                 position,
-                 surface_indices[surface],
+    *record++ = {position, compute_motion(*entity, tick),
+                 make_int16_pair(radius_mm, compute_rank(*entity, seed, tick)), surface_indices[surface],
                  source};
   }
   bounds_ = bounds;
@@ -105,61 +111,70 @@ void NeighborGrid::add_records(const World& world, uint64_t seed, Tick tick,
 }
 
 void NeighborGrid::sort_records() {
-  const int32_t first_column = bounds_.min.x >> kColumnWidthBits;
-  const int32_t first_row = first_row_ = bounds_.min.y >> kRowHeightBits;
-  const uint32_t rows_per_surface = rows_per_surface_ = (bounds_.max.y >> kRowHeightBits) - first_row + 1;
-  const uint32_t count = slot_count_;
-  for (uint32_t index = 0; index < count; ++index) {
-    const Record& record = records_[index];
-    row_keys_[index] =
-        record.surface_index * rows_per_surface + ((record.position.y >> kRowHeightBits) - first_row);
-    items_[index] =
-        static_cast<uint64_t>((record.position.x >> kColumnWidthBits) - first_column) << 32 | index;
+  const int32_t first_row = first_row_ = compute_row(bounds_.min.y);
+  const uint32_t rows_per_surface = rows_per_surface_ = compute_row(bounds_.max.y) - first_row + 1;
+  for (Record& record : std::span(records_).first(slot_count_)) {
+    record.key = record.key * rows_per_surface + (compute_row(record.position.y) - first_row);
   }
-  sort_items((bounds_.max.x >> kColumnWidthBits) - first_column + 1);
-  for (uint64_t& item : std::span(items_).first(count)) {
-    const auto index = static_cast<uint32_t>(item);
-    item = uint64_t{row_keys_[index]} << 32 | index;
-  }
-  sort_items(uint64_t{rows_per_surface} * surfaces_.size());
+  // As fine as possible, with no more columns than records or than one pass sorts.
+  const uint32_t width_mm = bounds_.max.x - bounds_.min.x + kColumnWidthMm;
+  const int column_bits = column_bits_ =
+      std::clamp<int>(std::bit_width(width_mm / std::clamp(slot_count_, 1U, 1U << kMaxDigitBits)),
+                      kMinColumnBits, kMaxColumnBits);
+  const int32_t min_x = get_column_min(bounds_.min.x);
+  std::iota(order_.begin(), order_.begin() + slot_count_, 0);
+  sort_by_key(((bounds_.max.x - min_x) >> column_bits) + 1, [=](const Record& record) {
+    return static_cast<uint32_t>(record.position.x - min_x) >> column_bits;
+  });
+  sort_by_key(uint64_t{rows_per_surface} * surfaces_.size(), [](const Record& record) { return record.key; });
 }
 
 // A stable least-significant-digit radix sort; a region of up to 1 km needs one pass per key.
-void NeighborGrid::sort_items(uint64_t key_count) {
+template <typename KeyFunction>
+void NeighborGrid::sort_by_key(uint64_t key_count, const KeyFunction& get_key) {
   if (key_count <= 1) return;
   const int key_bits = static_cast<int>(std::bit_width(key_count - 1));
   const int pass_count = (key_bits + kMaxDigitBits - 1) / kMaxDigitBits;
   const int digit_bits = (key_bits + pass_count - 1) / pass_count;
   const uint32_t digit_mask = (1U << digit_bits) - 1;
-  for (int shift = 32; shift < 32 + key_bits; shift += digit_bits) {
-    const std::span<const uint64_t> items = std::span(items_).first(slot_count_);
+  const std::span<const Record> records = std::span(records_).first(slot_count_);
+  const auto sort_by_digit = [&](auto get_digit) {
     bucket_offsets_.assign(std::min<uint64_t>(digit_mask + 1, key_count), 0);
     uint32_t* const offsets = bucket_offsets_.data();
-    for (const uint64_t item : items) ++offsets[(item >> shift) & digit_mask];
+    for (const Record& record : records) ++offsets[get_digit(record)];
     std::exclusive_scan(bucket_offsets_.begin(), bucket_offsets_.end(), bucket_offsets_.begin(), 0U);
-    for (const uint64_t item : items) sorted_items_[offsets[(item >> shift) & digit_mask]++] = item;
-    items_.swap(sorted_items_);
+    uint32_t* const next_order = next_order_.data();
+    for (const uint32_t index : std::span(order_).first(records.size())) {
+      next_order[offsets[get_digit(records[index])]++] = index;
+    }
+    order_.swap(next_order_);
+  };
+  if (pass_count == 1) return sort_by_digit(get_key);
+  for (int shift = 0; shift < key_bits; shift += digit_bits) {
+    sort_by_digit([=](const Record& record) { return (get_key(record) >> shift) & digit_mask; });
   }
 }
 
 void NeighborGrid::fill_slots() {
   const uint32_t count = slot_count_;
-  const uint64_t* const items = items_.data();
+  const uint32_t* const order = order_.data();
   const Record* const records = records_.data();
   uint32_t row_key = kNoIndex;
   for (uint32_t slot = 0; slot < count; ++slot) {
-    __builtin_prefetch(records + static_cast<uint32_t>(items[slot + kPrefetchDistance]));
-    if (items[slot] >> 32 != row_key) [[unlikely]] {
-      row_key = items[slot] >> 32;
+    const Record record = records[order[slot]];
+    if (record.key != row_key) [[unlikely]] {
+      row_key = record.key;
       if (!rows_.empty()) rows_.back().end = slot;
-      rows_.push_back({row_key, surfaces_[row_key / rows_per_surface_], slot, count});
+      rows_.push_back({row_key, surfaces_[row_key / rows_per_surface_], slot, count,
+                       compute_row(record.position.y) * kRowHeightMm - kRowOffsetMm});
     }
-    const Record& record = records[static_cast<uint32_t>(items[slot])];
     x_[slot] = record.position.x;
     y_[slot] = record.position.y;
-    traits_[slot] = record.traits;
+    motions_[slot] = record.motion;
+    bodies_[slot] = record.body;
     sources_[slot] = record.source;
   }
+  for (size_t slot = 0; slot < count; ++slot) wrapped_positions_[slot] = wrap_position({x_[slot], y_[slot]});
 }
 
 std::span<const NeighborGrid::Row> NeighborGrid::find_rows(uint32_t surface, const Box2& box) const {
@@ -167,7 +182,7 @@ std::span<const NeighborGrid::Row> NeighborGrid::find_rows(uint32_t surface, con
   if (surface_index == kNoIndex) return {};
   const auto get_key = [&](int32_t y) {
     return surface_index * rows_per_surface_ +
-           std::clamp((y >> kRowHeightBits) - first_row_, 0, static_cast<int32_t>(rows_per_surface_) - 1);
+           std::clamp(compute_row(y) - first_row_, 0, static_cast<int32_t>(rows_per_surface_) - 1);
   };
   const auto first = std::ranges::lower_bound(rows_, get_key(box.min.y), {}, &Row::key);
   const uint32_t last_key = get_key(box.max.y);

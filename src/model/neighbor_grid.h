@@ -9,33 +9,33 @@
 
 namespace throng {
 
-/// The scale of NeighborTraits::motion_x and motion_y, per millimetre.
+/// The scales of a position and of a motion vector in the kernel, per millimetre.
+inline constexpr int kPositionScale = 4;
 inline constexpr int kMotionScale = 56;
 /// The length of the part of the motion vector that shows intent.
 inline constexpr int kIntentMm = 50;
 
-/// A 16-bit value in both halves of a word, which a plain load can broadcast to all 16-bit lanes.
-using DoubledInt16 = int32_t;
+/// Two 16-bit values in a word.
+using Int16Pair = int32_t;
 
-/// What a pedestrian's neighbours read of it, besides its horizontal position.
-struct NeighborTraits {
-  /// The last step plus, for a pedestrian under way, kIntentMm along its heading.
-  DoubledInt16 motion_x;
-  DoubledInt16 motion_y;
-  int16_t radius_mm;
-  int16_t rank;
-  int32_t z;
-};
+constexpr Int16Pair make_int16_pair(int32_t low, int32_t high) {
+  return static_cast<Int16Pair>(static_cast<uint16_t>(low) | static_cast<uint32_t>(high) << 16);
+}
+
+/// Scaled, modulo 2^16: the difference of two such positions is right if they are less than 8,192 mm apart.
+constexpr Int16Pair wrap_position(const Point2& position) {
+  return make_int16_pair(position.x * kPositionScale, position.y * kPositionScale);
+}
 
 /// The pedestrians of one call of Model::step_entities, sorted by surface, then into rows along the x axis,
 /// then by column. A slot is an index in that order.
 class NeighborGrid {
  public:
-  static constexpr int kRowHeightBits = 12;
-  static constexpr int kColumnWidthBits = 8;
-  static constexpr int32_t kRowHeightMm = 1 << kRowHeightBits;
-  static constexpr int32_t kColumnWidthMm = 1 << kColumnWidthBits;
-  /// The coordinate arrays may be read this far past the last slot.
+  /// At least the interaction range, so that a pedestrian's neighbours are in three rows.
+  static constexpr int32_t kRowHeightMm = 3072;
+  /// A dense grid is sorted by finer columns.
+  static constexpr int32_t kColumnWidthMm = 256;
+  /// The arrays by slot may be read this far past the last slot.
   static constexpr size_t kPaddingCount = 32;
 
   /// Never empty.
@@ -44,6 +44,7 @@ class NeighborGrid {
     uint32_t surface = 0;
     uint32_t begin = 0;
     uint32_t end = 0;
+    int32_t min_y = 0;
   };
 
   /// Indexes the owned pedestrians, and those of `halo` that may be in range of an owned entity. Both spans
@@ -55,7 +56,14 @@ class NeighborGrid {
   size_t get_slot_count() const { return slot_count_; }
   const int32_t* get_x() const { return x_.data(); }
   const int32_t* get_y() const { return y_.data(); }
-  const NeighborTraits* get_traits() const { return traits_.data(); }
+  /// See wrap_position.
+  const Int16Pair* get_wrapped_positions() const { return wrapped_positions_.data(); }
+  /// Scaled: the last step plus, for a pedestrian under way, kIntentMm along its heading.
+  const Int16Pair* get_motions() const { return motions_.data(); }
+  /// The radius in the low half, and the rank in the high half.
+  const Int16Pair* get_bodies() const { return bodies_.data(); }
+  int16_t get_radius_mm(uint32_t slot) const { return static_cast<int16_t>(bodies_[slot]); }
+  int16_t get_rank(uint32_t slot) const { return static_cast<int16_t>(bodies_[slot] >> 16); }
   /// By slot: the index in `owned`, or the size of `owned` plus the index in `halo`.
   const uint32_t* get_sources() const { return sources_.data(); }
 
@@ -75,7 +83,7 @@ class NeighborGrid {
 
   /// The first slot of `row` in or after the column of `x`.
   uint32_t find_first_slot(const Row& row, int32_t x) const {
-    const int32_t column_x = x & -kColumnWidthMm;
+    const int32_t column_x = get_column_min(x);
     uint32_t first = row.begin;
     for (uint32_t count = row.end - row.begin; count > 1; count -= count / 2) {
       // A mask, because compilers turn a conditional into an unpredictable branch here.
@@ -84,8 +92,9 @@ class NeighborGrid {
     return first + (x_[first] < column_x ? 1 : 0);
   }
 
-  /// The greatest x in the column of `x`.
-  static int32_t get_column_max(int32_t x) { return x | (kColumnWidthMm - 1); }
+  /// The least and the greatest x in the column of `x`.
+  int32_t get_column_min(int32_t x) const { return x & -(1 << column_bits_); }
+  int32_t get_column_max(int32_t x) const { return x | ((1 << column_bits_) - 1); }
 
   /// Calls `visit(slot)` for all pedestrians of `surface` in `box` and some around it, until it returns true.
   template <typename Visitor>
@@ -102,22 +111,26 @@ class NeighborGrid {
  private:
   /// A pedestrian before sorting.
   struct Record {
-    NeighborTraits traits;
     Point2 position;
-    uint32_t surface_index;
+    Int16Pair motion;
+    Int16Pair body;
+    /// The index in `surfaces_`, until sort_records turns it into the Row::key.
+    uint32_t key;
     uint32_t source;
   };
 
   template <bool kIsOwned>
   void add_records(const World& world, uint64_t seed, Tick tick, std::span<const Entity> entities);
   void sort_records();
-  void sort_items(uint64_t key_count);
+  template <typename KeyFunction>
+  void sort_by_key(uint64_t key_count, const KeyFunction& get_key);
   void fill_slots();
 
   std::span<const Entity> owned_;
   std::span<const Entity> halo_;
   /// Contains all records.
   Box2 bounds_;
+  int column_bits_ = 0;
   int32_t first_row_ = 0;
   uint32_t rows_per_surface_ = 0;
   /// The surfaces that have pedestrians, and for each surface of the world its index there, or kNoIndex.
@@ -129,14 +142,15 @@ class NeighborGrid {
   /// The arrays below only grow; this many of their elements are in use.
   uint32_t slot_count_ = 0;
   std::vector<Record> records_;
-  std::vector<uint32_t> row_keys_;
-  /// A sort key in the high half, and a record index in the low half.
-  std::vector<uint64_t> items_;
-  std::vector<uint64_t> sorted_items_;
+  /// Indices of records.
+  std::vector<uint32_t> order_;
+  std::vector<uint32_t> next_order_;
   std::vector<uint32_t> sources_;
   std::vector<int32_t> x_;
   std::vector<int32_t> y_;
-  std::vector<NeighborTraits> traits_;
+  std::vector<Int16Pair> wrapped_positions_;
+  std::vector<Int16Pair> motions_;
+  std::vector<Int16Pair> bodies_;
 
   std::vector<Row> rows_;
   std::vector<uint32_t> bucket_offsets_;

@@ -38,13 +38,13 @@ class PedestrianStepper {
     block_.is_steep = std::abs(surface.to_elevation_mm - surface.from_elevation_mm) > kInteractionRangeMm;
     block_.is_escalator = surface.kind == Surface::Kind::kEscalator;
     const NeighborGrid& grid = context_.grid;
-    const int32_t min_y = grid.get_y()[row.begin] & -NeighborGrid::kRowHeightMm;
     const Box2 row_box = {
-        {grid.get_x()[row.begin] - NeighborGrid::kColumnWidthMm, min_y},
-        {NeighborGrid::get_column_max(grid.get_x()[row.end - 1]), min_y + NeighborGrid::kRowHeightMm - 1}};
+        {grid.get_column_min(grid.get_x()[row.begin]), row.min_y},
+        {grid.get_column_max(grid.get_x()[row.end - 1]), row.min_y + NeighborGrid::kRowHeightMm - 1}};
     context_.adjacent_rows = grid.find_rows(row.surface, row_box.get_grown(kInteractionRangeMm));
     for (size_t index = 0; index < context_.adjacent_rows.size(); ++index) {
-      context_.row_cursors[index] = context_.adjacent_rows[index].begin;
+      const uint32_t begin = context_.adjacent_rows[index].begin;
+      context_.row_windows[index] = {begin, begin};
     }
     context_.surroundings.start_row(row.surface, row_box);
     for (uint32_t slot = row.begin; slot < row.end;) {
@@ -60,11 +60,10 @@ class PedestrianStepper {
     const int32_t* const x = context_.grid.get_x();
     const int32_t* const y = context_.grid.get_y();
     const std::span<const Entity> owned = call_.owned;
-    const size_t lane_count = kernel_.lane_count;
     while (slot < end_slot && sources[slot] >= owned.size()) ++slot;
     const int32_t end_x = x[slot] + kMaxBlockWidthMm - NeighborGrid::kColumnWidthMm;
     size_t count = 0;
-    for (; slot < end_slot && count < lane_count && x[slot] < end_x; ++slot) {
+    for (; slot < end_slot && count < kMaxLaneCount && x[slot] < end_x; ++slot) {
       block_.slots[count] = slot;
       count += sources[slot] < owned.size() ? 1 : 0;
     }
@@ -82,7 +81,6 @@ class PedestrianStepper {
     }
     block_.agent_count = count;
     block_.box = box;
-    block_.center = {(box.min.x + box.max.x) >> 1, (box.min.y + box.max.y) >> 1};
     return slot;
   }
 
@@ -104,38 +102,35 @@ class PedestrianStepper {
       }
     }
     move_agents();
-    call_.output.candidate_count += context_.candidates.count * agents.size();
   }
 
   void load_lanes() {
     Block& block = block_;
-    const NeighborTraits* const all_traits = context_.grid.get_traits();
+    const NeighborGrid& grid = context_.grid;
     const Tick tick = call_.tick;
-    const Point2 center = block.center;
     const size_t count = block.agent_count;
     unsigned flags = 0;
     int ranks = 0;
     for (size_t lane = 0; lane < count; ++lane) {
       const Entity& agent = block.agents[lane];
-      const NeighborTraits& traits = all_traits[block.slots[lane]];
+      const uint32_t slot = block.slots[lane];
       const FloatVector direction =
           get_heading_vector(agent.heading) * static_cast<float>(is_under_way(agent, tick));
       flags |= agent.flags;
-      ranks |= traits.rank;
-      block.x[lane] = agent.position.x - center.x;
-      block.y[lane] = agent.position.y - center.y;
+      ranks |= grid.get_rank(slot);
+      block.x[lane] = agent.position.x;
+      block.y[lane] = agent.position.y;
       block.cells[lane] = static_cast<int32_t>(agent.location);
-      block.radius_mm[lane] = traits.radius_mm;
-      block.rank[lane] = traits.rank;
+      block.radius_mm[lane] = grid.get_radius_mm(slot);
+      block.rank[lane] = grid.get_rank(slot);
       block.direction_x[lane] = direction.x;
       block.direction_y[lane] = direction.y;
       block.speed_mm_per_s[lane] = static_cast<int16_t>(agent.speed);
       block.last_step_x[lane] = agent.vx;
       block.last_step_y[lane] = agent.vy;
     }
-    // An idle lane at the position of a real one adds no near candidate.
-    std::fill(block.x.begin() + count, block.x.end(), block.x[0]);
-    std::fill(block.y.begin() + count, block.y.end(), block.y[0]);
+    std::fill(block.x.begin() + count, block.x.end(), block.x[count - 1]);
+    std::fill(block.y.begin() + count, block.y.end(), block.y[count - 1]);
     block_flags_ = flags;
     block.retreating_lanes = 0;
     if (ranks != 0) draw_noise();
@@ -253,8 +248,10 @@ class PedestrianStepper {
     uint64_t neighbor_count = 0;
     for (size_t lane = 0; lane < count; ++lane) {
       Entity& agent = next[block.indices[lane]] = block.agents[lane];
-      agent.position.x = block.agents[lane].position.x + (agent.vx = block.step_x[lane]);
-      agent.position.y = block.agents[lane].position.y + (agent.vy = block.step_y[lane]);
+      agent.vx = static_cast<int16_t>(block.step_x[lane]);
+      agent.vy = static_cast<int16_t>(block.step_y[lane]);
+      agent.position.x = block.x[lane] + block.step_x[lane];
+      agent.position.y = block.y[lane] + block.step_y[lane];
       neighbor_count += block.neighbor_counts[lane];
     }
     call_.output.tally.neighbor_count += neighbor_count;
@@ -356,18 +353,11 @@ void step_pedestrians(const StepCall& call) {
   context.near_range_mm = call.rules.near_range_mm;
   context.tick = call.tick;
   context.is_stall_due = call.tick % kStallInterval == 0;
-  Candidates& candidates = context.candidates;
-  const size_t capacity = context.grid.get_slot_count() + NeighborGrid::kPaddingCount;
-  if (candidates.slots.size() < capacity) {
-    candidates.hidden_lanes.resize(capacity);
-    for (std::vector<int32_t>* list :
-         {&candidates.x, &candidates.y, &candidates.slots, &candidates.near_indices,
-          &candidates.ranked_indices, &candidates.behind_indices}) {
-      list->resize(capacity);
-    }
-  }
+  context.obstacle_range_mm = call.rules.obstacle_range_mm;
+  context.candidate_count = 0;
   PedestrianStepper stepper(call);
   for (const NeighborGrid::Row& row : context.grid.get_rows()) stepper.step_row(row);
+  call.output.candidate_count += context.candidate_count;
 }
 
 }  // namespace throng

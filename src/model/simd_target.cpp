@@ -1,5 +1,9 @@
 #include "model/simd_target.h"
 
+// clang-format off
+#include "model/highway_options.h"
+// clang-format on
+
 #include <fmt/ranges.h>
 #include <hwy/targets.h>
 

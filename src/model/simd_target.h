@@ -7,7 +7,7 @@
 namespace throng {
 
 /// The SIMD targets that this binary has and this processor supports, fastest first, such as "AVX3"
-/// (AVX-512), "AVX2", "SSE4", "SSSE3", "NEON" and "SCALAR". All give the same results.
+/// (AVX-512), "AVX2", "SSE4", "SSSE3", "NEON" and "EMU128" (plain C++). All give the same results.
 std::vector<std::string> list_simd_targets();
 
 /// Makes the whole process use the target `name`; an empty name selects the fastest. No step may be running.
