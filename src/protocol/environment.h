@@ -66,6 +66,8 @@ class Environment {
                          std::function<void(Duration)> completion) = 0;
   /// For tasks on Executor::kCompute.
   virtual ThreadPool& get_compute_pool() = 0;
+  /// To be called by tasks on Executor::kRead, whose priority its threads have.
+  virtual ThreadPool& get_read_pool() = 0;
   /// For tasks on any executor.
   virtual FileSystem& get_file_system() = 0;
 };

@@ -1,9 +1,44 @@
 #include "query/run_reader.h"
 
 #include <algorithm>
+#include <array>
+#include <numeric>
 
 namespace throng {
 namespace {
+
+/// The entities of all `parts` by ID, with a least-significant-digit radix sort of their addresses.
+std::vector<Entity> merge_by_id(std::span<const std::vector<Entity>> parts) {
+  constexpr int kDigitBitCount = 11;
+  struct Key {
+    EntityId id;
+    uint32_t part;
+    uint32_t index;
+  };
+  std::vector<Key> keys;
+  EntityId id_bits = 0;
+  keys.reserve(std::transform_reduce(parts.begin(), parts.end(), size_t{0}, std::plus(), std::ranges::size));
+  for (uint32_t part = 0; part < parts.size(); ++part) {
+    for (uint32_t index = 0; index < parts[part].size(); ++index)
+      id_bits |= keys.emplace_back(Key{parts[part][index].id, part, index}).id;
+  }
+  std::vector<Key> sorted_keys(keys.size());
+  for (int shift = 0; (uint64_t{id_bits} >> shift) != 0; shift += kDigitBitCount) {
+    std::array<size_t, 1 << kDigitBitCount> offsets{};
+    const auto get_offset = [&](const Key& key) -> size_t& {
+      return offsets[(key.id >> shift) % offsets.size()];
+    };
+    for (const Key& key : keys) ++get_offset(key);
+    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), size_t{0});
+    for (const Key& key : keys) sorted_keys[get_offset(key)++] = key;
+    keys.swap(sorted_keys);
+  }
+  sorted_keys = std::vector<Key>();
+  std::vector<Entity> entities;
+  entities.reserve(keys.size());
+  for (const Key& key : keys) entities.push_back(parts[key.part][key.index]);
+  return entities;
+}
 
 class HistoryRunReader final : public RunReader {
  public:
@@ -42,16 +77,10 @@ class HistoryRunReader final : public RunReader {
   std::vector<Entity> read_entities(Tick tick, const Box3& box) override {
     auto [generation, state, layout] = locate_tick(tick);
     std::erase_if(layout.regions, [&](const RegionPlacement& region) { return !region.box.intersects(box); });
-    std::vector<std::vector<Entity>> parts = source_->read_regions(generation, tick, layout.regions, box);
-    std::vector<Entity> entities;
-    for (std::vector<Entity>& part : parts) {
-      entities.insert(entities.end(), part.begin(), part.end());
-      part = std::vector<Entity>();
-    }
+    std::vector<Entity> entities = merge_by_id(source_->read_regions(generation, tick, layout.regions, box));
     if (box == kEverywhere && summarize_entities(entities) != state) {
       throw CorruptDataError("the records of tick {} do not have its committed digest", tick);
     }
-    std::ranges::sort(entities, {}, &Entity::id);
     return entities;
   }
 

@@ -61,6 +61,12 @@ void ProcessEnvironment::close_streams(const Address& address) {
   transport_.close_streams(address);
 }
 
+ThreadPool& ProcessEnvironment::get_read_pool() {
+  constexpr size_t kMaxThreadCount = 8;
+  // Threads inherit the priority of the thread that starts them.
+  return read_pool_ ? *read_pool_ : read_pool_.emplace(std::min(get_core_count(), kMaxThreadCount));
+}
+
 void ProcessEnvironment::post_task(Executor executor, std::function<void()> task,
                                    std::function<void(Duration)> completion) {
   const auto index = static_cast<size_t>(executor);

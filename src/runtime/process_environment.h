@@ -33,6 +33,7 @@ class ProcessEnvironment final : public Environment {
   void post_task(Executor executor, std::function<void()> task,
                  std::function<void(Duration)> completion) override;
   ThreadPool& get_compute_pool() override { return compute_pool_; }
+  ThreadPool& get_read_pool() override;
   FileSystem& get_file_system() override { return get_system_file_system(); }
 
  private:
@@ -40,6 +41,7 @@ class ProcessEnvironment final : public Environment {
   Transport transport_;
   std::mt19937_64 random_;
   ThreadPool compute_pool_;
+  std::optional<ThreadPool> read_pool_;
   /// By Executor; each thread starts with its first task.
   std::array<std::optional<asio::thread_pool>, 3> executors_;
 };

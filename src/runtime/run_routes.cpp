@@ -16,7 +16,10 @@ using httplib::Response;
 
 constexpr Tick kMaxSummaryCount = 4096;
 /// Each read of a whole city holds several hundred megabytes.
-constexpr int kMaxConcurrentReadCount = 4;
+constexpr int kMaxLargeReadCount = 4;
+/// Boxes up to this width hold a few megabytes, and do not wait for larger ones.
+constexpr int32_t kMaxSmallBoxWidthMm = 256'000;
+constexpr int kMaxSmallReadCount = 32;
 
 /// A BasicLockable that up to `permit_count` threads hold at once.
 class ConcurrencyLimit {
@@ -104,7 +107,8 @@ void add_run_routes(httplib::Server& routes, const RunLookup& find_run) {
                  handler(*find_run(request.matches[1]), request, response);
                });
   };
-  const auto read_limit = std::make_shared<ConcurrencyLimit>(kMaxConcurrentReadCount);
+  const auto large_limit = std::make_shared<ConcurrencyLimit>(kMaxLargeReadCount);
+  const auto small_limit = std::make_shared<ConcurrencyLimit>(kMaxSmallReadCount);
 
   add_route("", [](RunReader& reader, const Request& request, Response& response) {
     RunProgress progress = reader.get_progress();
@@ -133,12 +137,15 @@ void add_run_routes(httplib::Server& routes, const RunLookup& find_run) {
             [](RunReader& reader, const Request& request, Response& response) {
               set_array_content(response, encode_layout(reader.get_layout(get_path_tick(request))));
             });
-  add_route(R"(/ticks/([^/]+)/entities\.bin)", [read_limit](RunReader& reader, const Request& request,
-                                                            Response& response) {
-    lower_thread_priority();
-    const std::lock_guard permit(*read_limit);
-    set_array_content(response, reader.read_entities(get_path_tick(request), get_box_parameter(request)));
-  });
+  add_route(R"(/ticks/([^/]+)/entities\.bin)",
+            [large_limit, small_limit](RunReader& reader, const Request& request, Response& response) {
+              const Box3 box = get_box_parameter(request);
+              const bool is_small = std::max(int64_t{box.max.x} - box.min.x,
+                                             int64_t{box.max.y} - box.min.y) <= kMaxSmallBoxWidthMm;
+              if (!is_small) lower_thread_priority();
+              const std::lock_guard permit(is_small ? *small_limit : *large_limit);
+              set_array_content(response, reader.read_entities(get_path_tick(request), box));
+            });
   add_route(R"(/ticks/([^/]+)/density\.bin)",
             [](RunReader& reader, const Request& request, Response& response) {
               set_array_content(response, reader.read_density(get_path_tick(request)));

@@ -1,6 +1,7 @@
 #include "storage/entity_codec.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 
 #include "base/hash.h"
@@ -54,14 +55,6 @@ uint32_t encode_change(int8_t change, uint8_t*& escaped) {
   return code;
 }
 
-int decode_change(uint32_t code, const uint8_t*& escaped) {
-  const int is_escape = static_cast<int>((code + 1) >> 4);
-  const int change = (static_cast<int8_t>(*escaped) & -is_escape) |
-                     ((static_cast<int>(code) - kMotionBias) & (is_escape - 1));
-  escaped += is_escape;
-  return change;
-}
-
 /// Nonzero unless `next` is `previous` after a velocity change of one byte per axis, and a move by the new
 /// velocity.
 uint64_t compare_with_prediction(const Entity& previous, const Entity& next) {
@@ -89,25 +82,54 @@ Entity predict_entity(Entity previous, const Entity& next) {
   return previous;
 }
 
+/// Bit i is set if the i-th four bits of `word` are kMotionEscape.
+uint64_t find_escapes(uint64_t word) {
+  word &= word >> 1;
+  word &= (word >> 2) & 0x1111111111111111;
+  word = (word | (word >> 3)) & 0x0303030303030303;
+  word = (word | (word >> 6)) & 0x000F000F000F000F;
+  return (word * 0x0001001001001000) >> 48;
+}
+
+/// The signed change of `vx` and of `vy` for each code; valid until the next call. Escapes are rare and
+/// unpredictable, so the first loop ignores them and is vectorized.
+ByteSpan expand_motion_codes(ByteSpan codes, ByteSpan escaped) {
+  Bytes& buffer = get_scratch().escaped_changes;
+  buffer.resize(std::max(buffer.size(), 2 * codes.size()));
+  uint8_t* const changes = buffer.data();
+  for (size_t index = 0; index < codes.size(); ++index) {
+    const uint8_t code = codes[index];
+    changes[2 * index] = static_cast<uint8_t>((code & 15) - kMotionBias);
+    changes[2 * index + 1] = static_cast<uint8_t>((code >> 4) - kMotionBias);
+  }
+  size_t escape_count = 0;
+  for (size_t first = 0; first < codes.size(); first += 4 * sizeof(uint64_t)) {
+    std::array<uint64_t, 4> words{};
+    first + sizeof(words) <= codes.size() ? std::memcpy(words.data(), &codes[first], sizeof(words))
+                                          : std::memcpy(words.data(), &codes[first], codes.size() - first);
+    uint64_t bits = 0;
+    for (size_t index = 0; index < words.size(); ++index) bits |= find_escapes(words[index]) << (16 * index);
+    for (; bits != 0; bits &= bits - 1, ++escape_count) {
+      if (escape_count < escaped.size()) changes[2 * first + std::countr_zero(bits)] = escaped[escape_count];
+    }
+  }
+  if (escape_count != escaped.size())
+    throw CorruptDataError("delta has {} escaped values for {} escape codes", escaped.size(), escape_count);
+  return {changes, 2 * codes.size()};
+}
+
 void apply_motion(ByteReader& reader, std::span<Entity> entities) {
   Scratch& scratch = get_scratch();
   const ByteSpan codes = read_block(reader, entities.size(), scratch.motion_codes);
   if (codes.size() != entities.size()) {
     throw CorruptDataError("delta has {} motion codes for {} entities", codes.size(), entities.size());
   }
-  // decode_change reads ahead, and damaged codes may ask for more values than the block has.
-  const ByteSpan block = read_block(reader, 2 * entities.size(), scratch.block);
-  scratch.escaped_changes.resize(2 * entities.size() + 1);
-  std::ranges::copy(block, scratch.escaped_changes.begin());
-  const uint8_t* escaped = scratch.escaped_changes.data();
-  for (Entity* entity = entities.data(); const uint8_t code : codes) {
-    entity->vx = static_cast<int16_t>(entity->vx + decode_change(code & 15, escaped));
-    entity->vy = static_cast<int16_t>(entity->vy + decode_change(code >> 4, escaped));
-    displace_entity(*entity, entity->vx, entity->vy);
-    ++entity;
-  }
-  if (escaped != scratch.escaped_changes.data() + block.size()) {
-    throw CorruptDataError("the motion codes of a delta do not match its {} escaped values", block.size());
+  const ByteSpan changes = expand_motion_codes(codes, read_block(reader, 2 * entities.size(), scratch.block));
+  const uint8_t* change = changes.data();
+  for (Entity& entity : entities) {
+    entity.vx = static_cast<int16_t>(entity.vx + static_cast<int8_t>(*change++));
+    entity.vy = static_cast<int16_t>(entity.vy + static_cast<int8_t>(*change++));
+    displace_entity(entity, entity.vx, entity.vy);
   }
 }
 

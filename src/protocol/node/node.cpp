@@ -222,7 +222,9 @@ class NodeMachine final : public Machine {
   void send_records(const wire::Envelope& envelope) {
     scheduler_.run_task(
         Executor::kRead,
-        [stores = stores_, request = envelope.read_request()] { return stores->read_records(request); },
+        [stores = stores_, request = envelope.read_request(), &environment = environment_] {
+          return stores->read_records(request, environment.get_read_pool());
+        },
         [responder = messenger_.make_responder(envelope, Channel::kBulk)](auto& result) {
           result.value.first.set_error(result.error);
           responder.send_response(std::move(result.value.first), share_bytes(std::move(result.value.second)));

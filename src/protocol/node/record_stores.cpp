@@ -1,6 +1,7 @@
 #include "protocol/node/record_stores.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "storage/chain.h"
 #include "storage/run_directory.h"
@@ -98,7 +99,8 @@ std::vector<std::vector<Frame>> RecordStores::read_chains(const Lineage& lineage
       [](const std::vector<Frame>& chain) { return chain.empty(); });
 }
 
-std::pair<wire::Response, Bytes> RecordStores::read_records(const wire::ReadRequest& request) {
+std::pair<wire::Response, Bytes> RecordStores::read_records(const wire::ReadRequest& request,
+                                                            ThreadPool& pool) {
   const std::vector<uint64_t> regions(request.regions().begin(), request.regions().end());
   wire::Response response;
   Bytes payload;
@@ -116,15 +118,19 @@ std::pair<wire::Response, Bytes> RecordStores::read_records(const wire::ReadRequ
     return {std::move(response), std::move(payload)};
   }
   const auto box = ByteReader(view_as_bytes(request.box())).read_value<Box3>();
-  for (const auto& chain : read_chains(request.lineage(), request.generation(), request.tick(), regions)) {
-    if (chain.empty()) {
-      add_result(std::nullopt);
-      continue;
-    }
-    std::vector<Entity> entities = decode_chain(chain);
-    std::erase_if(entities, [&](const Entity& entity) { return !box.contains(entity.position); });
-    add_result(view_array_bytes(std::span(entities)));
-  }
+  const auto chains = read_chains(request.lineage(), request.generation(), request.tick(), regions);
+  std::vector<std::vector<Entity>> states(chains.size());
+  pool.run_loop(chains.size(), [&](size_t index, size_t) {
+    if (chains[index].empty()) return;
+    states[index] = decode_chain(chains[index]);
+    std::erase_if(states[index], [&](const Entity& entity) { return !box.contains(entity.position); });
+  });
+  payload.reserve(
+      std::transform_reduce(states.begin(), states.end(), size_t{0}, std::plus(), std::ranges::size) *
+      sizeof(Entity));
+  for (size_t index = 0; index < chains.size(); ++index)
+    add_result(chains[index].empty() ? std::nullopt
+                                     : std::optional(view_array_bytes(std::span(states[index]))));
   return {std::move(response), std::move(payload)};
 }
 

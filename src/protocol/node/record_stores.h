@@ -43,7 +43,7 @@ class RecordStores {
                                               std::span<const uint64_t> regions);
 
   /// The response to a wire::ReadRequest, and its payload.
-  std::pair<wire::Response, Bytes> read_records(const wire::ReadRequest& request);
+  std::pair<wire::Response, Bytes> read_records(const wire::ReadRequest& request, ThreadPool& pool);
 
   /// Appends the records of `regions` at a tick to `output`, as frames of the lineage's first run.
   void copy_frames(const Lineage& lineage, Generation generation, Tick tick,
