@@ -1,9 +1,11 @@
 """Runs the quick verification cases, with the seeds of the published results."""
 
+import subprocess
+
 import pytest
 
 from verification.cases import CASES
-from verification.scenario import Runner
+from verification.scenario import RECORDER, ROOT, Runner
 
 # The misses that docs/verification.md states, as (case, quantity).
 KNOWN_MISSES = {
@@ -20,3 +22,11 @@ def test_case_meets_its_criteria(case):
     assert checks
     misses = [check for check in checks if not check.is_passed]
     assert [check for check in misses if (case.get_name(), check.quantity) not in KNOWN_MISSES] == []
+
+
+# MATSim 1148.
+def test_ten_fresh_processes_give_identical_output():
+    document = (ROOT / "tests/golden/scenario.yaml").read_bytes()
+    outputs = {subprocess.check_output([RECORDER, "1"], input=document) for _ in range(10)}
+    assert len(outputs) == 1
+    assert outputs != {b""}

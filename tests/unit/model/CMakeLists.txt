@@ -1,1 +1,1 @@
-throng_add_test(model throng_model throng_compiler)
+throng_add_test(model throng_reference throng_compiler)

@@ -125,6 +125,7 @@ TEST(Doors, FlowLimitIsRespectedAndAlmostReached) {
   }
 }
 
+// JuPedSim 292.
 TEST(Doors, EnclosedCrowdIsTrappedUntilTheDoorOpens) {
   ScenarioSketch sketch = make_bottleneck(1);
   sketch.add_item("events", "time: 0, close: door");

@@ -72,6 +72,7 @@ std::string make_partitioned_hall(const std::string& other_level, int other_coun
   return sketch.format_scenario(300);
 }
 
+// JuPedSim 1636.
 TEST(Isolation, CrowdBehindWallOrOneFloorUpChangesNothing) {
   for (const std::string other_level : {"floor", "above"}) {
     CrowdSimulation alone(make_partitioned_hall(other_level, 0));
