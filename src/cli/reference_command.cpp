@@ -2,6 +2,7 @@
 #include "cli/progress.h"
 #include "cli/run_options.h"
 #include "reference/reference_run.h"
+#include "storage/disk_estimate.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -18,6 +19,11 @@ void run_reference_command(const ReferenceArguments& arguments) {
   check_output_directory(arguments.output_directory);
   ThreadPool pool(arguments.thread_count);
   const PreparedRun run = prepare_run(arguments.scenario, pool);
+  if (!arguments.is_digests_only) {
+    DiskEstimate(parse_catalog_header(run.world->get_catalog_bytes()), 0, 1)
+        .log_estimate(run.definition.last_tick,
+                      get_system_file_system().get_available_bytes(arguments.output_directory));
+  }
   write_reference_run(Model(run.world, run.definition), arguments.output_directory,
                       arguments.is_digests_only ? StoredDetail::kDigests : StoredDetail::kStates, pool,
                       make_progress_observer());

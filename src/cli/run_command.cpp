@@ -3,6 +3,7 @@
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "cli/run_options.h"
+#include "storage/disk_estimate.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -23,7 +24,7 @@ void create_run(const RunArguments& arguments) {
   check_output_directory(arguments.output_directory);
   ThreadPool pool(get_core_count());
   const PreparedRun run = prepare_run(arguments.scenario, pool);
-  check_disk_space(arguments.output_directory, *run.world, run.definition);
+  check_disk_space(arguments.output_directory, *run.world, run.definition, arguments.options.run);
   create_run_directory(arguments.output_directory, {generate_run_id(), run.definition}, *run.world);
 }
 
@@ -39,7 +40,7 @@ void execute_run(const RunArguments& arguments) {
 void add_retention_option(CLI::App& command, RunOptions& options) {
   command
       .add_option("--retain-ticks", options.retained_tick_count,
-                  "Keep every tick's agents only for this many recent ticks, and one tick in 10 to 200 "
+                  "Keep every tick's agents only for this many recent ticks, and one tick in 50 to 200 "
                   "before them (default: keep all)")
       ->check(kWholeNumber)
       ->check(CLI::Range(1U, kNoTick));
@@ -75,6 +76,15 @@ struct SubmitArguments {
 RunId submit_scenario(ClusterClient& client, const SubmitArguments& arguments) {
   ThreadPool pool(get_core_count());
   const PreparedRun run = prepare_run(arguments.scenario, pool);
+  // Nodes of one host are assumed to share a disk.
+  std::map<std::string, uint64_t> host_bytes;
+  for (const NodeStatus& node : client.get_status().nodes) {
+    if (node.state == NodeState::kLive) host_bytes[node.host] = node.available_disk_bytes;
+  }
+  double available_bytes = 0;
+  for (const auto& [host, bytes] : host_bytes) available_bytes += bytes;
+  DiskEstimate(parse_catalog_header(run.world->get_catalog_bytes()), arguments.options.retained_tick_count, 2)
+      .log_estimate(run.definition.last_tick, available_bytes);
   const RunRequest request{
       .run = generate_run_id(), .definition = run.definition, .options = arguments.options};
   client.submit_run(request, run.world->get_file().get_bytes());

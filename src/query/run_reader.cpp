@@ -55,8 +55,12 @@ class HistoryRunReader final : public RunReader {
   RunProgress get_progress() override {
     RunProgress progress;
     access_history_([&](const History& history) {
-      progress = {history.get_committed_tick_count(), history.is_finished(), history.get_commits(),
-                  history.get_counters(), history.get_max_region_depth()};
+      progress = {history.get_committed_tick_count(),
+                  history.is_finished(),
+                  history.get_commits(),
+                  history.get_counters(),
+                  history.get_max_region_depth(),
+                  history.get_retention().interval_ticks};
     });
     return progress;
   }
@@ -139,6 +143,12 @@ class HistoryRunReader final : public RunReader {
 };
 
 }  // namespace
+
+DensityGrid get_stored_density_grid(RunReader& reader) {
+  DensityGrid grid = choose_density_grid(reader.get_catalog());
+  grid.interval_ticks = std::max(grid.interval_ticks, reader.get_progress().retention_interval_ticks);
+  return grid;
+}
 
 void visit_summaries(RunReader& reader, Tick tick_count,
                      const std::function<void(const TickSummary&)>& visit) {

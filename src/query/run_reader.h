@@ -19,6 +19,8 @@ struct RunProgress {
   std::vector<CommitMark> commits;
   RunCounters counters;
   uint32_t max_region_depth = 0;
+  /// Retention::interval_ticks.
+  Tick retention_interval_ticks = 0;
 };
 
 /// Everything stored about one run, in a directory or on a live cluster. Thread-safe. A method that takes a
@@ -38,6 +40,9 @@ class RunReader {
   /// The merged cells of a tick that the run's DensityGrid samples.
   virtual std::vector<DensityCell> read_density(Tick tick) = 0;
 };
+
+/// The grid of the ticks whose density remains stored for the whole run.
+DensityGrid get_stored_density_grid(RunReader& reader);
 
 /// Calls `visit` with the summaries of the first `tick_count` ticks, which are committed, in order.
 void visit_summaries(RunReader& reader, Tick tick_count,

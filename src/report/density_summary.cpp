@@ -41,7 +41,7 @@ void add_sample(DensitySummary& summary, const WalkableCoverage& coverage, Tick 
 }  // namespace
 
 DensitySummary summarize_density(RunReader& reader, Tick last_tick) {
-  DensitySummary summary{choose_density_grid(reader.get_catalog())};
+  DensitySummary summary{get_stored_density_grid(reader)};
   const WalkableCoverage coverage(reader.get_catalog(), summary.grid);
   const size_t sample_count = last_tick / summary.grid.interval_ticks + 1;
   ThreadPool pool(kConcurrentSampleCount);

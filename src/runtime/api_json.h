@@ -27,7 +27,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(NodeState, {{NodeState::kLive, "live"},
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitMark, tick, unix_time_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunCounters, cpu_seconds, recovery_count, split_count, merge_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunProgress, committed_tick_count, is_finished, commits, counters,
-                                   max_region_depth)
+                                   max_region_depth, retention_interval_ticks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunOptions, ticks_per_second, split_threshold,
                                                 merge_threshold, initial_node_count, changes_epoch_every_tick,
                                                 retained_tick_count)

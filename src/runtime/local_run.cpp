@@ -10,6 +10,7 @@
 #include "runtime/api_json.h"
 #include "runtime/cluster_client.h"
 #include "runtime/supervisor.h"
+#include "storage/disk_estimate.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -23,10 +24,9 @@ using nlohmann::json;
 constexpr double kThreadCountDivisor = 20;
 constexpr uint64_t kMinThreadsPerNode = 4;
 constexpr uint64_t kMinCoresPerNode = 8;
-/// Of one copy; deltas in queues and the periodic snapshots.
-constexpr double kStoredBytesPerAgentStep = 1.5;
 /// etcd preallocates two log files of 64 MB.
 constexpr uint64_t kMetadataBytes = 160'000'000;
+constexpr Tick kFirstTickCount = 20;
 constexpr uint64_t kRestartBytes = 200'000'000;
 constexpr auto kLockTimeout = std::chrono::milliseconds(300);
 constexpr auto kMinPollInterval = std::chrono::milliseconds(10);
@@ -181,25 +181,19 @@ bool run_until_disk_is_full(const fs::path& directory, const LocalClusterConfig&
 
 }  // namespace
 
-void check_disk_space(const fs::path& directory, const World& world, const RunDefinition& definition) {
-  fs::path existing = fs::absolute(directory);
-  while (!fs::exists(existing)) existing = existing.parent_path();
-  const double available_bytes = fs::space(existing).available;
-  const double agent_count = count_agents(world);
+void check_disk_space(const fs::path& directory, const World& world, const RunDefinition& definition,
+                      const RunOptions& options) {
+  const double available_bytes = get_system_file_system().get_available_bytes(directory);
+  const DiskEstimate estimate(parse_catalog_header(world.get_catalog_bytes()), options.retained_tick_count,
+                              2);
+  const double fixed_bytes = kMetadataBytes + world.get_file().get_bytes().size();
   const double initial_bytes =
-      kMetadataBytes + world.get_file().get_bytes().size() + 2 * agent_count * sizeof(Entity);
+      fixed_bytes + estimate.estimate_bytes(std::min(definition.last_tick, kFirstTickCount));
   if (initial_bytes > available_bytes) {
     throw InputError("{} has {:.0f} MB free, and the first ticks of this run need about {:.0f} MB",
-                     existing.string(), available_bytes / 1e6, initial_bytes / 1e6);
+                     directory.string(), available_bytes / 1e6, initial_bytes / 1e6);
   }
-  const double bytes_per_tick = 2 * agent_count * kStoredBytesPerAgentStep;
-  if (initial_bytes + bytes_per_tick * definition.last_tick > available_bytes) {
-    spdlog::warn(
-        "{} has {:.1f} GB free, enough for about {:.0f} of up to {} ticks with all agents present; "
-        "on a full disk the run halts until there is space, and --retain-ticks stores less",
-        existing.string(), available_bytes / 1e9, (available_bytes - initial_bytes) / bytes_per_tick,
-        definition.last_tick);
-  }
+  estimate.log_estimate(definition.last_tick, available_bytes - fixed_bytes);
 }
 
 void run_local_cluster(const fs::path& run_directory, const LocalRunOptions& requested_options,

@@ -16,9 +16,9 @@ struct LocalRunOptions {
 };
 
 /// Throws InputError when the file system of `directory`, which need not exist, cannot hold the first ticks
-/// of a run. Warns when it may not hold all of them.
+/// of a run. Logs the estimate for all of them.
 void check_disk_space(const std::filesystem::path& directory, const World& world,
-                      const RunDefinition& definition);
+                      const RunDefinition& definition, const RunOptions& options);
 
 /// Runs the run in `directory` (storage/run_directory.h) from its last committed tick to its end, on a local
 /// cluster that it starts, keeps running and stops. Calls `report_status` several times a second. Throws

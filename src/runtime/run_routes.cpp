@@ -119,7 +119,9 @@ void add_run_routes(httplib::Server& routes, const RunLookup& find_run) {
     response.set_content(serialize_run_definition(reader.get_definition()), "application/json");
   });
   add_route("/catalog", [](RunReader& reader, const Request&, Response& response) {
-    set_json_content(response, reader.get_catalog());
+    nlohmann::json catalog = reader.get_catalog();
+    catalog["density_grid"]["interval_ticks"] = get_stored_density_grid(reader).interval_ticks;
+    set_json_content(response, catalog);
   });
   add_route(R"(/catalog\.bin)", [](RunReader& reader, const Request&, Response& response) {
     set_array_content(response, serialize_catalog(reader.get_catalog()));

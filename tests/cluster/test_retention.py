@@ -1,24 +1,42 @@
+import json
+import re
+
+import pytest
 from throng_cli import EXIT_BAD_INPUT, call_throng, run_throng
 
 
-def measure_state_bytes(run):
-    return sum(segment.stat().st_size for segment in run.rglob("state-*.segment"))
+def measure_stored_bytes(run):
+    return sum(segment.stat().st_size for segment in run.rglob("*.segment"))
 
 
 def test_retention_thins_old_ticks_and_keeps_reports_and_forks(scenario, tmp_path):
     whole, thinned, fork, closed = (tmp_path / name for name in ("whole", "thinned", "fork", "closed"))
     run_throng("run", scenario, "--output", whole)
     run_throng("run", scenario, "--output", thinned, "--retain-ticks", 20, "--rate", 200)
-    assert measure_state_bytes(thinned) < measure_state_bytes(whole) / 2
+    assert measure_stored_bytes(thinned) < 0.7 * measure_stored_bytes(whole)
     assert run_throng("digest", thinned) == run_throng("digest", whole)
-    assert run_throng("report", thinned, "--json") == run_throng("report", whole, "--json")
+    thinned_report, whole_report = (
+        json.loads(run_throng("report", run, "--json")) for run in (thinned, whole)
+    )
+    for key in ("ticks", "evacuation_time", "remaining_count", "exits", "doors"):
+        assert thinned_report[key] == whole_report[key]
+    assert (thinned_report["density_interval"], whole_report["density_interval"]) == (5, 1)
+    assert run_throng("compare", thinned, whole)
     for tick in (0, 100, 287):
         assert run_throng("read", thinned, "--tick", tick) == run_throng("read", whole, "--tick", tick)
     result = call_throng("read", thinned, "--tick", 101)
     assert result.returncode == EXIT_BAD_INPUT
-    assert "only multiples of 10 remain" in result.stderr
+    assert "only multiples of 50 remain" in result.stderr
 
     run_throng("fork", thinned, "--tick", 100, "--close", "north", "--output", fork)
     run_throng("reference", scenario, "--output", closed, "--close", "north@10")
     assert run_throng("digest", fork) == run_throng("digest", closed)
     assert run_throng("read", fork, "--tick", 50) == run_throng("read", closed, "--tick", 50)
+
+
+@pytest.mark.parametrize("command", [["run"], ["run", "--retain-ticks", 20], ["reference"]])
+def test_the_disk_estimate_bounds_the_stored_bytes(scenario, tmp_path, command):
+    result = call_throng(*command, scenario, "--ticks", 280, "--output", tmp_path / "run")
+    assert result.returncode == 0
+    estimated_bytes = 1e6 * float(re.search(r"disk: up to ([0-9.]+) MB for 280 ticks", result.stderr)[1])
+    assert estimated_bytes / 5 < measure_stored_bytes(tmp_path / "run") < estimated_bytes

@@ -13,8 +13,8 @@ from pathlib import Path
 from record import read_record, summarize_agents, summarize_rows
 from throng_cli import EXIT_BAD_INPUT, EXIT_UNAVAILABLE, run_throng
 
-# With --retain-ticks, a run of up to 50,000 agents keeps every 10th old tick.
-KEPT_INTERVAL_TICKS = 10
+# With --retain-ticks, a run of up to 50,000 agents keeps every 50th old tick.
+KEPT_INTERVAL_TICKS = 50
 AGENT_OPERATIONS = ("read", "http_entities")
 
 

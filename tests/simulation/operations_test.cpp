@@ -196,7 +196,7 @@ SIMULATION_TEST(OperationsTest, RetentionRemovesOnlyOldTicksBetweenTheRetainedOn
     }
   }
   for (Tick tick = 0; tick < tick_count; ++tick) {
-    const bool is_retained = tick % 10 == 0 || tick + 25 >= tick_count;
+    const bool is_retained = tick % 50 == 0 || tick + 25 >= tick_count;
     if (is_retained || tick < 120) {
       EXPECT_EQ(stored_ticks.contains(tick), is_retained) << tick;
     }

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "storage/density.h"
+#include "storage/disk_estimate.h"
 
 namespace throng {
 namespace {
@@ -25,9 +25,8 @@ RunDriver::RunDriver(const LeaderContext& context, RunArchive& archive,
   committer_.start_cpu_accounting();
   if (const Tick count = archive.get_spec().retained_tick_count();
       count != 0 && archive.get_history().get_known_tick_count() == 0) {
-    const DensityGrid grid =
-        choose_density_grid(parse_catalog_header(archive.get_world()->get_catalog_bytes()));
-    committer_.set_retention({count, grid.interval_ticks});
+    committer_.set_retention(
+        choose_retention(parse_catalog_header(archive.get_world()->get_catalog_bytes()), count));
   }
   scheduler_.run_task(
       Executor::kCompute,

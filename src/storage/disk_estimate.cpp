@@ -1,0 +1,70 @@
+#include "storage/disk_estimate.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "storage/density.h"
+
+namespace throng {
+namespace {
+
+/// A snapshot is as large as 15 deltas, so a shorter interval would save little or nothing.
+constexpr Tick kMinRetentionIntervalTicks = 50;
+/// Of one copy. Measured runs store 0.5 to 1.2 bytes per agent-step, and 11 per agent in a snapshot.
+constexpr double kBytesPerAgentStep = 1.2;
+constexpr double kSnapshotBytesPerAgent = 13;
+/// The history and the headers of frames.
+constexpr double kBytesPerTick = 500;
+constexpr Tick kTicksPerMinute = 60 * kTicksPerSecond;
+
+std::string format_size(double bytes) {
+  if (bytes >= 1e12) return fmt::format("{:.1f} TB", bytes / 1e12);
+  return bytes >= 1e9 ? fmt::format("{:.1f} GB", bytes / 1e9) : fmt::format("{:.1f} MB", bytes / 1e6);
+}
+
+}  // namespace
+
+Retention choose_retention(const Catalog& catalog, Tick recent_tick_count) {
+  if (recent_tick_count == 0) return {};
+  return {recent_tick_count,
+          std::max(choose_density_grid(catalog).interval_ticks, kMinRetentionIntervalTicks)};
+}
+
+DiskEstimate::DiskEstimate(const Catalog& catalog, Tick recent_tick_count, int copy_count)
+    : retention_(choose_retention(catalog, recent_tick_count)), copy_count_(copy_count) {
+  for (const Catalog::Cohort& cohort : catalog.cohorts) agent_count_ += cohort.count;
+}
+
+double DiskEstimate::estimate_bytes(Tick tick_count) const {
+  double whole_tick_count = tick_count;
+  double snapshot_count = 1;
+  if (const double interval = retention_.interval_ticks; interval != 0) {
+    // Whole segments are removed, an interval at a time, so up to twice the recent ticks remain.
+    whole_tick_count = std::min(whole_tick_count, 2 * (retention_.recent_tick_count + interval));
+    snapshot_count += tick_count / interval;
+  }
+  const double bytes_per_agent =
+      whole_tick_count * kBytesPerAgentStep + snapshot_count * kSnapshotBytesPerAgent;
+  return copy_count_ * (agent_count_ * bytes_per_agent + tick_count * kBytesPerTick);
+}
+
+void DiskEstimate::log_estimate(Tick last_tick, double available_bytes) const {
+  const double bytes = estimate_bytes(last_tick);
+  const std::string text = fmt::format(
+      "disk: up to {} for {} ticks ({} per simulated minute), less as agents leave; {} is free",
+      format_size(bytes), last_tick, format_size(bytes * kTicksPerMinute / std::max(last_tick, 1U)),
+      format_size(available_bytes));
+  if (bytes <= available_bytes) return spdlog::info("{}", text);
+  Tick fitting_tick_count = 0;
+  for (Tick step = std::bit_floor(last_tick); step > 0; step /= 2) {
+    if (estimate_bytes(fitting_tick_count + step) <= available_bytes) fitting_tick_count += step;
+  }
+  spdlog::warn("{}, enough for at least {} ticks. {}", text, fitting_tick_count,
+               copy_count_ == 1
+                   ? "--digests-only stores no states"
+                   : "On a full disk the run halts until there is space; --retain-ticks stores less");
+}
+
+}  // namespace throng
