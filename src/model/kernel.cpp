@@ -139,36 +139,72 @@ HWY_INLINE F32 compute_headway_step(const Block& block, F32 headway, size_t lane
   return (gap - set_f32(kStandingGapMm)) * set_f32(1 / kTimeGapTicks);
 }
 
+HWY_INLINE PartVector load_last_step(const Block& block, size_t lane) {
+  return {load_part(block.last_step_x, lane), load_part(block.last_step_y, lane)};
+}
+
+/// The weighted counts of the neighbours.
+struct Crowding {
+  F32 ahead;
+  F32 total;
+};
+
+/// The target step along the walking direction, for a pedestrian without a rank.
+HWY_INLINE F32 compute_forward_step(const Block& block, const PairSums& sums, size_t lane,
+                                    const Crowding& crowding) {
+  const F32 zero = hn::Zero(kF32);
+  const F32 one = set_f32(1);
+  const F32 free_step = load_part(block.free_step_mm, lane);
+  const F32 imbalance = hn::Max(crowding.total - (crowding.ahead + crowding.ahead), zero);
+  const F32 headway_step = compute_headway_step(block, sums.headway, lane) - imbalance * set_f32(kBrakingMm);
+  const F32 slowdown = one + crowding.ahead * set_f32(block.is_escalator ? 0 : kCrowdSlowdown);
+  const F32 jam = crowding.ahead * crowding.ahead * set_f32(1 / (kJamCrowding * kJamCrowding));
+  const F32 step = clamp_lanes(headway_step, zero, free_step / slowdown) * hn::Max(one - jam * jam, zero);
+  const F32 urge = clamp_lanes(
+      (imbalance - set_f32(kMinUrgeImbalance)) * set_f32(1 / (kFullUrgeImbalance - kMinUrgeImbalance)), zero,
+      one);
+  const F32 full_urge = set_f32(kUrge) + crowding.ahead * set_f32(kUrgePerCrowding);
+  return hn::Min(step * (one + urge * full_urge), free_step);
+}
+
+/// The target step to the right of `direction`.
+HWY_INLINE F32 compute_sidestep(const Block& block, const PairSums& sums, size_t lane,
+                                const Crowding& crowding, const PartVector& direction) {
+  const F32 progress = hn::Max(compute_dot_product(direction, load_last_step(block, lane)), hn::Zero(kF32));
+  const F32 excess_crowding = hn::Max(crowding.total - set_f32(kStreamCrowding), hn::Zero(kF32));
+  const F32 max_sidestep =
+      set_f32(kMaxSidestepMm) / (set_f32(1) + progress * excess_crowding * set_f32(kStreamInertia));
+  const F32 agility = hn::Max(
+      set_f32(kMaxAgility) - crowding.total * set_f32((kMaxAgility - 1) / kAgilityCrowding), set_f32(1));
+  return clamp_lanes(sums.sidestep * set_f32(kSidestepMm / kSidestepUnit) * agility, hn::Neg(max_sidestep),
+                     max_sidestep);
+}
+
 /// The step that a pedestrian would take without inertia.
 HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& sums, size_t lane,
                                           const PartVector& direction, const PartVector& wall_repulsion) {
-  const F32 free_step = load_part(block.free_step_mm, lane);
-  const F32 crowding = sums.crowding * set_f32(2 / kCrowdingUnit);
-  const F32 jam = crowding * crowding * set_f32(1 / (kJamCrowding * kJamCrowding));
-  const F32 slowdown = set_f32(1) + crowding * set_f32(block.is_escalator ? 0 : kCrowdSlowdown);
-  F32 forward =
-      clamp_lanes(compute_headway_step(block, sums.headway, lane), hn::Zero(kF32), free_step / slowdown) *
-      hn::Max(set_f32(1) - jam * jam, hn::Zero(kF32));
-  const F32 total_crowding = sums.total_crowding * set_f32(2 / kCrowdingUnit);
-  const F32 imbalance = total_crowding - (crowding + crowding);
-  forward =
-      hn::Min(forward * clamp_lanes(set_f32(1) + imbalance * set_f32(kUrge), set_f32(1), set_f32(kMaxUrge)),
-              free_step);
+  const Crowding crowding = {sums.crowding * set_f32(2 / kCrowdingUnit),
+                             sums.total_crowding * set_f32(2 / kCrowdingUnit)};
   const auto is_ranked = load_part(block.rank, lane) > set_f32(kRetreatingRank);
+  F32 forward = compute_forward_step(block, sums, lane, crowding);
   forward = hn::IfThenElse(is_ranked, hn::Max(forward, set_f32(kRankedStepMm)), forward);
   forward = hn::IfThenElse(make_mask(kF32, block.retreating_lanes >> lane), set_f32(-kRankedStepMm), forward);
-  const F32 agility = hn::Max(
-      set_f32(kMaxAgility) - total_crowding * set_f32((kMaxAgility - 1) / kAgilityCrowding), set_f32(1));
-  const F32 rightward = agility * clamp_lanes(sums.sidestep * set_f32(kSidestepMm / kSidestepUnit),
-                                              set_f32(-kMaxSidestepMm), set_f32(kMaxSidestepMm));
+  const F32 rightward = compute_sidestep(block, sums, lane, crowding, direction);
   PartVector target = {direction.x * forward + direction.y * rightward,
                        direction.y * forward - direction.x * rightward};
 
+  const F32 compression = sums.compression * set_f32(1 / kCompressionUnit);
+  const F32 stiffness = set_f32(1) + compression * compression * set_f32(kBodyStiffening);
   target = add_scaled(
       target,
       {convert_to_float(add_halves(sums.repulsion_x)), convert_to_float(add_halves(sums.repulsion_y))},
-      set_f32(-kBodyRepulsionMm / kRepulsionUnit));
-  target = add_scaled(target, wall_repulsion, free_step * set_f32(kWallRepulsion));
+      stiffness * set_f32(-kBodyRepulsionMm / kRepulsionUnit));
+  const F32 free_step = load_part(block.free_step_mm, lane);
+  const F32 wall_strength =
+      clamp_lanes((crowding.ahead - set_f32(kWallCrowding)) * set_f32(kWallRepulsionPerCrowding) +
+                      set_f32(kMinWallRepulsion),
+                  set_f32(kMinWallRepulsion), set_f32(kMaxWallRepulsion));
+  target = add_scaled(target, wall_repulsion, free_step * wall_strength);
   target = {target.x + hn::IfThenElseZero(is_ranked, load_part(block.noise_x, lane)),
             target.y + hn::IfThenElseZero(is_ranked, load_part(block.noise_y, lane))};
 
@@ -178,7 +214,7 @@ HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& su
 /// Moves the last step towards `target`, as far as inertia and the nearest wall allow.
 HWY_INLINE PartVector relax_step(const Block& block, const PairSums& sums, size_t lane,
                                  const PartVector& target, const ObstacleContact& wall) {
-  const PartVector last = {load_part(block.last_step_x, lane), load_part(block.last_step_y, lane)};
+  const PartVector last = load_last_step(block, lane);
   const F32 free_step = load_part(block.free_step_mm, lane);
   const auto is_exact = hn::Or(sums.neighbor_counts < set_f32(kQuantizedNeighborCount),
                                free_step < set_f32(kQuantizedFreeStepMm));
@@ -247,7 +283,7 @@ HWY_INLINE size_t propose_part_steps(BlockContext& context, Block& block, const 
   if (context.is_stall_due) {
     const auto is_queued =
         hn::Or(compute_headway_step(block, sums.queue_headway, lane) < set_f32(kQueuedStepMm),
-               sums.queue_crowding > set_f32(kQueuedCrowdingShare * kJamCrowding * kCrowdingUnit / 2));
+               sums.queue_crowding > set_f32(kQueuedCrowding * kCrowdingUnit / 2));
     block.queued_lanes |= get_lane_set(kF32, is_queued) << lane;
   }
   return walls_end - context.constraints.data();

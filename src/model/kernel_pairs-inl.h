@@ -28,6 +28,8 @@ constexpr int kFarAttention = 2500;
 constexpr float kSidestepUnit = 0.29F * kSideRange;
 /// The length of PairSums::repulsion_x and repulsion_y for two bodies of the default radius in contact.
 constexpr float kRepulsionUnit = 300 * kPositionScale;
+/// The value of PairSums::compression for one body in contact.
+constexpr float kCompressionUnit = 1024;
 
 struct PairSums {
   F32 neighbor_counts;
@@ -45,6 +47,8 @@ struct PairSums {
   /// Towards the neighbours; the halves of a lane are still to be added.
   I16 repulsion_x;
   I16 repulsion_y;
+  /// The sum of the magnitudes of the repulsions, which measures the density within 0.8 m.
+  F32 compression;
 
   /// The lanes close to a dominant pedestrian with a higher rank.
   LaneSet disturbed_lanes = 0;
@@ -337,10 +341,10 @@ HWY_NOINLINE void sum_near_terms(const BlockContext& context, const Block& block
   const Int16Pair* const bodies = context.candidates.bodies.data();
   const LaneState lanes = state;
   const I16 radius = duplicate_lanes(load_integers(block.radius_mm, part.first_lane));
-  const I16 rank = duplicate_lanes(load_integers(block.rank, part.first_lane));
   const I16 near_square = set_i16(get_coarse_square(context.near_range_mm));
   I16 repulsion_x = hn::Zero(kI16);
   I16 repulsion_y = hn::Zero(kI16);
+  I16 compression = hn::Zero(kI16);
   for (size_t item = 0; item < indices.size(); item += 2, ++constraint) {
     const CandidatePair pair = {indices[item], indices[item + 1]};
     const Offset offset =
@@ -357,7 +361,7 @@ HWY_NOINLINE void sum_near_terms(const BlockContext& context, const Block& block
 
     const I16 overlap = hn::ShiftLeft<3>(subtract_to_zero(set_i16(4095), hn::Max(excess, hn::Zero(kI16))));
     const I16 squared_overlap = multiply_q15(overlap, overlap);
-    Mask16 is_repelled = hn::AndNot(rank > pair.load_high_halves(bodies), is_constrained);
+    Mask16 is_repelled = is_constrained;
     if constexpr (kHasHiddenLanes) {
       const Mask16 is_hidden = hn::And(
           test_lane_sets(pair.load_low_halves(context.candidates.hidden_lanes.data())), is_constrained);
@@ -371,6 +375,7 @@ HWY_NOINLINE void sum_near_terms(const BlockContext& context, const Block& block
     const I16 strength = hn::IfThenElseZero(is_repelled, multiply_q15(squared_overlap, squared_overlap));
     repulsion_x = repulsion_x + multiply_q15(strength, offset.x);
     repulsion_y = repulsion_y + multiply_q15(strength, offset.y);
+    compression = hn::SaturatedAdd(compression, hn::ShiftRight<5>(strength));
 
     // The margin covers the rounding of `excess` and of the contact test. No step exceeds the greatest limit.
     const I16 limit = hn::Max(excess - set_i16(3), set_i16(-1));
@@ -380,6 +385,7 @@ HWY_NOINLINE void sum_near_terms(const BlockContext& context, const Block& block
   }
   sums.repulsion_x = repulsion_x;
   sums.repulsion_y = repulsion_y;
+  sums.compression = convert_to_float(hn::SaturatedAdd(compression, swap_halves(compression)));
 }
 
 /// No term of a ranked neighbour reaches further.
@@ -444,8 +450,10 @@ HWY_NOINLINE inline void sum_rank_terms(const BlockContext& context, Block& bloc
   }
   const LaneSet following_lanes =
       find_lanes(is_following) & get_lane_set(kF32, sums.neighbor_counts < set_f32(kFollowNeighborCount));
+  const LaneSet opposed_lanes =
+      find_lanes(is_opposed) & get_lane_set(kF32, sums.neighbor_counts < set_f32(kRetreatNeighborCount));
   sums.disturbed_lanes = find_lanes(is_disturbed);
-  block.retreating_lanes |= (find_lanes(is_opposed) | following_lanes) << part.first_lane;
+  block.retreating_lanes |= (opposed_lanes | following_lanes) << part.first_lane;
   block.queued_lanes |= following_lanes << part.first_lane;
 }
 

@@ -12,7 +12,6 @@ KNOWN_MISSES = {
     ("imo_4", "Flow (1/s) without `flow_limit`"),
     ("parallel_routes", "Share of each flight"),
     ("parallel_routes", "Share of each quarter of the opening"),
-    ("door_flow", "Flow (1/(m s)) at 0.5 m"),
 }
 
 
