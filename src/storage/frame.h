@@ -13,7 +13,7 @@
 namespace throng {
 
 /// A kRetained record has no payload, and exempts its frame from SegmentStore::thin_frames.
-enum class RecordKind : uint8_t { kSnapshot, kDelta, kDensity, kHistory, kRetained };
+enum class RecordKind : uint8_t { kSnapshot, kDelta, kDensity, kHistory, kRetained, kReplay };
 
 /// What a frame's directory says of one record.
 struct RecordHeader {
@@ -24,7 +24,9 @@ struct RecordHeader {
   uint32_t entity_count = 0;
   Hash128 digest;
 
-  bool is_state() const { return kind == RecordKind::kSnapshot || kind == RecordKind::kDelta; }
+  bool is_state() const {
+    return kind == RecordKind::kSnapshot || kind == RecordKind::kDelta || kind == RecordKind::kReplay;
+  }
   bool operator==(const RecordHeader&) const = default;
 };
 
