@@ -19,8 +19,6 @@ class DirectoryRecordSource final : public RecordSource {
   DirectoryRecordSource(const std::filesystem::path& directory, const RunManifest& manifest)
       : directory_(directory), pool_(get_core_count()) {
     FileSystem& file_system = get_system_file_system();
-    if (manifest.definition.model_version == kModelVersion)
-      model_.emplace(open_world(get_world_path(directory)), manifest.definition);
     std::vector<Ancestor> runs = {{manifest.run, kNoTick}};
     runs.insert(runs.end(), manifest.ancestors.begin(), manifest.ancestors.end());
     for (const auto& [run, last_tick] : runs) {
@@ -45,15 +43,21 @@ class DirectoryRecordSource final : public RecordSource {
                                                 std::span<const RegionPlacement> regions,
                                                 const Box3& box) override {
     const std::lock_guard lock(mutex_);
+    // Successive ticks, as in an export or a playback, continue from the previous request's states.
+    DecodedTick previous = std::exchange(decoded_, {});
+    if (previous.generation != generation || previous.tick > tick) previous.states.clear();
     std::vector<std::vector<Entity>> states = fetch_all<std::vector<Entity>>(
         tick, regions, [&](const SegmentStore& store, std::span<const uint64_t> keys) {
-          return decode_regions(store, generation, tick, keys);
+          return decode_regions(store, generation, tick, keys, previous);
         });
     std::vector<std::vector<Entity>> results(regions.size());
     pool_.run_loop(regions.size(), [&](size_t index, size_t) {
       std::ranges::copy_if(states[index], std::back_inserter(results[index]),
                            [&](const Entity& entity) { return box.contains(entity.position); });
     });
+    decoded_ = {generation, tick};
+    for (size_t index = 0; index < regions.size(); ++index)
+      decoded_.states[regions[index].key] = std::move(states[index]);
     return results;
   }
 
@@ -70,18 +74,31 @@ class DirectoryRecordSource final : public RecordSource {
     Tick last_tick;
     SegmentStore segments;
   };
+  struct DecodedTick {
+    Generation generation = 0;
+    Tick tick = 0;
+    std::map<uint64_t, std::vector<Entity>> states;
+  };
 
-  /// The state of each of `keys` that `store` can decode.
-  std::vector<std::optional<std::vector<Entity>>> decode_regions(const SegmentStore& store,
-                                                                 Generation generation, Tick tick,
-                                                                 std::span<const uint64_t> keys) const {
+  /// The state of each of `keys` that `store` can decode, continuing from `previous` if that has them all.
+  static std::vector<std::optional<std::vector<Entity>>> decode_regions(const SegmentStore& store,
+                                                                        Generation generation, Tick tick,
+                                                                        std::span<const uint64_t> keys,
+                                                                        DecodedTick& previous) {
     std::vector<std::optional<std::vector<Entity>>> states(keys.size());
-    const auto chains = store.read_chains(generation, tick, keys);
+    const auto is_cached = [&](uint64_t key) { return previous.states.contains(key); };
+    const bool continues = std::ranges::all_of(keys, is_cached);
+    const auto chains = store.read_chains(generation, tick, keys, continues ? previous.tick + 1 : 0);
     for (size_t index = 0; index < keys.size(); ++index) {
-      try {
-        states[index] = decode_chain(chains[index], model_ ? &*model_ : nullptr);
-      } catch (const CorruptDataError&) {
-        states[index].reset();
+      if (continues && previous.tick == tick) {
+        states[index] = std::move(previous.states.at(keys[index]));
+      } else if (!chains[index].empty()) {
+        try {
+          states[index] = decode_chain(chains[index],
+                                       continues ? previous.states.at(keys[index]) : std::vector<Entity>());
+        } catch (const CorruptDataError&) {
+          states[index].reset();
+        }
       }
     }
     return states;
@@ -136,7 +153,7 @@ class DirectoryRecordSource final : public RecordSource {
   std::vector<Store> stores_;
   ThreadPool pool_;
   std::mutex mutex_;
-  std::optional<Model> model_;
+  DecodedTick decoded_;
 };
 
 }  // namespace

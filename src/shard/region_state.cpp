@@ -17,6 +17,7 @@ void fit_capacity(std::vector<Entity>& entities, size_t size) {
 }
 
 void RegionState::keep_entities(std::span<const Entity> next, std::span<const uint32_t> departed_indices) {
+  if (delta) encode_changes(entities, next, departed_indices, *delta);
   size_t kept_count = 0;
   size_t run_begin = 0;
   for (size_t run = 0; run <= departed_indices.size(); ++run) {
@@ -57,10 +58,9 @@ Record RegionState::take_record() {
   Record record = {
       {region.key, RecordKind::kSnapshot, static_cast<uint32_t>(entities.size()), summary.digest}};
   if (delta) {
-    record.header.kind = RecordKind::kReplay;
+    record.header.kind = RecordKind::kDelta;
     record.payload = *std::exchange(delta, std::nullopt);
   } else {
-    ghost_stream = {};
     // The survivors of the previous snapshot are still in order.
     const auto unsorted = std::ranges::is_sorted_until(entities, {}, &Entity::id);
     std::ranges::sort(unsorted, entities.end(), {}, &Entity::id);

@@ -6,7 +6,6 @@
 
 #include "model/tally.h"
 #include "partition/region_map.h"
-#include "storage/entity_codec.h"
 #include "storage/frame.h"
 
 namespace throng {
@@ -29,8 +28,6 @@ struct RegionState {
   uint32_t ghost_count = 0;
   /// The current tick's delta so far; absent when the tick gets a snapshot or no record.
   std::optional<Bytes> delta;
-  /// The ghosts in the chain since its snapshot.
-  EntityStreamEncoder ghost_stream;
 
   /// Replaces the entities by `next` without the ascending `departed_indices`. `next` may be `entities`.
   void keep_entities(std::span<const Entity> next, std::span<const uint32_t> departed_indices);

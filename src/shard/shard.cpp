@@ -8,7 +8,6 @@
 #include "shard/region_state.h"
 #include "storage/chain.h"
 #include "storage/density.h"
-#include "storage/replay.h"
 
 namespace throng {
 namespace {
@@ -16,8 +15,7 @@ namespace {
 /// Larger batches read fewer ghosts per entity, and smaller ones fit a core's cache
 /// (journal/committed-step.md).
 constexpr size_t kMaxBatchEntityCount = 20480;
-/// A region is replayed alone, so it needs its own ghosts.
-constexpr size_t kMaxBatchRegionCount = 1;
+constexpr size_t kMaxBatchRegionCount = 48;
 constexpr size_t kMinBatchesPerThread = 4;
 
 /// One thread's scratch memory, which outlasts the shards that use it.
@@ -199,16 +197,14 @@ struct Shard::State {
       const std::span<Entity> other_births = std::ranges::partition(births, [&](const Entity& birth) {
         return source + 1 == batch.range.end || exchange.is_within_reach(source, birth);
       });
-      route_stepped_region(source,
-                           {std::span(output.next).subspan(offset, count), scratch.removed_indices,
-                            births.first(births.size() - other_births.size())},
-                           batch.ghosts);
+      route_stepped_region(source, {std::span(output.next).subspan(offset, count), scratch.removed_indices,
+                                    births.first(births.size() - other_births.size())});
       births = other_births;
       offset += count;
     }
   }
 
-  void route_stepped_region(size_t source, const SourceEntities& stepped, std::span<const Entity> ghosts) {
+  void route_stepped_region(size_t source, const SourceEntities& stepped) {
     RegionState& state = regions[source];
     Scratch& scratch = get_scratch();
     exchange.route_source(source, stepped, scratch.departed_indices);
@@ -217,8 +213,7 @@ struct Shard::State {
       return;
     }
     if (state.has_chain && !is_snapshot_due(state.region.key, tick) && !is_tick_retained())
-      encode_step_inputs(state.region.bounds, state.entities.empty() ? std::span<const Entity>() : ghosts,
-                         state.ghost_stream, state.delta.emplace());
+      state.delta.emplace();
     state.keep_entities(stepped.entities, scratch.departed_indices);
   }
 

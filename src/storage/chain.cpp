@@ -2,7 +2,6 @@
 
 #include "model/tally.h"
 #include "storage/entity_codec.h"
-#include "storage/replay.h"
 
 namespace throng {
 
@@ -22,24 +21,12 @@ void verify_entities(const RecordHeader& header, std::span<const Entity> entitie
   }
 }
 
-std::vector<Entity> decode_chain(std::span<const Frame> chain, const Model* model,
-                                 std::vector<Entity> entities) {
+std::vector<Entity> decode_chain(std::span<const Frame> chain, std::vector<Entity> entities) {
   if (chain.empty() ||
       std::ranges::any_of(chain, [](const Frame& frame) { return frame.records.size() != 1; })) {
     throw CorruptDataError("a chain needs at least one frame, and one record in each");
   }
-  std::vector<Entity> ghosts;
-  for (const Frame& frame : chain) {
-    const Record& record = frame.records.front();
-    if (record.header.kind != RecordKind::kReplay) {
-      apply_record(record, entities);
-    } else if (model != nullptr) {
-      replay_step(*model, frame.header.tick, record.payload, ghosts, entities);
-    } else {
-      throw InputError("tick {} is stored for replay, which needs the program of its model version",
-                       frame.header.tick);
-    }
-  }
+  for (const Frame& frame : chain) apply_record(frame.records.front(), entities);
   verify_entities(chain.back().records.front().header, entities);
   return entities;
 }

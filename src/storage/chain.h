@@ -3,7 +3,6 @@
 #include <span>
 #include <vector>
 
-#include "model/model.h"
 #include "storage/frame.h"
 #include "world/entity.h"
 
@@ -25,8 +24,7 @@ void verify_entities(const RecordHeader& header, std::span<const Entity> entitie
 
 /// Decodes the output of SegmentStore::read_chain, in the writer's entity order, and checks the result
 /// against the last record's digest. A chain that starts with a delta applies to `entities`. Throws
-/// CorruptDataError. kReplay records need the `model` of their run.
-std::vector<Entity> decode_chain(std::span<const Frame> chain, const Model* model = nullptr,
-                                 std::vector<Entity> entities = {});
+/// CorruptDataError.
+std::vector<Entity> decode_chain(std::span<const Frame> chain, std::vector<Entity> entities = {});
 
 }  // namespace throng

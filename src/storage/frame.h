@@ -13,7 +13,7 @@
 namespace throng {
 
 /// A kRetained record has no payload, and exempts its frame from SegmentStore::thin_frames.
-enum class RecordKind : uint8_t { kSnapshot, kDelta, kDensity, kHistory, kRetained, kReplay };
+enum class RecordKind : uint8_t { kSnapshot, kDelta, kDensity, kHistory, kRetained };
 
 /// What a frame's directory says of one record.
 struct RecordHeader {
@@ -24,9 +24,7 @@ struct RecordHeader {
   uint32_t entity_count = 0;
   Hash128 digest;
 
-  bool is_state() const {
-    return kind == RecordKind::kSnapshot || kind == RecordKind::kDelta || kind == RecordKind::kReplay;
-  }
+  bool is_state() const { return kind == RecordKind::kSnapshot || kind == RecordKind::kDelta; }
   bool operator==(const RecordHeader&) const = default;
 };
 

@@ -55,7 +55,7 @@ std::vector<std::vector<Frame>> SegmentStore::read_chains(Generation generation,
         auto entry = pending.extract(record.header.region);
         if (entry.empty()) continue;
         std::vector<Frame>& chain = chains[entry.mapped()];
-        if (record.header.kind != RecordKind::kSnapshot) bases.insert(std::move(entry));
+        if (record.header.kind == RecordKind::kDelta) bases.insert(std::move(entry));
         chain.emplace_back(Frame{frame.header}).records.push_back(std::move(record));
       }
     }

@@ -122,7 +122,7 @@ std::pair<wire::Response, Bytes> RecordStores::read_records(const wire::ReadRequ
   std::vector<std::vector<Entity>> states(chains.size());
   pool.run_loop(chains.size(), [&](size_t index, size_t) {
     if (chains[index].empty()) return;
-    states[index] = decode_chain(chains[index], get_model(request.lineage(0)).get());
+    states[index] = decode_chain(chains[index]);
     std::erase_if(states[index], [&](const Entity& entity) { return !box.contains(entity.position); });
   });
   payload.reserve(
@@ -160,16 +160,6 @@ void RecordStores::copy_frames(const Lineage& lineage, Generation generation, Ti
     std::erase_if(uncopied_regions, is_whole);
     for (const uint64_t region : uncopied_regions) store->mark_unreadable({generation, tick, region});
   }
-}
-
-std::shared_ptr<const Model> RecordStores::get_model(RunId run) {
-  const std::lock_guard lock(mutex_);
-  return models_[run];
-}
-
-void RecordStores::set_model(RunId run, std::shared_ptr<const Model> model) {
-  const std::lock_guard lock(mutex_);
-  models_[run] = std::move(model);
 }
 
 void RecordStores::remove_run(RunId run) {

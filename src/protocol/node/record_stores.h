@@ -7,7 +7,6 @@
 #include <set>
 #include <vector>
 
-#include "model/model.h"
 #include "protocol/common/messenger.h"
 #include "protocol/coordinator.h"
 #include "storage/segment_store.h"
@@ -50,10 +49,6 @@ class RecordStores {
   void copy_frames(const Lineage& lineage, Generation generation, Tick tick,
                    const std::set<uint64_t>& regions, Bytes& output);
 
-  /// The model that replays the records of `run`; null unless the node has stepped it.
-  std::shared_ptr<const Model> get_model(RunId run);
-  void set_model(RunId run, std::shared_ptr<const Model> model);
-
   void remove_run(RunId run);
 
   uint64_t get_available_bytes() { return file_system_.get_available_bytes(directories_.front()); }
@@ -69,7 +64,6 @@ class RecordStores {
   FileSystem& file_system_;
   const std::vector<std::filesystem::path> directories_;
   std::mutex mutex_;
-  std::map<RunId, std::shared_ptr<const Model>> models_;
   std::map<RunId, std::vector<std::shared_ptr<SegmentStore>>> stores_;
 };
 

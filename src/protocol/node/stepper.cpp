@@ -25,9 +25,8 @@ std::optional<std::vector<LoadedRegion>> load_regions(RecordStores& stores, cons
   const auto chains = stores.read_chains(lineage, generation, tick, keys);
   if (std::ranges::any_of(chains, [](const auto& chain) { return chain.empty(); })) return std::nullopt;
   std::vector<LoadedRegion> regions(keys.size());
-  pool.run_loop(keys.size(), [&](size_t index, size_t) {
-    regions[index] = {keys[index], decode_chain(chains[index], stores.get_model(lineage[0]).get())};
-  });
+  pool.run_loop(keys.size(),
+                [&](size_t index, size_t) { regions[index] = {keys[index], decode_chain(chains[index])}; });
   return regions;
 }
 
@@ -84,7 +83,6 @@ void Stepper::start_generation(std::shared_ptr<const Model> model, const wire::S
   const RegionMapPointer loaded_map =
       start.has_loaded_map() ? decode_region_map(view_as_bytes(start.loaded_map()), *map) : map;
   model_ = std::move(model);
-  context_.stores->set_model(lineage_[0], model_);
   retention_interval_ticks_ = start.retention_interval_ticks();
   if (!start.addresses().empty()) addresses_ = {start.addresses().begin(), start.addresses().end()};
   context_.maps.keep_restored_map(start.loaded_generation(), start.tick());
