@@ -1,5 +1,6 @@
 #include "base/thread_pool.h"
 
+#include <pthread.h>
 #include <sched.h>
 
 #include <algorithm>
@@ -15,6 +16,13 @@ size_t get_core_count() {
   return CPU_COUNT(&cores);
 }
 
+std::chrono::nanoseconds get_thread_cpu_time(std::thread::native_handle_type thread) {
+  clockid_t clock{};
+  timespec time{};
+  THRONG_CHECK(pthread_getcpuclockid(thread, &clock) == 0 && clock_gettime(clock, &time) == 0);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 ThreadPool::ThreadPool(size_t thread_count) {
   for (size_t index = 1; index < thread_count; ++index)
     workers_.emplace_back([this, index] { run_worker(index); });
@@ -27,6 +35,12 @@ ThreadPool::~ThreadPool() {
   }
   loop_started_.notify_all();
   for (std::thread& worker : workers_) worker.join();
+}
+
+std::chrono::nanoseconds ThreadPool::get_worker_cpu_time() {
+  std::chrono::nanoseconds time{};
+  for (std::thread& worker : workers_) time += get_thread_cpu_time(worker.native_handle());
+  return time;
 }
 
 void ThreadPool::run_loop(size_t item_count, const LoopBody& body) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <condition_variable>
 #include <cstddef>
 #include <exception>
@@ -14,6 +15,9 @@ namespace throng {
 /// The number of cores that this process may run on.
 size_t get_core_count();
 
+/// The processor time that a running thread has used.
+std::chrono::nanoseconds get_thread_cpu_time(std::thread::native_handle_type thread);
+
 /// Runs parallel loops on `thread_count` threads, the calling thread included. Idle threads block and never
 /// spin.
 class ThreadPool {
@@ -25,6 +29,9 @@ class ThreadPool {
   ~ThreadPool();
 
   size_t get_thread_count() const { return workers_.size() + 1; }
+
+  /// Of all threads but the calling one. It may be called during a loop.
+  std::chrono::nanoseconds get_worker_cpu_time();
 
   /// Calls `body` once for each index below `item_count`, starting them in ascending order, and rethrows the
   /// first exception. Concurrent loops run one after the other; `body` must not start a loop on this pool.

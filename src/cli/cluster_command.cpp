@@ -58,7 +58,8 @@ json describe_processes(const std::string& directory) {
 }
 
 void print_leader_status(const ClusterStatus& status) {
-  fmt::print("leader: {}\nunder-replicated records: {}{}\n", status.leader_url,
+  fmt::print("leader: {}{}\nunder-replicated records: {}{}\n", status.leader_url,
+             status.is_confirmed ? "" : " (not confirmed by etcd; the ticks below may be outdated)",
              status.under_replicated_record_count,
              status.is_audit_pending ? " (outdated; counting again)" : "");
   for (const RunStatus& run : status.runs) {

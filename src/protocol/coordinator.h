@@ -27,6 +27,8 @@ struct CoordinatorConfig {
   /// Where clients reach it; a standby reports the leader's.
   std::string client_url;
   std::filesystem::path world_directory;
+  /// Between two verifications of each stored copy.
+  Duration scrub_interval = std::chrono::hours(24);
 };
 
 struct RunOptions {
@@ -120,6 +122,8 @@ struct ClusterStatus {
   uint64_t under_replicated_record_count = 0;
   /// The count predates a change of the nodes, and is about to be updated.
   bool is_audit_pending = false;
+  /// False while the leader cannot write to the metadata store, so that a successor may have more ticks.
+  bool is_confirmed = false;
 };
 
 /// What a reader needs of a run. Thread-safe, and valid for as long as it is held; but its history stops
@@ -163,6 +167,7 @@ class Coordinator : public Machine {
   /// Moves the node's regions and records elsewhere without a rollback, or takes it back into service.
   virtual void set_draining(NodeId node, bool is_draining, Callback<> callback) = 0;
 
+  /// The view has at least the committed ticks that any coordinator reported before this call.
   virtual void open_run(RunId run, Callback<RunView> callback) = 0;
   /// Returns one result per region, from any copy that verifies.
   virtual void read_records(RecordQuery query, Callback<std::vector<Bytes>> callback) = 0;

@@ -42,6 +42,14 @@ enum class Executor : uint8_t {
   kRead,
 };
 
+/// The task that Executor::kCompute is running.
+struct ComputeTask {
+  /// Differs from that of the previous task.
+  uint64_t number = 0;
+  /// Of the executor's thread and the compute pool, since the process started.
+  Duration cpu_time{};
+};
+
 class Environment {
  public:
   virtual ~Environment() = default;
@@ -64,6 +72,8 @@ class Environment {
   /// Runs `task`, which does not throw, on `executor`; then calls `completion` with its wall time.
   virtual void post_task(Executor executor, std::function<void()> task,
                          std::function<void(Duration)> completion) = 0;
+  /// Absent while the executor is idle.
+  virtual std::optional<ComputeTask> get_compute_task() = 0;
   /// For tasks on Executor::kCompute.
   virtual ThreadPool& get_compute_pool() = 0;
   /// To be called by tasks on Executor::kRead, whose priority its threads have.

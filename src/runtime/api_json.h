@@ -38,7 +38,7 @@ void to_json(nlohmann::json& output, const RunStatus& status);
 void from_json(const nlohmann::json& input, RunStatus& status);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, is_leader, leader_url, nodes, runs,
-                                   under_replicated_record_count, is_audit_pending)
+                                   under_replicated_record_count, is_audit_pending, is_confirmed)
 
 /// Without RunRequest::world.
 void to_json(nlohmann::json& output, const RunRequest& request);

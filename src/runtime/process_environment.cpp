@@ -67,8 +67,23 @@ ThreadPool& ProcessEnvironment::get_read_pool() {
   return read_pool_ ? *read_pool_ : read_pool_.emplace(std::min(get_core_count(), kMaxThreadCount));
 }
 
+std::optional<ComputeTask> ProcessEnvironment::get_compute_task() {
+  const uint64_t number = compute_task_number_;
+  if (number % 2 == 0) return std::nullopt;
+  return ComputeTask{number, duration_cast<Duration>(get_thread_cpu_time(compute_thread_) +
+                                                     compute_pool_.get_worker_cpu_time())};
+}
+
 void ProcessEnvironment::post_task(Executor executor, std::function<void()> task,
                                    std::function<void(Duration)> completion) {
+  if (executor == Executor::kCompute) {
+    task = [this, task = std::move(task)] {
+      compute_thread_ = ::pthread_self();
+      ++compute_task_number_;
+      task();
+      ++compute_task_number_;
+    };
+  }
   const auto index = static_cast<size_t>(executor);
   std::optional<asio::thread_pool>& thread = executors_.at(index);
   if (!thread) {

@@ -32,6 +32,7 @@ class ProcessEnvironment final : public Environment {
   void close_streams(const Address& address) override;
   void post_task(Executor executor, std::function<void()> task,
                  std::function<void(Duration)> completion) override;
+  std::optional<ComputeTask> get_compute_task() override;
   ThreadPool& get_compute_pool() override { return compute_pool_; }
   ThreadPool& get_read_pool() override;
   FileSystem& get_file_system() override { return get_system_file_system(); }
@@ -42,6 +43,9 @@ class ProcessEnvironment final : public Environment {
   std::mt19937_64 random_;
   ThreadPool compute_pool_;
   std::optional<ThreadPool> read_pool_;
+  /// Incremented before and after each compute task, so odd during one.
+  std::atomic<uint64_t> compute_task_number_ = 0;
+  std::atomic<pthread_t> compute_thread_{};
   /// By Executor; each thread starts with its first task.
   std::array<std::optional<asio::thread_pool>, 3> executors_;
 };

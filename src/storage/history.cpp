@@ -48,7 +48,9 @@ bool History::apply_index(const BatchIndex& index, SharedBytes payload) {
 }
 
 Tick History::get_committed_tick_count() const {
-  return commits_.empty() ? 0 : std::min(commits_.back().tick + 1, get_known_tick_count());
+  return commits_.empty()
+             ? 0
+             : std::min({commits_.back().tick + 1, get_known_tick_count(), max_committed_tick_count_});
 }
 
 bool History::is_finished() const {

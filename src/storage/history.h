@@ -127,6 +127,8 @@ class History {
   Tick get_known_tick_count() const { return static_cast<Tick>(ticks_.size()); }
   /// Ticks 0 up to this count are committed and known.
   Tick get_committed_tick_count() const;
+  /// Hides the commit marks of the ticks from `tick_count` on, until a later call.
+  void limit_committed_ticks(Tick tick_count) { max_committed_tick_count_ = tick_count; }
   /// Whether the final tick is committed.
   bool is_finished() const;
 
@@ -158,6 +160,7 @@ class History {
   Retention retention_;
   std::optional<Tick> final_tick_;
   uint32_t max_region_depth_ = 0;
+  Tick max_committed_tick_count_ = kNoTick;
 };
 
 /// The history in the encoded batches `payloads`, which may be unordered and repeated. Batches after a gap

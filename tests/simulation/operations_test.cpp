@@ -1,3 +1,5 @@
+#include "model/model.h"
+#include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
 #include "storage/run_directory.h"
 #include "storage/segment_store.h"
@@ -204,6 +206,41 @@ SIMULATION_TEST(OperationsTest, RetentionRemovesOnlyOldTicksBetweenTheRetainedOn
   const auto fork = make_closure_run(cluster.reference, 57);
   cluster.submit_run(*fork, make_fork_request(cluster, *fork, kSecondRun, kRun, 57));
   cluster.finish_run(kSecondRun);
+}
+
+SIMULATION_TEST(OperationsTest, ALeaderServesButDoesNotContinueARunOfAnotherModelVersion) {
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  Server& coordinator = cluster.get_coordinators()[0];
+  cluster.stop_server(coordinator);
+  cluster.run_for(2s);
+  std::string& value = cluster.get_system().metadata.at("state");
+  auto state = parse_message<wire::ClusterState>(view_as_bytes(value));
+  state.mutable_runs(0)->set_model_version(kModelVersion + 1);
+  value = state.SerializeAsString();
+  cluster.start_server(coordinator);
+  cluster.submit_run(cluster.reference, cluster.reference.make_request(kSecondRun, cluster.options));
+  cluster.finish_run(kSecondRun);
+  const RunStatus status = *cluster.find_run_status(kRun);
+  EXPECT_LT(status.committed_tick_count, 60);
+  EXPECT_THAT(status.waiting_reason, HasSubstr("model version"));
+  cluster.read_tick(kRun, 20);
+}
+
+SIMULATION_TEST(OperationsTest, ANodeRefusesARunOfAnotherModelVersion) {
+  TestCluster cluster({3, 3, 1});
+  RunDefinition definition = cluster.reference.get_definition();
+  ++definition.model_version;
+  wire::Envelope envelope;
+  envelope.set_sender("other");
+  envelope.mutable_prepare()->add_lineage(kRun);
+  envelope.mutable_prepare()->set_definition(serialize_run_definition(definition));
+  std::string error;
+  cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
+    error = parse_message<wire::Envelope>(message.envelope).response().error();
+  };
+  cluster.get_nodes()[0].process->machine->handle_message({serialize_message(envelope)});
+  EXPECT_THAT(error, HasSubstr("model version"));
 }
 
 SIMULATION_TEST(OperationsTest, RefusesInvalidRequests) {

@@ -79,6 +79,100 @@ SIMULATION_TEST(RecoveryTest, EvictsANodeWhoseFsyncHangs) {
   EXPECT_LT(cluster.get_longest_commit_gap(), 4s);
 }
 
+SIMULATION_TEST(RecoveryTest, EvictsANodeWhoseComputationHangsAndTakesItBack) {
+  using State = SimulatedProcess::ComputeState;
+  for (const auto& [state, max_gap] : {std::pair(State::kBlocked, 5s), {State::kSpinning, 602s}}) {
+    TestCluster cluster;
+    cluster.start_run();
+    Server& node = cluster.find_busiest_node();
+    node.process->compute_state = state;
+    cluster.run_for(max_gap);
+    EXPECT_EQ(cluster.run_until_finished(kRun).counters.recovery_count, 1);
+    EXPECT_LT(cluster.get_longest_commit_gap(), max_gap);
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kQuarantined);
+    node.process->compute_state = State::kWorking;
+    cluster.run_for(3s);
+    EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kLive);
+  }
+}
+
+SIMULATION_TEST(RecoveryTest, ReplacesALeaderWhosePlanningHangs) {
+  TestCluster cluster;
+  cluster.start_run();
+  cluster.find_leader()->process->compute_state = SimulatedProcess::ComputeState::kBlocked;
+  cluster.stop_server(cluster.find_busiest_node());
+  cluster.finish_run();
+  EXPECT_LT(cluster.get_longest_commit_gap(), 12s);
+}
+
+SIMULATION_TEST(RecoveryTest, SurvivorsReceiveOnlyTheDifferenceFromTheirMap) {
+  TestCluster cluster;
+  cluster.start_run(100);
+  std::vector<wire::Start> starts;
+  cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
+    if (parse_message<wire::Envelope>(message.envelope).has_start_generation())
+      starts.push_back(parse_message<wire::Start>(*message.payload));
+  };
+  cluster.stop_server(cluster.find_busiest_node());
+  cluster.run_until_committed(kRun, 120);
+  cluster.stop_server(*cluster.find_leader());
+  cluster.finish_run();
+  ASSERT_EQ(starts.size(), 8);
+  for (const wire::Start& start : starts) {
+    EXPECT_TRUE(start.is_map_relative());
+    EXPECT_TRUE(start.addresses().empty());
+  }
+}
+
+SIMULATION_TEST(RecoveryTest, ReportsNoFewerTicksWhileTheHistoryIsUnreachable) {
+  TestCluster cluster({6, 6, 2});
+  cluster.start_run(150);
+  std::array<std::vector<Address>, 2> sides = {
+      {{cluster.find_leader()->address}, {SimulatedSystem::kMetadataAddress}}};
+  for (const Server& coordinator : cluster.get_coordinators()) {
+    if (&coordinator != cluster.find_leader()) sides[1].push_back(coordinator.address);
+  }
+  for (const Server& node : cluster.get_nodes()) {
+    const auto is_history = [](const auto& file) { return file.first.find("history") != std::string::npos; };
+    sides.at(std::ranges::any_of(node.disk.files, is_history) ? 0 : 1).push_back(node.address);
+  }
+  cluster.block_links(sides[0], sides[1]);
+  const Tick reported_count = cluster.get_checker().get_reported_tick_count(kRun);
+  cluster.run_until("the other side recomputes the run", [&] {
+    const std::optional<RunStatus> status = cluster.find_run_status(kRun);
+    return status && status->agent_count > 0 && status->counters.recovery_count == 0 &&
+           cluster.find_leader()->address != sides[0][0];
+  });
+  EXPECT_GE(cluster.find_run_status(kRun)->committed_tick_count, reported_count);
+  std::exception_ptr answer;
+  cluster.find_leader()->get_coordinator().open_run(
+      kRun, [&](const std::exception_ptr& error, const RunView&) { answer = error; });
+  ASSERT_TRUE(answer);
+  EXPECT_THROW(std::rethrow_exception(answer), UnavailableError);
+  cluster.get_system().blocked_links.clear();
+  cluster.finish_run();
+}
+
+SIMULATION_TEST(RecoveryTest, TheScrubReplacesDamagedCopiesThatNothingReads) {
+  TestCluster cluster({3, 3, 1, 1h});
+  cluster.start_run();
+  cluster.finish_run();
+  for (Server& node : cluster.get_nodes()) {
+    for (auto& [path, file] : node.disk.files) {
+      for (size_t offset = 5; offset < file.bytes.size(); offset += 1009) file.bytes[offset] ^= 4;
+    }
+    cluster.run_for(65min);
+    cluster.check_disks(kRun, 2);
+  }
+  for (Server& coordinator : cluster.get_coordinators()) {
+    cluster.stop_server(coordinator);
+    coordinator.disk.files.clear();
+    cluster.start_server(coordinator);
+  }
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
+}
+
 SIMULATION_TEST(RecoveryTest, FinishesWhileALinkStaysDead) {
   TestCluster cluster({4, 4, 2});
   cluster.start_run();
@@ -194,6 +288,7 @@ SIMULATION_TEST(RecoveryTest, ResumesFromTheLastCommittedTickOnFewerNodesWithANe
     restored_tick = parse_message<wire::Start>(*message.payload).tick();
   };
   cluster.get_system().metadata.clear();
+  cluster.get_checker().allow_lower_tick_counts();
   for (Server& node : cluster.get_nodes()) {
     if (node.id < 2) continue;
     Server& heir = cluster.get_nodes().at(node.id % 2);

@@ -16,6 +16,7 @@ struct CoordinatorArguments {
   std::vector<std::string> etcd_urls;
   std::string http_address = "127.0.0.1:7401";
   std::string shared_http_address;
+  uint32_t scrub_interval_seconds = CoordinatorConfig().scrub_interval / std::chrono::seconds(1);
 };
 
 void run_coordinator(const CoordinatorArguments& arguments) {
@@ -28,7 +29,8 @@ void run_coordinator(const CoordinatorArguments& arguments) {
       .address = get_advertised_address(arguments.member, environment.get_port()),
       .client_url = (credentials ? "https://" : "http://") +
                     get_advertised_address(arguments.member, http_endpoint.port),
-      .world_directory = resolve_world_directory(arguments.daemon, arguments.member)};
+      .world_directory = resolve_world_directory(arguments.daemon, arguments.member),
+      .scrub_interval = std::chrono::seconds(arguments.scrub_interval_seconds)};
   EtcdClient etcd_client(arguments.etcd_urls, credentials);
   EtcdMetadataStore metadata_store(environment.get_loop(), etcd_client);
   const std::unique_ptr<Coordinator> coordinator = make_coordinator(config, environment, metadata_store);
@@ -54,6 +56,11 @@ void add_coordinator_command(CLI::App& app) {
   command.add_option("--http", arguments->http_address, "HOST:PORT for clients")->capture_default_str();
   command.add_option("--shared-http", arguments->shared_http_address,
                      "Another HOST:PORT for clients, which the coordinators of one machine share");
+  command
+      .add_option("--scrub-interval", arguments->scrub_interval_seconds,
+                  "Seconds between two verifications of each stored copy")
+      ->capture_default_str()
+      ->check(CLI::PositiveNumber);
   command.callback([arguments] { run_coordinator(*arguments); });
 }
 

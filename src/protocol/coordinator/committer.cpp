@@ -27,9 +27,12 @@ Committer::Committer(const LeaderContext& context, RunId run, History history,
           std::max(get_history().get_committed_tick_count(),
                    std::min(get_history().get_known_tick_count(), edit_entry().watermark_tick_count()))),
       marked_tick_count_(get_history().get_committed_tick_count()),
+      reported_tick_count_(edit_entry().marked_tick_count()),
       batches_(context.environment, kBatchInterval, [this] { append_batch(); }),
       urgent_batches_(context.environment, kUrgentBatchInterval, [this] { append_batch(); }),
-      scheduler_(context.environment) {}
+      scheduler_(context.environment) {
+  history_->limit_committed_ticks(reported_tick_count_);
+}
 
 void Committer::begin_generation(Generation generation) {
   next_batch_ = {.generation = generation, .commits = std::move(next_batch_.commits)};
@@ -85,8 +88,9 @@ void Committer::append_batch() {
 }
 
 void Committer::handle_durable_batch(const HistoryBatch& batch, Time start_time) {
-  edit_entry().set_marked_tick_count(
-      std::max(edit_entry().marked_tick_count(), get_history().get_committed_tick_count()));
+  if (!batch.commits.empty())
+    edit_entry().set_marked_tick_count(
+        std::max(edit_entry().marked_tick_count(), batch.commits.back().tick + 1));
   if (!batch.ticks.empty()) {
     const Tick tick_count = batch.ticks.back().tick + 1;
     durable_tick_count_ = std::max(durable_tick_count_, tick_count);
@@ -94,6 +98,8 @@ void Committer::handle_durable_batch(const HistoryBatch& batch, Time start_time)
       if (generation == next_batch_.generation) stored_tick_count_ = tick_count;
       latency_ = scheduler_.get_time() - start_time;
     });
+  } else if (!batch.commits.empty()) {
+    store_entry([] {});
   }
   request_batch();
   if (listener_) listener_();
@@ -101,15 +107,23 @@ void Committer::handle_durable_batch(const HistoryBatch& batch, Time start_time)
 
 void Committer::store_watermark(Tick tick_count, std::function<void()> callback) {
   edit_entry().set_watermark_tick_count(std::max(edit_entry().watermark_tick_count(), tick_count));
+  store_entry([this, tick_count, callback = std::move(callback)] {
+    if (tick_count > marked_tick_count_) {
+      marked_tick_count_ = tick_count;
+      next_batch_.commits.push_back({tick_count - 1, context_.environment.get_unix_time_us()});
+      request_batch();
+    }
+    callback();
+  });
+}
+
+void Committer::store_entry(std::function<void()> callback) {
   ++pending_write_count_;
-  context_.leadership.store_state(
-      scheduler_.guard_callback([this, tick_count, callback = std::move(callback)] {
+  context_.leadership.store_state(scheduler_.guard_callback(
+      [this, marked_count = edit_entry().marked_tick_count(), callback = std::move(callback)] {
         --pending_write_count_;
-        if (tick_count > marked_tick_count_) {
-          marked_tick_count_ = tick_count;
-          next_batch_.commits.push_back({tick_count - 1, context_.environment.get_unix_time_us()});
-          request_batch();
-        }
+        reported_tick_count_ = marked_count;
+        history_->limit_committed_ticks(marked_count);
         callback();
         if (listener_) listener_();
       }));

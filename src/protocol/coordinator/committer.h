@@ -5,8 +5,9 @@
 namespace throng {
 
 /// Commits ticks whose records are durable. A batch of summaries is fsynced on two hosts; then the watermark
-/// is stored; then a later batch carries the commit mark. Only then does the History count the ticks as
-/// committed, so that a reader of the nodes' disks finds every tick that a client was told of.
+/// is stored; then a later batch carries the commit mark; then the marked count is stored. Only then does the
+/// History count the ticks as committed, so that both a later leader and a reader of the nodes' disks know
+/// every tick that a client was told of.
 class Committer {
  public:
   /// `history` is assembled from `batches`.
@@ -18,6 +19,9 @@ class Committer {
 
   /// Ticks whose summaries are known to be durable on two hosts: a generation may continue any of them.
   Tick get_durable_tick_count() const { return durable_tick_count_; }
+
+  /// The ticks that clients may have been told of, by any leader.
+  Tick get_reported_tick_count() const { return reported_tick_count_; }
 
   /// Later ticks belong to `generation`; earlier ones that are not in a batch yet are dropped.
   void begin_generation(Generation generation);
@@ -48,6 +52,8 @@ class Committer {
   void request_batch();
   void append_batch();
   void handle_durable_batch(const HistoryBatch& batch, Time start_time);
+  /// Stores the run's entry, shows its marked ticks to clients, and calls `callback` and the listener.
+  void store_entry(std::function<void()> callback);
   void store_watermark(Tick tick_count, std::function<void()> callback);
   wire::RunEntry& edit_entry() const { return *context_.leadership.find_run(run_); }
 
@@ -63,6 +69,7 @@ class Committer {
   Tick stored_tick_count_ = 0;
   /// Ticks with a mark in some batch, the next one included.
   Tick marked_tick_count_;
+  Tick reported_tick_count_;
   bool has_final_tick_ = false;
   int pending_write_count_ = 0;
   Duration latency_{};

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
+#include "protocol/common/compute_watchdog.h"
 #include "protocol/coordinator/run_submission.h"
 
 namespace throng {
@@ -14,7 +16,6 @@ using namespace std::chrono_literals;
 /// For calls that wait for the metadata store or for a run to load, and for those that move much data.
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kTransferTimeout = 150s;
-constexpr Duration kCutOffTime = 2s;
 
 /// Calls a client's callback exactly once: with UnavailableError if the call is dropped without an answer.
 template <typename... Result>
@@ -39,13 +40,16 @@ class ClientCall {
 class CoordinatorMachine final : public Coordinator {
  public:
   CoordinatorMachine(const CoordinatorConfig& config, Environment& environment, MetadataStore& metadata_store)
-      : messenger_(environment, config.address),
+      : config_(config),
+        watchdog_(environment),
+        messenger_(environment, config.address),
         worlds_(environment, messenger_, config.world_directory),
         membership_(environment, messenger_),
-        leadership_(environment, metadata_store, config,
-                    {[this] { change_role(); }, [this] { return membership_.count_hosts(); },
-                     [this] { return membership_.get_members().size(); }}),
-        context_{environment, metadata_store, messenger_, worlds_, membership_, leadership_},
+        leadership_(
+            environment, metadata_store, config,
+            {[this] { change_role(); }, [this] { return can_drive_run() ? membership_.count_hosts() : 0; },
+             [this] { return membership_.get_members().size(); }}),
+        context_{config_, environment, metadata_store, messenger_, worlds_, membership_, leadership_},
         updates_(environment, 1ms, [this] { update_runs(); }),
         scheduler_(environment) {
     scheduler_.defer_call([this] { check_members(); });
@@ -72,8 +76,9 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   ClusterStatus get_status() override {
-    if (is_cut_off()) return {};
+    if (term_ && !can_report_status()) return {};
     ClusterStatus status{leadership_.is_leader(), leadership_.get_state().leader_url()};
+    status.is_confirmed = leadership_.has_lease();
     update_runs();
     if (term_) term_->queue.describe_cluster(status);
     return status;
@@ -122,8 +127,19 @@ class CoordinatorMachine final : public Coordinator {
 
   void open_run(RunId run, Callback<RunView> callback) override {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
-      RunArchive& archive = term_->queue.get_archive(run);
-      archive.call_when_loaded([&archive, answer] { answer(nullptr, archive.make_view()); });
+      const auto open = [this, run, answer] {
+        RunArchive& archive = term_->queue.get_archive(run);
+        archive.call_when_loaded([&archive, answer] { archive.open_view(answer); });
+      };
+      // No successor can have more ticks of a finished run.
+      if (term_->queue.get_archive(run).is_finished()) return open();
+      leadership_.confirm_leadership([open, answer] {
+        try {
+          open();
+        } catch (const Error&) {
+          answer(std::current_exception(), {});
+        }
+      });
     });
   }
 
@@ -165,13 +181,19 @@ class CoordinatorMachine final : public Coordinator {
     }
   }
 
-  /// Whether this leader reaches neither the metadata store nor most nodes, so that clients should look for
-  /// another.
-  bool is_cut_off() const {
-    if (!term_ || leadership_.get_unconfirmed_time() < kCutOffTime) return false;
-    const auto& members = membership_.get_members();
-    return 2 * std::ranges::count_if(members, [](const auto& entry) { return entry.second.is_reachable; }) <=
-           std::ssize(members);
+  /// False while the previous leader may still answer, and while this one reaches neither the metadata store
+  /// nor most nodes, so that clients look for another.
+  bool can_report_status() const {
+    return leadership_.has_lease() || (!leadership_.has_active_predecessor() && membership_.has_majority());
+  }
+
+  /// False if this coordinator's planning hangs, or if only a run of another model version is running.
+  bool can_drive_run() const {
+    const auto is_running = [](const wire::RunEntry& entry) {
+      return get_run_state(entry) == RunState::kRunning && !entry.is_deleted();
+    };
+    auto running = leadership_.get_state().runs() | std::views::filter(is_running);
+    return !watchdog_.is_hung() && (running.empty() || std::ranges::any_of(running, has_own_model));
   }
 
   wire::RunEntry& get_listed_run(RunId run) {
@@ -231,6 +253,8 @@ class CoordinatorMachine final : public Coordinator {
     }
   }
 
+  const CoordinatorConfig config_;
+  ComputeWatchdog watchdog_;
   Messenger messenger_;
   WorldCache worlds_;
   Membership membership_;

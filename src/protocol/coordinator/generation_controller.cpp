@@ -25,9 +25,9 @@ wire::Prepare make_prepare(const RunArchive& archive, Generation generation, con
   *prepare.mutable_lineage() = archive.get_lineage();
   prepare.set_definition(archive.get_spec().definition());
   if (goal.start_tick_count > 0 && !goal.needs_inventory) {
-    const TickSummary& summary = archive.get_history().get_summary(goal.start_tick_count - 1);
-    prepare.mutable_expected_tick()->set_generation(summary.generation);
-    prepare.mutable_expected_tick()->set_tick(summary.tick);
+    prepare.mutable_expected_tick()->set_generation(
+        archive.get_history().get_generation(goal.start_tick_count - 1));
+    prepare.mutable_expected_tick()->set_tick(goal.start_tick_count - 1);
   }
   return prepare;
 }

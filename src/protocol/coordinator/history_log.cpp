@@ -29,7 +29,7 @@ HistoryLog::HistoryLog(const LeaderContext& context, RunId run, std::vector<Stor
 }
 
 void HistoryLog::add_batch(Generation generation, SharedBytes payload) {
-  checksums_.insert(compute_checksum(*payload));
+  batch_indices_[compute_checksum(*payload)] = batches_.size();
   batches_.emplace_back(generation, std::move(payload));
 }
 
@@ -66,6 +66,18 @@ void HistoryLog::add_holder(const Member& member) {
   }
   holder.scheduler = std::make_unique<Scheduler>(context_.environment);
   send_backlog(member.id);
+}
+
+void HistoryLog::confirm_batches(NodeId node, const std::set<uint64_t>& checksums) {
+  if (!copies_.contains(node)) return;
+  std::vector<bool>& has_batch = copies_.at(node).has_batch;
+  const auto holder = holders_.find(node);
+  for (const auto& [checksum, index] : batch_indices_) {
+    if (index >= has_batch.size() || !has_batch[index] || checksums.contains(checksum)) continue;
+    has_batch[index] = false;
+    if (holder != holders_.end()) holder->second.backlog.push_back(index);
+  }
+  if (holder != holders_.end()) send_backlog(node);
 }
 
 void HistoryLog::send_backlog(NodeId node) {

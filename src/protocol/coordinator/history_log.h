@@ -27,8 +27,11 @@ class HistoryLog {
   /// Replaces holders that can no longer store; call it when the membership changes.
   void update_holders();
 
+  /// Sends `node` again the batches that it has acknowledged, but that are not among `checksums`.
+  void confirm_batches(NodeId node, const std::set<uint64_t>& checksums);
+
   /// Whether the payload of one of the log's batches has `checksum`.
-  bool has_batch(uint64_t checksum) const { return checksums_.contains(checksum); }
+  bool has_batch(uint64_t checksum) const { return batch_indices_.contains(checksum); }
   /// Durable batches that lack a second copy on a current holder.
   uint64_t count_under_replicated_batches() const;
   /// A holder that has not acknowledged the batch being appended.
@@ -59,7 +62,8 @@ class HistoryLog {
   const RunId run_;
   /// The payloads are shared with the History.
   std::vector<std::pair<Generation, SharedBytes>> batches_;
-  std::set<uint64_t> checksums_;
+  /// By the checksum of the payload.
+  std::map<uint64_t, size_t> batch_indices_;
   std::map<NodeId, Copy> copies_;
   std::map<NodeId, Holder> holders_;
   /// Of the last batch, while it is not durable.

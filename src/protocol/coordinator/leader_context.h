@@ -10,6 +10,7 @@ namespace throng {
 
 /// The parts of a coordinator that outlive a term.
 struct LeaderContext {
+  const CoordinatorConfig& config;
   Environment& environment;
   MetadataStore& metadata_store;
   Messenger& messenger;
@@ -41,6 +42,11 @@ class SharedHistory {
   void apply_batch(SharedBytes payload) {
     const std::lock_guard lock(mutex_);
     THRONG_CHECK(history_.apply_batch(std::move(payload)));
+  }
+
+  void limit_committed_ticks(Tick tick_count) {
+    const std::lock_guard lock(mutex_);
+    history_.limit_committed_ticks(tick_count);
   }
 
  private:

@@ -12,6 +12,9 @@ constexpr const char* kStateKey = "state";
 constexpr Duration kRenewalInterval = 200ms;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRetryDelay = 50ms;
+/// The leader counts from the start of its write, and a standby from when it has read the value.
+constexpr Duration kLeaseDuration = 800ms;
+constexpr Duration kLeaseMargin = 50ms;
 // A standby counts successful polls, not time, so that a stall of its own process or of the metadata store
 // does not depose a working leader.
 constexpr int kTakeoverPollCount = 10;
@@ -93,6 +96,7 @@ void Leadership::examine_state(const MetadataStore::Value& value) {
     return;
   }
   const bool is_changed = std::exchange(stored_value_, value) != value;
+  if (is_changed) lease_start_ = scheduler_.get_time() + kLeaseDuration + kLeaseMargin;
   if (!should_take_over(is_changed)) return;
   state_.set_leader_address(config_.address);
   state_.set_leader_url(config_.client_url);
@@ -121,7 +125,16 @@ void Leadership::store_state(std::function<void()> callback) {
   if (!written_value_) start_write();
 }
 
+void Leadership::confirm_leadership(std::function<void()> callback) {
+  if (has_lease()) return callback();
+  if (!has_active_predecessor()) return store_state(std::move(callback));
+  scheduler_.start_timer(
+      lease_start_ - scheduler_.get_time(),
+      guard_attempt([this, callback = std::move(callback)] { confirm_leadership(callback); }));
+}
+
 void Leadership::start_write() {
+  write_start_time_ = scheduler_.get_time();
   state_.set_sequence(state_.sequence() + 1);
   state_.set_host_count(listener_.count_hosts());
   written_value_ = state_.SerializeAsString();
@@ -150,7 +163,7 @@ void Leadership::verify_write() {
 void Leadership::complete_write() {
   stored_value_ = std::exchange(written_value_, std::nullopt);
   stored_state_.ParseFromString(*stored_value_);
-  write_time_ = scheduler_.get_time();
+  lease_end_ = write_start_time_ + kLeaseDuration;
   if (!std::exchange(is_leader_, true)) {
     spdlog::info("leading the cluster in term {}", state_.term());
     renew_leadership();
@@ -170,6 +183,7 @@ void Leadership::renew_leadership() {
 
 void Leadership::step_down() {
   ++attempt_;
+  lease_end_ = {};
   written_value_.reset();
   written_callbacks_.clear();
   queued_callbacks_.clear();

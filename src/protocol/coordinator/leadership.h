@@ -17,7 +17,8 @@ inline void set_run_state(wire::RunEntry& entry, RunState state) {
 
 /// Elects the leader and stores its state, both by compare-and-swap of one key. The leader rewrites the key
 /// periodically, and a standby takes over when the value stops changing. Safety does not depend on timing: a
-/// deposed leader's next write fails.
+/// deposed leader's next write fails. Each write also gives a lease, during which no successor answers
+/// clients, so that the leader's tick counts are the latest.
 class Leadership {
  public:
   struct Listener {
@@ -33,8 +34,12 @@ class Leadership {
 
   bool is_leader() const { return is_leader_; }
 
-  /// For how long the leader has not succeeded in a write, so that another may have taken over.
-  Duration get_unconfirmed_time() const { return scheduler_.get_time() - write_time_; }
+  /// Whether the previous leader's lease may still be running.
+  bool has_active_predecessor() const { return scheduler_.get_time() < lease_start_; }
+  bool has_lease() const { return !has_active_predecessor() && scheduler_.get_time() < lease_end_; }
+  /// For the leader: calls `callback`, possibly at once, when no other leader can have answered a client
+  /// since before this call; never, if this leader is deposed first.
+  void confirm_leadership(std::function<void()> callback);
 
   /// On the leader, this includes edits that are not stored yet.
   const wire::ClusterState& get_state() const { return state_; }
@@ -92,7 +97,9 @@ class Leadership {
   MetadataStore::Value written_value_;
   std::vector<std::function<void()>> written_callbacks_;
   std::vector<std::function<void()>> queued_callbacks_;
-  Time write_time_{};
+  Time write_start_time_{};
+  Time lease_start_{};
+  Time lease_end_{};
   int unchanged_poll_count_ = 0;
   int outnumbered_poll_count_ = 0;
   bool is_leader_disconnected_ = false;

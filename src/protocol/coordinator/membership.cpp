@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 constexpr Duration kMinPingInterval = 50ms;
 constexpr Duration kPingIntervalPerNode = 100us;
 constexpr Duration kIdlePingInterval = 1s;
+/// A node whose reports echo no stamp of the last so many ping intervals is pinged too.
+constexpr int kMaxEchoPingCount = 3;
 /// Longer than TCP takes to retransmit a packet.
 constexpr Duration kMinFailureTimeout = 300ms;
 /// Below this timeout, the margin over the slowest recent round trip is doubled.
@@ -144,6 +146,7 @@ void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat)
   member.connection_loss_count = heartbeat.connection_loss_count();
   member.disk_error = heartbeat.disk_error();
   member.disk_stall = Duration(heartbeat.disk_stall_us());
+  member.is_compute_hung = heartbeat.is_compute_hung();
   member.available_disk_bytes = heartbeat.available_disk_bytes();
   if (has_lost_messages || has_disk_changed) {
     member.fault = member.disk_error.empty() ? "its connection was reset" : member.disk_error;
@@ -209,11 +212,13 @@ void Membership::check_members() {
   const Duration ping_interval = get_ping_interval();
   for (auto& [id, member] : members_) {
     // Reports stand in for answers, as long as they echo recent grants.
-    const bool is_due =
-        now - member.heartbeat_time >= ping_interval || now - member.echoed_stamp >= 3 * ping_interval;
+    const bool is_due = now - member.heartbeat_time >= ping_interval ||
+                        now - member.echoed_stamp >= kMaxEchoPingCount * ping_interval;
     if (member.is_reachable && !member.silence && is_due) send_ping(member);
     if (now > member.failure_expiry) member.quarantine_count = member.link_failure_count = 0;
-    if (member.quarantine_end && now >= *member.quarantine_end && !member.is_disk_hung()) {
+    if (member.can_compute() && member.is_compute_hung) quarantine_node(id, "its computation hangs");
+    if (member.quarantine_end && now >= *member.quarantine_end && !member.is_disk_hung() &&
+        !member.is_compute_hung) {
       member.quarantine_end.reset();
       record_change();
     }
@@ -325,6 +330,14 @@ uint32_t Membership::count_hosts() const {
     }
   }
   return hosts.size();
+}
+
+bool Membership::has_majority() const {
+  const Time min_stamp = environment_.get_time() - kMaxEchoPingCount * get_ping_interval() - failure_timeout_;
+  const auto has_answered = [&](const auto& entry) {
+    return entry.second.is_reachable && entry.second.echoed_stamp >= min_stamp;
+  };
+  return 2 * std::ranges::count_if(members_, has_answered) > std::ssize(members_);
 }
 
 bool Membership::has_overdue_member() const {

@@ -43,6 +43,7 @@ struct Member {
   std::string fault;
   std::string disk_error;
   Duration disk_stall{};
+  bool is_compute_hung = false;
   uint64_t available_disk_bytes = 0;
 
   Time heartbeat_time{};
@@ -129,6 +130,8 @@ class Membership {
   }
   /// The hosts that answer, or on a standby those that register.
   uint32_t count_hosts() const;
+  /// Whether most nodes have answered this leader recently.
+  bool has_majority() const;
   /// Whether a node that still counts as reachable has missed a registration, and so may be lost.
   bool has_overdue_member() const;
   /// Whether the nodes that are running have probably all been found. If `expected_count` is not zero, the

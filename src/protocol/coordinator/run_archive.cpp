@@ -108,7 +108,8 @@ void RunArchive::load_history() {
     const Tick shared_count = spec_.shared_tick_count();
     if (committer_->get_durable_tick_count() < shared_count && expected_count < shared_count) {
       copy_parent_history();
-    } else if (get_history().get_committed_tick_count() > get_entry().marked_tick_count()) {
+    } else if (const auto& marks = get_history().get_commits();
+               !marks.empty() && marks.back().tick >= get_entry().marked_tick_count()) {
       write_history([this] { committer_->repeat_last_mark(); });
     } else {
       load_world();
@@ -184,6 +185,13 @@ void RunArchive::finish_loading() {
     return scheduler_.start_timer(kPollInterval, [this] { finish_loading(); });
   }
   repairer_ = std::make_unique<Repairer>(context_, inventory_request_, *committer_, std::move(catalog_));
+  scrubs_.emplace(context_, get_run(),
+                  [this](NodeId node, bool is_damaged, const wire::Inventory& inventory) {
+                    if (is_damaged) repairer_->request_audit();
+                    const auto& checksums = inventory.history_checksums();
+                    committer_->get_log().confirm_batches(node, {checksums.begin(), checksums.end()});
+                    world_replicator_->verify_copy(node);
+                  });
   search_for_unknown_batches();
   for (const auto& callback : std::exchange(load_callbacks_, {})) callback();
   listener_();
@@ -193,10 +201,17 @@ void RunArchive::call_when_loaded(std::function<void()> callback) {
   is_loaded() ? callback() : load_callbacks_.push_back(std::move(callback));
 }
 
-RunView RunArchive::make_view() const {
-  return {definition_, world_, [history = committer_->get_shared_history()](const auto& function) {
-            history->read_history(function);
-          }};
+void RunArchive::open_view(const Callback<RunView>& callback) const {
+  const Tick tick_count = get_history().get_committed_tick_count();
+  if (const Tick reported_count = committer_->get_reported_tick_count(); tick_count < reported_count) {
+    const UnavailableError error(
+        "only {} of the run's {} committed ticks are reachable; the rest must be recomputed", tick_count,
+        reported_count);
+    return callback(std::make_exception_ptr(error), {});
+  }
+  callback(nullptr, {definition_, world_, [history = committer_->get_shared_history()](const auto& function) {
+                       history->read_history(function);
+                     }});
 }
 
 void RunArchive::read_records(RecordQuery query, Callback<std::vector<Bytes>> callback) {
@@ -258,7 +273,8 @@ bool RunArchive::is_audit_pending() const {
 
 Tick RunArchive::count_lost_summaries() const {
   const Tick tick_count = get_history().get_committed_tick_count();
-  if (tick_count < get_entry().marked_tick_count()) return get_entry().marked_tick_count() - tick_count;
+  if (tick_count < committer_->get_reported_tick_count())
+    return committer_->get_reported_tick_count() - tick_count;
   return get_run_state(get_entry()) == RunState::kFinished && !get_history().is_finished() ? 1 : 0;
 }
 

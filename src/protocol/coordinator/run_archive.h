@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/repairer.h"
+#include "protocol/coordinator/scrub_schedule.h"
 #include "protocol/coordinator/world_replicator.h"
 
 namespace throng {
@@ -21,6 +22,7 @@ class RunArchive {
   const wire::RunEntry& get_entry() const { return *context_.leadership.find_run(get_run()); }
 
   bool is_loaded() const { return static_cast<bool>(repairer_); }
+  bool is_finished() const { return is_loaded() && get_history().is_finished(); }
   /// What loading waits for.
   const std::string& get_loading_step() const { return loading_step_; }
   /// Why loading cannot succeed; otherwise empty.
@@ -35,7 +37,8 @@ class RunArchive {
   Committer& get_committer() { return *committer_; }
   const History& get_history() const { return committer_->get_history(); }
   Repairer& get_repairer() { return *repairer_; }
-  RunView make_view() const;
+  /// Fails while ticks that clients were told of are missing from the history.
+  void open_view(const Callback<RunView>& callback) const;
   void read_records(RecordQuery query, Callback<std::vector<Bytes>> callback);
   void handle_membership_change();
 
@@ -85,6 +88,7 @@ class RunArchive {
   std::unique_ptr<Committer> committer_;
   std::unique_ptr<Repairer> repairer_;
   std::optional<WorldReplicator> world_replicator_;
+  std::optional<ScrubSchedule> scrubs_;
   Scheduler scheduler_;
 };
 

@@ -71,7 +71,7 @@ void RunDriver::advance_run() {
 void RunDriver::choose_goal() {
   const History& history = archive_.get_history();
   const Tick tick_count = committer_.get_durable_tick_count();
-  const Tick marked_count = archive_.get_entry().marked_tick_count();
+  const Tick marked_count = committer_.get_reported_tick_count();
   is_extending_ = is_cancelled() ? history.get_committed_tick_count() < marked_count : !history.is_finished();
   if (is_extending_) {
     // After the last tick, only its commit mark may be missing.

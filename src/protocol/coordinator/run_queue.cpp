@@ -15,9 +15,11 @@ bool needs_recomputation(RunArchive& archive) {
          (archive.count_lost_summaries() > 0 || archive.get_repairer().get_loss_duration() > kLossTimeout);
 }
 
-/// The loaded history is not given up while it is the only copy of some batch.
-bool should_reload(RunArchive& archive) {
-  return archive.has_unknown_batches() && !archive.get_committer().describe_wait() &&
+/// The loaded history is not given up while it is the only copy of some batch. The active run is interrupted
+/// only if that may spare it the recomputation of lost history.
+bool should_reload(RunArchive& archive, bool is_active) {
+  return archive.has_unknown_batches() && (!is_active || archive.count_lost_summaries() > 0) &&
+         !archive.get_committer().describe_wait() &&
          archive.get_committer().get_log().count_under_replicated_batches() == 0;
 }
 
@@ -48,7 +50,8 @@ void RunQueue::update_archives() {
     if (entry.is_deleted()) {
       stop_run(run);
       archives_.erase(run);
-    } else if (!archives_.contains(run) || (run != active_run_ && should_reload(*archives_.at(run)))) {
+    } else if (!archives_.contains(run) || should_reload(*archives_.at(run), run == active_run_)) {
+      stop_run(run);
       archives_[run] = std::make_unique<RunArchive>(context_, run, [this, run] {
         if (run == active_run_) advance_driver();
       });
@@ -59,7 +62,7 @@ void RunQueue::update_archives() {
 void RunQueue::choose_run() {
   const auto choose_if = [this](const auto& predicate) {
     for (wire::RunEntry& entry : *context_.leadership.edit_state().mutable_runs()) {
-      if (active_run_ != 0 || entry.is_deleted() || !predicate(entry)) continue;
+      if (active_run_ != 0 || entry.is_deleted() || !has_own_model(entry) || !predicate(entry)) continue;
       active_run_ = entry.lineage(0);
       if (get_run_state(entry) == RunState::kQueued) set_run_state(entry, RunState::kRunning);
     }
@@ -167,7 +170,10 @@ void RunQueue::purge_deleted_runs() {
 }
 
 RunStatus RunQueue::describe_run(const wire::RunEntry& entry) {
-  RunStatus status{entry.lineage(0), get_run_state(entry), entry.marked_tick_count(), entry.error()};
+  RunStatus status{entry.lineage(0), get_run_state(entry), 0, entry.error()};
+  for (const wire::RunEntry& stored : context_.leadership.get_stored_state().runs()) {
+    if (stored.lineage(0) == status.run) status.committed_tick_count = stored.marked_tick_count();
+  }
   RunArchive& archive = *archives_.at(status.run);
   if (!archive.is_loaded()) {
     status.waiting_reason = archive.get_loading_step();
@@ -176,10 +182,11 @@ RunStatus RunQueue::describe_run(const wire::RunEntry& entry) {
   }
   const History& history = archive.get_history();
   const Tick tick_count = history.get_committed_tick_count();
-  status.committed_tick_count = std::max(status.committed_tick_count, tick_count);
   status.counters = history.get_counters();
   if (tick_count > 0) status.agent_count = history.get_summary(tick_count - 1).state.agent_count;
   if (status.run == active_run_ && driver_) driver_->describe_run(status);
+  if (status.state <= RunState::kRunning && !has_own_model(entry))
+    status.waiting_reason = fmt::format("a leader with model version {}", entry.model_version());
   return status;
 }
 

@@ -4,6 +4,11 @@
 
 namespace throng {
 
+/// Whether this build has the run's rules. It only serves and repairs other runs.
+inline bool has_own_model(const wire::RunEntry& entry) {
+  return entry.model_version() == kModelVersion;
+}
+
 /// What a coordinator does for as long as it leads: it keeps an archive of every listed run, drives one run
 /// at a time, and has the nodes remove deleted runs.
 class RunQueue {

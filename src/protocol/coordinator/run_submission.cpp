@@ -127,7 +127,7 @@ struct Submission : std::enable_shared_from_this<Submission> {
     for (const Member* const member :
          context.membership.replace_holders(holders, kWorldHostCount, get_rank)) {
       barrier->add_operation();
-      request_world_copy(context, *member, request.definition.world_hash,
+      request_world_copy(context, *member, request.definition.world_hash, {},
                          [barrier, error](const Reply& reply) {
                            if (reply.is_failed()) *error = reply.response.error();
                            barrier->finish_operation();
@@ -169,6 +169,7 @@ struct Submission : std::enable_shared_from_this<Submission> {
     if (request.fork)
       entry.mutable_lineage()->Add(request.fork->ancestors.begin(), request.fork->ancestors.end());
     entry.set_definition_checksum(compute_definition_checksum(request));
+    entry.set_model_version(request.definition.model_version);
     entry.set_world_hash(format_hash(request.definition.world_hash));
     queue.update_runs();
   }

@@ -12,10 +12,11 @@ constexpr Duration kRetryDelay = std::chrono::seconds(2);
 }  // namespace
 
 void request_world_copy(const LeaderContext& context, const Member& member, const Hash128& hash,
-                        Messenger::ReplyHandler handler) {
+                        const std::vector<Address>& other_sources, Messenger::ReplyHandler handler) {
   wire::Envelope envelope;
   envelope.mutable_world_request()->set_hash(format_hash(hash));
   envelope.mutable_world_request()->add_sources(context.messenger.get_address());
+  for (const Address& source : other_sources) envelope.mutable_world_request()->add_sources(source);
   context.messenger.start_call(member.address, Channel::kControl, std::move(envelope), nullptr, kCopyTimeout,
                                std::move(handler));
 }
@@ -27,19 +28,28 @@ WorldReplicator::WorldReplicator(const LeaderContext& context, const Hash128& ha
 
 void WorldReplicator::update_holders() {
   const auto get_rank = [this](NodeId node) { return mix_bits(seed_ + node); };
-  for (const Member* const member : context_.membership.replace_holders(holders_, kHolderCount, get_rank)) {
-    request_world_copy(
-        context_, *member, hash_,
-        scheduler_.guard_callback([this, node = member->id, session = member->session](const Reply& reply) {
-          const auto holder = holders_.find(node);
-          if (holder == holders_.end() || holder->second.session != session) return;
-          holder->second.is_confirmed = !reply.is_failed();
-          if (holder->second.is_confirmed) return;
-          holders_.erase(holder);
-          ++seed_;
-          scheduler_.start_timer(kRetryDelay, [this] { update_holders(); });
-        }));
+  for (const Member* const member : context_.membership.replace_holders(holders_, kHolderCount, get_rank))
+    verify_copy(member->id);
+}
+
+void WorldReplicator::verify_copy(NodeId node) {
+  if (!holders_.contains(node)) return;
+  std::vector<Address> other_sources;
+  for (const auto& [id, holder] : holders_) {
+    if (id != node && holder.is_confirmed)
+      other_sources.push_back(context_.membership.find_member(id)->address);
   }
+  request_world_copy(
+      context_, *context_.membership.find_member(node), hash_, other_sources,
+      scheduler_.guard_callback([this, node, session = holders_.at(node).session](const Reply& reply) {
+        const auto holder = holders_.find(node);
+        if (holder == holders_.end() || holder->second.session != session) return;
+        holder->second.is_confirmed = !reply.is_failed();
+        if (holder->second.is_confirmed) return;
+        holders_.erase(holder);
+        ++seed_;
+        scheduler_.start_timer(kRetryDelay, [this] { update_holders(); });
+      }));
 }
 
 bool WorldReplicator::is_replicated() const {

@@ -6,7 +6,7 @@ namespace throng {
 
 /// Has `member` store the world with `hash`, which this coordinator serves.
 void request_world_copy(const LeaderContext& context, const Member& member, const Hash128& hash,
-                        Messenger::ReplyHandler handler);
+                        const std::vector<Address>& other_sources, Messenger::ReplyHandler handler);
 
 /// Keeps a run's world file, which cannot be recomputed, on nodes of up to three hosts. The leader must hold
 /// the world open meanwhile.
@@ -16,6 +16,8 @@ class WorldReplicator {
 
   /// Replaces holders that can no longer store; call it when the membership changes.
   void update_holders();
+  /// Has `node`, if it is a holder, check its copy and fetch the file again if necessary.
+  void verify_copy(NodeId node);
 
   /// Whether two holders have confirmed their copies.
   bool is_replicated() const;

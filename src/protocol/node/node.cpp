@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/common/compute_watchdog.h"
 #include "protocol/common/world_cache.h"
 #include "protocol/node/record_copier.h"
+#include "protocol/node/record_scrubber.h"
 #include "protocol/node/stepper.h"
 
 namespace throng {
@@ -36,6 +38,8 @@ class NodeMachine final : public Machine {
             std::make_shared<RecordStores>(environment.get_file_system(), list_data_directories(config_))),
         writer_(environment, stores_),
         copier_(environment, messenger_, stores_),
+        scrubber_(environment, stores_),
+        watchdog_(environment),
         reports_(environment, kMinReportInterval, [this] { send_heartbeat(leader_); }),
         context_{config_.id, environment, messenger_, stores_,
                  writer_,    maps_,       addresses_, [this] { reports_.request_call(); }},
@@ -84,6 +88,7 @@ class NodeMachine final : public Machine {
     if (coordinator == leader_) {
       heartbeat.set_echoed_stamp_us(leader_stamp_us_);
       heartbeat.set_connection_loss_count(connection_loss_count_);
+      heartbeat.set_is_compute_hung(watchdog_.is_hung());
       writer_.report_health(heartbeat);
       if (stepper_) stepper_->take_progress(*heartbeat.mutable_progress());
     }
@@ -102,6 +107,7 @@ class NodeMachine final : public Machine {
       leader_ = envelope.sender();
       leader_stamp_us_ = 0;
       stepper_.reset();
+      scrubber_.drop_queued_scrubs();
     }
     // Only the control channel's stamps are echoed, because the leader depends on that stream.
     if (envelope.has_ping() || envelope.has_grant_generation()) leader_stamp_us_ = envelope.stamp_us();
@@ -139,6 +145,9 @@ class NodeMachine final : public Machine {
         return send_records(envelope);
       case wire::Envelope::kCopyRequest:
         return copier_.start_copy(envelope);
+      case wire::Envelope::kScrubRequest:
+        return scrubber_.queue_scrub(envelope.scrub_request(),
+                                     messenger_.make_responder(envelope, Channel::kControl));
       case wire::Envelope::kWorldChunkRequest:
         return worlds_.serve_chunk(envelope);
       case wire::Envelope::kWorldRequest:
@@ -266,6 +275,8 @@ class NodeMachine final : public Machine {
   std::shared_ptr<RecordStores> stores_;
   FrameWriter writer_;
   RecordCopier copier_;
+  RecordScrubber scrubber_;
+  ComputeWatchdog watchdog_;
   Throttle reports_;
   MapCache maps_;
   AddressBook addresses_;

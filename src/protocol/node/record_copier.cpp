@@ -10,41 +10,29 @@ constexpr Duration kStoreTimeout = std::chrono::seconds(15);
 
 }  // namespace
 
-/// A sweep over the requested spans, by generation and tick.
 struct RecordCopier::Copy {
   Lineage lineage;
   Address target;
   Messenger::Responder responder;
-  /// The spans that the sweep has not passed. Each starts at the next tick to copy.
+  /// Until the first chunk.
   std::vector<RecordSpan> spans;
-  bool starts_at_snapshots = false;
+  SpanSweep sweep;
 
   /// Extends each span back to the snapshot on which it depends, and drops those that are unreadable.
-  void extend_spans(RecordStores& stores) {
+  void start_sweep(RecordStores& stores) {
     std::erase_if(spans, [&](RecordSpan& span) {
       const auto chains = stores.read_chains(lineage, span.generation, span.first_tick, {&span.region, 1});
       if (!chains[0].empty()) span.first_tick = chains[0].front().header.tick;
       return chains[0].empty();
     });
+    sweep = SpanSweep(std::exchange(spans, {}));
   }
 
   Bytes read_chunk(RecordStores& stores) {
-    if (!std::exchange(starts_at_snapshots, true)) extend_spans(stores);
-    const auto get_position = [](const RecordSpan& span) {
-      return std::pair(span.generation, span.first_tick);
-    };
+    if (!spans.empty()) start_sweep(stores);
     Bytes chunk;
-    while (!spans.empty() && chunk.size() < kChunkSize) {
-      const auto position = get_position(std::ranges::min(spans, {}, get_position));
-      std::set<uint64_t> regions;
-      for (RecordSpan& span : spans) {
-        if (get_position(span) != position) continue;
-        regions.insert(span.region);
-        ++span.first_tick;
-      }
-      stores.copy_frames(lineage, position.first, position.second, regions, chunk);
-      std::erase_if(spans, [](const RecordSpan& span) { return span.first_tick > span.last_tick; });
-    }
+    while (!sweep.is_finished() && chunk.size() < kChunkSize)
+      stores.copy_frames(lineage, sweep.take_tick(), chunk);
     return chunk;
   }
 };

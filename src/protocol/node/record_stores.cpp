@@ -31,6 +31,29 @@ auto search_stores(const std::vector<std::shared_ptr<SegmentStore>>& stores,
 
 }  // namespace
 
+std::vector<Frame> take_whole_records(const SegmentStore& store, TickRecords& records) {
+  // For each region, the kinds of record that a directory lists, and those that verify, as bit masks.
+  std::map<uint64_t, std::pair<uint32_t, uint32_t>> kinds;
+  std::vector<Frame> frames =
+      store.read_frames(records.generation, records.tick, [&](const RecordHeader& header) {
+        if (!records.regions.contains(header.region)) return false;
+        kinds[header.region].first |= 1U << static_cast<int>(header.kind);
+        return true;
+      });
+  for (const Frame& frame : frames) {
+    for (const Record& record : frame.records)
+      kinds[record.header.region].second |= 1U << static_cast<int>(record.header.kind);
+  }
+  const auto is_whole = [&](uint64_t region) {
+    return kinds[region].first != 0 && kinds[region].first == kinds[region].second;
+  };
+  for (Frame& frame : frames)
+    std::erase_if(frame.records, [&](const Record& record) { return !is_whole(record.header.region); });
+  std::erase_if(frames, [](const Frame& frame) { return frame.records.empty(); });
+  std::erase_if(records.regions, is_whole);
+  return frames;
+}
+
 std::vector<std::shared_ptr<SegmentStore>> RecordStores::get_run_stores(RunId run) {
   const std::lock_guard lock(mutex_);
   const auto [entry, is_new] = stores_.try_emplace(run);
@@ -134,31 +157,14 @@ std::pair<wire::Response, Bytes> RecordStores::read_records(const wire::ReadRequ
   return {std::move(response), std::move(payload)};
 }
 
-void RecordStores::copy_frames(const Lineage& lineage, Generation generation, Tick tick,
-                               const std::set<uint64_t>& regions, Bytes& output) {
-  std::set<uint64_t> uncopied_regions = regions;
+void RecordStores::copy_frames(const Lineage& lineage, TickRecords records, Bytes& output) {
   for (const auto& store : get_lineage_stores(lineage)) {
-    // For each region, the kinds of record that a directory lists, and those that verify, as bit masks.
-    std::map<uint64_t, std::pair<uint32_t, uint32_t>> kinds;
-    std::vector<Frame> frames = store->read_frames(generation, tick, [&](const RecordHeader& header) {
-      if (!uncopied_regions.contains(header.region)) return false;
-      kinds[header.region].first |= 1U << static_cast<int>(header.kind);
-      return true;
-    });
-    for (const Frame& frame : frames) {
-      for (const Record& record : frame.records)
-        kinds[record.header.region].second |= 1U << static_cast<int>(record.header.kind);
-    }
-    const auto is_whole = [&](uint64_t region) {
-      return kinds[region].first != 0 && kinds[region].first == kinds[region].second;
-    };
-    for (Frame& frame : frames) {
+    for (Frame& frame : take_whole_records(*store, records)) {
       frame.header.run = lineage[0];
-      std::erase_if(frame.records, [&](const Record& record) { return !is_whole(record.header.region); });
-      if (!frame.records.empty()) append_bytes(output, encode_frame(frame.header, frame.records));
+      append_bytes(output, encode_frame(frame.header, frame.records));
     }
-    std::erase_if(uncopied_regions, is_whole);
-    for (const uint64_t region : uncopied_regions) store->mark_unreadable({generation, tick, region});
+    for (const uint64_t region : records.regions)
+      store->mark_unreadable({records.generation, records.tick, region});
   }
 }
 

@@ -9,6 +9,7 @@
 
 #include "protocol/common/messenger.h"
 #include "protocol/coordinator.h"
+#include "protocol/node/span_sweep.h"
 #include "storage/segment_store.h"
 
 namespace throng {
@@ -16,6 +17,9 @@ namespace throng {
 /// A run, then the ancestors whose records it shares. Generations are unique in a lineage, so a RecordId
 /// names the same record in each of its stores.
 using Lineage = google::protobuf::RepeatedField<uint64_t>;
+
+/// Returns the frames of those of `records.regions` whose records all verify, and removes these regions.
+std::vector<Frame> take_whole_records(const SegmentStore& store, TickRecords& records);
 
 /// A node whose disk has less space counts as full.
 inline constexpr uint64_t kMinAvailableBytes = 4 << 20;
@@ -29,6 +33,8 @@ class RecordStores {
 
   /// The store to which the node appends the frames of `run`. Throws CorruptDataError for a removed run.
   std::shared_ptr<SegmentStore> get_own_store(RunId run);
+
+  std::vector<std::shared_ptr<SegmentStore>> get_lineage_stores(const Lineage& lineage);
 
   wire::Spans list_spans(const Lineage& lineage);
 
@@ -45,9 +51,8 @@ class RecordStores {
   /// The response to a wire::ReadRequest, and its payload.
   std::pair<wire::Response, Bytes> read_records(const wire::ReadRequest& request, ThreadPool& pool);
 
-  /// Appends the records of `regions` at a tick to `output`, as frames of the lineage's first run.
-  void copy_frames(const Lineage& lineage, Generation generation, Tick tick,
-                   const std::set<uint64_t>& regions, Bytes& output);
+  /// Appends `records` to `output`, as frames of the lineage's first run.
+  void copy_frames(const Lineage& lineage, TickRecords records, Bytes& output);
 
   void remove_run(RunId run);
 
@@ -59,7 +64,6 @@ class RecordStores {
  private:
   /// Empty for a removed run.
   std::vector<std::shared_ptr<SegmentStore>> get_run_stores(RunId run);
-  std::vector<std::shared_ptr<SegmentStore>> get_lineage_stores(const Lineage& lineage);
 
   FileSystem& file_system_;
   const std::vector<std::filesystem::path> directories_;

@@ -28,6 +28,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, RunId run)
       {"pause_node", &FaultInjector::pause_node},
       {"slow_node", &FaultInjector::slow_node},
       {"hang_disk", &FaultInjector::hang_disk},
+      {"hang_computation", &FaultInjector::hang_computation},
       {"fill_disk", &FaultInjector::fill_disk},
       {"fill_all_disks", &FaultInjector::fill_all_disks},
       {"empty_disk", &FaultInjector::empty_disk},
@@ -198,6 +199,14 @@ void FaultInjector::hang_disk() {
   schedule_undo(30s, [process] { process->disk_hang_end = {}; });
 }
 
+void FaultInjector::hang_computation() {
+  const std::shared_ptr<SimulatedProcess> process =
+      (random_.draw_percent(70) ? draw_node() : draw_coordinator()).process;
+  if (!process) return;
+  process->compute_state = SimulatedProcess::ComputeState::kBlocked;
+  schedule_undo(30s, [process] { process->compute_state = SimulatedProcess::ComputeState::kWorking; });
+}
+
 void FaultInjector::fill_disk() {
   Server& node = draw_node();
   node.disk.is_full = true;
@@ -346,6 +355,7 @@ void FaultInjector::lose_metadata_writes() {
   schedule_undo(5s, [this, metadata = system_.metadata] {
     spdlog::info("the metadata store returns to an earlier state");
     system_.metadata = metadata;
+    cluster_.get_checker().allow_lower_tick_counts();
   });
 }
 

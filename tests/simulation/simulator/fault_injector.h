@@ -49,6 +49,7 @@ class FaultInjector {
   void pause_node();
   void slow_node();
   void hang_disk();
+  void hang_computation();
   void fill_disk();
   void fill_all_disks();
   void empty_disk();

@@ -94,6 +94,13 @@ void PromiseChecker::check_commits(RunId run_id, const History& history, Tick fi
   run.committed_tick_count = std::max(run.committed_tick_count, tick_count);
 }
 
+void PromiseChecker::check_reported_tick_count(RunId run, Tick tick_count, Tick earlier_count) {
+  require_condition(tick_count >= earlier_count || !are_counts_monotonic_,
+                    "P1: a client is told of {} committed ticks, after {} were reported", tick_count,
+                    earlier_count);
+  runs_.at(run).reported_tick_count = std::max(runs_.at(run).reported_tick_count, tick_count);
+}
+
 void PromiseChecker::check_read(const RecordQuery& query, const std::vector<Bytes>& results) const {
   const ReferenceRun& reference = get_reference(query.run);
   const std::vector<Entity> expected = reference.list_entities(query.tick, query.box.value_or(kEverywhere));
@@ -132,7 +139,11 @@ void PromiseChecker::check_disks(RunId run_id,
         if (id == run_id) std::ranges::move(store.read_history(), std::back_inserter(batches));
         for (const RecordSpan& span : store.list_spans()) {
           for (Tick tick = span.first_tick; tick <= span.last_tick; ++tick) {
-            hosts[{span.generation, tick, span.region}].insert(host);
+            const auto is_needed = [&](const RecordHeader& header) {
+              return header.is_state() && header.region == span.region;
+            };
+            if (!store.read_frames(span.generation, tick, is_needed).empty())
+              hosts[{span.generation, tick, span.region}].insert(host);
           }
         }
       }
@@ -141,8 +152,9 @@ void PromiseChecker::check_disks(RunId run_id,
   const History history = assemble_history(batches);
   Hosts world_hosts;
   for (const auto& [host, disk] : disks) {
-    if (disk->has_path(get_cached_world_path("/worlds", run.reference->get_definition().world_hash)))
-      world_hosts.insert(host);
+    const Hash128& hash = run.reference->get_definition().world_hash;
+    const std::filesystem::path path = get_cached_world_path("/worlds", hash);
+    if (disk->has_path(path) && hash_bytes(disk->read_file(path)) == hash) world_hosts.insert(host);
   }
   require_condition(run.committed_tick_count == 0 || world_hosts.size() >= host_count,
                     "P1: the world file is on {} hosts, expected {}", world_hosts.size(), host_count);

@@ -27,6 +27,14 @@ class PromiseChecker {
   /// P1, P2 and P3 for the committed ticks of `history` from `first_tick` on.
   void check_commits(RunId run, const History& history, Tick first_tick);
 
+  /// The most ticks of `run` that a status or a view has had so far.
+  Tick get_reported_tick_count(RunId run) const { return runs_.at(run).reported_tick_count; }
+  /// P1: `tick_count`, which a client is told now, is at least the `earlier_count` that was reported before
+  /// its request.
+  void check_reported_tick_count(RunId run, Tick tick_count, Tick earlier_count);
+  /// Turns that check off, after the metadata store has lost acknowledged writes.
+  void allow_lower_tick_counts() { are_counts_monotonic_ = false; }
+
   /// P4: `results` are the reference's entities, or densities, at the query's tick.
   void check_read(const RecordQuery& query, const std::vector<Bytes>& results) const;
 
@@ -42,6 +50,7 @@ class PromiseChecker {
     const ReferenceRun* reference = nullptr;
     std::vector<RunId> lineage;
     Tick committed_tick_count = 0;
+    Tick reported_tick_count = 0;
     /// The most ticks that a stored watermark or a durable mark has covered.
     Tick watermark_tick_count = 0;
     std::map<Tick, Hosts> tick_hosts;
@@ -52,6 +61,7 @@ class PromiseChecker {
   void check_history_record(Run& run, const std::string& host, const HistoryBatch& batch);
 
   std::map<RunId, Run> runs_;
+  bool are_counts_monotonic_ = true;
   /// The hosts on which each state record has ever been durable.
   std::map<RecordId, Hosts> record_hosts_;
 };

@@ -14,10 +14,11 @@ constexpr RunId kRun = 1;
 constexpr RunId kFork = 2;
 constexpr uint32_t kVariantCount = 4;
 constexpr int kFinalReadCount = 6;
+constexpr Duration kScrubInterval = 30s;
 
 ClusterShape draw_shape(Random& random) {
   const uint32_t node_count = random.draw_between(2, 7);
-  return {node_count, random.draw_between(2, node_count), random.draw_between(1, 3)};
+  return {node_count, random.draw_between(2, node_count), random.draw_between(1, 3), kScrubInterval};
 }
 
 Timing draw_timing(Random& random) {
@@ -129,9 +130,11 @@ class SeededSimulation {
       const std::optional<Box3> box = draw_box(tick);
       cluster_.read_tick(run, tick, box);
     }
+    // Damage that no read has touched is found by the next scrub. A world file is verified once no model uses
+    // it.
+    if (injector_.get_fault_counts().contains("flip_bits")) cluster_.run_for(3 * kScrubInterval);
     cluster_.run_until_replicated();
-    // Damage that no read has touched is not known to the cluster.
-    if (!injector_.get_fault_counts().contains("flip_bits")) cluster_.check_disks(run, 2);
+    cluster_.check_disks(run, 2);
   }
 
   SimulationResult& result_;

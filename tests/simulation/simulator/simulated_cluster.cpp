@@ -35,7 +35,7 @@ class SimulatedCluster::LogSink final : public spdlog::sinks::base_sink<spdlog::
 };
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterShape& shape, bool is_verbose)
-    : system_(seed), previous_logger_(spdlog::default_logger()) {
+    : system_(seed), scrub_interval_(shape.scrub_interval), previous_logger_(spdlog::default_logger()) {
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("simulator", std::make_shared<LogSink>(*this, is_verbose)));
   spdlog::default_logger()->set_level(is_verbose ? spdlog::level::info : spdlog::level::err);
@@ -75,8 +75,8 @@ void SimulatedCluster::start_server(Server& server) {
   system_.processes[server.address] = server.process;
   system_.silent_addresses.erase(server.address);
   if (!server.is_node) {
-    server.process->machine =
-        make_coordinator({server.address, server.address, "/worlds"}, *server.process, *server.process);
+    server.process->machine = make_coordinator({server.address, server.address, "/worlds", scrub_interval_},
+                                               *server.process, *server.process);
     return;
   }
   NodeConfig config{server.id,
@@ -160,9 +160,20 @@ void SimulatedCluster::poll_coordinators() {
 
 void SimulatedCluster::observe_run(Server& coordinator, RunId run) {
   if (!coordinator.process || coordinator.process->is_paused()) return;
+  const Tick earlier_count = checker_.get_reported_tick_count(run);
+  const ClusterStatus status = coordinator.get_coordinator().get_status();
+  for (const RunStatus& run_status : status.runs) {
+    if (run_status.run == run && are_checks_enabled_)
+      checker_.check_reported_tick_count(run, run_status.committed_tick_count,
+                                         status.is_confirmed ? earlier_count : 0);
+  }
   coordinator.get_coordinator().open_run(
-      run, [this, &coordinator, run](const std::exception_ptr& error, RunView view) {
+      run, [this, &coordinator, run, earlier_count](const std::exception_ptr& error, RunView view) {
         if (error) return;
+        view.access_history([&](const History& history) {
+          if (are_checks_enabled_)
+            checker_.check_reported_tick_count(run, history.get_committed_tick_count(), earlier_count);
+        });
         // A history that was loaded anew is checked from its start.
         const auto get_identity = [](const RunView& run_view) {
           const History* identity = nullptr;

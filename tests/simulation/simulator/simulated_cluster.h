@@ -27,6 +27,7 @@ struct ClusterShape {
   /// Nodes are dealt out to the hosts in turn.
   uint32_t host_count = 3;
   uint32_t coordinator_count = 2;
+  Duration scrub_interval = CoordinatorConfig().scrub_interval;
 };
 
 /// The production node and coordinator code in a simulated system, with the promises checked after every
@@ -101,6 +102,7 @@ class SimulatedCluster {
   std::string describe_waits();
 
   SimulatedSystem system_;
+  const Duration scrub_interval_;
   PromiseChecker checker_;
   std::shared_ptr<spdlog::logger> previous_logger_;
   std::deque<Server> coordinators_;

@@ -163,7 +163,13 @@ void SimulatedProcess::post_task(Executor executor, std::function<void()> task,
   if (tasks.size() == 1) start_task(executor);
 }
 
+std::optional<ComputeTask> SimulatedProcess::get_compute_task() {
+  if (tasks_[static_cast<size_t>(Executor::kCompute)].empty()) return std::nullopt;
+  return ComputeTask{compute_task_count_, compute_state == ComputeState::kBlocked ? Duration() : get_time()};
+}
+
 void SimulatedProcess::start_task(Executor executor) {
+  if (executor == Executor::kCompute) ++compute_task_count_;
   const Duration max =
       executor == Executor::kCompute ? system_.timing.compute * slowdown : system_.timing.disk;
   start_timer(system_.random.draw_duration(max / 2, max),
@@ -171,7 +177,8 @@ void SimulatedProcess::start_task(Executor executor) {
 }
 
 void SimulatedProcess::finish_task(Executor executor, Time start_time) {
-  if (executor == Executor::kDisk && disk_hang_end > get_time()) {
+  if ((executor == Executor::kDisk && disk_hang_end > get_time()) ||
+      (executor == Executor::kCompute && compute_state != ComputeState::kWorking)) {
     return start_timer(100ms, [this, executor, start_time] { finish_task(executor, start_time); });
   }
   std::deque<Task>& tasks = tasks_[static_cast<size_t>(executor)];

@@ -69,6 +69,7 @@ class SimulatedProcess final : public Environment,
   void post_task(Executor executor, std::function<void()> task,
                  std::function<void(Duration)> completion) override;
   ThreadPool& get_read_pool() override { return system_.pool; }
+  std::optional<ComputeTask> get_compute_task() override;
   ThreadPool& get_compute_pool() override { return system_.pool; }
   FileSystem& get_file_system() override { return disk_; }
   void get_value(const std::string& key, std::function<void(Outcome, Value)> callback) override;
@@ -92,6 +93,9 @@ class SimulatedProcess final : public Environment,
   uint32_t slowdown = 1;
   /// Until then, no disk task ends.
   Time disk_hang_end{};
+  enum class ComputeState : uint8_t { kWorking, kBlocked, kSpinning };
+  /// Compute tasks end only while it is kWorking.
+  ComputeState compute_state = ComputeState::kWorking;
 
  private:
   struct Stream {
@@ -132,6 +136,7 @@ class SimulatedProcess final : public Environment,
   std::map<std::pair<Address, Channel>, std::shared_ptr<Stream>> streams_;
   /// The first of each executor is running.
   std::array<std::deque<Task>, 3> tasks_;
+  uint64_t compute_task_count_ = 0;
   std::chrono::nanoseconds real_loop_time_{};
 };
 
