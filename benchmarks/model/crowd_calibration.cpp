@@ -31,6 +31,11 @@ int main(int argc, char** argv) try {
     fmt::print("counterflow_speed,{},{:.2f},{}\n", density,
                measure_counterflow_speed(density, first_seed, seed_count), density == 1 ? "1.04" : "");
   }
+  for (const int count : {1000, 3000}) {
+    const OpposedCrowdResult result = measure_opposed_crowds(count, first_seed);
+    fmt::print("opposed_flow,{0},{1:.2f},\nopposed_peak_density,{0},{2:.2f},\n", count, result.flow,
+               result.peak_density);
+  }
   for (const Tick tick : {0, 250}) {
     const auto measure = [tick](CrowdSimulation& simulation) {
       simulation.advance_to_tick(tick);

@@ -19,15 +19,16 @@ inline std::ostream& operator<<(std::ostream& stream, const ClogLayout& layout) 
   return stream << layout.name;
 }
 
-inline void add_rooms(ScenarioSketch& sketch, double width, double length, int east_count, int west_count) {
+inline void add_rooms(ScenarioSketch& sketch, double width, double length, int east_count, int west_count,
+                      const std::string& profile = "adult") {
   const auto box = ScenarioSketch::make_box;
   sketch.add_level("floor", 0, {make_two_rooms(8, width, length)});
   sketch.add_area("exits", "east", "floor", box(length + 7, -4, length + 8, 4));
   sketch.add_area("exits", "west", "floor", box(-8, -4, -7, 4));
   sketch.add_area("groups", "eastbound", "floor", box(-6, -4, 0, 4),
-                  fmt::format("count: {}, exits: [east]", east_count));
+                  fmt::format("count: {}, exits: [east], profile: {}", east_count, profile));
   sketch.add_area("groups", "westbound", "floor", box(length, -4, length + 6, 4),
-                  fmt::format("count: {}, exits: [west]", west_count));
+                  fmt::format("count: {}, exits: [west], profile: {}", west_count, profile));
 }
 
 inline void add_corner(ScenarioSketch& sketch, int counterflow_count) {
@@ -120,6 +121,24 @@ inline void add_opposed_crowds(ScenarioSketch& sketch) {
   sketch.add_area("groups", "westbound", "floor", box(0, 0, 20, 4), "count: 300, exits: [west]");
 }
 
+/// Ten people pass a narrow door, and then a dense crowd that stands for 120 s.
+inline void add_standing_crowd(ScenarioSketch& sketch) {
+  add_rooms(sketch, 0.5, 0.3, 10, 0);
+  sketch.add_area("groups", "standing", "floor", ScenarioSketch::make_box(0.3, -4, 4, 4),
+                  "count: 120, exits: [east], start_delay: 120");
+}
+
+/// The crowds on both sides of a door are too deep to retreat.
+inline void add_deep_two_way_door(ScenarioSketch& sketch) {
+  add_rooms(sketch, 1, 1, 220, 220);
+}
+
+/// Slow and fast people with bodies of up to 0.6 m use a 0.8 m door in both directions.
+inline void add_mixed_bodies(ScenarioSketch& sketch) {
+  sketch.add_item("profiles", "id: mixed, speed: {uniform: [0.3, 2]}, radius: {uniform: [0.1, 0.3]}");
+  add_rooms(sketch, 0.8, 0.5, 40, 10, "mixed");
+}
+
 inline std::vector<ClogLayout> list_clog_layouts() {
   using Sketch = ScenarioSketch;
   return {
@@ -136,6 +155,9 @@ inline std::vector<ClogLayout> list_clog_layouts() {
          sketch.add_area("groups", "late", "floor", Sketch::make_box(-2, -2, 1, 2),
                          "count: 15, exits: [east], start_delay: {uniform: [20, 60]}");
        }},
+      {"standing_crowd", add_standing_crowd},
+      {"deep_two_way_door", add_deep_two_way_door},
+      {"mixed_bodies", add_mixed_bodies},
       {"opposed_crowds", add_opposed_crowds},
       {"corner", [](Sketch& sketch) { add_corner(sketch, 0); }},
       {"corner_counterflow", [](Sketch& sketch) { add_corner(sketch, 30); }},

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cmath>
+#include <map>
+#include <numbers>
 #include <vector>
 
 #include "support/crowd_scenarios.h"
@@ -157,6 +159,53 @@ inline double measure_queue_density(uint64_t first_seed, int seed_count) {
                                      [&](const Entity& agent) { return core.contains(agent.position); })) /
            48;
   });
+}
+
+/// The greatest density in a circle of 1.5 m radius around a point of a 1 m grid.
+inline double measure_peak_density(const std::vector<Entity>& agents) {
+  constexpr double kRadius = 1.5;
+  std::map<std::pair<long, long>, int> counts;
+  int max_count = 0;
+  for (const Entity& agent : agents) {
+    const double x = agent.position.x / 1000.0;
+    const double y = agent.position.y / 1000.0;
+    for (long column = std::lround(x) - 1; column <= std::lround(x) + 1; ++column) {
+      for (long row = std::lround(y) - 1; row <= std::lround(y) + 1; ++row) {
+        if (std::hypot(x - column, y - row) < kRadius)
+          max_count = std::max(max_count, ++counts[{column, row}]);
+      }
+    }
+  }
+  return max_count / (std::numbers::pi * kRadius * kRadius);
+}
+
+struct OpposedCrowdResult {
+  /// Both directions together, until 90% have left; in persons/(m s).
+  double flow = 0;
+  double peak_density = 0;
+};
+
+/// Two crowds of `count` default adults fill a 10 m street at 3 per m^2, and meet head on.
+inline OpposedCrowdResult measure_opposed_crowds(int count, uint64_t seed) {
+  const auto box = ScenarioSketch::make_box;
+  const double depth = count / 30.0;
+  ScenarioSketch sketch;
+  sketch.add_level("floor", 0, {box(-depth - 3, 0, depth + 3, 10)});
+  sketch.add_area("exits", "east", "floor", box(depth + 2, 0, depth + 3, 10));
+  sketch.add_area("exits", "west", "floor", box(-depth - 3, 0, -depth - 2, 10));
+  sketch.add_area("groups", "eastbound", "floor", box(-depth, 0, 0, 10),
+                  fmt::format("count: {}, exits: [east]", count));
+  sketch.add_area("groups", "westbound", "floor", box(0, 0, depth, 10),
+                  fmt::format("count: {}, exits: [west]", count));
+  CrowdSimulation simulation(sketch.format_scenario(3600), seed);
+  OpposedCrowdResult result;
+  while (simulation.get_agent_count() > count / 5U && !simulation.is_finished()) {
+    simulation.advance_to_tick(simulation.get_tick() + kTicksPerSecond);
+    result.peak_density = std::max(result.peak_density, measure_peak_density(simulation.get_entities()));
+  }
+  result.flow = static_cast<double>(simulation.get_total().removal_count) * kTicksPerSecond /
+                simulation.get_tick() / 10;
+  return result;
 }
 
 /// The horizontal speed of `count` default adults on a flight that is 2 m wide.

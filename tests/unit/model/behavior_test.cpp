@@ -37,6 +37,12 @@ TEST(Experiments, CounterflowFormsLanes) {
   EXPECT_GT(measure_lane_order(simulation), 0.8);
 }
 
+TEST(Experiments, OpposedCrowdsPassEachOtherAtARealisticDensity) {
+  const OpposedCrowdResult result = measure_opposed_crowds(1000, 1);
+  EXPECT_LT(result.peak_density, 7);
+  EXPECT_GT(result.flow, 0.7);
+}
+
 TEST(Experiments, StairSpeedsAreInFruinsRanges) {
   // Equal samples of people: alone, and in crowds.
   for (const auto& [count, seed_count] : {std::pair(1, 300), std::pair(100, 3)}) {

@@ -52,6 +52,14 @@ TEST(Deadlock, ArchAtADoorBreaks) {
   EXPECT_EQ(run_inspected(simulation), "");
 }
 
+TEST(Deadlock, WalkersPassThroughAStandingCrowd) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    CrowdSimulation simulation(make_clog_scenario({"standing_crowd", add_standing_crowd}, seed), seed);
+    simulation.advance_to_tick(1200);
+    EXPECT_GE(simulation.get_total().removal_count, 10) << "seed " << seed;
+  }
+}
+
 /// A crowd presses along a 2 cm partition; `other_level` holds `other_count` people behind or above it.
 std::string make_partitioned_hall(const std::string& other_level, int other_count) {
   ScenarioSketch sketch(0.21);
