@@ -48,4 +48,5 @@ Other directions are tried when a group does not fit; the tightest cases need ro
   lies behind such gaps at a radius of 0.2 m, so agents placed there would have been trapped from tick 0.
 - The size depends on the length of the runs: 146 MB for 30 million agents at 0.06 per m² between 250,000 buildings,
   and the full 28 bytes per agent when 10,000 groups all share one area.
-- Rows are a square packing, 13% less dense than a hexagonal one, so a radius of 0.25 m stops just short of 4 per m².
+- Rows are a square packing, 13% less dense than a hexagonal one, so a radius of 0.25 m stopped just short of 4 per m².
+  A hexagonal lattice is now the last resort. It is not the default because its positions cannot vary along a row.

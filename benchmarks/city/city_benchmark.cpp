@@ -17,7 +17,7 @@ struct Options {
   Tick interval = 100;
   size_t thread_count = get_core_count();
   std::vector<std::string> closures;
-  std::string positions_path;
+  std::string positions_prefix;
 };
 
 struct Census {
@@ -51,13 +51,13 @@ Census take_census(const Model& model, const std::vector<Entity>& entities, Tick
 
 void write_positions(const std::string& path, const std::vector<Entity>& entities) {
   fmt::ostream file = fmt::output_file(path);
-  file.print("id,kind,x,y,z,vx,vy,cohort\n");
+  file.print("id,kind,x,y,z,vx,vy,heading,cohort\n");
   for (const Entity& entity : entities) {
     if (!entity.is_agent()) continue;
-    file.print("{},{},{},{},{},{},{},{}\n", entity.id,
+    file.print("{},{},{},{},{},{},{},{},{}\n", entity.id,
                entity.get_kind() == EntityKind::kVehicle ? "vehicle" : "pedestrian", entity.position.x / 1e3,
                entity.position.y / 1e3, entity.position.z / 1e3, entity.vx / 1e2, entity.vy / 1e2,
-               entity.cohort);
+               entity.heading, entity.cohort);
   }
 }
 
@@ -90,7 +90,8 @@ void run_benchmark(const Options& options) {
                divide(census.moving_count, census.pedestrian_count), census.in_zone_count,
                summary.tally.trapped_count);
     std::fflush(stdout);
-    if (!options.positions_path.empty()) write_positions(options.positions_path, entities);
+    if (!options.positions_prefix.empty())
+      write_positions(fmt::format("{}{}.csv", options.positions_prefix, summary.tick), entities);
   }
   std::vector<SparseCounts::Entry> exits(total.exit_counts.get_entries().begin(),
                                          total.exit_counts.get_entries().end());
@@ -110,8 +111,8 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--interval", options.interval, "Ticks between rows")->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count);
   app.add_option("--close", options.closures);
-  app.add_option("--positions", options.positions_path,
-                 "CSV file for the agents of the latest row, in world metres");
+  app.add_option("--positions", options.positions_prefix,
+                 "Writes the agents of each row to PREFIX<tick>.csv, in world metres");
   CLI11_PARSE(app, argument_count, arguments);
   throng::run_benchmark(options);
   return 0;

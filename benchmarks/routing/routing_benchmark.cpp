@@ -2,6 +2,8 @@
 // With FIRST_TICK 0, it times only the start.
 // Usage: routing_benchmark SCENARIO FIRST_TICK [CLOSABLE_ID]
 
+#include <malloc.h>
+
 #include <ctime>
 
 #include "compiler/compiler.h"
@@ -13,7 +15,7 @@
 namespace throng {
 namespace {
 
-constexpr Tick kMeasuredTickCount = 64;
+constexpr Tick kMeasuredTickCount = 128;
 constexpr size_t kSimulationThreadCount = 6;
 /// Like the step, the benchmark steers a few agents that are already in the cache at a time.
 constexpr size_t kBlockSize = 16;
@@ -28,6 +30,11 @@ double measure_cpu_seconds(Function&& function) {
   const double start = read_clock();
   function();
   return read_clock() - start;
+}
+
+double measure_heap_megabytes() {
+  const struct mallinfo2 usage = mallinfo2();
+  return static_cast<double>(usage.uordblks + usage.hblkhd) / 1e6;
 }
 
 void print_compile_time(const World& world) {
@@ -83,15 +90,17 @@ void run_benchmark(const std::filesystem::path& path, Tick first_tick, std::stri
   const auto measure_ticks = [&](Tick tick_count) {
     SteeringRun run;
     for (Tick count = 0; count < tick_count; ++count) {
+      simulation.advance_tick();
       run.steer_tiles(router, simulation, workspace);
-      if (first_tick != 0) simulation.advance_tick();
     }
     return run;
   };
   while (simulation.get_summary().tick < first_tick) simulation.advance_tick();
-  const SteeringRun cold = measure_ticks(1);
-  fmt::print("tick {} with empty caches: {:.3f} s for {} entities\n", first_tick, cold.seconds,
-             cold.agent_count);
+  const double initial_megabytes = measure_heap_megabytes();
+  SteeringRun cold;
+  cold.steer_tiles(router, simulation, workspace);
+  fmt::print("tick {} with empty caches: {:.3f} s and {:.1f} MB for {} entities\n", first_tick, cold.seconds,
+             measure_heap_megabytes() - initial_megabytes, cold.agent_count);
   if (first_tick == 0) return;
   const SteeringRun warm = measure_ticks(kMeasuredTickCount);
   fmt::print("steady: {:.1f} ns per agent-step; {:.2f}% change heading, {:.2f}% change route choice\n",

@@ -15,6 +15,9 @@ constexpr double kMaxReducedFill = 0.5;
 constexpr double kMaxHopelessWork = 1e7;
 constexpr double kHopelessShare = 0.4;
 
+/// Rounding the ends of a run shifts its positions along the row, which matters only on a lattice.
+constexpr int32_t kLatticeMarginMm = 2;
+
 /// The first direction is oblique because rows can miss a parallel aisle, and aisles tend to follow the axes.
 constexpr Point2 kRowDirections[] = {{5, 3}, {1, 0},  {0, 1}, {-3, 5}, {3, 5}, {-5, 3},
                                      {4, 1}, {-1, 4}, {1, 4}, {-4, 1}, {1, 1}, {-1, 1}};
@@ -91,7 +94,7 @@ class RowPacker {
       state.raster = rasterize_area(space_, request, grid_, state.stride,
                                     static_cast<int32_t>(index % state.stride), pool);
       const double free_area_mm2 =
-          (state.raster->length_mm + state.raster->sealed_length_mm) * state.stride * grid_.pitch_mm;
+          (state.raster->length_mm + state.raster->sealed_length_mm) * state.stride * grid_.get_row_spacing_mm();
       const int32_t stride =
           std::max(state.stride / 8, compute_stride(free_area_mm2, request.count, grid_.pitch_mm));
       if (2 * stride <= state.stride) state = {stride};
@@ -164,9 +167,14 @@ class RowPacker {
             std::max(span.begin - pitch, previous.span.begin + (previous.capacity - 1) * pitch);
         span.begin = previous.span.end + pitch;
       }
+      if (grid_.is_hexagonal) {
+        const double phase = (span.row & 1) * pitch / 2;
+        span.begin = phase + std::ceil((span.begin - phase) / pitch) * pitch;
+      }
       if (span.begin > span.end) return;
       const double capacity = std::floor((span.end - span.begin) / pitch) + 1;
-      slices_.push_back({span, static_cast<uint32_t>(std::min<double>(capacity, kMaxRunAgentCount))});
+      Slice& slice = slices_.emplace_back(Slice{span, static_cast<uint32_t>(std::min<double>(capacity, kMaxRunAgentCount))});
+      if (grid_.is_hexagonal) slice.span.end = span.begin + (slice.capacity - 1) * pitch;
       for (const uint32_t request : requests) {
         states_[request].slices.push_back(slices_.size() - 1);
         states_[request].capacity += slices_.back().capacity;
@@ -205,8 +213,11 @@ class RowPacker {
     Packing packing{std::vector<Packing::Outcome>(counts.size())};
     std::vector<uint32_t> run_slices;
     for (const uint32_t index : order) assign_request(index, counts[index], packing, run_slices);
-    for (size_t run = 0; run < run_slices.size(); ++run)
-      packing.runs[run].total_count = slices_[run_slices[run]].used_count;
+    for (size_t run = 0; run < run_slices.size(); ++run) {
+      // A run with all its slots has no slack, so its positions stay on the lattice.
+      const Slice& slice = slices_[run_slices[run]];
+      packing.runs[run].total_count = grid_.is_hexagonal ? slice.capacity : slice.used_count;
+    }
     return packing;
   }
 
@@ -292,7 +303,13 @@ Packing pack_requests(const FreeSpace& space, std::span<const PackingRequest> re
   Packing best;
   double best_share = -1;
   double work = 0;
-  for (const Point2& direction : kRowDirections) {
+  // The hexagonal lattice is denser in open space, but regular and worse in aisles, so it is the last resort.
+  for (size_t attempt = 0; attempt < 2 * std::size(kRowDirections); ++attempt) {
+    if (attempt == std::size(kRowDirections)) {
+      grid.is_hexagonal = true;
+      grid.pitch_mm += kLatticeMarginMm;
+    }
+    const Point2& direction = kRowDirections[attempt % std::size(kRowDirections)];
     grid.direction_x = direction.x / compute_distance({}, direction);
     grid.direction_y = direction.y / compute_distance({}, direction);
     Packing packing = RowPacker(space, requests, grid, may_reduce_counts).pack_rows(pool);
@@ -303,7 +320,7 @@ Packing pack_requests(const FreeSpace& space, std::span<const PackingRequest> re
       best_share = share;
     }
     for (const PackingRequest& request : requests) work += request.count;
-    if (best_share < kHopelessShare && work > kMaxHopelessWork && &direction != kRowDirections) break;
+    if (best_share < kHopelessShare && work > kMaxHopelessWork && attempt > 0) break;
     grid.origin = find_interior_point(*requests[worst].area);
   }
   return best;

@@ -240,7 +240,7 @@ FixedBodies::FixedBodies(std::vector<Point2> body_centers, std::vector<int32_t> 
 
 RowRaster rasterize_area(const FreeSpace& space, const PackingRequest& request, const RowGrid& grid,
                          int32_t stride, int32_t phase, ThreadPool& pool) {
-  const LineSet lines{1.0 * phase * grid.pitch_mm, 1.0 * stride * grid.pitch_mm};
+  const LineSet lines{1.0 * phase * grid.get_row_spacing_mm(), 1.0 * stride * grid.get_row_spacing_mm()};
   std::vector<GridSegment> edges;
   int32_t first_line = std::numeric_limits<int32_t>::max();
   visit_area_edges(*request.area, [&](const Point2& start, const Point2& end) {

@@ -24,7 +24,12 @@ struct RowGrid {
   /// A unit vector along the rows.
   double direction_x = 1;
   double direction_y = 0;
+  /// The least distance between two positions.
   int32_t pitch_mm = 0;
+  /// Whether positions are confined to a hexagonal lattice, whose rows are closer than the pitch.
+  bool is_hexagonal = false;
+
+  int32_t get_row_spacing_mm() const { return is_hexagonal ? pitch_mm * 866 / 1000 + 1 : pitch_mm; }
 
   Point convert_to_grid(const Point2& point) const {
     const double dx = point.x - origin.x;
@@ -38,7 +43,7 @@ struct RowGrid {
   }
 
   Point2 get_row_point(int32_t row, double along) const {
-    return convert_to_world({along, 1.0 * row * pitch_mm});
+    return convert_to_world({along, 1.0 * row * get_row_spacing_mm()});
   }
 };
 

@@ -11,8 +11,8 @@ namespace {
 constexpr float kMinQueueDepthMm = 2000;
 constexpr float kMaxQueueDepthMm = 40000;
 /// The extra distance that the most tolerant pedestrian accepts, per unit of the queue's depth.
-constexpr float kMaxExtraPerDepth = 2;
-constexpr Angle kMaxEnclosedTurn = kQuarterTurn / 3;
+constexpr float kMaxExtraPerDepth = 1.4F;
+constexpr Angle kMaxEnclosedTurn = kQuarterTurn / 2;
 /// How many nodes of a route are examined for bottlenecks.
 constexpr int kMaxNodeCount = 10;
 

@@ -130,7 +130,10 @@ class Funnel {
   /// The first vertex can be behind the walker on its own side, but not on the other.
   static constexpr Angle kFirstAngle = kQuarterTurn / 2;
   /// The most that a walker turns away from a corner to reach its lane.
-  static constexpr Angle kMaxLaneAngle = kQuarterTurn * 25 / 90;
+  static constexpr Angle kMaxOpeningLaneAngle = kQuarterTurn * 30 / 90;
+  static constexpr Angle kMaxStreetLaneAngle = kQuarterTurn * 50 / 90;
+  /// Vertex::margin_mm at an opening, as a share of the lane's distance.
+  static constexpr float kLaneSeekingShare = 0.6F;
   /// Further from the wall than this many widths of its street, a walker is not in that street.
   static constexpr float kMaxPresentLane = 1.0F;
   /// How far a walker that circles a vertex goes straight, relative to its radius.
@@ -150,6 +153,8 @@ class Funnel {
     Angle bound;
     float distance_mm;
     float lane_mm;
+    /// A walker that would pass the vertex with less spare distance than this turns towards its lane.
+    float margin_mm;
     Angle max_lane_angle;
     Side side;
   };
@@ -193,8 +198,9 @@ class Funnel {
                                kMinQueueSpread, 1.0F);
     if (is_in_street) lane_share = std::min(walker_.street_scale * present_lane, kMaxStreetLane);
     const float lane_mm = inset_mm + lane_share * std::max(clearance_mm - 2 * inset_mm, 0.0F);
-    return {angle, bound, distance_mm, lane_mm, is_wall && !is_in_street ? kMaxLaneAngle : 2 * kMaxLaneAngle,
-            side};
+    const bool is_opening = is_wall && !is_in_street;
+    return {angle, bound, distance_mm, lane_mm, is_opening ? kLaneSeekingShare * lane_mm : 0,
+            is_opening ? kMaxOpeningLaneAngle : kMaxStreetLaneAngle, side};
   }
 
   Steering aim_along(Angle angle, float distance_mm) const {
@@ -243,8 +249,9 @@ class Funnel {
   /// its heading until it is abeam. Both then circle the vertex.
   Angle compute_lane_bound(const Vertex& vertex, Angle angle) const {
     const Angle held_turn = vertex.angle - mirror_angle(vertex.side, get_heading());
-    const Angle max_turn = std::max(held_turn < kQuarterTurn + 2 * kMaxLaneAngle ? held_turn : 0,
-                                    angle > vertex.bound ? vertex.max_lane_angle : 0);
+    const bool is_blocked = angle > vertex.bound - compute_arcsine(vertex.margin_mm / vertex.distance_mm);
+    const Angle max_turn = std::max(held_turn < kQuarterTurn + kMaxStreetLaneAngle ? held_turn : 0,
+                                    is_blocked ? vertex.max_lane_angle : 0);
     if (vertex.angle - max_turn >= angle) return vertex.bound;
     return std::min(vertex.bound,
                     vertex.angle - std::min(compute_arcsine(vertex.lane_mm / vertex.distance_mm), max_turn));

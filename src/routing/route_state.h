@@ -7,20 +7,18 @@
 
 namespace throng {
 
-/// How soon the heading needs revising.
-enum class Pace : uint8_t { kTurning, kNearTurn, kStraight, kLongStraight };
-
 /// The fields of a pedestrian's Entity::progress.
 struct RouteState {
   uint32_t is_walking : 1;
-  uint32_t is_initialized : 1;
   /// Entity::stage is a pending zone.
   uint32_t has_zone : 1;
   /// It has entered that zone, and waits there or walks to its position.
   uint32_t is_in_zone : 1;
   /// None of its own exits is reachable, so it takes any.
   uint32_t is_fallback : 1;
-  uint32_t pace : 2;
+  /// At its free speed, its heading is revised every 2^interval_exponent ticks. Zero only before
+  /// its first revision.
+  uint32_t interval_exponent : 3;
   /// From 0 for a lone walker to 3 in a dense crowd.
   uint32_t crowding : 2;
   /// It is inside a dense queue, not at its edge.
@@ -28,6 +26,7 @@ struct RouteState {
   /// One more than its detour's bottleneck or, in a zone, than its candidate position; 0 for none.
   uint32_t option : 22;
 
+  bool is_initialized() const { return interval_exponent != 0; }
   uint32_t get_option() const { return option - 1U; }
   /// kNoIndex clears it.
   void set_option(uint32_t index) { option = index + 1; }

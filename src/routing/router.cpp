@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <utility>
 
 #include "routing/detour.h"
@@ -16,34 +17,37 @@ constexpr RandomPurpose kTraitsPurpose = offset_purpose(RandomPurpose::kRoutingR
 constexpr RandomPurpose kZonePurpose = offset_purpose(RandomPurpose::kRoutingRules, 1);
 constexpr RandomPurpose kDetourPurpose = offset_purpose(RandomPurpose::kRoutingRules, 2);
 
-/// Ticks between revisions, by Pace and then by how many of kSpeedClassesMmPerTick the pedestrian exceeds.
-constexpr std::array<std::array<Tick, 3>, 4> kRevisionIntervals = {
-    {{8, 4, 2}, {16, 8, 4}, {32, 32, 16}, {64, 64, 64}}};
-constexpr std::array<int32_t, 2> kSpeedClassesMmPerTick = {20, 60};
-/// The free walking time to a turn from which each Pace after the first applies.
-constexpr std::array<float, 3> kPaceSeconds = {1.0F, 3.2F, 9.0F};
-/// Every heading is revised at multiples of this.
-constexpr Tick kMaxRevisionInterval = 64;
-/// A pedestrian with a positive Entity::stall is revised at least this often.
-constexpr Tick kStalledRevisionInterval = 16;
+/// Bounds on RouteState::interval_exponent. Every heading is revised at multiples of the longest interval.
+constexpr int kMinIntervalExponent = 1;
+constexpr int kMaxIntervalExponent = 7;
+/// The share of Steering::straight_distance_mm that a pedestrian may cover between revisions.
+constexpr float kStraightShare = 0.5F;
+/// The interval doubles for each of these that its free speed in mm/s exceeds its step in mm by: below 45%
+/// and 20% of its free speed.
+constexpr std::array<int32_t, 2> kSlowSpeedRatios = {22, 50};
+/// From this Entity::stall on, a pedestrian is revised every 2^kStalledIntervalExponent ticks or sooner.
+constexpr uint8_t kRevisionStall = 8;
+constexpr int kStalledIntervalExponent = 4;
 
 /// The neighbour count at which each level of RouteState::crowding begins.
 constexpr std::array<uint32_t, 4> kCrowdingThresholds = {0, 4, 10, 20};
 /// The neighbour counts at which RouteState::is_enclosed ends and begins.
 constexpr std::array<uint32_t, 2> kEnclosedCounts = {55, 70};
 /// By crowding: the share of a passage's spare width over which lanes are distributed.
-constexpr std::array<float, 4> kLaneShares = {0, 0.45F, 0.75F, 0.85F};
-/// By crowding: Walker::street_scale.
-constexpr std::array<float, 4> kStreetScales = {0, 0.6F, 0.8F, 0.9F};
-constexpr float kEnclosedStreetScale = 0.95F;
+constexpr std::array<float, 4> kLaneShares = {0, 0.45F, 0.75F, 1};
+/// By crowding: Walker::street_scale, outside dense queues.
+constexpr std::array<float, 4> kStreetScales = {0, 0.6F, 0.8F, 0.95F};
 /// By crowding: the error of the heading that is left uncorrected.
 constexpr std::array<Angle, 4> kHeadingTolerances = {200, 400, 600, 700};
 /// From this Entity::stall on, a pedestrian gives up its lane.
 constexpr uint8_t kLaneStall = 40;
 
-/// A queueing pedestrian considers a detour every kMaxRevisionInterval ticks, or once in this many during
-/// one.
-constexpr uint32_t kDetourReviewPeriod = 5;
+/// A pedestrian in a crowd queues below this share of its free speed.
+constexpr int32_t kQueueSpeedPercent = 60;
+/// A queueing pedestrian considers a detour every kDetourInterval ticks, or once in kDetourReviewPeriod such
+/// intervals during one.
+constexpr Tick kDetourInterval = 64;
+constexpr uint32_t kDetourReviewPeriod = 2;
 
 /// A pedestrian stops this near its position in a zone, and farther from it the longer it is stalled.
 constexpr float kZoneArrivalMm = 500;
@@ -58,23 +62,16 @@ int32_t compute_squared_speed(const Entity& agent) {
   return agent.vx * agent.vx + agent.vy * agent.vy;
 }
 
-bool is_revision_due(const Entity& agent, Tick tick) {
-  const int32_t squared_speed = compute_squared_speed(agent);
-  int speed_class = 0;
-  for (const int32_t speed : kSpeedClassesMmPerTick) speed_class += squared_speed > speed * speed ? 1 : 0;
-  const Tick interval = kRevisionIntervals[get_route_state(agent).pace][speed_class];
-  return (tick & (interval - 1) & (agent.stall > 0 ? kStalledRevisionInterval - 1 : kNoTick)) == 0;
-}
-
-/// Bit i is set when some pedestrian with Pace i may be due at `tick`.
-uint32_t find_due_paces(Tick tick) {
-  uint32_t paces = 0;
-  for (size_t pace = 0; pace < kRevisionIntervals.size(); ++pace) {
-    paces |= (tick & (std::min(kRevisionIntervals[pace].back(), kStalledRevisionInterval) - 1)) == 0
-                 ? 1U << pace
-                 : 0;
+/// `tick_exponent` is the greatest interval exponent that is due. Free of branches, which would be
+/// unpredictable.
+bool is_revision_due(const Entity& agent, int tick_exponent) {
+  const int64_t squared_speed = compute_squared_speed(agent);
+  int exponent = static_cast<int>(get_route_state(agent).interval_exponent);
+  for (const int32_t ratio : kSlowSpeedRatios) {
+    exponent += static_cast<int>(squared_speed * ratio * ratio < int64_t{agent.speed} * agent.speed);
   }
-  return paces;
+  const int max_exponent = agent.stall >= kRevisionStall ? kStalledIntervalExponent : kMaxIntervalExponent;
+  return std::min(exponent, max_exponent) <= tick_exponent;
 }
 
 float convert_to_share(uint64_t bits) {
@@ -113,7 +110,7 @@ class Decision {
         .lane = convert_to_share(traits_),
         .spread = kLaneShares[state_.crowding],
         .is_enclosed = state_.is_enclosed != 0,
-        .street_scale = state_.is_enclosed != 0 ? kEnclosedStreetScale : kStreetScales[state_.crowding]};
+        .street_scale = state_.is_enclosed != 0 ? 1 : kStreetScales[state_.crowding]};
     if (agent.stall >= kLaneStall) walker_.drop_lane();
   }
 
@@ -133,7 +130,6 @@ class Decision {
     }
     if (!has_route) stop_walking();
     agent_.flags = has_route ? agent_.flags & ~Entity::kTrappedFlag : agent_.flags | Entity::kTrappedFlag;
-    state_.is_initialized = 1;
     set_route_state(agent_, state_);
   }
 
@@ -255,16 +251,15 @@ class Decision {
     return steering.has_value();
   }
 
-  bool is_considering_detour() const {
-    constexpr int32_t kQueueSpeedDivisor = 3 * kTicksPerSecond;
-    const int32_t queue_speed = agent_.speed / kQueueSpeedDivisor;
-    if (tick_ % kMaxRevisionInterval != 0 || state_.crowding < 3 ||
-        compute_squared_speed(agent_) > queue_speed * queue_speed) {
-      return false;
-    }
+  bool is_queueing() const {
+    const int32_t queue_speed = agent_.speed * kQueueSpeedPercent / (100 * kTicksPerSecond);
     // It is queueing only once it has been free to move for a while.
-    return tick_ >=
-               world_.get_population().draw_start_delay(cohort_, seed_, agent_.id) + kMaxRevisionInterval &&
+    return state_.crowding == 3 && compute_squared_speed(agent_) <= queue_speed * queue_speed &&
+           tick_ >= world_.get_population().draw_start_delay(cohort_, seed_, agent_.id) + kDetourInterval;
+  }
+
+  bool is_considering_detour() const {
+    return tick_ % kDetourInterval == 0 && is_queueing() &&
            (state_.get_option() == kNoIndex ||
             reduce_random_bits(draw_random_bits(seed_, agent_.id, kDetourPurpose, tick_),
                                kDetourReviewPeriod) == 0);
@@ -295,7 +290,7 @@ class Decision {
 
   void stop_walking() {
     state_.is_walking = 0;
-    state_.pace = static_cast<uint32_t>(Pace::kLongStraight);
+    state_.interval_exponent = kMaxIntervalExponent;
     state_.set_option(kNoIndex);
   }
 
@@ -305,9 +300,11 @@ class Decision {
       agent_.heading = round_to_heading(steering.direction);
     }
     state_.is_walking = 1;
-    state_.pace = std::ranges::count_if(kPaceSeconds, [&](float seconds) {
-      return steering.straight_distance_mm > seconds * static_cast<float>(agent_.speed);
-    });
+    const auto straight_ticks = static_cast<uint32_t>(kStraightShare * kTicksPerSecond * steering.straight_distance_mm /
+                                                      std::max<float>(agent_.speed, 1));
+    state_.interval_exponent =
+        std::clamp(static_cast<int>(std::bit_width(straight_ticks)) - 1,
+                   kMinIntervalExponent, kMaxIntervalExponent);
   }
 
   RouteView& view_;
@@ -322,31 +319,14 @@ class Decision {
   Walker walker_;
 };
 
-/// Tells whether pedestrians with a pending zone have entered or left it or have run out of time. Consecutive
-/// pedestrians usually share the answer.
-class ZoneMonitor {
- public:
-  ZoneMonitor(const World& world, Tick tick) : world_(world), tick_(tick) {}
-
-  bool is_status_changed(const Entity& agent) {
-    const uint64_t key = uint64_t{agent.location} << 32 | uint64_t{agent.cohort} << 8 | agent.stage;
-    if (key != std::exchange(key_, key)) {
-      const Population& population = world_.get_population();
-      const Via& via = population.get_vias(population.cohorts[agent.cohort])[agent.stage];
-      is_expired_ = tick_ >= via.until;
-      is_inside_ =
-          is_in_area(world_.get_mesh(), agent.location, world_.get_closables().exit_count + via.zone);
-    }
-    return is_expired_ || is_inside_ != (get_route_state(agent).is_in_zone != 0);
-  }
-
- private:
-  const World& world_;
-  Tick tick_;
-  uint64_t key_ = UINT64_MAX;
-  bool is_expired_ = false;
-  bool is_inside_ = false;
-};
+/// Whether `agent`, which has a pending zone, has just entered it or has run out of time.
+bool is_zone_status_changed(const World& world, Tick tick, const Entity& agent) {
+  const Population& population = world.get_population();
+  const Via& via = population.get_vias(population.cohorts[agent.cohort])[agent.stage];
+  return tick >= via.until ||
+         (get_route_state(agent).is_in_zone == 0 &&
+          is_in_area(world.get_mesh(), agent.location, world.get_closables().exit_count + via.zone));
+}
 
 }  // namespace
 
@@ -354,6 +334,11 @@ struct RouteWorkspace::Caches {
   RouteView view;
   /// The routes before the events of the step.
   RouteView previous_view;
+  /// The router and the tick that the views and the flags below are for.
+  std::pair<uint64_t, Tick> step = {0, 0};
+  bool is_event_tick = false;
+  /// Whether it is some Via::until.
+  bool is_expiry_tick = false;
 };
 
 RouteWorkspace::RouteWorkspace() : caches_(std::make_unique<Caches>()) {}
@@ -363,30 +348,45 @@ RouteWorkspace::~RouteWorkspace() = default;
 Router::Router(std::shared_ptr<const World> world, const RunDefinition& definition)
     : world_(std::move(world)),
       seed_(definition.seed),
-      cache_(std::make_unique<RouteCache>(*world_, definition)) {}
+      cache_(std::make_unique<RouteCache>(*world_, definition)) {
+  for (const Via& via : world_->get_population().vias) expiry_ticks_.push_back(via.until);
+  std::ranges::sort(expiry_ticks_);
+}
 
 Router::~Router() = default;
 
-void Router::steer_agents(Tick tick, std::span<Entity> entities, RouteWorkspace& workspace) const {
+RouteWorkspace::Caches& Router::select_tick(Tick tick, RouteWorkspace& workspace) const {
   RouteWorkspace::Caches& caches = workspace.get_caches();
+  const std::pair step = {cache_->get_id(), tick};
+  if (std::exchange(caches.step, step) == step) return caches;
   const uint32_t phase = cache_->get_schedule().find_phase(tick);
-  const bool is_event_tick = phase > 0 && cache_->get_schedule().get_phases()[phase].first_tick == tick;
+  caches.is_event_tick = phase > 0 && cache_->get_schedule().get_phases()[phase].first_tick == tick;
+  caches.is_expiry_tick = std::ranges::binary_search(expiry_ticks_, tick);
   caches.view.select_phase(*cache_, phase, tick);
-  if (is_event_tick) caches.previous_view.select_phase(*cache_, phase - 1, tick);
-  ZoneMonitor zones(*world_, tick);
-  const uint32_t due_paces = find_due_paces(tick);
+  if (caches.is_event_tick) caches.previous_view.select_phase(*cache_, phase - 1, tick);
+  return caches;
+}
+
+void Router::steer_agents(Tick tick, std::span<Entity> entities, RouteWorkspace& workspace) const {
+  RouteWorkspace::Caches& caches = select_tick(tick, workspace);
+  const bool is_event_tick = caches.is_event_tick;
+  const bool is_expiry_tick = caches.is_expiry_tick;
+  const int tick_exponent = std::countr_zero(tick);
+  const std::span<const Cell> cells = world_->get_mesh().cells;
   for (Entity& agent : entities) {
     if (agent.get_kind() != EntityKind::kPedestrian) continue;
     const RouteState state = get_route_state(agent);
-    const bool is_due = state.is_initialized == 0 ||
-                        (((due_paces >> state.pace) & 1) != 0 && is_revision_due(agent, tick)) ||
-                        (state.has_zone != 0 && zones.is_status_changed(agent));
+    const bool is_due = !state.is_initialized() ||
+                        (tick_exponent >= kMinIntervalExponent && is_revision_due(agent, tick_exponent)) ||
+                        (state.has_zone != 0 &&
+                         (is_expiry_tick || (state.is_in_zone == 0 && cells[agent.location].area_set != 0)) &&
+                         is_zone_status_changed(*world_, tick, agent));
     if (!is_due && !is_event_tick) [[likely]]
       continue;
     Decision decision(caches.view, seed_, tick, agent);
     // An event leaves those whose routes it does not change exactly as they would be without it.
     const bool is_rerouted =
-        is_event_tick && state.is_initialized != 0 && decision.is_route_changed(caches.previous_view);
+        is_event_tick && state.is_initialized() && decision.is_route_changed(caches.previous_view);
     if (is_rerouted) decision.drop_detour();
     if (is_due || is_rerouted) decision.revise_route();
   }
@@ -404,15 +404,14 @@ void Router::record_crowding(Entity& agent, uint32_t neighbor_count) {
 
 uint32_t Router::find_reached_exit(Tick tick, const Entity& agent) const {
   const RouteState state = get_route_state(agent);
-  if (state.has_zone != 0 || state.is_initialized == 0) return kNoIndex;
+  if (state.has_zone != 0 || !state.is_initialized()) return kNoIndex;
   const uint32_t exit_set =
       state.is_fallback != 0 ? 0 : world_->get_population().cohorts[agent.cohort].exit_set;
   return find_open_exit(*world_, cache_->get_schedule().get_state(tick), agent.location, exit_set);
 }
 
 uint32_t Router::compute_remaining_distance(Tick tick, const Entity& agent, RouteWorkspace& workspace) const {
-  RouteView& view = workspace.get_caches().view;
-  view.select_phase(*cache_, cache_->get_schedule().find_phase(tick), tick);
+  RouteView& view = select_tick(tick, workspace).view;
   Entity copy = agent;
   const uint32_t cost = Decision(view, seed_, tick, copy).compute_remaining_cost();
   return cost == kInfiniteCost ? kNoIndex : cost;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "routing/heading.h"
 #include "world/entity.h"
@@ -69,8 +70,12 @@ class Router {
  private:
   static constexpr Tick kCrowdingInterval = 16;
 
+  RouteWorkspace::Caches& select_tick(Tick tick, RouteWorkspace& workspace) const;
+
   std::shared_ptr<const World> world_;
   uint64_t seed_;
+  /// Each Via::until, ascending.
+  std::vector<Tick> expiry_ticks_;
   std::unique_ptr<RouteCache> cache_;
 };
 

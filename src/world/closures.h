@@ -19,7 +19,6 @@ struct ClosableLayout {
   uint32_t get_door_closable(uint32_t door) const { return exit_count + door; }
   uint32_t get_connector_closable(uint32_t connector) const { return exit_count + door_count + connector; }
   uint32_t get_road_closable(uint32_t road) const { return exit_count + door_count + connector_count + road; }
-  uint32_t get_closable_count() const { return get_road_closable(road_count); }
 };
 
 /// The set of closed closables.

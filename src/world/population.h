@@ -95,8 +95,6 @@ struct Population {
     return vias.subspan(cohort.first_via, cohort.via_count);
   }
 
-  uint32_t get_exit_set_count() const { return exit_set_offsets.size() - 1; }
-
   std::span<const uint32_t> get_exits(uint32_t exit_set) const {
     return exit_set_members.subspan(exit_set_offsets[exit_set],
                                     exit_set_offsets[exit_set + 1] - exit_set_offsets[exit_set]);

@@ -10,8 +10,6 @@ from verification.scenario import RECORDER, ROOT, Runner
 # The misses that docs/verification.md states, as (case, quantity).
 KNOWN_MISSES = {
     ("imo_4", "Flow (1/s) without `flow_limit`"),
-    ("parallel_routes", "Share of each flight"),
-    ("parallel_routes", "Share of each quarter of the opening"),
 }
 
 

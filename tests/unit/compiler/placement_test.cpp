@@ -16,7 +16,7 @@ using testing::HasSubstr;
 std::string make_hall(double width, double height, const std::string& rest) {
   return fmt::format(
       "levels: [{{id: hall, walkable: {}}}]\nexits: [{{id: out, area: {}}}]\n"
-      "profiles: [{{id: wide, speed: 1, radius: 0.2}}, {{id: wheelchair, speed: 1, radius: 0.45}}]\n{}",
+      "profiles: [{{id: wide, speed: 1, radius: 0.2}}, {{id: broad, speed: 1, radius: 0.25}}, {{id: wheelchair, speed: 1, radius: 0.45}}]\n{}",
       format_rectangle(0, 0, width, height), format_rectangle(0, 0, 1, 1), rest);
 }
 
@@ -51,6 +51,18 @@ TEST(Placement, FitsFourWideBodiesPerSquareMetreInSmallRoomsAndAisles) {
     const std::string error = get_compile_error(make_hall(width, height, "groups:\n" + group));
     ASSERT_EQ(error, "");
     expect_valid_placement(*compile_test_world(make_hall(width, height, "groups:\n" + group)), 2);
+  }
+}
+
+TEST(Placement, FitsFourBodiesOfHalfAMetrePerSquareMetreInAHall) {
+  for (const auto& [width, height] : {std::pair(10.0, 10.0), {30.0, 20.0}, {150.0, 40.0}}) {
+    const std::string area = format_rectangle(0, 0, width, height);
+    const auto count = static_cast<uint32_t>(2 * width * height);
+    expect_valid_placement(
+        *compile_test_world(make_hall(width, height,
+                                      "groups:\n" + make_cohort("a", area, count, "profile: broad") +
+                                          make_cohort("b", area, count, "profile: broad"))),
+        6);
   }
 }
 

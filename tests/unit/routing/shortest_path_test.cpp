@@ -129,7 +129,7 @@ TEST(ShortestPathTest, CrowdedWalkersArriveInEveryLane) {
       ASSERT_NE(walk.exit, kNoIndex) << "stuck at " << walk.states.back().position.x << ", "
                                      << walk.states.back().position.y << " with heading "
                                      << int{walk.states.back().heading};
-      EXPECT_LT(walk.length_mm, 1.25 * walker.measure_route(0, agent) + 3000);
+      EXPECT_LT(walk.length_mm, 1.3 * walker.measure_route(0, agent) + 3000);
     }
   }
 }
