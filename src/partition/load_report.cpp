@@ -1,6 +1,7 @@
 #include "partition/load_report.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace throng {
 namespace {
@@ -35,12 +36,34 @@ std::vector<CellCount> propose_split(const OctreeCell& cell, const SplitRule& ru
   return cells;
 }
 
+LoadBalance measure_balance(std::span<const LoadReport> reports, std::span<const double> speeds) {
+  LoadBalance balance;
+  std::vector<double> step_times;
+  double total_cost = 0;
+  for (const LoadReport& report : reports) {
+    step_times.push_back(static_cast<double>(report.completed_cost) / speeds[step_times.size()]);
+    total_cost += static_cast<double>(report.completed_cost);
+    balance.ghost_heavy_node_count += report.received_ghost_count > report.entity_count ? 1 : 0;
+    balance.mean_peer_count += report.peer_count / static_cast<double>(reports.size());
+    balance.max_peer_count = std::max(balance.max_peer_count, report.peer_count);
+  }
+  if (total_cost == 0) return balance;
+  std::ranges::sort(step_times);
+  const double balanced_time = total_cost / std::accumulate(speeds.begin(), speeds.end(), 0.0);
+  balance.p95_load = step_times[step_times.size() * 95 / 100] / balanced_time;
+  balance.max_load = step_times.back() / balanced_time;
+  return balance;
+}
+
 Bytes encode_load_report(const LoadReport& report) {
   Bytes output;
   append_varint(output, report.node);
   append_varint(output, report.tick);
   append_varint(output, report.completed_cost);
   append_varint(output, report.busy_time_us);
+  append_varint(output, report.entity_count);
+  append_varint(output, report.received_ghost_count);
+  append_varint(output, report.peer_count);
   append_varint(output, report.regions.size());
   for (const RegionLoad& region : report.regions) {
     append_value(output, region.key);
@@ -59,6 +82,9 @@ Bytes encode_load_report(const LoadReport& report) {
 LoadReport decode_load_report(ByteSpan bytes) {
   ByteReader reader(bytes);
   LoadReport report = {read_count(reader), read_count(reader), reader.read_varint(), reader.read_varint()};
+  report.entity_count = reader.read_varint();
+  report.received_ghost_count = reader.read_varint();
+  report.peer_count = read_count(reader);
   for (uint64_t region_count = reader.read_varint(); region_count > 0; --region_count) {
     RegionLoad region = {reader.read_value<CellKey>(), read_count(reader), read_count(reader),
                          reader.read_varint()};

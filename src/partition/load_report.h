@@ -56,9 +56,27 @@ struct LoadReport {
   uint64_t busy_time_us = 0;
   /// Sorted by key.
   std::vector<RegionLoad> regions;
+  /// The entities that the node owns, those that it received for `tick`, and the nodes that sent them.
+  uint64_t entity_count = 0;
+  uint64_t received_ghost_count = 0;
+  uint32_t peer_count = 0;
 
   bool operator==(const LoadReport&) const = default;
 };
+
+/// How evenly the nodes are loaded, by the latest report of each.
+struct LoadBalance {
+  /// A node's cost divided by its speed, relative to a perfect balance.
+  double p95_load = 0;
+  double max_load = 0;
+  /// Nodes that received more ghosts than they own entities.
+  uint32_t ghost_heavy_node_count = 0;
+  double mean_peer_count = 0;
+  uint32_t max_peer_count = 0;
+};
+
+/// `speeds` has the speed of the node of each report.
+LoadBalance measure_balance(std::span<const LoadReport> reports, std::span<const double> speeds);
 
 /// RegionLoad::proposed_cells for a weight of one at each of `positions` in `cell`; reorders `positions`.
 std::vector<CellCount> propose_split(const OctreeCell& cell, const SplitRule& rule,

@@ -16,6 +16,10 @@ constexpr double kMinSlack = 0.01;
 constexpr double kMaxSlack = 0.06;
 /// A node leaves its range when the nodes before it lack this fraction of its share.
 constexpr double kRelocationDeficit = 0.75;
+/// A node with much less than its share has a long border for its size. Below the first fraction of its
+/// share, less half a region, it grows to the second.
+constexpr double kMinFill = 0.85;
+constexpr double kTargetFill = 0.95;
 
 /// A node in curve order, and the region index at which its current range ends; kNoIndex for a newcomer.
 struct Range {
@@ -35,13 +39,28 @@ class CurveCutter {
     std::partial_sum(problem.costs.begin(), problem.costs.end(), prefix_.begin() + 1);
     const double step_time = prefix_.back() / sum_values(problem.speeds);
     for (const double speed : problem.speeds) shares_.push_back(speed * step_time);
+    typical_cost_ =
+        std::inner_product(problem.costs.begin(), problem.costs.end(), problem.costs.begin(), 0.0) /
+        prefix_.back();
+    has_all_owners_ = std::ranges::count(problem.owners, kNoIndex) == 0;
+  }
+
+  bool has_all_owners() const { return has_all_owners_; }
+
+  /// Requires has_all_owners.
+  bool has_underloaded_node() const {
+    std::vector<double> costs(shares_.size());
+    for (size_t index = 0; index < problem_.owners.size(); ++index)
+      costs[problem_.owners[index]] += problem_.costs[index];
+    for (uint32_t node = 0; node < costs.size(); ++node) {
+      if (is_underloaded(node, costs[node])) return true;
+    }
+    return false;
   }
 
   /// The cost of the region that holds a typical entity, as a fraction of the mean share.
   double compute_coarseness() const {
-    const double square_sum =
-        std::inner_product(problem_.costs.begin(), problem_.costs.end(), problem_.costs.begin(), 0.0);
-    return square_sum * static_cast<double>(shares_.size()) / (prefix_.back() * prefix_.back());
+    return typical_cost_ * static_cast<double>(shares_.size()) / prefix_.back();
   }
 
   /// The costliest run of regions of each node that has one, in curve order.
@@ -119,7 +138,7 @@ class CurveCutter {
   /// The owners that keep each cut nearest to its current position, within a feasible `imbalance`.
   std::vector<uint32_t> cut_curve(std::span<const Range> order, double imbalance) const {
     const std::vector<uint32_t> earliest_starts = find_earliest_starts(order, imbalance);
-    const std::vector<double> preferred_cuts = spread_overloads(order, imbalance);
+    const std::vector<double> preferred_cuts = spread_deviations(order, imbalance);
     std::vector<uint32_t> owners;
     for (size_t rank = 0; rank < order.size(); ++rank) {
       const uint32_t node = order[rank].node;
@@ -132,8 +151,14 @@ class CurveCutter {
   }
 
  private:
-  /// The cost before each rank, when each overloaded node passes half of its excess in each direction.
-  std::vector<double> spread_overloads(std::span<const Range> order, double imbalance) const {
+  /// After the loss of a node, no region moves for this reason.
+  bool is_underloaded(uint32_t node, double cost) const {
+    return has_all_owners_ && cost + typical_cost_ / 2 < kMinFill * shares_[node] &&
+           typical_cost_ < shares_[node] / 2;
+  }
+
+  /// The cost before each rank, when each node passes half of its excess or deficit in each direction.
+  std::vector<double> spread_deviations(std::span<const Range> order, double imbalance) const {
     std::vector<double> forward = {0};
     for (const auto& [node, end] : order)
       forward.push_back(end != kNoIndex ? prefix_[end] : forward.back() + shares_[node]);
@@ -144,15 +169,16 @@ class CurveCutter {
     const auto get_limit = [&](size_t rank) {
       return std::max(shares_[order[rank].node], imbalance * shares_[order[rank].node] - unused_cost);
     };
-    const auto is_within_limit = [&](size_t rank, const std::vector<double>& cuts) {
-      return cuts[rank + 1] - cuts[rank] <= imbalance * shares_[order[rank].node];
+    const auto correct_cost = [&](size_t rank, const std::vector<double>& cuts) {
+      const double cost = cuts[rank + 1] - cuts[rank];
+      const uint32_t node = order[rank].node;
+      if (cost > imbalance * shares_[node]) return get_limit(rank);
+      return is_underloaded(node, cost) ? kTargetFill * shares_[node] : cost;
     };
-    for (size_t rank = 0; rank < order.size(); ++rank) {
-      if (!is_within_limit(rank, forward)) forward[rank + 1] = forward[rank] + get_limit(rank);
-    }
-    for (size_t rank = order.size(); rank-- > 0;) {
-      if (!is_within_limit(rank, backward)) backward[rank] = backward[rank + 1] - get_limit(rank);
-    }
+    for (size_t rank = 0; rank < order.size(); ++rank)
+      forward[rank + 1] = forward[rank] + correct_cost(rank, forward);
+    for (size_t rank = order.size(); rank-- > 0;)
+      backward[rank] = backward[rank + 1] - correct_cost(rank, backward);
     std::ranges::transform(forward, backward, forward.begin(),
                            [](double low, double high) { return (low + high) / 2; });
     return forward;
@@ -185,6 +211,9 @@ class CurveCutter {
   std::vector<double> prefix_;
   /// Each node's cost in a perfect balance.
   std::vector<double> shares_;
+  /// Of the region that holds a typical entity.
+  double typical_cost_ = 0;
+  bool has_all_owners_ = false;
 };
 
 double compute_moved_cost(const PlacementProblem& problem, std::span<const uint32_t> owners) {
@@ -216,8 +245,9 @@ std::vector<uint32_t> place_regions(const PlacementProblem& problem) {
   const double best_imbalance = std::ranges::min(best_imbalances);
   const double slack = std::clamp(cutter.compute_coarseness() / 2, kMinSlack, kMaxSlack);
   const double tolerated_imbalance = best_imbalance * (1 + 2 * slack);
-  const bool has_all_owners = std::ranges::count(problem.owners, kNoIndex) == 0;
-  if (has_all_owners && compute_imbalance(problem, problem.owners) <= tolerated_imbalance)
+  const bool has_all_owners = cutter.has_all_owners();
+  if (has_all_owners && compute_imbalance(problem, problem.owners) <= tolerated_imbalance &&
+      !cutter.has_underloaded_node())
     return problem.owners;
   // After the loss of a node, moving little matters more than leaving room for growth.
   const double imbalance =

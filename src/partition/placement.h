@@ -19,9 +19,9 @@ struct PlacementProblem {
 /// The longest step time of a node over that of a perfect balance; every region has an owner in `owners`.
 double compute_imbalance(const PlacementProblem& problem, std::span<const uint32_t> owners);
 
-/// The owner of each region. The current owners are kept if each region has one and no placement is clearly
-/// better. Otherwise each node gets one range of the curve, as close to its current range as the balance
-/// allows.
+/// The owner of each region. The current owners are kept if each region has one, no node has much less than
+/// its share, and no placement is clearly better. Otherwise each node gets one range of the curve, as close
+/// to its current range as the balance allows.
 std::vector<uint32_t> place_regions(const PlacementProblem& problem);
 
 /// The node that stores the second copies of each node's regions, on another host. Keeps the entries of

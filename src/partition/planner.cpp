@@ -1,15 +1,14 @@
 #include "partition/planner.h"
 
 #include <algorithm>
-#include <tuple>
 #include <unordered_map>
 #include <unordered_set>
 #include <utility>
 
 #include "base/hash.h"
+#include "partition/node_capacities.h"
 #include "partition/placement.h"
 #include "partition/region_tree.h"
-#include "partition/speed_estimator.h"
 
 namespace throng {
 namespace {
@@ -23,7 +22,7 @@ constexpr uint32_t kSingleRegionPopulation = 2048;
 /// The adaptive threshold follows its target only when they differ by this ratio.
 constexpr double kThresholdChangeRatio = 1.3;
 constexpr uint32_t kSplitToMergeRatio = 3;
-constexpr int32_t kAdaptiveMinSideMm = 8192;
+constexpr int32_t kAdaptiveMinSideMm = 4096;
 constexpr Tick kPlanIntervalTicks = kLoadReportIntervalTicks;
 /// Each map is stored whole, so maps follow at an interval that grows with their size, unless the imbalance
 /// is severe.
@@ -33,62 +32,6 @@ constexpr double kSevereImbalance = 1.5;
 /// The imbalance is a maximum over noisy speeds, so its usual value grows with the node count.
 constexpr double kSevereImbalancePerNode = 0.003;
 constexpr double kMaxSevereImbalance = 4.5;
-/// On a host with this many nodes, only a node this much slower than their median keeps its own speed.
-constexpr size_t kMinPooledNodeCount = 5;
-constexpr double kSlowOutlierRatio = 5;
-
-/// The nodes of a plan, ordered by host so that neighbours on the curve tend to share one.
-class NodeTable {
- public:
-  NodeTable() = default;
-
-  explicit NodeTable(std::span<const PlannerNode> nodes) : nodes_(nodes.begin(), nodes.end()) {
-    std::ranges::sort(nodes_, {}, [](const PlannerNode& node) { return std::tie(node.host, node.id); });
-    for (const PlannerNode& node : nodes_) {
-      const auto index = static_cast<uint32_t>(hosts_.size());
-      hosts_.push_back(index > 0 && nodes_[index - 1].host == node.host ? hosts_.back() : index);
-      indices_[node.id] = index;
-      thread_count_ += node.thread_count;
-    }
-    if (hosts_.empty() || hosts_.back() == 0) {
-      throw UnavailableError("a run needs nodes on at least 2 hosts, but its {} nodes are on fewer",
-                             nodes.size());
-    }
-  }
-
-  const std::vector<PlannerNode>& get_nodes() const { return nodes_; }
-  const std::vector<uint32_t>& get_hosts() const { return hosts_; }
-  uint64_t get_thread_count() const { return thread_count_; }
-
-  uint32_t find_index(NodeId node) const {
-    const auto entry = indices_.find(node);
-    return entry == indices_.end() ? kNoIndex : entry->second;
-  }
-
- private:
-  std::vector<PlannerNode> nodes_;
-  std::vector<uint32_t> hosts_;
-  std::unordered_map<NodeId, uint32_t> indices_;
-  uint64_t thread_count_ = 0;
-};
-
-/// Gives the nodes of a host their median speed per thread, except for outliers. Nodes that share processors
-/// differ mainly by scheduling noise and fixed costs, which make a node look slower the less it owns.
-void pool_host_speeds(const NodeTable& table, std::span<double> speeds) {
-  const std::vector<uint32_t>& hosts = table.get_hosts();
-  for (size_t begin = 0, end = 0; begin < hosts.size(); begin = end) {
-    std::vector<double> thread_speeds;
-    for (; end < hosts.size() && hosts[end] == hosts[begin]; ++end)
-      thread_speeds.push_back(speeds[end] / table.get_nodes()[end].thread_count);
-    if (thread_speeds.size() < kMinPooledNodeCount) continue;
-    std::ranges::sort(thread_speeds);
-    for (size_t index = begin; index < end; ++index) {
-      const double pooled_speed =
-          thread_speeds[thread_speeds.size() / 2] * table.get_nodes()[index].thread_count;
-      if (speeds[index] * kSlowOutlierRatio > pooled_speed) speeds[index] = pooled_speed;
-    }
-  }
-}
 
 }  // namespace
 
@@ -100,7 +43,7 @@ struct Planner::State {
   /// As last given, and as a table.
   std::vector<PlannerNode> given_nodes;
   NodeTable node_table;
-  std::unordered_map<NodeId, SpeedEstimator> speeds;
+  NodeCapacities capacities;
   std::unordered_map<NodeId, NodeId> replicas;
   RegionMapPointer map;
   Tick plan_tick = 0;
@@ -165,23 +108,6 @@ struct Planner::State {
     return tree.update_leaves(update) || split_rule != map->get_split_rule();
   }
 
-  /// A node without a measurement has the median speed per thread.
-  std::vector<double> estimate_speeds() {
-    std::vector<double> node_speeds;
-    std::vector<double> thread_speeds;
-    for (const PlannerNode& node : node_table.get_nodes()) {
-      node_speeds.push_back(speeds[node.id].get_speed(plan_tick).value_or(0));
-      if (node_speeds.back() > 0) thread_speeds.push_back(node_speeds.back() / node.thread_count);
-    }
-    std::ranges::sort(thread_speeds);
-    const double median = thread_speeds.empty() ? 1 : thread_speeds[thread_speeds.size() / 2];
-    for (size_t index = 0; index < node_speeds.size(); ++index) {
-      if (node_speeds[index] == 0) node_speeds[index] = median * node_table.get_nodes()[index].thread_count;
-    }
-    pool_host_speeds(node_table, node_speeds);
-    return node_speeds;
-  }
-
   /// A region without a load is assumed to cost an equal part of an average node's share.
   PlacementProblem describe_placement() {
     std::unordered_map<NodeId, uint32_t> region_counts;
@@ -191,7 +117,7 @@ struct Planner::State {
       known_cost += leaf.cost;
     }
     const double node_cost = std::max(1.0, known_cost / static_cast<double>(region_counts.size()));
-    PlacementProblem problem = {.speeds = estimate_speeds()};
+    PlacementProblem problem = {.speeds = capacities.list_capacities(node_table)};
     for (const Leaf& leaf : tree.get_leaves()) {
       problem.costs.push_back(leaf.has_load ? leaf.forecast_cost(forecast_ticks)
                                             : node_cost / region_counts[leaf.region.owner]);
@@ -293,8 +219,12 @@ RegionMapPointer Planner::plan_recovery_map(const RegionMap& stored_map, std::sp
 }
 
 void Planner::add_load_report(const LoadReport& report) {
-  state_->speeds[report.node].add_report(report);
+  state_->capacities.add_report(report);
   for (const RegionLoad& load : report.regions) state_->tree.set_load(load, report.tick);
+}
+
+const LoadBalance& Planner::get_balance() const {
+  return state_->capacities.get_balance();
 }
 
 RegionMapPointer Planner::plan_next_map(std::span<const PlannerNode> nodes, Tick tick, Tick delay_ticks) {
@@ -304,6 +234,7 @@ RegionMapPointer Planner::plan_next_map(std::span<const PlannerNode> nodes, Tick
   const bool is_urgent = state.set_nodes(nodes) || is_forced;
   if (!is_urgent && (tick < state.plan_tick + kPlanIntervalTicks || !state.has_all_loads())) return nullptr;
   state.plan_tick = tick;
+  state.capacities.update_capacities(state.node_table, tick);
   const Tick interval_ticks =
       std::max<Tick>(kMinMapIntervalTicks, state.tree.get_leaves().size() / kRegionsPerIntervalTick);
   state.forecast_ticks = delay_ticks + interval_ticks / 2;

@@ -2,22 +2,13 @@
 
 #include <memory>
 #include <span>
-#include <string>
 
 #include "partition/domain.h"
 #include "partition/load_report.h"
+#include "partition/node_table.h"
 #include "partition/region_map.h"
 
 namespace throng {
-
-/// A live node that may own regions and hold replicas.
-struct PlannerNode {
-  NodeId id = 0;
-  std::string host;
-  uint32_t thread_count = 1;
-
-  bool operator==(const PlannerNode&) const = default;
-};
 
 struct PlannerOptions {
   /// Agents per region; 0 adapts to the population and the cluster.
@@ -48,6 +39,9 @@ class Planner {
 
   /// Accepts reports made under any earlier map of the generation.
   void add_load_report(const LoadReport& report);
+
+  /// As of the last call of plan_next_map that considered a change.
+  const LoadBalance& get_balance() const;
 
   /// The successor of the map that this planner returned last, or null when no change is due. `tick` is the
   /// latest committed tick, and the map will take effect about `delay_ticks` later. It may be called at any

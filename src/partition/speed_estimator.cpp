@@ -53,4 +53,9 @@ std::optional<double> SpeedEstimator::get_speed(Tick tick) const {
   return 1 / time_per_cost_;
 }
 
+bool SpeedEstimator::is_steadily_below(double speed) const {
+  return samples_.size() >= kMinSampleCount &&
+         *std::min_element(samples_.end() - kMinSampleCount, samples_.end()) * speed > 1;
+}
+
 }  // namespace throng

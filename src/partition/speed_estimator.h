@@ -16,6 +16,9 @@ class SpeedEstimator {
   /// Cost per microsecond; absent when no recent report had enough work to measure.
   std::optional<double> get_speed(Tick tick) const;
 
+  /// Whether each of the last few reports measured less than `speed`.
+  bool is_steadily_below(double speed) const;
+
  private:
   /// Microseconds per cost, oldest first.
   std::deque<double> samples_;

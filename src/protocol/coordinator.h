@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "partition/load_report.h"
 #include "protocol/environment.h"
 #include "storage/history.h"
 #include "world/world.h"
@@ -81,6 +82,7 @@ struct RunStatus {
   Generation generation = 0;
   Epoch epoch = 0;
   RunCounters counters;
+  LoadBalance balance;
   bool is_recovering = false;
   /// What the next commit waits for, such as "fsync of tick 120", and the node responsible, if there is one.
   std::string waiting_reason;

@@ -53,6 +53,7 @@ void to_json(json& output, const RunStatus& status) {
             {"generation", status.generation},
             {"epoch", status.epoch},
             {"counters", status.counters},
+            {"balance", status.balance},
             {"is_recovering", status.is_recovering},
             {"waiting_reason", status.waiting_reason},
             {"waiting_node", status.waiting_node ? json(*status.waiting_node) : json()}};
@@ -68,6 +69,7 @@ void from_json(const json& input, RunStatus& status) {
             .generation = input.at("generation"),
             .epoch = input.at("epoch"),
             .counters = input.at("counters"),
+            .balance = input.at("balance"),
             .is_recovering = input.at("is_recovering"),
             .waiting_reason = input.at("waiting_reason")};
   if (const json& node = input.at("waiting_node"); !node.is_null()) status.waiting_node = node.get<NodeId>();

@@ -45,6 +45,11 @@ void add_run_metrics(MetricSet& metrics, const RunStatus& run) {
   if (run.state != RunState::kRunning) return;
   metrics.add_sample("agents", "Agents at the last committed tick.", run.agent_count, labels);
   metrics.add_sample("regions", "Leaves of the region tree.", run.region_count, labels);
+  metrics.add_sample("load_p95", "Load over speed of the p95 node, relative to a perfect balance.",
+                     run.balance.p95_load, labels);
+  metrics.add_sample("load_max", "The same of the busiest node.", run.balance.max_load, labels);
+  metrics.add_sample("ghost_heavy_nodes", "Nodes that receive more ghosts than they own entities.",
+                     run.balance.ghost_heavy_node_count, labels);
   metrics.add_sample("recovering", "1 during a recovery.", run.is_recovering ? 1 : 0, labels);
   metrics.add_sample("recoveries_total", "Recoveries.", run.counters.recovery_count, labels);
   metrics.add_sample("splits_total", "Region splits.", run.counters.split_count, labels);

@@ -29,6 +29,8 @@ struct SourceEntities {
 struct BatchRange {
   uint32_t begin = 0;
   uint32_t end = 0;
+
+  bool operator==(const BatchRange&) const = default;
 };
 
 /// One node's side of the exchange that follows each step: every entity goes to the batch of target regions

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <atomic>
-#include <numeric>
 #include <utility>
 
+#include "shard/batch.h"
 #include "shard/region_state.h"
 #include "storage/chain.h"
 #include "storage/density.h"
@@ -12,11 +12,8 @@
 namespace throng {
 namespace {
 
-/// Larger batches read fewer ghosts per entity, and smaller ones fit a core's cache
-/// (journal/committed-step.md).
-constexpr size_t kMaxBatchEntityCount = 20480;
-constexpr size_t kMaxBatchRegionCount = 48;
-constexpr size_t kMinBatchesPerThread = 4;
+/// Masks are chosen again at each new map, and after this time. The first costs are known at tick 2.
+constexpr Tick kMaskLifetimeTicks = 50;
 
 /// One thread's scratch memory, which outlasts the shards that use it.
 struct Scratch {
@@ -25,6 +22,9 @@ struct Scratch {
   std::vector<uint32_t> departed_indices;
   std::vector<Entity> arrivals;
   std::vector<Entity> owned;
+  std::vector<Entity> halo;
+  StepOutput interior_output;
+  std::vector<uint32_t> counts;
   std::vector<uint32_t> removed_indices;
 };
 
@@ -48,38 +48,6 @@ std::vector<RegionState> make_region_states(const RegionMap& map, NodeId node) {
   return states;
 }
 
-/// The entity count of each region that `node` owns under `map`: that in `states`, or else an estimate.
-std::vector<size_t> estimate_entity_counts(const RegionMap& map, NodeId node,
-                                           std::span<const RegionState> states) {
-  std::vector<size_t> counts;
-  for (const Region& region : map.get_regions()) {
-    if (region.owner != node) continue;
-    const auto state = std::ranges::lower_bound(states, region.key, {},
-                                                [](const RegionState& known) { return known.region.key; });
-    const bool is_known = state != states.end() && state->region.key == region.key;
-    counts.push_back(is_known ? state->entities.size() : map.get_split_rule().threshold / 2);
-  }
-  return counts;
-}
-
-std::vector<BatchRange> divide_into_batches(std::span<const size_t> entity_counts, size_t thread_count) {
-  const size_t min_batch_count = thread_count > 1 ? kMinBatchesPerThread * thread_count : 1;
-  const size_t max_entity_count = std::min(
-      kMaxBatchEntityCount, std::reduce(entity_counts.begin(), entity_counts.end()) / min_batch_count);
-  std::vector<BatchRange> batches;
-  size_t entity_count = 0;
-  for (uint32_t index = 0; index < entity_counts.size(); ++index) {
-    entity_count += entity_counts[index];
-    if (batches.empty() || entity_count > max_entity_count ||
-        index - batches.back().begin == kMaxBatchRegionCount) {
-      batches.push_back({index});
-      entity_count = entity_counts[index];
-    }
-    batches.back().end = index + 1;
-  }
-  return batches;
-}
-
 std::span<const Entity> concatenate_entities(std::span<const RegionState> regions,
                                              std::vector<Entity>& buffer) {
   if (regions.size() == 1) return regions.front().entities;
@@ -98,12 +66,6 @@ void append_record(std::vector<ReplicaRecords>& frames, NodeId replica, Record r
 }  // namespace
 
 struct Shard::State {
-  struct Batch {
-    BatchRange range;
-    std::vector<Entity> ghosts;
-    uint64_t cost = 0;
-  };
-
   const Model& model;
   ThreadPool& pool;
   NodeId node;
@@ -126,6 +88,10 @@ struct Shard::State {
   std::vector<BatchRange> target_batches;
   /// The batches without receivers that are still to be stepped, costliest first.
   std::vector<uint32_t> interior_batches;
+  /// Those whose border is stepped, and whose interior is not.
+  std::vector<uint32_t> masked_batches;
+  bool needs_masks = false;
+  uint64_t sent_entity_count = 0;
   uint64_t sent_bytes = 0;
   uint64_t completed_cost = 0;
 
@@ -136,9 +102,9 @@ struct Shard::State {
   void set_maps(const RegionMap& source_map, RegionMapPointer target_map) {
     const bool is_steady = &source_map == target_map.get();
     if (!is_steady || !is_exchange_steady) {
-      target_batches =
-          divide_into_batches(estimate_entity_counts(*target_map, node, regions), workers.size());
+      target_batches = divide_into_batches(*target_map, node, regions, workers.size());
       exchange.set_maps(source_map, *target_map, target_batches);
+      needs_masks = true;
     }
     is_exchange_steady = is_steady;
     for (RegionState& state : regions) {
@@ -156,39 +122,41 @@ struct Shard::State {
     state.keep_entities(state.entities, departed_indices);
   }
 
-  std::span<RegionState> get_regions(const Batch& batch) {
-    return std::span(regions).subspan(batch.range.begin, batch.range.end - batch.range.begin);
-  }
+  std::span<RegionState> get_regions(const Batch& batch) { return batch.select_regions(std::span(regions)); }
 
-  bool has_receivers(const Batch& batch) const {
-    for (uint32_t source = batch.range.begin; source < batch.range.end; ++source) {
-      if (exchange.has_receivers(source)) return true;
+  void step_entities(std::span<const Entity> owned, std::span<const Entity> halo, Worker& worker,
+                     StepOutput& output) const {
+    if (owned.empty()) {
+      output = {};
+      return;
     }
-    return false;
+    model.step_entities(tick - 1, owned, halo, get_scratch().workspace, output);
+    worker.tally += output.tally;
+    worker.candidate_count += output.candidate_count;
   }
 
-  void step_batch(size_t batch_index, size_t worker_index) {
-    Batch& batch = batches[batch_index];
-    Worker& worker = workers[worker_index];
+  /// Leaves the number of stepped entities of each region in Scratch::counts.
+  void step_part(Batch& batch, BorderMask::Part part, Worker& worker, StepOutput& output) {
     Scratch& scratch = get_scratch();
-    const std::span<const Entity> owned = concatenate_entities(get_regions(batch), scratch.owned);
-    StepOutput& output = scratch.output;
-    if (!owned.empty()) {
-      model.step_entities(tick - 1, owned, batch.ghosts, scratch.workspace, output);
-      worker.tally += output.tally;
-      worker.candidate_count += output.candidate_count;
+    scratch.owned.clear();
+    scratch.halo.clear();
+    scratch.counts.clear();
+    for (const RegionState& state : get_regions(batch)) {
+      const size_t offset = scratch.owned.size();
+      batch.mask->select_entities(part, state.entities, &scratch.owned, scratch.halo);
+      scratch.counts.push_back(scratch.owned.size() - offset);
     }
-    std::span<Entity> births = owned.empty() ? std::span<Entity>() : output.births;
+    batch.mask->select_entities(part, batch.ghosts, nullptr, scratch.halo);
+    step_entities(scratch.owned, scratch.halo, worker, output);
+  }
+
+  /// Calls `route` with each source of `batch` and its part of `output`, whose size is in Scratch::counts.
+  template <typename Route>
+  void route_output(const Batch& batch, StepOutput& output, Route route) {
+    Scratch& scratch = get_scratch();
+    std::span<Entity> births = output.births;
     for (uint32_t source = batch.range.begin, offset = 0; source < batch.range.end; ++source) {
-      RegionState& state = regions[source];
-      const size_t count = state.entities.size();
-      const auto get_part = [&](uint64_t total) { return count == 0 ? 0 : total * count / owned.size(); };
-      state.ghost_count = get_part(batch.ghosts.size());
-      const uint64_t agent_count = state.summary.agent_count;
-      state.cost =
-          StepWork{agent_count, count - agent_count, state.ghost_count, get_part(output.candidate_count)}
-              .get_cost();
-      worker.cost += state.cost;
+      const uint32_t count = scratch.counts[source - batch.range.begin];
       scratch.removed_indices.clear();
       for (const uint32_t index : output.removed_indices) {
         if (index >= offset && index - offset < count) scratch.removed_indices.push_back(index - offset);
@@ -197,11 +165,49 @@ struct Shard::State {
       const std::span<Entity> other_births = std::ranges::partition(births, [&](const Entity& birth) {
         return source + 1 == batch.range.end || exchange.is_within_reach(source, birth);
       });
-      route_stepped_region(source, {std::span(output.next).subspan(offset, count), scratch.removed_indices,
-                                    births.first(births.size() - other_births.size())});
+      route(source, SourceEntities{std::span(output.next).subspan(offset, count), scratch.removed_indices,
+                                   births.first(births.size() - other_births.size())});
       births = other_births;
       offset += count;
     }
+  }
+
+  /// Fills the batch's outboxes to peers. step_batch fills all outboxes again.
+  void step_border(Batch& batch, Worker& worker) {
+    step_part(batch, BorderMask::kBorder, worker, batch.border_output);
+    route_output(batch, batch.border_output, [&](size_t source, const SourceEntities& stepped) {
+      exchange.route_source(source, stepped, get_scratch().departed_indices);
+    });
+  }
+
+  /// With a mask, requires step_border.
+  void step_batch(size_t batch_index, size_t worker_index) {
+    Batch& batch = batches[batch_index];
+    Worker& worker = workers[worker_index];
+    Scratch& scratch = get_scratch();
+    StepOutput& output = scratch.output;
+    if (batch.mask) {
+      step_part(batch, BorderMask::kInterior, worker, scratch.interior_output);
+      batch.mask->merge_outputs(get_regions(batch), scratch.interior_output, batch.border_output, output);
+    } else {
+      step_entities(concatenate_entities(get_regions(batch), scratch.owned), batch.ghosts, worker, output);
+    }
+    scratch.counts.clear();
+    for (RegionState& state : get_regions(batch)) {
+      const size_t count = scratch.counts.emplace_back(state.entities.size());
+      const auto get_part = [&](uint64_t total) {
+        return count == 0 ? 0 : total * count / output.next.size();
+      };
+      state.ghost_count = get_part(batch.ghosts.size());
+      const uint64_t agent_count = state.summary.agent_count;
+      state.cost =
+          StepWork{agent_count, count - agent_count, state.ghost_count, get_part(output.candidate_count)}
+              .get_cost();
+      worker.cost += state.cost;
+    }
+    route_output(batch, output, [&](size_t source, const SourceEntities& stepped) {
+      route_stepped_region(source, stepped);
+    });
   }
 
   void route_stepped_region(size_t source, const SourceEntities& stepped) {
@@ -248,6 +254,7 @@ struct Shard::State {
     run_urgent_loop(peers.receivers.size(), [&](size_t index, size_t) {
       result.outgoing[index] = {peers.receivers[index], exchange.encode_message(peers.receivers[index])};
     });
+    sent_entity_count = exchange.count_sent_entities();
     sent_bytes = 0;
     for (const PeerMessage& message : result.outgoing) sent_bytes += message.payload.size();
     return result;
@@ -257,7 +264,7 @@ struct Shard::State {
     if (!is_exchange_steady) move_regions_to_targets();
     batches.resize(target_batches.size());
     for (size_t index = 0; index < batches.size(); ++index) {
-      batches[index].range = target_batches[index];
+      needs_masks |= std::exchange(batches[index].range, target_batches[index]) != target_batches[index];
       batches[index].cost = 0;
       for (const RegionState& state : get_regions(batches[index])) batches[index].cost += state.cost;
     }
@@ -370,20 +377,30 @@ Exchange Shard::begin_next_tick(RegionMapPointer map) {
   ++state.tick;
   state.is_restored = false;
   state.set_maps(*state.map, std::move(map));
+  if (std::exchange(state.needs_masks, false) || state.tick % kMaskLifetimeTicks == 2)
+    choose_masks(state.batches, state.regions, state.exchange, *state.map, state.model.get_reach(),
+                 state.pool);
   std::vector<uint32_t> border_batches;
   for (uint32_t index = 0; index < state.batches.size(); ++index) {
-    (state.has_receivers(state.batches[index]) ? border_batches : state.interior_batches).push_back(index);
+    (state.batches[index].has_receivers(state.exchange) ? border_batches : state.interior_batches)
+        .push_back(index);
   }
   state.sort_by_cost(border_batches);
   state.sort_by_cost(state.interior_batches);
   state.run_urgent_loop(border_batches.size(), [&](size_t index, size_t worker_index) {
-    state.step_batch(border_batches[index], worker_index);
+    Batch& batch = state.batches[border_batches[index]];
+    batch.mask ? state.step_border(batch, state.workers[worker_index])
+               : state.step_batch(border_batches[index], worker_index);
   });
+  std::erase_if(border_batches, [&](uint32_t index) { return !state.batches[index].mask; });
+  state.masked_batches = std::move(border_batches);
   return state.open_exchange();
 }
 
 void Shard::step_interior_regions() {
-  const std::vector<uint32_t> indices = std::exchange(state_->interior_batches, {});
+  std::vector<uint32_t> indices = std::exchange(state_->interior_batches, {});
+  std::ranges::copy(std::exchange(state_->masked_batches, {}), std::back_inserter(indices));
+  state_->sort_by_cost(indices);
   state_->pool.run_loop(indices.size(), [&](size_t index, size_t worker_index) {
     state_->step_batch(indices[index], worker_index);
   });
@@ -393,11 +410,13 @@ ShardOutput Shard::finish_tick(std::span<const PeerMessage> incoming) {
   State& state = *state_;
   THRONG_CHECK(std::exchange(state.is_tick_open, false));
   step_interior_regions();
+  // No entity of an interior reaches a peer.
+  THRONG_CHECK(state.exchange.count_sent_entities() == state.sent_entity_count);
   std::vector<std::vector<Record>> records = state.finish_regions(incoming);
 
   ShardOutput output = {.tick = state.tick,
                         .region_count = static_cast<uint32_t>(records.size()),
-                        .ghost_count = state.exchange.count_sent_entities(),
+                        .ghost_count = state.sent_entity_count,
                         .ghost_bytes = state.sent_bytes,
                         .received_ghost_count = state.exchange.count_received_entities()};
   for (size_t target = 0; target < records.size(); ++target) {

@@ -1,15 +1,22 @@
 #include "spatial/octree.h"
 
+#include <numeric>
+
 #include "base/error.h"
 
 namespace throng {
 namespace {
 
+/// A cut between two floors makes both of them ghosts, so cells become tall before they are cut that way
+/// (journal/keys-and-cell-shape.md).
+constexpr int32_t kHeightToSideRatio = 4;
+
 /// The coordinate at which each axis of the cell divides; the top of the cell if it has four children.
 Point3 get_division_point(const OctreeCell& cell) {
   const int32_t half_side = cell.get_side_mm() / 2;
   const Point3& min = cell.box.min;
-  return {min.x + half_side, min.y + half_side, std::min(min.z + half_side, cell.box.max.z)};
+  return {min.x + half_side, min.y + half_side,
+          cell.get_dimension_count() == 3 ? std::midpoint(min.z, cell.box.max.z) : cell.box.max.z};
 }
 
 int32_t round_up_to_power_of_two(int32_t value) {
@@ -17,6 +24,10 @@ int32_t round_up_to_power_of_two(int32_t value) {
 }
 
 }  // namespace
+
+uint32_t OctreeCell::get_dimension_count() const {
+  return (box.max.z - box.min.z) / kHeightToSideRatio < get_side_mm() ? 2 : 3;
+}
 
 OctreeCell OctreeCell::get_child(uint32_t rank) const {
   const uint32_t dimension_count = get_dimension_count();
@@ -29,13 +40,6 @@ OctreeCell OctreeCell::get_child(uint32_t rank) const {
   ((corner & 2) != 0 ? child.box.min : child.box.max).y = division.y;
   ((corner & 4) != 0 ? child.box.min : child.box.max).z = division.z;
   return child;
-}
-
-uint32_t OctreeCell::find_child_rank(const Point3& point) const {
-  const Point3 division = get_division_point(*this);
-  const uint32_t corner =
-      (point.x >= division.x ? 1 : 0) | (point.y >= division.y ? 2 : 0) | (point.z >= division.z ? 4 : 0);
-  return orientation.get_child_rank(corner, get_dimension_count());
 }
 
 OctreeCell OctreeCell::get_descendant(CellKey descendant_key) const {

@@ -39,22 +39,20 @@ constexpr bool contains_key(CellKey key, CellKey descendant) {
   return descendant >= get_first_key(key) && descendant <= get_last_key(key);
 }
 
-/// A cell is a cube whose side is a power of two, cut off at the root's height. It has four children while it
-/// is wider than it is high and eight afterwards, so that the curve through a flat world stays contiguous.
+/// A cell is a box with a square base, and its side and height are powers of two. It has four children until
+/// it is four times as high as it is wide, and eight afterwards, so that the curve through a flat world stays
+/// contiguous.
 struct OctreeCell {
   CellKey key = kRootKey;
   Box3 box;
   HilbertOrientation orientation;
 
   int32_t get_side_mm() const { return box.max.x - box.min.x; }
-  uint32_t get_dimension_count() const { return box.max.z - box.min.z < get_side_mm() ? 2 : 3; }
+  uint32_t get_dimension_count() const;
   uint32_t get_child_count() const { return 1U << get_dimension_count(); }
 
   /// The child at `rank` in curve order. The cell is at least 2 mm wide and above kMaxCellDepth.
   OctreeCell get_child(uint32_t rank) const;
-
-  /// The rank of the child that contains `point`.
-  uint32_t find_child_rank(const Point3& point) const;
 
   /// The cell with `descendant_key`, which lies within this cell.
   OctreeCell get_descendant(CellKey descendant_key) const;

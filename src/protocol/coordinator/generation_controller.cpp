@@ -279,12 +279,13 @@ void GenerationController::plan_epochs() {
        max_count = archive_.get_spec().changes_epoch_every_tick() ? kForcedEpochCount : 1] {
         return planner->plan_epochs(map, reports, nodes, tick, delay_ticks, max_count);
       },
-      [this](auto& maps) {
+      [this](TaskResult<EpochPlan>& plan) {
         is_planning_ = false;
-        if (!maps.error.empty()) return end_generation(GenerationEnd::Kind::kFailed, maps.error);
+        if (!plan.error.empty()) return end_generation(GenerationEnd::Kind::kFailed, plan.error);
         // Planning takes at most a fifth of a core.
-        plans_.set_interval(std::max(kMinPlanInterval, 5 * maps.duration));
-        planned_maps_.assign(maps.value.begin(), maps.value.end());
+        plans_.set_interval(std::max(kMinPlanInterval, 5 * plan.duration));
+        planned_maps_.assign(plan.value.maps.begin(), plan.value.maps.end());
+        balance_ = plan.value.balance;
         extend_horizon();
       });
 }
@@ -369,6 +370,7 @@ void GenerationController::describe_run(RunStatus& status) const {
   status.waiting_reason = std::move(wait.reason);
   status.waiting_node = wait.node;
   if (!is_started()) return;
+  status.balance = balance_;
   status.epoch = assembler_->get_current_epoch();
   status.region_count = assembler_->get_current_map().layout.regions.size();
 }

@@ -93,6 +93,7 @@ class GenerationController {
   /// Successors of the last granted map, each for the first tick beyond the horizon.
   std::deque<std::shared_ptr<const PlannedMap>> planned_maps_;
   std::vector<std::string> load_reports_;
+  LoadBalance balance_;
   wire::Grant next_grant_;
   Throttle start_attempts_;
   Throttle start_retries_;

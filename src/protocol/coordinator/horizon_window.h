@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "base/types.h"
-#include "protocol/environment.h"
+#include "protocol/common/batch_interval.h"
 
 namespace throng {
 
@@ -16,7 +16,8 @@ class HorizonWindow {
   /// grows with `node_count`, because distant nodes drift apart by several ticks and group their reports
   /// longer.
   void record_commit(Time time, Tick tick_count, Duration latency, size_t node_count) {
-    const Duration span = std::min<Duration>(kMinSpan + 3 * latency, kMaxSpan);
+    const Duration span =
+        std::min<Duration>(kMinSpan + 3 * latency + 2 * get_batch_interval(node_count), kMaxSpan);
     commits_.emplace_back(time, tick_count);
     while (commits_.size() > 2 && commits_[1].first < time - span) commits_.pop_front();
     // Twice the ticks so far, until there is a span's worth of commits to measure the rate.

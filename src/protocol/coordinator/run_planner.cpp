@@ -62,9 +62,9 @@ StartPlan RunPlanner::plan_start(const SharedHistory& history, Tick tick_count, 
   return plan;
 }
 
-std::vector<std::shared_ptr<const PlannedMap>> RunPlanner::plan_epochs(
-    RegionMapPointer map, std::span<const std::string> load_reports, std::span<const PlannerNode> nodes,
-    Tick tick, Tick delay_ticks, size_t max_count) {
+EpochPlan RunPlanner::plan_epochs(RegionMapPointer map, std::span<const std::string> load_reports,
+                                  std::span<const PlannerNode> nodes, Tick tick, Tick delay_ticks,
+                                  size_t max_count) {
   for (const std::string& report : load_reports)
     planner_.add_load_report(decode_load_report(view_as_bytes(report)));
   std::vector<std::shared_ptr<const PlannedMap>> maps;
@@ -74,7 +74,7 @@ std::vector<std::shared_ptr<const PlannedMap>> RunPlanner::plan_epochs(
     if (last_map_ == map) break;
     maps.push_back(std::make_shared<PlannedMap>(last_map_, std::exchange(map, last_map_), list_hosts(nodes)));
   }
-  return maps;
+  return {std::move(maps), planner_.get_balance()};
 }
 
 }  // namespace throng

@@ -17,6 +17,11 @@ struct StartPlan {
   std::set<NodeId> loaders;
 };
 
+struct EpochPlan {
+  std::vector<std::shared_ptr<const PlannedMap>> maps;
+  LoadBalance balance;
+};
+
 /// A run's model and planner. Only get_model may be called outside the compute executor.
 class RunPlanner {
  public:
@@ -30,10 +35,8 @@ class RunPlanner {
                        std::span<const PlannerNode> nodes);
 
   /// At most `max_count` successors of `map`.
-  std::vector<std::shared_ptr<const PlannedMap>> plan_epochs(RegionMapPointer map,
-                                                             std::span<const std::string> load_reports,
-                                                             std::span<const PlannerNode> nodes, Tick tick,
-                                                             Tick delay_ticks, size_t max_count);
+  EpochPlan plan_epochs(RegionMapPointer map, std::span<const std::string> load_reports,
+                        std::span<const PlannerNode> nodes, Tick tick, Tick delay_ticks, size_t max_count);
 
  private:
   const Model model_;

@@ -52,7 +52,11 @@ struct Stepper::Engine {
     encoded.report.set_region_count(output.region_count);
     encoded.report.set_region_key_hash(output.region_key_hash);
     if (busy_time) {
-      const Bytes load = encode_load_report(shard.take_load_report(busy_time->count()));
+      LoadReport report = shard.take_load_report(busy_time->count());
+      report.entity_count = output.state.entity_count;
+      report.received_ghost_count = output.received_ghost_count;
+      report.peer_count = incoming.size();
+      const Bytes load = encode_load_report(report);
       encoded.report.set_load_report(load.data(), load.size());
     }
     return encoded;

@@ -1,5 +1,7 @@
 #include "protocol/node/tick_replicator.h"
 
+#include "protocol/common/batch_interval.h"
+
 namespace throng {
 namespace {
 
@@ -9,11 +11,6 @@ using namespace std::chrono_literals;
 constexpr Duration kReplicaTimeout = 10min;
 constexpr size_t kMaxBatchTickCount = 16;
 constexpr uint64_t kMaxBatchSize = 1 << 20;
-
-/// Keeps the leader at about 10,000 reports per second.
-Duration get_batch_interval(size_t node_count) {
-  return std::min<Duration>(20ms + node_count * 80us, 250ms);
-}
 
 SharedBytes join_frames(const std::vector<SharedBytes>& frames) {
   if (frames.size() == 1) return frames.front();

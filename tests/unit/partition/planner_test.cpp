@@ -66,6 +66,8 @@ class PlannerTest : public testing::Test {
       if (map_->get_split_rule().should_split(cell, count)) append_proposal(cell, load.proposed_cells);
       LoadReport& report = reports.try_emplace(region.owner, LoadReport{region.owner, tick_}).first->second;
       report.completed_cost += kLoadReportIntervalTicks * load.cost;
+      report.entity_count += count;
+      report.received_ghost_count = get_ghost_count_(region.owner);
       report.regions.push_back(load);
     }
     for (auto& [node, report] : reports) {
@@ -138,6 +140,7 @@ class PlannerTest : public testing::Test {
   std::vector<InitialBlock> blocks_ = {{make_square(1000, 1000, 900), 700'000},
                                        {make_square(5000, 300, 400), 300'000}};
   std::function<double(NodeId)> get_slowdown_ = [](NodeId) { return 1.0; };
+  std::function<uint64_t(NodeId)> get_ghost_count_ = [](NodeId) { return 0; };
   std::vector<PlannerNode> nodes_;
   std::unique_ptr<Planner> planner_;
   RegionMapPointer map_;
@@ -234,8 +237,37 @@ TEST_F(PlannerTest, NodesOfOneHostShareTheirSpeedUnlessOneIsVerySlow) {
   get_slowdown_ = [](NodeId) { return 1.0; };
   EXPECT_LT(measure_imbalance(), 1.2);
   get_slowdown_ = [](NodeId node) { return node == 7 ? 10.0 : 1.0; };
-  run_ticks(2 * kLoadReportIntervalTicks + kMapDelayTicks);
+  run_ticks(4 * kLoadReportIntervalTicks + kMapDelayTicks);
   EXPECT_LT(measure_imbalance(), 1.25);
+}
+
+TEST_F(PlannerTest, ThrottledNodeThatLooksFastWithLittleWorkIsTriedEverMoreRarely) {
+  start_planner(50);
+  run_ticks(100);
+  const auto count_regions = [&] { return std::ranges::count(map_->get_regions(), 7U, &Region::owner); };
+  get_slowdown_ = [&](NodeId node) { return node == 7 && count_regions() > 2 ? 10.0 : 1.0; };
+  std::vector<Tick> idle_tick_counts;
+  for (int trial = 0; trial < 2; ++trial) {
+    for (const Tick start = tick_; count_regions() > 0; run_ticks(kLoadReportIntervalTicks))
+      ASSERT_LT(tick_, start + 300);
+    const Tick start = tick_;
+    while (count_regions() == 0 && tick_ < start + 5000) run_ticks(kLoadReportIntervalTicks);
+    idle_tick_counts.push_back(tick_ - start);
+  }
+  EXPECT_GT(idle_tick_counts[0], 400);
+  EXPECT_GT(idle_tick_counts[1], 2000);
+  EXPECT_LT(idle_tick_counts[1], 5000);
+}
+
+TEST_F(PlannerTest, NodeWithMoreGhostsThanEntitiesGrowsUntilItOwnsMore) {
+  get_ghost_count_ = [](NodeId node) { return node == 7 ? 13'000 : 3000; };
+  start_planner(100);
+  run_ticks(10);
+  EXPECT_EQ(planner_->get_balance().ghost_heavy_node_count, 1);
+  run_ticks(200);
+  EXPECT_EQ(planner_->get_balance().ghost_heavy_node_count, 0);
+  EXPECT_LT(planner_->get_balance().p95_load, 1.25);
+  EXPECT_GT(planner_->get_balance().max_load, 1.25);
 }
 
 TEST_F(PlannerTest, TimingNoiseAndPausesCauseFewMaps) {

@@ -182,19 +182,27 @@ TEST_F(ShardTest, RestartsFromTheTilesOfAReferenceRun) {
   check_ticks(cluster, 30);
 }
 
-TEST(ShardCluster, EqualsTheReferenceInTheBenchmarkCityOnManyThreads) {
+void check_benchmark_city(const std::vector<PlannerNode>& nodes) {
   ThreadPool pool(4);
   const auto world = make_world(compile_world(generate_city({60'000, 20'000, 5}), pool));
   // Separate models, so that neither run reads what the other has cached.
   const Model cluster_model(world, make_run_definition(*world));
   const Model reference_model(world, make_run_definition(*world));
-  ShardCluster cluster(cluster_model, pool, {{}, make_planner_nodes(24), 10});
+  ShardCluster cluster(cluster_model, pool, {{}, nodes, 10});
   ReferenceSimulation reference(reference_model, pool);
   for (cluster.start_run(); cluster.get_tick() < 200; cluster.advance_tick(), reference.advance_tick()) {
     StateSummary state;
     for (const ShardCluster::Node& node : cluster.get_nodes()) state += node.output.state;
     ASSERT_TRUE(state == reference.get_summary().state) << "tick " << cluster.get_tick();
   }
+}
+
+TEST(ShardCluster, EqualsTheReferenceInTheBenchmarkCityOnManyThreads) {
+  check_benchmark_city(make_planner_nodes(24));
+}
+
+TEST(ShardCluster, EqualsTheReferenceOnNodesLargeEnoughToStepTheirBordersFirst) {
+  check_benchmark_city(make_planner_nodes(2, 1, 2));
 }
 
 }  // namespace

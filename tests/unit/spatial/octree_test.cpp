@@ -24,12 +24,15 @@ TEST(Octree, CurveVisitsFaceNeighborsInKeyOrderForEveryWorldHeight) {
     const OctreeCell root = make_root_cell({{-5, 3, -2}, {27, 20, height - 2}});
     std::vector<OctreeCell> cells;
     append_cells(root, 5, cells);
-    ASSERT_EQ(cells.size(), 32 * 32 * std::bit_ceil(static_cast<uint32_t>(height)));
+    // Cells of 1 mm, at most 4 mm high.
+    const int32_t cell_height = std::min(root.box.max.z - root.box.min.z, 4);
+    ASSERT_EQ(cells.size(), 32 * 32 * std::bit_ceil(static_cast<uint32_t>(height)) / cell_height);
     std::set<Point3> corners = {cells[0].box.min};
     for (size_t index = 1; index < cells.size(); ++index) {
       const Point3& from = cells[index - 1].box.min;
       const Point3& to = cells[index].box.min;
-      ASSERT_EQ(std::abs(to.x - from.x) + std::abs(to.y - from.y) + std::abs(to.z - from.z), 1) << height;
+      ASSERT_EQ(std::abs(to.x - from.x) + std::abs(to.y - from.y) + std::abs(to.z - from.z) / cell_height, 1)
+          << height;
       ASSERT_LT(get_last_key(cells[index - 1].key), get_first_key(cells[index].key));
       corners.insert(to);
     }
@@ -42,7 +45,9 @@ TEST(Octree, KeysIdentifyCellsOfAllDepths) {
   const Point3 point = {123456789, 987, 4000};
   OctreeCell cell = root;
   for (uint32_t depth = 1; depth <= kMaxCellDepth; ++depth) {
-    const OctreeCell child = cell.get_child(cell.find_child_rank(point));
+    OctreeCell child = cell.get_child(0);
+    for (uint32_t rank = 1; rank < cell.get_child_count() && !child.box.contains(point); ++rank)
+      child = cell.get_child(rank);
     EXPECT_TRUE(child.box.contains(point));
     EXPECT_EQ(get_key_depth(child.key), depth);
     EXPECT_EQ(get_parent_key(child.key), cell.key);

@@ -1,0 +1,143 @@
+#include "partition/node_capacities.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace throng {
+namespace {
+
+/// Nodes that share processors differ mainly by scheduling noise, so this many on a host share their median.
+constexpr size_t kMinPooledNodeCount = 5;
+/// Time constants of the smoothing. The more nodes there are, the further the noisiest one deviates. A host's
+/// queueing makes it look much slower when it is only a little busier, which a fast response would amplify.
+constexpr double kSmoothingTicksPerNode = 0.25;
+constexpr double kPooledSmoothingTicks = 300;
+/// A slowdown by this ratio is not smoothed.
+constexpr double kSuddenSlowdownRatio = 3;
+/// A node that stays this much slower than the median is an outlier.
+constexpr double kOutlierRatio = 4;
+/// An outlier with less than this share of the cluster's speed is put on probation. A throttled node
+/// completes a small load at full speed and still delays its peers, so its reports cannot end the probation.
+constexpr double kDispensableShare = 0.02;
+constexpr Tick kMinProbationTicks = 600;
+constexpr Tick kMaxProbationTicks = 20'000;
+constexpr Tick kProbationGrowth = 4;
+constexpr double kLimitDoublingTicks = 50;
+constexpr double kMinCapacityLimit = 1e-4;
+/// Ghosts per owned entity above which a node's ghost factor rises, and below which it falls.
+constexpr double kHighGhostRatio = 0.9;
+constexpr double kLowGhostRatio = 0.75;
+constexpr double kGhostFactorDoublingTicks = 120;
+constexpr double kMaxGhostFactor = 2;
+/// Fewer than 5% of the nodes are enlarged, so that the p95 load is that of a balanced node.
+constexpr size_t kNodesPerEnlargedNode = 30;
+
+/// Of the positive `values`; zero without any.
+double compute_median(std::span<const double> values) {
+  std::vector<double> measured;
+  std::ranges::copy_if(values, std::back_inserter(measured), [](double value) { return value > 0; });
+  std::ranges::sort(measured);
+  return measured.empty() ? 0 : measured[measured.size() / 2];
+}
+
+}  // namespace
+
+void NodeCapacities::NodeRecord::start_probation(Tick tick) {
+  estimator = {};
+  // Reports from before the node lost its regions are still arriving.
+  if (tick + probation_ticks / 2 < probation_end_tick) return;
+  const bool is_repeated = tick < probation_end_tick + 2 * probation_ticks;
+  probation_ticks =
+      is_repeated ? std::min(kProbationGrowth * probation_ticks, kMaxProbationTicks) : kMinProbationTicks;
+  probation_end_tick = tick + probation_ticks;
+}
+
+double NodeCapacities::NodeRecord::get_capacity_limit(Tick tick) const {
+  if (probation_ticks == 0) return HUGE_VAL;
+  const double elapsed_ticks = static_cast<double>(tick) - probation_end_tick;
+  return std::max(kMinCapacityLimit, std::exp2(elapsed_ticks / kLimitDoublingTicks) / kOutlierRatio);
+}
+
+void NodeCapacities::add_report(const LoadReport& report) {
+  NodeRecord& record = records_[report.node];
+  record.estimator.add_report(report);
+  record.report = report;
+  record.report.regions.clear();
+}
+
+void NodeCapacities::update_capacities(const NodeTable& table, Tick tick) {
+  const Tick elapsed_ticks = tick - std::min(std::exchange(tick_, tick), tick);
+  update_speeds(table, elapsed_ticks);
+  std::vector<LoadReport> reports;
+  std::vector<double> speeds;
+  for (const PlannerNode& node : table.get_nodes()) {
+    NodeRecord& record = records_[node.id];
+    // A node without regions stops reporting.
+    if (record.report.tick + 2 * kLoadReportIntervalTicks <= tick) record.report = {};
+    reports.push_back(record.report);
+    speeds.push_back(record.speed * node.thread_count);
+  }
+  balance_ = measure_balance(reports, speeds);
+  update_ghost_factors(table, elapsed_ticks);
+}
+
+void NodeCapacities::update_speeds(const NodeTable& table, Tick elapsed_ticks) {
+  const std::vector<PlannerNode>& nodes = table.get_nodes();
+  std::vector<double> measured;
+  for (const PlannerNode& node : nodes)
+    measured.push_back(records_[node.id].estimator.get_speed(tick_).value_or(0) / node.thread_count);
+  const double median = compute_median(measured);
+  if (median == 0) return;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    NodeRecord& record = records_[nodes[index].id];
+    const double thread_count = nodes[index].thread_count;
+    const auto host = std::ranges::equal_range(table.get_hosts(), table.get_hosts()[index]);
+    const bool is_outlier =
+        measured[index] > 0 && record.estimator.is_steadily_below(median * thread_count / kOutlierRatio);
+    const bool is_pooled = host.size() >= kMinPooledNodeCount && !is_outlier;
+    const double speed =
+        is_pooled ? compute_median(std::span(measured).subspan(host.front(), host.size())) : measured[index];
+    const double target = speed > 0 ? speed / median : 1;
+    const double smoothing_ticks =
+        is_pooled ? kPooledSmoothingTicks : kSmoothingTicksPerNode * static_cast<double>(nodes.size());
+    const bool is_sudden = is_outlier || (!is_pooled && target * kSuddenSlowdownRatio < record.speed);
+    record.speed *=
+        std::pow(target / record.speed, is_sudden ? 1 : 1 - std::exp(-1.0 * elapsed_ticks / smoothing_ticks));
+    if (is_outlier &&
+        target * thread_count < kDispensableShare * static_cast<double>(table.get_thread_count()))
+      record.start_probation(tick_);
+  }
+}
+
+void NodeCapacities::update_ghost_factors(const NodeTable& table, Tick elapsed_ticks) {
+  const double growth = std::exp2(elapsed_ticks / kGhostFactorDoublingTicks);
+  const auto get_ghost_ratio = [](const NodeRecord* record) {
+    return static_cast<double>(record->report.received_ghost_count) /
+           static_cast<double>(record->report.entity_count + 1);
+  };
+  std::vector<NodeRecord*> records;
+  for (const PlannerNode& node : table.get_nodes()) records.push_back(&records_[node.id]);
+  // The ratio falls with the square root of a node's size.
+  std::ranges::stable_sort(records, std::greater(), [&](const NodeRecord* record) {
+    return get_ghost_ratio(record) * std::sqrt(record->ghost_factor);
+  });
+  for (size_t rank = 0; rank < records.size(); ++rank) {
+    double& factor = records[rank]->ghost_factor;
+    const double ratio = rank < records.size() / kNodesPerEnlargedNode ? get_ghost_ratio(records[rank]) : 0;
+    if (ratio > kHighGhostRatio) factor = std::min(factor * growth, kMaxGhostFactor);
+    if (ratio < kLowGhostRatio) factor = std::max(factor / growth, 1.0);
+  }
+}
+
+std::vector<double> NodeCapacities::list_capacities(const NodeTable& table) {
+  std::vector<double> capacities;
+  for (const PlannerNode& node : table.get_nodes()) {
+    const NodeRecord& record = records_[node.id];
+    capacities.push_back(std::min(record.speed * record.ghost_factor, record.get_capacity_limit(tick_)) *
+                         node.thread_count);
+  }
+  return capacities;
+}
+
+}  // namespace throng

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <unordered_map>
+#include <vector>
+
+#include "partition/node_table.h"
+#include "partition/speed_estimator.h"
+
+namespace throng {
+
+/// Turns the nodes' load reports into the share of the work that each should get (docs/partitioning.md).
+class NodeCapacities {
+ public:
+  void add_report(const LoadReport& report);
+
+  /// Takes the reports up to `tick` into account.
+  void update_capacities(const NodeTable& table, Tick tick);
+
+  /// Per node of `table`, as of the last update; positive. A typical node has one per thread.
+  std::vector<double> list_capacities(const NodeTable& table);
+
+  /// As of the last update.
+  const LoadBalance& get_balance() const { return balance_; }
+
+ private:
+  struct NodeRecord {
+    SpeedEstimator estimator;
+    /// The latest, without its regions.
+    LoadReport report;
+    /// Smoothed, per thread, and relative to the median node.
+    double speed = 1;
+    /// Enlarges a node that receives more ghosts than it owns.
+    double ghost_factor = 1;
+    /// The node gets no regions until shortly before `probation_end_tick`, and then ever more.
+    Tick probation_end_tick = 0;
+    Tick probation_ticks = 0;
+
+    void start_probation(Tick tick);
+    double get_capacity_limit(Tick tick) const;
+  };
+
+  void update_speeds(const NodeTable& table, Tick elapsed_ticks);
+  void update_ghost_factors(const NodeTable& table, Tick elapsed_ticks);
+
+  std::unordered_map<NodeId, NodeRecord> records_;
+  Tick tick_ = 0;
+  LoadBalance balance_;
+};
+
+}  // namespace throng
