@@ -43,42 +43,69 @@ std::chrono::nanoseconds ThreadPool::get_worker_cpu_time() {
   return time;
 }
 
-void ThreadPool::run_loop(size_t item_count, const LoopBody& body) {
-  const std::lock_guard loop_lock(loop_mutex_);
-  std::unique_lock lock(mutex_);
-  body_ = &body;
-  item_count_ = item_count;
-  next_item_ = 0;
-  lock.unlock();
-  for (size_t index = 1; index < std::min(item_count, get_thread_count()); ++index)
-    loop_started_.notify_one();
-  run_items(0);
-  lock.lock();
-  loop_finished_.wait(lock, [this] { return busy_worker_count_ == 0; });
-  if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
+ThreadPool::Loop* ThreadPool::find_loop() const {
+  const auto found =
+      std::ranges::find_if(loops_, [](const Loop* loop) { return loop->next_item_ < loop->item_count_; });
+  return found == loops_.end() ? nullptr : *found;
 }
 
 void ThreadPool::run_worker(size_t worker_index) {
   std::unique_lock lock(mutex_);
   while (true) {
-    loop_started_.wait(lock, [this] { return is_stopping_ || next_item_ < item_count_; });
+    Loop* loop = nullptr;
+    loop_started_.wait(lock, [&] { return is_stopping_ || (loop = find_loop()) != nullptr; });
     if (is_stopping_) return;
-    ++busy_worker_count_;
+    ++loop->busy_worker_count_;
     lock.unlock();
-    run_items(worker_index);
+    while (loop->run_item(worker_index) && loop->priority_ == Priority::kForeground) {
+    }
     lock.lock();
-    if (--busy_worker_count_ == 0) loop_finished_.notify_one();
+    if (--loop->busy_worker_count_ == 0) loop_finished_.notify_all();
   }
 }
 
-void ThreadPool::run_items(size_t worker_index) {
+ThreadPool::Loop::Loop(ThreadPool& pool, size_t item_count, LoopBody body, Priority priority)
+    : pool_(pool), item_count_(item_count), body_(std::move(body)), priority_(priority) {
+  // The calling thread takes an item of a foreground loop at once.
+  const size_t own_count = priority == Priority::kForeground ? 1 : 0;
+  if (item_count <= own_count || pool.workers_.empty()) return;
+  {
+    const std::lock_guard lock(pool.mutex_);
+    pool.loops_.insert(std::ranges::upper_bound(pool.loops_, priority, {}, &Loop::priority_), this);
+  }
+  for (size_t count = std::min(item_count - own_count, pool.workers_.size()); count > 0; --count)
+    pool.loop_started_.notify_one();
+}
+
+ThreadPool::Loop::~Loop() {
+  next_item_ = item_count_;
+  wait_for_workers();
+}
+
+void ThreadPool::Loop::finish_items() {
+  while (run_item(0)) {
+  }
+  wait_for_workers();
+  if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
+}
+
+void ThreadPool::Loop::wait_for_workers() {
+  std::unique_lock lock(pool_.mutex_);
+  std::erase(pool_.loops_, this);
+  pool_.loop_finished_.wait(lock, [this] { return busy_worker_count_ == 0; });
+}
+
+bool ThreadPool::Loop::run_item(size_t worker_index) {
+  const size_t item = next_item_++;
+  if (item >= item_count_) return false;
   try {
-    for (size_t item = next_item_++; item < item_count_; item = next_item_++) (*body_)(item, worker_index);
+    body_(item, worker_index);
   } catch (...) {
-    const std::lock_guard lock(mutex_);
+    const std::lock_guard lock(pool_.mutex_);
     if (!error_) error_ = std::current_exception();
     next_item_ = item_count_;
   }
+  return true;
 }
 
 }  // namespace throng

@@ -11,10 +11,15 @@ namespace {
 constexpr size_t kMaxBatchEntityCount = 20480;
 constexpr size_t kMaxBatchRegionCount = 48;
 constexpr size_t kMinBatchesPerThread = 4;
+/// Some batches are smaller, so that threads finish the last ones of a tick together.
+constexpr size_t kSmallBatchInterval = 3;
+constexpr size_t kSmallBatchDivisor = 4;
 /// A smaller node's interior is too brief to hide a message's latency.
 constexpr size_t kMinMaskedEntityCount = 16384;
 /// Batches are masked until this share of the node's cost can be stepped after its messages are sent.
 constexpr double kInteriorShare = 0.5;
+/// Or until each thread has this cost, about 6 ms: more hides no further latency.
+constexpr double kMaxInteriorCostPerThread = 6e6;
 /// Above this share of a batch's entities, a separate step of its border costs more than it hides.
 constexpr double kMaxBorderShare = 0.6;
 
@@ -51,7 +56,8 @@ std::vector<BatchRange> divide_into_batches(const RegionMap& map, NodeId node,
   size_t entity_count = 0;
   for (uint32_t index = 0; index < entity_counts.size(); ++index) {
     entity_count += entity_counts[index];
-    if (batches.empty() || entity_count > max_entity_count ||
+    const bool is_small = thread_count > 1 && batches.size() % kSmallBatchInterval == 0;
+    if (batches.empty() || entity_count > max_entity_count / (is_small ? kSmallBatchDivisor : 1) ||
         index - batches.back().begin == kMaxBatchRegionCount) {
       batches.push_back({index});
       entity_count = entity_counts[index];
@@ -71,13 +77,17 @@ void choose_masks(std::span<Batch> batches, std::span<const RegionState> states,
     double border_share = 1;
   };
   std::vector<Candidate> candidates;
-  double missing_cost = 0;
+  double border_cost = 0;
+  double interior_cost = 0;
   for (Batch& batch : batches) {
     batch.mask.reset();
     const bool has_receivers = batch.has_receivers(exchange);
-    missing_cost += (kInteriorShare - (has_receivers ? 0 : 1)) * static_cast<double>(batch.cost);
+    (has_receivers ? border_cost : interior_cost) += static_cast<double>(batch.cost);
     if (has_receivers && entity_count >= kMinMaskedEntityCount) candidates.push_back({&batch});
   }
+  double missing_cost = std::min(kInteriorShare * (border_cost + interior_cost),
+                                 kMaxInteriorCostPerThread * static_cast<double>(pool.get_thread_count())) -
+                        interior_cost;
   pool.run_loop(missing_cost > 0 ? candidates.size() : 0, [&](size_t index, size_t) {
     auto& [batch, border_share] = candidates[index];
     const std::span<const RegionState> sources = batch->select_regions(states);

@@ -1,7 +1,6 @@
 #include "shard/shard.h"
 
 #include <algorithm>
-#include <atomic>
 #include <utility>
 
 #include "shard/batch.h"
@@ -86,14 +85,15 @@ struct Shard::State {
   std::vector<Batch> batches;
   /// Of the exchange's targets.
   std::vector<BatchRange> target_batches;
-  /// The batches without receivers that are still to be stepped, costliest first.
-  std::vector<uint32_t> interior_batches;
-  /// Those whose border is stepped, and whose interior is not.
+  /// The batches whose border is stepped, and whose interior is not.
   std::vector<uint32_t> masked_batches;
   bool needs_masks = false;
   uint64_t sent_entity_count = 0;
   uint64_t sent_bytes = 0;
   uint64_t completed_cost = 0;
+  /// Steps the batches without receivers whenever a thread has no work that peers wait for. It is the last
+  /// member, because it uses the others until it is destroyed.
+  std::optional<ThreadPool::Loop> interior_loop;
 
   bool is_tick_retained() const {
     return retention_interval_ticks != 0 && tick % retention_interval_ticks == 0;
@@ -229,29 +229,11 @@ struct Shard::State {
     std::ranges::sort(indices, std::greater(), [&](uint32_t index) { return batches[index].cost; });
   }
 
-  /// Runs a loop that peers wait for. Threads that it leaves idle step the cheapest interior batches.
-  void run_urgent_loop(size_t item_count, const ThreadPool::LoopBody& body) {
-    const size_t filler_count = item_count > 0 ? std::min(workers.size() - 1, interior_batches.size()) : 0;
-    std::atomic<size_t> pending_count = item_count;
-    std::atomic<size_t> taken_count = 0;
-    pool.run_loop(item_count + filler_count, [&](size_t index, size_t worker_index) {
-      if (index < item_count) {
-        body(index, worker_index);
-        --pending_count;
-        return;
-      }
-      for (size_t rank = 0; pending_count > 0 && (rank = taken_count++) < interior_batches.size();) {
-        step_batch(interior_batches.rbegin()[rank], worker_index);
-      }
-    });
-    interior_batches.resize(interior_batches.size() - std::min<size_t>(taken_count, interior_batches.size()));
-  }
-
   Exchange open_exchange() {
     is_tick_open = true;
     Peers peers = exchange.list_peers();
     Exchange result = {tick, std::vector<PeerMessage>(peers.receivers.size()), std::move(peers.senders)};
-    run_urgent_loop(peers.receivers.size(), [&](size_t index, size_t) {
+    pool.run_loop(peers.receivers.size(), [&](size_t index, size_t) {
       result.outgoing[index] = {peers.receivers[index], exchange.encode_message(peers.receivers[index])};
     });
     sent_entity_count = exchange.count_sent_entities();
@@ -381,29 +363,36 @@ Exchange Shard::begin_next_tick(RegionMapPointer map) {
     choose_masks(state.batches, state.regions, state.exchange, *state.map, state.model.get_reach(),
                  state.pool);
   std::vector<uint32_t> border_batches;
+  std::vector<uint32_t> interior_batches;
   for (uint32_t index = 0; index < state.batches.size(); ++index) {
-    (state.batches[index].has_receivers(state.exchange) ? border_batches : state.interior_batches)
+    (state.batches[index].has_receivers(state.exchange) ? border_batches : interior_batches)
         .push_back(index);
   }
   state.sort_by_cost(border_batches);
-  state.sort_by_cost(state.interior_batches);
-  state.run_urgent_loop(border_batches.size(), [&](size_t index, size_t worker_index) {
+  state.sort_by_cost(interior_batches);
+  ThreadPool::Loop border_loop(state.pool, border_batches.size(), [&](size_t index, size_t worker_index) {
     Batch& batch = state.batches[border_batches[index]];
     batch.mask ? state.step_border(batch, state.workers[worker_index])
                : state.step_batch(border_batches[index], worker_index);
   });
+  state.interior_loop.emplace(
+      state.pool, interior_batches.size(),
+      [&state, interior_batches](size_t index, size_t worker_index) {
+        state.step_batch(interior_batches[index], worker_index);
+      },
+      ThreadPool::Priority::kBackground);
+  border_loop.finish_items();
   std::erase_if(border_batches, [&](uint32_t index) { return !state.batches[index].mask; });
   state.masked_batches = std::move(border_batches);
   return state.open_exchange();
 }
 
 void Shard::step_interior_regions() {
-  std::vector<uint32_t> indices = std::exchange(state_->interior_batches, {});
-  std::ranges::copy(std::exchange(state_->masked_batches, {}), std::back_inserter(indices));
-  state_->sort_by_cost(indices);
+  const std::vector<uint32_t> indices = std::exchange(state_->masked_batches, {});
   state_->pool.run_loop(indices.size(), [&](size_t index, size_t worker_index) {
     state_->step_batch(indices[index], worker_index);
   });
+  if (state_->interior_loop) state_->interior_loop->finish_items();
 }
 
 ShardOutput Shard::finish_tick(std::span<const PeerMessage> incoming) {

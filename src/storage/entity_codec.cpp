@@ -24,11 +24,19 @@ struct Scratch {
   Bytes escaped_changes;
   Bytes block;
   std::vector<uint32_t> indices;
+  std::vector<uint16_t> velocity_changes;
 };
 
 Scratch& get_scratch() {
   thread_local Scratch scratch;
   return scratch;
+}
+
+/// The first of at least `size` elements.
+template <typename T>
+T* grow_buffer(std::vector<T>& buffer, size_t size) {
+  if (buffer.size() < size) buffer.resize(size);
+  return buffer.data();
 }
 
 /// Frees the scratch memory after `entity_count` entities that no region has, as when many regions move.
@@ -46,32 +54,33 @@ void displace_entity(Entity& entity, int32_t x, int32_t y) {
   entity.position.y = add_wrapping(entity.position.y, y);
 }
 
-/// The four bits for one component of the velocity change; advances `escaped` past the value if they are the
-/// escape.
-uint32_t encode_change(int8_t change, uint8_t*& escaped) {
-  const uint32_t code = std::min(static_cast<uint32_t>(change + kMotionBias), kMotionEscape);
-  *escaped = static_cast<uint8_t>(change);
-  escaped += (code + 1) >> 4;
-  return code;
+using Uint16x8 [[gnu::vector_size(16)]] = uint16_t;
+using Uint32x4 [[gnu::vector_size(16)]] = uint32_t;
+
+/// The wrapping differences of 16 bytes of two entities.
+template <typename Vector>
+Vector subtract_lanes(const Entity& next, const Entity& previous, size_t offset) {
+  const auto load_vector = [&](const Entity& entity) {
+    Vector vector;
+    std::memcpy(&vector, reinterpret_cast<const uint8_t*>(&entity) + offset, sizeof(vector));
+    return vector;
+  };
+  return load_vector(next) - load_vector(previous);
 }
 
-/// Nonzero unless `next` is `previous` after a velocity change of one byte per axis, and a move by the new
-/// velocity.
-uint64_t compare_with_prediction(const Entity& previous, const Entity& next) {
-  const auto load_word = [](const Entity& entity, size_t offset) {
-    uint64_t word = 0;
-    std::memcpy(&word, reinterpret_cast<const uint8_t*>(&entity) + offset, sizeof(word));
-    return word;
-  };
-  uint32_t difference =
-      static_cast<uint32_t>((next.vx - previous.vx + 128) | (next.vy - previous.vy + 128)) >> 8;
-  difference |= add_wrapping(previous.position.x, next.vx) ^ next.position.x;
-  difference |= add_wrapping(previous.position.y, next.vy) ^ next.position.y;
-  difference |=
-      (previous.position.z ^ next.position.z) | (previous.location ^ next.location) | (previous.id ^ next.id);
-  return difference |
-         (load_word(previous, offsetof(Entity, progress)) ^ load_word(next, offsetof(Entity, progress))) |
-         (load_word(previous, offsetof(Entity, speed)) ^ load_word(next, offsetof(Entity, speed)));
+/// Writes the change of `vx` and of `vy` to `changes`. Returns false if `next` is `previous` after a change
+/// of one byte per axis, and a move by the new velocity.
+bool needs_patch(const Entity& previous, const Entity& next, uint16_t* changes) {
+  static_assert(offsetof(Entity, position) == 4 && offsetof(Entity, vx) == 16 && offsetof(Entity, vy) == 18);
+  const Uint32x4 step = {0, static_cast<uint32_t>(next.vx), static_cast<uint32_t>(next.vy), 0};
+  const auto middle = subtract_lanes<Uint16x8>(next, previous, 16);
+  const Uint32x4 residual = (subtract_lanes<Uint32x4>(next, previous, 0) - step) |
+                            std::bit_cast<Uint32x4>((middle + Uint16x8{128, 128}) & ~Uint16x8{255, 255}) |
+                            subtract_lanes<Uint32x4>(next, previous, 24);
+  const uint32_t velocity_change = std::bit_cast<Uint32x4>(middle)[0];
+  std::memcpy(changes, &velocity_change, sizeof(velocity_change));
+  const auto halves = std::bit_cast<std::array<uint64_t, 2>>(residual);
+  return (halves[0] | halves[1]) != 0;
 }
 
 /// What the decoder has before it applies a patch to an entity that it has displaced by the true velocity.
@@ -91,28 +100,50 @@ uint64_t find_escapes(uint64_t word) {
   return (word * 0x0001001001001000) >> 48;
 }
 
-/// The signed change of `vx` and of `vy` for each code; valid until the next call. Escapes are rare and
-/// unpredictable, so the first loop ignores them and is vectorized.
-ByteSpan expand_motion_codes(ByteSpan codes, ByteSpan escaped) {
-  Bytes& buffer = get_scratch().escaped_changes;
-  buffer.resize(std::max(buffer.size(), 2 * codes.size()));
-  uint8_t* const changes = buffer.data();
-  for (size_t index = 0; index < codes.size(); ++index) {
-    const uint8_t code = codes[index];
-    changes[2 * index] = static_cast<uint8_t>((code & 15) - kMotionBias);
-    changes[2 * index + 1] = static_cast<uint8_t>((code >> 4) - kMotionBias);
-  }
-  size_t escape_count = 0;
+/// Calls `visit` with the index of each four bits of `codes` that are kMotionEscape. Escapes are rare and
+/// unpredictable, so the loops over all codes ignore them and are vectorized.
+template <typename Visitor>
+void visit_escapes(ByteSpan codes, Visitor visit) {
   for (size_t first = 0; first < codes.size(); first += 4 * sizeof(uint64_t)) {
     std::array<uint64_t, 4> words{};
     first + sizeof(words) <= codes.size() ? std::memcpy(words.data(), &codes[first], sizeof(words))
                                           : std::memcpy(words.data(), &codes[first], codes.size() - first);
     uint64_t bits = 0;
     for (size_t index = 0; index < words.size(); ++index) bits |= find_escapes(words[index]) << (16 * index);
-    for (; bits != 0; bits &= bits - 1, ++escape_count) {
-      if (escape_count < escaped.size()) changes[2 * first + std::countr_zero(bits)] = escaped[escape_count];
-    }
+    for (; bits != 0; bits &= bits - 1) visit(2 * first + std::countr_zero(bits));
   }
+}
+
+/// Appends the blocks of the motion codes and of the escaped values, given the change of `vx` and of `vy` of
+/// each entity.
+void encode_motion(std::span<const uint16_t> changes, Bytes& output) {
+  const auto encode_change = [](uint8_t low_byte) {
+    return std::min<uint8_t>(low_byte + kMotionBias, kMotionEscape);
+  };
+  const size_t count = changes.size() / 2;
+  uint8_t* const codes = grow_buffer(get_scratch().motion_codes, count);
+  for (size_t index = 0; index < count; ++index)
+    codes[index] = encode_change(changes[2 * index]) | (encode_change(changes[2 * index + 1]) << 4);
+  uint8_t* const escaped = grow_buffer(get_scratch().escaped_changes, changes.size());
+  size_t escape_count = 0;
+  visit_escapes({codes, count}, [&](size_t index) { escaped[escape_count++] = changes[index]; });
+  append_block({codes, count}, output);
+  append_block({escaped, escape_count}, output);
+}
+
+/// The signed change of `vx` and of `vy` for each code; valid until the next call.
+ByteSpan expand_motion_codes(ByteSpan codes, ByteSpan escaped) {
+  uint8_t* const changes = grow_buffer(get_scratch().escaped_changes, 2 * codes.size());
+  for (size_t index = 0; index < codes.size(); ++index) {
+    const uint8_t code = codes[index];
+    changes[2 * index] = static_cast<uint8_t>((code & 15) - kMotionBias);
+    changes[2 * index + 1] = static_cast<uint8_t>((code >> 4) - kMotionBias);
+  }
+  size_t escape_count = 0;
+  visit_escapes(codes, [&](size_t index) {
+    if (escape_count < escaped.size()) changes[index] = escaped[escape_count];
+    ++escape_count;
+  });
   if (escape_count != escaped.size())
     throw CorruptDataError("delta has {} escaped values for {} escape codes", escaped.size(), escape_count);
   return {changes, 2 * codes.size()};
@@ -198,29 +229,19 @@ void encode_changes(std::span<const Entity> previous, std::span<const Entity> ne
                     std::span<const uint32_t> departed_indices, Bytes& output) {
   THRONG_CHECK(previous.size() == next.size());
   Scratch& scratch = get_scratch();
-  scratch.motion_codes.resize(previous.size());
-  scratch.indices.resize(previous.size());
-  uint8_t* const codes = scratch.motion_codes.data();
-  scratch.escaped_changes.resize(2 * previous.size());
-  uint8_t* escaped = scratch.escaped_changes.data();
-  uint32_t* const patched_indices = scratch.indices.data();
+  uint16_t* const changes = grow_buffer(scratch.velocity_changes, 2 * previous.size());
+  uint32_t* const patched_indices = grow_buffer(scratch.indices, previous.size());
   size_t patch_count = 0;
-  uint32_t index = 0;
+  size_t index = 0;
   // Between two departures, a survivor's index is its old index minus the departures before it.
   for (size_t departure_count = 0; departure_count <= departed_indices.size(); ++departure_count, ++index) {
     const size_t end =
         departure_count < departed_indices.size() ? departed_indices[departure_count] : previous.size();
     const size_t first_patch = patch_count;
     for (; index < end; ++index) {
-      const Entity& before = previous[index];
-      const Entity& after = next[index];
-      const auto change_x = static_cast<int8_t>(after.vx - before.vx);
-      const auto change_y = static_cast<int8_t>(after.vy - before.vy);
-      const size_t needs_patch = compare_with_prediction(before, after) != 0 ? 1 : 0;
-      const uint32_t code_x = encode_change(change_x, escaped);
-      codes[index - departure_count] = static_cast<uint8_t>(code_x | (encode_change(change_y, escaped) << 4));
-      patched_indices[patch_count] = index - departure_count;
-      patch_count += needs_patch;
+      const size_t new_index = index - departure_count;
+      patched_indices[patch_count] = new_index;
+      patch_count += needs_patch(previous[index], next[index], changes + 2 * new_index) ? 1 : 0;
     }
     for (size_t patch = first_patch; patch < patch_count; ++patch) {
       const size_t old_index = patched_indices[patch] + departure_count;
@@ -228,8 +249,7 @@ void encode_changes(std::span<const Entity> previous, std::span<const Entity> ne
     }
   }
   encode_indices(departed_indices, output);
-  append_block({codes, previous.size() - departed_indices.size()}, output);
-  append_block({scratch.escaped_changes.data(), escaped}, output);
+  encode_motion({changes, 2 * (previous.size() - departed_indices.size())}, output);
   encode_indices({patched_indices, patch_count}, output);
   scratch.patch_writer.flush_patches(output);
 }

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "base/allocator.h"
 #include "cli/command.h"
 #include "cli/daemon/daemon_options.h"
 #include "protocol/node.h"
@@ -30,6 +31,7 @@ std::string get_default_host() {
 }
 
 void run_node(const NodeArguments& arguments) {
+  configure_allocator(arguments.thread_count);
   NodeConfig config = arguments.config;
   for (const Address& address : config.coordinators) parse_endpoint(address);
   const std::optional<Credentials> credentials = start_daemon(arguments.daemon);

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <latch>
+
 #include <numeric>
 
 #include "base/bytes.h"
@@ -33,6 +35,40 @@ TEST(ThreadPool, RunsEachItemOnceAndRethrows) {
     EXPECT_EQ(call_counts, std::vector<int>(item_count, 1));
   }
   EXPECT_THROW(pool.run_loop(10, [](size_t item, size_t) { throw InputError("item {}", item); }), InputError);
+}
+
+TEST(ThreadPool, WorkersPreferForegroundItemsToBackgroundItems) {
+  ThreadPool pool(2);
+  std::latch background_started(1);
+  std::latch foreground_started(2);
+  std::latch foreground_registered(1);
+  std::atomic<size_t> background_count = 0;
+  ThreadPool::Loop background(
+      pool, 5,
+      [&](size_t index, size_t) {
+        if (index == 0) background_started.count_down();
+        foreground_registered.wait();
+        ++background_count;
+      },
+      ThreadPool::Priority::kBackground);
+  background_started.wait();
+  pool.run_loop(2, [&](size_t, size_t worker_index) {
+    if (worker_index == 0) {
+      foreground_registered.count_down();
+    } else {
+      EXPECT_EQ(background_count, 1);
+    }
+    foreground_started.arrive_and_wait();
+  });
+  background.finish_items();
+  EXPECT_EQ(background_count, 5);
+}
+
+TEST(ThreadPool, ADestroyedLoopSkipsItsRemainingItems) {
+  ThreadPool pool(1);
+  {
+    const ThreadPool::Loop loop(pool, 5, [](size_t, size_t) { FAIL(); }, ThreadPool::Priority::kBackground);
+  }
 }
 
 }  // namespace
