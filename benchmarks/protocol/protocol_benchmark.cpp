@@ -3,7 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "protocol/common/scheduler.h"
+#include "protocol/common/messenger.h"
 #include "simulation/simulator/simulated_cluster.h"
 
 namespace throng {
@@ -13,11 +13,11 @@ using namespace std::chrono_literals;
 
 constexpr RunId kRun = 1;
 constexpr uint32_t kNodesPerHost = 10;
-constexpr uint32_t kAgentsPerNode = 40;
+
 constexpr uint32_t kSplitThreshold = 24;
 constexpr Tick kWarmUpTickCount = 30;
 constexpr Tick kMeasuredTickCount = 100;
-constexpr Tick kLastTick = 300;
+constexpr Tick kLastTick = 1000;
 
 struct Traffic {
   double message_count = 0;
@@ -63,6 +63,11 @@ void measure_commit_gap(SimulatedCluster& cluster, const char* name,
                         const std::function<void()>& inject_fault) {
   const size_t first_index = cluster.get_commit_times().size();
   const Generation generation = cluster.find_run_status(kRun)->generation;
+  uint64_t start_bytes = 0;
+  cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
+    if (parse_message<wire::Envelope>(message.envelope).has_start_generation())
+      start_bytes += message.payload->size();
+  };
   inject_fault();
   cluster.run_until("the run has recovered", [&] {
     const std::optional<RunStatus> status = cluster.find_run_status(kRun);
@@ -73,11 +78,14 @@ void measure_commit_gap(SimulatedCluster& cluster, const char* name,
   Duration gap{};
   for (size_t index = first_index; index < times.size(); ++index)
     gap = std::max(gap, times[index] - times[index - 1]);
-  fmt::print("commit gap, {}: {:.2f} s\n", name, convert_to_seconds(gap));
+  cluster.get_system().send_listener = nullptr;
+  fmt::print("commit gap, {}: {:.2f} s, with {:.2f} MB of first maps\n", name, convert_to_seconds(gap),
+             start_bytes / 1e6);
+  std::fflush(stdout);
 }
 
-void run_benchmark(uint32_t node_count, uint32_t tick_rate, bool is_verbose) {
-  const auto reference = make_square_run(node_count * kAgentsPerNode, kLastTick);
+void run_benchmark(uint32_t node_count, uint32_t agents_per_node, uint32_t tick_rate, bool is_verbose) {
+  const auto reference = make_square_run(node_count * agents_per_node, kLastTick);
   SimulatedCluster cluster(0, {node_count, std::max(node_count / kNodesPerHost, 2U), 2}, is_verbose);
   // A tick is three compute tasks.
   cluster.get_system().timing = {.network = 2ms, .compute = Duration(1s) / tick_rate * 10 / 27};
@@ -100,13 +108,15 @@ void run_benchmark(uint32_t node_count, uint32_t tick_rate, bool is_verbose) {
 int main(int argument_count, char** arguments) try {
   CLI::App app("Measures the protocol on a simulated cluster.");
   uint32_t node_count = 1000;
+  uint32_t agents_per_node = 40;
   uint32_t tick_rate = 30;
   bool is_verbose = false;
   app.add_option("--nodes", node_count, "Simulated nodes")->check(CLI::Range(4, 100000));
+  app.add_option("--agents-per-node", agents_per_node, "About 9 make a region")->check(CLI::Range(1, 1000));
   app.add_option("--rate", tick_rate, "Ticks per second that a node can compute")->check(CLI::Range(1, 100));
   app.add_flag("--verbose", is_verbose, "Print the log");
   CLI11_PARSE(app, argument_count, arguments);
-  throng::run_benchmark(node_count, tick_rate, is_verbose);
+  throng::run_benchmark(node_count, agents_per_node, tick_rate, is_verbose);
   return 0;
 } catch (const throng::Violation& violation) {
   std::fprintf(stderr, "%s\n", violation.message.c_str());

@@ -1,6 +1,7 @@
 """Faults of real processes while regions split and clients read, checked against the reference."""
 
 import contextlib
+import csv
 import os
 import random
 import shutil
@@ -181,3 +182,25 @@ def test_clients_see_only_the_reference(cluster, scenario, reference_run, refere
     assert run_throng("digest", run) == reference_digests
     for tick in range(0, LAST_TICK + 1, 30):
         assert run_throng("read", run, "--tick", tick) == run_throng("read", reference_run, "--tick", tick)
+
+
+def test_the_scrub_replaces_damaged_copies_that_nothing_reads(cluster, scenario, reference_run):
+    run = cluster.submit_run(scenario, "--split-threshold", 40, "--wait")
+    region = next(csv.DictReader(run_throng("regions", run, "--tick", 150).splitlines()))
+    coordinators = cluster.list_processes("coordinator")
+    cluster.kill_processes(coordinators)
+    cluster.restart_processes(
+        [item | {"command": [*item["command"], "--scrub-interval=1"]} for item in coordinators]
+    )
+    cluster.wait_for_replication()
+    nodes = cluster.list_processes("node")
+    owner = nodes[int(region["node"])]
+    for path in Path(owner["data_directory"]).rglob("*.segment"):
+        with path.open("r+b", buffering=0) as file:
+            for offset in range(3, path.stat().st_size, 97):
+                os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0x10]), offset)
+    wait_until(lambda: "are damaged" in Path(owner["log"]).read_text())
+    wait_until(lambda: cluster.get_status()["is_audit_pending"])
+    cluster.wait_for_replication()
+    cluster.kill_processes([node for node in nodes if node["host"] == region["replica_host"]])
+    assert run_throng("read", run, "--tick", 150) == run_throng("read", reference_run, "--tick", 150)
