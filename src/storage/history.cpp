@@ -7,12 +7,11 @@
 
 namespace throng {
 
-bool History::apply_batch(SharedBytes payload) {
-  const BatchIndex index = index_history_batch(*payload);
-  return apply_index(index, std::move(payload));
+bool History::apply_batch(ByteSpan payload) {
+  return apply_index(index_history_batch(payload));
 }
 
-bool History::apply_index(const BatchIndex& index, SharedBytes payload) {
+bool History::apply_index(const BatchIndex& index) {
   const auto& [batch, ticks, layouts] = index;
   if (!ticks.empty() && ticks.front().tick > ticks_.size()) return false;
   for (size_t offset = 0; offset < ticks.size(); ++offset) {
@@ -28,14 +27,15 @@ bool History::apply_index(const BatchIndex& index, SharedBytes payload) {
                              get_generation(tick));
     }
   }
-  payloads_.push_back(std::move(payload));
   if (!ticks.empty()) ticks_.resize(std::max<size_t>(ticks_.size(), ticks.back().tick + 1));
-  for (const auto& [tick, generation, bytes] : ticks) ticks_[tick] = {generation, bytes};
+  for (const auto& [tick, generation, bytes] : ticks)
+    ticks_[tick] = {generation, archive_.append_bytes(bytes)};
   for (const auto& [first_tick, max_depth, bytes] : layouts) {
     // A layout belongs to the generation that wrote its ticks, which a batch that copies older history
     // retains.
     const auto entry = std::ranges::lower_bound(ticks, first_tick, {}, &BatchIndex::TickEntry::tick);
-    layouts_[{entry == ticks.end() ? batch.generation : entry->generation, first_tick}] = bytes;
+    layouts_[{entry == ticks.end() ? batch.generation : entry->generation, first_tick}] =
+        archive_.append_bytes(bytes);
     max_region_depth_ = std::max(max_region_depth_, max_depth);
   }
   for (const CommitMark& commit : batch.commits) {
@@ -58,7 +58,7 @@ bool History::is_finished() const {
 }
 
 TickSummary History::get_summary(Tick tick) const {
-  return decode_summary(ticks_.at(tick).bytes);
+  return decode_summary(archive_.get_bytes(ticks_.at(tick).range).bytes);
 }
 
 Layout History::get_layout(Tick tick) const {
@@ -67,20 +67,20 @@ Layout History::get_layout(Tick tick) const {
   if (next == layouts_.begin() || std::prev(next)->first.first != generation) {
     throw CorruptDataError("history has no layout for tick {} of generation {}", tick, generation);
   }
-  return decode_layout(std::prev(next)->second);
+  return decode_layout(archive_.get_bytes(std::prev(next)->second).bytes);
 }
 
 History assemble_history(std::span<const SharedBytes> payloads) {
   std::unordered_set<std::string_view> distinct_payloads;
-  std::map<std::pair<Generation, uint64_t>, std::pair<BatchIndex, SharedBytes>> batches;
+  std::map<std::pair<Generation, uint64_t>, BatchIndex> batches;
   for (const SharedBytes& payload : payloads) {
     if (!distinct_payloads.insert(view_as_text(*payload)).second) continue;
     BatchIndex index = index_history_batch(*payload);
     const std::pair key(index.batch.generation, index.batch.sequence);
-    batches.try_emplace(key, std::move(index), payload);
+    batches.try_emplace(key, std::move(index));
   }
   History history;
-  for (auto& [key, batch] : batches) history.apply_index(batch.first, std::move(batch.second));
+  for (const auto& [key, index] : batches) history.apply_index(index);
   return history;
 }
 

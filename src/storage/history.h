@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "model/tally.h"
+#include "storage/byte_archive.h"
 
 namespace throng {
 
@@ -115,13 +116,13 @@ HistoryBatch decode_history_batch(ByteSpan bytes);
 
 struct BatchIndex;
 
-/// The history of a run, accumulated from its batches. Summaries and layouts stay in their encoded batches,
-/// and are decoded on each access. Not thread-safe.
+/// The history of a run, accumulated from its batches. Summaries and layouts stay encoded, and are decoded on
+/// each access. Not thread-safe.
 class History {
  public:
   /// `payload` is an encoded batch. Returns false, and changes nothing, if it starts after a gap. Throws
   /// CorruptDataError if it is malformed, or has another digest for a known tick.
-  bool apply_batch(SharedBytes payload);
+  bool apply_batch(ByteSpan payload);
 
   /// Ticks with a summary, committed or not.
   Tick get_known_tick_count() const { return static_cast<Tick>(ticks_.size()); }
@@ -141,20 +142,20 @@ class History {
   const RunCounters& get_counters() const { return counters_; }
   const Retention& get_retention() const { return retention_; }
   uint32_t get_max_region_depth() const { return max_region_depth_; }
+  auto take_full_chunks() { return archive_.take_full_chunks(); }
 
  private:
   struct EncodedSummary {
     Generation generation = 0;
-    ByteSpan bytes;
+    ByteArchive::Range range;
   };
 
   friend History assemble_history(std::span<const SharedBytes> payloads);
-  bool apply_index(const BatchIndex& index, SharedBytes payload);
+  bool apply_index(const BatchIndex& index);
 
-  /// Own the bytes of `ticks_` and `layouts_`.
-  std::vector<SharedBytes> payloads_;
+  ByteArchive archive_;
   std::vector<EncodedSummary> ticks_;
-  std::map<std::pair<Generation, Tick>, ByteSpan> layouts_;
+  std::map<std::pair<Generation, Tick>, ByteArchive::Range> layouts_;
   std::vector<CommitMark> commits_;
   RunCounters counters_;
   Retention retention_;

@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 
 fs::path get_manifest_path(const fs::path& directory) {
   return directory / "run.json";
@@ -37,7 +37,7 @@ std::string format_checksum(ByteSpan bytes) {
   return fmt::format("{:016x}", compute_checksum(bytes));
 }
 
-/// Both checksums are optional in format version 1.
+/// Both checksums are optional.
 void verify_checksums(const fs::path& directory, nlohmann::json document) {
   const auto verify_file = [](const fs::path& path, const std::string& expected, ByteSpan bytes) {
     if (const std::string actual = format_checksum(bytes); !expected.empty() && actual != expected)

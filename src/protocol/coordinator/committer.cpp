@@ -15,11 +15,11 @@ bool is_empty(const HistoryBatch& batch) {
 }  // namespace
 
 Committer::Committer(const LeaderContext& context, RunId run, History history,
-                     std::vector<StoredBatch> batches)
+                     std::span<const StoredBatch> batches)
     : context_(context),
       run_(run),
       history_(std::make_shared<SharedHistory>(std::move(history))),
-      log_(context, run, std::move(batches)),
+      log_(context, run, batches),
       counters_(get_history().get_counters()),
       retention_(get_history().get_retention()),
       // A batch beyond the watermark may be on one disk only.
@@ -81,10 +81,27 @@ void Committer::append_batch() {
   const auto batch = std::make_shared<HistoryBatch>(std::exchange(
       next_batch_, {.generation = next_batch_.generation, .sequence = next_batch_.sequence + 1}));
   const SharedBytes payload = share_bytes(encode_history_batch(*batch));
-  log_.append_batch(batch->generation, payload, [this, batch, payload, start_time = scheduler_.get_time()] {
-    history_->apply_batch(payload);
+  log_.append_batch(batch->generation, *payload, [this, batch, payload, start_time = scheduler_.get_time()] {
+    move_to_files(history_->apply_batch(*payload));
+    move_to_files(log_.take_full_chunks());
     handle_durable_batch(*batch, start_time);
   });
+}
+
+void Committer::move_to_files(const std::vector<std::shared_ptr<ByteArchive::Chunk>>& chunks) {
+  Environment& environment = context_.environment;
+  for (const auto& chunk : chunks) {
+    const auto path =
+        context_.config.world_directory / fmt::format("history-{:016x}.tmp", environment.generate_random());
+    // A chunk that cannot be written stays in the heap.
+    scheduler_.run_task(
+        Executor::kRead,
+        [chunk, path, &file_system = environment.get_file_system()] {
+          chunk->move_to_file(file_system, path);
+          return true;
+        },
+        [](auto&) {});
+  }
 }
 
 void Committer::handle_durable_batch(const HistoryBatch& batch, Time start_time) {

@@ -14,28 +14,28 @@ constexpr Duration kStoreTimeout = std::chrono::seconds(60);
 
 }  // namespace
 
-HistoryLog::HistoryLog(const LeaderContext& context, RunId run, std::vector<StoredBatch> batches)
+HistoryLog::HistoryLog(const LeaderContext& context, RunId run, std::span<const StoredBatch> batches)
     : context_(context), run_(run) {
-  for (StoredBatch& batch : batches) {
+  for (const StoredBatch& batch : batches) {
     for (const auto& [node, incarnation] : batch.holders) {
       Copy& copy = copies_[node];
       copy.incarnation = incarnation;
       copy.has_batch.resize(batches.size());
       copy.has_batch[batches_.size()] = true;
     }
-    add_batch(batch.generation, std::move(batch.payload));
+    add_batch(batch.generation, *batch.payload);
   }
   update_holders();
 }
 
-void HistoryLog::add_batch(Generation generation, SharedBytes payload) {
-  batch_indices_[compute_checksum(*payload)] = batches_.size();
-  batches_.emplace_back(generation, std::move(payload));
+void HistoryLog::add_batch(Generation generation, ByteSpan payload) {
+  batch_indices_[compute_checksum(payload)] = batches_.size();
+  batches_.emplace_back(generation, payloads_.append_bytes(payload));
 }
 
-void HistoryLog::append_batch(Generation generation, SharedBytes payload, std::function<void()> callback) {
+void HistoryLog::append_batch(Generation generation, ByteSpan payload, std::function<void()> callback) {
   THRONG_CHECK(!is_appending());
-  add_batch(generation, std::move(payload));
+  add_batch(generation, payload);
   append_callback_ = std::move(callback);
   acknowledged_hosts_.clear();
   for (auto& [node, holder] : holders_) {
@@ -87,8 +87,9 @@ void HistoryLog::send_backlog(NodeId node) {
   std::vector<size_t> indices;
   for (; !holder.backlog.empty() && frames.size() < kMaxMessageSize; holder.backlog.pop_back()) {
     indices.push_back(holder.backlog.back());
-    const auto& [generation, payload] = batches_[indices.back()];
-    const Record record{{.kind = RecordKind::kHistory}, *payload};
+    const auto& [generation, range] = batches_[indices.back()];
+    const MappedBytes payload = payloads_.get_bytes(range);
+    const Record record{{.kind = RecordKind::kHistory}, {payload.bytes.begin(), payload.bytes.end()}};
     append_bytes(frames,
                  encode_frame({run_, generation, 0, static_cast<Tick>(indices.back())}, {&record, 1}));
   }

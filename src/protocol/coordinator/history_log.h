@@ -18,10 +18,10 @@ struct StoredBatch {
 /// one slow or failed holder does not delay commits. A new holder receives the newest batches first.
 class HistoryLog {
  public:
-  HistoryLog(const LeaderContext& context, RunId run, std::vector<StoredBatch> batches);
+  HistoryLog(const LeaderContext& context, RunId run, std::span<const StoredBatch> batches);
 
   /// Calls `callback` once the encoded batch `payload` is fsynced on two hosts. The previous batch must be.
-  void append_batch(Generation generation, SharedBytes payload, std::function<void()> callback);
+  void append_batch(Generation generation, ByteSpan payload, std::function<void()> callback);
   bool is_appending() const { return static_cast<bool>(append_callback_); }
 
   /// Replaces holders that can no longer store; call it when the membership changes.
@@ -36,6 +36,7 @@ class HistoryLog {
   uint64_t count_under_replicated_batches() const;
   /// A holder that has not acknowledged the batch being appended.
   std::optional<NodeId> find_awaited_holder() const;
+  auto take_full_chunks() { return payloads_.take_full_chunks(); }
 
  private:
   /// The batches on one node's disk.
@@ -53,15 +54,15 @@ class HistoryLog {
     std::unique_ptr<Scheduler> scheduler;
   };
 
-  void add_batch(Generation generation, SharedBytes payload);
+  void add_batch(Generation generation, ByteSpan payload);
   void add_holder(const Member& member);
   void send_backlog(NodeId node);
   void acknowledge_batches(NodeId node, const std::vector<size_t>& indices);
 
   const LeaderContext& context_;
   const RunId run_;
-  /// The payloads are shared with the History.
-  std::vector<std::pair<Generation, SharedBytes>> batches_;
+  ByteArchive payloads_;
+  std::vector<std::pair<Generation, ByteArchive::Range>> batches_;
   /// By the checksum of the payload.
   std::map<uint64_t, size_t> batch_indices_;
   std::map<NodeId, Copy> copies_;

@@ -39,9 +39,11 @@ class SharedHistory {
     return function(history_);
   }
 
-  void apply_batch(SharedBytes payload) {
+  /// Returns the chunks of the history that have filled.
+  auto apply_batch(ByteSpan payload) {
     const std::lock_guard lock(mutex_);
-    THRONG_CHECK(history_.apply_batch(std::move(payload)));
+    THRONG_CHECK(history_.apply_batch(payload));
+    return history_.take_full_chunks();
   }
 
   void limit_committed_ticks(Tick tick_count) {

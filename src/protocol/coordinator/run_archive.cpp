@@ -97,8 +97,7 @@ void RunArchive::load_history() {
       spdlog::warn("the nodes hold the history of {} of the {} ticks of run {:016x}; recomputing the rest",
                    found_count, expected_count, get_run());
     }
-    committer_ = std::make_unique<Committer>(context_, get_run(), std::move(survey.history),
-                                             std::move(survey.batches));
+    committer_ = std::make_unique<Committer>(context_, get_run(), std::move(survey.history), survey.batches);
     committer_->set_listener([this] {
       if (get_history().get_retention().thinned_tick_count != thinned_tick_count_) thin_records();
       listener_();

@@ -25,7 +25,7 @@ std::unique_ptr<RunReader> make_reader(const std::vector<Tick>& removal_ticks, u
     batch.ticks.push_back(summary);
   }
   History history;
-  history.apply_batch(share_bytes(encode_history_batch(batch)));
+  history.apply_batch(encode_history_batch(batch));
   return make_run_reader(
       {}, {.exit_ids = {"east", "west"}, .cohorts = {{"fans", 4}}},
       [history](const auto& use_history) { use_history(history); }, nullptr);

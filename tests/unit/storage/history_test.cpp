@@ -51,11 +51,11 @@ TEST(History, ALaterGenerationReplacesTicksAndOnlyMarkedTicksAreCommitted) {
 
 TEST(History, RejectsAGapAndAnotherDigest) {
   History history;
-  EXPECT_TRUE(history.apply_batch(encode_batch(make_batch(1, 0, 0, 4))));
-  EXPECT_FALSE(history.apply_batch(encode_batch(make_batch(1, 1, 6, 7))));
+  EXPECT_TRUE(history.apply_batch(encode_history_batch(make_batch(1, 0, 0, 4))));
+  EXPECT_FALSE(history.apply_batch(encode_history_batch(make_batch(1, 1, 6, 7))));
   HistoryBatch divergent = make_batch(2, 0, 3, 6);
   ++divergent.ticks[1].state.digest.high;
-  EXPECT_THROW(history.apply_batch(encode_batch(divergent)), CorruptDataError);
+  EXPECT_THROW(history.apply_batch(encode_history_batch(divergent)), CorruptDataError);
   EXPECT_EQ(history.get_known_tick_count(), 5);
 }
 

@@ -1,0 +1,30 @@
+#include "storage/byte_archive.h"
+
+#include <gmock/gmock.h>
+
+#include "support/temporary_directory.h"
+
+namespace throng {
+namespace {
+
+TEST(ByteArchive, KeepsItsBytesWhetherOrNotAChunkMovesToAFile) {
+  const TemporaryDirectory directory;
+  FileSystem& file_system = get_system_file_system();
+  const auto make_bytes = [](size_t index) { return Bytes(index * 1000, static_cast<uint8_t>(index)); };
+  ByteArchive archive;
+  std::vector<ByteArchive::Range> ranges;
+  for (size_t index = 0; index < 50; ++index) ranges.push_back(archive.append_bytes(make_bytes(index)));
+
+  const auto chunks = archive.take_full_chunks();
+  ASSERT_GE(chunks.size(), 3);
+  EXPECT_THAT(archive.take_full_chunks(), testing::IsEmpty());
+  file_system.replace_file(directory.get_path() / "file", {});
+  EXPECT_THROW(chunks[0]->move_to_file(file_system, directory.get_path() / "file/chunk"), std::system_error);
+  chunks[1]->move_to_file(file_system, directory.get_path() / "chunk");
+  EXPECT_THAT(file_system.list_directory(directory.get_path()), testing::ElementsAre("file"));
+  for (size_t index = 0; index < ranges.size(); ++index)
+    EXPECT_TRUE(std::ranges::equal(archive.get_bytes(ranges[index]).bytes, make_bytes(index))) << index;
+}
+
+}  // namespace
+}  // namespace throng
