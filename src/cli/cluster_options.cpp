@@ -75,6 +75,15 @@ void add_cluster_run_options(CLI::App& command, RunOptions& options) {
   command.add_flag("--change-epoch-every-tick", options.changes_epoch_every_tick)->group("");
 }
 
+void add_retention_option(CLI::App& command, RunOptions& options) {
+  command
+      .add_option("--retain-ticks", options.retained_tick_count,
+                  "Keep every tick's agents only for this many recent ticks, and one tick in 50 to 200 "
+                  "before them (default: keep all)")
+      ->check(kWholeNumber)
+      ->check(CLI::Range(1U, kNoTick));
+}
+
 void check_run_options(const RunOptions& options) {
   if (std::isnan(options.ticks_per_second)) throw InputError("--rate is not a number");
   if (options.split_threshold != 0 && options.merge_threshold >= options.split_threshold) {

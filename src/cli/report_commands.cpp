@@ -1,7 +1,12 @@
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <future>
+
 #include "cli/command.h"
 #include "cli/read_options.h"
-#include "query/comparison.h"
 #include "report/run_pages.h"
+#include "report/run_tables.h"
 #include "runtime/open_run.h"
 
 namespace throng {
@@ -10,16 +15,20 @@ namespace {
 struct ReportArguments {
   std::string run;
   std::string other_run;
-  /// "html", "json" or "csv"; empty for the command's default.
+  /// "html", "json", "csv" or "text"; empty unless a flag gave it.
   std::string format;
   std::optional<std::string> output_path;
 };
 
-/// Takes the format from the output file's extension, unless a flag gave it.
+/// Without a flag, the output file's extension decides, and a terminal gets text.
 std::string choose_format(const ReportArguments& arguments) {
-  if (!arguments.output_path) return arguments.format;
-  check_output_file(*arguments.output_path);
+  if (arguments.output_path) check_output_file(*arguments.output_path);
   if (!arguments.format.empty()) return arguments.format;
+  if (!arguments.output_path) {
+    if (::isatty(STDOUT_FILENO) == 0) return "html";
+    spdlog::info("this is a summary; --output FILE.html writes the page with charts and maps");
+    return "text";
+  }
   const std::string extension =
       CLI::detail::to_lower(std::filesystem::path(*arguments.output_path).extension());
   return extension == ".json" || extension == ".csv" ? extension.substr(1) : "html";
@@ -37,25 +46,29 @@ std::string format_report(const ReportArguments& arguments) {
   const std::string format = choose_format(arguments);
   const RunAnalysis analysis = analyze_run(*open_run(arguments.run));
   if (format == "json") return analysis.document.dump(2) + "\n";
-  return format == "csv" ? convert_to_csv(analysis.document, false) : render_report_page(analysis);
+  if (format == "csv") return convert_to_csv(analysis.document, false);
+  return format == "html" ? render_report_page(analysis) : format_report_text(analysis);
 }
 
 std::string format_run_comparison(const ReportArguments& arguments) {
   const std::string format = choose_format(arguments);
   const auto run_a = open_run(arguments.run);
   const auto run_b = open_run(arguments.other_run);
+  std::future<RunAnalysis> future_b = std::async(std::launch::async, analyze_run, std::ref(*run_b));
   const RunAnalysis a = analyze_run(*run_a);
-  const RunAnalysis b = analyze_run(*run_b);
+  const RunAnalysis b = future_b.get();
   const nlohmann::ordered_json comparison = compare_runs(*run_a, a, *run_b, b);
   if (format == "json") return comparison.dump(2) + "\n";
   if (format == "csv") return convert_to_csv(comparison, true);
-  return format == "html" ? render_comparison_page(a, b, comparison) : format_comparison(comparison);
+  return format == "html" ? render_comparison_page(a, b, comparison)
+                          : format_comparison_text(a, b, comparison);
 }
 
 void add_output_options(CLI::App& command, ReportArguments& arguments) {
-  CLI::Option_group& formats = *command.add_option_group("Format");
+  CLI::Option_group& formats =
+      *command.add_option_group("Format", "By default an HTML page, or text in a terminal");
   formats.require_option(0, 1);
-  for (const char* format : {"html", "json", "csv"}) {
+  for (const char* format : {"html", "json", "csv", "text"}) {
     formats.add_flag_callback(std::string("--") + format,
                               [&arguments, format] { arguments.format = format; });
   }
@@ -65,14 +78,12 @@ void add_output_options(CLI::App& command, ReportArguments& arguments) {
 
 void add_report_commands(CLI::App& app) {
   const auto arguments = std::make_shared<ReportArguments>();
-  CLI::App& report =
-      *app.add_subcommand("report", "Describe the evacuation of a run, as an HTML page by default");
+  CLI::App& report = *app.add_subcommand("report", "Describe the evacuation of a run");
   add_run_argument(report, arguments->run);
   add_output_options(report, *arguments);
   report.callback([arguments] { write_result(*arguments, format_report(*arguments)); });
 
-  CLI::App& compare =
-      *app.add_subcommand("compare", "Show what changed between two runs, as a table by default");
+  CLI::App& compare = *app.add_subcommand("compare", "Show what changed between two runs");
   add_run_argument(compare, arguments->run, "RUN_A");
   add_run_argument(compare, arguments->other_run, "RUN_B");
   add_output_options(compare, *arguments);

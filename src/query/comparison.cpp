@@ -10,9 +10,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-/// The table lists this many exits, doors and groups, those with the largest change.
-constexpr size_t kMaxTableRows = 12;
-
 Json compare_values(const Json& a, const Json& b) {
   Json difference;
   if (a.is_number_integer() && b.is_number_integer()) {
@@ -37,32 +34,6 @@ Json compare_objects(const Json& a, const Json& b) {
     objects.emplace_back(id, std::move(object));
   }
   return objects;
-}
-
-std::string format_row(std::string_view label, const Json& measure) {
-  const auto format_value = [](const Json& value) { return value.is_null() ? "-" : value.dump(); };
-  const Json& difference = measure["difference"];
-  return fmt::format("{:<34} {:>11} {:>11} {:>11}\n", label, format_value(measure["a"]),
-                     format_value(measure["b"]),
-                     (difference.is_number() && difference > 0 ? "+" : "") + format_value(difference));
-}
-
-std::string format_largest_changes(std::string_view title, const Json& objects, const char* measure_name) {
-  std::vector<std::pair<double, std::string>> rows;
-  for (const auto& [id, object] : objects.items()) {
-    const Json& measure = object[measure_name];
-    if (measure["a"] == measure["b"]) continue;
-    const double change =
-        measure["difference"].is_null() ? INFINITY : std::abs(measure["difference"].get<double>());
-    rows.emplace_back(-change, format_row("  " + id, measure));
-  }
-  if (rows.empty()) return {};
-  std::ranges::sort(rows);
-  std::string text = fmt::format("{}\n", title);
-  for (size_t index = 0; index < std::min(rows.size(), kMaxTableRows); ++index) text += rows[index].second;
-  if (rows.size() > kMaxTableRows)
-    text += fmt::format("  and {} more (see --json)\n", rows.size() - kMaxTableRows);
-  return text;
 }
 
 }  // namespace
@@ -91,33 +62,6 @@ Json compare_reports(const Json& a, const Json& b, std::optional<Tick> first_tic
   }
   for (const char* key : {"exits", "doors", "groups"}) comparison[key] = compare_objects(a[key], b[key]);
   return comparison;
-}
-
-std::string format_comparison(const Json& comparison) {
-  std::string text;
-  for (const auto& [label, side] : {std::pair("A", "a"), std::pair("B", "b")}) {
-    const auto closures = comparison["closures"][side].get<std::vector<std::string>>();
-    text += fmt::format("{}: {}, seed {}{}{}{}\n", label, comparison["name"][side].get<std::string>(),
-                        comparison["seed"][side].dump(),
-                        closures.empty() ? "" : ", closed: ", fmt::join(closures, ", "),
-                        comparison["finished"][side].get<bool>() ? "" : " (not finished)");
-  }
-  const Json& first_tick = comparison["first_different_tick"];
-  text += first_tick.is_null() ? "The runs are identical in every tick that both have.\n"
-                               : fmt::format("The runs first differ at tick {}.\n", first_tick.dump());
-  text += fmt::format("\n{:<34} {:>11} {:>11} {:>11}\n", "", "A", "B", "B - A");
-  for (const auto& [label, key] :
-       {std::pair("Evacuation time (s)", "evacuation_time"),
-        std::pair("95% evacuated (s)", "evacuation_time_95"),
-        std::pair("50% evacuated (s)", "evacuation_time_50"),
-        std::pair("Peak density (1/m2)", "peak_density"), std::pair("Time above 4/m2 (s)", "congested_time"),
-        std::pair("Agents remaining", "remaining_count"), std::pair("Agents trapped", "trapped_count"),
-        std::pair("Ticks", "ticks")}) {
-    text += format_row(label, comparison[key]);
-  }
-  return text + format_largest_changes("Agents per exit", comparison["exits"], "count") +
-         format_largest_changes("Crossings per door", comparison["doors"], "count") +
-         format_largest_changes("Evacuation time per group (s)", comparison["groups"], "evacuation_time");
 }
 
 }  // namespace throng

@@ -2,7 +2,6 @@
 
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
-#include <string>
 
 #include "query/run_reader.h"
 
@@ -14,8 +13,5 @@ std::optional<Tick> find_first_different_tick(RunReader& run_a, RunReader& run_b
 /// Compares two outputs of `report --json`. Each measure is {a, b, difference}, where difference is b - a.
 nlohmann::ordered_json compare_reports(const nlohmann::ordered_json& a, const nlohmann::ordered_json& b,
                                        std::optional<Tick> first_tick);
-
-/// The result of compare_reports as a table for the terminal.
-std::string format_comparison(const nlohmann::ordered_json& comparison);
 
 }  // namespace throng

@@ -58,9 +58,11 @@ Curve make_cumulative_curve(std::string label, const EventSeries& series, Tick l
 
 Curve make_flow_curve(std::string label, const EventSeries& series, Tick last_tick) {
   Curve curve{std::move(label)};
-  const Tick interval = std::max(kMinFlowIntervalTicks, last_tick / kFlowPointCount);
-  for (Tick start = 0; start < last_tick; start += interval) {
-    const Tick end = std::min(start + interval, last_tick);
+  // Equal intervals: a short last one would turn a single event into a peak.
+  const uint64_t interval_count = std::clamp<Tick>(last_tick / kMinFlowIntervalTicks, 1, kFlowPointCount);
+  for (uint64_t index = 0; index < interval_count && last_tick > 0; ++index) {
+    const auto start = static_cast<Tick>(index * last_tick / interval_count);
+    const auto end = static_cast<Tick>((index + 1) * last_tick / interval_count);
     const auto count = static_cast<double>(count_events(series, end) - count_events(series, start));
     curve.points.emplace_back(get_seconds(start + end) / 2, count / get_seconds(end - start));
   }

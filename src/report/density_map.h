@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "spatial/box_tree.h"
 #include "storage/density.h"
 
 namespace throng {
@@ -11,7 +12,6 @@ namespace throng {
 struct ColorClass {
   /// The class covers the values above the previous class's bound, up to this one.
   double upper_bound;
-  /// Null for values that are not drawn.
   const char* color;
   const char* label;
 };
@@ -30,19 +30,28 @@ class LayerMap {
   /// The IDs of the layer's levels, and its elevation.
   std::string describe_layer() const;
 
+  /// In scenario coordinates.
+  std::string describe_centre() const;
+
+  /// Maps with a pixel for each cell, around up to `max_count` separate cells whose `values` have the largest
+  /// magnitudes. None if this map is as detailed.
+  std::vector<LayerMap> make_detail_maps(std::span<const MapValue> values, size_t max_count) const;
+
   /// An SVG figure of those `values` that are in the layer. When cells are smaller than a pixel, each pixel
   /// shows the value of the largest magnitude.
   std::string render_values(std::string_view caption, std::span<const MapValue> values,
                             std::span<const ColorClass> classes) const;
 
  private:
-  /// Path data for the layer's shapes of `kind`, without detail below a pixel.
+  void set_bounds(const Box2& bounds);
+  /// Path data for the visible edges of the layer's shapes of `kind`, without detail below a pixel.
   std::string trace_shapes(Catalog::Shape::Kind kind) const;
 
   const Catalog& catalog_;
   const DensityGrid& grid_;
   uint32_t layer_;
   std::vector<const Catalog::Shape*> shapes_;
+  Box2 bounds_;
   /// The top left corner of pixel (0, 0); a corner of a cell.
   Point2 origin_;
   int32_t pixel_size_mm_ = 0;

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
 namespace throng {
 namespace {
 
@@ -11,8 +9,8 @@ constexpr std::string_view kStyle = R"css(
 body { font: 15px/1.45 system-ui, sans-serif; color: #1c2430; max-width: 1100px; margin: 2em auto; padding: 0 1em }
 h1 { font-size: 1.7em; margin-bottom: 0.1em }
 h2 { font-size: 1.2em; margin-top: 1.8em; border-bottom: 1px solid #d5dae1 }
-h3 { font-size: 1em; margin-bottom: 0.3em }
-.table { max-height: 28em; overflow: auto; width: fit-content; max-width: 100% }
+h3, h4 { font-size: 1em; margin-bottom: 0.3em }
+.table { margin-top: 0.8em; max-height: 28em; overflow: auto; width: fit-content; max-width: 100% }
 table { border-collapse: collapse; font-variant-numeric: tabular-nums }
 th, td { padding: 0.25em 0.9em; text-align: right; border-bottom: 1px solid #e8ebef }
 th { position: sticky; top: 0; background: #f3f5f8 }
@@ -59,20 +57,10 @@ std::string render_page(std::string_view title, std::string_view body) {
                      escape_html(title), kStyle, body);
 }
 
-std::string format_value(const nlohmann::ordered_json& value, bool is_signed) {
-  if (value.is_null()) return "–";
-  if (value.is_string()) return value.get<std::string>();
-  const std::string sign = is_signed && value > 0 ? "+" : "";
-  return sign + (value.is_number_integer() ? fmt::format("{}{}", value < 0 ? "-" : "",
-                                                         fmt::group_digits(std::abs(value.get<int64_t>())))
-                                           : value.dump());
-}
-
-std::string render_table(const std::vector<std::string>& headings,
-                         const std::vector<std::vector<std::string>>& rows) {
-  if (rows.empty()) return {};
-  std::string html = "<div class=\"table\"><table>" + render_row("th", headings);
-  for (const std::vector<std::string>& row : rows) html += render_row("td", row);
+std::string render_table(const Table& table) {
+  if (table.rows.empty()) return {};
+  std::string html = "<div class=\"table\"><table>" + render_row("th", table.headings);
+  for (const std::vector<std::string>& row : table.rows) html += render_row("td", row);
   return html + "</table></div>\n";
 }
 

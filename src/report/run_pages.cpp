@@ -8,50 +8,22 @@
 #include "report/chart.h"
 #include "report/density_map.h"
 #include "report/html.h"
+#include "report/run_tables.h"
 
 namespace throng {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
-struct Measure {
-  const char* key;
-  const char* label;
-};
-using Measures = std::vector<Measure>;
-
-const Measures kRunMeasures = {{"evacuation_time", "Evacuation time (s)"},
-                               {"evacuation_time_95", "95% evacuated (s)"},
-                               {"evacuation_time_50", "50% evacuated (s)"},
-                               {"removal_count", "Agents evacuated"},
-                               {"remaining_count", "Agents remaining"},
-                               {"trapped_count", "Agents trapped"},
-                               {"peak_density", "Peak density (1/m²)"},
-                               {"congested_time", "Time above 4/m² anywhere (s)"},
-                               {"congested_person_seconds", "Time above 4/m², all persons (s)"}};
-const Measures kFlowMeasures = {
-    {"count", "Agents"}, {"first_time", "First (s)"}, {"last_time", "Last (s)"}, {"flow", "Flow (1/s)"}};
-const Measures kGroupMeasures = {{"removal_count", "Evacuated"},
-                                 {"evacuation_time_50", "50% (s)"},
-                                 {"evacuation_time_95", "95% (s)"},
-                                 {"evacuation_time", "100% (s)"}};
-const Measures kAgentMeasures = {{"id", "Agent"}, {"group", "Group"}, {"x", "x"}, {"y", "y"}, {"z", "z"}};
-const Measures kHotSpotMeasures = {{"x", "x"},
-                                   {"y", "y"},
-                                   {"z", "z"},
-                                   {"peak_density", "Peak density (1/m²)"},
-                                   {"peak_time", "At (s)"},
-                                   {"congested_time", "Time above 4/m² (s)"}};
-
+constexpr const char* kNeutralColor = "#e2e6eb";
 /// Fruin's levels of service for walkways.
-constexpr std::array<ColorClass, 7> kServiceClasses = {{{0, nullptr, ""},
-                                                        {0.31, "#c6dbef", "A ≤ 0.31"},
+constexpr std::array<ColorClass, 6> kServiceClasses = {{{0.31, "#c6dbef", "A ≤ 0.31"},
                                                         {0.43, "#9ecae1", "B ≤ 0.43"},
                                                         {0.72, "#c7e9b4", "C ≤ 0.72"},
                                                         {1.08, "#fee391", "D ≤ 1.08"},
                                                         {2.15, "#fe9929", "E ≤ 2.15"},
                                                         {INFINITY, "#cc2a1f", "F"}}};
-constexpr std::array<ColorClass, 5> kCongestionClasses = {{{0, nullptr, ""},
+constexpr std::array<ColorClass, 5> kCongestionClasses = {{{0, kNeutralColor, "never"},
                                                            {10, "#fcbba1", "≤ 10 s"},
                                                            {60, "#fb6a4a", "≤ 60 s"},
                                                            {300, "#cb181d", "≤ 300 s"},
@@ -59,51 +31,17 @@ constexpr std::array<ColorClass, 5> kCongestionClasses = {{{0, nullptr, ""},
 constexpr std::array<ColorClass, 7> kDifferenceClasses = {{{-2, "#2166ac", "≤ -2"},
                                                            {-1, "#67a9cf", "≤ -1"},
                                                            {-0.51, "#d1e5f0", "< -0.5"},
-                                                           {0.5, nullptr, ""},
+                                                           {0.5, kNeutralColor, "within 0.5"},
                                                            {0.99, "#fddbc7", "> +0.5"},
                                                            {1.99, "#ef8a62", "≥ +1"},
                                                            {INFINITY, "#b2182b", "≥ +2"}}};
 
 constexpr size_t kMaxCurveCount = 8;
 constexpr size_t kMaxMapCount = 12;
-
-/// A row for each element of an array or object; `format_cell` receives the element's value for each measure.
-template <typename Formatter>
-std::string render_measures(const Json& items, const Measures& measures, const Formatter& format_cell) {
-  std::vector<std::string> headings(items.is_object() ? 1 : 0, "ID");
-  for (const Measure& measure : measures) headings.emplace_back(measure.label);
-  std::vector<std::vector<std::string>> rows;
-  for (const auto& [id, item] : items.items()) {
-    std::vector<std::string>& row = rows.emplace_back(items.is_object() ? 1 : 0, id);
-    for (const Measure& measure : measures) row.push_back(format_cell(item.at(measure.key)));
-  }
-  return render_table(headings, rows);
-}
-
-std::string render_values(const Json& items, const Measures& measures) {
-  return render_measures(items, measures, [](const Json& value) { return format_value(value); });
-}
-
-std::string render_changes(const Json& items, const Measures& measures) {
-  return render_measures(items, measures, [](const Json& change) {
-    if (change["a"] == change["b"]) return format_value(change["a"]);
-    return fmt::format(
-        "{} → {}{}", format_value(change["a"]), format_value(change["b"]),
-        change["difference"].is_null() ? "" : " (" + format_value(change["difference"], true) + ")");
-  });
-}
+constexpr size_t kDetailMapCount = 3;
 
 std::string render_figures(const std::string& figures) {
   return "<div class=\"figures\">" + figures + "</div>\n";
-}
-
-std::string describe_run(const RunAnalysis& analysis) {
-  const Json& document = analysis.document;
-  const auto closures = document["closures"].get<std::vector<std::string>>();
-  return escape_html(fmt::format(
-      "{}, seed {}{}{}; {} at tick {}", analysis.catalog.name, document["seed"].dump(),
-      closures.empty() ? "" : ", closed: ", fmt::join(closures, ", "),
-      analysis.evacuation.is_finished ? "ended" : "not finished,", analysis.evacuation.last_tick));
 }
 
 /// The indices of the `max_count` largest positive weights, in descending order of weight.
@@ -150,7 +88,8 @@ std::vector<MapValue> collect_values(const DensitySummary& density, const Projec
   return values;
 }
 
-/// Calls `render_maps` for the layers with the largest sum of `values`' magnitudes.
+/// Calls `render_maps` for the layers with the largest sum of `values`' magnitudes, and for the surroundings
+/// of the largest magnitudes in the layers that are too large to show each cell.
 template <typename Renderer>
 std::string render_layers(const RunAnalysis& analysis, std::span<const MapValue> values,
                           const Renderer& render_maps) {
@@ -167,6 +106,9 @@ std::string render_layers(const RunAnalysis& analysis, std::span<const MapValue>
   for (const size_t layer : layers) {
     const LayerMap map(analysis.catalog, grid, layer);
     html += fmt::format("<h3>{}</h3>{}", escape_html(map.describe_layer()), render_figures(render_maps(map)));
+    for (const LayerMap& detail : map.make_detail_maps(values, kDetailMapCount))
+      html +=
+          fmt::format("<h4>Around {}</h4>{}", detail.describe_centre(), render_figures(render_maps(detail)));
   }
   return html;
 }
@@ -202,48 +144,31 @@ std::string render_density_change(const RunAnalysis& a, const RunAnalysis& b) {
   });
 }
 
-std::string render_first_difference(const Json& comparison) {
-  const Json& tick = comparison["first_different_tick"];
-  if (tick.is_null()) return "<p>The runs are identical in every tick that both have.</p>";
-  std::string html = fmt::format("<p>The runs first differ at tick {}.", tick.dump());
-  const Json& location = comparison["first_difference"];
-  if (!location.contains("agents")) return html + "</p>";
-  const auto format_position = [](const Json& position) {
-    return fmt::format("({}, {}, {})", position["x"].dump(), position["y"].dump(), position["z"].dump());
-  };
-  return html +
-         fmt::format(" Then, {} agents of A between {} and {} are in another state in B, such as:</p>",
-                     format_value(location["agent_count"]), format_position(location["min"]),
-                     format_position(location["max"])) +
-         render_values(location["agents"], kAgentMeasures);
-}
-
 }  // namespace
 
 std::string render_report_page(const RunAnalysis& analysis) {
   const Json& document = analysis.document;
   const EvacuationReport& evacuation = analysis.evacuation;
-  std::vector<std::vector<std::string>> rows;
-  for (const auto& [key, label] : kRunMeasures)
-    rows.push_back({label, format_value(document.value(key, Json()))});
   std::string body =
-      fmt::format("<p>{}</p>{}", describe_run(analysis), render_table({"Measure", "Value"}, rows));
+      fmt::format("<p>{}</p>{}", escape_html(describe_run(analysis)), render_table(tabulate_run(document)));
   body += render_section("Egress", render_egress_charts({{"all exits", &evacuation}}));
-  body += render_section(fmt::format("Trapped agents ({} in all)", evacuation.trapped_count),
-                         render_values(document.value("trapped", Json::array()), kAgentMeasures));
+  body += render_section(
+      fmt::format("Trapped agents ({} in all)", evacuation.trapped_count),
+      render_table(tabulate_items(document.value("trapped", Json::array()), ItemKind::kAgent)));
   body += render_section("Exits", render_flow_charts("exits", analysis.catalog.exit_ids, evacuation.exits,
                                                      evacuation.last_tick) +
-                                      render_values(document["exits"], kFlowMeasures));
+                                      render_table(tabulate_items(document["exits"], ItemKind::kExit)));
   body += render_section("Doors", render_flow_charts("doors", analysis.catalog.door_ids, evacuation.doors,
                                                      evacuation.last_tick) +
-                                      render_values(document["doors"], kFlowMeasures));
-  body += render_section("Groups", render_values(document["groups"], kGroupMeasures));
+                                      render_table(tabulate_items(document["doors"], ItemKind::kDoor)));
+  body += render_section("Groups", render_table(tabulate_items(document["groups"], ItemKind::kGroup)));
   if (analysis.density) {
     const std::vector<MapValue> peaks = collect_values(*analysis.density, &CellHistory::get_peak_density);
     const std::vector<MapValue> congestion = collect_values(*analysis.density, [](const CellHistory& cell) {
       return static_cast<double>(cell.congested_ticks) / kTicksPerSecond;
     });
-    body += render_section("Densest locations", render_values(document["hot_spots"], kHotSpotMeasures));
+    body += render_section("Densest locations",
+                           render_table(tabulate_items(document["hot_spots"], ItemKind::kHotSpot)));
     body += render_section("Density", render_layers(analysis, peaks, [&](const LayerMap& map) {
                              return map.render_values("Peak density as Fruin level of service (1/m²)", peaks,
                                                       kServiceClasses) +
@@ -254,23 +179,23 @@ std::string render_report_page(const RunAnalysis& analysis) {
 }
 
 std::string render_comparison_page(const RunAnalysis& a, const RunAnalysis& b, const Json& comparison) {
-  std::vector<std::vector<std::string>> rows;
-  for (const auto& [key, label] : kRunMeasures) {
-    const Json& change = comparison[key];
-    rows.push_back({label, format_value(change["a"]), format_value(change["b"]),
-                    format_value(change["difference"], true)});
-  }
-  std::string body = fmt::format("<p>A: {}<br>B: {}</p>{}", describe_run(a), describe_run(b),
-                                 render_table({"Measure", "A", "B", "B - A"}, rows));
+  std::string body =
+      fmt::format("<p>A: {}<br>B: {}</p>{}", escape_html(describe_run(a)), escape_html(describe_run(b)),
+                  render_table(tabulate_run_changes(comparison)));
   body +=
       "<p class=\"note\">One pair of runs cannot separate a change from chance; <code>throng study</code> "
       "repeats the pair over many seeds.</p>";
   body += render_section("Egress", render_egress_charts({{"A", &a.evacuation}, {"B", &b.evacuation}}));
   body += render_section("Density", render_density_change(a, b));
-  body += render_section("Exits, A → B", render_changes(comparison["exits"], kFlowMeasures));
-  body += render_section("Doors, A → B", render_changes(comparison["doors"], kFlowMeasures));
-  body += render_section("Groups, A → B", render_changes(comparison["groups"], kGroupMeasures));
-  body += render_section("First difference", render_first_difference(comparison));
+  body += render_section("Exits, A → B",
+                         render_table(tabulate_item_changes(comparison["exits"], ItemKind::kExit)));
+  body += render_section("Doors, A → B",
+                         render_table(tabulate_item_changes(comparison["doors"], ItemKind::kDoor)));
+  body += render_section("Groups, A → B",
+                         render_table(tabulate_item_changes(comparison["groups"], ItemKind::kGroup)));
+  body += render_section("First difference", "<p>" + describe_first_difference(comparison) + "</p>");
+  if (const Json& location = comparison["first_difference"]; location.contains("agents"))
+    body += render_table(tabulate_items(location["agents"], ItemKind::kAgent));
   return render_page("Comparison: " + a.catalog.name, body);
 }
 

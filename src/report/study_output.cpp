@@ -11,9 +11,7 @@ namespace throng {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Rows = std::vector<std::vector<std::string>>;
 
-const std::vector<std::string> kHeadings = {"", "mean", "95% interval of the mean", "95th percentile"};
 constexpr std::array<std::pair<const char*, const char*>, 4> kMeasures = {
     {{"evacuation_time", "Evacuation time (s)"},
      {"evacuation_time_95", "95% evacuated (s)"},
@@ -38,14 +36,14 @@ std::vector<std::string> make_row(const std::string& label, const Json& statisti
           format_value(statistics["percentile_95"], is_signed)};
 }
 
-Rows make_rows(const Json& study, const char* measure) {
-  Rows rows;
+Table tabulate_cases(const Json& study, const char* measure, const char* title) {
+  Table table{{title, "mean", "95% interval of the mean", "95th percentile"}};
   for (const auto& [label, result] : list_cases(study)) {
-    rows.push_back(make_row(label, (*result)["statistics"][measure], false));
+    table.rows.push_back(make_row(label, (*result)["statistics"][measure], false));
     if (result->contains("difference"))
-      rows.push_back(make_row("  paired difference", (*result)["difference"][measure], true));
+      table.rows.push_back(make_row("  paired difference", (*result)["difference"][measure], true));
   }
-  return rows;
+  return table;
 }
 
 std::vector<std::string> draw_conclusions(const Json& study) {
@@ -71,11 +69,8 @@ std::vector<std::string> draw_conclusions(const Json& study) {
 std::string format_study_text(const Json& study) {
   std::string text =
       fmt::format("{}, {} paired seeds\n", study["name"].get<std::string>(), study["seed_count"].dump());
-  for (const auto& [measure, title] : kMeasures) {
-    text += fmt::format("\n{:<36} {:>10} {:>26} {:>16}\n", title, kHeadings[1], kHeadings[2], kHeadings[3]);
-    for (const auto& row : make_rows(study, measure))
-      text += fmt::format("  {:<34} {:>10} {:>26} {:>16}\n", row[0], row[1], row[2], row[3]);
-  }
+  for (const auto& [measure, title] : kMeasures)
+    text += format_text_table(tabulate_cases(study, measure, title));
   return text + fmt::format("\n{}\n", fmt::join(draw_conclusions(study), "\n"));
 }
 
@@ -109,8 +104,7 @@ std::string render_study_page(const Json& study) {
     }
   }
   body += render_chart("Runs that have ended by each time (%)", curves);
-  for (const auto& [measure, title] : kMeasures)
-    body += render_section(title, render_table(kHeadings, make_rows(study, measure)));
+  for (const auto& [measure, title] : kMeasures) body += render_table(tabulate_cases(study, measure, title));
   return render_page("Study: " + study["name"].get<std::string>(), body);
 }
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "runtime/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace throng {
 

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace throng {
 

@@ -45,7 +45,8 @@ class CoordinateConverter::Projection {
   explicit Projection(const CoordinateFrame& frame) {
     const std::string definition = fmt::format("+proj=tmerc +ellps=WGS84 +units=mm +lon_0={} +lat_0={}",
                                                frame.origin_longitude, frame.origin_latitude);
-    proj_log_level(context_.get(), PJ_LOG_NONE);
+    // At any log level, PROJ reports a missing proj.db, which this projection does not need.
+    proj_log_func(context_.get(), nullptr, [](void*, int, const char*) {});
     operation_.reset(proj_create(context_.get(), definition.c_str()));
     if (!operation_) throw Error("PROJ rejects the projection '{}'", definition);
   }

@@ -6,21 +6,21 @@
 
 #include <algorithm>
 
+#include "base/file_descriptor.h"
+
 namespace throng {
 namespace {
 
 namespace fs = std::filesystem;
 
-class FileDescriptor {
+/// A descriptor whose errors name its path.
+class OpenFile {
  public:
-  FileDescriptor(fs::path path, int flags)
-      : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, 0666)) {
-    check_result(descriptor_, "open");
-  }
-  FileDescriptor(const FileDescriptor&) = delete;
-  ~FileDescriptor() { ::close(descriptor_); }
+  OpenFile(fs::path path, int flags)
+      : path_(std::move(path)),
+        descriptor_(static_cast<int>(check_result(::open(path_.c_str(), flags | O_CLOEXEC, 0666), "open")), {}) {}
 
-  int get() const { return descriptor_; }
+  int get() const { return descriptor_.get(); }
 
   /// Returns `result`, or throws if it reports the failure of a system call.
   size_t check_result(ssize_t result, std::string_view operation) const {
@@ -30,11 +30,11 @@ class FileDescriptor {
 
  private:
   fs::path path_;
-  int descriptor_;
+  FileDescriptor descriptor_;
 };
 
 void sync_directory(const fs::path& directory) {
-  const FileDescriptor file(directory, O_RDONLY | O_DIRECTORY);
+  const OpenFile file(directory, O_RDONLY | O_DIRECTORY);
   file.check_result(::fsync(file.get()), "sync");
 }
 
@@ -67,7 +67,7 @@ class SystemAppendFile final : public AppendFile {
   }
 
  private:
-  FileDescriptor file_;
+  OpenFile file_;
   fs::path directory_;
   bool is_name_durable_ = false;
 };
@@ -90,7 +90,7 @@ class SystemReadFile final : public ReadFile {
   }
 
  private:
-  FileDescriptor file_;
+  OpenFile file_;
 };
 
 class SystemFileSystem final : public FileSystem {
@@ -121,7 +121,7 @@ class SystemFileSystem final : public FileSystem {
   }
 
   MappedBytes map_file(const fs::path& path) override {
-    const FileDescriptor file(path, O_RDONLY);
+    const OpenFile file(path, O_RDONLY);
     const size_t size = file.check_result(::lseek(file.get(), 0, SEEK_END), "seek in");
     if (size == 0) return {};
     void* address = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0);

@@ -1,9 +1,12 @@
 import csv
 import json
+import os
+import re
 import statistics
+import subprocess
 
 import pytest
-from throng_cli import run_throng
+from throng_cli import make_command, run_throng
 
 
 def test_report_lists_who_is_trapped_and_where(stairs_closed):
@@ -41,6 +44,36 @@ def test_comparison_locates_the_first_difference(baseline, stairs_closed):
     assert comparison["first_difference"]["min"]["z"] == 5
     assert comparison["trapped_count"] == {"a": 0, "b": 3, "difference": 3}
     assert "run,,trapped_count,0,3,3" in run_throng("compare", baseline, stairs_closed, "--csv").splitlines()
+
+
+def test_output_is_a_page_except_in_a_terminal(baseline, stairs_closed):
+    for arguments in (("report", stairs_closed), ("compare", baseline, stairs_closed)):
+        assert run_throng(*arguments).startswith("<!DOCTYPE html>")
+        primary, secondary = os.openpty()
+        subprocess.run(make_command(*arguments), stdout=secondary, check=True)
+        text = os.read(primary, 1 << 16).decode()
+        os.close(primary)
+        os.close(secondary)
+        assert text.splitlines() == run_throng(*arguments, "--text").splitlines()
+        assert re.search(r"Agents trapped +(0 +3 +\+)?3\s", text)
+    assert re.search(r"Group +100% \(s\)\s+band +[0-9.]+ → –", text), "the largest change comes first"
+
+
+def test_large_level_has_detail_maps_around_its_densest_locations(tmp_path):
+    crowds = {101: 4, 1501: 2}
+    positions = [[x - 0.6 + 0.4 * index, 5] for x, count in crowds.items() for index in range(count)]
+    scenario = {
+        "duration": 2,
+        "levels": [{"id": "street", "walkable": "POLYGON ((0 0, 2000 0, 2000 10, 0 10, 0 0))"}],
+        "exits": [{"id": "end", "area": "POLYGON ((0 0, 1 0, 1 10, 0 10, 0 0))"}],
+        "groups": [{"id": "waiting", "positions": positions, "start_delay": 60}],
+    }
+    (tmp_path / "street.json").write_text(json.dumps(scenario))
+    run_throng("reference", tmp_path / "street.json", "--output", tmp_path / "run")
+    assert re.findall("<h4>Around (.*?)</h4>", run_throng("report", tmp_path / "run")) == [
+        "(101, 5)",
+        "(1501, 5)",
+    ]
 
 
 def test_scenario_text_stays_text(rooms, baseline, stairs_closed, tmp_path):

@@ -60,6 +60,14 @@ def test_floor_picker_selects_the_agents_that_are_drawn(page, baseline):
         assert 0 < count_slow_agent_pixels(page) < all_floors_count / 10
 
 
+def test_location_picker_moves_the_camera_to_an_exit(page, baseline):
+    with serve_runs(baseline) as url:
+        page.goto(url)
+        expect(page.locator("#location option")).to_contain_text(["near (exit)", "<b>door</b> (door)"])
+        page.locator("#location").select_option(label="near (exit)")
+        expect(page).to_have_url(re.compile("&x=16&y=(9|10)&z=0&distance=60"))
+
+
 def test_two_runs_switch_ticks_together(page, baseline, stairs_closed):
     with serve_runs(baseline, stairs_closed) as url:
         page.goto(url + "#tick=20")

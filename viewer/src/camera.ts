@@ -42,6 +42,12 @@ export class MapCamera {
     return [roundDown(x - halfSide), roundDown(y - halfSide), bounds[2], roundDown(x + halfSide) + step, roundDown(y + halfSide) + step, bounds[5]];
   }
 
+  moveToTarget(target: THREE.Vector3, distance: number): void {
+    this.camera.position.sub(this.controls.target).setLength(distance).add(target);
+    this.controls.target.copy(target);
+    this.controls.update();
+  }
+
   moveToElevation(elevation: number): void {
     this.camera.position.z += elevation - this.controls.target.z;
     this.controls.target.z = elevation;

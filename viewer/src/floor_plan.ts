@@ -60,13 +60,11 @@ function addOutline(positions: number[], rings: Point[][], isOpen: boolean): voi
   }
 }
 
-/** The minimum x and y and the maximum x and y of the levels, in metres; roads may reach much further. */
-export function measureLevels(shapes: Shape[]): number[] {
+/** In metres. */
+export function measureShapes(shapes: Shape[]): THREE.Box3 {
   const box = new THREE.Box3();
-  for (const { kind, rings } of shapes) {
-    if (kind === "level") for (const ring of rings) box.union(new THREE.Box3().setFromArray(ring));
-  }
-  return [box.min.x, box.min.y, box.max.x, box.max.y].map((value) => value * METRES_PER_MILLIMETRE);
+  for (const ring of shapes.flatMap(({ rings }) => rings)) box.union(new THREE.Box3().setFromArray(ring));
+  return box.applyMatrix4(new THREE.Matrix4().makeScale(METRES_PER_MILLIMETRE, METRES_PER_MILLIMETRE, METRES_PER_MILLIMETRE));
 }
 
 /** Floors are translucent, so that the crowd below them stays visible. */

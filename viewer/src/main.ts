@@ -3,14 +3,16 @@
 import * as THREE from "three";
 import { MapCamera } from "./camera";
 import { AGENT_CLASSES, DENSITY_CLASSES } from "./crowd";
-import { METRES_PER_MILLIMETRE, measureLevels } from "./floor_plan";
+import { METRES_PER_MILLIMETRE, measureShapes } from "./floor_plan";
 import { type FrameRequest, Panel } from "./panel";
-import { type Catalog, RunClient } from "./run_client";
+import { type Catalog, RunClient, type Shape } from "./run_client";
 
 const TICKS_PER_SECOND = 10;
 /** A larger scenario shows density until the camera is within MAX_AGENT_DISTANCE metres. */
 const MAX_WHOLE_AGENT_COUNT = 100_000;
 const MAX_AGENT_DISTANCE = 300;
+const LOCATION_KINDS = ["exit", "door", "zone"];
+const MIN_LOCATION_DISTANCE = 60;
 const POLL_INTERVAL_MS = 1000;
 
 function getElement<Type extends HTMLElement = HTMLInputElement>(id: string): Type {
@@ -46,9 +48,10 @@ class Viewer {
 
   /** `settings` come from the address, to which writeAddress saves them. */
   constructor(private readonly panels: Panel[], settings: URLSearchParams) {
-    const { bounds, levels, density_grid: grid } = panels[0].catalog;
+    const { bounds, levels, shapes, density_grid: grid } = panels[0].catalog;
     const getSetting = (name: string, defaultValue: number): number => Number(settings.get(name) ?? defaultValue) || 0;
-    const [x0, y0, x1, y1] = measureLevels(panels[0].catalog.shapes);
+    // Roads may reach much further than the levels.
+    const { min: { x: x0, y: y0 }, max: { x: x1, y: y1 } } = measureShapes(shapes.filter(({ kind }) => kind === "level"));
     const target = new THREE.Vector3(getSetting("x", (x0 + x1) / 2), getSetting("y", (y0 + y1) / 2), getSetting("z", THREE.Math.clamp(0, bounds[2], bounds[5]) * METRES_PER_MILLIMETRE));
     getElement("panels").append(...panels.map(({ element }) => element));
     const aspect = panels[0].element.clientWidth / panels[0].element.clientHeight;
@@ -58,6 +61,7 @@ class Viewer {
       const label = `${elevation / 1000} m: ${ids.slice(0, 2).join(", ")}${ids.length > 2 ? ", …" : ""}`;
       this.floorPicker.add(new Option(label, String(elevation), false, settings.get("floor") === String(elevation)));
     }
+    this.fillLocationPicker(shapes);
     this.regionToggle.checked = settings.has("regions");
     this.tick = Math.max(0, getSetting("tick", 0));
 
@@ -104,6 +108,17 @@ class Viewer {
       this.needsRender = false;
       previousTime = time;
     }
+  }
+
+  private fillLocationPicker(shapes: Shape[]): void {
+    const picker = getElement<HTMLSelectElement>("location");
+    const locations = LOCATION_KINDS.flatMap((kind) => shapes.filter((shape) => shape.kind === kind));
+    for (const { kind, id } of locations) picker.add(new Option(`${id} (${kind})`));
+    picker.onchange = () => {
+      if (picker.selectedIndex === 0) return;
+      const { center, radius } = measureShapes([locations[picker.selectedIndex - 1]]).getBoundingSphere(new THREE.Sphere());
+      this.view.moveToTarget(center, Math.max(MIN_LOCATION_DISTANCE, 4 * radius));
+    };
   }
 
   private setPlaying(isPlaying: boolean): void {

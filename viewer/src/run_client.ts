@@ -5,6 +5,7 @@ export type Box = [number, number, number, number, number, number];
 
 export interface Shape {
   kind: "level" | "connector" | "exit" | "zone" | "door" | "road";
+  id: string;
   /** Each is x, y, z, x, y, z, ... */
   rings: number[][];
 }
