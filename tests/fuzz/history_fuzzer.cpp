@@ -11,9 +11,9 @@ std::vector<Bytes> make_seed_inputs() {
   for (const Bytes& segment : simulate_segment_files()) {
     SimulatedDisk disk;
     Bytes input;
-    for (const Bytes& batch : open_segment(disk, segment).read_history()) {
-      append_varint(input, batch.size());
-      append_bytes(input, batch);
+    for (const SharedBytes& batch : open_segment(disk, segment).read_history()) {
+      append_varint(input, batch->size());
+      append_bytes(input, *batch);
     }
     if (!input.empty()) inputs.push_back(input);
   }
@@ -21,9 +21,11 @@ std::vector<Bytes> make_seed_inputs() {
 }
 
 void test_input(ByteSpan input) {
-  std::vector<Bytes> batches;
-  for (ByteReader reader(input); !reader.get_remaining().empty();)
-    append_bytes(batches.emplace_back(), reader.read_bytes(reader.read_varint()));
+  std::vector<SharedBytes> batches;
+  for (ByteReader reader(input); !reader.get_remaining().empty();) {
+    const ByteSpan batch = reader.read_bytes(reader.read_varint());
+    batches.push_back(std::make_shared<const Bytes>(batch.begin(), batch.end()));
+  }
   const History history = assemble_history(batches);
   THRONG_CHECK(history.get_committed_tick_count() <= history.get_known_tick_count());
   for (Tick tick = 0; tick < history.get_known_tick_count(); ++tick) {
