@@ -59,6 +59,17 @@ def time_run(command: list[str]) -> tuple[float, int]:
     return time.monotonic() - start_time, peak_bytes
 
 
+def compute_worst_window_share(commit_seconds: list[float], work: list[int], window: int) -> float:
+    """The least rate of `work`, which has one value per tick, in any window, as a share of its mean rate."""
+    totals = list(itertools.accumulate(work))
+    rates = (
+        (totals[tick] - totals[tick - window])
+        / max(commit_seconds[tick] - commit_seconds[tick - window], 1e-6)
+        for tick in range(window, len(commit_seconds))
+    )
+    return min(rates) * commit_seconds[-1] / (totals[-1] - totals[0])
+
+
 def summarize_run(stats: Json, wall_seconds: float, peak_bytes: int) -> Json:
     commit_seconds: list[float] = stats["commit_seconds"]
     step_count = len(commit_seconds) - 1
@@ -68,6 +79,7 @@ def summarize_run(stats: Json, wall_seconds: float, peak_bytes: int) -> Json:
     )
     gaps = [later - earlier for earlier, later in itertools.pairwise(commit_seconds)]
     agent_steps = stats["agent_steps"]
+    work = [sum(counts) for counts in zip(stats["agent_counts"], stats["neighbor_counts"], strict=True)]
     return {
         "ticks": step_count,
         "peak_agent_count": max(stats["agent_counts"]),
@@ -76,6 +88,8 @@ def summarize_run(stats: Json, wall_seconds: float, peak_bytes: int) -> Json:
         "seconds_to_first_tick": wall_seconds - commit_seconds[-1],
         "mean_ticks_per_second": step_count / commit_seconds[-1],
         "worst_window_ticks_per_second": window / worst_window_seconds,
+        # Counted work is agents plus their neighbours.
+        "worst_window_share_of_mean_work_rate": compute_worst_window_share(commit_seconds, work, window),
         "p99_commit_gap_seconds": statistics.quantiles(gaps, n=100, method="inclusive")[-1],
         "agent_steps_per_core_second": agent_steps / stats["cpu_seconds"],
         "mean_busy_cores": stats["cpu_seconds"] / commit_seconds[-1],

@@ -16,6 +16,8 @@ struct RunArguments {
   LocalRunOptions options;
 };
 
+constexpr int kMaxFreeArenaBytes = 128 << 10;
+
 /// Frees the compiled scenario before the run starts.
 void create_run(const RunArguments& arguments) {
   if (arguments.scenario.scenario_path.empty() || arguments.output_directory.empty()) {
@@ -32,6 +34,8 @@ void execute_run(const RunArguments& arguments) {
   const LocalRunOptions& options = arguments.options;
   check_local_run_options(options);
   if (!arguments.resume_directory.empty()) return complete_local_run(arguments.resume_directory, options);
+  // malloc_trim does not shrink the arenas of the compiler's threads; a fixed threshold does.
+  ::mallopt(M_TRIM_THRESHOLD, kMaxFreeArenaBytes);
   create_run(arguments);
   ::malloc_trim(0);
   complete_local_run(arguments.output_directory, options);

@@ -72,6 +72,7 @@ PatchLayout::PatchLayout(const Mesh& mesh, const RouteGraph& graph, uint32_t pat
     }
     windows.push_back(window);
   }
+  vertices.shrink_to_fit();
 }
 
 PatchRoutes::PatchRoutes(const Mesh& mesh, const RouteGraph& graph, uint32_t patch,

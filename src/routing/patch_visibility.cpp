@@ -36,7 +36,8 @@ class VisibilityBuilder {
       }
     }
     result_.leg_offsets.push_back(result_.legs.size());
-    return std::move(result_);
+    // A copy has no spare capacity.
+    return result_;
   }
 
  private:
@@ -124,7 +125,7 @@ class VisibilityBuilder {
       const double x = from.position.x - root.position.x;
       const double y = from.position.y - root.position.y;
       const auto length_mm = static_cast<uint32_t>(std::sqrt(x * x + y * y) / kPortFractionScale) + 1;
-      result_.legs.push_back({node, index, length_mm, is_port ? 0 : find_obstacle_side(node, window)});
+      result_.legs.push_back({index, length_mm, node, is_port ? 0 : find_obstacle_side(node, window)});
     }
   }
 

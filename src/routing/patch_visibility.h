@@ -35,12 +35,12 @@ struct PatchVisibility {
 
   /// A straight leg to the node of `window`.
   struct Leg {
-    uint32_t from_node = 0;
     uint32_t window = 0;
     /// Rounded up, and at least 1.
     uint32_t length_mm = 0;
+    uint32_t from_node : 30 = 0;
     /// From a corner: 1 if its obstacle is left of the leg, -1 if right, 0 if no shortest path takes the leg.
-    int32_t obstacle_side = 0;
+    int32_t obstacle_side : 2 = 0;
   };
 
   std::vector<Node> nodes;

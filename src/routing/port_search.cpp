@@ -71,7 +71,10 @@ size_t PortSearch::estimate_size_bytes() const {
 
 PortSearch::Visit& PortSearch::get_visit(uint32_t patch) {
   const auto [found, is_new] = visits_.try_emplace(patch, Visit{static_cast<uint32_t>(costs_.size())});
-  if (is_new) costs_.resize(costs_.size() + 2 * size_t{graph_.patches[patch].port_count}, kInfiniteCost);
+  if (!is_new) return found->second;
+  const size_t size = costs_.size() + 2 * size_t{graph_.patches[patch].port_count};
+  if (size > costs_.capacity()) costs_.reserve(size + size / 4);
+  costs_.resize(size, kInfiniteCost);
   return found->second;
 }
 

@@ -122,7 +122,7 @@ class RouteView {
   }
 
  private:
-  static constexpr int kSlotBits = 12;
+  static constexpr int kSlotBits = 10;
 
   struct Slot {
     RoutesKey key;

@@ -12,6 +12,8 @@ namespace throng {
 namespace {
 
 constexpr size_t kMaxThreadCount = 1024;
+/// Moving regions needs several times their size for one tick, which malloc would keep.
+constexpr auto kMemoryReleaseInterval = std::chrono::seconds(2);
 
 struct NodeArguments {
   DaemonOptions daemon;
@@ -30,6 +32,13 @@ std::string get_default_host() {
   return machine_id.empty() ? name : name + "-" + machine_id.substr(0, kMachineIdDigits);
 }
 
+void release_memory_periodically(Environment& environment) {
+  environment.start_timer(kMemoryReleaseInterval, [&environment] {
+    ::malloc_trim(0);
+    release_memory_periodically(environment);
+  });
+}
+
 void run_node(const NodeArguments& arguments) {
   configure_allocator(arguments.thread_count);
   NodeConfig config = arguments.config;
@@ -44,6 +53,7 @@ void run_node(const NodeArguments& arguments) {
                                     arguments.retired_directories.end());
   config.world_directory = resolve_world_directory(arguments.daemon, arguments.member);
   spdlog::info("node {} of host {} listens at {}", config.id, config.host, config.address);
+  release_memory_periodically(environment);
   environment.run_machine(*make_node(std::move(config), environment));
 }
 
