@@ -139,5 +139,5 @@ CASES = [
     Case("Experiment: speed in a corridor", verify_corridor_speed, True),
     Case("Experiment: flow through a door", verify_door_flow, True),
     Case("Experiment: counterflow", verify_counterflow, True),
-    Case("Experiment: free speed on stairs", verify_stair_speed, False),
+    Case("Experiment: free speed on stairs", verify_stair_speed, True),
 ]

@@ -176,10 +176,10 @@ def verify_rimea_14(runner: Runner, results: Results) -> None:
 
 
 CASES = [
-    Case("RiMEA 8: parameter variation", verify_rimea_8, False),
+    Case("RiMEA 8: parameter variation", verify_rimea_8, True),
     Case("RiMEA 9: four doors and two", verify_rimea_9, True),
     Case("RiMEA 10: assigned exits", verify_rimea_10, True),
     Case("RiMEA 11: choice between two exits", verify_rimea_11, True),
-    Case("RiMEA 12: bottlenecks", verify_rimea_12, False),
+    Case("RiMEA 12: bottlenecks", verify_rimea_12, True),
     Case("RiMEA 14: choice between stairs and a detour", verify_rimea_14, True),
 ]

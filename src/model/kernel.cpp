@@ -194,7 +194,8 @@ HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& su
                        direction.y * forward - direction.x * rightward};
 
   const F32 compression = sums.compression * set_f32(1 / kCompressionUnit);
-  const F32 stiffness = set_f32(1) + compression * compression * set_f32(kBodyStiffening);
+  const F32 squared_compression = compression * compression;
+  const F32 stiffness = set_f32(1) + squared_compression * squared_compression * set_f32(kBodyStiffening);
   target = add_scaled(
       target,
       {convert_to_float(add_halves(sums.repulsion_x)), convert_to_float(add_halves(sums.repulsion_y))},

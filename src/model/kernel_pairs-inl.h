@@ -448,12 +448,10 @@ HWY_NOINLINE inline void sum_rank_terms(const BlockContext& context, Block& bloc
     is_following =
         hn::Or(is_following, hn::And(is_in_file, hn::TestBit(other_rank, set_i16(kRetreatingRank))));
   }
-  const LaneSet following_lanes =
-      find_lanes(is_following) & get_lane_set(kF32, sums.neighbor_counts < set_f32(kFollowNeighborCount));
-  const LaneSet opposed_lanes =
-      find_lanes(is_opposed) & get_lane_set(kF32, sums.neighbor_counts < set_f32(kRetreatNeighborCount));
+  const LaneSet uncrowded_lanes = get_lane_set(kF32, sums.neighbor_counts < set_f32(kRetreatNeighborCount));
+  const LaneSet following_lanes = find_lanes(is_following) & uncrowded_lanes;
   sums.disturbed_lanes = find_lanes(is_disturbed);
-  block.retreating_lanes |= (opposed_lanes | following_lanes) << part.first_lane;
+  block.retreating_lanes |= ((find_lanes(is_opposed) & uncrowded_lanes) | following_lanes) << part.first_lane;
   block.queued_lanes |= following_lanes << part.first_lane;
 }
 

@@ -23,6 +23,11 @@ TEST(Experiments, CorridorSpeedIsWithin15CentimetresPerSecond) {
   }
 }
 
+// The range is from Weidmann's capacity to the highest flow of the corridor experiments.
+TEST(Experiments, WideStreetCarriesNoMoreThanACorridor) {
+  EXPECT_THAT(2 * measure_corridor_speed(10, 2, 0, 2), AllOf(Ge(1.22), Le(1.6)));
+}
+
 TEST(Experiments, DoorFlowIsWithin15Percent) {
   for (const auto& [width, flow] : kMeasuredDoorFlows) {
     EXPECT_NEAR(measure_door_flow(width, 0, kSeedCount), flow, 0.15 * flow) << "width " << width;

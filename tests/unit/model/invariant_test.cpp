@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "support/clog_scenarios.h"
 #include "support/crowd_invariants.h"
 
@@ -60,13 +62,24 @@ TEST(Deadlock, WalkersPassThroughAStandingCrowd) {
   }
 }
 
-/// A crowd presses along a 2 cm partition; `other_level` holds `other_count` people behind or above it.
-std::string make_partitioned_hall(const std::string& other_level, int other_count) {
-  ScenarioSketch sketch(0.21);
-  sketch.add_level("floor", 0, {kBox(0, -4, 30, 4), kBox(0.01, -0.01, 29.99, 0.01)});
-  sketch.add_level("above", 2.2, {kBox(0, -4, 30, 4)});
-  sketch.add_area("exits", "near", "floor", kBox(24, 0.01, 25, 0.6));
-  sketch.add_area("exits", "behind", "floor", kBox(5, -0.6, 6, -0.01));
+/// A crowd presses along a thin partition of random shape. `other_count` more people are behind it, and as
+/// many are on a floor at a random height above.
+std::string make_partitioned_hall(uint64_t seed, int other_count) {
+  SeededValues values(seed);
+  ScenarioSketch sketch(values.draw_uniform(-2, 2));
+  ScenarioSketch::Ring south_face;
+  for (int index = 0; index <= 10; ++index) {
+    south_face.push_back({0.01 + index * 2.998, values.draw_uniform(-0.8, -0.1)});
+  }
+  const double thickness = values.draw_uniform(0.005, 0.05);
+  ScenarioSketch::Ring partition = south_face;
+  for (const auto& [x, y] : south_face | std::views::reverse) partition.push_back({x, y + thickness});
+  sketch.add_level("floor", 0, {kBox(0, -4, 30, 4), partition});
+  sketch.add_level("above", values.draw_uniform(2.05, 2.95), {kBox(0, -4, 30, 4)});
+  const auto [exit_x, exit_y] = south_face[8];
+  sketch.add_area("exits", "near", "floor",
+                  {{exit_x, exit_y + 0.1}, {exit_x + 0.5, exit_y + 0.9}, {exit_x - 0.5, exit_y + 0.9}});
+  sketch.add_area("exits", "behind", "floor", kBox(3, -1.5, 4, -0.9));
   sketch.add_area("exits", "upstairs", "above", kBox(5, 0, 6, 1));
   ScenarioSketch::Ring positions;
   for (int index = 0; index < 200; ++index) {
@@ -74,30 +87,31 @@ std::string make_partitioned_hall(const std::string& other_level, int other_coun
     positions.push_back({8 + index % 25 * 0.5, 0.2 + row * 0.5});
   }
   sketch.add_individuals("observed", "floor", positions, "exits: [near]");
-  const bool is_behind = other_level == "floor";
-  sketch.add_area("groups", "other", other_level, is_behind ? kBox(8, -4, 22, -0.01) : kBox(8, 0, 22, 4),
-                  fmt::format("count: {}, exits: [{}]", other_count, is_behind ? "behind" : "upstairs"));
+  sketch.add_area("groups", "hidden", "floor", kBox(8, -4, 28, -0.9),
+                  fmt::format("count: {}, exits: [behind]", other_count));
+  sketch.add_area("groups", "overhead", "above", kBox(8, 0, 28, 4),
+                  fmt::format("count: {}, exits: [upstairs]", other_count));
   return sketch.format_scenario(300);
 }
 
 // JuPedSim 1636.
 TEST(Isolation, CrowdBehindWallOrOneFloorUpChangesNothing) {
-  for (const std::string other_level : {"floor", "above"}) {
-    CrowdSimulation alone(make_partitioned_hall(other_level, 0));
-    CrowdSimulation accompanied(make_partitioned_hall(other_level, 200));
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    CrowdSimulation alone(make_partitioned_hall(seed, 0));
+    CrowdSimulation accompanied(make_partitioned_hall(seed, 200));
 
     const StepInspector inspector(accompanied);
     while (!alone.is_finished()) {
       alone.advance_tick();
       accompanied.advance_tick();
-      ASSERT_EQ(inspector.find_violation(), "");
+      ASSERT_EQ(inspector.find_violation(), "") << "seed " << seed;
       for (const Entity& agent : alone.get_entities()) {
         const Entity* counterpart = accompanied.find_entity(agent.id);
         ASSERT_TRUE(counterpart != nullptr && *counterpart == agent)
-            << other_level << ", tick " << alone.get_tick() << ", agent " << agent.id;
+            << "seed " << seed << ", tick " << alone.get_tick() << ", agent " << agent.id;
       }
     }
-    EXPECT_EQ(alone.get_agent_count(), 0);
+    EXPECT_EQ(alone.get_agent_count(), 0) << "seed " << seed;
   }
 }
 
