@@ -306,6 +306,17 @@ bool Crossings::steer_pedestrian(const Entity& pedestrian, PlaneVector& directio
   return false;
 }
 
+bool Crossings::may_retreat(const Box2& box) const {
+  // An origin is within kRetreatRangeMm of its pedestrian, and in the lane beside or ahead of the vehicle.
+  constexpr int32_t kRangeMm = kRetreatRangeMm + 2 * kVehicleHalfLengthMm + kClaimMm + kLaneWidthMm;
+  const Box2 grown = box.get_grown(kRangeMm);
+  return std::ranges::any_of(retreat_paths_, [&](uint32_t index) {
+    const Sweep& sweep = sweeps_[paths_[index].first_sweep];
+    const Point3 center = sweep.segment->compute_point(sweep.segment->offset_mm + sweep.begin_mm);
+    return grown.intersects({{center.x, center.y}, {center.x, center.y}});
+  });
+}
+
 std::optional<Point2> Crossings::find_retreat_origin(const Point3& position, PlaneVector direction) const {
   constexpr float kHalfWidthMm = kLaneWidthMm / 2.0F;
   // In every other period, those in the lane that are walking out of it go on.

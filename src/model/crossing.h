@@ -45,6 +45,7 @@ class Crossings {
   void slide_step(const Point3& position, PlaneVector& step_mm) const;
   bool is_step_allowed(const Point3& from, const Point3& to) const;
   bool is_birth_allowed(const Point3& position) const;
+  bool may_retreat(const Box2& box) const;
   std::optional<Point2> find_retreat_origin(const Point3& position, PlaneVector direction) const;
 
  private:

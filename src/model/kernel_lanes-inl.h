@@ -9,6 +9,8 @@
 #include <hwy/highway.h>
 
 #include <cstring>
+#include <span>
+#include <type_traits>
 
 #include "model/block.h"
 
@@ -32,6 +34,7 @@ using U16 = hn::Vec<decltype(kU16)>;
 using I32 = hn::Vec<decltype(kI32)>;
 using F32 = hn::Vec<decltype(kF32)>;
 using Mask16 = hn::Mask<decltype(kI16)>;
+using Mask32 = hn::Mask<decltype(kI32)>;
 
 HWY_INLINE I16 set_i16(int value) {
   return hn::Set(kI16, static_cast<int16_t>(value));
@@ -123,7 +126,9 @@ template <typename D>
 HWY_INLINE LaneSet get_lane_set(D tag, hn::Mask<D> mask) {
   uint8_t bytes[8] = {};
   hn::StoreMaskBits(tag, mask, bytes);
-  LaneSet lanes;
+  // Reading only the bytes that were written avoids a partial register write and its false dependency.
+  constexpr size_t kBitCount = hn::MaxLanes(D());
+  std::conditional_t<kBitCount <= 8, uint8_t, std::conditional_t<kBitCount <= 16, uint16_t, LaneSet>> lanes;
   std::memcpy(&lanes, bytes, sizeof(lanes));
   return lanes;
 }
@@ -144,31 +149,75 @@ HWY_INLINE LaneSet find_lanes(Mask16 mask) {
 /// times slower, because GCC copies its table to the stack in every call.
 class LanePacker {
  public:
-  HWY_INLINE explicit LanePacker(hn::Mask<decltype(kI32)> mask) : mask_(mask) {}
+  // The store methods write a whole vector. store_indices packs `first_index` plus each lane's number.
+#if HWY_TARGET <= HWY_AVX3
+  HWY_INLINE explicit LanePacker(Mask32 mask) : mask_(mask) {}
 
   HWY_INLINE size_t count_lanes() const { return hn::CountTrue(kI32, mask_); }
 
-  /// Writes a whole vector.
   HWY_INLINE void store_packed(I32 values, int32_t* destination) const {
-#if HWY_TARGET <= HWY_AVX3
     hn::StoreU(hn::Compress(values, mask_), kI32, destination);
-#else
-    static constexpr auto kPermutations = [] {
-      std::array<std::array<int32_t, kPartLaneCount>, 1 << kPartLaneCount> permutations{};
-      for (size_t lanes = 0; lanes < permutations.size(); ++lanes) {
-        for (size_t lane = 0, count = 0; lane < kPartLaneCount; ++lane) {
-          if (((lanes >> lane) & 1) != 0) permutations[lanes][count++] = static_cast<int32_t>(lane);
-        }
-      }
-      return permutations;
-    }();
-    const auto indices = hn::SetTableIndices(kI32, kPermutations[get_lane_set(kI32, mask_)].data());
-    hn::StoreU(hn::TableLookupLanes(values, indices), kI32, destination);
-#endif
+  }
+
+  HWY_INLINE void store_indices(I32 first_index, int32_t* destination) const {
+    store_packed(first_index + hn::Iota(kI32, 0), destination);
   }
 
  private:
-  hn::Mask<decltype(kI32)> mask_;
+  Mask32 mask_;
+#else
+  HWY_INLINE explicit LanePacker(Mask32 mask)
+      : lanes_(get_lane_set(kI32, mask)), lane_numbers_(hn::Load(kI32, kLaneNumbers[lanes_].data())) {}
+
+  HWY_INLINE size_t count_lanes() const { return hwy::PopCount(lanes_); }
+
+  HWY_INLINE void store_packed(I32 values, int32_t* destination) const {
+    hn::StoreU(hn::TableLookupLanes(values, hn::IndicesFromVec(kI32, lane_numbers_)), kI32, destination);
+  }
+
+  HWY_INLINE void store_indices(I32 first_index, int32_t* destination) const {
+    hn::StoreU(first_index + lane_numbers_, kI32, destination);
+  }
+
+ private:
+  /// For each set of lanes, its members in ascending order.
+  alignas(64) static constexpr auto kLaneNumbers = [] {
+    std::array<std::array<int32_t, kPartLaneCount>, 1 << kPartLaneCount> numbers{};
+    for (size_t lanes = 0; lanes < numbers.size(); ++lanes) {
+      for (size_t lane = 0, count = 0; lane < kPartLaneCount; ++lane) {
+        if (has_lane(lanes, lane)) numbers[lanes][count++] = static_cast<int32_t>(lane);
+      }
+    }
+    return numbers;
+  }();
+
+  LaneSet lanes_;
+  I32 lane_numbers_;
+#endif
+};
+
+/// Builds a list of indices, one vector of consecutive ones at a time.
+class IndexListWriter {
+ public:
+  HWY_INLINE explicit IndexListWriter(std::vector<int32_t>& storage) : begin_(storage.data()), end_(begin_) {}
+
+  HWY_INLINE void append_lanes(I32 first_index, Mask32 mask) {
+    const LanePacker selected(mask);
+    selected.store_indices(first_index, end_);
+    end_ += selected.count_lanes();
+  }
+
+  HWY_INLINE std::span<const int32_t> get_indices() const { return {begin_, end_}; }
+
+  /// The list with an even length, completed by `filler` if necessary.
+  HWY_INLINE std::span<const int32_t> complete_pairs(size_t filler) {
+    *end_ = static_cast<int32_t>(filler);
+    return {begin_, end_ + (end_ - begin_) % 2};
+  }
+
+ private:
+  int32_t* begin_;
+  int32_t* end_;
 };
 
 HWY_INLINE F32 load_part(const LaneArray<float>& lanes, size_t first_lane) {

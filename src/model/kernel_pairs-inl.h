@@ -103,28 +103,39 @@ struct CandidatePair {
   }
 };
 
-/// Appends a candidate that is out of every lane's range, without counting it. It completes an odd pair.
-HWY_INLINE void append_sentinel(Candidates& candidates) {
-  candidates.positions[candidates.count] = make_int16_pair(INT16_MAX, INT16_MAX);
+/// Appends a vector of candidates that are out of every lane's range, without counting them.
+HWY_INLINE void append_sentinels(Candidates& candidates) {
+  hn::StoreU(set_i32(make_int16_pair(INT16_MAX, INT16_MAX)), kI32, candidates.positions.data() + candidates.count);
   candidates.bodies[candidates.count] = 0;
   candidates.hidden_lanes[candidates.count] = 0;
 }
 
-/// Lists the candidates within `range_mm` of the part's box whose element of Candidates::bodies exceeds
-/// `min_body`, in a whole number of pairs.
-HWY_INLINE std::span<const int32_t> list_close_candidates(const Candidates& candidates, const Part& part,
-                                                          int32_t range_mm, std::optional<Int16Pair> min_body,
-                                                          std::vector<int32_t>& indices) {
+/// No term of a ranked neighbour reaches further.
+constexpr int32_t kRankRangeMm = std::max(kRetreatRangeMm, kMaxRadiusMm + kGiveWayRangeMm + 50);
+
+/// Indices of candidates, in whole numbers of pairs.
+struct CloseCandidates {
+  std::span<const int32_t> near_indices;
+  std::span<const int32_t> ranked_indices;
+};
+
+HWY_INLINE CloseCandidates list_close_candidates(Candidates& candidates, const Part& part, int32_t near_range_mm) {
   const Int16Pair* const positions = candidates.positions.data();
   const Int16Pair* const bodies = candidates.bodies.data();
-  const I32 squared_range = set_squared_range(range_mm);
+  const size_t count = candidates.count;
+  const I32 near_square = set_squared_range(near_range_mm);
   const I16 half_size = part.half_size;
-  const size_t count = list_indices(0, candidates.count, indices.data(), [&](size_t index) HWY_ATTR {
-    const auto is_close = compute_squared_gap(load_pairs(positions + index), half_size) < squared_range;
-    return min_body ? hn::And(is_close, hn::LoadU(kI32, bodies + index) > set_i32(*min_body)) : is_close;
-  });
-  indices[count] = static_cast<int32_t>(candidates.count);
-  return {indices.data(), count + count % 2};
+  IndexListWriter near(candidates.near_indices);
+  IndexListWriter ranked(candidates.ranked_indices);
+  I32 first_index = hn::Zero(kI32);
+  for (size_t index = 0; index < count; index += kPartLaneCount) {
+    const I32 square = compute_squared_gap(load_pairs(positions + index), half_size);
+    const Mask32 is_ranked = hn::LoadU(kI32, bodies + index) > set_i32(make_int16_pair(-1, 0));
+    near.append_lanes(first_index, square < near_square);
+    ranked.append_lanes(first_index, hn::And(is_ranked, square < set_squared_range(kRankRangeMm)));
+    first_index = first_index + set_i32(kPartLaneCount);
+  }
+  return {near.complete_pairs(count), ranked.complete_pairs(count)};
 }
 
 /// Pairs each candidate of the first half with one of the second half, and returns the number of pairs.
@@ -388,9 +399,6 @@ HWY_NOINLINE void sum_near_terms(const BlockContext& context, const Block& block
   sums.compression = convert_to_float(hn::SaturatedAdd(compression, swap_halves(compression)));
 }
 
-/// No term of a ranked neighbour reaches further.
-constexpr int32_t kRankRangeMm = std::max(kRetreatRangeMm, kMaxRadiusMm + kGiveWayRangeMm + 50);
-
 /// The terms of the visible ranked neighbours `indices`: they push lower ranks aside. Of two who block each
 /// other for long, the one with the lower heading rank retreats, so that a whole stream gives way to the
 /// other.
@@ -460,11 +468,10 @@ HWY_NOINLINE inline void sum_rank_terms(const BlockContext& context, Block& bloc
 HWY_INLINE std::optional<size_t> sum_pair_terms(BlockContext& context, Block& block, const Part& part,
                                                 size_t first_constraint, PairSums& sums) {
   Candidates& candidates = context.candidates;
-  append_sentinel(candidates);
+  append_sentinels(candidates);
   const LaneState lanes = load_lane_state(block, part);
   const bool is_walking = ((block.walking_lanes >> part.first_lane) & kPartLanes) != 0;
-  const std::span<const int32_t> ranked_indices = list_close_candidates(
-      candidates, part, kRankRangeMm, make_int16_pair(-1, 0), candidates.ranked_indices);
+  const auto [near_indices, ranked_indices] = list_close_candidates(candidates, part, context.near_range_mm);
   const auto is_dominant = [&](int32_t index) { return candidates.bodies[index] >> 16 >= kDominantRank; };
   if (!is_walking && std::ranges::none_of(ranked_indices, is_dominant)) {
     sums.neighbor_counts = count_neighbors(candidates, lanes);
@@ -479,8 +486,6 @@ HWY_INLINE std::optional<size_t> sum_pair_terms(BlockContext& context, Block& bl
     (has_hidden_lanes ? sum_far_terms<true, false> : sum_far_terms<false, false>)(candidates, lanes,
                                                                                   free_step, sums);
   }
-  const std::span<const int32_t> near_indices =
-      list_close_candidates(candidates, part, context.near_range_mm, std::nullopt, candidates.near_indices);
   const size_t end_constraint = first_constraint + near_indices.size() / 2;
   const size_t capacity = end_constraint + context.surroundings.get_obstacles().size();
   if (context.constraints.size() < capacity) context.constraints.resize(2 * capacity);

@@ -56,22 +56,6 @@ HWY_INLINE I16 load_pairs(const Int16Pair* pairs) {
   return to_halves(hn::LoadU(kI32, pairs));
 }
 
-/// Writes the indices from `first` to `end` that `select_lanes(index)` selects, vector by vector, and returns
-/// their count.
-template <typename Selector>
-HWY_INLINE size_t list_indices(size_t first, size_t end, int32_t* destination, const Selector& select_lanes) {
-  const I32 end_index = set_i32(static_cast<int32_t>(end));
-  I32 indices = hn::Iota(kI32, 0) + set_i32(static_cast<int32_t>(first));
-  size_t count = 0;
-  for (size_t index = first; index < end; index += kPartLaneCount) {
-    const LanePacker selected(hn::And(select_lanes(index), indices < end_index));
-    selected.store_packed(indices, destination + count);
-    count += selected.count_lanes();
-    indices = indices + set_i32(kPartLaneCount);
-  }
-  return count;
-}
-
 /// The first slot from `slot` on, and at most `end`, that is not before `column_x`, the start of a column.
 HWY_INLINE uint32_t skip_columns(const int32_t* x, uint32_t slot, uint32_t end, int32_t column_x) {
   // A window advances by about one part, so two vectors nearly always end the loop at once.
@@ -103,23 +87,24 @@ HWY_INLINE void append_candidates(BlockContext& context, const Part& part,
   int32_t* const slots = candidates.slots.data();
   const I16 center = set_pair(wrap_position(part.center));
   const I16 half_size = part.half_size;
+  const I32 squared_range = set_squared_range(kInteractionRangeMm);
   size_t count = candidates.count;
   for (const SlotRange window : windows) {
-    const I32 end_slot = set_i32(static_cast<int32_t>(window.end));
-    I32 slot_vector = hn::Iota(kI32, 0) + set_i32(static_cast<int32_t>(window.begin));
+    // For each lane, the first slot of a vector in which it is past the window.
+    const I32 end_slots = set_i32(static_cast<int32_t>(window.end)) - hn::Iota(kI32, 0);
+    I32 first_slot = set_i32(static_cast<int32_t>(window.begin));
     for (size_t slot = window.begin; slot < window.end; slot += kPartLaneCount) {
       const I16 offsets = load_pairs(grid_positions + slot) - center;
-      const LanePacker kept(hn::And(slot_vector < end_slot, compute_squared_gap(offsets, half_size) <
-                                                                set_squared_range(kInteractionRangeMm)));
+      const LanePacker kept(hn::And(first_slot < end_slots, compute_squared_gap(offsets, half_size) < squared_range));
       kept.store_packed(to_pairs(offsets), positions + count);
       kept.store_packed(hn::LoadU(kI32, grid_motions + slot), motions + count);
       kept.store_packed(hn::LoadU(kI32, grid_bodies + slot), bodies + count);
-      kept.store_packed(slot_vector, slots + count);
+      kept.store_indices(first_slot, slots + count);
       count += kept.count_lanes();
-      slot_vector = slot_vector + set_i32(kPartLaneCount);
+      first_slot = first_slot + set_i32(kPartLaneCount);
     }
   }
-  // The part's centre fills the last vector.
+  // The part's centre fills the last vector, which the sight tests read whole.
   hn::StoreU(hn::Zero(kI32), kI32, positions + count);
   candidates.count = count;
 }
@@ -140,15 +125,16 @@ struct BarrierLine {
 
 /// Lists the candidates from index `first` on that are behind `line`, and at most `range_mm` from `box`,
 /// which is relative to the part's centre.
-HWY_INLINE size_t list_candidates_behind(Candidates& candidates, size_t first, const BarrierLine& line,
+HWY_INLINE std::span<const int32_t> list_candidates_behind(Candidates& candidates, size_t first, const BarrierLine& line,
                                          const Box2& box, int32_t range_mm) {
   const Int16Pair* const positions = candidates.positions.data();
+  const size_t count = candidates.count;
   // Most walls have nobody behind them.
   I32 min_product = set_i32(INT32_MAX);
-  for (size_t index = first; index < candidates.count; index += kPartLaneCount) {
+  for (size_t index = first; index < count; index += kPartLaneCount) {
     min_product = hn::Min(min_product, multiply_pairs(load_pairs(positions + index), line.normal));
   }
-  if (hn::AllFalse(kI32, min_product < line.limit)) return 0;
+  if (hn::AllFalse(kI32, min_product < line.limit)) return {};
   const auto set_corner = [](const Point2& corner) HWY_ATTR {
     constexpr int32_t kMaxOffsetMm = INT16_MAX / kPositionScale;
     return set_pair(wrap_position({std::clamp(corner.x, -kMaxOffsetMm, kMaxOffsetMm),
@@ -157,11 +143,15 @@ HWY_INLINE size_t list_candidates_behind(Candidates& candidates, size_t first, c
   const I16 min = set_corner(box.min);
   const I16 max = set_corner(box.max);
   const I32 squared_range = set_squared_range(range_mm);
-  return list_indices(first, candidates.count, candidates.behind_indices.data(), [&](size_t index) HWY_ATTR {
+  IndexListWriter behind(candidates.behind_indices);
+  I32 first_index = set_i32(static_cast<int32_t>(first));
+  for (size_t index = first; index < count; index += kPartLaneCount) {
     const I16 position = load_pairs(positions + index);
     const I16 gap = hn::SaturatedSub(position, clamp_lanes(position, min, max));
-    return hn::And(line.find_lanes_behind(position), multiply_pairs(gap, gap) < squared_range);
-  });
+    behind.append_lanes(first_index, hn::And(line.find_lanes_behind(position), multiply_pairs(gap, gap) < squared_range));
+    first_index = first_index + set_i32(kPartLaneCount);
+  }
+  return behind.get_indices();
 }
 
 /// Per lane, a normal of the ray to `point`, which is relative to the part's centre, on the side that `sign`
@@ -194,23 +184,27 @@ HWY_INLINE void apply_barrier(Candidates& candidates, size_t first, const Part& 
   const LaneSet facing_lanes = get_lane_set(kI32, line.find_lanes_behind(part.positions)) ^ kPartLanes;
   if (facing_lanes == 0) return;
   if constexpr (kIsOpening) line.limit = line.limit + set_i32(1);
-  const size_t behind_count = list_candidates_behind(candidates, first, line, box, kSightRangeMm - gap_mm);
-  if (behind_count == 0) return;
+  const std::span<const int32_t> behind_indices = list_candidates_behind(candidates, first, line, box, kSightRangeMm - gap_mm);
+  if (behind_indices.empty()) return;
 
+  const bool had_hidden_lanes = candidates.has_hidden_lanes;
   enable_hidden_lanes(candidates, candidates.count);
+  int32_t all_crossing_lanes = 0;
   const Int16Pair* const positions = candidates.positions.data();
   int32_t* const hidden_lanes = candidates.hidden_lanes.data();
   const I16 lane_positions = part.positions;
   const I16 start_normals = compute_ray_normals(part, start, 1);
   const I16 end_normals = compute_ray_normals(part, end, -1);
-  for (const int32_t index : std::span(candidates.behind_indices).first(behind_count)) {
+  for (const int32_t index : behind_indices) {
     const I16 offsets = hn::SaturatedSub(set_pair(positions[index]), lane_positions);
     const I32 sides = hn::Or(multiply_pairs(offsets, start_normals), multiply_pairs(offsets, end_normals));
     const auto crossing_lanes =
         static_cast<int32_t>(facing_lanes & ~get_lane_set(kI32, sides < hn::Zero(kI32)));
     hidden_lanes[index] =
         kIsOpening ? hidden_lanes[index] & ~crossing_lanes : hidden_lanes[index] | crossing_lanes;
+    all_crossing_lanes |= crossing_lanes;
   }
+  candidates.has_hidden_lanes = had_hidden_lanes || all_crossing_lanes != 0;
 }
 
 HWY_NOINLINE inline void apply_occluders(Candidates& candidates, size_t first, const Part& part,

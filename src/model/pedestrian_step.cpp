@@ -28,8 +28,7 @@ class PedestrianStepper {
         context_(call.buffers.context),
         block_(call.buffers.block),
         kernel_(get_block_kernel()),
-        evictions_(call.buffers.evictions),
-        has_retreat_(call.rules.vehicles.has_lanes() && call.buffers.vehicles.has_retreat()) {}
+        evictions_(call.buffers.evictions) {}
 
   void step_row(const NeighborGrid::Row& row) {
     block_.gait = compute_gait(mesh_.surfaces[row.surface]);
@@ -136,7 +135,8 @@ class PedestrianStepper {
     if (ranks != 0) draw_noise();
     if (!evictions_.empty() && evictions_.front().slot <= block.slots[count - 1]) apply_evictions();
     yielding_lanes_ = 0;
-    if ((flags & Entity::kWideFlag) != 0 || has_retreat_) steer_for_vehicles();
+    const bool has_retreat = rules_.vehicles.has_lanes() && call_.buffers.vehicles.has_retreat(block.box);
+    if ((flags & Entity::kWideFlag) != 0 || has_retreat) steer_for_vehicles(has_retreat);
   }
 
   void draw_noise() {
@@ -178,13 +178,13 @@ class PedestrianStepper {
     }
   }
 
-  void steer_for_vehicles() {
+  void steer_for_vehicles(bool has_retreat) {
     const VehicleStep& vehicles = call_.buffers.vehicles;
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
       Entity& agent = block_.agents[lane];
       PlaneVector direction = {block_.direction_x[lane], block_.direction_y[lane]};
       const std::optional<Point2> origin =
-          has_retreat_ ? vehicles.find_retreat_origin(agent.position, direction) : std::nullopt;
+          has_retreat ? vehicles.find_retreat_origin(agent.position, direction) : std::nullopt;
       if (origin && context_.terrain->walk_mesh(agent, *origin).cell != kNoIndex) {
         yielding_lanes_ |= LaneSet{1} << lane;
         direction = {-direction.x, -direction.y};
@@ -339,7 +339,6 @@ class PedestrianStepper {
   Block& block_;
   const BlockKernel kernel_;
   std::span<const Eviction> evictions_;
-  const bool has_retreat_;
   /// Of the current block: the lanes that back away for a vehicle, and the union of the entities' flags.
   LaneSet yielding_lanes_ = 0;
   unsigned block_flags_ = 0;

@@ -148,8 +148,8 @@ bool VehicleStep::steer_pedestrian(const Entity& pedestrian, PlaneVector& direct
   return state_->ensure_crossings().steer_pedestrian(pedestrian, direction);
 }
 
-bool VehicleStep::has_retreat() const {
-  return state_->has_retreat;
+bool VehicleStep::has_retreat(const Box2& box) const {
+  return state_->has_retreat && state_->ensure_crossings().may_retreat(box);
 }
 
 std::optional<Point2> VehicleStep::find_retreat_origin(const Point3& position, PlaneVector direction) const {

@@ -80,8 +80,8 @@ class VehicleStep {
   /// pedestrian gives way and must not gain a rank.
   bool steer_pedestrian(const Entity& pedestrian, PlaneVector& direction) const;
 
-  /// Rarely true: some vehicle has been blocked for so long that the crowd retreats from it.
-  bool has_retreat() const;
+  /// Rarely true: a vehicle near `box` has been blocked for so long that the crowd retreats from it.
+  bool has_retreat(const Box2& box) const;
 
   /// For any pedestrian, if has_retreat: the point at which `direction` leads it into the lane of such a
   /// vehicle. Unless a wall is before that point, the pedestrian gives way by walking backwards.
