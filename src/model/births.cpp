@@ -27,8 +27,8 @@ bool is_space_taken(const StepCall& call, uint32_t surface, const Box2& box, con
   const NeighborGrid& grid = context.grid;
   const int32_t range_mm = box.max.x - newborn.position.x;
   return grid.find_slot(surface, box, [&](uint32_t slot) {
-    const int32_t x = grid.get_x()[slot] - newborn.position.x;
-    const int32_t y = grid.get_y()[slot] - newborn.position.y;
+    const int32_t x = grid.get_position(slot).x - newborn.position.x;
+    const int32_t y = grid.get_position(slot).y - newborn.position.y;
     if (x * x + y * y >= range_mm * range_mm) return false;
     const Entity& other = grid.get_entity(slot);
     const int32_t other_radius_mm = grid.get_radius_mm(slot);
@@ -98,7 +98,7 @@ void find_evictions(const StepCall& call) {
     const Point2 position = get_plane_position(*entity);
     const Box2 box = Box2{position, position}.get_grown(clearance_mm + max_radius_mm);
     grid.find_slot(world.get_mesh().cells[entity->location].surface, box, [&](uint32_t slot) {
-      const Point2 offset = {grid.get_x()[slot] - position.x, grid.get_y()[slot] - position.y};
+      const Point2 offset = {grid.get_position(slot).x - position.x, grid.get_position(slot).y - position.y};
       const int32_t other_radius_mm = grid.get_radius_mm(slot);
       const int32_t range_mm = clearance_mm + other_radius_mm;
       if (offset.x * offset.x + offset.y * offset.y < range_mm * range_mm &&
@@ -120,7 +120,7 @@ void step_spawn_points(const StepCall& call) {
   const Population& population = call.rules.world->get_population();
   for (const uint32_t index : call.buffers.context.grid.get_other_indices()) {
     if (call.owned[index].get_kind() != EntityKind::kPedestrianSpawnPoint) continue;
-    Entity& entity = call.output.next[index] = call.owned[index];
+    Entity& entity = call.output.next[index];
     if (entity.timer <= call.tick + 1) {
       const SpawnPoint& point = population.get_spawn_point(entity.id);
       Entity newborn = {

@@ -33,6 +33,7 @@ constexpr bool has_lane(LaneSet lanes, size_t lane) {
 struct Block {
   size_t agent_count = 0;
   uint32_t surface = 0;
+  /// Contains the pedestrians.
   Box2 box;
   /// Whether two points of the surface can be in range horizontally but not vertically.
   bool is_steep = false;
@@ -40,10 +41,9 @@ struct Block {
   Gait gait;
 
   /// Lanes from `agent_count` on are idle: they hold stale values, and their results are ignored.
-  std::array<Entity, kMaxLaneCount> agents;
+  /// The pedestrians are elements of StepOutput::next that are steered but not yet moved.
+  std::array<Entity*, kMaxLaneCount> agents;
   std::array<uint32_t, kMaxLaneCount> slots;
-  /// In the owned span.
-  std::array<uint32_t, kMaxLaneCount> indices;
 
   /// An idle lane has the position of the last pedestrian.
   LaneArray<int32_t> x;
@@ -167,6 +167,7 @@ struct BlockContext {
 
 /// The pedestrian rules for one SIMD target.
 struct BlockKernel {
+  LaneSet (*find_ranked_lanes)(const Block& block);
   /// Computes the step that each pedestrian tries, and the constraints on it.
   void (*propose_steps)(BlockContext& context, Block& block);
   /// Selects the first of a fixed series of variations of each proposed step that meets the constraints.

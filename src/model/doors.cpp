@@ -87,7 +87,7 @@ void grant_door_permits(const BlockContext& context, Tick tick, Block& block) {
       const uint32_t winner_slot = find_permit_winner(context, tick, portal, point);
       for (size_t lane = 0; lane < block.agent_count; ++lane) {
         if (block.slots[lane] != winner_slot) continue;
-        Entity& winner = block.agents[lane];
+        Entity& winner = *block.agents[lane];
         winner.flags = (winner.flags | kDoorPermitFlag) & ~kDoorCrossedFlag;
         winner.timer = portal.door;
       }

@@ -79,7 +79,7 @@ HWY_INLINE ObstacleContact find_contact(const Block& block, size_t lane, const B
 LaneSet find_permitted_lanes(const Block& block, uint32_t door) {
   LaneSet lanes = 0;
   for (size_t lane = 0; lane < block.agent_count; ++lane) {
-    lanes |= LaneSet{has_door_permit(block.agents[lane], door)} << lane;
+    lanes |= LaneSet{has_door_permit(*block.agents[lane], door)} << lane;
   }
   return lanes;
 }
@@ -92,7 +92,7 @@ HWY_INLINE ObstacleContact apply_obstacles(const BlockContext& context, Block& b
   const Box2 obstacle_box = part.box.get_grown(context.obstacle_range_mm);
   ObstacleContact nearest = {{hn::Zero(kF32), hn::Zero(kF32)}, set_f32(kNoGapMm)};
   for (const Surroundings::Obstacle& obstacle : context.surroundings.get_obstacles()) {
-    if (!obstacle.barrier.get_box().intersects(obstacle_box)) continue;
+    if (!obstacle.barrier.box.intersects(obstacle_box)) continue;
     ObstacleContact contact = find_contact(block, lane, obstacle.barrier);
     if (obstacle.limited_door != kNoIndex) {
       const auto is_permitted = make_mask(kF32, find_permitted_lanes(block, obstacle.limited_door) >> lane);
@@ -243,6 +243,14 @@ HWY_INLINE PartVector load_direction(const Block& block, size_t lane) {
   return {load_part(block.direction_x, lane), load_part(block.direction_y, lane)};
 }
 
+LaneSet find_ranked_lanes(const Block& block) {
+  LaneSet lanes = 0;
+  for (size_t lane = 0; lane < kMaxLaneCount; lane += kPartLaneCount) {
+    lanes |= get_lane_set(kI32, load_integers(block.rank, lane) > hn::Zero(kI32)) << lane;
+  }
+  return lanes & get_agent_lanes(block);
+}
+
 /// Gait::compute_free_step for all lanes. Also finds the walking lanes.
 HWY_INLINE void apply_gait(Block& block) {
   const Gait& gait = block.gait;
@@ -265,14 +273,8 @@ HWY_INLINE size_t propose_part_steps(BlockContext& context, Block& block, const 
   const size_t lane = part.first_lane;
   find_candidates(context, block, part);
   PairSums sums;
-  const std::optional<size_t> first_wall = sum_pair_terms(context, block, part, first_constraint, sums);
+  StepConstraint* const walls = sum_pair_terms(context, block, part, first_constraint, sums);
   hn::Store(hn::ConvertTo(kI32, sums.neighbor_counts), kI32, block.neighbor_counts.data() + lane);
-  if (!first_wall) {
-    hn::Store(hn::Zero(kF32), kF32, block.proposed_step_x.data() + lane);
-    hn::Store(hn::Zero(kF32), kF32, block.proposed_step_y.data() + lane);
-    return first_constraint;
-  }
-  StepConstraint* const walls = context.constraints.data() + *first_wall;
   StepConstraint* walls_end = walls;
   const ObstacleContact wall = apply_obstacles(context, block, part, walls_end);
   const PartVector target = compute_target_step(block, sums, lane, load_direction(block, lane),
@@ -309,6 +311,16 @@ constexpr StepVariation kStepVariations[] = {{12, 0}, {12, -6}, {12, 6}, {8, 0},
                                              {8, 8},  {4, 0},   {4, -6}, {4, 6},  {2, -4},
                                              {2, 4},  {1, -4},  {1, 4},  {0, -2}, {0, 2}};
 
+/// Bounds both axes of every rounded variation of a scaled step.
+HWY_INLINE I16 compute_variation_bound(I16 step_x, I16 step_y) {
+  static_assert(std::ranges::all_of(kStepVariations, [](const StepVariation& variation) {
+    return variation.forward <= 12 && variation.leftward * variation.leftward <= 8 * 8;
+  }));
+  const I16 longer = hn::Max(hn::Abs(step_x), hn::Abs(step_y));
+  const I16 shorter = hn::Min(hn::Abs(step_x), hn::Abs(step_y));
+  return hn::SaturatedAdd(multiply_q15(longer, set_i16(12 * 2048)), hn::ShiftRight<1>(shorter) + set_i16(kStepScale));
+}
+
 HWY_INLINE I16 round_step(I16 scaled_step) {
   return multiply_q15(scaled_step, set_i16(32768 / kStepScale));
 }
@@ -336,18 +348,23 @@ struct StepEnds {
 /// The lanes whose step ends inside `cell` by a margin that covers the rounding errors.
 HWY_INLINE LaneSet find_lanes_in_cell(const Mesh& mesh, uint32_t cell, const Block& block,
                                       const StepEnds& ends) {
-  LaneSet lanes = ~LaneSet{0};
+  constexpr size_t kPartCount = kMaxLaneCount / kPartLaneCount;
+  F32 excesses[kPartCount];
+  for (F32& excess : excesses) excess = set_f32(-1);
   for (const Edge& edge : mesh.get_edges(cell)) {
     const int32_t edge_x = edge.end.x - edge.start.x;
     const int32_t edge_y = edge.end.y - edge.start.y;
     const int64_t margin = (std::abs(edge_x) + std::abs(edge_y)) / 16;
-    const F32 limit =
-        set_f32(static_cast<float>(compute_orientation(edge.start, edge.end, block.box.min) - margin));
-    for (size_t lane = 0; lane < kMaxLaneCount; lane += kPartLaneCount) {
-      const F32 rightward = set_f32(static_cast<float>(edge_y)) * load_part(ends.x, lane) -
-                            set_f32(static_cast<float>(edge_x)) * load_part(ends.y, lane);
-      lanes &= ~(get_lane_set(kF32, rightward >= limit) << lane);
+    const F32 limit = set_f32(static_cast<float>(compute_orientation(edge.start, edge.end, block.box.min) - margin));
+    for (size_t part = 0; part < kPartCount; ++part) {
+      const F32 rightward = set_f32(static_cast<float>(edge_y)) * load_part(ends.x, part * kPartLaneCount) -
+                            set_f32(static_cast<float>(edge_x)) * load_part(ends.y, part * kPartLaneCount);
+      excesses[part] = hn::Max(excesses[part], rightward - limit);
     }
+  }
+  LaneSet lanes = 0;
+  for (size_t part = 0; part < kPartCount; ++part) {
+    lanes |= get_lane_set(kF32, excesses[part] < hn::Zero(kF32)) << (part * kPartLaneCount);
   }
   return lanes;
 }
@@ -391,7 +408,26 @@ HWY_INLINE LaneSet find_advancing_lanes(const Block& block) {
   return lanes;
 }
 
-HWY_INLINE void select_part_steps(std::span<const StepConstraint> constraints, Block& block, size_t lane) {
+/// Moves the constraints that a step of at most `max_step` per axis could violate in one of `lanes` to the front, and
+/// returns them.
+HWY_INLINE std::span<StepConstraint> keep_tight_constraints(std::span<StepConstraint> constraints, I16 max_step,
+                                                            Mask32 lanes) {
+  const Mask16 halves = hn::MaskFromVec(to_halves(hn::VecFromMask(kI32, lanes)));
+  size_t count = 0;
+  for (const StepConstraint& constraint : constraints) {
+    const I16 normal_x = load_halves(constraint.normal_x);
+    const I16 normal_y = load_halves(constraint.normal_y);
+    const I16 limit = load_halves(constraint.limit);
+    const I16 max_approach = hn::SaturatedAdd(multiply_q15(max_step, hn::Abs(normal_x)), multiply_q15(max_step, hn::Abs(normal_y)));
+    store_halves(normal_x, constraints[count].normal_x);
+    store_halves(normal_y, constraints[count].normal_y);
+    store_halves(limit, constraints[count].limit);
+    count += hn::AllFalse(kI16, hn::And(halves, max_approach > limit)) ? 0 : 1;
+  }
+  return constraints.first(count);
+}
+
+HWY_INLINE void select_part_steps(std::span<StepConstraint> constraints, Block& block, size_t lane) {
   const I16 proposed_x = round_to_halves(load_part(block.proposed_step_x, lane) * set_f32(kStepScale));
   const I16 proposed_y = round_to_halves(load_part(block.proposed_step_y, lane) * set_f32(kStepScale));
   const I16 first_x = round_step(proposed_x);
@@ -399,6 +435,9 @@ HWY_INLINE void select_part_steps(std::span<const StepConstraint> constraints, B
   I32 step = to_pairs(hn::OddEven(first_y, first_x));
   auto is_pending = hn::And(find_violations(constraints, first_x, first_y),
                             hn::AndNot(step == hn::Zero(kI32), hn::FirstN(kI32, block.agent_count - lane)));
+  if (!hn::AllFalse(kI32, is_pending)) {
+    constraints = keep_tight_constraints(constraints, compute_variation_bound(proposed_x, proposed_y), is_pending);
+  }
   for (const StepVariation& variation : kStepVariations) {
     if (hn::AllFalse(kI32, is_pending)) break;
     const I16 forward = set_i16(variation.forward * 2048);
@@ -425,7 +464,7 @@ void select_steps(BlockContext& context, Block& block) {
 }  // namespace
 
 BlockKernel get_target_kernel() {
-  return {propose_steps, select_steps};
+  return {find_ranked_lanes, propose_steps, select_steps};
 }
 
 }  // namespace throng::HWY_NAMESPACE

@@ -8,7 +8,6 @@
 #endif
 
 #include <bit>
-#include <optional>
 
 #include "model/kernel_lanes-inl.h"
 #include "model/kernel_sight-inl.h"
@@ -190,27 +189,6 @@ HWY_INLINE I16 compute_closeness(I16 coarse_square) {
   return subtract_to_zero(set_i16(get_coarse_square(kInteractionRangeMm) - 1), coarse_square);
 }
 
-/// Completes the sums of each half, in which the lane itself is counted too.
-HWY_INLINE F32 sum_neighbor_counts(I16 counts) {
-  return convert_to_float(add_halves(counts) - set_i16(1));
-}
-
-/// All that a part of standing pedestrians needs, unless one of them is disturbed.
-HWY_INLINE F32 count_neighbors(Candidates& candidates, const LaneState& lanes) {
-  const size_t pair_count = pair_candidates(candidates);
-  I16 counts = hn::Zero(kI16);
-  for (size_t pair = 0; pair < pair_count; ++pair) {
-    const Offset offset =
-        compute_offset(lanes, set_pair(candidates.paired_x[pair]), set_pair(candidates.paired_y[pair]));
-    I16 presence = hn::Min(compute_closeness(compute_coarse_square(offset)), set_i16(1));
-    if (candidates.has_hidden_lanes) {
-      presence = hn::IfThenZeroElse(test_lane_sets(set_pair(candidates.paired_hidden_lanes[pair])), presence);
-    }
-    counts = counts + presence;
-  }
-  return sum_neighbor_counts(counts);
-}
-
 /// A candidate in each lane's frame. `closeness` and `forward` are zero where it is hidden.
 struct PairFrame {
   I16 closeness;
@@ -284,7 +262,8 @@ struct FarSums {
     const auto find_least = [](U16 spacings) HWY_ATTR {
       return convert_to_float(to_signed(hn::Min(spacings, swap_halves(spacings))));
     };
-    sums.neighbor_counts = sum_neighbor_counts(neighbor_counts);
+    // The lane itself is a candidate too.
+    sums.neighbor_counts = convert_to_float(add_halves(neighbor_counts) - set_i16(1));
     sums.crowding = sum_weights(crowding);
     sums.total_crowding = sum_weights(total_crowding);
     sums.queue_crowding = sum_weights(queue_crowding);
@@ -334,7 +313,7 @@ HWY_NOINLINE inline LaneSet find_separated_halves(const BlockContext& context, c
     const size_t lane = part.first_lane + half / 2;
     const uint32_t slot = context.candidates.slots[half % 2 == 0 ? pair.first : pair.second];
     if (lane < block.agent_count &&
-        context.terrain->can_bodies_touch(block.agents[lane], block.radius_mm[lane],
+        context.terrain->can_bodies_touch(*block.agents[lane], block.radius_mm[lane],
                                           context.grid.get_entity(slot), context.grid.get_radius_mm(slot))) {
       separated_halves ^= LaneSet{1} << half;
     }
@@ -408,9 +387,9 @@ HWY_NOINLINE inline void sum_rank_terms(const BlockContext& context, Block& bloc
   const Candidates& candidates = context.candidates;
   const I16 rank = duplicate_lanes(load_integers(block.rank, part.first_lane));
   const I16 radius = duplicate_lanes(load_integers(block.radius_mm, part.first_lane));
-  LaneArray<int32_t> heading_ranks;
-  for (size_t lane = 0; lane < kPartLaneCount; ++lane) {
-    heading_ranks[lane] = compute_heading_rank(block.agents[part.first_lane + lane].heading, context.tick);
+  LaneArray<int32_t> heading_ranks{};
+  for (size_t lane = 0; lane < part.agent_count; ++lane) {
+    heading_ranks[lane] = compute_heading_rank(block.agents[part.first_lane + lane]->heading, context.tick);
   }
   const I16 right_of_way =
       hn::Or(duplicate_lanes(load_integers(heading_ranks, 0)), hn::And(rank, set_i16(kDominantRank / 2 - 2)));
@@ -463,20 +442,14 @@ HWY_NOINLINE inline void sum_rank_terms(const BlockContext& context, Block& bloc
   block.queued_lanes |= following_lanes << part.first_lane;
 }
 
-/// Also writes the constraints of the neighbours from `first_constraint` on, with room for those of the
-/// obstacles after them, and returns their end. Without anybody who may move, it only counts neighbours.
-HWY_INLINE std::optional<size_t> sum_pair_terms(BlockContext& context, Block& block, const Part& part,
-                                                size_t first_constraint, PairSums& sums) {
+/// Also writes the constraints of the neighbours from `first_constraint` on, and returns their end, after which
+/// there is room for those of the obstacles.
+HWY_INLINE StepConstraint* sum_pair_terms(BlockContext& context, Block& block, const Part& part,
+                                          size_t first_constraint, PairSums& sums) {
   Candidates& candidates = context.candidates;
   append_sentinels(candidates);
   const LaneState lanes = load_lane_state(block, part);
-  const bool is_walking = ((block.walking_lanes >> part.first_lane) & kPartLanes) != 0;
   const auto [near_indices, ranked_indices] = list_close_candidates(candidates, part, context.near_range_mm);
-  const auto is_dominant = [&](int32_t index) { return candidates.bodies[index] >> 16 >= kDominantRank; };
-  if (!is_walking && std::ranges::none_of(ranked_indices, is_dominant)) {
-    sums.neighbor_counts = count_neighbors(candidates, lanes);
-    return std::nullopt;
-  }
   const bool has_hidden_lanes = candidates.has_hidden_lanes;
   const F32 free_step = load_part(block.free_step_mm, part.first_lane);
   if (context.is_stall_due) {
@@ -493,7 +466,7 @@ HWY_INLINE std::optional<size_t> sum_pair_terms(BlockContext& context, Block& bl
                     : sum_near_terms<false>)(context, block, part, lanes, near_indices,
                                              context.constraints.data() + first_constraint, sums);
   if (!ranked_indices.empty()) sum_rank_terms(context, block, part, lanes, ranked_indices, sums);
-  return end_constraint;
+  return context.constraints.data() + end_constraint;
 }
 
 }  // namespace throng::HWY_NAMESPACE

@@ -131,6 +131,7 @@ HWY_INLINE std::span<const int32_t> list_candidates_behind(Candidates& candidate
   const size_t count = candidates.count;
   // Most walls have nobody behind them.
   I32 min_product = set_i32(INT32_MAX);
+  HWY_UNROLL(4)
   for (size_t index = first; index < count; index += kPartLaneCount) {
     min_product = hn::Min(min_product, multiply_pairs(load_pairs(positions + index), line.normal));
   }
@@ -168,17 +169,18 @@ HWY_INLINE I16 compute_ray_normals(const Part& part, const Point2& point, int16_
 /// range, because a barrier is at most 32 m long and its line is near the block.
 template <bool kIsOpening>
 HWY_INLINE void apply_barrier(Candidates& candidates, size_t first, const Part& part,
-                              const Barrier& barrier) {
+                              const BoxedBarrier& barrier) {
   // Exceeds every distance that the rounding of the pair terms puts in range.
   constexpr int32_t kSightRangeMm = kInteractionRangeMm + 2;
-  const Point2 start = {barrier.start.x - part.center.x, barrier.start.y - part.center.y};
-  const Point2 end = {barrier.end.x - part.center.x, barrier.end.y - part.center.y};
-  const Box2 box = Barrier{start, end}.get_box();
-  const int32_t gap_x = std::max(std::max(box.min.x, -box.max.x) - (part.box.max.x - part.center.x), 0);
-  const int32_t gap_y = std::max(std::max(box.min.y, -box.max.y) - (part.box.max.y - part.center.y), 0);
+  const Box2 box = {{barrier.box.min.x - part.center.x, barrier.box.min.y - part.center.y},
+                    {barrier.box.max.x - part.center.x, barrier.box.max.y - part.center.y}};
+  const int32_t gap_x = std::max({barrier.box.min.x - part.box.max.x, part.box.min.x - barrier.box.max.x, 0});
+  const int32_t gap_y = std::max({barrier.box.min.y - part.box.max.y, part.box.min.y - barrier.box.max.y, 0});
   const auto gap_mm = static_cast<int32_t>(std::sqrt(static_cast<float>(gap_x * gap_x + gap_y * gap_y)));
   if (gap_mm > kSightRangeMm) return;
 
+  const Point2 start = {barrier.start.x - part.center.x, barrier.start.y - part.center.y};
+  const Point2 end = {barrier.end.x - part.center.x, barrier.end.y - part.center.y};
   BarrierLine line = {set_pair(make_int16_pair(start.y - end.y, end.x - start.x)),
                       set_i32(static_cast<int32_t>(-kPositionScale * compute_orientation(start, end, {})))};
   const LaneSet facing_lanes = get_lane_set(kI32, line.find_lanes_behind(part.positions)) ^ kPartLanes;
@@ -208,8 +210,8 @@ HWY_INLINE void apply_barrier(Candidates& candidates, size_t first, const Part& 
 }
 
 HWY_NOINLINE inline void apply_occluders(Candidates& candidates, size_t first, const Part& part,
-                                         std::span<const Barrier> occluders) {
-  for (const Barrier& occluder : occluders) apply_barrier<false>(candidates, first, part, occluder);
+                                         std::span<const BoxedBarrier> occluders) {
+  for (const BoxedBarrier& occluder : occluders) apply_barrier<false>(candidates, first, part, occluder);
 }
 
 /// Hides the candidates from index `first` on from the lanes that are out of range vertically.
@@ -218,7 +220,7 @@ inline void apply_vertical_range(BlockContext& context, size_t first, const Bloc
   enable_hidden_lanes(candidates, candidates.count);
   LaneArray<int32_t> elevations{};
   for (size_t lane = 0; lane < part.agent_count; ++lane) {
-    elevations[lane] = block.agents[part.first_lane + lane].position.z;
+    elevations[lane] = block.agents[part.first_lane + lane]->position.z;
   }
   for (size_t index = first; index < candidates.count; ++index) {
     const I32 z = set_i32(context.grid.get_entity(candidates.slots[index]).position.z);

@@ -70,6 +70,8 @@ RunRules::RunRules(std::shared_ptr<const World> compiled_world, RunDefinition ru
   const auto repulsion_range_mm =
       static_cast<int32_t>(std::sqrt(4.0 * max_radius_mm * max_radius_mm + kRepulsionSquareMm2));
   near_range_mm = std::max(repulsion_range_mm, 2 * (max_radius_mm + max_step_mm) + 10);
+  give_way_range_mm =
+      static_cast<int32_t>(std::sqrt(4.0 * max_radius_mm * max_radius_mm + kGiveWayRangeMm * kGiveWayRangeMm)) + 10;
   obstacle_range_mm = max_radius_mm + std::max(static_cast<int32_t>(kWallRepulsionRangeMm), max_step_mm) + 5;
 }
 
@@ -127,7 +129,7 @@ std::vector<Entity> Model::create_initial_entities(const Box3& box) const {
 
 void Model::step_entities(Tick tick, std::span<const Entity> owned, std::span<const Entity> halo,
                           StepWorkspace& workspace, StepOutput& output) const {
-  output.next.resize(owned.size());
+  output.next.assign(owned.begin(), owned.end());
   output.removed_indices.clear();
   output.births.clear();
   output.tally = {};
@@ -138,6 +140,7 @@ void Model::step_entities(Tick tick, std::span<const Entity> owned, std::span<co
   const Terrain terrain(*rules_->world, rules_->barriers, rules_->closures.get_state(tick));
   buffers.context.terrain = &terrain;
   buffers.context.grid.load_entities(*rules_->world, rules_->definition.seed, tick, owned, halo);
+  rules_->router.steer_agents(tick, output.next, buffers.routes);
   if (rules_->vehicles.has_lanes()) step_vehicles(call, halo);
   find_evictions(call);
   step_pedestrians(call);

@@ -55,7 +55,7 @@ class NeighborGrid {
   std::span<const Row> get_rows() const { return rows_; }
   size_t get_slot_count() const { return slot_count_; }
   const int32_t* get_x() const { return x_.data(); }
-  const int32_t* get_y() const { return y_.data(); }
+  const Point2& get_position(uint32_t slot) const { return items_[slot].position; }
   /// See wrap_position.
   const Int16Pair* get_wrapped_positions() const { return wrapped_positions_.data(); }
   /// Scaled: the last step plus, for a pedestrian under way, kIntentMm along its heading.
@@ -64,11 +64,11 @@ class NeighborGrid {
   const Int16Pair* get_bodies() const { return bodies_.data(); }
   int16_t get_radius_mm(uint32_t slot) const { return static_cast<int16_t>(bodies_[slot]); }
   int16_t get_rank(uint32_t slot) const { return static_cast<int16_t>(bodies_[slot] >> 16); }
-  /// By slot: the index in `owned`, or the size of `owned` plus the index in `halo`.
-  const uint32_t* get_sources() const { return sources_.data(); }
+  /// The index in `owned`, or the size of `owned` plus the index in `halo`. Unspecified in the padding.
+  uint32_t get_source(uint32_t slot) const { return items_[slot].source; }
 
   const Entity& get_entity(uint32_t slot) const {
-    const uint32_t source = sources_[slot];
+    const uint32_t source = get_source(slot);
     return source < owned_.size() ? owned_[source] : halo_[source - owned_.size()];
   }
 
@@ -96,11 +96,23 @@ class NeighborGrid {
   int32_t get_column_min(int32_t x) const { return x & -(1 << column_bits_); }
   int32_t get_column_max(int32_t x) const { return x | ((1 << column_bits_) - 1); }
 
+  /// Contains the pedestrians of `row`.
+  Box2 get_box(const Row& row) const {
+    return {{get_column_min(x_[row.begin]), row.min_y}, {get_column_max(x_[row.end - 1]), row.min_y + kRowHeightMm - 1}};
+  }
+
   /// Calls `visit(slot)` for all pedestrians of `surface` in `box` and some around it, until it returns true.
   template <typename Visitor>
   bool find_slot(uint32_t surface, const Box2& box, Visitor&& visit) const {
+    return find_slot(find_rows(surface, box), box, visit);
+  }
+
+  /// The same for the pedestrians of `rows`.
+  template <typename Visitor>
+  bool find_slot(std::span<const Row> rows, const Box2& box, Visitor&& visit) const {
     const int32_t max_x = get_column_max(box.max.x);
-    for (const Row& row : find_rows(surface, box)) {
+    for (const Row row : rows) {
+      if (row.min_y > box.max.y || row.min_y + kRowHeightMm <= box.min.y) continue;
       for (uint32_t slot = find_first_slot(row, box.min.x); slot < row.end && x_[slot] <= max_x; ++slot) {
         if (visit(slot)) return true;
       }
@@ -109,26 +121,31 @@ class NeighborGrid {
   }
 
  private:
-  /// A pedestrian before sorting.
-  struct Record {
+  /// What is sorted of a pedestrian.
+  struct alignas(16) Item {
     Point2 position;
-    Int16Pair motion;
-    Int16Pair body;
-    /// The index in `surfaces_`, until sort_records turns it into the Row::key.
+    /// The index in `surfaces_`, until sort_items turns it into the Row::key.
     uint32_t key;
     uint32_t source;
   };
 
+  struct Traits {
+    Int16Pair motion;
+    Int16Pair body;
+  };
+
   template <bool kIsOwned>
-  void add_records(const World& world, uint64_t seed, Tick tick, std::span<const Entity> entities);
-  void sort_records();
+  void add_items(const World& world, uint64_t seed, Tick tick, std::span<const Entity> entities);
+  [[gnu::noinline]] void add_other_entity(const Entity& entity, bool is_owned);
+  [[gnu::noinline]] uint32_t add_surface(uint32_t surface);
+  void sort_items();
   template <typename KeyFunction>
   void sort_by_key(uint64_t key_count, const KeyFunction& get_key);
   void fill_slots();
 
   std::span<const Entity> owned_;
   std::span<const Entity> halo_;
-  /// Contains all records.
+  /// Contains all items.
   Box2 bounds_;
   int column_bits_ = 0;
   int32_t first_row_ = 0;
@@ -141,13 +158,11 @@ class NeighborGrid {
 
   /// The arrays below only grow; this many of their elements are in use.
   uint32_t slot_count_ = 0;
-  std::vector<Record> records_;
-  /// Indices of records.
-  std::vector<uint32_t> order_;
-  std::vector<uint32_t> next_order_;
-  std::vector<uint32_t> sources_;
+  std::vector<Item> items_;
+  std::vector<Item> next_items_;
+  /// By source.
+  std::vector<Traits> traits_;
   std::vector<int32_t> x_;
-  std::vector<int32_t> y_;
   std::vector<Int16Pair> wrapped_positions_;
   std::vector<Int16Pair> motions_;
   std::vector<Int16Pair> bodies_;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "model/doors.h"
+#include "model/mover_selector.h"
 #include "model/parameters.h"
 #include "model/pedestrian.h"
 #include "model/rules.h"
@@ -12,11 +13,8 @@
 namespace throng {
 namespace {
 
-template <bool kIsForWrite>
-void prefetch_entity(const Entity* entity) {
-  __builtin_prefetch(&entity->id, kIsForWrite ? 1 : 0);
-  __builtin_prefetch(&entity->flags, kIsForWrite ? 1 : 0);
-}
+/// By whether the pedestrian is under way, and by heading.
+constexpr std::array<std::array<FloatVector, kHeadingCount>, 2> kDirections = {{{}, kHeadingVectors}};
 
 /// Steps the owned pedestrians block by block.
 class PedestrianStepper {
@@ -30,93 +28,46 @@ class PedestrianStepper {
         kernel_(get_block_kernel()),
         evictions_(call.buffers.evictions) {}
 
-  void step_row(const NeighborGrid::Row& row) {
+  /// `slots` are those of the pedestrians of `row` to step, ascending.
+  void step_row(const NeighborGrid::Row& row, std::span<const uint32_t> slots) {
     block_.gait = compute_gait(mesh_.surfaces[row.surface]);
     block_.surface = row.surface;
     const Surface& surface = mesh_.surfaces[row.surface];
     block_.is_steep = std::abs(surface.to_elevation_mm - surface.from_elevation_mm) > kInteractionRangeMm;
     block_.is_escalator = surface.kind == Surface::Kind::kEscalator;
     const NeighborGrid& grid = context_.grid;
-    const Box2 row_box = {
-        {grid.get_column_min(grid.get_x()[row.begin]), row.min_y},
-        {grid.get_column_max(grid.get_x()[row.end - 1]), row.min_y + NeighborGrid::kRowHeightMm - 1}};
+    const Box2 row_box = grid.get_box(row);
     context_.adjacent_rows = grid.find_rows(row.surface, row_box.get_grown(kInteractionRangeMm));
     for (size_t index = 0; index < context_.adjacent_rows.size(); ++index) {
       const uint32_t begin = context_.adjacent_rows[index].begin;
       context_.row_windows[index] = {begin, begin};
     }
+    block_.box = row_box;
     context_.surroundings.start_row(row.surface, row_box);
-    for (uint32_t slot = row.begin; slot < row.end;) {
-      slot = collect_agents(slot, row.end);
-      if (block_.agent_count != 0) step_block();
+    while (!slots.empty()) {
+      slots = load_block(slots);
+      step_block();
     }
   }
 
  private:
-  /// Fills the block with the next owned pedestrians from `slot` on, and returns the slot after them.
-  uint32_t collect_agents(uint32_t slot, uint32_t end_slot) {
-    const uint32_t* const sources = context_.grid.get_sources();
-    const int32_t* const x = context_.grid.get_x();
-    const int32_t* const y = context_.grid.get_y();
-    const std::span<const Entity> owned = call_.owned;
-    while (slot < end_slot && sources[slot] >= owned.size()) ++slot;
-    const int32_t end_x = x[slot] + kMaxBlockWidthMm - NeighborGrid::kColumnWidthMm;
-    size_t count = 0;
-    for (; slot < end_slot && count < kMaxLaneCount && x[slot] < end_x; ++slot) {
-      block_.slots[count] = slot;
-      count += sources[slot] < owned.size() ? 1 : 0;
-    }
-    Block& block = block_;
-    Box2 box;
-    const Entity* const next = call_.output.next.data();
-    for (size_t lane = 0; lane < count; ++lane) {
-      const uint32_t own_slot = block.slots[lane];
-      const uint32_t index = block.indices[lane] = sources[own_slot];
-      // Entities are in arbitrary order: this block's results and the next block's inputs are not cached.
-      prefetch_entity<true>(next + index);
-      prefetch_entity<false>(owned.data() + std::min<size_t>(sources[slot + lane], owned.size() - 1));
-      block.agents[lane] = owned[index];
-      box.add_point({x[own_slot], y[own_slot]});
-    }
-    block_.agent_count = count;
-    block_.box = box;
-    return slot;
-  }
-
-  void step_block() {
-    const std::span<Entity> agents = std::span(block_.agents).first(block_.agent_count);
-    rules_.router.steer_agents(call_.tick, agents, call_.buffers.routes);
-    context_.surroundings.load_barriers(*context_.terrain, block_.box, rules_.obstacle_range_mm,
-                                        rules_.near_range_mm + kRangeMarginMm);
-    if (!context_.surroundings.get_limited_edges().empty()) grant_door_permits(context_, call_.tick, block_);
-    load_lanes();
-    kernel_.propose_steps(context_, block_);
-    if ((yielding_lanes_ & block_.walking_lanes) != 0) propose_retreat_steps();
-    if ((block_flags_ & Entity::kWideFlag) != 0) slide_along_vehicles();
-    kernel_.select_steps(context_, block_);
-
-    if (Router::is_crowding_due(call_.tick)) {
-      for (size_t lane = 0; lane < agents.size(); ++lane) {
-        Router::record_crowding(agents[lane], block_.neighbor_counts[lane]);
-      }
-    }
-    move_agents();
-  }
-
-  void load_lanes() {
-    Block& block = block_;
+  /// Fills the block with the pedestrians of the first of `slots`, and returns the others.
+  std::span<const uint32_t> load_block(std::span<const uint32_t> slots) {
     const NeighborGrid& grid = context_.grid;
+    const int32_t end_x = grid.get_x()[slots.front()] + kMaxBlockWidthMm - 2 * NeighborGrid::kColumnWidthMm;
+    size_t count = std::min(slots.size(), kMaxLaneCount);
+    while (grid.get_column_min(grid.get_x()[slots[count - 1]]) >= end_x) --count;
+    Entity* const next = call_.output.next.data();
     const Tick tick = call_.tick;
-    const size_t count = block.agent_count;
+    Block& block = block_;
     unsigned flags = 0;
-    int ranks = 0;
     for (size_t lane = 0; lane < count; ++lane) {
-      const Entity& agent = block.agents[lane];
-      const uint32_t slot = block.slots[lane];
-      const FloatVector direction =
-          get_heading_vector(agent.heading) * static_cast<float>(is_under_way(agent, tick));
+      const uint32_t slot = slots[lane];
+      Entity& agent = next[grid.get_source(slot)];
+      const FloatVector& direction = kDirections[is_under_way(agent, tick) ? 1 : 0][agent.heading];
       flags |= agent.flags;
-      ranks |= grid.get_rank(slot);
+      block.agents[lane] = &agent;
+      block.slots[lane] = slot;
       block.x[lane] = agent.position.x;
       block.y[lane] = agent.position.y;
       block.cells[lane] = static_cast<int32_t>(agent.location);
@@ -128,24 +79,51 @@ class PedestrianStepper {
       block.last_step_x[lane] = agent.vx;
       block.last_step_y[lane] = agent.vy;
     }
+    block.agent_count = count;
+    block_flags_ = flags;
+    block.box.min.x = grid.get_column_min(block.x[0]);
+    block.box.max.x = grid.get_column_max(block.x[count - 1]);
     std::fill(block.x.begin() + count, block.x.end(), block.x[count - 1]);
     std::fill(block.y.begin() + count, block.y.end(), block.y[count - 1]);
-    block_flags_ = flags;
-    block.retreating_lanes = 0;
-    if (ranks != 0) draw_noise();
+    return slots.subspan(count);
+  }
+
+  void step_block() {
+    Block& block = block_;
+    const size_t count = block.agent_count;
+    context_.surroundings.load_barriers(*context_.terrain, block.box, rules_.obstacle_range_mm,
+                                        rules_.near_range_mm + kRangeMarginMm);
+    if (!context_.surroundings.get_limited_edges().empty()) grant_door_permits(context_, call_.tick, block);
+    draw_noise();
     if (!evictions_.empty() && evictions_.front().slot <= block.slots[count - 1]) apply_evictions();
     yielding_lanes_ = 0;
+    const bool has_wide_agents = (block_flags_ & Entity::kWideFlag) != 0;
     const bool has_retreat = rules_.vehicles.has_lanes() && call_.buffers.vehicles.has_retreat(block.box);
-    if ((flags & Entity::kWideFlag) != 0 || has_retreat) steer_for_vehicles(has_retreat);
+    if (has_wide_agents || has_retreat) steer_for_vehicles(has_retreat);
+
+    kernel_.propose_steps(context_, block);
+    if ((yielding_lanes_ & block.walking_lanes) != 0) propose_retreat_steps();
+    if (has_wide_agents) slide_along_vehicles();
+    kernel_.select_steps(context_, block);
+
+    if (is_neighbor_count_due(call_.tick)) {
+      for (size_t lane = 0; lane < count; ++lane) {
+        Router::record_crowding(*block.agents[lane], block.neighbor_counts[lane]);
+        call_.output.tally.neighbor_count += block.neighbor_counts[lane];
+      }
+    }
+    move_agents();
+    if (context_.is_stall_due) update_stalls();
   }
 
   void draw_noise() {
-    for (size_t lane = 0; lane < block_.agent_count; ++lane) {
-      if (block_.rank[lane] == 0) continue;
+    block_.retreating_lanes = 0;
+    for (LaneSet lanes = kernel_.find_ranked_lanes(block_); lanes != 0; lanes &= lanes - 1) {
+      const size_t lane = std::countr_zero(lanes);
       block_.retreating_lanes |=
-          LaneSet{is_backing_off(block_.agents[lane], rules_.definition.seed, call_.tick)} << lane;
+          LaneSet{is_backing_off(*block_.agents[lane], rules_.definition.seed, call_.tick)} << lane;
       const uint64_t bits =
-          draw_random_bits(rules_.definition.seed, block_.agents[lane].id, kNoisePurpose, call_.tick >> 3);
+          draw_random_bits(rules_.definition.seed, block_.agents[lane]->id, kNoisePurpose, call_.tick >> 3);
       block_.noise_x[lane] = static_cast<int16_t>(bits) * (kRankedNoiseMm / 32768);
       block_.noise_y[lane] = static_cast<int16_t>(bits >> 16) * (kRankedNoiseMm / 32768);
     }
@@ -159,7 +137,7 @@ class PedestrianStepper {
   /// Sends standing pedestrians away from the spawn points that they block.
   void apply_evictions() {
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
-      Entity& agent = block_.agents[lane];
+      Entity& agent = *block_.agents[lane];
       while (!evictions_.empty() && evictions_.front().slot < block_.slots[lane])
         evictions_ = evictions_.subspan(1);
       if (evictions_.empty() || evictions_.front().slot != block_.slots[lane] ||
@@ -181,7 +159,7 @@ class PedestrianStepper {
   void steer_for_vehicles(bool has_retreat) {
     const VehicleStep& vehicles = call_.buffers.vehicles;
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
-      Entity& agent = block_.agents[lane];
+      Entity& agent = *block_.agents[lane];
       PlaneVector direction = {block_.direction_x[lane], block_.direction_y[lane]};
       const std::optional<Point2> origin =
           has_retreat ? vehicles.find_retreat_origin(agent.position, direction) : std::nullopt;
@@ -202,7 +180,7 @@ class PedestrianStepper {
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
       if ((((yielding_lanes_ & block_.walking_lanes) >> lane) & 1) == 0) continue;
       const uint64_t bits =
-          draw_random_bits(rules_.definition.seed, block_.agents[lane].id, kNoisePurpose, call_.tick >> 4);
+          draw_random_bits(rules_.definition.seed, block_.agents[lane]->id, kNoisePurpose, call_.tick >> 4);
       const float forward = std::min(kRetreatStepMm, block_.free_step_mm[lane] / 2);
       const float leftward = forward * static_cast<int16_t>(bits) / 32768;
       const FloatVector direction = {block_.direction_x[lane], block_.direction_y[lane]};
@@ -218,9 +196,9 @@ class PedestrianStepper {
 
   void slide_along_vehicles() {
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
-      if (!block_.agents[lane].is_wide()) continue;
+      if (!block_.agents[lane]->is_wide()) continue;
       PlaneVector step = {block_.proposed_step_x[lane], block_.proposed_step_y[lane]};
-      call_.buffers.vehicles.slide_step(block_.agents[lane].position, step);
+      call_.buffers.vehicles.slide_step(block_.agents[lane]->position, step);
       if (step.x == block_.proposed_step_x[lane] && step.y == block_.proposed_step_y[lane]) continue;
       block_.proposed_step_x[lane] = step.x;
       block_.proposed_step_y[lane] = step.y;
@@ -244,53 +222,56 @@ class PedestrianStepper {
     const bool is_near_lanes = is_block_near_lanes();
     const bool is_plain = mesh_.surfaces[block.surface].kind == Surface::Kind::kLevel && !is_near_lanes;
     const LaneSet plain_lanes = is_plain ? block.staying_lanes : 0;
-    Entity* const next = call_.output.next.data();
-    uint64_t neighbor_count = 0;
+    LaneSet other_lanes = ~plain_lanes | block.exit_lanes | block.retreating_lanes;
     for (size_t lane = 0; lane < count; ++lane) {
-      Entity& agent = next[block.indices[lane]] = block.agents[lane];
+      Entity& agent = *block.agents[lane];
       agent.vx = static_cast<int16_t>(block.step_x[lane]);
       agent.vy = static_cast<int16_t>(block.step_y[lane]);
-      agent.position.x = block.x[lane] + block.step_x[lane];
-      agent.position.y = block.y[lane] + block.step_y[lane];
-      neighbor_count += block.neighbor_counts[lane];
+      agent.position.x += agent.vx;
+      agent.position.y += agent.vy;
+      if ((agent.flags & (kDoorPermitFlag | kRetreatingFlag | Entity::kTrappedFlag)) != 0) [[unlikely]] {
+        other_lanes |= LaneSet{1} << lane;
+      }
     }
-    call_.output.tally.neighbor_count += neighbor_count;
     call_.output.tally.active_count += count;
 
     // The loop above completes most lanes of most blocks.
-    const bool has_other_changes =
-        context_.is_stall_due || block.retreating_lanes != 0 ||
-        (block_flags_ & (kDoorPermitFlag | kRetreatingFlag | Entity::kTrappedFlag)) != 0;
-    const LaneSet other_lanes = has_other_changes ? ~LaneSet{0} : ~plain_lanes | block.exit_lanes;
     for (LaneSet lanes = other_lanes & get_agent_lanes(block); lanes != 0; lanes &= lanes - 1) {
       const size_t lane = std::countr_zero(lanes);
-      complete_move(lane, next[block.indices[lane]], has_lane(plain_lanes, lane), is_near_lanes);
+      complete_move(lane, *block.agents[lane], has_lane(plain_lanes, lane), is_near_lanes);
+    }
+  }
+
+  void update_stalls() const {
+    const LaneSet stalled_lanes = ~(block_.advancing_lanes | block_.queued_lanes);
+    const LaneSet walking_lanes = block_.walking_lanes;
+    for (size_t lane = 0, count = block_.agent_count; lane < count; ++lane) {
+      uint8_t& stall = block_.agents[lane]->stall;
+      const int change = static_cast<int>(has_lane(stalled_lanes, lane)) * (kStallIncrement + 1) - 1;
+      stall = static_cast<uint8_t>(std::clamp(stall + change, 0, kMaxStall) *
+                                   static_cast<int>(has_lane(walking_lanes, lane)));
     }
   }
 
   void complete_move(size_t lane, Entity& agent, bool is_plain, bool is_near_lanes) const {
-    bool is_advancing = has_lane(block_.advancing_lanes, lane);
     bool is_in_exit = has_lane(block_.exit_lanes, lane);
     if (!is_plain) {
-      agent.position = block_.agents[lane].position;
-      is_advancing &= move_through_mesh(agent, has_lane(block_.staying_lanes, lane), is_near_lanes);
+      agent.position.x = block_.x[lane];
+      agent.position.y = block_.y[lane];
+      if (!move_through_mesh(agent, has_lane(block_.staying_lanes, lane), is_near_lanes)) {
+        block_.advancing_lanes &= ~(LaneSet{1} << lane);
+      }
       is_in_exit = context_.terrain->is_in_exit(agent.location);
     }
     if ((agent.flags & kDoorPermitFlag) != 0) release_distant_door(mesh_, agent);
     agent.flags =
         (agent.flags & ~kRetreatingFlag) | (has_lane(block_.retreating_lanes, lane) ? kRetreatingFlag : 0);
-    if (context_.is_stall_due) {
-      const int is_stalled =
-          static_cast<int>(!is_advancing) & static_cast<int>(!has_lane(block_.queued_lanes, lane));
-      const int stall = std::clamp(agent.stall + is_stalled * (kStallIncrement + 1) - 1, 0, kMaxStall);
-      agent.stall = static_cast<uint8_t>(stall * static_cast<int>(has_lane(block_.walking_lanes, lane)));
-    }
 
     StepTally& tally = call_.output.tally;
     const uint32_t exit = is_in_exit ? rules_.router.find_reached_exit(call_.tick, agent) : kNoIndex;
     if (exit != kNoIndex) {
       tally.exit_counts.add_count(exit);
-      call_.remove_entity(block_.indices[lane]);
+      call_.remove_entity(&agent - call_.output.next.data());
       --tally.active_count;
     } else if (agent.is_trapped()) {
       ++tally.trapped_count;
@@ -355,7 +336,11 @@ void step_pedestrians(const StepCall& call) {
   context.obstacle_range_mm = call.rules.obstacle_range_mm;
   context.candidate_count = 0;
   PedestrianStepper stepper(call);
-  for (const NeighborGrid::Row& row : context.grid.get_rows()) stepper.step_row(row);
+  MoverSelector selector(call);
+  for (const NeighborGrid::Row& row : context.grid.get_rows()) {
+    const std::span<const uint32_t> slots = selector.select_slots(row);
+    if (!slots.empty()) stepper.step_row(row, slots);
+  }
   call.output.candidate_count += context.candidate_count;
 }
 

@@ -29,6 +29,8 @@ struct RunRules {
   int32_t near_range_mm = 0;
   /// An obstacle further from a pedestrian's centre does not affect its step.
   int32_t obstacle_range_mm = 0;
+  /// A standing pedestrian gives way to no dominant one that is further away.
+  int32_t give_way_range_mm = 0;
 };
 
 /// A standing pedestrian that blocks an overdue spawn point, and its offset from that point.
@@ -40,6 +42,9 @@ struct Eviction {
 struct StepWorkspace::Buffers {
   /// Sorted by slot.
   std::vector<Eviction> evictions;
+  /// Of MoverSelector.
+  std::vector<uint8_t> disturbed_flags;
+  std::vector<uint32_t> mover_slots;
   BlockContext context;
   Block block;
   RouteWorkspace routes;
@@ -61,7 +66,7 @@ struct StepCall {
 /// Fills the workspace's evictions.
 void find_evictions(const StepCall& call);
 
-/// Steps the owned pedestrians, and tallies them.
+/// Steps the owned pedestrians, which `output.next` holds as steered, and tallies them.
 void step_pedestrians(const StepCall& call);
 
 /// Steps the owned pedestrian spawn points, and tallies them but not their births.

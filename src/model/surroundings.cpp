@@ -57,7 +57,7 @@ void Surroundings::update_cache(const Terrain& terrain) {
   cached_barriers_.clear();
   const Mesh& mesh = terrain.get_mesh();
   terrain.get_barriers().visit_barriers(surface_, box, [&](const Barrier& barrier) {
-    CachedBarrier cached = {barrier, barrier.get_box(), classify_barrier(terrain, surface_, barrier),
+    CachedBarrier cached = {BoxedBarrier(barrier), classify_barrier(terrain, surface_, barrier),
                             kNoIndex, surface_};
     if (barrier.portal_edge != kNoIndex) {
       const Edge& edge = mesh.edges[barrier.portal_edge];
@@ -83,8 +83,8 @@ void Surroundings::load_barriers(const Terrain& terrain, const Box2& box, int32_
   uint32_t cached_index = 0;
   for (const CachedBarrier& cached : cached_barriers_) {
     nearby_indices[nearby_count] = cached_index++;
-    const int32_t margins = (sight_box.max.x - cached.box.min.x) | (cached.box.max.x - sight_box.min.x) |
-                            (sight_box.max.y - cached.box.min.y) | (cached.box.max.y - sight_box.min.y);
+    const int32_t margins = (sight_box.max.x - cached.barrier.box.min.x) | (cached.barrier.box.max.x - sight_box.min.x) |
+                            (sight_box.max.y - cached.barrier.box.min.y) | (cached.barrier.box.max.y - sight_box.min.y);
     nearby_count += margins >= 0 ? 1 : 0;
   }
   obstacles_.clear();
@@ -103,14 +103,14 @@ void Surroundings::load_barriers(const Terrain& terrain, const Box2& box, int32_
     const bool is_in_sight = side.may_reach(0, kInteractionRangeMm);
     if (cached.barrier.portal_edge != kNoIndex) {
       if (cached.limited_door != kNoIndex) limited_edges_.push_back(cached.barrier.portal_edge);
-      if (cached.box.intersects(contact_box)) add_surface(cached.next_surface);
+      if (cached.barrier.box.intersects(contact_box)) add_surface(cached.next_surface);
       if (cached.next_surface != surface_ && is_in_sight && cached.passage != Passage::kWall) {
         openings_.push_back({cached.barrier, cached.next_surface});
       }
     }
     if (cached.passage == Passage::kWall && is_in_sight) occluders_.push_back(cached.barrier);
     if (cached.passage != Passage::kOpen && side.may_reach(-obstacle_range_mm, obstacle_range_mm) &&
-        cached.box.intersects(obstacle_box)) {
+        cached.barrier.box.intersects(obstacle_box)) {
       obstacles_.push_back({cached.barrier, cached.limited_door});
     }
   }
@@ -118,13 +118,13 @@ void Surroundings::load_barriers(const Terrain& terrain, const Box2& box, int32_
   for (const Opening& opening : openings_) add_surface(opening.surface);
 }
 
-std::span<const Barrier> Surroundings::find_joined_occluders(const Terrain& terrain, uint32_t surface) {
+std::span<const BoxedBarrier> Surroundings::find_joined_occluders(const Terrain& terrain, uint32_t surface) {
   joined_occluders_.clear();
   const Box2 box = sight_box_.get_grown(-kInteractionRangeMm);
   terrain.get_barriers().visit_barriers(surface, sight_box_, [&](const Barrier& barrier) {
     if (SideRange(barrier, box).may_reach(0, kInteractionRangeMm) &&
         classify_barrier(terrain, surface, barrier) == Passage::kWall) {
-      joined_occluders_.push_back(barrier);
+      joined_occluders_.emplace_back(barrier);
     }
   });
   return joined_occluders_;

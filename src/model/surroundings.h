@@ -8,20 +8,26 @@
 
 namespace throng {
 
+struct BoxedBarrier : Barrier {
+  explicit BoxedBarrier(const Barrier& barrier) : Barrier(barrier), box(barrier.get_box()) {}
+
+  Box2 box;
+};
+
 /// The barriers that can affect a block of pedestrians on one surface. Every list may hold surplus items,
 /// which change no result.
 class Surroundings {
  public:
   /// A barrier that bodies keep their radius from.
   struct Obstacle {
-    Barrier barrier;
+    BoxedBarrier barrier;
     /// The door whose permit lifts the obstacle, or kNoIndex.
     uint32_t limited_door = kNoIndex;
   };
 
   /// A portal from the block's surface to `surface`.
   struct Opening {
-    Barrier barrier;
+    BoxedBarrier barrier;
     uint32_t surface = 0;
   };
 
@@ -34,12 +40,12 @@ class Surroundings {
                      int32_t contact_range_mm);
 
   /// The walls and closed doors of the joined surface `surface` that may block the block's sight.
-  std::span<const Barrier> find_joined_occluders(const Terrain& terrain, uint32_t surface);
+  std::span<const BoxedBarrier> find_joined_occluders(const Terrain& terrain, uint32_t surface);
 
   /// In the order of the barrier index.
   std::span<const Obstacle> get_obstacles() const { return obstacles_; }
   /// The walls and closed doors of the block's surface.
-  std::span<const Barrier> get_occluders() const { return occluders_; }
+  std::span<const BoxedBarrier> get_occluders() const { return occluders_; }
   std::span<const Opening> get_openings() const { return openings_; }
   /// The mesh edges of the open doors with a flow limit.
   std::span<const uint32_t> get_limited_edges() const { return limited_edges_; }
@@ -49,8 +55,7 @@ class Surroundings {
  private:
   /// A barrier with what the blocks need to know of it.
   struct CachedBarrier {
-    Barrier barrier;
-    Box2 box;
+    BoxedBarrier barrier;
     Passage passage = Passage::kWall;
     uint32_t limited_door = kNoIndex;
     /// The surface across it; the block's own for a wall or a door.
@@ -62,8 +67,8 @@ class Surroundings {
 
   Box2 sight_box_;
   std::vector<Obstacle> obstacles_;
-  std::vector<Barrier> occluders_;
-  std::vector<Barrier> joined_occluders_;
+  std::vector<BoxedBarrier> occluders_;
+  std::vector<BoxedBarrier> joined_occluders_;
   std::vector<Opening> openings_;
   std::vector<uint32_t> limited_edges_;
   std::vector<uint32_t> surfaces_;

@@ -38,7 +38,7 @@ struct StepTally {
   /// After the step: agents that are not trapped, plus spawn points that can still produce a birth.
   uint64_t active_count = 0;
   uint64_t trapped_count = 0;
-  /// Sum over the stepped agents of the pedestrians within 3 m.
+  /// Sum over the stepped pedestrians of those that they see within 3 m; zero unless is_neighbor_count_due.
   uint64_t neighbor_count = 0;
   SparseCounts exit_counts;
   SparseCounts door_counts;
