@@ -73,9 +73,11 @@ void run_benchmark(const Options& options) {
   fmt::print("tick,births,pedestrians,vehicles,mean_neighbors,walking_share,moving_share,in_zones,trapped\n");
   ReferenceSimulation simulation(model, pool);
   StepTally total = simulation.get_summary().tally;
+  uint64_t neighbor_count = 0;
   while (!simulation.is_finished()) {
     simulation.advance_tick();
     const TickSummary& summary = simulation.get_summary();
+    if (is_neighbor_count_due(summary.tick - 1)) neighbor_count = summary.tally.neighbor_count;
     total += summary.tally;
     if (summary.tick % options.interval != 0 && !simulation.is_finished()) continue;
     const std::vector<Entity> entities = simulation.collect_entities();
@@ -85,7 +87,7 @@ void run_benchmark(const Options& options) {
     };
     fmt::print("{},{},{},{},{:.1f},{:.3f},{:.3f},{},{}\n", summary.tick, total.birth_count,
                census.pedestrian_count, census.vehicle_count,
-               divide(summary.tally.neighbor_count, census.pedestrian_count + census.vehicle_count),
+               divide(neighbor_count, census.pedestrian_count + census.vehicle_count),
                divide(census.walking_count, census.pedestrian_count),
                divide(census.moving_count, census.pedestrian_count), census.in_zone_count,
                summary.tally.trapped_count);

@@ -24,7 +24,6 @@ void time_steps(const Model& model, const ReferenceSimulation& simulation, Tick 
   StepOutput output;
   std::vector<double> least_times_ns(tick_count * simulation.get_tiles().size(), 1e18);
   double total_time_ns = 0;
-  double neighbor_count = 0;
   double candidate_count = 0;
   for (int repeat = 0; repeat < repeat_count; ++repeat) {
     auto least_time_ns = least_times_ns.begin();
@@ -37,16 +36,22 @@ void time_steps(const Model& model, const ReferenceSimulation& simulation, Tick 
         total_time_ns += time_ns;
         *least_time_ns = std::min(*least_time_ns, time_ns);
         ++least_time_ns;
-        neighbor_count += static_cast<double>(output.tally.neighbor_count);
         candidate_count += static_cast<double>(output.candidate_count);
       }
     }
   }
+  double neighbor_count = 0;
+  for (const ReferenceSimulation::Tile& tile : simulation.get_tiles()) {
+    Tick tick = simulation.get_summary().tick;
+    while (!is_neighbor_count_due(tick)) ++tick;
+    model.step_entities(tick, tile.entities, tile.halo, workspace, output);
+    neighbor_count += static_cast<double>(output.tally.neighbor_count);
+  }
   const auto step_count = static_cast<double>(simulation.get_summary().state.agent_count * tick_count);
   const double total_step_count = step_count * repeat_count;
   fmt::print("{:.1f} neighbours, {:.1f} candidates; ns per agent-step: mean {:.1f}, least {:.1f}\n",
-             neighbor_count / total_step_count, candidate_count / total_step_count,
-             total_time_ns / total_step_count,
+             neighbor_count / static_cast<double>(simulation.get_summary().state.agent_count),
+             candidate_count / total_step_count, total_time_ns / total_step_count,
              std::accumulate(least_times_ns.begin(), least_times_ns.end(), 0.0) / step_count);
 }
 

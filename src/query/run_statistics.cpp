@@ -50,8 +50,9 @@ nlohmann::ordered_json collect_run_statistics(RunReader& reader) {
   visit_summaries(reader, progress.committed_tick_count, [&](const TickSummary& summary) {
     if (!agent_counts.empty()) agent_steps += agent_counts.back();
     agent_counts.push_back(summary.state.agent_count);
-    neighbor_counts.push_back(summary.tally.neighbor_count);
-    totals.tally.neighbor_count += summary.tally.neighbor_count;
+    const bool is_counted = neighbor_counts.empty() || is_neighbor_count_due(summary.tick - 1);
+    neighbor_counts.push_back(is_counted ? summary.tally.neighbor_count : neighbor_counts.back());
+    totals.tally.neighbor_count += neighbor_counts.back();
     totals.ghost_count += summary.ghost_count;
     totals.ghost_bytes += summary.ghost_bytes;
     totals.stored_bytes += summary.stored_bytes;
