@@ -116,7 +116,11 @@ bool Membership::handle_heartbeat(const Address& address, const wire::Heartbeat&
   if (member == nullptr) return false;
   member->heartbeat_time = environment_.get_time();
   node_cpu_seconds_ += heartbeat.cpu_seconds() - std::exchange(member->cpu_seconds, heartbeat.cpu_seconds());
-  if (term_ == 0) return false;
+  if (term_ == 0) {
+    // So that a takeover does not wait for a handshake with every node.
+    environment_.open_stream(address, Channel::kControl);
+    return false;
+  }
   if (heartbeat.term() == term_) update_member(*member, heartbeat);
   if (!member->is_reachable && !member->silence) send_ping(*member);
   return member->is_reachable && heartbeat.term() == term_;
@@ -126,7 +130,9 @@ void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat)
   const Time stamp(heartbeat.echoed_stamp_us());
   const bool is_answer = stamp >= member.ping_time && member.echoed_stamp < member.ping_time;
   member.echoed_stamp = stamp;
-  if (is_answer) {
+  // The ping that finds a node again also opens a stream.
+  const bool is_probe = !member.is_reachable && member.silence;
+  if (is_answer && !is_probe) {
     // An answer after the timeout lengthens it by half, unless it is so late that the node was paused.
     Duration round_trip_time = environment_.get_time() - member.ping_time;
     // A pause of this process says nothing about the node.

@@ -97,6 +97,7 @@ void RunArchive::load_history() {
       spdlog::warn("the nodes hold the history of {} of the {} ticks of run {:016x}; recomputing the rest",
                    found_count, expected_count, get_run());
     }
+    spdlog::info("found the history of {} ticks of run {:016x}", found_count, get_run());
     committer_ = std::make_unique<Committer>(context_, get_run(), std::move(survey.history), survey.batches);
     committer_->set_listener([this] {
       if (get_history().get_retention().thinned_tick_count != thinned_tick_count_) thin_records();
@@ -183,6 +184,7 @@ void RunArchive::finish_loading() {
     loading_step_ = wait->reason;
     return scheduler_.start_timer(kPollInterval, [this] { finish_loading(); });
   }
+  spdlog::info("run {:016x} is loaded", get_run());
   repairer_ = std::make_unique<Repairer>(context_, inventory_request_, *committer_, std::move(catalog_));
   scrubs_.emplace(context_, get_run(),
                   [this](NodeId node, bool is_damaged, const wire::Inventory& inventory) {

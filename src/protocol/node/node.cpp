@@ -65,7 +65,10 @@ class NodeMachine final : public Machine {
 
  private:
   void register_node(Duration interval) {
-    for (const Address& coordinator : config_.coordinators) send_heartbeat(coordinator);
+    for (const Address& coordinator : config_.coordinators) {
+      send_heartbeat(coordinator);
+      environment_.open_stream(coordinator, Channel::kBulk);
+    }
     writer_.check_disk();
     if (stepper_) model_expiry_ = scheduler_.get_time() + kModelRetention;
     if (!stepper_ && scheduler_.get_time() > model_expiry_) {
