@@ -87,6 +87,10 @@ void measure_commit_gap(SimulatedCluster& cluster, const char* name,
 void run_benchmark(uint32_t node_count, uint32_t agents_per_node, uint32_t tick_rate, bool is_verbose) {
   const auto reference = make_square_run(node_count * agents_per_node, kLastTick);
   SimulatedCluster cluster(0, {node_count, std::max(node_count / kNodesPerHost, 2U), 2}, is_verbose);
+  const std::string world_path = get_cached_world_path("/worlds", reference->get_definition().world_hash);
+  for (Server& node : cluster.get_nodes())
+    node.disk.shared_files[world_path] = {reference->get_world()->get_file().get_bytes(),
+                                          reference->get_world()};
   // A tick is three compute tasks.
   cluster.get_system().timing = {.network = 2ms, .compute = Duration(1s) / tick_rate * 10 / 27};
   cluster.submit_run(*reference, reference->make_request(kRun, {.split_threshold = kSplitThreshold,

@@ -70,6 +70,7 @@ std::unique_ptr<ReadFile> SimulatedDisk::open_file(const std::filesystem::path& 
 }
 
 MappedBytes SimulatedDisk::map_file(const std::filesystem::path& path) {
+  if (shared_files.contains(path)) return shared_files.at(path);
   const Bytes& bytes = get_file(path).bytes;
   constexpr std::align_val_t kPageAlignment{4096};
   const std::shared_ptr<uint8_t> copy(static_cast<uint8_t*>(operator new(bytes.size(), kPageAlignment)),

@@ -34,6 +34,8 @@ class SimulatedDisk final : public FileSystem {
   void truncate_file(Random& random);
 
   Files files;
+  /// Files that many disks map without a copy, as the processes of one machine do.
+  std::map<std::string, MappedBytes> shared_files;
   /// Appends are cut short and fail.
   bool is_full = false;
   /// The process is about to die, so that a sync does not happen.
