@@ -12,9 +12,12 @@ namespace {
 
 /// A snapshot is as large as 15 deltas, so a shorter interval would save little or nothing.
 constexpr Tick kMinRetentionIntervalTicks = 50;
-/// Of one copy. Measured runs store 0.5 to 1.2 bytes per agent-step, and 11 per agent in a snapshot.
+/// Of one copy. Large runs store 0.5 to 1.0 bytes per agent-step, and 11 per agent in a snapshot.
 constexpr double kBytesPerAgentStep = 1.2;
 constexpr double kSnapshotBytesPerAgent = 13;
+/// Small runs have small regions, whose directory entries add up to this much for their first agents.
+constexpr double kSmallRunBytesPerAgentStep = 1.5;
+constexpr double kSmallRunAgentCount = 20'000;
 /// The history and the headers of frames.
 constexpr double kBytesPerTick = 500;
 constexpr Tick kTicksPerMinute = 60 * kTicksPerSecond;
@@ -47,7 +50,9 @@ double DiskEstimate::estimate_bytes(Tick tick_count) const {
   }
   const double bytes_per_agent =
       whole_tick_count * kBytesPerAgentStep + snapshot_count * kSnapshotBytesPerAgent;
-  return copy_count_ * (agent_count_ * bytes_per_agent + tick_count * kBytesPerTick);
+  const double small_run_bytes =
+      whole_tick_count * std::min(agent_count_, kSmallRunAgentCount) * kSmallRunBytesPerAgentStep;
+  return copy_count_ * (agent_count_ * bytes_per_agent + small_run_bytes + tick_count * kBytesPerTick);
 }
 
 void DiskEstimate::log_estimate(Tick last_tick, double available_bytes) const {

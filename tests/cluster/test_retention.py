@@ -39,4 +39,4 @@ def test_the_disk_estimate_bounds_the_stored_bytes(scenario, tmp_path, command):
     result = call_throng(*command, scenario, "--ticks", 280, "--output", tmp_path / "run")
     assert result.returncode == 0
     estimated_bytes = 1e6 * float(re.search(r"disk: up to ([0-9.]+) MB for 280 ticks", result.stderr)[1])
-    assert estimated_bytes / 5 < measure_stored_bytes(tmp_path / "run") < estimated_bytes
+    assert estimated_bytes / 10 < measure_stored_bytes(tmp_path / "run") < estimated_bytes
