@@ -23,6 +23,9 @@ constexpr uint32_t kSingleRegionPopulation = 2048;
 constexpr double kThresholdChangeRatio = 1.3;
 constexpr uint32_t kSplitToMergeRatio = 3;
 constexpr int32_t kAdaptiveMinSideMm = 4096;
+/// Over the cluster's threads, the most spawn points in a first region. They weigh little until their first
+/// births are reported, and meanwhile their owner holds up a large cluster of small nodes.
+constexpr uint64_t kInitialSpawnPointBudget = 4'000'000;
 constexpr Tick kPlanIntervalTicks = kLoadReportIntervalTicks;
 /// Each map is stored whole, so maps follow at an interval that grows with their size, unless the imbalance
 /// is severe.
@@ -80,7 +83,7 @@ struct Planner::State {
     uint64_t population = 0;
     for (const InitialBlock& block : blocks) population += block.count;
     update_split_rule(population);
-    tree.create_leaves(blocks, split_rule);
+    tree.create_leaves(blocks, split_rule, kInitialSpawnPointBudget / node_table.get_thread_count());
   }
 
   size_t draw_index(size_t count) { return mix_bits(++random_counter) % count; }

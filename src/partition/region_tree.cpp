@@ -18,8 +18,9 @@ double get_volume(const Box3& box) {
   return static_cast<double>(box.max.x - box.min.x) * (box.max.y - box.min.y) * (box.max.z - box.min.z);
 }
 
-double estimate_cost(uint64_t weight) {
-  return static_cast<double>(StepWork{weight, 0, 0, weight * kAssumedCandidateCount}.get_cost());
+double estimate_cost(uint64_t agent_count, uint64_t spawn_point_count = 0) {
+  return static_cast<double>(
+      StepWork{agent_count, spawn_point_count, 0, agent_count * kAssumedCandidateCount}.get_cost());
 }
 
 /// The cost of a region of `weight` whose entities are like those of `leaf`.
@@ -51,9 +52,10 @@ uint32_t sum_weights(std::span<Item> items) {
 RegionTree::RegionTree(std::shared_ptr<const Domain> domain)
     : domain_(std::move(domain)), root_(make_root_cell(domain_->get_bounds())) {}
 
-void RegionTree::create_leaves(std::span<const InitialBlock> blocks, const SplitRule& rule) {
+void RegionTree::create_leaves(std::span<const InitialBlock> blocks, const SplitRule& rule,
+                               uint64_t max_spawn_point_count) {
   leaves_.clear();
-  append_initial_leaves(root_, blocks, rule);
+  append_initial_leaves(root_, blocks, rule, max_spawn_point_count);
 }
 
 bool RegionTree::restore_leaves(const RegionMap& map) {
@@ -112,7 +114,7 @@ void RegionTree::append_leaf(const OctreeCell& cell, Leaf leaf) {
 }
 
 void RegionTree::append_initial_leaves(const OctreeCell& cell, std::span<const InitialBlock> blocks,
-                                       const SplitRule& rule) {
+                                       const SplitRule& rule, uint64_t max_spawn_point_count) {
   std::vector<InitialBlock> overlapping;
   double agent_count = 0;
   double spawn_point_count = 0;
@@ -122,13 +124,16 @@ void RegionTree::append_initial_leaves(const OctreeCell& cell, std::span<const I
     (block.has_spawn_points ? spawn_point_count : agent_count) +=
         block.count * get_volume(block.box.get_intersection(cell.box)) / get_volume(block.box);
   }
-  const uint32_t weight = rule.compute_weight(std::llround(agent_count), std::llround(spawn_point_count));
-  if (!rule.should_split(cell, weight)) {
-    append_leaf(cell, {{.owner = kNoIndex, .replica = kNoIndex}, weight, estimate_cost(weight)});
+  const auto agents = static_cast<uint64_t>(std::llround(agent_count));
+  const auto spawn_points = static_cast<uint64_t>(std::llround(spawn_point_count));
+  const uint32_t weight = rule.compute_weight(agents, spawn_points);
+  if (!rule.should_split(cell, spawn_points > max_spawn_point_count ? UINT64_MAX : weight)) {
+    append_leaf(cell,
+                {{.owner = kNoIndex, .replica = kNoIndex}, weight, estimate_cost(agents, spawn_points)});
     return;
   }
   for (uint32_t rank = 0; rank < cell.get_child_count(); ++rank) {
-    append_initial_leaves(cell.get_child(rank), overlapping, rule);
+    append_initial_leaves(cell.get_child(rank), overlapping, rule, max_spawn_point_count);
   }
 }
 

@@ -50,8 +50,10 @@ class RegionTree {
   /// Sorted by key.
   std::vector<Leaf>& get_leaves() { return leaves_; }
 
-  /// Starts from `blocks`, with kNoIndex as every owner.
-  void create_leaves(std::span<const InitialBlock> blocks, const SplitRule& rule);
+  /// Starts from `blocks`, with kNoIndex as every owner. Cells with more than `max_spawn_point_count` split
+  /// whatever their weight.
+  void create_leaves(std::span<const InitialBlock> blocks, const SplitRule& rule,
+                     uint64_t max_spawn_point_count);
 
   /// Starts from `map`, and keeps the loads already known. Returns false, and changes nothing, if the regions
   /// are not leaves of this octree, as in a reference run.
@@ -74,7 +76,7 @@ class RegionTree {
   Leaf* find_leaf(CellKey key);
   void append_leaf(const OctreeCell& cell, Leaf leaf);
   void append_initial_leaves(const OctreeCell& cell, std::span<const InitialBlock> blocks,
-                             const SplitRule& rule);
+                             const SplitRule& rule, uint64_t max_spawn_point_count);
   void append_updated_leaves(const OctreeCell& cell, std::span<Leaf> leaves, const TreeUpdate& update);
   void append_split_leaves(const OctreeCell& cell, const Leaf& parent, std::span<const CellCount> counts,
                            const TreeUpdate& update);

@@ -349,6 +349,8 @@ TEST(Planner, IdleSpawnPointsSplitARegionOnlyInTensOfThousands) {
   };
   EXPECT_EQ(count_regions(30'000), 1);
   EXPECT_GT(count_regions(100'000), 1);
+  domain->population = {{make_square(0, 0, 300), 30'000, true}};
+  EXPECT_GE(Planner(domain, {1000}).plan_initial_map(make_planner_nodes(1000))->get_regions().size(), 8);
   EXPECT_EQ(SplitRule{1000}.compute_weight(10'000, 30'000), 40'000);
 }
 
