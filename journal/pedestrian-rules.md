@@ -80,7 +80,64 @@ People who waited in a zone stood on its spawn points, and births fell under hal
 clearance would allow overlaps, and trying other positions needs a rule between spawn points. People who stand now step off
 an overdue point: 150,000 of 150,000 are born on time in the surge.
 
+## Opposed crowds
+
+With the rules above, two crowds of 1,000 that filled a 10 m street and met head on packed to 10.1 persons/m² and passed
+0.51 persons/(m s). Densities here are the mean of the ten densest circles of 1 m radius around a person, at the worst
+moment; flows count both directions until 90% have left; each is a mean of one to three seeds.
+
+The suspect was the least step of ranked walkers. That was wrong: fading it with the local density changed little. A plot
+showed the retreating front of one stream inside its own crowd, and nothing to stop it, because a rank ignored the
+repulsion of lower ranks.
+
+| Change, each alone unless stated | Peak density | Flow |
+| --- | --- | --- |
+| None | 10.1 | 0.51 |
+| Ranked step and retreat fade with compression | 9.6 | 0.46 |
+| The sidestep fades too | 10.7 | 0.27 |
+| The same, and no retreat with 60 or more neighbours | 7.2 | 0.57 |
+| Rank no longer selects whose repulsion is ignored; sidestep bound 0.55 m/s instead of 0.33 | 7.4 | 0.49 |
+| The same with the fade, and repulsion that stiffens with compression | 6.9 | 0.49 |
+| The same, and the sidestep bound is 1 m/s and falls with the walker's own speed | 6.9 | 0.77 |
+| No fade, mutual repulsion, all constants refitted | 5.9 | 0.91 |
+
+So the sidestep relieves a jam, and weakening it was the worst change. The streams form two wedges, and the flow is that
+of their tips. A tip sees many opposed people and the jam beside it sees few, so the tip was squeezed to single file along
+the wall. Once movers hold their line, the tips are about 2 m wide.
+
+A limit on the retreat had no effect in the 10 m street after the refit and was removed. A 20 m street at 4 persons/m² then
+packed to 8.5, and to 7.6 with the limit. Stiffening with the fourth power of the compression instead of the second made
+that 6.7 to 7.1; it costs a two-way 1.2 m door with deep crowds about 30% of its flow (1.15 to 0.8).
+
+The repulsion loop lost a comparison of ranks and gained a sum; the loop over all neighbours is unchanged. On one shared
+core, the best step of a 100,000-agent city took 139 ns before and 134 ns after, which is within the noise, and its stored
+run grew by 2.6%.
+
+## The refit
+
+An evolution strategy with 112 samples per generation fitted 25 constants to about 45 measurements at once: corridors, doors,
+single file, stairs, jams, clearing times and velocity entropy. Each sample had a fresh seed. Terms that it drove to
+neutral, or did without when they were fixed, were dropped: the fade, ignoring lower ranks, a wall repulsion that only acts
+sideways, and a mix of two jam exponents. What each remaining term gives, by removing it from the last fit but one:
+
+| Without | Effect |
+| --- | --- |
+| Stiffening | Peak density 6.3 to 7.0 |
+| Movers holding their line | Opposed flow 0.96 to 0.51, four-way junction 0.41 to 0.28; but a two-way 1.2 m door 1.17 to 1.82 |
+| Pressure from behind | 5 m door 2.52 to 1.79, opposed flow 0.96 to 0.36 |
+| Its growth with the crowding ahead | 5 m door 2.52 to 2.27, 3 m door 2.30 to 1.95 |
+| Braking by the imbalance | 1 m door 1.94 to 2.54; second of two doors 0.92 to 0.86 of the first |
+| Wall repulsion that grows with crowding (a constant 0.7) | 0.5 m door 2.19 to 1.96; corridor at 3.06/m² 0.36 to 0.46 m/s |
+| The larger sidestep with few neighbours | A walker becomes dominant in RiMEA 5 in about 1% of the runs instead of under 0.5% |
+
+The lower flow at the second of two doors (RiMEA 12c) was blamed on pressure from behind, but the ratio was 0.85 without
+any. The first queue is a half disc whose members enter from the sides, and the second is a cone. A narrower headway cone
+gave 0.88 and needed one more operation per pair; braking gave 0.93 with one per walker.
+
 ## Not solved
 
-Two crowds of 3,000 that fill a 10 m street pass each other at 0.3 persons/(m s). They do clear, through thin lanes along
-the walls.
+- The deeper two opposed crowds are, the longer their wedges take to break through: 3,000 against 3,000 pass 0.5
+  persons/(m s). A jam that fills the street can make room only by compression, so a local rule cannot gain much more.
+- In RiMEA 5 a walker can choose the gap between a standing person and a wall, and that person then steps aside early. In
+  4,000 runs a walker became dominant in 1.5%. A random sway 2.7, 6 and 12 times as large in thin crowds gave 1.2%, 1.4% and
+  3.0%; turning the sidestep away from the wall gave 3.1% to 4.3%. Neither was kept.

@@ -1,5 +1,6 @@
 """The RiMEA tests of walking speed and of movement past walls."""
 
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -89,7 +90,9 @@ def verify_rimea_4(runner: Runner, results: Results) -> None:
 
 
 def verify_rimea_5(runner: Runner, results: Results) -> None:
-    """Ten people in a room of 8 m by 5 m with a 1 m exit have pre-movement times of 10, 20, ... 100 s."""
+    """Ten people in a room of 8 m by 5 m with a 1 m exit have pre-movement times of 10, 20, ... 100 s. The
+    second check repeats the case with 400 seeds: someone who stands in a walker's way for 6 s, next to a
+    wall or another person, steps aside before their time."""
     scenario = Scenario((0, 0, 8, 5), (8, 2, 9, 3))
     scenario.add_exit("exit", (8.5, 2, 9, 3))
     delays = np.arange(10, 101, 10)
@@ -99,9 +102,10 @@ def verify_rimea_5(runner: Runner, results: Results) -> None:
         np.abs(
             run.find_first_times(np.hypot(run.compute_rate(run.x), run.compute_rate(run.y)) > 0) - delays
         ).max()
-        for run in runner.run_seeds(scenario)
+        for run in replace(runner, seeds=range(1, 401)).run_seeds(scenario)
     ]
-    results.check_range("Largest error of a first step (s)", max(errors), -np.inf, 0.5)
+    results.check_range("Largest error of a first step (s)", max(errors[: len(runner.seeds)]), -np.inf, 0.5)
+    results.check_range("Runs of 400 with a larger error", sum(error > 0.5 for error in errors), -np.inf, 0)
 
 
 def verify_rimea_6(runner: Runner, results: Results) -> None:

@@ -9,6 +9,7 @@ from verification.scenario import RECORDER, ROOT, Runner
 
 # The misses that docs/verification.md states, as (case, quantity).
 KNOWN_MISSES = {
+    ("rimea_5", "Runs of 400 with a larger error"),
     ("imo_4", "Flow (1/s) without `flow_limit`"),
 }
 
