@@ -66,8 +66,8 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "protocol/node/record_stores.cpp",
         [
             (
-                "entities = decode_chain(chain);",
-                "entities = decode_chain(std::span(chain).first(chain.size() - (chain.size() % 4 == 0)));",
+                "decode_chain(chains[index]);",
+                "decode_chain(std::span(chains[index]).first((chains[index].size() + 1) / 2));",
             )
         ],
     ),
@@ -83,6 +83,18 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     "horizon_ignores_commits": (
         "protocol/coordinator/generation_controller.cpp",
         [("std::min({base + window - 1, last_tick_,", "std::min({last_tick_,")],
+    ),
+    "count_reported_before_it_is_stored": (
+        "protocol/coordinator/committer.cpp",
+        [("history_->limit_committed_ticks(marked_count);", "history_->limit_committed_ticks(kNoTick);")],
+    ),
+    "deposed_leader_reports_its_count": (
+        "protocol/coordinator/leadership.cpp",
+        [("if (has_lease()) return callback();", "return callback();")],
+    ),
+    "scrub_ignores_damage": (
+        "protocol/node/record_scrubber.cpp",
+        [("if (missing_records.empty()) return;", "return;")],
     ),
     "repair_to_the_same_host": (
         "protocol/coordinator/record_catalog.cpp",

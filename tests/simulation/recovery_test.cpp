@@ -181,6 +181,23 @@ SIMULATION_TEST(RecoveryTest, FinishesWhileALinkStaysDead) {
   EXPECT_LT(cluster.get_time(), 40s);
 }
 
+SIMULATION_TEST(RecoveryTest, ADeadLinkBetweenTwoHostsCostsOneRecovery) {
+  TestCluster cluster({6, 3, 2});
+  cluster.options.ticks_per_second = 5;
+  cluster.start_run(100);
+  cluster.block_links({"node-0", "node-3"}, {"node-1", "node-4"});
+  cluster.run_for(20s);
+  const auto count_quarantined_nodes = [&] {
+    return std::ranges::count(cluster.get_status().nodes, NodeState::kQuarantined, &NodeStatus::state);
+  };
+  EXPECT_EQ(count_quarantined_nodes(), 2);
+  cluster.get_system().blocked_links.clear();
+  cluster.run_for(3s);
+  EXPECT_EQ(count_quarantined_nodes(), 0);
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 1);
+  EXPECT_LT(cluster.get_longest_commit_gap(), 2s);
+}
+
 SIMULATION_TEST(RecoveryTest, ACutOffMinorityHaltsWhileTheRestContinues) {
   TestCluster cluster({5, 5, 1});
   cluster.start_run();

@@ -33,6 +33,7 @@ constexpr Duration kRegistrationPeriod = 1200ms;
 constexpr Duration kExpectedNodeTimeout = 30s;
 constexpr Duration kMinDiskTimeout = 3s;
 constexpr Duration kMinQuarantine = 5s;
+constexpr Duration kProbeInterval = 1s;
 constexpr int kMaxQuarantineDoublingCount = 4;
 constexpr Duration kFailureMemory = 3min;
 constexpr Duration kLinkResetMemory = 10s;
@@ -108,6 +109,7 @@ Member* Membership::register_member(const Address& address, const wire::Heartbea
   member.is_draining = std::ranges::count(draining_nodes_, member.id) != 0;
   member.is_unprobed = true;
   member.quarantine_end.reset();
+  member.unreached_peer.reset();
   return &member;
 }
 
@@ -223,12 +225,26 @@ void Membership::check_members() {
     if (member.is_reachable && !member.silence && is_due) send_ping(member);
     if (now > member.failure_expiry) member.quarantine_count = member.link_failure_count = 0;
     if (member.can_compute() && member.is_compute_hung) quarantine_node(id, "its computation hangs");
-    if (member.quarantine_end && now >= *member.quarantine_end && !member.is_disk_hung() &&
-        !member.is_compute_hung) {
-      member.quarantine_end.reset();
-      record_change();
-    }
+    if (member.quarantine_end && now >= *member.quarantine_end) check_quarantine(member);
   }
+}
+
+void Membership::check_quarantine(Member& member) {
+  if (member.is_disk_hung() || member.is_compute_hung) return;
+  const Member* const peer = member.unreached_peer ? find_member(*member.unreached_peer) : nullptr;
+  if (peer == nullptr || !peer->can_compute()) {
+    member.quarantine_end.reset();
+    member.unreached_peer.reset();
+    return record_change();
+  }
+  member.quarantine_end = environment_.get_time() + kProbeInterval;
+  if (!member.is_reachable) return;
+  wire::Envelope probe;
+  probe.set_probe_address(peer->address);
+  messenger_.start_call(member.address, Channel::kControl, std::move(probe), nullptr, kMaxFailureTimeout,
+                        [&member](const Reply& reply) {
+                          if (!reply.is_failed()) member.unreached_peer.reset();
+                        });
 }
 
 void Membership::check_silence(Duration elapsed) {
@@ -294,9 +310,20 @@ void Membership::quarantine_link_ends(std::vector<NodeLink> links) {
   while (!links.empty()) {
     const NodeLink worst = std::ranges::max(
         links, {}, [&](const NodeLink& link) { return get_failure_count(get_suspect(link)); });
-    const NodeId node = get_suspect(worst);
-    quarantine_node(node, fmt::format("the link between nodes {} and {} fails", worst.peer, worst.waiter));
-    std::erase_if(links, [&](const NodeLink& link) { return link.waiter == node || link.peer == node; });
+    const NodeId suspect = get_suspect(worst);
+    const NodeId other_end = suspect == worst.peer ? worst.waiter : worst.peer;
+    // The other nodes of the host use the same network path, and would each cost another recovery.
+    const std::string& host = members_.at(suspect).host;
+    const bool evicts_host = host != members_.at(other_end).host && !list_placement_nodes([&](NodeId node) {
+                                                                       return members_.at(node).host != host;
+                                                                     }).empty();
+    for (auto& [id, member] : members_) {
+      if (id != suspect && !(evicts_host && member.host == host && member.can_compute())) continue;
+      quarantine_node(id, fmt::format("the link between nodes {} and {} fails", worst.peer, worst.waiter));
+      member.unreached_peer = other_end;
+      std::erase_if(links,
+                    [node = id](const NodeLink& link) { return link.waiter == node || link.peer == node; });
+    }
   }
 }
 

@@ -39,6 +39,8 @@ struct Member {
   bool is_draining = false;
   /// Present during a quarantine.
   std::optional<Time> quarantine_end;
+  /// The other end of the link for which it is quarantined, until a probe of the link succeeds.
+  std::optional<NodeId> unreached_peer;
   /// Why it was last unreachable or quarantined.
   std::string fault;
   std::string disk_error;
@@ -92,7 +94,8 @@ class Membership {
 
   /// Takes a node out of service, for longer each time.
   void quarantine_node(NodeId node, const std::string& reason);
-  /// Quarantines few nodes that together cover `links`, preferring those with earlier link failures.
+  /// Quarantines few hosts that together cover `links`, preferring those with earlier link failures; or only
+  /// nodes, where fewer than two hosts would remain.
   void quarantine_link_ends(std::vector<NodeLink> links);
   /// Tolerates a reset of the link, but not a second one soon after.
   void report_link_reset(const NodeLink& link);
@@ -159,6 +162,8 @@ class Membership {
   Duration get_ping_interval() const;
   void check_silence(Duration elapsed);
   void check_disks();
+  /// Ends the quarantine, whose time is up, if its cause is gone.
+  void check_quarantine(Member& member);
   void update_failure_timeout(Duration elapsed);
 
   Environment& environment_;

@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMinRegistrationInterval = 20ms;
 constexpr Duration kMaxRegistrationInterval = 1s;
 constexpr Duration kMinReportInterval = 2ms;
+constexpr Duration kProbeTimeout = 10s;
 /// How long a model is kept for a next generation, such as a new leader's.
 constexpr Duration kModelRetention = 30s;
 
@@ -151,6 +152,8 @@ class NodeMachine final : public Machine {
       case wire::Envelope::kScrubRequest:
         return scrubber_.queue_scrub(envelope.scrub_request(),
                                      messenger_.make_responder(envelope, Channel::kControl));
+      case wire::Envelope::kProbeAddress:
+        return probe_link(envelope);
       case wire::Envelope::kWorldChunkRequest:
         return worlds_.serve_chunk(envelope);
       case wire::Envelope::kWorldRequest:
@@ -241,6 +244,16 @@ class NodeMachine final : public Machine {
           result.value.first.set_error(result.error);
           responder.send_response(std::move(result.value.first), share_bytes(std::move(result.value.second)));
         });
+  }
+
+  void probe_link(const wire::Envelope& envelope) {
+    const Messenger::Responder responder = messenger_.make_responder(envelope, Channel::kControl);
+    if (envelope.probe_address().empty()) return responder.send_response();
+    wire::Envelope probe;
+    probe.set_probe_address("");
+    messenger_.start_call(envelope.probe_address(), Channel::kControl, std::move(probe), nullptr,
+                          kProbeTimeout,
+                          [responder](const Reply& reply) { responder.send_status(reply.response.error()); });
   }
 
   void fetch_world(const wire::Envelope& envelope) {
