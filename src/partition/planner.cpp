@@ -13,8 +13,8 @@
 namespace throng {
 namespace {
 
-/// The adaptive split threshold: regions fit a core's L2 cache, and each thread gets several.
-constexpr uint32_t kMaxAdaptiveThreshold = 8192;
+/// The adaptive split threshold: regions share the code tables of a delta, and each thread gets several.
+constexpr uint32_t kMaxAdaptiveThreshold = 16384;
 constexpr uint32_t kMinAdaptiveThreshold = 512;
 constexpr uint32_t kRegionsPerThread = 4;
 /// Up to this population, an exchange costs more than a second thread gains.
