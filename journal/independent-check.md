@@ -79,6 +79,12 @@ the last one reported before the cut, while the other side committed 237 to 352.
 | etcd: the gateway cannot authenticate by common name | Not used; the certificate authority decides |
 | cpp-httplib: `select` fails from descriptor 1,024 | Debian's build uses `poll` |
 | Asio: one outstanding write per stream; buffers outlive their operation | Kept by the per-stream queue |
+| OpenSSL: `SSL_get_error` needs an empty error queue | **Mismatch, fixed:** the HTTP server's threads did not clear theirs between connections |
+| SQLite: with URIs enabled, a name that starts with `file:` is one | **Mismatch, fixed:** the export passes an absolute path. Every status code is checked |
+| PROJ: a context belongs to one thread; `proj_trans` reports failure as `HUGE_VAL` | Each converter has its own context, and checks the range. **Fixed:** the archive, which has no `proj.db`, printed an error at any log level |
+| GEOS: a context belongs to one thread; failure is a null result; constructors take ownership | A thread-local context; each geometry is checked, and released when it is passed on |
+| libyaml: no limit on nesting or on the expansion of aliases | The event parser is used, with limits on both; 3 million `[` are refused in 0.05 s |
+| libosmium: a name may be a URL or `-`; only `close()` reports late errors | An absolute path, and an explicit `close()`; a truncated extract is refused |
 
 ## Limits that remain
 

@@ -5,6 +5,7 @@
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "cli/run_options.h"
+#include "query/csv.h"
 #include "runtime/api_json.h"
 #include "runtime/lasting_cluster.h"
 #include "storage/run_directory.h"
@@ -109,6 +110,20 @@ void execute_status(const ClusterArguments& arguments) {
   print_leader_status(report);
 }
 
+void execute_list(const ClusterArguments& arguments) {
+  ClusterClient client(arguments.get_url());
+  const std::vector<RunStatus> runs = client.get_status().runs;
+  fmt::print("url,state,committed_tick_count,world,seed,closures\n");
+  for (const RunStatus& run : runs) {
+    const RunDefinition definition = parse_run_definition(
+        client.send_request("GET", fmt::format("/runs/{}/definition", format_run_id(run.run))));
+    fmt::print("{},{},{},{:.8},{},{}\n", escape_csv_field(client.get_run_url(run.run)),
+               json(run.state).get<std::string>(), run.committed_tick_count,
+               format_hash(definition.world_hash), definition.seed,
+               escape_csv_field(fmt::to_string(fmt::join(definition.added_closures, " "))));
+  }
+}
+
 void execute_drain(const ClusterArguments& arguments) {
   ClusterClient client(arguments.get_url());
   client.send_request("POST",
@@ -158,6 +173,10 @@ void add_control_commands(CLI::App& cluster, const std::shared_ptr<ClusterArgume
   status.add_flag("--json", arguments->is_json,
                   "Print JSON, with the command that restarts each local process");
   status.callback([arguments] { execute_status(*arguments); });
+
+  add_command("list", "Print the runs as CSV, in order of submission").callback([arguments] {
+    execute_list(*arguments);
+  });
 
   CLI::App& drain =
       add_command("drain", "Move a node's regions and records to other nodes, without a rollback");

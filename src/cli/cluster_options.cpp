@@ -27,12 +27,12 @@ class StatusDisplay {
       spdlog::warn("recovering from a failure, with {} ticks committed", status.committed_tick_count);
       recovery_count_ = status.counters.recovery_count;
     }
+    // Only a finished run, and one that has regions, is sure to have counts.
+    if (status.committed_tick_count > 0 && (status.region_count > 0 || status.state == RunState::kFinished))
+      progress_.update_progress(status.committed_tick_count - 1, status.agent_count, status.region_count);
     if (status.committed_tick_count != tick_count_) {
       tick_count_ = status.committed_tick_count;
       last_report_time_ = Clock::now();
-      // The status of a cancelled or failed run has no counts.
-      if (status.region_count > 0)
-        progress_.update_progress(tick_count_ - 1, status.agent_count, status.region_count);
     } else if (Clock::now() - last_report_time_ >= kStallReportInterval) {
       last_report_time_ = Clock::now();
       spdlog::warn("{} ticks committed; {}", tick_count_, describe_wait(status));

@@ -13,8 +13,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// No format needs less for one position.
-constexpr uint64_t kMinBytesPerPosition = 20;
+/// Upper estimates for one position; a CSV row also has its group's ID.
+const std::map<std::string, uint64_t> kPositionSizes = {{"jupedsim", 72}, {"csv", 80}, {"geojson", 40}};
 constexpr std::chrono::seconds kProgressInterval{5};
 
 struct ExportArguments {
@@ -28,21 +28,47 @@ struct ExportArguments {
   Tick interval_ticks = 1;
 };
 
-void check_disk_space(RunReader& reader, const ExportArguments& arguments, Tick last_tick) {
-  uint64_t position_count = 0;
+/// Keeps an export within half of the free disk space, because runs halt on a full disk.
+class PositionBudget {
+ public:
+  PositionBudget(const Catalog& catalog, const ExportArguments& arguments) {
+    uint64_t position_size = kPositionSizes.at(arguments.format);
+    size_t max_id_size = 0;
+    for (const Catalog::Cohort& cohort : catalog.cohorts)
+      max_id_size = std::max(max_id_size, cohort.id.size());
+    if (arguments.format == "csv") position_size += max_id_size;
+    uint64_t available_bytes = get_system_file_system().get_available_bytes(arguments.output_path);
+    if (arguments.format == "geojson") {
+      // Its writer holds the trajectories in memory until they end.
+      available_bytes =
+          std::min<uint64_t>(available_bytes, ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
+    }
+    max_count_ = available_bytes / 2 / position_size;
+  }
+
+  /// Throws InputError once the positions exceed the budget.
+  void add_positions(Tick tick, uint64_t count) {
+    if ((count_ += count) <= max_count_) return;
+    throw InputError(
+        "by tick {} the export has over {} positions, which take half of the free space; select fewer with "
+        "--box, --level, --from, --to or --every",
+        tick, max_count_);
+  }
+
+ private:
+  uint64_t max_count_ = 0;
+  uint64_t count_ = 0;
+};
+
+/// Refuses an export of all agents before it starts.
+void check_position_count(RunReader& reader, const ExportArguments& arguments, Tick last_tick) {
+  PositionBudget budget(reader.get_catalog(), arguments);
   visit_summaries(reader, last_tick + 1, [&](const TickSummary& summary) {
     if (summary.tick >= arguments.first_tick &&
         (summary.tick - arguments.first_tick) % arguments.interval_ticks == 0) {
-      position_count += summary.state.agent_count;
+      budget.add_positions(summary.tick, summary.state.agent_count);
     }
   });
-  const uint64_t available_bytes = get_system_file_system().get_available_bytes(arguments.output_path);
-  if (position_count * kMinBytesPerPosition > available_bytes) {
-    throw InputError(
-        "{} positions need over {} MB, but {} MB are free; select fewer with --box, --level, --from, --to or "
-        "--every",
-        position_count, position_count * kMinBytesPerPosition / 1'000'000, available_bytes / 1'000'000);
-  }
 }
 
 void write_trajectories(const Catalog& catalog, const AgentSelection& selection,
@@ -52,9 +78,12 @@ void write_trajectories(const Catalog& catalog, const AgentSelection& selection,
       : arguments.format == "geojson"
           ? make_geojson_writer(path, catalog)
           : make_jupedsim_writer(path, catalog, selection.get_level(), arguments.interval_ticks);
+  PositionBudget budget(catalog, arguments);
   auto progress_time = std::chrono::steady_clock::now();
   for (uint64_t tick = arguments.first_tick; tick <= last_tick; tick += arguments.interval_ticks) {
-    writer->write_tick(tick, selection.read_agents(tick));
+    const std::vector<Entity> agents = selection.read_agents(tick);
+    budget.add_positions(tick, agents.size());
+    writer->write_tick(tick, agents);
     if (const auto now = std::chrono::steady_clock::now(); now - progress_time >= kProgressInterval) {
       spdlog::info("exported tick {} of {}", tick, last_tick);
       progress_time = now;
@@ -64,6 +93,7 @@ void write_trajectories(const Catalog& catalog, const AgentSelection& selection,
 }
 
 void run_export_command(const ExportArguments& arguments) {
+  check_output_file(arguments.output_path);
   const auto reader = open_run(arguments.run);
   const Catalog& catalog = reader->get_catalog();
   const AgentSelection selection(*reader, arguments.box, arguments.level_id);
@@ -74,11 +104,11 @@ void run_export_command(const ExportArguments& arguments) {
   reader->get_layout(arguments.first_tick);
   const Tick last_tick = arguments.last_tick.value_or(reader->get_progress().committed_tick_count - 1);
   reader->get_layout(last_tick);
-  if (!arguments.box && !arguments.level_id) check_disk_space(*reader, arguments, last_tick);
+  if (!arguments.box && !arguments.level_id) check_position_count(*reader, arguments, last_tick);
   if (arguments.format == "jupedsim" && !arguments.level_id && catalog.levels.size() > 1) {
     spdlog::warn("the jupedsim format has no elevation, so the levels are superimposed; --level exports one");
   }
-  check_output_file(arguments.output_path);
+  fs::create_directories(fs::absolute(arguments.output_path).parent_path());
   const fs::path temporary_path = fmt::format("{}.{}.tmp", arguments.output_path, ::getpid());
   try {
     write_trajectories(catalog, selection, arguments, last_tick, temporary_path);
@@ -95,7 +125,7 @@ void add_export_command(CLI::App& app) {
   add_run_argument(command, arguments->run);
   command.add_option("--format", arguments->format, "The file format")
       ->required()
-      ->transform(CLI::IsMember({"jupedsim", "csv", "geojson"}, CLI::ignore_case));
+      ->transform(CLI::IsMember(kPositionSizes, CLI::ignore_case));
   command.add_option("--output", arguments->output_path, "The file to write")->required();
   add_box_option(command, arguments->box);
   command.add_option("--level", arguments->level_id, "Only agents on this level");

@@ -47,6 +47,11 @@ ReferenceFork read_reference_fork(RunReader& parent, const ForkArguments& argume
 
 void fork_directory(RunReader& parent, const ForkArguments& arguments) {
   if (arguments.output_directory.empty()) throw InputError("a fork of a directory needs --output DIR");
+  if (*std::filesystem::relative(std::filesystem::absolute(arguments.output_directory), arguments.run)
+           .begin() != "..") {
+    throw InputError("--output {} is inside {}, so deleting the parent would delete the fork",
+                     arguments.output_directory, arguments.run);
+  }
   const RunManifest parent_manifest = read_run_manifest(arguments.run);
   const std::shared_ptr<const World> world = open_world(get_world_path(arguments.run));
   if (hash_bytes(world->get_file().get_bytes()) != parent_manifest.definition.world_hash) {

@@ -35,6 +35,9 @@ int run_command(int argument_count, char** arguments) {
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
+    // CLI11 reports an unknown command as a missing one.
+    if (dynamic_cast<const CLI::RequiredError*>(&error) != nullptr && app.remaining_size(true) > 0)
+      throw InputError("unknown argument '{}'; run with --help for more information", app.remaining(true)[0]);
     return app.exit(error) == 0 ? 0 : kExitBadInput;
   }
   if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)

@@ -31,8 +31,9 @@ void ProgressLine::print_line(const Sample& start, bool is_last) const {
   const double seconds = std::chrono::duration<double>(latest_.time - start.time).count();
   const double rate = seconds > 0 ? (static_cast<double>(latest_.tick) - start.tick) / seconds : 0;
   const std::string line = fmt::format(
-      "{}tick {}, {:.1f} ticks/s, {} agents left, {} regions{}", is_terminal_ ? "\r\033[K" : "", latest_.tick,
-      rate, latest_.agent_count, latest_.region_count, is_terminal_ && !is_last ? "" : "\n");
+      "{}tick {}, {:.1f} ticks/s, {} agents left{}{}", is_terminal_ ? "\r\033[K" : "", latest_.tick, rate,
+      latest_.agent_count, latest_.region_count > 0 ? fmt::format(", {} regions", latest_.region_count) : "",
+      is_terminal_ && !is_last ? "" : "\n");
   std::fputs(line.c_str(), stderr);
 }
 

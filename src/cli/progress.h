@@ -17,7 +17,7 @@ class ProgressLine {
   /// Prints the last state that update_progress received.
   ~ProgressLine();
 
-  /// Cheap enough to call for every tick.
+  /// Cheap enough to call for every tick. A `region_count` of zero is not shown.
   void update_progress(Tick tick, uint64_t agent_count, size_t region_count);
 
  private:

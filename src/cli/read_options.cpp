@@ -46,10 +46,8 @@ void check_output_file(const std::string& path) {
   namespace fs = std::filesystem;
   if (!path.empty() && is_run_file(fs::absolute(path)))
     throw InputError("--output {}: this file is part of a run", path);
-  if (path.empty() ||
-      (fs::exists(path) ? !fs::is_regular_file(path) : !fs::is_directory(fs::absolute(path).parent_path()))) {
-    throw InputError("--output {}: expected a regular file in an existing directory", path);
-  }
+  if (!fs::path(path).has_filename() || (fs::exists(path) && !fs::is_regular_file(path)))
+    throw InputError("--output {}: expected the name of a regular file", path);
 }
 
 }  // namespace throng

@@ -31,6 +31,7 @@ std::string choose_format(const ReportArguments& arguments) {
   }
   const std::string extension =
       CLI::detail::to_lower(std::filesystem::path(*arguments.output_path).extension());
+  if (extension == ".txt") return "text";
   return extension == ".json" || extension == ".csv" ? extension.substr(1) : "html";
 }
 
@@ -73,7 +74,7 @@ void add_output_options(CLI::App& command, ReportArguments& arguments) {
                               [&arguments, format] { arguments.format = format; });
   }
   command.add_option("--output", arguments.output_path,
-                     "Write this file (.html, .json or .csv) instead of standard output");
+                     "Write this file (.html, .json, .csv or .txt) instead of standard output");
 }
 
 void add_report_commands(CLI::App& app) {

@@ -5,11 +5,13 @@
 
 #include "compiler/compiler.h"
 #include "model/model.h"
+#include "scenario/mapping_reader.h"
 
 namespace throng {
 namespace {
 
 constexpr size_t kMaxThreadCount = 1024;
+constexpr size_t kMaxListedExitCount = 30;
 constexpr double kMaxClosureSeconds = 1e8;
 
 std::string normalize_whole_number(std::string& text) {
@@ -33,6 +35,20 @@ std::pair<std::string, Tick> parse_closure(const std::string& text, Tick default
     throw InputError("--close {}: the time must be from 0 to {:.0f} seconds", text, kMaxClosureSeconds);
   }
   return {text.substr(0, separator), static_cast<Tick>(std::llround(seconds * kTicksPerSecond))};
+}
+
+/// The end of an error message: the most similar ID that can be closed, or else some exits.
+std::string suggest_closable(const Catalog& catalog, std::string_view id) {
+  using Kind = Catalog::Shape::Kind;
+  std::vector<std::string_view> ids;
+  for (const Catalog::Shape& shape : catalog.shapes) {
+    if (shape.kind != Kind::kLevel && shape.kind != Kind::kZone) ids.push_back(shape.id);
+  }
+  if (std::string suggestion = suggest_spelling(id, ids); !suggestion.empty()) return suggestion;
+  const auto exit_ids =
+      std::span(catalog.exit_ids).first(std::min(catalog.exit_ids.size(), kMaxListedExitCount));
+  return fmt::format("; its exits are {}{}", fmt::join(exit_ids, ", "),
+                     exit_ids.size() < catalog.exit_ids.size() ? " and more" : "");
 }
 
 }  // namespace
@@ -64,7 +80,11 @@ void add_closures(RunDefinition& definition, const World& world, const std::vect
                   Tick default_tick) {
   for (const std::string& closure : closures) {
     const auto [id, tick] = parse_closure(closure, default_tick);
-    add_closure(definition, world, id, tick);
+    try {
+      add_closure(definition, world, id, tick);
+    } catch (const InputError& error) {
+      throw InputError("{}{}", error.what(), suggest_closable(parse_catalog(world.get_catalog_bytes()), id));
+    }
   }
 }
 

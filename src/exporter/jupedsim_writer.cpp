@@ -30,7 +30,8 @@ class JupedsimWriter final : public TrajectoryWriter {
                  Tick interval_ticks)
       : frame_(catalog.frame), interval_ticks_(interval_ticks) {
     sqlite3* database = nullptr;
-    const int status = sqlite3_open(path.c_str(), &database);
+    // SQLite takes a relative path that starts with "file:" for a URI.
+    const int status = sqlite3_open(std::filesystem::absolute(path).c_str(), &database);
     database_.reset(database);
     check_status(status);
     check_status(sqlite3_exec(database, kSchema, nullptr, nullptr, nullptr));

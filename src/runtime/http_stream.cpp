@@ -1,5 +1,6 @@
 #include "runtime/http_stream.h"
 
+#include <openssl/err.h>
 #include <poll.h>
 
 #include <cstring>
@@ -32,6 +33,8 @@ void HttpStream::start_request_part(uint64_t max_bytes) {
 template <typename Operation>
 ssize_t HttpStream::transfer_bytes(short plain_event, const Operation& operation) {
   while (true) {
+    // SSL_get_error would report what an earlier connection left in this thread's error queue.
+    if (tls_) ERR_clear_error();
     const ssize_t size = operation();
     if (size > 0) {
       deadline_ = std::min(deadline_ + size * kTimePerByte, Clock::now() + kTransferTimeout);

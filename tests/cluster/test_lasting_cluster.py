@@ -1,5 +1,6 @@
 """`throng cluster`, `throng submit` and the HTTP API."""
 
+import csv
 import json
 import urllib.request
 
@@ -61,6 +62,11 @@ def test_runs_are_queued_cancelled_and_deleted(cluster, scenario, reference_dige
     first_run = cluster.submit_run(scenario, "--rate", 2)
     second_run = cluster.submit_run(scenario)
     cluster.wait_for_ticks(first_run, 1)
+    rows = csv.DictReader(run_throng("cluster", "list", "--cluster", cluster.url).splitlines())
+    assert [(row["url"], row["state"]) for row in rows][-2:] == [
+        (first_run, "running"),
+        (second_run, "queued"),
+    ]
     assert cluster.get_run_status(second_run)["state"] == "queued"
     run_throng("cluster", "cancel", first_run)
     cluster.wait_for_end(second_run)

@@ -1,5 +1,8 @@
 import csv
 import json
+import os
+import re
+import subprocess
 
 import pedpy
 import pytest
@@ -65,3 +68,21 @@ def test_bad_export_keeps_the_existing_file(baseline, tmp_path, options):
     )
     assert path.read_text() == "earlier"
     assert list(tmp_path.iterdir()) == [path]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs needs root")
+@pytest.mark.parametrize("file_format", ["csv", "geojson", "jupedsim"])
+def test_export_takes_at_most_half_of_the_free_space(baseline, tmp_path, file_format):
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "tmpfs", tmp_path], check=True)
+    try:
+        arguments = ("export", baseline, "--format", file_format, "--output", tmp_path / "new/trajectories")
+        for selection in ((), ("--level", "ground")):
+            result = call_throng(*arguments, *selection)
+            assert result.returncode == 2
+            assert "half of the free space" in result.stderr
+            assert not any(path.is_file() for path in tmp_path.rglob("*"))
+        first_excess_tick = int(re.search(r"by tick (\d+)", result.stderr)[1])
+        run_throng(*arguments, *selection, "--to", first_excess_tick - 1)
+        assert 2**18 < (tmp_path / "new/trajectories").stat().st_size <= 2**20
+    finally:
+        subprocess.run(["umount", tmp_path], check=True)

@@ -56,7 +56,7 @@ def test_output_is_a_page_except_in_a_terminal(baseline, stairs_closed):
         os.close(secondary)
         assert text.splitlines() == run_throng(*arguments, "--text").splitlines()
         assert re.search(r"Agents trapped +(0 +3 +\+)?3\s", text)
-    assert re.search(r"Group +100% \(s\)\s+band +[0-9.]+ → –", text), "the largest change comes first"
+    assert re.search(r"Group +100% \(s\)\s+band +[0-9.]+ → \u2013", text), "the largest change comes first"
 
 
 def test_large_level_has_detail_maps_around_its_densest_locations(tmp_path):
