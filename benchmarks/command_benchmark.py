@@ -15,7 +15,8 @@ from throng_cli import generate_city, read_stats, run_throng, time_throng
 VENUE = """
 version: 1
 levels:
-  - {id: hall, elevation: 0, walkable: "POLYGON ((0 0, 50 0, 50 30, 0 30, 0 0), (20 12, 22 12, 22 14, 20 14, 20 12))"}
+  - {id: hall, elevation: 0,
+     walkable: "POLYGON ((0 0, 50 0, 50 30, 0 30, 0 0), (20 12, 22 12, 22 14, 20 14, 20 12))"}
   - {id: balcony, elevation: 4, walkable: "POLYGON ((0 0, 10 0, 10 30, 0 30, 0 0))"}
 connectors:
   - id: stair
@@ -26,8 +27,10 @@ exits:
   - {id: east, level: hall, area: "POLYGON ((49.5 14, 50 14, 50 16, 49.5 16, 49.5 14))"}
   - {id: north, level: hall, area: "POLYGON ((30 29.5, 32 29.5, 32 30, 30 30, 30 29.5))"}
 groups:
-  - {id: floor, level: hall, area: "POLYGON ((19 1, 48 1, 48 28, 19 28, 19 1))", count: 700, start_delay: {uniform: [0, 60]}}
-  - {id: seats, level: balcony, area: "POLYGON ((1 1, 9 1, 9 29, 1 29, 1 1))", count: 300, start_delay: {uniform: [0, 60]}}
+  - {id: floor, level: hall, area: "POLYGON ((19 1, 48 1, 48 28, 19 28, 19 1))", count: 700,
+     start_delay: {uniform: [0, 60]}}
+  - {id: seats, level: balcony, area: "POLYGON ((1 1, 9 1, 9 29, 1 29, 1 1))", count: 300,
+     start_delay: {uniform: [0, 60]}}
 """
 
 
@@ -39,7 +42,7 @@ def print_times(subject: str, name: str, seconds: list[float]) -> None:
 
 
 def time_reading_commands(subject: str, run: Path, tick: int, repeat_count: int) -> None:
-    """The box is 100 m wide, around the agent of `tick` with the highest ID; in the city that is the arena."""
+    """The box is 100 m wide, around the pedestrian with the highest ID; in the city it is in the arena."""
     rows = run_throng("read", run, "--tick", tick).splitlines()
     x, y = map(float, next(row for row in reversed(rows) if ",pedestrian," in row).split(",")[2:4])
     box = f"--box={x - 50},{y - 50},-100,{x + 50},{y + 50},100"

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares Throng's committed rate per core with LAMMPS and JuPedSim at the same neighbour count; prints JSON.
+"""Compares the committed rate per core with LAMMPS and JuPedSim at the same neighbour count; prints JSON.
 
 Options that are not listed go to cluster_benchmark.py. Each peer runs one independent process per core on an
 open plane, with no output and no communication, and its set-up is not timed.
@@ -107,7 +107,7 @@ def main() -> None:
     parser.add_argument("--lammps", default="lmp", help="an executable with the pair style harmonic/cut")
     parser.add_argument("--rounds", type=int, default=3, help="each runs Throng and then the peers")
     arguments, throng_options = parser.parse_known_args()
-    command = [sys.executable, Path(__file__).with_name("cluster_benchmark.py"), *throng_options]
+    command = [sys.executable, str(Path(__file__).with_name("cluster_benchmark.py")), *throng_options]
     for _ in range(arguments.rounds):
         run = json.loads(subprocess.check_output(command))
         density = run["mean_neighbor_count"] / (math.pi * RANGE_M**2)

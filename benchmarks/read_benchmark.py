@@ -2,8 +2,8 @@
 """Reads 100 x 100 m boxes at random committed ticks of a live run of the benchmark city, and prints JSON.
 
 Phases with readers alternate with phases without; the slowdown compares the commit rates of the two.
-A workload is CLIENT-BOXES. The client is `http`, or `cli` for one `throng read` process per request. Boxes are
-centred on a random agent (`crowd`), or lie in the fullest part of the arena (`arena`).
+A workload is CLIENT-BOXES. The client is `http`, or `cli` for one `throng read` process per request.
+Boxes are centred on a random agent (`crowd`), or lie in the fullest part of the arena (`arena`).
 """
 
 import argparse
