@@ -1,6 +1,9 @@
+#include <set>
+
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "cli/run_options.h"
+#include "runtime/network.h"
 #include "storage/disk_estimate.h"
 #include "storage/run_directory.h"
 
@@ -14,18 +17,22 @@ struct SubmitArguments {
   bool is_waiting = false;
 };
 
+/// Nodes of one machine count as one disk, whatever hosts they are labelled as. Absent without a live node.
+std::optional<double> sum_available_bytes(const ClusterStatus& status) {
+  std::set<std::string> machines;
+  std::optional<double> bytes;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.state == NodeState::kLive && machines.insert(parse_endpoint(node.address).host).second)
+      bytes = bytes.value_or(0) + static_cast<double>(node.available_disk_bytes);
+  }
+  return bytes;
+}
+
 RunId submit_scenario(ClusterClient& client, const SubmitArguments& arguments) {
   ThreadPool pool(get_core_count());
   const PreparedRun run = prepare_run(arguments.scenario, pool);
-  // Nodes of one host are assumed to share a disk.
-  std::map<std::string, uint64_t> host_bytes;
-  for (const NodeStatus& node : client.get_status().nodes) {
-    if (node.state == NodeState::kLive) host_bytes[node.host] = node.available_disk_bytes;
-  }
-  double available_bytes = 0;
-  for (const auto& [host, bytes] : host_bytes) available_bytes += bytes;
   DiskEstimate(parse_catalog_header(run.world->get_catalog_bytes()), arguments.options.retained_tick_count, 2)
-      .log_estimate(run.definition.last_tick, available_bytes);
+      .log_estimate(run.definition.last_tick, sum_available_bytes(client.get_status()));
   const RunRequest request{
       .run = generate_run_id(), .definition = run.definition, .options = arguments.options};
   client.submit_run(request, run.world->get_file().get_bytes());

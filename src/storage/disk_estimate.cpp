@@ -55,16 +55,16 @@ double DiskEstimate::estimate_bytes(Tick tick_count) const {
   return copy_count_ * (agent_count_ * bytes_per_agent + small_run_bytes + tick_count * kBytesPerTick);
 }
 
-void DiskEstimate::log_estimate(Tick last_tick, double available_bytes) const {
+void DiskEstimate::log_estimate(Tick last_tick, std::optional<double> available_bytes) const {
   const double bytes = estimate_bytes(last_tick);
   const std::string text = fmt::format(
       "disk: up to {} for {} ticks ({} per simulated minute), less as agents leave; {} is free",
       format_size(bytes), last_tick, format_size(bytes * kTicksPerMinute / std::max(last_tick, 1U)),
-      format_size(available_bytes));
-  if (bytes <= available_bytes) return spdlog::info("{}", text);
+      available_bytes ? format_size(*available_bytes) : "an unknown amount");
+  if (!available_bytes || bytes <= *available_bytes) return spdlog::info("{}", text);
   Tick fitting_tick_count = 0;
   for (Tick step = std::bit_floor(last_tick); step > 0; step /= 2) {
-    if (estimate_bytes(fitting_tick_count + step) <= available_bytes) fitting_tick_count += step;
+    if (estimate_bytes(fitting_tick_count + step) <= *available_bytes) fitting_tick_count += step;
   }
   spdlog::warn("{}, enough for at least {} ticks. {}", text, fitting_tick_count,
                copy_count_ == 1

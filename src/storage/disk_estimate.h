@@ -18,7 +18,7 @@ class DiskEstimate {
   double estimate_bytes(Tick tick_count) const;
 
   /// Logs the estimate for ticks 0 to `last_tick`; as a warning if it exceeds `available_bytes`.
-  void log_estimate(Tick last_tick, double available_bytes) const;
+  void log_estimate(Tick last_tick, std::optional<double> available_bytes) const;
 
  private:
   Retention retention_;
