@@ -26,9 +26,9 @@ bool is_space_taken(const StepCall& call, uint32_t surface, const Box2& box, con
   const BlockContext& context = call.buffers.context;
   const NeighborGrid& grid = context.grid;
   const int32_t range_mm = box.max.x - newborn.position.x;
-  return grid.find_slot(surface, box, [&](uint32_t slot) {
-    const int32_t x = grid.get_position(slot).x - newborn.position.x;
-    const int32_t y = grid.get_position(slot).y - newborn.position.y;
+  return grid.find_slot(surface, box, [&](uint32_t slot, const Point2& other_position) {
+    const int32_t x = other_position.x - newborn.position.x;
+    const int32_t y = other_position.y - newborn.position.y;
     if (x * x + y * y >= range_mm * range_mm) return false;
     const Entity& other = grid.get_entity(slot);
     const int32_t other_radius_mm = grid.get_radius_mm(slot);
@@ -97,8 +97,8 @@ void find_evictions(const StepCall& call) {
         radius_mm + kEvictionMarginMm + static_cast<int32_t>(kRelaxation * call.rules.max_step_mm);
     const Point2 position = get_plane_position(*entity);
     const Box2 box = Box2{position, position}.get_grown(clearance_mm + max_radius_mm);
-    grid.find_slot(world.get_mesh().cells[entity->location].surface, box, [&](uint32_t slot) {
-      const Point2 offset = {grid.get_position(slot).x - position.x, grid.get_position(slot).y - position.y};
+    grid.find_slot(world.get_mesh().cells[entity->location].surface, box, [&](uint32_t slot, const Point2& other_position) {
+      const Point2 offset = {other_position.x - position.x, other_position.y - position.y};
       const int32_t other_radius_mm = grid.get_radius_mm(slot);
       const int32_t range_mm = clearance_mm + other_radius_mm;
       if (offset.x * offset.x + offset.y * offset.y < range_mm * range_mm &&

@@ -34,10 +34,10 @@ uint32_t find_permit_winner(const BlockContext& context, Tick tick, const Edge& 
   const int32_t elevation_mm = mesh.surfaces[mesh.doors[portal.door].level].from_elevation_mm;
   std::tuple<bool, int64_t, EntityId, uint32_t> winner = {true, INT64_MAX, 0, kNoIndex};
   int unused_count = 0;
-  const auto visit_rival = [&](uint32_t slot) {
+  const auto visit_rival = [&](uint32_t slot, const Point2& position) {
     const Entity& rival = context.grid.get_entity(slot);
-    const int64_t x = rival.position.x - point.x;
-    const int64_t y = rival.position.y - point.y;
+    const int64_t x = position.x - point.x;
+    const int64_t y = position.y - point.y;
     if (x * x + y * y >= kPermitRangeMm * kPermitRangeMm ||
         std::abs(rival.position.z - elevation_mm) > kPermitRangeMm || !is_under_way(rival, tick)) {
       return false;

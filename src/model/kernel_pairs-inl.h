@@ -189,7 +189,7 @@ HWY_INLINE I16 compute_closeness(I16 coarse_square) {
   return subtract_to_zero(set_i16(get_coarse_square(kInteractionRangeMm) - 1), coarse_square);
 }
 
-/// A candidate in each lane's frame. `closeness` and `forward` are zero where it is hidden.
+/// A candidate in each lane's frame. Where it is hidden, it is out of range.
 struct PairFrame {
   I16 closeness;
   I16 forward;
@@ -228,8 +228,7 @@ struct FarSums {
 
     // Unsigned, a position that is not ahead is out of range.
     const U16 ahead = to_unsigned(frame.forward) - set_u16(1);
-    const U16 spacing = hn::Max(hn::SaturatedAdd(ahead, lateral),
-                                hn::SaturatedSub(hn::SaturatedAdd(quadruple_lateral, lateral), ahead));
+    const U16 spacing = hn::SaturatedAdd(hn::Max(ahead, hn::SaturatedSub(quadruple_lateral, ahead)), lateral);
     headway = hn::Min(headway, spacing);
 
     const U16 centrality = hn::Not(quadruple_lateral);
@@ -288,16 +287,13 @@ HWY_NOINLINE void sum_far_terms(Candidates& candidates, const LaneState& state, 
   const I16 free_motion = round_to_halves(free_step * set_f32(kMotionScale)) + set_i16(2 * kAlignedMotion);
   FarSums<kIsStallDue> far;
   for (size_t pair = 0; pair < pair_count; ++pair) {
-    const Offset offset = compute_offset(lanes, set_pair(x[pair]), set_pair(y[pair]));
-    PairFrame frame = {compute_closeness(compute_coarse_square(offset)), compute_forward(lanes, offset),
-                       compute_leftward(lanes, offset),
-                       compute_alignment(lanes, set_pair(motion_x[pair]), set_pair(motion_y[pair]))};
-    // With `forward`, the weight and the headway term vanish too.
+    Offset offset = compute_offset(lanes, set_pair(x[pair]), set_pair(y[pair]));
     if constexpr (kHasHiddenLanes) {
-      const Mask16 is_hidden = test_lane_sets(set_pair(hidden_lanes[pair]));
-      frame.closeness = hn::IfThenZeroElse(is_hidden, frame.closeness);
-      frame.forward = hn::IfThenZeroElse(is_hidden, frame.forward);
+      offset.x = hn::IfThenElse(test_lane_sets(set_pair(hidden_lanes[pair])), set_i16(INT16_MAX), offset.x);
     }
+    const PairFrame frame = {compute_closeness(compute_coarse_square(offset)), compute_forward(lanes, offset),
+                             compute_leftward(lanes, offset),
+                             compute_alignment(lanes, set_pair(motion_x[pair]), set_pair(motion_y[pair]))};
     far.add_frame(frame, free_motion);
   }
   far.store_sums(sums);

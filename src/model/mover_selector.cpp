@@ -1,97 +1,116 @@
 #include "model/mover_selector.h"
 
 #include <algorithm>
-#include <utility>
-#include <vector>
+#include <cstring>
 
 #include "model/pedestrian.h"
+#include "model/rules.h"
 
 namespace throng {
 namespace {
-
-/// How many slots ahead select_slots prefetches.
-constexpr uint32_t kPrefetchDistance = 16;
-static_assert(kPrefetchDistance <= NeighborGrid::kPaddingCount);
 
 bool is_on_level(const StepCall& call, const NeighborGrid::Row& row) {
   return call.rules.world->get_mesh().surfaces[row.surface].kind == Surface::Kind::kLevel;
 }
 
+/// Whether a step without neighbours and exits leaves `pedestrian` as it is.
+bool is_idle(const Entity& pedestrian, Tick tick) {
+  constexpr uint8_t kBusyFlags = Entity::kWideFlag | kDoorPermitFlag | kRetreatingFlag;
+  return (pedestrian.vx | pedestrian.vy | pedestrian.stall | (pedestrian.flags & kBusyFlags)) == 0 &&
+         !is_under_way(pedestrian, tick);
+}
+
 }  // namespace
 
-MoverSelector::MoverSelector(const StepCall& call) : call_(call), grid_(call.buffers.context.grid) {}
+bool MoverSelector::has_unflagged_slot(const NeighborGrid::Row& row) const {
+  return std::memchr(flags_.data() + row.begin, 0, row.end - row.begin) != nullptr;
+}
 
-void MoverSelector::flag_neighbors(uint32_t dominant_slot, std::span<const NeighborGrid::Row> rows) {
-  uint8_t* const flags = call_.buffers.disturbed_flags.data();
-  const int32_t range_mm = call_.rules.give_way_range_mm;
-  const Point2 center = grid_.get_position(dominant_slot);
-  grid_.find_slot(rows, Box2{center, center}.get_grown(range_mm), [&](uint32_t slot) {
-    const int32_t x = grid_.get_position(slot).x - center.x;
-    const int32_t y = grid_.get_position(slot).y - center.y;
-    flags[slot] |= x * x + y * y < range_mm * range_mm ? 1 : 0;
+void MoverSelector::flag_neighbors(const StepCall& call, uint32_t dominant_slot,
+                                   std::span<const NeighborGrid::Row> rows) {
+  const NeighborGrid& grid = call.buffers.context.grid;
+  uint8_t* const flags = flags_.data();
+  const int32_t range_mm = call.rules.give_way_range_mm;
+  const Point2 center = grid.get_position(dominant_slot);
+  grid.find_slot(rows, Box2{center, center}.get_grown(range_mm), [=](uint32_t slot, const Point2& position) {
+    const int32_t x = position.x - center.x;
+    const int32_t y = position.y - center.y;
+    flags[slot] |= static_cast<uint8_t>(x * x + y * y < range_mm * range_mm);
     return false;
   });
 }
 
-void MoverSelector::flag_neighbors_of_dominants(const NeighborGrid::Row& row) {
-  const int32_t range_mm = call_.rules.give_way_range_mm;
-  const Box2 row_box = grid_.get_box(row).get_grown(range_mm);
-  const std::span<const NeighborGrid::Row> adjacent_rows = grid_.find_rows(row.surface, row_box);
-  const Int16Pair* const bodies = grid_.get_bodies();
+void MoverSelector::flag_neighbors_of_dominants(const StepCall& call, const NeighborGrid::Row& row) {
+  const NeighborGrid& grid = call.buffers.context.grid;
+  const int32_t range_mm = call.rules.give_way_range_mm;
+  const std::span<const NeighborGrid::Row> rows = grid.find_rows(row.surface, grid.get_box(row).get_grown(range_mm));
+  // Levels meet only connectors, on which everyone is flagged.
+  const bool is_level = is_on_level(call, row);
+  if (is_level && std::ranges::none_of(rows, [&](const auto& other) { return has_unflagged_slot(other); })) return;
+  const Int16Pair* const bodies = grid.get_bodies();
   const auto is_dominant = [](Int16Pair body) { return body >= make_int16_pair(0, kDominantRank); };
-  std::vector<uint32_t> surfaces;
   for (uint32_t slot = row.begin;
        (slot = std::find_if(bodies + slot, bodies + row.end, is_dominant) - bodies) < row.end; ++slot) {
-    flag_neighbors(slot, adjacent_rows);
-    // Only a pedestrian on a connector is seen from another surface that is a level.
-    if (is_on_level(call_, row)) continue;
-    const Box2 box = Box2{grid_.get_position(slot), grid_.get_position(slot)}.get_grown(range_mm);
-    surfaces.assign(1, row.surface);
-    call_.buffers.context.terrain->add_connected_surfaces(box, 0, surfaces);
-    for (const uint32_t surface : std::span(surfaces).subspan(1)) flag_neighbors(slot, grid_.find_rows(surface, box));
-  }
-}
-
-void MoverSelector::flag_disturbed_pedestrians() {
-  std::vector<uint8_t>& flags = call_.buffers.disturbed_flags;
-  flags.assign(grid_.get_slot_count(), 0);
-  for (const Eviction& eviction : call_.buffers.evictions) flags[eviction.slot] = 1;
-  for (const NeighborGrid::Row& row : grid_.get_rows()) flag_neighbors_of_dominants(row);
-}
-
-/// `pedestrian` is not under way.
-inline bool MoverSelector::is_at_rest(const Entity& pedestrian, uint32_t slot) {
-  constexpr uint8_t kRestlessFlags = Entity::kWideFlag | kDoorPermitFlag | kRetreatingFlag;
-  if ((pedestrian.vx | pedestrian.vy | pedestrian.stall | (pedestrian.flags & kRestlessFlags)) != 0) return false;
-  if (!std::exchange(has_disturbed_flags_, true)) flag_disturbed_pedestrians();
-  if (pedestrian.location != last_exitless_cell_) {
-    if (call_.buffers.context.terrain->is_in_exit(pedestrian.location)) return false;
-    last_exitless_cell_ = pedestrian.location;
-  }
-  return call_.buffers.disturbed_flags[slot] == 0;
-}
-
-std::span<const uint32_t> MoverSelector::select_slots(const NeighborGrid::Row& row) {
-  std::vector<uint32_t>& slots = call_.buffers.mover_slots;
-  slots.resize(std::max<size_t>(slots.size(), row.end - row.begin));
-  uint32_t* mover_slot = slots.data();
-  const std::span<const Entity> next = call_.output.next;
-  const Tick tick = call_.tick;
-  const bool may_rest = !is_neighbor_count_due(tick) && is_on_level(call_, row);
-  for (uint32_t slot = row.begin, end_slot = row.end; slot < end_slot; ++slot) {
-    // Entities are in arbitrary order, so this is their first use for some time.
-    const Entity& later = next[std::min<size_t>(grid_.get_source(slot + kPrefetchDistance), next.size() - 1)];
-    __builtin_prefetch(&later.position);
-    __builtin_prefetch(&later.flags);
-    const uint32_t index = grid_.get_source(slot);
-    if (index >= next.size()) continue;
-    if (is_under_way(next[index], tick) || !may_rest || !is_at_rest(next[index], slot)) {
-      *mover_slot++ = slot;
-    } else {
-      ++(next[index].is_trapped() ? call_.output.tally.trapped_count : call_.output.tally.active_count);
+    if (is_level) {
+      flag_neighbors(call, slot, rows);
+      continue;
+    }
+    const Box2 box = Box2{grid.get_position(slot), grid.get_position(slot)}.get_grown(range_mm);
+    surfaces_.assign(1, row.surface);
+    call.buffers.context.terrain->add_connected_surfaces(box, 0, surfaces_);
+    for (const uint32_t surface : std::span(surfaces_).subspan(1)) {
+      flag_neighbors(call, slot, grid.find_rows(surface, box));
     }
   }
-  return {slots.data(), mover_slot};
+}
+
+void MoverSelector::flag_movers(const StepCall& call) {
+  const NeighborGrid& grid = call.buffers.context.grid;
+  flags_.assign(grid.get_slot_count(), 1);
+  if (is_neighbor_count_due(call.tick)) return;
+  bool has_unflagged_slots = false;
+  for (const NeighborGrid::Row& row : grid.get_rows()) {
+    if (!is_on_level(call, row)) continue;
+    std::transform(grid.get_motions() + row.begin, grid.get_motions() + row.end, flags_.data() + row.begin,
+                   [](Int16Pair motion) { return motion != 0; });
+    has_unflagged_slots = has_unflagged_slots || has_unflagged_slot(row);
+  }
+  if (!has_unflagged_slots) return;
+  for (const Eviction& eviction : call.buffers.evictions) flags_[eviction.slot] = 1;
+  for (const NeighborGrid::Row& row : grid.get_rows()) flag_neighbors_of_dominants(call, row);
+}
+
+std::span<const uint32_t> MoverSelector::select_slots(const StepCall& call, const NeighborGrid::Row& row) {
+  const NeighborGrid& grid = call.buffers.context.grid;
+  const std::span<const Entity> next = call.output.next;
+  if (mover_slots_.size() < row.end - row.begin) {
+    mover_slots_.resize(row.end - row.begin);
+    unflagged_slots_.resize(row.end - row.begin);
+  }
+  // Without branches, because movers, others and ghosts alternate at random.
+  uint32_t* movers_end = mover_slots_.data();
+  uint32_t* unflagged_end = unflagged_slots_.data();
+  for (uint32_t slot = row.begin, end_slot = row.end; slot < end_slot; ++slot) {
+    const auto is_owned = static_cast<size_t>(grid.get_source(slot) < next.size());
+    const size_t is_mover = is_owned & flags_[slot];
+    *movers_end = *unflagged_end = slot;
+    movers_end += is_mover;
+    unflagged_end += is_owned - is_mover;
+  }
+  uint32_t* const flagged_end = movers_end;
+  uint32_t exitless_cell = kNoIndex;
+  for (const uint32_t slot : std::span(unflagged_slots_.data(), unflagged_end)) {
+    const Entity& pedestrian = next[grid.get_source(slot)];
+    if (is_idle(pedestrian, call.tick) &&
+        (pedestrian.location == exitless_cell || !call.buffers.context.terrain->is_in_exit(pedestrian.location))) {
+      exitless_cell = pedestrian.location;
+      ++(pedestrian.is_trapped() ? call.output.tally.trapped_count : call.output.tally.active_count);
+    } else {
+      *movers_end++ = slot;
+    }
+  }
+  std::inplace_merge(mover_slots_.data(), flagged_end, movers_end);
+  return {mover_slots_.data(), movers_end};
 }
 
 }  // namespace throng

@@ -2,34 +2,35 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
-#include "model/rules.h"
+#include "model/neighbor_grid.h"
 
 namespace throng {
 
+struct StepCall;
+
 /// Separates the owned pedestrians that the kernel must step from those at rest, whose step provably changes
 /// nothing: they stand still on a level, and nobody makes them give way. Nobody is at rest in a step that counts
-/// neighbours.
+/// neighbours. A thread reuses one instance.
 class MoverSelector {
  public:
-  /// `call.output.next` holds the steered pedestrians.
-  explicit MoverSelector(const StepCall& call);
+  /// The evictions of `call` are complete, and `call.output.next` holds the steered pedestrians.
+  void flag_movers(const StepCall& call);
 
-  /// The slots of the pedestrians of `row` to step, ascending; valid until the next call. Tallies the
-  /// others.
-  std::span<const uint32_t> select_slots(const NeighborGrid::Row& row);
+  /// The slots of the pedestrians of `row` to step, ascending; valid until the next call. Tallies the others.
+  std::span<const uint32_t> select_slots(const StepCall& call, const NeighborGrid::Row& row);
 
  private:
-  void flag_neighbors(uint32_t dominant_slot, std::span<const NeighborGrid::Row> rows);
-  void flag_neighbors_of_dominants(const NeighborGrid::Row& row);
-  void flag_disturbed_pedestrians();
-  bool is_at_rest(const Entity& pedestrian, uint32_t slot);
+  bool has_unflagged_slot(const NeighborGrid::Row& row) const;
+  void flag_neighbors(const StepCall& call, uint32_t dominant_slot, std::span<const NeighborGrid::Row> rows);
+  void flag_neighbors_of_dominants(const StepCall& call, const NeighborGrid::Row& row);
 
-  const StepCall& call_;
-  const NeighborGrid& grid_;
-  /// Whether the workspace's `disturbed_flags` are computed, which the first pedestrian that stands needs.
-  bool has_disturbed_flags_ = false;
-  uint32_t last_exitless_cell_ = kNoIndex;
+  /// By slot: 1 for a pedestrian that is certainly stepped, and 0 for one that may be at rest.
+  std::vector<uint8_t> flags_;
+  std::vector<uint32_t> mover_slots_;
+  std::vector<uint32_t> unflagged_slots_;
+  std::vector<uint32_t> surfaces_;
 };
 
 }  // namespace throng

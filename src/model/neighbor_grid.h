@@ -101,7 +101,7 @@ class NeighborGrid {
     return {{get_column_min(x_[row.begin]), row.min_y}, {get_column_max(x_[row.end - 1]), row.min_y + kRowHeightMm - 1}};
   }
 
-  /// Calls `visit(slot)` for all pedestrians of `surface` in `box` and some around it, until it returns true.
+  /// Calls `visit(slot, position)` for all pedestrians of `surface` in `box` and some around it, until it returns true.
   template <typename Visitor>
   bool find_slot(uint32_t surface, const Box2& box, Visitor&& visit) const {
     return find_slot(find_rows(surface, box), box, visit);
@@ -111,10 +111,11 @@ class NeighborGrid {
   template <typename Visitor>
   bool find_slot(std::span<const Row> rows, const Box2& box, Visitor&& visit) const {
     const int32_t max_x = get_column_max(box.max.x);
+    const Item* const items = items_.data();
     for (const Row row : rows) {
       if (row.min_y > box.max.y || row.min_y + kRowHeightMm <= box.min.y) continue;
-      for (uint32_t slot = find_first_slot(row, box.min.x); slot < row.end && x_[slot] <= max_x; ++slot) {
-        if (visit(slot)) return true;
+      for (uint32_t slot = find_first_slot(row, box.min.x); slot < row.end && items[slot].position.x <= max_x; ++slot) {
+        if (visit(slot, items[slot].position)) return true;
       }
     }
     return false;

@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "model/doors.h"
-#include "model/mover_selector.h"
 #include "model/parameters.h"
 #include "model/pedestrian.h"
 #include "model/rules.h"
@@ -58,6 +57,11 @@ class PedestrianStepper {
     size_t count = std::min(slots.size(), kMaxLaneCount);
     while (grid.get_column_min(grid.get_x()[slots[count - 1]]) >= end_x) --count;
     Entity* const next = call_.output.next.data();
+    // Entities are in arbitrary order, so those of the next block are not cached.
+    for (const uint32_t slot : slots.subspan(count, std::min(slots.size() - count, kMaxLaneCount))) {
+      __builtin_prefetch(&next[grid.get_source(slot)].position, 1);
+      __builtin_prefetch(&next[grid.get_source(slot)].flags, 1);
+    }
     const Tick tick = call_.tick;
     Block& block = block_;
     unsigned flags = 0;
@@ -336,9 +340,9 @@ void step_pedestrians(const StepCall& call) {
   context.obstacle_range_mm = call.rules.obstacle_range_mm;
   context.candidate_count = 0;
   PedestrianStepper stepper(call);
-  MoverSelector selector(call);
+  call.buffers.movers.flag_movers(call);
   for (const NeighborGrid::Row& row : context.grid.get_rows()) {
-    const std::span<const uint32_t> slots = selector.select_slots(row);
+    const std::span<const uint32_t> slots = call.buffers.movers.select_slots(call, row);
     if (!slots.empty()) stepper.step_row(row, slots);
   }
   call.output.candidate_count += context.candidate_count;

@@ -5,6 +5,7 @@
 
 #include "model/block.h"
 #include "model/model.h"
+#include "model/mover_selector.h"
 #include "model/vehicle_rules.h"
 #include "routing/router.h"
 #include "world/barriers.h"
@@ -42,9 +43,7 @@ struct Eviction {
 struct StepWorkspace::Buffers {
   /// Sorted by slot.
   std::vector<Eviction> evictions;
-  /// Of MoverSelector.
-  std::vector<uint8_t> disturbed_flags;
-  std::vector<uint32_t> mover_slots;
+  MoverSelector movers;
   BlockContext context;
   Block block;
   RouteWorkspace routes;
