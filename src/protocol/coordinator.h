@@ -143,8 +143,8 @@ struct RecordQuery {
   Generation generation = 0;
   Tick tick = 0;
   std::vector<RegionPlacement> regions;
-  /// Present: each result is the array of the region's Entity values that lie in the box. Absent: each result
-  /// is the region's kDensity payload, empty for a region without entities.
+  /// Present: each result is the encode_snapshot of the region's entities that lie in the box. Absent: each
+  /// result is the region's kDensity payload, empty for a region without entities.
   std::optional<Box3> box;
 };
 

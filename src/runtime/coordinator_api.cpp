@@ -4,10 +4,10 @@
 #include <future>
 
 #include "runtime/api_json.h"
-#include "runtime/array_bytes.h"
 #include "runtime/http_server.h"
 #include "runtime/metrics.h"
 #include "runtime/run_routes.h"
+#include "storage/entity_codec.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -85,9 +85,10 @@ class LiveRecordSource final : public RecordSource {
                                                 std::span<const RegionPlacement> regions,
                                                 const Box3& box) override {
     std::vector<std::vector<Entity>> results;
-    for (Bytes& bytes :
+    for (const Bytes& bytes :
          proxy_.read_records({run_, generation, tick, {regions.begin(), regions.end()}, box})) {
-      results.push_back(copy_array<Entity>(std::exchange(bytes, {})));
+      ByteReader reader(bytes);
+      decode_snapshot(reader, results.emplace_back());
     }
     return results;
   }

@@ -217,6 +217,8 @@ void decode_snapshot(ByteReader& reader, std::vector<Entity>& entities) {
   if (count > kMaxEntityCount) throw CorruptDataError("snapshot has {} entities, above the limit", count);
   PatchReader& patches = get_scratch().patch_reader;
   patches.read_columns(reader, count);
+  // A damaged count must not reserve much.
+  if (entities.empty()) entities.reserve(std::min<uint64_t>(count + count / 8, 1 << 16));
   Entity entity;
   for (uint64_t index = 0; index < count; ++index) {
     patches.apply_patch(entity);

@@ -1,9 +1,9 @@
 #include "protocol/node/record_stores.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "storage/chain.h"
+#include "storage/entity_codec.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -142,18 +142,14 @@ std::pair<wire::Response, Bytes> RecordStores::read_records(const wire::ReadRequ
   }
   const auto box = ByteReader(view_as_bytes(request.box())).read_value<Box3>();
   const auto chains = read_chains(request.lineage(), request.generation(), request.tick(), regions);
-  std::vector<std::vector<Entity>> states(chains.size());
+  std::vector<std::optional<Bytes>> results(chains.size());
   pool.run_loop(chains.size(), [&](size_t index, size_t) {
     if (chains[index].empty()) return;
-    states[index] = decode_chain(chains[index]);
-    std::erase_if(states[index], [&](const Entity& entity) { return !box.contains(entity.position); });
+    std::vector<Entity> entities = decode_chain(chains[index]);
+    std::erase_if(entities, [&](const Entity& entity) { return !box.contains(entity.position); });
+    encode_snapshot(entities, results[index].emplace());
   });
-  payload.reserve(
-      std::transform_reduce(states.begin(), states.end(), size_t{0}, std::plus(), std::ranges::size) *
-      sizeof(Entity));
-  for (size_t index = 0; index < chains.size(); ++index)
-    add_result(chains[index].empty() ? std::nullopt
-                                     : std::optional(view_array_bytes(std::span(states[index]))));
+  std::ranges::for_each(results, add_result);
   return {std::move(response), std::move(payload)};
 }
 

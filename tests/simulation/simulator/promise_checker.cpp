@@ -1,6 +1,7 @@
 #include "simulation/simulator/promise_checker.h"
 
 #include "storage/density.h"
+#include "storage/entity_codec.h"
 #include "storage/frame_layout.h"
 #include "storage/run_directory.h"
 #include "storage/segment_store.h"
@@ -107,8 +108,8 @@ void PromiseChecker::check_read(const RecordQuery& query, const std::vector<Byte
   if (query.box) {
     std::vector<Entity> entities;
     for (const Bytes& result : results) {
-      for (ByteReader reader(result); !reader.get_remaining().empty();)
-        entities.push_back(reader.read_value<Entity>());
+      ByteReader reader(result);
+      decode_snapshot(reader, entities);
     }
     std::ranges::sort(entities, {}, &Entity::id);
     return require_condition(entities == expected,
