@@ -51,6 +51,15 @@ the connection at the next keepalive timer if one probe is unanswered and nothin
 in the partition closed a stream 15 s later, when the run was using it again. A simulator whose streams break at the moment of
 the fault cannot show this. Loopback streams have no timeouts at all: there the kernel reports every failure.
 
+## A full accept queue
+
+**Problem.** 1,000 nodes started at once against a coordinator on an overloaded machine, and after three minutes 227 had
+registered. Its accept queue held 3,836 connections that their clients had closed, and its event loop spent half of its time in
+OpenSSL. A client gave up after 8 s and joined the end of the queue again, so the server signed only for clients that had left.
+
+The 8 s now cover only the TCP connection; the handshake has 60 s, during which TCP's own timeouts detect a partition. The server also
+drops a connection that is already closed before it reads from it. The two changes were not measured separately.
+
 ## The etcd timeout
 
 A follower forwards a write to the etcd leader and never answers if that leader is dead. The client's timeout therefore

@@ -1,6 +1,7 @@
 #include "runtime/connection.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <array>
 #include <asio/connect.hpp>
@@ -21,6 +22,9 @@ constexpr size_t kReadBufferBytes = 16 << 10;
 // recovery (journal/transport.md). So each timeout ends soon after a retransmission, which Linux makes 7 s
 // after the first SYN and 6.2 s after the first copy of data, and only the sender gives up early.
 constexpr auto kConnectTimeout = std::chrono::seconds(8);
+/// Once connected, TCP detects a partition. A client that gave up on a busy server sooner would only return
+/// to the end of its accept queue, and the server would spend all of its time on abandoned handshakes.
+constexpr auto kServerHandshakeTimeout = std::chrono::seconds(60);
 /// TCP_RTO_MAX_MS; Linux before 6.15 rejects it.
 constexpr int kMaxRetransmissionTimeoutOption = 44;
 using TcpOptions = std::array<std::pair<int, int>, 4>;
@@ -49,7 +53,7 @@ Connection::Connection(tcp::socket socket, asio::ssl::context* tls_context)
 }
 
 asio::awaitable<void> Connection::connect_to_server(Endpoint endpoint) {
-  start_handshake_timer();
+  start_handshake_timer(kConnectTimeout);
   std::vector<tcp::endpoint> candidates;
   std::error_code parse_error;
   if (const auto address = asio::ip::make_address(endpoint.host, parse_error); !parse_error) {
@@ -63,6 +67,7 @@ asio::awaitable<void> Connection::connect_to_server(Endpoint endpoint) {
   if (!is_open_) throw std::system_error(asio::error::timed_out);
   co_await asio::async_connect(socket_, candidates, use_awaitable);
   set_socket_options(socket_, kSenderOptions);
+  start_handshake_timer(kServerHandshakeTimeout);
   if (tls_stream_) {
     co_await tls_stream_->async_handshake(asio::ssl::stream_base::client, use_awaitable);
   } else if (!is_server_trusted(socket_.native_handle())) {
@@ -74,9 +79,12 @@ asio::awaitable<void> Connection::connect_to_server(Endpoint endpoint) {
 }
 
 asio::awaitable<void> Connection::authenticate_client() {
-  start_handshake_timer();
+  start_handshake_timer(kConnectTimeout);
   set_socket_options(socket_, kReceiverOptions);
   if (tls_stream_) {
+    // A client that has left the accept queue costs no signature.
+    if (pollfd request{socket_.native_handle(), POLLRDHUP, 0}; ::poll(&request, 1, 0) > 0)
+      throw std::system_error(asio::error::eof);
     co_await tls_stream_->async_handshake(asio::ssl::stream_base::server, use_awaitable);
   } else if (!is_client_trusted(socket_.native_handle())) {
     throw Error("the client is not a running local process of this user");
@@ -127,10 +135,10 @@ void Connection::close_socket() {
   socket_.close(ignored);  // NOLINT(bugprone-unused-return-value): it equals `ignored`
 }
 
-void Connection::start_handshake_timer() {
-  handshake_timer_.expires_after(kConnectTimeout);
-  handshake_timer_.async_wait([weak_self = weak_from_this()](std::error_code) {
-    if (const auto self = weak_self.lock(); self && !self->is_authenticated_) self->close_socket();
+void Connection::start_handshake_timer(std::chrono::seconds timeout) {
+  handshake_timer_.expires_after(timeout);
+  handshake_timer_.async_wait([weak_self = weak_from_this()](std::error_code error) {
+    if (const auto self = weak_self.lock(); self && !error && !self->is_authenticated_) self->close_socket();
   });
 }
 

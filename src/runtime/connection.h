@@ -31,7 +31,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close_socket();
 
  private:
-  void start_handshake_timer();
+  void start_handshake_timer(std::chrono::seconds timeout);
   asio::awaitable<size_t> read_some(std::span<uint8_t> output);
 
   asio::ip::tcp::socket socket_;

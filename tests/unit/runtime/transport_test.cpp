@@ -100,6 +100,23 @@ TEST(TransportTest, ReportsTheLossOfAnIdleStream) {
   EXPECT_TRUE(run_until(loop, [&] { return !sender.lost_addresses.empty(); }));
 }
 
+TEST(TransportTest, SenderStaysInTheAcceptQueueOfABusyReceiver) {
+  const TemporaryDirectory directory;
+  const Credentials credentials = make_credentials(directory.get_path() / "credentials");
+  asio::io_context sender_loop;
+  asio::io_context receiver_loop;
+  Peer sender(sender_loop, credentials);
+  Peer receiver(receiver_loop, credentials);
+  sender.transport.send_message(receiver.address, Channel::kControl, {{1}});
+  // Beyond the timeout for connecting.
+  sender_loop.run_for(std::chrono::seconds(9));
+  EXPECT_TRUE(sender.lost_addresses.empty());
+  EXPECT_TRUE(run_until(sender_loop, [&] {
+    receiver_loop.poll();
+    return !receiver.messages.empty();
+  }));
+}
+
 TEST(TransportTest, ClosingStreamsDropsTheirMessagesWithoutALoss) {
   asio::io_context loop;
   Peer sender(loop, std::nullopt);
