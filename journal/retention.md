@@ -16,8 +16,10 @@ without weakening recovery or repair.
   the run's settings. The cost is one more snapshot per interval, in all regions at the same tick.
 
 The kept ticks are those at which density is sampled, because reports read every sample. With a separate interval, density
-records would have needed their own catalogue and repair. The price is that runs of up to 50,000 agents, which sample every
-10th tick, save nothing: a snapshot is about as large as ten deltas.
+records would have needed their own catalogue and repair. At first that held for every run, so those of up to 50,000 agents kept a
+snapshot of every 10th tick: 1.1 bytes per agent-step, more than the deltas that it replaced. The test had counted only the
+segments that thinning deletes. The interval is now at least 50 ticks, and such runs report density at that interval. The city of
+100,000 agents then keeps 68 of 195 MB after 1,500 ticks with `--retain-ticks 100`.
 
 The setting is stored in the history, not in the run's options. Otherwise a resume or a fork could thin ticks that were written
 without the snapshots.
