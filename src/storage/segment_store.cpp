@@ -1,6 +1,7 @@
 #include "storage/segment_store.h"
 
 #include <algorithm>
+#include <ranges>
 #include <unordered_map>
 
 #include "storage/frame_layout.h"
@@ -23,8 +24,12 @@ void SegmentStore::append_frame(ByteSpan frame) {
     if (entry.header.kind == RecordKind::kRetained) log = retained_log_.get();
   }
   log->append_frame(frame);
-  for (const DirectoryEntry& entry : entries)
+  for (const DirectoryEntry& entry : entries) {
     spans_->add_record(header.generation, header.tick, entry.header);
+    if (entry.header.kind != RecordKind::kHistory) continue;
+    const std::lock_guard lock(history_index_->mutex);
+    history_index_->frames[compute_checksum(frame.subspan(entry.offset, entry.size))] = header;
+  }
 }
 
 void SegmentStore::sync_frames() {
@@ -90,14 +95,52 @@ std::vector<std::optional<Bytes>> SegmentStore::read_densities(Generation genera
   return payloads;
 }
 
+void SegmentStore::visit_history(const FrameHeader& header, OpenSegment& segment,
+                                 const std::function<void(Bytes&)>& visit) const {
+  const auto is_history = [](const RecordHeader& record) { return record.kind == RecordKind::kHistory; };
+  for (Frame& frame : history_log_->read_frames(header.generation, header.tick, is_history, segment)) {
+    for (Record& record : frame.records) visit(record.payload);
+  }
+}
+
 std::vector<SharedBytes> SegmentStore::read_history() const {
-  const auto is_history = [](const RecordHeader& header) { return header.kind == RecordKind::kHistory; };
   std::vector<SharedBytes> payloads;
   OpenSegment segment;
-  for (const FrameHeader& header : history_log_->list_frames()) {
-    for (Frame& frame : history_log_->read_frames(header.generation, header.tick, is_history, segment)) {
-      for (Record& record : frame.records) payloads.push_back(share_bytes(std::move(record.payload)));
-    }
+  for (const FrameHeader& header : history_log_->list_frames())
+    visit_history(header, segment,
+                  [&](Bytes& payload) { payloads.push_back(share_bytes(std::move(payload))); });
+  return payloads;
+}
+
+std::vector<uint64_t> SegmentStore::list_history_checksums() const {
+  HistoryIndex& index = *history_index_;
+  const std::lock_guard lock(index.mutex);
+  if (const uint64_t count = history_log_->get_removal_count(); index.removal_count != count) {
+    index.frames.clear();
+    OpenSegment segment;
+    for (const FrameHeader& header : history_log_->list_frames())
+      visit_history(header, segment,
+                    [&](Bytes& payload) { index.frames[compute_checksum(payload)] = header; });
+    index.removal_count = count;
+  }
+  const auto checksums = std::views::keys(index.frames);
+  return {checksums.begin(), checksums.end()};
+}
+
+std::vector<Bytes> SegmentStore::read_history_batches(std::span<const uint64_t> checksums) const {
+  HistoryIndex& index = *history_index_;
+  std::vector<Bytes> payloads;
+  OpenSegment segment;
+  for (const uint64_t checksum : checksums) {
+    const std::lock_guard lock(index.mutex);
+    const auto entry = index.frames.find(checksum);
+    if (entry == index.frames.end()) continue;
+    const size_t count = payloads.size();
+    visit_history(entry->second, segment, [&](Bytes& payload) {
+      if (payloads.size() == count && compute_checksum(payload) == checksum)
+        payloads.push_back(std::move(payload));
+    });
+    if (payloads.size() == count) index.frames.erase(entry);
   }
   return payloads;
 }

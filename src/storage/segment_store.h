@@ -46,6 +46,12 @@ class SegmentStore {
   /// The payloads of all kHistory records, in no particular order.
   std::vector<SharedBytes> read_history() const;
 
+  /// The checksums of those payloads. Only the first call reads them.
+  std::vector<uint64_t> list_history_checksums() const;
+
+  /// The listed payloads with `checksums` that verify; the others are no longer listed.
+  std::vector<Bytes> read_history_batches(std::span<const uint64_t> checksums) const;
+
   /// What read_chain can return, by generation and region. The first call reads every frame's directory. A
   /// record that read_chain finds unreadable is omitted afterwards.
   std::vector<RecordSpan> list_spans() const;
@@ -58,6 +64,17 @@ class SegmentStore {
   std::vector<Frame> read_frames(Generation generation, Tick tick, const RecordFilter& filter) const;
 
  private:
+  struct HistoryIndex {
+    std::mutex mutex;
+    /// FrameLog::get_removal_count when `frames` was built; absent before.
+    std::optional<uint64_t> removal_count;
+    /// By the checksum of a payload.
+    std::map<uint64_t, FrameHeader> frames;
+  };
+
+  void visit_history(const FrameHeader& header, OpenSegment& segment,
+                     const std::function<void(Bytes&)>& visit) const;
+
   std::vector<Frame> read_frames(Generation generation, Tick tick, const RecordFilter& filter,
                                  OpenSegment& segment) const;
 
@@ -67,6 +84,7 @@ class SegmentStore {
   std::unique_ptr<FrameLog> retained_log_;
   std::unique_ptr<FrameLog> history_log_;
   std::unique_ptr<SpanIndex> spans_;
+  std::unique_ptr<HistoryIndex> history_index_ = std::make_unique<HistoryIndex>();
 };
 
 }  // namespace throng

@@ -137,6 +137,12 @@ SIMULATION_TEST(RecoveryTest, ReportsNoFewerTicksWhileTheHistoryIsUnreachable) {
     const auto is_history = [](const auto& file) { return file.first.find("history") != std::string::npos; };
     sides.at(std::ranges::any_of(node.disk.files, is_history) ? 0 : 1).push_back(node.address);
   }
+  // A new standby has not followed the history.
+  for (Server& coordinator : cluster.get_coordinators()) {
+    if (&coordinator == cluster.find_leader()) continue;
+    cluster.stop_server(coordinator);
+    cluster.start_server(coordinator);
+  }
   cluster.block_links(sides[0], sides[1]);
   const Tick reported_count = cluster.get_checker().get_reported_tick_count(kRun);
   cluster.run_until("the other side recomputes the run", [&] {
@@ -215,6 +221,20 @@ SIMULATION_TEST(RecoveryTest, AStandbyTakesOverFromAKilledLeader) {
   cluster.stop_server(*cluster.find_leader());
   cluster.finish_run();
   EXPECT_LT(cluster.get_longest_commit_gap(), 2s);
+}
+
+SIMULATION_TEST(RecoveryTest, AStandbyFetchesOnlyTheLatestHistoryWhenItTakesOver) {
+  TestCluster cluster;
+  cluster.options.ticks_per_second = 10;
+  cluster.start_run(200);
+  int fetched_count = 0;
+  cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
+    fetched_count +=
+        parse_message<wire::Envelope>(message.envelope).inventory_request().history_checksums_size();
+  };
+  cluster.stop_server(*cluster.find_leader());
+  cluster.finish_run();
+  EXPECT_LT(fetched_count, 20);
 }
 
 SIMULATION_TEST(RecoveryTest, APausedLeaderStepsDownWhenItReturns) {

@@ -14,12 +14,12 @@ bool is_empty(const HistoryBatch& batch) {
 
 }  // namespace
 
-Committer::Committer(const LeaderContext& context, RunId run, History history,
-                     std::span<const StoredBatch> batches)
+Committer::Committer(const LeaderContext& context, RunId run, AssembledHistory assembled,
+                     HistoryLog::Copies copies)
     : context_(context),
       run_(run),
-      history_(std::make_shared<SharedHistory>(std::move(history))),
-      log_(context, run, batches),
+      history_(std::make_shared<SharedHistory>(std::move(assembled.history))),
+      log_(context, run, std::move(assembled.batches), std::move(copies)),
       counters_(get_history().get_counters()),
       retention_(get_history().get_retention()),
       // A batch beyond the watermark may be on one disk only.
@@ -81,27 +81,12 @@ void Committer::append_batch() {
   const auto batch = std::make_shared<HistoryBatch>(std::exchange(
       next_batch_, {.generation = next_batch_.generation, .sequence = next_batch_.sequence + 1}));
   const SharedBytes payload = share_bytes(encode_history_batch(*batch));
-  log_.append_batch(batch->generation, *payload, [this, batch, payload, start_time = scheduler_.get_time()] {
-    move_to_files(history_->apply_batch(*payload));
-    move_to_files(log_.take_full_chunks());
-    handle_durable_batch(*batch, start_time);
-  });
-}
-
-void Committer::move_to_files(const std::vector<std::shared_ptr<ByteArchive::Chunk>>& chunks) {
-  Environment& environment = context_.environment;
-  for (const auto& chunk : chunks) {
-    const auto path =
-        context_.config.world_directory / fmt::format("history-{:016x}.tmp", environment.generate_random());
-    // A chunk that cannot be written stays in the heap.
-    scheduler_.run_task(
-        Executor::kRead,
-        [chunk, path, &file_system = environment.get_file_system()] {
-          chunk->move_to_file(file_system, path);
-          return true;
-        },
-        [](auto&) {});
-  }
+  log_.append_batch({batch->generation, batch->sequence}, *payload,
+                    [this, batch, payload, start_time = scheduler_.get_time()] {
+                      move_to_files(context_, history_->apply_batch(*payload));
+                      move_to_files(context_, log_.take_full_chunks());
+                      handle_durable_batch(*batch, start_time);
+                    });
 }
 
 void Committer::handle_durable_batch(const HistoryBatch& batch, Time start_time) {

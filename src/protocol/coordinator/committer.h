@@ -10,8 +10,7 @@ namespace throng {
 /// every tick that a client was told of.
 class Committer {
  public:
-  /// `history` is assembled from `batches`.
-  Committer(const LeaderContext& context, RunId run, History history, std::span<const StoredBatch> batches);
+  Committer(const LeaderContext& context, RunId run, AssembledHistory assembled, HistoryLog::Copies copies);
 
   const std::shared_ptr<SharedHistory>& get_shared_history() const { return history_; }
   const History& get_history() const { return history_->get_history(); }
@@ -51,8 +50,6 @@ class Committer {
  private:
   void request_batch();
   void append_batch();
-  /// Keeps the heap from growing with the length of the run.
-  void move_to_files(const std::vector<std::shared_ptr<ByteArchive::Chunk>>& chunks);
   void handle_durable_batch(const HistoryBatch& batch, Time start_time);
   /// Stores the run's entry, shows its marked ticks to clients, and calls `callback` and the listener.
   void store_entry(std::function<void()> callback);

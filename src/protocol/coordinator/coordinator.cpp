@@ -50,6 +50,7 @@ class CoordinatorMachine final : public Coordinator {
             {[this] { change_role(); }, [this] { return can_drive_run() ? membership_.count_hosts() : 0; },
              [this] { return membership_.get_members().size(); }}),
         context_{config_, environment, metadata_store, messenger_, worlds_, membership_, leadership_},
+        follower_(context_),
         updates_(environment, 1ms, [this] { update_runs(); }),
         scheduler_(environment) {
     scheduler_.defer_call([this] { check_members(); });
@@ -62,6 +63,7 @@ class CoordinatorMachine final : public Coordinator {
       if (envelope && envelope->has_heartbeat())
         handle_heartbeat(envelope->sender(), *envelope->mutable_heartbeat());
       if (envelope && envelope->has_world_chunk_request()) worlds_.serve_chunk(*envelope);
+      if (envelope && envelope->has_follow_request()) serve_follower(*envelope);
     } catch (const CorruptDataError& error) {
       spdlog::error("ignoring a message from {}: {}", envelope->sender(), error.what());
     }
@@ -154,7 +156,8 @@ class CoordinatorMachine final : public Coordinator {
  private:
   /// What exists only while this coordinator leads.
   struct Term {
-    explicit Term(const LeaderContext& context) : queue(context), scheduler(context.environment) {}
+    Term(const LeaderContext& context, HistoryFollower& follower)
+        : queue(context, follower), scheduler(context.environment) {}
 
     RunQueue queue;
     Scheduler scheduler;
@@ -189,9 +192,6 @@ class CoordinatorMachine final : public Coordinator {
 
   /// False if this coordinator's planning hangs, or if only a run of another model version is running.
   bool can_drive_run() const {
-    const auto is_running = [](const wire::RunEntry& entry) {
-      return get_run_state(entry) == RunState::kRunning && !entry.is_deleted();
-    };
     auto running = leadership_.get_state().runs() | std::views::filter(is_running);
     return !watchdog_.is_hung() && (running.empty() || std::ranges::any_of(running, has_own_model));
   }
@@ -221,7 +221,7 @@ class CoordinatorMachine final : public Coordinator {
   void change_role() {
     term_.reset();
     membership_.set_term(leadership_.is_leader() ? leadership_.get_state().term() : 0);
-    if (leadership_.is_leader()) term_ = std::make_unique<Term>(context_);
+    if (leadership_.is_leader()) term_ = std::make_unique<Term>(context_, follower_);
     update_runs();
   }
 
@@ -232,18 +232,16 @@ class CoordinatorMachine final : public Coordinator {
   void check_members() {
     membership_.check_members();
     update_runs();
-    if (!term_) prefetch_world();
     scheduler_.start_timer(Membership::kCheckInterval, [this] { check_members(); });
   }
 
-  /// Fetches the running run's world from the leader, so that a takeover does not have to.
-  void prefetch_world() {
-    const wire::ClusterState& state = leadership_.get_state();
-    const auto running = std::ranges::find(state.runs(), RunState::kRunning, get_run_state);
-    if (running == state.runs().end()) return prefetched_world_.reset();
-    if (std::exchange(prefetched_run_, running->lineage(0)) == running->lineage(0)) return;
-    worlds_.load_world(parse_hash(running->world_hash()), {state.leader_address()}, false,
-                       [this](const WorldCache::WorldResult& world) { prefetched_world_ = world.value; });
+  void serve_follower(const wire::Envelope& envelope) {
+    const Messenger::Responder responder = messenger_.make_responder(envelope, Channel::kBulk);
+    RunArchive* const archive =
+        term_ ? term_->queue.find_loaded_archive(envelope.follow_request().run()) : nullptr;
+    if (archive == nullptr) return responder.send_status("this coordinator has not loaded the run");
+    const HistoryLog& log = archive->get_committer().get_log();
+    send_batches(log.get_batches(), log.get_durable_batch_count(), envelope.follow_request(), responder);
   }
 
   void handle_heartbeat(const Address& address, wire::Heartbeat& heartbeat) {
@@ -260,9 +258,8 @@ class CoordinatorMachine final : public Coordinator {
   Membership membership_;
   Leadership leadership_;
   const LeaderContext context_;
+  HistoryFollower follower_;
   std::unique_ptr<Term> term_;
-  RunId prefetched_run_ = 0;
-  std::shared_ptr<const World> prefetched_world_;
   Throttle updates_;
   Scheduler scheduler_;
 };

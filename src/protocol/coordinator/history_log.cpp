@@ -14,32 +14,18 @@ constexpr Duration kStoreTimeout = std::chrono::seconds(60);
 
 }  // namespace
 
-HistoryLog::HistoryLog(const LeaderContext& context, RunId run, std::span<const StoredBatch> batches)
-    : context_(context), run_(run) {
-  for (const StoredBatch& batch : batches) {
-    for (const auto& [node, incarnation] : batch.holders) {
-      Copy& copy = copies_[node];
-      copy.incarnation = incarnation;
-      copy.has_batch.resize(batches.size());
-      copy.has_batch[batches_.size()] = true;
-    }
-    add_batch(batch.generation, *batch.payload);
-  }
+HistoryLog::HistoryLog(const LeaderContext& context, RunId run, BatchList batches, Copies copies)
+    : context_(context), run_(run), batches_(std::move(batches)), copies_(std::move(copies)) {
   update_holders();
 }
 
-void HistoryLog::add_batch(Generation generation, ByteSpan payload) {
-  batch_indices_[compute_checksum(payload)] = batches_.size();
-  batches_.emplace_back(generation, payloads_.append_bytes(payload));
-}
-
-void HistoryLog::append_batch(Generation generation, ByteSpan payload, std::function<void()> callback) {
+void HistoryLog::append_batch(BatchKey key, ByteSpan payload, std::function<void()> callback) {
   THRONG_CHECK(!is_appending());
-  add_batch(generation, payload);
+  batches_.add_batch(key, payload);
   append_callback_ = std::move(callback);
   acknowledged_hosts_.clear();
   for (auto& [node, holder] : holders_) {
-    holder.backlog.push_back(batches_.size() - 1);
+    holder.backlog.push_back(batches_.get_size() - 1);
     send_backlog(node);
   }
 }
@@ -59,21 +45,22 @@ void HistoryLog::update_holders() {
 void HistoryLog::add_holder(const Member& member) {
   Copy& copy = copies_[member.id];
   copy.incarnation = member.incarnation;
-  copy.has_batch.resize(batches_.size());
+  copy.has_batch.resize(batches_.get_size());
   Holder& holder = holders_.at(member.id);
-  for (size_t index = 0; index < batches_.size(); ++index) {
+  for (size_t index = 0; index < batches_.get_size(); ++index) {
     if (!copy.has_batch[index]) holder.backlog.push_back(index);
   }
   holder.scheduler = std::make_unique<Scheduler>(context_.environment);
   send_backlog(member.id);
 }
 
-void HistoryLog::confirm_batches(NodeId node, const std::set<uint64_t>& checksums) {
+void HistoryLog::confirm_batches(NodeId node, const wire::Inventory& inventory) {
   if (!copies_.contains(node)) return;
+  const std::vector<bool> is_listed = batches_.mark_batches(inventory);
   std::vector<bool>& has_batch = copies_.at(node).has_batch;
   const auto holder = holders_.find(node);
-  for (const auto& [checksum, index] : batch_indices_) {
-    if (index >= has_batch.size() || !has_batch[index] || checksums.contains(checksum)) continue;
+  for (size_t index = 0; index < has_batch.size(); ++index) {
+    if (!has_batch[index] || is_listed[index]) continue;
     has_batch[index] = false;
     if (holder != holders_.end()) holder->second.backlog.push_back(index);
   }
@@ -87,8 +74,8 @@ void HistoryLog::send_backlog(NodeId node) {
   std::vector<size_t> indices;
   for (; !holder.backlog.empty() && frames.size() < kMaxMessageSize; holder.backlog.pop_back()) {
     indices.push_back(holder.backlog.back());
-    const auto& [generation, range] = batches_[indices.back()];
-    const MappedBytes payload = payloads_.get_bytes(range);
+    const Generation generation = batches_.get_key(indices.back()).first;
+    const MappedBytes payload = batches_.get_payload(indices.back());
     const Record record{{.kind = RecordKind::kHistory}, {payload.bytes.begin(), payload.bytes.end()}};
     append_bytes(frames,
                  encode_frame({run_, generation, 0, static_cast<Tick>(indices.back())}, {&record, 1}));
@@ -109,7 +96,7 @@ void HistoryLog::send_backlog(NodeId node) {
 
 void HistoryLog::acknowledge_batches(NodeId node, const std::vector<size_t>& indices) {
   std::vector<bool>& has_batch = copies_.at(node).has_batch;
-  has_batch.resize(batches_.size());
+  has_batch.resize(batches_.get_size());
   for (const size_t index : indices) has_batch[index] = true;
   Holder& holder = holders_.at(node);
   holder.in_transit_count = 0;
@@ -120,7 +107,7 @@ void HistoryLog::acknowledge_batches(NodeId node, const std::vector<size_t>& ind
 }
 
 uint64_t HistoryLog::count_under_replicated_batches() const {
-  std::vector<size_t> missing_counts(kDurableHostCount, batches_.size());
+  std::vector<size_t> missing_counts(kDurableHostCount, batches_.get_size());
   for (const auto& [node, holder] : holders_)
     missing_counts.push_back(holder.backlog.size() + holder.in_transit_count);
   std::ranges::sort(missing_counts);

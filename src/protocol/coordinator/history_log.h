@@ -2,48 +2,42 @@
 
 #include <set>
 
-#include "protocol/coordinator/leader_context.h"
+#include "protocol/coordinator/batch_list.h"
 
 namespace throng {
-
-/// A history batch that was found on nodes' disks.
-struct StoredBatch {
-  Generation generation = 0;
-  SharedBytes payload;
-  /// Each node with its incarnation.
-  std::vector<std::pair<NodeId, int64_t>> holders;
-};
 
 /// Keeps all history batches of a run on up to three nodes of different hosts. A batch is durable on two, so
 /// one slow or failed holder does not delay commits. A new holder receives the newest batches first.
 class HistoryLog {
  public:
-  HistoryLog(const LeaderContext& context, RunId run, std::span<const StoredBatch> batches);
-
-  /// Calls `callback` once the encoded batch `payload` is fsynced on two hosts. The previous batch must be.
-  void append_batch(Generation generation, ByteSpan payload, std::function<void()> callback);
-  bool is_appending() const { return static_cast<bool>(append_callback_); }
-
-  /// Replaces holders that can no longer store; call it when the membership changes.
-  void update_holders();
-
-  /// Sends `node` again the batches that it has acknowledged, but that are not among `checksums`.
-  void confirm_batches(NodeId node, const std::set<uint64_t>& checksums);
-
-  /// Whether the payload of one of the log's batches has `checksum`.
-  bool has_batch(uint64_t checksum) const { return batch_indices_.contains(checksum); }
-  /// Durable batches that lack a second copy on a current holder.
-  uint64_t count_under_replicated_batches() const;
-  /// A holder that has not acknowledged the batch being appended.
-  std::optional<NodeId> find_awaited_holder() const;
-  auto take_full_chunks() { return payloads_.take_full_chunks(); }
-
- private:
   /// The batches on one node's disk.
   struct Copy {
     int64_t incarnation = 0;
     std::vector<bool> has_batch;
   };
+  using Copies = std::map<NodeId, Copy>;
+
+  HistoryLog(const LeaderContext& context, RunId run, BatchList batches, Copies copies);
+
+  /// Calls `callback` once the encoded batch `payload` is fsynced on two hosts. The previous batch must be.
+  void append_batch(BatchKey key, ByteSpan payload, std::function<void()> callback);
+  bool is_appending() const { return static_cast<bool>(append_callback_); }
+
+  /// Replaces holders that can no longer store; call it when the membership changes.
+  void update_holders();
+
+  /// Sends `node` again the batches that it has acknowledged, but that are not in its `inventory`.
+  void confirm_batches(NodeId node, const wire::Inventory& inventory);
+
+  const BatchList& get_batches() const { return batches_; }
+  size_t get_durable_batch_count() const { return batches_.get_size() - (is_appending() ? 1 : 0); }
+  /// Durable batches that lack a second copy on a current holder.
+  uint64_t count_under_replicated_batches() const;
+  /// A holder that has not acknowledged the batch being appended.
+  std::optional<NodeId> find_awaited_holder() const;
+  auto take_full_chunks() { return batches_.take_full_chunks(); }
+
+ private:
   struct Holder {
     uint64_t session = 0;
     std::string host;
@@ -54,18 +48,14 @@ class HistoryLog {
     std::unique_ptr<Scheduler> scheduler;
   };
 
-  void add_batch(Generation generation, ByteSpan payload);
   void add_holder(const Member& member);
   void send_backlog(NodeId node);
   void acknowledge_batches(NodeId node, const std::vector<size_t>& indices);
 
   const LeaderContext& context_;
   const RunId run_;
-  ByteArchive payloads_;
-  std::vector<std::pair<Generation, ByteArchive::Range>> batches_;
-  /// By the checksum of the payload.
-  std::map<uint64_t, size_t> batch_indices_;
-  std::map<NodeId, Copy> copies_;
+  BatchList batches_;
+  Copies copies_;
   std::map<NodeId, Holder> holders_;
   /// Of the last batch, while it is not durable.
   std::function<void()> append_callback_;

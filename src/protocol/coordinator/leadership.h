@@ -15,6 +15,10 @@ inline void set_run_state(wire::RunEntry& entry, RunState state) {
   entry.set_state(static_cast<uint32_t>(state));
 }
 
+inline bool is_running(const wire::RunEntry& entry) {
+  return get_run_state(entry) == RunState::kRunning && !entry.is_deleted();
+}
+
 /// Elects the leader and stores its state, both by compare-and-swap of one key. The leader rewrites the key
 /// periodically, and a standby takes over when the value stops changing. Safety does not depend on timing: a
 /// deposed leader's next write fails. Each write also gives a lease, during which no successor answers

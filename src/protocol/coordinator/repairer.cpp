@@ -48,7 +48,7 @@ void Repairer::start_round_if_due() {
   is_auditing_ = true;
   // The records of these ticks were durable before any node lists its inventory.
   const Tick tick_count = committer_.get_durable_tick_count();
-  survey_nodes(context_, scheduler_, request_, [this, tick_count](TaskResult<Survey>& survey) {
+  survey_nodes(context_, scheduler_, request_, nullptr, [this, tick_count](TaskResult<Survey>& survey) {
     if (survey.value.catalog) catalog_ = survey.value.catalog;
     if (!survey.error.empty() || !survey.value.is_complete) request_audit();
     audit_catalog(tick_count);

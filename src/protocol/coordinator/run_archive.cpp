@@ -23,13 +23,15 @@ std::string get_run_spec_key(RunId run) {
   return fmt::format("runs/{:016x}", run);
 }
 
-RunArchive::RunArchive(const LeaderContext& context, RunId run, std::function<void()> listener)
-    : context_(context), listener_(std::move(listener)), scheduler_(context.environment) {
+RunArchive::RunArchive(const LeaderContext& context, RunId run,
+                       std::shared_ptr<AssembledHistory> known_history, std::function<void()> listener)
+    : context_(context),
+      listener_(std::move(listener)),
+      known_history_(std::move(known_history)),
+      scheduler_(context.environment) {
   *inventory_request_.mutable_lineage() = context.leadership.find_run(run)->lineage();
   const auto& entries = context.leadership.get_state().runs();
-  const auto is_running = [](const wire::RunEntry& entry) {
-    return get_run_state(entry) == RunState::kRunning && !entry.is_deleted();
-  };
+
   const bool is_deferred =
       get_run_state(get_entry()) > RunState::kRunning && std::ranges::any_of(entries, is_running);
   scheduler_.start_timer(is_deferred ? kStoppedRunDelay : 0s, [this] { load_spec(); });
@@ -64,7 +66,7 @@ void RunArchive::survey_history(RunId run, void (RunArchive::*step)(), std::func
   wire::InventoryRequest request = inventory_request_;
   request.set_history_run(run);
   loading_step_ = fmt::format("the history of run {:016x} from the nodes", run);
-  survey_nodes(context_, scheduler_, request,
+  survey_nodes(context_, scheduler_, request, std::move(known_history_),
                [this, step, accept = std::move(accept)](TaskResult<Survey>& survey) {
                  if (!survey.error.empty()) {
                    error_ = fmt::format("the stored history is inconsistent: {}", survey.error);
@@ -72,7 +74,9 @@ void RunArchive::survey_history(RunId run, void (RunArchive::*step)(), std::func
                  }
                  context_.leadership.observe_generation(survey.value.max_generation);
                  catalog_ = survey.value.catalog;
-                 if (!accept(survey.value)) retry_step(step, loading_step_);
+                 if (accept(survey.value)) return;
+                 known_history_ = survey.value.assembled;
+                 retry_step(step, loading_step_);
                });
 }
 
@@ -83,22 +87,23 @@ void RunArchive::load_history() {
     return scheduler_.start_timer(kPollInterval, [this] { load_history(); });
   }
   survey_history(get_run(), &RunArchive::load_history, [this](Survey& survey) {
-    const bool is_running = get_run_state(get_entry()) == RunState::kRunning;
+    const bool is_unfinished = get_run_state(get_entry()) == RunState::kRunning;
     const Tick expected_count =
-        is_running ? get_entry().watermark_tick_count() : get_entry().marked_tick_count();
-    const Tick found_count =
-        is_running ? survey.history.get_known_tick_count() : survey.history.get_committed_tick_count();
+        is_unfinished ? get_entry().watermark_tick_count() : get_entry().marked_tick_count();
+    const Tick found_count = is_unfinished ? survey.assembled->history.get_known_tick_count()
+                                           : survey.assembled->history.get_committed_tick_count();
     if (found_count < expected_count) {
       const Time now = scheduler_.get_time();
       if (!history_deadline_ || context_.membership.list_placement_nodes().empty()) {
-        history_deadline_ = now + (is_running ? kRunningHistoryTimeout : kStoppedHistoryTimeout);
+        history_deadline_ = now + (is_unfinished ? kRunningHistoryTimeout : kStoppedHistoryTimeout);
       }
       if (now < *history_deadline_) return false;
       spdlog::warn("the nodes hold the history of {} of the {} ticks of run {:016x}; recomputing the rest",
                    found_count, expected_count, get_run());
     }
     spdlog::info("found the history of {} ticks of run {:016x}", found_count, get_run());
-    committer_ = std::make_unique<Committer>(context_, get_run(), std::move(survey.history), survey.batches);
+    committer_ = std::make_unique<Committer>(context_, get_run(), std::move(*survey.assembled),
+                                             std::move(survey.copies));
     committer_->set_listener([this] {
       if (get_history().get_retention().thinned_tick_count != thinned_tick_count_) thin_records();
       listener_();
@@ -120,14 +125,14 @@ void RunArchive::load_history() {
 
 void RunArchive::copy_parent_history() {
   survey_history(get_lineage()[1], &RunArchive::copy_parent_history, [this](Survey& survey) {
-    if (survey.history.get_committed_tick_count() < spec_.shared_tick_count()) {
+    if (survey.assembled->history.get_committed_tick_count() < spec_.shared_tick_count()) {
       history_deadline_ = history_deadline_.value_or(scheduler_.get_time() + kStoppedHistoryTimeout);
       if (scheduler_.get_time() < *history_deadline_) return false;
       spdlog::warn("the parent of run {:016x} is not found; computing the run from tick 0", get_run());
       load_world();
       return true;
     }
-    const auto parent = std::make_shared<SharedHistory>(std::move(survey.history));
+    const auto parent = std::make_shared<SharedHistory>(std::move(survey.assembled->history));
     write_history([this, parent] { append_shared_ticks(*parent); });
     return true;
   });
@@ -189,8 +194,7 @@ void RunArchive::finish_loading() {
   scrubs_.emplace(context_, get_run(),
                   [this](NodeId node, bool is_damaged, const wire::Inventory& inventory) {
                     if (is_damaged) repairer_->request_audit();
-                    const auto& checksums = inventory.history_checksums();
-                    committer_->get_log().confirm_batches(node, {checksums.begin(), checksums.end()});
+                    committer_->get_log().confirm_batches(node, inventory);
                     world_replicator_->verify_copy(node);
                   });
   search_for_unknown_batches();
@@ -256,7 +260,8 @@ void RunArchive::search_for_unknown_batches() {
                                       return;
                                     }
                                     for (const uint64_t checksum : inventory->history_checksums())
-                                      has_unknown_batches_ |= !committer_->get_log().has_batch(checksum);
+                                      has_unknown_batches_ |=
+                                          !committer_->get_log().get_batches().find_index(checksum);
                                   }));
   }
 }

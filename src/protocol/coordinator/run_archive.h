@@ -12,8 +12,10 @@ std::string get_run_spec_key(RunId run);
 /// and the nodes' disks alone.
 class RunArchive {
  public:
-  /// Starts loading. `listener` is called when it has finished, and after each step of a commit.
-  RunArchive(const LeaderContext& context, RunId run, std::function<void()> listener);
+  /// Starts loading, from `known_history` unless that is null. `listener` is called when it has finished, and
+  /// after each step of a commit.
+  RunArchive(const LeaderContext& context, RunId run, std::shared_ptr<AssembledHistory> known_history,
+             std::function<void()> listener);
 
   RunId get_run() const { return inventory_request_.lineage(0); }
   const google::protobuf::RepeatedField<uint64_t>& get_lineage() const {
@@ -72,6 +74,8 @@ class RunArchive {
   const LeaderContext& context_;
   const std::function<void()> listener_;
   wire::InventoryRequest inventory_request_;
+  /// What the next survey need not fetch.
+  std::shared_ptr<AssembledHistory> known_history_;
   std::string loading_step_ = "the run's definition";
   std::string error_;
   std::vector<std::function<void()>> load_callbacks_;

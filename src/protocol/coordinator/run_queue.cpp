@@ -25,7 +25,8 @@ bool should_reload(RunArchive& archive, bool is_active) {
 
 }  // namespace
 
-RunQueue::RunQueue(const LeaderContext& context) : context_(context), scheduler_(context.environment) {
+RunQueue::RunQueue(const LeaderContext& context, HistoryFollower& follower)
+    : context_(context), follower_(follower), scheduler_(context.environment) {
   const auto& nodes = context.leadership.get_state().draining_nodes();
   context.membership.set_draining(std::vector(nodes.begin(), nodes.end()));
 }
@@ -52,7 +53,7 @@ void RunQueue::update_archives() {
       archives_.erase(run);
     } else if (!archives_.contains(run) || should_reload(*archives_.at(run), run == active_run_)) {
       stop_run(run);
-      archives_[run] = std::make_unique<RunArchive>(context_, run, [this, run] {
+      archives_[run] = std::make_unique<RunArchive>(context_, run, follower_.take_history(run), [this, run] {
         if (run == active_run_) advance_driver();
       });
     }
@@ -67,7 +68,7 @@ void RunQueue::choose_run() {
       if (get_run_state(entry) == RunState::kQueued) set_run_state(entry, RunState::kRunning);
     }
   };
-  choose_if([](const wire::RunEntry& entry) { return get_run_state(entry) == RunState::kRunning; });
+  choose_if(is_running);
   choose_if([this](const wire::RunEntry& entry) {
     return get_run_state(entry) != RunState::kFailed && needs_recomputation(*archives_.at(entry.lineage(0)));
   });
@@ -114,6 +115,11 @@ RunArchive& RunQueue::get_archive(RunId run) {
   if (entry == archives_.end()) throw InputError("the cluster has no run {:016x}", run);
   if (const std::string& error = entry->second->get_error(); !error.empty()) throw Error("{}", error);
   return *entry->second;
+}
+
+RunArchive* RunQueue::find_loaded_archive(RunId run) {
+  const auto entry = archives_.find(run);
+  return entry != archives_.end() && entry->second->is_loaded() ? entry->second.get() : nullptr;
 }
 
 void RunQueue::track_draining_nodes() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coordinator/history_follower.h"
 #include "protocol/coordinator/run_driver.h"
 
 namespace throng {
@@ -13,7 +14,7 @@ inline bool has_own_model(const wire::RunEntry& entry) {
 /// at a time, and has the nodes remove deleted runs.
 class RunQueue {
  public:
-  explicit RunQueue(const LeaderContext& context);
+  RunQueue(const LeaderContext& context, HistoryFollower& follower);
 
   /// Acts on changes of the membership and of the listed runs. Call it after each, and periodically.
   void update_runs();
@@ -21,6 +22,7 @@ class RunQueue {
 
   /// Throws InputError for a run that is not listed, and Error for one that cannot be loaded.
   RunArchive& get_archive(RunId run);
+  RunArchive* find_loaded_archive(RunId run);
   /// Stops the run's generation, if it has one, at once.
   void stop_run(RunId run);
   /// Keeps the file of a world from being removed while a run of it is being submitted.
@@ -39,6 +41,7 @@ class RunQueue {
   NodeState get_node_state(const Member& member, bool is_replicated) const;
 
   const LeaderContext& context_;
+  HistoryFollower& follower_;
   std::map<RunId, std::unique_ptr<RunArchive>> archives_;
   RunId active_run_ = 0;
   std::unique_ptr<RunDriver> driver_;

@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
-#include "proto/history.pb.h"
-
 namespace throng {
 namespace {
+
+/// Bounds the size of a response.
+constexpr size_t kMaxRequestedBatchCount = 2048;
 
 /// Lists the nodes' records and history batches, and then fetches each batch from one of its holders.
 struct SurveyCall : std::enable_shared_from_this<SurveyCall> {
@@ -20,7 +21,12 @@ struct SurveyCall : std::enable_shared_from_this<SurveyCall> {
   std::map<NodeId, wire::Inventory> inventories;
   /// By checksum.
   std::map<uint64_t, Bytes> payloads;
-  std::set<NodeId> asked_holders;
+  /// For each node, its batches that were unknown and that it has not been asked for.
+  std::map<NodeId, std::vector<uint64_t>> offered_checksums;
+
+  bool has_batch(uint64_t checksum) const {
+    return payloads.contains(checksum) || survey.assembled->batches.find_index(checksum);
+  }
 
   void send_request(const Member& member, const wire::InventoryRequest& request,
                     std::function<void(wire::Inventory*)> handler) {
@@ -45,6 +51,9 @@ struct SurveyCall : std::enable_shared_from_this<SurveyCall> {
       send_request(member, request,
                    [this, barrier, node = id, incarnation = member.incarnation](wire::Inventory* inventory) {
                      if (inventory != nullptr) {
+                       std::ranges::copy_if(inventory->history_checksums(),
+                                            std::back_inserter(offered_checksums[node]),
+                                            [this](uint64_t checksum) { return !has_batch(checksum); });
                        inventories[node] = std::move(*inventory);
                        survey.incarnations[node] = incarnation;
                      }
@@ -56,26 +65,24 @@ struct SurveyCall : std::enable_shared_from_this<SurveyCall> {
 
   /// Asks the holder with the most missing batches, until none is left to ask.
   void fetch_batches() {
-    wire::InventoryRequest request;
-    const Member* holder = nullptr;
-    for (const auto& [node, inventory] : inventories) {
-      const Member* const member = context.membership.find_member(node);
-      if (asked_holders.contains(node) || !member->can_serve_reads()) continue;
-      std::vector<uint64_t> missing;
-      std::ranges::copy_if(inventory.history_checksums(), std::back_inserter(missing),
-                           [this](uint64_t checksum) { return !payloads.contains(checksum); });
-      if (std::ssize(missing) <= request.history_checksums_size()) continue;
-      request.mutable_history_checksums()->Assign(missing.begin(), missing.end());
-      holder = member;
-    }
-    if (holder == nullptr) {
+    for (auto& [node, checksums] : offered_checksums)
+      std::erase_if(checksums, [this](uint64_t checksum) { return payloads.contains(checksum); });
+    std::erase_if(offered_checksums, [this](const auto& entry) {
+      return entry.second.empty() || !context.membership.find_member(entry.first)->can_serve_reads();
+    });
+    if (offered_checksums.empty()) {
       return scheduler.run_task(
           Executor::kRead, [self = shared_from_this()] { return self->assemble_survey(); },
           std::move(callback));
     }
-    asked_holders.insert(holder->id);
+    auto& [holder, checksums] = *std::ranges::max_element(
+        offered_checksums, {}, [](const auto& entry) { return entry.second.size(); });
+    const size_t kept_count = checksums.size() - std::min(checksums.size(), kMaxRequestedBatchCount);
+    wire::InventoryRequest request;
     request.set_history_run(history_run);
-    send_request(*holder, request, [this](const wire::Inventory* inventory) {
+    request.mutable_history_checksums()->Assign(checksums.begin() + kept_count, checksums.end());
+    checksums.resize(kept_count);
+    send_request(*context.membership.find_member(holder), request, [this](const wire::Inventory* inventory) {
       for (int index = 0; inventory != nullptr && index < inventory->history_batches_size(); ++index) {
         const ByteSpan payload = view_as_bytes(inventory->history_batches(index));
         payloads.try_emplace(compute_checksum(payload), payload.begin(), payload.end());
@@ -84,38 +91,41 @@ struct SurveyCall : std::enable_shared_from_this<SurveyCall> {
     });
   }
 
+  /// Appends the fetched batches to the known ones, or starts anew if some belong between these.
+  void assemble_batches() {
+    std::map<BatchKey, Bytes> batches;
+    for (auto& [checksum, payload] : payloads) {
+      const BatchKey key = parse_batch_key(payload);
+      batches[key] = std::move(payload);
+    }
+    const BatchList& known = survey.assembled->batches;
+    if (known.get_size() > 0) survey.max_generation = known.get_key(known.get_size() - 1).first;
+    if (batches.empty()) return;
+    survey.max_generation = std::max(survey.max_generation, batches.rbegin()->first.first);
+    if (known.get_size() > 0 && batches.begin()->first <= known.get_key(known.get_size() - 1)) {
+      for (size_t index = 0; index < known.get_size(); ++index) {
+        const MappedBytes payload = known.get_payload(index);
+        batches[known.get_key(index)].assign(payload.bytes.begin(), payload.bytes.end());
+      }
+      *survey.assembled = {};
+    }
+    for (auto& [key, payload] : batches) survey.assembled->add_batch(key, std::exchange(payload, {}));
+  }
+
   Survey assemble_survey() {
+    assemble_batches();
     std::map<NodeId, std::vector<RecordSpan>> spans;
-    std::map<uint64_t, std::vector<std::pair<NodeId, int64_t>>> holders;
     for (const auto& [node, inventory] : inventories) {
       spans[node] = parse_spans(inventory.spans());
-      for (const uint64_t checksum : inventory.history_checksums())
-        holders[checksum].emplace_back(node, survey.incarnations.at(node));
-    }
-    // A node whose batch could not be fetched must be asked again later.
-    for (const auto& [checksum, nodes] : holders) {
-      for (const auto& [node, incarnation] : nodes) {
-        if (!payloads.contains(checksum)) survey.incarnations.erase(node);
-      }
+      const auto& checksums = inventory.history_checksums();
+      if (checksums.empty()) continue;
+      survey.copies[node] = {survey.incarnations.at(node), survey.assembled->batches.mark_batches(inventory)};
+      // A node whose batch could not be fetched must be asked again later.
+      if (!std::ranges::all_of(checksums, [this](uint64_t checksum) { return has_batch(checksum); }))
+        survey.incarnations.erase(node);
     }
     survey.catalog = std::make_shared<RecordCatalog>(spans);
-    survey.max_generation = survey.catalog->get_max_generation();
-    std::map<std::pair<Generation, uint64_t>, StoredBatch> batches;
-    for (auto& [checksum, payload] : payloads) {
-      const auto batch = parse_message<stored::HistoryBatch>(payload);
-      batches[{batch.generation(), batch.sequence()}] = {batch.generation(), share_bytes(std::move(payload)),
-                                                         holders[checksum]};
-    }
-    std::vector<SharedBytes> usable_payloads;
-    std::map<Generation, uint64_t> next_sequences;
-    for (auto& [key, batch] : batches) {
-      survey.max_generation = std::max(survey.max_generation, key.first);
-      if (key.second != next_sequences[key.first]) continue;
-      ++next_sequences[key.first];
-      usable_payloads.push_back(batch.payload);
-      survey.batches.push_back(std::move(batch));
-    }
-    survey.history = assemble_history(usable_payloads);
+    survey.max_generation = std::max(survey.max_generation, survey.catalog->get_max_generation());
     return std::move(survey);
   }
 };
@@ -131,9 +141,11 @@ std::optional<wire::Inventory> parse_inventory(const Reply& reply) {
 }
 
 void survey_nodes(const LeaderContext& context, const Scheduler& scheduler,
-                  const wire::InventoryRequest& request, std::function<void(TaskResult<Survey>&)> callback) {
+                  const wire::InventoryRequest& request, std::shared_ptr<AssembledHistory> known_history,
+                  std::function<void(TaskResult<Survey>&)> callback) {
   const auto call = std::make_shared<SurveyCall>(context, scheduler);
   call->history_run = request.history_run();
+  call->survey.assembled = known_history ? std::move(known_history) : std::make_shared<AssembledHistory>();
   call->callback = std::move(callback);
   call->list_inventories(request);
 }

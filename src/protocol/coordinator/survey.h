@@ -10,10 +10,9 @@ inline constexpr Duration kInventoryTimeout = std::chrono::seconds(60);
 /// What the nodes that answered hold of a run.
 struct Survey {
   std::shared_ptr<const RecordCatalog> catalog;
-  /// Distinct and in order. A batch is omitted when an earlier one of its generation is missing, because its
-  /// ticks may depend on a layout in that one.
-  std::vector<StoredBatch> batches;
-  History history;
+  std::shared_ptr<AssembledHistory> assembled;
+  /// Of the nodes that have any of those batches.
+  HistoryLog::Copies copies;
   /// Of all records and batches.
   Generation max_generation = 0;
   /// The incarnation of each node that answered.
@@ -26,8 +25,10 @@ struct Survey {
 std::optional<wire::Inventory> parse_inventory(const Reply& reply);
 
 /// Asks every node that can serve reads for its inventory. The survey's history is that of
-/// `request.history_run`. `scheduler` must outlive `callback`, which it guards.
+/// `request.history_run`; it includes `known_history`, which may be null and is modified. `scheduler` must
+/// outlive `callback`, which it guards.
 void survey_nodes(const LeaderContext& context, const Scheduler& scheduler,
-                  const wire::InventoryRequest& request, std::function<void(TaskResult<Survey>&)> callback);
+                  const wire::InventoryRequest& request, std::shared_ptr<AssembledHistory> known_history,
+                  std::function<void(TaskResult<Survey>&)> callback);
 
 }  // namespace throng

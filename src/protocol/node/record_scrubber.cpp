@@ -24,26 +24,41 @@ bool has_record(const std::vector<RecordSpan>& spans, const RecordId& id) {
 struct RecordScrubber::Scrub {
   Lineage runs;
   Messenger::Responder responder;
-  /// Absent before the first chunk. The last is being verified, unless the sweep is finished.
+  /// Absent before the first chunk. The last is being verified.
   std::optional<std::vector<std::shared_ptr<SegmentStore>>> stores;
   SpanSweep sweep;
+  /// Of that store; not verified yet.
+  std::vector<uint64_t> history_checksums;
   uint64_t damaged_record_count = 0;
 
   /// Returns the response's payload after the last chunk.
   std::optional<Bytes> verify_chunk(RecordStores& all_stores) {
     if (!stores) stores = all_stores.get_lineage_stores(runs);
-    if (sweep.is_finished() && !stores->empty()) sweep = SpanSweep(stores->back()->list_spans());
-    if (!stores->empty()) verify_ticks(*stores->back());
-    if (sweep.is_finished() && !stores->empty()) stores->pop_back();
+    if (!stores->empty() && verify_store(*stores->back())) stores->pop_back();
     if (!stores->empty()) return std::nullopt;
     wire::InventoryRequest request;
     request.set_history_run(runs[0]);
     return all_stores.read_inventory(request);
   }
 
-  void verify_ticks(const SegmentStore& store) {
+  /// Returns whether this was the store's last chunk.
+  bool verify_store(const SegmentStore& store) {
+    if (sweep.is_finished() && history_checksums.empty()) {
+      sweep = SpanSweep(store.list_spans());
+      history_checksums = store.list_history_checksums();
+    }
+    uint64_t size = 0;
+    for (; size < kChunkSize && !history_checksums.empty(); history_checksums.pop_back()) {
+      for (const Bytes& batch : store.read_history_batches({&history_checksums.back(), 1}))
+        size += kTickCost + batch.size();
+    }
+    verify_ticks(store, size);
+    return sweep.is_finished() && history_checksums.empty();
+  }
+
+  void verify_ticks(const SegmentStore& store, uint64_t size) {
     std::vector<RecordId> missing_records;
-    for (uint64_t size = 0; size < kChunkSize && !sweep.is_finished(); size += kTickCost) {
+    for (; size < kChunkSize && !sweep.is_finished(); size += kTickCost) {
       TickRecords records = sweep.take_tick();
       for (const Frame& frame : take_whole_records(store, records)) {
         for (const Record& record : frame.records) size += record.payload.size();

@@ -101,15 +101,15 @@ Bytes RecordStores::read_inventory(const wire::InventoryRequest& request) {
   wire::Inventory inventory;
   *inventory.mutable_spans() = list_spans(request.lineage());
   if (request.history_run() == 0) return serialize_message(inventory);
-  std::set<uint64_t> requested_checksums(request.history_checksums().begin(),
-                                         request.history_checksums().end());
+  const std::vector<uint64_t> requested(request.history_checksums().begin(),
+                                        request.history_checksums().end());
   for (const auto& store : get_run_stores(request.history_run())) {
-    for (const SharedBytes& batch : store->read_history()) {
-      const uint64_t checksum = compute_checksum(*batch);
-      inventory.add_history_checksums(checksum);
-      if (requested_checksums.erase(checksum) != 0)
-        inventory.add_history_batches(batch->data(), batch->size());
+    if (requested.empty()) {
+      for (const uint64_t checksum : store->list_history_checksums())
+        inventory.add_history_checksums(checksum);
     }
+    for (const Bytes& batch : store->read_history_batches(requested))
+      inventory.add_history_batches(batch.data(), batch.size());
   }
   return serialize_message(inventory);
 }
