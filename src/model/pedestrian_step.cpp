@@ -27,13 +27,30 @@ class PedestrianStepper {
         kernel_(get_block_kernel()),
         evictions_(call.buffers.evictions) {}
 
-  /// `slots` are those of the pedestrians of `row` to step, ascending.
-  void step_row(const NeighborGrid::Row& row, std::span<const uint32_t> slots) {
-    block_.gait = compute_gait(mesh_.surfaces[row.surface]);
-    block_.surface = row.surface;
-    const Surface& surface = mesh_.surfaces[row.surface];
+  /// Steps the first few of `rows`, which share a query for barriers, and returns the others.
+  std::span<const NeighborGrid::Row> step_band(std::span<const NeighborGrid::Row> rows) {
+    constexpr int32_t kBandHeightMm = 8 * NeighborGrid::kRowHeightMm;
+    const NeighborGrid::Row& first = rows.front();
+    const auto end = std::ranges::find_if(rows, [&](const NeighborGrid::Row& row) {
+      return row.surface != first.surface || row.min_y >= first.min_y + kBandHeightMm;
+    });
+    const std::span<const NeighborGrid::Row> band(rows.begin(), end);
+    Box2 band_box;
+    for (const NeighborGrid::Row& row : band) band_box.add_box(context_.grid.get_box(row));
+    context_.surroundings.start_band(first.surface, band_box);
+    const Surface& surface = mesh_.surfaces[first.surface];
+    block_.gait = compute_gait(surface);
+    block_.surface = first.surface;
     block_.is_steep = std::abs(surface.to_elevation_mm - surface.from_elevation_mm) > kInteractionRangeMm;
     block_.is_escalator = surface.kind == Surface::Kind::kEscalator;
+    for (const NeighborGrid::Row& row : band) step_row(row);
+    return {end, rows.end()};
+  }
+
+ private:
+  void step_row(const NeighborGrid::Row& row) {
+    std::span<const uint32_t> slots = call_.buffers.movers.select_slots(call_, row);
+    if (slots.empty()) return;
     const NeighborGrid& grid = context_.grid;
     const Box2 row_box = grid.get_box(row);
     context_.adjacent_rows = grid.find_rows(row.surface, row_box.get_grown(kInteractionRangeMm));
@@ -42,14 +59,13 @@ class PedestrianStepper {
       context_.row_windows[index] = {begin, begin};
     }
     block_.box = row_box;
-    context_.surroundings.start_row(row.surface, row_box);
+    context_.surroundings.start_row(row_box);
     while (!slots.empty()) {
       slots = load_block(slots);
       step_block();
     }
   }
 
- private:
   /// Fills the block with the pedestrians of the first of `slots`, and returns the others.
   std::span<const uint32_t> load_block(std::span<const uint32_t> slots) {
     const NeighborGrid& grid = context_.grid;
@@ -210,20 +226,22 @@ class PedestrianStepper {
     }
   }
 
-  bool is_block_near_lanes() const {
+  /// Lists the parts of the lanes that a step of the block may end on, and returns whether there is any.
+  bool find_nearby_lanes() const {
     if (!rules_.vehicles.has_lanes()) return false;
     const Surface& surface = mesh_.surfaces[block_.surface];
     const auto [min_z, max_z] = std::minmax(surface.from_elevation_mm, surface.to_elevation_mm);
-    const Box3 box = {{block_.box.min.x, block_.box.min.y, min_z},
-                      {block_.box.max.x + 1, block_.box.max.y + 1, max_z + 1}};
-    return rules_.vehicles.intersects_lanes(box.get_grown(rules_.max_step_mm));
+    const Box3 box = {{block_.box.min.x, block_.box.min.y, min_z - kMaxClimbMm},
+                      {block_.box.max.x + 1, block_.box.max.y + 1, max_z + kMaxClimbMm + 1}};
+    rules_.vehicles.get_footprint().list_capsules(box.get_grown(rules_.max_step_mm), call_.buffers.nearby_capsules);
+    return !call_.buffers.nearby_capsules.empty();
   }
 
   /// Writes the results of the block.
   void move_agents() {
     const Block& block = block_;
     const size_t count = block.agent_count;
-    const bool is_near_lanes = is_block_near_lanes();
+    const bool is_near_lanes = find_nearby_lanes();
     const bool is_plain = mesh_.surfaces[block.surface].kind == Surface::Kind::kLevel && !is_near_lanes;
     const LaneSet plain_lanes = is_plain ? block.staying_lanes : 0;
     LaneSet other_lanes = ~plain_lanes | block.exit_lanes | block.retreating_lanes;
@@ -296,7 +314,7 @@ class PedestrianStepper {
       const bool is_level = surface.kind == Surface::Kind::kLevel;
       position = {target.x, target.y,
                   is_level ? surface.from_elevation_mm : compute_elevation(surface, target)};
-      is_wide = is_near_lanes && rules_.vehicles.is_on_lanes(position);
+      is_wide = is_near_lanes && rules_.vehicles.get_footprint().contains(position, call_.buffers.nearby_capsules);
       is_allowed =
           std::abs(position.z - agent.position.z) <= kMaxClimbMm &&
           (!(is_wide || agent.is_wide()) || call_.buffers.vehicles.is_step_allowed(agent.position, position));
@@ -341,10 +359,7 @@ void step_pedestrians(const StepCall& call) {
   context.candidate_count = 0;
   PedestrianStepper stepper(call);
   call.buffers.movers.flag_movers(call);
-  for (const NeighborGrid::Row& row : context.grid.get_rows()) {
-    const std::span<const uint32_t> slots = call.buffers.movers.select_slots(call, row);
-    if (!slots.empty()) stepper.step_row(row, slots);
-  }
+  for (std::span<const NeighborGrid::Row> rows = context.grid.get_rows(); !rows.empty();) rows = stepper.step_band(rows);
   call.output.candidate_count += context.candidate_count;
 }
 

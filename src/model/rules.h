@@ -46,6 +46,8 @@ struct StepWorkspace::Buffers {
   MoverSelector movers;
   BlockContext context;
   Block block;
+  /// Of the road footprint, for the current block.
+  std::vector<uint32_t> nearby_capsules;
   RouteWorkspace routes;
   VehicleStep vehicles;
 };

@@ -1,6 +1,7 @@
 #include "model/surroundings.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "model/model.h"
 #include "model/neighbor_grid.h"
@@ -8,7 +9,15 @@
 namespace throng {
 namespace {
 
-constexpr int32_t kCacheAheadMm = 100000;
+/// Bounds the length along x of a query of the barrier index, because pedestrians may be far apart.
+constexpr int32_t kMaxQueryWidthMm = 200000;
+
+/// Box2::intersects without branches, which would be unpredictable.
+size_t count_intersection(const Box2& first, const Box2& second) {
+  const int32_t margins = (first.max.x - second.min.x) | (second.max.x - first.min.x) |
+                          (first.max.y - second.min.y) | (second.max.y - first.min.y);
+  return margins >= 0 ? 1 : 0;
+}
 
 /// Bounds the signed distances of the points of a box from the line of a barrier, positive on its left.
 class SideRange {
@@ -42,18 +51,18 @@ Passage classify_barrier(const Terrain& terrain, uint32_t surface, const Barrier
 
 }  // namespace
 
-void Surroundings::start_row(uint32_t surface, const Box2& row_box) {
+void Surroundings::start_band(uint32_t surface, const Box2& band_box) {
   surface_ = surface;
-  row_sight_box_ = row_box.get_grown(kInteractionRangeMm);
-  cached_end_x_ = INT32_MIN;
+  band_sight_box_ = band_box.get_grown(kInteractionRangeMm);
+  has_whole_band_ = false;
 }
 
-void Surroundings::update_cache(const Terrain& terrain) {
-  if (sight_box_.max.x < cached_end_x_) return;
-  Box2 box = row_sight_box_;
-  box.min.x = sight_box_.min.x - NeighborGrid::kColumnWidthMm;
-  box.max.x = std::min(box.max.x, sight_box_.max.x + kCacheAheadMm);
-  cached_end_x_ = box.max.x + 1;
+void Surroundings::start_row(const Box2& row_box) {
+  row_sight_box_ = row_box.get_grown(kInteractionRangeMm);
+  row_boxes_end_x_ = INT32_MIN;
+}
+
+void Surroundings::query_barriers(const Terrain& terrain, const Box2& box) {
   cached_barriers_.clear();
   const Mesh& mesh = terrain.get_mesh();
   terrain.get_barriers().visit_barriers(surface_, box, [&](const Barrier& barrier) {
@@ -70,6 +79,26 @@ void Surroundings::update_cache(const Terrain& terrain) {
   nearby_indices_.resize(cached_barriers_.size() + 1);
 }
 
+void Surroundings::update_row_boxes(const Terrain& terrain) {
+  Box2 box = row_sight_box_;
+  box.min.x = std::max(box.min.x, sight_box_.min.x - NeighborGrid::kColumnWidthMm);
+  box.max.x = std::min(box.max.x, sight_box_.max.x + kMaxQueryWidthMm);
+  row_boxes_end_x_ = box.max.x + 1;
+  if (band_sight_box_.max.x - band_sight_box_.min.x > kMaxQueryWidthMm) {
+    query_barriers(terrain, box);
+  } else if (!std::exchange(has_whole_band_, true)) {
+    query_barriers(terrain, band_sight_box_);
+  }
+  row_boxes_.resize(cached_barriers_.size());
+  size_t count = 0;
+  uint32_t index = 0;
+  for (const CachedBarrier& cached : cached_barriers_) {
+    row_boxes_[count] = {cached.barrier.box, index++};
+    count += count_intersection(cached.barrier.box, box);
+  }
+  row_boxes_.resize(count);
+}
+
 void Surroundings::add_surface(uint32_t surface) {
   if (std::ranges::find(surfaces_, surface) == surfaces_.end()) surfaces_.push_back(surface);
 }
@@ -77,15 +106,12 @@ void Surroundings::add_surface(uint32_t surface) {
 void Surroundings::load_barriers(const Terrain& terrain, const Box2& box, int32_t obstacle_range_mm,
                                  int32_t contact_range_mm) {
   const Box2 sight_box = sight_box_ = box.get_grown(kInteractionRangeMm);
-  update_cache(terrain);
+  if (sight_box.max.x >= row_boxes_end_x_) update_row_boxes(terrain);
   uint32_t* const nearby_indices = nearby_indices_.data();
   size_t nearby_count = 0;
-  uint32_t cached_index = 0;
-  for (const CachedBarrier& cached : cached_barriers_) {
-    nearby_indices[nearby_count] = cached_index++;
-    const int32_t margins = (sight_box.max.x - cached.barrier.box.min.x) | (cached.barrier.box.max.x - sight_box.min.x) |
-                            (sight_box.max.y - cached.barrier.box.min.y) | (cached.barrier.box.max.y - sight_box.min.y);
-    nearby_count += margins >= 0 ? 1 : 0;
+  for (const CachedBox& cached : row_boxes_) {
+    nearby_indices[nearby_count] = cached.index;
+    nearby_count += count_intersection(cached.box, sight_box);
   }
   obstacles_.clear();
   occluders_.clear();

@@ -31,8 +31,11 @@ class Surroundings {
     uint32_t surface = 0;
   };
 
-  /// Prepares for the blocks of one row of `surface`, which lie in `row_box` and advance along the x axis.
-  void start_row(uint32_t surface, const Box2& row_box);
+  /// Announces the next few rows, which are on `surface` and lie in `band_box`.
+  void start_band(uint32_t surface, const Box2& band_box);
+
+  /// Prepares for the blocks of one row of the band, which lie in `row_box` and advance along the x axis.
+  void start_row(const Box2& row_box);
 
   /// Finds the surroundings of `box`. Obstacles matter up to `obstacle_range_mm`, and other bodies can be
   /// touched up to `contact_range_mm`.
@@ -62,7 +65,14 @@ class Surroundings {
     uint32_t next_surface = 0;
   };
 
-  void update_cache(const Terrain& terrain);
+  /// The box of a barrier, and its index in `cached_barriers_`.
+  struct CachedBox {
+    Box2 box;
+    uint32_t index = 0;
+  };
+
+  void query_barriers(const Terrain& terrain, const Box2& box);
+  void update_row_boxes(const Terrain& terrain);
   void add_surface(uint32_t surface);
 
   Box2 sight_box_;
@@ -74,11 +84,14 @@ class Surroundings {
   std::vector<uint32_t> surfaces_;
 
   uint32_t surface_ = 0;
+  Box2 band_sight_box_;
   Box2 row_sight_box_;
-  /// One query of the index serves the blocks whose sight ends before this x.
-  int32_t cached_end_x_ = 0;
+  /// The result of the last query of the index; `has_whole_band_` if that was for `band_sight_box_`.
   std::vector<CachedBarrier> cached_barriers_;
-
+  bool has_whole_band_ = false;
+  /// Those of them that serve the blocks of the row whose sight ends before `row_boxes_end_x_`.
+  std::vector<CachedBox> row_boxes_;
+  int32_t row_boxes_end_x_ = 0;
   std::vector<uint32_t> nearby_indices_;
 };
 

@@ -36,11 +36,11 @@ bool VehicleRules::is_near_lanes(const Box3& box) const {
   Box3 grown = box.get_grown(kRetreatRangeMm + kMaxStepMm);
   grown.min.z = box.min.z - kMaxStepMm;
   grown.max.z = box.max.z + kMaxStepMm;
-  return !box.is_empty() && intersects_lanes(grown);
+  return !box.is_empty() && tables_->footprint.intersects(grown);
 }
 
-bool VehicleRules::intersects_lanes(const Box3& box) const {
-  return tables_->footprint.intersects(box);
+const RoadFootprint& VehicleRules::get_footprint() const {
+  return tables_->footprint;
 }
 
 bool VehicleRules::is_on_lanes(const Point3& position) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "world/entity.h"
+#include "world/road_footprint.h"
 #include "world/run_definition.h"
 #include "world/world.h"
 
@@ -38,8 +39,8 @@ class VehicleRules {
   /// Model::is_near_lanes.
   bool is_near_lanes(const Box3& box) const;
 
-  /// False only if is_on_lanes is false throughout `box`.
-  bool intersects_lanes(const Box3& box) const;
+  /// The positions at which is_on_lanes is true.
+  const RoadFootprint& get_footprint() const;
 
   /// Whether a pedestrian at `position` is wide.
   bool is_on_lanes(const Point3& position) const;

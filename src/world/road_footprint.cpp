@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <set>
 #include <utility>
 
 namespace throng {
@@ -79,7 +78,11 @@ RoadFootprint::RoadFootprint(const WorldFile& file)
 bool RoadFootprint::contains(const Point3& point) const {
   if (!grid_.bounds.contains(point)) return false;
   const size_t cell = grid_.get_cell(grid_.get_column(point.x), grid_.get_row(point.y));
-  return std::ranges::any_of(get_members(cell, cell), [&](uint32_t index) {
+  return contains(point, get_members(cell, cell));
+}
+
+bool RoadFootprint::contains(const Point3& point, std::span<const uint32_t> capsules) const {
+  return std::ranges::any_of(capsules, [&](uint32_t index) {
     const auto& [axis, radius_mm] = capsules_[index];
     const float along = axis.compute_along_mm(point);
     const float excess = along - std::clamp(along, 0.0F, static_cast<float>(axis.length_mm));
@@ -109,12 +112,19 @@ bool RoadFootprint::intersects(const Box3& box) const {
   return find_capsule(box, [](uint32_t) { return true; });
 }
 
-std::vector<Box3> RoadFootprint::list_boxes(const Box3& box) const {
-  std::set<uint32_t> indices;
+void RoadFootprint::list_capsules(const Box3& box, std::vector<uint32_t>& capsules) const {
+  capsules.clear();
   find_capsule(box, [&](uint32_t index) {
-    indices.insert(index);
+    capsules.push_back(index);
     return false;
   });
+  std::ranges::sort(capsules);
+  capsules.erase(std::ranges::unique(capsules).begin(), capsules.end());
+}
+
+std::vector<Box3> RoadFootprint::list_boxes(const Box3& box) const {
+  std::vector<uint32_t> indices;
+  list_capsules(box, indices);
   std::vector<Box3> boxes;
   for (const uint32_t index : indices) boxes.push_back(compute_box(capsules_[index]));
   return boxes;

@@ -26,6 +26,12 @@ class RoadFootprint {
 
   bool contains(const Point3& point) const;
 
+  /// Overwrites `capsules` with the distinct indices of those that make `intersects(box)` true.
+  void list_capsules(const Box3& box, std::vector<uint32_t>& capsules) const;
+
+  /// Whether one of `capsules` contains `point`.
+  bool contains(const Point3& point, std::span<const uint32_t> capsules) const;
+
   /// True if `box` contains a point of the footprint; false if it is clear of every capsule's rectangle.
   bool intersects(const Box3& box) const;
 
