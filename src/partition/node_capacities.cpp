@@ -8,14 +8,14 @@ namespace throng {
 namespace {
 
 /// Nodes that share processors differ mainly by scheduling noise, so this many on a host share their median.
+/// Queueing makes a host look much slower when it is a little busier, so only the square root counts.
 constexpr size_t kMinPooledNodeCount = 5;
-/// Time constants of the smoothing. The more nodes there are, the further the noisiest one deviates. A host's
-/// queueing makes it look much slower when it is only a little busier, which a fast response would amplify.
+/// Time constants of the smoothing. The more nodes there are, the further the noisiest one deviates.
 constexpr double kSmoothingTicksPerNode = 0.25;
 constexpr double kPooledSmoothingTicks = 300;
 /// A slowdown by this ratio is not smoothed.
 constexpr double kSuddenSlowdownRatio = 3;
-/// A node that stays this much slower than the median is an outlier.
+/// A node that stays this much slower than the median, or than its busier host, is an outlier.
 constexpr double kOutlierRatio = 4;
 /// An outlier with less than this share of the cluster's speed is put on probation. A throttled node
 /// completes a small load at full speed and still delays its peers, so its reports cannot end the probation.
@@ -93,12 +93,14 @@ void NodeCapacities::update_speeds(const NodeTable& table, Tick elapsed_ticks) {
     NodeRecord& record = records_[nodes[index].id];
     const double thread_count = nodes[index].thread_count;
     const auto host = std::ranges::equal_range(table.get_hosts(), table.get_hosts()[index]);
+    const bool is_shared = host.size() >= kMinPooledNodeCount;
+    const double host_median = compute_median(std::span(measured).subspan(host.front(), host.size()));
+    const double expected = is_shared ? std::clamp(host_median, median / 2, median) : median;
     const bool is_outlier =
-        measured[index] > 0 && record.estimator.is_steadily_below(median * thread_count / kOutlierRatio);
-    const bool is_pooled = host.size() >= kMinPooledNodeCount && !is_outlier;
-    const double speed =
-        is_pooled ? compute_median(std::span(measured).subspan(host.front(), host.size())) : measured[index];
-    const double target = speed > 0 ? speed / median : 1;
+        measured[index] > 0 && record.estimator.is_steadily_below(expected * thread_count / kOutlierRatio);
+    const bool is_pooled = is_shared && !is_outlier;
+    double target = is_pooled ? std::sqrt(host_median / median) : measured[index] / median;
+    if (target == 0) target = 1;
     const double smoothing_ticks =
         is_pooled ? kPooledSmoothingTicks : kSmoothingTicksPerNode * static_cast<double>(nodes.size());
     const bool is_sudden = is_outlier || (!is_pooled && target * kSuddenSlowdownRatio < record.speed);
