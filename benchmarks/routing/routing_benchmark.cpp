@@ -16,9 +16,7 @@ namespace throng {
 namespace {
 
 constexpr Tick kMeasuredTickCount = 128;
-constexpr size_t kSimulationThreadCount = 6;
-/// Like the step, the benchmark steers a few agents that are already in the cache at a time.
-constexpr size_t kBlockSize = 16;
+constexpr size_t kSimulationThreadCount = 4;
 
 template <typename Function>
 double measure_cpu_seconds(Function&& function) {
@@ -47,7 +45,7 @@ void print_compile_time(const World& world) {
              graph.bottlenecks.size(), static_cast<double>(writer.serialize().size()) / 1e6);
 }
 
-/// Steers every tile of `simulation`, sorted by cell; counts the changes of heading and of route choice.
+/// Steers every tile of `simulation`; counts the changes of heading and of route choice.
 struct SteeringRun {
   double seconds = 0;
   double agent_count = 0;
@@ -56,18 +54,9 @@ struct SteeringRun {
 
   void steer_tiles(const Router& router, const ReferenceSimulation& simulation, RouteWorkspace& workspace) {
     for (const ReferenceSimulation::Tile& tile : simulation.get_tiles()) {
-      std::vector<Entity> before = tile.entities;
-      std::ranges::sort(before, {}, [](const Entity& agent) {
-        return std::pair(agent.position.y >> 11, agent.position.x);
-      });
+      const std::vector<Entity>& before = tile.entities;
       std::vector<Entity> after = before;
-      seconds += measure_cpu_seconds([&] {
-        for (size_t first = 0; first < after.size(); first += kBlockSize) {
-          router.steer_agents(simulation.get_summary().tick,
-                              std::span(after).subspan(first, std::min(kBlockSize, after.size() - first)),
-                              workspace);
-        }
-      });
+      seconds += measure_cpu_seconds([&] { router.steer_agents(simulation.get_summary().tick, after, workspace); });
       agent_count += static_cast<double>(after.size());
       for (size_t index = 0; index < after.size(); ++index) {
         heading_change_count += after[index].heading != before[index].heading ? 1 : 0;

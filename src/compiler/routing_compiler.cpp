@@ -7,7 +7,7 @@
 #include "compiler/routing_patches.h"
 #include "routing/gait.h"
 #include "routing/patch_visibility.h"
-#include "routing/route_state.h"
+#include "world/random.h"
 
 namespace throng {
 namespace {
@@ -24,8 +24,21 @@ constexpr uint32_t kMaxExitGatePortCount = 12;
 constexpr float kSinglePortGateMm = 1300;
 constexpr float kPortInsetMm = 250;
 constexpr int32_t kMaxAlternativeDistanceMm = 60000;
+/// A centre must be able to enter an exit or a zone by this much.
+constexpr uint32_t kArrivalMarginMm = 10;
+constexpr float kMaxPenalizedGateMm = 25000;
+/// Squares of 66 m.
+constexpr int kPenaltySquareBits = 16;
 /// Scaled coordinates in a patch must fit in 30 bits.
 constexpr int32_t kMaxCellExtentMm = (1 << 30) / kPortFractionScale;
+
+/// The point at `fraction` / kPortFractionScale of `edge`; the same point for its twin.
+Point2 interpolate_edge(const Edge& edge, int64_t fraction) {
+  const auto interpolate = [&](int64_t start, int64_t end) {
+    return static_cast<int32_t>((start * kPortFractionScale + (end - start) * fraction) / kPortFractionScale);
+  };
+  return {interpolate(edge.start.x, edge.end.x), interpolate(edge.start.y, edge.end.y)};
+}
 
 /// The cost of a horizontal millimetre of `connector`, on the way to its gate `edge`.
 float compute_cost_factor(const Surface& connector, const Edge& edge) {
@@ -36,6 +49,51 @@ float compute_cost_factor(const Surface& connector, const Edge& edge) {
       (connector.to_elevation_mm > connector.from_elevation_mm) == is_at_to_end(connector, edge);
   const float step_mm = gait.compute_free_step(kTypicalSpeedMmPerS, is_up ? gait.uphill : FloatVector{});
   return Gait().compute_free_step(kTypicalSpeedMmPerS, {}) / std::max(step_mm, kMinStepMm);
+}
+
+/// Port::penalty_variants of the gate `side`. Each variant penalises half of the squares of its own grid, so the gates across
+/// one street mostly agree. Only gates between two walls have penalties: steering cuts across any other.
+uint8_t draw_penalty_variants(const Mesh& mesh, CellEdge side) {
+  const Edge& edge = mesh.edges[side.edge];
+  if (compute_length(compute_offset(edge.start, edge.end)) > kMaxPenalizedGateMm ||
+      find_outgoing_wall(mesh, side).edge == kNoIndex ||
+      find_outgoing_wall(mesh, get_twin_edge(mesh, side)).edge == kNoIndex) {
+    return 0;
+  }
+  uint8_t variants = 0;
+  for (uint32_t variant = 1; variant < kRouteVariantCount; ++variant) {
+    const uint64_t offsets = mix_bits(variant);
+    const auto get_square = [](int32_t start, int32_t end, uint16_t offset_mm) {
+      return static_cast<uint32_t>((((start + end) >> 1) + offset_mm) >> kPenaltySquareBits);
+    };
+    const uint64_t square = uint64_t{get_square(edge.start.x, edge.end.x, offsets)} << 32 |
+                            get_square(edge.start.y, edge.end.y, offsets >> 16);
+    variants |= (mix_bits(square + offsets) >> 63) << variant;
+  }
+  return variants;
+}
+
+/// A pedestrian arrives when its centre enters an area, which it cannot do in a sliver along a wall. Narrows
+/// `port` accordingly if its gate `side` enters an exit or a zone.
+void restrict_arrival(const Mesh& mesh, CellEdge side, uint32_t max_radius_mm, Port& port) {
+  const Edge& edge = mesh.edges[side.edge];
+  if (std::ranges::includes(mesh.get_areas(side.cell), mesh.get_areas(edge.neighbor_cell))) return;
+  const auto limit_mm = static_cast<float>(max_radius_mm + kArrivalMarginMm);
+  std::array<float, kPortFractionScale + 1> distances_mm{};
+  for (int fraction = 0; fraction <= kPortFractionScale; ++fraction)
+    distances_mm[fraction] = measure_wall_distance(mesh, side.cell, interpolate_edge(edge, fraction), limit_mm);
+  const float best_mm = std::ranges::max(distances_mm);
+  if (best_mm < limit_mm) {
+    const auto radius_mm = static_cast<uint32_t>(std::max(best_mm - kArrivalMarginMm, 0.0F));
+    port.gap_mm = std::min<uint32_t>(port.gap_mm, compute_min_gap_mm(radius_mm));
+  }
+  // Steering keeps a body's width from the ends, so a gate that meets its walls steeply stays whole.
+  const int slack = 1 + static_cast<int>(2 * limit_mm / compute_length(compute_offset(edge.start, edge.end)) * kPortFractionScale);
+  const auto is_usable = [&](float distance_mm) { return distance_mm >= best_mm - kArrivalMarginMm; };
+  const int first = static_cast<int>(std::ranges::find_if(distances_mm, is_usable) - distances_mm.begin());
+  const int from_end = static_cast<int>(std::find_if(distances_mm.rbegin(), distances_mm.rend(), is_usable) - distances_mm.rbegin());
+  if (first > slack) port.usable_fractions[0] = std::min(first, kPortFractionScale - 1);
+  if (from_end > slack) port.usable_fractions[1] = std::max(kPortFractionScale - from_end, port.usable_fractions[0] + 1);
 }
 
 class RouteGraphBuilder {
@@ -120,6 +178,8 @@ class RouteGraphBuilder {
     const Surface& other = mesh_.surfaces[mesh_.cells[edge.neighbor_cell].surface];
     port.connector_closable = other.closable;
     if (own.kind != Surface::Kind::kLevel) port.cost_factor = compute_cost_factor(own, edge);
+    restrict_arrival(mesh_, side, world_.get_header().max_radius_mm, port);
+    port.penalty_variants = draw_penalty_variants(mesh_, side);
     if (opposes_escalator(own, other, edge)) port.gap_mm = 0;
     return port;
   }
@@ -144,11 +204,7 @@ class RouteGraphBuilder {
                                                   : inset + (kPortFractionScale - 2 * inset) *
                                                                 std::min(index, mirrored) / (count - 1);
       port.fraction = index < mirrored ? from_end : kPortFractionScale - from_end;
-      const auto interpolate = [&](int64_t start, int64_t end) {
-        return static_cast<int32_t>((start * kPortFractionScale + (end - start) * port.fraction) /
-                                    kPortFractionScale);
-      };
-      port.position = {interpolate(edge.start.x, edge.end.x), interpolate(edge.start.y, edge.end.y)};
+      port.position = interpolate_edge(edge, port.fraction);
       port.twin = mirrored;
       ports_.push_back(port);
     }
@@ -184,7 +240,6 @@ class RouteGraphBuilder {
       ++bottlenecks_.back().port_count;
       port.bottleneck = bottlenecks_.size() - 1;
     }
-    THRONG_CHECK(bottlenecks_.size() < kMaxBottleneckCount);
     struct Entry {
       uint32_t room = 0;
       Point2 position;

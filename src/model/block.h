@@ -69,6 +69,8 @@ struct Block {
   LaneArray<int32_t> neighbor_counts;
   /// The pedestrians that wait behind another or at a door's flow limit; only in a step that updates stalls.
   LaneSet queued_lanes = 0;
+  /// The pedestrians that face a crowd with other directions; only in such a step too.
+  LaneSet opposed_lanes = 0;
   /// The caller starts it with the lanes that back off.
   LaneSet retreating_lanes = 0;
 

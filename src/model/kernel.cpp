@@ -288,6 +288,8 @@ HWY_INLINE size_t propose_part_steps(BlockContext& context, Block& block, const 
         hn::Or(compute_headway_step(block, sums.queue_headway, lane) < set_f32(kQueuedStepMm),
                sums.queue_crowding > set_f32(kQueuedCrowding * kCrowdingUnit / 2));
     block.queued_lanes |= get_lane_set(kF32, is_queued) << lane;
+    const auto is_opposed = sums.crowding - sums.queue_crowding > set_f32(kOpposedCrowding * kCrowdingUnit / 2);
+    block.opposed_lanes |= get_lane_set(kF32, is_opposed) << lane;
   }
   return walls_end - context.constraints.data();
 }
@@ -295,6 +297,7 @@ HWY_INLINE size_t propose_part_steps(BlockContext& context, Block& block, const 
 void propose_steps(BlockContext& context, Block& block) {
   apply_gait(block);
   block.queued_lanes = 0;
+  block.opposed_lanes = 0;
   size_t* offset = context.constraint_offsets.data();
   for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount, ++offset) {
     offset[1] = propose_part_steps(context, block, make_part(block, lane), offset[0]);

@@ -36,6 +36,8 @@ inline constexpr float kBrakingMm = 4.9F;
 /// or when the weighted count of such neighbours ahead exceeds kQueuedCrowding.
 inline constexpr float kQueuedStepMm = 30;
 inline constexpr float kQueuedCrowding = 6;
+/// A pedestrian is opposed when the weighted count of the other neighbours ahead exceeds this.
+inline constexpr float kOpposedCrowding = 4;
 
 /// With at least kQuantizedNeighborCount neighbours and a free step of kQuantizedFreeStepMm, a step changes
 /// by multiples of kStepQuantumMm per axis, which keeps deltas small.

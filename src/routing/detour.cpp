@@ -13,6 +13,9 @@ constexpr float kMaxQueueDepthMm = 40000;
 /// The extra distance that the most tolerant pedestrian accepts, per unit of the queue's depth.
 constexpr float kMaxExtraPerDepth = 1.4F;
 constexpr Angle kMaxEnclosedTurn = kQuarterTurn / 2;
+/// Nearer to a wall, a pedestrian has few neighbours even in the middle of a queue.
+constexpr float kMinEdgeClearanceMm = 2000;
+constexpr Angle kMinVariantTurn = kQuarterTurn / 3;
 /// How many nodes of a route are examined for bottlenecks.
 constexpr int kMaxNodeCount = 10;
 
@@ -40,6 +43,21 @@ FloatVector find_offset(const RouteGraph& graph, const Walker& walker, uint32_t 
 }
 
 }  // namespace
+
+uint32_t find_congruent_bottleneck(const RouteGraph& graph, const Walker& walker, uint32_t remainder, uint32_t modulus) {
+  const auto measure_distance = [&](uint32_t bottleneck) { return compute_length(find_offset(graph, walker, bottleneck)); };
+  uint32_t nearest = remainder;
+  for (uint32_t other = remainder + modulus; other < graph.bottlenecks.size(); other += modulus) {
+    if (measure_distance(other) < measure_distance(nearest)) nearest = other;
+  }
+  return nearest;
+}
+
+bool leads_out_of_queue(RouteView& view, const RouteTarget& destination, const Walker& walker) {
+  if (measure_wall_distance(view.get_mesh(), walker.cell, walker.position, kMinEdgeClearanceMm) < kMinEdgeClearanceMm) return false;
+  const std::optional<Steering> steering = compute_steering(view, destination, walker);
+  return steering && std::abs(wrap_angle(steering->direction - walker.heading)) >= kMinVariantTurn;
+}
 
 uint32_t compute_onward_cost(RouteView& view, const RouteTarget& destination, uint32_t bottleneck) {
   const RouteGraph& graph = view.get_graph();

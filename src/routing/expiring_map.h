@@ -10,6 +10,15 @@
 
 namespace throng {
 
+struct KeyHasher {
+  size_t operator()(const auto& key) const { return key.compute_hash(); }
+};
+
+/// Ticks may come in any order.
+constexpr bool is_expired(Tick last_use, Tick tick, Tick lifetime_ticks) {
+  return std::max(last_use, tick) - std::min(last_use, tick) > lifetime_ticks;
+}
+
 /// A thread-safe map that drops the values that nobody holds and that were not used for some ticks.
 /// `Key` has `uint64_t compute_hash() const`, with well-mixed high bits.
 template <typename Key, typename Value>
@@ -28,10 +37,10 @@ class ExpiringMap {
   void set_value(const Key& key, std::shared_ptr<const Value> value, Tick tick) {
     Shard& shard = get_shard(key);
     const std::scoped_lock lock(shard.mutex);
-    if (is_expired(shard.last_sweep, tick)) {
+    if (is_expired(shard.last_sweep, tick, kLifetimeTicks)) {
       shard.last_sweep = tick;
       std::erase_if(shard.entries, [&](const auto& item) {
-        return is_expired(item.second.last_use, tick) && item.second.value.use_count() == 1;
+        return is_expired(item.second.last_use, tick, kLifetimeTicks) && item.second.value.use_count() == 1;
       });
     }
     shard.entries[key] = {std::move(value), tick};
@@ -46,19 +55,11 @@ class ExpiringMap {
     Tick last_use = 0;
   };
 
-  struct Hasher {
-    size_t operator()(const Key& key) const { return key.compute_hash(); }
-  };
-
   struct alignas(64) Shard {
     std::mutex mutex;
-    std::unordered_map<Key, Entry, Hasher> entries;
+    std::unordered_map<Key, Entry, KeyHasher> entries;
     Tick last_sweep = 0;
   };
-
-  static bool is_expired(Tick last_use, Tick tick) {
-    return std::max(last_use, tick) - std::min(last_use, tick) > kLifetimeTicks;
-  }
 
   Shard& get_shard(const Key& key) { return shards_[key.compute_hash() >> (64 - kShardBits)]; }
 

@@ -65,26 +65,25 @@ struct VertexSpace {
   }
 };
 
-VertexSpace measure_space(const Mesh& mesh, uint32_t first_cell, const Point2& vertex,
-                          const WallCorner& walls) {
-  VertexSpace space = {walls};
+/// Calls `visit(start, end)`, relative to `point`, for the walls of `first_cell` and of the cells behind portals
+/// that are nearer than `get_range_mm()`.
+void visit_near_walls(const Mesh& mesh, uint32_t first_cell, const Point2& point, auto&& get_range_mm, auto&& visit) {
   std::array<uint32_t, kMaxSearchedCells> cells = {first_cell};
   size_t cell_count = 1;
   for (size_t index = 0; index < cell_count; ++index) {
     for (const Edge& edge : mesh.get_edges(cells[index])) {
-      const FloatVector start = compute_offset(vertex, edge.start);
-      const FloatVector end = compute_offset(vertex, edge.end);
+      const FloatVector start = compute_offset(point, edge.start);
+      const FloatVector end = compute_offset(point, edge.end);
       const auto known = std::span(cells).first(cell_count);
       if (edge.is_wall()) {
-        space.add_wall(start, end);
-      } else if (cell_count < cells.size() && compute_orientation(edge.start, edge.end, vertex) >= 0 &&
-                 compute_length(find_nearest_point(start, end)) < kMaxStreetRatio * space.clearance_mm &&
+        visit(start, end);
+      } else if (cell_count < cells.size() && (index == 0 || compute_orientation(edge.start, edge.end, point) >= 0) &&
+                 compute_length(find_nearest_point(start, end)) < get_range_mm() &&
                  std::ranges::find(known, edge.neighbor_cell) == known.end()) {
         cells[cell_count++] = edge.neighbor_cell;
       }
     }
   }
-  return space;
 }
 
 }  // namespace
@@ -105,6 +104,14 @@ WallCorner measure_wall_corner(const Mesh& mesh, CellEdge outgoing) {
   }
 }
 
+float measure_wall_distance(const Mesh& mesh, uint32_t cell, const Point2& point, float limit_mm) {
+  float distance_mm = limit_mm;
+  visit_near_walls(mesh, cell, point, [&] { return distance_mm; }, [&](FloatVector start, FloatVector end) {
+    distance_mm = std::min(distance_mm, compute_length(find_nearest_point(start, end)));
+  });
+  return distance_mm;
+}
+
 SteeringVertex describe_vertex(const Mesh& mesh, CellEdge side, const Point2& origin) {
   const Point2 position = mesh.edges[side.edge].start;
   SteeringVertex vertex = {.position = compute_offset(origin, position)};
@@ -122,7 +129,9 @@ SteeringVertex describe_vertex(const Mesh& mesh, CellEdge side, const Point2& or
     return vertex;
   }
   vertex.kind = walls.is_sharp() ? SteeringVertex::Kind::kSharp : SteeringVertex::Kind::kBlunt;
-  const VertexSpace space = measure_space(mesh, wall.cell, position, walls);
+  VertexSpace space = {walls};
+  visit_near_walls(mesh, wall.cell, position, [&] { return kMaxStreetRatio * space.clearance_mm; },
+                   [&](FloatVector start, FloatVector end) { space.add_wall(start, end); });
   vertex.clearance_mm = space.clearance_mm;
   for (const Side side : {kLeft, kRight}) {
     if (space.street_mm[side] > kMaxStreetRatio * space.clearance_mm) continue;

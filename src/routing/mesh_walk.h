@@ -87,6 +87,9 @@ struct SteeringVertex {
 /// Describes the start of `side`, with its position relative to `origin`.
 SteeringVertex describe_vertex(const Mesh& mesh, CellEdge side, const Point2& origin);
 
+/// The distance from `point`, which is in or on `cell`, to the nearest wall; at most `limit_mm`.
+float measure_wall_distance(const Mesh& mesh, uint32_t cell, const Point2& point, float limit_mm);
+
 inline bool is_closed_door(const Mesh& mesh, const ClosureState& state, const Edge& edge) {
   return edge.door != kNoIndex && state.is_closed(mesh.doors[edge.door].closable);
 }

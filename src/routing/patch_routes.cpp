@@ -35,7 +35,7 @@ PatchLayout::PatchLayout(const Mesh& mesh, const RouteGraph& graph, uint32_t pat
     const Edge& edge = mesh.edges[port.edge];
     const uint32_t twin_patch = graph.ports[port.twin].patch;
     gates.push_back({rotate_left(normalize_vector(compute_offset(edge.end, edge.start))), twin_patch,
-                     port.twin - graph.patches[twin_patch].first_port});
+                     port.twin - graph.patches[twin_patch].first_port, port.usable_fractions});
   }
   // Maps an edge to the vertex at its start; the edges of one vertex find it through their wall.
   std::unordered_map<uint32_t, uint32_t> edge_vertices;
@@ -56,6 +56,8 @@ PatchLayout::PatchLayout(const Mesh& mesh, const RouteGraph& graph, uint32_t pat
       if (vertices[vertex].kind == SteeringVertex::Kind::kSharp) corners.push_back(vertex);
     }
   }
+  visibility.windows.shrink_to_fit();
+  visibility.legs.shrink_to_fit();
   windows.reserve(visibility.windows.size());
   for (const PatchVisibility::Window& source : visibility.windows) {
     const PatchVisibility::Node& node = visibility.nodes[source.node];
@@ -78,7 +80,7 @@ PatchLayout::PatchLayout(const Mesh& mesh, const RouteGraph& graph, uint32_t pat
 PatchRoutes::PatchRoutes(const Mesh& mesh, const RouteGraph& graph, uint32_t patch,
                          std::shared_ptr<const PatchLayout> layout, std::span<const uint32_t> exit_costs,
                          ClosureDependencies dependencies)
-    : layout_(std::move(layout)), dependencies_(std::move(dependencies)) {
+    : layout_(std::move(layout)), dependencies_(std::move(dependencies)), cells_(graph.patches[patch].cell_count) {
   if (!exit_costs.empty()) base_cost_ = std::ranges::min(exit_costs);
   if (!has_route()) return;
   const PatchVisibility& visibility = layout_->visibility;
@@ -123,6 +125,17 @@ void PatchRoutes::select_candidates(const Mesh& mesh, const RouteGraph& graph, c
   }
   // The patch is connected, so each of its cells has a route.
   THRONG_CHECK(std::ranges::count(candidate_offsets_, 0) == 1);
+}
+
+const CellRoutes& PatchRoutes::get_cell_routes(uint32_t cell_index) const {
+  CellRoutes& cell = cells_[cell_index].routes;
+  std::call_once(cells_[cell_index].once, [&] {
+    cell.routes = this;
+    if (!has_route()) return;
+    cell.selector.load_candidates(*this, cell_index);
+    for (const uint32_t corner : layout_->cell_corners[cell_index]) cell.corners.push_back(layout_->vertices[corner]);
+  });
+  return cell;
 }
 
 void StartSelector::load_candidates(const PatchRoutes& routes, uint32_t cell_index) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -35,6 +36,8 @@ struct PatchLayout {
     FloatVector normal;
     uint32_t twin_patch = 0;
     uint32_t twin_node = 0;
+    /// Port::usable_fractions, from the right end to the left.
+    std::array<uint8_t, 2> usable_fractions = {};
   };
 
   PatchLayout(const Mesh& mesh, const RouteGraph& graph, uint32_t patch);
@@ -49,6 +52,44 @@ struct PatchLayout {
   /// By CellSlot::index: the sharp corners of the cell, as indices into `vertices`.
   std::vector<std::vector<uint32_t>> cell_corners;
   PatchVisibility visibility;
+};
+
+class PatchRoutes;
+
+/// The candidates of one cell of a PatchRoutes, laid out for vectorised evaluation.
+class StartSelector {
+ public:
+  /// The first leg of the cheapest route from a point.
+  struct Start {
+    uint32_t window = kNoIndex;
+    /// Less PatchRoutes::get_base_cost().
+    float cost = 0;
+  };
+
+  void load_candidates(const PatchRoutes& routes, uint32_t cell_index);
+
+  /// `position` is in the cell, and relative to the layout's origin.
+  Start find_start(FloatVector position) const;
+
+ private:
+  static constexpr size_t kLaneCount = 4;
+  using Floats = float __attribute__((vector_size(kLaneCount * sizeof(float))));
+  using Indices = uint32_t __attribute__((vector_size(kLaneCount * sizeof(uint32_t))));
+
+  struct Group {
+    Floats x, y, right_x, right_y, left_x, left_y, cost, cost_factor;
+    Indices window;
+  };
+
+  std::vector<Group> groups_;
+};
+
+/// What steering from one cell to one destination reads first, close together in memory.
+struct CellRoutes {
+  const PatchRoutes* routes = nullptr;
+  /// Both only when the patch has a route.
+  StartSelector selector;
+  std::vector<SteeringVertex> corners;
 };
 
 /// The routes from every point of one patch to one destination.
@@ -88,7 +129,15 @@ class PatchRoutes {
                  candidate_offsets_[cell_index + 1] - candidate_offsets_[cell_index]);
   }
 
+  /// Built on first use. Thread-safe.
+  const CellRoutes& get_cell_routes(uint32_t cell_index) const;
+
  private:
+  struct LazyCell {
+    std::once_flag once;
+    CellRoutes routes;
+  };
+
   void select_candidates(const Mesh& mesh, const RouteGraph& graph, const Patch& patch,
                          std::span<const NodePath> paths);
 
@@ -98,34 +147,7 @@ class PatchRoutes {
   std::vector<Node> nodes_;
   std::vector<uint32_t> candidate_offsets_;
   std::vector<uint32_t> candidates_;
-};
-
-/// The candidates of one cell of a PatchRoutes, laid out for vectorised evaluation.
-class StartSelector {
- public:
-  /// The first leg of the cheapest route from a point.
-  struct Start {
-    uint32_t window = kNoIndex;
-    /// Less PatchRoutes::get_base_cost().
-    float cost = 0;
-  };
-
-  void load_candidates(const PatchRoutes& routes, uint32_t cell_index);
-
-  /// `position` is in the cell, and relative to the layout's origin.
-  Start find_start(FloatVector position) const;
-
- private:
-  static constexpr size_t kLaneCount = 4;
-  using Floats = float __attribute__((vector_size(kLaneCount * sizeof(float))));
-  using Indices = uint32_t __attribute__((vector_size(kLaneCount * sizeof(uint32_t))));
-
-  struct Group {
-    Floats x, y, right_x, right_y, left_x, left_y, cost, cost_factor;
-    Indices window;
-  };
-
-  std::vector<Group> groups_;
+  mutable std::vector<LazyCell> cells_;
 };
 
 }  // namespace throng

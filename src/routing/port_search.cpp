@@ -35,8 +35,8 @@ bool ClosureDependencies::is_valid_in(const ClosureState& state) const {
 }
 
 PortSearch::PortSearch(const RouteGraph& graph, std::span<const uint32_t> arrival_ports, uint32_t min_gap_mm,
-                       ClosureDependencies dependencies)
-    : graph_(graph), min_gap_mm_(min_gap_mm), dependencies_(std::move(dependencies)) {
+uint32_t variant, ClosureDependencies dependencies)
+    : graph_(graph), min_gap_mm_(min_gap_mm), variant_(variant), dependencies_(std::move(dependencies)) {
   for (const uint32_t port : arrival_ports) {
     const uint32_t patch = graph_.ports[port].patch;
     Visit& visit = get_visit(patch);
@@ -71,10 +71,7 @@ size_t PortSearch::estimate_size_bytes() const {
 
 PortSearch::Visit& PortSearch::get_visit(uint32_t patch) {
   const auto [found, is_new] = visits_.try_emplace(patch, Visit{static_cast<uint32_t>(costs_.size())});
-  if (!is_new) return found->second;
-  const size_t size = costs_.size() + 2 * size_t{graph_.patches[patch].port_count};
-  if (size > costs_.capacity()) costs_.reserve(size + size / 4);
-  costs_.resize(size, kInfiniteCost);
+  if (is_new) costs_.resize(costs_.size() + 2 * size_t{graph_.patches[patch].port_count}, kInfiniteCost);
   return found->second;
 }
 
@@ -88,7 +85,7 @@ std::vector<uint32_t> PortSearch::read_exit_costs(const Patch& patch) {
     const uint32_t cost = is_known
                               ? costs_[found->second.offset + port.twin - graph_.patches[neighbor].first_port]
                               : kInfiniteCost;
-    costs.push_back(std::min(cost + kGateCost, kInfiniteCost));
+    costs.push_back(add_gate_cost(port, cost));
   }
   return costs;
 }
@@ -96,6 +93,12 @@ std::vector<uint32_t> PortSearch::read_exit_costs(const Patch& patch) {
 bool PortSearch::is_passable(const Port& port) {
   return port.gap_mm >= min_gap_mm_ && !dependencies_.read_is_closed(port.door_closable) &&
          !dependencies_.read_is_closed(port.connector_closable);
+}
+
+uint32_t PortSearch::add_gate_cost(const Port& port, uint32_t cost) const {
+  // An arrival is recognised by its cost, so it has no penalty.
+  const bool has_penalty = cost != 0 && ((port.penalty_variants >> variant_) & 1) != 0;
+  return std::min(cost + kGateCost + (has_penalty ? variant_ * kPenaltyCost : 0), kInfiniteCost);
 }
 
 uint32_t PortSearch::compute_key(uint32_t patch, uint32_t cost) const {
@@ -134,7 +137,7 @@ void PortSearch::expand_next_patch() {
     const uint32_t cost = costs_[visit.offset + index];
     if (std::exchange(costs_[visit.offset + patch.port_count + index], cost) == cost) continue;
     const uint32_t twin = graph_.ports[patch.first_port + index].twin;
-    if (is_passable(graph_.ports[twin])) relax_patch(twin, std::min(cost + kGateCost, kInfiniteCost));
+    if (is_passable(graph_.ports[twin])) relax_patch(twin, add_gate_cost(graph_.ports[twin], cost));
   }
 }
 

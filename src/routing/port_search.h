@@ -41,7 +41,7 @@ class PortSearch {
  public:
   /// The destination is reached on entering a patch through one of `arrival_ports`.
   PortSearch(const RouteGraph& graph, std::span<const uint32_t> arrival_ports, uint32_t min_gap_mm,
-             ClosureDependencies dependencies);
+             uint32_t variant,              ClosureDependencies dependencies);
 
   /// The cost to the destination on leaving `patch` through each of its ports. It is kInfiniteCost where
   /// there is no route, and where it exceeds the least by more than Patch::max_cost.
@@ -73,6 +73,8 @@ class PortSearch {
   Visit& get_visit(uint32_t patch);
   std::vector<uint32_t> read_exit_costs(const Patch& patch);
   bool is_passable(const Port& port);
+  /// The cost on leaving through `port`, given `cost` from its twin on.
+  uint32_t add_gate_cost(const Port& port, uint32_t cost) const;
   uint32_t compute_key(uint32_t patch, uint32_t cost) const;
   void set_focus(const Box2& bounds);
   void push_patch(uint32_t patch, Visit& visit, uint32_t cost);
@@ -82,6 +84,7 @@ class PortSearch {
 
   const RouteGraph& graph_;
   uint32_t min_gap_mm_;
+  uint32_t variant_;
   ClosureDependencies dependencies_;
   std::unordered_map<uint32_t, Visit> visits_;
   std::vector<uint32_t> costs_;

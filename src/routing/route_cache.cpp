@@ -8,6 +8,9 @@ namespace throng {
 namespace {
 
 constexpr size_t kSearchBudgetBytes = size_t{256} << 20;
+/// A search below this size takes milliseconds to repeat, so it is kept only while it is in use.
+constexpr size_t kSmallSearchBytes = size_t{1} << 20;
+constexpr Tick kSmallSearchLifetimeTicks = 128;
 
 uint64_t allocate_cache_id() {
   static std::atomic<uint64_t> last_id = 0;
@@ -51,7 +54,7 @@ std::shared_ptr<const PatchRoutes> RouteCache::get_routes(const RouteTarget& des
     layouts_.set_value({.patch = patch}, layout, tick);
   }
 
-  const std::shared_ptr<SharedSearch> shared = get_search(key.destination);
+  const std::shared_ptr<SharedSearch> shared = get_search(key.destination, tick);
   std::unique_lock lock(shared->mutex);
   std::unique_ptr<PortSearch>& search = shared->search;
   if (search == nullptr || !search->get_dependencies().is_valid_in(state)) {
@@ -89,14 +92,24 @@ std::unique_ptr<PortSearch> RouteCache::start_search(const RouteTarget& destinat
         ports.push_back(port.twin);
       break;
   }
-  return std::make_unique<PortSearch>(graph_, ports, destination.min_gap_mm, std::move(dependencies));
+  return std::make_unique<PortSearch>(graph_, ports, destination.min_gap_mm, destination.variant, std::move(dependencies));
 }
 
-std::shared_ptr<RouteCache::SharedSearch> RouteCache::get_search(uint64_t key) {
+std::shared_ptr<RouteCache::SharedSearch> RouteCache::get_search(uint64_t key, Tick tick) {
   const std::scoped_lock lock(searches_mutex_);
+  if (is_expired(last_search_sweep_, tick, kSmallSearchLifetimeTicks)) {
+    last_search_sweep_ = tick;
+    std::erase_if(searches_, [&](const auto& item) {
+      const SharedSearch& search = *item.second;
+      const bool is_evicted = search.size_bytes < kSmallSearchBytes && is_expired(search.last_tick, tick, kSmallSearchLifetimeTicks);
+      search_bytes_ -= is_evicted ? search.size_bytes : 0;
+      return is_evicted;
+    });
+  }
   std::shared_ptr<SharedSearch>& shared = searches_[key];
   if (shared == nullptr) shared = std::make_shared<SharedSearch>();
   shared->last_use = ++search_use_count_;
+  shared->last_tick = tick;
   return shared;
 }
 
@@ -115,33 +128,21 @@ void RouteCache::record_search_size(uint64_t key, size_t size_bytes) {
 }
 
 void RouteView::select_phase(RouteCache& cache, uint32_t phase, Tick tick) {
-  evicted_.clear();
-  tick_ = tick;
-  if (cache_id_ == cache.get_id() && phase_ == phase) return;
+  const bool is_same_interval = std::exchange(tick_, tick) / kReleaseIntervalTicks == tick / kReleaseIntervalTicks;
+  if (cache_id_ == cache.get_id() && phase_ == phase && is_same_interval) return;
   cache_ = &cache;
   cache_id_ = cache.get_id();
   state_ = &cache.get_state(phase);
   phase_ = phase;
   slots_.assign(size_t{1} << kSlotBits, {});
   cell_slots_.assign(size_t{1} << kSlotBits, {});
+  routes_.clear();
 }
 
-void RouteView::load_slot(Slot& slot, const RouteTarget& destination, uint32_t patch) {
-  evicted_.push_back(std::exchange(slot.routes, cache_->get_routes(destination, patch, phase_, tick_)));
-  slot.key = {destination.get_key(), patch};
-}
-
-void RouteView::load_cell_slot(CellRoutes& slot, const RouteTarget& destination, uint32_t cell) {
-  const CellSlot patch_slot = get_graph().cell_slots[cell];
-  evicted_.push_back(
-      std::exchange(slot.routes, cache_->get_routes(destination, patch_slot.patch, phase_, tick_)));
-  slot.key = {destination.get_key(), cell};
-  if (!slot.routes->has_route()) return;
-  slot.selector.load_candidates(*slot.routes, patch_slot.index);
-  const PatchLayout& layout = slot.routes->get_layout();
-  slot.corners.clear();
-  for (const uint32_t corner : layout.cell_corners[patch_slot.index])
-    slot.corners.push_back(layout.vertices[corner]);
+const PatchRoutes& RouteView::load_routes(const RouteTarget& destination, uint32_t patch) {
+  std::shared_ptr<const PatchRoutes>& routes = routes_[{destination.get_key(), patch}];
+  if (routes == nullptr) routes = cache_->get_routes(destination, patch, phase_, tick_);
+  return *routes;
 }
 
 }  // namespace throng

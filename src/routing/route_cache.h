@@ -18,10 +18,12 @@ struct RouteTarget {
   uint32_t index = 0;
   uint16_t min_gap_mm = 0;
   Kind kind = Kind::kExitSet;
+  /// Below kRouteVariantCount.
+  uint8_t variant = 0;
 
   /// The lowest bit is zero.
   uint64_t get_key() const {
-    return uint64_t{index} << 32 | uint64_t{min_gap_mm} << 8 | uint64_t{static_cast<uint8_t>(kind)} << 1;
+    return uint64_t{index} << 32 | uint64_t{min_gap_mm} << 8 | uint64_t{variant} << 3 | uint64_t{static_cast<uint8_t>(kind)} << 1;
   }
 };
 
@@ -63,10 +65,12 @@ class RouteCache {
     /// Guarded by `searches_mutex_`.
     size_t size_bytes = 0;
     uint64_t last_use = 0;
+    Tick last_tick = 0;
   };
 
   std::unique_ptr<PortSearch> start_search(const RouteTarget& destination, const ClosureState& state) const;
-  std::shared_ptr<SharedSearch> get_search(uint64_t key);
+  /// Also evicts the small searches that have expired.
+  std::shared_ptr<SharedSearch> get_search(uint64_t key, Tick tick);
   /// Evicts the least recently used searches while all together exceed their memory budget.
   void record_search_size(uint64_t key, size_t size_bytes);
 
@@ -81,22 +85,13 @@ class RouteCache {
   std::unordered_map<uint64_t, std::shared_ptr<SharedSearch>> searches_;
   size_t search_bytes_ = 0;
   uint64_t search_use_count_ = 0;
-};
-
-/// What steering from one cell to one destination reads first, close together in memory.
-struct CellRoutes {
-  /// Holds the cell instead of a patch.
-  RoutesKey key;
-  std::shared_ptr<const PatchRoutes> routes;
-  /// Both only when the patch has a route.
-  StartSelector selector;
-  std::vector<SteeringVertex> corners;
+  Tick last_search_sweep_ = 0;
 };
 
 /// One thread's lock-free view of a RouteCache during one phase of its schedule.
 class RouteView {
  public:
-  /// Invalidates the references that get_routes returned.
+  /// Invalidates the references that get_routes and get_cell_routes returned.
   void select_phase(RouteCache& cache, uint32_t phase, Tick tick);
 
   const World& get_world() const { return cache_->get_world(); }
@@ -106,42 +101,44 @@ class RouteView {
 
   const PatchRoutes& get_routes(const RouteTarget& destination, uint32_t patch) {
     const RoutesKey key = {destination.get_key(), patch};
-    Slot& slot = slots_[key.compute_hash() >> (64 - kSlotBits)];
-    if (slot.key != key) [[unlikely]]
-      load_slot(slot, destination, patch);
-    return *slot.routes;
+    Slot<PatchRoutes>& slot = slots_[key.compute_hash() >> (64 - kSlotBits)];
+    if (slot.key != key) [[unlikely]] slot = {key, &load_routes(destination, patch)};
+    return *slot.value;
   }
 
-  /// Valid until the next call; its `routes` stay valid like a result of get_routes.
   const CellRoutes& get_cell_routes(const RouteTarget& destination, uint32_t cell) {
     const RoutesKey key = {destination.get_key(), cell};
-    CellRoutes& slot = cell_slots_[key.compute_hash() >> (64 - kSlotBits)];
-    if (slot.key != key) [[unlikely]]
-      load_cell_slot(slot, destination, cell);
-    return slot;
+    Slot<CellRoutes>& slot = cell_slots_[key.compute_hash() >> (64 - kSlotBits)];
+    if (slot.key != key) [[unlikely]] {
+      const CellSlot patch_slot = get_graph().cell_slots[cell];
+      slot = {key, &get_routes(destination, patch_slot.patch).get_cell_routes(patch_slot.index)};
+    }
+    return *slot.value;
   }
 
  private:
-  static constexpr int kSlotBits = 10;
+  static constexpr int kSlotBits = 12;
+  /// The view lets go of its routes once in this many ticks, so that those out of use can expire.
+  static constexpr Tick kReleaseIntervalTicks = 128;
 
+  template <typename Value>
   struct Slot {
     RoutesKey key;
-    std::shared_ptr<const PatchRoutes> routes;
+    const Value* value = nullptr;
   };
 
-  void load_slot(Slot& slot, const RouteTarget& destination, uint32_t patch);
-
-  void load_cell_slot(CellRoutes& slot, const RouteTarget& destination, uint32_t cell);
+  const PatchRoutes& load_routes(const RouteTarget& destination, uint32_t patch);
 
   RouteCache* cache_ = nullptr;
   uint64_t cache_id_ = 0;
   const ClosureState* state_ = nullptr;
   uint32_t phase_ = 0;
   Tick tick_ = 0;
-  std::vector<Slot> slots_;
-  std::vector<CellRoutes> cell_slots_;
-  /// Routes that left their slots, and that a caller may still refer to.
-  std::vector<std::shared_ptr<const PatchRoutes>> evicted_;
+  std::vector<Slot<PatchRoutes>> slots_;
+  /// The keys hold a cell instead of a patch.
+  std::vector<Slot<CellRoutes>> cell_slots_;
+  /// Owns all routes that were loaded since the last release.
+  std::unordered_map<RoutesKey, std::shared_ptr<const PatchRoutes>, KeyHasher> routes_;
 };
 
 }  // namespace throng

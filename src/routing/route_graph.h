@@ -19,6 +19,10 @@ inline constexpr uint32_t kInfiniteCost = 0x7FFFFFFF;
 /// The cost of passing a gate. It exceeds the rounding of Port::position, so the search heuristic is
 /// consistent.
 inline constexpr uint32_t kGateCost = 4;
+/// Variant 0 of the routes is the fastest. Each other variant penalises its own arbitrary set of gates, which
+/// gives pedestrians that give up on a queue several ways round it.
+inline constexpr uint32_t kRouteVariantCount = 8;
+inline constexpr uint32_t kPenaltyCost = 100000;
 /// Ports divide their edge in multiples of 1 / kPortFractionScale.
 inline constexpr int32_t kPortFractionScale = 64;
 
@@ -43,10 +47,16 @@ struct Port {
   uint32_t connector_closable = kNoIndex;
   /// Index into RouteGraph::bottlenecks when the gate leads to another room, or kNoIndex.
   uint32_t bottleneck = kNoIndex;
-  /// The distance between the walls at the ends of the gate; 0 against the direction of an escalator.
+  /// The distance between the walls at the ends of the gate; 0 against the direction of an escalator. Into an
+  /// exit or a zone it is less where walls keep a body's centre from crossing.
   uint16_t gap_mm = kUnlimitedGap;
   /// The position along `edge`.
-  uint16_t fraction = 0;
+  uint8_t fraction = 0;
+  /// Bit i is set when passing the gate costs i times kPenaltyCost more in variant i.
+  uint8_t penalty_variants = 0;
+  /// The fractions of `edge` between which pedestrians aim to arrive; walls are too near beyond them.
+  std::array<uint8_t, 2> usable_fractions = {0, kPortFractionScale};
+  uint16_t reserved = 0;
   /// The cost of a millimetre of the patch, on the way to this port.
   float cost_factor = 1;
 };

@@ -23,16 +23,22 @@ struct RouteState {
   uint32_t crowding : 2;
   /// It is inside a dense queue, not at its edge.
   uint32_t is_enclosed : 1;
-  /// One more than its detour's bottleneck or, in a zone, than its candidate position; 0 for none.
-  uint32_t option : 22;
+  /// How long it has queued, up to kLongDelay; one more when it is about to consider a variant.
+  uint32_t delay : 3;
+  /// RouteTarget::variant.
+  uint32_t variant : 3;
+  /// One more than its detour's bottleneck modulo kOptionCount or, in a zone, than its candidate position; 0
+  /// for none.
+  uint32_t option : 16;
+
+  static constexpr uint32_t kLongDelay = 6;
+  static constexpr uint32_t kOptionCount = (1U << 16) - 1;
 
   bool is_initialized() const { return interval_exponent != 0; }
   uint32_t get_option() const { return option - 1U; }
   /// kNoIndex clears it.
-  void set_option(uint32_t index) { option = index + 1; }
+  void set_option(uint32_t index) { option = index == kNoIndex ? 0 : index % kOptionCount + 1; }
 };
-
-inline constexpr uint32_t kMaxBottleneckCount = (1U << 22) - 1;
 
 inline RouteState get_route_state(const Entity& agent) {
   return std::bit_cast<RouteState>(agent.progress);

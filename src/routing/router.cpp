@@ -16,6 +16,7 @@ namespace {
 constexpr RandomPurpose kTraitsPurpose = offset_purpose(RandomPurpose::kRoutingRules, 0);
 constexpr RandomPurpose kZonePurpose = offset_purpose(RandomPurpose::kRoutingRules, 1);
 constexpr RandomPurpose kDetourPurpose = offset_purpose(RandomPurpose::kRoutingRules, 2);
+constexpr RandomPurpose kDelayPurpose = offset_purpose(RandomPurpose::kRoutingRules, 3);
 
 /// Bounds on RouteState::interval_exponent. Every heading is revised at multiples of the longest interval.
 constexpr int kMinIntervalExponent = 1;
@@ -49,9 +50,16 @@ constexpr int32_t kQueueSpeedPercent = 60;
 constexpr Tick kDetourInterval = 64;
 constexpr uint32_t kDetourReviewPeriod = 2;
 
+/// At multiples of this, RouteState::delay rises with a probability of a half or falls.
+constexpr Tick kDelayInterval = 1 << kMaxIntervalExponent;
+/// With fewer neighbours, a queueing pedestrian is at the edge of its queue.
+constexpr uint32_t kEdgeNeighborCount = 75;
+
 /// A pedestrian stops this near its position in a zone, and farther from it the longer it is stalled.
 constexpr float kZoneArrivalMm = 500;
 constexpr float kZoneArrivalMmPerStall = 300;
+/// On its way there it tries a better position at most this often.
+constexpr Tick kZoneTrialInterval = 16;
 
 /// The destinations to try, in order: whether through gaps that the body only just fits, and whether to any
 /// exit.
@@ -115,10 +123,12 @@ class Decision {
   }
 
   void revise_route() {
+    review_delay();
     const std::span<const Via> vias = world_.get_population().get_vias(cohort_);
     while (agent_.stage < vias.size() && !pursue_zone(vias[agent_.stage])) {
       ++agent_.stage;
       state_.is_in_zone = 0;
+      state_.variant = 0;
       state_.set_option(kNoIndex);
     }
     state_.has_zone = agent_.stage < vias.size() ? 1 : 0;
@@ -151,7 +161,7 @@ class Decision {
         is_changed([&](RouteView& view) { return compute_cost(view, destination); })) {
       return true;
     }
-    const uint32_t detour = state_.get_option();
+    const uint32_t detour = get_detour();
     return detour != kNoIndex &&
            (is_changed([&](RouteView& view) {
               return compute_cost(view, make_detour_destination(destination, detour));
@@ -170,7 +180,7 @@ class Decision {
     const uint32_t min_gap_mm =
         is_squeezing ? 2 * world_.get_population().draw_radius_mm(cohort_, seed_, agent_.id) - kRoundingMm
                      : compute_min_gap_mm(cohort_.max_radius_mm);
-    return {index, static_cast<uint16_t>(min_gap_mm), kind};
+    return {index, static_cast<uint16_t>(min_gap_mm), kind, static_cast<uint8_t>(state_.variant)};
   }
 
   RouteTarget get_destination(bool is_fallback, bool is_squeezing) const {
@@ -236,19 +246,25 @@ class Decision {
     if (is_considering_detour()) {
       const uint64_t bits = draw_random_bits(seed_, agent_.id, kDetourPurpose, tick_ + 1);
       const DetourAttitude attitude = {convert_to_share(traits_ >> 16), state_.is_enclosed != 0};
-      state_.set_option(choose_detour(view_, destination, walker_, state_.get_option(), attitude, bits));
+      state_.set_option(choose_detour(view_, destination, walker_, get_detour(), attitude, bits));
     }
     std::optional<Steering> steering;
     if (state_.get_option() != kNoIndex) {
       // A detour is valid only while the destination that it was chosen for has a route.
       if (compute_route_cost(view_, destination, walker_) == kInfiniteCost) return false;
-      const RouteTarget detour = make_detour_destination(destination, state_.get_option());
+      const RouteTarget detour = make_detour_destination(destination, get_detour());
       if (!is_inside(view_, detour)) steering = compute_steering(view_, detour, walker_);
       if (!steering) drop_detour();
     }
     if (!steering) steering = compute_steering(view_, destination, walker_);
     if (steering) apply_steering(*steering);
     return steering.has_value();
+  }
+
+  /// The bottleneck that it goes to instead of its cheapest route, or kNoIndex. Not for use in a zone.
+  uint32_t get_detour() const {
+    if (state_.get_option() == kNoIndex) return kNoIndex;
+    return find_congruent_bottleneck(view_.get_graph(), walker_, state_.get_option(), RouteState::kOptionCount);
   }
 
   bool is_queueing() const {
@@ -265,27 +281,46 @@ class Decision {
                                kDetourReviewPeriod) == 0);
   }
 
+  /// Counts the time in queues, and tries a random variant of the routes when record_crowding asks for it.
+  void review_delay() {
+    if (state_.is_walking == 0 || state_.is_in_zone != 0) {
+      state_.delay = 0;
+    } else if (state_.delay > RouteState::kLongDelay) {
+      state_.delay = RouteState::kLongDelay;
+      RouteTarget destination = get_destination(state_.is_fallback != 0, false);
+      destination.variant = reduce_random_bits(draw_random_bits(seed_, agent_.id, kDelayPurpose, tick_), kRouteVariantCount);
+      if (destination.variant == state_.variant || is_inside(view_, destination) ||
+          !leads_out_of_queue(view_, destination, walker_)) {
+        return;
+      }
+      state_.variant = destination.variant;
+      --state_.delay;
+      drop_detour();
+    } else if (tick_ % kDelayInterval == 0) {
+      if (!is_queueing()) {
+        state_.delay -= state_.delay > 0 ? 1 : 0;
+      } else if (state_.delay < RouteState::kLongDelay) {
+        state_.delay += draw_random_bits(seed_, agent_.id, kDelayPurpose, tick_) & 1;
+      }
+    }
+  }
+
   void wait_in_zone(uint32_t zone) {
     if (state_.is_in_zone != 0 && state_.is_walking == 0) return;
     const ZonePositions positions(view_, world_.get_closables().exit_count + zone, walker_,
                                   draw_random_bits(seed_, agent_.id, kZonePurpose, agent_.stage));
-    uint32_t candidate = state_.is_in_zone != 0 ? state_.get_option() : kNoIndex;
-    const uint32_t trial = mix_bits(traits_ + tick_) % ZonePositions::kCandidateCount;
-    if (candidate == kNoIndex ||
-        (candidate != ZonePositions::kOwnCell && !positions.is_reachable(candidate))) {
-      candidate = positions.find_first_reachable();
-    } else if (trial < candidate && positions.is_reachable(trial)) {
-      candidate = trial;
-    }
+    const uint32_t previous = state_.is_in_zone != 0 ? state_.get_option() : kNoIndex;
+    ZonePositions::Choice choice = positions.choose_position(previous);
+    if (tick_ % kZoneTrialInterval == 0) positions.try_candidate(mix_bits(traits_ + tick_) % ZonePositions::kCandidateCount, choice);
     state_.is_in_zone = 1;
-    const FloatVector offset = compute_offset(walker_.position, positions.compute_position(candidate));
+    const FloatVector offset = compute_offset(walker_.position, choice.position);
     const float distance_mm = compute_length(offset);
     if (distance_mm < kZoneArrivalMm + kZoneArrivalMmPerStall * static_cast<float>(agent_.stall)) {
       stop_walking();
       return;
     }
-    state_.set_option(candidate);
-    apply_steering({compute_angle(offset), distance_mm});
+    state_.set_option(choice.candidate);
+    apply_steering({compute_angle(offset), distance_mm + 2 * kZoneArrivalMm});
   }
 
   void stop_walking() {
@@ -363,6 +398,7 @@ RouteWorkspace::Caches& Router::select_tick(Tick tick, RouteWorkspace& workspace
   caches.is_event_tick = phase > 0 && cache_->get_schedule().get_phases()[phase].first_tick == tick;
   caches.is_expiry_tick = std::ranges::binary_search(expiry_ticks_, tick);
   caches.view.select_phase(*cache_, phase, tick);
+  caches.previous_view = {};
   if (caches.is_event_tick) caches.previous_view.select_phase(*cache_, phase - 1, tick);
   return caches;
 }
@@ -372,17 +408,17 @@ void Router::steer_agents(Tick tick, std::span<Entity> entities, RouteWorkspace&
   const bool is_event_tick = caches.is_event_tick;
   const bool is_expiry_tick = caches.is_expiry_tick;
   const int tick_exponent = std::countr_zero(tick);
-  const std::span<const Cell> cells = world_->get_mesh().cells;
+  // Most agents fail the first test below, which needs only their route state.
+  const uint32_t max_exponent = is_event_tick || is_expiry_tick || tick_exponent >= kStalledIntervalExponent
+                                    ? kMaxIntervalExponent : tick_exponent;
   for (Entity& agent : entities) {
-    if (agent.get_kind() != EntityKind::kPedestrian) continue;
     const RouteState state = get_route_state(agent);
-    const bool is_due = !state.is_initialized() ||
-                        (tick_exponent >= kMinIntervalExponent && is_revision_due(agent, tick_exponent)) ||
-                        (state.has_zone != 0 &&
-                         (is_expiry_tick || (state.is_in_zone == 0 && cells[agent.location].area_set != 0)) &&
+    if (state.interval_exponent > max_exponent && state.has_zone == state.is_in_zone) [[likely]] continue;
+    if (agent.get_kind() != EntityKind::kPedestrian) continue;
+    const bool is_due = !state.is_initialized() || is_revision_due(agent, tick_exponent) ||
+                        (state.has_zone != 0 && (is_expiry_tick || state.is_in_zone == 0) &&
                          is_zone_status_changed(*world_, tick, agent));
-    if (!is_due && !is_event_tick) [[likely]]
-      continue;
+    if (!is_due && !is_event_tick) continue;
     Decision decision(caches.view, seed_, tick, agent);
     // An event leaves those whose routes it does not change exactly as they would be without it.
     const bool is_rerouted =
@@ -392,13 +428,22 @@ void Router::steer_agents(Tick tick, std::span<Entity> entities, RouteWorkspace&
   }
 }
 
-void Router::record_crowding(Entity& agent, uint32_t neighbor_count) {
+void Router::record_crowding(Entity& agent, uint32_t neighbor_count, bool is_opposed) {
   constexpr uint32_t kHysteresisFactor = 3;
   RouteState state = get_route_state(agent);
   while (state.crowding < 3 && neighbor_count >= kCrowdingThresholds[state.crowding + 1]) ++state.crowding;
   if (neighbor_count * kHysteresisFactor < kCrowdingThresholds[state.crowding]) --state.crowding;
   state.is_enclosed =
       neighbor_count >= (state.is_enclosed != 0 ? kEnclosedCounts[0] : kEnclosedCounts[1]) ? 1 : 0;
+  if (is_opposed && state.variant != 0) {
+    // Mixed streams block each other in a dense crowd, and those who share variant 0 never oppose each other.
+    state.variant = 0;
+    state.delay = RouteState::kLongDelay;
+    state.interval_exponent = kMinIntervalExponent;
+  } else if (!is_opposed && state.delay == RouteState::kLongDelay && neighbor_count < kEdgeNeighborCount) {
+    ++state.delay;
+    state.interval_exponent = kMinIntervalExponent;
+  }
   set_route_state(agent, state);
 }
 

@@ -53,11 +53,14 @@ class Router {
   /// when consecutive entities are close together. `position` must be in the cell `location`.
   void steer_agents(Tick tick, std::span<Entity> entities, RouteWorkspace& workspace) const;
 
+  static constexpr Tick kCrowdingInterval = 20;
+
   /// Whether the step from `tick` must call record_crowding.
   static constexpr bool is_crowding_due(Tick tick) { return tick % kCrowdingInterval == 0; }
 
-  /// Tells the pedestrian `agent`, after steer_agents, how many pedestrians it sees within 3 m.
-  static void record_crowding(Entity& agent, uint32_t neighbor_count);
+  /// Tells the pedestrian `agent`, after steer_agents, how many pedestrians it sees within 3 m, and whether
+  /// a crowd with other directions is in its way.
+  static void record_crowding(Entity& agent, uint32_t neighbor_count, bool is_opposed = false);
 
   /// The exit that removes the pedestrian `agent`, as moved by the step from `tick`, or kNoIndex. It is
   /// kNoIndex wherever Cell::area_set is 0.
@@ -68,8 +71,6 @@ class Router {
   uint32_t compute_remaining_distance(Tick tick, const Entity& agent, RouteWorkspace& workspace) const;
 
  private:
-  static constexpr Tick kCrowdingInterval = 16;
-
   RouteWorkspace::Caches& select_tick(Tick tick, RouteWorkspace& workspace) const;
 
   std::shared_ptr<const World> world_;

@@ -30,6 +30,18 @@ FloatVector compute_node_aim(const RouteCursor& cursor, FloatVector origin) {
              : position + layout.gates[cursor.get_window().node].normal * kAimDepthMm;
 }
 
+/// The right and the left end of the usable part of the gate of `window`, which has no parent.
+std::array<SteeringVertex, 2> find_usable_ends(const PatchLayout& layout, const PatchLayout::Window& window) {
+  std::array<SteeringVertex, 2> ends = {layout.vertices[window.portal.right], layout.vertices[window.portal.left]};
+  const FloatVector start = ends[0].position;
+  const FloatVector step = (ends[1].position - start) * (1.0F / kPortFractionScale);
+  for (size_t end = 0; end < ends.size(); ++end) {
+    const uint8_t fraction = layout.gates[window.node].usable_fractions[end];
+    if (fraction != end * kPortFractionScale) ends[end] = {.position = start + step * fraction};
+  }
+  return ends;
+}
+
 /// Steers through the gate from `left_end` to `right_end`, which leads into the destination.
 Steering steer_to_arrival(Funnel& funnel, const SteeringVertex& left_end, const SteeringVertex& right_end,
                           FloatVector origin) {
@@ -81,8 +93,8 @@ Steering follow_route(const RouteView& view, const Walker& walker, RouteCursor c
   for (int node_count = 1;;) {
     const PatchLayout::Window& window = cursor.get_window();
     if (window.parent == kNoIndex && cursor.get_node().is_arrival) {
-      const auto& vertices = cursor.get_layout().vertices;
-      return steer_to_arrival(funnel, vertices[window.portal.left], vertices[window.portal.right], origin);
+      const auto [right_end, left_end] = find_usable_ends(cursor.get_layout(), window);
+      return steer_to_arrival(funnel, left_end, right_end, origin);
     }
     const bool is_at_corner = window.parent == kNoIndex && cursor.get_port() == kNoIndex;
     const int obstacle_side = cursor.get_node().obstacle_side;
@@ -127,7 +139,7 @@ bool is_way_free(const Mesh& mesh, const ClosureState& state, const Walker& walk
 RouteCursor::RouteCursor(RouteView& view, const RouteTarget& destination, const Walker& walker)
     : view_(view), destination_(destination) {
   const CellRoutes& cell = view.get_cell_routes(destination, walker.cell);
-  routes_ = cell.routes.get();
+  routes_ = cell.routes;
   if (!routes_->has_route()) return;
   corners_ = cell.corners;
   const StartSelector::Start start =

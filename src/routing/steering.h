@@ -30,7 +30,7 @@ class RouteCursor {
   const PatchLayout::Window& get_window() const { return get_layout().windows[window_]; }
   const PatchRoutes::Node& get_node() const { return routes_->get_node(get_window().node); }
 
-  /// The sharp corners of the walker's cell; valid until the next cursor is made at a walker's position.
+  /// The sharp corners of the walker's cell.
   std::span<const SteeringVertex> get_start_corners() const { return corners_; }
 
   /// The cost of the whole route, from a walker's position.

@@ -44,18 +44,25 @@ Point2 ZonePositions::compute_position(uint32_t candidate) const {
   return {interpolate(apex.x, base->start.x, base->end.x), interpolate(apex.y, base->start.y, base->end.y)};
 }
 
-bool ZonePositions::is_reachable(uint32_t candidate) const {
-  return is_segment_free(
-      mesh_, walker_.cell, walker_.position, compute_position(candidate), [&](const Edge& edge) {
+bool ZonePositions::try_candidate(uint32_t candidate, Choice& choice) const {
+  if (candidate >= choice.candidate) return false;
+  const Point2 position = compute_position(candidate);
+  const bool is_reachable = is_segment_free(mesh_, walker_.cell, walker_.position, position, [&](const Edge& edge) {
         return is_in_area(mesh_, edge.neighbor_cell, area_) && !is_closed_door(mesh_, state_, edge);
       });
+  if (is_reachable) choice = {candidate, position};
+  return is_reachable;
 }
 
-uint32_t ZonePositions::find_first_reachable() const {
-  for (uint32_t candidate = 0; candidate < kCandidateCount; ++candidate) {
-    if (is_reachable(candidate)) return candidate;
+ZonePositions::Choice ZonePositions::choose_position(uint32_t previous) const {
+  Choice choice = {kOwnCell};
+  if (previous != kOwnCell) {
+    if (try_candidate(previous, choice)) return choice;
+    for (uint32_t candidate = 0; candidate < kCandidateCount; ++candidate) {
+      if (try_candidate(candidate, choice)) return choice;
+    }
   }
-  return kOwnCell;
+  return {kOwnCell, compute_position(kOwnCell)};
 }
 
 }  // namespace throng

@@ -18,15 +18,21 @@ class ZonePositions {
   /// `area` is the zone as a member of Mesh::area_set_members. `random_bits` is constant for the pedestrian.
   ZonePositions(const RouteView& view, uint32_t area, const Walker& walker, uint64_t random_bits);
 
-  Point2 compute_position(uint32_t candidate) const;
+  struct Choice {
+    uint32_t candidate = 0;
+    Point2 position;
+  };
 
-  /// Whether the straight line to the candidate stays in the zone and passes no closed door.
-  bool is_reachable(uint32_t candidate) const;
+  /// The candidate `previous` while it is reachable. Otherwise, and for kNoIndex, the first that is, or kOwnCell.
+  Choice choose_position(uint32_t previous) const;
 
-  /// The first reachable candidate, or kOwnCell.
-  uint32_t find_first_reachable() const;
+  /// Replaces `choice` if `candidate` ranks before it, and the straight line to it stays in the zone and passes
+  /// no closed door. Returns whether it did.
+  bool try_candidate(uint32_t candidate, Choice& choice) const;
 
  private:
+  Point2 compute_position(uint32_t candidate) const;
+
   const Mesh& mesh_;
   const RouteGraph& graph_;
   const ClosureState& state_;

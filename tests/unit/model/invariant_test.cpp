@@ -24,7 +24,7 @@ TEST_P(RandomBuilding, EveryoneLeavesWithoutPassingThroughAnything) {
 TEST_P(RandomBuilding, NeighborCountEqualsBruteForceSearch) {
   CrowdSimulation simulation(make_random_building(GetParam()), GetParam());
   const StepInspector inspector(simulation);
-  for (Tick tick = 1; tick < 500; tick += 16) {
+  for (Tick tick = 1; tick < 500; tick += Router::kCrowdingInterval) {
     ASSERT_TRUE(is_neighbor_count_due(tick - 1));
     simulation.advance_to_tick(tick);
     const uint64_t count = simulation.get_output().tally.neighbor_count;

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "routing/route_state.h"
 #include "unit/routing/point_walker.h"
 
 namespace throng {
@@ -186,6 +187,29 @@ groups: [{id: group, positions: [[3, 2]]}])yaml");
   EXPECT_EQ(walker.walk_agent(agent).exit, 0U);
 }
 
+/// Two aisles joined in the east. The exit covers the west end of the southern one, and `overlap` of the other.
+PointWalker::Walk walk_aisles(const std::string& overlap) {
+  return PointWalker(fmt::format(R"yaml(
+levels: [{{id: ground, walkable: "POLYGON ((0 0, 12 0, 12 4, 0 4, 0 2.2, 10 2.2, 10 2, 0 2, 0 0))"}}]
+exits: [{{id: exit, area: "POLYGON ((0 0, 6 0, {}, 0 0))"}}]
+groups: [{{id: group, positions: [[5, 3]]}}])yaml",
+                                 overlap))
+      .walk_first_agent();
+}
+
+TEST(RouterTest, IgnoresAPartOfAnExitThatNoCentreCanEnter) {
+  const PointWalker::Walk walk = walk_aisles("6 2.3, 0 2.3");
+  EXPECT_EQ(walk.exit, 0U);
+  EXPECT_GT(walk.length_mm, 9000);
+}
+
+TEST(RouterTest, AimsAtTheDeepEndOfAWedgeOfAnExit) {
+  // The wedge is a radius deep at x = 3.
+  const PointWalker::Walk walk = walk_aisles("6 2.2, 0 2.5");
+  EXPECT_EQ(walk.exit, 0U);
+  EXPECT_LT(walk.states.back().position.x, 3100);
+}
+
 TEST(RouterTest, SomeLeaveAQueueForAnotherExit) {
   PointWalker walker(fmt::format(R"(
 levels: [{{id: ground, walkable: {}}}]
@@ -201,6 +225,48 @@ groups: [{{id: group, count: 200, area: {}}}])",
   }
   EXPECT_GT(diverted_count, 10U);
   EXPECT_LT(diverted_count, 100U);
+}
+
+/// Sixteen blocks between streets of 10 m. The group stands in a square south of them, and the exit is north.
+std::string make_street_grid() {
+  std::string walkable = "POLYGON ((0 0, 410 0, 410 500, 0 500, 0 0)";
+  for (int block = 0; block < 16; ++block) {
+    const int x = 10 + 100 * (block % 4);
+    const int y = 100 + 100 * (block / 4);
+    walkable += fmt::format(", ({0} {1}, {2} {1}, {2} {3}, {0} {3}, {0} {1})", x, y, x + 90, y + 90);
+  }
+  return fmt::format(R"yaml(
+levels: [{{id: ground, walkable: "{})"}}]
+exits: [{{id: exit, area: {}}}]
+groups: [{{id: group, count: 40, area: {}}}])yaml",
+                     walkable, format_box(200, 498, 210, 500), format_box(195, 60, 215, 80));
+}
+
+/// The state of `agent` after it has stood for `tick_count` ticks among `neighbor_count` others.
+Entity queue_agent(PointWalker& walker, Entity agent, Tick tick_count, uint32_t neighbor_count) {
+  for (Tick tick = 0; tick < tick_count && get_route_state(agent).variant == 0; ++tick) {
+    agent = walker.steer_agent(tick, agent);
+    if (Router::is_crowding_due(tick)) Router::record_crowding(agent, neighbor_count);
+  }
+  return agent;
+}
+
+TEST(RouterTest, TakesAnotherStreetAfterALongTimeAtTheEdgeOfAQueue) {
+  PointWalker walker(make_street_grid());
+  size_t diverted_count = 0;
+  for (const Entity& agent : walker.create_agents()) {
+    const double direct_mm = walker.walk_agent(agent, 20000).length_mm;
+    EXPECT_EQ(get_route_state(queue_agent(walker, agent, 700, 50)).variant, 0U) << "too early";
+    EXPECT_EQ(get_route_state(queue_agent(walker, agent, 4000, 110)).variant, 0U) << "inside the queue";
+    Entity delayed = queue_agent(walker, agent, 4000, 50);
+    Router::record_crowding(delayed, 0);
+    const PointWalker::Walk walk = walker.walk_agent(delayed, 20000);
+    EXPECT_EQ(walk.exit, 0U);
+    diverted_count += walk.length_mm > direct_mm + 100000 ? 1 : 0;
+    Router::record_crowding(delayed, 50, true);
+    EXPECT_EQ(get_route_state(delayed).variant, 0U) << "against a crowd";
+  }
+  EXPECT_GT(diverted_count, 30U);
 }
 
 }  // namespace
