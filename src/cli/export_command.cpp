@@ -48,7 +48,8 @@ class PositionBudget {
 
   /// Throws InputError once the positions exceed the budget.
   void add_positions(Tick tick, uint64_t count) {
-    if ((count_ += count) <= max_count_) return;
+    count_ += count;
+    if (count_ <= max_count_) return;
     throw InputError(
         "by tick {} the export has over {} positions, which take half of the free space; select fewer with "
         "--box, --level, --from, --to or --every",

@@ -37,7 +37,7 @@ constexpr std::array<ColorClass, 7> kDifferenceClasses = {{{-2, "#2166ac", "≤ 
                                                            {INFINITY, "#b2182b", "≥ +2"}}};
 
 constexpr size_t kMaxCurveCount = 8;
-constexpr size_t kMaxMapCount = 12;
+constexpr size_t kMaxMapCount = 100;
 constexpr size_t kDetailMapCount = 3;
 
 std::string render_figures(const std::string& figures) {

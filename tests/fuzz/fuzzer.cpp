@@ -4,12 +4,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
 #include "storage/file_system.h"
 
-/// Every checksum is zero, or no mutated frame would reach the code behind its verification.
+/// Every checksum is zero, or no mutated frame would reach the code behind its verification. The bytes are
+/// still read, so that ASan checks their range.
 extern "C" uint64_t get_constant_checksum(throng::ByteSpan) asm(
     "__wrap__ZN6throng16compute_checksumESt4spanIKhLm18446744073709551615EE");
-extern "C" uint64_t get_constant_checksum(throng::ByteSpan) {
+extern "C" uint64_t get_constant_checksum(throng::ByteSpan bytes) {
+  throng::hash_bytes(bytes);
   return 0;
 }
 
