@@ -78,7 +78,7 @@ ThreadPool::Loop::Loop(ThreadPool& pool, size_t item_count, LoopBody body, Prior
 }
 
 ThreadPool::Loop::~Loop() {
-  next_item_ = item_count_;
+  skip_items();
   wait_for_workers();
 }
 
@@ -103,7 +103,7 @@ bool ThreadPool::Loop::run_item(size_t worker_index) {
   } catch (...) {
     const std::lock_guard lock(pool_.mutex_);
     if (!error_) error_ = std::current_exception();
-    next_item_ = item_count_;
+    skip_items();
   }
   return true;
 }

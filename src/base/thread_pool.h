@@ -41,6 +41,9 @@ class ThreadPool {
     /// Runs the remaining items, waits for those of the workers, and rethrows the first exception.
     void finish_items();
 
+    /// No further item starts.
+    void skip_items() { next_item_ = item_count_; }
+
    private:
     friend class ThreadPool;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 namespace throng {
 namespace {
@@ -14,6 +15,8 @@ constexpr size_t kMinBatchesPerThread = 4;
 /// Some batches are smaller, so that threads finish the last ones of a tick together.
 constexpr size_t kSmallBatchInterval = 3;
 constexpr size_t kSmallBatchDivisor = 4;
+/// Bounds the memory that the results of early steps take.
+constexpr size_t kEarlyStepsPerWorker = 2;
 /// A smaller node's interior is too brief to hide a message's latency.
 constexpr size_t kMinMaskedEntityCount = 16384;
 /// Batches are masked until this share of the node's cost can be stepped after its messages are sent.
@@ -38,6 +41,24 @@ std::vector<size_t> estimate_entity_counts(const RegionMap& map, NodeId node,
 }
 
 }  // namespace
+
+void EarlyStep::compute_output(const std::function<void(StepOutput&)>& step) {
+  const std::lock_guard lock(mutex_);
+  if (is_claimed_.exchange(true)) return;
+  StepOutput output;
+  step(output);
+  output_ = std::move(output);
+}
+
+std::optional<StepOutput> EarlyStep::take_output() {
+  const std::lock_guard lock(mutex_);
+  is_claimed_ = true;
+  return std::exchange(output_, std::nullopt);
+}
+
+bool Batch::needs_snapshot(std::span<const RegionState> states) const {
+  return std::ranges::any_of(select_regions(states), [](const RegionState& state) { return !state.delta; });
+}
 
 bool Batch::has_receivers(const EntityExchange& exchange) const {
   for (uint32_t source = range.begin; source < range.end; ++source) {
@@ -67,6 +88,21 @@ std::vector<BatchRange> divide_into_batches(const RegionMap& map, NodeId node,
   return batches;
 }
 
+std::vector<uint32_t> choose_early_batches(std::span<Batch> batches, std::span<const RegionState> states,
+                                           std::vector<uint32_t>& indices, size_t thread_count) {
+  const size_t max_count = std::min(indices.size() / 2, kEarlyStepsPerWorker * (thread_count - 1));
+  std::vector<uint32_t> early_indices;
+  std::erase_if(indices, [&](uint32_t index) {
+    // A snapshot would delay the start of all early steps.
+    if (early_indices.size() == max_count || batches[index].needs_snapshot(states)) return false;
+    batches[index].mask.reset();
+    batches[index].early_step = std::make_unique<EarlyStep>();
+    early_indices.push_back(index);
+    return true;
+  });
+  return early_indices;
+}
+
 void choose_masks(std::span<Batch> batches, std::span<const RegionState> states,
                   const EntityExchange& exchange, const RegionMap& target_map, const Reach& reach,
                   ThreadPool& pool) {
@@ -83,7 +119,8 @@ void choose_masks(std::span<Batch> batches, std::span<const RegionState> states,
     batch.mask.reset();
     const bool has_receivers = batch.has_receivers(exchange);
     (has_receivers ? border_cost : interior_cost) += static_cast<double>(batch.cost);
-    if (has_receivers && entity_count >= kMinMaskedEntityCount) candidates.push_back({&batch});
+    if (has_receivers && !batch.early_step && entity_count >= kMinMaskedEntityCount)
+      candidates.push_back({&batch});
   }
   double missing_cost = std::min(kInteriorShare * (border_cost + interior_cost),
                                  kMaxInteriorCostPerThread * static_cast<double>(pool.get_thread_count())) -

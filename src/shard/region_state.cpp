@@ -7,6 +7,25 @@
 #include "storage/entity_codec.h"
 
 namespace throng {
+namespace {
+
+/// The positions of all agents and of evenly spaced spawn points: `count` in all.
+std::vector<Point3> sample_positions(std::span<const Entity> entities, size_t agent_count, size_t count) {
+  const size_t spawn_point_count = entities.size() - agent_count;
+  std::vector<Point3> positions;
+  size_t credit = 0;
+  for (const Entity& entity : entities) {
+    if (!entity.is_agent()) {
+      credit += count - agent_count;
+      if (credit < spawn_point_count) continue;
+      credit -= spawn_point_count;
+    }
+    positions.push_back(entity.position);
+  }
+  return positions;
+}
+
+}  // namespace
 
 void fit_capacity(std::vector<Entity>& entities, size_t size) {
   if (size <= entities.capacity() && entities.capacity() <= size + size / 4 + 64) return;
@@ -39,19 +58,17 @@ void RegionState::add_arrivals(std::span<Entity> arrivals) {
   entities.insert(entities.end(), arrivals.begin(), arrivals.end());
 }
 
-std::vector<Point3> RegionState::sample_positions(size_t count) const {
-  const size_t spawn_point_count = entities.size() - summary.agent_count;
-  std::vector<Point3> positions;
-  size_t credit = 0;
-  for (const Entity& entity : entities) {
-    if (!entity.is_agent()) {
-      credit += count - summary.agent_count;
-      if (credit < spawn_point_count) continue;
-      credit -= spawn_point_count;
-    }
-    positions.push_back(entity.position);
+RegionLoad RegionState::describe_load(const RegionMap& map) const {
+  const SplitRule& rule = map.get_split_rule();
+  const uint64_t agent_count = summary.agent_count;
+  RegionLoad load = {region.key, rule.compute_weight(agent_count, entities.size() - agent_count), ghost_count,
+                     cost};
+  const OctreeCell cell = make_root_cell(map.get_world_bounds()).get_descendant(region.key);
+  if (rule.should_split(cell, load.weight)) {
+    std::vector<Point3> positions = sample_positions(entities, agent_count, load.weight);
+    load.proposed_cells = propose_split(cell, rule, positions);
   }
-  return positions;
+  return load;
 }
 
 Record RegionState::take_record() {

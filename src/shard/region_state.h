@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/tally.h"
+#include "partition/load_report.h"
 #include "partition/region_map.h"
 #include "storage/frame.h"
 
@@ -35,8 +36,8 @@ struct RegionState {
   /// Reorders `arrivals`.
   void add_arrivals(std::span<Entity> arrivals);
 
-  /// The positions of all agents and of evenly spaced spawn points: `count` in all.
-  std::vector<Point3> sample_positions(size_t count) const;
+  /// With a proposed split if the region is above the threshold of `map`.
+  RegionLoad describe_load(const RegionMap& map) const;
 
   /// The delta, or else a snapshot, which sorts the entities by ID.
   Record take_record();

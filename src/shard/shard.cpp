@@ -37,6 +37,11 @@ struct alignas(64) Worker {
   StepTally tally;
   uint64_t candidate_count = 0;
   uint64_t cost = 0;
+
+  void add_output(const StepOutput& output) {
+    tally += output.tally;
+    candidate_count += output.candidate_count;
+  }
 };
 
 std::vector<RegionState> make_region_states(const RegionMap& map, NodeId node) {
@@ -91,8 +96,10 @@ struct Shard::State {
   uint64_t sent_entity_count = 0;
   uint64_t sent_bytes = 0;
   uint64_t completed_cost = 0;
-  /// Steps the batches without receivers whenever a thread has no work that peers wait for. It is the last
-  /// member, because it uses the others until it is destroyed.
+  /// These occupy the threads that have no work that peers wait for: with early steps from the end of a tick
+  /// to the beginning of the next, and then with the batches without receivers. They are the last members,
+  /// because they use the others until they are destroyed.
+  std::optional<ThreadPool::Loop> early_loop;
   std::optional<ThreadPool::Loop> interior_loop;
 
   bool is_tick_retained() const {
@@ -124,15 +131,18 @@ struct Shard::State {
 
   std::span<RegionState> get_regions(const Batch& batch) { return batch.select_regions(std::span(regions)); }
 
-  void step_entities(std::span<const Entity> owned, std::span<const Entity> halo, Worker& worker,
+  void step_entities(Tick from_tick, std::span<const Entity> owned, std::span<const Entity> halo,
                      StepOutput& output) const {
     if (owned.empty()) {
       output = {};
-      return;
+    } else {
+      model.step_entities(from_tick, owned, halo, get_scratch().workspace, output);
     }
-    model.step_entities(tick - 1, owned, halo, get_scratch().workspace, output);
-    worker.tally += output.tally;
-    worker.candidate_count += output.candidate_count;
+  }
+
+  void step_whole_batch(Tick from_tick, const Batch& batch, StepOutput& output) {
+    step_entities(from_tick, concatenate_entities(get_regions(batch), get_scratch().owned), batch.ghosts,
+                  output);
   }
 
   /// Leaves the number of stepped entities of each region in Scratch::counts.
@@ -147,7 +157,8 @@ struct Shard::State {
       scratch.counts.push_back(scratch.owned.size() - offset);
     }
     batch.mask->select_entities(part, batch.ghosts, nullptr, scratch.halo);
-    step_entities(scratch.owned, scratch.halo, worker, output);
+    step_entities(tick - 1, scratch.owned, scratch.halo, output);
+    worker.add_output(output);
   }
 
   /// Calls `route` with each source of `batch` and its part of `output`, whose size is in Scratch::counts.
@@ -185,12 +196,15 @@ struct Shard::State {
     Batch& batch = batches[batch_index];
     Worker& worker = workers[worker_index];
     Scratch& scratch = get_scratch();
-    StepOutput& output = scratch.output;
+    std::optional<StepOutput> early_output =
+        batch.early_step ? batch.early_step->take_output() : std::nullopt;
+    StepOutput& output = early_output ? *early_output : scratch.output;
     if (batch.mask) {
       step_part(batch, BorderMask::kInterior, worker, scratch.interior_output);
       batch.mask->merge_outputs(get_regions(batch), scratch.interior_output, batch.border_output, output);
     } else {
-      step_entities(concatenate_entities(get_regions(batch), scratch.owned), batch.ghosts, worker, output);
+      if (!early_output) step_whole_batch(tick - 1, batch, output);
+      worker.add_output(output);
     }
     scratch.counts.clear();
     for (RegionState& state : get_regions(batch)) {
@@ -243,10 +257,12 @@ struct Shard::State {
   }
 
   void replace_sources_by_targets() {
+    early_loop.reset();
     if (!is_exchange_steady) move_regions_to_targets();
     batches.resize(target_batches.size());
     for (size_t index = 0; index < batches.size(); ++index) {
       needs_masks |= std::exchange(batches[index].range, target_batches[index]) != target_batches[index];
+      batches[index].early_step.reset();
       batches[index].cost = 0;
       for (const RegionState& state : get_regions(batches[index])) batches[index].cost += state.cost;
     }
@@ -295,21 +311,38 @@ struct Shard::State {
     std::ranges::sort(senders);
     THRONG_CHECK(senders == exchange.list_peers().senders);
     replace_sources_by_targets();
+    std::vector<uint32_t> inner_indices;
+    std::vector<uint32_t> border_indices;
+    for (uint32_t index = 0; index < batches.size(); ++index)
+      (exchange.has_senders(index) ? border_indices : inner_indices).push_back(index);
+    sort_by_cost(inner_indices);
+    const std::vector<uint32_t> early_indices =
+        tick < model.get_definition().last_tick
+            ? choose_early_batches(batches, regions, inner_indices, workers.size())
+            : std::vector<uint32_t>();
+    // Snapshots take longest.
+    for (std::vector<uint32_t>* indices : {&inner_indices, &border_indices})
+      std::ranges::partition(*indices,
+                             [&](uint32_t index) { return batches[index].needs_snapshot(regions); });
+
     std::vector<std::vector<Record>> records(regions.size());
-    for (const bool has_senders : {false, true}) {
-      std::vector<uint32_t> indices;
-      for (uint32_t index = 0; index < batches.size(); ++index) {
-        if (exchange.has_senders(index) == has_senders) indices.push_back(index);
-      }
-      // Snapshots take longest.
-      std::ranges::partition(indices,
-                             [&](uint32_t index) { return !regions[batches[index].range.begin].delta; });
-      const size_t message_count = has_senders ? 0 : incoming.size();
-      pool.run_loop(message_count + indices.size(), [&](size_t item, size_t) {
-        item < message_count ? exchange.decode_message(incoming[item])
-                             : finish_batch(indices[item - message_count], records);
-      });
-    }
+    pool.run_loop(early_indices.size(),
+                  [&](size_t item, size_t) { finish_batch(early_indices[item], records); });
+    ThreadPool::Loop inner_loop(pool, incoming.size() + inner_indices.size(), [&](size_t item, size_t) {
+      item < incoming.size() ? exchange.decode_message(incoming[item])
+                             : finish_batch(inner_indices[item - incoming.size()], records);
+    });
+    early_loop.emplace(
+        pool, early_indices.size(),
+        [this, early_indices, from_tick = tick](size_t item, size_t) {
+          const Batch& batch = batches[early_indices[item]];
+          batch.early_step->compute_output(
+              [&](StepOutput& output) { step_whole_batch(from_tick, batch, output); });
+        },
+        ThreadPool::Priority::kBackground);
+    inner_loop.finish_items();
+    pool.run_loop(border_indices.size(),
+                  [&](size_t item, size_t) { finish_batch(border_indices[item], records); });
     return records;
   }
 };
@@ -365,11 +398,15 @@ Exchange Shard::begin_next_tick(RegionMapPointer map) {
   std::vector<uint32_t> border_batches;
   std::vector<uint32_t> interior_batches;
   for (uint32_t index = 0; index < state.batches.size(); ++index) {
-    (state.batches[index].has_receivers(state.exchange) ? border_batches : interior_batches)
-        .push_back(index);
+    (state.batches[index].has_receivers(state.exchange) ? border_batches : interior_batches).push_back(index);
   }
   state.sort_by_cost(border_batches);
   state.sort_by_cost(interior_batches);
+  if (state.early_loop) state.early_loop->skip_items();
+  // After an early step only the routing is left, which is brief and lets the threads finish together.
+  std::ranges::stable_partition(interior_batches, [&](uint32_t index) {
+    return !state.batches[index].early_step || !state.batches[index].early_step->has_started();
+  });
   ThreadPool::Loop border_loop(state.pool, border_batches.size(), [&](size_t index, size_t worker_index) {
     Batch& batch = state.batches[border_batches[index]];
     batch.mask ? state.step_border(batch, state.workers[worker_index])
@@ -427,19 +464,7 @@ LoadReport Shard::take_load_report(uint64_t busy_time_us) {
   State& state = *state_;
   THRONG_CHECK(state.map != nullptr && !state.is_tick_open);
   LoadReport report = {state.node, state.tick, std::exchange(state.completed_cost, 0), busy_time_us};
-  const OctreeCell root = make_root_cell(state.map->get_world_bounds());
-  const SplitRule& rule = state.map->get_split_rule();
-  for (const RegionState& region : state.regions) {
-    const uint64_t agent_count = region.summary.agent_count;
-    RegionLoad load = {region.region.key,
-                       rule.compute_weight(agent_count, region.entities.size() - agent_count),
-                       region.ghost_count, region.cost};
-    if (const OctreeCell cell = root.get_descendant(load.key); rule.should_split(cell, load.weight)) {
-      std::vector<Point3> positions = region.sample_positions(load.weight);
-      load.proposed_cells = propose_split(cell, rule, positions);
-    }
-    report.regions.push_back(std::move(load));
-  }
+  for (const RegionState& region : state.regions) report.regions.push_back(region.describe_load(*state.map));
   return report;
 }
 
