@@ -3,41 +3,97 @@
 ## Problem
 
 The whole system has 213 ns per agent-step and core, of which the step was allotted 120. A bare AVX-512 prototype without
-walls or routing took 83.
+walls or routing took 83. The first design took about 210 on an idle AVX2 core, and the second was meant to halve that in
+the worst window of the surge. It removed a quarter.
 
 ## Design
 
-A block of 32 nearby agents fills the 16-bit lanes, and each candidate is broadcast against all of them. Agents are
-sorted into rows 4.1 m high, so a block's candidates are three contiguous ranges. Walls are culled per block. A per-agent
-neighbour list with gathers was rejected without being built, and so were two candidates per vector with blocks of 16: by
-count that saves 23% of the pair operations and doubles the cost per block.
+Pedestrians are sorted into rows 3.07 m high, so the neighbours of a group are three contiguous ranges. A block of 32
+shares the search for walls and the work on entities. The kernel steps it in parts of one pedestrian per 32-bit lane: 8
+with AVX2, 16 with AVX-512. Each part packs its own candidates, and the two 16-bit halves of a lane take two candidates at
+once, which one 32-bit broadcast loads. Pedestrians that stand still, and that nobody disturbs, never enter a block.
+
+The first design (up to commit 4c32bd4) had one pedestrian per 16-bit lane, rows of 4.1 m and one candidate per vector.
+A per-agent neighbour list with gathers was rejected without being built.
+
+## Method
+
+The state is that of `generate city --agents 5000000 --surge 2000000 --seed 21` at tick 1,700 (about 90 neighbours) or 200
+(about 65), in the reference run's tiles of about 7,000 entities; every 11th or 23rd tile is stepped for 16 ticks. The
+machine is a Zen 5 at 3.4 GHz whose cores other work shared, so its speed varied by a factor of 1.6 from minute to minute.
+Binaries that run at once on the same core, timed in thread CPU time, agree within 1%, and all gains below were measured
+that way. Each change left a hash of all output states unchanged. There are no performance counters: instructions are
+counted by callgrind, which lacks AVX-512, and time is attributed by `perf record -e cpu-clock`.
 
 ## Roofline
 
-Shares of the step in a city of 1 million at tick 300, with 70 neighbours and 180 candidates per agent, on AVX-512. The
-times scale them to the best run, 154 ns. The floors are estimates from operation counts at 2.6 GHz, with four vector or
-four scalar operations per cycle and no miss or misprediction; this virtual machine has no performance counters.
+Per agent-step at tick 1,700, where 22% of the pedestrians are at rest and an agent has 136 candidates with AVX2 and 157
+with AVX-512. Cycles are from a loaded machine, which took 190 and 144 ns in all; the best runs took 163 and 118. Bytes
+are loads and stores with AVX2, estimated from the layout; only about 90 of them go beyond the caches. The floor assumes
+four vector operations or six instructions per cycle, and no miss or misprediction.
 
-| Phase | Share | ns | Work per agent | Floor (ns) |
-| --- | --- | --- | --- | --- |
-| Read and sort | 13% | 20 | 1.2 entities of 40 bytes, 8 passes, about 110 operations | 11 |
-| Load and store blocks | 10% | 16 | Two copies of 40 bytes, about 80 operations | 8 |
-| Barriers near a block | 6% | 9 | A tree query per row, a scan per block | 2 |
-| Gather candidates | 3% | 5 | 0.6 vectors of 25 operations | 2 |
-| Sight | 6% | 9 | 3 pairs of a candidate and a wall | 5 |
-| Terms within 3 m | 25% | 38 | 5.6 iterations of 52 operations | 28 |
-| Near terms and ranks | 6% | 9 | 1.5 iterations of 35 | 5 |
-| Velocity and walls | 4% | 7 | 0.07 vectors of 200 | 2 |
-| Contact test and cell | 5% | 7 | 2 iterations of 5, and 6 edges per cell | 2 |
-| Routing, vehicles, births, others | 22% | 34 | | |
+| Phase | Instructions, AVX2 | Bytes | Floor (cycles) | Cycles, AVX2 | Cycles, AVX-512 |
+| --- | --- | --- | --- | --- | --- |
+| Read, sort and copy 1.2 entities | 219 | 400 | 37 | 61 | 68 |
+| Select those who may move | 61 | 50 | 10 | 30 | 34 |
+| Load and store blocks | 91 | 130 | 15 | 37 | 37 |
+| Barriers near a block | 39 | 100 | 7 | 23 | 22 |
+| Pack candidates, list the near ones | 190 | 950 | 32 | 77 | 34 |
+| Sight | 115 | 300 | 19 | 54 | 29 |
+| Terms within 3 m: 8.9 iterations of 48 operations | 613 | 430 | 107 | 175 | 100 |
+| Near terms and ranks | 151 | 300 | 30 | 48 | 37 |
+| Velocity and walls | 66 | 100 | 12 | 36 | 19 |
+| Contact test and cell | 67 | 400 | 11 | 24 | 22 |
+| Routing | 75 | | | 41 | 43 |
+| Vehicles | 67 | | | 34 | 39 |
+| All | 1,754 | | 280 without the last two | 640 | 484 |
 
-The floor of the pedestrian phases is about 65 ns against 120 measured. No phase is more than a quarter, and the largest
-is within 40% of its floor. Blocks are 73% full, and a candidate is in range of 39% of the lanes that it is broadcast to.
+The step runs at about three instructions per cycle in every large phase, so its instruction count bounds it, not memory.
+The terms within 3 m are a third of that count, and 58% of the pairs are in range. With a square part, the best
+shape, it would be 65%. Halving the step from here needs cheaper rules, not a better arrangement of these.
 
-## Changes, each by itself
+## Changes of the second design, each by itself
 
-The machine's speed varied by a factor of 1.5 from minute to minute. Two binaries run at once on the same core, timed in
-thread CPU time, agree within 1%; rows marked * were measured that way, and the others are profile shares.
+| Change | Tick 1,700: AVX2, AVX-512 | Tick 200: AVX2, AVX-512 |
+| --- | --- | --- |
+| Parts of half the size against two candidates at once, rows of 3.07 m, finer columns, wall tests as 16-bit dot products, and rank terms only within 1.5 m, as one change | 6%, 7% | -4%, 1% |
+| Reading a mask's bits at their own width, because GCC made a partial register write of the wider read; adding to a table row instead of permuting indices; one pass for two lists; testing for a vehicle's retreat per block | 6%, 2% | 3%, 0% |
+| Sorting 16-byte items instead of indices | 0%, 0% | |
+| Skipping pedestrians at rest, stepping entities in place, and retrying a step only against the constraints that it can violate, as one change | 7%, 5% | 0%, 1% |
+| Finding those at rest from the grid, without reading the walkers' entities | 2%, 5% | |
+| One barrier query per 8 rows, and the lanes near a block listed once | 1%, 2% | 2%, 2% |
+| All of it, together with the changes of the same period to rules and routing, and so on another state | 26%, 21% | 9%, 13% |
+
+Skipping those at rest has a price: neighbours are counted only in every 16th step, in which routing needs the count of
+everyone anyway.
+
+## Failures and wrong guesses of the second design
+
+| Attempt | Result |
+| --- | --- |
+| Expecting 20% from the smaller parts | They have 19% fewer candidates, but packing and the set-up per wall and per part take most of that back; at tick 200, all of it |
+| Expecting 25% from those at rest | 28% stand, but dominant walkers disturb a quarter of them, finding those costs 5%, and the remaining parts are wider |
+| Asking the barrier tree for the surfaces near every dominant pedestrian | Cost nearly all that the skip gained. Only those on connectors need it |
+| Splitting the loop over candidates in two, to shorten its dependency chain and avoid spills | 2% on a quiet core; 1% slower on a shared one. Unrolling it: 0% |
+| Input in spatial order | 0% (AVX2) to 1.5%; not worth larger snapshots |
+| `-march=x86-64-v3` for the scalar files, `-mtune=znver3`, `-fschedule-insns` | Within 2% |
+| Clang 19 | 6% before the changes to scalar code, and 0 to 1.5% after them |
+| Link-time optimization over model, routing and world | 2 to 2.5% |
+
+These were rejected by counting operations, without being built:
+
+| Idea | Estimate |
+| --- | --- |
+| Headway only for candidates within 1.5 m | Saves 5 of 48 operations on 60% of them, and a second list costs as much |
+| A cheaper loop for candidates behind all lanes | 3% where directions agree, less 2.5% to classify them |
+| Splitting 16 pedestrians by y into two square parts | 2% with AVX2, in deep queues only |
+| Rows of 1.5 m read in place, without packing | 12% more candidates and five ranges, for about what packing costs |
+| Simpler weights and attention in the rules | 6 operations, or 4%, for a new calibration |
+| Updating the velocity only every second tick | Would nearly halve the step and the deltas, but every neighbour must take part in every tick |
+
+## The first design
+
+Gains marked * were measured as above, in a city of 1 million; the others are profile shares.
 
 | Change | Gain |
 | --- | --- |
@@ -48,8 +104,6 @@ thread CPU time, agree within 1%; rows marked * were measured that way, and the 
 | The due tick stored in the spawn point | Under 1% * |
 | Row cursors instead of binary searches, cached barrier classes, a vectorised stall test, a shortcut for blocks that stand, and the shadow test, as one change | Nothing. The shadow test, removed later, cost what the others gained |
 | Bounding the density of queues (pedestrian-rules.md) | Deep queues have 4.8 instead of 8 persons/m², so 40% fewer neighbours |
-
-## Failures
 
 | Attempt | Result |
 | --- | --- |
@@ -63,8 +117,3 @@ thread CPU time, agree within 1%; rows marked * were measured that way, and the 
 
 The first estimate for the whole step was 95 ns. It counted vector operations correctly, and underestimated the scalar
 work per agent and per block about twofold.
-
-## Not done
-
-Updating the velocity only every second tick would nearly halve both the step and the deltas. It was rejected because every
-neighbour must take part in every tick.

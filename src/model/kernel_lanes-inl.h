@@ -245,6 +245,24 @@ HWY_INLINE void store_halves(I16 value, LaneArray<int16_t>& halves) {
   hn::Store(value, kI16, halves.data());
 }
 
+/// A part's vectors in the plane.
+struct PartVector {
+  F32 x;
+  F32 y;
+};
+
+HWY_INLINE F32 compute_dot_product(const PartVector& first, const PartVector& second) {
+  return first.x * second.x + first.y * second.y;
+}
+
+HWY_INLINE PartVector load_direction(const Block& block, size_t lane) {
+  return {load_part(block.direction_x, lane), load_part(block.direction_y, lane)};
+}
+
+HWY_INLINE PartVector load_last_step(const Block& block, size_t lane) {
+  return {load_part(block.last_step_x, lane), load_part(block.last_step_y, lane)};
+}
+
 /// Adding this rounds a small float to an integer, on every target alike.
 constexpr float kRoundingOffset = 0x1.8p23F;
 

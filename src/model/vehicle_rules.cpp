@@ -61,9 +61,10 @@ void VehicleRules::create_spawn_points(const Box3& box, std::vector<Entity>& ent
 
 struct VehicleStep::State {
   void add_entities(std::span<const Entity> entities, bool is_owned) {
-    for (uint32_t index = 0; index < entities.size(); ++index) {
-      const Entity& entity = entities[index];
-      if (!entity.is_wide()) continue;
+    const auto is_wide = [](const Entity& entity) { return entity.is_wide(); };
+    for (auto next = entities.begin(); (next = std::find_if(next, entities.end(), is_wide)) != entities.end(); ++next) {
+      const Entity& entity = *next;
+      const auto index = static_cast<uint32_t>(next - entities.begin());
       if (entity.get_kind() == EntityKind::kPedestrian) {
         pedestrians.push_back(entity.position);
       } else if (entity.get_kind() != EntityKind::kPedestrianSpawnPoint) {
