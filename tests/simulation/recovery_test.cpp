@@ -56,6 +56,23 @@ SIMULATION_TEST(RecoveryTest, ReplacesAPausedNodeAndTakesItBack) {
   EXPECT_LT(cluster.get_longest_commit_gap(), 1300ms);
 }
 
+SIMULATION_TEST(RecoveryTest, EarlierDelaysOfAllNodesDoNotPostponeTheDetectionOfAPause) {
+  TestCluster cluster;
+  cluster.options.ticks_per_second = 5;
+  cluster.start_run();
+  for (const Duration delay : {300ms, 450ms, 650ms}) {
+    for (Server& node : cluster.get_nodes()) node.process->pause_process();
+    cluster.run_for(delay);
+    for (Server& node : cluster.get_nodes()) node.process->resume_process();
+    cluster.run_for(500ms);
+  }
+  Server& node = cluster.find_busiest_node();
+  node.process->pause_process();
+  cluster.run_for(900ms);
+  EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kUnreachable);
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 1);
+}
+
 SIMULATION_TEST(RecoveryTest, RestoresTwoCopiesAfterAHostIsLost) {
   TestCluster cluster({6, 3, 2});
   cluster.start_run(100);

@@ -21,6 +21,13 @@ constexpr Duration kMinFailureTimeout = 300ms;
 constexpr Duration kCautiousFailureTimeout = 700ms;
 constexpr int kTimeoutPerRoundTrip = 3;
 constexpr Duration kMaxFailureTimeout = 15s;
+/// A host that alone is silent for longer than kSlowAnswerTime is not waiting for the leader or for its
+/// network, so their delays do not lengthen its timeout.
+constexpr Duration kSlowAnswerTime = 150ms;
+constexpr Duration kMinIsolatedTimeout = 600ms;
+/// Of the time between two checks. During the rest, this process may not have run.
+constexpr Duration kMaxCountedTime = 100ms;
+constexpr Duration kMaxDiskStall = 1h;
 /// Samples decay by a factor of e in this time.
 constexpr Duration kDecayTime = 20s;
 constexpr Duration kStartDecayTime = 2s;
@@ -85,7 +92,7 @@ void Membership::start_session(Member& member) {
 
 void Membership::send_ping(Member& member) {
   member.ping_time = environment_.get_time();
-  member.silence = 0s;
+  member.silence = member.isolated_silence = 0s;
   wire::Envelope envelope;
   envelope.mutable_ping()->set_generation(generation_);
   messenger_.send_envelope(member.address, Channel::kControl, std::move(envelope));
@@ -128,22 +135,24 @@ bool Membership::handle_heartbeat(const Address& address, const wire::Heartbeat&
   return member->is_reachable && heartbeat.term() == term_;
 }
 
-void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat) {
-  const Time stamp(heartbeat.echoed_stamp_us());
-  const bool is_answer = stamp >= member.ping_time && member.echoed_stamp < member.ping_time;
-  member.echoed_stamp = stamp;
+void Membership::record_round_trip(Member& member) {
   // The ping that finds a node again also opens a stream.
-  const bool is_probe = !member.is_reachable && member.silence;
-  if (is_answer && !is_probe) {
-    // An answer after the timeout lengthens it by half, unless it is so late that the node was paused.
-    Duration round_trip_time = environment_.get_time() - member.ping_time;
-    // A pause of this process says nothing about the node.
-    if (member.silence) round_trip_time = std::min(round_trip_time, *member.silence + 2 * kCheckInterval);
-    DecayingMaximum& maximum =
-        member.ping_time < generation_time_ + kStartPeriod ? start_round_trip_time_ : member.round_trip_time;
-    if (round_trip_time < 3 * failure_timeout_)
-      maximum.add_sample(std::min(round_trip_time, failure_timeout_ / 2));
-  }
+  if (!member.is_reachable && member.silence) return;
+  Duration round_trip_time = environment_.get_time() - member.ping_time;
+  // A pause of this process says nothing about the node.
+  if (member.silence) round_trip_time = std::min(round_trip_time, *member.silence + 2 * kCheckInterval);
+  DecayingMaximum& maximum =
+      member.ping_time < generation_time_ + kStartPeriod ? start_round_trip_time_ : member.round_trip_time;
+  // An answer after a timeout lengthens it, unless it is so late that the node was paused.
+  if (round_trip_time < 3 * failure_timeout_)
+    maximum.add_sample(std::min(round_trip_time, failure_timeout_ / 2));
+  if (round_trip_time < 3 * get_isolated_timeout()) isolated_silence_.add_sample(member.isolated_silence);
+}
+
+void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat) {
+  const Time stamp = std::clamp(Time(heartbeat.echoed_stamp_us()), Time(), environment_.get_time());
+  if (stamp >= member.ping_time && member.echoed_stamp < member.ping_time) record_round_trip(member);
+  member.echoed_stamp = stamp;
   if (member.silence && stamp >= member.ping_time) {
     member.silence.reset();
     member.is_unprobed = false;
@@ -153,14 +162,15 @@ void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat)
   const bool has_disk_changed = heartbeat.disk_error().empty() != member.disk_error.empty();
   member.connection_loss_count = heartbeat.connection_loss_count();
   member.disk_error = heartbeat.disk_error();
-  member.disk_stall = Duration(heartbeat.disk_stall_us());
+  member.disk_stall = std::clamp(Duration(heartbeat.disk_stall_us()), Duration(), kMaxDiskStall);
   member.is_compute_hung = heartbeat.is_compute_hung();
   member.available_disk_bytes = heartbeat.available_disk_bytes();
   if (has_lost_messages || has_disk_changed) {
     member.fault = member.disk_error.empty() ? "its connection was reset" : member.disk_error;
     start_session(member);
   }
-  if (!member.quarantine_end) disk_stall_.add_sample(Duration(heartbeat.completed_disk_stall_us()));
+  if (!member.quarantine_end)
+    disk_stall_.add_sample(std::min(Duration(heartbeat.completed_disk_stall_us()), kMaxDiskStall));
 }
 
 void Membership::handle_connection_loss(const Address& address) {
@@ -202,6 +212,10 @@ Duration Membership::get_ping_interval() const {
                           : kMinPingInterval + std::ssize(members_) * kPingIntervalPerNode;
 }
 
+Duration Membership::get_isolated_timeout() const {
+  return std::max(kMinIsolatedTimeout, kTimeoutPerRoundTrip * isolated_silence_.value);
+}
+
 Duration Membership::get_link_timeout() const {
   return 4 * failure_timeout_ + link_backoff_.value;
 }
@@ -209,9 +223,10 @@ Duration Membership::get_link_timeout() const {
 void Membership::check_members() {
   const Time now = environment_.get_time();
   // Time in which this process did not run is not held against the nodes.
-  const Duration elapsed = std::min(now - std::exchange(check_time_, now), 2 * kCheckInterval);
+  const Duration elapsed = std::min(now - std::exchange(check_time_, now), kMaxCountedTime);
   if (term_ == 0) return;
-  for (DecayingMaximum* maximum : {&assumed_round_trip_time_, &disk_stall_, &link_backoff_})
+  for (DecayingMaximum* maximum :
+       {&assumed_round_trip_time_, &isolated_silence_, &disk_stall_, &link_backoff_})
     maximum->decay_value(elapsed, kDecayTime);
   if (generation_ == 0) assumed_round_trip_time_.add_sample(kCautiousFailureTimeout / kTimeoutPerRoundTrip);
   update_failure_timeout(elapsed);
@@ -248,23 +263,31 @@ void Membership::check_quarantine(Member& member) {
 }
 
 void Membership::check_silence(Duration elapsed) {
-  Duration timeout = failure_timeout_;
   size_t reachable_count = 0;
   size_t silent_count = 0;
+  std::set<std::string_view> slow_hosts;
   for (auto& [id, member] : members_) {
     if (member.silence) *member.silence += elapsed;
-    reachable_count += member.is_reachable ? 1 : 0;
-    silent_count += member.is_reachable && member.silence > timeout / 2 ? 1 : 0;
+    if (!member.is_reachable) continue;
+    ++reachable_count;
+    silent_count += member.silence > failure_timeout_ / 2 ? 1 : 0;
+    if (member.silence > kSlowAnswerTime) slow_hosts.insert(member.host);
   }
   // When most nodes are silent, the cause is probably on this side; and one node cannot continue alone.
-  if (2 * silent_count > reachable_count || reachable_count < silent_count + 2) timeout *= 4;
-  // The nodes of a failed host were pinged at different times, but should cost only one recovery.
-  std::set<std::string> silent_hosts;
-  for (const auto& [id, member] : members_) {
-    if (member.silence >= timeout) silent_hosts.insert(member.host);
-  }
+  const int factor = 2 * silent_count > reachable_count || reachable_count < silent_count + 2 ? 4 : 1;
+  const auto has_timed_out = [&](const Member& member, int divisor) {
+    return member.silence && (*member.silence >= factor * failure_timeout_ / divisor ||
+                              member.isolated_silence >= factor * get_isolated_timeout() / divisor);
+  };
+  std::set<std::string_view> failed_hosts;
   for (auto& [id, member] : members_) {
-    if (member.silence < timeout / 2 || !silent_hosts.contains(member.host)) continue;
+    if (slow_hosts.size() == 1 && member.is_reachable && member.silence > kSlowAnswerTime)
+      member.isolated_silence += elapsed;
+    if (has_timed_out(member, 1)) failed_hosts.insert(member.host);
+  }
+  // The nodes of a failed host were pinged at different times, but should cost only one recovery.
+  for (auto& [id, member] : members_) {
+    if (!failed_hosts.contains(member.host) || !has_timed_out(member, 2)) continue;
     mark_unreachable(member.address,
                      fmt::format("no heartbeat for {:.2f} s", convert_to_seconds(*member.silence)));
   }

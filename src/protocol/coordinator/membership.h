@@ -53,6 +53,8 @@ struct Member {
   Time ping_time{};
   /// Present while a ping is unanswered: for how long the leader has been watching for the answer.
   std::optional<Duration> silence;
+  /// The part of that in which all other hosts were answering.
+  Duration isolated_silence{};
   DecayingMaximum round_trip_time;
   uint32_t connection_loss_count = 0;
   double cpu_seconds = 0;
@@ -160,6 +162,8 @@ class Membership {
   void mark_unreachable(const Address& address, const std::string& reason);
   void record_change();
   Duration get_ping_interval() const;
+  Duration get_isolated_timeout() const;
+  void record_round_trip(Member& member);
   void check_silence(Duration elapsed);
   void check_disks();
   /// Ends the quarantine, whose time is up, if its cause is gone.
@@ -183,6 +187,8 @@ class Membership {
   DecayingMaximum start_round_trip_time_;
   /// Stands in for the round trips under load until they have been measured.
   DecayingMaximum assumed_round_trip_time_;
+  /// Of pings that were answered in the end.
+  DecayingMaximum isolated_silence_;
   DecayingMaximum disk_stall_;
   DecayingMaximum link_backoff_;
   double node_cpu_seconds_ = 0;
