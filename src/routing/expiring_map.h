@@ -19,9 +19,9 @@ constexpr bool is_expired(Tick last_use, Tick tick, Tick lifetime_ticks) {
   return std::max(last_use, tick) - std::min(last_use, tick) > lifetime_ticks;
 }
 
-/// A thread-safe map that drops the values that nobody holds and that were not used for some ticks.
+/// A thread-safe map that drops the values that nobody holds and that were not used for kLifetimeTicks.
 /// `Key` has `uint64_t compute_hash() const`, with well-mixed high bits.
-template <typename Key, typename Value>
+template <typename Key, typename Value, Tick kLifetimeTicks>
 class ExpiringMap {
  public:
   /// Null when `key` is absent.
@@ -47,7 +47,6 @@ class ExpiringMap {
   }
 
  private:
-  static constexpr Tick kLifetimeTicks = 300;
   static constexpr int kShardBits = 6;
 
   struct Entry {

@@ -133,23 +133,38 @@ void PortSearch::expand_next_patch() {
   if (entry.cost != visit.pending_cost) return;
   visit.pending_cost = kInfiniteCost;
   const Patch& patch = graph_.patches[entry.patch];
+  ++expansion_count_;
+  // A large search waits on memory, so each pass requests what the next one reads.
+  relaxations_.clear();
   for (uint32_t index = 0; index < patch.port_count; ++index) {
     const uint32_t cost = costs_[visit.offset + index];
     if (std::exchange(costs_[visit.offset + patch.port_count + index], cost) == cost) continue;
-    const uint32_t twin = graph_.ports[patch.first_port + index].twin;
-    if (is_passable(graph_.ports[twin])) relax_patch(twin, add_gate_cost(graph_.ports[twin], cost));
+    relaxations_.emplace_back(graph_.ports[patch.first_port + index].twin, cost);
+    __builtin_prefetch(&graph_.ports[relaxations_.back().first].gap_mm);
   }
+  for (const auto& [port, cost] : relaxations_) {
+    constexpr size_t kCostsPerCacheLine = 16;
+    const std::span<const uint32_t> row = get_cost_row(port);
+    for (size_t from = 0; from < row.size(); from += kCostsPerCacheLine) __builtin_prefetch(&row[from]);
+    __builtin_prefetch(&row.back());
+  }
+  for (const auto& [port, cost] : relaxations_) {
+    if (is_passable(graph_.ports[port])) relax_patch(port, add_gate_cost(graph_.ports[port], cost));
+  }
+}
+
+std::span<const uint32_t> PortSearch::get_cost_row(uint32_t port) const {
+  const Patch& patch = graph_.patches[graph_.ports[port].patch];
+  return graph_.costs.subspan(patch.first_cost + size_t{port - patch.first_port} * patch.port_count, patch.port_count);
 }
 
 void PortSearch::relax_patch(uint32_t port, uint32_t exit_cost) {
   const uint32_t patch = graph_.ports[port].patch;
-  const Patch& record = graph_.patches[patch];
-  const size_t port_count = record.port_count;
   Visit& visit = get_visit(patch);
-  const uint32_t* row = &graph_.costs[record.first_cost + (port - record.first_port) * port_count];
+  const std::span<const uint32_t> row = get_cost_row(port);
   uint32_t* costs = &costs_[visit.offset];
   uint32_t least_cost = kInfiniteCost;
-  for (size_t from = 0; from < port_count; ++from) {
+  for (size_t from = 0; from < row.size(); ++from) {
     const uint32_t cost = exit_cost + row[from];
     const uint32_t known_cost = costs[from];
     const uint32_t improved_cost = cost < known_cost ? cost : kInfiniteCost;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "routing/route_graph.h"
@@ -50,6 +51,8 @@ class PortSearch {
   ClosureDependencies& get_dependencies() { return dependencies_; }
 
   size_t estimate_size_bytes() const;
+  /// The work done so far.
+  size_t get_expansion_count() const { return expansion_count_; }
 
  private:
   /// The state of a patch that the search has reached.
@@ -79,6 +82,8 @@ class PortSearch {
   void set_focus(const Box2& bounds);
   void push_patch(uint32_t patch, Visit& visit, uint32_t cost);
   void expand_next_patch();
+  /// The costs to `port` from each port of its patch.
+  std::span<const uint32_t> get_cost_row(uint32_t port) const;
   /// Relaxes the ports of the patch that `port` leaves at `exit_cost`.
   void relax_patch(uint32_t port, uint32_t exit_cost);
 
@@ -89,7 +94,10 @@ class PortSearch {
   std::unordered_map<uint32_t, Visit> visits_;
   std::vector<uint32_t> costs_;
   std::vector<QueueEntry> queue_;
+  /// The ports that one expansion passes costs on to, with those costs.
+  std::vector<std::pair<uint32_t, uint32_t>> relaxations_;
   Box2 focus_;
+  size_t expansion_count_ = 0;
 };
 
 }  // namespace throng

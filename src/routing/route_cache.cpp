@@ -7,10 +7,10 @@
 namespace throng {
 namespace {
 
-constexpr size_t kSearchBudgetBytes = size_t{256} << 20;
 /// A search below this size takes milliseconds to repeat, so it is kept only while it is in use.
 constexpr size_t kSmallSearchBytes = size_t{1} << 20;
 constexpr Tick kSmallSearchLifetimeTicks = 128;
+constexpr int kPatchCountAhead = 8;
 
 uint64_t allocate_cache_id() {
   static std::atomic<uint64_t> last_id = 0;
@@ -28,8 +28,8 @@ void append_area_ports(const RouteGraph& graph, uint32_t area, std::vector<uint3
 
 }  // namespace
 
-RouteCache::RouteCache(const World& world, const RunDefinition& definition)
-    : id_(allocate_cache_id()),
+RouteCache::RouteCache(const World& world, const RunDefinition& definition, SearchLimits limits)
+    : id_(allocate_cache_id()), limits_(limits),
       world_(world),
       graph_(read_route_graph(world.get_file())),
       schedule_(definition) {
@@ -54,23 +54,48 @@ std::shared_ptr<const PatchRoutes> RouteCache::get_routes(const RouteTarget& des
     layouts_.set_value({.patch = patch}, layout, tick);
   }
 
+  ExitCosts exits = find_exit_costs(destination, key, state, tick);
+  auto routes = std::make_shared<PatchRoutes>(world_.get_mesh(), graph_, patch, std::move(layout), exits.costs,
+                                              std::move(exits.dependencies));
+  routes_.set_value(key, routes, tick);
+  return routes;
+}
+
+RouteCache::ExitCosts RouteCache::find_exit_costs(const RouteTarget& destination, const RoutesKey& key,
+                                                  const ClosureState& state, Tick tick) {
+  const RoutesKey any_phase_key = {destination.get_key(), key.patch};
+  const std::shared_ptr<const ExitCosts> known = costs_ahead_.find_value(any_phase_key, tick);
+  if (known != nullptr && known->dependencies.is_valid_in(state)) return *known;
+
   const std::shared_ptr<SharedSearch> shared = get_search(key.destination, tick);
-  std::unique_lock lock(shared->mutex);
+  const std::scoped_lock lock(shared->mutex);
   std::unique_ptr<PortSearch>& search = shared->search;
   if (search == nullptr || !search->get_dependencies().is_valid_in(state)) {
     search = start_search(destination, state);
   }
   search->get_dependencies().set_state(state);
-  const std::vector<uint32_t> exit_costs = search->find_exit_costs(patch);
-  ClosureDependencies dependencies = search->get_dependencies();
-  const size_t size_bytes = search->estimate_size_bytes();
-  lock.unlock();
-  record_search_size(key.destination, size_bytes);
+  ExitCosts result = {search->find_exit_costs(key.patch), search->get_dependencies()};
+  if (search->get_expansion_count() > limits_.long_expansion_count && is_over_budget_)
+    store_costs_ahead(*search, any_phase_key, tick);
+  record_search_size(key.destination, search->estimate_size_bytes());
+  return result;
+}
 
-  auto routes = std::make_shared<PatchRoutes>(world_.get_mesh(), graph_, patch, std::move(layout), exit_costs,
-                                              std::move(dependencies));
-  routes_.set_value(key, routes, tick);
-  return routes;
+void RouteCache::store_costs_ahead(PortSearch& search, RoutesKey key, Tick tick) {
+  for (int step = 0; step < kPatchCountAhead; ++step) {
+    const std::vector<uint32_t> costs = search.find_exit_costs(key.patch);
+    const std::span<const Port> ports = graph_.get_ports(graph_.patches[key.patch]);
+    const auto best = std::ranges::min_element(costs);
+    if (best == costs.end() || *best == kInfiniteCost) return;
+    uint32_t neighbor = kNoIndex;
+    for (size_t index = 0; index < ports.size(); ++index) {
+      const uint32_t patch = graph_.ports[ports[index].twin].patch;
+      if (costs[index] == kInfiniteCost || std::exchange(neighbor, patch) == patch) continue;
+      costs_ahead_.set_value({key.destination, patch},
+                             std::make_shared<ExitCosts>(ExitCosts{search.find_exit_costs(patch), search.get_dependencies()}), tick);
+    }
+    key.patch = graph_.ports[ports[best - costs.begin()].twin].patch;
+  }
 }
 
 std::unique_ptr<PortSearch> RouteCache::start_search(const RouteTarget& destination,
@@ -119,7 +144,8 @@ void RouteCache::record_search_size(uint64_t key, size_t size_bytes) {
   if (found == searches_.end()) return;
   search_bytes_ += size_bytes - found->second->size_bytes;
   found->second->size_bytes = size_bytes;
-  while (search_bytes_ > kSearchBudgetBytes && searches_.size() > 1) {
+  while (search_bytes_ > limits_.budget_bytes && searches_.size() > 1) {
+    is_over_budget_ = true;
     const auto oldest =
         std::ranges::min_element(searches_, {}, [](const auto& item) { return item.second->last_use; });
     search_bytes_ -= oldest->second->size_bytes;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -38,11 +39,19 @@ struct RoutesKey {
   }
 };
 
+/// They never affect results.
+struct SearchLimits {
+  /// For all searches together.
+  size_t budget_bytes = size_t{256} << 20;
+  /// Once the budget has been exceeded, a search with more expansions stores the costs of the patches ahead.
+  size_t long_expansion_count = 2000;
+};
+
 /// Builds routes on demand and keeps those in use. Thread-safe.
 class RouteCache {
  public:
   /// `world` outlives the cache.
-  RouteCache(const World& world, const RunDefinition& definition);
+  RouteCache(const World& world, const RunDefinition& definition, SearchLimits limits = {});
 
   /// Positive, and unique in the process.
   uint64_t get_id() const { return id_; }
@@ -68,6 +77,15 @@ class RouteCache {
     Tick last_tick = 0;
   };
 
+  /// A result of PortSearch::find_exit_costs.
+  struct ExitCosts {
+    std::vector<uint32_t> costs;
+    ClosureDependencies dependencies;
+  };
+
+  ExitCosts find_exit_costs(const RouteTarget& destination, const RoutesKey& key, const ClosureState& state, Tick tick);
+  /// Fills `costs_ahead_` along the route from the patch of `key`, so that `search` is not needed for a while.
+  void store_costs_ahead(PortSearch& search, RoutesKey key, Tick tick);
   std::unique_ptr<PortSearch> start_search(const RouteTarget& destination, const ClosureState& state) const;
   /// Also evicts the small searches that have expired.
   std::shared_ptr<SharedSearch> get_search(uint64_t key, Tick tick);
@@ -75,15 +93,20 @@ class RouteCache {
   void record_search_size(uint64_t key, size_t size_bytes);
 
   uint64_t id_;
+  SearchLimits limits_;
   const World& world_;
   RouteGraph graph_;
   ClosureSchedule schedule_;
   std::vector<uint32_t> changing_closables_;
-  ExpiringMap<RoutesKey, PatchLayout> layouts_;
-  ExpiringMap<RoutesKey, PatchRoutes> routes_;
+  ExpiringMap<RoutesKey, PatchLayout, 300> layouts_;
+  ExpiringMap<RoutesKey, PatchRoutes, 300> routes_;
+  /// For the patches ahead of those that took a long search; kept until slow walkers have reached them.
+  ExpiringMap<RoutesKey, ExitCosts, 18000> costs_ahead_;
   std::mutex searches_mutex_;
   std::unordered_map<uint64_t, std::shared_ptr<SharedSearch>> searches_;
   size_t search_bytes_ = 0;
+  /// Whether searches have had to be evicted, so that `costs_ahead_` pays.
+  std::atomic<bool> is_over_budget_ = false;
   uint64_t search_use_count_ = 0;
   Tick last_search_sweep_ = 0;
 };
