@@ -178,7 +178,8 @@ TEST(ShortestPathTest, ResultsDoNotDependOnTheMemoryForSearches) {
   size_t route_count = 0;
   for (uint32_t patch = 0; patch < graph.patches.size(); ++patch) {
     for (uint32_t query = 0; query < 6; ++query) {
-      const RouteTarget destination = {.index = 1, .min_gap_mm = 390, .variant = static_cast<uint8_t>(query % 2)};
+      const RouteTarget destination = {
+          .index = 1, .min_gap_mm = 390, .variant = static_cast<uint8_t>(query % 2)};
       const uint32_t phase = (query + patch) % 3;
       const auto expected = ample.get_routes(destination, patch, phase, 0);
       const auto actual = scarce.get_routes(destination, patch, phase, 0);
@@ -189,7 +190,7 @@ TEST(ShortestPathTest, ResultsDoNotDependOnTheMemoryForSearches) {
         ASSERT_EQ(actual->get_node(port).cost, expected->get_node(port).cost) << patch;
     }
   }
-  EXPECT_GT(route_count, 1000U);
+  EXPECT_GT(route_count, 3 * graph.patches.size());
 }
 
 // Threads that start together build equal copies of a table, and a route can then pass through both.
