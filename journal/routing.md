@@ -27,6 +27,19 @@ makes the result depend on the order, so it was removed.
 Six ports per gate took 929 MB on that world. A budget on the matrices, which lowers the port count, gives 182 MB. Five
 ports instead of six put one of 1,200 test walks 7.5% above the shortest path.
 
+With 1,000 destinations that world's searches exceed their budget, and each is repeated whenever a group enters a new patch.
+On a quarter of it, with 600 groups and 200 destinations:
+
+| Change | Result |
+| --- | --- |
+| Prefetch the twin ports and the matrix rows of an expansion; they took 60% of its time | First tick 23.8 s to 15.7 s |
+| After a long search, store the costs of the next 8 patches and their neighbours | Ticks 500 to 2,000 on two threads: 14 s to about 3 s, with the change above |
+| Landmarks | Not built. The search must be exact to within a patch's diameter, so the estimate was only 2.5 times fewer patches. |
+| Serving all groups of a destination from one full search | Not built. Three times cheaper in one process, but each node would repeat it for groups that it does not own. |
+
+Each thread first kept its own copy of the candidates of 4,096 cells, about 5 MB, which also pinned their patches for ever.
+The copies are now built once per process, and a thread releases its references every 128 ticks.
+
 ## Steering cost
 
 The heading is state, so it need not be computed in every tick. Per agent-step on the city of 500,000:
@@ -36,6 +49,11 @@ The heading is state, so it need not be computed in every tick. Per agent-step o
 | Revise every 1 to 16 ticks | 50-67 | 0.072 revisions per agent-step, 30 candidates each |
 | Up to 64 ticks, candidates in 4-wide vectors | 44-50 | 0.048 revisions; the two were not measured apart |
 | At least 2 ticks, routes cached per cell | 42 | 31 on the city of 5 million |
+| Interval from the distance to the next turn, up to 128 ticks; zone exits noticed only at revisions | 23 | From 41 at tick 127; this is at tick 900, on a quieter machine |
+
+Longer intervals cost accuracy at once. A minimum of 4 ticks in crowds lowered the flow of a 0.5 m door from 1.95 to 1.76, and
+covering 75% instead of 50% of a straight made RiMEA 15's corner slower than its long straight. Collecting the due agents
+in a branch-free pass gained nothing, with or without sorting them by cell.
 
 The guess was 100 ns per revision; it is 700 to 850. A revision visits only 2.2 windows, so the time is probably dependent
 cache misses (not counted): the entities of a tick evict the tables. The budget of 20 ns is missed. Prefetching would need the step to
@@ -53,6 +71,9 @@ RiMEA 15 with equal speeds is the test: 500 people round a corner must take less
 | Lane = 0.7 × present position + 0.3 × random | Corner 75-80 s. Any random part empties the inside and squeezes the middle; 0.1 still cost 4 s. |
 | Present position only, and corners of the own cell count even off the route | 70.5 s |
 | **The same, and no lanes for an exit that spans the street** | 65-67 s. Two opposed crowds of 400 round an 8 m corner: mean exit time 134 s before, 108 s now. |
+
+Only those who would hit a jamb sought their lane, so the far quarter of an 8 m opening carried 8%. Lanes over the whole
+width gave 10%, a turn of 32° instead of 25° then 11%, and seeking the lane within 60% of its distance from the jamb 14%.
 
 Wrong guesses:
 
@@ -75,6 +96,35 @@ Share of 1,000 people at the farther door of RiMEA 11, and the evacuation time, 
 When anybody could leave in any direction, people inside one queue pushed out towards another, and RiMEA 9 with two doors
 took 287 s. Limiting the turn of enclosed pedestrians and squaring the tolerance gave 203 s.
 
+The third of three flights carried 12%, because people chose only once they were enclosed. Its share, by single change:
+
+| Change | Share |
+| --- | --- |
+| Consider a detour below 50%, 70% of the free speed instead of 33% | 0.18, 0.21 |
+| Enclosed people may turn by 60° instead of 30° | 0.15 |
+| Tolerance not squared | 0.15, but RiMEA 11 rises to 0.55 |
+| Review a detour every second time instead of every fifth | 0.14, and RiMEA 11 falls to 0.45 |
+| **60%, 45°, every second time, and a factor of 1.4** | 0.21; RiMEA 11 0.46 |
+
+## Leaving a jammed street
+
+The city of 500,000 with its busiest hub closed was thought to suffer from counterflow. Plots showed none: 130,000 people
+queued at two streets, which cars crossed, beside empty ones, and 10,000 at each of two shelters. It emptied in 6,907 s.
+Nobody can see a jam from afar, so the choice must be made in it, and its tables must be few. The agents left at 3,000 s were
+97,000 without any diversion. The movement rules were refitted between the third and the fourth row.
+
+| Option | Result |
+| --- | --- |
+| Seven variants with 200 m on a third of the gates, tried every 12.8 s at the rear of a queue | 106,000 left. Streams of different variants mixed in dense crowds and froze. With half of the gates: 77,000. |
+| Try every 1.6 s, and return to variant 0 when stalled | 85,000 to over 100,000 left, and up to 190 neighbours: people inside a mixed crowd count as queued, not stalled. |
+| Variants that drop half of the exits, returning when the crowd ahead has other directions | Empty at 7,834 s. The other hubs are too far, and the way there crosses the queue. |
+| Try at any edge of the crowd instead of its rear; a return resets the delay | Hardly anyone left: those who had failed formed a layer over the rest. |
+| Keep the delay, and do not try beside a wall; 200 m on half of the gates | 6,715 s. A crowd of 50,000 in the same square: 2,125 s to 1,704 s. Seed 3: 5,503 s to 4,700 s. |
+| **The same with 100 to 700 m by variant** | 6,131 s, the last 130 s for cars; 29,000 more reach another hub. |
+
+It costs 1.6% more processor time and 1.6% more stored bytes over 1,900 ticks of a city of 1 million. The gain is modest,
+since only the edge of a crowd can leave, and several variants rejoin at the same crossing.
+
 ## Failures that tests found
 
 - Angles wrapped around after a U-turn, and "the nearer vertex is passed first" picked a wall beyond the turn. Walkers
@@ -87,3 +137,6 @@ took 287 s. Limiting the turn of enclosed pedestrians and squaring the tolerance
   50 ticks, although the test of query order passed: it had no pedestrians in lanes.
 - Crowds pushed bodies through gaps that routes refuse, where they counted as trapped.
 - An exit that ended 4 cm short of a wall had a port in that gap, and a walker circled its corner into the wall for ever.
+- An exit drawn over the end of one seat row of `arena.wkt` reached 4 cm into the next. That row walked to the sliver, which no
+  centre can enter, and stayed there. Gates into an area now count with the clearance that a centre has on them. Afterwards
+  1,199 runs with random exits and zones on that arena and on the Berlin site all emptied.
