@@ -1,6 +1,7 @@
 #include "shard/entity_exchange.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -9,8 +10,21 @@
 namespace throng {
 namespace {
 
-/// Bounds a thread's scratch memory when a message carries whole regions.
-constexpr size_t kMaxSelectionSize = 4096;
+/// Bounds a thread's scratch memory when whole regions move.
+constexpr size_t kMaxSelectionSize = 2048;
+
+/// Routes all of `entities`, and returns how many of them the router's targets own.
+template <typename Entities>
+size_t route_in_chunks(EntityRouter& router, RouteSelection& selection, const Entities& entities) {
+  size_t owned_count = 0;
+  for (size_t begin = 0; begin < entities.size(); begin += kMaxSelectionSize) {
+    selection.clear_selection();
+    for (size_t index = begin; index < std::min<size_t>(begin + kMaxSelectionSize, entities.size()); ++index)
+      selection.select_entity(entities[index]);
+    owned_count += router.route_selection(selection);
+  }
+  return owned_count;
+}
 
 /// The largest part of `box` that lies on one side of `obstacle`.
 Box3 exclude_box(const Box3& box, const Box3& obstacle) {
@@ -142,6 +156,7 @@ void EntityExchange::route_source(size_t source_index, const SourceEntities& inp
   size_t border_count = 0;
   const BoxFilter interior(source.interior);
   for (uint32_t index = 0; index < entities.size(); ++index) {
+    __builtin_prefetch(entities.data() + index + kPrefetchEntityCount);
     border_indices[border_count] = index;
     border_count += static_cast<size_t>(entities[index].is_wide()) |
                     (interior.contains(entities[index].position) ? 0 : 1);
@@ -149,7 +164,8 @@ void EntityExchange::route_source(size_t source_index, const SourceEntities& inp
 
   source.router.clear_outboxes();
   workspace.selection.clear_selection();
-  workspace.entities.assign(input.births.begin(), input.births.end());
+  workspace.movers.clear();
+  for (const Entity& birth : input.births) workspace.movers.push_back(&birth);
   departed_indices.clear();
   const BoxFilter retained(source.successor != kNoIndex ? source.region.bounds : kEmptyBox);
   auto removed = input.removed_indices.begin();
@@ -163,7 +179,7 @@ void EntityExchange::route_source(size_t source_index, const SourceEntities& inp
       workspace.selection.select_entity(entity);
     } else {
       departed_indices.push_back(index);
-      workspace.entities.push_back(entity);
+      workspace.movers.push_back(&entity);
     }
   }
   departed_indices.insert(departed_indices.end(), removed, removed_end);
@@ -180,7 +196,8 @@ bool EntityExchange::is_within_reach(size_t source, const Entity& entity) const 
 void EntityExchange::route_movers(size_t source_index, Workspace& workspace) {
   Source& source = sources_[source_index];
   const Region& region = source.region;
-  for (const Entity& entity : workspace.entities) {
+  for (const Entity* mover : workspace.movers) {
+    const Entity& entity = *mover;
     if (is_within_reach(source_index, entity)) continue;
     throw Error(
         "entity {} at ({}, {}, {}) mm is beyond the maximum displacement of {} mm from its region, or is "
@@ -188,11 +205,12 @@ void EntityExchange::route_movers(size_t source_index, Workspace& workspace) {
         entity.id, entity.position.x, entity.position.y, entity.position.z,
         get_max_displacement(region.is_near_lanes, reach_));
   }
-  workspace.selection.select_entities(workspace.entities);
-  const size_t owned_count = source.router.route_selection(workspace.selection);
-  if (owned_count != workspace.entities.size()) {
+  const size_t owned_count = route_in_chunks(
+      source.router, workspace.selection,
+      workspace.movers | std::views::transform([](const Entity* mover) -> const Entity& { return *mover; }));
+  if (owned_count != workspace.movers.size()) {
     throw Error("{} entities of region {:#x} moved to positions outside the walkable space and the lanes",
-                workspace.entities.size() - owned_count, region.key);
+                workspace.movers.size() - owned_count, region.key);
   }
 }
 
@@ -232,14 +250,8 @@ void EntityExchange::decode_message(const PeerMessage& message) {
   Sender& sender = senders_.at(message.peer);
   ByteReader reader(message.payload);
   apply_delta(reader, sender.entities);
-  RouteSelection& selection = get_workspace().selection;
   sender.router.clear_outboxes();
-  for (std::span<const Entity> remaining = sender.entities; !remaining.empty();) {
-    const size_t count = std::min(remaining.size(), kMaxSelectionSize);
-    selection.select_entities(remaining.first(count));
-    sender.router.route_selection(selection);
-    remaining = remaining.subspan(count);
-  }
+  route_in_chunks(sender.router, get_workspace().selection, sender.entities);
 }
 
 void EntityExchange::collect_batch(size_t batch, std::vector<Entity>& arrivals,

@@ -109,7 +109,8 @@ class EntityExchange {
   struct Workspace {
     RouteSelection selection;
     std::vector<uint32_t> border_indices;
-    std::vector<Entity> entities;
+    /// The births, and the entities that leave their source.
+    std::vector<const Entity*> movers;
   };
 
   static Workspace& get_workspace();

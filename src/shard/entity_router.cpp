@@ -41,11 +41,6 @@ void RouteSelection::clear_selection() {
   for (std::vector<Probe>& probes : probes_) probes.clear();
 }
 
-void RouteSelection::select_entities(std::span<const Entity> entities) {
-  clear_selection();
-  for (const Entity& entity : entities) select_entity(entity);
-}
-
 uint32_t EntityRouter::add_outbox() {
   outboxes_.emplace_back();
   return outboxes_.size() - 1;

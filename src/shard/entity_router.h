@@ -21,9 +21,6 @@ class RouteSelection {
     selected_.push_back({&entity});
   }
 
-  /// Empties the selection and selects all of `entities`.
-  void select_entities(std::span<const Entity> entities);
-
  private:
   friend class EntityRouter;
 

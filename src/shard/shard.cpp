@@ -19,7 +19,6 @@ struct Scratch {
   StepWorkspace workspace;
   StepOutput output;
   std::vector<uint32_t> departed_indices;
-  std::vector<Entity> arrivals;
   std::vector<Entity> owned;
   std::vector<Entity> halo;
   StepOutput interior_output;
@@ -281,8 +280,9 @@ struct Shard::State {
 
   void finish_batch(size_t batch_index, std::span<std::vector<Record>> records) {
     Batch& batch = batches[batch_index];
-    exchange.collect_batch(batch_index, get_scratch().arrivals, batch.ghosts);
-    std::span<Entity> arrivals = get_scratch().arrivals;
+    std::vector<Entity> all_arrivals;
+    exchange.collect_batch(batch_index, all_arrivals, batch.ghosts);
+    std::span<Entity> arrivals = all_arrivals;
     for (uint32_t target = batch.range.begin; target < batch.range.end; ++target) {
       RegionState& state = regions[target];
       const std::span<Entity> others = std::ranges::partition(

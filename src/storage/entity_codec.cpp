@@ -41,7 +41,7 @@ T* grow_buffer(std::vector<T>& buffer, size_t size) {
 
 /// Frees the scratch memory after `entity_count` entities that no region has, as when many regions move.
 void trim_scratch(size_t entity_count) {
-  constexpr size_t kMaxRetainedEntityCount = 1 << 15;
+  constexpr size_t kMaxRetainedEntityCount = 1 << 14;
   if (entity_count > kMaxRetainedEntityCount) get_scratch() = {};
 }
 
@@ -241,6 +241,8 @@ void encode_changes(std::span<const Entity> previous, std::span<const Entity> ne
         departure_count < departed_indices.size() ? departed_indices[departure_count] : previous.size();
     const size_t first_patch = patch_count;
     for (; index < end; ++index) {
+      __builtin_prefetch(previous.data() + index + kPrefetchEntityCount);
+      __builtin_prefetch(next.data() + index + kPrefetchEntityCount);
       const size_t new_index = index - departure_count;
       patched_indices[patch_count] = new_index;
       patch_count += needs_patch(previous[index], next[index], changes + 2 * new_index) ? 1 : 0;

@@ -11,6 +11,10 @@
 
 namespace throng {
 
+/// How far ahead a pass over entities prefetches: a batch exceeds the L2 cache, and processors stop at each
+/// page.
+inline constexpr size_t kPrefetchEntityCount = 48;
+
 /// Appends the encoding of `entities`. Runs of ascending IDs compress best.
 void encode_snapshot(std::span<const Entity> entities, Bytes& output);
 
