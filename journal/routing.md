@@ -33,7 +33,7 @@ On a quarter of it, with 600 groups and 200 destinations:
 | Change | Result |
 | --- | --- |
 | Prefetch the twin ports and the matrix rows of an expansion; they took 60% of its time | First tick 23.8 s to 15.7 s |
-| After a long search, store the costs of the next 8 patches and their neighbours | Ticks 500 to 2,000 on two threads: 14 s to about 3 s, with the change above |
+| After a long search, store the costs of the next 8 patches and their neighbours | Ticks 500 to 2,000 on two threads: 21 s to 8 s, with the change above |
 | Landmarks | Not built. The search must be exact to within a patch's diameter, so the estimate was only 2.5 times fewer patches. |
 | Serving all groups of a destination from one full search | Not built. Three times cheaper in one process, but each node would repeat it for groups that it does not own. |
 
@@ -115,11 +115,11 @@ Nobody can see a jam from afar, so the choice must be made in it, and its tables
 
 | Option | Result |
 | --- | --- |
-| Seven variants with 200 m on a third of the gates, tried every 12.8 s at the rear of a queue | 106,000 left. Streams of different variants mixed in dense crowds and froze. With half of the gates: 77,000. |
+| Seven variants with 200 m on a third of the gates, tried every 12.8 s at the rear of a queue | 106,000 left. Streams of different variants mixed in dense crowds and froze. With half of the gates and a least turn of 30° instead of 60°: 77,000. |
 | Try every 1.6 s, and return to variant 0 when stalled | 85,000 to over 100,000 left, and up to 190 neighbours: people inside a mixed crowd count as queued, not stalled. |
 | Variants that drop half of the exits, returning when the crowd ahead has other directions | Empty at 7,834 s. The other hubs are too far, and the way there crosses the queue. |
 | Try at any edge of the crowd instead of its rear; a return resets the delay | Hardly anyone left: those who had failed formed a layer over the rest. |
-| Keep the delay, and do not try beside a wall; 200 m on half of the gates | 6,715 s. A crowd of 50,000 in the same square: 2,125 s to 1,704 s. Seed 3: 5,503 s to 4,700 s. |
+| Keep the delay, and do not try beside a wall; 200 m on half of the gates | 6,715 s. A crowd of 50,000 in the same square: 2,125 s to 1,704 s. Seed 3: 5,503 s to 4,700 s, across a small refit of the movement rules. |
 | **The same with 100 to 700 m by variant** | 6,131 s, the last 130 s for cars; 29,000 more reach another hub. |
 
 It costs 1.6% more processor time and 1.6% more stored bytes over 1,900 ticks of a city of 1 million. The gain is modest,

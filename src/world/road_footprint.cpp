@@ -22,8 +22,10 @@ Box3 compute_box(const RoadFootprint::Capsule& capsule) {
   return box;
 }
 
-bool intersects_capsule(const RoadFootprint::Capsule& capsule, const Box3& box) {
-  const Box3 common = compute_box(capsule).get_intersection(box);
+/// `capsule_box` is compute_box(capsule).
+inline bool intersects_capsule(const RoadFootprint::Capsule& capsule, const Box3& capsule_box,
+                               const Box3& box) {
+  const Box3 common = capsule_box.get_intersection(box);
   if (common.is_empty()) return false;
   const Point3 center = {std::midpoint(common.min.x, common.max.x),
                          std::midpoint(common.min.y, common.max.y)};
@@ -37,20 +39,22 @@ bool intersects_capsule(const RoadFootprint::Capsule& capsule, const Box3& box) 
 
 void RoadFootprint::add_sections(const std::vector<Capsule>& capsules, WorldFileWriter& writer) {
   Grid grid;
-  for (const Capsule& capsule : capsules) grid.bounds = grid.bounds.get_union(compute_box(capsule));
+  std::vector<Box3> boxes;
+  for (const Capsule& capsule : capsules)
+    grid.bounds = grid.bounds.get_union(boxes.emplace_back(compute_box(capsule)));
   if (capsules.empty()) grid.bounds = {};
   while (grid.get_cell_count() > kMaxCellCount) ++grid.cell_bits;
 
   std::vector<std::pair<uint32_t, uint32_t>> entries;
   for (uint32_t index = 0; index < capsules.size(); ++index) {
-    const Box3 box = compute_box(capsules[index]);
+    const Box3& box = boxes[index];
     for (int32_t row = grid.get_row(box.min.y); row <= grid.get_row(box.max.y); ++row) {
       for (int32_t column = grid.get_column(box.min.x); column <= grid.get_column(box.max.x); ++column) {
         const int32_t x = grid.bounds.min.x + (column << grid.cell_bits);
         const int32_t y = grid.bounds.min.y + (row << grid.cell_bits);
         const Box3 cell = {{x, y, box.min.z},
                            {x + (1 << grid.cell_bits), y + (1 << grid.cell_bits), box.max.z}};
-        if (intersects_capsule(capsules[index], cell))
+        if (intersects_capsule(capsules[index], box, cell))
           entries.emplace_back(grid.get_cell(column, row), index);
       }
     }
@@ -65,6 +69,7 @@ void RoadFootprint::add_sections(const std::vector<Capsule>& capsules, WorldFile
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
   writer.add_section("road.footprint.grid", std::vector{grid});
   writer.add_section("road.footprint.capsules", capsules);
+  writer.add_section("road.footprint.boxes", boxes);
   writer.add_section("road.footprint.offsets", offsets);
   writer.add_section("road.footprint.members", members);
 }
@@ -72,6 +77,7 @@ void RoadFootprint::add_sections(const std::vector<Capsule>& capsules, WorldFile
 RoadFootprint::RoadFootprint(const WorldFile& file)
     : grid_(file.get_section<Grid>("road.footprint.grid")[0]),
       capsules_(file.get_section<Capsule>("road.footprint.capsules")),
+      boxes_(file.get_section<Box3>("road.footprint.boxes")),
       offsets_(file.get_section<uint32_t>("road.footprint.offsets")),
       members_(file.get_section<uint32_t>("road.footprint.members")) {}
 
@@ -102,7 +108,7 @@ bool RoadFootprint::find_capsule(const Box3& box, Predicate&& predicate) const {
   for (int32_t row = grid_.get_row(common.min.y); row <= grid_.get_row(common.max.y - 1); ++row) {
     for (const uint32_t index :
          get_members(grid_.get_cell(first_column, row), grid_.get_cell(last_column, row))) {
-      if (intersects_capsule(capsules_[index], common) && predicate(index)) return true;
+      if (intersects_capsule(capsules_[index], boxes_[index], common) && predicate(index)) return true;
     }
   }
   return false;
@@ -126,7 +132,7 @@ std::vector<Box3> RoadFootprint::list_boxes(const Box3& box) const {
   std::vector<uint32_t> indices;
   list_capsules(box, indices);
   std::vector<Box3> boxes;
-  for (const uint32_t index : indices) boxes.push_back(compute_box(capsules_[index]));
+  for (const uint32_t index : indices) boxes.push_back(boxes_[index]);
   return boxes;
 }
 

@@ -62,6 +62,8 @@ class RoadFootprint {
 
   Grid grid_;
   std::span<const Capsule> capsules_;
+  /// By capsule.
+  std::span<const Box3> boxes_;
   std::span<const uint32_t> offsets_;
   std::span<const uint32_t> members_;
 };
