@@ -42,5 +42,5 @@ Contexts were evaluated as conditional entropy only: the previous speed gives 0.
 previous change gives 0.74. So the codec is within 0.1 bytes of what a stateless one can reach, and the rest has to come
 from smoother velocities in the model.
 
-A 5-multiplication NH hash in place of XXH3-128 for the digest took 7.2-8.2 ns against 8.9-9.8. Under 1% of a step was
-not worth a home-made hash in a stored format.
+A 5-multiplication NH hash in place of XXH3-128 for the digest took 7.2-8.2 ns against 8.9-9.8, and was rejected as under 1% of a
+step. `committed-step.md` reverses that decision and the one against the experimental API.

@@ -55,6 +55,9 @@ std::span<const Entity> concatenate_entities(std::span<const RegionState> region
                                              std::vector<Entity>& buffer) {
   if (regions.size() == 1) return regions.front().entities;
   buffer.clear();
+  size_t entity_count = 0;
+  for (const RegionState& region : regions) entity_count += region.entities.size();
+  buffer.reserve(entity_count);
   for (const RegionState& region : regions)
     buffer.insert(buffer.end(), region.entities.begin(), region.entities.end());
   return buffer;

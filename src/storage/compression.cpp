@@ -15,7 +15,7 @@ constexpr size_t kMinCompressedSize = 96;
 using Compressor = std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>;
 
 /// The blocks are noise with a skewed distribution. Short matches would cost time and bytes, so these
-/// parameters leave little but Huffman coding and long runs (journal/delta-format.md).
+/// parameters leave little but Huffman coding and long runs (journal/committed-step.md).
 Compressor make_compressor() {
   Compressor compressor(ZSTD_createCCtx(), ZSTD_freeCCtx);
   for (const auto& [parameter, value] : {std::pair(ZSTD_c_compressionLevel, 1),

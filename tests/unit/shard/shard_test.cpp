@@ -182,13 +182,13 @@ TEST_F(ShardTest, RestartsFromTheTilesOfAReferenceRun) {
   check_ticks(cluster, 30);
 }
 
-void check_benchmark_city(const std::vector<PlannerNode>& nodes) {
+void check_benchmark_city(const std::vector<PlannerNode>& nodes, const PlannerOptions& options = {}) {
   ThreadPool pool(4);
   const auto world = make_world(compile_world(generate_city({60'000, 20'000, 5}), pool));
   // Separate models, so that neither run reads what the other has cached.
   const Model cluster_model(world, make_run_definition(*world));
   const Model reference_model(world, make_run_definition(*world));
-  ShardCluster cluster(cluster_model, pool, {{}, nodes, 10});
+  ShardCluster cluster(cluster_model, pool, {options, nodes, options.is_change_forced ? 0U : 10U});
   ReferenceSimulation reference(reference_model, pool);
   for (cluster.start_run(); cluster.get_tick() < 200; cluster.advance_tick(), reference.advance_tick()) {
     StateSummary state;
@@ -203,6 +203,10 @@ TEST(ShardCluster, EqualsTheReferenceInTheBenchmarkCityOnManyThreads) {
 
 TEST(ShardCluster, EqualsTheReferenceOnNodesLargeEnoughToStepTheirBordersFirst) {
   check_benchmark_city(make_planner_nodes(2, 1, 2));
+}
+
+TEST(ShardCluster, EqualsTheReferenceWhenEarlyStepsMeetANewMapOnEveryTick) {
+  check_benchmark_city(make_planner_nodes(2, 1, 4), {.split_threshold = 400, .is_change_forced = true});
 }
 
 }  // namespace

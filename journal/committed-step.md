@@ -1,0 +1,69 @@
+# The committed step outside the model
+
+## Problem
+
+At 5c2acd7 a run of 5 M agents cost 390 ns of CPU time per agent-step (goal 213), kept 23 to 28 of 32 cores busy, and took 548 bytes
+per agent (goal 250). A profile of all processes put 27% of the time outside the model's step: routing to regions 7%, Zstandard 4.5%,
+the delta 3.5%, the digest 3%, the disk threads 2.7% and other kernel time 2.7%.
+
+## CPU time
+
+Two builds ran at once on one core, each stepping the same stored tick through one shard, on AVX2. They agree within 0.5%, while separate
+runs on the shared machine differed by 10%. Rows marked * are profile shares or separate runs.
+
+| Change | Gain | Kept |
+| --- | --- | --- |
+| Batches by entity count (12,000) instead of by split threshold. Regions held 2,250 agents on average, not the 8,192 of the threshold, so a batch was one region | 3.8%; ghosts per agent 0.45 to 0.23 | yes |
+| Batches of 4,000, 8,000, 16,000, 32,000 | 423, 419, 410, 406 ns | 20,480 |
+| A hash of four products instead of XXH3-128, and no match search in Zstandard, together | 3.5% | yes |
+| ... the hash alone * | 2.1% to 1.4% of the time | |
+| ... the match search alone, at a step of 0, 32, 128 and 1,024 bytes | 0.744, 0.730, 0.724, 0.719 bytes | 1,024 |
+| Compressing blocks from 96 instead of 192 bytes | 0.011 bytes, no time | yes |
+| A split threshold of 16,384 instead of 8,192 * | Up to 5%, and 0.687 to 0.648 bytes | yes |
+| Comparing entities in 128-bit vectors in the delta * | Nothing visible: the loop waited for memory | yes |
+| Prefetching in that loop and in routing | 1.5% | yes |
+| Transparent huge pages for the heap | 2% on one thread; 0 to 2% in a run, for 8 to 28 bytes per agent | no |
+| Link-time optimization | 0.5% | no |
+| `-march=haswell` for all code; Clang 19 | 1.4%; 1.8% | no |
+
+The wrong guess of `delta-format.md` was that short matches cost only time. They also cost 3% of the bytes, and the search was a third of
+Zstandard's time. Each delta has about six Huffman tables, which is why larger regions are both smaller and faster.
+
+## Idle cores
+
+An idle 32-core machine, 5 M agents, the first 300 or 400 ticks, as nodes x threads.
+
+| State | Busy cores | Ticks/s |
+| --- | --- | --- |
+| Large batches and five barriers per tick, 4x8 | 23.3 | 21.6 |
+| ... 2x16, 2x24, 4x12, 4x16 | 22.7, 23.2, 24.0, 24.8 | 21.0, 21.0, 21.8, 22.9 |
+| Interior batches in a background loop, every third batch small, larger regions, 4x8 | 26.7 | 26.0 |
+| ... 2x16, 8x4, 2x20, 4x10 | 26.5, 26.8, 25.7, 25.9 | 26.3, 26.4, 25.9, 26.0 |
+
+Two guesses were wrong. More threads than cores should have let one node use the gaps of another; it did not, because lockstep aligns
+the gaps. Then the limit of 85% suggested that the kernel's scheduler stacks woken threads; pinning gained 2 to 3% and spinning 1%, so
+neither was kept. A trace of every loop item showed where threads wait, in percent of all thread time:
+
+| Phase | 4x8 | 2x16 |
+| --- | --- | --- |
+| Waiting for peers | 5.7 | 2.1 |
+| Decoding messages and finishing regions | 4.1 | 6.0 |
+| Between ticks: the frame, the load report, a new map | 2.7 | 4.3 |
+| The last interior batches | 2.5 | 2.5 |
+
+Early steps fill the last three: a batch without senders has its next input as soon as the node has stepped, and the step needs no map. They
+do not run while the node waits for peers. That work would be missing from its busy time, so a node that waits would look faster than it
+is, and placement would overshoot by a factor of two.
+
+## Memory
+
+A heap profile of one of four nodes found 42 MB of entities in 263 MB. Routing held 135 MB, in every process again, which is why 16 nodes
+took 548 bytes per agent and four took 355.
+
+| Change | Gain |
+| --- | --- |
+| One malloc arena per 12 threads instead of one per thread | 47 bytes per agent at 48 threads |
+| No spare capacity in patch visibility and searches, 12-byte legs, `malloc_trim` every two seconds, together with the arenas | 355 to 273 bytes per agent |
+| Message buffers that are freed, not kept per thread: one rebalance moved 270,000 entities in a tick, in five copies | 35 MB per node of four threads |
+| Routing movers in chunks | 3 MB per thread |
+| A fixed trim threshold while compiling | 52 to 6 MB in the supervising process |
