@@ -315,6 +315,8 @@ void GenerationController::extend_horizon() {
   const Tick base = get_uncommitted_tick();
   const Tick window = window_.get_size();
   Tick target = std::min({base + window - 1, last_tick_, get_paced_tick()});
+  // Until a recovery has committed, later ticks and maps would only take processors from the slowest nodes.
+  if (goal_.is_recovery && !has_committed_tick()) target = std::min(target, first_tick_);
   if (target <= horizon_) return;
   // A grant goes to every node, so small ones are deferred while the nodes have enough ticks to compute.
   if (target < horizon_ + window / 4 && horizon_ >= base + window / 2 && planned_maps_.empty()) return;
