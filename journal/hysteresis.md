@@ -27,8 +27,9 @@ perfect hysteresis and measured nothing. Counting only agents would instead let 
 one region, and an active spawn point costs three times as much as an agent.
 
 The weight now counts up to four spawn points per agent, and lets 65,536 idle ones split a region. The price is the
-first ticks of a surge: one node steps all of the stadium's spawn points until the first split is in effect, at 25 times
-the mean load on 1,000 nodes.
+first ticks of a surge: one node steps all of the stadium's spawn points until the first split is in effect, at 35 times
+the mean load on 1,000 nodes, which made the first 100 ticks the slowest of a run (11.6 ticks/s against 18). So the first map of a
+large cluster also splits regions of more than 4 million spawn points over its thread count; the busiest node then starts at 3.4 times the mean.
 
 ## The threshold itself
 

@@ -37,6 +37,8 @@ The second row was chosen, because it needs no extra counting. Stadium tiers are
 half-empty SIMD blocks explain them was wrong. The error that remains goes into the node's measured speed, which is
 correct while its range is stable and takes up to 80 ticks to follow a move.
 
+A new fit after the step began to skip pedestrians at rest lowered the error only from 18.5% to 16.9%, so the terms were kept.
+
 Timing each region would remove that error, but would charge a slow machine's slowness to its regions, and so mislead
 the next owner by the same factor. It would also put a clock into code that runs under the simulator. Not built.
 
@@ -46,7 +48,30 @@ A mean of recent reports lets one pause move a node's whole range. The estimate 
 and changes only by more than twice its standard error. A test with 10% noise and a 30-fold pause in one report of 200
 allows at most 10 maps in 2,000 ticks on 50 nodes. Two consecutive reports that are off threefold replace the estimate,
 so a node that drops to a tenth of its speed is relieved 10 ticks later, plus the delay of a map.
-Ten nodes on two cores defeated this filter, so the nodes of a host now share their median ([scale-out.md](scale-out.md)).
+Ten nodes on two cores defeated this filter, so the nodes of a host share their median ([scale-out.md](scale-out.md)).
+Even the hosts' medians spread fivefold (2.5 to 12.5 ns per unit of cost) where their processors differ twofold, because wall time there is mostly queueing.
+
+| Speed of a shared host | Nodes | p95 load, median over the run | Healthy nodes without regions |
+| --- | --- | --- | --- |
+| Its median, unsmoothed | 160 | 1.7 to 3.2 in five runs | Not counted |
+| Smoothed over 300 ticks | 1,000 | 1.16 and 1.24 | 4%, as false outliers |
+| Its square root, and outliers relative to the host | 1,000 | See [docs/scaling.md](../docs/scaling.md) | |
+
+With one node per machine, neither a faster estimate (6 reports) nor a pessimistic one (the 60th to 90th percentile of 64) changed the rate of 64
+machines beyond the noise: means of 38.6 and 39.9 ticks/s, against 36.7 and 39.2.
+
+## A throttled node
+
+A node that was stopped for 45 of every 50 ms lost its regions, and got them back within 17 s. One small region fits into the 5 ms in which it
+runs, so it measures as fast, although it still delays every peer by 45 ms. Its own reports cannot settle this, so it gets no
+regions at all for a time that grows with each relapse. A node with over 2% of the cluster's speed is too valuable for that, and keeps its share.
+
+## Small nodes
+
+The placement limited only the busiest node, so a node could keep a fraction of its share, or nothing after it rejoined a large cluster.
+A small range has a long border, and those were the nodes with more ghosts than entities. Two tests exposed it: raising a node's
+capacity moved nothing to it. A node under 85% of its share now pulls its cuts outwards, and one that still has too many ghosts gets a larger share.
+The two were measured only together ([keys-and-cell-shape.md](keys-and-cell-shape.md#columns)). Moves rose from 0.31 to 0.37 per 100 agent-steps.
 
 ## What is left
 
