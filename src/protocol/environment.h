@@ -42,7 +42,7 @@ enum class Executor : uint8_t {
   kRead,
 };
 
-/// The task that Executor::kCompute is running.
+/// The oldest unfinished task of Executor::kCompute.
 struct ComputeTask {
   /// Differs from that of the previous task.
   uint64_t number = 0;

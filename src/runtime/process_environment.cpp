@@ -68,8 +68,8 @@ ThreadPool& ProcessEnvironment::get_read_pool() {
 }
 
 std::optional<ComputeTask> ProcessEnvironment::get_compute_task() {
-  const uint64_t number = compute_task_number_;
-  if (number % 2 == 0) return std::nullopt;
+  const uint64_t number = finished_compute_task_count_;
+  if (number == posted_compute_task_count_ || compute_thread_ == pthread_t{}) return std::nullopt;
   return ComputeTask{number, duration_cast<Duration>(get_thread_cpu_time(compute_thread_) +
                                                      compute_pool_.get_worker_cpu_time())};
 }
@@ -77,11 +77,11 @@ std::optional<ComputeTask> ProcessEnvironment::get_compute_task() {
 void ProcessEnvironment::post_task(Executor executor, std::function<void()> task,
                                    std::function<void(Duration)> completion) {
   if (executor == Executor::kCompute) {
+    ++posted_compute_task_count_;
     task = [this, task = std::move(task)] {
       compute_thread_ = ::pthread_self();
-      ++compute_task_number_;
       task();
-      ++compute_task_number_;
+      ++finished_compute_task_count_;
     };
   }
   const auto index = static_cast<size_t>(executor);

@@ -43,8 +43,9 @@ class ProcessEnvironment final : public Environment {
   std::mt19937_64 random_;
   ThreadPool compute_pool_;
   std::optional<ThreadPool> read_pool_;
-  /// Incremented before and after each compute task, so odd during one.
-  std::atomic<uint64_t> compute_task_number_ = 0;
+  uint64_t posted_compute_task_count_ = 0;
+  std::atomic<uint64_t> finished_compute_task_count_ = 0;
+  /// Zero before the first task starts.
   std::atomic<pthread_t> compute_thread_{};
   /// By Executor; each thread starts with its first task.
   std::array<std::optional<asio::thread_pool>, 3> executors_;

@@ -75,8 +75,9 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "protocol/coordinator/committer.cpp",
         [
             (
-                "++pending_write_count_;",
-                "++pending_write_count_; next_batch_.commits.push_back({tick_count - 1}); request_batch();",
+                "store_entry([this, tick_count,",
+                "next_batch_.commits.push_back({tick_count - 1}); request_batch();"
+                "store_entry([this, tick_count,",
             )
         ],
     ),
