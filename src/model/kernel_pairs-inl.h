@@ -78,6 +78,15 @@ HWY_INLINE Offset compute_offset(const LaneState& lanes, I16 x, I16 y) {
   return {hn::SaturatedSub(x, lanes.x), hn::SaturatedSub(y, lanes.y)};
 }
 
+/// The squared length in units of 4,096 mm^2, up to two units too low.
+HWY_INLINE I16 compute_coarse_square(const Offset& offset) {
+  return hn::SaturatedAdd(hn::MulHigh(offset.x, offset.x), hn::MulHigh(offset.y, offset.y));
+}
+
+constexpr int get_coarse_square(int32_t length_mm) {
+  return length_mm * length_mm / 4096;
+}
+
 /// Whether each lane is in the set that its half of `lane_sets` holds.
 HWY_INLINE Mask16 test_lane_sets(I16 lane_sets) {
   static constexpr auto kLaneBits = [] {
@@ -104,13 +113,19 @@ struct CandidatePair {
 
 /// Appends a vector of candidates that are out of every lane's range, without counting them.
 HWY_INLINE void append_sentinels(Candidates& candidates) {
-  hn::StoreU(set_i32(make_int16_pair(INT16_MAX, INT16_MAX)), kI32, candidates.positions.data() + candidates.count);
+  hn::StoreU(set_i32(make_int16_pair(INT16_MAX, INT16_MAX)), kI32,
+             candidates.positions.data() + candidates.count);
   candidates.bodies[candidates.count] = 0;
   candidates.hidden_lanes[candidates.count] = 0;
 }
 
+/// The coarse square, beyond that of contact, at which the push of a ranked neighbour ends.
+constexpr int kPushSquare = 127;
 /// No term of a ranked neighbour reaches further.
-constexpr int32_t kRankRangeMm = std::max(kRetreatRangeMm, kMaxRadiusMm + kGiveWayRangeMm + 50);
+constexpr int32_t kRankRangeMm = kRetreatRangeMm;
+static_assert(get_coarse_square(2 * kMaxRadiusMm) +
+                  std::max(get_coarse_square(kGiveWayRangeMm), kPushSquare) <
+              get_coarse_square(kRankRangeMm));
 
 /// Indices of candidates, in whole numbers of pairs.
 struct CloseCandidates {
@@ -118,7 +133,8 @@ struct CloseCandidates {
   std::span<const int32_t> ranked_indices;
 };
 
-HWY_INLINE CloseCandidates list_close_candidates(Candidates& candidates, const Part& part, int32_t near_range_mm) {
+HWY_INLINE CloseCandidates list_close_candidates(Candidates& candidates, const Part& part,
+                                                 int32_t near_range_mm) {
   const Int16Pair* const positions = candidates.positions.data();
   const Int16Pair* const bodies = candidates.bodies.data();
   const size_t count = candidates.count;
@@ -157,15 +173,6 @@ HWY_INLINE size_t pair_candidates(Candidates& candidates) {
     split_field(candidates.hidden_lanes.data(), candidates.paired_hidden_lanes.data(), nullptr);
   }
   return pair_count;
-}
-
-/// The squared length in units of 4,096 mm^2, up to two units too low.
-HWY_INLINE I16 compute_coarse_square(const Offset& offset) {
-  return hn::SaturatedAdd(hn::MulHigh(offset.x, offset.x), hn::MulHigh(offset.y, offset.y));
-}
-
-constexpr int get_coarse_square(int32_t length_mm) {
-  return length_mm * length_mm / 4096;
 }
 
 HWY_INLINE I16 compute_forward(const LaneState& lanes, const Offset& offset) {
@@ -338,10 +345,10 @@ HWY_NOINLINE void sum_near_terms(const BlockContext& context, const Block& block
     // A zero offset is the lane's own.
     Mask16 is_constrained =
         hn::AndNot(hn::Or(offset.x, offset.y) == hn::Zero(kI16), compute_coarse_square(offset) < near_square);
-    const I16 normal_x = hn::ShiftLeft<2>(offset.x);
-    const I16 normal_y = hn::ShiftLeft<2>(offset.y);
+    const I16 normal_x = hn::ShiftLeft<2>(hn::IfThenElseZero(is_constrained, offset.x));
+    const I16 normal_y = hn::ShiftLeft<2>(hn::IfThenElseZero(is_constrained, offset.y));
     const I16 contact = hn::ShiftLeft<4>(radius + pair.load_low_halves(bodies));
-    // d^2 - contact^2, in units of 128 mm^2; meaningless where the lane is not constrained.
+    // d^2 - contact^2, in units of 128 mm^2.
     const I16 excess = hn::SaturatedAdd(multiply_q15(normal_x, normal_x), multiply_q15(normal_y, normal_y)) -
                        multiply_q15(contact, contact);
 
@@ -406,7 +413,7 @@ HWY_NOINLINE inline void sum_rank_terms(const BlockContext& context, Block& bloc
 
     const I16 contact = hn::ShiftLeft<2>(radius + pair.load_low_halves(candidates.bodies.data()));
     const I16 excess = hn::Max(square - hn::MulHigh(contact, contact), hn::Zero(kI16));
-    const I16 overlap = hn::ShiftLeft<8>(subtract_to_zero(set_i16(127), excess));
+    const I16 overlap = hn::ShiftLeft<8>(subtract_to_zero(set_i16(kPushSquare), excess));
     const I16 squared_overlap = multiply_q15(overlap, overlap);
     const I16 strength = hn::IfThenElseZero(is_outranked, multiply_q15(squared_overlap, squared_overlap));
     sums.repulsion_x = sums.repulsion_x + hn::ShiftLeft<1>(multiply_q15(strength, offset.x));
@@ -438,8 +445,8 @@ HWY_NOINLINE inline void sum_rank_terms(const BlockContext& context, Block& bloc
   block.queued_lanes |= following_lanes << part.first_lane;
 }
 
-/// Also writes the constraints of the neighbours from `first_constraint` on, and returns their end, after which
-/// there is room for those of the obstacles.
+/// Also writes the constraints of the neighbours from `first_constraint` on, and returns their end, after
+/// which there is room for those of the obstacles.
 HWY_INLINE StepConstraint* sum_pair_terms(BlockContext& context, Block& block, const Part& part,
                                           size_t first_constraint, PairSums& sums) {
   Candidates& candidates = context.candidates;
