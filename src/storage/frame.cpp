@@ -69,6 +69,8 @@ std::pair<FrameHeader, std::vector<DirectoryEntry>> parse_frame_directory(ByteSp
     DirectoryEntry entry;
     const auto kind = reader.read_value<uint8_t>();
     entry.header.kind = static_cast<RecordKind>(kind & ~kHasDigestFlag);
+    if (entry.header.kind > RecordKind::kRetained)
+      throw CorruptDataError("frame of tick {} has a record of unknown kind {}", prefix->tick, kind);
     entry.header.region = reader.read_varint();
     entry.header.entity_count = reader.read_varint();
     if ((kind & kHasDigestFlag) != 0) entry.header.digest = reader.read_value<Hash128>();

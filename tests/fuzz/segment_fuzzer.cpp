@@ -31,6 +31,8 @@ void test_input(ByteSpan input) {
     merge_density_cells(cells);
     decode_chain(store.read_chain({span.generation, span.last_tick, span.region}));
   }
+  for (const Record& record : decode_frame(input).records)
+    THRONG_CHECK(record.header.kind <= RecordKind::kRetained);
   store.append_frame(input);
   store.list_spans();
 }
