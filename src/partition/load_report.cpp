@@ -43,7 +43,7 @@ LoadBalance measure_balance(std::span<const LoadReport> reports, std::span<const
   for (const LoadReport& report : reports) {
     step_times.push_back(static_cast<double>(report.completed_cost) / speeds[step_times.size()]);
     total_cost += static_cast<double>(report.completed_cost);
-    balance.ghost_heavy_node_count += report.received_ghost_count > report.entity_count ? 1 : 0;
+    balance.ghost_heavy_node_count += report.is_ghost_heavy() ? 1 : 0;
     balance.mean_peer_count += report.peer_count / static_cast<double>(reports.size());
     balance.max_peer_count = std::max(balance.max_peer_count, report.peer_count);
   }

@@ -61,6 +61,7 @@ struct LoadReport {
   uint64_t received_ghost_count = 0;
   uint32_t peer_count = 0;
 
+  bool is_ghost_heavy() const { return received_ghost_count > entity_count; }
   bool operator==(const LoadReport&) const = default;
 };
 
@@ -71,6 +72,8 @@ struct LoadBalance {
   double max_load = 0;
   /// Nodes that received more ghosts than they own entities.
   uint32_t ghost_heavy_node_count = 0;
+  /// The longest time for which one of them has done so; measure_balance leaves it zero.
+  Tick ghost_heavy_ticks = 0;
   double mean_peer_count = 0;
   uint32_t max_peer_count = 0;
 };

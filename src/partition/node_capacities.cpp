@@ -71,14 +71,18 @@ void NodeCapacities::update_capacities(const NodeTable& table, Tick tick) {
   update_speeds(table, elapsed_ticks);
   std::vector<LoadReport> reports;
   std::vector<double> speeds;
+  Tick ghost_heavy_ticks = 0;
   for (const PlannerNode& node : table.get_nodes()) {
     NodeRecord& record = records_[node.id];
     // A node without regions stops reporting.
     if (record.report.tick + 2 * kLoadReportIntervalTicks <= tick) record.report = {};
+    record.ghost_heavy_ticks = record.report.is_ghost_heavy() ? record.ghost_heavy_ticks + elapsed_ticks : 0;
+    ghost_heavy_ticks = std::max(ghost_heavy_ticks, record.ghost_heavy_ticks);
     reports.push_back(record.report);
     speeds.push_back(record.speed * node.thread_count);
   }
   balance_ = measure_balance(reports, speeds);
+  balance_.ghost_heavy_ticks = ghost_heavy_ticks;
   update_ghost_factors(table, elapsed_ticks);
 }
 

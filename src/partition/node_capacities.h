@@ -31,6 +31,7 @@ class NodeCapacities {
     double speed = 1;
     /// Enlarges a node that receives more ghosts than it owns.
     double ghost_factor = 1;
+    Tick ghost_heavy_ticks = 0;
     /// The node gets no regions until shortly before `probation_end_tick`, and then ever more.
     Tick probation_end_tick = 0;
     Tick probation_ticks = 0;

@@ -264,6 +264,7 @@ TEST_F(PlannerTest, NodeWithMoreGhostsThanEntitiesGrowsUntilItOwnsMore) {
   start_planner(100);
   run_ticks(10);
   EXPECT_EQ(planner_->get_balance().ghost_heavy_node_count, 1);
+  EXPECT_EQ(planner_->get_balance().ghost_heavy_ticks, 10);
   run_ticks(200);
   EXPECT_EQ(planner_->get_balance().ghost_heavy_node_count, 0);
   EXPECT_LT(planner_->get_balance().p95_load, 1.25);
