@@ -98,7 +98,7 @@ bool PortSearch::is_passable(const Port& port) {
 uint32_t PortSearch::add_gate_cost(const Port& port, uint32_t cost) const {
   // An arrival is recognised by its cost, so it has no penalty.
   const bool has_penalty = cost != 0 && ((port.penalty_variants >> variant_) & 1) != 0;
-  return std::min(cost + kGateCost + (has_penalty ? variant_ * kPenaltyCost : 0), kInfiniteCost);
+  return std::min(cost + kGateCost + (has_penalty ? kPenaltyCost : 0), kInfiniteCost);
 }
 
 uint32_t PortSearch::compute_key(uint32_t patch, uint32_t cost) const {

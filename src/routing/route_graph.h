@@ -22,7 +22,7 @@ inline constexpr uint32_t kGateCost = 4;
 /// Variant 0 of the routes is the fastest. Each other variant penalises its own arbitrary set of gates, which
 /// gives pedestrians that give up on a queue several ways round it.
 inline constexpr uint32_t kRouteVariantCount = 8;
-inline constexpr uint32_t kPenaltyCost = 100000;
+inline constexpr uint32_t kPenaltyCost = 200000;
 /// Ports divide their edge in multiples of 1 / kPortFractionScale.
 inline constexpr int32_t kPortFractionScale = 64;
 
@@ -52,7 +52,7 @@ struct Port {
   uint16_t gap_mm = kUnlimitedGap;
   /// The position along `edge`.
   uint8_t fraction = 0;
-  /// Bit i is set when passing the gate costs i times kPenaltyCost more in variant i.
+  /// Bit i is set when passing the gate costs kPenaltyCost more in variant i.
   uint8_t penalty_variants = 0;
   /// The fractions of `edge` between which pedestrians aim to arrive; walls are too near beyond them.
   std::array<uint8_t, 2> usable_fractions = {0, kPortFractionScale};

@@ -52,6 +52,8 @@ constexpr uint32_t kDetourReviewPeriod = 2;
 
 /// At multiples of this, RouteState::delay rises with a probability of a half or falls.
 constexpr Tick kDelayInterval = 1 << kMaxIntervalExponent;
+/// It tries a variant only below this share of its free speed, and so not once it has passed the bottleneck.
+constexpr int32_t kJamSpeedPercent = 30;
 /// With fewer neighbours, a queueing pedestrian is at the edge of its queue.
 constexpr uint32_t kEdgeNeighborCount = 75;
 
@@ -267,8 +269,8 @@ class Decision {
     return find_congruent_bottleneck(view_.get_graph(), walker_, state_.get_option(), RouteState::kOptionCount);
   }
 
-  bool is_queueing() const {
-    const int32_t queue_speed = agent_.speed * kQueueSpeedPercent / (100 * kTicksPerSecond);
+  bool is_queueing(int32_t speed_percent = kQueueSpeedPercent) const {
+    const int32_t queue_speed = agent_.speed * speed_percent / (100 * kTicksPerSecond);
     // It is queueing only once it has been free to move for a while.
     return state_.crowding == 3 && compute_squared_speed(agent_) <= queue_speed * queue_speed &&
            tick_ >= world_.get_population().draw_start_delay(cohort_, seed_, agent_.id) + kDetourInterval;
@@ -289,7 +291,7 @@ class Decision {
       state_.delay = RouteState::kLongDelay;
       RouteTarget destination = get_destination(state_.is_fallback != 0, false);
       destination.variant = reduce_random_bits(draw_random_bits(seed_, agent_.id, kDelayPurpose, tick_), kRouteVariantCount);
-      if (destination.variant == state_.variant || is_inside(view_, destination) ||
+      if (destination.variant == state_.variant || !is_queueing(kJamSpeedPercent) || is_inside(view_, destination) ||
           !leads_out_of_queue(view_, destination, walker_)) {
         return;
       }

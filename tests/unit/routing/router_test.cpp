@@ -244,7 +244,7 @@ groups: [{{id: group, count: 40, area: {}}}])yaml",
 
 /// The state of `agent` after it has stood for `tick_count` ticks among `neighbor_count` others.
 Entity queue_agent(PointWalker& walker, Entity agent, Tick tick_count, uint32_t neighbor_count) {
-  for (Tick tick = 0; tick < tick_count && get_route_state(agent).variant == 0; ++tick) {
+  for (Tick tick = 128; tick < 128 + tick_count && get_route_state(agent).variant == 0; ++tick) {
     agent = walker.steer_agent(tick, agent);
     if (Router::is_crowding_due(tick)) Router::record_crowding(agent, neighbor_count);
   }
@@ -256,8 +256,11 @@ TEST(RouterTest, TakesAnotherStreetAfterALongTimeAtTheEdgeOfAQueue) {
   size_t diverted_count = 0;
   for (const Entity& agent : walker.create_agents()) {
     const double direct_mm = walker.walk_agent(agent, 20000).length_mm;
-    EXPECT_EQ(get_route_state(queue_agent(walker, agent, 700, 50)).variant, 0U) << "too early";
+    EXPECT_EQ(get_route_state(queue_agent(walker, agent, 600, 50)).variant, 0U) << "too early";
     EXPECT_EQ(get_route_state(queue_agent(walker, agent, 4000, 110)).variant, 0U) << "inside the queue";
+    Entity released = queue_agent(walker, agent, 4000, 110);
+    released.vy = 50;
+    EXPECT_EQ(get_route_state(queue_agent(walker, released, 120, 50)).variant, 0U) << "past the bottleneck";
     Entity delayed = queue_agent(walker, agent, 4000, 50);
     Router::record_crowding(delayed, 0);
     const PointWalker::Walk walk = walker.walk_agent(delayed, 20000);
