@@ -120,9 +120,14 @@ Nobody can see a jam from afar, so the choice must be made in it, and its tables
 | Variants that drop half of the exits, returning when the crowd ahead has other directions | Empty at 7,834 s. The other hubs are too far, and the way there crosses the queue. |
 | Try at any edge of the crowd instead of its rear; a return resets the delay | Hardly anyone left: those who had failed formed a layer over the rest. |
 | Keep the delay, and do not try beside a wall; 200 m on half of the gates | 6,715 s. A crowd of 50,000 in the same square: 2,125 s to 1,704 s. Seed 3: 5,503 s to 4,700 s, across a small refit of the movement rules. |
-| **The same with 100 to 700 m by variant** | 6,131 s, the last 130 s for cars; 29,000 more reach another hub. |
+| The same with 100 to 700 m by variant (3710e1a) | 6,131 s; 29,000 more reach another hub. But the crowd of 50,000 took 2,350 s: the last of it set off on the longest detours. |
+| **200 m, and only while standing (below 30% of the free speed)** | The crowd of 50,000: 1,905 s. The cities are in docs/benchmark-city.md. |
 
-It costs 1.6% more processor time and 1.6% more stored bytes over 1,900 ticks of a city of 1 million. The gain is modest,
+The condition on the speed came from one late walker in `route_sweep`. The delay outlasts the queue by up to 13 s, so people
+diverted just after they had passed the bottleneck: of 3,000 who left a room through one door, 43% took a side street. With
+the condition 0.2% do. No figure of the cities had shown it.
+
+Diversion costs 1.6% more processor time and 1.6% more stored bytes over 1,900 ticks of a city of 1 million. The gain is modest,
 since only the edge of a crowd can leave, and several variants rejoin at the same crossing.
 
 ## Failures that tests found
