@@ -62,6 +62,7 @@ shape, it would be 65%. Halving the step from here needs cheaper rules, not a be
 | Skipping pedestrians at rest, stepping entities in place, and retrying a step only against the constraints that it can violate, as one change | 7%, 5% | 0%, 1% |
 | Finding those at rest from the grid, without reading the walkers' entities | 2%, 5% | |
 | One barrier query per 8 rows, and the lanes near a block listed once | 1%, 2% | 2%, 2% |
+| Ending a barrier query at a gap of 25 m in a thin crowd | 2% at 3.5 neighbours | 0%, 0% |
 | All of it, together with the changes of the same period to rules and routing, and so on another state | 26%, 21% | 9%, 13% |
 
 Skipping those at rest has a price: neighbours are counted only in every 16th step, in which routing needs the count of
@@ -75,6 +76,7 @@ everyone anyway.
 | Expecting 25% from those at rest | 28% stand, but dominant walkers disturb a quarter of them, finding those costs 5%, and the remaining parts are wider |
 | Asking the barrier tree for the surfaces near every dominant pedestrian | Cost nearly all that the skip gained. Only those on connectors need it |
 | Splitting the loop over candidates in two, to shorten its dependency chain and avoid spills | 2% on a quiet core; 1% slower on a shared one. Unrolling it: 0% |
+| Leaving the normals of unconstrained lanes unmasked, to save two operations | The same results, but a signed overflow in plain C++, which the sanitizer found |
 | Input in spatial order | 0% (AVX2) to 1.5%; not worth larger snapshots |
 | `-march=x86-64-v3` for the scalar files, `-mtune=znver3`, `-fschedule-insns` | Within 2% |
 | Clang 19 | 6% before the changes to scalar code, and 0 to 1.5% after them |

@@ -15,6 +15,12 @@ namespace {
 /// By whether the pedestrian is under way, and by heading.
 constexpr std::array<std::array<FloatVector, kHeadingCount>, 2> kDirections = {{{}, kHeadingVectors}};
 
+/// Bounds on the extent along x of the pedestrians that share a query for barriers, and on a gap between them.
+constexpr int32_t kMaxQueryWidthMm = 200000;
+constexpr int32_t kMaxQueryGapMm = 25000;
+/// Several rows share a query if they hold a pedestrian for each such length along x.
+constexpr int32_t kSharedQuerySpacingMm = 2000;
+
 /// Steps the owned pedestrians block by block.
 class PedestrianStepper {
  public:
@@ -27,7 +33,7 @@ class PedestrianStepper {
         kernel_(get_block_kernel()),
         evictions_(call.buffers.evictions) {}
 
-  /// Steps the first few of `rows`, which share a query for barriers, and returns the others.
+  /// Steps the first few of `rows`, and returns the others.
   std::span<const NeighborGrid::Row> step_band(std::span<const NeighborGrid::Row> rows) {
     constexpr int32_t kBandHeightMm = 8 * NeighborGrid::kRowHeightMm;
     const NeighborGrid::Row& first = rows.front();
@@ -37,18 +43,21 @@ class PedestrianStepper {
     const std::span<const NeighborGrid::Row> band(rows.begin(), end);
     Box2 band_box;
     for (const NeighborGrid::Row& row : band) band_box.add_box(context_.grid.get_box(row));
-    context_.surroundings.start_band(first.surface, band_box);
+    // The rows of a crowd share one query for barriers. In a thin one, most of its result would be unused.
+    const int32_t width_mm = band_box.max.x - band_box.min.x;
+    const bool is_query_shared = width_mm <= kMaxQueryWidthMm && band.back().end - first.begin >= static_cast<uint32_t>(width_mm / kSharedQuerySpacingMm);
+    if (is_query_shared) context_.surroundings.query_barriers(*context_.terrain, first.surface, band_box);
     const Surface& surface = mesh_.surfaces[first.surface];
     block_.gait = compute_gait(surface);
     block_.surface = first.surface;
     block_.is_steep = std::abs(surface.to_elevation_mm - surface.from_elevation_mm) > kInteractionRangeMm;
     block_.is_escalator = surface.kind == Surface::Kind::kEscalator;
-    for (const NeighborGrid::Row& row : band) step_row(row);
+    for (const NeighborGrid::Row& row : band) step_row(row, is_query_shared);
     return {end, rows.end()};
   }
 
  private:
-  void step_row(const NeighborGrid::Row& row) {
+  void step_row(const NeighborGrid::Row& row, bool is_query_shared) {
     std::span<const uint32_t> slots = call_.buffers.movers.select_slots(call_, row);
     if (slots.empty()) return;
     const NeighborGrid& grid = context_.grid;
@@ -59,11 +68,27 @@ class PedestrianStepper {
       context_.row_windows[index] = {begin, begin};
     }
     block_.box = row_box;
-    context_.surroundings.start_row(row_box);
     while (!slots.empty()) {
-      slots = load_block(slots);
-      step_block();
+      std::span<const uint32_t> run = is_query_shared ? slots : find_run(slots);
+      slots = slots.subspan(run.size());
+      const Box2 run_box = {{grid.get_column_min(grid.get_x()[run.front()]), row_box.min.y},
+                            {grid.get_column_max(grid.get_x()[run.back()]), row_box.max.y}};
+      if (!is_query_shared) context_.surroundings.query_barriers(*context_.terrain, row.surface, run_box);
+      context_.surroundings.select_barriers(run_box);
+      while (!run.empty()) {
+        run = load_block(run);
+        step_block();
+      }
     }
+  }
+
+  /// The first of `slots` that are close enough to share a query for barriers.
+  std::span<const uint32_t> find_run(std::span<const uint32_t> slots) const {
+    const int32_t* const x = context_.grid.get_x();
+    const int32_t max_x = x[slots.front()] + kMaxQueryWidthMm;
+    size_t count = 1;
+    while (count < slots.size() && x[slots[count]] <= std::min(max_x, x[slots[count - 1]] + kMaxQueryGapMm)) ++count;
+    return slots.first(count);
   }
 
   /// Fills the block with the pedestrians of the first of `slots`, and returns the others.

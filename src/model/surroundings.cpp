@@ -1,16 +1,11 @@
 #include "model/surroundings.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "model/model.h"
-#include "model/neighbor_grid.h"
 
 namespace throng {
 namespace {
-
-/// Bounds the length along x of a query of the barrier index, because pedestrians may be far apart.
-constexpr int32_t kMaxQueryWidthMm = 200000;
 
 /// Box2::intersects without branches, which would be unpredictable.
 size_t count_intersection(const Box2& first, const Box2& second) {
@@ -51,21 +46,11 @@ Passage classify_barrier(const Terrain& terrain, uint32_t surface, const Barrier
 
 }  // namespace
 
-void Surroundings::start_band(uint32_t surface, const Box2& band_box) {
+void Surroundings::query_barriers(const Terrain& terrain, uint32_t surface, const Box2& box) {
   surface_ = surface;
-  band_sight_box_ = band_box.get_grown(kInteractionRangeMm);
-  has_whole_band_ = false;
-}
-
-void Surroundings::start_row(const Box2& row_box) {
-  row_sight_box_ = row_box.get_grown(kInteractionRangeMm);
-  row_boxes_end_x_ = INT32_MIN;
-}
-
-void Surroundings::query_barriers(const Terrain& terrain, const Box2& box) {
   cached_barriers_.clear();
   const Mesh& mesh = terrain.get_mesh();
-  terrain.get_barriers().visit_barriers(surface_, box, [&](const Barrier& barrier) {
+  terrain.get_barriers().visit_barriers(surface_, box.get_grown(kInteractionRangeMm), [&](const Barrier& barrier) {
     CachedBarrier cached = {BoxedBarrier(barrier), classify_barrier(terrain, surface_, barrier),
                             kNoIndex, surface_};
     if (barrier.portal_edge != kNoIndex) {
@@ -79,24 +64,16 @@ void Surroundings::query_barriers(const Terrain& terrain, const Box2& box) {
   nearby_indices_.resize(cached_barriers_.size() + 1);
 }
 
-void Surroundings::update_row_boxes(const Terrain& terrain) {
-  Box2 box = row_sight_box_;
-  box.min.x = std::max(box.min.x, sight_box_.min.x - NeighborGrid::kColumnWidthMm);
-  box.max.x = std::min(box.max.x, sight_box_.max.x + kMaxQueryWidthMm);
-  row_boxes_end_x_ = box.max.x + 1;
-  if (band_sight_box_.max.x - band_sight_box_.min.x > kMaxQueryWidthMm) {
-    query_barriers(terrain, box);
-  } else if (!std::exchange(has_whole_band_, true)) {
-    query_barriers(terrain, band_sight_box_);
-  }
-  row_boxes_.resize(cached_barriers_.size());
+void Surroundings::select_barriers(const Box2& box) {
+  const Box2 sight_box = box.get_grown(kInteractionRangeMm);
+  selected_boxes_.resize(cached_barriers_.size());
   size_t count = 0;
   uint32_t index = 0;
   for (const CachedBarrier& cached : cached_barriers_) {
-    row_boxes_[count] = {cached.barrier.box, index++};
-    count += count_intersection(cached.barrier.box, box);
+    selected_boxes_[count] = {cached.barrier.box, index++};
+    count += count_intersection(cached.barrier.box, sight_box);
   }
-  row_boxes_.resize(count);
+  selected_boxes_.resize(count);
 }
 
 void Surroundings::add_surface(uint32_t surface) {
@@ -106,10 +83,9 @@ void Surroundings::add_surface(uint32_t surface) {
 void Surroundings::load_barriers(const Terrain& terrain, const Box2& box, int32_t obstacle_range_mm,
                                  int32_t contact_range_mm) {
   const Box2 sight_box = sight_box_ = box.get_grown(kInteractionRangeMm);
-  if (sight_box.max.x >= row_boxes_end_x_) update_row_boxes(terrain);
   uint32_t* const nearby_indices = nearby_indices_.data();
   size_t nearby_count = 0;
-  for (const CachedBox& cached : row_boxes_) {
+  for (const CachedBox& cached : selected_boxes_) {
     nearby_indices[nearby_count] = cached.index;
     nearby_count += count_intersection(cached.box, sight_box);
   }

@@ -31,13 +31,13 @@ class Surroundings {
     uint32_t surface = 0;
   };
 
-  /// Announces the next few rows, which are on `surface` and lie in `band_box`.
-  void start_band(uint32_t surface, const Box2& band_box);
+  /// Queries the index for the barriers in sight of `box` on `surface`.
+  void query_barriers(const Terrain& terrain, uint32_t surface, const Box2& box);
 
-  /// Prepares for the blocks of one row of the band, which lie in `row_box` and advance along the x axis.
-  void start_row(const Box2& row_box);
+  /// Prepares for blocks in `box`, which lies in the box of the last query.
+  void select_barriers(const Box2& box);
 
-  /// Finds the surroundings of `box`. Obstacles matter up to `obstacle_range_mm`, and other bodies can be
+  /// Finds the surroundings of such a block. Obstacles matter up to `obstacle_range_mm`, and other bodies can be
   /// touched up to `contact_range_mm`.
   void load_barriers(const Terrain& terrain, const Box2& box, int32_t obstacle_range_mm,
                      int32_t contact_range_mm);
@@ -71,8 +71,6 @@ class Surroundings {
     uint32_t index = 0;
   };
 
-  void query_barriers(const Terrain& terrain, const Box2& box);
-  void update_row_boxes(const Terrain& terrain);
   void add_surface(uint32_t surface);
 
   Box2 sight_box_;
@@ -84,14 +82,9 @@ class Surroundings {
   std::vector<uint32_t> surfaces_;
 
   uint32_t surface_ = 0;
-  Box2 band_sight_box_;
-  Box2 row_sight_box_;
-  /// The result of the last query of the index; `has_whole_band_` if that was for `band_sight_box_`.
+  /// The results of query_barriers and of select_barriers.
   std::vector<CachedBarrier> cached_barriers_;
-  bool has_whole_band_ = false;
-  /// Those of them that serve the blocks of the row whose sight ends before `row_boxes_end_x_`.
-  std::vector<CachedBox> row_boxes_;
-  int32_t row_boxes_end_x_ = 0;
+  std::vector<CachedBox> selected_boxes_;
   std::vector<uint32_t> nearby_indices_;
 };
 
