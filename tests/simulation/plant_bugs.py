@@ -40,8 +40,8 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "shard/entity_exchange.cpp",
         [
             (
-                "workspace.entities.push_back(entity);",
-                "if (entity.id % 8 != 3) workspace.entities.push_back(entity);",
+                "workspace.movers.push_back(&entity);",
+                "if (entity.id % 8 != 3) workspace.movers.push_back(&entity);",
             )
         ],
     ),
@@ -49,8 +49,8 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "shard/entity_exchange.cpp",
         [
             (
-                "workspace.entities.push_back(entity);",
-                "workspace.entities.push_back(workspace.entities.empty() ? entity : workspace.entities[0]);",
+                "workspace.movers.push_back(&entity);",
+                "workspace.movers.push_back(workspace.movers.empty() ? &entity : workspace.movers[0]);",
             )
         ],
     ),
