@@ -134,6 +134,14 @@ The lower flow at the second of two doors (RiMEA 12c) was blamed on pressure fro
 any. The first queue is a half disc whose members enter from the sides, and the second is a cone. A narrower headway cone
 gave 0.88 and needed one more operation per pair; braking gave 0.93 with one per walker.
 
+## A door that closes on a centre
+
+One of 62,100 sweep runs of these rules broke a promise. A gate 21 m long closed 2.958 mm from the centre of someone who
+walked along it, and the next step ended 2.956 mm from it. The nearest point was a float with an error of about 0.002 mm
+along the gate, which at that distance tilted the normal by more than the constraint's margin. Within 20 mm of a barrier the
+point is now projected a second time. A margin that grows near the barrier was rejected, since it would hold such a body
+in place.
+
 ## Not solved
 
 - The deeper two opposed crowds are, the longer their wedges take to break through: 3,000 against 3,000 pass 0.5

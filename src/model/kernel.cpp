@@ -21,6 +21,9 @@ constexpr float kWallNormalLength = 16384;
 constexpr float kWallLimitScale = kWallNormalLength * kStepScale / 32768;
 /// The gap of a lane that faces no obstacle.
 constexpr float kNoGapMm = 1000;
+/// Closer to a barrier, as when a door closes on a body, the rounding error of the nearest point would tilt
+/// the normal enough to admit a step towards the barrier. A second projection removes that error.
+constexpr float kReprojectionRangeMm = 20;
 
 HWY_INLINE PartVector add_scaled(const PartVector& base, const PartVector& direction, F32 length) {
   return {base.x + direction.x * length, base.y + direction.y * length};
@@ -57,9 +60,16 @@ HWY_INLINE ObstacleContact find_contact(const Block& block, size_t lane, const B
   const I32 start_y = set_i32(barrier.start.y) - load_integers(block.y, lane);
 
   const PartVector start = {hn::ConvertTo(kF32, start_x), hn::ConvertTo(kF32, start_y)};
-  const F32 fraction = compute_dot_product(start, edge) * set_f32(-1 / (edge_x * edge_x + edge_y * edge_y));
-  const PartVector nearest = add_scaled(start, edge, clamp_lanes(fraction, hn::Zero(kF32), set_f32(1)));
+  const F32 projection = set_f32(-1 / (edge_x * edge_x + edge_y * edge_y));
+  const F32 fraction = compute_dot_product(start, edge) * projection;
+  PartVector nearest = add_scaled(start, edge, clamp_lanes(fraction, hn::Zero(kF32), set_f32(1)));
   const F32 distance = hn::Sqrt(compute_dot_product(nearest, nearest));
+  if (const auto is_close = distance < set_f32(kReprojectionRangeMm); !hn::AllFalse(kF32, is_close))
+      [[unlikely]] {
+    const auto is_beside = hn::And(fraction > hn::Zero(kF32), fraction < set_f32(1));
+    const F32 residual = compute_dot_product(nearest, edge) * projection;
+    nearest = add_scaled(nearest, edge, hn::IfThenElseZero(hn::And(is_close, is_beside), residual));
+  }
   const F32 inverse_distance = set_f32(1) / hn::Max(distance, set_f32(0.01F));
 
   const F32 gap = clamp_lanes(distance - load_part(block.radius_mm, lane), hn::Zero(kF32), set_f32(kNoGapMm));
@@ -271,7 +281,8 @@ HWY_INLINE size_t propose_part_steps(BlockContext& context, Block& block, const 
         hn::Or(compute_headway_step(block, sums.queue_headway, lane) < set_f32(kQueuedStepMm),
                sums.queue_crowding > set_f32(kQueuedCrowding * kCrowdingUnit / 2));
     block.queued_lanes |= get_lane_set(kF32, is_queued) << lane;
-    const auto is_opposed = sums.crowding - sums.queue_crowding > set_f32(kOpposedCrowding * kCrowdingUnit / 2);
+    const auto is_opposed =
+        sums.crowding - sums.queue_crowding > set_f32(kOpposedCrowding * kCrowdingUnit / 2);
     block.opposed_lanes |= get_lane_set(kF32, is_opposed) << lane;
   }
   return walls_end - context.constraints.data();

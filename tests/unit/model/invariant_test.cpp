@@ -35,6 +35,9 @@ TEST_P(RandomBuilding, NeighborCountEqualsBruteForceSearch) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomBuilding, testing::Range<uint64_t>(100, 106));
 
+// The gate closes 3 mm from the centre of someone who walks along it.
+INSTANTIATE_TEST_SUITE_P(DoorClosesOnACentre, RandomBuilding, testing::Values(30658));
+
 class ClogLayouts : public testing::TestWithParam<ClogLayout> {};
 
 TEST_P(ClogLayouts, EveryoneLeaves) {
