@@ -144,4 +144,5 @@ since only the edge of a crowd can leave, and several variants rejoin at the sam
 - An exit that ended 4 cm short of a wall had a port in that gap, and a walker circled its corner into the wall for ever.
 - An exit drawn over the end of one seat row of `arena.wkt` reached 4 cm into the next. That row walked to the sliver, which no
   centre can enter, and stayed there. Gates into an area now count with the clearance that a centre has on them. Afterwards
-  1,199 runs with random exits and zones on that arena and on the Berlin site all emptied.
+  2 of 1,799 runs with random exits and zones on that arena and on the Berlin site still stuck: bodies that fitted no route
+  tried slivers up to 4 cm too thin, because the margin for squeezing applied to them too. They now have a separate gap.

@@ -51,8 +51,9 @@ float compute_cost_factor(const Surface& connector, const Edge& edge) {
   return Gait().compute_free_step(kTypicalSpeedMmPerS, {}) / std::max(step_mm, kMinStepMm);
 }
 
-/// Port::penalty_variants of the gate `side`. Each variant penalises half of the squares of its own grid, so the gates across
-/// one street mostly agree. Only gates between two walls have penalties: steering cuts across any other.
+/// Port::penalty_variants of the gate `side`. Each variant penalises half of the squares of its own grid, so
+/// the gates across one street mostly agree. Only gates between two walls have penalties: steering cuts
+/// across any other.
 uint8_t draw_penalty_variants(const Mesh& mesh, CellEdge side) {
   const Edge& edge = mesh.edges[side.edge];
   if (compute_length(compute_offset(edge.start, edge.end)) > kMaxPenalizedGateMm ||
@@ -81,19 +82,24 @@ void restrict_arrival(const Mesh& mesh, CellEdge side, uint32_t max_radius_mm, P
   const auto limit_mm = static_cast<float>(max_radius_mm + kArrivalMarginMm);
   std::array<float, kPortFractionScale + 1> distances_mm{};
   for (int fraction = 0; fraction <= kPortFractionScale; ++fraction)
-    distances_mm[fraction] = measure_wall_distance(mesh, side.cell, interpolate_edge(edge, fraction), limit_mm);
+    distances_mm[fraction] =
+        measure_wall_distance(mesh, side.cell, interpolate_edge(edge, fraction), limit_mm);
   const float best_mm = std::ranges::max(distances_mm);
   if (best_mm < limit_mm) {
     const auto radius_mm = static_cast<uint32_t>(std::max(best_mm - kArrivalMarginMm, 0.0F));
     port.gap_mm = std::min<uint32_t>(port.gap_mm, compute_min_gap_mm(radius_mm));
+    port.squeeze_gap_mm = static_cast<uint16_t>(std::max(2 * best_mm - kArrivalMarginMm, 0.0F));
   }
   // Steering keeps a body's width from the ends, so a gate that meets its walls steeply stays whole.
-  const int slack = 1 + static_cast<int>(2 * limit_mm / compute_length(compute_offset(edge.start, edge.end)) * kPortFractionScale);
+  const int slack = 1 + static_cast<int>(2 * limit_mm / compute_length(compute_offset(edge.start, edge.end)) *
+                                         kPortFractionScale);
   const auto is_usable = [&](float distance_mm) { return distance_mm >= best_mm - kArrivalMarginMm; };
   const int first = static_cast<int>(std::ranges::find_if(distances_mm, is_usable) - distances_mm.begin());
-  const int from_end = static_cast<int>(std::find_if(distances_mm.rbegin(), distances_mm.rend(), is_usable) - distances_mm.rbegin());
+  const int from_end = static_cast<int>(std::find_if(distances_mm.rbegin(), distances_mm.rend(), is_usable) -
+                                        distances_mm.rbegin());
   if (first > slack) port.usable_fractions[0] = std::min(first, kPortFractionScale - 1);
-  if (from_end > slack) port.usable_fractions[1] = std::max(kPortFractionScale - from_end, port.usable_fractions[0] + 1);
+  if (from_end > slack)
+    port.usable_fractions[1] = std::max(kPortFractionScale - from_end, port.usable_fractions[0] + 1);
 }
 
 class RouteGraphBuilder {
@@ -181,6 +187,7 @@ class RouteGraphBuilder {
     restrict_arrival(mesh_, side, world_.get_header().max_radius_mm, port);
     port.penalty_variants = draw_penalty_variants(mesh_, side);
     if (opposes_escalator(own, other, edge)) port.gap_mm = 0;
+    port.squeeze_gap_mm = std::min(port.squeeze_gap_mm, port.gap_mm);
     return port;
   }
 

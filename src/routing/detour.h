@@ -25,13 +25,14 @@ uint32_t choose_detour(RouteView& view, const RouteTarget& destination, const Wa
                        DetourAttitude attitude, uint64_t random_bits);
 
 /// The bottleneck nearest to `walker` whose index is `remainder` modulo `modulus`.
-uint32_t find_congruent_bottleneck(const RouteGraph& graph, const Walker& walker, uint32_t remainder, uint32_t modulus);
+uint32_t find_congruent_bottleneck(const RouteGraph& graph, const Walker& walker, uint32_t remainder,
+                                   uint32_t modulus);
 
 /// Whether `walker`, at the edge of a crowd, would leave that crowd by following `destination`.
 bool leads_out_of_queue(RouteView& view, const RouteTarget& destination, const Walker& walker);
 
 constexpr RouteTarget make_detour_destination(const RouteTarget& destination, uint32_t bottleneck) {
-  return {bottleneck, destination.min_gap_mm, RouteTarget::Kind::kBottleneck};
+  return {bottleneck, destination.min_gap_mm, RouteTarget::Kind::kBottleneck, 0, destination.is_squeezing};
 }
 
 }  // namespace throng

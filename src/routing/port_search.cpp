@@ -34,9 +34,9 @@ bool ClosureDependencies::is_valid_in(const ClosureState& state) const {
   return true;
 }
 
-PortSearch::PortSearch(const RouteGraph& graph, std::span<const uint32_t> arrival_ports, uint32_t min_gap_mm,
-uint32_t variant, ClosureDependencies dependencies)
-    : graph_(graph), min_gap_mm_(min_gap_mm), variant_(variant), dependencies_(std::move(dependencies)) {
+PortSearch::PortSearch(const RouteGraph& graph, std::span<const uint32_t> arrival_ports,
+                       const RouteTarget& destination, ClosureDependencies dependencies)
+    : graph_(graph), destination_(destination), dependencies_(std::move(dependencies)) {
   for (const uint32_t port : arrival_ports) {
     const uint32_t patch = graph_.ports[port].patch;
     Visit& visit = get_visit(patch);
@@ -91,13 +91,14 @@ std::vector<uint32_t> PortSearch::read_exit_costs(const Patch& patch) {
 }
 
 bool PortSearch::is_passable(const Port& port) {
-  return port.gap_mm >= min_gap_mm_ && !dependencies_.read_is_closed(port.door_closable) &&
+  const uint16_t gap_mm = destination_.is_squeezing ? port.squeeze_gap_mm : port.gap_mm;
+  return gap_mm >= destination_.min_gap_mm && !dependencies_.read_is_closed(port.door_closable) &&
          !dependencies_.read_is_closed(port.connector_closable);
 }
 
 uint32_t PortSearch::add_gate_cost(const Port& port, uint32_t cost) const {
   // An arrival is recognised by its cost, so it has no penalty.
-  const bool has_penalty = cost != 0 && ((port.penalty_variants >> variant_) & 1) != 0;
+  const bool has_penalty = cost != 0 && ((port.penalty_variants >> destination_.variant) & 1) != 0;
   return std::min(cost + kGateCost + (has_penalty ? kPenaltyCost : 0), kInfiniteCost);
 }
 
@@ -155,7 +156,8 @@ void PortSearch::expand_next_patch() {
 
 std::span<const uint32_t> PortSearch::get_cost_row(uint32_t port) const {
   const Patch& patch = graph_.patches[graph_.ports[port].patch];
-  return graph_.costs.subspan(patch.first_cost + size_t{port - patch.first_port} * patch.port_count, patch.port_count);
+  return graph_.costs.subspan(patch.first_cost + size_t{port - patch.first_port} * patch.port_count,
+                              patch.port_count);
 }
 
 void PortSearch::relax_patch(uint32_t port, uint32_t exit_cost) {

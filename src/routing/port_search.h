@@ -11,6 +11,24 @@
 
 namespace throng {
 
+/// What a set of routes leads to, and for how wide a body.
+struct RouteTarget {
+  enum class Kind : uint8_t { kExitSet, kZone, kBottleneck };
+  uint32_t index = 0;
+  uint16_t min_gap_mm = 0;
+  Kind kind = Kind::kExitSet;
+  /// Below kRouteVariantCount.
+  uint8_t variant = 0;
+  /// Whether `min_gap_mm` is the width of the body, without a margin.
+  bool is_squeezing = false;
+
+  /// The lowest bit is zero.
+  uint64_t get_key() const {
+    return uint64_t{index} << 32 | uint64_t{min_gap_mm} << 8 | uint64_t{is_squeezing} << 7 |
+           uint64_t{variant} << 3 | uint64_t{static_cast<uint8_t>(kind)} << 1;
+  }
+};
+
 /// A closure state, and the closables whose state some result depends on.
 class ClosureDependencies {
  public:
@@ -41,8 +59,8 @@ class ClosureDependencies {
 class PortSearch {
  public:
   /// The destination is reached on entering a patch through one of `arrival_ports`.
-  PortSearch(const RouteGraph& graph, std::span<const uint32_t> arrival_ports, uint32_t min_gap_mm,
-             uint32_t variant,              ClosureDependencies dependencies);
+  PortSearch(const RouteGraph& graph, std::span<const uint32_t> arrival_ports, const RouteTarget& destination,
+             ClosureDependencies dependencies);
 
   /// The cost to the destination on leaving `patch` through each of its ports. It is kInfiniteCost where
   /// there is no route, and where it exceeds the least by more than Patch::max_cost.
@@ -88,8 +106,7 @@ class PortSearch {
   void relax_patch(uint32_t port, uint32_t exit_cost);
 
   const RouteGraph& graph_;
-  uint32_t min_gap_mm_;
-  uint32_t variant_;
+  RouteTarget destination_;
   ClosureDependencies dependencies_;
   std::unordered_map<uint32_t, Visit> visits_;
   std::vector<uint32_t> costs_;

@@ -29,7 +29,8 @@ void append_area_ports(const RouteGraph& graph, uint32_t area, std::vector<uint3
 }  // namespace
 
 RouteCache::RouteCache(const World& world, const RunDefinition& definition, SearchLimits limits)
-    : id_(allocate_cache_id()), limits_(limits),
+    : id_(allocate_cache_id()),
+      limits_(limits),
       world_(world),
       graph_(read_route_graph(world.get_file())),
       schedule_(definition) {
@@ -55,8 +56,8 @@ std::shared_ptr<const PatchRoutes> RouteCache::get_routes(const RouteTarget& des
   }
 
   ExitCosts exits = find_exit_costs(destination, key, state, tick);
-  auto routes = std::make_shared<PatchRoutes>(world_.get_mesh(), graph_, patch, std::move(layout), exits.costs,
-                                              std::move(exits.dependencies));
+  auto routes = std::make_shared<PatchRoutes>(world_.get_mesh(), graph_, patch, std::move(layout),
+                                              exits.costs, std::move(exits.dependencies));
   routes_.set_value(key, routes, tick);
   return routes;
 }
@@ -91,8 +92,10 @@ void RouteCache::store_costs_ahead(PortSearch& search, RoutesKey key, Tick tick)
     for (size_t index = 0; index < ports.size(); ++index) {
       const uint32_t patch = graph_.ports[ports[index].twin].patch;
       if (costs[index] == kInfiniteCost || std::exchange(neighbor, patch) == patch) continue;
-      costs_ahead_.set_value({key.destination, patch},
-                             std::make_shared<ExitCosts>(ExitCosts{search.find_exit_costs(patch), search.get_dependencies()}), tick);
+      costs_ahead_.set_value(
+          {key.destination, patch},
+          std::make_shared<ExitCosts>(ExitCosts{search.find_exit_costs(patch), search.get_dependencies()}),
+          tick);
     }
     key.patch = graph_.ports[ports[best - costs.begin()].twin].patch;
   }
@@ -117,7 +120,7 @@ std::unique_ptr<PortSearch> RouteCache::start_search(const RouteTarget& destinat
         ports.push_back(port.twin);
       break;
   }
-  return std::make_unique<PortSearch>(graph_, ports, destination.min_gap_mm, destination.variant, std::move(dependencies));
+  return std::make_unique<PortSearch>(graph_, ports, destination, std::move(dependencies));
 }
 
 std::shared_ptr<RouteCache::SharedSearch> RouteCache::get_search(uint64_t key, Tick tick) {
@@ -126,7 +129,8 @@ std::shared_ptr<RouteCache::SharedSearch> RouteCache::get_search(uint64_t key, T
     last_search_sweep_ = tick;
     std::erase_if(searches_, [&](const auto& item) {
       const SharedSearch& search = *item.second;
-      const bool is_evicted = search.size_bytes < kSmallSearchBytes && is_expired(search.last_tick, tick, kSmallSearchLifetimeTicks);
+      const bool is_evicted = search.size_bytes < kSmallSearchBytes &&
+                              is_expired(search.last_tick, tick, kSmallSearchLifetimeTicks);
       search_bytes_ -= is_evicted ? search.size_bytes : 0;
       return is_evicted;
     });
@@ -154,7 +158,8 @@ void RouteCache::record_search_size(uint64_t key, size_t size_bytes) {
 }
 
 void RouteView::select_phase(RouteCache& cache, uint32_t phase, Tick tick) {
-  const bool is_same_interval = std::exchange(tick_, tick) / kReleaseIntervalTicks == tick / kReleaseIntervalTicks;
+  const bool is_same_interval =
+      std::exchange(tick_, tick) / kReleaseIntervalTicks == tick / kReleaseIntervalTicks;
   if (cache_id_ == cache.get_id() && phase_ == phase && is_same_interval) return;
   cache_ = &cache;
   cache_id_ = cache.get_id();

@@ -13,21 +13,6 @@
 
 namespace throng {
 
-/// What a set of routes leads to, and for how wide a body.
-struct RouteTarget {
-  enum class Kind : uint8_t { kExitSet, kZone, kBottleneck };
-  uint32_t index = 0;
-  uint16_t min_gap_mm = 0;
-  Kind kind = Kind::kExitSet;
-  /// Below kRouteVariantCount.
-  uint8_t variant = 0;
-
-  /// The lowest bit is zero.
-  uint64_t get_key() const {
-    return uint64_t{index} << 32 | uint64_t{min_gap_mm} << 8 | uint64_t{variant} << 3 | uint64_t{static_cast<uint8_t>(kind)} << 1;
-  }
-};
-
 /// Identifies the routes from one patch to one destination.
 struct RoutesKey {
   uint64_t destination = 0;
@@ -83,8 +68,10 @@ class RouteCache {
     ClosureDependencies dependencies;
   };
 
-  ExitCosts find_exit_costs(const RouteTarget& destination, const RoutesKey& key, const ClosureState& state, Tick tick);
-  /// Fills `costs_ahead_` along the route from the patch of `key`, so that `search` is not needed for a while.
+  ExitCosts find_exit_costs(const RouteTarget& destination, const RoutesKey& key, const ClosureState& state,
+                            Tick tick);
+  /// Fills `costs_ahead_` along the route from the patch of `key`, so that `search` is not needed for a
+  /// while.
   void store_costs_ahead(PortSearch& search, RoutesKey key, Tick tick);
   std::unique_ptr<PortSearch> start_search(const RouteTarget& destination, const ClosureState& state) const;
   /// Also evicts the small searches that have expired.
@@ -125,7 +112,8 @@ class RouteView {
   const PatchRoutes& get_routes(const RouteTarget& destination, uint32_t patch) {
     const RoutesKey key = {destination.get_key(), patch};
     Slot<PatchRoutes>& slot = slots_[key.compute_hash() >> (64 - kSlotBits)];
-    if (slot.key != key) [[unlikely]] slot = {key, &load_routes(destination, patch)};
+    if (slot.key != key) [[unlikely]]
+      slot = {key, &load_routes(destination, patch)};
     return *slot.value;
   }
 

@@ -56,7 +56,8 @@ struct Port {
   uint8_t penalty_variants = 0;
   /// The fractions of `edge` between which pedestrians aim to arrive; walls are too near beyond them.
   std::array<uint8_t, 2> usable_fractions = {0, kPortFractionScale};
-  uint16_t reserved = 0;
+  /// Replaces `gap_mm` for a body that uses every gap that it fits.
+  uint16_t squeeze_gap_mm = kUnlimitedGap;
   /// The cost of a millimetre of the patch, on the way to this port.
   float cost_factor = 1;
 };

@@ -112,15 +112,14 @@ class Decision {
         agent_(agent),
         state_(get_route_state(agent)),
         traits_(draw_random_bits(seed, agent.id, kTraitsPurpose)) {
-    walker_ = {
-        .position = {agent.position.x, agent.position.y},
-        .cell = agent.location,
-        .heading = agent.heading * kAnglePerHeading,
-        .radius_mm = static_cast<float>(cohort_.max_radius_mm),
-        .lane = convert_to_share(traits_),
-        .spread = kLaneShares[state_.crowding],
-        .is_enclosed = state_.is_enclosed != 0,
-        .street_scale = state_.is_enclosed != 0 ? 1 : kStreetScales[state_.crowding]};
+    walker_ = {.position = {agent.position.x, agent.position.y},
+               .cell = agent.location,
+               .heading = agent.heading * kAnglePerHeading,
+               .radius_mm = static_cast<float>(cohort_.max_radius_mm),
+               .lane = convert_to_share(traits_),
+               .spread = kLaneShares[state_.crowding],
+               .is_enclosed = state_.is_enclosed != 0,
+               .street_scale = state_.is_enclosed != 0 ? 1 : kStreetScales[state_.crowding]};
     if (agent.stall >= kLaneStall) walker_.drop_lane();
   }
 
@@ -182,7 +181,8 @@ class Decision {
     const uint32_t min_gap_mm =
         is_squeezing ? 2 * world_.get_population().draw_radius_mm(cohort_, seed_, agent_.id) - kRoundingMm
                      : compute_min_gap_mm(cohort_.max_radius_mm);
-    return {index, static_cast<uint16_t>(min_gap_mm), kind, static_cast<uint8_t>(state_.variant)};
+    return {index, static_cast<uint16_t>(min_gap_mm), kind, static_cast<uint8_t>(state_.variant),
+            is_squeezing};
   }
 
   RouteTarget get_destination(bool is_fallback, bool is_squeezing) const {
@@ -266,7 +266,8 @@ class Decision {
   /// The bottleneck that it goes to instead of its cheapest route, or kNoIndex. Not for use in a zone.
   uint32_t get_detour() const {
     if (state_.get_option() == kNoIndex) return kNoIndex;
-    return find_congruent_bottleneck(view_.get_graph(), walker_, state_.get_option(), RouteState::kOptionCount);
+    return find_congruent_bottleneck(view_.get_graph(), walker_, state_.get_option(),
+                                     RouteState::kOptionCount);
   }
 
   bool is_queueing(int32_t speed_percent = kQueueSpeedPercent) const {
@@ -290,9 +291,10 @@ class Decision {
     } else if (state_.delay > RouteState::kLongDelay) {
       state_.delay = RouteState::kLongDelay;
       RouteTarget destination = get_destination(state_.is_fallback != 0, false);
-      destination.variant = reduce_random_bits(draw_random_bits(seed_, agent_.id, kDelayPurpose, tick_), kRouteVariantCount);
-      if (destination.variant == state_.variant || !is_queueing(kJamSpeedPercent) || is_inside(view_, destination) ||
-          !leads_out_of_queue(view_, destination, walker_)) {
+      destination.variant =
+          reduce_random_bits(draw_random_bits(seed_, agent_.id, kDelayPurpose, tick_), kRouteVariantCount);
+      if (destination.variant == state_.variant || !is_queueing(kJamSpeedPercent) ||
+          is_inside(view_, destination) || !leads_out_of_queue(view_, destination, walker_)) {
         return;
       }
       state_.variant = destination.variant;
@@ -313,7 +315,8 @@ class Decision {
                                   draw_random_bits(seed_, agent_.id, kZonePurpose, agent_.stage));
     const uint32_t previous = state_.is_in_zone != 0 ? state_.get_option() : kNoIndex;
     ZonePositions::Choice choice = positions.choose_position(previous);
-    if (tick_ % kZoneTrialInterval == 0) positions.try_candidate(mix_bits(traits_ + tick_) % ZonePositions::kCandidateCount, choice);
+    if (tick_ % kZoneTrialInterval == 0)
+      positions.try_candidate(mix_bits(traits_ + tick_) % ZonePositions::kCandidateCount, choice);
     state_.is_in_zone = 1;
     const FloatVector offset = compute_offset(walker_.position, choice.position);
     const float distance_mm = compute_length(offset);
@@ -337,11 +340,10 @@ class Decision {
       agent_.heading = round_to_heading(steering.direction);
     }
     state_.is_walking = 1;
-    const auto straight_ticks = static_cast<uint32_t>(kStraightShare * kTicksPerSecond * steering.straight_distance_mm /
-                                                      std::max<float>(agent_.speed, 1));
-    state_.interval_exponent =
-        std::clamp(static_cast<int>(std::bit_width(straight_ticks)) - 1,
-                   kMinIntervalExponent, kMaxIntervalExponent);
+    const auto straight_ticks = static_cast<uint32_t>(
+        kStraightShare * kTicksPerSecond * steering.straight_distance_mm / std::max<float>(agent_.speed, 1));
+    state_.interval_exponent = std::clamp(static_cast<int>(std::bit_width(straight_ticks)) - 1,
+                                          kMinIntervalExponent, kMaxIntervalExponent);
   }
 
   RouteView& view_;
@@ -412,10 +414,12 @@ void Router::steer_agents(Tick tick, std::span<Entity> entities, RouteWorkspace&
   const int tick_exponent = std::countr_zero(tick);
   // Most agents fail the first test below, which needs only their route state.
   const uint32_t max_exponent = is_event_tick || is_expiry_tick || tick_exponent >= kStalledIntervalExponent
-                                    ? kMaxIntervalExponent : tick_exponent;
+                                    ? kMaxIntervalExponent
+                                    : tick_exponent;
   for (Entity& agent : entities) {
     const RouteState state = get_route_state(agent);
-    if (state.interval_exponent > max_exponent && state.has_zone == state.is_in_zone) [[likely]] continue;
+    if (state.interval_exponent > max_exponent && state.has_zone == state.is_in_zone) [[likely]]
+      continue;
     if (agent.get_kind() != EntityKind::kPedestrian) continue;
     const bool is_due = !state.is_initialized() || is_revision_due(agent, tick_exponent) ||
                         (state.has_zone != 0 && (is_expiry_tick || state.is_in_zone == 0) &&

@@ -187,7 +187,8 @@ groups: [{id: group, positions: [[3, 2]]}])yaml");
   EXPECT_EQ(walker.walk_agent(agent).exit, 0U);
 }
 
-/// Two aisles joined in the east. The exit covers the west end of the southern one, and `overlap` of the other.
+/// Two aisles joined in the east. The exit covers the west end of the southern one, and `overlap` of the
+/// other.
 PointWalker::Walk walk_aisles(const std::string& overlap) {
   return PointWalker(fmt::format(R"yaml(
 levels: [{{id: ground, walkable: "POLYGON ((0 0, 12 0, 12 4, 0 4, 0 2.2, 10 2.2, 10 2, 0 2, 0 0))"}}]
@@ -201,6 +202,17 @@ TEST(RouterTest, IgnoresAPartOfAnExitThatNoCentreCanEnter) {
   const PointWalker::Walk walk = walk_aisles("6 2.3, 0 2.3");
   EXPECT_EQ(walk.exit, 0U);
   EXPECT_GT(walk.length_mm, 9000);
+}
+
+TEST(RouterTest, DoesNotSqueezeTowardsAPartOfAnExitThatNoCentreCanEnter) {
+  // The way round is 0.35 m wide, and the exit reaches 0.14 m into the northern aisle.
+  const PointWalker::Walk walk = PointWalker(R"yaml(
+levels: [{id: ground, walkable: "POLYGON ((0 0, 12 0, 12 4, 0 4, 0 2.2, 11.65 2.2, 11.65 2, 0 2, 0 0))"}]
+exits: [{id: exit, area: "POLYGON ((0 0, 6 0, 6 2.34, 0 2.34, 0 0))"}]
+groups: [{id: group, positions: [[5, 3]]}])yaml")
+                                     .walk_first_agent();
+  EXPECT_EQ(walk.exit, 0U);
+  EXPECT_GT(walk.length_mm, 12000);
 }
 
 TEST(RouterTest, AimsAtTheDeepEndOfAWedgeOfAnExit) {
