@@ -23,7 +23,7 @@ using nlohmann::json;
 /// (journal/transport.md).
 constexpr double kThreadCountDivisor = 20;
 constexpr uint64_t kMinThreadsPerNode = 4;
-constexpr uint64_t kMinCoresPerNode = 8;
+constexpr uint64_t kMinCoresPerNode = 16;
 /// etcd preallocates two log files of 64 MB.
 constexpr uint64_t kMetadataBytes = 160'000'000;
 constexpr Tick kFirstTickCount = 20;
