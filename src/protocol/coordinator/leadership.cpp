@@ -40,9 +40,10 @@ Leadership::Leadership(Environment& environment, MetadataStore& store, Coordinat
 
 template <typename Function>
 auto Leadership::guard_attempt(Function function) {
-  return scheduler_.guard_callback([this, attempt = attempt_, function](auto&&... arguments) {
-    if (attempt == attempt_) function(arguments...);
-  });
+  return scheduler_.guard_callback(
+      [this, attempt = attempt_, function = std::move(function)](auto&&... arguments) {
+        if (attempt == attempt_) function(arguments...);
+      });
 }
 
 wire::RunEntry* Leadership::find_run(RunId run) {
