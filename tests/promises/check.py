@@ -10,11 +10,13 @@ import sys
 import tempfile
 from pathlib import Path
 
-from record import read_record, summarize_agents, summarize_rows
+from record import SUMMARY_COUNT, read_record, summarize_agents, summarize_rows
 from throng_cli import EXIT_BAD_INPUT, EXIT_UNAVAILABLE, run_throng
 
 # With --retain-ticks, a run of up to 50,000 agents keeps every 50th old tick.
 KEPT_INTERVAL_TICKS = 50
+# Coprime with the intervals of snapshots, so that an export decodes nearly every stored delta.
+EXPORT_INTERVAL_TICKS = 7
 AGENT_OPERATIONS = ("read", "http_entities")
 
 
@@ -49,9 +51,9 @@ class Reference:
             ]
         return summarize_agents(rows if operation == "read" else list(map(convert_to_millimetres, rows)))
 
-    def summarize_export(self):
+    def summarize_export(self, interval_ticks):
         path = self.directory / "export.csv"
-        run_throng(*make_export_arguments(self.directory, path))
+        run_throng(*make_export_arguments(self.directory, interval_ticks, path))
         return summarize_export_file(path)
 
 
@@ -61,8 +63,12 @@ def convert_to_millimetres(row):
     return ",".join([agent_id, *(str(round(float(v) * s)) for v, s in zip(values, scales, strict=True))])
 
 
-def make_export_arguments(run_directory, path):
-    return ("export", run_directory, "--format", "csv", "--every", KEPT_INTERVAL_TICKS, "--output", path)
+def get_export_interval(definition):
+    return KEPT_INTERVAL_TICKS if "retained_tick_count" in definition else EXPORT_INTERVAL_TICKS
+
+
+def make_export_arguments(run_directory, interval_ticks, path):
+    return ("export", run_directory, "--format", "csv", "--every", interval_ticks, "--output", path)
 
 
 def summarize_export_file(path):
@@ -88,7 +94,7 @@ def list_tick_counts(request):
     """The (run, committed tick count) pairs that a successful request has reported or implies."""
     answer = request["answer"]
     if request["operation"] == "status":
-        return [(run, status["tick_count"]) for run, status in answer.items()]
+        return [(run, status["tick_count"]) for run, status in answer["runs"].items()]
     if request["operation"] == "http_summaries":
         return [(request["run"], row[0] + 1) for row in answer[-1:]]
     if "tick" in request["parameters"]:
@@ -122,7 +128,8 @@ class Checker:
         return pairs[bisect.bisect_left(pairs, (time, 0)) - 1][1]
 
     def may_lag(self, request):
-        return not request.get("is_required") and any(
+        """Only a status that is marked as unconfirmed may be outdated, and only during a fault."""
+        return not request["answer"].get("is_confirmed", True) and any(
             fault["start"] <= request["end"] and request["start"] <= fault["end"]
             for fault in self.entries["fault"]
         )
@@ -153,7 +160,7 @@ class Checker:
 
     def check_status(self, request):
         for entry in self.entries["run"]:
-            status = request["answer"].get(entry["run"])
+            status = request["answer"]["runs"].get(entry["run"])
             if not status:
                 if entry["end"] < request["start"] and not self.may_lag(request):
                     yield f"P1: the acknowledged run {entry['run']} is not listed"
@@ -186,12 +193,16 @@ class Checker:
             rows = [row.split(",") for row in reference.digest_rows[first_tick : first_tick + len(answer)]]
             if answer != [[int(row[0]), int(row[1]), row[4]] for row in rows]:
                 yield "P3: the summaries differ from the reference's"
+            reported_count = self.get_reported_tick_count(request["run"], request["start"])
+            if len(answer) < min(SUMMARY_COUNT, reported_count - first_tick):
+                yield f"P1: summaries are missing after {reported_count} ticks were reported"
             return
-        if operation == "export" and answer != reference.summarize_export():
+        interval_ticks = get_export_interval(self.definitions[request["run"]])
+        if operation == "export" and answer != reference.summarize_export(interval_ticks):
             yield "P3: the exported ticks differ from the reference's"
         if not (tick_count := answer.get("tick_count")):
             return
-        if answer.get("finished") and tick_count != len(reference.counts) and not self.may_lag(request):
+        if answer.get("finished") and tick_count != len(reference.counts):
             yield f"P1: the run is finished with {tick_count} of {len(reference.counts)} ticks"
         if operation == "digest":
             if answer["unbalanced_count"]:

@@ -21,6 +21,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from record import (
+    SUMMARY_COUNT,
     Record,
     decode_entities,
     summarize_agents,
@@ -194,7 +195,7 @@ class Clients:
             return [[item["tick"], item["agent_count"], item["digest"]] for item in json.loads(body)]
 
         first_tick = min(self.draw_tick(run, generator), run.definition["last_tick"])
-        suffix = f"/summaries?first={first_tick}&count=8"
+        suffix = f"/summaries?first={first_tick}&count={SUMMARY_COUNT}"
         self.fetch_resource("http_summaries", run, suffix, summarize, generator, first_tick=first_tick)
 
     def fetch_entities(self, run, generator):
@@ -259,7 +260,8 @@ class Clients:
         """After the last fault, every run must become readable in full."""
         for run in self.runs:
             last_tick = run.definition["last_tick"]
-            for tick in (*range(0, last_tick, 50), last_tick - 1, last_tick):
+            first_tick = 0 if "retained_tick_count" in run.definition else self.seed % 49 + 1
+            for tick in (*range(first_tick, last_tick, 50), last_tick - 1, last_tick):
                 with contextlib.suppress(TimeoutError):
                     wait_until(lambda run=run, tick=tick: self.read_tick(run, tick), PROGRESS_TIMEOUT_S)
                     continue
@@ -285,15 +287,18 @@ class Submitter:
         """Returns None when the cluster does not answer."""
 
         def summarize(text):
-            return {
+            status = json.loads(text)
+            runs = {
                 run["run"]: {"tick_count": run["committed_tick_count"], "state": run["state"]}
-                for run in json.loads(text)["runs"]
+                for run in status["runs"]
             }
+            return {"runs": runs, "is_confirmed": status["is_confirmed"]}
 
         arguments = ("cluster", "status", "--cluster", self.url, "--json")
-        statuses = self.clients.call_command("status", None, arguments, summarize)
-        if statuses is None:
+        answer = self.clients.call_command("status", None, arguments, summarize)
+        if answer is None:
             return None
+        statuses = answer["runs"]
         for run in self.clients.runs:
             run.is_finished = statuses.get(run.id, {}).get("state") == "finished"
         return sum(status["state"] in ("queued", "running") for status in statuses.values())

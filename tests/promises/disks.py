@@ -26,12 +26,15 @@ def truncate_files(directory, generator):
         os.truncate(path, generator.randint(0, path.stat().st_size))
 
 
-def flip_bits(directory, generator):
-    for path in list_data_files(directory):
-        content = bytearray(path.read_bytes())
-        for _ in range(len(content) // 20_000 + 1 if content else 0):
-            content[generator.randrange(len(content))] ^= 1 << generator.randrange(8)
-        path.write_bytes(content)
+def flip_bits(paths, generator):
+    """Writes in place, so that a process may append to the files meanwhile."""
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+            size = path.stat().st_size
+            for _ in range(size // 20_000 + 1 if size else 0):
+                offset = generator.randrange(size)
+                value = os.pread(file.fileno(), 1, offset)[0] ^ 1 << generator.randrange(8)
+                os.pwrite(file.fileno(), bytes([value]), offset)
 
 
 def find_last_stored_tick(directories, run_id):

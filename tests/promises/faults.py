@@ -1,6 +1,7 @@
 """Faults for a lasting local cluster. Each `inject_NAME` method injects one fault and ends it again."""
 
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -12,8 +13,9 @@ import time
 from pathlib import Path
 
 import disks
-from check import make_export_arguments, summarize_export_file
-from clients import PROGRESS_TIMEOUT_S
+from check import get_export_interval, make_export_arguments, summarize_export_file
+from clients import PROGRESS_TIMEOUT_S, Clients
+from record import Record
 from throng_cli import is_running, run_throng, wait_until
 
 PROGRESS_TICK_COUNT = 10
@@ -37,7 +39,7 @@ class FaultInjector:
         self.generator = random.Random(seed)
         self.cleanup = contextlib.ExitStack()
         self.scratch_directory = Path(tempfile.mkdtemp(dir=cluster.directory.parent))
-        # A flipped bit is repaired only after a read has met it, so these hosts' copies may stay damaged.
+        # These hosts' copies may stay damaged until a read or `wait_for_scrub` finds the flipped bits.
         self.damaged_hosts = set()
 
     @classmethod
@@ -146,38 +148,69 @@ class FaultInjector:
             for process in processes:
                 disks.replace_contents(process["data_directory"])
 
-    def audit_disks(self, nodes, removed_host=None):
-        """Reads every run from the directories of `nodes`, without those of `removed_host`."""
-        is_required = not self.damaged_hosts - {removed_host}
+    def make_run_directory(self, run, nodes):
+        """A run directory whose records are those on the disks of `nodes`."""
+        directory = Path(tempfile.mkdtemp(dir=self.scratch_directory))
+        reference_directory = self.references.get_reference(run.definition).directory
+        manifest = json.loads((reference_directory / "run.json").read_text())
+        manifest.pop("checksum")
+        manifest |= {"run": run.id, "is_reference": False, "ancestors": run.ancestors}
+        (directory / "run.json").write_text(json.dumps(manifest))
+        shutil.copy(reference_directory / "catalog.bin", directory)
+        (directory / "nodes").mkdir()
+        for node in nodes:
+            (directory / "nodes" / str(node["id"])).symlink_to(node["data_directory"])
+        return directory
+
+    def audit_run(self, clients, run, directory, removed_host):
+        """Returns whether `directory` has every tick of `run`."""
         options = {"is_required": True, "removed_host": removed_host}
-        for run in [run for run in self.clients.runs if len(run.ancestors) <= 1 and is_required]:
-            directory = Path(tempfile.mkdtemp(dir=self.scratch_directory))
-            reference_directory = self.references.get_reference(run.definition).directory
-            manifest = json.loads((reference_directory / "run.json").read_text())
-            manifest.pop("checksum")
-            manifest |= {"run": run.id, "is_reference": False, "ancestors": run.ancestors}
-            (directory / "run.json").write_text(json.dumps(manifest))
-            shutil.copy(reference_directory / "catalog.bin", directory)
-            (directory / "nodes").mkdir()
-            for node in nodes:
-                if node["host"] != removed_host:
-                    (directory / "nodes" / str(node["id"])).symlink_to(node["data_directory"])
-            # A queued fork's ticks are its parent's until it has a history of its own.
-            if run.ancestors and run.tick_count <= run.ancestors[0]["last_shared_tick"] + 1:
-                continue
-            answer = self.clients.request_digest(run, location=directory, **options)
-            if answer and answer["tick_count"] > run.definition["last_tick"]:
-                path = directory / "export.csv"
-                arguments = make_export_arguments(directory, path)
-                self.clients.call_command(
-                    "export", run, arguments, lambda _, path=path: summarize_export_file(path), **options
+        answer = clients.request_digest(run, location=directory, **options)
+        if answer and answer["tick_count"] > run.definition["last_tick"]:
+            path = directory / "export.csv"
+            arguments = make_export_arguments(directory, get_export_interval(run.definition), path)
+            return bool(
+                clients.call_command(
+                    "export", run, arguments, lambda _: summarize_export_file(path), **options
                 )
-            elif answer and answer["tick_count"]:
-                self.clients.read_tick(run, answer["tick_count"] - 1, location=directory, **options)
+            )
+        if answer and answer["tick_count"]:
+            clients.read_tick(run, answer["tick_count"] - 1, location=directory, **options)
+        return False
+
+    def list_audits(self, nodes, removed_hosts):
+        """The arguments of `audit_run` for each run, without each of `removed_hosts` in turn."""
+        for host, run in itertools.product(sorted(removed_hosts), list(self.clients.runs)):
+            # A queued fork's ticks are its parent's until it has a history of its own.
+            is_queued = run.ancestors and run.tick_count <= run.ancestors[0]["last_shared_tick"] + 1
+            if len(run.ancestors) <= 1 and not is_queued:
+                yield (
+                    run,
+                    self.make_run_directory(run, [node for node in nodes if node["host"] != host]),
+                    host,
+                )
 
     def audit_without_each_host(self, nodes):
-        for host in sorted({node["host"] for node in nodes}):
-            self.audit_disks(nodes, host)
+        hosts = [host for host in {node["host"] for node in nodes} if self.damaged_hosts <= {host}]
+        for audit in self.list_audits(nodes, hosts):
+            self.audit_run(self.clients, *audit)
+
+    def wait_for_scrub(self):
+        """Starts a scrub, and waits until the finished runs need no single host; that is not recorded."""
+        if not self.damaged_hosts:
+            return
+        coordinators = self.cluster.list_processes("coordinator")
+        self.cluster.kill_processes(coordinators)
+        commands = [item | {"command": [*item["command"], "--scrub-interval=24"]} for item in coordinators]
+        self.cluster.restart_processes(list(map(remove_shared_world_directory, commands)))
+        probe = Clients(Record(self.scratch_directory / "probes.jsonl"), self.clients.seed)
+        nodes = self.cluster.list_processes("node")
+        with contextlib.suppress(TimeoutError):
+            for audit in self.list_audits(nodes, {node["host"] for node in nodes}):
+                wait_until(
+                    lambda audit=audit: self.audit_run(probe, *audit) or time.sleep(1), PROGRESS_TIMEOUT_S
+                )
+        self.damaged_hosts.clear()
 
     def inject_node_kill(self):
         with self.keep_killed([self.choose_process("node")]):
@@ -223,7 +256,20 @@ class FaultInjector:
         node = self.choose_process("node")
         self.damaged_hosts.add(node["host"])
         with self.keep_killed([node]):
-            disks.flip_bits(node["data_directory"], self.generator)
+            disks.flip_bits(disks.list_data_files(node["data_directory"]), self.generator)
+
+    def inject_flipped_bits_in_use(self):
+        """The node keeps running, with the index that it has built from the undamaged segments."""
+        node = self.choose_process("node")
+        self.damaged_hosts.add(node["host"])
+        disks.flip_bits(sorted(Path(node["data_directory"]).rglob("*.segment")), self.generator)
+
+    def inject_damaged_coordinator_disks(self):
+        self.wait_for_copies()
+        coordinators = self.cluster.list_processes("coordinator")
+        with self.keep_killed(coordinators):
+            for coordinator in coordinators:
+                disks.flip_bits(disks.list_data_files(coordinator["data_directory"]), self.generator)
 
     def inject_both_copies_lost(self):
         self.restart_with_empty_disks(self.choose_hosts(2))

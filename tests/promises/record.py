@@ -3,7 +3,7 @@
 run      A run that the system acknowledged: `run` and its `definition` (scenario, seed, last_tick, closures
          and, optionally, retained_tick_count).
 request  `operation`, `run`, `parameters`, `status` (an exit status; null after a timeout), and `answer` or
-         `error`. With `is_required`, it may neither be refused nor lag.
+         `error`. With `is_required`, it may not be refused.
 fault    From the injection of fault `name` until commits have resumed; `error` if they have not.
 halt     While a side was cut off, it reached `tick`, and was not allowed to exceed `max_tick`.
 end      `stray_pids`, the processes that outlived the cluster.
@@ -20,6 +20,8 @@ from pathlib import Path
 ENTITY_FORMAT = struct.Struct("<Iiiihh19xB")
 KIND_MASK = 3
 VEHICLE_KIND = 1
+# The ticks that an `http_summaries` request asks for.
+SUMMARY_COUNT = 8
 
 
 class Record:

@@ -64,6 +64,7 @@ def record_cluster_faults(directory, references, seed, fault_names, injector_typ
                 wait_until(lambda: any(run.ancestors for run in clients.runs), PROGRESS_TIMEOUT_S)
             submitter.wait_for_empty_queue()
             clients.read_finished_runs()
+            injector.wait_for_scrub()
             injector.wait_for_copies()
             injector.audit_without_each_host(cluster.list_processes("node"))
             clients.record.add_entry("complete")
@@ -215,6 +216,7 @@ def list_doctored_records(entries):
     return [
         (promise, doctor_record(entries, operation, change)) for promise, operation, change in changes
     ] + [
+        ("P1", [*doctor_record(entries, *changes[0][1:]), {"type": "fault", "start": 0, "end": time.time()}]),
         ("P5", [*entries, {"type": "halt", "tick": 130, "max_tick": 129}]),
         ("progress", [*entries, {"type": "fault", "start": 0, "end": 0, "error": "timeout"}]),
         ("processes", [*entries, {"type": "end", "stray_pids": [1]}]),
