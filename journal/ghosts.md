@@ -35,7 +35,8 @@ encoding and cold caches. With regions of 8,192 a batch is one region, and the t
 - Halos several ticks deep: at 0.4 ghosts per agent for one tick, two ticks would double the ghosts and the stepping.
 - Handing the outboxes to the reader instead of copying them: the copy was 0.4% of the CPU time at 16 nodes.
 - Stepping the interior of the next tick before the peers' messages arrive. With 48 nodes, regions without peers are only
-  13% of the step time, because the vehicles' range links most of a dense city.
+  13% of the step time, because the vehicles' range links most of a dense city. Dividing entities instead of regions was built
+  ([scale-out.md](scale-out.md#why-64-machines-wait)).
 
 ## Memory
 

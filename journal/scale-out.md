@@ -26,6 +26,59 @@ long enough to separate its two changes.
 - **What remains is the cost of messages.** A machine spent 25% of its time in user code and 39% in the kernel. Fewer, larger nodes avoid it:
   64 nodes on 64 machines reach 27.5 ticks/s in the worst window.
 
+## The fixed cost of a tick
+
+A profile of one of 16 machines with ten nodes each, at 17 ticks/s: compute threads 18%, event loops 24%, the machines' tunnels 18%, disk threads 7%,
+idle 31%. A message costs about 0.1 ms at each end on these virtual machines, so their number matters and their size does not.
+The 160-node rows are single runs of 300 or 400 ticks, and repeats of one setting differ by about 10%.
+
+| Option | Nodes | Mean ticks/s | Kept |
+| --- | --- | --- | --- |
+| A group of ticks per 33 ms, so two fsyncs and three messages in every tick | 160 | 17.1 | |
+| A group per 250 ms | 160 | 19.2 | Yes, at 20 ms + 0.25 ms per node |
+| The same with a map at most every 40 ticks instead of 10 | 160 | 22.5 | Indirectly: steadier speeds cause fewer maps ([placement.md](placement.md#speed)). Each map opens TLS streams to new peers, and libcrypto was 5% of the machine |
+| That, and `SCHED_BATCH`, so that a message does not preempt a step | 160 | 21.4 | No |
+| That, and delayed acknowledgements, to halve the packets in the tunnels | 160 | 19.6 | No: a tick outlasts the 40 ms delay |
+| That, and no returning of freed memory to the kernel | 160 | 20.6 | No |
+| Longer groups, smoothed speeds, [columns](keys-and-cell-shape.md#columns) and a faster step | 1,000 | 17.8, from 11.3 | Yes; not separated at this size |
+| A window of 58 ticks instead of 28 | 1,000 | 18.4 | No. The leading node sat at the horizon, so I took the window for the limit; it is the busiest machine |
+| A group per 120 ms | 1,000 | 17.9, against 18.4 | No |
+| A host's nodes spread along the curve in pairs, to even out the hosts' messages | 1,000 | 16.7, against 19.4 | No: more messages leave the host |
+
+What remains is about 100 messages per machine and tick in each direction, and up to three times that where nodes are near avenues. Three designs would
+cut it, and none was built: one stream per pair of hosts that carries all their nodes' messages, which needs a process per host; two-way
+streams, whose acknowledgements ride on the data, but whose failure has two owners; and a range for vehicles that follows each junction's size.
+
+## Why 64 machines wait
+
+Each node logged when every task ended and every message arrived, and the critical path was followed backwards through the logs.
+
+| 78,000 agents per two-core machine | Tick | Mean node busy | Of that, after its messages left | Slowest node of each tick |
+| --- | --- | --- | --- | --- |
+| 16 machines | 21.6 ms | 13.4 ms | About 1 ms | 20.3 ms |
+| 16 machines, borders first | 17.2 ms | 12.1 ms | 7.4 ms | 18.6 ms |
+| 64 machines, borders first, later in the surge | 28.0 ms | 18.1 ms | About 8 ms | 32.4 ms |
+
+The rows are from different ticks and builds. Messages took 1.5 to 2 ms, and no node ever reached the horizon. Vehicles link nearly every batch
+to a peer, so nothing overlapped the exchange. I expected 25% from stepping only the border's entities first (`BorderMask`).
+It did take the latency off the critical path, which then had 1 ms of messages per tick, but 26 ms of computing where the mean node had 18.
+**The machines' speeds change by a third for a second at a time,** probably with the load of other guests, and the critical path runs
+through whichever is slow at the moment. With 64 machines one always is. A map takes half a second to act, which is too late.
+
+| Option, mean ticks/s | Without | With |
+| --- | --- | --- |
+| Borders first, 16 machines and 1.25 M agents | 63.7, 60.3 | 64.7, 68.2 |
+| Borders first, 64 machines | 39.2; 45.4, 48.7; 45.5, 44.5 | 36.7; 47.7, 45.7; 47.1, 47.4 |
+| Borders first, 8 machines | 9.0 | 9.1 |
+| Two nodes of one thread per machine, or four, or two of two threads, so that the kernel fills the gaps; 16 machines | 56.6 | 49.5, 36.8, 48.1 |
+| Threads pinned to cores; 16 machines | 57.7, 52.0 | 57.0 |
+| A window of 0.12 s and a faster speed estimate; 64 machines | 47.7, 45.7 | 44.2 |
+| A map every 40 ticks; 64 machines | 47.7, 45.7 | 46.9 |
+
+Borders first gains 3% on average and costs 9% more CPU time, for two halos and a merge. It was kept, for nodes that lack 6 ms of other
+interior work, because the rate is the goal; the margin is within the noise of any one pair. Only slack of several ticks would absorb the
+machines' noise, which means deeper halos or batches that advance independently. Neither was built.
+
 ## What only the large runs found
 
 | Symptom | Cause | State |
