@@ -195,12 +195,17 @@ def test_the_scrub_replaces_damaged_copies_that_nothing_reads(cluster, scenario,
     cluster.wait_for_replication()
     nodes = cluster.list_processes("node")
     owner = nodes[int(region["node"])]
+
+    def count_stored_bytes():
+        return sum(path.stat().st_size for path in cluster.directory.rglob("state-*.segment"))
+
+    damaged_byte_count = count_stored_bytes()
     for path in Path(owner["data_directory"]).rglob("*.segment"):
         with path.open("r+b", buffering=0) as file:
             for offset in range(3, path.stat().st_size, 97):
                 os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0x10]), offset)
     wait_until(lambda: "are damaged" in Path(owner["log"]).read_text())
-    wait_until(lambda: cluster.get_status()["is_audit_pending"])
+    wait_until(lambda: count_stored_bytes() > damaged_byte_count)
     cluster.wait_for_replication()
     cluster.kill_processes([node for node in nodes if node["host"] == region["replica_host"]])
     assert run_throng("read", run, "--tick", 150) == run_throng("read", reference_run, "--tick", 150)

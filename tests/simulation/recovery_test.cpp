@@ -196,6 +196,18 @@ SIMULATION_TEST(RecoveryTest, TheScrubReplacesDamagedCopiesThatNothingReads) {
   EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
 }
 
+SIMULATION_TEST(RecoveryTest, TheScrubReplacesAFrameThatANodeHasDroppedFromItsIndex) {
+  TestCluster cluster({3, 3, 1, 1h});
+  cluster.options.retained_tick_count = 25;
+  cluster.start_run();
+  // Thinning makes the node index its segments again.
+  for (auto& [path, file] : cluster.find_busiest_node().disk.files) {
+    if (path.find("retained") != std::string::npos) file.bytes.at(5) ^= 4;
+  }
+  cluster.run_for(65min);
+  cluster.check_disks(kRun, 2);
+}
+
 SIMULATION_TEST(RecoveryTest, FinishesWhileALinkStaysDead) {
   TestCluster cluster({4, 4, 2});
   cluster.start_run();

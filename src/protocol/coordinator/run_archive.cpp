@@ -192,8 +192,8 @@ void RunArchive::finish_loading() {
   spdlog::info("run {:016x} is loaded", get_run());
   repairer_ = std::make_unique<Repairer>(context_, inventory_request_, *committer_, std::move(catalog_));
   scrubs_.emplace(context_, get_run(),
-                  [this](NodeId node, bool is_damaged, const wire::Inventory& inventory) {
-                    if (is_damaged) repairer_->request_audit();
+                  [this](NodeId node, bool needs_audit, const wire::Inventory& inventory) {
+                    if (needs_audit) repairer_->request_prompt_audit();
                     committer_->get_log().confirm_batches(node, inventory);
                     world_replicator_->verify_copy(node);
                   });

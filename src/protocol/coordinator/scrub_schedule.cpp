@@ -28,6 +28,7 @@ void ScrubSchedule::start_due_scrubs() {
 
 void ScrubSchedule::start_scrub(const Member& member) {
   due_times_[member.id] = Time::max();
+  ++pending_count_;
   wire::Envelope envelope;
   for (const RunId run : context_.leadership.find_run(run_)->lineage()) {
     // An ancestor that is still listed has its own schedule.
@@ -40,7 +41,8 @@ void ScrubSchedule::start_scrub(const Member& member) {
       scheduler_.guard_callback([this, node = member.id](const Reply& reply) {
         const std::optional<wire::Inventory> inventory = parse_inventory(reply);
         due_times_[node] = scheduler_.get_time() + (inventory ? context_.config.scrub_interval : Duration());
-        if (inventory) handler_(node, reply.response.damaged_record_count() > 0, *inventory);
+        const bool needs_audit = --pending_count_ == 0 || reply.response.damaged_record_count() > 0;
+        if (inventory) handler_(node, needs_audit, *inventory);
       }));
 }
 

@@ -7,7 +7,9 @@ namespace throng {
 /// Has each node verify its copies of one run, once per CoordinatorConfig::scrub_interval.
 class ScrubSchedule {
  public:
-  /// Receives the node, whether it found damaged records, and the history batches that verify on it.
+  /// Receives the node, whether an audit is due, and the history batches that verify on the node. One is due
+  /// after damage, and after the last scrub in progress: a node that indexes its segments again omits damaged
+  /// frames, so that no scrub meets them.
   using ResultHandler = std::function<void(NodeId, bool, const wire::Inventory&)>;
 
   ScrubSchedule(const LeaderContext& context, RunId run, ResultHandler handler);
@@ -23,6 +25,7 @@ class ScrubSchedule {
   const Duration retry_delay_;
   /// Time::max() during a scrub.
   std::map<NodeId, Time> due_times_;
+  size_t pending_count_ = 0;
   Scheduler scheduler_;
 };
 
