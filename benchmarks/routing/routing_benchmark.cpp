@@ -56,7 +56,8 @@ struct SteeringRun {
     for (const ReferenceSimulation::Tile& tile : simulation.get_tiles()) {
       const std::vector<Entity>& before = tile.entities;
       std::vector<Entity> after = before;
-      seconds += measure_cpu_seconds([&] { router.steer_agents(simulation.get_summary().tick, after, workspace); });
+      seconds +=
+          measure_cpu_seconds([&] { router.steer_agents(simulation.get_summary().tick, after, workspace); });
       agent_count += static_cast<double>(after.size());
       for (size_t index = 0; index < after.size(); ++index) {
         heading_change_count += after[index].heading != before[index].heading ? 1 : 0;

@@ -93,8 +93,8 @@ class RowPacker {
     while (!state.raster) {
       state.raster = rasterize_area(space_, request, grid_, state.stride,
                                     static_cast<int32_t>(index % state.stride), pool);
-      const double free_area_mm2 =
-          (state.raster->length_mm + state.raster->sealed_length_mm) * state.stride * grid_.get_row_spacing_mm();
+      const double free_area_mm2 = (state.raster->length_mm + state.raster->sealed_length_mm) * state.stride *
+                                   grid_.get_row_spacing_mm();
       const int32_t stride =
           std::max(state.stride / 8, compute_stride(free_area_mm2, request.count, grid_.pitch_mm));
       if (2 * stride <= state.stride) state = {stride};
@@ -173,7 +173,8 @@ class RowPacker {
       }
       if (span.begin > span.end) return;
       const double capacity = std::floor((span.end - span.begin) / pitch) + 1;
-      Slice& slice = slices_.emplace_back(Slice{span, static_cast<uint32_t>(std::min<double>(capacity, kMaxRunAgentCount))});
+      Slice& slice = slices_.emplace_back(
+          Slice{span, static_cast<uint32_t>(std::min<double>(capacity, kMaxRunAgentCount))});
       if (grid_.is_hexagonal) slice.span.end = span.begin + (slice.capacity - 1) * pitch;
       for (const uint32_t request : requests) {
         states_[request].slices.push_back(slices_.size() - 1);

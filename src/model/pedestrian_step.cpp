@@ -15,7 +15,8 @@ namespace {
 /// By whether the pedestrian is under way, and by heading.
 constexpr std::array<std::array<FloatVector, kHeadingCount>, 2> kDirections = {{{}, kHeadingVectors}};
 
-/// Bounds on the extent along x of the pedestrians that share a query for barriers, and on a gap between them.
+/// Bounds on the extent along x of the pedestrians that share a query for barriers, and on a gap between
+/// them.
 constexpr int32_t kMaxQueryWidthMm = 200000;
 constexpr int32_t kMaxQueryGapMm = 25000;
 /// Several rows share a query if they hold a pedestrian for each such length along x.
@@ -45,7 +46,9 @@ class PedestrianStepper {
     for (const NeighborGrid::Row& row : band) band_box.add_box(context_.grid.get_box(row));
     // The rows of a crowd share one query for barriers. In a thin one, most of its result would be unused.
     const int32_t width_mm = band_box.max.x - band_box.min.x;
-    const bool is_query_shared = width_mm <= kMaxQueryWidthMm && band.back().end - first.begin >= static_cast<uint32_t>(width_mm / kSharedQuerySpacingMm);
+    const bool is_query_shared =
+        width_mm <= kMaxQueryWidthMm &&
+        band.back().end - first.begin >= static_cast<uint32_t>(width_mm / kSharedQuerySpacingMm);
     if (is_query_shared) context_.surroundings.query_barriers(*context_.terrain, first.surface, band_box);
     const Surface& surface = mesh_.surfaces[first.surface];
     block_.gait = compute_gait(surface);
@@ -87,7 +90,8 @@ class PedestrianStepper {
     const int32_t* const x = context_.grid.get_x();
     const int32_t max_x = x[slots.front()] + kMaxQueryWidthMm;
     size_t count = 1;
-    while (count < slots.size() && x[slots[count]] <= std::min(max_x, x[slots[count - 1]] + kMaxQueryGapMm)) ++count;
+    while (count < slots.size() && x[slots[count]] <= std::min(max_x, x[slots[count - 1]] + kMaxQueryGapMm))
+      ++count;
     return slots.first(count);
   }
 
@@ -154,7 +158,8 @@ class PedestrianStepper {
     static_assert(Router::kCrowdingInterval % kStallInterval == 0, "Block::opposed_lanes must be known");
     if (is_neighbor_count_due(call_.tick)) {
       for (size_t lane = 0; lane < count; ++lane) {
-        Router::record_crowding(*block.agents[lane], block.neighbor_counts[lane], has_lane(block.opposed_lanes, lane));
+        Router::record_crowding(*block.agents[lane], block.neighbor_counts[lane],
+                                has_lane(block.opposed_lanes, lane));
         call_.output.tally.neighbor_count += block.neighbor_counts[lane];
       }
     }
@@ -259,7 +264,8 @@ class PedestrianStepper {
     const auto [min_z, max_z] = std::minmax(surface.from_elevation_mm, surface.to_elevation_mm);
     const Box3 box = {{block_.box.min.x, block_.box.min.y, min_z - kMaxClimbMm},
                       {block_.box.max.x + 1, block_.box.max.y + 1, max_z + kMaxClimbMm + 1}};
-    rules_.vehicles.get_footprint().list_capsules(box.get_grown(rules_.max_step_mm), call_.buffers.nearby_capsules);
+    rules_.vehicles.get_footprint().list_capsules(box.get_grown(rules_.max_step_mm),
+                                                  call_.buffers.nearby_capsules);
     return !call_.buffers.nearby_capsules.empty();
   }
 
@@ -340,7 +346,8 @@ class PedestrianStepper {
       const bool is_level = surface.kind == Surface::Kind::kLevel;
       position = {target.x, target.y,
                   is_level ? surface.from_elevation_mm : compute_elevation(surface, target)};
-      is_wide = is_near_lanes && rules_.vehicles.get_footprint().contains(position, call_.buffers.nearby_capsules);
+      is_wide =
+          is_near_lanes && rules_.vehicles.get_footprint().contains(position, call_.buffers.nearby_capsules);
       is_allowed =
           std::abs(position.z - agent.position.z) <= kMaxClimbMm &&
           (!(is_wide || agent.is_wide()) || call_.buffers.vehicles.is_step_allowed(agent.position, position));
@@ -385,7 +392,8 @@ void step_pedestrians(const StepCall& call) {
   context.candidate_count = 0;
   PedestrianStepper stepper(call);
   call.buffers.movers.flag_movers(call);
-  for (std::span<const NeighborGrid::Row> rows = context.grid.get_rows(); !rows.empty();) rows = stepper.step_band(rows);
+  for (std::span<const NeighborGrid::Row> rows = context.grid.get_rows(); !rows.empty();)
+    rows = stepper.step_band(rows);
   call.output.candidate_count += context.candidate_count;
 }
 

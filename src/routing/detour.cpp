@@ -44,8 +44,11 @@ FloatVector find_offset(const RouteGraph& graph, const Walker& walker, uint32_t 
 
 }  // namespace
 
-uint32_t find_congruent_bottleneck(const RouteGraph& graph, const Walker& walker, uint32_t remainder, uint32_t modulus) {
-  const auto measure_distance = [&](uint32_t bottleneck) { return compute_length(find_offset(graph, walker, bottleneck)); };
+uint32_t find_congruent_bottleneck(const RouteGraph& graph, const Walker& walker, uint32_t remainder,
+                                   uint32_t modulus) {
+  const auto measure_distance = [&](uint32_t bottleneck) {
+    return compute_length(find_offset(graph, walker, bottleneck));
+  };
   uint32_t nearest = remainder;
   for (uint32_t other = remainder + modulus; other < graph.bottlenecks.size(); other += modulus) {
     if (measure_distance(other) < measure_distance(nearest)) nearest = other;
@@ -54,7 +57,9 @@ uint32_t find_congruent_bottleneck(const RouteGraph& graph, const Walker& walker
 }
 
 bool leads_out_of_queue(RouteView& view, const RouteTarget& destination, const Walker& walker) {
-  if (measure_wall_distance(view.get_mesh(), walker.cell, walker.position, kMinEdgeClearanceMm) < kMinEdgeClearanceMm) return false;
+  if (measure_wall_distance(view.get_mesh(), walker.cell, walker.position, kMinEdgeClearanceMm) <
+      kMinEdgeClearanceMm)
+    return false;
   const std::optional<Steering> steering = compute_steering(view, destination, walker);
   return steering && std::abs(wrap_angle(steering->direction - walker.heading)) >= kMinVariantTurn;
 }

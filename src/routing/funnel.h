@@ -199,8 +199,13 @@ class Funnel {
     if (is_in_street) lane_share = std::min(walker_.street_scale * present_lane, kMaxStreetLane);
     const float lane_mm = inset_mm + lane_share * std::max(clearance_mm - 2 * inset_mm, 0.0F);
     const bool is_opening = is_wall && !is_in_street;
-    return {angle, bound, distance_mm, lane_mm, is_opening ? kLaneSeekingShare * lane_mm : 0,
-            is_opening ? kMaxOpeningLaneAngle : kMaxStreetLaneAngle, side};
+    return {angle,
+            bound,
+            distance_mm,
+            lane_mm,
+            is_opening ? kLaneSeekingShare * lane_mm : 0,
+            is_opening ? kMaxOpeningLaneAngle : kMaxStreetLaneAngle,
+            side};
   }
 
   Steering aim_along(Angle angle, float distance_mm) const {

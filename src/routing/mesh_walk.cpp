@@ -65,9 +65,11 @@ struct VertexSpace {
   }
 };
 
-/// Calls `visit(start, end)`, relative to `point`, for the walls of `first_cell` and of the cells behind portals
-/// that are nearer than `get_range_mm()`.
-void visit_near_walls(const Mesh& mesh, uint32_t first_cell, const Point2& point, auto&& get_range_mm, auto&& visit) {
+/// Calls `visit(start, end)`, relative to `point`, for the walls of `first_cell` and of the cells behind
+/// portals that are nearer than `get_range_mm()`. `is_outward_only` skips portals that face away from
+/// `point`, which is valid only if it is not rounded.
+void visit_near_walls(const Mesh& mesh, uint32_t first_cell, const Point2& point, bool is_outward_only,
+                      auto&& get_range_mm, auto&& visit) {
   std::array<uint32_t, kMaxSearchedCells> cells = {first_cell};
   size_t cell_count = 1;
   for (size_t index = 0; index < cell_count; ++index) {
@@ -77,7 +79,8 @@ void visit_near_walls(const Mesh& mesh, uint32_t first_cell, const Point2& point
       const auto known = std::span(cells).first(cell_count);
       if (edge.is_wall()) {
         visit(start, end);
-      } else if (cell_count < cells.size() && (index == 0 || compute_orientation(edge.start, edge.end, point) >= 0) &&
+      } else if (cell_count < cells.size() &&
+                 (index == 0 || !is_outward_only || compute_orientation(edge.start, edge.end, point) >= 0) &&
                  compute_length(find_nearest_point(start, end)) < get_range_mm() &&
                  std::ranges::find(known, edge.neighbor_cell) == known.end()) {
         cells[cell_count++] = edge.neighbor_cell;
@@ -106,9 +109,11 @@ WallCorner measure_wall_corner(const Mesh& mesh, CellEdge outgoing) {
 
 float measure_wall_distance(const Mesh& mesh, uint32_t cell, const Point2& point, float limit_mm) {
   float distance_mm = limit_mm;
-  visit_near_walls(mesh, cell, point, [&] { return distance_mm; }, [&](FloatVector start, FloatVector end) {
-    distance_mm = std::min(distance_mm, compute_length(find_nearest_point(start, end)));
-  });
+  visit_near_walls(
+      mesh, cell, point, false, [&] { return distance_mm; },
+      [&](FloatVector start, FloatVector end) {
+        distance_mm = std::min(distance_mm, compute_length(find_nearest_point(start, end)));
+      });
   return distance_mm;
 }
 
@@ -130,8 +135,9 @@ SteeringVertex describe_vertex(const Mesh& mesh, CellEdge side, const Point2& or
   }
   vertex.kind = walls.is_sharp() ? SteeringVertex::Kind::kSharp : SteeringVertex::Kind::kBlunt;
   VertexSpace space = {walls};
-  visit_near_walls(mesh, wall.cell, position, [&] { return kMaxStreetRatio * space.clearance_mm; },
-                   [&](FloatVector start, FloatVector end) { space.add_wall(start, end); });
+  visit_near_walls(
+      mesh, wall.cell, position, true, [&] { return kMaxStreetRatio * space.clearance_mm; },
+      [&](FloatVector start, FloatVector end) { space.add_wall(start, end); });
   vertex.clearance_mm = space.clearance_mm;
   for (const Side side : {kLeft, kRight}) {
     if (space.street_mm[side] > kMaxStreetRatio * space.clearance_mm) continue;

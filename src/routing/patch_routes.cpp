@@ -80,7 +80,9 @@ PatchLayout::PatchLayout(const Mesh& mesh, const RouteGraph& graph, uint32_t pat
 PatchRoutes::PatchRoutes(const Mesh& mesh, const RouteGraph& graph, uint32_t patch,
                          std::shared_ptr<const PatchLayout> layout, std::span<const uint32_t> exit_costs,
                          ClosureDependencies dependencies)
-    : layout_(std::move(layout)), dependencies_(std::move(dependencies)), cells_(graph.patches[patch].cell_count) {
+    : layout_(std::move(layout)),
+      dependencies_(std::move(dependencies)),
+      cells_(graph.patches[patch].cell_count) {
   if (!exit_costs.empty()) base_cost_ = std::ranges::min(exit_costs);
   if (!has_route()) return;
   const PatchVisibility& visibility = layout_->visibility;
@@ -133,7 +135,8 @@ const CellRoutes& PatchRoutes::get_cell_routes(uint32_t cell_index) const {
     cell.routes = this;
     if (!has_route()) return;
     cell.selector.load_candidates(*this, cell_index);
-    for (const uint32_t corner : layout_->cell_corners[cell_index]) cell.corners.push_back(layout_->vertices[corner]);
+    for (const uint32_t corner : layout_->cell_corners[cell_index])
+      cell.corners.push_back(layout_->vertices[corner]);
   });
   return cell;
 }

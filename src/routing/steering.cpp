@@ -32,7 +32,8 @@ FloatVector compute_node_aim(const RouteCursor& cursor, FloatVector origin) {
 
 /// The right and the left end of the usable part of the gate of `window`, which has no parent.
 std::array<SteeringVertex, 2> find_usable_ends(const PatchLayout& layout, const PatchLayout::Window& window) {
-  std::array<SteeringVertex, 2> ends = {layout.vertices[window.portal.right], layout.vertices[window.portal.left]};
+  std::array<SteeringVertex, 2> ends = {layout.vertices[window.portal.right],
+                                        layout.vertices[window.portal.left]};
   const FloatVector start = ends[0].position;
   const FloatVector step = (ends[1].position - start) * (1.0F / kPortFractionScale);
   for (size_t end = 0; end < ends.size(); ++end) {

@@ -47,7 +47,8 @@ Point2 ZonePositions::compute_position(uint32_t candidate) const {
 bool ZonePositions::try_candidate(uint32_t candidate, Choice& choice) const {
   if (candidate >= choice.candidate) return false;
   const Point2 position = compute_position(candidate);
-  const bool is_reachable = is_segment_free(mesh_, walker_.cell, walker_.position, position, [&](const Edge& edge) {
+  const bool is_reachable =
+      is_segment_free(mesh_, walker_.cell, walker_.position, position, [&](const Edge& edge) {
         return is_in_area(mesh_, edge.neighbor_cell, area_) && !is_closed_door(mesh_, state_, edge);
       });
   if (is_reachable) choice = {candidate, position};

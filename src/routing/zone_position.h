@@ -23,11 +23,12 @@ class ZonePositions {
     Point2 position;
   };
 
-  /// The candidate `previous` while it is reachable. Otherwise, and for kNoIndex, the first that is, or kOwnCell.
+  /// The candidate `previous` while it is reachable. Otherwise, and for kNoIndex, the first that is, or
+  /// kOwnCell.
   Choice choose_position(uint32_t previous) const;
 
-  /// Replaces `choice` if `candidate` ranks before it, and the straight line to it stays in the zone and passes
-  /// no closed door. Returns whether it did.
+  /// Replaces `choice` if `candidate` ranks before it, and the straight line to it stays in the zone and
+  /// passes no closed door. Returns whether it did.
   bool try_candidate(uint32_t candidate, Choice& choice) const;
 
  private:

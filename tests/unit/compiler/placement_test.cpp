@@ -16,7 +16,8 @@ using testing::HasSubstr;
 std::string make_hall(double width, double height, const std::string& rest) {
   return fmt::format(
       "levels: [{{id: hall, walkable: {}}}]\nexits: [{{id: out, area: {}}}]\n"
-      "profiles: [{{id: wide, speed: 1, radius: 0.2}}, {{id: broad, speed: 1, radius: 0.25}}, {{id: wheelchair, speed: 1, radius: 0.45}}]\n{}",
+      "profiles: [{{id: wide, speed: 1, radius: 0.2}}, {{id: broad, speed: 1, radius: 0.25}}, {{id: "
+      "wheelchair, speed: 1, radius: 0.45}}]\n{}",
       format_rectangle(0, 0, width, height), format_rectangle(0, 0, 1, 1), rest);
 }
 
