@@ -1,5 +1,7 @@
 #include "protocol/common/world_cache.h"
 
+#include <algorithm>
+
 #include "protocol/coordinator.h"
 
 namespace throng {
@@ -7,7 +9,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kChunkSize = 8 << 20;
+/// A file has several chunks, so that all levels of a tree of hosts transfer at once.
+constexpr uint64_t kChunkCount = 8;
+constexpr uint64_t kMinChunkSize = 1 << 10;
+constexpr uint64_t kMaxChunkSize = 8 << 20;
 constexpr Duration kChunkTimeout = 20s;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kFirstSourceTimeout = 45s;
@@ -25,6 +30,20 @@ std::shared_ptr<const World> map_world(FileSystem& file_system, const std::files
   return std::make_shared<const World>(WorldFile(mapped.bytes, std::move(mapped.owner)));
 }
 
+/// `bytes` is the start of a file of `world_size`.
+Bytes copy_chunk(ByteSpan bytes, uint64_t world_size, uint64_t offset) {
+  const uint64_t chunk_size = std::clamp(world_size / kChunkCount + 1, kMinChunkSize, kMaxChunkSize);
+  const ByteSpan rest = bytes.subspan(std::min(offset, bytes.size()));
+  const ByteSpan chunk = rest.first(std::min(chunk_size, rest.size()));
+  return {chunk.begin(), chunk.end()};
+}
+
+void send_chunk(const Messenger::Responder& responder, uint64_t world_size, Bytes chunk) {
+  wire::Response response;
+  response.set_world_size(world_size);
+  responder.send_response(std::move(response), share_bytes(std::move(chunk)));
+}
+
 }  // namespace
 
 std::filesystem::path get_cached_world_path(const std::filesystem::path& world_directory,
@@ -32,10 +51,12 @@ std::filesystem::path get_cached_world_path(const std::filesystem::path& world_d
   return world_directory / (format_hash(hash) + ".bin");
 }
 
-WorldCache::WorldCache(Environment& environment, Messenger& messenger, std::filesystem::path directory)
+WorldCache::WorldCache(Environment& environment, Messenger& messenger, std::filesystem::path directory,
+                       std::string host)
     : file_system_(environment.get_file_system()),
       messenger_(messenger),
       directory_(std::move(directory)),
+      host_(std::move(host)),
       scheduler_(environment) {}
 
 void WorldCache::load_world(const Hash128& hash, std::vector<Address> sources, bool waits_for_first_source,
@@ -71,6 +92,7 @@ void WorldCache::request_chunk(const Hash128& hash) {
   wire::Envelope request;
   request.mutable_world_chunk_request()->set_hash(format_hash(hash));
   request.mutable_world_chunk_request()->set_offset(load.bytes.size());
+  request.mutable_world_chunk_request()->set_host(host_);
   const Address source = load.sources.front();
   messenger_.start_call(source, Channel::kBulk, std::move(request), nullptr, kChunkTimeout,
                         scheduler_.guard_callback([this, hash, source](const Reply& reply) {
@@ -88,7 +110,10 @@ void WorldCache::receive_chunk(const Hash128& hash, const Address& source, const
     return scheduler_.start_timer(kPollInterval, [this, hash] { open_cached_file(hash); });
   }
   append_bytes(load.bytes, *reply.payload);
-  if (load.bytes.size() < reply.response.world_size()) return request_chunk(hash);
+  load.world_size = reply.response.world_size();
+  if (const Time now = scheduler_.get_time(); now < load.first_source_deadline)
+    load.first_source_deadline = now + kFirstSourceTimeout;
+  if (load.bytes.size() < load.world_size) return request_chunk(hash);
   store_world(hash, share_bytes(std::exchange(load.bytes, {})),
               [this, hash, source](const WorldResult& result) {
                 result.value ? finish_load(hash, result) : drop_source(hash, source, result.error);
@@ -137,29 +162,31 @@ void WorldCache::remove_world(const Hash128& hash) {
 
 void WorldCache::serve_chunk(const wire::Envelope& request) {
   const Hash128 hash = parse_hash(request.world_chunk_request().hash());
+  const uint64_t offset = request.world_chunk_request().offset();
+  const Messenger::Responder responder = messenger_.make_responder(request, Channel::kBulk);
+  if (const auto load = loads_.find(hash); load != loads_.end() && offset < load->second.bytes.size() &&
+                                           request.world_chunk_request().host() != host_) {
+    return send_chunk(responder, load->second.world_size,
+                      copy_chunk(load->second.bytes, load->second.world_size, offset));
+  }
   const auto entry = open_worlds_.find(hash);
   // An open world outlasts its file. Otherwise the file is served unverified, because the requester verifies
   // it.
   scheduler_.run_task(
       Executor::kRead,
       [&file_system = file_system_, path = get_cached_world_path(directory_, hash),
-       world = entry == open_worlds_.end() ? nullptr : entry->second.lock(),
-       offset = request.world_chunk_request().offset()] {
+       world = entry == open_worlds_.end() ? nullptr : entry->second.lock(), offset] {
         MappedBytes file;
         if (world) {
           file.bytes = world->get_file().get_bytes();
         } else if (file_system.has_path(path)) {
           file = file_system.map_file(path);
         }
-        const ByteSpan rest = file.bytes.subspan(std::min(offset, file.bytes.size()));
-        const ByteSpan chunk = rest.first(std::min(kChunkSize, rest.size()));
-        return std::pair(file.bytes.size(), Bytes(chunk.begin(), chunk.end()));
+        return std::pair(file.bytes.size(), copy_chunk(file.bytes, file.bytes.size(), offset));
       },
-      [responder = messenger_.make_responder(request, Channel::kBulk)](auto& result) {
-        wire::Response response;
-        response.set_error(result.error);
-        response.set_world_size(result.value.first);
-        responder.send_response(std::move(response), share_bytes(std::move(result.value.second)));
+      [responder](auto& result) {
+        if (!result.error.empty()) return responder.send_status(result.error);
+        send_chunk(responder, result.value.first, std::move(result.value.second));
       });
 }
 

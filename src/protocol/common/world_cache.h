@@ -15,7 +15,10 @@ class WorldCache {
   using WorldResult = TaskResult<std::shared_ptr<const World>>;
   using WorldHandler = std::function<void(const WorldResult&)>;
 
-  WorldCache(Environment& environment, Messenger& messenger, std::filesystem::path directory);
+  /// While it fetches a file, the cache forwards its chunks to hosts other than `host`. Processes on `host`
+  /// wait instead, because they may share `directory`.
+  WorldCache(Environment& environment, Messenger& messenger, std::filesystem::path directory,
+             std::string host = {});
 
   /// Maps the cached file, or fetches it from the first of `sources` that has it. If
   /// `waits_for_first_source`, that source may be fetching the file itself. A later call's sources replace
@@ -37,6 +40,7 @@ class WorldCache {
     /// Until then, a first source without the file is asked again.
     Time first_source_deadline;
     Bytes bytes;
+    uint64_t world_size = 0;
     std::string last_error = "no source has it";
     std::vector<WorldHandler> handlers;
   };
@@ -50,6 +54,7 @@ class WorldCache {
   FileSystem& file_system_;
   Messenger& messenger_;
   std::filesystem::path directory_;
+  std::string host_;
   std::map<Hash128, std::weak_ptr<const World>> open_worlds_;
   std::map<Hash128, Load> loads_;
   Scheduler scheduler_;

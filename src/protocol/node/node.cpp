@@ -34,7 +34,7 @@ class NodeMachine final : public Machine {
         environment_(environment),
         incarnation_(environment.get_unix_time_us()),
         messenger_(environment, config_.address),
-        worlds_(environment, messenger_, config_.world_directory),
+        worlds_(environment, messenger_, config_.world_directory, config_.host),
         stores_(
             std::make_shared<RecordStores>(environment.get_file_system(), list_data_directories(config_))),
         writer_(environment, stores_),
