@@ -15,7 +15,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from throng_cli import Json, LocalCluster, check_digests, read_stats, start_cluster
+from throng_cli import Json, LocalCluster, check_digests, is_running, read_stats, start_cluster
 
 HALL_LENGTH_M = 100
 HALL_WIDTH_M = 60
@@ -68,6 +68,10 @@ def measure_processes(processes: list[Json]) -> Counter[str]:
     """By role: the proportional set size in megabytes, and the open files."""
     totals: Counter[str] = Counter()
     for process in processes:
+        if not is_running(process["pid"]):
+            raise SystemExit(
+                f"{process['role']} {process['id']} ended:\n{Path(process['log']).read_text()[-2000:]}"
+            )
         directory = Path(f"/proc/{process['pid']}")
         fields = (directory / "smaps_rollup").read_text().split()
         totals[f"{process['role']}_mb"] += round(int(fields[fields.index("Pss:") + 1]) / 1000)

@@ -137,6 +137,12 @@ struct RunView {
   std::function<void(const std::function<void(const History&)>&)> access_history;
 };
 
+/// Whether a read of `box` holds a few megabytes at most, so that it goes before larger ones.
+inline bool is_small_read(const Box3& box) {
+  constexpr int32_t kMaxWidthMm = 256'000;
+  return std::max(int64_t{box.max.x} - box.min.x, int64_t{box.max.y} - box.min.y) <= kMaxWidthMm;
+}
+
 /// Names the records of some regions at a committed tick.
 struct RecordQuery {
   RunId run = 0;

@@ -38,9 +38,12 @@ enum class Executor : uint8_t {
   kCompute,
   /// Appends and fsyncs.
   kDisk,
-  /// Client reads, repair and world files. It may have a lower priority.
+  /// Large client reads, repair and world files. It may have a lower priority.
   kRead,
+  /// Client reads of small boxes, which wait neither for those nor for idle cores.
+  kSmallRead,
 };
+inline constexpr size_t kExecutorCount = 4;
 
 /// The oldest unfinished task of Executor::kCompute.
 struct ComputeTask {
@@ -76,8 +79,8 @@ class Environment {
   virtual std::optional<ComputeTask> get_compute_task() = 0;
   /// For tasks on Executor::kCompute.
   virtual ThreadPool& get_compute_pool() = 0;
-  /// To be called by tasks on Executor::kRead, whose priority its threads have.
-  virtual ThreadPool& get_read_pool() = 0;
+  /// To be called by tasks on `executor`, which is kRead or kSmallRead, and whose priority its threads have.
+  virtual ThreadPool& get_read_pool(Executor executor) = 0;
   /// For tasks on any executor.
   virtual FileSystem& get_file_system() = 0;
 };

@@ -61,10 +61,11 @@ void ProcessEnvironment::close_streams(const Address& address) {
   transport_.close_streams(address);
 }
 
-ThreadPool& ProcessEnvironment::get_read_pool() {
+ThreadPool& ProcessEnvironment::get_read_pool(Executor executor) {
   constexpr size_t kMaxThreadCount = 8;
   // Threads inherit the priority of the thread that starts them.
-  return read_pool_ ? *read_pool_ : read_pool_.emplace(std::min(get_core_count(), kMaxThreadCount));
+  std::optional<ThreadPool>& pool = read_pools_.at(static_cast<size_t>(executor));
+  return pool ? *pool : pool.emplace(std::min(get_core_count(), kMaxThreadCount));
 }
 
 std::optional<ComputeTask> ProcessEnvironment::get_compute_task() {
@@ -88,7 +89,7 @@ void ProcessEnvironment::post_task(Executor executor, std::function<void()> task
   std::optional<asio::thread_pool>& thread = executors_.at(index);
   if (!thread) {
     asio::post(thread.emplace(1), [executor, index] {
-      constexpr std::array kThreadNames = {"compute", "disk", "read"};
+      constexpr std::array kThreadNames = {"compute", "disk", "read", "small-read"};
       ::pthread_setname_np(::pthread_self(), kThreadNames.at(index));
       if (executor == Executor::kRead) lower_thread_priority();
     });

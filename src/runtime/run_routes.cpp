@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <sstream>
 
+#include "protocol/coordinator.h"
 #include "runtime/api_json.h"
 #include "runtime/http_server.h"
 #include "runtime/process.h"
@@ -17,8 +18,6 @@ using httplib::Response;
 constexpr Tick kMaxSummaryCount = 4096;
 /// Each read of a whole city holds several hundred megabytes.
 constexpr int kMaxLargeReadCount = 4;
-/// Boxes up to this width hold a few megabytes, and do not wait for larger ones.
-constexpr int32_t kMaxSmallBoxWidthMm = 256'000;
 constexpr int kMaxSmallReadCount = 32;
 
 /// A BasicLockable that up to `permit_count` threads hold at once.
@@ -142,8 +141,7 @@ void add_run_routes(httplib::Server& routes, const RunLookup& find_run) {
   add_route(R"(/ticks/([^/]+)/entities\.bin)",
             [large_limit, small_limit](RunReader& reader, const Request& request, Response& response) {
               const Box3 box = get_box_parameter(request);
-              const bool is_small = std::max(int64_t{box.max.x} - box.min.x,
-                                             int64_t{box.max.y} - box.min.y) <= kMaxSmallBoxWidthMm;
+              const bool is_small = is_small_read(box);
               if (!is_small) lower_thread_priority();
               const std::lock_guard permit(is_small ? *small_limit : *large_limit);
               set_array_content(response, reader.read_entities(get_path_tick(request), box));

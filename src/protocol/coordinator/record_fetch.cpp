@@ -107,6 +107,7 @@ void fetch_records(const LeaderContext& context, const Scheduler& scheduler, Rep
   fetch->request_template.set_generation(query.generation);
   fetch->request_template.set_tick(query.tick);
   if (query.box) fetch->request_template.set_box(&*query.box, sizeof(Box3));
+  fetch->request_template.set_is_small(query.box && is_small_read(*query.box));
   fetch->callback = std::move(callback);
   fetch->results.resize(query.regions.size());
   for (const RegionPlacement& region : query.regions) {

@@ -235,10 +235,11 @@ class NodeMachine final : public Machine {
   }
 
   void send_records(const wire::Envelope& envelope) {
+    const Executor executor = envelope.read_request().is_small() ? Executor::kSmallRead : Executor::kRead;
     scheduler_.run_task(
-        Executor::kRead,
-        [stores = stores_, request = envelope.read_request(), &environment = environment_] {
-          return stores->read_records(request, environment.get_read_pool());
+        executor,
+        [stores = stores_, request = envelope.read_request(), &environment = environment_, executor] {
+          return stores->read_records(request, environment.get_read_pool(executor));
         },
         [responder = messenger_.make_responder(envelope, Channel::kBulk)](auto& result) {
           result.value.first.set_error(result.error);

@@ -68,7 +68,7 @@ class SimulatedProcess final : public Environment,
   void close_streams(const Address& address) override;
   void post_task(Executor executor, std::function<void()> task,
                  std::function<void(Duration)> completion) override;
-  ThreadPool& get_read_pool() override { return system_.pool; }
+  ThreadPool& get_read_pool(Executor) override { return system_.pool; }
   std::optional<ComputeTask> get_compute_task() override;
   ThreadPool& get_compute_pool() override { return system_.pool; }
   FileSystem& get_file_system() override { return disk_; }
@@ -135,7 +135,7 @@ class SimulatedProcess final : public Environment,
   std::deque<std::function<void()>> paused_callbacks_;
   std::map<std::pair<Address, Channel>, std::shared_ptr<Stream>> streams_;
   /// The first of each executor is running.
-  std::array<std::deque<Task>, 3> tasks_;
+  std::array<std::deque<Task>, kExecutorCount> tasks_;
   uint64_t compute_task_count_ = 0;
   std::chrono::nanoseconds real_loop_time_{};
 };
