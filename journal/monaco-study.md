@@ -44,8 +44,9 @@ baseline takes 2.0 GB.
 
 ## What remains
 
-- Routes ignore queues. The stadium leaves over one footpath for an hour and a half while parallel streets stay empty, so
-  the times are upper bounds for people who know the town.
+- At 7046238 routes ignored queues, and the stadium left over one footpath for an hour and a half while parallel streets stayed
+  empty. With the diversion of [routing.md](routing.md) (8dbf9fe), its spectators are on three parallel streets at 900 s, and the
+  last queue is gone by 5,100 s. They still meet at the station, which the same 28,996 use, and everyone is out at 8,736 s.
 - Where streams meet in front of the station, the peak density is above what a crowd survives.
 - Cars bound for the station wait until the queue that crosses their road has gone.
 - Sparse streets are slow per agent: about 150 ticks/s on 8 cores while most agents are present.
