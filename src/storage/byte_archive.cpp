@@ -1,6 +1,11 @@
 #include "storage/byte_archive.h"
 
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
 #include <utility>
+
+#include "base/hash.h"
 
 namespace throng {
 namespace {
@@ -30,7 +35,7 @@ void ByteArchive::Chunk::move_to_file(FileSystem& file_system, const std::filesy
 
 ByteArchive::Range ByteArchive::append_bytes(ByteSpan bytes) {
   const Range range{static_cast<uint32_t>(full_chunks_.size()), static_cast<uint32_t>(open_chunk_.size()),
-                    static_cast<uint32_t>(bytes.size())};
+                    static_cast<uint32_t>(bytes.size()), static_cast<uint32_t>(compute_checksum(bytes))};
   throng::append_bytes(open_chunk_, bytes);
   if (open_chunk_.size() >= kChunkSize) {
     const SharedBytes contents = share_bytes(std::exchange(open_chunk_, {}));
@@ -43,6 +48,10 @@ MappedBytes ByteArchive::get_bytes(const Range& range) const {
   MappedBytes chunk = range.chunk < full_chunks_.size() ? full_chunks_[range.chunk]->get_contents()
                                                         : MappedBytes{open_chunk_};
   chunk.bytes = chunk.bytes.subspan(range.offset, range.size);
+  if (static_cast<uint32_t>(compute_checksum(chunk.bytes)) != range.checksum) {
+    spdlog::critical("{} bytes in chunk {} of a temporary file do not verify", range.size, range.chunk);
+    std::abort();
+  }
   return chunk;
 }
 

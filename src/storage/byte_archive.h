@@ -14,6 +14,7 @@ class ByteArchive {
     uint32_t chunk = 0;
     uint32_t offset = 0;
     uint32_t size = 0;
+    uint32_t checksum = 0;
   };
 
   /// Thread-safe.
@@ -32,7 +33,8 @@ class ByteArchive {
   };
 
   Range append_bytes(ByteSpan bytes);
-  /// Valid until the next append_bytes.
+  /// Valid until the next append_bytes. Aborts the process if the disk has changed them, so that its
+  /// successor loads them again.
   MappedBytes get_bytes(const Range& range) const;
   /// The chunks that have filled since the previous call.
   std::vector<std::shared_ptr<Chunk>> take_full_chunks();

@@ -26,5 +26,12 @@ TEST(ByteArchive, KeepsItsBytesWhetherOrNotAChunkMovesToAFile) {
     EXPECT_TRUE(std::ranges::equal(archive.get_bytes(ranges[index]).bytes, make_bytes(index))) << index;
 }
 
+TEST(ByteArchiveDeathTest, NeverReturnsChangedBytes) {
+  ByteArchive archive;
+  const ByteArchive::Range range = archive.append_bytes(Bytes(100, 1));
+  *const_cast<uint8_t*>(archive.get_bytes(range).bytes.data()) ^= 1;
+  EXPECT_DEATH(archive.get_bytes(range), "");
+}
+
 }  // namespace
 }  // namespace throng
