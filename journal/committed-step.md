@@ -55,6 +55,18 @@ Early steps fill the last three: a batch without senders has its next input as s
 do not run while the node waits for peers. That work would be missing from its busy time, so a node that waits would look faster than it
 is, and placement would overshoot by a factor of two.
 
+With early steps, one run each (two at 100,000 agents):
+
+| Agents, ticks | Two nodes: ticks/s, worst window, busy cores | Four nodes |
+| --- | --- | --- |
+| 100,000, 600; 16 threads | 391, 251, 10.1 | 435, 329, 10.9 |
+| 1 M, 400 | 119, 112, 23.2 | 124, 114, 23.8 |
+| 5 M, 1,600 | 23.5, 18.6, 29.0 | 22.8, 17.8, 29.0 |
+
+So `run` takes one node per 8 cores, and one per 16 from 2.5 M agents.
+
+Refitting the cost of a batch to the new step, on 288 batches, lowered its error only from 15.2% to 14.6%; the constants stayed.
+
 ## Memory
 
 A heap profile of one of four nodes found 42 MB of entities in 263 MB. Routing held 135 MB, in every process again, which is why 16 nodes

@@ -23,7 +23,10 @@ using nlohmann::json;
 /// (journal/transport.md).
 constexpr double kThreadCountDivisor = 20;
 constexpr uint64_t kMinThreadsPerNode = 4;
-constexpr uint64_t kMinCoresPerNode = 16;
+constexpr uint64_t kMinCoresPerNode = 8;
+/// From this size, a tick is long enough that nodes of twice as many cores are faster
+/// (journal/committed-step.md).
+constexpr double kLargeAgentCount = 2.5e6;
 /// etcd preallocates two log files of 64 MB.
 constexpr uint64_t kMetadataBytes = 160'000'000;
 constexpr Tick kFirstTickCount = 20;
@@ -95,13 +98,15 @@ LocalRunOptions resolve_options(const fs::path& directory, LocalRunOptions optio
     options.run.split_threshold = saved.value("split_threshold", 0U);
     options.run.merge_threshold = saved.value("merge_threshold", 0U);
   }
-  const auto useful_thread_count = static_cast<uint64_t>(
-      std::round(std::sqrt(count_agents(*open_world(get_world_path(directory)))) / kThreadCountDivisor));
+  const double agent_count = count_agents(*open_world(get_world_path(directory)));
+  const auto useful_thread_count =
+      static_cast<uint64_t>(std::round(std::sqrt(agent_count) / kThreadCountDivisor));
+  const uint64_t cores_per_node = kMinCoresPerNode * (agent_count < kLargeAgentCount ? 1 : 2);
   const uint64_t core_count = get_core_count();
   if (options.node_count == 0) {
     if (options.host_count == 0) options.host_count = saved.value("host_count", 0U);
     const uint64_t useful_count =
-        std::min(useful_thread_count / kMinThreadsPerNode, core_count / kMinCoresPerNode);
+        std::min(useful_thread_count / kMinThreadsPerNode, core_count / cores_per_node);
     options.node_count = std::max<uint64_t>({2, options.host_count, saved.value("node_count", useful_count)});
   }
   if (options.host_count == 0) options.host_count = options.node_count;
