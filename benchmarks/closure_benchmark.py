@@ -15,6 +15,7 @@ from throng_cli import (
     generate_city,
     list_commit_gaps,
     open_benchmark_cluster,
+    read_stats,
     run_throng,
 )
 
@@ -53,7 +54,7 @@ def main() -> None:
         definition = [scenario, "--ticks", schedule[-1][0] + INTERVAL_TICKS]
         submit_options = ["--cluster", url, "--min-nodes", arguments.nodes, "--wait"]
         run = run_throng("submit", *definition, *list_close_options("option"), *submit_options, timeout=None)
-        gaps = list_commit_gaps(run := run.strip())
+        gaps = list_commit_gaps(read_stats(run := run.strip()))
         print(json.dumps({"median_gap_seconds": round(statistics.median(filter(None, gaps)), 3)}))
         for tick, method, verb, name in schedule:
             result: dict[str, object] = {"method": method, verb: name, "tick": tick}
@@ -62,7 +63,7 @@ def main() -> None:
                 start_time = time.monotonic()
                 run = run_throng("fork", run, "--tick", tick, "--close", name, "--wait", timeout=None).strip()
                 wall_seconds = time.monotonic() - start_time
-                gaps, first_index = list_commit_gaps(run), tick
+                gaps, first_index = list_commit_gaps(read_stats(run)), tick
                 result["seconds_to_fork_tick"] = round(wall_seconds - sum(gaps[tick:]), 2)
             result["max_gap_seconds"] = round(max(gaps[first_index : tick + INTERVAL_TICKS // 2]), 3)
             print(json.dumps(result), flush=True)

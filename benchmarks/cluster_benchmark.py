@@ -9,11 +9,21 @@ import shutil
 import statistics
 import subprocess
 import sys
-import tempfile
 import time
 from pathlib import Path
 
-from throng_cli import Json, list_children, make_command, read_stats, run_throng
+from throng_cli import (
+    Json,
+    add_work_directory_argument,
+    generate_city,
+    list_children,
+    list_commit_gaps,
+    make_command,
+    open_work_directory,
+    read_memory_bytes,
+    read_stats,
+    run_throng,
+)
 
 WINDOW_TICKS = 100
 MEMORY_SAMPLE_SECONDS = 2
@@ -31,18 +41,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--split-threshold", type=int)
     parser.add_argument("--repeats", type=int, default=1, help="timed runs, one JSON object each")
     parser.add_argument("--reference", type=Path, help="the reference run's directory; created if absent")
-    parser.add_argument("--work-directory", type=Path, help="where runs are written and then removed")
+    add_work_directory_argument(parser)
     return parser.parse_args()
 
 
 def measure_memory(parent_pid: int) -> int:
-    """The proportional set size, in bytes, of a process and its children; shared pages count once."""
-    total_kib = 0
+    """The bytes of memory of a process and its children."""
+    total_bytes = 0
     for pid in [parent_pid, *list_children(parent_pid)]:
         with contextlib.suppress(OSError):
-            lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
-            total_kib += sum(int(line.split()[1]) for line in lines if line.startswith("Pss:"))
-    return total_kib * 1024
+            total_bytes += read_memory_bytes(pid)
+    return total_bytes
 
 
 def time_run(command: list[str]) -> tuple[float, int]:
@@ -77,7 +86,7 @@ def summarize_run(stats: Json, wall_seconds: float, peak_bytes: int) -> Json:
     worst_window_seconds = max(
         last - first for first, last in zip(commit_seconds, commit_seconds[window:], strict=False)
     )
-    gaps = [later - earlier for earlier, later in itertools.pairwise(commit_seconds)]
+    gaps = list_commit_gaps(stats)
     agent_steps = stats["agent_steps"]
     work = [sum(counts) for counts in zip(stats["agent_counts"], stats["neighbor_counts"], strict=True)]
     return {
@@ -101,11 +110,9 @@ def summarize_run(stats: Json, wall_seconds: float, peak_bytes: int) -> Json:
 
 
 def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
-    scenario = arguments.scenario or directory / "city/scenario.yaml"
-    if not arguments.scenario:
-        surge = arguments.agents * 2 // 5 if arguments.surge is None else arguments.surge
-        city_options = ["--agents", arguments.agents, "--surge", surge, "--seed", arguments.seed]
-        run_throng("generate", "city", *city_options, "--output", scenario.parent, timeout=None)
+    scenario = arguments.scenario or generate_city(
+        directory / "city", arguments.agents, arguments.seed, arguments.surge
+    )
     definition = [scenario, "--ticks", arguments.ticks]
     reference = arguments.reference or directory / "reference"
     if not reference.exists():
@@ -130,8 +137,8 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
 
 def main() -> None:
     arguments = parse_arguments()
-    with tempfile.TemporaryDirectory(prefix="throng-benchmark-", dir=arguments.work_directory) as directory:
-        run_benchmark(arguments, Path(directory))
+    with open_work_directory(arguments) as directory:
+        run_benchmark(arguments, directory)
 
 
 if __name__ == "__main__":

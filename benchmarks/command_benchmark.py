@@ -6,10 +6,16 @@ Prints JSON with the wall seconds of every repetition.
 
 import argparse
 import json
-import tempfile
 from pathlib import Path
 
-from throng_cli import generate_city, read_stats, run_throng, time_throng
+from throng_cli import (
+    add_work_directory_argument,
+    generate_city,
+    open_work_directory,
+    read_stats,
+    run_throng,
+    time_throng,
+)
 
 #: A hall with a balcony and a stair. The last of its agents leaves after 3.5 minutes.
 VENUE = """
@@ -77,10 +83,9 @@ def main() -> None:
     parser.add_argument("--ticks", type=int, default=1900, help="of the city")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--work-directory", type=Path, help="where runs are written and then removed")
+    add_work_directory_argument(parser)
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="throng-benchmark-", dir=arguments.work_directory) as name:
-        directory = Path(name)
+    with open_work_directory(arguments) as directory:
         venue = directory / "venue.yaml"
         venue.write_text(VENUE)
         for command in ("reference", "run"):

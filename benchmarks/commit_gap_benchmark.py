@@ -2,7 +2,6 @@
 """Measures the gap between commits when a process of a local cluster is killed or paused, and prints JSON."""
 
 import argparse
-import itertools
 import json
 import math
 import os
@@ -10,11 +9,21 @@ import random
 import signal
 import subprocess
 import sys
-import tempfile
 import time
 from pathlib import Path
 
-from throng_cli import Json, LocalCluster, read_stats, run_throng, start_cluster, wait_until
+from throng_cli import (
+    Json,
+    LocalCluster,
+    add_work_directory_argument,
+    generate_city,
+    list_commit_gaps,
+    open_work_directory,
+    read_stats,
+    run_throng,
+    start_cluster,
+    wait_until,
+)
 
 TARGETS = ["node", "host", "coordinator", "etcd"]
 #: Commits after a fault that still count as its effect; commits in flight hide a fault for a few ticks.
@@ -30,9 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--faults", type=int, default=20, help="per target; kills and pauses alternate")
     parser.add_argument("--targets", nargs="+", choices=TARGETS, default=TARGETS)
     parser.add_argument("--seed", type=int, default=1, help="of the city and of the choice of nodes")
-    parser.add_argument(
-        "--work-directory", type=Path, help="where the cluster's data is written and then removed"
-    )
+    add_work_directory_argument(parser)
     return parser.parse_args()
 
 
@@ -82,8 +89,7 @@ def inject_fault(cluster: LocalCluster, run: str, processes: list[Json], is_kill
     return {"first_tick": first_tick, "last_tick": last_tick, "repair_seconds": repair_seconds}
 
 
-def summarize_faults(faults: list[Json], commit_seconds: list[float]) -> Json:
-    gaps = [later - earlier for earlier, later in itertools.pairwise(commit_seconds)]
+def summarize_faults(faults: list[Json], gaps: list[float]) -> Json:
     fault_gaps = [round(max(gaps[fault["first_tick"] : fault["last_tick"]]), 2) for fault in faults]
     return {
         "p95_gap_seconds": sorted(fault_gaps)[math.ceil(0.95 * len(faults)) - 1],
@@ -122,27 +128,16 @@ def measure_target(arguments: argparse.Namespace, directory: Path, scenario: Pat
     if digests != run_throng("digest", directory / "reference"):
         sys.exit(f"the digests differ from the reference after faults of target {target}")
     return {"target": target, "recovery_count": stats["recovery_count"]} | summarize_faults(
-        faults, stats["commit_seconds"]
+        faults, list_commit_gaps(stats)
     )
 
 
 def main() -> None:
     arguments = parse_arguments()
     for target in arguments.targets:
-        with tempfile.TemporaryDirectory(prefix="throng-benchmark-", dir=arguments.work_directory) as name:
-            city = Path(name) / "city"
-            city_options = [
-                "--agents",
-                arguments.agents,
-                "--surge",
-                arguments.agents * 2 // 5,
-                "--seed",
-                arguments.seed,
-            ]
-            run_throng("generate", "city", *city_options, "--output", city, timeout=None)
-            print(
-                json.dumps(measure_target(arguments, Path(name), city / "scenario.yaml", target)), flush=True
-            )
+        with open_work_directory(arguments) as directory:
+            scenario = generate_city(directory / "city", arguments.agents, arguments.seed)
+            print(json.dumps(measure_target(arguments, directory, scenario, target)), flush=True)
 
 
 if __name__ == "__main__":

@@ -10,12 +10,21 @@ import json
 import math
 import os
 import statistics
-import tempfile
 import time
 from collections import Counter
 from pathlib import Path
 
-from throng_cli import Json, LocalCluster, check_digests, is_running, read_stats, start_cluster
+from throng_cli import (
+    Json,
+    LocalCluster,
+    add_work_directory_argument,
+    check_digests,
+    is_running,
+    open_work_directory,
+    read_memory_bytes,
+    read_stats,
+    start_cluster,
+)
 
 HALL_LENGTH_M = 100
 HALL_WIDTH_M = 60
@@ -72,10 +81,8 @@ def measure_processes(processes: list[Json]) -> Counter[str]:
             raise SystemExit(
                 f"{process['role']} {process['id']} ended:\n{Path(process['log']).read_text()[-2000:]}"
             )
-        directory = Path(f"/proc/{process['pid']}")
-        fields = (directory / "smaps_rollup").read_text().split()
-        totals[f"{process['role']}_mb"] += round(int(fields[fields.index("Pss:") + 1]) / 1000)
-        totals["open_files"] += len(os.listdir(directory / "fd"))
+        totals[f"{process['role']}_mb"] += round(read_memory_bytes(process["pid"]) / 1e6)
+        totals["open_files"] += len(os.listdir(f"/proc/{process['pid']}/fd"))
     return totals
 
 
@@ -112,17 +119,17 @@ def main() -> None:
     parser.add_argument("--ticks", type=int, default=36_000)
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--work-directory", type=Path, help="where files are written and then removed")
+    add_work_directory_argument(parser)
     parser.add_argument("submit_options", nargs="*", help="after --, options of `throng submit`")
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="throng-benchmark-", dir=arguments.work_directory) as name:
-        scenario = Path(name) / "scenario.yaml"
+    with open_work_directory(arguments) as directory:
+        scenario = directory / "scenario.yaml"
         scenario.write_text(json.dumps(make_scenario(arguments.agents, arguments.ticks / 10, arguments.seed)))
-        with start_cluster(Path(name) / "cluster", "--nodes", arguments.nodes) as cluster:
+        with start_cluster(directory / "cluster", "--nodes", arguments.nodes) as cluster:
             run = cluster.submit_run(scenario, *arguments.submit_options)
             samples = sample_run(cluster, run)
             print_windows(read_stats(run), samples)
-            check_digests(run, Path(name) / "reference", scenario)
+            check_digests(run, directory / "reference", scenario)
 
 
 if __name__ == "__main__":

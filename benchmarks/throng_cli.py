@@ -44,9 +44,9 @@ def read_stats(run: object) -> Json:
     return stats
 
 
-def list_commit_gaps(run: object) -> list[float]:
+def list_commit_gaps(stats: Json) -> list[float]:
     """The seconds between commits; the value at index T precedes the commit of tick T + 1."""
-    return [later - earlier for earlier, later in itertools.pairwise(read_stats(run)["commit_seconds"])]
+    return [later - earlier for earlier, later in itertools.pairwise(stats["commit_seconds"])]
 
 
 def time_throng(*arguments: object) -> float:
@@ -58,9 +58,10 @@ def time_throng(*arguments: object) -> float:
     return time.monotonic() - start_time
 
 
-def generate_city(directory: Path, agent_count: int, seed: int) -> Path:
-    """Writes the benchmark city with 40% of its agents in the surge, and returns the scenario file."""
-    options = ["--agents", agent_count, "--surge", agent_count * 2 // 5, "--seed", seed]
+def generate_city(directory: Path, agent_count: int, seed: int, surge_count: int | None = None) -> Path:
+    """Writes the benchmark city, and returns the scenario file. By default 40% of its agents surge."""
+    surge_count = agent_count * 2 // 5 if surge_count is None else surge_count
+    options = ["--agents", agent_count, "--surge", surge_count, "--seed", seed]
     run_throng("generate", "city", *options, "--output", directory, timeout=None)
     return directory / "scenario.yaml"
 
@@ -91,6 +92,12 @@ def list_children(pid: int) -> dict[int, list[str]]:
             if int(parent) == pid and state != "Z":
                 children[int(directory.name)] = (directory / "cmdline").read_text().split("\0")
     return children
+
+
+def read_memory_bytes(pid: int) -> int:
+    """The proportional set size of process `pid`, in which pages that processes share count once."""
+    lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
+    return 1024 * sum(int(line.split()[1]) for line in lines if line.startswith("Pss:"))
 
 
 def is_running(pid: int) -> bool:
@@ -182,21 +189,32 @@ def start_cluster(directory: Path, *options: object) -> Iterator[LocalCluster]:
         run_throng("cluster", "down", "--dir", directory)
 
 
+def add_work_directory_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--work-directory", type=Path, help="where files are written and then removed")
+
+
+@contextlib.contextmanager
+def open_work_directory(arguments: argparse.Namespace) -> Iterator[Path]:
+    """Yields a temporary directory under --work-directory."""
+    with tempfile.TemporaryDirectory(prefix="throng-benchmark-", dir=arguments.work_directory) as name:
+        yield Path(name)
+
+
 def add_cluster_arguments(parser: argparse.ArgumentParser, default_agent_count: int) -> None:
     """The options of a benchmark that calls open_benchmark_cluster."""
     parser.add_argument("--agents", type=int, default=default_agent_count)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--cluster", metavar="URL", help="use this cluster instead of a local one")
-    parser.add_argument("--work-directory", type=Path, help="where files are written and then removed")
+    add_work_directory_argument(parser)
 
 
 @contextlib.contextmanager
 def open_benchmark_cluster(arguments: argparse.Namespace) -> Iterator[tuple[str, Path]]:
     """Yields the URL of a cluster and a temporary directory."""
-    with tempfile.TemporaryDirectory(prefix="throng-benchmark-", dir=arguments.work_directory) as name:
+    with open_work_directory(arguments) as directory:
         if arguments.cluster:
-            yield arguments.cluster, Path(name)
+            yield arguments.cluster, directory
         else:
-            with start_cluster(Path(name) / "cluster", "--nodes", arguments.nodes) as cluster:
-                yield cluster.url, Path(name)
+            with start_cluster(directory / "cluster", "--nodes", arguments.nodes) as cluster:
+                yield cluster.url, directory

@@ -1,7 +1,6 @@
 // Times Model::step_entities on one core, on the tiles of a reference run at one tick (docs/model.md).
 
 #include <CLI/CLI.hpp>
-#include <ctime>
 
 #include "compiler/compiler.h"
 #include "model/simd_target.h"
@@ -11,9 +10,7 @@ namespace throng {
 namespace {
 
 double get_thread_time_ns() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) * 1e9 + static_cast<double>(time.tv_nsec);
+  return static_cast<double>(get_thread_cpu_time(::pthread_self()).count());
 }
 
 /// Means per agent-step.

@@ -74,10 +74,7 @@ void measure_commit_gap(SimulatedCluster& cluster, const char* name,
     return status && status->generation > generation && !status->is_recovering;
   });
   cluster.run_until_committed(kRun, cluster.get_checker().get_committed_tick_count(kRun) + 10);
-  const std::vector<Time>& times = cluster.get_commit_times();
-  Duration gap{};
-  for (size_t index = first_index; index < times.size(); ++index)
-    gap = std::max(gap, times[index] - times[index - 1]);
+  const Duration gap = cluster.get_longest_commit_gap(first_index);
   cluster.get_system().send_listener = nullptr;
   fmt::print("commit gap, {}: {:.2f} s, with {:.2f} MB of first maps\n", name, convert_to_seconds(gap),
              start_bytes / 1e6);
@@ -97,12 +94,8 @@ void run_benchmark(uint32_t node_count, uint32_t agents_per_node, uint32_t tick_
                                                                 .initial_node_count = node_count}));
   cluster.run_until_committed(kRun, kWarmUpTickCount);
   measure_steady_state(cluster);
-  const auto find_busiest_node = [&]() -> Server& {
-    return cluster.get_nodes().at(
-        std::ranges::max(cluster.get_status().nodes, {}, &NodeStatus::region_count).id);
-  };
-  measure_commit_gap(cluster, "node killed", [&] { cluster.stop_server(find_busiest_node()); });
-  measure_commit_gap(cluster, "node paused", [&] { find_busiest_node().process->pause_process(); });
+  measure_commit_gap(cluster, "node killed", [&] { cluster.stop_server(cluster.find_busiest_node()); });
+  measure_commit_gap(cluster, "node paused", [&] { cluster.find_busiest_node().process->pause_process(); });
   measure_commit_gap(cluster, "leader killed", [&] { cluster.stop_server(*cluster.find_leader()); });
 }
 

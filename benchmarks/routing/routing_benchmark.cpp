@@ -4,8 +4,6 @@
 
 #include <malloc.h>
 
-#include <ctime>
-
 #include "compiler/compiler.h"
 #include "compiler/routing_compiler.h"
 #include "reference/reference_simulation.h"
@@ -20,14 +18,9 @@ constexpr size_t kSimulationThreadCount = 4;
 
 template <typename Function>
 double measure_cpu_seconds(Function&& function) {
-  const auto read_clock = [] {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
-  };
-  const double start = read_clock();
+  const auto start = get_thread_cpu_time(::pthread_self());
   function();
-  return read_clock() - start;
+  return std::chrono::duration<double>(get_thread_cpu_time(::pthread_self()) - start).count();
 }
 
 double measure_heap_megabytes() {

@@ -6,7 +6,7 @@ target_link_libraries(throng PRIVATE throng_compiler throng_reference throng_run
 
 # The daemons are a second executable, so that a thousand node processes load no GIS library.
 file(GLOB daemon_sources CONFIGURE_DEPENDS daemon/*.cpp)
-add_executable(throng-daemon main.cpp ${daemon_sources})
+add_executable(throng-daemon main.cpp number_options.cpp ${daemon_sources})
 target_link_libraries(throng-daemon PRIVATE throng_runtime CLI11::CLI11)
 target_link_options(throng-daemon PRIVATE LINKER:--as-needed)
 add_dependencies(throng throng-daemon)

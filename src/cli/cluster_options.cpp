@@ -4,15 +4,14 @@
 
 #include <thread>
 
+#include "cli/number_options.h"
 #include "cli/progress.h"
-#include "cli/run_options.h"
 #include "runtime/local_cluster.h"
 
 namespace throng {
 namespace {
 
 constexpr uint32_t kMaxNodeCount = 4096;
-constexpr uint32_t kMaxThreadCount = 1024;
 constexpr auto kStallReportInterval = std::chrono::seconds(10);
 constexpr auto kPollInterval = std::chrono::milliseconds(100);
 /// Long enough for an operator to restart the coordinators.
@@ -51,13 +50,13 @@ class StatusDisplay {
 void add_cluster_size_options(CLI::App& command, uint32_t& node_count, uint32_t& host_count,
                               uint32_t& thread_count) {
   command.add_option("--nodes", node_count, "Node processes")
-      ->check(kWholeNumber)
+      ->transform(kWholeNumber)
       ->check(CLI::Range(2U, kMaxNodeCount));
   command.add_option("--hosts", host_count, "Hosts that the nodes are labelled as (default: one per node)")
-      ->check(kWholeNumber)
+      ->transform(kWholeNumber)
       ->check(CLI::Range(2U, kMaxNodeCount));
   command.add_option("--threads", thread_count, "Compute threads per node (default: a share of the cores)")
-      ->check(kWholeNumber)
+      ->transform(kWholeNumber)
       ->check(CLI::Range(1U, kMaxThreadCount));
 }
 
@@ -65,12 +64,12 @@ void add_cluster_run_options(CLI::App& command, RunOptions& options) {
   command.add_option("--rate", options.ticks_per_second, "Ticks per second of wall time (default: unpaced)")
       ->check(CLI::Range(1e-3, 1e9));
   command.add_option("--split-threshold", options.split_threshold, "A region with more agents splits")
-      ->check(kWholeNumber)
+      ->transform(kWholeNumber)
       ->check(CLI::Range(1U, kNoIndex));
   command
       .add_option("--merge-threshold", options.merge_threshold,
                   "Sibling regions with fewer agents merge (default: a third of the split threshold)")
-      ->check(kWholeNumber);
+      ->transform(kWholeNumber);
   // An empty group hides an option from --help.
   command.add_flag("--change-epoch-every-tick", options.changes_epoch_every_tick)->group("");
 }
@@ -80,7 +79,7 @@ void add_retention_option(CLI::App& command, RunOptions& options) {
       .add_option("--retain-ticks", options.retained_tick_count,
                   "Keep every tick's agents only for this many recent ticks, and one tick in 50 to 200 "
                   "before them (default: keep all)")
-      ->check(kWholeNumber)
+      ->transform(kWholeNumber)
       ->check(CLI::Range(1U, kNoTick));
 }
 

@@ -2,8 +2,8 @@
 #include <unistd.h>
 
 #include "cli/command.h"
+#include "cli/number_options.h"
 #include "cli/read_options.h"
-#include "cli/run_options.h"
 #include "exporter/agent_selection.h"
 #include "exporter/trajectory_writer.h"
 #include "runtime/open_run.h"

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
-#include "cli/run_options.h"
+#include "cli/number_options.h"
 #include "importer/city/city.h"
 #include "importer/scenario_writer.h"
 

@@ -1,5 +1,6 @@
+#include <fmt/format.h>
 #include "cli/command.h"
-#include "cli/run_options.h"
+#include "cli/number_options.h"
 #include "importer/osm/osm_import.h"
 #include "importer/scenario_writer.h"
 

@@ -1,9 +1,9 @@
 #include "cli/read_options.h"
 
-#include <charconv>
 #include <filesystem>
 
-#include "cli/run_options.h"
+#include "base/number_text.h"
+#include "cli/number_options.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -13,11 +13,9 @@ ScenarioBox parse_box(const std::string& text) {
   ScenarioBox box{};
   if (fields.size() != box.size()) throw InputError("--box={}: expected X0,Y0,Z0,X1,Y1,Z1", text);
   for (size_t index = 0; index < box.size(); ++index) {
-    const std::string field = CLI::detail::trim_copy(fields[index]);
-    const auto [end, error] = std::from_chars(field.data(), field.data() + field.size(), box[index]);
-    if (error != std::errc() || end != field.data() + field.size()) {
-      throw InputError("--box={}: '{}' is not a number", text, fields[index]);
-    }
+    const std::optional<double> value = convert_to_number<double>(CLI::detail::trim_copy(fields[index]));
+    if (!value) throw InputError("--box={}: '{}' is not a number", text, fields[index]);
+    box[index] = *value;
     if (index >= 3 && !(box[index - 3] <= box[index])) {
       throw InputError("--box={}: the lower bound {} must not exceed the upper bound {}", text,
                        box[index - 3], box[index]);

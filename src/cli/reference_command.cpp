@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "cli/number_options.h"
 #include "cli/progress.h"
 #include "cli/run_options.h"
 #include "reference/reference_run.h"

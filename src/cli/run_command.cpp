@@ -3,7 +3,6 @@
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "cli/run_options.h"
-#include "storage/disk_estimate.h"
 #include "storage/run_directory.h"
 
 namespace throng {

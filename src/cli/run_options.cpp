@@ -3,6 +3,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "cli/number_options.h"
 #include "compiler/compiler.h"
 #include "model/model.h"
 #include "scenario/mapping_reader.h"
@@ -10,19 +11,8 @@
 namespace throng {
 namespace {
 
-constexpr size_t kMaxThreadCount = 1024;
 constexpr size_t kMaxListedExitCount = 30;
 constexpr double kMaxClosureSeconds = 1e8;
-
-std::string normalize_whole_number(std::string& text) {
-  uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc() || end != text.data() + text.size()) {
-    return fmt::format("'{}' is not a whole number from 0 to {}", text, UINT64_MAX);
-  }
-  text = std::to_string(value);
-  return {};
-}
 
 /// Splits "ID@SECONDS". An ID may itself contain '@' when no number follows it.
 std::pair<std::string, Tick> parse_closure(const std::string& text, Tick default_tick) {
@@ -53,8 +43,6 @@ std::string suggest_closable(const Catalog& catalog, std::string_view id) {
 
 }  // namespace
 
-const CLI::Validator kWholeNumber(normalize_whole_number, "");
-
 CLI::Option* add_close_option(CLI::App& command, std::vector<std::string>& closures,
                               const std::string& description) {
   return command.add_option("--close", closures, description)
@@ -69,11 +57,6 @@ CLI::Option* add_scenario_options(CLI::App& command, ScenarioOptions& options) {
   command.add_option("--seed", options.seed, "Replace the scenario's seed")->transform(kWholeNumber);
   add_close_option(command, options.closures, "Close an exit, door, connector or road (repeatable)");
   return scenario;
-}
-
-void add_thread_option(CLI::App& command, size_t& thread_count) {
-  command.add_option("--threads", thread_count, "Compute threads (default: one per core)")
-      ->check(CLI::Range(size_t{1}, kMaxThreadCount));
 }
 
 void add_closures(RunDefinition& definition, const World& world, const std::vector<std::string>& closures,

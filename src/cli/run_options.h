@@ -25,18 +25,12 @@ struct PreparedRun {
   RunDefinition definition;
 };
 
-/// Accepts only decimal digits; CLI11 alone wraps negative numbers and reads a leading zero as octal.
-extern const CLI::Validator kWholeNumber;
-
 /// Adds the positional SCENARIO, --ticks, --seed and --close. Returns SCENARIO, which is not marked required.
 CLI::Option* add_scenario_options(CLI::App& command, ScenarioOptions& options);
 
 /// Adds the repeatable --close.
 CLI::Option* add_close_option(CLI::App& command, std::vector<std::string>& closures,
                               const std::string& description);
-
-/// Adds --threads, for a command that computes in its own process.
-void add_thread_option(CLI::App& command, size_t& thread_count);
 
 /// Adds each "ID[@SECONDS]" to `definition`, at `default_tick` when it has no time. Throws InputError.
 void add_closures(RunDefinition& definition, const World& world, const std::vector<std::string>& closures,

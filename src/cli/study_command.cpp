@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
+#include "cli/number_options.h"
 #include "cli/run_options.h"
 #include "report/paired_study.h"
 #include "report/study_output.h"

@@ -2,6 +2,7 @@
 
 #include "cli/cluster_options.h"
 #include "cli/command.h"
+#include "cli/number_options.h"
 #include "cli/run_options.h"
 #include "runtime/network.h"
 #include "storage/disk_estimate.h"
@@ -57,7 +58,7 @@ void add_submit_command(CLI::App& app) {
   command
       .add_option("--min-nodes", arguments->options.initial_node_count,
                   "Start once this many nodes have registered")
-      ->check(kWholeNumber);
+      ->transform(kWholeNumber);
   add_cluster_run_options(command, arguments->options);
   add_retention_option(command, arguments->options);
   command.callback([arguments] { execute_submit(*arguments); });

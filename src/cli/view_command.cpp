@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
+#include "cli/number_options.h"
 #include "cli/read_options.h"
 #include "exporter/agent_selection.h"
 #include "runtime/http_server.h"
@@ -24,7 +25,7 @@ struct ViewArguments {
   bool stops_at_end_of_input = false;
 };
 
-/// An element of agents.bin: the columns of `read` (docs/http-api.md).
+/// An element of agents.bin: the columns of `read` (docs/viewer.md).
 struct AgentRecord {
   uint32_t id;
   uint16_t kind;
@@ -121,7 +122,8 @@ void add_view_command(CLI::App& app) {
   command.add_option("RUN", arguments->runs, "One or two output directories or URLs")
       ->required()
       ->expected(1, 2);
-  command.add_option("--port", arguments->port, "The port on 127.0.0.1 (default: a free one)");
+  command.add_option("--port", arguments->port, "The port on 127.0.0.1 (default: a free one)")
+      ->transform(kWholeNumber);
   command.add_flag("--until-eof", arguments->stops_at_end_of_input,
                    "Stop when standard input ends, for programs that start the server");
   command.callback([arguments] { run_view_command(*arguments); });

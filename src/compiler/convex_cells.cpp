@@ -2,9 +2,9 @@
 
 #include <utility>
 
+#include "base/parallel.h"
 #include "compiler/disjoint_sets.h"
 #include "spatial/box_index.h"
-#include "spatial/parallel.h"
 #include "spatial/plane_geometry.h"
 #include "spatial/triangulation.h"
 

@@ -4,11 +4,11 @@
 
 #include <map>
 
+#include "base/parallel.h"
 #include "compiler/convex_cells.h"
 #include "compiler/index_sets.h"
 #include "compiler/surface_outlines.h"
 #include "routing/gait.h"
-#include "spatial/parallel.h"
 #include "spatial/plane_geometry.h"
 #include "world/sections.h"
 

@@ -5,10 +5,10 @@
 #include <array>
 #include <numeric>
 
+#include "base/parallel.h"
 #include "compiler/cohort_tables.h"
 #include "compiler/row_packing.h"
 #include "routing/route_graph.h"
-#include "spatial/parallel.h"
 #include "world/sections.h"
 
 namespace throng {

@@ -1,7 +1,6 @@
 #include "compiler/road_junctions.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 #include <utility>
 

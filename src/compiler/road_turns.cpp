@@ -5,7 +5,6 @@
 #include <map>
 #include <queue>
 #include <set>
-#include <tuple>
 #include <utility>
 
 #include "compiler/road_paths.h"

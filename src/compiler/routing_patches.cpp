@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
 #include "compiler/disjoint_sets.h"
 #include "routing/mesh_walk.h"
 #include "routing/route_graph.h"
-#include "spatial/parallel.h"
 
 namespace throng {
 namespace {

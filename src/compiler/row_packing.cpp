@@ -1,8 +1,9 @@
 #include "compiler/row_packing.h"
 
+#include <optional>
+#include "base/parallel.h"
 #include "compiler/disjoint_sets.h"
 #include "scenario/area.h"
-#include "spatial/parallel.h"
 
 namespace throng {
 namespace {

@@ -2,8 +2,7 @@
 
 #include <array>
 #include <limits>
-
-#include "spatial/parallel.h"
+#include <optional>
 
 namespace throng {
 namespace {

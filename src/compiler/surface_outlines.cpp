@@ -2,9 +2,9 @@
 
 #include <array>
 
+#include "base/parallel.h"
 #include "compiler/convex_cells.h"
 #include "spatial/box_index.h"
-#include "spatial/parallel.h"
 #include "spatial/plane_geometry.h"
 
 namespace throng {

@@ -307,8 +307,9 @@ bool Crossings::steer_pedestrian(const Entity& pedestrian, PlaneVector& directio
 }
 
 bool Crossings::may_retreat(const Box2& box) const {
-  // An origin is within kRetreatRangeMm of its pedestrian, and in the lane beside or ahead of the vehicle.
-  constexpr int32_t kRangeMm = kRetreatRangeMm + 2 * kVehicleHalfLengthMm + kClaimMm + kLaneWidthMm;
+  // An origin is within kLaneRetreatRangeMm of its pedestrian, and in the lane beside or ahead of the
+  // vehicle.
+  constexpr int32_t kRangeMm = kLaneRetreatRangeMm + 2 * kVehicleHalfLengthMm + kClaimMm + kLaneWidthMm;
   const Box2 grown = box.get_grown(kRangeMm);
   return std::ranges::any_of(retreat_paths_, [&](uint32_t index) {
     const Sweep& sweep = sweeps_[paths_[index].first_sweep];
@@ -333,7 +334,7 @@ std::optional<Point2> Crossings::find_retreat_origin(const Point3& position, Pla
     const float distance_mm = outside_mm / std::abs(heading.y);
     const float along_mm =
         segment.compute_along_mm(position) + distance_mm * heading.x - static_cast<float>(sweep.begin_mm);
-    if (distance_mm <= kRetreatRangeMm && along_mm >= -2 * kVehicleHalfLengthMm &&
+    if (distance_mm <= kLaneRetreatRangeMm && along_mm >= -2 * kVehicleHalfLengthMm &&
         along_mm <= kVehicleHalfLengthMm + kClaimMm &&
         std::abs(position.z - segment.start.z) < kVehicleHeightMm &&
         traffic_->get_tables().footprint.contains(
@@ -351,8 +352,8 @@ bool is_requesting_retreat(const Vehicle& vehicle, Tick tick) {
 }
 
 int32_t compute_pedestrian_range_mm(const RoadHeader& header) {
-  return std::max(compute_path_length_mm(header.max_step_mm), kClaimMm + kRetreatRangeMm) + kPathMarginMm +
-         header.max_displacement_mm;
+  return std::max(compute_path_length_mm(header.max_step_mm), kClaimMm + kLaneRetreatRangeMm) +
+         kPathMarginMm + header.max_displacement_mm;
 }
 
 uint8_t compute_next_stall(const Vehicle& vehicle, const PedestrianSighting& sighting, Tick tick,

@@ -15,7 +15,7 @@
 namespace throng {
 
 /// How far from its lane a vehicle that has long been blocked makes a crowd retreat.
-inline constexpr int32_t kRetreatRangeMm = 10000;
+inline constexpr int32_t kLaneRetreatRangeMm = 10000;
 
 /// What a vehicle has in its lane.
 struct PedestrianSighting {

@@ -106,7 +106,7 @@ void record_door_crossing(Entity& pedestrian, uint32_t door, Tick tick, SparseCo
 void release_distant_door(const Mesh& mesh, Entity& pedestrian) {
   const Door& door = mesh.doors[pedestrian.timer];
   const double release_mm = (pedestrian.flags & kDoorCrossedFlag) != 0 ? kCrossedReleaseMm : kUnusedReleaseMm;
-  if (compute_squared_distance(get_plane_position(pedestrian), door.line[0], door.line[1]) >
+  if (compute_squared_segment_distance(get_plane_position(pedestrian), door.line[0], door.line[1]) >
       release_mm * release_mm) {
     pedestrian.flags &= ~(kDoorPermitFlag | kDoorCrossedFlag);
     pedestrian.timer = 0;

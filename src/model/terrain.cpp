@@ -14,13 +14,13 @@ namespace {
 constexpr int kMaxWalkCellCount = 1024;
 
 bool is_body_on_edge(const Entity& body, int32_t radius_mm, const Edge& edge) {
-  return compute_squared_distance(get_plane_position(body), edge.start, edge.end) <
+  return compute_squared_segment_distance(get_plane_position(body), edge.start, edge.end) <
          static_cast<double>((radius_mm - 1) * (radius_mm - 1));
 }
 
 }  // namespace
 
-double compute_squared_distance(const Point2& point, const Point2& start, const Point2& end) {
+double compute_squared_segment_distance(const Point2& point, const Point2& start, const Point2& end) {
   const double edge_x = end.x - start.x;
   const double edge_y = end.y - start.y;
   const double offset_x = point.x - start.x;
@@ -99,7 +99,7 @@ bool Terrain::can_bodies_touch(const Entity& first, int32_t first_radius_mm, con
       if (edge.is_wall()) continue;
       // Both twins of a portal give the same distance only if their ends are in the same order.
       const auto [start, end] = std::minmax(edge.start, edge.end);
-      if (compute_squared_distance(middle, start, end) > range * range) continue;
+      if (compute_squared_segment_distance(middle, start, end) > range * range) continue;
       // A door that closed on a body does not separate it from the other side.
       if (edge.door != kNoIndex && classify_edge(mesh_.cells[cell].surface, edge) == Passage::kWall &&
           !is_body_on_edge(first, first_radius_mm, edge) &&

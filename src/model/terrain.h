@@ -32,7 +32,7 @@ struct MeshWalk {
 };
 
 /// The squared distance from `point` to the segment.
-double compute_squared_distance(const Point2& point, const Point2& start, const Point2& end);
+double compute_squared_segment_distance(const Point2& point, const Point2& start, const Point2& end);
 
 /// The walkable space during one step.
 class Terrain {

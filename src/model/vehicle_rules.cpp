@@ -33,7 +33,7 @@ int32_t VehicleRules::get_max_displacement_mm() const {
 bool VehicleRules::is_near_lanes(const Box3& box) const {
   // A pedestrian also reads the vehicles of a lane that its next step or a birth reaches.
   constexpr int32_t kMaxStepMm = 1000;
-  Box3 grown = box.get_grown(kRetreatRangeMm + kMaxStepMm);
+  Box3 grown = box.get_grown(kLaneRetreatRangeMm + kMaxStepMm);
   grown.min.z = box.min.z - kMaxStepMm;
   grown.max.z = box.max.z + kMaxStepMm;
   return !box.is_empty() && tables_->footprint.intersects(grown);
@@ -62,7 +62,8 @@ void VehicleRules::create_spawn_points(const Box3& box, std::vector<Entity>& ent
 struct VehicleStep::State {
   void add_entities(std::span<const Entity> entities, bool is_owned) {
     const auto is_wide = [](const Entity& entity) { return entity.is_wide(); };
-    for (auto next = entities.begin(); (next = std::find_if(next, entities.end(), is_wide)) != entities.end(); ++next) {
+    for (auto next = entities.begin(); (next = std::find_if(next, entities.end(), is_wide)) != entities.end();
+         ++next) {
       const Entity& entity = *next;
       const auto index = static_cast<uint32_t>(next - entities.begin());
       if (entity.get_kind() == EntityKind::kPedestrian) {

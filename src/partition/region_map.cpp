@@ -5,6 +5,7 @@
 #include <iterator>
 #include <utility>
 
+#include <span>
 #include "base/hash.h"
 
 namespace throng {

@@ -57,7 +57,7 @@ std::optional<double> EventSeries::measure_flow() const {
 
 EvacuationReport::EvacuationReport(const Catalog& catalog)
     : exits(catalog.exit_ids.size()), doors(catalog.door_ids.size()), cohorts(catalog.cohorts.size()) {
-  for (const Catalog::Cohort& cohort : catalog.cohorts) scheduled_count += cohort.count;
+  scheduled_count = catalog.count_agents();
 }
 
 void EvacuationReport::add_summary(const TickSummary& summary) {

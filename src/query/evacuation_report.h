@@ -2,7 +2,6 @@
 
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "query/run_reader.h"
@@ -53,9 +52,6 @@ struct EvacuationReport {
   std::vector<EventSeries> exits;
   std::vector<EventSeries> doors;
   std::vector<EventSeries> cohorts;
-
-  /// The tick of the last removal; absent while agents remain or are still to be born.
-  std::optional<Tick> get_evacuation_tick() const { return removals.find_tick(scheduled_count); }
 };
 
 /// Throws UnavailableError when no tick is committed.

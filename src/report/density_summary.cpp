@@ -1,5 +1,6 @@
 #include "report/density_summary.h"
 
+#include <tuple>
 #include "base/thread_pool.h"
 #include "report/walkable_coverage.h"
 

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include <span>
 #include "query/evacuation_report.h"
 #include "reference/reference_simulation.h"
 

@@ -2,8 +2,6 @@
 
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
-#include <span>
-#include <string>
 #include <vector>
 
 #include "world/world.h"

@@ -1,7 +1,6 @@
 #include "runtime/api_json.h"
 
-#include <charconv>
-
+#include "base/number_text.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -35,12 +34,8 @@ json format_shape(const Catalog::Shape& shape) {
 }  // namespace
 
 RunId parse_run_id(const std::string& text) {
-  RunId run = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), run, 16);
-  if (error != std::errc() || end != text.data() + text.size()) {
-    throw InputError("run ID '{}' is not 16 hexadecimal digits", text);
-  }
-  return run;
+  if (const std::optional<RunId> run = convert_to_number<RunId>(text, 16)) return *run;
+  throw InputError("run ID '{}' is not 16 hexadecimal digits", text);
 }
 
 void to_json(json& output, const RunStatus& status) {

@@ -82,13 +82,6 @@ class TransientFiles {
   fs::path directory_;
 };
 
-uint64_t count_agents(const World& world) {
-  uint64_t agent_count = 0;
-  for (const Catalog::Cohort& cohort : parse_catalog(world.get_catalog_bytes()).cohorts)
-    agent_count += cohort.count;
-  return agent_count;
-}
-
 /// Replaces the zeros in `options`, and saves the result for the next start.
 LocalRunOptions resolve_options(const fs::path& directory, LocalRunOptions options) {
   FileSystem& file_system = get_system_file_system();
@@ -98,7 +91,8 @@ LocalRunOptions resolve_options(const fs::path& directory, LocalRunOptions optio
     options.run.split_threshold = saved.value("split_threshold", 0U);
     options.run.merge_threshold = saved.value("merge_threshold", 0U);
   }
-  const double agent_count = count_agents(*open_world(get_world_path(directory)));
+  const double agent_count =
+      parse_catalog_header(open_world(get_world_path(directory))->get_catalog_bytes()).count_agents();
   const auto useful_thread_count =
       static_cast<uint64_t>(std::round(std::sqrt(agent_count) / kThreadCountDivisor));
   const uint64_t cores_per_node = kMinCoresPerNode * (agent_count < kLargeAgentCount ? 1 : 2);

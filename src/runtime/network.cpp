@@ -8,13 +8,13 @@
 #include <sys/socket.h>
 
 #include <array>
-#include <charconv>
 #include <climits>
 #include <cstring>
 #include <memory>
 #include <optional>
 #include <random>
 
+#include "base/number_text.h"
 #include "runtime/process.h"
 
 namespace throng {
@@ -130,9 +130,8 @@ Endpoint parse_endpoint(std::string_view text) {
   if (colon != std::string_view::npos && colon > 0) {
     std::string_view host = text.substr(0, colon);
     if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-    uint16_t port = 0;
-    const auto [end, error] = std::from_chars(text.data() + colon + 1, text.data() + text.size(), port);
-    if (error == std::errc() && end == text.data() + text.size()) return {std::string(host), port};
+    if (const auto port = convert_to_number<uint16_t>(text.substr(colon + 1)))
+      return {std::string(host), *port};
   }
   throw InputError("address '{}' is not HOST:PORT", text);
 }

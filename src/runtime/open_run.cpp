@@ -1,7 +1,6 @@
 #include "runtime/open_run.h"
 
 #include "runtime/api_json.h"
-#include "runtime/array_bytes.h"
 #include "runtime/cluster_client.h"
 
 namespace throng {

@@ -1,9 +1,9 @@
 #include "runtime/run_routes.h"
 
-#include <charconv>
 #include <condition_variable>
 #include <sstream>
 
+#include "base/number_text.h"
 #include "protocol/coordinator.h"
 #include "runtime/api_json.h"
 #include "runtime/http_server.h"
@@ -45,13 +45,9 @@ class ConcurrencyLimit {
 
 template <typename Integer>
 Integer parse_parameter(std::string_view name, std::string_view text) {
-  Integer value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc() || end != text.data() + text.size()) {
-    throw InputError("{} '{}' is not an integer from {} to {}", name, text,
-                     std::numeric_limits<Integer>::min(), std::numeric_limits<Integer>::max());
-  }
-  return value;
+  if (const std::optional<Integer> value = convert_to_number<Integer>(text)) return *value;
+  throw InputError("{} '{}' is not an integer from {} to {}", name, text, std::numeric_limits<Integer>::min(),
+                   std::numeric_limits<Integer>::max());
 }
 
 Tick get_tick_parameter(const Request& request, const std::string& name, Tick default_value) {

@@ -1,8 +1,8 @@
 #include "scenario/value_parsers.h"
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
+#include "base/number_text.h"
 
 namespace throng {
 
@@ -16,10 +16,8 @@ std::string convert_to_lower_case(std::string_view text) {
 
 std::optional<double> try_parse_number(std::string_view text) {
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
-  double value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc() || end != text.data() + text.size() || !std::isfinite(value)) return std::nullopt;
-  return value;
+  const std::optional<double> value = convert_to_number<double>(text);
+  return value && std::isfinite(*value) ? value : std::nullopt;
 }
 
 double parse_number(const YamlNode& node) {
@@ -38,9 +36,9 @@ double parse_number(const YamlNode& node, const ValueRange& range) {
 uint64_t parse_integer(const YamlNode& node, uint64_t min, uint64_t max) {
   constexpr double kMaxExactInteger = 0x1p53;
   const std::string& text = node.text;
-  uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  bool is_integer = error == std::errc() && end == text.data() + text.size();
+  const std::optional<uint64_t> integer = convert_to_number<uint64_t>(text);
+  uint64_t value = integer.value_or(0);
+  bool is_integer = integer.has_value();
   // "4e6" and "400.0" are integers; "2.000" may mean two thousand.
   const std::optional<double> number = try_parse_number(text);
   const bool is_ambiguous = text.ends_with(".000") && text.size() <= 7;

@@ -2,8 +2,8 @@
 
 #include <bit>
 
+#include "base/parallel.h"
 #include "spatial/hilbert_curve.h"
-#include "spatial/parallel.h"
 #include "spatial/plane_geometry.h"
 
 namespace throng {

@@ -10,27 +10,6 @@
 
 namespace throng {
 
-/// A closed rectangle; empty by default.
-struct Box2 {
-  Point2 min = {kMaxCoordinateMm, kMaxCoordinateMm};
-  Point2 max = {-kMaxCoordinateMm, -kMaxCoordinateMm};
-
-  constexpr bool intersects(const Box2& other) const {
-    return min.x <= other.max.x && other.min.x <= max.x && min.y <= other.max.y && other.min.y <= max.y;
-  }
-
-  constexpr void add_box(const Box2& other) {
-    min = {std::min(min.x, other.min.x), std::min(min.y, other.min.y)};
-    max = {std::max(max.x, other.max.x), std::max(max.y, other.max.y)};
-  }
-
-  constexpr void add_point(const Point2& point) { add_box({point, point}); }
-
-  constexpr Box2 get_grown(int32_t margin) const {
-    return {{min.x - margin, min.y - margin}, {max.x + margin, max.y + margin}};
-  }
-};
-
 /// A static bounding-box hierarchy in one flat array. It is efficient when consecutive items are close.
 class BoxTree {
  public:

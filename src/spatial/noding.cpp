@@ -1,7 +1,7 @@
 #include "spatial/noding.h"
 
+#include "base/parallel.h"
 #include "spatial/box_index.h"
-#include "spatial/parallel.h"
 #include "spatial/plane_geometry.h"
 
 namespace throng {

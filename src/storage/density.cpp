@@ -36,10 +36,8 @@ uint32_t DensityGrid::find_layer(int32_t elevation_mm) const {
 }
 
 DensityGrid choose_density_grid(const Catalog& catalog) {
-  uint64_t agent_count = 0;
-  for (const Catalog::Cohort& cohort : catalog.cohorts) agent_count += cohort.count;
   const Resolution& resolution =
-      *std::ranges::lower_bound(kResolutions, agent_count, {}, &Resolution::max_agent_count);
+      *std::ranges::lower_bound(kResolutions, catalog.count_agents(), {}, &Resolution::max_agent_count);
   DensityGrid grid{resolution.cell_size_mm, resolution.interval_ticks};
   std::vector<int32_t>& elevations = grid.layer_elevations_mm;
   for (const Catalog::Level& level : catalog.levels) elevations.push_back(level.elevation_mm);

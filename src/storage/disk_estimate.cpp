@@ -36,9 +36,9 @@ Retention choose_retention(const Catalog& catalog, Tick recent_tick_count) {
 }
 
 DiskEstimate::DiskEstimate(const Catalog& catalog, Tick recent_tick_count, int copy_count)
-    : retention_(choose_retention(catalog, recent_tick_count)), copy_count_(copy_count) {
-  for (const Catalog::Cohort& cohort : catalog.cohorts) agent_count_ += cohort.count;
-}
+    : retention_(choose_retention(catalog, recent_tick_count)),
+      agent_count_(static_cast<double>(catalog.count_agents())),
+      copy_count_(copy_count) {}
 
 double DiskEstimate::estimate_bytes(Tick tick_count) const {
   double whole_tick_count = tick_count;

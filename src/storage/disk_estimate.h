@@ -22,7 +22,7 @@ class DiskEstimate {
 
  private:
   Retention retention_;
-  double agent_count_ = 0;
+  double agent_count_;
   int copy_count_;
 };
 

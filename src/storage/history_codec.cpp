@@ -5,6 +5,7 @@
 #include <google/protobuf/wire_format_lite.h>
 
 #include "storage/compression.h"
+#include "storage/protobuf.h"
 
 namespace throng {
 namespace {
@@ -12,15 +13,6 @@ namespace {
 constexpr size_t kMaxLayoutSize = 1 << 28;
 constexpr int kBoxValueCount = 6;
 constexpr std::array<int32_t Point3::*, 3> kAxes = {&Point3::x, &Point3::y, &Point3::z};
-
-template <typename Message>
-Message parse_message(ByteSpan bytes) {
-  Message message;
-  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    throw CorruptDataError("{} bytes are not a valid {}", bytes.size(), message.GetTypeName());
-  }
-  return message;
-}
 
 void write_counts(const SparseCounts& counts, stored::SparseCounts& message) {
   uint32_t previous_index = 0;

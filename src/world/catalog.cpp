@@ -83,6 +83,12 @@ Catalog read_header(CatalogReader& reader) {
 
 }  // namespace
 
+uint64_t Catalog::count_agents() const {
+  uint64_t agent_count = 0;
+  for (const Cohort& cohort : cohorts) agent_count += cohort.count;
+  return agent_count;
+}
+
 Bytes serialize_catalog(const Catalog& catalog) {
   CatalogWriter writer;
   append_varint(writer.bytes, kCatalogVersion);

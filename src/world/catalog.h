@@ -41,6 +41,9 @@ struct Catalog {
   /// Groups, then sources, then vehicle flows; indexed by Entity::cohort.
   std::vector<Cohort> cohorts;
   std::vector<Shape> shapes;
+
+  /// The births of all cohorts.
+  uint64_t count_agents() const;
 };
 
 Bytes serialize_catalog(const Catalog& catalog);

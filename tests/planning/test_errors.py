@@ -21,3 +21,10 @@ def test_unknown_command_is_named():
 def test_fork_inside_its_parent_is_refused(baseline):
     error = read_input_error("fork", baseline, "--tick", 1, "--output", baseline / "forks/first")
     assert "deleting the parent would delete the fork" in error
+
+
+def test_leading_zero_is_not_octal(rooms, tmp_path):
+    options = ("--split-threshold", "010", "--merge-threshold", "012", "--output", tmp_path / "run")
+    assert "--merge-threshold 12 must be below --split-threshold 10" in read_input_error(
+        "run", rooms, *options
+    )

@@ -36,19 +36,6 @@ class TestCluster : public SimulatedCluster {
 
   NodeStatus get_node_status(NodeId node) { return get_status().nodes.at(node); }
 
-  /// The node with the most regions.
-  Server& find_busiest_node() {
-    return get_nodes().at(std::ranges::max(get_status().nodes, {}, &NodeStatus::region_count).id);
-  }
-
-  Duration get_longest_commit_gap() const {
-    Duration gap{};
-    const std::vector<Time>& times = get_commit_times();
-    for (size_t index = 1; index < times.size(); ++index)
-      gap = std::max(gap, times[index] - times[index - 1]);
-    return gap;
-  }
-
   /// Blocks the links from each of `sources` to each of `targets`, and back.
   void block_links(const std::vector<Address>& sources, const std::vector<Address>& targets) {
     for (const Address& source : sources) {

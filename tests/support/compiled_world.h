@@ -18,4 +18,9 @@ inline std::shared_ptr<const World> compile_test_world(const std::string& yaml, 
   return compile_test_world(parse_scenario(yaml), thread_count);
 }
 
+/// WKT of a rectangle, in quotes.
+inline std::string format_rectangle(double min_x, double min_y, double max_x, double max_y) {
+  return fmt::format("'POLYGON (({0} {1}, {2} {1}, {2} {3}, {0} {3}, {0} {1}))'", min_x, min_y, max_x, max_y);
+}
+
 }  // namespace throng

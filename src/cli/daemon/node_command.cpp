@@ -5,13 +5,13 @@
 #include "base/allocator.h"
 #include "cli/command.h"
 #include "cli/daemon/daemon_options.h"
+#include "cli/number_options.h"
 #include "protocol/node.h"
 #include "runtime/process_environment.h"
 
 namespace throng {
 namespace {
 
-constexpr size_t kMaxThreadCount = 1024;
 /// Moving regions needs several times their size for one tick, which malloc would keep.
 constexpr auto kMemoryReleaseInterval = std::chrono::seconds(2);
 
@@ -62,6 +62,7 @@ void add_node_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("node", "Run a node, which steps regions and stores ticks");
   command.add_option("--id", arguments->config.id, "A number that no other node of the cluster has")
       ->required()
+      ->transform(kWholeNumber)
       ->check(CLI::Range(NodeId{0}, kNoIndex - 1));
   command
       .add_option("--coordinators", arguments->config.coordinators,
@@ -73,8 +74,7 @@ void add_node_command(CLI::App& app) {
   command.add_option(
       "--host", arguments->config.host,
       "The failure domain; the two copies of a tick are in different ones (default: this machine)");
-  command.add_option("--threads", arguments->thread_count, "Compute threads (default: one per core)")
-      ->check(CLI::Range(size_t{1}, kMaxThreadCount));
+  add_thread_option(command, arguments->thread_count);
   command.add_option("--retired-dir", arguments->retired_directories,
                      "The data directory of a node that no longer runs, to serve read-only; repeatable");
   command.callback([arguments] { run_node(*arguments); });

@@ -49,14 +49,15 @@ double CityBuilder::add_obstacle(uint32_t level, const VectorRing& ring) {
 }
 
 void CityBuilder::add_connector(std::string id, ConnectorSpec::Kind kind, uint32_t from_level,
-                                const Segment& from_edge, uint32_t to_level, const Segment& to_edge) {
+                                const VectorSegment& from_edge, uint32_t to_level,
+                                const VectorSegment& to_edge) {
   scenario_.connectors.push_back({{std::move(id)},
                                   kind,
                                   {from_level, {convert_point(from_edge[0]), convert_point(from_edge[1])}},
                                   {to_level, {convert_point(to_edge[0]), convert_point(to_edge[1])}}});
 }
 
-void CityBuilder::add_door(std::string id, uint32_t level, const Segment& line) {
+void CityBuilder::add_door(std::string id, uint32_t level, const VectorSegment& line) {
   scenario_.doors.push_back({{std::move(id)}, level, {convert_point(line[0]), convert_point(line[1])}});
 }
 

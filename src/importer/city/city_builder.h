@@ -9,7 +9,7 @@
 
 namespace throng {
 
-using Segment = std::array<Vector2, 2>;
+using VectorSegment = std::array<Vector2, 2>;
 
 /// The first part of the key of each RandomStream of the city.
 enum CityRandomKey : uint8_t { kShapeKey, kLineKey, kNodeKey, kStreetKey, kSiteKey, kParcelKey, kVehicleKey };
@@ -36,9 +36,9 @@ class CityBuilder {
   void add_floor(uint32_t level, const VectorRing& ring);
   /// Adds a hole to the last piece of floor of `level`, and returns its size.
   double add_obstacle(uint32_t level, const VectorRing& ring);
-  void add_connector(std::string id, ConnectorSpec::Kind kind, uint32_t from_level, const Segment& from_edge,
-                     uint32_t to_level, const Segment& to_edge);
-  void add_door(std::string id, uint32_t level, const Segment& line);
+  void add_connector(std::string id, ConnectorSpec::Kind kind, uint32_t from_level,
+                     const VectorSegment& from_edge, uint32_t to_level, const VectorSegment& to_edge);
+  void add_door(std::string id, uint32_t level, const VectorSegment& line);
   AreaSpec make_area(std::string id, uint32_t level, const VectorRing& ring) const;
 
   /// Adds a group for `capacity` pedestrians; assign_population sets its count.

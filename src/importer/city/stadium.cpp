@@ -140,7 +140,7 @@ void build_stairs(CityBuilder& builder, const std::string& id, const Bowl& bowl,
   const auto add_stairs = [&](std::string stairs_id, const Pose& pose, double top, double bottom,
                               double width) {
     const auto make_edge = [&](double x) {
-      return Segment{pose.transform_point(x, -width / 2), pose.transform_point(x, width / 2)};
+      return VectorSegment{pose.transform_point(x, -width / 2), pose.transform_point(x, width / 2)};
     };
     builder.add_connector(std::move(stairs_id), ConnectorSpec::Kind::kStairs, level, make_edge(top),
                           lower_level, make_edge(bottom));
@@ -238,8 +238,8 @@ void build_stadium(CityBuilder& builder, const std::string& id, const Pose& pose
   }
 }
 
-std::pair<Vector2, double> build_arena(CityBuilder& builder, uint32_t surge_count, const Segment& entrance,
-                                       double min_x) {
+std::pair<Vector2, double> build_arena(CityBuilder& builder, uint32_t surge_count,
+                                       const VectorSegment& entrance, double min_x) {
   double radius = kMinRadius;
   while (Bowl({}, radius).get_capacity() * kUsableShare < surge_count) radius += 1;
   const double forecourt_radius = 1.1 * radius + 15;

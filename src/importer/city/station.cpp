@@ -34,8 +34,8 @@ void build_hall(CityBuilder& builder, const std::string& id, const Pose& pose) {
                          get_corner(kHalfDoor, kHalfWidth - kWall),
                          get_corner(kHalfLength - kWall, kHalfWidth - kWall),
                          get_corner(kHalfLength - kWall, kHalfDoor)};
-      const Segment door = x == y ? Segment{wall[0], get_corner(kHalfLength, -kHalfDoor)}
-                                  : Segment{wall[2], get_corner(-kHalfDoor, kHalfWidth)};
+      const VectorSegment door = x == y ? VectorSegment{wall[0], get_corner(kHalfLength, -kHalfDoor)}
+                                        : VectorSegment{wall[2], get_corner(-kHalfDoor, kHalfWidth)};
       builder.add_door(fmt::format("{}-door-{}", id, ++door_number), CityBuilder::kGroundLevel, door);
       if (x != y) std::ranges::reverse(wall);
       builder.add_obstacle(CityBuilder::kGroundLevel, wall);

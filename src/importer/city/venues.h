@@ -13,7 +13,7 @@ void build_station(CityBuilder& builder, const std::string& id, const Pose& pose
 /// Builds the empty stadium that `surge_count` pedestrians fill, east of `min_x`, with a ramp to `entrance`:
 /// a stretch of the ground level's eastern boundary, from south to north. Returns the circle that contains
 /// it.
-std::pair<Vector2, double> build_arena(CityBuilder& builder, uint32_t surge_count, const Segment& entrance,
-                                       double min_x);
+std::pair<Vector2, double> build_arena(CityBuilder& builder, uint32_t surge_count,
+                                       const VectorSegment& entrance, double min_x);
 
 }  // namespace throng

@@ -3,9 +3,9 @@
 #include <map>
 
 #include "base/error.h"
+#include "base/parallel.h"
 #include "importer/planar.h"
 #include "spatial/box_index.h"
-#include "spatial/parallel.h"
 #include "spatial/plane_geometry.h"
 
 namespace throng {

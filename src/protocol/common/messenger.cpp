@@ -94,12 +94,6 @@ std::optional<wire::Envelope> Messenger::receive_message(Message& message) {
   return std::nullopt;
 }
 
-Bytes serialize_message(const google::protobuf::MessageLite& message) {
-  Bytes bytes(message.ByteSizeLong());
-  message.SerializeWithCachedSizesToArray(bytes.data());
-  return bytes;
-}
-
 uint64_t compute_address_checksum(const AddressBook& addresses) {
   uint64_t checksum = 0;
   for (const auto& [node, address] : addresses)

@@ -5,6 +5,7 @@
 
 #include "proto/protocol.pb.h"
 #include "protocol/common/scheduler.h"
+#include "storage/protobuf.h"
 #include "storage/span_index.h"
 
 namespace throng {
@@ -78,18 +79,6 @@ class Messenger {
   Throttle expiry_;
   Scheduler scheduler_;
 };
-
-Bytes serialize_message(const google::protobuf::MessageLite& message);
-
-/// Throws CorruptDataError.
-template <typename Proto>
-Proto parse_message(ByteSpan bytes) {
-  Proto message;
-  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    throw CorruptDataError("malformed {} of {} bytes", message.GetTypeName(), bytes.size());
-  }
-  return message;
-}
 
 using AddressBook = std::map<NodeId, Address>;
 

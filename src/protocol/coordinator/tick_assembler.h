@@ -3,7 +3,6 @@
 #include <deque>
 #include <map>
 #include <optional>
-#include <set>
 
 #include "partition/region_map.h"
 #include "proto/protocol.pb.h"

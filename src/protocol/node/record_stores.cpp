@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <optional>
 #include "storage/chain.h"
 #include "storage/entity_codec.h"
 #include "storage/run_directory.h"

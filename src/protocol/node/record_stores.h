@@ -3,8 +3,6 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
-#include <optional>
-#include <set>
 #include <vector>
 
 #include "protocol/common/messenger.h"

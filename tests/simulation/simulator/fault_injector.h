@@ -17,8 +17,6 @@ class FaultInjector {
   /// but two hosts remain.
   void heal_faults();
 
-  /// Whether stored data was destroyed, so that a committed tick may be absent until it is recomputed.
-  bool has_damaged_disks() const { return has_damaged_disks_; }
   /// How often each kind was injected.
   const std::map<std::string, uint64_t>& get_fault_counts() const { return fault_counts_; }
 
@@ -83,6 +81,7 @@ class FaultInjector {
   bool is_active_ = false;
   /// The next Prepare or Start message triggers a fault.
   bool is_armed_ = false;
+  /// Whether stored data was destroyed, so that a committed tick may be absent until it is recomputed.
   bool has_damaged_disks_ = false;
   std::set<NodeId> destroyed_nodes_;
   std::map<NodeId, SimulatedDisk::Files> old_disks_;

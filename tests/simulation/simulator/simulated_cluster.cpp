@@ -109,6 +109,17 @@ Server* SimulatedCluster::find_leader() {
                                                                                            : nullptr;
 }
 
+Server& SimulatedCluster::find_busiest_node() {
+  return nodes_.at(std::ranges::max(get_status().nodes, {}, &NodeStatus::region_count).id);
+}
+
+Duration SimulatedCluster::get_longest_commit_gap(size_t first_index) const {
+  Duration gap{};
+  for (size_t index = first_index; index < commit_times_.size(); ++index)
+    gap = std::max(gap, commit_times_[index] - commit_times_[index - 1]);
+  return gap;
+}
+
 ClusterStatus SimulatedCluster::get_status() {
   Server* const leader = find_leader();
   return leader == nullptr ? ClusterStatus() : leader->get_coordinator().get_status();

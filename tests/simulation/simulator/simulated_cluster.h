@@ -51,6 +51,8 @@ class SimulatedCluster {
 
   /// The running coordinator that the metadata store names, unless it is paused.
   Server* find_leader();
+  /// The node with the most regions.
+  Server& find_busiest_node();
   /// The leader's; empty without one.
   ClusterStatus get_status();
   std::optional<RunStatus> find_run_status(RunId run);
@@ -86,6 +88,8 @@ class SimulatedCluster {
 
   /// The time of each commit that a coordinator reported for the first time.
   const std::vector<Time>& get_commit_times() const { return commit_times_; }
+  /// Of the gaps that end at the commit `first_index` of those, or later; `first_index` is positive.
+  Duration get_longest_commit_gap(size_t first_index = 1) const;
 
  private:
   /// A client's view of a run on one coordinator.

@@ -2,8 +2,6 @@
 
 #include <latch>
 
-#include <numeric>
-
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "base/thread_pool.h"

@@ -140,8 +140,4 @@ std::string get_compile_error(const std::string& yaml) {
   return "";
 }
 
-std::string format_rectangle(double min_x, double min_y, double max_x, double max_y) {
-  return fmt::format("'POLYGON (({0} {1}, {2} {1}, {2} {3}, {0} {3}, {0} {1}))'", min_x, min_y, max_x, max_y);
-}
-
 }  // namespace throng

@@ -24,7 +24,4 @@ bool is_connected_without_doors(const Mesh& mesh, const Point2& from, const Poin
 /// The message of the InputError that compiling `yaml` throws, or "".
 std::string get_compile_error(const std::string& yaml);
 
-/// WKT of a rectangle, in quotes.
-std::string format_rectangle(double min_x, double min_y, double max_x, double max_y);
-
 }  // namespace throng

@@ -7,14 +7,10 @@
 #include "model/simd_target.h"
 #include "support/crowd_scenarios.h"
 #include "support/crowd_simulation.h"
+#include "support/entity_order.h"
 
 namespace throng {
 namespace {
-
-std::vector<Entity> sort_by_id(std::vector<Entity> entities) {
-  std::ranges::sort(entities, {}, &Entity::id);
-  return entities;
-}
 
 /// Repeats the last step of `simulation` on shuffled groups, each with the smallest halo that is allowed.
 void check_grouped_step(const CrowdSimulation& simulation, int32_t group_size_mm, std::mt19937& random) {

@@ -5,7 +5,6 @@
 #include <asio/ip/tcp.hpp>
 #include <asio/read.hpp>
 #include <asio/write.hpp>
-#include <thread>
 
 #include "runtime/cluster_client.h"
 #include "support/temporary_directory.h"

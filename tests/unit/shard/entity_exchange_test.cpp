@@ -7,6 +7,7 @@
 #include <random>
 
 #include "support/box_domain.h"
+#include "support/entity_order.h"
 
 namespace throng {
 namespace {
@@ -63,11 +64,6 @@ void move_entity(Entity& entity, Random& random) {
                      std::clamp(from.z + draw_offset(random, 500), 0, 8191)};
   entity.flags = (lane.contains(entity.position) ? Entity::kWideFlag : 0) | (entity.id & Entity::kKindMask);
   entity.timer = random();
-}
-
-std::vector<Entity> sort_by_id(std::vector<Entity> entities) {
-  std::ranges::sort(entities, {}, &Entity::id);
-  return entities;
 }
 
 /// Runs the exchanges of all nodes on entities that walk at random, appear and disappear.

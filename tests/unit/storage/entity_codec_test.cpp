@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include "support/entity_order.h"
 
 namespace throng {
 namespace {
@@ -26,11 +27,6 @@ Entity perturb_entity(std::mt19937& random, Entity entity) {
   auto bytes = std::bit_cast<std::array<uint8_t, sizeof(Entity)>>(entity);
   if (random() % 4 == 0) bytes[sizeof(EntityId) + random() % (bytes.size() - sizeof(EntityId))] = random();
   return std::bit_cast<Entity>(bytes);
-}
-
-std::vector<Entity> sort_by_id(std::vector<Entity> entities) {
-  std::ranges::sort(entities, {}, &Entity::id);
-  return entities;
 }
 
 TEST(EntityCodec, SnapshotsPreserveEveryBitAndTheOrder) {

@@ -7,6 +7,7 @@
 #include <numbers>
 #include <vector>
 
+#include "support/compiled_world.h"
 #include "traffic_run.h"
 
 namespace throng {
@@ -16,10 +17,6 @@ using Position = std::array<double, 2>;
 
 Position make_polar(double radius, double angle) {
   return {radius * std::cos(angle), radius * std::sin(angle)};
-}
-
-std::string format_rectangle(double min_x, double min_y, double max_x, double max_y) {
-  return fmt::format("'POLYGON (({0} {1}, {2} {1}, {2} {3}, {0} {3}, {0} {1}))'", min_x, min_y, max_x, max_y);
 }
 
 class ScenarioText {
