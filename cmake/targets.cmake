@@ -20,6 +20,21 @@ function(throng_add_module name)
   endforeach()
 endfunction()
 
+# Adds the constant <name> to a module: a hash of the source files that match the patterns, relative to src/.
+function(throng_add_source_hash module name)
+  list(TRANSFORM ARGN PREPEND ${PROJECT_SOURCE_DIR}/src/ OUTPUT_VARIABLE patterns)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
+  list(FILTER sources INCLUDE REGEX "\\.(cpp|h|proto)$")
+  set(script ${PROJECT_SOURCE_DIR}/cmake/write_source_hash.cmake)
+  set(output ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
+  add_custom_command(
+    OUTPUT ${output}
+    COMMAND ${CMAKE_COMMAND} -DNAME=${name} "-DSOURCES=${sources}" -DOUTPUT=${output} -P ${script}
+    DEPENDS ${sources} ${script}
+    VERBATIM)
+  target_sources(throng_${module} PRIVATE ${output})
+endfunction()
+
 # Defines the GoogleTest executable <name>_test from the sources in the current directory.
 function(throng_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)

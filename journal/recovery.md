@@ -24,7 +24,7 @@ which tick can be restored, and from where? The budget is a commit gap of 2 s, w
   reports have stopped, and counts silence only while it is running itself.
 - **Standbys count polls, not seconds,** so a stall of etcd or of the whole machine deposes nobody.
 
-## Commit gap in the simulator
+## The first figures, in the simulator
 
 1,000 nodes at 30 ticks/s, with round trips of about 2 ms. These hold the protocol's timeouts and round trips, but not the time
 to decode or to write snapshots.
@@ -38,7 +38,7 @@ to decode or to write snapshots.
 The pause is almost all timeout, and the rollback of all nodes is about 0.2 s. Replaying only the lost regions would need each
 node to log its outgoing messages, and could save at most that; it was not built.
 
-The ping timeout of 0.7 s is longer than the 0.4 s in the design. Three runs of 1,000 processes on 32 shared cores, at load
+The ping timeout was then 0.7 s, longer than the 0.4 s in the design. Three runs of 1,000 processes on 32 shared cores, at load
 averages of 240 to 630 and with commit gaps of up to 2.7 s, had no recovery with it. A shorter one was not tried there.
 
 ## Takeover on real machines
@@ -78,9 +78,9 @@ The first three changes were made together, so only their own phases can be told
 | Replicas own the lost regions | A new placement shifted cuts along the curve, and each shift needs a transfer and often a handshake | No region moves before the first commit. Those replicas have twice their load for one window |
 | The first map is a difference; addresses are sent only if their checksum differs | 20,000 regions x 36 bytes x 1,000 nodes = 720 MB | 0.7 MB in the simulator. From the start to the first commit: 2 s or more before, 0.3-0.9 s for a node and 0.8-2.0 s for a machine after |
 | Pings after 50 ms, and a least timeout of 0.3 s with twice the margin | 0.85 s of the 1.3 s was detection | A pause at 100 nodes costs 0.64-0.85 s |
-| A host that alone is silent has its own timeout | At 1,000 nodes, pings that queued behind maps kept the timeout at 1-2 s. Once a pause has stalled the cluster, every other node answers at once | See docs/scaling.md |
+| A host that alone is silent has its own timeout | At 1,000 nodes, pings that queued behind maps kept the timeout at 1-2 s. Once a pause has stalled the cluster, every other node answers at once | With the next row, the 95th percentile of 20 faults at 1,000 nodes: 0.73 s for a killed node, 1.33 s for a paused one, and 1.68 and 2.27 s for a machine. The first trial had 1.2-1.8 s for kills and 2.3-4.7 s for pauses, but also an older transport |
 | A recovery grants one tick until it commits | Fast nodes ran up to 28 ticks ahead on the cores that slow ones needed | 80 nodes on 4 cores, 8 kills each: mean gap 0.43 s before, 0.33 s after |
-| A failed link evicts a host, until a probe succeeds | Each node of the host cost a recovery, and each came back after 5 s to fail again with a longer timeout | One recovery per dead link |
+| A failed link evicts a host, until a probe succeeds | Each node of the host cost a recovery, and each came back after 5 s to fail again with a longer timeout | One gap of 1.7-2.3 s per dead link, against 3.7 and 6.6 s |
 
 One of my changes made things worse: checking every 25 ms instead of 50 also halved the most time that one check may count as silence. A leader of
 1,000 nodes is often busy for longer, so it counted 1.5 s of a pause in 2.4 s. The limit is 100 ms again.
@@ -90,6 +90,9 @@ Their longest commit gap was 1.7 s.
 
 Not built:
 
+- **Replay of only the lost regions.** Rolling all 1,000 nodes back costs at most what a killed node does, 0.58 s at the median. A killed machine
+  costs 1.44 s with the same rollback, so the rest is probably the work of the one machine that takes over, which a replay would also have. Only a paused
+  machine misses the goal of 2 s, by 0.27 s at the 95th percentile; a replay might close that, and was not tried.
 - **Unchanged chains across generations.** A profile of a recovering node with 50,000 agents shows no snapshot encoding among its top 20 entries.
 - **Streams between each replica and its owner's peers, opened in advance.** They would triple the handshakes of every map, to save about ten
   per failed node.
@@ -101,7 +104,9 @@ The time is that of the compute threads, because reads and heartbeats would hide
 My first version watched only a running task, and so missed a thread that was stopped between two.
 
 The scrub is scheduled by the leader, because only it knows which runs are listed and which history batches a node should have. Before it, the
-simulator skipped its final check of two copies in seeds that flip bits, and that check did not read payloads. It now does both.
+simulator skipped its final check of two copies in seeds that flip bits, and that check did not read payloads. It now does both, and 6 of 100,800 seeds
+failed it. A node that indexes its segments again, as after thinning, drops a frame with a damaged directory, so the scrub never met the record.
+An audit now follows every round.
 
 ## Planted bugs
 
@@ -110,15 +115,18 @@ they would ship.
 
 | Bug | First failing seed | Check |
 | --- | --- | --- |
-| `commit_on_one_copy` | 0 | P1 |
+| `commit_on_one_copy` | 2 | P1 |
 | `history_on_one_host` | 0 | P1 |
 | `skipped_fsync` | 0 | P1 |
-| `both_copies_on_one_host` | 0 | P1 |
+| `both_copies_on_one_host` | 4 | P1 |
 | `dropped_migrant` | 0 | P5 |
 | `duplicate_with_drop` | 0 | P5 |
-| `stale_generation_accepted` | 2 | A node rejects the message |
+| `stale_generation_accepted` | 1 | A node rejects the message |
 | `narrow_ghost_band` | 1 | P3 |
 | `mixed_tick_read` | 0 | P4 |
-| `mark_before_watermark` | 0 | P1 |
-| `horizon_ignores_commits` | 9 | P5 |
-| `repair_to_the_same_host` | 54 | P1 |
+| `mark_before_watermark` | 2 | P1 |
+| `horizon_ignores_commits` | 6 | P5 |
+| `count_reported_before_it_is_stored` | 18 | P1 |
+| `deposed_leader_reports_its_count` | 149 | P1 |
+| `scrub_ignores_damage` | 38 | P1 |
+| `repair_to_the_same_host` | 5 | P1 |

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/file_descriptor.h"
+#include "storage/memory_copy.h"
 
 namespace throng {
 namespace {
@@ -18,7 +19,8 @@ class OpenFile {
  public:
   OpenFile(fs::path path, int flags)
       : path_(std::move(path)),
-        descriptor_(static_cast<int>(check_result(::open(path_.c_str(), flags | O_CLOEXEC, 0666), "open")), {}) {}
+        descriptor_(static_cast<int>(check_result(::open(path_.c_str(), flags | O_CLOEXEC, 0666), "open")),
+                    {}) {}
 
   int get() const { return descriptor_.get(); }
 
@@ -129,6 +131,8 @@ class SystemFileSystem final : public FileSystem {
     return {{static_cast<const uint8_t*>(address), size},
             std::shared_ptr<void>(address, [size](void* mapping) { ::munmap(mapping, size); })};
   }
+
+  MappedBytes map_file_copy(const fs::path& path) override { return map_memory_copy(path); }
 
   uint64_t get_file_size(const fs::path& path) override { return fs::file_size(path); }
 

@@ -41,6 +41,8 @@ class FileSystem {
   virtual void replace_file(const std::filesystem::path& path, ByteSpan bytes) = 0;
   virtual std::unique_ptr<ReadFile> open_file(const std::filesystem::path& path) = 0;
   virtual MappedBytes map_file(const std::filesystem::path& path) = 0;
+  /// As map_memory_copy.
+  virtual MappedBytes map_file_copy(const std::filesystem::path& path) = 0;
   virtual uint64_t get_file_size(const std::filesystem::path& path) = 0;
   virtual bool has_path(const std::filesystem::path& path) = 0;
   /// The sorted names in `directory`; empty when it does not exist.

@@ -1,8 +1,6 @@
 #include "world/world.h"
 
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <unistd.h>
+#include <fstream>
 
 #include <algorithm>
 
@@ -52,13 +50,12 @@ ByteSpan World::get_catalog_bytes() const {
 std::shared_ptr<const World> open_world(const std::filesystem::path& path) {
   const size_t size = std::filesystem::file_size(path);
   if (size == 0) throw CorruptDataError("the world file {} is empty", path.string());
-  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) throw_system_error("cannot open " + path.string());
-  void* address = mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor, 0);
-  close(descriptor);
-  if (address == MAP_FAILED) throw_system_error("cannot map " + path.string());
-  const std::shared_ptr<const void> owner(address, [size](void* mapping) { munmap(mapping, size); });
-  return std::make_shared<World>(WorldFile({static_cast<const uint8_t*>(address), size}, owner));
+  // A mapping would follow later damage to the file.
+  Bytes bytes(size);
+  if (!std::ifstream(path, std::ios::binary)
+           .read(reinterpret_cast<char*>(bytes.data()), static_cast<std::streamsize>(size)))
+    throw_system_error("cannot read " + path.string());
+  return make_world(std::move(bytes));
 }
 
 std::shared_ptr<const World> make_world(Bytes bytes) {

@@ -138,6 +138,12 @@ def corrupt_node_disk(cluster, run):
     cluster.restart_processes([node])
 
 
+def damage_world_in_use(cluster, run):
+    for path in cluster.directory.rglob("worlds/*.bin"):
+        with path.open("r+b") as file:
+            file.write(bytes(path.stat().st_size))
+
+
 def destroy_both_copies(cluster, run):
     nodes = [node for node in cluster.list_processes("node") if node["host"] != "host-2"]
     cluster.kill_processes(nodes)
@@ -167,6 +173,7 @@ def kill_everything(cluster, run):
         wipe_each_etcd_member,
         restore_old_node_disk,
         corrupt_node_disk,
+        damage_world_in_use,
         destroy_both_copies,
         kill_everything,
     ],

@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-SCRIPT = Path(__file__).resolve().parents[2] / "cmake/write_model_version.cmake"
+SCRIPT = Path(__file__).resolve().parents[2] / "cmake/write_source_hash.cmake"
 
 
 def compute_version(directory, *texts):
@@ -11,7 +11,7 @@ def compute_version(directory, *texts):
     for source, text in zip(sources, texts, strict=True):
         source.write_text(text, newline="")
     output = directory / "version.cpp"
-    definitions = [f"-DSOURCES={';'.join(map(str, sources))}", f"-DOUTPUT={output}"]
+    definitions = ["-DNAME=kVersion", f"-DSOURCES={';'.join(map(str, sources))}", f"-DOUTPUT={output}"]
     subprocess.run(["cmake", *definitions, "-P", SCRIPT], check=True)
     return output.read_text()
 

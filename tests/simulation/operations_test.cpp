@@ -227,20 +227,23 @@ SIMULATION_TEST(OperationsTest, ALeaderServesButDoesNotContinueARunOfAnotherMode
   cluster.read_tick(kRun, 20);
 }
 
-SIMULATION_TEST(OperationsTest, ANodeRefusesARunOfAnotherModelVersion) {
-  TestCluster cluster({3, 3, 1});
-  RunDefinition definition = cluster.reference.get_definition();
-  ++definition.model_version;
-  wire::Envelope envelope;
-  envelope.set_sender("other");
-  envelope.mutable_prepare()->add_lineage(kRun);
-  envelope.mutable_prepare()->set_definition(serialize_run_definition(definition));
-  std::string error;
-  cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
-    error = parse_message<wire::Envelope>(message.envelope).response().error();
-  };
-  cluster.get_nodes()[0].process->machine->handle_message({serialize_message(envelope)});
-  EXPECT_THAT(error, HasSubstr("model version"));
+SIMULATION_TEST(OperationsTest, ANodeRefusesAnotherModelVersionAndIgnoresAnotherWireVersion) {
+  for (const bool has_same_wire_version : {true, false}) {
+    TestCluster cluster({3, 3, 1});
+    RunDefinition definition = cluster.reference.get_definition();
+    ++definition.model_version;
+    wire::Envelope envelope;
+    envelope.set_sender("other");
+    envelope.mutable_prepare()->add_lineage(kRun);
+    envelope.mutable_prepare()->set_definition(serialize_run_definition(definition));
+    envelope.set_wire_version(kWireVersion + (has_same_wire_version ? 0 : 1));
+    std::string error;
+    cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
+      error = parse_message<wire::Envelope>(message.envelope).response().error();
+    };
+    cluster.get_nodes()[0].process->machine->handle_message({serialize_message(envelope)});
+    EXPECT_EQ(error.find("model version") != std::string::npos, has_same_wire_version) << error;
+  }
 }
 
 SIMULATION_TEST(OperationsTest, RefusesInvalidRequests) {

@@ -208,6 +208,17 @@ SIMULATION_TEST(RecoveryTest, TheScrubReplacesAFrameThatANodeHasDroppedFromItsIn
   cluster.check_disks(kRun, 2);
 }
 
+SIMULATION_TEST(RecoveryTest, TheScrubRewritesAWorldFileThatIsInUse) {
+  TestCluster cluster({3, 3, 1, 10s});
+  cluster.options.ticks_per_second = 2;
+  cluster.start_run(10);
+  const std::string path = get_cached_world_path("/worlds", cluster.reference.get_definition().world_hash);
+  const Bytes contents = cluster.get_nodes()[0].disk.files.at(path).bytes;
+  for (Server& node : cluster.get_nodes()) node.disk.files.at(path).bytes.at(100) ^= 4;
+  cluster.run_for(15s);
+  for (Server& node : cluster.get_nodes()) EXPECT_EQ(node.disk.files.at(path).bytes, contents);
+}
+
 SIMULATION_TEST(RecoveryTest, FinishesWhileALinkStaysDead) {
   TestCluster cluster({4, 4, 2});
   cluster.start_run();

@@ -8,6 +8,8 @@ namespace {
 /// The resolution of call timeouts.
 constexpr Duration kExpiryInterval = std::chrono::milliseconds(250);
 
+constexpr Duration kMinWarningInterval = std::chrono::seconds(10);
+
 const SharedBytes& get_empty_payload() {
   static const SharedBytes payload = share_bytes({});
   return payload;
@@ -44,6 +46,7 @@ Messenger::Messenger(Environment& environment, Address address)
 void Messenger::send_envelope(const Address& address, Channel channel, wire::Envelope envelope,
                               SharedBytes payload) {
   envelope.set_sender(address_);
+  envelope.set_wire_version(kWireVersion);
   if (term_ != 0) {
     envelope.set_term(term_);
     envelope.set_stamp_us(environment_.get_time().count());
@@ -84,6 +87,14 @@ std::optional<wire::Envelope> Messenger::receive_message(Message& message) {
   wire::Envelope envelope;
   if (!envelope.ParseFromArray(message.envelope.data(), static_cast<int>(message.envelope.size()))) {
     spdlog::debug("ignoring a malformed envelope of {} bytes", message.envelope.size());
+    return std::nullopt;
+  }
+  if (envelope.wire_version() != kWireVersion) {
+    if (const Time now = environment_.get_time(); now >= next_warning_time_) {
+      next_warning_time_ = now + kMinWarningInterval;
+      spdlog::warn("ignoring {}: its build has wire version {}, and this one {}", envelope.sender(),
+                   envelope.wire_version(), kWireVersion);
+    }
     return std::nullopt;
   }
   if (!message.payload) message.payload = get_empty_payload();

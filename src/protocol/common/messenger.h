@@ -10,6 +10,10 @@
 
 namespace throng {
 
+/// A hash of the sources that produce and interpret messages (protocol/CMakeLists.txt). A process ignores
+/// those of another version.
+extern const uint32_t kWireVersion;
+
 /// The outcome of a call.
 struct Reply {
   wire::Response response;
@@ -53,8 +57,8 @@ class Messenger {
 
   void fail_calls(const Address& address);
 
-  /// Returns the envelope of `message`, unless it is malformed or is a response, which goes to its handler.
-  /// Afterwards the message's payload is not null.
+  /// Returns the envelope of `message`, unless it is malformed, of another wire version or a response, which
+  /// goes to its handler. Afterwards the message's payload is not null.
   std::optional<wire::Envelope> receive_message(Message& message);
 
   Responder make_responder(const wire::Envelope& request, Channel channel) {
@@ -76,6 +80,7 @@ class Messenger {
   Generation term_ = 0;
   uint64_t next_call_id_;
   std::map<uint64_t, Call> calls_;
+  Time next_warning_time_{};
   Throttle expiry_;
   Scheduler scheduler_;
 };

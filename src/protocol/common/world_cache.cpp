@@ -25,7 +25,7 @@ void verify_world_hash(ByteSpan bytes, const Hash128& hash) {
 
 std::shared_ptr<const World> map_world(FileSystem& file_system, const std::filesystem::path& path,
                                        const Hash128& hash) {
-  MappedBytes mapped = file_system.map_file(path);
+  MappedBytes mapped = file_system.map_file_copy(path);
   verify_world_hash(mapped.bytes, hash);
   return std::make_shared<const World>(WorldFile(mapped.bytes, std::move(mapped.owner)));
 }
@@ -70,6 +70,23 @@ void WorldCache::load_world(const Hash128& hash, std::vector<Address> sources, b
   load.first_source_deadline = scheduler_.get_time() + (waits_for_first_source ? kFirstSourceTimeout : 0s);
   load.handlers.push_back(std::move(handler));
   if (is_new) open_cached_file(hash);
+}
+
+void WorldCache::keep_world(const Hash128& hash, std::vector<Address> sources, WorldHandler handler) {
+  load_world(
+      hash, std::move(sources), false, [this, hash, handler = std::move(handler)](const WorldResult& world) {
+        if (!world.value || !open_worlds_.contains(hash)) return handler(world);
+        scheduler_.run_task(
+            Executor::kRead,
+            [&file_system = file_system_, path = get_cached_world_path(directory_, hash),
+             world = world.value] {
+              const ByteSpan bytes = world->get_file().get_bytes();
+              if (!file_system.has_path(path) || !std::ranges::equal(file_system.map_file(path).bytes, bytes))
+                file_system.replace_file(path, bytes);
+              return world;
+            },
+            handler);
+      });
 }
 
 void WorldCache::open_cached_file(const Hash128& hash) {

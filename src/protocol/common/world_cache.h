@@ -26,6 +26,9 @@ class WorldCache {
   void load_world(const Hash128& hash, std::vector<Address> sources, bool waits_for_first_source,
                   WorldHandler handler);
 
+  /// As load_world, but also verifies the file of a world that is open, and rewrites it if it is damaged.
+  void keep_world(const Hash128& hash, std::vector<Address> sources, WorldHandler handler);
+
   /// Stores `bytes` durably, if they have `hash`.
   void store_world(const Hash128& hash, SharedBytes bytes, WorldHandler handler);
 

@@ -259,8 +259,7 @@ class NodeMachine final : public Machine {
 
   void fetch_world(const wire::Envelope& envelope) {
     const wire::WorldRequest& request = envelope.world_request();
-    worlds_.load_world(parse_hash(request.hash()), {request.sources().begin(), request.sources().end()},
-                       false,
+    worlds_.keep_world(parse_hash(request.hash()), {request.sources().begin(), request.sources().end()},
                        [responder = messenger_.make_responder(envelope, Channel::kControl)](
                            const WorldCache::WorldResult& world) { responder.send_status(world.error); });
   }

@@ -130,8 +130,7 @@ class SeededSimulation {
       const std::optional<Box3> box = draw_box(tick);
       cluster_.read_tick(run, tick, box);
     }
-    // Damage that no read has touched is found by the next scrub. A world file is verified once no model uses
-    // it.
+    // Damage that no read has touched is found by the next scrub.
     if (injector_.get_fault_counts().contains("flip_bits")) cluster_.run_for(3 * kScrubInterval);
     cluster_.run_until_replicated();
     cluster_.check_disks(run, 2);

@@ -19,6 +19,7 @@ class SimulatedDisk final : public FileSystem {
   void replace_file(const std::filesystem::path& path, ByteSpan bytes) override;
   std::unique_ptr<ReadFile> open_file(const std::filesystem::path& path) override;
   MappedBytes map_file(const std::filesystem::path& path) override;
+  MappedBytes map_file_copy(const std::filesystem::path& path) override { return map_file(path); }
   uint64_t get_file_size(const std::filesystem::path& path) override { return get_file(path).bytes.size(); }
   bool has_path(const std::filesystem::path& path) override;
   std::vector<std::string> list_directory(const std::filesystem::path& directory) override;

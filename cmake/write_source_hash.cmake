@@ -1,4 +1,4 @@
-# Script: writes OUTPUT, a C++ file that defines kModelVersion as a hash of the files in SOURCES.
+# Script: writes OUTPUT, a C++ file that defines the constant NAME as a hash of the files in SOURCES.
 # Line breaks, indentation and lines that hold only a comment do not count.
 set(hashes "")
 foreach(source ${SOURCES})
@@ -11,4 +11,4 @@ endforeach()
 list(SORT hashes)
 string(SHA256 hash "${hashes}")
 string(SUBSTRING ${hash} 0 8 version)
-file(WRITE ${OUTPUT} "#include <cstdint>\nnamespace throng {\nextern const uint32_t kModelVersion = 0x${version};\n}\n")
+file(WRITE ${OUTPUT} "#include <cstdint>\nnamespace throng {\nextern const uint32_t ${NAME} = 0x${version};\n}\n")
