@@ -160,8 +160,14 @@ class DirectoryRecordSource final : public RecordSource {
 
 std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& directory) {
   RunManifest manifest = read_run_manifest(directory);
+  const bool has_finished = get_system_file_system().has_path(get_finished_marker_path(directory));
   const auto source = std::make_shared<DirectoryRecordSource>(directory, manifest);
   const auto history = std::make_shared<const History>(source->read_history());
+  if (has_finished && !history->is_finished()) {
+    throw CorruptDataError("the history of the finished run {} is damaged in every copy from tick {}; {}",
+                           directory.string(), history->get_committed_tick_count(),
+                           manifest.is_reference ? "run it again" : "`throng run --resume` recomputes it");
+  }
   return make_run_reader(
       std::move(manifest.definition),
       parse_catalog(get_system_file_system().read_file(get_catalog_path(directory))),

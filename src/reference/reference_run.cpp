@@ -120,9 +120,10 @@ void write_reference_run(const Model& model, const std::filesystem::path& output
   while (true) {
     writer.write_tick(simulation);
     observe_tick(simulation);
-    if (simulation.is_finished()) return;
+    if (simulation.is_finished()) break;
     simulation.advance_tick();
   }
+  get_system_file_system().replace_file(get_finished_marker_path(output_directory), {});
 }
 
 }  // namespace throng

@@ -118,6 +118,17 @@ LocalRunOptions resolve_options(const fs::path& directory, LocalRunOptions optio
   return options;
 }
 
+/// A finished run whose history is damaged counts as unfinished, because the cluster recomputes it.
+RunProgress read_resumable_progress(const fs::path& directory) {
+  try {
+    return open_run_directory(directory)->get_progress();
+  } catch (const CorruptDataError& error) {
+    if (!fs::exists(get_finished_marker_path(directory))) throw;
+    spdlog::warn("{}", error.what());
+    return {};
+  }
+}
+
 RunRequest make_run_request(const RunManifest& manifest, const RunOptions& options) {
   RunRequest request{.run = manifest.run, .definition = manifest.definition, .options = options};
   for (const Ancestor& ancestor : manifest.ancestors) {
@@ -200,7 +211,7 @@ void run_local_cluster(const fs::path& run_directory, const LocalRunOptions& req
   const RunManifest manifest = read_run_manifest(run_directory);
   const fs::path directory = fs::canonical(run_directory);
   const FileDescriptor lock = acquire_lock_file(directory / "run.lock", kLockTimeout);
-  if (const RunProgress progress = open_run_directory(directory)->get_progress(); progress.is_finished) {
+  if (const RunProgress progress = read_resumable_progress(directory); progress.is_finished) {
     spdlog::info("the run is already finished, at tick {}", progress.committed_tick_count - 1);
     const TransientFiles stale_files(directory);
     return;
@@ -213,6 +224,7 @@ void run_local_cluster(const fs::path& run_directory, const LocalRunOptions& req
   LocalClusterConfig config{options.node_count, options.host_count, options.thread_count, 1};
   const std::vector<BoundSocket> reserved_ports = reserve_cluster_ports(config);
 
+  get_system_file_system().remove_path(get_finished_marker_path(directory));
   const DeferredSignals signals;
   const RunRequest request = make_run_request(manifest, options.run);
   while (received_signal == 0 && !run_until_disk_is_full(directory, config, request, report_status)) {
@@ -221,8 +233,9 @@ void run_local_cluster(const fs::path& run_directory, const LocalRunOptions& req
     wait_until([&] { return received_signal != 0 || fs::space(directory).available >= kRestartBytes; },
                std::chrono::years(1));
   }
-  if (received_signal != 0)
-    spdlog::info("interrupted; continue with: throng run --resume {}", run_directory.string());
+  if (received_signal == 0)
+    return get_system_file_system().replace_file(get_finished_marker_path(directory), {});
+  spdlog::info("interrupted; continue with: throng run --resume {}", run_directory.string());
 }
 
 }  // namespace throng

@@ -73,10 +73,15 @@ fs::path get_segment_directory(const fs::path& data_directory, uint64_t run) {
   return data_directory / "runs" / format_run_id(run);
 }
 
+fs::path get_finished_marker_path(const fs::path& run_directory) {
+  return run_directory / "finished";
+}
+
 bool is_run_file(const fs::path& path) {
   const fs::path directory = path.parent_path();
   const std::array files = {get_manifest_path(directory), get_catalog_path(directory),
-                            get_world_path(directory), directory / "options.json"};
+                            get_world_path(directory), get_finished_marker_path(directory),
+                            directory / "options.json"};
   return path.extension() == ".segment" ||
          (fs::exists(get_catalog_path(directory)) && std::ranges::count(files, path) != 0);
 }
