@@ -193,7 +193,10 @@ def summarize_workload(result: Measurements) -> Json:
         summary["mean_entity_count"] = round(statistics.mean(result.entity_counts))
         summary["max_entity_count"] = max(result.entity_counts)
     slowdowns = [round(100 * (1 - 1 / ratio), 1) for ratio in result.time_ratios]
-    return summary | {"slowdown_percent": round(statistics.mean(slowdowns), 1), "phase_slowdowns": slowdowns}
+    return summary | {
+        "slowdown_percent": round(statistics.median(slowdowns), 1),
+        "phase_slowdowns": slowdowns,
+    }
 
 
 def main() -> None:

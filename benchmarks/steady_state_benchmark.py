@@ -29,7 +29,7 @@ from throng_cli import (
 HALL_LENGTH_M = 100
 HALL_WIDTH_M = 60
 #: The mean population of a hall, and the births per cycle that sustain it.
-AGENTS_PER_HALL = 2500
+AGENTS_PER_HALL = 4500
 BIRTHS_PER_CYCLE = 12_000
 CYCLE_SECONDS = 360
 WINDOW_COUNT = 10
@@ -115,7 +115,7 @@ def print_windows(stats: Json, samples: list[tuple[int, Counter[str]]]) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--agents", type=int, default=400_000, help="the approximate steady population")
+    parser.add_argument("--agents", type=int, default=145_000, help="the approximate steady population")
     parser.add_argument("--ticks", type=int, default=36_000)
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--seed", type=int, default=1)

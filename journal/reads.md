@@ -1,0 +1,44 @@
+# Reads under load, and a flat coordinator
+
+## Problem
+
+Twenty clients that each read a 100 m box per second must get a p99 of 200 ms, and slow the run by under 5%. The first
+measurement, on four 8-core machines with 5 M agents, gave 356 to 490 ms. From a directory, one such read took 0.8 s of CPU.
+
+The floor is the decoding. The fullest box holds 78,000 agents, its regions about 110,000, and each has 64 deltas on
+average: 7 M entity-ticks, or 56 ms at 8 ns. Halving the snapshot interval would exceed 0.75 stored bytes per agent-step.
+
+## Changes
+
+p99 of HTTP reads around a random agent, on four 8-core machines. Each row had other machines unless it says so, and the
+machines differ by more than some of the changes.
+
+| Change | Effect |
+| --- | --- |
+| None | 482 ms |
+| Open a segment once per read, not twice per frame; skip the bytes between distant records; keep layouts encoded | 59% of a directory read's CPU had been in the kernel. With the next row, a box of 60,000 agents takes 57 ms of CPU, half of it to start the process |
+| Decode on 8 threads per node; expand motion codes in a vectorized pass; radix sort; 32 small reads at once instead of 4 | 234 ms. `apply_delta` 12.9 to 8.4 ns, on a machine whose load varied |
+| Send the result to the coordinator as a snapshot, 11 instead of 40 bytes per agent | Not isolated. On an idle cluster a 3 MB box had taken 45 to 120 ms, and a box of one region 10 ms. Regions doubled in size meanwhile: 283 ms |
+| Small boxes on their own threads, at normal priority (same machines) | 283 to 197 ms; in the arena 481 to 288 ms, but the slowdown there rose from 5% to 10% |
+
+## Wrong guesses and failures
+
+- **Decoding would dominate.** System calls did in a directory, and the network did between machines.
+- **Low priority would be free.** A thread at nice 10 gets a tenth of a busy core, so one region of 16,000 agents can take
+  over 100 ms, and the read waits for its last region.
+- **Reading chains in parallel groups would shorten a fork's first tick**, whose serial read takes 45 ms. It went from
+  0.45 to 0.49 s and took 12% more CPU; removed.
+- **Not built:** sharing a read between the owner and the replica, which would halve the load on the arena's nodes; Huffman
+  tables that are not rebuilt per block; a fork that continues its parent's chains instead of writing snapshots.
+
+A fork's first tick took 0.33 to 0.47 s on 32 cores at 1d885fd, and 0.45 to 0.62 s at da7144d. Between them regions doubled
+and threads began to share allocator arenas; the cause was not isolated.
+
+## Memory over 36,000 ticks
+
+With 360,000 agents, time per tick, the nodes and the open files were flat, but the leading coordinator grew from 30 to 129 MB.
+It held each summary twice: decoded, and as a frame for new history holders.
+
+Summaries and layouts now stay encoded, in chunks of 256 KiB that move to unlinked, mapped files. An index of about 200 bytes per
+tick remains in the heap. The first version trusted those files, and a flipped bit there reached clients as a wrong digest; each
+range now has a checksum.
