@@ -164,15 +164,9 @@ std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& direc
   const auto source = std::make_shared<DirectoryRecordSource>(directory, manifest);
   const auto history = std::make_shared<const History>(source->read_history());
   if (has_finished && !history->is_finished()) {
-<<<<<<< Updated upstream
     throw CorruptDataError("the history of the finished run {} is damaged in every copy from tick {}; {}",
                            directory.string(), history->get_committed_tick_count(),
                            manifest.is_reference ? "run it again" : "`throng run --resume` recomputes it");
-=======
-    throw CorruptDataError("the history of the finished run {} is damaged in every copy from tick {}; {}",
-                           directory.string(), history->get_committed_tick_count(),
-                           manifest.is_reference ? "run it again" : "`throng run --resume` recomputes it");
->>>>>>> Stashed changes
   }
   return make_run_reader(
       std::move(manifest.definition),

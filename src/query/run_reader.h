@@ -70,13 +70,8 @@ std::unique_ptr<RunReader> make_run_reader(RunDefinition definition, Catalog cat
                                            HistoryAccess access_history,
                                            std::shared_ptr<RecordSource> source);
 
-<<<<<<< Updated upstream
 /// Reads the ticks that are committed in a run's output directory at the time of the call. Throws
 /// CorruptDataError if the run has finished, and its history does not say so.
-=======
-/// Reads the ticks that are committed in a run's output directory at the time of the call. Throws
-/// CorruptDataError if the run has finished, and its history does not say so.
->>>>>>> Stashed changes
 std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& directory);
 
 }  // namespace throng

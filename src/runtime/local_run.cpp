@@ -233,13 +233,8 @@ void run_local_cluster(const fs::path& run_directory, const LocalRunOptions& req
     wait_until([&] { return received_signal != 0 || fs::space(directory).available >= kRestartBytes; },
                std::chrono::years(1));
   }
-<<<<<<< Updated upstream
   if (received_signal == 0)
     return get_system_file_system().replace_file(get_finished_marker_path(directory), {});
-=======
-  if (received_signal == 0)
-    return get_system_file_system().replace_file(get_finished_marker_path(directory), {});
->>>>>>> Stashed changes
   spdlog::info("interrupted; continue with: throng run --resume {}", run_directory.string());
 }
 

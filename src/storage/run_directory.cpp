@@ -80,13 +80,8 @@ fs::path get_finished_marker_path(const fs::path& run_directory) {
 bool is_run_file(const fs::path& path) {
   const fs::path directory = path.parent_path();
   const std::array files = {get_manifest_path(directory), get_catalog_path(directory),
-<<<<<<< Updated upstream
                             get_world_path(directory), get_finished_marker_path(directory),
                             directory / "options.json"};
-=======
-                            get_world_path(directory), get_finished_marker_path(directory),
-                            directory / "options.json"};
->>>>>>> Stashed changes
   return path.extension() == ".segment" ||
          (fs::exists(get_catalog_path(directory)) && std::ranges::count(files, path) != 0);
 }

@@ -55,13 +55,8 @@ bool is_run_file(const std::filesystem::path& path);
 std::filesystem::path get_world_path(const std::filesystem::path& run_directory);
 std::filesystem::path get_catalog_path(const std::filesystem::path& run_directory);
 
-<<<<<<< Updated upstream
 /// An empty file that exists once the run has finished, so that a damaged history is not taken for a shorter
 /// run.
-=======
-/// An empty file that exists once the run has finished, so that a damaged history is not taken for a shorter
-/// run.
->>>>>>> Stashed changes
 std::filesystem::path get_finished_marker_path(const std::filesystem::path& run_directory);
 
 /// The parent of the nodes' data directories.
