@@ -8,7 +8,7 @@ import numpy as np
 import shapely
 
 from verification.rimea_walking import BODY_RADIUS
-from verification.scenario import SAMPLE_TYPE, Scenario, Trajectories, run_throng
+from verification.scenario import SAMPLE_TYPE, Scenario, Trajectories, simulate_throng
 
 STEPS_PER_TICK = 10
 # JuPedSim refuses bodies that touch each other or a wall.
@@ -33,7 +33,7 @@ def simulate_peer(scenario: Scenario, seed: int, interval_ticks: int) -> Traject
     }
     first_tick = copy(scenario)
     first_tick.duration = 0.1
-    start = run_throng(first_tick, seed, 2)
+    start = simulate_throng(first_tick, seed, 2)
     random = np.random.default_rng(seed)
     groups = {}
     for x, y, group in zip(start.x, start.y, start.group, strict=True):

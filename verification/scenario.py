@@ -139,7 +139,7 @@ class Trajectories:
         return np.bincount(frames[mask], minlength=frames.max() + 1)
 
 
-def run_throng(scenario: Scenario, seed: int, interval_ticks: int) -> Trajectories:
+def simulate_throng(scenario: Scenario, seed: int, interval_ticks: int) -> Trajectories:
     document = scenario.format_document(seed).encode()
     output = subprocess.run(
         [RECORDER, str(interval_ticks)], input=document, stdout=subprocess.PIPE, check=True
@@ -159,7 +159,7 @@ class Runner:
 
     seeds: Sequence[int]
     job_count: int = 1
-    engine: Engine = run_throng
+    engine: Engine = simulate_throng
     peer: "Runner | None" = None
 
     def run_seeds(self, scenario: Scenario, interval_ticks: int = 1) -> list[Trajectories]:

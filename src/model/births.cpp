@@ -97,17 +97,19 @@ void find_evictions(const StepCall& call) {
         radius_mm + kEvictionMarginMm + static_cast<int32_t>(kRelaxation * call.rules.max_step_mm);
     const Point2 position = get_plane_position(*entity);
     const Box2 box = Box2{position, position}.get_grown(clearance_mm + max_radius_mm);
-    grid.find_slot(world.get_mesh().cells[entity->location].surface, box, [&](uint32_t slot, const Point2& other_position) {
-      const Point2 offset = {other_position.x - position.x, other_position.y - position.y};
-      const int32_t other_radius_mm = grid.get_radius_mm(slot);
-      const int32_t range_mm = clearance_mm + other_radius_mm;
-      if (offset.x * offset.x + offset.y * offset.y < range_mm * range_mm &&
-          is_evictable(grid.get_entity(slot), call.tick) &&
-          context.terrain->can_bodies_touch(*entity, radius_mm, grid.get_entity(slot), other_radius_mm)) {
-        evictions.push_back({slot, offset});
-      }
-      return false;
-    });
+    grid.find_slot(
+        world.get_mesh().cells[entity->location].surface, box,
+        [&](uint32_t slot, const Point2& other_position) {
+          const Point2 offset = {other_position.x - position.x, other_position.y - position.y};
+          const int32_t other_radius_mm = grid.get_radius_mm(slot);
+          const int32_t range_mm = clearance_mm + other_radius_mm;
+          if (offset.x * offset.x + offset.y * offset.y < range_mm * range_mm &&
+              is_evictable(grid.get_entity(slot), call.tick) &&
+              context.terrain->can_bodies_touch(*entity, radius_mm, grid.get_entity(slot), other_radius_mm)) {
+            evictions.push_back({slot, offset});
+          }
+          return false;
+        });
   }
   // A pedestrian between several points leaves the nearest.
   std::ranges::sort(evictions, {}, [](const Eviction& eviction) {

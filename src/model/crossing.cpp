@@ -47,18 +47,18 @@ bool is_claiming(const Vehicle& vehicle, Tick tick) {
          (vehicle.stall < kBlockedStallCount || tick % kBlockedPeriodTicks < kBlockedPeriodTicks / 2);
 }
 
-Point3 add_step(const Point3& position, PlaneVector step_mm) {
+Point3 add_step(const Point3& position, FloatVector step_mm) {
   return {position.x + static_cast<int32_t>(std::lrint(step_mm.x)),
           position.y + static_cast<int32_t>(std::lrint(step_mm.y)), position.z};
 }
 
 /// Converts from components ahead of and to the left of `segment`, and back.
-PlaneVector convert_from_lane(const LaneSegment& segment, PlaneVector vector) {
+FloatVector convert_from_lane(const LaneSegment& segment, FloatVector vector) {
   return {vector.x * segment.direction_x - vector.y * segment.direction_y,
           vector.x * segment.direction_y + vector.y * segment.direction_x};
 }
 
-PlaneVector convert_to_lane(const LaneSegment& segment, PlaneVector vector) {
+FloatVector convert_to_lane(const LaneSegment& segment, FloatVector vector) {
   return {vector.x * segment.direction_x + vector.y * segment.direction_y,
           vector.y * segment.direction_x - vector.x * segment.direction_y};
 }
@@ -229,13 +229,13 @@ bool Crossings::is_birth_allowed(const Point3& position) const {
   return is_step_allowed({position.x, position.y, position.z + 2 * kMaxCoordinateMm}, position);
 }
 
-void Crossings::slide_step(const Point3& position, PlaneVector& step_mm) const {
+void Crossings::slide_step(const Point3& position, FloatVector& step_mm) const {
   // Keeps a rounded step from entering the space that it slides along.
   constexpr float kRetreatMm = 3;
   const Contact violation = find_violation(position, add_step(position, step_mm));
   if (violation.path == nullptr) return;
   const LaneSegment& segment = *violation.sweep->segment;
-  PlaneVector lane_step_mm = convert_to_lane(segment, step_mm);
+  FloatVector lane_step_mm = convert_to_lane(segment, step_mm);
   const float lateral_mm = segment.compute_lateral_mm(position);
   if (std::abs(lateral_mm) > static_cast<float>(half_width_mm_)) {
     lane_step_mm.y = get_sign(lateral_mm) * kRetreatMm;
@@ -247,7 +247,7 @@ void Crossings::slide_step(const Point3& position, PlaneVector& step_mm) const {
   step_mm = convert_from_lane(segment, lane_step_mm);
 }
 
-bool Crossings::evade_claim(const Point3& position, const Contact& contact, PlaneVector& direction) const {
+bool Crossings::evade_claim(const Point3& position, const Contact& contact, FloatVector& direction) const {
   const LaneSegment& segment = *contact.sweep->segment;
   const float side = get_sign(segment.compute_lateral_mm(position));
   if (contact.path->vehicle->stall < kBlockedStallCount) {
@@ -258,16 +258,16 @@ bool Crossings::evade_claim(const Point3& position, const Contact& contact, Plan
   }
   // Walls, vehicles or a crowd are in the way, so everybody tries the same directions in turn.
   constexpr Tick kAttemptTicks = 48;
-  const std::array<PlaneVector, 7> attempts = {
+  const std::array<FloatVector, 7> attempts = {
       {{0, side}, {0, 1}, {-0.8F, 0.6F * side}, {0.8F, 0.6F * side}, {0, -1}, {-1, 0}, {1, 0}}};
   direction = convert_from_lane(segment, attempts[traffic_->get_tick() / kAttemptTicks % attempts.size()]);
   return true;
 }
 
-PlaneVector Crossings::compute_detour(const Entity& pedestrian, const Contact& contact,
-                                      PlaneVector direction) const {
+FloatVector Crossings::compute_detour(const Entity& pedestrian, const Contact& contact,
+                                      FloatVector direction) const {
   const LaneSegment& segment = *contact.sweep->segment;
-  const PlaneVector heading = convert_to_lane(segment, direction);
+  const FloatVector heading = convert_to_lane(segment, direction);
   const float along_mm =
       segment.compute_along_mm(pedestrian.position) - static_cast<float>(contact.sweep->begin_mm);
   const float lateral_mm = segment.compute_lateral_mm(pedestrian.position);
@@ -281,10 +281,10 @@ PlaneVector Crossings::compute_detour(const Entity& pedestrian, const Contact& c
   if (contact.path->vehicle->has_flag(Entity::kTrappedFlag) && option >= 2) {
     sign = (option == 2 ? 1.0F : -1.0F) * get_sign(is_beside ? -lateral_mm : along_mm);
   }
-  return convert_from_lane(segment, is_beside ? PlaneVector{sign, 0} : PlaneVector{0, sign});
+  return convert_from_lane(segment, is_beside ? FloatVector{sign, 0} : FloatVector{0, sign});
 }
 
-bool Crossings::steer_pedestrian(const Entity& pedestrian, PlaneVector& direction) const {
+bool Crossings::steer_pedestrian(const Entity& pedestrian, FloatVector& direction) const {
   Contact claim;
   visit_paths(pedestrian.position, [&](uint32_t index) {
     const Path& path = paths_[index];
@@ -318,7 +318,7 @@ bool Crossings::may_retreat(const Box2& box) const {
   });
 }
 
-std::optional<Point2> Crossings::find_retreat_origin(const Point3& position, PlaneVector direction) const {
+std::optional<Point2> Crossings::find_retreat_origin(const Point3& position, FloatVector direction) const {
   constexpr float kHalfWidthMm = kLaneWidthMm / 2.0F;
   // In every other period, those in the lane that are walking out of it go on.
   const bool includes_leaving = traffic_->get_tick() / kBlockedPeriodTicks % 2 == 0;
@@ -326,7 +326,7 @@ std::optional<Point2> Crossings::find_retreat_origin(const Point3& position, Pla
   for (const uint32_t index : retreat_paths_) {
     const Sweep& sweep = sweeps_[paths_[index].first_sweep];
     const LaneSegment& segment = *sweep.segment;
-    const PlaneVector heading = convert_to_lane(segment, direction);
+    const FloatVector heading = convert_to_lane(segment, direction);
     const float lateral_mm = segment.compute_lateral_mm(position);
     const float outside_mm = std::max(std::abs(lateral_mm) - kHalfWidthMm, 0.0F);
     const bool is_leaving = lateral_mm * heading.y > 0;

@@ -41,12 +41,12 @@ class Crossings {
   const PedestrianSighting& get_sighting(const Vehicle& vehicle) const;
 
   /// See VehicleStep.
-  bool steer_pedestrian(const Entity& pedestrian, PlaneVector& direction) const;
-  void slide_step(const Point3& position, PlaneVector& step_mm) const;
+  bool steer_pedestrian(const Entity& pedestrian, FloatVector& direction) const;
+  void slide_step(const Point3& position, FloatVector& step_mm) const;
   bool is_step_allowed(const Point3& from, const Point3& to) const;
   bool is_birth_allowed(const Point3& position) const;
   bool may_retreat(const Box2& box) const;
-  std::optional<Point2> find_retreat_origin(const Point3& position, PlaneVector direction) const;
+  std::optional<Point2> find_retreat_origin(const Point3& position, FloatVector direction) const;
 
  private:
   /// The positions of a vehicle's centre on one segment, from the segment's start.
@@ -95,8 +95,8 @@ class Crossings {
   Contact find_violation(const Point3& from, const Point3& to) const;
 
   /// Returns whether it changed `direction`.
-  bool evade_claim(const Point3& position, const Contact& contact, PlaneVector& direction) const;
-  PlaneVector compute_detour(const Entity& pedestrian, const Contact& contact, PlaneVector direction) const;
+  bool evade_claim(const Point3& position, const Contact& contact, FloatVector& direction) const;
+  FloatVector compute_detour(const Entity& pedestrian, const Contact& contact, FloatVector direction) const;
 
   const Traffic* traffic_ = nullptr;
   /// Of the body, grown by the clearance of a pedestrian.

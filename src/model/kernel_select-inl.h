@@ -32,7 +32,8 @@ HWY_INLINE I16 compute_variation_bound(I16 step_x, I16 step_y) {
   }));
   const I16 longer = hn::Max(hn::Abs(step_x), hn::Abs(step_y));
   const I16 shorter = hn::Min(hn::Abs(step_x), hn::Abs(step_y));
-  return hn::SaturatedAdd(multiply_q15(longer, set_i16(12 * 2048)), hn::ShiftRight<1>(shorter) + set_i16(kStepScale));
+  return hn::SaturatedAdd(multiply_q15(longer, set_i16(12 * 2048)),
+                          hn::ShiftRight<1>(shorter) + set_i16(kStepScale));
 }
 
 HWY_INLINE I16 round_step(I16 scaled_step) {
@@ -69,7 +70,8 @@ HWY_INLINE LaneSet find_lanes_in_cell(const Mesh& mesh, uint32_t cell, const Blo
     const int32_t edge_x = edge.end.x - edge.start.x;
     const int32_t edge_y = edge.end.y - edge.start.y;
     const int64_t margin = (std::abs(edge_x) + std::abs(edge_y)) / 16;
-    const F32 limit = set_f32(static_cast<float>(compute_orientation(edge.start, edge.end, block.box.min) - margin));
+    const F32 limit =
+        set_f32(static_cast<float>(compute_orientation(edge.start, edge.end, block.box.min) - margin));
     for (size_t part = 0; part < kPartCount; ++part) {
       const F32 rightward = set_f32(static_cast<float>(edge_y)) * load_part(ends.x, part * kPartLaneCount) -
                             set_f32(static_cast<float>(edge_x)) * load_part(ends.y, part * kPartLaneCount);
@@ -113,8 +115,7 @@ HWY_INLINE LaneSet find_advancing_lanes(const Block& block) {
     const PartVector direction = load_direction(block, lane);
     const F32 progress = hn::Min(
         compute_dot_product(direction, {load_part(block.step_x, lane), load_part(block.step_y, lane)}),
-        compute_dot_product(direction,
-                            load_last_step(block, lane)));
+        compute_dot_product(direction, load_last_step(block, lane)));
     const F32 threshold =
         hn::Min(set_f32(kProgressStepMm), load_part(block.free_step_mm, lane) * set_f32(0.25F));
     lanes |= get_lane_set(kF32, progress >= threshold) << lane;
@@ -122,17 +123,18 @@ HWY_INLINE LaneSet find_advancing_lanes(const Block& block) {
   return lanes;
 }
 
-/// Moves the constraints that a step of at most `max_step` per axis could violate in one of `lanes` to the front, and
-/// returns them.
-HWY_INLINE std::span<StepConstraint> keep_tight_constraints(std::span<StepConstraint> constraints, I16 max_step,
-                                                            Mask32 lanes) {
+/// Moves the constraints that a step of at most `max_step` per axis could violate in one of `lanes` to the
+/// front, and returns them.
+HWY_INLINE std::span<StepConstraint> keep_tight_constraints(std::span<StepConstraint> constraints,
+                                                            I16 max_step, Mask32 lanes) {
   const Mask16 halves = hn::MaskFromVec(to_halves(hn::VecFromMask(kI32, lanes)));
   size_t count = 0;
   for (const StepConstraint& constraint : constraints) {
     const I16 normal_x = load_halves(constraint.normal_x);
     const I16 normal_y = load_halves(constraint.normal_y);
     const I16 limit = load_halves(constraint.limit);
-    const I16 max_approach = hn::SaturatedAdd(multiply_q15(max_step, hn::Abs(normal_x)), multiply_q15(max_step, hn::Abs(normal_y)));
+    const I16 max_approach = hn::SaturatedAdd(multiply_q15(max_step, hn::Abs(normal_x)),
+                                              multiply_q15(max_step, hn::Abs(normal_y)));
     store_halves(normal_x, constraints[count].normal_x);
     store_halves(normal_y, constraints[count].normal_y);
     store_halves(limit, constraints[count].limit);
@@ -150,7 +152,8 @@ HWY_INLINE void select_part_steps(std::span<StepConstraint> constraints, Block& 
   auto is_pending = hn::And(find_violations(constraints, first_x, first_y),
                             hn::AndNot(step == hn::Zero(kI32), hn::FirstN(kI32, block.agent_count - lane)));
   if (!hn::AllFalse(kI32, is_pending)) {
-    constraints = keep_tight_constraints(constraints, compute_variation_bound(proposed_x, proposed_y), is_pending);
+    constraints =
+        keep_tight_constraints(constraints, compute_variation_bound(proposed_x, proposed_y), is_pending);
   }
   for (const StepVariation& variation : kStepVariations) {
     if (hn::AllFalse(kI32, is_pending)) break;

@@ -95,7 +95,8 @@ HWY_INLINE void append_candidates(BlockContext& context, const Part& part,
     I32 first_slot = set_i32(static_cast<int32_t>(window.begin));
     for (size_t slot = window.begin; slot < window.end; slot += kPartLaneCount) {
       const I16 offsets = load_pairs(grid_positions + slot) - center;
-      const LanePacker kept(hn::And(first_slot < end_slots, compute_squared_gap(offsets, half_size) < squared_range));
+      const LanePacker kept(
+          hn::And(first_slot < end_slots, compute_squared_gap(offsets, half_size) < squared_range));
       kept.store_packed(to_pairs(offsets), positions + count);
       kept.store_packed(hn::LoadU(kI32, grid_motions + slot), motions + count);
       kept.store_packed(hn::LoadU(kI32, grid_bodies + slot), bodies + count);
@@ -125,8 +126,9 @@ struct BarrierLine {
 
 /// Lists the candidates from index `first` on that are behind `line`, and at most `range_mm` from `box`,
 /// which is relative to the part's centre.
-HWY_INLINE std::span<const int32_t> list_candidates_behind(Candidates& candidates, size_t first, const BarrierLine& line,
-                                         const Box2& box, int32_t range_mm) {
+HWY_INLINE std::span<const int32_t> list_candidates_behind(Candidates& candidates, size_t first,
+                                                           const BarrierLine& line, const Box2& box,
+                                                           int32_t range_mm) {
   const Int16Pair* const positions = candidates.positions.data();
   const size_t count = candidates.count;
   // Most walls have nobody behind them.
@@ -149,7 +151,8 @@ HWY_INLINE std::span<const int32_t> list_candidates_behind(Candidates& candidate
   for (size_t index = first; index < count; index += kPartLaneCount) {
     const I16 position = load_pairs(positions + index);
     const I16 gap = hn::SaturatedSub(position, clamp_lanes(position, min, max));
-    behind.append_lanes(first_index, hn::And(line.find_lanes_behind(position), multiply_pairs(gap, gap) < squared_range));
+    behind.append_lanes(first_index,
+                        hn::And(line.find_lanes_behind(position), multiply_pairs(gap, gap) < squared_range));
     first_index = first_index + set_i32(kPartLaneCount);
   }
   return behind.get_indices();
@@ -186,7 +189,8 @@ HWY_INLINE void apply_barrier(Candidates& candidates, size_t first, const Part& 
   const LaneSet facing_lanes = get_lane_set(kI32, line.find_lanes_behind(part.positions)) ^ kPartLanes;
   if (facing_lanes == 0) return;
   if constexpr (kIsOpening) line.limit = line.limit + set_i32(1);
-  const std::span<const int32_t> behind_indices = list_candidates_behind(candidates, first, line, box, kSightRangeMm - gap_mm);
+  const std::span<const int32_t> behind_indices =
+      list_candidates_behind(candidates, first, line, box, kSightRangeMm - gap_mm);
   if (behind_indices.empty()) return;
 
   const bool had_hidden_lanes = candidates.has_hidden_lanes;

@@ -70,8 +70,9 @@ RunRules::RunRules(std::shared_ptr<const World> compiled_world, RunDefinition ru
   const auto repulsion_range_mm =
       static_cast<int32_t>(std::sqrt(4.0 * max_radius_mm * max_radius_mm + kRepulsionSquareMm2));
   near_range_mm = std::max(repulsion_range_mm, 2 * (max_radius_mm + max_step_mm) + 10);
-  give_way_range_mm =
-      static_cast<int32_t>(std::sqrt(4.0 * max_radius_mm * max_radius_mm + kGiveWayRangeMm * kGiveWayRangeMm)) + 10;
+  give_way_range_mm = static_cast<int32_t>(std::sqrt(4.0 * max_radius_mm * max_radius_mm +
+                                                     kGiveWayRangeMm * kGiveWayRangeMm)) +
+                      10;
   obstacle_range_mm = max_radius_mm + std::max(static_cast<int32_t>(kWallRepulsionRangeMm), max_step_mm) + 5;
 }
 

@@ -27,7 +27,8 @@ inline void check_model_version(const RunDefinition& definition) {
 /// An entity without Entity::kWideFlag is read only by entities at most this far away along every axis.
 inline constexpr int32_t kInteractionRangeMm = 3000;
 
-/// Whether the step from `tick` counts everyone's neighbours. Other steps skip the pedestrians that cannot move.
+/// Whether the step from `tick` counts everyone's neighbours. Other steps skip the pedestrians that cannot
+/// move.
 constexpr bool is_neighbor_count_due(Tick tick) {
   return Router::is_crowding_due(tick);
 }

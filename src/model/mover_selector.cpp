@@ -43,10 +43,12 @@ void MoverSelector::flag_neighbors(const StepCall& call, uint32_t dominant_slot,
 void MoverSelector::flag_neighbors_of_dominants(const StepCall& call, const NeighborGrid::Row& row) {
   const NeighborGrid& grid = call.buffers.context.grid;
   const int32_t range_mm = call.rules.give_way_range_mm;
-  const std::span<const NeighborGrid::Row> rows = grid.find_rows(row.surface, grid.get_box(row).get_grown(range_mm));
+  const std::span<const NeighborGrid::Row> rows =
+      grid.find_rows(row.surface, grid.get_box(row).get_grown(range_mm));
   // Levels meet only connectors, on which everyone is flagged.
   const bool is_level = is_on_level(call, row);
-  if (is_level && std::ranges::none_of(rows, [&](const auto& other) { return has_unflagged_slot(other); })) return;
+  if (is_level && std::ranges::none_of(rows, [&](const auto& other) { return has_unflagged_slot(other); }))
+    return;
   const Int16Pair* const bodies = grid.get_bodies();
   const auto is_dominant = [](Int16Pair body) { return body >= make_int16_pair(0, kDominantRank); };
   for (uint32_t slot = row.begin;
@@ -101,8 +103,8 @@ std::span<const uint32_t> MoverSelector::select_slots(const StepCall& call, cons
   uint32_t exitless_cell = kNoIndex;
   for (const uint32_t slot : std::span(unflagged_slots_.data(), unflagged_end)) {
     const Entity& pedestrian = next[grid.get_source(slot)];
-    if (is_idle(pedestrian, call.tick) &&
-        (pedestrian.location == exitless_cell || !call.buffers.context.terrain->is_in_exit(pedestrian.location))) {
+    if (is_idle(pedestrian, call.tick) && (pedestrian.location == exitless_cell ||
+                                           !call.buffers.context.terrain->is_in_exit(pedestrian.location))) {
       exitless_cell = pedestrian.location;
       ++(pedestrian.is_trapped() ? call.output.tally.trapped_count : call.output.tally.active_count);
     } else {

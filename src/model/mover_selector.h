@@ -11,8 +11,8 @@ namespace throng {
 struct StepCall;
 
 /// Separates the owned pedestrians that the kernel must step from those at rest, whose step provably changes
-/// nothing: they stand still on a level, and nobody makes them give way. Nobody is at rest in a step that counts
-/// neighbours. A thread reuses one instance.
+/// nothing: they stand still on a level, and nobody makes them give way. Nobody is at rest in a step that
+/// counts neighbours. A thread reuses one instance.
 class MoverSelector {
  public:
   /// The evictions of `call` are complete, and `call.output.next` holds the steered pedestrians.

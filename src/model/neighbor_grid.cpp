@@ -38,7 +38,8 @@ constexpr std::array<std::array<Int16Pair, kHeadingCount>, 2> kIntents = [] {
 using Int16x2 = int16_t __attribute__((vector_size(4)));
 
 Int16Pair compute_motion(const Entity& pedestrian, Tick tick) {
-  const auto intent = std::bit_cast<Int16x2>(kIntents[is_under_way(pedestrian, tick) ? 1 : 0][pedestrian.heading]);
+  const auto intent =
+      std::bit_cast<Int16x2>(kIntents[is_under_way(pedestrian, tick) ? 1 : 0][pedestrian.heading]);
   // A pedestrian that retreats still belongs to the stream of its heading.
   if ((pedestrian.flags & kRetreatingFlag) != 0) [[unlikely]] {
     return std::bit_cast<Int16Pair>(intent);
@@ -110,7 +111,9 @@ void NeighborGrid::add_items(const World& world, uint64_t seed, Tick tick, std::
       surface_index = add_surface(surface);
     }
     *item++ = {position, surface_index, source};
-    traits[source] = {compute_motion(entity, tick), make_int16_pair(population.draw_radius_mm(cohorts[entity.cohort], seed, entity.id), compute_rank(entity, seed, tick))};
+    traits[source] = {compute_motion(entity, tick),
+                      make_int16_pair(population.draw_radius_mm(cohorts[entity.cohort], seed, entity.id),
+                                      compute_rank(entity, seed, tick))};
   }
   slot_count_ = item - items_.data();
   bounds_ = bounds;
@@ -129,8 +132,9 @@ void NeighborGrid::sort_items() {
       std::clamp<int>(std::bit_width(width_mm / std::clamp(slot_count_, 1U, 1U << kMaxDigitBits)),
                       kMinColumnBits, kMaxColumnBits);
   const int32_t min_x = get_column_min(bounds_.min.x);
-  sort_by_key(((bounds_.max.x - min_x) >> column_bits) + 1,
-              [=](const Item& item) { return static_cast<uint32_t>(item.position.x - min_x) >> column_bits; });
+  sort_by_key(((bounds_.max.x - min_x) >> column_bits) + 1, [=](const Item& item) {
+    return static_cast<uint32_t>(item.position.x - min_x) >> column_bits;
+  });
   sort_by_key(uint64_t{rows_per_surface} * surfaces_.size(), [](const Item& item) { return item.key; });
 }
 
@@ -164,8 +168,10 @@ void NeighborGrid::fill_slots() {
   const std::span<const Item> items = std::span(items_).first(slot_count_);
   for (auto row_begin = items.begin(); row_begin != items.end();) {
     const uint32_t key = row_begin->key;
-    const auto row_end = std::partition_point(row_begin, items.end(), [&](const Item& item) { return item.key == key; });
-    rows_.push_back({key, surfaces_[key / rows_per_surface_], static_cast<uint32_t>(row_begin - items.begin()),
+    const auto row_end =
+        std::partition_point(row_begin, items.end(), [&](const Item& item) { return item.key == key; });
+    rows_.push_back({key, surfaces_[key / rows_per_surface_],
+                     static_cast<uint32_t>(row_begin - items.begin()),
                      static_cast<uint32_t>(row_end - items.begin()),
                      compute_row(row_begin->position.y) * kRowHeightMm - kRowOffsetMm});
     row_begin = row_end;

@@ -98,10 +98,12 @@ class NeighborGrid {
 
   /// Contains the pedestrians of `row`.
   Box2 get_box(const Row& row) const {
-    return {{get_column_min(x_[row.begin]), row.min_y}, {get_column_max(x_[row.end - 1]), row.min_y + kRowHeightMm - 1}};
+    return {{get_column_min(x_[row.begin]), row.min_y},
+            {get_column_max(x_[row.end - 1]), row.min_y + kRowHeightMm - 1}};
   }
 
-  /// Calls `visit(slot, position)` for all pedestrians of `surface` in `box` and some around it, until it returns true.
+  /// Calls `visit(slot, position)` for all pedestrians of `surface` in `box` and some around it, until it
+  /// returns true.
   template <typename Visitor>
   bool find_slot(uint32_t surface, const Box2& box, Visitor&& visit) const {
     return find_slot(find_rows(surface, box), box, visit);
@@ -114,7 +116,8 @@ class NeighborGrid {
     const Item* const items = items_.data();
     for (const Row row : rows) {
       if (row.min_y > box.max.y || row.min_y + kRowHeightMm <= box.min.y) continue;
-      for (uint32_t slot = find_first_slot(row, box.min.x); slot < row.end && items[slot].position.x <= max_x; ++slot) {
+      for (uint32_t slot = find_first_slot(row, box.min.x); slot < row.end && items[slot].position.x <= max_x;
+           ++slot) {
         if (visit(slot, items[slot].position)) return true;
       }
     }

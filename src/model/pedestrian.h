@@ -83,9 +83,11 @@ inline int16_t compute_rank(const Entity& pedestrian, uint64_t seed, Tick tick) 
   if (pedestrian.stall < kRankedStall) [[likely]] {
     return retreat;
   }
-  const auto lot = static_cast<int>(draw_random_bits(seed, pedestrian.id, kRankPurpose, tick >> 10) >> 53);
+  const auto random_rank =
+      static_cast<int>(draw_random_bits(seed, pedestrian.id, kRankPurpose, tick >> 10) >> 53);
   return static_cast<int16_t>((pedestrian.stall >= kDominantStall ? kDominantRank : 0) |
-                              compute_heading_rank(pedestrian.heading, tick) | 1 << 12 | lot << 1 | retreat);
+                              compute_heading_rank(pedestrian.heading, tick) | 1 << 12 | random_rank << 1 |
+                              retreat);
 }
 
 }  // namespace throng

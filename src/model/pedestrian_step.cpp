@@ -211,7 +211,7 @@ class PedestrianStepper {
     const VehicleStep& vehicles = call_.buffers.vehicles;
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
       Entity& agent = *block_.agents[lane];
-      PlaneVector direction = {block_.direction_x[lane], block_.direction_y[lane]};
+      FloatVector direction = {block_.direction_x[lane], block_.direction_y[lane]};
       const std::optional<Point2> origin =
           has_retreat ? vehicles.find_retreat_origin(agent.position, direction) : std::nullopt;
       if (origin && context_.terrain->walk_mesh(agent, *origin).cell != kNoIndex) {
@@ -221,7 +221,7 @@ class PedestrianStepper {
         continue;
       }
       agent.stall = 0;
-      set_direction(lane, {direction.x, direction.y});
+      set_direction(lane, direction);
     }
   }
 
@@ -229,7 +229,7 @@ class PedestrianStepper {
   void propose_retreat_steps() {
     constexpr float kRetreatStepMm = 60;
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
-      if ((((yielding_lanes_ & block_.walking_lanes) >> lane) & 1) == 0) continue;
+      if (!has_lane(yielding_lanes_ & block_.walking_lanes, lane)) continue;
       const uint64_t bits =
           draw_random_bits(rules_.definition.seed, block_.agents[lane]->id, kNoisePurpose, call_.tick >> 4);
       const float forward = std::min(kRetreatStepMm, block_.free_step_mm[lane] / 2);
@@ -248,7 +248,7 @@ class PedestrianStepper {
   void slide_along_vehicles() {
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
       if (!block_.agents[lane]->is_wide()) continue;
-      PlaneVector step = {block_.proposed_step_x[lane], block_.proposed_step_y[lane]};
+      FloatVector step = {block_.proposed_step_x[lane], block_.proposed_step_y[lane]};
       call_.buffers.vehicles.slide_step(block_.agents[lane]->position, step);
       if (step.x == block_.proposed_step_x[lane] && step.y == block_.proposed_step_y[lane]) continue;
       block_.proposed_step_x[lane] = step.x;

@@ -50,17 +50,18 @@ void Surroundings::query_barriers(const Terrain& terrain, uint32_t surface, cons
   surface_ = surface;
   cached_barriers_.clear();
   const Mesh& mesh = terrain.get_mesh();
-  terrain.get_barriers().visit_barriers(surface_, box.get_grown(kInteractionRangeMm), [&](const Barrier& barrier) {
-    CachedBarrier cached = {BoxedBarrier(barrier), classify_barrier(terrain, surface_, barrier),
-                            kNoIndex, surface_};
-    if (barrier.portal_edge != kNoIndex) {
-      const Edge& edge = mesh.edges[barrier.portal_edge];
-      if (cached.passage == Passage::kLimited) cached.limited_door = edge.door;
-      cached.next_surface = mesh.cells[edge.neighbor_cell].surface;
-    }
-    if (cached.passage != Passage::kOpen || cached.next_surface != surface_)
-      cached_barriers_.push_back(cached);
-  });
+  terrain.get_barriers().visit_barriers(
+      surface_, box.get_grown(kInteractionRangeMm), [&](const Barrier& barrier) {
+        CachedBarrier cached = {BoxedBarrier(barrier), classify_barrier(terrain, surface_, barrier), kNoIndex,
+                                surface_};
+        if (barrier.portal_edge != kNoIndex) {
+          const Edge& edge = mesh.edges[barrier.portal_edge];
+          if (cached.passage == Passage::kLimited) cached.limited_door = edge.door;
+          cached.next_surface = mesh.cells[edge.neighbor_cell].surface;
+        }
+        if (cached.passage != Passage::kOpen || cached.next_surface != surface_)
+          cached_barriers_.push_back(cached);
+      });
   nearby_indices_.resize(cached_barriers_.size() + 1);
 }
 

@@ -37,8 +37,8 @@ class Surroundings {
   /// Prepares for blocks in `box`, which lies in the box of the last query.
   void select_barriers(const Box2& box);
 
-  /// Finds the surroundings of such a block. Obstacles matter up to `obstacle_range_mm`, and other bodies can be
-  /// touched up to `contact_range_mm`.
+  /// Finds the surroundings of such a block. Obstacles matter up to `obstacle_range_mm`, and other bodies can
+  /// be touched up to `contact_range_mm`.
   void load_barriers(const Terrain& terrain, const Box2& box, int32_t obstacle_range_mm,
                      int32_t contact_range_mm);
 

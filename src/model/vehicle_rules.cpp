@@ -146,7 +146,7 @@ void VehicleStep::step_vehicles(StepOutput& output) {
   std::ranges::sort(std::span(output.removed_indices).subspan(first_removal));
 }
 
-bool VehicleStep::steer_pedestrian(const Entity& pedestrian, PlaneVector& direction) const {
+bool VehicleStep::steer_pedestrian(const Entity& pedestrian, FloatVector& direction) const {
   return state_->ensure_crossings().steer_pedestrian(pedestrian, direction);
 }
 
@@ -154,11 +154,11 @@ bool VehicleStep::has_retreat(const Box2& box) const {
   return state_->has_retreat && state_->ensure_crossings().may_retreat(box);
 }
 
-std::optional<Point2> VehicleStep::find_retreat_origin(const Point3& position, PlaneVector direction) const {
+std::optional<Point2> VehicleStep::find_retreat_origin(const Point3& position, FloatVector direction) const {
   return state_->ensure_crossings().find_retreat_origin(position, direction);
 }
 
-void VehicleStep::slide_step(const Point3& position, PlaneVector& step_mm) const {
+void VehicleStep::slide_step(const Point3& position, FloatVector& step_mm) const {
   state_->ensure_crossings().slide_step(position, step_mm);
 }
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "routing/heading.h"
 #include "world/entity.h"
 #include "world/road_footprint.h"
 #include "world/run_definition.h"
@@ -55,12 +56,6 @@ class VehicleRules {
   std::unique_ptr<const Tables> tables_;
 };
 
-/// A horizontal vector whose unit the caller chooses.
-struct PlaneVector {
-  float x = 0;
-  float y = 0;
-};
-
 /// One call of Model::step_entities as the vehicle rules see it. A thread reuses one instance.
 class VehicleStep {
  public:
@@ -79,18 +74,18 @@ class VehicleStep {
   /// For a wide pedestrian, before forces: turns `direction` (its unit route direction, or zero when it
   /// stands) out of a vehicle's lane or round its body. Returns true in the first case, in which the
   /// pedestrian gives way and must not gain a rank.
-  bool steer_pedestrian(const Entity& pedestrian, PlaneVector& direction) const;
+  bool steer_pedestrian(const Entity& pedestrian, FloatVector& direction) const;
 
   /// Rarely true: a vehicle near `box` has been blocked for so long that the crowd retreats from it.
   bool has_retreat(const Box2& box) const;
 
   /// For any pedestrian, if has_retreat: the point at which `direction` leads it into the lane of such a
   /// vehicle. Unless a wall is before that point, the pedestrian gives way by walking backwards.
-  std::optional<Point2> find_retreat_origin(const Point3& position, PlaneVector direction) const;
+  std::optional<Point2> find_retreat_origin(const Point3& position, FloatVector direction) const;
 
   /// For a wide pedestrian, before collision tests: removes the part of `step_mm` that enters a vehicle's
   /// space, so that the pedestrian slides along it.
-  void slide_step(const Point3& position, PlaneVector& step_mm) const;
+  void slide_step(const Point3& position, FloatVector& step_mm) const;
 
   /// For a pedestrian that is wide before or after its final step: if false, it must stay at `from`.
   bool is_step_allowed(const Point3& from, const Point3& to) const;

@@ -36,7 +36,7 @@ struct Axis {
   int step_count = 1;
 };
 
-double get_seconds(Tick tick) {
+double convert_ticks_to_seconds(Tick tick) {
   return static_cast<double>(tick) / kTicksPerSecond;
 }
 
@@ -51,7 +51,7 @@ Curve make_cumulative_curve(std::string label, const EventSeries& series, Tick l
   Curve curve{std::move(label)};
   for (uint64_t index = 0; index <= kCumulativePointCount; ++index) {
     const auto tick = static_cast<Tick>(index * last_tick / kCumulativePointCount);
-    curve.points.emplace_back(get_seconds(tick), count_events(series, tick));
+    curve.points.emplace_back(convert_ticks_to_seconds(tick), count_events(series, tick));
   }
   return curve;
 }
@@ -64,7 +64,8 @@ Curve make_flow_curve(std::string label, const EventSeries& series, Tick last_ti
     const auto start = static_cast<Tick>(index * last_tick / interval_count);
     const auto end = static_cast<Tick>((index + 1) * last_tick / interval_count);
     const auto count = static_cast<double>(count_events(series, end) - count_events(series, start));
-    curve.points.emplace_back(get_seconds(start + end) / 2, count / get_seconds(end - start));
+    curve.points.emplace_back(convert_ticks_to_seconds(start + end) / 2,
+                              count / convert_ticks_to_seconds(end - start));
   }
   return curve;
 }

@@ -7,6 +7,7 @@
 #include "report/html.h"
 #include "report/walkable_coverage.h"
 #include "scenario/coordinate_converter.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {
@@ -64,7 +65,7 @@ std::string LayerMap::describe_layer() const {
                      static_cast<double>(elevation_mm) / kMillimetresPerMetre);
 }
 
-std::string LayerMap::describe_centre() const {
+std::string LayerMap::describe_center() const {
   return CoordinateConverter(catalog_.frame)
       .describe_point(
           {std::midpoint(bounds_.min.x, bounds_.max.x), std::midpoint(bounds_.min.y, bounds_.max.y)});
@@ -78,8 +79,8 @@ std::vector<LayerMap> LayerMap::make_detail_maps(std::span<const MapValue> value
     Box2 bounds;
     for (const auto& [cell, value] : values) {
       if (cell.layer != layer_ || std::abs(value) <= max_magnitude) continue;
-      const Point2 centre = {cell.column * cell_mm + cell_mm / 2, cell.row * cell_mm + cell_mm / 2};
-      const Box2 candidate = Box2{centre, centre}.get_grown(kDetailRadiusCells * cell_mm);
+      const Point2 center = {cell.column * cell_mm + cell_mm / 2, cell.row * cell_mm + cell_mm / 2};
+      const Box2 candidate = Box2{center, center}.get_grown(kDetailRadiusCells * cell_mm);
       if (std::ranges::any_of(maps, [&](const LayerMap& map) { return map.bounds_.intersects(candidate); }))
         continue;
       max_magnitude = std::abs(value);
@@ -109,9 +110,7 @@ std::string LayerMap::trace_shapes(Kind kind) const {
       for (const Point3& vertex : ring) {
         const Point2 end = {vertex.x, vertex.y};
         if (&vertex != &ring.back() && std::hypot(end.x - start.x, end.y - start.y) < tolerance_mm) continue;
-        Box2 edge{start, start};
-        edge.add_point(end);
-        const bool is_visible = visible.intersects(edge);
+        const bool is_visible = visible.intersects(make_segment_box(start, end));
         if (is_visible && ++edge_count > kMaxOutlineEdgeCount) return {};
         if (is_visible && !is_joined) add_vertex('M', start);
         if (is_visible) add_vertex('L', end);

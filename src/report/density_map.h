@@ -31,7 +31,7 @@ class LayerMap {
   std::string describe_layer() const;
 
   /// In scenario coordinates.
-  std::string describe_centre() const;
+  std::string describe_center() const;
 
   /// Maps with a pixel for each cell, around up to `max_count` separate cells whose `values` have the largest
   /// magnitudes. None if this map is as detailed.

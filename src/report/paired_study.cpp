@@ -82,7 +82,7 @@ SampleStatistics compute_statistics(std::vector<double> sample) {
 Json run_study(const StudyPlan& plan, const std::function<void(size_t)>& report_progress) {
   const Catalog catalog = parse_catalog(plan.world->get_catalog_bytes());
   std::vector<Json> runs(plan.cases.size() * plan.seed_count);
-  const uint64_t agent_count = std::max<uint64_t>(EvacuationReport(catalog).scheduled_count, 1);
+  const uint64_t agent_count = std::max<uint64_t>(catalog.count_agents(), 1);
   ThreadPool pool(std::clamp<size_t>(kMaxConcurrentAgentCount / agent_count, 1,
                                      std::min(plan.thread_count, runs.size())));
   std::mutex mutex;

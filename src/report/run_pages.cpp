@@ -108,7 +108,7 @@ std::string render_layers(const RunAnalysis& analysis, std::span<const MapValue>
     html += fmt::format("<h3>{}</h3>{}", escape_html(map.describe_layer()), render_figures(render_maps(map)));
     for (const LayerMap& detail : map.make_detail_maps(values, kDetailMapCount))
       html +=
-          fmt::format("<h4>Around {}</h4>{}", detail.describe_centre(), render_figures(render_maps(detail)));
+          fmt::format("<h4>Around {}</h4>{}", detail.describe_center(), render_figures(render_maps(detail)));
   }
   return html;
 }

@@ -46,7 +46,7 @@ Table tabulate_cases(const Json& study, const char* measure, const char* title) 
   return table;
 }
 
-std::vector<std::string> draw_conclusions(const Json& study) {
+std::vector<std::string> list_conclusions(const Json& study) {
   std::vector<std::string> sentences;
   for (const auto& [label, result] : list_cases(study)) {
     if (const Json& count = (*result)["incomplete_count"]; count > 0) {
@@ -71,7 +71,7 @@ std::string format_study_text(const Json& study) {
       fmt::format("{}, {} paired seeds\n", study["name"].get<std::string>(), study["seed_count"].dump());
   for (const auto& [measure, title] : kMeasures)
     text += format_text_table(tabulate_cases(study, measure, title));
-  return text + fmt::format("\n{}\n", fmt::join(draw_conclusions(study), "\n"));
+  return text + fmt::format("\n{}\n", fmt::join(list_conclusions(study), "\n"));
 }
 
 std::string format_study_csv(const Json& study) {
@@ -88,7 +88,7 @@ std::string format_study_csv(const Json& study) {
 
 std::string render_study_page(const Json& study) {
   std::string body = fmt::format("<p>{} paired seeds.</p>", study["seed_count"].dump());
-  for (const std::string& sentence : draw_conclusions(study)) body += "<p>" + escape_html(sentence) + "</p>";
+  for (const std::string& sentence : list_conclusions(study)) body += "<p>" + escape_html(sentence) + "</p>";
   std::vector<Curve> curves;
   for (const auto& [label, result] : list_cases(study)) {
     std::vector<double> times;
