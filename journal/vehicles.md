@@ -80,3 +80,14 @@ A table per destination is 3,000 x 71,544 entries on a large grid. Only the link
 and other queries search. A choice is defined by exact costs, so it does not depend on the search that found it,
 and the cache cannot affect results. A* with 16 landmarks cut that grid's compilation from 37 to 21 CPU seconds and
 its closure tick from 17.5 to 9.5. I expected a factor of ten, but a grid has too many nearly equal routes.
+
+## Not solved: queues across a crosswalk
+
+With a hub of the 500,000-agent city (seed 22) closed, one street stood behind a crosswalk that a queue of cars covered. The
+guess was that pedestrians do not pass the gaps between standing cars. They do: 9 persons/s on a crosswalk of 12 m over two
+lanes, against about 10 with no queue. Under a creeping queue it was 5.2, because a car that moves at all keeps its claim
+while anybody stands at the edge of its lane.
+
+Resetting the stall count of a car that has a leader and may drive under 2 m/s raised that to 11.3, and passed 400 seeds of each
+crossing test. In the city it left 115,000 people after 3,000 s instead of 130,000, and they left at about the same rate, so it
+is not the main cause there. It changes every digest and was not adopted. Keeping crosswalks clear was not tried.
