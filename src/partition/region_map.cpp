@@ -45,8 +45,9 @@ bool has_equal_shape(const Region& left, const Region& right) {
   return left.key == right.key && left.bounds == right.bounds && left.is_near_lanes == right.is_near_lanes;
 }
 
-uint64_t hash_regions(std::span<const Region> regions) {
-  uint64_t hash = 0;
+uint64_t hash_map(const Box3& world_bounds, const SplitRule& split_rule, std::span<const Region> regions) {
+  uint64_t hash = compute_checksum(view_array_bytes(std::span(&world_bounds, 1))) +
+                  compute_checksum(view_array_bytes(std::span(&split_rule, 1)));
   for (const Region& region : regions) {
     const uint64_t nodes = uint64_t{region.owner} << 32 | region.replica;
     hash += mix_bits(mix_bits(region.key + (region.is_near_lanes ? 1 : 0)) + nodes) ^
@@ -113,7 +114,7 @@ Bytes encode_region_map(const RegionMap& map, const RegionMap& base) {
   Bytes output;
   append_value(output, map.get_world_bounds());
   append_value(output, map.get_split_rule());
-  append_value(output, hash_regions(map.get_regions()));
+  append_value(output, hash_map(map.get_world_bounds(), map.get_split_rule(), map.get_regions()));
   const auto end = map.get_regions().end();
   const auto base_end = base.get_regions().end();
   auto base_region = base.get_regions().begin();
@@ -166,7 +167,8 @@ RegionMapPointer decode_region_map(ByteSpan bytes, const RegionMap& base) {
     if (operation == Operation::kInsert || operation == Operation::kReassign)
       read_nodes(reader, regions.back());
   }
-  if (hash_regions(regions) != expected_hash || !std::ranges::is_sorted(regions, {}, &Region::key)) {
+  if (hash_map(world_bounds, split_rule, regions) != expected_hash ||
+      !std::ranges::is_sorted(regions, {}, &Region::key)) {
     throw CorruptDataError(
         "region map fails its checksum: it is damaged or was encoded against another base");
   }

@@ -327,6 +327,11 @@ TEST_F(PlannerTest, MapEncodingRejectsAnotherBaseAndTruncation) {
   for (size_t size = 0; size < diff.size(); ++size) {
     EXPECT_THROW(decode_region_map(std::span(diff).first(size), *base), CorruptDataError);
   }
+  for (size_t offset = 0; offset < sizeof(Box3) + sizeof(SplitRule); ++offset) {
+    Bytes damaged = diff;
+    damaged[offset] ^= 0x80;
+    EXPECT_THROW(decode_region_map(damaged, *base), CorruptDataError) << "offset " << offset;
+  }
 }
 
 TEST(Planner, SeparateIslandsAreNotPeers) {
