@@ -86,7 +86,7 @@ One of my changes made things worse: checking every 25 ms instead of 50 also hal
 1,000 nodes is often busy for longer, so it counted 1.5 s of a pause in 2.4 s. The limit is 100 ms again.
 
 The shorter timeout caused no recovery in six fault-free runs of 60 nodes on two cores, while 15 to 120 busy loops came and went on the same cores.
-Their longest commit gap was 1.7 s.
+Their longest commit gap was 1.7 s. Nor did it in a run of 300 nodes on four cores of a busy machine.
 
 Not built:
 
