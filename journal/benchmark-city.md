@@ -40,3 +40,6 @@ were removed; counterflow between shelters and hubs stays. The last row has both
 
 Stairs and escalators were first 0.3 m apart, exactly one body. Ten of 50,000 were pushed into the slot and stayed trapped.
 Routing now leads them out, and the gap is 0.2 m.
+
+The only change since the generator was frozen doubles `duration`. With their busiest exit closed, two of three new seeds of the
+500,000 emptied within 6% of the old bound of 9,200 s. It is an upper bound, so no state of any run changed.

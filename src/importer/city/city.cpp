@@ -65,7 +65,7 @@ Scenario generate_city(const CityOptions& options) {
 
   Scenario& scenario = builder.get_scenario();
   scenario.name = fmt::format("city-{}", options.agent_count);
-  scenario.duration = (7200 + options.agent_count / 250) * kTicksPerSecond;
+  scenario.duration = 2 * (7200 + options.agent_count / 250) * kTicksPerSecond;
   return std::move(scenario);
 }
 

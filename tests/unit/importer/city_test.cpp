@@ -62,8 +62,8 @@ TEST(CityTest, IsFrozen) {
   const auto compute_city_checksum = [](const CityOptions& options) {
     return compute_checksum(view_as_bytes(format_scenario(generate_city(options))));
   };
-  EXPECT_EQ(compute_city_checksum({5'000'000, 2'000'000, 1}), 11308050334593943246U);
-  EXPECT_EQ(compute_city_checksum({20'000, 0, 9}), 13986406579864089508U);
+  EXPECT_EQ(compute_city_checksum({5'000'000, 2'000'000, 1}), 381614332796978554U);
+  EXPECT_EQ(compute_city_checksum({20'000, 0, 9}), 7040649224006314845U);
 }
 
 TEST(CityTest, SeedChangesTheLayout) {
