@@ -17,9 +17,9 @@ constexpr size_t kHotSpotCount = 10;
 /// Denser cells within this many cells of a hot spot belong to it.
 constexpr int32_t kHotSpotRadius = 5;
 
-bool has_stored_states(RunReader& reader) {
+bool has_stored_state(RunReader& reader, Tick tick) {
   try {
-    reader.get_layout(0);
+    reader.get_layout(tick);
     return true;
   } catch (const InputError&) {
     return false;
@@ -92,7 +92,7 @@ RunAnalysis analyze_run(RunReader& reader) {
   RunAnalysis analysis{reader.get_catalog(), build_evacuation_report(reader)};
   Json& document = analysis.document =
       convert_report_to_json(analysis.evacuation, analysis.catalog, reader.get_definition());
-  if (!has_stored_states(reader)) return analysis;
+  if (!has_stored_state(reader, 0)) return analysis;
 
   const DensitySummary& density =
       analysis.density.emplace(summarize_density(reader, analysis.evacuation.last_tick));
@@ -119,8 +119,9 @@ RunAnalysis analyze_run(RunReader& reader) {
 Json compare_runs(RunReader& run_a, const RunAnalysis& a, RunReader& run_b, const RunAnalysis& b) {
   const std::optional<Tick> first_tick = find_first_different_tick(run_a, run_b);
   Json comparison = compare_reports(a.document, b.document, first_tick);
-  comparison["first_difference"] =
-      first_tick && a.density && b.density ? locate_difference(run_a, run_b, *first_tick) : Json();
+  const bool can_locate =
+      first_tick && has_stored_state(run_a, *first_tick) && has_stored_state(run_b, *first_tick);
+  comparison["first_difference"] = can_locate ? locate_difference(run_a, run_b, *first_tick) : Json();
   return comparison;
 }
 

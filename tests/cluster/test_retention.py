@@ -31,6 +31,12 @@ def test_retention_thins_old_ticks_and_keeps_reports_and_forks(scenario, tmp_pat
     run_throng("fork", thinned, "--tick", 100, "--close", "north", "--output", fork)
     run_throng("reference", scenario, "--output", closed, "--close", "north@10")
     assert run_throng("digest", fork) == run_throng("digest", closed)
+    thinned_comparison, whole_comparison = (
+        json.loads(run_throng("compare", *runs, "--json")) for runs in ((thinned, fork), (whole, closed))
+    )
+    assert thinned_comparison["first_different_tick"] == whole_comparison["first_different_tick"] > 100
+    assert thinned_comparison["first_difference"] is None
+    assert "first differ at tick" in run_throng("compare", thinned, fork)
     assert run_throng("read", fork, "--tick", 50) == run_throng("read", closed, "--tick", 50)
 
 
