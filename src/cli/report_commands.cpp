@@ -55,8 +55,9 @@ std::string format_run_comparison(const ReportArguments& arguments) {
   const std::string format = choose_format(arguments);
   const auto run_a = open_run(arguments.run);
   const auto run_b = open_run(arguments.other_run);
-  std::future<RunAnalysis> future_b = std::async(std::launch::async, analyze_run, std::ref(*run_b));
-  const RunAnalysis a = analyze_run(*run_a);
+  std::future<RunAnalysis> future_b = std::async(std::launch::async, analyze_run, std::ref(*run_b),
+                                                 run_a->get_progress().retention_interval_ticks);
+  const RunAnalysis a = analyze_run(*run_a, run_b->get_progress().retention_interval_ticks);
   const RunAnalysis b = future_b.get();
   const nlohmann::ordered_json comparison = compare_runs(*run_a, a, *run_b, b);
   if (format == "json") return comparison.dump(2) + "\n";

@@ -41,8 +41,9 @@ void add_sample(DensitySummary& summary, const WalkableCoverage& coverage, Tick 
 
 }  // namespace
 
-DensitySummary summarize_density(RunReader& reader, Tick last_tick) {
+DensitySummary summarize_density(RunReader& reader, Tick last_tick, Tick min_interval_ticks) {
   DensitySummary summary{get_stored_density_grid(reader)};
+  summary.grid.interval_ticks = std::max(summary.grid.interval_ticks, min_interval_ticks);
   const WalkableCoverage coverage(reader.get_catalog(), summary.grid);
   const size_t sample_count = last_tick / summary.grid.interval_ticks + 1;
   ThreadPool pool(kConcurrentSampleCount);

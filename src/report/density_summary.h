@@ -31,7 +31,7 @@ struct DensitySummary {
   uint64_t congested_person_ticks = 0;
 };
 
-/// Reads the samples up to `last_tick`.
-DensitySummary summarize_density(RunReader& reader, Tick last_tick);
+/// Reads the samples up to `last_tick`, at least `min_interval_ticks` apart.
+DensitySummary summarize_density(RunReader& reader, Tick last_tick, Tick min_interval_ticks);
 
 }  // namespace throng

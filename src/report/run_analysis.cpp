@@ -88,14 +88,14 @@ Json locate_difference(RunReader& run_a, RunReader& run_b, Tick tick) {
 
 }  // namespace
 
-RunAnalysis analyze_run(RunReader& reader) {
+RunAnalysis analyze_run(RunReader& reader, Tick min_density_interval_ticks) {
   RunAnalysis analysis{reader.get_catalog(), build_evacuation_report(reader)};
   Json& document = analysis.document =
       convert_report_to_json(analysis.evacuation, analysis.catalog, reader.get_definition());
   if (!has_stored_state(reader, 0)) return analysis;
 
-  const DensitySummary& density =
-      analysis.density.emplace(summarize_density(reader, analysis.evacuation.last_tick));
+  const DensitySummary& density = analysis.density.emplace(
+      summarize_density(reader, analysis.evacuation.last_tick, min_density_interval_ticks));
   const Json hot_spots = list_hot_spots(analysis.catalog, density);
   document["peak_density"] = hot_spots.empty() ? Json(0.0) : hot_spots[0]["peak_density"];
   document["congested_time"] = convert_to_seconds(density.congested_ticks);

@@ -18,7 +18,8 @@ struct RunAnalysis {
   nlohmann::ordered_json document;
 };
 
-RunAnalysis analyze_run(RunReader& reader);
+/// `min_density_interval_ticks` is zero, or the retention interval of a run that this one is compared with.
+RunAnalysis analyze_run(RunReader& reader, Tick min_density_interval_ticks = 0);
 
 /// The output of `compare --json`.
 nlohmann::ordered_json compare_runs(RunReader& run_a, const RunAnalysis& a, RunReader& run_b,

@@ -21,7 +21,9 @@ def test_retention_thins_old_ticks_and_keeps_reports_and_forks(scenario, tmp_pat
     for key in ("ticks", "evacuation_time", "remaining_count", "exits", "doors"):
         assert thinned_report[key] == whole_report[key]
     assert (thinned_report["density_interval"], whole_report["density_interval"]) == (5, 1)
-    assert run_throng("compare", thinned, whole)
+    comparison = json.loads(run_throng("compare", whole, thinned, "--json"))
+    for key in ("peak_density", "congested_time", "congested_person_seconds"):
+        assert comparison[key]["difference"] == 0
     for tick in (0, 100, 287):
         assert run_throng("read", thinned, "--tick", tick) == run_throng("read", whole, "--tick", tick)
     result = call_throng("read", thinned, "--tick", 101)
