@@ -298,6 +298,17 @@ SIMULATION_TEST(RecoveryTest, ReplacesALeaderThatReachesNoNode) {
   EXPECT_LT(cluster.get_longest_commit_gap(), 12s);
 }
 
+SIMULATION_TEST(RecoveryTest, ASuccessorShowsNoFinishedRunDuringItsPredecessorsLease) {
+  TestCluster cluster({3, 3, 2});
+  cluster.options.ticks_per_second = 20;
+  cluster.start_run(cluster.reference.get_tick_count() - 4);
+  const Address old_leader = cluster.find_leader()->address;
+  cluster.block_links({old_leader}, {"node-0", "node-1", "node-2"});
+  while (cluster.find_leader()->address == old_leader) cluster.run_for(1ms);
+  cluster.block_links({old_leader}, {SimulatedSystem::kMetadataAddress});
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 1);
+}
+
 SIMULATION_TEST(RecoveryTest, ACutOffLeaderDoesNotDenyItsSuccessorsRuns) {
   TestCluster cluster({3, 3, 2});
   cluster.start_run();

@@ -134,7 +134,7 @@ class CoordinatorMachine final : public Coordinator {
         archive.call_when_loaded([&archive, answer] { archive.open_view(answer); });
       };
       // No successor can have more ticks of a finished run.
-      if (term_->queue.get_archive(run).is_finished()) return open();
+      if (term_->queue.get_archive(run).is_finished() && !leadership_.has_active_predecessor()) return open();
       leadership_.confirm_leadership([open, answer] {
         try {
           open();
