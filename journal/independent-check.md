@@ -1,20 +1,23 @@
 # The independent check
 
 A reviewer who had written none of the code listed the promises from the documents, and wrote `tests/promises` without the
-simulator's checker or the cluster tests' assertions.
+simulator's checker or the cluster tests' assertions. A second such reviewer checked that work, extended it, and repeated it on the
+final code. Both are models.
 
 ## Promises and how each is checked
 
 | Source | Promise | Check of the record |
 | --- | --- | --- |
 | P1 | A committed tick is on two hosts | `regions` never names one host twice. With all processes killed, and at the end, runs are read from the disks without each host in turn. One host alone commits no tick that the others lack |
-| P1 | A crash loses no committed tick | No answer has fewer ticks than an earlier one, except during a fault. The disks after a crash have every tick that any client was told of |
+| P1, protocol | A crash loses no committed tick, and the committed count never falls | No answer has fewer ticks than an earlier one, during faults too; only a status with `is_confirmed` false may, and only during a fault. The disks after a crash have every tick that any client was told of |
 | P2 | Each agent once; counts balance | Every row of `digest`; distinct IDs and the row count of `read`; the sum over `regions` |
-| P3 | Identical to the reference | Digests, summaries, exit counts and exported ticks, for runs and for forks of forks |
+| P3 | Identical to the reference | Digests, summaries, exit counts and exported ticks, for runs and for forks of forks; the first different tick of `compare` |
 | P4 | A read is exactly tick T, or refused | The hash of every answer. The checker applies the box itself. A failure must have status 3 (503) and no output; status 2 only past the end or for a thinned tick |
 | P5 | A cut-off side halts | The highest tick on its disks stays within one window, 128 ticks |
 | runbook | The run continues by itself; a process restarts with the same command | After each fault, commits resume and every process runs. Every run finishes |
 | runbook, protocol | Empty, old and damaged disks are repaired; lost ticks are recomputed; machines can be replaced one by one; a drained node is not needed | After the last fault, every run is readable and has two copies |
+| protocol | The scrub repairs damage that nothing reads | After flipped bits and a scrub, the disks are read without each host in turn |
+| protocol | `--retain-ticks` keeps the last ticks and every 50th, and only reads of other ticks fail | Every fourth run is thinned, forked and compared |
 | cluster | An acknowledged run stays listed; `--resume` works on any node count; the processes end with `run` | `status`; three interruptions of one run; a search of the process table |
 
 Not checked here: commit gaps and the time to repair (benchmarks), access control (`tests/cluster/test_access.py`), hung
@@ -29,9 +32,9 @@ The load is a generated city of 6,000 agents with a surge of 2,500, at 40 ticks/
 
 | Test | Faults | When |
 | --- | --- | --- |
-| `test_short_schedule` | 15 kinds, in three schedules of about a minute | CI |
-| `test_interrupted_run_and_doctored_records` | `run` killed and resumed; then 16 doctored records, each of which must be caught under the right promise | CI |
-| `test_every_fault` | All 26 kinds of `faults.py`, in a seeded order | `THRONG_FAULT_SEEDS=1,2,3 pytest tests/promises`, as root |
+| `test_short_schedule` | 17 kinds, in four schedules of about a minute | CI |
+| `test_interrupted_run_and_doctored_records` | `run` killed and resumed; then 17 doctored records, each of which must be caught under the right promise | CI |
+| `test_every_fault` | All 28 kinds of `faults.py`, in a seeded order | `THRONG_FAULT_SEEDS=1,2,3 pytest tests/promises`, as root |
 | `test_partitions` | Six machines as network namespaces, with TLS: one node, one-way, the leader, a half, one link, the leader's machine lost | The same |
 
 The seed fixes the faults and their order, not their timing. `clients.py` and `check.py` are also scripts, for any cluster.
@@ -45,6 +48,12 @@ The seed fixes the faults and their order, not their timing. `clients.py` and `c
 | **Wrong answer.** `catalog.bin` and `run.json` had no checksum: 16 of 333 flipped bits in a catalog changed the output of `read`, with status 0 | By hand | 70a8cc0 |
 | A restarted coordinator exited with "Address already in use" | `test_every_fault`, seed 8 | 615567e |
 | `POST /runs` with a used ID and another definition answered 200 | By hand | 607051d |
+| **Wrong committed ticks.** The world file was hashed once and then used through a shared mapping. With bits flipped under a running node, 2 of 4 runs finished with about 360 of 401 digests wrong, and no error | Reading, then a reproducer; now `flipped_bits_in_use` | da0268c |
+| **Wrong answer.** History that a coordinator had moved to mapped files was read back unverified: one flipped bit changed a row of `digest` | Reading, then a reproducer | 7a6f445 |
+| **Wrong answer.** A finished run directory whose history was damaged in every copy read as a shorter run, with status 0 | 120 damaged copies of a reference run | c284083 |
+| **Wrong answer.** `compare` of a thinned and a whole run reported density differences between identical runs | By hand | fb7c4fc |
+| `compare` failed for every thinned run and its fork, because it read the first different tick | By hand; now in the record | 1d18111 |
+| Builds with equal model versions were said to be compatible, although the encoding of a read had changed between two such builds | Reading | da0268c |
 
 The cause of the failed restart is not proven. The port lay in the ephemeral range, where any socket of the machine could take it, and
 a killed process releases its lock file before its sockets; 150 immediate restarts did not reproduce the latter. Both are
@@ -56,6 +65,25 @@ leader's disk last. That version fails on the old code.
 
 Every command of the command line was also tried by hand, with about 130 good and bad argument lists, on the documented
 example and on a scenario in degrees near the antimeridian. Outputs and exit statuses were as documented.
+
+## Review of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| A world directory per process, a first run that is never forked, the leader's disk last | Stricter: each removes a way in which a lost file came back by luck |
+| The audit's export went from every 16th tick to every 10th and then 50th, and the final reads to multiples of 50 | **Weaker:** the deltas after the last sampled tick of a chain were not decoded. Runs that are not thinned now export every 7th tick, and read at an offset |
+| The simulator scrubs every 30 s, and audits the disks after flipped bits too | Stricter, but a scrub that frequent can hide a missing repair. `tests/promises` keeps the default interval until its last step |
+| The simulator lets counts fall once etcd has lost acknowledged writes | Limits only a new check, as the documents do |
+| The planted mixed-tick read returns half of a chain instead of dropping one delta in four | Easier to catch. The earlier form was planted again, and is caught at seed 0 |
+| `test_retention` bounds all segments by 0.7 instead of the state segments by 0.5, and compares no densities | Follows the new interval; the simulator still checks the exact set of ticks |
+| The scrub test waits for new copies on the disks instead of a pending audit | As strict |
+
+No other fault test changed its limits, timing, workload or seed. The new `files_in_use` schedule and the new `compare` request
+both fail on the code before their fixes.
+
+Suspicions that proved wrong, each tried through the command line: a fork at a tick that its running parent then thins; a parent
+deleted while its fork is queued; a leader killed just after `cancel` or `delete`; segments deleted under running nodes; all node disks
+emptied under cancelled runs; and, for the skipped pedestrians and border-first stepping, four scenarios with a split threshold of 25.
 
 ## Result at commit a115ae4
 
@@ -88,6 +116,6 @@ the last one reported before the cut, while the other side committed 237 to 352.
 
 ## Limits that remain
 
-- A flipped bit is not repaired until something reads it, so the disks of other hosts are not audited after that fault.
+- A flipped bit that nothing reads stays until the next scrub, up to a day. Errors of memory or processors are not detected.
 - Ticks with no copy are refused for 30 s or more before they are recomputed.
 - etcd disks restored from a backup on a majority of members lose the runs submitted since.

@@ -197,6 +197,17 @@ class Checker:
             if len(answer) < min(SUMMARY_COUNT, reported_count - first_tick):
                 yield f"P1: summaries are missing after {reported_count} ticks were reported"
             return
+        if operation == "compare":
+            pairs = zip(
+                reference.digest_rows,
+                self.references[request["parameters"]["parent"]].digest_rows,
+                strict=False,
+            )
+            expected_tick = next(
+                (tick for tick, (row, other_row) in enumerate(pairs) if row != other_row), None
+            )
+            if answer["first_different_tick"] != expected_tick:
+                yield f"P3: the references first differ at tick {expected_tick}"
         interval_ticks = get_export_interval(self.definitions[request["run"]])
         if operation == "export" and answer != reference.summarize_export(interval_ticks):
             yield "P3: the exported ticks differ from the reference's"

@@ -256,6 +256,14 @@ class Clients:
             for future in futures:
                 future.result()
 
+    def compare_with_parent(self, run):
+        def summarize(text):
+            return {"first_different_tick": json.loads(text)["first_different_tick"]}
+
+        parent = next(item for item in self.runs if item.id == run.ancestors[0]["run"])
+        arguments = ("compare", parent.location, run.location, "--json")
+        self.call_command("compare", run, arguments, summarize, is_required=True, parent=parent.id)
+
     def read_finished_runs(self):
         """After the last fault, every run must become readable in full."""
         for run in self.runs:
@@ -270,6 +278,8 @@ class Clients:
             self.read_tick(run, last_tick + 1)
             self.request_digest(run, is_required=True)
             self.request_stats(run)
+            if run.ancestors:
+                self.compare_with_parent(run)
 
 
 class Submitter:

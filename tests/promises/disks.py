@@ -26,9 +26,9 @@ def truncate_files(directory, generator):
         os.truncate(path, generator.randint(0, path.stat().st_size))
 
 
-def flip_bits(paths, generator):
+def flip_bits(directory, generator):
     """Writes in place, so that a process may append to the files meanwhile."""
-    for path in paths:
+    for path in list_data_files(directory):
         with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
             size = path.stat().st_size
             for _ in range(size // 20_000 + 1 if size else 0):

@@ -256,20 +256,23 @@ class FaultInjector:
         node = self.choose_process("node")
         self.damaged_hosts.add(node["host"])
         with self.keep_killed([node]):
-            disks.flip_bits(disks.list_data_files(node["data_directory"]), self.generator)
+            disks.flip_bits(node["data_directory"], self.generator)
 
     def inject_flipped_bits_in_use(self):
-        """The node keeps running, with the index that it has built from the undamaged segments."""
+        """The node keeps running, with a world file and segments that it has verified before."""
         node = self.choose_process("node")
         self.damaged_hosts.add(node["host"])
-        disks.flip_bits(sorted(Path(node["data_directory"]).rglob("*.segment")), self.generator)
+        disks.flip_bits(node["data_directory"], self.generator)
 
     def inject_damaged_coordinator_disks(self):
+        """The coordinators run on with the damaged files, and then restart on them."""
         self.wait_for_copies()
         coordinators = self.cluster.list_processes("coordinator")
+        for coordinator in coordinators:
+            disks.flip_bits(coordinator["data_directory"], self.generator)
+        time.sleep(OUTAGE_S)
         with self.keep_killed(coordinators):
-            for coordinator in coordinators:
-                disks.flip_bits(disks.list_data_files(coordinator["data_directory"]), self.generator)
+            pass
 
     def inject_both_copies_lost(self):
         self.restart_with_empty_disks(self.choose_hosts(2))

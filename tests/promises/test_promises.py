@@ -29,6 +29,7 @@ LONG_SEEDS = [int(seed) for seed in os.environ.get("THRONG_FAULT_SEEDS", "").spl
 SHORT_SCHEDULES = {
     "processes": ["node_kill", "leader_pause", "host_pause", "second_failure", "single_host", "leader_kill"],
     "disks": ["old_disk", "etcd_empty_disk", "truncated_disk", "total_crash", "flipped_bits"],
+    "files_in_use": ["flipped_bits_in_use", "damaged_coordinator_disks", "flipped_bits_in_use"],
     "replacement": ["metadata_outage", "drain", "added_node", "rolling_replacement"],
 }
 
