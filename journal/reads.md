@@ -42,3 +42,7 @@ It held each summary twice: decoded, and as a frame for new history holders.
 Summaries and layouts now stay encoded, in chunks of 256 KiB that move to unlinked, mapped files. An index of about 200 bytes per
 tick remains in the heap. The first version trusted those files, and a flipped bit there reached clients as a wrong digest; each
 range now has a checksum.
+
+One run of the benchmark at da7144d ended after 15 minutes because a process had died; its logs were not kept. New pedestrian rules had
+raised the halls' population by half, which would have needed about all of the 23 GB that were free, so a full disk is the
+likely cause. Two later runs, of 145,000 and 5,700 agents, finished with the reference's digests.
