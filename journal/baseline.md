@@ -27,6 +27,27 @@ digests equal its reference's, and none had a recovery.
 The optimizations between the two commits gained nothing measurable end to end on this processor, and memory grew by 16%. The
 cause of the growth is not measured; the route cache per cell and the batching of small regions came in that interval.
 
+## After the work on the step and the shard
+
+The same machine type; seed 47, which no change was tuned on; alternately, in the order shown. The baseline ran 16 nodes, and ab1be73 its
+default of 2 nodes with 16 threads. Every run's digests equal its reference's, and none had a recovery.
+
+| Measure | Baseline, 1ae45ed | ab1be73 | Ratio of the medians |
+| --- | --- | --- | --- |
+| Seconds to the first tick | 1.13, 1.11, 1.15 | 1.47, 1.46, 1.55 | 1.30 |
+| Ticks/s, mean | 17.13, 16.89, 17.79 | 22.56, 24.16, 22.56 | 1.32 |
+| Ticks/s, worst 100 ticks | 13.56, 13.06, 13.68 | 17.83, 19.89, 18.93 | 1.40 |
+| Commit gap, p99 (s) | 0.147, 0.153, 0.141 | 0.096, 0.087, 0.089 | 0.61 |
+| Million agent-steps/s per core | 2.45, 2.41, 2.60 | 3.11, 3.32, 3.13 | 1.28 |
+| Busy cores | 27.9, 27.9, 27.3 | 29.1, 29.2, 28.9 | 1.05 |
+| Memory per agent (bytes) | 479, 477, 484 | 250, 250, 252 | 0.52 |
+| Stored bytes per agent-step | 0.725, 0.725, 0.726 | 0.654, 0.654, 0.654 | 0.90 |
+| Neighbours per agent | 81.0 | 76.6 | 0.95 |
+
+The rules changed too and pack crowds less densely, so a part of the gain is 5% fewer neighbours. A part of the gain in memory is the lower
+node count: before any other change to the allocator or to routing, four nodes took 355 bytes. The first tick became later in the interval
+in which the compiler got a fixed trim threshold; that cause was not isolated.
+
 ## Acceptance run
 
 At 0f242b5, seven commits earlier, on 32 AVX-512 cores that other work kept at a load of 60-80, so only the CPU figures mean

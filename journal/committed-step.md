@@ -65,6 +65,9 @@ With early steps, one run each (two at 100,000 agents):
 
 So `run` takes one node per 8 cores, and one per 16 from 2.5 M agents.
 
+On 8 cores of a Zen 5 with AVX-512, a641f24 committed 5.1 M agent-steps/s per core of CPU time over 1,600 ticks of the 5 M city. That is one
+run, and its digests were not checked.
+
 Refitting the cost of a batch to the new step, on 288 batches, lowered its error only from 15.2% to 14.6%; the constants stayed.
 
 ## Memory
