@@ -55,7 +55,7 @@ Even the hosts' medians spread fivefold (2.5 to 12.5 ns per unit of cost) where 
 | --- | --- | --- | --- |
 | Its median, unsmoothed | 160 | 1.7 to 3.2 in five runs | Not counted |
 | Smoothed over 300 ticks | 1,000 | 1.16 and 1.24 | 4%, as false outliers |
-| Its square root, and outliers relative to the host | 1,000 | See [docs/scaling.md](../docs/scaling.md) | |
+| Its square root, and outliers relative to the host | 1,000 | 1.12 and 1.13 | 0.1% |
 
 With one node per machine, neither a faster estimate (6 reports) nor a pessimistic one (the 60th to 90th percentile of 64) changed the rate of 64
 machines beyond the noise: means of 38.6 and 39.9 ticks/s, against 36.7 and 39.2.

@@ -41,6 +41,7 @@ The 160-node rows are single runs of 300 or 400 ticks, and repeats of one settin
 | That, and delayed acknowledgements, to halve the packets in the tunnels | 160 | 19.6 | No: a tick outlasts the 40 ms delay |
 | That, and no returning of freed memory to the kernel | 160 | 20.6 | No |
 | Longer groups, smoothed speeds, [columns](keys-and-cell-shape.md#columns) and a faster step | 1,000 | 17.8, from 11.3 | Yes; not separated at this size |
+| Also damped host speeds, a least fill and an initial split of spawn points; the final run | 1,000 | 18.7; worst window 16.6, from 11.6 | Yes |
 | A window of 58 ticks instead of 28 | 1,000 | 18.4 | No. The leading node sat at the horizon, so I took the window for the limit; it is the busiest machine |
 | A group per 120 ms | 1,000 | 17.9, against 18.4 | No |
 | A host's nodes spread along the curve in pairs, to even out the hosts' messages | 1,000 | 16.7, against 19.4 | No: more messages leave the host |
@@ -87,5 +88,7 @@ machines' noise, which means deeper halos or batches that advance independently.
 | Digests differed again, without an error | Two machines had an older build with the same model version | Nodes compare only that number, so it must change with every change of the model |
 | No pause of 3.5 s was detected, and two longer ones cost 10.4 and 10.6 s | The ping timeout followed the slowest round trip of 1,000 nodes, including those during recoveries, and reached 5.8 s | Since 56b2c27, 20 of 20 pauses were detected within 2.5 s |
 | Standbys deposed a working leader: three times during a read of a whole tick, and twice in a recovery, with no commit for 14 s | Probably bulk traffic, which delayed the leader's write to etcd by over 1 s | 56b2c27 bounds a read's requests, and bda3d48 lengthens the takeover with the node count. No takeover in 21 recoveries and one such read afterwards |
+| On an overloaded coordinator, 227 of 1,000 nodes registered in three minutes | Abandoned handshakes filled its accept queue | Fixed ([transport.md](transport.md#a-full-accept-queue)) |
+| The world took 42 s to reach 400 machines, close to the 45 s after which all ask the leader | Each level of the tree of hosts waited for the whole file | Chunks are forwarded as they arrive: 22 s, and 11 s for the smaller world on 1,000 machines |
 
 My first pause test was wrong: it resumed each node after 3.5 s, so it measured the pause rather than the detection.
