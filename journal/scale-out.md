@@ -76,7 +76,7 @@ through whichever is slow at the moment. With 64 machines one always is. A map t
 | A window of 0.12 s and a faster speed estimate; 64 machines | 47.7, 45.7 | 44.2 |
 | A map every 40 ticks; 64 machines | 47.7, 45.7 | 46.9 |
 
-Borders first gains 3% on average and costs 9% more CPU time, for two halos and a merge. It was kept, for nodes that lack 6 ms of other
+Borders first gains 2% on average and costs 9% more CPU time, for two halos and a merge. It was kept, for nodes that lack 6 ms of other
 interior work, because the rate is the goal; the margin is within the noise of any one pair. Only slack of several ticks would absorb the
 machines' noise, which means deeper halos or batches that advance independently. Neither was built.
 
