@@ -23,3 +23,15 @@ The simulator asks every coordinator for its status and a view every 100 ms, and
 the request. Two planted bugs, a count shown before it is stored and a view without the lease, test that check.
 
 Standbys now also hold the history ([recovery.md](recovery.md)), so the original partition recomputes summaries only if the standby has just started.
+
+## What the simulator found
+
+Finished runs were exempt from the lease, because no successor can have more of their ticks. One seed showed that the exemption also let a successor
+show the run's end while its predecessor's lease was running. It now applies only after that lease.
+
+| Commit | Seeds | Failures |
+| --- | --- | --- |
+| 904473c | 100,800 | 6: a damaged frame that no scrub met ([recovery.md](recovery.md)) |
+| 2890e8b | 101,000 | 1: a damaged world file in use ([model-version.md](model-version.md)) |
+| da0268c | Stopped at its first failure | The one above |
+| 1345405 | 43,000 | None |
