@@ -82,3 +82,23 @@ took 548 bytes per agent and four took 355.
 | Message buffers that are freed, not kept per thread: one rebalance moved 270,000 entities in a tick, in five copies | 35 MB per node of four threads |
 | Routing movers in chunks | 3 MB per thread |
 | A fixed trim threshold while compiling | 52 to 6 MB in the supervising process |
+
+## The first tick of a fork
+
+The gap after a fork's tick had grown from 0.37 s at 1d885fd to 0.45-0.62 s. In a profile of context switches on the 1 M city, most
+were waits for the lock of the shared malloc arena: the threads built route tables with one allocation per visited patch, edge, cell
+and corner, and freed those of the previous run. Now searches and the builders of a patch take their nodes from monotonic buffers,
+and the corners of a patch are one array that all destinations share. The samples of context switches fell from 889 to 330.
+
+Forks at tick 100 of the 5 M city, on four nodes of eight threads on an idle 32-core machine; three forks per run, with equal digests:
+
+| Variant | Runs | Gap | Memory of the nodes at tick 102 |
+| --- | --- | --- | --- |
+| 689aa54 | 3 | 0.45-0.55 s, median 0.49 | 629-650 MB |
+| ... with an arena per thread | 1 | 0.34-0.44 s | 733 MB |
+| Fewer allocations (kept) | 3 | 0.34-0.43 s, median 0.40 | 564-630 MB |
+| ... with an arena per thread | 1 | 0.35-0.44 s | 694 MB |
+| ... without trimming, and with an mmap threshold of 32 MB | 1 | 0.35-0.44 s | 686 MB |
+
+So the allocator's settings stayed: after the change, relaxing them only costs memory. Of the remaining gap, about 0.16 s is the step
+with empty route caches, and 0.08 s the snapshot. Several machines, recoveries and the effect of the larger regions were not measured.

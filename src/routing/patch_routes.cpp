@@ -2,12 +2,16 @@
 
 #include <algorithm>
 #include <limits>
+#include <memory_resource>
 #include <unordered_map>
 
 #include "base/error.h"
 
 namespace throng {
 namespace {
+
+/// A hash table node and a bucket, with a margin.
+constexpr size_t kScratchBytesPerEdge = 32;
 
 /// Whether some point of the cell of `window` would bend around the corner that it sees, to take `leg`.
 bool is_behind_corner(const Mesh& mesh, const Patch& patch, const PatchVisibility& visibility,
@@ -31,14 +35,21 @@ PatchLayout::PatchLayout(const Mesh& mesh, const RouteGraph& graph, uint32_t pat
     : origin(graph.patches[patch].bounds.min),
       first_port(graph.patches[patch].first_port),
       visibility(compute_patch_visibility(mesh, graph, graph.patches[patch])) {
+  gates.reserve(graph.patches[patch].port_count);
   for (const Port& port : graph.get_ports(graph.patches[patch])) {
     const Edge& edge = mesh.edges[port.edge];
     const uint32_t twin_patch = graph.ports[port.twin].patch;
     gates.push_back({rotate_left(normalize_vector(compute_offset(edge.end, edge.start))), twin_patch,
                      port.twin - graph.patches[twin_patch].first_port, port.usable_fractions});
   }
+  size_t edge_count = 0;
+  for (const uint32_t cell : graph.get_cells(graph.patches[patch])) edge_count += mesh.cells[cell].edge_count;
+  vertices.reserve(edge_count);
+  corners.reserve(edge_count);
+  corner_offsets.reserve(graph.patches[patch].cell_count + 1);
+  std::pmr::monotonic_buffer_resource scratch_memory(kScratchBytesPerEdge * edge_count);
   // Maps an edge to the vertex at its start; the edges of one vertex find it through their wall.
-  std::unordered_map<uint32_t, uint32_t> edge_vertices;
+  std::pmr::unordered_map<uint32_t, uint32_t> edge_vertices(edge_count, &scratch_memory);
   const auto get_start_vertex = [&](CellEdge side) {
     if (const auto found = edge_vertices.find(side.edge); found != edge_vertices.end()) return found->second;
     const CellEdge wall = find_outgoing_wall(mesh, side);
@@ -50,14 +61,14 @@ PatchLayout::PatchLayout(const Mesh& mesh, const RouteGraph& graph, uint32_t pat
     return vertex;
   };
   for (const uint32_t cell : graph.get_cells(graph.patches[patch])) {
-    std::vector<uint32_t>& corners = cell_corners.emplace_back();
+    corner_offsets.push_back(corners.size());
     for (uint32_t index = 0; index < mesh.cells[cell].edge_count; ++index) {
       const uint32_t vertex = get_start_vertex({cell, mesh.cells[cell].first_edge + index});
-      if (vertices[vertex].kind == SteeringVertex::Kind::kSharp) corners.push_back(vertex);
+      if (vertices[vertex].kind == SteeringVertex::Kind::kSharp) corners.push_back(vertices[vertex]);
     }
   }
-  visibility.windows.shrink_to_fit();
-  visibility.legs.shrink_to_fit();
+  corner_offsets.push_back(corners.size());
+  corners.shrink_to_fit();
   windows.reserve(visibility.windows.size());
   for (const PatchVisibility::Window& source : visibility.windows) {
     const PatchVisibility::Node& node = visibility.nodes[source.node];
@@ -114,6 +125,7 @@ void PatchRoutes::select_candidates(const Mesh& mesh, const RouteGraph& graph, c
            is_behind_corner(mesh, patch, visibility, window, visibility.legs[path.leg]);
   };
   std::vector<std::pair<uint32_t, uint32_t>> cell_windows;
+  cell_windows.reserve(visibility.windows.size());
   for (uint32_t index = 0; index < visibility.windows.size(); ++index) {
     const PatchVisibility::Window& window = visibility.windows[index];
     if (is_useful(window)) cell_windows.emplace_back(graph.cell_slots[window.side.cell].index, index);
@@ -135,8 +147,9 @@ const CellRoutes& PatchRoutes::get_cell_routes(uint32_t cell_index) const {
     cell.routes = this;
     if (!has_route()) return;
     cell.selector.load_candidates(*this, cell_index);
-    for (const uint32_t corner : layout_->cell_corners[cell_index])
-      cell.corners.push_back(layout_->vertices[corner]);
+    cell.corners = std::span(layout_->corners)
+                       .first(layout_->corner_offsets[cell_index + 1])
+                       .subspan(layout_->corner_offsets[cell_index]);
   });
   return cell;
 }

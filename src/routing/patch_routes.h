@@ -49,8 +49,10 @@ struct PatchLayout {
   /// Parallel to PatchVisibility::windows.
   std::vector<Window> windows;
   std::vector<SteeringVertex> vertices;
-  /// By CellSlot::index: the sharp corners of the cell, as indices into `vertices`.
-  std::vector<std::vector<uint32_t>> cell_corners;
+  /// The sharp corners of the cell with CellSlot::index i are corners[corner_offsets[i]] up to the next
+  /// offset.
+  std::vector<uint32_t> corner_offsets;
+  std::vector<SteeringVertex> corners;
   PatchVisibility visibility;
 };
 
@@ -89,7 +91,7 @@ struct CellRoutes {
   const PatchRoutes* routes = nullptr;
   /// Both only when the patch has a route.
   StartSelector selector;
-  std::vector<SteeringVertex> corners;
+  std::span<const SteeringVertex> corners;
 };
 
 /// The routes from every point of one patch to one destination.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <memory_resource>
 
 namespace throng {
 namespace {
@@ -15,7 +16,11 @@ int32_t get_sign(int64_t value) {
 class VisibilityBuilder {
  public:
   VisibilityBuilder(const Mesh& mesh, const RouteGraph& graph, const Patch& patch)
-      : mesh_(mesh), graph_(graph), patch_(patch), cell_nodes_(patch.cell_count) {}
+      : mesh_(mesh), graph_(graph), patch_(patch), cell_nodes_(patch.cell_count, &scratch_memory_) {
+    result_.nodes.reserve(kInitialCapacity);
+    result_.windows.reserve(kInitialCapacity);
+    result_.legs.reserve(kInitialCapacity);
+  }
 
   PatchVisibility build_visibility() {
     add_ports();
@@ -25,6 +30,7 @@ class VisibilityBuilder {
         if (is_boundary(edge)) add_corner_after({cell, edge});
       }
     }
+    result_.leg_offsets.reserve(result_.nodes.size() + 1);
     last_seen_nodes_.assign(result_.nodes.size(), kNoIndex);
     for (uint32_t node = 0; node < result_.nodes.size(); ++node) {
       result_.leg_offsets.push_back(result_.legs.size());
@@ -41,6 +47,9 @@ class VisibilityBuilder {
   }
 
  private:
+  static constexpr size_t kInitialCapacity = 1024;
+  static constexpr size_t kInitialScratchBytes = 32 << 10;
+
   /// The far ends of the two boundary edges at a corner.
   struct CornerEnds {
     Point2 before;
@@ -54,11 +63,11 @@ class VisibilityBuilder {
            std::ranges::binary_search(graph_.get_ports(patch_), edge, {}, &Port::edge);
   }
 
-  void add_node(const Point2& position, CellEdge side, std::vector<uint32_t> cells) {
+  void add_node(const Point2& position, CellEdge side, std::span<const uint32_t> cells) {
     for (const uint32_t cell : cells)
       cell_nodes_[graph_.cell_slots[cell].index].push_back(result_.nodes.size());
     result_.nodes.push_back({position, side});
-    node_cells_.push_back(std::move(cells));
+    node_cells_.emplace_back(cells.begin(), cells.end());
   }
 
   void add_ports() {
@@ -67,13 +76,13 @@ class VisibilityBuilder {
       const Point2 start = scale_point(edge.start);
       add_node({start.x + (edge.end.x - edge.start.x) * port.fraction,
                 start.y + (edge.end.y - edge.start.y) * port.fraction},
-               {port.cell, port.edge}, {port.cell});
+               {port.cell, port.edge}, std::span(&port.cell, 1));
     }
     result_.port_count = patch_.port_count;
   }
 
   void add_corner_after(CellEdge incoming) {
-    std::vector<uint32_t> cells;
+    std::pmr::vector<uint32_t> cells(&scratch_memory_);
     const CellEdge outgoing = find_outgoing_edge(mesh_, get_next_edge(mesh_, incoming), [&](CellEdge side) {
       cells.push_back(side.cell);
       return is_boundary(side.edge);
@@ -84,7 +93,7 @@ class VisibilityBuilder {
     const bool is_slit_end = turn == 0 && compute_dot(compute_offset(before.start, before.end),
                                                       compute_offset(after.start, after.end)) < 0;
     if (turn >= 0 && !is_slit_end) return;
-    add_node(scale_point(before.end), outgoing, std::move(cells));
+    add_node(scale_point(before.end), outgoing, cells);
     corner_ends_.push_back({scale_point(before.start), scale_point(after.end)});
   }
 
@@ -150,11 +159,13 @@ class VisibilityBuilder {
   const RouteGraph& graph_;
   const Patch& patch_;
   PatchVisibility result_;
-  std::vector<std::vector<uint32_t>> cell_nodes_;
-  std::vector<std::vector<uint32_t>> node_cells_;
-  std::vector<CornerEnds> corner_ends_;
+  /// Threads share malloc's arenas, so a call per node would contend for their locks.
+  std::pmr::monotonic_buffer_resource scratch_memory_{kInitialScratchBytes};
+  std::pmr::vector<std::pmr::vector<uint32_t>> cell_nodes_;
+  std::pmr::vector<std::pmr::vector<uint32_t>> node_cells_{&scratch_memory_};
+  std::pmr::vector<CornerEnds> corner_ends_{&scratch_memory_};
   /// For each node, the last node that it got a leg to.
-  std::vector<uint32_t> last_seen_nodes_;
+  std::pmr::vector<uint32_t> last_seen_nodes_{&scratch_memory_};
 };
 
 }  // namespace
@@ -167,6 +178,7 @@ std::vector<NodePath> find_node_paths(const PatchVisibility& visibility, std::sp
                                       std::span<const uint32_t> exit_costs) {
   std::vector<NodePath> paths(visibility.nodes.size());
   std::vector<uint32_t> open_corners;
+  open_corners.reserve(paths.size() - ports.size());
   const auto relax_legs = [&](uint32_t node, uint32_t node_cost, float cost_factor) {
     for (uint32_t index = visibility.leg_offsets[node]; index < visibility.leg_offsets[node + 1]; ++index) {
       const PatchVisibility::Leg& leg = visibility.legs[index];

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory_resource>
 #include <span>
 #include <unordered_map>
 #include <utility>
@@ -108,7 +109,9 @@ class PortSearch {
   const RouteGraph& graph_;
   RouteTarget destination_;
   ClosureDependencies dependencies_;
-  std::unordered_map<uint32_t, Visit> visits_;
+  /// Threads share malloc's arenas, so a call per visit would contend for their locks.
+  std::pmr::monotonic_buffer_resource visit_memory_;
+  std::pmr::unordered_map<uint32_t, Visit> visits_{&visit_memory_};
   std::vector<uint32_t> costs_;
   std::vector<QueueEntry> queue_;
   /// The ports that one expansion passes costs on to, with those costs.
