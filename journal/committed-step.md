@@ -29,6 +29,24 @@ runs on the shared machine differed by 10%. Rows marked * are profile shares or 
 The wrong guess of `delta-format.md` was that short matches cost only time. They also cost 3% of the bytes, and the search was a third of
 Zstandard's time. Each delta has about six Huffman tables, which is why larger regions are both smaller and faster.
 
+A later round profiled concurrent runs of the 1 M city (`--surge 400000`, 250 to 400 ticks, two nodes of two threads, AVX2) on the same
+cores of a loaded machine. Each gain is the change in the samples of the affected functions, relative to the unchanged pair kernels, as a
+share of the run's CPU time. The noise is about 0.1%. The kept changes sum to about 1%, which is below the 2% noise of the run's total.
+
+| Change | Gain | Kept |
+| --- | --- | --- |
+| Filtering probes into a buffer per recursion depth instead of partitioning them in place | 0.3% | yes |
+| ... scanning up to 4 or 20 targets instead of 10 | Within the noise | no |
+| A box test in one 128-bit vector | 0.25% in the scan of a region; none on probes | yes |
+| Hashing each entity while copying it back to its region | 0.1 to 0.25% | yes |
+| Widening the velocity in a vector in the delta's loop | 0.15% | yes |
+| `memmove` instead of `vector::insert` to concatenate a batch | None: the copy waits for memory | no |
+| `memcmp` per field for a patch's mask | None | no |
+| GCC link-time optimization of spatial, world, routing, model, storage and shard in the daemon | 0.5 to 3% more CPU time in total, in three pairs of runs | no |
+
+Zstandard remains 2.4% of the time, of which building and writing Huffman tables is about 1%. Allocation is 0.9%, and no call site makes
+a tenth of the calls.
+
 ## Idle cores
 
 An idle 32-core machine, 5 M agents, the first 300 or 400 ticks, as nodes x threads.

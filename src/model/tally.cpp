@@ -36,6 +36,12 @@ Hash128 hash_entity(const Entity& entity) {
   return {fold_product(left ^ load_word(4), sum), fold_product(right ^ load_word(4), ~sum)};
 }
 
+inline void add_to_summary(const Entity& entity, StateSummary& summary) {
+  summary.digest += hash_entity(entity);
+  summary.agent_count += entity.is_agent() ? 1 : 0;
+  summary.id_hash_sum += hash_entity_id(entity.id);
+}
+
 }  // namespace
 
 void SparseCounts::add_count(uint32_t index, uint32_t count) {
@@ -76,10 +82,15 @@ StateSummary& StateSummary::operator+=(const StateSummary& other) {
 
 StateSummary summarize_entities(std::span<const Entity> entities) {
   StateSummary summary{.entity_count = entities.size()};
+  for (const Entity& entity : entities) add_to_summary(entity, summary);
+  return summary;
+}
+
+StateSummary copy_and_summarize_entities(std::span<const Entity> entities, Entity* destination) {
+  StateSummary summary{.entity_count = entities.size()};
   for (const Entity& entity : entities) {
-    summary.digest += hash_entity(entity);
-    summary.agent_count += entity.is_agent() ? 1 : 0;
-    summary.id_hash_sum += hash_entity_id(entity.id);
+    add_to_summary(entity, summary);
+    *destination++ = entity;
   }
   return summary;
 }

@@ -155,11 +155,11 @@ void EntityExchange::route_source(size_t source_index, const SourceEntities& inp
   uint32_t* const border_indices = workspace.border_indices.data();
   size_t border_count = 0;
   const BoxFilter interior(source.interior);
-  for (uint32_t index = 0; index < entities.size(); ++index) {
+  for (size_t index = 0; index < entities.size(); ++index) {
     __builtin_prefetch(entities.data() + index + kPrefetchEntityCount);
     border_indices[border_count] = index;
-    border_count += static_cast<size_t>(entities[index].is_wide()) |
-                    (interior.contains(entities[index].position) ? 0 : 1);
+    border_count +=
+        static_cast<size_t>(entities[index].is_wide()) | (interior.contains(entities[index]) ? 0 : 1);
   }
 
   source.router.clear_outboxes();
@@ -175,7 +175,7 @@ void EntityExchange::route_source(size_t source_index, const SourceEntities& inp
     if (removed != removed_end && *removed == index) continue;
     const Entity& entity = entities[index];
     // A wide entity in a region that is not near lanes takes the movers' path, which rejects it.
-    if (retained.contains(entity.position) && (source.region.is_near_lanes || !entity.is_wide())) {
+    if (retained.contains(entity) && (source.region.is_near_lanes || !entity.is_wide())) {
       workspace.selection.select_entity(entity);
     } else {
       departed_indices.push_back(index);

@@ -8,20 +8,7 @@ namespace {
 /// Above this many targets, the entities are first filtered by the bounding box of each half of them.
 constexpr size_t kMaxScannedTargetCount = 10;
 
-/// Moves the items whose position is in `box` to the front, and returns them.
-template <typename Item>
-std::span<Item> partition_by_box(std::span<Item> items, const Box3& box) {
-  const BoxFilter filter(box);
-  size_t count = 0;
-  for (Item& item : items) {
-    const bool is_inside = filter.contains(item.position);
-    std::swap(item, items[count]);
-    count += is_inside ? 1 : 0;
-  }
-  return items.first(count);
-}
-
-/// As partition_by_box, but faster, because it writes to `buffer` instead.
+/// Copies the items whose position is in `box` to `buffer`, and returns them.
 template <typename Item>
 std::span<Item> filter_by_box(std::span<Item> items, const Box3& box, std::vector<Item>& buffer) {
   if (buffer.size() < items.size()) buffer.resize(items.size());
@@ -29,7 +16,7 @@ std::span<Item> filter_by_box(std::span<Item> items, const Box3& box, std::vecto
   Item* end = buffer.data();
   for (const Item& item : items) {
     *end = item;
-    end += filter.contains(item.position) ? 1 : 0;
+    end += filter.contains(item) ? 1 : 0;
   }
   return {buffer.data(), end};
 }
@@ -65,7 +52,7 @@ void EntityRouter::clear_outboxes() {
 size_t EntityRouter::route_selection(RouteSelection& selection, uint32_t excluded_outbox) {
   selection.deliveries_.clear();
   for (size_t index = 0; index < kRangeClassCount; ++index) {
-    route_probes(selection, selection.probes_[index], targets_[index], excluded_outbox);
+    route_probes(selection, selection.probes_[index], targets_[index], excluded_outbox, 0);
   }
   size_t owned_count = 0;
   for (const auto& [index, outbox] : selection.deliveries_) {
@@ -78,26 +65,28 @@ size_t EntityRouter::route_selection(RouteSelection& selection, uint32_t exclude
 }
 
 void EntityRouter::route_probes(RouteSelection& selection, std::span<RouteSelection::Probe> probes,
-                                std::span<const Target> targets, uint32_t excluded_outbox) {
+                                std::span<const Target> targets, uint32_t excluded_outbox, size_t depth) {
   if (probes.empty()) return;
+  std::vector<RouteSelection::Probe>& matches = selection.matches_[depth];
   if (targets.size() > kMaxScannedTargetCount) {
     for (const auto half : {targets.first(targets.size() / 2), targets.subspan(targets.size() / 2)}) {
       Box3 box = kEmptyBox;
       for (const Target& target : half) {
         if (target.outbox != excluded_outbox) box = box.get_union(target.read_box);
       }
-      if (!box.is_empty()) route_probes(selection, partition_by_box(probes, box), half, excluded_outbox);
+      if (!box.is_empty())
+        route_probes(selection, filter_by_box(probes, box, matches), half, excluded_outbox, depth + 1);
     }
     return;
   }
   for (const Target& target : targets) {
     if (target.outbox == excluded_outbox) continue;
     const BoxFilter owned_filter(target.bounds);
-    for (const auto& [position, index] : filter_by_box(probes, target.read_box, selection.matches_)) {
-      RouteSelection::Selected& selected = selection.selected_[index];
-      if (owned_filter.contains(position)) selected.owning_outbox = target.outbox;
+    for (const RouteSelection::Probe& probe : filter_by_box(probes, target.read_box, matches)) {
+      RouteSelection::Selected& selected = selection.selected_[probe.index];
+      if (owned_filter.contains(probe)) selected.owning_outbox = target.outbox;
       if (std::exchange(selected.last_outbox, target.outbox) != target.outbox)
-        selection.deliveries_.push_back({index, target.outbox});
+        selection.deliveries_.push_back({probe.index, target.outbox});
     }
   }
 }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <bit>
+#include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <vector>
 
@@ -41,7 +44,8 @@ class RouteSelection {
 
   std::vector<Selected> selected_;
   std::vector<Probe> probes_[kRangeClassCount];
-  std::vector<Probe> matches_;
+  /// By the recursion depth of route_probes, which halves fewer than 2^32 targets.
+  std::vector<Probe> matches_[32];
   std::vector<Delivery> deliveries_;
 };
 
@@ -75,7 +79,7 @@ class EntityRouter {
   };
 
   static void route_probes(RouteSelection& selection, std::span<RouteSelection::Probe> probes,
-                           std::span<const Target> targets, uint32_t excluded_outbox);
+                           std::span<const Target> targets, uint32_t excluded_outbox, size_t depth);
 
   std::vector<Target> targets_[kRangeClassCount];
   std::vector<Outbox> outboxes_;
@@ -85,22 +89,27 @@ class EntityRouter {
 class BoxFilter {
  public:
   explicit BoxFilter(const Box3& box)
-      : min_(box.min),
-        size_(box.is_empty() ? Point3{}
-                             : Point3{box.max.x - box.min.x, box.max.y - box.min.y, box.max.z - box.min.z}) {}
+      : min_{box.min.x, box.min.y, box.min.z, INT32_MIN},
+        max_{box.max.x - 1, box.max.y - 1, box.max.z - 1, INT32_MAX} {}
 
-  bool contains(const Point3& point) const {
-    const auto is_within = [](int32_t value, int32_t min, int32_t size) {
-      return static_cast<unsigned>(static_cast<uint32_t>(value) - static_cast<uint32_t>(min) <
-                                   static_cast<uint32_t>(size));
-    };
-    return (is_within(point.x, min_.x, size_.x) & is_within(point.y, min_.y, size_.y) &
-            is_within(point.z, min_.z, size_.z)) != 0;
+  /// Loads `item.position` as one vector, and ignores the four bytes after it.
+  template <typename Item>
+  bool contains(const Item& item) const {
+    static_assert(offsetof(Item, position) + sizeof(Int32x4) <= sizeof(Item));
+    Int32x4 position;
+    std::memcpy(&position, reinterpret_cast<const uint8_t*>(&item) + offsetof(Item, position),
+                sizeof(position));
+    const auto is_outside = std::bit_cast<Uint64x2>((position < min_) | (position > max_));
+    return (is_outside[0] | is_outside[1]) == 0;
   }
 
  private:
-  Point3 min_;
-  Point3 size_;
+  using Int32x4 [[gnu::vector_size(16)]] = int32_t;
+  using Uint64x2 [[gnu::vector_size(16)]] = uint64_t;
+
+  /// Both are inclusive.
+  Int32x4 min_;
+  Int32x4 max_;
 };
 
 }  // namespace throng

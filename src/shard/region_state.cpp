@@ -1,7 +1,6 @@
 #include "shard/region_state.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
 #include "storage/entity_codec.h"
@@ -37,17 +36,17 @@ void fit_capacity(std::vector<Entity>& entities, size_t size) {
 
 void RegionState::keep_entities(std::span<const Entity> next, std::span<const uint32_t> departed_indices) {
   if (delta) encode_changes(entities, next, departed_indices, *delta);
+  summary = {};
   size_t kept_count = 0;
   size_t run_begin = 0;
   for (size_t run = 0; run <= departed_indices.size(); ++run) {
     const size_t run_end = run < departed_indices.size() ? departed_indices[run] : next.size();
-    if (run_end > run_begin)
-      std::memmove(&entities[kept_count], &next[run_begin], (run_end - run_begin) * sizeof(Entity));
+    summary += copy_and_summarize_entities(next.subspan(run_begin, run_end - run_begin),
+                                           entities.data() + kept_count);
     kept_count += run_end - run_begin;
     run_begin = run_end + 1;
   }
   entities.resize(kept_count);
-  summary = summarize_entities(entities);
 }
 
 void RegionState::add_arrivals(std::span<Entity> arrivals) {

@@ -54,32 +54,40 @@ void displace_entity(Entity& entity, int32_t x, int32_t y) {
   entity.position.y = add_wrapping(entity.position.y, y);
 }
 
+using Int32x4 [[gnu::vector_size(16)]] = int32_t;
+using Uint64x2 [[gnu::vector_size(16)]] = uint64_t;
 using Uint16x8 [[gnu::vector_size(16)]] = uint16_t;
 using Uint32x4 [[gnu::vector_size(16)]] = uint32_t;
+
+template <typename Vector>
+Vector load_lanes(const Entity& entity, size_t offset) {
+  Vector vector;
+  std::memcpy(&vector, reinterpret_cast<const uint8_t*>(&entity) + offset, sizeof(vector));
+  return vector;
+}
 
 /// The wrapping differences of 16 bytes of two entities.
 template <typename Vector>
 Vector subtract_lanes(const Entity& next, const Entity& previous, size_t offset) {
-  const auto load_vector = [&](const Entity& entity) {
-    Vector vector;
-    std::memcpy(&vector, reinterpret_cast<const uint8_t*>(&entity) + offset, sizeof(vector));
-    return vector;
-  };
-  return load_vector(next) - load_vector(previous);
+  return load_lanes<Vector>(next, offset) - load_lanes<Vector>(previous, offset);
 }
 
 /// Writes the change of `vx` and of `vy` to `changes`. Returns false if `next` is `previous` after a change
 /// of one byte per axis, and a move by the new velocity.
 bool needs_patch(const Entity& previous, const Entity& next, uint16_t* changes) {
   static_assert(offsetof(Entity, position) == 4 && offsetof(Entity, vx) == 16 && offsetof(Entity, vy) == 18);
-  const Uint32x4 step = {0, static_cast<uint32_t>(next.vx), static_cast<uint32_t>(next.vy), 0};
+  // {0, vx, vy, 0}: the shift extends the sign of the high half of each lane.
+  const auto words = load_lanes<Uint16x8>(next, 14);
+  const auto widened =
+      std::bit_cast<Int32x4>(__builtin_shufflevector(words, words, 0, 0, 1, 1, 2, 2, 3, 3)) >> 16;
+  const auto step = std::bit_cast<Uint32x4>(widened & Int32x4{0, -1, -1, 0});
   const auto middle = subtract_lanes<Uint16x8>(next, previous, 16);
   const Uint32x4 residual = (subtract_lanes<Uint32x4>(next, previous, 0) - step) |
                             std::bit_cast<Uint32x4>((middle + Uint16x8{128, 128}) & ~Uint16x8{255, 255}) |
                             subtract_lanes<Uint32x4>(next, previous, 24);
   const uint32_t velocity_change = std::bit_cast<Uint32x4>(middle)[0];
   std::memcpy(changes, &velocity_change, sizeof(velocity_change));
-  const auto halves = std::bit_cast<std::array<uint64_t, 2>>(residual);
+  const auto halves = std::bit_cast<Uint64x2>(residual);
   return (halves[0] | halves[1]) != 0;
 }
 
