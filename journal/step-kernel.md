@@ -93,6 +93,28 @@ These were rejected by counting operations, without being built:
 | Simpler weights and attention in the rules | 6 operations, or 4%, for a new calibration |
 | Updating the velocity only every second tick | Would nearly halve the step and the deltas, but every neighbour must take part in every tick |
 
+## Thin crowds
+
+With 10,000 agents in Monaco, most blocks hold one pedestrian, and the step waits for cache misses in the mesh, the barriers
+and the road footprint. The states are Monaco's at tick 400 and that of `generate city --agents 1000000 --surge 400000` at
+tick 1,100, with AVX2. Several binaries shared a core of a loaded machine, which makes misses dearer: Monaco took 1,400 ns per
+agent-step before the changes. The gain on an idle core was not measured.
+
+| Change | Monaco | City |
+| --- | --- | --- |
+| Searching the box tree in batches per layer, instead of node by node | 2% | With the next |
+| Querying the road footprint per pedestrian in blocks of up to 3, instead of listing capsules | 8 to 11% | -1% |
+| Prefetching edges, capsules, tree nodes and barriers; finding adjacent rows without a search; querying the walls of a joined surface once per block; and testing a wall's distance before taking its root, as one change | 20 to 25% | 2% |
+| All of it | 24 to 34% | 0.4 to 2%, which is near the noise |
+
+| Attempt | Result |
+| --- | --- |
+| Expecting most of the gain from the batches, on the guess that mispredicted branches limit the tree search | Cache misses do. The search is still a quarter of the step in Monaco |
+| Constructing cached barriers in place, on the guess that their copy waits for stores | 0% in Monaco |
+| Separate loops over the parts of a block for the terms, the target and the relaxation, to overlap their divisions and roots | 0.3 to 0.7% in the city, and 0 to 4% slower in Monaco. Not kept |
+
+In the city, no function of routing or vehicles exceeds 2% of the step, and they were left unchanged.
+
 ## The first design
 
 Gains marked * were measured as above, in a city of 1 million; the others are profile shares.

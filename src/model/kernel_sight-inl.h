@@ -179,8 +179,9 @@ HWY_INLINE void apply_barrier(Candidates& candidates, size_t first, const Part& 
                     {barrier.box.max.x - part.center.x, barrier.box.max.y - part.center.y}};
   const int32_t gap_x = std::max({barrier.box.min.x - part.box.max.x, part.box.min.x - barrier.box.max.x, 0});
   const int32_t gap_y = std::max({barrier.box.min.y - part.box.max.y, part.box.min.y - barrier.box.max.y, 0});
-  const auto gap_mm = static_cast<int32_t>(std::sqrt(static_cast<float>(gap_x * gap_x + gap_y * gap_y)));
-  if (gap_mm > kSightRangeMm) return;
+  const int32_t squared_gap = gap_x * gap_x + gap_y * gap_y;
+  if (squared_gap > kSightRangeMm * kSightRangeMm) return;
+  const auto gap_mm = static_cast<int32_t>(std::sqrt(static_cast<float>(squared_gap)));
 
   const Point2 start = {barrier.start.x - part.center.x, barrier.start.y - part.center.y};
   const Point2 end = {barrier.end.x - part.center.x, barrier.end.y - part.center.y};

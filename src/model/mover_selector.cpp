@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "model/parameters.h"
 #include "model/pedestrian.h"
 #include "model/rules.h"
 
@@ -43,8 +44,8 @@ void MoverSelector::flag_neighbors(const StepCall& call, uint32_t dominant_slot,
 void MoverSelector::flag_neighbors_of_dominants(const StepCall& call, const NeighborGrid::Row& row) {
   const NeighborGrid& grid = call.buffers.context.grid;
   const int32_t range_mm = call.rules.give_way_range_mm;
-  const std::span<const NeighborGrid::Row> rows =
-      grid.find_rows(row.surface, grid.get_box(row).get_grown(range_mm));
+  static_assert(2 * kMaxRadiusMm + kGiveWayRangeMm < NeighborGrid::kRowHeightMm);
+  const std::span<const NeighborGrid::Row> rows = grid.get_adjacent_rows(row);
   // Levels meet only connectors, on which everyone is flagged.
   const bool is_level = is_on_level(call, row);
   if (is_level && std::ranges::none_of(rows, [&](const auto& other) { return has_unflagged_slot(other); }))

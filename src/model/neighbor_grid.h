@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstdlib>
 #include <span>
 #include <vector>
 
@@ -80,6 +81,16 @@ class NeighborGrid {
 
   /// The rows of `surface` that may hold pedestrians in `box`.
   std::span<const Row> find_rows(uint32_t surface, const Box2& box) const;
+
+  /// `row`, an element of get_rows, and the rows of its surface that border on it.
+  std::span<const Row> get_adjacent_rows(const Row& row) const {
+    const auto is_adjacent = [&](const Row& other) {
+      return other.surface == row.surface && std::abs(other.min_y - row.min_y) == kRowHeightMm;
+    };
+    const Row* const first = &row != &rows_.front() && is_adjacent(*(&row - 1)) ? &row - 1 : &row;
+    const Row* const last = &row != &rows_.back() && is_adjacent(*(&row + 1)) ? &row + 1 : &row;
+    return {first, last + 1};
+  }
 
   /// The first slot of `row` in or after the column of `x`.
   uint32_t find_first_slot(const Row& row, int32_t x) const {

@@ -21,6 +21,8 @@ constexpr int32_t kMaxQueryWidthMm = 200000;
 constexpr int32_t kMaxQueryGapMm = 25000;
 /// Several rows share a query if they hold a pedestrian for each such length along x.
 constexpr int32_t kSharedQuerySpacingMm = 2000;
+/// Up to this many pedestrians, a query of the road footprint for each costs less than one for the block.
+constexpr size_t kMaxSmallBlockCount = 3;
 
 /// Steps the owned pedestrians block by block.
 class PedestrianStepper {
@@ -49,7 +51,11 @@ class PedestrianStepper {
     const bool is_query_shared =
         width_mm <= kMaxQueryWidthMm &&
         band.back().end - first.begin >= static_cast<uint32_t>(width_mm / kSharedQuerySpacingMm);
-    if (is_query_shared) context_.surroundings.query_barriers(*context_.terrain, first.surface, band_box);
+    if (is_query_shared) {
+      context_.surroundings.query_barriers(*context_.terrain, first.surface, band_box);
+    } else {
+      prefetch_world_data(first.begin, band.back().end);
+    }
     const Surface& surface = mesh_.surfaces[first.surface];
     block_.gait = compute_gait(surface);
     block_.surface = first.surface;
@@ -60,12 +66,24 @@ class PedestrianStepper {
   }
 
  private:
+  /// In a thin crowd each pedestrian reads other parts of the world. This overlaps their cache misses.
+  void prefetch_world_data(uint32_t begin_slot, uint32_t end_slot) const {
+    for (uint32_t slot = begin_slot; slot < end_slot; ++slot) {
+      const Entity& pedestrian = context_.grid.get_entity(slot);
+      const std::span<const Edge> edges = mesh_.get_edges(pedestrian.location);
+      __builtin_prefetch(&edges.front());
+      __builtin_prefetch(&edges[edges.size() / 2]);
+      __builtin_prefetch(&edges.back());
+      rules_.vehicles.get_footprint().prefetch_capsules(pedestrian.position);
+    }
+  }
+
   void step_row(const NeighborGrid::Row& row, bool is_query_shared) {
     std::span<const uint32_t> slots = call_.buffers.movers.select_slots(call_, row);
     if (slots.empty()) return;
     const NeighborGrid& grid = context_.grid;
     const Box2 row_box = grid.get_box(row);
-    context_.adjacent_rows = grid.find_rows(row.surface, row_box.get_grown(kInteractionRangeMm));
+    context_.adjacent_rows = grid.get_adjacent_rows(row);
     for (size_t index = 0; index < context_.adjacent_rows.size(); ++index) {
       const uint32_t begin = context_.adjacent_rows[index].begin;
       context_.row_windows[index] = {begin, begin};
@@ -257,9 +275,18 @@ class PedestrianStepper {
     }
   }
 
-  /// Lists the parts of the lanes that a step of the block may end on, and returns whether there is any.
+  bool is_block_small() const { return block_.agent_count <= kMaxSmallBlockCount; }
+
+  bool is_on_lanes(const Point3& position) const {
+    const RoadFootprint& footprint = rules_.vehicles.get_footprint();
+    return is_block_small() ? footprint.contains(position)
+                            : footprint.contains(position, call_.buffers.nearby_capsules);
+  }
+
+  /// Prepares is_on_lanes. Returns false only if no step of the block can end on a lane.
   bool find_nearby_lanes() const {
     if (!rules_.vehicles.has_lanes()) return false;
+    if (is_block_small()) return true;
     const Surface& surface = mesh_.surfaces[block_.surface];
     const auto [min_z, max_z] = std::minmax(surface.from_elevation_mm, surface.to_elevation_mm);
     const Box3 box = {{block_.box.min.x, block_.box.min.y, min_z - kMaxClimbMm},
@@ -346,8 +373,7 @@ class PedestrianStepper {
       const bool is_level = surface.kind == Surface::Kind::kLevel;
       position = {target.x, target.y,
                   is_level ? surface.from_elevation_mm : compute_elevation(surface, target)};
-      is_wide =
-          is_near_lanes && rules_.vehicles.get_footprint().contains(position, call_.buffers.nearby_capsules);
+      is_wide = is_near_lanes && is_on_lanes(position);
       is_allowed =
           std::abs(position.z - agent.position.z) <= kMaxClimbMm &&
           (!(is_wide || agent.is_wide()) || call_.buffers.vehicles.is_step_allowed(agent.position, position));

@@ -7,13 +7,6 @@
 namespace throng {
 namespace {
 
-/// Box2::intersects without branches, which would be unpredictable.
-size_t count_intersection(const Box2& first, const Box2& second) {
-  const int32_t margins = (first.max.x - second.min.x) | (second.max.x - first.min.x) |
-                          (first.max.y - second.min.y) | (second.max.y - first.min.y);
-  return margins >= 0 ? 1 : 0;
-}
-
 /// Bounds the signed distances of the points of a box from the line of a barrier, positive on its left.
 class SideRange {
  public:
@@ -92,6 +85,8 @@ void Surroundings::load_barriers(const Terrain& terrain, const Box2& box, int32_
   }
   obstacles_.clear();
   occluders_.clear();
+  joined_occluders_.clear();
+  joined_ranges_.clear();
   openings_.clear();
   limited_edges_.clear();
   surfaces_.resize(1);
@@ -122,7 +117,11 @@ void Surroundings::load_barriers(const Terrain& terrain, const Box2& box, int32_
 }
 
 std::span<const BoxedBarrier> Surroundings::find_joined_occluders(const Terrain& terrain, uint32_t surface) {
-  joined_occluders_.clear();
+  // All parts of a block ask for the same surfaces.
+  for (const JoinedRange& range : joined_ranges_) {
+    if (range.surface == surface) return std::span(joined_occluders_).subspan(range.first, range.count);
+  }
+  const size_t first = joined_occluders_.size();
   const Box2 box = sight_box_.get_grown(-kInteractionRangeMm);
   terrain.get_barriers().visit_barriers(surface, sight_box_, [&](const Barrier& barrier) {
     if (SideRange(barrier, box).may_reach(0, kInteractionRangeMm) &&
@@ -130,7 +129,8 @@ std::span<const BoxedBarrier> Surroundings::find_joined_occluders(const Terrain&
       joined_occluders_.emplace_back(barrier);
     }
   });
-  return joined_occluders_;
+  joined_ranges_.push_back({surface, first, joined_occluders_.size() - first});
+  return std::span(joined_occluders_).subspan(first);
 }
 
 }  // namespace throng

@@ -71,12 +71,20 @@ class Surroundings {
     uint32_t index = 0;
   };
 
+  /// The elements of `joined_occluders_` that belong to `surface`.
+  struct JoinedRange {
+    uint32_t surface = 0;
+    size_t first = 0;
+    size_t count = 0;
+  };
+
   void add_surface(uint32_t surface);
 
   Box2 sight_box_;
   std::vector<Obstacle> obstacles_;
   std::vector<BoxedBarrier> occluders_;
   std::vector<BoxedBarrier> joined_occluders_;
+  std::vector<JoinedRange> joined_ranges_;
   std::vector<Opening> openings_;
   std::vector<uint32_t> limited_edges_;
   std::vector<uint32_t> surfaces_;

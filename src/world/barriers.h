@@ -38,8 +38,11 @@ class BarrierIndex {
   /// Calls `visit(barrier)`, in the stored order, for each barrier of `surface` whose box meets `box`.
   template <typename Visitor>
   void visit_barriers(uint32_t surface, const Box2& box, Visitor&& visit) const {
-    tree_.visit_items(box, surface_offsets_[surface], surface_offsets_[surface + 1],
-                      [&](uint32_t index) { visit(barriers_[index]); });
+    tree_.visit_batches(box, surface_offsets_[surface], surface_offsets_[surface + 1],
+                        [&](std::span<const uint32_t> indices) {
+                          for (const uint32_t index : indices) __builtin_prefetch(&barriers_[index]);
+                          for (const uint32_t index : indices) visit(barriers_[index]);
+                        });
   }
 
  private:

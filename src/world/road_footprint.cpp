@@ -81,10 +81,18 @@ RoadFootprint::RoadFootprint(const WorldFile& file)
       offsets_(file.get_section<uint32_t>("road.footprint.offsets")),
       members_(file.get_section<uint32_t>("road.footprint.members")) {}
 
-bool RoadFootprint::contains(const Point3& point) const {
-  if (!grid_.bounds.contains(point)) return false;
+std::span<const uint32_t> RoadFootprint::find_members(const Point3& point) const {
+  if (!grid_.bounds.contains(point)) return {};
   const size_t cell = grid_.get_cell(grid_.get_column(point.x), grid_.get_row(point.y));
-  return contains(point, get_members(cell, cell));
+  return get_members(cell, cell);
+}
+
+bool RoadFootprint::contains(const Point3& point) const {
+  return contains(point, find_members(point));
+}
+
+void RoadFootprint::prefetch_capsules(const Point3& point) const {
+  for (const uint32_t index : find_members(point)) __builtin_prefetch(&capsules_[index]);
 }
 
 bool RoadFootprint::contains(const Point3& point, std::span<const uint32_t> capsules) const {

@@ -26,6 +26,9 @@ class RoadFootprint {
 
   bool contains(const Point3& point) const;
 
+  /// Prefetches what `contains(point)` reads.
+  void prefetch_capsules(const Point3& point) const;
+
   /// Overwrites `capsules` with the distinct indices of those that make `intersects(box)` true.
   void list_capsules(const Box3& box, std::vector<uint32_t>& capsules) const;
 
@@ -55,6 +58,9 @@ class RoadFootprint {
   std::span<const uint32_t> get_members(size_t first_cell, size_t last_cell) const {
     return members_.subspan(offsets_[first_cell], offsets_[last_cell + 1] - offsets_[first_cell]);
   }
+
+  /// The capsule indices of the cell of `point`; none outside the grid.
+  std::span<const uint32_t> find_members(const Point3& point) const;
 
   /// Whether `predicate(index)` holds for a capsule that meets `box`; it may see an index repeatedly.
   template <typename Predicate>
