@@ -120,3 +120,7 @@ Forks at tick 100 of the 5 M city, on four nodes of eight threads on an idle 32-
 
 So the allocator's settings stayed: after the change, relaxing them only costs memory. Of the remaining gap, about 0.16 s is the step
 with empty route caches, and 0.08 s the snapshot. Several machines, recoveries and the effect of the larger regions were not measured.
+
+One run of `closure_benchmark.py`, which forks at ticks 340 to 420, then had gaps of 0.499, 0.412 and 0.469 s. Over 1,600 ticks, two
+alternating runs each showed no difference beyond their spread: 21.9 and 22.4 ticks/s before, 21.2 and 23.5 after; 255 and 246 bytes per
+agent before, 246 and 244 after. The time to the first tick of a run did not improve: 1.70 and 1.84 s before, 1.84 and 1.65 s after.
