@@ -48,6 +48,28 @@ The rules changed too and pack crowds less densely, so a part of the gain is 5% 
 node count: before any other change to the allocator or to routing, four nodes took 355 bytes. The first tick became later in the interval
 in which the compiler got a fixed trim threshold; that cause was not isolated.
 
+## After the work on thin crowds and allocations
+
+The same machine type, method and node counts; seed 61, which no change was tuned on. Every run's digests equal its reference's, and none
+had a recovery.
+
+| Measure | Baseline, 1ae45ed | c6aa493 | Ratio of the medians |
+| --- | --- | --- | --- |
+| Seconds to the first tick | 1.14, 1.17, 1.11 | 1.82, 1.65, 1.57 | 1.46 |
+| Ticks/s, mean | 17.59, 18.40, 18.04 | 23.93, 25.00, 24.82 | 1.38 |
+| Ticks/s, worst 100 ticks | 13.84, 14.11, 14.63 | 19.16, 19.61, 19.90 | 1.39 |
+| Worst 100 ticks as a share of the mean rate of counted work | Not reported | 0.749, 0.733, 0.700 | |
+| Commit gap, p99 (s) | 0.141, 0.139, 0.133 | 0.085, 0.086, 0.080 | 0.61 |
+| Million agent-steps/s per core | 2.51, 2.71, 2.59 | 3.30, 3.44, 3.39 | 1.31 |
+| Busy cores | 27.7, 26.8, 27.5 | 28.9, 29.0, 29.2 | 1.05 |
+| Memory per agent (bytes) | 516, 520, 505 | 254.5, 250.0, 247.5 | 0.48 |
+| Stored bytes per agent-step | 0.743, 0.744, 0.742 | 0.664, 0.664, 0.664 | 0.89 |
+| Neighbours per agent | 80.7 | 76.4 | 0.95 |
+
+The baseline's rates are 4 to 6% higher than with seed 47, so much of the difference from ab1be73 is due to the seed or the host. Relative to
+the baseline, the worst window is unchanged (1.39 against 1.40), and the rate per core rose by 2%, which is less than the range of the runs.
+The first tick became later again; the cause was not measured.
+
 ## Acceptance run
 
 At 0f242b5, seven commits earlier, on 32 AVX-512 cores that other work kept at a load of 60-80, so only the CPU figures mean
