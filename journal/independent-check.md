@@ -85,17 +85,29 @@ Suspicions that proved wrong, each tried through the command line: a fork at a t
 deleted while its fork is queued; a leader killed just after `cancel` or `delete`; segments deleted under running nodes; all node disks
 emptied under cancelled runs; and, for the skipped pedestrians and border-first stepping, four scenarios with a split threshold of 25.
 
-## Result at commit a115ae4
+## Results
 
-| Where | Faults | Requests | Result |
+| Commit | Where | Requests | Result |
 | --- | --- | --- | --- |
-| One machine, load average up to 63 on 32 cores: the CI tests, and the long tests with seeds 8, 21 and 22 | 115 | 25,673 | No violation |
-| 16 virtual machines of 2 cores and a client, with TLS; seven runs and forks of 40,000 agents and 1,000 ticks | Three partitions (a half with the leader, a minority, one-way); power loss on one machine and on all; a pause; a worker destroyed; a control machine destroyed and replaced | 4,564 | No wrong answer; every run finished and equals its reference |
+| a115ae4 | One machine, seeds 8, 21 and 22, and 16 virtual machines; answers could still lag during faults | 30,237 | No violation |
+| b72c611 | One machine: `test_every_fault` and `test_partitions`, seed 101 | 7,237 | No violation; the last six findings above were outside that workload |
+| b72c611 | 12 virtual machines, 11 runs of 40,000 agents | 7,002 | No violation |
+| 2ac1d4f | `test_every_fault`, seed 103 | | Five failed `compare` requests, the known finding. After its fix the same seed passed |
+| 64a03ea | One machine: the three long tests, seed 104 | 9,797 | No violation |
+| 0d34705 | 16 virtual machines, 9 runs of 40,000 agents | 6,532 | No violation |
+| c6aa493 | One machine: the three long tests, seed 105 | 6,692 | No violation |
+| 52c491e, the same sources | 16 virtual machines, 9 runs of 40,000 agents | 6,808 | No violation |
+| 52c491e | Simulator, seeds 7,000,000 to 7,099,999 | | No failure |
+| **d9c76ec** | 16 virtual machines, 9 runs of 20,000 agents, 16,000 of them in the surge, so that nodes became ghost-heavy and idle | 7,063 | No violation |
+| **d9c76ec** | Simulator, seeds 8,000,000 to 8,099,999 | | No failure |
 
-The second record was checked without fault intervals, so that any lag counted. There were 16 lagging answers, all from the
-start of the half partition to 0.3 s after its end, which P4 allows. Thirteen gave the cut-off side's last tick count, and three,
-just after the takeover, were one tick behind. None lagged after the power loss. Each cut-off side stored at most 5 ticks beyond
-the last one reported before the cut, while the other side committed 237 to 352. The disks were not audited there.
+The virtual machines had 2 cores and used TLS, with a client on a further machine. Each run had 1,000 ticks at 30 per second. The faults
+were three partitions of about 20 s (a half, two machines, one-way); power loss on one machine, on all, and on the three control machines;
+each control machine paused; a disk limited to 10 operations per second; and a worker and a control machine destroyed.
+
+These records were checked without fault intervals, so that any lag counted, and none occurred. The cut-off workers stored at most 10 ticks
+beyond the count reported at the cut, while the other side committed 270 or more. The disks were audited only on one machine, and
+the long tests did not run on d9c76ec, which changes only the capacities that placement uses.
 
 ## Libraries against their documentation
 
