@@ -25,13 +25,16 @@ constexpr Tick kMaxProbationTicks = 20'000;
 constexpr Tick kProbationGrowth = 4;
 constexpr double kLimitDoublingTicks = 50;
 constexpr double kMinCapacityLimit = 1e-4;
-/// Ghosts per owned entity above which a node's ghost factor rises, and below which it falls.
-constexpr double kHighGhostRatio = 0.9;
-constexpr double kLowGhostRatio = 0.75;
-constexpr double kGhostFactorDoublingTicks = 120;
-constexpr double kMaxGhostFactor = 2;
-/// Fewer than 5% of the nodes are enlarged, so that the p95 load is that of a balanced node.
-constexpr size_t kNodesPerEnlargedNode = 30;
+/// A node that is ghost-heavy for this long becomes idle. Idle nodes are also chosen at this interval, which
+/// exceeds the delay of a map, so that the reports show the effect of the previous choice.
+constexpr Tick kMaxGhostHeavyTicks = 40;
+constexpr Tick kMinIdleTicks = 200;
+/// Idle nodes return only while the p90 of the ghosts per owned entity is expected to stay below this.
+constexpr double kMaxReturnGhostRatio = 0.9;
+/// One update changes the number of active nodes by at most one in this many, rounded up.
+constexpr size_t kActiveNodesPerChange = 4;
+/// Positive, but too small for any region.
+constexpr double kIdleCapacity = 1e-9;
 
 /// Of the positive `values`; zero without any.
 double compute_median(std::span<const double> values) {
@@ -59,6 +62,10 @@ double NodeCapacities::NodeRecord::get_capacity_limit(Tick tick) const {
   return std::max(kMinCapacityLimit, std::exp2(elapsed_ticks / kLimitDoublingTicks) / kOutlierRatio);
 }
 
+double NodeCapacities::NodeRecord::get_ghost_ratio() const {
+  return static_cast<double>(report.received_ghost_count) / static_cast<double>(report.entity_count + 1);
+}
+
 void NodeCapacities::add_report(const LoadReport& report) {
   NodeRecord& record = records_[report.node];
   record.estimator.add_report(report);
@@ -78,12 +85,13 @@ void NodeCapacities::update_capacities(const NodeTable& table, Tick tick) {
     if (record.report.tick + 2 * kLoadReportIntervalTicks <= tick) record.report = {};
     record.ghost_heavy_ticks = record.report.is_ghost_heavy() ? record.ghost_heavy_ticks + elapsed_ticks : 0;
     ghost_heavy_ticks = std::max(ghost_heavy_ticks, record.ghost_heavy_ticks);
+    if (record.idle_start_tick && record.report.completed_cost == 0) continue;
     reports.push_back(record.report);
     speeds.push_back(record.speed * node.thread_count);
   }
   balance_ = measure_balance(reports, speeds);
   balance_.ghost_heavy_ticks = ghost_heavy_ticks;
-  update_ghost_factors(table, elapsed_ticks);
+  if (tick >= idle_update_tick_ + kMaxGhostHeavyTicks) update_idle_nodes(table);
 }
 
 void NodeCapacities::update_speeds(const NodeTable& table, Tick elapsed_ticks) {
@@ -116,23 +124,38 @@ void NodeCapacities::update_speeds(const NodeTable& table, Tick elapsed_ticks) {
   }
 }
 
-void NodeCapacities::update_ghost_factors(const NodeTable& table, Tick elapsed_ticks) {
-  const double growth = std::exp2(elapsed_ticks / kGhostFactorDoublingTicks);
-  const auto get_ghost_ratio = [](const NodeRecord* record) {
-    return static_cast<double>(record->report.received_ghost_count) /
-           static_cast<double>(record->report.entity_count + 1);
-  };
-  std::vector<NodeRecord*> records;
-  for (const PlannerNode& node : table.get_nodes()) records.push_back(&records_[node.id]);
-  // The ratio falls with the square root of a node's size.
-  std::ranges::stable_sort(records, std::greater(), [&](const NodeRecord* record) {
-    return get_ghost_ratio(record) * std::sqrt(record->ghost_factor);
-  });
-  for (size_t rank = 0; rank < records.size(); ++rank) {
-    double& factor = records[rank]->ghost_factor;
-    const double ratio = rank < records.size() / kNodesPerEnlargedNode ? get_ghost_ratio(records[rank]) : 0;
-    if (ratio > kHighGhostRatio) factor = std::min(factor * growth, kMaxGhostFactor);
-    if (ratio < kLowGhostRatio) factor = std::max(factor / growth, 1.0);
+void NodeCapacities::update_idle_nodes(const NodeTable& table) {
+  idle_update_tick_ = tick_;
+  std::vector<NodeRecord*> active;
+  std::vector<NodeRecord*> idle;
+  uint64_t population = 0;
+  for (const PlannerNode& node : table.get_nodes()) {
+    NodeRecord& record = records_[node.id];
+    (record.idle_start_tick ? idle : active).push_back(&record);
+    population += record.report.entity_count;
+  }
+  if (active.empty()) {
+    for (NodeRecord* record : idle) record->idle_start_tick.reset();
+    return;
+  }
+  std::ranges::stable_sort(active, std::greater(), &NodeRecord::get_ghost_ratio);
+  const size_t max_change_count = (active.size() + kActiveNodesPerChange - 1) / kActiveNodesPerChange;
+  // A smaller population has several regions only if an explicit split threshold requests them.
+  size_t removable_count =
+      population > kSingleRegionPopulation ? std::min(max_change_count, active.size() - 1) : 0;
+  for (NodeRecord* record : active) {
+    if (removable_count == 0 || record->ghost_heavy_ticks < kMaxGhostHeavyTicks) continue;
+    record->idle_start_tick = tick_;
+    --removable_count;
+  }
+  // The ratio rises with the square root of the node count.
+  const double ratio = active[active.size() / 10]->get_ghost_ratio();
+  std::ranges::stable_sort(idle, {}, &NodeRecord::idle_start_tick);
+  for (size_t rank = 0; rank < std::min(idle.size(), max_change_count); ++rank) {
+    const double growth = 1 + static_cast<double>(rank + 1) / static_cast<double>(active.size());
+    if (ratio * std::sqrt(growth) < kMaxReturnGhostRatio &&
+        idle[rank]->idle_start_tick.value_or(0) + kMinIdleTicks <= tick_)
+      idle[rank]->idle_start_tick.reset();
   }
 }
 
@@ -140,8 +163,8 @@ std::vector<double> NodeCapacities::list_capacities(const NodeTable& table) {
   std::vector<double> capacities;
   for (const PlannerNode& node : table.get_nodes()) {
     const NodeRecord& record = records_[node.id];
-    capacities.push_back(std::min(record.speed * record.ghost_factor, record.get_capacity_limit(tick_)) *
-                         node.thread_count);
+    const double limit = record.idle_start_tick ? kIdleCapacity : record.get_capacity_limit(tick_);
+    capacities.push_back(std::min(record.speed, limit) * node.thread_count);
   }
   return capacities;
 }

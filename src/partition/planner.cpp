@@ -17,8 +17,6 @@ namespace {
 constexpr uint32_t kMaxAdaptiveThreshold = 16384;
 constexpr uint32_t kMinAdaptiveThreshold = 512;
 constexpr uint32_t kRegionsPerThread = 4;
-/// Up to this population, an exchange costs more than a second thread gains.
-constexpr uint32_t kSingleRegionPopulation = 2048;
 /// The adaptive threshold follows its target only when they differ by this ratio.
 constexpr double kThresholdChangeRatio = 1.3;
 constexpr uint32_t kSplitToMergeRatio = 3;

@@ -259,16 +259,45 @@ TEST_F(PlannerTest, ThrottledNodeThatLooksFastWithLittleWorkIsTriedEverMoreRarel
   EXPECT_LT(idle_tick_counts[1], 5000);
 }
 
-TEST_F(PlannerTest, NodeWithMoreGhostsThanEntitiesGrowsUntilItOwnsMore) {
-  get_ghost_count_ = [](NodeId node) { return node == 7 ? 13'000 : 3000; };
+TEST_F(PlannerTest, NodeWithMoreGhostsThanEntitiesBecomesIdleAndReturnsLater) {
+  get_ghost_count_ = [&](NodeId node) { return node == 7 && tick_ < 100 ? 13'000 : 3000; };
   start_planner(100);
   run_ticks(10);
   EXPECT_EQ(planner_->get_balance().ghost_heavy_node_count, 1);
   EXPECT_EQ(planner_->get_balance().ghost_heavy_ticks, 10);
-  run_ticks(200);
+  run_ticks(70);
   EXPECT_EQ(planner_->get_balance().ghost_heavy_node_count, 0);
-  EXPECT_LT(planner_->get_balance().p95_load, 1.25);
-  EXPECT_GT(planner_->get_balance().max_load, 1.25);
+  run_ticks(150);
+  EXPECT_FALSE(make_reports().contains(7));
+  EXPECT_EQ(make_reports().size(), 99);
+  EXPECT_LT(measure_imbalance(), 1.25);
+  run_ticks(100);
+  EXPECT_TRUE(make_reports().contains(7));
+}
+
+TEST_F(PlannerTest, FewerNodesAreUsedWhileEveryRangeIsTooSmallForItsGhosts) {
+  get_ghost_count_ = [](NodeId) { return 40'000; };
+  start_planner(40);
+  run_ticks(300);
+  for (int sample = 0; sample < 20; ++sample) {
+    run_ticks(50);
+    EXPECT_EQ(planner_->get_balance().ghost_heavy_node_count, 0);
+    EXPECT_LT(planner_->get_balance().p95_load, 1.25);
+    EXPECT_GE(make_reports().size(), 15);
+  }
+  get_ghost_count_ = [](NodeId) { return 0; };
+  run_ticks(300);
+  EXPECT_EQ(make_reports().size(), 40);
+}
+
+TEST_F(PlannerTest, IdleNodeTakesOverFromTheLastActiveNode) {
+  get_ghost_count_ = [](NodeId) { return 2'000'000; };
+  start_planner(3);
+  run_ticks(400);
+  ASSERT_EQ(make_reports().size(), 1);
+  const NodeId active_node = map_->get_regions().front().owner;
+  std::erase_if(nodes_, [&](const PlannerNode& node) { return node.id == active_node; });
+  check_map(*planner_->plan_recovery_map(*map_, nodes_));
 }
 
 TEST_F(PlannerTest, TimingNoiseAndPausesCauseFewMaps) {
