@@ -29,6 +29,24 @@ runs on the shared machine differed by 10%. Rows marked * are profile shares or 
 The wrong guess of `delta-format.md` was that short matches cost only time. They also cost 3% of the bytes, and the search was a third of
 Zstandard's time. Each delta has about six Huffman tables, which is why larger regions are both smaller and faster.
 
+A later round profiled concurrent runs of the 1 M city (`--surge 400000`, 250 to 400 ticks, two nodes of two threads, AVX2) on the same
+cores of a loaded machine. Each gain is the change in the samples of the affected functions, relative to the unchanged pair kernels, as a
+share of the run's CPU time. The noise is about 0.1%. The kept changes sum to about 1%, which is below the 2% noise of the run's total.
+
+| Change | Gain | Kept |
+| --- | --- | --- |
+| Filtering probes into a buffer per recursion depth instead of partitioning them in place | 0.3% | yes |
+| ... scanning up to 4 or 20 targets instead of 10 | Within the noise | no |
+| A box test in one 128-bit vector | 0.25% in the scan of a region; none on probes | yes |
+| Hashing each entity while copying it back to its region | 0.1 to 0.25% | yes |
+| Widening the velocity in a vector in the delta's loop | 0.15% | yes |
+| `memmove` instead of `vector::insert` to concatenate a batch | None: the copy waits for memory | no |
+| `memcmp` per field for a patch's mask | None | no |
+| GCC link-time optimization of spatial, world, routing, model, storage and shard in the daemon | 0.5 to 3% more CPU time in total, in three pairs of runs | no |
+
+Zstandard remains 2.4% of the time, of which building and writing Huffman tables is about 1%. Allocation is 0.9%, and no call site makes
+a tenth of the calls.
+
 ## Idle cores
 
 An idle 32-core machine, 5 M agents, the first 300 or 400 ticks, as nodes x threads.
@@ -82,3 +100,27 @@ took 548 bytes per agent and four took 355.
 | Message buffers that are freed, not kept per thread: one rebalance moved 270,000 entities in a tick, in five copies | 35 MB per node of four threads |
 | Routing movers in chunks | 3 MB per thread |
 | A fixed trim threshold while compiling | 52 to 6 MB in the supervising process |
+
+## The first tick of a fork
+
+The gap after a fork's tick had grown from 0.37 s at 1d885fd to 0.45-0.62 s. In a profile of context switches on the 1 M city, most
+were waits for the lock of the shared malloc arena: the threads built route tables with one allocation per visited patch, edge, cell
+and corner, and freed those of the previous run. Now searches and the builders of a patch take their nodes from monotonic buffers,
+and the corners of a patch are one array that all destinations share. The samples of context switches fell from 889 to 330.
+
+Forks at tick 100 of the 5 M city, on four nodes of eight threads on an idle 32-core machine; three forks per run, with equal digests:
+
+| Variant | Runs | Gap | Memory of the nodes at tick 102 |
+| --- | --- | --- | --- |
+| 689aa54 | 3 | 0.45-0.55 s, median 0.49 | 629-650 MB |
+| ... with an arena per thread | 1 | 0.34-0.44 s | 733 MB |
+| Fewer allocations (kept) | 3 | 0.34-0.43 s, median 0.40 | 564-630 MB |
+| ... with an arena per thread | 1 | 0.35-0.44 s | 694 MB |
+| ... without trimming, and with an mmap threshold of 32 MB | 1 | 0.35-0.44 s | 686 MB |
+
+So the allocator's settings stayed: after the change, relaxing them only costs memory. Of the remaining gap, about 0.16 s is the step
+with empty route caches, and 0.08 s the snapshot. Several machines, recoveries and the effect of the larger regions were not measured.
+
+One run of `closure_benchmark.py`, which forks at ticks 340 to 420, then had gaps of 0.499, 0.412 and 0.469 s. Over 1,600 ticks, two
+alternating runs each showed no difference beyond their spread: 21.9 and 22.4 ticks/s before, 21.2 and 23.5 after; 255 and 246 bytes per
+agent before, 246 and 244 after. The time to the first tick of a run did not improve: 1.70 and 1.84 s before, 1.84 and 1.65 s after.
