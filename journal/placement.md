@@ -92,6 +92,9 @@ Cost and load are medians over the run; the load is over the mean of all nodes, 
 On stacked floors the bound on ghosts doubles the busiest node's cost, because a ghost costs only about a third of an agent.
 A least idle time of 80 ticks instead of 200 gave about the same cost and period up to tick 1,400. Without the exemption of runs
 of up to 2,048 entities, a simulated run stopped using the link that its test had blocked.
+At 1,000 nodes on 100 machines the longest period up to tick 5,500 fell from 829 ticks to 139, and the busiest node's median load in the surge from 2.0 to 1.24.
+The guess that this would raise the rate was wrong: the worst window fell from 16.7 to 14.0 ticks/s. The cause was not measured. Ten nodes share
+a machine there, so one node's load matters little, and there were more maps: 65 by tick 1,340 instead of by tick 1,880.
 The rule bounds the period per node, not per location. Cuts chosen by their estimated ghosts would address the location; not built.
 
 ## What is left
