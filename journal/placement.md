@@ -73,21 +73,21 @@ A small range has a long border, and those were the nodes with more ghosts than 
 capacity moved nothing to it. A node under 85% of its share now pulls its cuts outwards, and one that still has too many ghosts gets a larger share.
 The two were measured only together ([keys-and-cell-shape.md](keys-and-cell-shape.md#columns)). Moves rose from 0.31 to 0.37 per 100 agent-steps.
 
-## Idle nodes instead of larger ones
+## Idle nodes instead of larger ones (not adopted)
 
 Enlarging one node in 30 could not help where more had too many ghosts, and the enlarged nodes were the busiest. The benchmark had hidden
-that cost, because its load reports had no ghost counts. Now a node that stays ghost-heavy for 40 ticks becomes idle, and no node is enlarged.
+that cost, because its load reports had no ghost counts. In commit d9c76ec a node that stays ghost-heavy for 40 ticks becomes idle, and no node is enlarged.
 Cost and load are medians over the run; the load is over the mean of all nodes, idle or not.
 
 | Case | Rule | Longest ghost-heavy period, ticks | Ghost-heavy nodes, mean | Busiest node's cost, µs | p95 load | Idle nodes, mean |
 | --- | --- | --- | --- | --- | --- | --- |
 | City, 500,000, 160 nodes, 2,600 ticks | Enlarge | 495 | 14.9 | 966 | 1.11 | 0.1 |
 | | Enlarge and idle | 95 | 6.6 | 838 | 1.21 | 18.6 |
-| | **Idle** | 95 | 6.5 | 736 | 1.23 | 19.8 |
+| | Idle | 95 | 6.5 | 736 | 1.23 | 19.8 |
 | The same, 100 nodes, 1,900 ticks | Enlarge | 0 | 0 | 976 | 1.11 | 0.1 |
-| | **Idle** | 60 | 0.2 | 953 | 1.11 | 0.2 |
+| | Idle | 60 | 0.2 | 953 | 1.11 | 0.2 |
 | Stacked floors, 40 nodes, 600 ticks | Enlarge | The whole run | 34.1 | 1,745 | 1.10 | 0 |
-| | **Idle** | 100 | 4.9 | 3,834 | 2.84 | 20.3 |
+| | Idle | 100 | 4.9 | 3,834 | 2.84 | 20.3 |
 
 On stacked floors the bound on ghosts doubles the busiest node's cost, because a ghost costs only about a third of an agent.
 A least idle time of 80 ticks instead of 200 gave about the same cost and period up to tick 1,400. Without the exemption of runs
@@ -95,6 +95,9 @@ of up to 2,048 entities, a simulated run stopped using the link that its test ha
 At 1,000 nodes on 100 machines the longest period up to tick 5,500 fell from 829 ticks to 139, and the busiest node's median load in the surge from 2.0 to 1.24.
 The guess that this would raise the rate was wrong: the worst window fell from 16.7 to 14.0 ticks/s. The cause was not measured. Ten nodes share
 a machine there, so one node's load matters little, and there were more maps: 65 by tick 1,340 instead of by tick 1,880.
+The rule was not adopted for that reason. Both rates are from one run on the same machines; the means were 19.4 and 18.1 ticks/s.
+With 36 faults between ticks 2,030 and 3,990, a median of 12, 24 and 39 nodes were ghost-heavy before, during and after them. After them 190 nodes were idle,
+and the p95 load was 1.10 among the active nodes and 1.36 over all. The digests were compared with the reference up to tick 2,812, and are equal.
 The rule bounds the period per node, not per location. Cuts chosen by their estimated ghosts would address the location; not built.
 
 ## What is left
