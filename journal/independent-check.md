@@ -107,7 +107,7 @@ each control machine paused; a disk limited to 10 operations per second; and a w
 
 These records were checked without fault intervals, so that any lag counted, and none occurred. The cut-off workers stored at most 10 ticks
 beyond the count reported at the cut, while the other side committed 270 or more. The disks were audited only on one machine, and
-the long tests did not run on d9c76ec, which changes only the capacities that placement uses.
+the long tests did not run on d9c76ec, which changes only the capacities that placement uses, and was not adopted (placement.md).
 
 ## Libraries against their documentation
 
