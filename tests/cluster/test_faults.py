@@ -57,7 +57,7 @@ def check_history(history, reference_run, reference_digests):
     assert {command for command, _, result in history if result.returncode == 0} == {"digest", "read"}
     for command, options, result in history:
         if result.returncode != 0:
-            assert (result.returncode, result.stdout) == (EXIT_UNAVAILABLE, ""), result
+            assert (result.returncode, result.stdout) == (EXIT_UNAVAILABLE, ""), result.stderr
         elif command == "digest":
             assert reference_digests.startswith(result.stdout)
         else:

@@ -1,0 +1,44 @@
+#include "runtime/cluster_client.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "runtime/http_server.h"
+
+namespace throng {
+namespace {
+
+std::string start_server(HttpServer& server) {
+  return fmt::format("http://127.0.0.1:{}", server.start_listener({"127.0.0.1", 0}));
+}
+
+TEST(ClusterClientTest, AbandonsAPendingRequestWhenTheLeaderChanges) {
+  HttpServer new_leader;
+  new_leader.get_routes().Get("/value",
+                              [](const auto&, auto& response) { response.set_content("new", "text/plain"); });
+  const std::string new_url = start_server(new_leader);
+
+  // The old leader loses its role when the request arrives, and answers only after the client has returned.
+  std::atomic<bool> is_leader = true;
+  std::promise<void> client_returned;
+  const std::shared_future<void> has_client_returned = client_returned.get_future();
+  HttpServer old_leader;
+  old_leader.get_routes().Get("/leader", [&](const auto&, auto& response) {
+    set_json_content(response, is_leader ? nlohmann::json{{"is_leader", true}}
+                                         : nlohmann::json{{"is_leader", false}, {"leader_url", new_url}});
+  });
+  old_leader.get_routes().Get("/value", [&](const auto&, auto& response) {
+    is_leader = false;
+    has_client_returned.wait_for(std::chrono::seconds(60));
+    response.set_content("old", "text/plain");
+  });
+
+  EXPECT_EQ(ClusterClient(start_server(old_leader)).send_request("GET", "/value"), "new");
+  client_returned.set_value();
+}
+
+}  // namespace
+}  // namespace throng
