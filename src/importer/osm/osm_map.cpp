@@ -157,8 +157,7 @@ class MapReader {
       if (offset == way_offsets_.end()) return;
       members.push_back(&objects_.get<osmium::Way>(offset->second));
     }
-    // The assembler pairs `members` with all members of the relation.
-    if (!members.empty() && members.size() == relation.members().size()) add_area(relation, members);
+    if (!members.empty()) add_area(relation, members);
   }
 
   std::filesystem::path path_;

@@ -109,6 +109,15 @@ TEST_F(OsmImportTest, TerminalIsAnExit) {
               testing::Contains("exit-station-old-town"));
 }
 
+TEST_F(OsmImportTest, MultipolygonMayHaveANodeMember) {
+  const std::string square =
+      format_node(1, 0, 0) + format_node(2, 40, 0) + format_node(3, 40, 30) + format_node(4, 0, 30) +
+      format_node(5, 20, 15) + format_way(1, {1, 2, 3, 4, 1}, "") +
+      R"(<relation id="1"><member type="node" ref="5" role="label"/><member type="way" ref="1" role="outer"/>)" +
+      format_tags({{"type", "multipolygon"}, {"place", "square"}}) + "</relation>";
+  EXPECT_NEAR(measure_area(import_objects(square).levels.at(0).walkable), 1200, 5);
+}
+
 TEST_F(OsmImportTest, TownEvacuates) {
   expect_complete_evacuation(import_objects(format_town(), 1000), 1000);
 }
