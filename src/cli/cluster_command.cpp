@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cli/cluster_options.h"
+#include "cli/cluster_progress.h"
 #include "cli/command.h"
 #include "cli/number_options.h"
 #include "query/csv.h"
@@ -151,9 +152,8 @@ void add_lifecycle_commands(CLI::App& cluster, const std::shared_ptr<ClusterArgu
   up.callback([arguments] { execute_up(arguments->directory, arguments->config); });
 
   CLI::App& add = add_command("add", "Add nodes to a local cluster");
-  add.add_option("--nodes", config.node_count, "Nodes to add")
+  add_integer_option(add, "--nodes", config.node_count, "Nodes to add")
       ->required()
-      ->transform(kWholeNumber)
       ->check(CLI::Range(1U, 1024U));
   add.callback([arguments] {
     execute_up(arguments->directory,
@@ -183,7 +183,7 @@ void add_control_commands(CLI::App& cluster, const std::shared_ptr<ClusterArgume
 
   CLI::App& drain =
       add_command("drain", "Move a node's regions and records to other nodes, without a rollback");
-  drain.add_option("--node", arguments->node, "The node's ID")->required()->transform(kWholeNumber);
+  add_integer_option(drain, "--node", arguments->node, "The node's ID")->required();
   drain.add_flag("--undo", arguments->is_undo, "Take the node back into service");
   drain.callback([arguments] { execute_drain(*arguments); });
 

@@ -1,12 +1,10 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
-#include <filesystem>
 
-#include "runtime/cluster_client.h"
 #include "runtime/local_run.h"
 
-// What the commands that run on a cluster share.
+// The options of the commands that run on a cluster.
 
 namespace throng {
 
@@ -23,15 +21,5 @@ void add_retention_option(CLI::App& command, RunOptions& options);
 void check_run_options(const RunOptions& options);
 
 void check_local_run_options(const LocalRunOptions& options);
-
-/// run_local_cluster, with progress on standard error.
-void complete_local_run(const std::filesystem::path& directory, const LocalRunOptions& options);
-
-/// Prints the URL of a run on a live cluster. If `is_waiting`, then waits for it to finish, with progress on
-/// standard error.
-void announce_run(ClusterClient& client, RunId run, bool is_waiting);
-
-/// Such as "waiting for node 3: fsync of tick 120".
-std::string describe_wait(const RunStatus& status);
 
 }  // namespace throng

@@ -20,7 +20,7 @@ constexpr std::chrono::seconds kProgressInterval{5};
 struct ExportArguments {
   std::string run;
   std::string format;
-  std::string output_path;
+  fs::path output_path;
   std::optional<ScenarioBox> box;
   std::optional<std::string> level_id;
   Tick first_tick = 0;
@@ -94,7 +94,6 @@ void write_trajectories(const Catalog& catalog, const AgentSelection& selection,
 }
 
 void run_export_command(const ExportArguments& arguments) {
-  check_output_file(arguments.output_path);
   const auto reader = open_run(arguments.run);
   const Catalog& catalog = reader->get_catalog();
   const AgentSelection selection(*reader, arguments.box, arguments.level_id);
@@ -109,8 +108,8 @@ void run_export_command(const ExportArguments& arguments) {
   if (arguments.format == "jupedsim" && !arguments.level_id && catalog.levels.size() > 1) {
     spdlog::warn("the jupedsim format has no elevation, so the levels are superimposed; --level exports one");
   }
-  fs::create_directories(fs::absolute(arguments.output_path).parent_path());
-  const fs::path temporary_path = fmt::format("{}.{}.tmp", arguments.output_path, ::getpid());
+  fs::create_directories(arguments.output_path.parent_path());
+  const fs::path temporary_path = fmt::format("{}.{}.tmp", arguments.output_path.string(), ::getpid());
   try {
     write_trajectories(catalog, selection, arguments, last_tick, temporary_path);
     fs::rename(temporary_path, arguments.output_path);
@@ -127,14 +126,12 @@ void add_export_command(CLI::App& app) {
   command.add_option("--format", arguments->format, "The file format")
       ->required()
       ->transform(CLI::IsMember(kPositionSizes, CLI::ignore_case));
-  command.add_option("--output", arguments->output_path, "The file to write")->required();
+  add_output_file_option(command, arguments->output_path, "The file to write")->required();
   add_box_option(command, arguments->box);
   command.add_option("--level", arguments->level_id, "Only agents on this level");
-  command.add_option("--from", arguments->first_tick, "The first tick (default: 0)")->transform(kWholeNumber);
-  command.add_option("--to", arguments->last_tick, "The last tick (default: the last committed)")
-      ->transform(kWholeNumber);
-  command.add_option("--every", arguments->interval_ticks, "The interval in ticks (default: 1)")
-      ->transform(kWholeNumber)
+  add_integer_option(command, "--from", arguments->first_tick, "The first tick (default: 0)");
+  add_integer_option(command, "--to", arguments->last_tick, "The last tick (default: the last committed)");
+  add_integer_option(command, "--every", arguments->interval_ticks, "The interval in ticks (default: 1)")
       ->check(CLI::Range(Tick{1}, kNoTick));
   command.callback([arguments] { run_export_command(*arguments); });
 }

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/cluster_options.h"
+#include "cli/cluster_progress.h"
 #include "cli/command.h"
 #include "cli/progress.h"
 #include "cli/read_options.h"

@@ -25,15 +25,11 @@ void add_generate_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("generate", "Write a synthetic scenario")
                           ->require_subcommand(1)
                           ->add_subcommand("city", "Write the benchmark city to DIR/scenario.yaml");
-  command->add_option("--agents", options->city.agent_count, "Births in all, from 5000 to 30000000")
-      ->transform(kWholeNumber)
+  add_integer_option(*command, "--agents", options->city.agent_count, "Births in all, from 5000 to 30000000")
       ->required();
-  command
-      ->add_option("--surge", options->city.surge_count,
-                   "How many of them fill an empty stadium within 180 s")
-      ->transform(kWholeNumber);
-  command->add_option("--seed", options->city.seed, "Seed of the layout and of the run")
-      ->transform(kWholeNumber)
+  add_integer_option(*command, "--surge", options->city.surge_count,
+                     "How many of them fill an empty stadium within 180 s");
+  add_integer_option(*command, "--seed", options->city.seed, "Seed of the layout and of the run")
       ->capture_default_str();
   command->add_option("--output", options->output_directory, "Output directory")
       ->type_name("DIR")

@@ -29,10 +29,8 @@ void add_import_command(CLI::App& app) {
   command->add_option("--output", options->output_directory, "Output directory")
       ->type_name("DIR")
       ->required();
-  command
-      ->add_option("--agents", options->agent_count,
-                   "Births in all; by default one per 50 m2 of walkable area")
-      ->transform(kWholeNumber);
+  add_integer_option(*command, "--agents", options->agent_count,
+                     "Births in all; by default one per 50 m2 of walkable area");
   command->callback([options] { run_import(*options); });
 }
 

@@ -19,8 +19,7 @@ std::string normalize_whole_number(std::string& text) {
 const CLI::Validator kWholeNumber(normalize_whole_number, "");
 
 void add_thread_option(CLI::App& command, size_t& thread_count) {
-  command.add_option("--threads", thread_count, "Compute threads (default: one per core)")
-      ->transform(kWholeNumber)
+  add_integer_option(command, "--threads", thread_count, "Compute threads (default: one per core)")
       ->check(CLI::Range(1U, kMaxThreadCount));
 }
 

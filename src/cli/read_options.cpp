@@ -1,12 +1,22 @@
 #include "cli/read_options.h"
 
-#include <filesystem>
-
 #include "base/number_text.h"
 #include "cli/number_options.h"
 #include "storage/run_directory.h"
 
 namespace throng {
+namespace {
+
+std::filesystem::path resolve_output_file(const std::string& path) {
+  namespace fs = std::filesystem;
+  if (!fs::path(path).has_filename() || (fs::exists(path) && !fs::is_regular_file(path)))
+    throw InputError("--output {}: expected the name of a regular file", path);
+  fs::path file = fs::weakly_canonical(fs::absolute(path));
+  if (is_run_file(file)) throw InputError("--output {}: this file is part of a run", path);
+  return file;
+}
+
+}  // namespace
 
 ScenarioBox parse_box(const std::string& text) {
   const std::vector<std::string> fields = CLI::detail::split(text, ',');
@@ -29,7 +39,7 @@ void add_run_argument(CLI::App& command, std::string& run, const std::string& na
 }
 
 void add_tick_option(CLI::App& command, Tick& tick) {
-  command.add_option("--tick", tick, "A committed tick")->required()->transform(kWholeNumber);
+  add_integer_option(command, "--tick", tick, "A committed tick")->required();
 }
 
 void add_box_option(CLI::App& command, std::optional<ScenarioBox>& box) {
@@ -40,12 +50,12 @@ void add_box_option(CLI::App& command, std::optional<ScenarioBox>& box) {
       ->type_name("X0,Y0,Z0,X1,Y1,Z1");
 }
 
-void check_output_file(const std::string& path) {
-  namespace fs = std::filesystem;
-  if (!path.empty() && is_run_file(fs::absolute(path)))
-    throw InputError("--output {}: this file is part of a run", path);
-  if (!fs::path(path).has_filename() || (fs::exists(path) && !fs::is_regular_file(path)))
-    throw InputError("--output {}: expected the name of a regular file", path);
+CLI::Option* add_output_file_option(CLI::App& command, std::filesystem::path& path,
+                                    const std::string& description) {
+  return command
+      .add_option_function<std::string>(
+          "--output", [&path](const std::string& text) { path = resolve_output_file(text); }, description)
+      ->type_name("FILE");
 }
 
 }  // namespace throng

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <filesystem>
 #include <optional>
 #include <string>
 
@@ -23,8 +24,9 @@ ScenarioBox parse_box(const std::string& text);
 /// Adds --box; `box` stays absent without it.
 void add_box_option(CLI::App& command, std::optional<ScenarioBox>& box);
 
-/// Throws InputError unless `path` is a regular file that is not part of a run, or can be created in an
-/// existing directory.
-void check_output_file(const std::string& path);
+/// Adds --output for a file that is absent, or regular and not part of a run. `path` receives it as an
+/// absolute path without symbolic links, so that a rename replaces a link's target.
+CLI::Option* add_output_file_option(CLI::App& command, std::filesystem::path& path,
+                                    const std::string& description);
 
 }  // namespace throng

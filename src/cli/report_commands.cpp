@@ -17,27 +17,26 @@ struct ReportArguments {
   std::string other_run;
   /// "html", "json", "csv" or "text"; empty unless a flag gave it.
   std::string format;
-  std::optional<std::string> output_path;
+  /// Empty for standard output.
+  std::filesystem::path output_path;
 };
 
 /// Without a flag, the output file's extension decides, and a terminal gets text.
 std::string choose_format(const ReportArguments& arguments) {
-  if (arguments.output_path) check_output_file(*arguments.output_path);
   if (!arguments.format.empty()) return arguments.format;
-  if (!arguments.output_path) {
+  if (arguments.output_path.empty()) {
     if (::isatty(STDOUT_FILENO) == 0) return "html";
     spdlog::info("this is a summary; --output FILE.html writes the page with charts and maps");
     return "text";
   }
-  const std::string extension =
-      CLI::detail::to_lower(std::filesystem::path(*arguments.output_path).extension());
+  const std::string extension = CLI::detail::to_lower(arguments.output_path.extension());
   if (extension == ".txt") return "text";
   return extension == ".json" || extension == ".csv" ? extension.substr(1) : "html";
 }
 
 void write_result(const ReportArguments& arguments, const std::string& text) {
-  if (arguments.output_path) {
-    get_system_file_system().replace_file(*arguments.output_path, view_as_bytes(text));
+  if (!arguments.output_path.empty()) {
+    get_system_file_system().replace_file(arguments.output_path, view_as_bytes(text));
   } else {
     fmt::print("{}", text);
   }
@@ -74,8 +73,8 @@ void add_output_options(CLI::App& command, ReportArguments& arguments) {
     formats.add_flag_callback(std::string("--") + format,
                               [&arguments, format] { arguments.format = format; });
   }
-  command.add_option("--output", arguments.output_path,
-                     "Write this file (.html, .json, .csv or .txt) instead of standard output");
+  add_output_file_option(command, arguments.output_path,
+                         "Write this file (.html, .json, .csv or .txt) instead of standard output");
 }
 
 void add_report_commands(CLI::App& app) {

@@ -1,6 +1,7 @@
 #include <malloc.h>
 
 #include "cli/cluster_options.h"
+#include "cli/cluster_progress.h"
 #include "cli/command.h"
 #include "cli/run_options.h"
 #include "storage/run_directory.h"

@@ -1,30 +1,30 @@
 #include "cli/run_options.h"
 
-#include <charconv>
 #include <cmath>
 
+#include "base/number_text.h"
 #include "cli/number_options.h"
 #include "compiler/compiler.h"
 #include "model/model.h"
-#include "scenario/mapping_reader.h"
+#include "scenario/scenario_limits.h"
+#include "scenario/text.h"
 
 namespace throng {
 namespace {
 
 constexpr size_t kMaxListedExitCount = 30;
-constexpr double kMaxClosureSeconds = 1e8;
 
 /// Splits "ID@SECONDS". An ID may itself contain '@' when no number follows it.
 std::pair<std::string, Tick> parse_closure(const std::string& text, Tick default_tick) {
   const size_t separator = text.rfind('@');
   if (separator == std::string::npos) return {text, default_tick};
-  double seconds = 0;
-  const auto [end, error] = std::from_chars(text.data() + separator + 1, text.data() + text.size(), seconds);
-  if (error == std::errc::invalid_argument || end != text.data() + text.size()) return {text, default_tick};
-  if (error != std::errc() || !(seconds >= 0 && seconds <= kMaxClosureSeconds)) {
-    throw InputError("--close {}: the time must be from 0 to {:.0f} seconds", text, kMaxClosureSeconds);
+  const std::optional<double> seconds = convert_to_number<double>(text.substr(separator + 1));
+  if (!seconds) return {text, default_tick};
+  if (!(*seconds >= kTimeRange.min && *seconds <= kTimeRange.max)) {
+    throw InputError("--close {}: the time must be from {} to {} seconds", text, kTimeRange.min,
+                     kTimeRange.max);
   }
-  return {text.substr(0, separator), static_cast<Tick>(std::llround(seconds * kTicksPerSecond))};
+  return {text.substr(0, separator), static_cast<Tick>(std::llround(*seconds * kTicksPerSecond))};
 }
 
 /// The end of an error message: the most similar ID that can be closed, or else some exits.
@@ -52,9 +52,8 @@ CLI::Option* add_close_option(CLI::App& command, std::vector<std::string>& closu
 
 CLI::Option* add_scenario_options(CLI::App& command, ScenarioOptions& options) {
   CLI::Option* scenario = command.add_option("SCENARIO", options.scenario_path, "The scenario file");
-  command.add_option("--ticks", options.last_tick, "Stop at this tick at the latest")
-      ->transform(kWholeNumber);
-  command.add_option("--seed", options.seed, "Replace the scenario's seed")->transform(kWholeNumber);
+  add_integer_option(command, "--ticks", options.last_tick, "Stop at this tick at the latest");
+  add_integer_option(command, "--seed", options.seed, "Replace the scenario's seed");
   add_close_option(command, options.closures, "Close an exit, door, connector or road (repeatable)");
   return scenario;
 }

@@ -63,10 +63,9 @@ void add_study_command(CLI::App& app) {
   command.add_option("--variant", arguments->variants, "A further variant (repeatable)")
       ->type_name("ID[@SECONDS],...")
       ->allow_extra_args(false);
-  command
-      .add_option("--seeds", arguments->seed_count, "The number of seeds, counting up from the run's seed")
+  add_integer_option(command, "--seeds", arguments->seed_count,
+                     "The number of seeds, counting up from the run's seed")
       ->required()
-      ->transform(kWholeNumber)
       ->check(CLI::Range(2U, kMaxSeedCount));
   command
       .add_option("--output", arguments->output_directory,

@@ -1,6 +1,7 @@
 #include <set>
 
 #include "cli/cluster_options.h"
+#include "cli/cluster_progress.h"
 #include "cli/command.h"
 #include "cli/number_options.h"
 #include "cli/run_options.h"
@@ -55,10 +56,8 @@ void add_submit_command(CLI::App& app) {
                   "The cluster's URL: http(s)://HOST:PORT[,HOST:PORT...]")
       ->required();
   command.add_flag("--wait", arguments->is_waiting, "Show progress until the run is finished");
-  command
-      .add_option("--min-nodes", arguments->options.initial_node_count,
-                  "Start once this many nodes have registered")
-      ->transform(kWholeNumber);
+  add_integer_option(command, "--min-nodes", arguments->options.initial_node_count,
+                     "Start once this many nodes have registered");
   add_cluster_run_options(command, arguments->options);
   add_retention_option(command, arguments->options);
   command.callback([arguments] { execute_submit(*arguments); });

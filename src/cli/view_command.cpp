@@ -4,6 +4,7 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "base/units.h"
 #include "cli/command.h"
 #include "cli/number_options.h"
 #include "cli/read_options.h"
@@ -68,16 +69,14 @@ void send_agents(RunReader& reader, const Request& request, Response& response) 
   const AgentSelection selection(reader, box ? std::optional(parse_box(*box)) : std::nullopt,
                                  get_parameter("level"));
   const CoordinateConverter converter(reader.get_catalog().frame);
-  const auto convert_to_metres = [](int32_t value_mm) {
-    return static_cast<double>(value_mm) / kMillimetresPerMetre;
-  };
   std::vector<AgentRecord> records;
   for (const Entity& agent :
        selection.read_agents(parse_unsigned_parameter("tick", request.matches[2].str()))) {
     const auto [x, y] = converter.convert_to_scenario({agent.position.x, agent.position.y});
     records.push_back({agent.id, static_cast<uint16_t>(agent.get_kind()), agent.cohort, x, y,
-                       convert_to_metres(agent.position.z), convert_to_metres(agent.vx * kTicksPerSecond),
-                       convert_to_metres(agent.vy * kTicksPerSecond)});
+                       convert_mm_to_metres(agent.position.z),
+                       convert_mm_to_metres(agent.vx * kTicksPerSecond),
+                       convert_mm_to_metres(agent.vy * kTicksPerSecond)});
   }
   set_binary_content(response, view_array_bytes(std::span(records)));
 }
@@ -122,8 +121,7 @@ void add_view_command(CLI::App& app) {
   command.add_option("RUN", arguments->runs, "One or two output directories or URLs")
       ->required()
       ->expected(1, 2);
-  command.add_option("--port", arguments->port, "The port on 127.0.0.1 (default: a free one)")
-      ->transform(kWholeNumber);
+  add_integer_option(command, "--port", arguments->port, "The port on 127.0.0.1 (default: a free one)");
   command.add_flag("--until-eof", arguments->stops_at_end_of_input,
                    "Stop when standard input ends, for programs that start the server");
   command.callback([arguments] { run_view_command(*arguments); });

@@ -1,5 +1,6 @@
 #include "compiler/area_checks.h"
 
+#include "base/units.h"
 #include "compiler/surface_outlines.h"
 #include "spatial/plane_geometry.h"
 
@@ -53,7 +54,7 @@ void check_exits_and_zones(const Scenario& scenario, const Mesh& mesh, uint32_t 
       errors.add_error(spec.name,
                        "no agent's centre can enter the {} at {} on level '{}': all of it is within the body "
                        "radius of {} m from a wall",
-                       kind, point, level_id, radius_mm / 1000.0);
+                       kind, point, level_id, convert_mm_to_metres(radius_mm));
     }
   }
 }

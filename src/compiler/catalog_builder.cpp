@@ -9,7 +9,7 @@ using Kind = Catalog::Shape::Kind;
 
 /// Covers landings and snapped vertices, which lie slightly outside the scenario's geometry.
 constexpr int32_t kMeshMarginMm = 20;
-/// Cover the lanes beside a road's centre line, and the turns at its junctions.
+/// These cover the lanes beside a road's centre line, and the turns at its junctions.
 constexpr int32_t kMarginPerLaneMm = 10500;
 constexpr int32_t kTurnMarginMm = 5000;
 

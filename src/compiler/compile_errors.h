@@ -26,7 +26,7 @@ class CompileErrors {
   bool has_errors() const { return !errors_.empty(); }
 
   /// Throws an InputError with a line for each error, in file order, if there is any.
-  void throw_errors() {
+  void throw_if_any() {
     if (errors_.empty()) return;
     std::ranges::sort(errors_);
     std::string text;

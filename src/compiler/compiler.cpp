@@ -70,7 +70,7 @@ void add_core_sections(const Scenario& scenario, WorldFileWriter& writer, Thread
   const Mesh mesh = view_mesh(writer.get_view());
   check_exits_and_zones(scenario, mesh, header.min_radius_mm, errors);
   add_placement_sections(scenario, mesh, tables.get_view(), writer, errors, pool);
-  errors.throw_errors();
+  errors.throw_if_any();
   writer.add_section(kHeaderSection, std::vector{header});
   writer.add_section(kCatalogSection, serialize_catalog(catalog));
   writer.add_section(kCohortsSection, tables.cohorts);

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/parallel.h"
+#include "base/units.h"
 #include "compiler/cohort_tables.h"
 #include "compiler/row_packing.h"
 #include "routing/route_graph.h"
@@ -15,7 +16,7 @@ namespace throng {
 namespace {
 
 /// Up to this share of an area may be cut off from the exits, as hollow columns and courtyards are.
-constexpr double kMaxSealedShare = 0.25;
+constexpr double kMaxUnreachableShare = 0.25;
 /// A source has enough spawn points when each has this long from one birth to the next.
 constexpr double kBirthIntervalTicks = 40;
 /// A slow source still gets a point for each such area, up to a limit, so that its births are spread out.
@@ -188,7 +189,7 @@ class LevelPlacer {
                             describe_point(scenario_, center),
                             get_cohort_spec(scenario_, runs[first_overlap].cohort).name.id,
                             describe_point(scenario_, bodies.centers[first_overlap]),
-                            (radius_mm + bodies.radii_mm[first_overlap]) / 1000.0);
+                            convert_mm_to_metres(radius_mm + bodies.radii_mm[first_overlap]));
         }
       }
       faults.report_omitted(errors_, spec.name);
@@ -200,13 +201,14 @@ class LevelPlacer {
       const Packing::Outcome& outcome = packing.outcomes[index];
       const CohortSpec& spec = get_cohort_spec(scenario_, requests[index].cohort_index);
       const std::string& level_id = scenario_.levels[level_].name.id;
-      const double radius = requests[index].get_radius_mm() / 1000.0;
-      if (outcome.sealed_share > kMaxSealedShare) {
+      const double radius = convert_mm_to_metres(requests[index].get_radius_mm());
+      if (outcome.unreachable_share > kMaxUnreachableShare) {
         errors_.add_error(spec.name,
                           "{:.0f}% of the area is unreachable: there is no route from {} on level '{}' to "
                           "any of its exits with a width of at least {} m",
-                          100 * outcome.sealed_share, describe_point(scenario_, outcome.sealed_point),
-                          level_id, compute_min_gap_mm(requests[index].get_radius_mm()) / 1000.0);
+                          100 * outcome.unreachable_share,
+                          describe_point(scenario_, outcome.unreachable_point), level_id,
+                          convert_mm_to_metres(compute_min_gap_mm(requests[index].get_radius_mm())));
       } else if (outcome.is_short && !outcome.has_free_space) {
         errors_.add_error(spec.name,
                           "the area at {} is outside the walkable area of level '{}', or has no room for a "
@@ -218,11 +220,11 @@ class LevelPlacer {
             "{} agents of radius {} m do not fit: the walkable part of the area at {} has room for {}{}",
             spec.count, radius, describe_point(scenario_, find_interior_point(spec.area)), outcome.count,
             requests.size() > 1 ? " beside the other groups" : "");
-      } else if (outcome.sealed_share > 0) {
+      } else if (outcome.unreachable_share > 0) {
         spdlog::warn(
             "{}: nobody is placed in the {:.2g}% of the area that has no route to an exit, such as {}",
-            describe_object(scenario_, spec.name), 100 * outcome.sealed_share,
-            describe_point(scenario_, outcome.sealed_point));
+            describe_object(scenario_, spec.name), 100 * outcome.unreachable_share,
+            describe_point(scenario_, outcome.unreachable_point));
       }
     }
   }
@@ -261,7 +263,7 @@ class LevelPlacer {
   /// When the sources cannot each have a point of their own, they take turns in `period` independent sets.
   std::vector<SpawnPoint> place_sources(Requests requests, ThreadPool& pool) const {
     const FixedBodies no_bodies({}, {}, pool);
-    const auto is_crowded_out = [](const Packing::Outcome& outcome) {
+    const auto lacks_free_positions = [](const Packing::Outcome& outcome) {
       return outcome.is_short && outcome.has_free_space;
     };
     for (uint32_t period = 1;; period = std::min<uint32_t>(2 * period, requests.size())) {
@@ -271,7 +273,7 @@ class LevelPlacer {
       std::vector<Packing> packings;
       for (const std::vector<PackingRequest>& set : sets) {
         Packing packing = pack_requests({mesh_, reachability_, level_, no_bodies}, set, true, pool);
-        if (period < requests.size() && std::ranges::any_of(packing.outcomes, is_crowded_out)) break;
+        if (period < requests.size() && std::ranges::any_of(packing.outcomes, lacks_free_positions)) break;
         packings.push_back(std::move(packing));
       }
       if (packings.size() < period) continue;

@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
-#include <string>
 
-#include "base/error.h"
+#include "compiler/compile_errors.h"
 #include "compiler/road_cycles.h"
 #include "compiler/road_paths.h"
 #include "compiler/road_turns.h"
@@ -151,20 +150,19 @@ void add_routes(ThreadPool& pool, RoadArrays& arrays) {
 }
 
 void check_routes(const Scenario& scenario, const RoadLayout& layout, const RoadNetwork& network) {
-  std::vector<std::string> errors;
+  CompileErrors errors(scenario);
   for (size_t index = 0; index < network.flows.size(); ++index) {
     const VehicleFlow& flow = network.flows[index];
     if (network.find_open_route(flow.destination, flow.origin_link)->turn_mask != 0) continue;
     const Point3& end = layout.destinations[flow.destination].point;
-    errors.push_back(
-        fmt::format("{}: no road leads from {} to {}, the road points nearest to 'from' and 'to'; roads join "
-                    "only where they "
-                    "share a vertex, and a one-way road runs in the direction of its line",
-                    describe_object(scenario, scenario.vehicles[index].name),
-                    describe_point(scenario, {flow.position.x, flow.position.y}),
-                    describe_point(scenario, {end.x, end.y})));
+    errors.add_error(
+        scenario.vehicles[index].name,
+        "no road leads from {} to {}, the road points nearest to 'from' and 'to'; roads join only "
+        "where they share a vertex, and a one-way road runs in the direction of its line",
+        describe_point(scenario, {flow.position.x, flow.position.y}),
+        describe_point(scenario, {end.x, end.y}));
   }
-  if (!errors.empty()) throw InputError("{}", fmt::join(errors, "\n"));
+  errors.throw_if_any();
 }
 
 }  // namespace

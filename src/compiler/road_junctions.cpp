@@ -4,6 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "base/parallel.h"
+#include "compiler/disjoint_sets.h"
 #include "compiler/road_paths.h"
 
 namespace throng {
@@ -13,6 +15,7 @@ namespace {
 constexpr int32_t kBodyMarginMm = 150;
 /// Bounds the distance between the centres of two grown bodies that overlap.
 constexpr int32_t kOverlapReachMm = 5800;
+constexpr size_t kItemsPerTask = 1024;
 
 struct Interval {
   int32_t begin_mm = 0;
@@ -52,23 +55,18 @@ void add_conflict(const RoadLayout& layout, SegmentIndex::Item first, SegmentInd
 }
 
 std::vector<Conflict> find_conflicts(const RoadLayout& layout, ThreadPool& pool) {
-  constexpr size_t kBatchSize = 1024;
   std::vector<LanePath> paths;
   for (const Track& track : layout.tracks) paths.emplace_back(track.path);
   const SegmentIndex index(paths);
   const std::span<const SegmentIndex::Item> items = index.get_items();
-  std::vector<std::vector<Conflict>> batches((items.size() + kBatchSize - 1) / kBatchSize);
-  pool.run_loop(batches.size(), [&](size_t batch, size_t) {
-    for (size_t item = batch * kBatchSize; item < std::min(items.size(), (batch + 1) * kBatchSize); ++item) {
-      index.visit_items(
-          index.get_box(item).get_grown(kOverlapReachMm), item + 1,
-          [&](const SegmentIndex::Item& other) { add_conflict(layout, items[item], other, batches[batch]); });
-    }
-  });
-  std::vector<Conflict> conflicts;
-  for (const std::vector<Conflict>& batch : batches)
-    conflicts.insert(conflicts.end(), batch.begin(), batch.end());
-  return conflicts;
+  return collect_in_parallel<Conflict>(
+      pool, items.size(),
+      [&](size_t item, std::vector<Conflict>& output) {
+        index.visit_items(
+            index.get_box(item).get_grown(kOverlapReachMm), item + 1,
+            [&](const SegmentIndex::Item& other) { add_conflict(layout, items[item], other, output); });
+      },
+      kItemsPerTask);
 }
 
 /// The intervals of each track that must be inside junctions.
@@ -188,31 +186,23 @@ void add_arcs(const RoadLayout& layout, std::vector<std::vector<Interval>> inter
 /// A junction is a set of arcs that are joined by vertices, nodes and conflicts.
 void assign_junctions(const RoadLayout& layout, const std::vector<Conflict>& conflicts, RoadGraph& graph) {
   const size_t vertex_count = graph.vertex_junctions.size();
-  std::vector<uint32_t> parents(vertex_count + layout.node_count);
-  std::iota(parents.begin(), parents.end(), 0);
-  const auto find_root = [&](uint32_t element) {
-    while (parents[element] != element) element = parents[element] = parents[parents[element]];
-    return element;
-  };
-  const auto join_sets = [&](uint32_t first, uint32_t second) {
-    const uint32_t root = find_root(second);
-    parents[find_root(first)] = root;
-  };
+  const size_t element_count = vertex_count + layout.node_count;
+  DisjointSets sets(element_count);
   for (const Arc& arc : graph.arcs) {
-    if (arc.link == kNoIndex) join_sets(arc.from_vertex, arc.to_vertex);
+    if (arc.link == kNoIndex) sets.unite_sets(arc.from_vertex, arc.to_vertex);
     if (!layout.tracks[arc.track].is_lane())
-      join_sets(arc.from_vertex, vertex_count + layout.tracks[arc.track].node);
+      sets.unite_sets(arc.from_vertex, vertex_count + layout.tracks[arc.track].node);
   }
   for (const Conflict& conflict : conflicts) {
     const auto get_vertex = [&](size_t side) {
       return graph.find_arc({conflict.tracks[side], conflict.intervals[side].begin_mm + 2}).from_vertex;
     };
-    join_sets(get_vertex(0), get_vertex(1));
+    sets.unite_sets(get_vertex(0), get_vertex(1));
   }
-  std::vector<uint32_t> root_junctions(parents.size(), kNoIndex);
+  std::vector<uint32_t> root_junctions(element_count, kNoIndex);
   for (const Arc& arc : graph.arcs) {
     if (arc.link != kNoIndex) continue;
-    uint32_t& junction = root_junctions[find_root(arc.from_vertex)];
+    uint32_t& junction = root_junctions[sets.find_root(arc.from_vertex)];
     if (junction == kNoIndex) junction = graph.junction_count++;
     graph.vertex_junctions[arc.from_vertex] = graph.vertex_junctions[arc.to_vertex] = junction;
   }

@@ -12,9 +12,10 @@ namespace {
 constexpr double kMinSampleCount = 4096;
 /// Reduced counts occupy at most this share of the densest packing.
 constexpr double kMaxReducedFill = 0.5;
-/// Two or more attempts with kMaxHopelessWork bodies in total suffice when a request never gets this share.
-constexpr double kMaxHopelessWork = 1e7;
-constexpr double kHopelessShare = 0.4;
+/// A request that gets less than this share of its count is taken to be infeasible, once two or more attempts
+/// have packed kMaxInfeasibleBodyCount bodies in total.
+constexpr double kInfeasibleShare = 0.4;
+constexpr double kMaxInfeasibleBodyCount = 1e7;
 
 /// Rounding the ends of a run shifts its positions along the row, which matters only on a lattice.
 constexpr int32_t kLatticeMarginMm = 2;
@@ -94,8 +95,8 @@ class RowPacker {
     while (!state.raster) {
       state.raster = rasterize_area(space_, request, grid_, state.stride,
                                     static_cast<int32_t>(index % state.stride), pool);
-      const double free_area_mm2 = (state.raster->length_mm + state.raster->sealed_length_mm) * state.stride *
-                                   grid_.get_row_spacing_mm();
+      const double free_area_mm2 = (state.raster->length_mm + state.raster->unreachable_length_mm) *
+                                   state.stride * grid_.get_row_spacing_mm();
       const int32_t stride =
           std::max(state.stride / 8, compute_stride(free_area_mm2, request.count, grid_.pitch_mm));
       if (2 * stride <= state.stride) state = {stride};
@@ -231,8 +232,8 @@ class RowPacker {
     packing.outcomes[index] = {
         static_cast<uint32_t>(std::min<uint64_t>(count, free_count)), free_count < count,
         !raster.spans.empty(),
-        raster.sealed_length_mm / std::max(1e-9, raster.length_mm + raster.sealed_length_mm),
-        raster.sealed_point};
+        raster.unreachable_length_mm / std::max(1e-9, raster.length_mm + raster.unreachable_length_mm),
+        raster.unreachable_point};
     if (free_count < count) return;
     EntityId next_id = 0;
     // Each request rounds at another phase, or small groups that share an area would all take the same
@@ -304,7 +305,7 @@ Packing pack_requests(const FreeSpace& space, std::span<const PackingRequest> re
   }
   Packing best;
   double best_share = -1;
-  double work = 0;
+  double body_count = 0;
   // The hexagonal lattice is denser in open space, but regular and worse in aisles, so it is the last resort.
   for (size_t attempt = 0; attempt < 2 * std::size(kRowDirections); ++attempt) {
     if (attempt == std::size(kRowDirections)) {
@@ -321,8 +322,8 @@ Packing pack_requests(const FreeSpace& space, std::span<const PackingRequest> re
       best = std::move(packing);
       best_share = share;
     }
-    for (const PackingRequest& request : requests) work += request.count;
-    if (best_share < kHopelessShare && work > kMaxHopelessWork && attempt > 0) break;
+    for (const PackingRequest& request : requests) body_count += request.count;
+    if (best_share < kInfeasibleShare && body_count > kMaxInfeasibleBodyCount && attempt > 0) break;
     grid.origin = find_interior_point(*requests[worst].area);
   }
   return best;

@@ -17,8 +17,8 @@ struct Packing {
     /// The area has a valid position, whether or not another request took it.
     bool has_free_space = false;
     /// The fraction of the free part of the area that is not connected to an exit, and a point of it.
-    double sealed_share = 0;
-    Point2 sealed_point;
+    double unreachable_share = 0;
+    Point2 unreachable_point;
   };
 
   /// For each request.

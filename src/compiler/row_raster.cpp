@@ -84,7 +84,7 @@ class BandRasterizer {
   }
 
  private:
-  enum Layer : uint8_t { kArea, kConnected, kSealed, kBlocked, kLayerCount };
+  enum Layer : uint8_t { kArea, kConnected, kUnreachable, kBlocked, kLayerCount };
 
   struct Boundary {
     double along = 0;
@@ -178,7 +178,8 @@ class BandRasterizer {
 
   void add_cell(uint32_t cell, double clearance_mm) {
     const Mesh& mesh = space_.mesh;
-    const Layer layer = space_.reachability.reaches_exit(cell, request_.cohort_index) ? kConnected : kSealed;
+    const Layer layer =
+        space_.reachability.reaches_exit(cell, request_.cohort_index) ? kConnected : kUnreachable;
     std::array<Interval, kBandLineCount> intervals;
     for (const Edge& edge : mesh.get_edges(cell)) {
       const GridSegment segment{grid_.convert_to_grid(edge.start), grid_.convert_to_grid(edge.end)};
@@ -211,9 +212,10 @@ class BandRasterizer {
           raster.spans.push_back(span);
         }
         raster.spans.back().end = span.end;
-      } else if (depths[kSealed] > 0) {
-        raster.sealed_length_mm += span.end - span.begin;
-        raster.sealed_point = grid_.convert_to_world({(span.begin + span.end) / 2, lines_.get_across(line)});
+      } else if (depths[kUnreachable] > 0) {
+        raster.unreachable_length_mm += span.end - span.begin;
+        raster.unreachable_point =
+            grid_.convert_to_world({(span.begin + span.end) / 2, lines_.get_across(line)});
       }
     }
   }
@@ -265,8 +267,8 @@ RowRaster rasterize_area(const FreeSpace& space, const PackingRequest& request, 
     for (const RowSpan& span : band.spans)
       raster.spans.push_back({phase + span.row * stride, span.begin, span.end});
     raster.length_mm += band.length_mm;
-    raster.sealed_length_mm += band.sealed_length_mm;
-    if (band.sealed_length_mm > 0) raster.sealed_point = band.sealed_point;
+    raster.unreachable_length_mm += band.unreachable_length_mm;
+    if (band.unreachable_length_mm > 0) raster.unreachable_point = band.unreachable_point;
   }
   return raster;
 }

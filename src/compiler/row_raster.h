@@ -88,8 +88,8 @@ struct RowRaster {
   std::vector<RowSpan> spans;
   double length_mm = 0;
   /// The centres that would be valid if they were connected to an exit of the cohort.
-  double sealed_length_mm = 0;
-  Point2 sealed_point;
+  double unreachable_length_mm = 0;
+  Point2 unreachable_point;
 };
 
 /// Finds the points of the request's area, on the rows `phase` + n * `stride`, at which one of its bodies is

@@ -5,13 +5,10 @@
 #include <vector>
 
 #include "query/run_reader.h"
-#include "scenario/area.h"
 #include "scenario/coordinate_converter.h"
+#include "spatial/polygon.h"
 
 namespace throng {
-
-/// The outline of a level or a connector as polygons.
-Area convert_to_area(const Catalog::Shape& shape);
 
 /// The agents of a run that are in a box, on a level, or both.
 class AgentSelection {

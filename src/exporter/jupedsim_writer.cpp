@@ -2,9 +2,12 @@
 
 #include <cmath>
 
-#include "exporter/agent_selection.h"
+#include "base/error.h"
+#include "base/units.h"
+#include "exporter/level_area.h"
 #include "exporter/trajectory_writer.h"
-#include "spatial/box_tree.h"
+#include "scenario/coordinate_converter.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {
@@ -57,8 +60,8 @@ class JupedsimWriter final : public TrajectoryWriter {
 
   /// The origin is zero for a scenario in degrees, which leaves its local projection.
   ScenarioPoint convert_to_metres(const Point2& point) const {
-    return {static_cast<double>(frame_.origin_x_mm + point.x) / kMillimetresPerMetre,
-            static_cast<double>(frame_.origin_y_mm + point.y) / kMillimetresPerMetre};
+    return {convert_mm_to_metres(frame_.origin_x_mm + point.x),
+            convert_mm_to_metres(frame_.origin_y_mm + point.y)};
   }
 
   std::string format_ring(const std::vector<Point2>& ring) const {
@@ -71,24 +74,16 @@ class JupedsimWriter final : public TrajectoryWriter {
   }
 
   void write_geometry(const Catalog& catalog, uint32_t level) {
-    Area parts;
-    for (const Catalog::Shape& shape : catalog.shapes) {
-      const bool is_level = shape.kind == Catalog::Shape::Kind::kLevel;
-      if (level == kNoIndex ? is_level || shape.kind == Catalog::Shape::Kind::kConnector
-                            : is_level && shape.level == level) {
-        std::ranges::move(convert_to_area(shape), std::back_inserter(parts));
-      }
-    }
+    const Area area = compute_level_area(catalog, level);
     std::vector<std::string> polygons;
-    Box2 bounds;
-    for (const Polygon& polygon : unite_polygons(parts)) {
+    for (const Polygon& polygon : area) {
       std::string rings = format_ring(polygon.shell);
       for (const std::vector<Point2>& hole : polygon.holes) rings += ", " + format_ring(hole);
       polygons.push_back("POLYGON (" + rings + ")");
-      for (const Point2& point : polygon.shell) bounds.add_point(point);
     }
     run_statement(prepare_statement("INSERT INTO geometry VALUES (?, ?)"), kGeometryHash,
                   fmt::format("GEOMETRYCOLLECTION ({})", fmt::join(polygons, ", ")));
+    const Box2 bounds = compute_area_box(area);
     const ScenarioPoint min = convert_to_metres(bounds.min);
     const ScenarioPoint max = convert_to_metres(bounds.max);
     for (const auto& [key, value] : {std::pair("version", 2.0),

@@ -26,8 +26,8 @@ std::unique_ptr<TrajectoryWriter> make_csv_writer(const std::filesystem::path& p
 std::unique_ptr<TrajectoryWriter> make_geojson_writer(const std::filesystem::path& path,
                                                       const Catalog& catalog);
 
-/// JuPedSim's SQLite format, version 2: pedestrians only, in metres, without elevation. The geometry is that
-/// of `level`, or of all levels and connectors when it is kNoIndex.
+/// JuPedSim's SQLite format, version 2: pedestrians only, in metres, without elevation. The geometry is
+/// compute_level_area of `level`.
 std::unique_ptr<TrajectoryWriter> make_jupedsim_writer(const std::filesystem::path& path,
                                                        const Catalog& catalog, uint32_t level,
                                                        Tick interval_ticks);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/units.h"
 #include "spatial/geometry.h"
 
 // Vectors in metres and random numbers for building scenarios. Only IEEE + - * / and sqrt are used, so the
@@ -55,7 +56,7 @@ inline Point2 round_to_millimetres(const Vector2& point) {
 std::vector<Point2> round_to_millimetres(const VectorRing& points);
 
 inline Vector2 convert_to_vector(const Point2& point) {
-  return {point.x / 1000.0, point.y / 1000.0};
+  return {convert_mm_to_metres(point.x), convert_mm_to_metres(point.y)};
 }
 
 /// The unit vector at `turns` full turns from the x axis.

@@ -2,11 +2,12 @@
 
 #include <nlohmann/json.hpp>
 
-#include <fstream>
-
+#include "base/error.h"
 #include "base/hash.h"
+#include "base/units.h"
 #include "scenario/coordinate_converter.h"
-#include "scenario/geometry_reader.h"
+#include "scenario/input_file.h"
+#include "storage/file_system.h"
 
 namespace throng {
 namespace {
@@ -14,10 +15,6 @@ namespace {
 /// A JSON string is a YAML string.
 std::string quote_string(const std::string& text) {
   return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
-
-double convert_to_seconds(Tick tick) {
-  return static_cast<double>(tick) / kTicksPerSecond;
 }
 
 std::string format_distribution(const Distribution& value) {
@@ -43,7 +40,7 @@ class ScenarioWriter {
 
   std::string format_document() {
     text_ = fmt::format("version: 1\nname: {}\nseed: {}\nduration: {}\n{}", quote_string(scenario_.name),
-                        scenario_.seed, convert_to_seconds(scenario_.duration),
+                        scenario_.seed, convert_ticks_to_seconds(scenario_.duration),
                         scenario_.frame.is_geographic != 0 ? "crs: EPSG:4326\n" : "");
     append_section("profiles", scenario_.profiles);
     append_section("exits", scenario_.exits);
@@ -108,8 +105,7 @@ class ScenarioWriter {
 
   std::string format_fields(const LevelSpec& level) const {
     return fmt::format("id: {}, elevation: {}, walkable: {}", format_id(level),
-                       static_cast<double>(level.elevation_mm) / kMillimetresPerMetre,
-                       format_area(level.walkable));
+                       convert_mm_to_metres(level.elevation_mm), format_area(level.walkable));
   }
 
   std::string format_fields(const ConnectorSpec& connector) const {
@@ -140,13 +136,14 @@ class ScenarioWriter {
   template <typename Spec>
   static std::string format_period(const Spec& spec) {
     if (spec.end == 0) return "";
-    return fmt::format(", start: {}, end: {}", convert_to_seconds(spec.start), convert_to_seconds(spec.end));
+    return fmt::format(", start: {}, end: {}", convert_ticks_to_seconds(spec.start),
+                       convert_ticks_to_seconds(spec.end));
   }
 
   std::string format_fields(const CohortSpec& cohort) const {
     const auto format_via = [&](const ViaSpec& via) {
       return fmt::format("{{zone: {}{}}}", format_id(scenario_.zones[via.zone]),
-                         via.until ? fmt::format(", until: {}", convert_to_seconds(*via.until)) : "");
+                         via.until ? fmt::format(", until: {}", convert_ticks_to_seconds(*via.until)) : "");
     };
     const auto format_exit = [&](uint32_t exit) { return format_id(scenario_.exits[exit]); };
     std::string text = fmt::format("{}, profile: {}{}", format_id_and_level(cohort),
@@ -172,8 +169,8 @@ class ScenarioWriter {
   }
 
   static std::string format_fields(const EventSpec& event) {
-    return fmt::format("time: {}, {}: {}", convert_to_seconds(event.tick), event.is_close ? "close" : "open",
-                       quote_string(event.target_id));
+    return fmt::format("time: {}, {}: {}", convert_ticks_to_seconds(event.tick),
+                       event.is_close ? "close" : "open", quote_string(event.target_id));
   }
 
   const Scenario& scenario_;
@@ -209,12 +206,7 @@ std::filesystem::path save_scenario(const Scenario& scenario, std::string_view c
                      path.string());
   }
   const std::string body = fmt::format("# {}\n{}", comment, format_scenario(scenario));
-  const std::filesystem::path partial_path = output_directory / "scenario.yaml.partial";
-  std::ofstream file(partial_path, std::ios::binary);
-  file << body << format_trailer(body);
-  file.close();
-  if (!file) throw_system_error("cannot write " + partial_path.string());
-  std::filesystem::rename(partial_path, path);
+  get_system_file_system().replace_file(path, view_as_bytes(body + format_trailer(body)));
   return path;
 }
 

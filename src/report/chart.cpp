@@ -3,6 +3,7 @@
 #include <array>
 #include <cmath>
 
+#include "base/units.h"
 #include "report/html.h"
 
 namespace throng {
@@ -35,10 +36,6 @@ struct Axis {
   double step = 1;
   int step_count = 1;
 };
-
-double convert_ticks_to_seconds(Tick tick) {
-  return static_cast<double>(tick) / kTicksPerSecond;
-}
 
 uint64_t count_events(const EventSeries& series, Tick tick) {
   const auto next = std::ranges::upper_bound(series.get_steps(), tick, {}, &EventSeries::Step::tick);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/units.h"
 #include "report/html.h"
 #include "report/walkable_coverage.h"
 #include "scenario/coordinate_converter.h"
@@ -61,8 +62,7 @@ std::string LayerMap::describe_layer() const {
     ids[kMaxNamedLevelCount - 1] = fmt::format("and {} more", ids.size() - kMaxNamedLevelCount + 1);
     ids.resize(kMaxNamedLevelCount);
   }
-  return fmt::format("{} (elevation {} m)", fmt::join(ids, ", "),
-                     static_cast<double>(elevation_mm) / kMillimetresPerMetre);
+  return fmt::format("{} (elevation {} m)", fmt::join(ids, ", "), convert_mm_to_metres(elevation_mm));
 }
 
 std::string LayerMap::describe_center() const {
@@ -161,7 +161,7 @@ std::string LayerMap::render_values(std::string_view caption, std::span<const Ma
         R"(<path fill="none" vector-effect="non-scaling-stroke" stroke-linejoin="round" stroke-linecap="round" stroke="{}" stroke-width="{}" d="{}"/>)",
         color, width, trace_shapes(kind));
   }
-  const double pixel_size_m = static_cast<double>(pixel_size_mm_) / kMillimetresPerMetre;
+  const double pixel_size_m = convert_mm_to_metres(pixel_size_mm_);
   return fmt::format(
       R"(<figure><figcaption>{0}</figcaption><svg role="img" viewBox="0 0 {1} {2}"><g style="clip-path: polygon(0 0, {1}px 0, {1}px {2}px, 0 {2}px) view-box">{3}</g></svg>{4}<div class="note">{5} × {6} m, north up; exits are outlined in green, doors in violet</div></figure>)",
       escape_html(caption), column_count_, row_count_, svg, legend, column_count_ * pixel_size_m,

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "spatial/box_tree.h"
+#include "spatial/geometry.h"
 #include "storage/density.h"
 
 namespace throng {

@@ -2,6 +2,7 @@
 
 #include <tuple>
 #include "base/thread_pool.h"
+#include "base/units.h"
 #include "report/walkable_coverage.h"
 
 namespace throng {
@@ -13,7 +14,7 @@ constexpr size_t kConcurrentSampleCount = 8;
 
 void add_sample(DensitySummary& summary, const WalkableCoverage& coverage, Tick tick,
                 const std::vector<DensityCell>& sample) {
-  const double side_m = static_cast<double>(summary.grid.cell_size_mm) / kMillimetresPerMetre;
+  const double side_m = convert_mm_to_metres(summary.grid.cell_size_mm);
   const auto get_key = [](const CellHistory& history) { return get_cell_key(history.cell); };
   std::vector<CellHistory>& cells = summary.cells;
   const size_t known_count = cells.size();

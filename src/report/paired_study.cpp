@@ -10,14 +10,13 @@
 #include <span>
 #include "query/evacuation_report.h"
 #include "reference/reference_simulation.h"
+#include "report/measures.h"
 
 namespace throng {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::array kMeasures = {"evacuation_time", "evacuation_time_95", "evacuation_time_50",
-                                  "remaining_count"};
 /// Separate runs use cores best, but each holds all its agents in memory.
 constexpr uint64_t kMaxConcurrentAgentCount = 8'000'000;
 
@@ -34,7 +33,7 @@ Json run_case(const StudyPlan& plan, const Catalog& catalog, const RunDefinition
   }
   const Json document = convert_report_to_json(report, catalog, definition);
   Json result = {{"seed", definition.seed}};
-  for (const char* measure : kMeasures) result[measure] = document[measure];
+  for (const auto& [measure, label] : kStudyMeasures) result[measure] = document[measure];
   result["ticks"] = report.last_tick;
   return result;
 }
@@ -44,7 +43,7 @@ Json run_case(const StudyPlan& plan, const Catalog& catalog, const RunDefinition
 Json summarize_runs(std::span<const Json> runs, std::span<const Json> baseline_runs = {}) {
   const auto round_value = [](double value) { return std::round(value * 100) / 100; };
   Json summary;
-  for (const char* measure : kMeasures) {
+  for (const auto& [measure, label] : kStudyMeasures) {
     std::vector<double> sample;
     for (size_t index = 0; index < runs.size(); ++index) {
       const Json baseline = baseline_runs.empty() ? Json(0) : baseline_runs[index][measure];

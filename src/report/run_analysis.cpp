@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/units.h"
 #include "query/comparison.h"
 #include "query/csv.h"
 #include "scenario/coordinate_converter.h"
@@ -12,9 +13,10 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr size_t kMaxListedAgentCount = 1000;
+constexpr size_t kMaxListedTrappedCount = 1000;
+constexpr size_t kMaxListedDifferenceCount = 10;
 constexpr size_t kHotSpotCount = 10;
-/// Denser cells within this many cells of a hot spot belong to it.
+/// Cells within this many cells of a hot spot belong to it.
 constexpr int32_t kHotSpotRadius = 5;
 
 bool has_stored_state(RunReader& reader, Tick tick) {
@@ -28,14 +30,14 @@ bool has_stored_state(RunReader& reader, Tick tick) {
 
 Json convert_position(const CoordinateConverter& converter, const Point3& position) {
   const ScenarioPoint point = converter.convert_to_scenario({position.x, position.y});
-  return {{"x", point.x}, {"y", point.y}, {"z", static_cast<double>(position.z) / kMillimetresPerMetre}};
+  return {{"x", point.x}, {"y", point.y}, {"z", convert_mm_to_metres(position.z)}};
 }
 
-/// The first kMaxListedAgentCount of `agents`.
-Json convert_agents(const Catalog& catalog, std::span<const Entity> agents) {
+/// The first `max_count` of `agents`.
+Json convert_agents(const Catalog& catalog, std::span<const Entity> agents, size_t max_count) {
   const CoordinateConverter converter(catalog.frame);
   Json list = Json::array();
-  for (const Entity& agent : agents.first(std::min(agents.size(), kMaxListedAgentCount))) {
+  for (const Entity& agent : agents.first(std::min(agents.size(), max_count))) {
     Json& item = list.emplace_back(Json{{"id", agent.id}, {"group", catalog.cohorts.at(agent.cohort).id}});
     item.update(convert_position(converter, agent.position));
   }
@@ -64,7 +66,7 @@ Json list_hot_spots(const Catalog& catalog, const DensitySummary& density) {
   return list;
 }
 
-/// How many agents of `tick` differ between the runs or exist in only one, and where they are.
+/// How many agents of `run_a` at `tick` differ from those of `run_b` or are absent there, and where they are.
 Json locate_difference(RunReader& run_a, RunReader& run_b, Tick tick) {
   const std::vector<Entity> a = run_a.read_entities(tick, kEverywhere);
   const std::vector<Entity> b = run_b.read_entities(tick, kEverywhere);
@@ -81,8 +83,7 @@ Json locate_difference(RunReader& run_a, RunReader& run_b, Tick tick) {
   const CoordinateConverter converter(run_a.get_catalog().frame);
   location["min"] = convert_position(converter, bounds.min);
   location["max"] = convert_position(converter, bounds.max);
-  location["agents"] = convert_agents(run_a.get_catalog(),
-                                      std::span(different).first(std::min(different.size(), kHotSpotCount)));
+  location["agents"] = convert_agents(run_a.get_catalog(), different, kMaxListedDifferenceCount);
   return location;
 }
 
@@ -100,7 +101,7 @@ RunAnalysis analyze_run(RunReader& reader, Tick min_density_interval_ticks) {
   document["peak_density"] = hot_spots.empty() ? Json(0.0) : hot_spots[0]["peak_density"];
   document["congested_time"] = convert_to_seconds(density.congested_ticks);
   document["congested_person_seconds"] = density.congested_person_ticks / kTicksPerSecond;
-  document["density_cell_size"] = static_cast<double>(density.grid.cell_size_mm) / kMillimetresPerMetre;
+  document["density_cell_size"] = convert_mm_to_metres(density.grid.cell_size_mm);
   document["density_interval"] = convert_to_seconds(density.grid.interval_ticks);
   document["hot_spots"] = hot_spots;
 
@@ -112,7 +113,7 @@ RunAnalysis analyze_run(RunReader& reader, Tick min_density_interval_ticks) {
   for (const Entity& agent : trapped) ++trapped_counts.at(agent.cohort);
   for (auto count = trapped_counts.begin(); Json & group : document["groups"])
     group["trapped_count"] = *count++;
-  document["trapped"] = convert_agents(analysis.catalog, trapped);
+  document["trapped"] = convert_agents(analysis.catalog, trapped, kMaxListedTrappedCount);
   return analysis;
 }
 

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/units.h"
 #include "report/chart.h"
 #include "report/density_map.h"
 #include "report/html.h"
@@ -100,8 +101,7 @@ std::string render_layers(const RunAnalysis& analysis, std::span<const MapValue>
   std::ranges::sort(layers);
   std::string html = fmt::format(
       "<p class=\"note\">Persons per walkable square metre in cells of {} m, sampled every {} s. Stairs "
-      "count toward the nearest level. "
-      "At most the {} most affected elevations are shown.</p>",
+      "count toward the nearest level. At most the {} most affected elevations are shown.</p>",
       grid.cell_size_mm / kMillimetresPerMetre, grid.interval_ticks / kTicksPerSecond, kMaxMapCount);
   for (const size_t layer : layers) {
     const LayerMap map(analysis.catalog, grid, layer);
@@ -165,7 +165,7 @@ std::string render_report_page(const RunAnalysis& analysis) {
   if (analysis.density) {
     const std::vector<MapValue> peaks = collect_values(*analysis.density, &CellHistory::get_peak_density);
     const std::vector<MapValue> congestion = collect_values(*analysis.density, [](const CellHistory& cell) {
-      return static_cast<double>(cell.congested_ticks) / kTicksPerSecond;
+      return convert_ticks_to_seconds(cell.congested_ticks);
     });
     body += render_section("Densest locations",
                            render_table(tabulate_items(document["hot_spots"], ItemKind::kHotSpot)));

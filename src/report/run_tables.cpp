@@ -4,6 +4,8 @@
 #include <cmath>
 #include <map>
 
+#include "report/measures.h"
+
 namespace throng {
 namespace {
 
@@ -11,17 +13,13 @@ using Json = nlohmann::ordered_json;
 
 constexpr size_t kMaxTextRowCount = 12;
 
-struct Measure {
-  const char* key;
-  const char* label;
-};
 using Measures = std::vector<Measure>;
 
-const Measures kRunMeasures = {{"evacuation_time", "Evacuation time (s)"},
-                               {"evacuation_time_95", "95% evacuated (s)"},
-                               {"evacuation_time_50", "50% evacuated (s)"},
+const Measures kRunMeasures = {kEvacuationTime,
+                               kEvacuationTime95,
+                               kEvacuationTime50,
                                {"removal_count", "Agents evacuated"},
-                               {"remaining_count", "Agents remaining"},
+                               kRemainingCount,
                                {"trapped_count", "Agents trapped"},
                                {"peak_density", "Peak density (1/m²)"},
                                {"congested_time", "Time above 4/m² anywhere (s)"},

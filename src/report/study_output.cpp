@@ -6,17 +6,12 @@
 #include "query/csv.h"
 #include "report/chart.h"
 #include "report/html.h"
+#include "report/measures.h"
 
 namespace throng {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-constexpr std::array<std::pair<const char*, const char*>, 4> kMeasures = {
-    {{"evacuation_time", "Evacuation time (s)"},
-     {"evacuation_time_95", "95% evacuated (s)"},
-     {"evacuation_time_50", "50% evacuated (s)"},
-     {"remaining_count", "Agents remaining"}}};
 
 std::vector<std::pair<std::string, const Json*>> list_cases(const Json& study) {
   std::vector<std::pair<std::string, const Json*>> cases = {{"baseline", &study["baseline"]}};
@@ -69,7 +64,7 @@ std::vector<std::string> list_conclusions(const Json& study) {
 std::string format_study_text(const Json& study) {
   std::string text =
       fmt::format("{}, {} paired seeds\n", study["name"].get<std::string>(), study["seed_count"].dump());
-  for (const auto& [measure, title] : kMeasures)
+  for (const auto& [measure, title] : kStudyMeasures)
     text += format_text_table(tabulate_cases(study, measure, title));
   return text + fmt::format("\n{}\n", fmt::join(list_conclusions(study), "\n"));
 }
@@ -104,7 +99,8 @@ std::string render_study_page(const Json& study) {
     }
   }
   body += render_chart("Runs that have ended by each time (%)", curves);
-  for (const auto& [measure, title] : kMeasures) body += render_table(tabulate_cases(study, measure, title));
+  for (const auto& [measure, title] : kStudyMeasures)
+    body += render_table(tabulate_cases(study, measure, title));
   return render_page("Study: " + study["name"].get<std::string>(), body);
 }
 

@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "base/error.h"
-#include "base/types.h"
+#include "base/units.h"
 
 namespace throng {
 namespace {
@@ -25,15 +25,11 @@ char* write_fixed_point(char* output, int64_t value) {
   return end;
 }
 
-double convert_to_metres(int64_t value_mm) {
-  return static_cast<double>(value_mm) / kMillimetresPerMetre;
-}
-
 /// The least world coordinate whose printed value is at least `bound` (metres), clamped to the world.
 int32_t convert_bound(double bound, int64_t origin_mm) {
   const double estimate = std::floor(bound * kMillimetresPerMetre) - 1 - static_cast<double>(origin_mm);
   auto coordinate = static_cast<int32_t>(std::clamp<double>(estimate, -kMaxCoordinateMm, kMaxCoordinateMm));
-  while (coordinate < kMaxCoordinateMm && convert_to_metres(origin_mm + coordinate) < bound) ++coordinate;
+  while (coordinate < kMaxCoordinateMm && convert_mm_to_metres(origin_mm + coordinate) < bound) ++coordinate;
   return coordinate;
 }
 
@@ -141,7 +137,7 @@ Box3 CoordinateConverter::convert_box(const ScenarioBox& box) const {
 
 bool CoordinateConverter::is_in_box(const ScenarioBox& box, const Point3& point) const {
   const auto [x, y] = convert_to_scenario({point.x, point.y});
-  const double z = convert_to_metres(point.z);
+  const double z = convert_mm_to_metres(point.z);
   return x >= box[0] && y >= box[1] && z >= box[2] && x < box[3] && y < box[4] && z < box[5];
 }
 

@@ -1,8 +1,11 @@
 #include "scenario/geometry_formats.h"
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 #include <limits>
 
+#include "scenario/text.h"
 #include "scenario/value_parsers.h"
 
 namespace throng {
@@ -12,6 +15,27 @@ constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kWhitespace = " \t\r\n";
 constexpr int kMaxCollectionDepth = 32;
 constexpr size_t kNoSizeLimit = std::numeric_limits<size_t>::max();
+
+/// Throws LineError if `crs`, such as "srid=3857" or "urn:ogc:def:crs:EPSG::3857", is Web Mercator and
+/// `geometry` is far enough from the equator that its coordinates are not metres.
+void check_scale(const RawGeometry& geometry, std::string_view crs, uint32_t line) {
+  constexpr std::array kWebMercatorCodes = {"3857", "3785", "900913", "102100"};
+  constexpr double kEarthRadiusM = 6'378'137;
+  constexpr double kMaxScale = 1.01;
+  const std::string_view code = crs.substr(crs.find_last_of(":=/") + 1);
+  if (std::ranges::find(kWebMercatorCodes, code) == kWebMercatorCodes.end()) return;
+  const auto check_points = [&](const PointList& points) {
+    const double scale = points.empty() ? 1 : std::cosh(points[0].y / kEarthRadiusM);
+    if (scale <= kMaxScale) return;
+    throw LineError(line,
+                    "the geometry is in Web Mercator ({}), which enlarges its lengths by a factor of {:.2f}; "
+                    "export it in a local projection in metres, or in EPSG:4326 with 'crs: EPSG:4326'",
+                    code, scale);
+  };
+  check_points(geometry.points);
+  std::ranges::for_each(geometry.lines, check_points);
+  for (const std::vector<PointList>& rings : geometry.polygons) std::ranges::for_each(rings, check_points);
+}
 
 /// A recursive-descent parser. GEOS's reader refuses unclosed rings and does not locate its errors.
 class WktParser {
@@ -23,6 +47,7 @@ class WktParser {
       parse_geometry(0);
       if (!accept_token(",")) accept_token(";");
     } while (!token_.empty());
+    check_scale(result_, srid_, 1);
     return std::move(result_);
   }
 
@@ -108,6 +133,7 @@ class WktParser {
   /// Reads the type's name, without its SRID and its Z or M.
   std::string peek_type() {
     if (convert_to_lower_case(token_).starts_with("srid=")) {
+      srid_ = token_;
       read_token();
       if (!accept_token(";")) throw_expected("';'");
     }
@@ -143,6 +169,8 @@ class WktParser {
 
   std::string_view text_;
   std::string_view token_;
+  /// "SRID=CODE" of the last geometry that has one.
+  std::string_view srid_;
   RawGeometry result_;
 };
 
@@ -206,6 +234,11 @@ RawGeometry parse_wkt(std::string_view text) {
 RawGeometry parse_geojson(const YamlNode& node) {
   RawGeometry result;
   append_geojson(result, node, 0);
+  const YamlNode* crs_name = &node;
+  for (const char* key : {"crs", "properties", "name"}) {
+    if (crs_name != nullptr) crs_name = crs_name->find_value(key);
+  }
+  if (crs_name != nullptr) check_scale(result, crs_name->text, crs_name->line);
   return result;
 }
 

@@ -11,9 +11,6 @@
 
 namespace throng {
 
-/// The contents of a scenario or geometry file. Throws InputError.
-std::string read_input_file(const std::filesystem::path& path);
-
 /// Turns the GEOMETRY values of one scenario into repaired geometry in world millimetres. Methods throw
 /// LineError. Until choose_frame succeeds, the read methods only check the syntax, and return placeholders.
 class GeometryReader {

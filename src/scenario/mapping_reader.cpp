@@ -1,45 +1,16 @@
 #include "scenario/mapping_reader.h"
 
 #include <algorithm>
-#include <numeric>
 #include <unordered_map>
 
-#include "scenario/value_parsers.h"
+#include "scenario/text.h"
 
 namespace throng {
 namespace {
 
 constexpr size_t kMaxErrorCount = 100;
 
-/// The Levenshtein distance.
-size_t compute_edit_distance(std::string_view first, std::string_view second) {
-  std::vector<size_t> row(second.size() + 1);
-  std::iota(row.begin(), row.end(), 0);
-  for (const char character : first) {
-    size_t diagonal = row[0]++;
-    for (size_t i = 1; i < row.size(); ++i) {
-      const size_t replacement = diagonal + (character == second[i - 1] ? 0 : 1);
-      diagonal = std::exchange(row[i], std::min({replacement, row[i] + 1, row[i - 1] + 1}));
-    }
-  }
-  return row.back();
-}
-
 }  // namespace
-
-std::string suggest_spelling(std::string_view text, const std::vector<std::string_view>& candidates) {
-  if (text.size() > kMaxScenarioIdSize) return "";
-  const std::string lower_case = convert_to_lower_case(text);
-  size_t best_distance = std::min<size_t>(text.size() / 2, 3) + 1;
-  std::string suggestion;
-  for (const std::string_view candidate : candidates) {
-    const size_t distance = compute_edit_distance(lower_case, convert_to_lower_case(candidate));
-    if (distance >= best_distance) continue;
-    best_distance = distance;
-    suggestion = fmt::format("; did you mean {}?", quote_text(candidate));
-  }
-  return suggestion;
-}
 
 void ErrorList::add_error(uint32_t line, std::string message) {
   errors_.emplace_back(line, std::move(message));

@@ -10,9 +10,6 @@
 
 namespace throng {
 
-/// "; did you mean 'X'?" for the candidate that `text` most likely misspells; empty when none is close.
-std::string suggest_spelling(std::string_view text, const std::vector<std::string_view>& candidates);
-
 /// Collects the errors of one file, so that the user sees them all at once.
 class ErrorList {
  public:

@@ -4,8 +4,11 @@
 #include <cmath>
 #include <unordered_map>
 
+#include "base/units.h"
 #include "scenario/distribution_reader.h"
 #include "scenario/geometry_reader.h"
+#include "scenario/input_file.h"
+#include "scenario/text.h"
 #include "scenario/value_parsers.h"
 
 namespace throng {
@@ -286,7 +289,8 @@ class ScenarioParser {
     reader.read_optional("end", [&](auto& value) {
       end = parse_time(value);
       if (end < start) {
-        throw LineError(value.line, "{} s is before start, {} s", value.text, 1.0 * start / kTicksPerSecond);
+        throw LineError(value.line, "{} s is before start, {} s", value.text,
+                        convert_ticks_to_seconds(start));
       }
     });
   }

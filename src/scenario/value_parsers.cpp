@@ -3,16 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include "base/number_text.h"
+#include "scenario/text.h"
 
 namespace throng {
-
-std::string convert_to_lower_case(std::string_view text) {
-  std::string result(text);
-  for (char& character : result) {
-    if (character >= 'A' && character <= 'Z') character += 'a' - 'A';
-  }
-  return result;
-}
 
 std::optional<double> try_parse_number(std::string_view text) {
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);

@@ -13,9 +13,6 @@
 
 namespace throng {
 
-/// `text` with ASCII letters in lower case.
-std::string convert_to_lower_case(std::string_view text);
-
 /// The finite decimal number that all of `text` spells.
 std::optional<double> try_parse_number(std::string_view text);
 

@@ -8,11 +8,11 @@
 #include <unordered_set>
 
 #include "base/bytes.h"
+#include "scenario/text.h"
 
 namespace throng {
 namespace {
 
-constexpr size_t kMaxQuotedSize = 60;
 constexpr int kMaxDepth = 40;
 /// Bound on the nodes and scalar bytes that aliases stand for.
 constexpr size_t kMaxAliasedSize = 200'000'000;
@@ -196,14 +196,6 @@ class TreeBuilder {
 };
 
 }  // namespace
-
-std::string quote_text(std::string_view text) {
-  size_t size = std::min(text.size(), kMaxQuotedSize);
-  while (size < text.size() && (text[size] & 0xC0) == 0x80) ++size;
-  std::string quoted(text.substr(0, size));
-  std::ranges::replace_if(quoted, [](unsigned char byte) { return byte < ' ' || byte == 0x7F; }, ' ');
-  return fmt::format("'{}{}'", quoted, size < text.size() ? "..." : "");
-}
 
 const YamlNode* YamlNode::find_value(std::string_view key) const {
   for (size_t i = 0; kind == Kind::kMapping && i < children.size(); i += 2) {

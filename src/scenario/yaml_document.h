@@ -23,9 +23,6 @@ class LineError : public InputError {
   uint32_t line_;
 };
 
-/// `text` in quotes for a message: truncated, and with control characters replaced.
-std::string quote_text(std::string_view text);
-
 struct YamlNode {
   enum class Kind : uint8_t { kNull, kScalar, kSequence, kMapping };
 

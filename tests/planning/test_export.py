@@ -27,6 +27,51 @@ def test_pedpy_measures_the_flow_that_the_report_gives(baseline, tmp_path):
     assert (len(times) - 1) / (times.max() - times.min()) == pytest.approx(door["flow"], rel=0.01)
 
 
+@pytest.mark.parametrize("other_elevation", [0, 9])
+def test_level_includes_its_flat_connectors(tmp_path, other_elevation):
+    # Imported stairs are flat, and fill a gap in their level.
+    rooms = "MULTIPOLYGON (((0 0, 5 0, 5 4, 0 4)), ((8 0, 13 0, 13 4, 8 4)))"
+    ends = [{"level": "ground", "edge": [[x, 1], [x, 3]]} for x in (5, 8)]
+    scenario = {
+        "levels": [
+            {"id": "ground", "walkable": rooms},
+            {"id": "annex", "elevation": other_elevation, "walkable": "POLYGON ((0 9, 13 9, 13 13, 0 13))"},
+        ],
+        "connectors": [{"id": "steps", "from": ends[0], "to": ends[1]}],
+        "exits": [
+            {"id": f"{level}-exit", "level": level, "area": "POLYGON ((12 0, 13 0, 13 13, 12 13))"}
+            for level in ("ground", "annex")
+        ],
+        "groups": [
+            {"id": "walker", "level": "ground", "positions": [[1, 2]]},
+            {"id": "neighbor", "level": "annex", "positions": [[1, 11]]},
+        ],
+    }
+    (tmp_path / "steps.json").write_text(json.dumps(scenario))
+    run_throng("reference", tmp_path / "steps.json", "--output", tmp_path / "run")
+    path = tmp_path / "ground.sqlite"
+    run_throng("export", tmp_path / "run", "--format", "jupedsim", "--level", "ground", "--output", path)
+    trajectories = pedpy.load_trajectory_from_jupedsim_sqlite(trajectory_file=path)
+    walkable_area = pedpy.load_walkable_area_from_jupedsim_sqlite(trajectory_file=path)
+    assert walkable_area.area == pytest.approx(46)
+    assert pedpy.is_trajectory_valid(traj_data=trajectories, walkable_area=walkable_area)
+    assert trajectories.data["x"].max() > 11
+    assert list(trajectories.data["frame"]) == list(range(len(trajectories.data)))
+
+
+@pytest.mark.parametrize("command", [("report", "--csv"), ("export", "--format", "csv", "--to", 0)])
+def test_output_through_a_symbolic_link_replaces_its_target(baseline, tmp_path, command):
+    target, link = tmp_path / "target.csv", tmp_path / "link.csv"
+    target.write_text("earlier")
+    link.symlink_to(target)
+    run_throng(*command, baseline, "--output", link)
+    assert link.is_symlink()
+    assert "guests" in target.read_text()
+    link.unlink()
+    link.symlink_to(baseline / "run.json")
+    assert call_throng(*command, baseline, "--output", link).returncode == EXIT_BAD_INPUT
+
+
 def test_csv_has_the_rows_of_read_for_the_selected_ticks(baseline, tmp_path):
     box = "--box=2,0,0,9,8,1"
     path = tmp_path / "agents.csv"

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/daemon/daemon_options.h"
+#include "cli/number_options.h"
 #include "runtime/coordinator_api.h"
 #include "runtime/etcd_client.h"
 #include "runtime/http_server.h"
@@ -56,9 +57,8 @@ void add_coordinator_command(CLI::App& app) {
   command.add_option("--http", arguments->http_address, "HOST:PORT for clients")->capture_default_str();
   command.add_option("--shared-http", arguments->shared_http_address,
                      "Another HOST:PORT for clients, which the coordinators of one machine share");
-  command
-      .add_option("--scrub-interval", arguments->scrub_interval_seconds,
-                  "Seconds between two verifications of each stored copy")
+  add_integer_option(command, "--scrub-interval", arguments->scrub_interval_seconds,
+                     "Seconds between two verifications of each stored copy")
       ->capture_default_str()
       ->check(CLI::PositiveNumber);
   command.callback([arguments] { run_coordinator(*arguments); });

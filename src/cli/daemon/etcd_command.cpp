@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cli/daemon/daemon_options.h"
+#include "cli/number_options.h"
 #include "runtime/etcd_member.h"
 
 namespace throng {
@@ -20,7 +21,8 @@ void add_etcd_command(CLI::App& app) {
                   "https://HOST:PORT of each member, comma-separated; members also use PORT + 1")
       ->required()
       ->delimiter(',');
-  command.add_option("--index", config.index, "This member's index in --members, from 0")->required();
+  add_integer_option(command, "--index", config.index, "This member's index in --members, from 0")
+      ->required();
   command.add_flag("--bootstrap", config.is_bootstrap, "Form a new cluster; only for the first start");
   command.add_option("--listen", config.listen_host, "The IP address to bind")->capture_default_str();
   add_daemon_options(command, arguments->daemon);

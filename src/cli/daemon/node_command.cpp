@@ -60,9 +60,8 @@ void run_node(const NodeArguments& arguments) {
 void add_node_command(CLI::App& app) {
   const auto arguments = std::make_shared<NodeArguments>();
   CLI::App& command = *app.add_subcommand("node", "Run a node, which steps regions and stores ticks");
-  command.add_option("--id", arguments->config.id, "A number that no other node of the cluster has")
+  add_integer_option(command, "--id", arguments->config.id, "A number that no other node of the cluster has")
       ->required()
-      ->transform(kWholeNumber)
       ->check(CLI::Range(NodeId{0}, kNoIndex - 1));
   command
       .add_option("--coordinators", arguments->config.coordinators,

@@ -2,7 +2,6 @@
 
 #include "importer/osm/osm_map.h"
 #include "scenario/scenario.h"
-#include "spatial/box_tree.h"
 
 namespace throng {
 

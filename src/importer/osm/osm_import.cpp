@@ -10,7 +10,7 @@
 #include "importer/osm/osm_ground.h"
 #include "importer/osm/osm_traffic.h"
 #include "importer/planar.h"
-#include "scenario/value_parsers.h"
+#include "scenario/text.h"
 #include "spatial/plane_geometry.h"
 
 namespace throng {
@@ -92,8 +92,7 @@ class MapImporter {
     add_groups(total - (scenario_.vehicles.empty() ? 0 : total / kVehicleDivisor));
     spdlog::info(
         "imported {:.0f} m2 of walkable area, {} stairs, {} stadiums, {} exits, {} roads and {} agents; left "
-        "out "
-        "{:.0f} m2 that is not connected to the rest",
+        "out {:.0f} m2 that is not connected to the rest",
         size, ground_.stairs.size(), ground_.stadiums.size(), scenario_.exits.size(), scenario_.roads.size(),
         total, ground_.dropped_size);
     return std::move(scenario_);

@@ -123,6 +123,21 @@ TEST(ScenarioTest, ErrorInFileNamesBothFiles) {
                                                        HasSubstr(":2: invalid WKT at character 7"))));
 }
 
+TEST(ScenarioTest, RefusesWebMercatorWhereItIsNotMetres) {
+  for (
+      const char* contents : {
+          "SRID=3857;POLYGON ((1490000 6890000, 1490020 6890000, 1490020 6890010))",
+          R"({"type": "FeatureCollection", "crs": {"type": "name", "properties": {"name": "urn:ogc:def:crs:EPSG::3857"}},
+           "features": [{"type": "Polygon", "coordinates": [[[0, -6890000], [20, -6890000], [20, -6890010]]]}]})",
+      }) {
+    EXPECT_THAT([&] { parse_with_file(contents); },
+                testing::ThrowsMessage<InputError>(
+                    HasSubstr("Web Mercator (3857), which enlarges its lengths by a factor of 1.64")));
+  }
+  EXPECT_EQ(measure_area(parse_with_file("SRID=3857;POLYGON ((0 0, 20 0, 20 10, 0 10))").levels[0].walkable),
+            200);
+}
+
 TEST(ScenarioTest, MovesTheOriginOfDistantCoordinates) {
   const Scenario scenario = parse_scenario(R"yaml(
 levels: [{id: a, walkable: "POLYGON ((19999900 -5000000, 20000000 -5000000, 20000000 -4999900))"}]
