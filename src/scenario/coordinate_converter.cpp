@@ -1,7 +1,6 @@
 #include "scenario/coordinate_converter.h"
 
-#include <proj.h>
-
+#include <GeographicLib/TransverseMercator.hpp>
 #include <charconv>
 #include <cmath>
 
@@ -38,30 +37,28 @@ int32_t convert_bound(double bound, int64_t origin_mm) {
 /// The transverse Mercator projection about the origin; its scale error is 1.1e-5 at 30 km.
 class CoordinateConverter::Projection {
  public:
-  explicit Projection(const CoordinateFrame& frame) {
-    const std::string definition = fmt::format("+proj=tmerc +ellps=WGS84 +units=mm +lon_0={} +lat_0={}",
-                                               frame.origin_longitude, frame.origin_latitude);
-    // At any log level, PROJ reports a missing proj.db, which this projection does not need.
-    proj_log_func(context_.get(), nullptr, [](void*, int, const char*) {});
-    operation_.reset(proj_create(context_.get(), definition.c_str()));
-    if (!operation_) throw Error("PROJ rejects the projection '{}'", definition);
+  explicit Projection(const CoordinateFrame& frame) : origin_longitude_(frame.origin_longitude) {
+    origin_northing_mm_ = project({frame.origin_longitude, frame.origin_latitude}).y;
   }
 
-  /// Degrees to millimetres; infinite when the point is outside the projection's domain.
-  PJ_XY project(const ScenarioPoint& point) const {
-    return proj_trans(operation_.get(), PJ_FWD, proj_coord(proj_torad(point.x), proj_torad(point.y), 0, 0))
-        .xy;
+  /// Degrees to millimetres; not a number when the point is outside the projection's domain.
+  ScenarioPoint project(const ScenarioPoint& point) const {
+    ScenarioPoint result;
+    mercator_.Forward(origin_longitude_, point.y, point.x, result.x, result.y);
+    return {result.x, result.y - origin_northing_mm_};
   }
 
   ScenarioPoint unproject(const Point2& point) const {
-    const PJ_LP angles = proj_trans(operation_.get(), PJ_INV, proj_coord(point.x, point.y, 0, 0)).lp;
-    return {proj_todeg(angles.lam), proj_todeg(angles.phi)};
+    ScenarioPoint result;
+    mercator_.Reverse(origin_longitude_, point.x, point.y + origin_northing_mm_, result.y, result.x);
+    return result;
   }
 
  private:
-  std::unique_ptr<PJ_CONTEXT, decltype(&proj_context_destroy)> context_{proj_context_create(),
-                                                                        proj_context_destroy};
-  std::unique_ptr<PJ, decltype(&proj_destroy)> operation_{nullptr, proj_destroy};
+  const GeographicLib::TransverseMercator mercator_{
+      GeographicLib::Constants::WGS84_a() * kMillimetresPerMetre, GeographicLib::Constants::WGS84_f(), 1};
+  const double origin_longitude_;
+  double origin_northing_mm_ = 0;
 };
 
 char* write_millimetres(char* output, int64_t value_mm) {
@@ -74,8 +71,9 @@ CoordinateConverter::CoordinateConverter(const CoordinateFrame& frame)
 CoordinateConverter::~CoordinateConverter() = default;
 
 std::optional<Point2> CoordinateConverter::convert_to_world(const ScenarioPoint& point) const {
-  const PJ_XY projected = projection_ ? projection_->project(point)
-                                      : PJ_XY{point.x * kMillimetresPerMetre, point.y * kMillimetresPerMetre};
+  const ScenarioPoint projected =
+      projection_ ? projection_->project(point)
+                  : ScenarioPoint{point.x * kMillimetresPerMetre, point.y * kMillimetresPerMetre};
   // Rounding half up commutes with a change of origin.
   const double x = std::floor(projected.x + 0.5) - static_cast<double>(frame_.origin_x_mm);
   const double y = std::floor(projected.y + 0.5) - static_cast<double>(frame_.origin_y_mm);

@@ -28,7 +28,7 @@ inline constexpr size_t kMaxPointTextSize = 48;
 /// Writes `value_mm` in metres with three decimals, and returns the end of the text.
 char* write_millimetres(char* output, int64_t value_mm);
 
-/// Converts between world and scenario coordinates. Not thread-safe: each thread constructs its own.
+/// Converts between world and scenario coordinates.
 class CoordinateConverter {
  public:
   explicit CoordinateConverter(const CoordinateFrame& frame);

@@ -26,7 +26,17 @@ std::vector<Entity> decode_chain(std::span<const Frame> chain, std::vector<Entit
       std::ranges::any_of(chain, [](const Frame& frame) { return frame.records.size() != 1; })) {
     throw CorruptDataError("a chain needs at least one frame, and one record in each");
   }
-  for (const Frame& frame : chain) apply_record(frame.records.front(), entities);
+  std::vector<ByteReader> deltas;
+  for (const Frame& frame : chain) {
+    const Record& record = frame.records.front();
+    if (record.header.kind == RecordKind::kDelta) {
+      deltas.emplace_back(record.payload);
+    } else {
+      deltas.clear();
+      apply_record(record, entities);
+    }
+  }
+  apply_deltas(deltas, entities);
   verify_entities(chain.back().records.front().header, entities);
   return entities;
 }

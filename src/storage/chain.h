@@ -9,7 +9,7 @@
 namespace throng {
 
 /// A region writes a snapshot at least once in this many ticks.
-inline constexpr Tick kSnapshotIntervalTicks = 128;
+inline constexpr Tick kSnapshotIntervalTicks = 80;
 
 /// Whether the periodic snapshot of `region` is due at `tick`; regions are staggered.
 constexpr bool is_snapshot_due(uint64_t region, Tick tick) {

@@ -4,6 +4,7 @@
 #define ZSTD_STATIC_LINKING_ONLY
 #include <zstd.h>
 
+#include <algorithm>
 #include <memory>
 
 namespace throng {
@@ -28,6 +29,15 @@ Compressor make_compressor() {
   return compressor;
 }
 
+void decompress_bytes(ByteReader& reader, std::span<uint8_t> output) {
+  const ByteSpan input = reader.read_bytes(reader.read_varint());
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  if (ZSTD_decompressDCtx(context.get(), output.data(), output.size(), input.data(), input.size()) !=
+      output.size())
+    throw CorruptDataError("block does not decompress to {} bytes", output.size());
+}
+
 }  // namespace
 
 void append_block(ByteSpan bytes, Bytes& output) {
@@ -44,6 +54,10 @@ void append_block(ByteSpan bytes, Bytes& output) {
       return;
     }
   }
+  append_raw_block(bytes, output);
+}
+
+void append_raw_block(ByteSpan bytes, Bytes& output) {
   append_varint(output, 2 * bytes.size());
   append_bytes(output, bytes);
 }
@@ -53,14 +67,17 @@ ByteSpan read_block(ByteReader& reader, size_t max_size, Bytes& buffer) {
   const size_t size = header / 2;
   if (size > max_size) throw CorruptDataError("block has {} bytes, expected at most {}", size, max_size);
   if (header % 2 == 0) return reader.read_bytes(size);
-  const ByteSpan compressed = reader.read_bytes(reader.read_varint());
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
-  buffer.resize(std::max(buffer.size(), size));
-  if (ZSTD_decompressDCtx(context.get(), buffer.data(), size, compressed.data(), compressed.size()) != size) {
-    throw CorruptDataError("block does not decompress to {} bytes", size);
-  }
-  return ByteSpan(buffer).first(size);
+  const std::span output(grow_buffer(buffer, size), size);
+  decompress_bytes(reader, output);
+  return output;
+}
+
+void copy_block(ByteReader& reader, std::span<uint8_t> output) {
+  const uint64_t header = reader.read_varint();
+  if (header / 2 != output.size())
+    throw CorruptDataError("block has {} bytes, expected {}", header / 2, output.size());
+  if (header % 2 != 0) return decompress_bytes(reader, output);
+  std::ranges::copy(reader.read_bytes(output.size()), output.begin());
 }
 
 }  // namespace throng

@@ -48,12 +48,20 @@ DensityGrid choose_density_grid(const Catalog& catalog) {
 
 std::vector<DensityCell> count_density(const DensityGrid& grid, std::span<const Entity> entities) {
   std::vector<DensityCell> cells;
-  cells.reserve(entities.size());
+  // A direct-mapped cache of indices into `cells` counts most pedestrians without a new cell to sort.
+  constexpr uint32_t kCacheSide = 32;
+  std::array<uint32_t, kCacheSide * kCacheSide> cache{};
   for (const Entity& entity : entities) {
     if (entity.get_kind() != EntityKind::kPedestrian) continue;
-    cells.push_back({grid.find_layer(entity.position.z),
-                     divide_rounding_down(entity.position.y, grid.cell_size_mm),
-                     divide_rounding_down(entity.position.x, grid.cell_size_mm), 1});
+    const DensityCell cell{grid.find_layer(entity.position.z),
+                           divide_rounding_down(entity.position.y, grid.cell_size_mm),
+                           divide_rounding_down(entity.position.x, grid.cell_size_mm)};
+    uint32_t& index = cache[((cell.row + 11 * cell.layer) * kCacheSide + cell.column) % cache.size()];
+    if (cells.empty() || get_cell_key(cells[index]) != get_cell_key(cell)) {
+      index = cells.size();
+      cells.push_back(cell);
+    }
+    ++cells[index].count;
   }
   merge_density_cells(cells);
   return cells;

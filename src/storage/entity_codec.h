@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -28,11 +29,24 @@ void decode_snapshot(ByteReader& reader, std::vector<Entity>& entities);
 void encode_changes(std::span<const Entity> previous, std::span<const Entity> next,
                     std::span<const uint32_t> departed_indices, Bytes& output);
 
-/// Advances `entities` by a delta.
-void apply_delta(ByteReader& reader, std::vector<Entity>& entities);
+/// Advances `entities` by one delta from each of `readers`, much faster than one at a time.
+void apply_deltas(std::span<ByteReader> readers, std::vector<Entity>& entities);
 
-/// Removes the ascending `indices` from `entities`, preserving the order of the others.
-void remove_entities(std::vector<Entity>& entities, std::span<const uint32_t> indices);
+inline void apply_delta(ByteReader& reader, std::vector<Entity>& entities) {
+  apply_deltas({&reader, 1}, entities);
+}
+
+/// Removes the ascending `indices` from `values`, preserving the order of the others.
+template <typename T>
+void remove_entities(std::vector<T>& values, std::span<const uint32_t> indices) {
+  if (indices.empty()) return;
+  auto destination = values.begin() + indices.front();
+  for (size_t position = 0; position < indices.size(); ++position) {
+    const auto end = position + 1 < indices.size() ? values.begin() + indices[position + 1] : values.end();
+    destination = std::copy(values.begin() + indices[position] + 1, end, destination);
+  }
+  values.erase(destination, values.end());
+}
 
 /// Encodes a sequence of unordered entity sets, such as those sent to one peer, as deltas.
 /// The receiver calls apply_delta for each, in order, on an initially empty array.

@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kFormatVersion = 2;
+constexpr int kFormatVersion = 3;
 
 fs::path get_manifest_path(const fs::path& directory) {
   return directory / "run.json";

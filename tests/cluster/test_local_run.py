@@ -152,7 +152,7 @@ def test_nodes_load_no_gis_library(scenario, output):
         run.wait_for_digests(1)
         maps = Path(f"/proc/{run.find_children('node')[0]}/maps").read_text()
     assert "libc.so" in maps
-    assert not re.search("libproj|libgeos", maps)
+    assert not re.search("libGeographicLib|libgeos", maps)
 
 
 @pytest.mark.parametrize(

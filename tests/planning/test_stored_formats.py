@@ -1,4 +1,4 @@
-"""tests/data/stored-run-v2 is a cluster's run in format version 2. Never regenerate it."""
+"""tests/data/stored-run-v3 is a cluster's run in format version 3. Never regenerate it."""
 
 import json
 import shutil
@@ -7,12 +7,12 @@ from pathlib import Path
 import pytest
 from throng_cli import EXIT_BAD_INPUT, call_throng, run_throng
 
-STORED_RUN = Path(__file__).parents[1] / "data/stored-run-v2"
-EXPECTED_OUTPUT = STORED_RUN.with_name("stored-run-v2-expected")
+STORED_RUN = Path(__file__).parents[1] / "data/stored-run-v3"
+EXPECTED_OUTPUT = STORED_RUN.with_name("stored-run-v3-expected")
 
 
 @pytest.mark.parametrize("missing_node", [None, "0", "1"])
-def test_format_2_opens_whole_from_either_copy(tmp_path, missing_node):
+def test_format_3_opens_whole_from_either_copy(tmp_path, missing_node):
     run = shutil.copytree(STORED_RUN, tmp_path / "run")
     if missing_node:
         shutil.rmtree(run / "nodes" / missing_node)
@@ -41,4 +41,4 @@ def test_another_format_version_is_refused_by_name(tmp_path):
     )
     result = call_throng("digest", run)
     assert result.returncode == EXIT_BAD_INPUT
-    assert "has format_version 1; this program reads 2" in result.stderr
+    assert "has format_version 1; this program reads 3" in result.stderr

@@ -112,9 +112,13 @@ void fetch_records(const LeaderContext& context, const Scheduler& scheduler, Rep
   fetch->results.resize(query.regions.size());
   for (const RegionPlacement& region : query.regions) {
     std::vector<NodeId> nodes = repairer.get_catalog().find_holders(query.generation, query.tick, region);
+    const bool has_one_holder = nodes.size() == 1;
     for (const NodeId node : {region.owner, region.replica}) {
       if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
     }
+    // Both copies share the decoding, since a busy owner delays every node's step.
+    if (!has_one_holder && nodes.size() > 1 && (fetch->keys.size() + query.tick) % 2 == 1)
+      std::swap(nodes[0], nodes[1]);
     fetch->candidates[fetch->keys.size()] = std::move(nodes);
     fetch->keys.push_back(region.key);
   }
