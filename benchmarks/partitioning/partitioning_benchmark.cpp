@@ -111,7 +111,8 @@ class Series {
     std::fflush(stdout);
   }
 
-  static std::vector<std::pair<std::string, double>> measure_cluster(const ShardCluster& cluster) {
+  std::vector<std::pair<std::string, double>> measure_cluster(const ShardCluster& cluster) {
+    ghost_heavy_ticks_.resize(cluster.get_nodes().size());
     std::map<std::string, double> sums;
     std::vector<double> costs;
     std::vector<double> peer_counts;
@@ -120,7 +121,11 @@ class Series {
       sums["owned"] += output.state.entity_count;
       sums["sent"] += output.ghost_count;
       sums["bytes"] += output.ghost_bytes;
-      sums["flooded"] += output.received_ghost_count > output.state.entity_count ? 1 : 0;
+      const bool is_ghost_heavy = output.received_ghost_count > output.state.entity_count;
+      Tick& heavy_ticks = ghost_heavy_ticks_[costs.size()];
+      heavy_ticks = is_ghost_heavy ? heavy_ticks + kLoadReportIntervalTicks : 0;
+      sums["ghost_heavy"] += is_ghost_heavy ? 1 : 0;
+      sums["idle"] += report.regions.empty() ? 1 : 0;
       sums["peers"] += peer_counts.emplace_back(exchange.senders.size());
       sums["cost"] += costs.emplace_back(report.completed_cost);
       for (const RegionLoad& region : report.regions) {
@@ -137,12 +142,17 @@ class Series {
             {"node_ghosts", divide_counts(sums["sent"], sums["owned"])},
             {"step_ghosts", divide_counts(sums["halo"], sums["owned"])},
             {"ghost_bytes", divide_counts(sums["bytes"], sums["sent"])},
-            {"nodes_over_1", sums["flooded"]},
+            {"nodes_over_1", sums["ghost_heavy"]},
+            {"ticks_over_1", std::ranges::max(ghost_heavy_ticks_)},
+            {"idle_nodes", sums["idle"]},
+            {"cost_max_us", get_percentile(costs, 1) / (1000 * kLoadReportIntervalTicks)},
             {"peers_mean", sums["peers"] / static_cast<double>(costs.size())},
             {"peers_max", get_percentile(peer_counts, 1)}};
   }
 
   std::vector<std::pair<std::string, std::vector<double>>> values_;
+  /// Per node, the time for which it has received more ghosts than it owns entities.
+  std::vector<Tick> ghost_heavy_ticks_;
 };
 
 void run_benchmark(const Model& model, ShardCluster& cluster, Tick tick_count, Tick print_interval) {

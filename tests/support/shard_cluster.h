@@ -85,7 +85,10 @@ class ShardCluster {
     pool_.run_loop(nodes_.size(), [&](size_t index, size_t) {
       Node& node = nodes_[index];
       node.output = node.shard->finish_tick(node.inbox);
-      if (node.output.tick % kLoadReportIntervalTicks == 0) node.report = node.shard->take_load_report(0);
+      if (node.output.tick % kLoadReportIntervalTicks != 0) return;
+      node.report = node.shard->take_load_report(0);
+      node.report.entity_count = node.output.state.entity_count;
+      node.report.received_ghost_count = node.output.received_ghost_count;
     });
     if (get_tick() % kLoadReportIntervalTicks != 0) return;
     for (const Node& node : nodes_) planner_.add_load_report(node.report);
