@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "model/neighbor_grid.h"
@@ -43,20 +44,24 @@ struct Block {
   /// Lanes from `agent_count` on are idle: they hold stale values, and their results are ignored.
   /// The pedestrians are elements of StepOutput::next that are steered but not yet moved.
   std::array<Entity*, kMaxLaneCount> agents;
-  std::array<uint32_t, kMaxLaneCount> slots;
+  std::span<const uint32_t> slots;
+  /// The lanes with Entity::kWideFlag, and those that may have kDoorPermitFlag or kRetreatingFlag.
+  LaneSet wide_lanes = 0;
+  LaneSet flagged_lanes = 0;
 
-  /// An idle lane has the position of the last pedestrian.
+  /// An idle lane in the last part has the position of the last pedestrian.
   LaneArray<int32_t> x;
   LaneArray<int32_t> y;
+  LaneArray<int32_t> z;
   LaneArray<int32_t> cells;
   LaneArray<int16_t> radius_mm;
   LaneArray<int16_t> rank;
   /// The unit walking direction; zero for a pedestrian that stands.
   LaneArray<float> direction_x;
   LaneArray<float> direction_y;
-  LaneArray<int16_t> speed_mm_per_s;
-  LaneArray<int16_t> last_step_x;
-  LaneArray<int16_t> last_step_y;
+  LaneArray<int32_t> speed_mm_per_s;
+  LaneArray<int32_t> last_step_x;
+  LaneArray<int32_t> last_step_y;
   /// Read only in lanes with a rank.
   LaneArray<float> noise_x;
   LaneArray<float> noise_y;

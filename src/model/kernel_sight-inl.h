@@ -9,7 +9,7 @@
 #include <bit>
 #include <cmath>
 
-#include "model/kernel_lanes-inl.h"
+#include "model/kernel_entity-inl.h"
 #include "model/model.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -50,25 +50,6 @@ HWY_INLINE I32 compute_squared_gap(I16 positions, I16 half_size) {
 /// Exceeds the squared scaled length of every offset that compute_coarse_square puts below `range_mm`.
 HWY_INLINE I32 set_squared_range(int32_t range_mm) {
   return set_i32((range_mm * range_mm + 2 * 4096) * kPositionScale * kPositionScale);
-}
-
-HWY_INLINE I16 load_pairs(const Int16Pair* pairs) {
-  return to_halves(hn::LoadU(kI32, pairs));
-}
-
-/// The first slot from `slot` on, and at most `end`, that is not before `column_x`, the start of a column.
-HWY_INLINE uint32_t skip_columns(const int32_t* x, uint32_t slot, uint32_t end, int32_t column_x) {
-  // A window advances by about one part, so two vectors nearly always end the loop at once.
-  static_assert(2 * kPartLaneCount <= NeighborGrid::kPaddingCount);
-  const auto find_lanes_before = [&](size_t first) HWY_ATTR {
-    return get_lane_set(kI32, hn::LoadU(kI32, x + first) < set_i32(column_x));
-  };
-  while (true) {
-    const auto skipped_count = static_cast<uint32_t>(std::countr_one(
-        find_lanes_before(slot) | find_lanes_before(slot + kPartLaneCount) << kPartLaneCount));
-    slot += skipped_count;
-    if (skipped_count < 2 * kPartLaneCount || slot >= end) return std::min(slot, end);
-  }
 }
 
 /// Appends the pedestrians of `windows` that are in range of the part's box.
@@ -223,13 +204,9 @@ HWY_NOINLINE inline void apply_occluders(Candidates& candidates, size_t first, c
 inline void apply_vertical_range(BlockContext& context, size_t first, const Block& block, const Part& part) {
   Candidates& candidates = context.candidates;
   enable_hidden_lanes(candidates, candidates.count);
-  LaneArray<int32_t> elevations{};
-  for (size_t lane = 0; lane < part.agent_count; ++lane) {
-    elevations[lane] = block.agents[part.first_lane + lane]->position.z;
-  }
   for (size_t index = first; index < candidates.count; ++index) {
     const I32 z = set_i32(context.grid.get_entity(candidates.slots[index]).position.z);
-    const I32 height = hn::Abs(load_integers(elevations, 0) - z);
+    const I32 height = hn::Abs(load_integers(block.z, part.first_lane) - z);
     candidates.hidden_lanes[index] |=
         static_cast<int32_t>(get_lane_set(kI32, height > set_i32(kInteractionRangeMm)));
   }

@@ -54,6 +54,7 @@ RunRules::RunRules(std::shared_ptr<const World> compiled_world, RunDefinition ru
       definition(std::move(run_definition)),
       closures(definition),
       barriers(world->get_file()),
+      grid_tables(*world),
       router(world, definition),
       vehicles(*world, definition) {
   uint32_t max_speed_mm_per_s = world->get_header().max_speed_mm_per_s;
@@ -140,8 +141,9 @@ void Model::step_entities(Tick tick, std::span<const Entity> owned, std::span<co
   const StepCall call = {*rules_, tick, owned, buffers, output};
   const Terrain terrain(*rules_->world, rules_->barriers, rules_->closures.get_state(tick));
   buffers.context.terrain = &terrain;
-  buffers.context.grid.load_entities(*rules_->world, rules_->definition.seed, tick, owned, halo);
   rules_->router.steer_agents(tick, output.next, buffers.routes);
+  buffers.context.grid.load_entities(
+      {*rules_->world, rules_->grid_tables, rules_->definition.seed, tick, owned, output.next, halo});
   if (rules_->vehicles.has_lanes()) step_vehicles(call, halo);
   find_evictions(call);
   step_pedestrians(call);

@@ -1,119 +1,159 @@
 #include "model/mover_selector.h"
 
-#include <algorithm>
-#include <cstring>
+#include "model/highway_options.h"
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "model/mover_selector.cpp"
+#include <hwy/foreach_target.h>
+// foreach_target.h must precede the per-target headers.
+#include <algorithm>
+
+#include "model/kernel_entity-inl.h"
 #include "model/parameters.h"
-#include "model/pedestrian.h"
 #include "model/rules.h"
 
-namespace throng {
+HWY_BEFORE_NAMESPACE();
+namespace throng::HWY_NAMESPACE {
 namespace {
 
-bool is_on_level(const StepCall& call, const NeighborGrid::Row& row) {
-  return call.rules.world->get_mesh().surfaces[row.surface].kind == Surface::Kind::kLevel;
+using Row = NeighborGrid::Row;
+
+// Waking a pedestrian needlessly changes no result, so the loops below ignore the ends of rows within a
+// vector.
+
+HWY_INLINE bool has_idle_slot(NeighborGrid& grid, const Row& row) {
+  I32 bits = hn::Zero(kI32);
+  for (size_t slot = row.begin; slot < row.end; slot += kPartLaneCount)
+    bits = hn::Or(bits, hn::LoadU(kI32, grid.get_activities() + slot));
+  return !hn::AllFalse(kI32, hn::TestBit(bits, set_i32(kIdleActivity)));
 }
 
-/// Whether a step without neighbours and exits leaves `pedestrian` as it is.
-bool is_idle(const Entity& pedestrian, Tick tick) {
-  constexpr uint8_t kBusyFlags = Entity::kWideFlag | kDoorPermitFlag | kRetreatingFlag;
-  return (pedestrian.vx | pedestrian.vy | pedestrian.stall | (pedestrian.flags & kBusyFlags)) == 0 &&
-         !is_under_way(pedestrian, tick);
+/// Wakes the pedestrians of `row`, from `first_slot` on, that are within `range_mm` of `center`.
+HWY_INLINE void wake_neighbors(NeighborGrid& grid, const Row& row, size_t first_slot, const Point2& center,
+                               int32_t range_mm) {
+  static_assert(kMovingActivity == 2 * kIdleActivity && kGhostActivity == 0);
+  const int32_t max_x = grid.get_column_max(center.x + range_mm);
+  // Whole vectors, so that a load never overlaps a recent store in part.
+  size_t slot = first_slot & ~(kPartLaneCount - 1);
+  do {
+    const I16 offsets = load_pairs(grid.get_wrapped_positions() + slot) - set_pair(wrap_position(center));
+    const Mask32 is_near =
+        multiply_pairs(offsets, offsets) < set_i32(range_mm * range_mm * kPositionScale * kPositionScale);
+    const I32 activities = hn::LoadU(kI32, grid.get_activities() + slot);
+    hn::StoreU(activities + hn::IfThenElseZero(is_near, hn::And(activities, set_i32(kIdleActivity))), kI32,
+               grid.get_activities() + slot);
+    slot += kPartLaneCount;
+  } while (slot < row.end && grid.get_x()[slot] <= max_x);
+}
+
+HWY_INLINE std::span<const int32_t> list_dominants(const StepCall& call, const Row& row) {
+  const Int16Pair* const bodies = call.buffers.context.grid.get_bodies();
+  IndexListWriter dominants(call.buffers.row_slots);
+  for (size_t slot = row.begin; slot < row.end; slot += kPartLaneCount) {
+    const Mask32 is_dominant =
+        hn::LoadU(kI32, bodies + slot) > set_i32(make_int16_pair(-1, kDominantRank - 1));
+    dominants.append_lanes(set_i32(static_cast<int32_t>(slot)),
+                           hn::And(is_dominant, hn::FirstN(kI32, row.end - slot)));
+  }
+  return dominants.get_indices();
+}
+
+/// `row` is on a level. Levels meet only connectors, on which nobody is idle.
+HWY_INLINE void wake_on_level(const StepCall& call, const Row& row, std::span<const int32_t> dominants) {
+  static_assert(2 * kMaxRadiusMm + kGiveWayRangeMm < NeighborGrid::kRowHeightMm);
+  NeighborGrid& grid = call.buffers.context.grid;
+  const int32_t range_mm = call.rules.give_way_range_mm;
+  for (const Row& other : grid.get_adjacent_rows(row)) {
+    if (!has_idle_slot(grid, other)) continue;
+    uint32_t first_slot = other.begin;
+    for (const int32_t dominant : dominants) {
+      const Point2 center = grid.get_position(dominant);
+      if (center.y + range_mm < other.min_y ||
+          center.y - range_mm >= other.min_y + NeighborGrid::kRowHeightMm)
+        continue;
+      // From whole columns, because only those ascend.
+      first_slot = skip_columns(grid.get_x(), first_slot, other.end,
+                                grid.get_column_min(grid.get_column_min(center.x) - range_mm));
+      wake_neighbors(grid, other, first_slot, center, range_mm);
+    }
+  }
+}
+
+HWY_INLINE void wake_round_connector(const StepCall& call, const Row& row,
+                                     std::span<const int32_t> dominants) {
+  NeighborGrid& grid = call.buffers.context.grid;
+  const int32_t range_mm = call.rules.give_way_range_mm;
+  thread_local std::vector<uint32_t> surfaces;
+  for (const int32_t dominant : dominants) {
+    const Point2 center = grid.get_position(dominant);
+    const Box2 box = Box2{center, center}.get_grown(range_mm);
+    surfaces.assign(1, row.surface);
+    call.buffers.context.terrain->add_connected_surfaces(box, 0, surfaces);
+    for (const uint32_t surface : std::span(surfaces).subspan(1)) {
+      for (const Row& other : grid.find_rows(surface, box))
+        wake_neighbors(grid, other, grid.find_first_slot(other, box.min.x), center, range_mm);
+    }
+  }
 }
 
 }  // namespace
 
-bool MoverSelector::has_unflagged_slot(const NeighborGrid::Row& row) const {
-  return std::memchr(flags_.data() + row.begin, 0, row.end - row.begin) != nullptr;
-}
-
-void MoverSelector::flag_neighbors(const StepCall& call, uint32_t dominant_slot,
-                                   std::span<const NeighborGrid::Row> rows) {
-  const NeighborGrid& grid = call.buffers.context.grid;
-  uint8_t* const flags = flags_.data();
-  const int32_t range_mm = call.rules.give_way_range_mm;
-  const Point2 center = grid.get_position(dominant_slot);
-  grid.find_slot(rows, Box2{center, center}.get_grown(range_mm), [=](uint32_t slot, const Point2& position) {
-    const int32_t x = position.x - center.x;
-    const int32_t y = position.y - center.y;
-    flags[slot] |= static_cast<uint8_t>(x * x + y * y < range_mm * range_mm);
-    return false;
-  });
-}
-
-void MoverSelector::flag_neighbors_of_dominants(const StepCall& call, const NeighborGrid::Row& row) {
-  const NeighborGrid& grid = call.buffers.context.grid;
-  const int32_t range_mm = call.rules.give_way_range_mm;
-  static_assert(2 * kMaxRadiusMm + kGiveWayRangeMm < NeighborGrid::kRowHeightMm);
-  const std::span<const NeighborGrid::Row> rows = grid.get_adjacent_rows(row);
-  // Levels meet only connectors, on which everyone is flagged.
-  const bool is_level = is_on_level(call, row);
-  if (is_level && std::ranges::none_of(rows, [&](const auto& other) { return has_unflagged_slot(other); }))
-    return;
-  const Int16Pair* const bodies = grid.get_bodies();
-  const auto is_dominant = [](Int16Pair body) { return body >= make_int16_pair(0, kDominantRank); };
-  for (uint32_t slot = row.begin;
-       (slot = std::find_if(bodies + slot, bodies + row.end, is_dominant) - bodies) < row.end; ++slot) {
-    if (is_level) {
-      flag_neighbors(call, slot, rows);
-      continue;
-    }
-    const Box2 box = Box2{grid.get_position(slot), grid.get_position(slot)}.get_grown(range_mm);
-    surfaces_.assign(1, row.surface);
-    call.buffers.context.terrain->add_connected_surfaces(box, 0, surfaces_);
-    for (const uint32_t surface : std::span(surfaces_).subspan(1)) {
-      flag_neighbors(call, slot, grid.find_rows(surface, box));
-    }
-  }
-}
-
-void MoverSelector::flag_movers(const StepCall& call) {
-  const NeighborGrid& grid = call.buffers.context.grid;
-  flags_.assign(grid.get_slot_count(), 1);
-  if (is_neighbor_count_due(call.tick)) return;
-  bool has_unflagged_slots = false;
-  for (const NeighborGrid::Row& row : grid.get_rows()) {
-    if (!is_on_level(call, row)) continue;
-    std::transform(grid.get_motions() + row.begin, grid.get_motions() + row.end, flags_.data() + row.begin,
-                   [](Int16Pair motion) { return motion != 0; });
-    has_unflagged_slots = has_unflagged_slots || has_unflagged_slot(row);
-  }
-  if (!has_unflagged_slots) return;
-  for (const Eviction& eviction : call.buffers.evictions) flags_[eviction.slot] = 1;
-  for (const NeighborGrid::Row& row : grid.get_rows()) flag_neighbors_of_dominants(call, row);
-}
-
-std::span<const uint32_t> MoverSelector::select_slots(const StepCall& call, const NeighborGrid::Row& row) {
-  const NeighborGrid& grid = call.buffers.context.grid;
-  const std::span<const Entity> next = call.output.next;
-  if (mover_slots_.size() < row.end - row.begin) {
-    mover_slots_.resize(row.end - row.begin);
-    unflagged_slots_.resize(row.end - row.begin);
-  }
-  // Without branches, because movers, others and ghosts alternate at random.
-  uint32_t* movers_end = mover_slots_.data();
-  uint32_t* unflagged_end = unflagged_slots_.data();
-  for (uint32_t slot = row.begin, end_slot = row.end; slot < end_slot; ++slot) {
-    const auto is_owned = static_cast<size_t>(grid.get_source(slot) < next.size());
-    const size_t is_mover = is_owned & flags_[slot];
-    *movers_end = *unflagged_end = slot;
-    movers_end += is_mover;
-    unflagged_end += is_owned - is_mover;
-  }
-  uint32_t* const flagged_end = movers_end;
-  uint32_t exitless_cell = kNoIndex;
-  for (const uint32_t slot : std::span(unflagged_slots_.data(), unflagged_end)) {
-    const Entity& pedestrian = next[grid.get_source(slot)];
-    if (is_idle(pedestrian, call.tick) && (pedestrian.location == exitless_cell ||
-                                           !call.buffers.context.terrain->is_in_exit(pedestrian.location))) {
-      exitless_cell = pedestrian.location;
-      ++(pedestrian.is_trapped() ? call.output.tally.trapped_count : call.output.tally.active_count);
+void wake_near_dominants(const StepCall& call) {
+  NeighborGrid& grid = call.buffers.context.grid;
+  const std::span<const Row> rows = grid.get_rows();
+  if (rows.empty() || !has_idle_slot(grid, {.end = rows.back().end})) return;
+  for (const Row& row : rows) {
+    const std::span<const int32_t> dominants = list_dominants(call, row);
+    if (dominants.empty()) continue;
+    if (call.rules.world->get_mesh().surfaces[row.surface].kind == Surface::Kind::kLevel) {
+      wake_on_level(call, row, dominants);
     } else {
-      *movers_end++ = slot;
+      wake_round_connector(call, row, dominants);
     }
   }
-  std::inplace_merge(mover_slots_.data(), flagged_end, movers_end);
-  return {mover_slots_.data(), movers_end};
+}
+
+size_t list_movers(const StepCall& call, const Row& row) {
+  const int32_t* const activities = call.buffers.context.grid.get_activities();
+  const I32 max_skipped = set_i32(is_neighbor_count_due(call.tick) ? kGhostActivity : kIdleActivity);
+  const I32 end_slots = set_i32(static_cast<int32_t>(row.end)) - hn::Iota(kI32, 0);
+  I32 first_slot = set_i32(static_cast<int32_t>(row.begin));
+  IndexListWriter movers(call.buffers.row_slots);
+  for (size_t slot = row.begin, end_slot = row.end; slot < end_slot; slot += kPartLaneCount) {
+    movers.append_lanes(first_slot,
+                        hn::And(first_slot<end_slots, hn::LoadU(kI32, activities + slot)> max_skipped));
+    first_slot = first_slot + set_i32(kPartLaneCount);
+  }
+  return movers.get_indices().size();
+}
+
+}  // namespace throng::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace throng {
+
+HWY_EXPORT(wake_near_dominants);
+HWY_EXPORT(list_movers);
+
+void wake_idle_pedestrians(const StepCall& call) {
+  NeighborGrid& grid = call.buffers.context.grid;
+  for (const NeighborGrid::Row& row : grid.get_rows()) {
+    const size_t capacity = row.end - row.begin + kMaxLaneCount;
+    if (call.buffers.row_slots.size() < capacity) call.buffers.row_slots.resize(capacity);
+  }
+  if (is_neighbor_count_due(call.tick)) return;
+  for (const Eviction& eviction : call.buffers.evictions) {
+    int32_t& activity = grid.get_activities()[eviction.slot];
+    if (activity == kIdleActivity) activity = kMovingActivity;
+  }
+  HWY_DYNAMIC_DISPATCH(wake_near_dominants)(call);
+}
+
+std::span<const uint32_t> select_movers(const StepCall& call, const NeighborGrid::Row& row) {
+  const size_t count = HWY_DYNAMIC_DISPATCH(list_movers)(call, row);
+  return {reinterpret_cast<const uint32_t*>(call.buffers.row_slots.data()), count};
 }
 
 }  // namespace throng
+#endif

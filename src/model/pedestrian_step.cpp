@@ -2,7 +2,9 @@
 #include <bit>
 #include <cmath>
 
+#include "model/block_transfer.h"
 #include "model/doors.h"
+#include "model/mover_selector.h"
 #include "model/parameters.h"
 #include "model/pedestrian.h"
 #include "model/rules.h"
@@ -11,9 +13,6 @@
 
 namespace throng {
 namespace {
-
-/// By whether the pedestrian is under way, and by heading.
-constexpr std::array<std::array<FloatVector, kHeadingCount>, 2> kDirections = {{{}, kHeadingVectors}};
 
 /// Bounds on the extent along x of the pedestrians that share a query for barriers, and on a gap between
 /// them.
@@ -79,7 +78,7 @@ class PedestrianStepper {
   }
 
   void step_row(const NeighborGrid::Row& row, bool is_query_shared) {
-    std::span<const uint32_t> slots = call_.buffers.movers.select_slots(call_, row);
+    std::span<const uint32_t> slots = select_movers(call_, row);
     if (slots.empty()) return;
     const NeighborGrid& grid = context_.grid;
     const Box2 row_box = grid.get_box(row);
@@ -119,39 +118,10 @@ class PedestrianStepper {
     const int32_t end_x = grid.get_x()[slots.front()] + kMaxBlockWidthMm - 2 * NeighborGrid::kColumnWidthMm;
     size_t count = std::min(slots.size(), kMaxLaneCount);
     while (grid.get_column_min(grid.get_x()[slots[count - 1]]) >= end_x) --count;
-    Entity* const next = call_.output.next.data();
-    // Entities are in arbitrary order, so those of the next block are not cached.
-    for (const uint32_t slot : slots.subspan(count, std::min(slots.size() - count, kMaxLaneCount))) {
-      __builtin_prefetch(&next[grid.get_source(slot)].position, 1);
-      __builtin_prefetch(&next[grid.get_source(slot)].flags, 1);
-    }
-    const Tick tick = call_.tick;
-    Block& block = block_;
-    unsigned flags = 0;
-    for (size_t lane = 0; lane < count; ++lane) {
-      const uint32_t slot = slots[lane];
-      Entity& agent = next[grid.get_source(slot)];
-      const FloatVector& direction = kDirections[is_under_way(agent, tick) ? 1 : 0][agent.heading];
-      flags |= agent.flags;
-      block.agents[lane] = &agent;
-      block.slots[lane] = slot;
-      block.x[lane] = agent.position.x;
-      block.y[lane] = agent.position.y;
-      block.cells[lane] = static_cast<int32_t>(agent.location);
-      block.radius_mm[lane] = grid.get_radius_mm(slot);
-      block.rank[lane] = grid.get_rank(slot);
-      block.direction_x[lane] = direction.x;
-      block.direction_y[lane] = direction.y;
-      block.speed_mm_per_s[lane] = static_cast<int16_t>(agent.speed);
-      block.last_step_x[lane] = agent.vx;
-      block.last_step_y[lane] = agent.vy;
-    }
-    block.agent_count = count;
-    block_flags_ = flags;
-    block.box.min.x = grid.get_column_min(block.x[0]);
-    block.box.max.x = grid.get_column_max(block.x[count - 1]);
-    std::fill(block.x.begin() + count, block.x.end(), block.x[count - 1]);
-    std::fill(block.y.begin() + count, block.y.end(), block.y[count - 1]);
+    block_.agent_count = count;
+    block_.box.min.x = grid.get_column_min(grid.get_x()[slots.front()]);
+    block_.box.max.x = grid.get_column_max(grid.get_x()[slots[count - 1]]);
+    transfer_.load_agents(context_, call_.output.next.data(), slots, block_);
     return slots.subspan(count);
   }
 
@@ -160,11 +130,14 @@ class PedestrianStepper {
     const size_t count = block.agent_count;
     context_.surroundings.load_barriers(*context_.terrain, block.box, rules_.obstacle_range_mm,
                                         rules_.near_range_mm + kRangeMarginMm);
-    if (!context_.surroundings.get_limited_edges().empty()) grant_door_permits(context_, call_.tick, block);
+    if (!context_.surroundings.get_limited_edges().empty()) {
+      grant_door_permits(context_, call_.tick, block);
+      block.flagged_lanes = get_agent_lanes(block);
+    }
     draw_noise();
     if (!evictions_.empty() && evictions_.front().slot <= block.slots[count - 1]) apply_evictions();
     yielding_lanes_ = 0;
-    const bool has_wide_agents = (block_flags_ & Entity::kWideFlag) != 0;
+    const bool has_wide_agents = block.wide_lanes != 0;
     const bool has_retreat = rules_.vehicles.has_lanes() && call_.buffers.vehicles.has_retreat(block.box);
     if (has_wide_agents || has_retreat) steer_for_vehicles(has_retreat);
 
@@ -299,24 +272,13 @@ class PedestrianStepper {
   /// Writes the results of the block.
   void move_agents() {
     const Block& block = block_;
-    const size_t count = block.agent_count;
     const bool is_near_lanes = find_nearby_lanes();
     const bool is_plain = mesh_.surfaces[block.surface].kind == Surface::Kind::kLevel && !is_near_lanes;
     const LaneSet plain_lanes = is_plain ? block.staying_lanes : 0;
-    LaneSet other_lanes = ~plain_lanes | block.exit_lanes | block.retreating_lanes;
-    for (size_t lane = 0; lane < count; ++lane) {
-      Entity& agent = *block.agents[lane];
-      agent.vx = static_cast<int16_t>(block.step_x[lane]);
-      agent.vy = static_cast<int16_t>(block.step_y[lane]);
-      agent.position.x += agent.vx;
-      agent.position.y += agent.vy;
-      if ((agent.flags & (kDoorPermitFlag | kRetreatingFlag | Entity::kTrappedFlag)) != 0) [[unlikely]] {
-        other_lanes |= LaneSet{1} << lane;
-      }
-    }
-    call_.output.tally.active_count += count;
-
-    // The loop above completes most lanes of most blocks.
+    const LaneSet other_lanes =
+        ~plain_lanes | block.exit_lanes | block.retreating_lanes | block.flagged_lanes;
+    // This completes most lanes of most blocks.
+    transfer_.store_steps(block);
     for (LaneSet lanes = other_lanes & get_agent_lanes(block); lanes != 0; lanes &= lanes - 1) {
       const size_t lane = std::countr_zero(lanes);
       complete_move(lane, *block.agents[lane], has_lane(plain_lanes, lane), is_near_lanes);
@@ -353,10 +315,7 @@ class PedestrianStepper {
     if (exit != kNoIndex) {
       tally.exit_counts.add_count(exit);
       call_.remove_entity(&agent - call_.output.next.data());
-      --tally.active_count;
-    } else if (agent.is_trapped()) {
-      ++tally.trapped_count;
-      --tally.active_count;
+      --(agent.is_trapped() ? tally.trapped_count : tally.active_count);
     }
   }
 
@@ -400,10 +359,10 @@ class PedestrianStepper {
   BlockContext& context_;
   Block& block_;
   const BlockKernel kernel_;
+  const BlockTransfer transfer_ = get_block_transfer();
   std::span<const Eviction> evictions_;
-  /// Of the current block: the lanes that back away for a vehicle, and the union of the entities' flags.
+  /// The lanes of the current block that back away for a vehicle.
   LaneSet yielding_lanes_ = 0;
-  unsigned block_flags_ = 0;
 };
 
 }  // namespace
@@ -417,7 +376,10 @@ void step_pedestrians(const StepCall& call) {
   context.obstacle_range_mm = call.rules.obstacle_range_mm;
   context.candidate_count = 0;
   PedestrianStepper stepper(call);
-  call.buffers.movers.flag_movers(call);
+  call.output.tally.trapped_count += context.grid.get_trapped_count();
+  call.output.tally.active_count +=
+      call.owned.size() - context.grid.get_other_indices().size() - context.grid.get_trapped_count();
+  wake_idle_pedestrians(call);
   for (std::span<const NeighborGrid::Row> rows = context.grid.get_rows(); !rows.empty();)
     rows = stepper.step_band(rows);
   call.output.candidate_count += context.candidate_count;

@@ -5,7 +5,6 @@
 
 #include "model/block.h"
 #include "model/model.h"
-#include "model/mover_selector.h"
 #include "model/vehicle_rules.h"
 #include "routing/router.h"
 #include "world/barriers.h"
@@ -22,6 +21,7 @@ struct RunRules {
   RunDefinition definition;
   ClosureSchedule closures;
   BarrierIndex barriers;
+  GridTables grid_tables;
   Router router;
   VehicleRules vehicles;
   /// Bounds the length of every pedestrian's step.
@@ -43,7 +43,8 @@ struct Eviction {
 struct StepWorkspace::Buffers {
   /// Sorted by slot.
   std::vector<Eviction> evictions;
-  MoverSelector movers;
+  /// Some of the slots of one row.
+  std::vector<int32_t> row_slots;
   BlockContext context;
   Block block;
   /// Of the road footprint, for the current block.

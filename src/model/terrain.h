@@ -46,9 +46,7 @@ class Terrain {
   const Mesh& get_mesh() const { return mesh_; }
   const BarrierIndex& get_barriers() const { return barriers_; }
 
-  bool is_in_exit(uint32_t cell) const {
-    return mesh_.cells[cell].area_set != 0 && std::ranges::min(mesh_.get_areas(cell)) < exit_count_;
-  }
+  bool is_in_exit(uint32_t cell) const { return mesh_.is_in_exit(cell, exit_count_); }
 
   /// `edge` belongs to a cell of `surface`.
   Passage classify_edge(uint32_t surface, const Edge& edge) const;

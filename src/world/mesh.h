@@ -90,6 +90,10 @@ struct Mesh {
                                     area_set_offsets[area_set + 1] - area_set_offsets[area_set]);
   }
 
+  bool is_in_exit(uint32_t cell, uint32_t exit_count) const {
+    return cells[cell].area_set != 0 && std::ranges::min(get_areas(cell)) < exit_count;
+  }
+
   /// Whether `point` is inside `cell` or on its boundary.
   bool contains_point(uint32_t cell, const Point2& point) const {
     return std::ranges::all_of(get_edges(cell), [&](const Edge& edge) {
