@@ -60,7 +60,7 @@ class ScenarioParser {
  public:
   explicit ScenarioParser(const std::filesystem::path& path) : errors_(path), geometry_(path.parent_path()) {
     scenario_.path = path;
-    scenario_.name = path.stem().string();
+    scenario_.name = replace_invalid_utf8(path.stem().string());
     scenario_.duration = kDefaultScenarioDuration;
   }
 

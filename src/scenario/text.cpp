@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <numeric>
 #include <utility>
 
@@ -35,6 +36,11 @@ std::string convert_to_lower_case(std::string_view text) {
     if (character >= 'A' && character <= 'Z') character += 'a' - 'A';
   }
   return result;
+}
+
+std::string replace_invalid_utf8(std::string_view text) {
+  using nlohmann::json;
+  return json::parse(json(text).dump(-1, ' ', false, json::error_handler_t::replace));
 }
 
 std::string quote_text(std::string_view text) {

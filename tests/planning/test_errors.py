@@ -1,9 +1,9 @@
-from throng_cli import call_throng
+from throng_cli import EXIT_BAD_INPUT, call_throng
 
 
 def read_input_error(*arguments):
     result = call_throng(*arguments)
-    assert result.returncode == 2
+    assert result.returncode == EXIT_BAD_INPUT
     return result.stderr
 
 

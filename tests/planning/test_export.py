@@ -123,7 +123,7 @@ def test_export_takes_at_most_half_of_the_free_space(baseline, tmp_path, file_fo
         arguments = ("export", baseline, "--format", file_format, "--output", tmp_path / "new/trajectories")
         for selection in ((), ("--level", "ground")):
             result = call_throng(*arguments, *selection)
-            assert result.returncode == 2
+            assert result.returncode == EXIT_BAD_INPUT
             assert "half of the free space" in result.stderr
             assert not any(path.is_file() for path in tmp_path.rglob("*"))
         first_excess_tick = int(re.search(r"by tick (\d+)", result.stderr)[1])

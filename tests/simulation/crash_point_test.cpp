@@ -8,7 +8,7 @@ namespace {
 
 constexpr RunId kRun = TestCluster::kRun;
 
-enum class Victim : uint8_t { kSender, kReceiver };
+enum class CrashedEnd : uint8_t { kSender, kReceiver };
 
 Server& find_server(TestCluster& cluster, const Address& address) {
   std::deque<Server>& servers =
@@ -18,7 +18,7 @@ Server& find_server(TestCluster& cluster, const Address& address) {
 
 /// Every tick has a new map. Cuts the power of one end of the message with `message_index`, counted from a
 /// commit or from the loss of a node. Returns false if two more ticks were committed before that message.
-bool crash_at_message(int message_index, Victim victim, bool is_recovery) {
+bool crash_at_message(int message_index, CrashedEnd crashed_end, bool is_recovery) {
   TestCluster cluster({4, 4, 2});
   cluster.options.changes_epoch_every_tick = true;
   cluster.start_run(10);
@@ -30,7 +30,7 @@ bool crash_at_message(int message_index, Victim victim, bool is_recovery) {
                                            const Message& message) {
     if (parse_message<wire::Envelope>(message.envelope).has_ping() || message_count++ != message_index)
       return;
-    crashed = &find_server(cluster, victim == Victim::kSender ? sender : receiver);
+    crashed = &find_server(cluster, crashed_end == CrashedEnd::kSender ? sender : receiver);
     cluster.get_system().events.schedule_event({}, [&] { cluster.stop_server(*crashed, true); });
   };
   cluster.run_until("the crash or two commits", [&] {
@@ -44,9 +44,9 @@ bool crash_at_message(int message_index, Victim victim, bool is_recovery) {
 }
 
 void crash_at_each_message(bool is_recovery) {
-  for (const Victim victim : {Victim::kSender, Victim::kReceiver}) {
+  for (const CrashedEnd crashed_end : {CrashedEnd::kSender, CrashedEnd::kReceiver}) {
     int message_index = 0;
-    while (crash_at_message(message_index, victim, is_recovery)) ++message_index;
+    while (crash_at_message(message_index, crashed_end, is_recovery)) ++message_index;
     EXPECT_GT(message_index, 40);
   }
 }

@@ -160,16 +160,16 @@ void FaultInjector::kill_host() {
 }
 
 void FaultInjector::destroy_node() {
-  Server& victim = draw_node();
+  Server& target = draw_node();
   std::set<std::string> remaining_hosts;
   for (const Server& node : cluster_.get_nodes()) {
-    if (node.id != victim.id && !destroyed_nodes_.contains(node.id)) remaining_hosts.insert(node.host);
+    if (node.id != target.id && !destroyed_nodes_.contains(node.id)) remaining_hosts.insert(node.host);
   }
   if (remaining_hosts.size() < 2) return;
-  destroyed_nodes_.insert(victim.id);
+  destroyed_nodes_.insert(target.id);
   has_damaged_disks_ = true;
-  cluster_.stop_server(victim, true);
-  victim.disk.files.clear();
+  cluster_.stop_server(target, true);
+  target.disk.files.clear();
 }
 
 void FaultInjector::pause_server(Server& server) {

@@ -205,7 +205,7 @@ TEST(MeshProperties, TightStairwellsKeepTheirFullWidth) {
 }
 
 /// Objects at random points of a coarse grid, so that they coincide, cross and degenerate in every way.
-Scenario draw_nonsense(RandomShapes& shapes) {
+Scenario draw_degenerate_scenario(RandomShapes& shapes) {
   Scenario scenario = make_minimal_scenario();
   const ObjectName name = scenario.levels[0].name;
   const double step = std::array{0.002, 0.013, 0.3, 2.0}[shapes.draw_integer(0, 3)];
@@ -231,13 +231,13 @@ Scenario draw_nonsense(RandomShapes& shapes) {
   return scenario;
 }
 
-TEST(MeshProperties, NonsenseGivesAValidMeshOrAnInputError) {
+TEST(MeshProperties, DegenerateInputGivesAValidMeshOrAnInputError) {
   int accepted_count = 0;
   for (int round = 0; round < 3000 && !HasFailure(); ++round) {
     RandomShapes shapes(round);
     SCOPED_TRACE(fmt::format("seed {}", shapes.get_seed()));
     try {
-      expect_valid_mesh(*compile_test_world(draw_nonsense(shapes)));
+      expect_valid_mesh(*compile_test_world(draw_degenerate_scenario(shapes)));
       ++accepted_count;
     } catch (const InputError& error) {
       EXPECT_TRUE(std::string_view(error.what()).starts_with("scenario.yaml:")) << error.what();

@@ -140,13 +140,14 @@ TEST(Placement, SeedMovesAgentsAndBoxesPartitionThem) {
   EXPECT_EQ(block_total, 30000U);
 }
 
-TEST(Placement, SkipsASmallSealedPartAndRefusesALargeOne) {
-  const auto make_rooms = [](double sealed_width) {
+TEST(Placement, SkipsASmallUnreachablePartAndRefusesALargeOne) {
+  const auto make_rooms = [](double unreachable_width) {
     return fmt::format(
         "levels: [{{id: l, walkable: 'MULTIPOLYGON (((0 0, 20 0, 20 9, 0 9, 0 0)), ((21 0, 40 0, 40 9, 21 9, "
         "21 0)))'}}]\n"
         "exits: [{{id: out, area: {}}}]\ngroups:\n{}",
-        format_rectangle(0, 0, 1, 1), make_cohort("a", format_rectangle(0, 0, 21 + sealed_width, 9), 200));
+        format_rectangle(0, 0, 1, 1),
+        make_cohort("a", format_rectangle(0, 0, 21 + unreachable_width, 9), 200));
   };
   EXPECT_EQ(
       place_initial_entities(*compile_test_world(make_rooms(1)), 1, {{0, 0, 0}, {20000, 9000, 1}}).size(),

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "scenario/scenario_limits.h"
+#include "support/temporary_directory.h"
 
 namespace throng {
 namespace {
@@ -39,11 +40,10 @@ std::string get_error(const std::string& text) {
 
 /// The room, with `contents` as the file of its walkable area.
 Scenario parse_with_file(const std::string& contents) {
-  const std::filesystem::path path = testing::TempDir() + "throng-geometry-" + std::to_string(getpid());
-  const std::shared_ptr<void> cleanup(nullptr, [&](void*) { std::filesystem::remove(path); });
-  std::ofstream(path, std::ios::binary) << contents;
-  return parse_scenario(replace_text(kRoom, kRoomWalkable, "{file: " + path.filename().string() + "}"),
-                        path.parent_path() / "scenario.yaml");
+  const TemporaryDirectory directory;
+  std::ofstream(directory.get_path() / "geometry", std::ios::binary) << contents;
+  return parse_scenario(replace_text(kRoom, kRoomWalkable, "{file: geometry}"),
+                        directory.get_path() / "scenario.yaml");
 }
 
 TEST(ScenarioTest, ParsesEverySection) {
@@ -68,6 +68,11 @@ TEST(ScenarioTest, ParsesEverySection) {
   EXPECT_EQ(scenario.events.at(1).tick, 2000);
   EXPECT_FALSE(scenario.events[1].is_close);
   EXPECT_EQ(describe_object(scenario, scenario.exits[0].name), scenario.path.string() + ":17: 'east'");
+}
+
+TEST(ScenarioTest, DefaultNameIsTheFileNameAsValidUtf8) {
+  EXPECT_EQ(parse_scenario(kRoom, "plans/Geb\u00E4ude.yaml").name, "Geb\u00E4ude");
+  EXPECT_EQ(parse_scenario(kRoom, "plans/Geb\xE4ude.yaml").name, "Geb\uFFFDude");
 }
 
 TEST(ScenarioTest, AcceptsJsonWithTabsAndSurrogatePairs) {
