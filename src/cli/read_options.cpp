@@ -11,6 +11,9 @@ std::filesystem::path resolve_output_file(const std::string& path) {
   namespace fs = std::filesystem;
   if (!fs::path(path).has_filename() || (fs::exists(path) && !fs::is_regular_file(path)))
     throw InputError("--output {}: expected the name of a regular file", path);
+  // The file is replaced by a rename, which would discard what a redirection has appended to it.
+  if (std::error_code error; path == "-" || fs::equivalent(path, "/dev/stdout", error))
+    throw InputError("--output {}: expected the name of a regular file, not standard output", path);
   fs::path file = fs::weakly_canonical(fs::absolute(path));
   if (is_run_file(file)) throw InputError("--output {}: this file is part of a run", path);
   return file;

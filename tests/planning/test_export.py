@@ -6,7 +6,7 @@ import subprocess
 
 import pedpy
 import pytest
-from throng_cli import EXIT_BAD_INPUT, call_throng, run_throng
+from throng_cli import EXIT_BAD_INPUT, call_throng, make_command, run_throng
 
 
 def test_pedpy_measures_the_flow_that_the_report_gives(baseline, tmp_path):
@@ -70,6 +70,16 @@ def test_output_through_a_symbolic_link_replaces_its_target(baseline, tmp_path, 
     link.unlink()
     link.symlink_to(baseline / "run.json")
     assert call_throng(*command, baseline, "--output", link).returncode == EXIT_BAD_INPUT
+
+
+@pytest.mark.parametrize("output", ["-", "/dev/stdout"])
+def test_standard_output_is_refused_and_keeps_its_contents(baseline, tmp_path, output):
+    path = tmp_path / "all.csv"
+    path.write_text("earlier")
+    command = make_command("export", baseline, "--format", "csv", "--output", output)
+    with path.open("a") as stream:
+        assert subprocess.run(command, stdout=stream, cwd=tmp_path, check=False).returncode == EXIT_BAD_INPUT
+    assert path.read_text() == "earlier"
 
 
 def test_csv_has_the_rows_of_read_for_the_selected_ticks(baseline, tmp_path):
