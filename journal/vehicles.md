@@ -74,6 +74,37 @@ stays a barrier during the retreat enclosed the people between two lanes.
 
 Freedom from deadlock at crossings is empirical: 0 timeouts in 2,000 crosswalk and 2,000 square runs on new seeds.
 
+## Dead ends along a lane
+
+A pedestrian at the end of a walkable strip that runs along a lane, and is too narrow to step aside in, blocked a vehicle for ever.
+`make_strip_scenario` varies the strip, with junctions and spawn points in it, sources at its end and doors that close.
+
+Considered and not built:
+
+- **Reversing.** The whole queue must reverse, through junctions whose entry a vehicle has forgotten, and a full queue ends at a
+  spawn point.
+- **Swerving within the lane.** It fails for a strip of under 1.1 m on the middle of the lane, and voids the compiled conflicts.
+- **Widening the walkable area.** Pedestrians would leave the geometry that the planner drew.
+
+Built: the compiler finds the narrow sections, and each holds either pedestrians or vehicles.
+
+| variant | timeouts |
+| --- | --- |
+| no sections | 78 of 300 |
+| exclusion on the narrow part and 7.5 m at each end | 2 of 40: a waiting birth's body blocked the only way out |
+| pedestrians in the section ignore that body | 43 of 1,500 |
+| the yield to a pedestrian at the boundary times out; turns that overlap a narrow part join it | 17 of 3,000 |
+| pedestrians are excluded only from the narrow part, not its margins | 15 of 3,000 |
+| a strip with room for a single file beside the vehicle counts as narrow | 3 of 3,000 |
+| a standing vehicle closes a section only when its body is in it; no margin at the exit | 1 of 6,000 |
+
+Wrong guess: that exclusion can only help. Most failures after the first row were its own: a vehicle that waited for its turn in a
+junction closed the section, and the crowd that waited for the section blocked the vehicle whose turn it was.
+
+In Monaco the first version found 22 sections of up to 1.5 km, all in the levels that the importer makes for road tunnels. Cells that
+are not connected to an exit are now ignored, which leaves one section of 25 m. The benchmark city has none; the search takes 0.04
+CPU seconds there, and 0.2 in Monaco.
+
 ## Routes
 
 A table per destination is 3,000 x 71,544 entries on a large grid. Only the links on the flows' routes are stored,
@@ -81,7 +112,7 @@ and other queries search. A choice is defined by exact costs, so it does not dep
 and the cache cannot affect results. A* with 16 landmarks cut that grid's compilation from 37 to 21 CPU seconds and
 its closure tick from 17.5 to 9.5. I expected a factor of ten, but a grid has too many nearly equal routes.
 
-## Not solved: queues across a crosswalk
+## Queues across a crosswalk
 
 With a hub of the 500,000-agent city (seed 22) closed, one street stood behind a crosswalk that a queue of cars covered. The
 guess was that pedestrians do not pass the gaps between standing cars. They do: 9 persons/s on a crosswalk of 12 m over two
@@ -90,4 +121,4 @@ while anybody stands at the edge of its lane.
 
 Resetting the stall count of a car that has a leader and may drive under 2 m/s raised that to 11.3, and passed 400 seeds of each
 crossing test. In the city it left 115,000 people after 3,000 s instead of 130,000, and they left at about the same rate, so it
-is not the main cause there. It changes every digest and was not adopted. Keeping crosswalks clear was not tried.
+is not the main cause there. It was adopted with the next change of the rules. Keeping crosswalks clear was not tried.

@@ -8,6 +8,7 @@
 #include "compiler/mesh_builder.h"
 #include "compiler/placement.h"
 #include "compiler/road_compiler.h"
+#include "compiler/road_narrow_sections.h"
 #include "compiler/routing_compiler.h"
 #include "compiler/visibility_compiler.h"
 #include "world/sections.h"
@@ -88,6 +89,7 @@ Bytes compile_world(const Scenario& scenario, ThreadPool& pool) {
   add_core_sections(scenario, writer, pool);
   const World world(writer.get_view());
   add_road_sections(scenario, pool, writer);
+  add_narrow_sections(world, view_road_network(writer.get_view()), pool, writer);
   add_visibility_sections(world.get_mesh(), writer);
   add_routing_sections(world, writer, pool);
   return writer.serialize();

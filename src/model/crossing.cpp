@@ -7,17 +7,15 @@
 #include <numeric>
 #include <tuple>
 
+#include "model/pedestrian.h"
+
 namespace throng {
 namespace {
 
-/// Between a pedestrian's body and a vehicle's.
-constexpr int32_t kClearanceMm = 100;
 /// A vehicle stops this far short of contact, so that it stays out of a crosswalk.
 constexpr int32_t kStopMarginMm = 3000;
 /// What a vehicle claims beyond its braking distance, and what must be free before it starts from rest.
 constexpr int32_t kClaimMm = 8000;
-/// A vehicle that pedestrians keep below this step is held up.
-constexpr int32_t kHeldUpStepMm = 200;
 
 // The stall count escalates. Below kClaimStallCount, a vehicle only yields.
 constexpr uint8_t kClaimStallCount = 80;
@@ -52,17 +50,6 @@ Point3 add_step(const Point3& position, FloatVector step_mm) {
           position.y + static_cast<int32_t>(std::lrint(step_mm.y)), position.z};
 }
 
-/// Converts from components ahead of and to the left of `segment`, and back.
-FloatVector convert_from_lane(const LaneSegment& segment, FloatVector vector) {
-  return {vector.x * segment.direction_x - vector.y * segment.direction_y,
-          vector.x * segment.direction_y + vector.y * segment.direction_x};
-}
-
-FloatVector convert_to_lane(const LaneSegment& segment, FloatVector vector) {
-  return {vector.x * segment.direction_x + vector.y * segment.direction_y,
-          vector.y * segment.direction_x - vector.x * segment.direction_y};
-}
-
 float get_sign(float value) {
   return value > 0 ? 1.0F : -1.0F;
 }
@@ -76,26 +63,65 @@ bool Crossings::Contact::precedes(const Contact& other) const {
 
 void Crossings::load_traffic(const Traffic& traffic) {
   traffic_ = &traffic;
-  const int32_t clearance_mm = traffic.get_tables().max_pedestrian_radius_mm + kClearanceMm;
+  const int32_t clearance_mm = traffic.get_tables().max_pedestrian_radius_mm + kVehicleClearanceMm;
   half_length_mm_ = kVehicleHalfLengthMm + clearance_mm;
   half_width_mm_ = kVehicleHalfWidthMm + clearance_mm;
   sweeps_.clear();
   paths_.clear();
   retreat_paths_.clear();
-  for (const Vehicle& vehicle : traffic.get_vehicles()) add_path(vehicle, false);
-  for (const Vehicle& birth : traffic.get_pending_births()) add_path(birth, true);
+  for (const Vehicle& vehicle : traffic.get_vehicles()) add_path(vehicle);
+  for (const Vehicle& birth : traffic.get_pending_births()) add_path(birth);
   index_paths();
+  narrow_states_.reset_states(traffic.get_tables().narrow_sections);
+  narrow_entries_.clear();
+  if (traffic.get_tables().narrow_sections.spans.empty()) return;
+  for (Path& path : paths_) add_narrow_entries(path);
 }
 
-void Crossings::add_path(const Vehicle& vehicle, bool is_birth) {
+void Crossings::add_narrow_entries(Path& path) {
+  const NarrowSections& narrow = traffic_->get_tables().narrow_sections;
+  const size_t first_entry = narrow_entries_.size();
+  for (const Sweep& sweep : get_sweeps(path)) {
+    const auto segment = static_cast<uint32_t>(sweep.segment - traffic_->get_network().segments.data());
+    for (const NarrowSpan& span : std::ranges::equal_range(narrow.spans, segment, {}, &NarrowSpan::segment)) {
+      if (span.begin_mm > sweep.end_mm || span.end_mm < sweep.begin_mm ||
+          (narrow_entries_.size() > first_entry && narrow_entries_.back().section == span.section)) {
+        continue;
+      }
+      const int32_t distance_mm = sweep.distance_mm + std::max(span.begin_mm - sweep.begin_mm, 0);
+      narrow_entries_.push_back({&path, span.section, distance_mm});
+      if (distance_mm == 0 && path.vehicle->is_birth()) path.birth_section = span.section;
+      NarrowSectionStates::State& state = narrow_states_.ensure_state(span.section);
+      state.is_closed |= distance_mm <= path.braking_mm && is_closing(path, span.section);
+      state.is_claimed |= distance_mm <= kClaimMm && path.vehicle->stall >= kClaimStallCount;
+    }
+  }
+}
+
+bool Crossings::is_body_in_section(const Path& path, uint32_t section, int32_t along_mm) const {
+  const Sweep& sweep = sweeps_[path.first_sweep];
+  return narrow_states_.contains(
+      section, sweep.segment->compute_point(sweep.segment->offset_mm + sweep.begin_mm + along_mm));
+}
+
+bool Crossings::is_closing(const Path& path, uint32_t section) const {
+  if (path.vehicle->step_mm > 0) return true;
+  // A trapped vehicle may never leave, so pedestrians pass it where they can.
+  return !path.vehicle->has_flag(Entity::kTrappedFlag) &&
+         std::ranges::any_of(std::array{-kVehicleHalfLengthMm, 0, kVehicleHalfLengthMm},
+                             [&](int32_t along_mm) { return is_body_in_section(path, section, along_mm); });
+}
+
+void Crossings::add_path(const Vehicle& vehicle) {
   const RoadNetwork& network = traffic_->get_network();
   Path& path = paths_.emplace_back(Path{&vehicle, kEmptyBox, static_cast<uint32_t>(sweeps_.size())});
-  if (is_birth && !vehicle.is_admitted()) return;
+  if (vehicle.is_birth() && !vehicle.is_admitted()) return;
   if (is_requesting_retreat(vehicle, traffic_->get_tick())) retreat_paths_.push_back(paths_.size() - 1);
-  if (!is_birth) {
+  if (!vehicle.is_birth()) {
     path.max_step_mm = vehicle.step_mm + kAccelerationMm;
+    path.braking_mm = std::max(path.max_step_mm, compute_stopping_distance_mm(vehicle.step_mm, 0));
     path.claim_mm =
-        std::max(path.max_step_mm, compute_stopping_distance_mm(vehicle.step_mm, 0)) +
+        path.braking_mm +
         (is_claiming(vehicle, traffic_->get_tick()) && vehicle.stall != kRetreatStallCount ? kClaimMm : 0);
   }
   const int32_t range_mm = compute_path_length_mm(vehicle.step_mm);
@@ -163,7 +189,7 @@ void Crossings::visit_paths(const Point3& position, Visitor&& visit) const {
 
 Crossings::Contact Crossings::find_contact(const Path& path, const Point3& position,
                                            int32_t half_width_mm) const {
-  for (const Sweep& sweep : std::span(sweeps_).subspan(path.first_sweep, path.sweep_count)) {
+  for (const Sweep& sweep : get_sweeps(path)) {
     const LaneSegment& segment = *sweep.segment;
     if (std::abs(segment.compute_lateral_mm(position)) > static_cast<float>(half_width_mm)) continue;
     const auto along_mm = static_cast<int32_t>(segment.compute_along_mm(position));
@@ -175,33 +201,52 @@ Crossings::Contact Crossings::find_contact(const Path& path, const Point3& posit
   return {};
 }
 
+void Crossings::Path::yield_to_contact(int32_t contact_mm) {
+  sighting.max_step_mm =
+      std::min(sighting.max_step_mm, compute_stop_step_mm(std::max(contact_mm - kStopMarginMm, 0)));
+}
+
+void Crossings::Path::stop_before_contact(int32_t contact_mm) {
+  sighting.contact_mm = std::min(sighting.contact_mm, contact_mm);
+  // A vehicle that has stopped does not creep into a crosswalk, which it would then block.
+  yield_to_contact(contact_mm <= (vehicle->step_mm == 0 ? kClaimMm : max_step_mm) ? 0 : contact_mm);
+}
+
 void Crossings::add_pedestrian(const Point3& position) {
   visit_paths(position, [&](uint32_t index) {
     Path& path = paths_[index];
     if (path.vehicle->owned_index == kNoIndex) return;
     const int32_t lane_contact_mm = find_contact(path, position, kLaneWidthMm / 2).distance_mm;
     if (lane_contact_mm == PedestrianSighting::kNoContactMm) return;
-    PedestrianSighting& sighting = path.sighting;
-    const auto brake_for_contact = [&](int32_t contact_mm) {
-      sighting.max_step_mm =
-          std::min(sighting.max_step_mm, compute_stop_step_mm(std::max(contact_mm - kStopMarginMm, 0)));
-    };
-    sighting.is_lane_occupied |= lane_contact_mm <= kClaimMm;
+    path.sighting.is_lane_occupied |= lane_contact_mm <= kClaimMm;
     // It also yields to a pedestrian at the edge of the lane, if it can stop in time.
     if (!is_claiming(*path.vehicle, traffic_->get_tick()) && lane_contact_mm > path.claim_mm)
-      brake_for_contact(lane_contact_mm);
+      path.yield_to_contact(lane_contact_mm);
     const int32_t contact_mm = find_contact(path, position, half_width_mm_).distance_mm;
-    if (contact_mm == PedestrianSighting::kNoContactMm) return;
-    sighting.contact_mm = std::min(sighting.contact_mm, contact_mm);
-    // A vehicle that has stopped does not creep into a crosswalk, which it would then block.
-    brake_for_contact(contact_mm <= (path.vehicle->step_mm == 0 ? kClaimMm : path.max_step_mm) ? 0
-                                                                                               : contact_mm);
+    if (contact_mm != PedestrianSighting::kNoContactMm) path.stop_before_contact(contact_mm);
   });
 }
 
+void Crossings::add_pedestrians(std::span<const Entity* const> pedestrians) {
+  for (const Entity* pedestrian : pedestrians) {
+    add_pedestrian(pedestrian->position);
+    if (narrow_states_.is_empty()) continue;
+    narrow_states_.add_pedestrian(pedestrian->position, is_under_way(*pedestrian, traffic_->get_tick()));
+  }
+  for (const auto& [path, section, distance_mm] : narrow_entries_) {
+    const NarrowSectionStates::State& state = narrow_states_.ensure_state(section);
+    if (!state.has_pedestrian && !state.has_waiting_pedestrian) continue;
+    path->sighting.is_lane_occupied |= distance_mm <= kClaimMm;
+    const bool is_inside =
+        distance_mm == 0 && !path->vehicle->is_birth() && is_body_in_section(*path, section, 0);
+    const bool can_yield =
+        distance_mm > path->braking_mm && !is_claiming(*path->vehicle, traffic_->get_tick());
+    if (state.has_pedestrian ? !is_inside : can_yield) path->stop_before_contact(distance_mm);
+  }
+}
+
 const PedestrianSighting& Crossings::get_sighting(const Vehicle& vehicle) const {
-  const bool is_birth = vehicle.id >= kFirstVehicleSpawnPointId;
-  return paths_[is_birth
+  return paths_[vehicle.is_birth()
                     ? traffic_->get_vehicles().size() + (&vehicle - traffic_->get_pending_births().data())
                     : &vehicle - traffic_->get_vehicles().data()]
       .sighting;
@@ -212,7 +257,8 @@ Crossings::Contact Crossings::find_violation(const Point3& from, const Point3& t
   visit_paths(to, [&](uint32_t index) {
     const Path& path = paths_[index];
     const Contact contact = find_contact(path, to, half_width_mm_);
-    if (contact.distance_mm > path.claim_mm || !contact.precedes(violation)) return;
+    if (contact.distance_mm > path.claim_mm || !contact.precedes(violation) || is_birth_suspended(path, from))
+      return;
     const int32_t previous_mm = find_contact(path, from, half_width_mm_).distance_mm;
     for (const int32_t boundary_mm : {path.claim_mm, path.max_step_mm, 0}) {
       if (contact.distance_mm <= boundary_mm && previous_mm > boundary_mm) violation = contact;
@@ -222,7 +268,7 @@ Crossings::Contact Crossings::find_violation(const Point3& from, const Point3& t
 }
 
 bool Crossings::is_step_allowed(const Point3& from, const Point3& to) const {
-  return find_violation(from, to).path == nullptr;
+  return find_violation(from, to).path == nullptr && !narrow_states_.find_closed_boundary(from, to);
 }
 
 bool Crossings::is_birth_allowed(const Point3& position) const {
@@ -232,6 +278,8 @@ bool Crossings::is_birth_allowed(const Point3& position) const {
 void Crossings::slide_step(const Point3& position, FloatVector& step_mm) const {
   // Keeps a rounded step from entering the space that it slides along.
   constexpr float kRetreatMm = 3;
+  if (const auto normal = narrow_states_.find_closed_boundary(position, add_step(position, step_mm)))
+    step_mm = step_mm + *normal * (kRetreatMm - compute_dot(step_mm, *normal));
   const Contact violation = find_violation(position, add_step(position, step_mm));
   if (violation.path == nullptr) return;
   const LaneSegment& segment = *violation.sweep->segment;
@@ -288,11 +336,17 @@ bool Crossings::steer_pedestrian(const Entity& pedestrian, FloatVector& directio
   Contact claim;
   visit_paths(pedestrian.position, [&](uint32_t index) {
     const Path& path = paths_[index];
-    if (!is_claiming(*path.vehicle, traffic_->get_tick())) return;
+    if (!is_claiming(*path.vehicle, traffic_->get_tick()) || is_birth_suspended(path, pedestrian.position))
+      return;
     const Contact contact = find_contact(path, pedestrian.position, kLaneWidthMm / 2);
     if (contact.distance_mm <= std::max(path.claim_mm, kClaimMm) && contact.precedes(claim)) claim = contact;
   });
   if (claim.path != nullptr && evade_claim(pedestrian.position, claim, direction)) return true;
+  if (direction.x == 0 && direction.y == 0) {
+    const auto escape = narrow_states_.find_escape_direction(pedestrian.position, traffic_->get_tick());
+    direction = escape.value_or(direction);
+    return escape.has_value();
+  }
   const Contact obstacle = find_violation(
       pedestrian.position,
       add_step(pedestrian.position, {direction.x * kDetourRangeMm, direction.y * kDetourRangeMm}));

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "model/vehicle_narrow_sections.h"
 #include "model/vehicle_traffic.h"
 
 // Vehicles and pedestrians. The contact distance of a pedestrian is how far a vehicle can drive before it
@@ -16,6 +17,9 @@ namespace throng {
 
 /// How far from its lane a vehicle that has long been blocked makes a crowd retreat.
 inline constexpr int32_t kLaneRetreatRangeMm = 10000;
+
+/// A vehicle that pedestrians keep below this step is held up.
+inline constexpr int32_t kHeldUpStepMm = 200;
 
 /// What a vehicle has in its lane.
 struct PedestrianSighting {
@@ -34,8 +38,8 @@ class Crossings {
   /// Indexes the paths of the vehicles, and of the spawn points that have room for a birth.
   void load_traffic(const Traffic& traffic);
 
-  /// Adds a pedestrian to the sightings.
-  void add_pedestrian(const Point3& position);
+  /// Completes the sightings. Call it once, with all wide pedestrians.
+  void add_pedestrians(std::span<const Entity* const> pedestrians);
 
   /// `vehicle` is an element of Traffic::get_vehicles or Traffic::get_pending_births.
   const PedestrianSighting& get_sighting(const Vehicle& vehicle) const;
@@ -65,8 +69,25 @@ class Crossings {
     uint32_t first_sweep = 0;
     uint32_t sweep_count = 0;
     int32_t max_step_mm = 0;
+    /// At least `max_step_mm`.
+    int32_t braking_mm = 0;
+    /// At least `braking_mm`.
     int32_t claim_mm = 0;
+    /// For a birth: the narrow section that it is in, or kNoIndex.
+    uint32_t birth_section = kNoIndex;
     PedestrianSighting sighting;
+
+    /// Brakes so as to stop short of `contact_mm`.
+    void yield_to_contact(int32_t contact_mm);
+    /// The same, but stands at once if its next step could reach `contact_mm`.
+    void stop_before_contact(int32_t contact_mm);
+  };
+
+  /// A narrow section on a path, `distance_mm` ahead of the vehicle's centre.
+  struct NarrowEntry {
+    Path* path = nullptr;
+    uint32_t section = 0;
+    int32_t distance_mm = 0;
   };
 
   struct Contact {
@@ -78,7 +99,17 @@ class Crossings {
     bool precedes(const Contact& other) const;
   };
 
-  void add_path(const Vehicle& vehicle, bool is_birth);
+  std::span<const Sweep> get_sweeps(const Path& path) const {
+    return std::span(sweeps_).subspan(path.first_sweep, path.sweep_count);
+  }
+
+  void add_path(const Vehicle& vehicle);
+  void add_narrow_entries(Path& path);
+  /// Whether the point of the body `along_mm` ahead of its centre is in the narrow `section`.
+  bool is_body_in_section(const Path& path, uint32_t section, int32_t along_mm) const;
+  /// Whether a vehicle at or on a span of the narrow `section` keeps pedestrians out of it.
+  bool is_closing(const Path& path, uint32_t section) const;
+  void add_pedestrian(const Point3& position);
   /// Returns the distance after the lane.
   int32_t add_sweeps(Path& path, const Lane& lane, int32_t offset_mm, int32_t distance_mm,
                      int32_t max_distance_mm);
@@ -88,6 +119,12 @@ class Crossings {
   /// Calls `visit(index)` for each path whose box contains `position`, possibly more than once.
   template <typename Visitor>
   void visit_paths(const Point3& position, Visitor&& visit) const;
+
+  /// Whether `path` is a birth that waits for the pedestrian at `position` to leave a narrow section. The
+  /// pedestrian ignores it then, since the way out may lead through it.
+  bool is_birth_suspended(const Path& path, const Point3& position) const {
+    return path.birth_section != kNoIndex && narrow_states_.contains(path.birth_section, position);
+  }
 
   Contact find_contact(const Path& path, const Point3& position, int32_t half_width_mm) const;
 
@@ -109,6 +146,8 @@ class Crossings {
   /// A spatial hash table of path indices.
   std::vector<uint32_t> bucket_offsets_;
   std::vector<uint32_t> bucket_paths_;
+  std::vector<NarrowEntry> narrow_entries_;
+  NarrowSectionStates narrow_states_;
 };
 
 bool is_requesting_retreat(const Vehicle& vehicle, Tick tick);

@@ -4,7 +4,9 @@
 #include <cmath>
 #include <cstdint>
 
+#include "routing/plane.h"
 #include "world/entity.h"
+#include "world/population.h"
 #include "world/random.h"
 #include "world/road_network.h"
 
@@ -57,6 +59,8 @@ struct Vehicle {
 
   bool has_flag(uint8_t flag) const { return (flags & flag) != 0; }
   void set_flag(uint8_t flag, bool value) { flags = value ? flags | flag : flags & ~flag; }
+  /// Whether it is the next vehicle of a spawn point.
+  bool is_birth() const { return id >= kFirstVehicleSpawnPointId; }
   bool is_admitted() const { return stage == VehicleStage::kAdmitted; }
   /// Whether its destination is ahead on its link.
   bool is_arriving() const { return turn == kNoIndex && !has_flag(kNoRouteFlag); }
@@ -65,6 +69,17 @@ struct Vehicle {
     return timer != other.timer ? timer < other.timer : id < other.id;
   }
 };
+
+/// Converts from components ahead of and to the left of `segment`, and back.
+inline FloatVector convert_from_lane(const LaneSegment& segment, FloatVector vector) {
+  return {vector.x * segment.direction_x - vector.y * segment.direction_y,
+          vector.x * segment.direction_y + vector.y * segment.direction_x};
+}
+
+inline FloatVector convert_to_lane(const LaneSegment& segment, FloatVector vector) {
+  return {vector.x * segment.direction_x + vector.y * segment.direction_y,
+          vector.y * segment.direction_x - vector.x * segment.direction_y};
+}
 
 /// The Krauss safe speed: from it a vehicle that brakes after `delay_ticks` stops within `gap_mm` plus the
 /// braking distance of a leader at `leader_step_mm`.

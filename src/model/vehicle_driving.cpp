@@ -45,7 +45,10 @@ class VehicleUpdate {
           reduce_random_bits(draw_bits(traffic_, vehicle_.id, kDawdlePurpose), kAccelerationMm / 2 + 1));
     }
     next_.step_mm = step_mm;
-    next_.stall = compute_next_stall(vehicle_, sighting, traffic_.get_tick(), free_step_mm, step_mm);
+    // A claim by a vehicle that creeps in a queue would close a crosswalk for as long as the queue lasts.
+    const bool is_queued = leader_ != nullptr && free_step_mm < kHeldUpStepMm;
+    next_.stall =
+        is_queued ? 0 : compute_next_stall(vehicle_, sighting, traffic_.get_tick(), free_step_mm, step_mm);
     next_.set_flag(kObstructingFlag,
                    next_.has_flag(kNoRouteFlag) && (sighting.is_lane_occupied || is_obstructing()));
     if (!next_.is_admitted()) request_admission();

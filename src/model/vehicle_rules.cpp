@@ -18,12 +18,13 @@ bool VehicleRules::has_lanes() const {
 }
 
 int32_t VehicleRules::get_wide_range_mm() const {
-  return tables_->network.header.wide_range_mm;
+  return std::max(tables_->network.header.wide_range_mm, get_pedestrian_range_mm());
 }
 
 int32_t VehicleRules::get_pedestrian_range_mm() const {
-  return has_lanes() ? std::min(compute_pedestrian_range_mm(tables_->network.header), get_wide_range_mm())
-                     : 0;
+  if (!has_lanes()) return 0;
+  const RoadHeader& header = tables_->network.header;
+  return std::min(compute_pedestrian_range_mm(header), header.wide_range_mm) + tables_->narrow_extent_mm;
 }
 
 int32_t VehicleRules::get_max_displacement_mm() const {
@@ -67,7 +68,7 @@ struct VehicleStep::State {
       const Entity& entity = *next;
       const auto index = static_cast<uint32_t>(next - entities.begin());
       if (entity.get_kind() == EntityKind::kPedestrian) {
-        pedestrians.push_back(entity.position);
+        pedestrians.push_back(&entity);
       } else if (entity.get_kind() != EntityKind::kPedestrianSpawnPoint) {
         traffic.add_entity(entity, is_owned ? index : kNoIndex);
         if (is_owned && !entity.is_agent()) spawn_point_indices.push_back(index);
@@ -88,7 +89,7 @@ struct VehicleStep::State {
   bool has_crossings = false;
   bool has_owned_traffic = false;
   bool has_retreat = false;
-  std::vector<Point3> pedestrians;
+  std::vector<const Entity*> pedestrians;
   std::vector<uint32_t> spawn_point_indices;
 };
 
@@ -117,7 +118,7 @@ void VehicleStep::step_vehicles(StepOutput& output) {
   State& state = *state_;
   if (!state.has_owned_traffic) return;
   const Traffic& traffic = state.traffic;
-  for (const Point3& position : state.pedestrians) state.ensure_crossings().add_pedestrian(position);
+  if (!state.pedestrians.empty()) state.ensure_crossings().add_pedestrians(state.pedestrians);
   const auto get_sighting = [&](const Vehicle& vehicle) {
     return state.pedestrians.empty() ? PedestrianSighting{} : state.crossings.get_sighting(vehicle);
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "model/vehicle_conflicts.h"
+#include "model/vehicle_narrow_sections.h"
 #include "model/vehicle_router.h"
 #include "model/vehicle_rules.h"
 #include "world/road_footprint.h"
@@ -15,6 +16,8 @@ struct VehicleRules::Tables {
         max_pedestrian_radius_mm(static_cast<int32_t>(world.get_header().max_radius_mm)),
         network(view_road_network(world.get_file())),
         footprint(world.get_file()),
+        narrow_sections(world.get_file()),
+        narrow_extent_mm(compute_narrow_extent_mm(narrow_sections)),
         router(network, world.get_closables(), definition),
         conflicts(network) {}
 
@@ -27,6 +30,8 @@ struct VehicleRules::Tables {
   int32_t max_pedestrian_radius_mm;
   RoadNetwork network;
   RoadFootprint footprint;
+  NarrowSections narrow_sections;
+  int32_t narrow_extent_mm;
   VehicleRouter router;
   TurnConflicts conflicts;
 };

@@ -13,13 +13,7 @@ constexpr size_t kMaxCellCount = size_t{1} << 22;
 constexpr int32_t kToleranceMm = 64;
 
 Box3 compute_box(const RoadFootprint::Capsule& capsule) {
-  const LaneSegment& axis = capsule.axis;
-  Box3 box = make_point_box(axis.start)
-                 .get_union(make_point_box(axis.compute_point(axis.get_end_offset_mm())))
-                 .get_grown(capsule.radius_mm + kToleranceMm);
-  box.min.z = axis.start.z - kVehicleHeightMm + 1;
-  box.max.z = axis.start.z + kVehicleHeightMm;
-  return box;
+  return capsule.axis.compute_box(capsule.radius_mm + kToleranceMm);
 }
 
 /// `capsule_box` is compute_box(capsule).
@@ -98,8 +92,7 @@ void RoadFootprint::prefetch_capsules(const Point3& point) const {
 bool RoadFootprint::contains(const Point3& point, std::span<const uint32_t> capsules) const {
   return std::ranges::any_of(capsules, [&](uint32_t index) {
     const auto& [axis, radius_mm] = capsules_[index];
-    const float along = axis.compute_along_mm(point);
-    const float excess = along - std::clamp(along, 0.0F, static_cast<float>(axis.length_mm));
+    const float excess = axis.compute_excess_mm(point);
     const float lateral = axis.compute_lateral_mm(point);
     const auto radius = static_cast<float>(radius_mm);
     return excess * excess + lateral * lateral <= radius * radius &&

@@ -11,6 +11,15 @@ Point3 LaneSegment::compute_point(int32_t lane_offset_mm) const {
           start.y + static_cast<int32_t>(std::lrint(direction_y * distance)), start.z};
 }
 
+Box3 LaneSegment::compute_box(int32_t radius_mm) const {
+  Box3 box = make_point_box(start)
+                 .get_union(make_point_box(compute_point(get_end_offset_mm())))
+                 .get_grown(radius_mm);
+  box.min.z = start.z - kVehicleHeightMm + 1;
+  box.max.z = start.z + kVehicleHeightMm;
+  return box;
+}
+
 size_t find_segment(LanePath path, int32_t offset_mm) {
   return std::ranges::upper_bound(path.subspan(1), offset_mm, {}, &LaneSegment::offset_mm) - path.begin() - 1;
 }

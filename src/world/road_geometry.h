@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -14,6 +15,8 @@ namespace throng {
 inline constexpr int32_t kLaneWidthMm = 3500;
 inline constexpr int32_t kVehicleHalfLengthMm = 2500;
 inline constexpr int32_t kVehicleHalfWidthMm = 900;
+/// Between a pedestrian's body and a vehicle's.
+inline constexpr int32_t kVehicleClearanceMm = 100;
 /// The least distance along a lane between the centres of two vehicles.
 inline constexpr int32_t kVehicleSpacingMm = 7500;
 /// A vehicle affects only what is less than this above or below it.
@@ -43,6 +46,15 @@ struct LaneSegment {
     return static_cast<float>(point.y - start.y) * direction_x -
            static_cast<float>(point.x - start.x) * direction_y;
   }
+
+  /// How far `point` is ahead of the end or, if negative, behind the start; zero between them.
+  float compute_excess_mm(const Point3& point) const {
+    const float along_mm = compute_along_mm(point);
+    return along_mm - std::clamp(along_mm, 0.0F, static_cast<float>(length_mm));
+  }
+
+  /// Contains the points within `radius_mm` horizontally that a vehicle on the segment can affect.
+  Box3 compute_box(int32_t radius_mm) const;
 };
 
 /// Consecutive segments; the first has offset zero.

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "support/compiled_world.h"
 #include "traffic_run.h"
 
 namespace throng {
@@ -93,6 +94,60 @@ TEST(Crossings, ACrowdOnAFootbridgeAndTheVehiclesBelowDoNotAffectEachOther) {
   EXPECT_EQ(ticks.back(), 147);
   ticks.pop_back();
   EXPECT_EQ(ticks, list_removal_ticks(make_crosswalk(crowd, 2)));
+}
+
+// A crowd on the second crosswalk makes the vehicles queue across the first.
+TEST(Crossings, ACrowdPassesThroughACreepingQueue) {
+  TrafficRun run(R"yaml(
+levels:
+  - {id: first, walkable: 'POLYGON ((0 -60, 12 -60, 12 15, 0 15, 0 -60))'}
+  - {id: second, walkable: 'POLYGON ((100 -40, 118 -40, 118 15, 100 15, 100 -40))'}
+exits:
+  - {id: first-exit, level: first, area: 'POLYGON ((0 14, 12 14, 12 15, 0 15, 0 14))'}
+  - {id: second-exit, level: second, area: 'POLYGON ((100 14, 118 14, 118 15, 100 15, 100 14))'}
+groups:
+  - {id: observed, level: first, area: 'POLYGON ((0 -60, 12 -60, 12 -10, 0 -10, 0 -60))', count: 1800, start_delay: 100}
+sources:
+  - {id: stream, level: second, area: 'POLYGON ((100 -40, 118 -40, 118 -20, 100 -20, 100 -40))', count: 5000, start: 0, end: 250}
+roads: [{id: road, level: first, line: 'LINESTRING (-200 0, 200 0)', lanes: 2}]
+vehicles: [{id: cars, count: 150, from: [-200, 0], to: [200, 0], start: 0, end: 100}]
+)yaml");
+  run.advance_to(2500);
+  EXPECT_LT(std::ranges::count(run.get_entities(), 0, &Entity::cohort), 900);
+}
+
+/// A square, and from x = 0 to 100 a strip of 1 m on the middle of a one-way road.
+std::string make_dead_end(std::string_view sections) {
+  return fmt::format(R"yaml(
+duration: 900
+levels: [{{id: ground, walkable: 'POLYGON ((-10 -8, 0 -8, 0 -0.5, 100 -0.5, 100 0.5, 0 0.5, 0 8, -10 8, -10 -8))'}}]
+exits: [{{id: exit, area: 'POLYGON ((-10 7, 0 7, 0 8, -10 8, -10 7))'}}]
+roads: [{{id: road, line: 'LINESTRING (-200 0, 200 0)', oneway: true}}]
+vehicles: [{{id: cars, count: 20, from: [-200, 0], to: [200, 0], start: 0, end: 60}}]
+{}
+)yaml",
+                     sections);
+}
+
+TEST(Crossings, VehiclesWaitUntilAPedestrianHasLeftADeadEnd) {
+  const std::vector<Tick> ticks =
+      list_removal_ticks(make_dead_end("groups: [{id: walker, positions: [[99, 0]]}]"));
+  EXPECT_GT(ticks[1], ticks[0]);
+}
+
+TEST(Crossings, NobodyIsBornInADeadEndAheadOfAVehicle) {
+  const std::vector<Tick> ticks =
+      list_removal_ticks(make_dead_end("sources: [{id: late, area: " + format_rectangle(95, -0.5, 100, 0.5) +
+                                       ", count: 5, start: 16, end: 17}]"));
+  EXPECT_LT(std::ranges::max(ticks), 3000);
+}
+
+TEST(Crossings, ATrappedPedestrianLeavesADeadEndForAVehicle) {
+  TrafficRun run(
+      make_dead_end("groups: [{id: walker, positions: [[99, 0]]}]\nevents: [{time: 0, close: exit}]"));
+  run.run_to_end();
+  EXPECT_EQ(run.count_unfinished(), 1);
+  EXPECT_EQ(run.get_tally().trapped_count, 1);
 }
 
 // SUMO issue 5662: a deadlock at a crossing.

@@ -63,6 +63,10 @@ TEST(VehicleProperties, CrossingsInContinuousCrowdsEmpty) {
   run_seeds(make_crossing_scenario, 16, 41);
 }
 
+TEST(VehicleProperties, NarrowStripsAlongLanesEmpty) {
+  run_seeds(make_strip_scenario, 40, 41);
+}
+
 TEST(VehicleProperties, CrowdedSquaresEmpty) {
   run_seeds(make_square_scenario, 8, 41);
 }

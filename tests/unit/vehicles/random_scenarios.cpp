@@ -19,6 +19,10 @@ Position make_polar(double radius, double angle) {
   return {radius * std::cos(angle), radius * std::sin(angle)};
 }
 
+std::string remove_quotes(const std::string& text) {
+  return text.substr(1, text.size() - 2);
+}
+
 class ScenarioText {
  public:
   explicit ScenarioText(uint32_t seed) : seed_(seed) {}
@@ -41,6 +45,10 @@ class ScenarioText {
   void add_flow(const Position& from, const Position& to, uint32_t count, double end) {
     flows_.push_back(fmt::format("{{id: flow{}, count: {}, from: [{:.3f}], to: [{:.3f}], start: 0, end: {}}}",
                                  flows_.size(), count, fmt::join(from, ", "), fmt::join(to, ", "), end));
+  }
+
+  void add_closure(std::string_view id, double time) {
+    events_.push_back(fmt::format("{{time: {:.1f}, close: {}}}", time, id));
   }
 
   void add_temporary_closures(uint32_t count) {
@@ -228,6 +236,51 @@ std::string make_crossing_scenario(uint32_t seed) {
     min_x += width + text.draw_number(1, 12);
   }
   return text.format_scenario(fmt::format("levels:{}\nexits:{}\nsources:{}\n", levels, exits, sources));
+}
+
+std::string make_strip_scenario(uint32_t seed) {
+  ScenarioText text(seed);
+  const double length = text.draw_number(3, text.draw_chance(0.3) ? 150 : 30);
+  const bool is_oneway = text.draw_chance(0.5);
+  const double width = text.draw_number(0.7, text.draw_chance(0.5) ? 2 : 4);
+  const double min_y = (is_oneway ? 0 : -1.75) + text.draw_number(-1, 1) - width / 2;
+  const double max_y = min_y + width;
+  // The strip leaves a square at x = 0, with or against the traffic on its lane.
+  const double sense = text.draw_chance(0.7) ? 1 : -1;
+  const Position start = {-220 * sense, 0};
+  const Position end = {220 * sense, 0};
+  const double lane_sign = is_oneway ? 1 : sense;
+  const auto format_strip = [&](double min_x, double max_x) {
+    return format_rectangle(min_x, std::min(lane_sign * min_y, lane_sign * max_y), max_x,
+                            std::max(lane_sign * min_y, lane_sign * max_y));
+  };
+  const Position junction = {text.draw_number(-10, length + 10), 0};
+  text.add_road({start, junction, end}, 1, is_oneway);
+  if (text.draw_chance(0.4)) {
+    text.add_road({{junction[0], 80}, junction}, 1, false);
+    text.add_flow({junction[0], 80}, end, 10, 60);
+  }
+  text.add_flow(text.draw_chance(0.2) ? junction : start, end, 30, text.draw_number(0, 120));
+  if (!is_oneway) text.add_flow(end, start, 10, 60);
+  // The far end is a dead end, or a second square behind a door that may close.
+  const bool is_dead_end = text.draw_chance(0.5);
+  const std::string far_square = format_rectangle(length, -8, length + 12, 8);
+  const std::string far_exit = format_rectangle(length, 7, length + 12, 8);
+  if (!is_dead_end && text.draw_chance(0.5)) text.add_closure("door", text.draw_number(0, 60));
+  return text.format_scenario(fmt::format(
+      "levels: [{{id: ground, walkable: 'GEOMETRYCOLLECTION ({0}, {1}, {2})'}}]\n"
+      "exits: [{{id: near, area: {3}}}, {{id: far, area: {4}}}]\n"
+      "{5}"
+      "groups: [{{id: late, area: {6}, count: {7}, start_delay: {{uniform: [0, {8}]}}, exits: [near]}}]\n"
+      "sources: [{{id: born, area: {9}, count: 10, start: 0, end: 90, exits: [near]}},\n"
+      "  {{id: through, area: {10}, count: 30, start: 0, end: 90, exits: [{11}]}}]\n",
+      remove_quotes(format_rectangle(-12, -8, 0, 8)),
+      remove_quotes(format_strip(-1, is_dead_end ? length - 1 : length + 1)), remove_quotes(far_square),
+      format_rectangle(-12, -8, 0, -7), far_exit,
+      is_dead_end ? "" : fmt::format("doors: [{{id: door, line: [[{0}, -5], [{0}, 5]]}}]\n", length - 0.5),
+      format_strip(0, length - 1), 1 + text.draw_index(static_cast<size_t>(length * width / 2)),
+      text.draw_number(1, 200), format_strip(std::max(length - 6, 0.0), length - 1),
+      format_rectangle(-12, 4, 0, 8), is_dead_end ? "near" : "far"));
 }
 
 std::string make_square_scenario(uint32_t seed) {

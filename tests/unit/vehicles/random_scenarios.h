@@ -25,4 +25,8 @@ std::string make_crossing_scenario(uint32_t seed);
 /// A junction, origins and destinations in a square full of walking, waiting and newly born pedestrians.
 std::string make_square_scenario(uint32_t seed);
 
+/// A walkable strip along a lane, with pedestrians in it. It is a dead end, or becomes one when a door
+/// closes.
+std::string make_strip_scenario(uint32_t seed);
+
 }  // namespace throng
