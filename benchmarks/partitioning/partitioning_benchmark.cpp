@@ -117,7 +117,7 @@ class Series {
     std::vector<double> costs;
     std::vector<double> peer_counts;
     uint32_t depth = 0;
-    for (const auto& [pool, shard, exchange, inbox, output, report] : cluster.get_nodes()) {
+    for (const auto& [pool, shard, inbox, output, report] : cluster.get_nodes()) {
       sums["owned"] += output.state.entity_count;
       sums["sent"] += output.ghost_count;
       sums["bytes"] += output.ghost_bytes;
@@ -126,7 +126,7 @@ class Series {
       heavy_ticks = is_ghost_heavy ? heavy_ticks + kLoadReportIntervalTicks : 0;
       sums["ghost_heavy"] += is_ghost_heavy ? 1 : 0;
       sums["idle"] += report.regions.empty() ? 1 : 0;
-      sums["peers"] += peer_counts.emplace_back(exchange.senders.size());
+      sums["peers"] += peer_counts.emplace_back(inbox.size());
       sums["cost"] += costs.emplace_back(report.completed_cost);
       for (const RegionLoad& region : report.regions) {
         sums["halo"] += region.ghost_count;

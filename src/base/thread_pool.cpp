@@ -3,12 +3,55 @@
 #include <pthread.h>
 #include <sched.h>
 
-#include <algorithm>
+#include <atomic>
+#include <exception>
+#include <memory>
 #include <utility>
 
 #include "base/error.h"
 
 namespace throng {
+namespace {
+
+/// The state of one call of run_loop. A job that starts after the call has returned finds no item.
+class Loop {
+ public:
+  Loop(size_t item_count, const ThreadPool::LoopBody& body) : item_count_(item_count), body_(body) {}
+
+  void run_items(size_t worker_index) {
+    std::unique_lock lock(mutex_);
+    ++busy_thread_count_;
+    lock.unlock();
+    std::exception_ptr error;
+    try {
+      for (size_t item = next_item_++; item < item_count_; item = next_item_++) body_(item, worker_index);
+    } catch (...) {
+      error = std::current_exception();
+      next_item_ = item_count_;
+    }
+    lock.lock();
+    if (!error_) error_ = std::move(error);
+    if (--busy_thread_count_ == 0) finished_.notify_one();
+  }
+
+  /// Requires that the calling thread has returned from run_items.
+  void wait_for_items() {
+    std::unique_lock lock(mutex_);
+    finished_.wait(lock, [this] { return busy_thread_count_ == 0; });
+    if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
+  }
+
+ private:
+  const size_t item_count_;
+  const ThreadPool::LoopBody& body_;
+  std::atomic<size_t> next_item_ = 0;
+  std::mutex mutex_;
+  std::condition_variable finished_;
+  size_t busy_thread_count_ = 0;
+  std::exception_ptr error_;
+};
+
+}  // namespace
 
 size_t get_core_count() {
   cpu_set_t cores;
@@ -24,8 +67,8 @@ std::chrono::nanoseconds get_thread_cpu_time(std::thread::native_handle_type thr
 }
 
 ThreadPool::ThreadPool(size_t thread_count) {
-  for (size_t index = 1; index < thread_count; ++index)
-    workers_.emplace_back([this, index] { run_worker(index); });
+  if (thread_count == 1) return;
+  for (size_t index = 0; index < thread_count; ++index) workers_.emplace_back([this] { run_worker(); });
 }
 
 ThreadPool::~ThreadPool() {
@@ -33,7 +76,7 @@ ThreadPool::~ThreadPool() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  loop_started_.notify_all();
+  job_posted_.notify_all();
   for (std::thread& worker : workers_) worker.join();
 }
 
@@ -43,69 +86,32 @@ std::chrono::nanoseconds ThreadPool::get_worker_cpu_time() {
   return time;
 }
 
-ThreadPool::Loop* ThreadPool::find_loop() const {
-  const auto found =
-      std::ranges::find_if(loops_, [](const Loop* loop) { return loop->next_item_ < loop->item_count_; });
-  return found == loops_.end() ? nullptr : *found;
+void ThreadPool::run_loop(size_t item_count, const LoopBody& body) {
+  const auto loop = std::make_shared<Loop>(item_count, body);
+  for (size_t index = 1; index < std::min(item_count, workers_.size()); ++index)
+    post_job([loop, index] { loop->run_items(index); });
+  loop->run_items(0);
+  loop->wait_for_items();
 }
 
-void ThreadPool::run_worker(size_t worker_index) {
-  std::unique_lock lock(mutex_);
-  while (true) {
-    Loop* loop = nullptr;
-    loop_started_.wait(lock, [&] { return is_stopping_ || (loop = find_loop()) != nullptr; });
-    if (is_stopping_) return;
-    ++loop->busy_worker_count_;
-    lock.unlock();
-    while (loop->run_item(worker_index) && loop->priority_ == Priority::kForeground) {
-    }
-    lock.lock();
-    if (--loop->busy_worker_count_ == 0) loop_finished_.notify_all();
-  }
-}
-
-ThreadPool::Loop::Loop(ThreadPool& pool, size_t item_count, LoopBody body, Priority priority)
-    : pool_(pool), item_count_(item_count), body_(std::move(body)), priority_(priority) {
-  // The calling thread takes an item of a foreground loop at once.
-  const size_t own_count = priority == Priority::kForeground ? 1 : 0;
-  if (item_count <= own_count || pool.workers_.empty()) return;
+void ThreadPool::post_job(std::function<void()> job) {
   {
-    const std::lock_guard lock(pool.mutex_);
-    pool.loops_.insert(std::ranges::upper_bound(pool.loops_, priority, {}, &Loop::priority_), this);
+    const std::lock_guard lock(mutex_);
+    jobs_.push_back(std::move(job));
   }
-  for (size_t count = std::min(item_count - own_count, pool.workers_.size()); count > 0; --count)
-    pool.loop_started_.notify_one();
+  job_posted_.notify_one();
 }
 
-ThreadPool::Loop::~Loop() {
-  skip_items();
-  wait_for_workers();
-}
-
-void ThreadPool::Loop::finish_items() {
-  while (run_item(0)) {
+void ThreadPool::run_worker() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    job_posted_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
+    if (is_stopping_) return;
+    const std::function<void()> job = std::move(jobs_.front());
+    jobs_.pop_front();
+    lock.unlock();
+    job();
   }
-  wait_for_workers();
-  if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
-}
-
-void ThreadPool::Loop::wait_for_workers() {
-  std::unique_lock lock(pool_.mutex_);
-  std::erase(pool_.loops_, this);
-  pool_.loop_finished_.wait(lock, [this] { return busy_worker_count_ == 0; });
-}
-
-bool ThreadPool::Loop::run_item(size_t worker_index) {
-  const size_t item = next_item_++;
-  if (item >= item_count_) return false;
-  try {
-    body_(item, worker_index);
-  } catch (...) {
-    const std::lock_guard lock(pool_.mutex_);
-    if (!error_) error_ = std::current_exception();
-    skip_items();
-  }
-  return true;
 }
 
 }  // namespace throng

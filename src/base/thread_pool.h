@@ -1,11 +1,11 @@
 #pragma once
 
-#include <atomic>
+#include <algorithm>
 #include <chrono>
 #include <condition_variable>
 #include <cstddef>
 #include <cstdint>
-#include <exception>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -19,71 +19,36 @@ size_t get_core_count();
 /// The processor time that a running thread has used.
 std::chrono::nanoseconds get_thread_cpu_time(std::thread::native_handle_type thread);
 
-/// Runs parallel loops on `thread_count` threads, the calling thread included. Idle threads block and never
-/// spin.
+/// Runs parallel loops and jobs on `thread_count` threads. A pool of one thread has no workers, and computes
+/// on the calling thread. Idle threads block and never spin.
 class ThreadPool {
  public:
-  /// Receives an item index, and a worker index below get_thread_count() that no concurrent call has, among
-  /// the loops of one calling thread.
+  /// Receives an item index, and a worker index below get_thread_count() that no concurrent call of the same
+  /// loop has.
   using LoopBody = std::function<void(size_t item_index, size_t worker_index)>;
-
-  enum class Priority : uint8_t { kForeground, kBackground };
-
-  /// A loop that the pool's workers run while the calling thread does something else. They start an item of a
-  /// background loop only when no foreground loop has one left.
-  class Loop {
-   public:
-    /// Calls `body` once for each index below `item_count`, starting them in ascending order.
-    Loop(ThreadPool& pool, size_t item_count, LoopBody body, Priority priority = Priority::kForeground);
-    /// Skips the items that have not started, and waits for the others.
-    ~Loop();
-
-    /// Runs the remaining items, waits for those of the workers, and rethrows the first exception.
-    void finish_items();
-
-    /// No further item starts.
-    void skip_items() { next_item_ = item_count_; }
-
-   private:
-    friend class ThreadPool;
-
-    /// Returns false when no item was left.
-    bool run_item(size_t worker_index);
-    void wait_for_workers();
-
-    ThreadPool& pool_;
-    const size_t item_count_;
-    const LoopBody body_;
-    const Priority priority_;
-    std::atomic<size_t> next_item_ = 0;
-    /// These two are guarded by the pool's mutex.
-    size_t busy_worker_count_ = 0;
-    std::exception_ptr error_;
-  };
 
   explicit ThreadPool(size_t thread_count);
   ~ThreadPool();
 
-  size_t get_thread_count() const { return workers_.size() + 1; }
+  size_t get_thread_count() const { return std::max<size_t>(workers_.size(), 1); }
+  bool has_workers() const { return !workers_.empty(); }
 
   /// Of all threads but the calling one. It may be called during a loop.
   std::chrono::nanoseconds get_worker_cpu_time();
 
-  /// Runs a foreground Loop to its end.
-  void run_loop(size_t item_count, const LoopBody& body) {
-    Loop(*this, item_count, std::cref(body)).finish_items();
-  }
+  /// Calls `body` once for each index below `item_count`, starting them in ascending order; the calling
+  /// thread is one of the threads. After an exception no further item starts, and the first is rethrown.
+  void run_loop(size_t item_count, const LoopBody& body);
+
+  /// Queues `job`, which does not throw, for the next free worker. Requires has_workers. Thread-safe.
+  void post_job(std::function<void()> job);
 
  private:
-  void run_worker(size_t worker_index);
-  /// The oldest loop of the highest priority that has an item left, or null.
-  Loop* find_loop() const;
+  void run_worker();
 
   std::mutex mutex_;
-  std::condition_variable loop_started_;
-  std::condition_variable loop_finished_;
-  /// By priority, then by age.
-  std::vector<Loop*> loops_;
+  std::condition_variable job_posted_;
+  std::deque<std::function<void()>> jobs_;
   bool is_stopping_ = false;
   std::vector<std::thread> workers_;
 };

@@ -28,28 +28,35 @@ void RouteSelection::clear_selection() {
   for (std::vector<Probe>& probes : probes_) probes.clear();
 }
 
-uint32_t EntityRouter::add_outbox() {
-  outboxes_.emplace_back();
-  return outboxes_.size() - 1;
-}
-
-void EntityRouter::add_target(const Region& region, const Box3& origin, const Reach& reach) {
-  for (size_t index = 0; index < kRangeClassCount; ++index) {
-    const Box3 read_box =
-        region.bounds.get_grown(get_read_range(static_cast<RangeClass>(index), region.is_near_lanes, reach));
-    if (read_box.intersects(origin))
-      targets_[index].push_back({region.bounds, read_box, static_cast<uint32_t>(outboxes_.size() - 1)});
-  }
-}
-
-void EntityRouter::clear_outboxes() {
+void Outboxes::reset_outboxes(size_t count) {
+  if (outboxes_.size() < count) outboxes_.resize(count);
   for (Outbox& outbox : outboxes_) {
     outbox.arrivals.clear();
     outbox.ghosts.clear();
   }
 }
 
-size_t EntityRouter::route_selection(RouteSelection& selection, uint32_t excluded_outbox) {
+void Outboxes::fill_parcels(std::span<Parcel> parcels) const {
+  const auto copy_entities = [](std::span<const Entity* const> entities, std::vector<Entity>& copies) {
+    copies.reserve(entities.size());
+    for (const Entity* const entity : entities) copies.push_back(*entity);
+  };
+  for (size_t index = 0; index < parcels.size(); ++index) {
+    copy_entities(outboxes_[index].arrivals, parcels[index].arrivals);
+    copy_entities(outboxes_[index].ghosts, parcels[index].ghosts);
+  }
+}
+
+void EntityRouter::add_target(const Region& region, const Box3& origin, const Reach& reach, uint32_t outbox) {
+  for (size_t index = 0; index < kRangeClassCount; ++index) {
+    const Box3 read_box =
+        region.bounds.get_grown(get_read_range(static_cast<RangeClass>(index), region.is_near_lanes, reach));
+    if (read_box.intersects(origin)) targets_[index].push_back({region.bounds, read_box, outbox});
+  }
+}
+
+size_t EntityRouter::route_selection(RouteSelection& selection, Outboxes& outboxes,
+                                     uint32_t excluded_outbox) const {
   selection.deliveries_.clear();
   for (size_t index = 0; index < kRangeClassCount; ++index) {
     route_probes(selection, selection.probes_[index], targets_[index], excluded_outbox, 0);
@@ -59,7 +66,8 @@ size_t EntityRouter::route_selection(RouteSelection& selection, uint32_t exclude
     const RouteSelection::Selected& selected = selection.selected_[index];
     const bool is_owned = selected.owning_outbox == outbox;
     owned_count += is_owned ? 1 : 0;
-    (is_owned ? outboxes_[outbox].arrivals : outboxes_[outbox].ghosts).push_back(*selected.entity);
+    Outboxes::Outbox& destination = outboxes.outboxes_[outbox];
+    (is_owned ? destination.arrivals : destination.ghosts).push_back(selected.entity);
   }
   return owned_count;
 }

@@ -17,7 +17,7 @@ class RouteSelection {
  public:
   void clear_selection();
 
-  /// `entity` must stay unchanged until it has been routed.
+  /// `entity` must stay unchanged until the parcels are filled.
   void select_entity(const Entity& entity) {
     probes_[static_cast<size_t>(get_range_class(entity))].push_back(
         {entity.position, static_cast<uint32_t>(selected_.size())});
@@ -49,27 +49,41 @@ class RouteSelection {
   std::vector<Delivery> deliveries_;
 };
 
-/// The entities that a set of regions owns, and the others that it reads.
-struct Outbox {
+/// Some of the entities that a set of regions owns, and of the others that it reads.
+struct Parcel {
   std::vector<Entity> arrivals;
   std::vector<Entity> ghosts;
 };
 
-/// Copies entities to the outboxes of the regions that own or read them. Several regions may share an outbox,
+/// References to the entities of several future parcels, in scratch memory that one thread reuses.
+class Outboxes {
+ public:
+  void reset_outboxes(size_t count);
+  /// Copies the entities of each outbox to the empty parcel at the same index.
+  void fill_parcels(std::span<Parcel> parcels) const;
+
+ private:
+  friend class EntityRouter;
+
+  struct Outbox {
+    std::vector<const Entity*> arrivals;
+    std::vector<const Entity*> ghosts;
+  };
+
+  std::vector<Outbox> outboxes_;
+};
+
+/// Adds entities to the outboxes of the regions that own or read them. Several regions may share an outbox,
 /// which then receives each entity once.
 class EntityRouter {
  public:
-  /// Returns the index of a new outbox, to which the following targets deliver.
-  uint32_t add_outbox();
-  /// `origin` contains every entity that will be routed.
-  void add_target(const Region& region, const Box3& origin, const Reach& reach);
+  /// `origin` contains every entity that will be routed. The targets of one outbox are added consecutively.
+  void add_target(const Region& region, const Box3& origin, const Reach& reach, uint32_t outbox);
 
-  const Outbox& get_outbox(uint32_t outbox) const { return outboxes_[outbox]; }
-  void clear_outboxes();
-
-  /// Appends the selected entities to all outboxes but `excluded_outbox`. Returns how many of them the
-  /// targets of those outboxes own.
-  size_t route_selection(RouteSelection& selection, uint32_t excluded_outbox = kNoIndex);
+  /// Adds the selected entities to all outboxes but `excluded_outbox`. Returns how many of them the targets
+  /// of those outboxes own.
+  size_t route_selection(RouteSelection& selection, Outboxes& outboxes,
+                         uint32_t excluded_outbox = kNoIndex) const;
 
  private:
   struct Target {
@@ -82,7 +96,6 @@ class EntityRouter {
                            std::span<const Target> targets, uint32_t excluded_outbox, size_t depth);
 
   std::vector<Target> targets_[kRangeClassCount];
-  std::vector<Outbox> outboxes_;
 };
 
 /// A box test without branches, for loops over entities in no spatial order.

@@ -24,8 +24,8 @@ std::vector<Point3> sample_positions(std::span<const Entity> entities, size_t ag
   return positions;
 }
 
-}  // namespace
-
+/// Makes the capacity of `entities` a little more than `size`: doubling would waste a third of a node's
+/// memory.
 void fit_capacity(std::vector<Entity>& entities, size_t size) {
   if (size <= entities.capacity() && entities.capacity() <= size + size / 4 + 64) return;
   std::vector<Entity> resized;
@@ -34,8 +34,9 @@ void fit_capacity(std::vector<Entity>& entities, size_t size) {
   entities.swap(resized);
 }
 
+}  // namespace
+
 void RegionState::keep_entities(std::span<const Entity> next, std::span<const uint32_t> departed_indices) {
-  if (delta) encode_changes(entities, next, departed_indices, *delta);
   summary = {};
   size_t kept_count = 0;
   size_t run_begin = 0;
@@ -57,12 +58,11 @@ void RegionState::add_arrivals(std::span<Entity> arrivals) {
   entities.insert(entities.end(), arrivals.begin(), arrivals.end());
 }
 
-RegionLoad RegionState::describe_load(const RegionMap& map) const {
+RegionLoad RegionState::describe_load(CellKey key, const RegionMap& map) const {
   const SplitRule& rule = map.get_split_rule();
   const uint64_t agent_count = summary.agent_count;
-  RegionLoad load = {region.key, rule.compute_weight(agent_count, entities.size() - agent_count), ghost_count,
-                     cost};
-  const OctreeCell cell = make_root_cell(map.get_world_bounds()).get_descendant(region.key);
+  RegionLoad load = {key, rule.compute_weight(agent_count, entities.size() - agent_count), ghost_count, cost};
+  const OctreeCell cell = make_root_cell(map.get_world_bounds()).get_descendant(key);
   if (rule.should_split(cell, load.weight)) {
     std::vector<Point3> positions = sample_positions(entities, agent_count, load.weight);
     load.proposed_cells = propose_split(cell, rule, positions);
@@ -70,9 +70,8 @@ RegionLoad RegionState::describe_load(const RegionMap& map) const {
   return load;
 }
 
-Record RegionState::take_record() {
-  Record record = {
-      {region.key, RecordKind::kSnapshot, static_cast<uint32_t>(entities.size()), summary.digest}};
+Record RegionState::take_record(CellKey key) {
+  Record record = {{key, RecordKind::kSnapshot, static_cast<uint32_t>(entities.size()), summary.digest}};
   if (delta) {
     record.header.kind = RecordKind::kDelta;
     record.payload = *std::exchange(delta, std::nullopt);

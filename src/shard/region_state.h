@@ -11,14 +11,9 @@
 
 namespace throng {
 
-/// Makes the capacity of `entities` a little more than `size`: doubling would waste a third of a node's
-/// memory.
-void fit_capacity(std::vector<Entity>& entities, size_t size);
-
 /// The entities of one region and the end of its chain of records. A tick is keep_entities, unless the region
 /// is new, then add_arrivals and take_record.
 struct RegionState {
-  Region region;
   /// In the chain's order: the survivors of the previous tick, then the arrivals.
   std::vector<Entity> entities;
   StateSummary summary;
@@ -37,10 +32,10 @@ struct RegionState {
   void add_arrivals(std::span<Entity> arrivals);
 
   /// With a proposed split if the region is above the threshold of `map`.
-  RegionLoad describe_load(const RegionMap& map) const;
+  RegionLoad describe_load(CellKey key, const RegionMap& map) const;
 
   /// The delta, or else a snapshot, which sorts the entities by ID.
-  Record take_record();
+  Record take_record(CellKey key);
 };
 
 }  // namespace throng

@@ -1,24 +1,25 @@
 #pragma once
 
+#include <chrono>
 #include <memory>
-#include <span>
+#include <optional>
 #include <vector>
 
 #include "base/thread_pool.h"
 #include "model/model.h"
 #include "partition/load_report.h"
 #include "partition/region_map.h"
-#include "shard/entity_exchange.h"
 #include "storage/frame.h"
 
 namespace throng {
 
-struct Exchange {
+/// The entities that one node sends to another in one tick, even if there are none. Each is a delta against
+/// the previous tick's, so it must be delivered to the same generation.
+struct PeerMessage {
   Tick tick = 0;
-  /// One for each receiver, even when it holds no entity.
-  std::vector<PeerMessage> outgoing;
-  /// The nodes whose messages finish_tick needs, ascending.
-  std::vector<NodeId> senders;
+  /// The receiver of an outgoing message, or the sender of an incoming one.
+  NodeId peer = 0;
+  SharedBytes payload;
 };
 
 /// The records of one frame, to be stored on this node and on `replica`.
@@ -41,7 +42,23 @@ struct ShardOutput {
   /// Entities sent to peers, and the size of those messages.
   uint64_t ghost_count = 0;
   uint64_t ghost_bytes = 0;
+  /// Entities received from peers, and the number of those peers.
   uint64_t received_ghost_count = 0;
+  uint32_t sender_count = 0;
+  /// The wall time of the tick's tasks on the pool's workers, divided by their number.
+  std::chrono::nanoseconds worker_time{};
+  /// At each multiple of kLoadReportIntervalTicks; its busy time is left zero.
+  std::optional<LoadReport> load;
+};
+
+/// What a shard has produced since the previous call.
+struct ShardProgress {
+  /// In any order.
+  std::vector<PeerMessage> outgoing;
+  /// All messages of the ticks below this count have been returned.
+  Tick sent_tick_count = 0;
+  /// In the order of their ticks, without gaps.
+  std::vector<ShardOutput> outputs;
 };
 
 /// A region of a stored tick.
@@ -51,9 +68,11 @@ struct LoadedRegion {
   std::vector<Entity> entities;
 };
 
-/// One node's regions during one generation. A tick is one begin_* call followed by finish_tick; the first is
-/// an initial or a restored tick. A node without regions makes the same calls. Methods block while they
-/// compute on the pool, and are not thread-safe. After an exception the shard can only be destroyed.
+/// One node's regions during one generation. The first tick is an initial or a restored one. Several ticks
+/// may be open: there is no barrier between them, and each batch of regions steps as soon as its own
+/// neighbours allow, so that the regions far from a slow peer run ahead of those near it
+/// (journal/committed-step.md). One thread calls the begin_* methods and wait_for_progress; the others are
+/// thread-safe. After an exception the shard can only be destroyed.
 class Shard {
  public:
   /// `model` and `pool` must outlive the shard.
@@ -63,27 +82,34 @@ class Shard {
   ~Shard();
 
   /// Creates this node's entities of tick 0.
-  Exchange begin_initial_tick(RegionMapPointer map);
+  void begin_initial_tick(const RegionMapPointer& map);
 
   /// Redistributes the stored `tick` under `map`. In `loaded_map`, which all nodes share, the owner of each
   /// stored region is the node that loaded it; `regions` are this node's.
-  Exchange begin_restored_tick(Tick tick, const RegionMap& loaded_map, std::vector<LoadedRegion> regions,
-                               RegionMapPointer map);
+  void begin_restored_tick(Tick tick, const RegionMapPointer& loaded_map, std::vector<LoadedRegion> regions,
+                           const RegionMapPointer& map);
 
-  /// Steps the regions that send to peers. `map` is the map of the new tick; pass the same pointer while it
-  /// is unchanged. Throws Error when the model moves an entity beyond its Reach.
-  Exchange begin_next_tick(RegionMapPointer map);
+  /// Opens the tick after the last open one, without waiting for it. `map` is the map of the new tick; pass
+  /// the same pointer while it is unchanged.
+  void begin_next_tick(const RegionMapPointer& map);
 
-  /// Steps the remaining regions. Call it after sending the messages and before waiting for the peers';
-  /// otherwise finish_tick does it.
-  void step_interior_regions();
+  /// Computes until there is progress, or until nothing can be computed without a further message or tick.
+  /// The pool's workers, if it has any, also compute between calls. Throws CorruptDataError for a malformed
+  /// message, and Error when the model moves an entity beyond its Reach.
+  ShardProgress wait_for_progress();
 
-  /// `incoming` has one message from each sender, in any order. Throws CorruptDataError for a malformed one.
-  ShardOutput finish_tick(std::span<const PeerMessage> incoming);
+  /// The message's tick need not be open yet. Repeated and unexpected messages are ignored.
+  void add_message(PeerMessage message);
 
-  /// The load at the last finished tick. `busy_time_us` is the wall time spent in this shard's methods since
-  /// the previous report.
-  LoadReport take_load_report(uint64_t busy_time_us);
+  /// Whether wait_for_progress may return progress without a further message or tick.
+  bool is_active();
+
+  /// The nodes whose messages the open `tick` lacks, ascending.
+  std::vector<NodeId> list_awaited_senders(Tick tick);
+
+  /// Starts no further computation. Returns whether a worker is still computing, which wait_for_progress and
+  /// the destructor then wait for.
+  bool cancel_ticks();
 
  private:
   struct State;

@@ -16,7 +16,7 @@ struct RecordedExchange {
     map = cluster.get_map();
     initial_messages = cluster.get_nodes()[0].inbox;
     cluster.advance_tick();
-    next_payload = cluster.get_nodes()[0].inbox.at(0).payload;
+    next_payload = *cluster.get_nodes()[0].inbox.at(0).payload;
   }
 
   ThreadPool pool{1};
@@ -36,11 +36,11 @@ void test_input(ByteSpan input) {
   static RecordedExchange exchange;
   Shard shard(exchange.model, exchange.pool, 0);
   shard.begin_initial_tick(exchange.map);
-  shard.finish_tick(exchange.initial_messages);
+  for (const PeerMessage& message : exchange.initial_messages) shard.add_message(message);
   shard.begin_next_tick(exchange.map);
   // The next tick is not stepped: the model trusts the fields of entities, which only the run's nodes write.
-  const PeerMessage message{1, {input.begin(), input.end()}};
-  shard.finish_tick(std::span(&message, 1));
+  shard.add_message({1, 1, share_bytes({input.begin(), input.end()})});
+  while (shard.is_active()) shard.wait_for_progress();
 }
 
 }  // namespace throng

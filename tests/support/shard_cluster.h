@@ -24,9 +24,8 @@ class ShardCluster {
   struct Node {
     std::unique_ptr<ThreadPool> pool;
     std::unique_ptr<Shard> shard;
-    Exchange exchange;
+    /// These two are of the current tick.
     std::vector<PeerMessage> inbox;
-    /// Of the current tick.
     ShardOutput output;
     /// Of the latest report; each node has the same speed.
     LoadReport report;
@@ -43,14 +42,15 @@ class ShardCluster {
 
   void start_run() {
     map_ = planner_.plan_initial_map(options_.nodes);
-    run_tick([&](NodeId node) { return nodes_[node].shard->begin_initial_tick(map_); });
+    run_tick([&](NodeId node) { nodes_[node].shard->begin_initial_tick(map_); });
   }
 
   /// `regions` has the loaded regions of each node.
-  void restore_run(Tick tick, const RegionMap& loaded_map, std::vector<std::vector<LoadedRegion>> regions) {
-    map_ = planner_.plan_recovery_map(loaded_map, options_.nodes);
+  void restore_run(Tick tick, const RegionMapPointer& loaded_map,
+                   std::vector<std::vector<LoadedRegion>> regions) {
+    map_ = planner_.plan_recovery_map(*loaded_map, options_.nodes);
     run_tick([&](NodeId node) {
-      return nodes_[node].shard->begin_restored_tick(tick, loaded_map, std::move(regions[node]), map_);
+      nodes_[node].shard->begin_restored_tick(tick, loaded_map, std::move(regions[node]), map_);
     });
   }
 
@@ -65,7 +65,7 @@ class ShardCluster {
       map_ = pending_maps_.front().second;
       pending_maps_.pop_front();
     }
-    run_tick([&](NodeId node) { return nodes_[node].shard->begin_next_tick(map_); });
+    run_tick([&](NodeId node) { nodes_[node].shard->begin_next_tick(map_); });
   }
 
   Tick get_tick() const { return nodes_.front().output.tick; }
@@ -73,22 +73,34 @@ class ShardCluster {
   const std::vector<Node>& get_nodes() const { return nodes_; }
 
  private:
+  /// Computes until `node` needs messages or has finished the tick, and returns the messages that it sends.
+  static std::vector<PeerMessage> compute_node(Node& node) {
+    std::vector<PeerMessage> outgoing;
+    while (node.shard->is_active()) {
+      ShardProgress progress = node.shard->wait_for_progress();
+      outgoing.insert(outgoing.end(), progress.outgoing.begin(), progress.outgoing.end());
+      if (!progress.outputs.empty()) node.output = std::move(progress.outputs.front());
+    }
+    return outgoing;
+  }
+
   template <typename Begin>
   void run_tick(Begin begin_tick) {
-    pool_.run_loop(nodes_.size(), [&](size_t node, size_t) { nodes_[node].exchange = begin_tick(node); });
-    for (Node& node : nodes_) node.inbox.clear();
+    std::vector<std::vector<PeerMessage>> outgoing(nodes_.size());
+    pool_.run_loop(nodes_.size(), [&](size_t index, size_t) {
+      begin_tick(index);
+      outgoing[index] = compute_node(nodes_[index]);
+      nodes_[index].inbox.clear();
+    });
     for (NodeId sender = 0; sender < nodes_.size(); ++sender) {
-      for (PeerMessage& message : nodes_[sender].exchange.outgoing) {
-        nodes_.at(message.peer).inbox.push_back({sender, std::move(message.payload)});
-      }
+      for (const PeerMessage& message : outgoing[sender])
+        nodes_.at(message.peer).inbox.push_back({message.tick, sender, message.payload});
     }
     pool_.run_loop(nodes_.size(), [&](size_t index, size_t) {
       Node& node = nodes_[index];
-      node.output = node.shard->finish_tick(node.inbox);
-      if (node.output.tick % kLoadReportIntervalTicks != 0) return;
-      node.report = node.shard->take_load_report(0);
-      node.report.entity_count = node.output.state.entity_count;
-      node.report.received_ghost_count = node.output.received_ghost_count;
+      for (const PeerMessage& message : node.inbox) node.shard->add_message(message);
+      compute_node(node);
+      if (node.output.load) node.report = *node.output.load;
     });
     if (get_tick() % kLoadReportIntervalTicks != 0) return;
     for (const Node& node : nodes_) planner_.add_load_report(node.report);

@@ -9,6 +9,9 @@
 namespace throng {
 namespace {
 
+/// Bounds how far the regions of a node are apart in time, and so the records that wait in its memory.
+constexpr Tick kMaxOpenTickCount = 12;
+
 bool owns_region(const RegionMap& map, NodeId node) {
   return std::ranges::find(map.get_regions(), node, &Region::owner) != map.get_regions().end();
 }
@@ -30,42 +33,61 @@ std::optional<std::vector<LoadedRegion>> load_regions(RecordStores& stores, cons
   return regions;
 }
 
+EncodedTick encode_tick(const FrameHeader& header, const ShardOutput& output) {
+  EncodedTick encoded;
+  uint64_t stored_bytes = 0;
+  for (const ReplicaRecords& frame : output.frames) {
+    encoded.frames.emplace_back(frame.replica, share_bytes(encode_frame(header, frame.records)));
+    stored_bytes += encoded.frames.back().second->size();
+  }
+  write_summary({header.tick, header.generation, output.state, output.tally, output.candidate_count,
+                 output.ghost_count, output.ghost_bytes, stored_bytes},
+                *encoded.report.mutable_summary());
+  encoded.report.set_region_count(output.region_count);
+  encoded.report.set_region_key_hash(output.region_key_hash);
+  return encoded;
+}
+
 }  // namespace
+
+struct Stepper::FinishedTick {
+  /// Without its frames.
+  ShardOutput output;
+  EncodedTick encoded;
+};
+
+struct Stepper::ComputeResult {
+  bool is_load_failed = false;
+  std::vector<PeerMessage> outgoing;
+  Tick sent_tick_count = 0;
+  std::vector<FinishedTick> finished_ticks;
+};
 
 /// The state that compute tasks use. They share it, because they may outlive the stepper.
 struct Stepper::Engine {
   Engine(std::shared_ptr<const Model> run_model, ThreadPool& pool, NodeId node, Tick retention_interval_ticks)
       : model(std::move(run_model)), shard(*model, pool, node, retention_interval_ticks) {}
 
-  EncodedTick finish_tick(std::span<const PeerMessage> incoming, const FrameHeader& header,
-                          std::optional<Duration> busy_time) {
-    const ShardOutput output = shard.finish_tick(incoming);
-    EncodedTick encoded;
-    uint64_t stored_bytes = 0;
-    for (const ReplicaRecords& frame : output.frames) {
-      encoded.frames.emplace_back(frame.replica, share_bytes(encode_frame(header, frame.records)));
-      stored_bytes += encoded.frames.back().second->size();
+  ComputeResult compute_ticks(std::span<const TickStart> starts) {
+    for (const TickStart& start : starts) {
+      if (!start.begin(shard)) return {.is_load_failed = true};
+      headers.push_back(start.header);
     }
-    write_summary({header.tick, header.generation, output.state, output.tally, output.candidate_count,
-                   output.ghost_count, output.ghost_bytes, stored_bytes},
-                  *encoded.report.mutable_summary());
-    encoded.report.set_region_count(output.region_count);
-    encoded.report.set_region_key_hash(output.region_key_hash);
-    if (busy_time) {
-      LoadReport report = shard.take_load_report(busy_time->count());
-      report.entity_count = output.state.entity_count;
-      report.received_ghost_count = output.received_ghost_count;
-      report.peer_count = incoming.size();
-      const Bytes load = encode_load_report(report);
-      encoded.report.set_load_report(load.data(), load.size());
+    ShardProgress progress = shard.wait_for_progress();
+    ComputeResult result = {false, std::move(progress.outgoing), progress.sent_tick_count};
+    for (ShardOutput& output : progress.outputs) {
+      EncodedTick encoded = encode_tick(headers.front(), output);
+      headers.pop_front();
+      output.frames.clear();
+      result.finished_ticks.push_back({std::move(output), std::move(encoded)});
     }
-    return encoded;
+    return result;
   }
 
   std::shared_ptr<const Model> model;
   Shard shard;
-  /// A task has thrown, so that the shard is unusable.
-  bool has_failed = false;
+  /// Of the shard's open ticks.
+  std::deque<FrameHeader> headers;
 };
 
 Stepper::Stepper(const NodeContext& context, Lineage lineage, Generation generation)
@@ -76,7 +98,12 @@ Stepper::Stepper(const NodeContext& context, Lineage lineage, Generation generat
       replicator_(context, lineage_[0], addresses_),
       scheduler_(context.environment) {}
 
-Stepper::~Stepper() = default;
+Stepper::~Stepper() {
+  if (!engine_ || !engine_->shard.cancel_ticks()) return;
+  // The event loop must not wait for the shard's workers.
+  scheduler_.run_task(
+      Executor::kCompute, [engine = engine_] { return engine->shard.wait_for_progress(); }, [](auto&) {});
+}
 
 void Stepper::start_generation(std::shared_ptr<const Model> model, const wire::Start& start) {
   if (model_) return;
@@ -98,14 +125,19 @@ void Stepper::start_generation(std::shared_ptr<const Model> model, const wire::S
     return;
   }
   connect_to_peers(*map, *map);
-  if (start.is_initial()) return begin_tick([map](Shard& shard) { return shard.begin_initial_tick(map); });
-  begin_tick([stores = context_.stores, lineage = lineage_, generation = start.loaded_generation(),
-              tick = start.tick(), loaded_map, map, node = context_.node,
-              &pool = context_.environment.get_compute_pool()](Shard& shard) -> std::optional<Exchange> {
-    auto regions = load_regions(*stores, lineage, generation, tick, *loaded_map, node, pool);
-    if (!regions) return std::nullopt;
-    return shard.begin_restored_tick(tick, *loaded_map, std::move(*regions), map);
-  });
+  begin_tick(begun_tick_count_++,
+             [is_initial = start.is_initial(), stores = context_.stores, lineage = lineage_,
+              generation = start.loaded_generation(), tick = start.tick(), loaded_map, map,
+              node = context_.node, &pool = context_.environment.get_compute_pool()](Shard& shard) {
+               if (is_initial) {
+                 shard.begin_initial_tick(map);
+                 return true;
+               }
+               auto regions = load_regions(*stores, lineage, generation, tick, *loaded_map, node, pool);
+               if (regions) shard.begin_restored_tick(tick, loaded_map, std::move(*regions), map);
+               return regions.has_value();
+             });
+  continue_computing();
 }
 
 void Stepper::add_epoch(Epoch epoch, Tick first_tick, RegionMapPointer map) {
@@ -127,7 +159,7 @@ void Stepper::apply_grant(const wire::Grant& grant) {
   if (grant.committed_tick_count() > 0)
     context_.maps.drop_earlier_maps(generation_, grant.committed_tick_count() - 1);
   horizon_ = std::min(grant.horizon(), model_->get_definition().last_tick);
-  begin_next_tick();
+  continue_computing();
 }
 
 void Stepper::connect_to_peers(const RegionMap& source_map, const RegionMap& target_map) {
@@ -143,116 +175,102 @@ void Stepper::connect_to_peers(const RegionMap& source_map, const RegionMap& tar
   for (const auto& [node, channel] : streams) environment.open_stream(addresses_.at(node), channel);
 }
 
-template <typename Task, typename Completion>
-void Stepper::queue_task(Task task, Completion completion) {
-  scheduler_.run_task(
-      Executor::kCompute,
-      [engine = engine_, task = std::move(task)] {
-        THRONG_CHECK(!std::exchange(engine->has_failed, true));
-        auto result = task(*engine);
-        engine->has_failed = false;
-        return result;
-      },
-      [this, completion = std::move(completion)](auto& result) {
-        busy_time_ += result.duration;
-        if (result.error.empty()) return completion(result.value);
-        if (events_.error().empty()) events_.set_error(result.error);
-        context_.request_heartbeat();
-      });
-}
-
-void Stepper::begin_next_tick() {
-  while (!is_tick_open_ && begun_tick_count_ <= horizon_) {
+void Stepper::begin_granted_ticks() {
+  while (begun_tick_count_ <= horizon_ && begun_tick_count_ < computed_tick_count_ + kMaxOpenTickCount) {
     const Tick tick = begun_tick_count_;
     const EpochMap previous = epochs_.front();
     const bool starts_epoch = epochs_.size() > 1 && epochs_[1].first_tick == tick;
     const bool is_idle = !previous.has_own_regions && !epochs_[starts_epoch ? 1 : 0].has_own_regions;
-    if (is_idle && computed_tick_count_ < tick) return;
+    if (is_idle && (computed_tick_count_ < tick || is_computing_)) return;
     if (starts_epoch) epochs_.pop_front();
     if (is_idle) {
       engine_.reset();
       computed_tick_count_ = sent_tick_count_ = ++begun_tick_count_;
       continue;
     }
-    begin_tick(
-        [is_resuming = !engine_, tick, previous_map = previous.map, map = epochs_.front().map](Shard& shard) {
-          if (is_resuming) {
-            shard.begin_restored_tick(tick - 1, *previous_map, {}, previous_map);
-            shard.finish_tick({});
-          }
-          return shard.begin_next_tick(map);
-        });
-    queue_task(
-        [](Engine& engine) {
-          engine.shard.step_interior_regions();
-          return true;
-        },
-        [](bool) {});
+    if (!engine_) {
+      begin_tick(tick - 1, [tick, map = previous.map](Shard& shard) {
+        shard.begin_restored_tick(tick - 1, map, {}, map);
+        return true;
+      });
+    }
+    begin_tick(begun_tick_count_++, [map = epochs_.front().map](Shard& shard) {
+      shard.begin_next_tick(map);
+      return true;
+    });
   }
 }
 
-void Stepper::begin_tick(std::function<std::optional<Exchange>(Shard&)> begin) {
-  is_tick_open_ = true;
-  ++begun_tick_count_;
+void Stepper::begin_tick(Tick tick, std::function<bool(Shard&)> begin) {
   if (!engine_) {
     engine_ = std::make_shared<Engine>(model_, context_.environment.get_compute_pool(), context_.node,
                                        retention_interval_ticks_);
     busy_time_ = {};
   }
-  queue_task([begin = std::move(begin)](Engine& engine) { return begin(engine.shard); },
-             [this](std::optional<Exchange>& exchange) {
-               if (exchange) return send_exchange(*exchange);
-               events_.set_is_load_failed(true);
-               context_.request_heartbeat();
-             });
+  tick_starts_.push_back({{lineage_[0], generation_, epochs_.front().epoch, tick}, std::move(begin)});
 }
 
-void Stepper::send_exchange(Exchange& exchange) {
-  exchange_bytes_ = 0;
-  for (PeerMessage& message : exchange.outgoing) {
-    wire::Envelope envelope;
-    envelope.mutable_peer_entities()->set_generation(generation_);
-    envelope.mutable_peer_entities()->set_tick(exchange.tick);
-    envelope.mutable_peer_entities()->set_node(context_.node);
-    exchange_bytes_ += message.payload.size();
-    context_.messenger.send_envelope(addresses_.at(message.peer), Channel::kControl, std::move(envelope),
-                                     share_bytes(std::move(message.payload)));
+void Stepper::continue_computing() {
+  if (!model_ || has_failed_) return;
+  begin_granted_ticks();
+  if (!engine_) return;
+  while (!early_messages_.empty() && early_messages_.begin()->first < begun_tick_count_)
+    engine_->shard.add_message(std::move(early_messages_.extract(early_messages_.begin()).mapped()));
+  if (is_computing_ || (tick_starts_.empty() && !engine_->shard.is_active())) return;
+  is_computing_ = true;
+  scheduler_.run_task(
+      Executor::kCompute,
+      [engine = engine_, starts = std::exchange(tick_starts_, {})] { return engine->compute_ticks(starts); },
+      [this](TaskResult<ComputeResult>& result) { handle_result(result); });
+}
+
+void Stepper::handle_result(TaskResult<ComputeResult>& result) {
+  is_computing_ = false;
+  if (!result.error.empty() || result.value.is_load_failed) {
+    has_failed_ = true;
+    events_.set_error(result.error);
+    events_.set_is_load_failed(result.value.is_load_failed);
+    return context_.request_heartbeat();
   }
-  sent_tick_count_ = exchange.tick + 1;
-  senders_ = std::move(exchange.senders);
-  finish_tick_if_ready();
+  // With workers, the task only waits for them.
+  if (!context_.environment.get_compute_pool().has_workers()) busy_time_ += result.duration;
+  for (PeerMessage& message : result.value.outgoing) send_message(message);
+  sent_tick_count_ = std::max(sent_tick_count_, result.value.sent_tick_count);
+  for (FinishedTick& finished : result.value.finished_ticks) finish_tick(finished);
+  continue_computing();
+}
+
+void Stepper::send_message(const PeerMessage& message) {
+  wire::Envelope envelope;
+  envelope.mutable_peer_entities()->set_generation(generation_);
+  envelope.mutable_peer_entities()->set_tick(message.tick);
+  envelope.mutable_peer_entities()->set_node(context_.node);
+  sent_bytes_[message.tick] += message.payload->size();
+  context_.messenger.send_envelope(addresses_.at(message.peer), Channel::kControl, std::move(envelope),
+                                   message.payload);
+}
+
+void Stepper::finish_tick(FinishedTick& finished) {
+  const Tick tick = finished.output.tick;
+  // The empty tick from which a node continues after an idle period.
+  if (tick < computed_tick_count_) return;
+  computed_tick_count_ = tick + 1;
+  sent_bytes_.erase(sent_bytes_.begin(), sent_bytes_.lower_bound(tick));
+  busy_time_ += std::chrono::duration_cast<Duration>(finished.output.worker_time);
+  // Creating or loading a tick is not representative of the node's speed.
+  if (tick == 0 || tick < restored_tick_count_) busy_time_ = {};
+  if (std::optional<LoadReport>& report = finished.output.load) {
+    report->busy_time_us = std::exchange(busy_time_, {}).count();
+    const Bytes load = encode_load_report(*report);
+    finished.encoded.report.set_load_report(load.data(), load.size());
+  }
+  if (tick >= restored_tick_count_) replicator_.add_tick(tick, std::move(finished.encoded), tick == horizon_);
 }
 
 void Stepper::receive_entities(const wire::PeerEntities& header, const SharedBytes& payload) {
   if (header.generation() != generation_) return;
-  received_entities_.try_emplace({header.tick(), header.node()}, payload);
-  finish_tick_if_ready();
-}
-
-void Stepper::finish_tick_if_ready() {
-  const Tick tick = computed_tick_count_;
-  const auto has_arrived = [&](NodeId sender) { return received_entities_.contains({tick, sender}); };
-  if (!senders_ || !std::ranges::all_of(*senders_, has_arrived)) return;
-  std::vector<PeerMessage> incoming;
-  for (const NodeId sender : *senders_) {
-    incoming.push_back({sender, *received_entities_.extract({tick, sender}).mapped()});
-  }
-  senders_.reset();
-  // Creating or loading a tick is not representative of the node's speed.
-  if (tick == 0 || tick < restored_tick_count_) busy_time_ = {};
-  std::optional<Duration> busy_time;
-  if (tick % kLoadReportIntervalTicks == 0) busy_time = std::exchange(busy_time_, {});
-  queue_task([incoming = std::move(incoming), busy_time,
-              header = FrameHeader{lineage_[0], generation_, epochs_.front().epoch, tick}](
-                 Engine& engine) { return engine.finish_tick(incoming, header, busy_time); },
-             [this, tick](EncodedTick& encoded) {
-               computed_tick_count_ = tick + 1;
-               if (tick >= restored_tick_count_)
-                 replicator_.add_tick(tick, std::move(encoded), tick == horizon_);
-               begin_next_tick();
-             });
-  is_tick_open_ = false;
-  begin_next_tick();
+  early_messages_.emplace(header.tick(), PeerMessage{header.tick(), header.node(), payload});
+  continue_computing();
 }
 
 void Stepper::handle_connection_loss(const Address& address) {
@@ -268,12 +286,12 @@ void Stepper::take_progress(wire::Progress& progress) {
   progress.set_generation(generation_);
   progress.set_sent_tick_count(sent_tick_count_);
   progress.set_computed_tick_count(computed_tick_count_);
-  progress.set_pending_bytes(exchange_bytes_);
+  for (const auto& [tick, byte_count] : sent_bytes_)
+    progress.set_pending_bytes(std::max(progress.pending_bytes(), byte_count));
   replicator_.take_progress(progress);
-  if (!senders_) return;
-  for (const NodeId sender : *senders_) {
-    if (!received_entities_.contains({computed_tick_count_, sender})) progress.add_awaited_senders(sender);
-  }
+  if (!engine_ || sent_tick_count_ <= computed_tick_count_) return;
+  for (const NodeId sender : engine_->shard.list_awaited_senders(computed_tick_count_))
+    progress.add_awaited_senders(sender);
 }
 
 }  // namespace throng

@@ -8,10 +8,10 @@
 
 namespace throng {
 
-/// One node's part in one generation. It computes a tick once that is within the horizon and every peer's
-/// message has arrived, and reports it once its frames are durable here and on their replicas. The node
-/// computes tick T only if it owns a region under the map of T - 1 or of T. After any failure the stepper
-/// halts, and the leader starts another generation.
+/// One node's part in one generation. It opens the ticks that are within the horizon, passes messages between
+/// the shard and its peers, and reports a tick once its frames are durable here and on their replicas. The
+/// node computes tick T only if it owns a region under the map of T - 1 or of T. After any failure the
+/// stepper halts, and the leader starts another generation.
 class Stepper {
  public:
   Stepper(const NodeContext& context, Lineage lineage, Generation generation);
@@ -31,6 +31,13 @@ class Stepper {
 
  private:
   struct Engine;
+  struct FinishedTick;
+  struct ComputeResult;
+  struct TickStart {
+    FrameHeader header;
+    /// Opens the tick on the compute executor. Returns false if its stored regions cannot be read.
+    std::function<bool(Shard&)> begin;
+  };
   struct EpochMap {
     Epoch epoch;
     Tick first_tick;
@@ -40,15 +47,13 @@ class Stepper {
 
   void add_epoch(Epoch epoch, Tick first_tick, RegionMapPointer map);
   void connect_to_peers(const RegionMap& source_map, const RegionMap& target_map);
-  /// Queues `task` for the engine, and passes its result to `completion` unless the shard has failed. Tasks
-  /// are queued as early as their inputs allow, so that the compute thread does not wait for the event loop.
-  template <typename Task, typename Completion>
-  void queue_task(Task task, Completion completion);
-  void begin_next_tick();
-  /// Queues `begin`, and sends the messages that it returns.
-  void begin_tick(std::function<std::optional<Exchange>(Shard&)> begin);
-  void send_exchange(Exchange& exchange);
-  void finish_tick_if_ready();
+  void begin_granted_ticks();
+  void begin_tick(Tick tick, std::function<bool(Shard&)> begin);
+  /// Gives the shard its new ticks and messages, and keeps one compute task queued while it has work.
+  void continue_computing();
+  void handle_result(TaskResult<ComputeResult>& result);
+  void send_message(const PeerMessage& message);
+  void finish_tick(FinishedTick& finished);
 
   const NodeContext& context_;
   const Lineage lineage_;
@@ -61,19 +66,22 @@ class Stepper {
   std::shared_ptr<Engine> engine_;
   Tick retention_interval_ticks_ = 0;
   Tick horizon_ = 0;
-  /// Ticks whose first task is queued, whose messages are sent, and whose last task has ended.
+  /// Ticks that are open or in `tick_starts_`, whose messages are all sent, and that are finished.
   Tick begun_tick_count_ = 0;
   Tick sent_tick_count_ = 0;
   Tick computed_tick_count_ = 0;
   /// Ticks below this count are restored, and neither stored nor reported.
   Tick restored_tick_count_ = 0;
-  /// The last task of the last tick that was begun is not queued yet.
-  bool is_tick_open_ = false;
-  /// Present while that tick waits for its senders.
-  std::optional<std::vector<NodeId>> senders_;
-  uint64_t exchange_bytes_ = 0;
+  /// For the next compute task.
+  std::vector<TickStart> tick_starts_;
+  bool is_computing_ = false;
+  bool has_failed_ = false;
+  /// By tick, from the last finished one.
+  std::map<Tick, uint64_t> sent_bytes_;
+  /// Since the last load report.
   Duration busy_time_{};
-  std::map<std::pair<Tick, NodeId>, SharedBytes> received_entities_;
+  /// Of ticks that have not begun, and that may get another engine.
+  std::multimap<Tick, PeerMessage> early_messages_;
   wire::Progress events_;
   TickReplicator replicator_;
   Scheduler scheduler_;

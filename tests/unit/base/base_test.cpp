@@ -1,9 +1,11 @@
 #include <gtest/gtest.h>
 
+#include <array>
 #include <latch>
 
 #include "base/bytes.h"
 #include "base/hash.h"
+#include "base/task_graph.h"
 #include "base/thread_pool.h"
 
 namespace throng {
@@ -35,38 +37,80 @@ TEST(ThreadPool, RunsEachItemOnceAndRethrows) {
   EXPECT_THROW(pool.run_loop(10, [](size_t item, size_t) { throw InputError("item {}", item); }), InputError);
 }
 
-TEST(ThreadPool, WorkersPreferForegroundItemsToBackgroundItems) {
-  ThreadPool pool(2);
-  std::latch background_started(1);
-  std::latch foreground_started(2);
-  std::latch foreground_registered(1);
-  std::atomic<size_t> background_count = 0;
-  ThreadPool::Loop background(
-      pool, 5,
-      [&](size_t index, size_t) {
-        if (index == 0) background_started.count_down();
-        foreground_registered.wait();
-        ++background_count;
-      },
-      ThreadPool::Priority::kBackground);
-  background_started.wait();
-  pool.run_loop(2, [&](size_t, size_t worker_index) {
-    if (worker_index == 0) {
-      foreground_registered.count_down();
-    } else {
-      EXPECT_EQ(background_count, 1);
-    }
-    foreground_started.arrive_and_wait();
-  });
-  background.finish_items();
-  EXPECT_EQ(background_count, 5);
+TEST(TaskGraph, StartsReadyTasksByOrderAndReturnsAtEachEvent) {
+  ThreadPool pool(1);
+  std::array<TaskGraph::Task, 4> tasks;
+  TaskGraph graph(pool);
+  std::string log;
+  graph.add_task(tasks[0], {.order = 2}, {}, [&] { log += 'a'; });
+  graph.add_task(tasks[1], {.order = 1, .is_event = true}, {}, [&] { log += 'b'; });
+  graph.add_task(tasks[2], {}, std::array{tasks.data()}, [&] { log += 'c'; });
+  graph.add_task(tasks[3], {.is_held = true}, {}, [&] { log += 'd'; });
+  graph.wait_for_event();
+  EXPECT_EQ(log, "b");
+  graph.wait_for_event();
+  EXPECT_EQ(log, "bac");
+  EXPECT_FALSE(graph.is_active());
+  graph.release_task(tasks[3]);
+  EXPECT_TRUE(graph.is_active());
+  graph.wait_for_event();
+  EXPECT_EQ(log, "bacd");
 }
 
-TEST(ThreadPool, ADestroyedLoopSkipsItsRemainingItems) {
-  ThreadPool pool(1);
-  {
-    const ThreadPool::Loop loop(pool, 5, [](size_t, size_t) { FAIL(); }, ThreadPool::Priority::kBackground);
+TEST(TaskGraph, WorkersRunEachTaskAfterItsDependencies) {
+  constexpr size_t kTaskCount = 2000;
+  constexpr size_t kChainCount = 8;
+  ThreadPool pool(4);
+  std::vector<TaskGraph::Task> tasks(kTaskCount);
+  std::vector<size_t> depths(kTaskCount);
+  TaskGraph graph(pool);
+  for (size_t index = 0; index < kChainCount; ++index) graph.add_task(tasks[index], {}, {}, [] {});
+  for (size_t index = kChainCount; index < kTaskCount; ++index) {
+    graph.add_task(tasks[index], {}, std::array{&tasks[index - kChainCount]},
+                   [&depths, index] { depths[index] = depths[index - kChainCount] + 1; });
   }
+  graph.wait_for_event();
+  for (size_t index = 0; index < kTaskCount; ++index) ASSERT_EQ(depths[index], index / kChainCount);
+}
+
+TEST(TaskGraph, AllWorkersRunAtOnce) {
+  ThreadPool pool(3);
+  std::array<TaskGraph::Task, 3> tasks;
+  std::latch started(3);
+  TaskGraph graph(pool);
+  for (TaskGraph::Task& task : tasks) graph.add_task(task, {}, {}, [&] { started.arrive_and_wait(); });
+  graph.wait_for_event();
+  for (const TaskGraph::Task& task : tasks) EXPECT_TRUE(graph.is_finished(task));
+}
+
+TEST(TaskGraph, RethrowsAnExceptionAndSkipsTheDependents) {
+  for (const size_t thread_count : {1, 3}) {
+    ThreadPool pool(thread_count);
+    std::array<TaskGraph::Task, 2> tasks;
+    TaskGraph graph(pool);
+    graph.add_task(tasks[0], {}, {}, [] { throw InputError("failed task"); });
+    graph.add_task(tasks[1], {}, std::array{tasks.data()}, [] { FAIL(); });
+    EXPECT_THROW(graph.wait_for_event(), InputError);
+    EXPECT_FALSE(graph.is_active());
+  }
+}
+
+TEST(TaskGraph, CancellingLetsOnlyTheRunningTaskFinish) {
+  ThreadPool pool(2);
+  std::array<TaskGraph::Task, 2> tasks;
+  std::latch started(1);
+  std::latch cancelled(1);
+  TaskGraph graph(pool);
+  graph.add_task(tasks[0], {}, {}, [&] {
+    started.count_down();
+    cancelled.wait();
+  });
+  graph.add_task(tasks[1], {}, std::array{tasks.data()}, [] { FAIL(); });
+  started.wait();
+  EXPECT_TRUE(graph.cancel_tasks());
+  cancelled.count_down();
+  graph.wait_for_event();
+  EXPECT_TRUE(graph.is_finished(tasks[0]));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <deque>
 #include <random>
 
+#include "storage/entity_codec.h"
 #include "support/box_domain.h"
 #include "support/entity_order.h"
 
@@ -47,13 +48,13 @@ void append_regions(const OctreeCell& cell, const Box3& focus, Random& random, s
 
 /// A map whose finest cells touch the centre from one quadrant, so that leaves eight levels apart share a
 /// corner.
-RegionMap make_corner_map(Random& random) {
+RegionMapPointer make_corner_map(Random& random) {
   const Point3 corner = {kCenter.x - static_cast<int32_t>(random() % 2) * 8192,
                          kCenter.y - static_cast<int32_t>(random() % 2) * 8192, 0};
   const Box3 bounds = make_test_domain().get_bounds();
   std::vector<Region> regions;
   append_regions(make_root_cell(bounds), {corner, {corner.x + 8192, corner.y + 8192, 8192}}, random, regions);
-  return {bounds, {}, std::move(regions)};
+  return std::make_shared<const RegionMap>(bounds, SplitRule{}, std::move(regions));
 }
 
 void move_entity(Entity& entity, Random& random) {
@@ -66,11 +67,50 @@ void move_entity(Entity& entity, Random& random) {
   entity.timer = random();
 }
 
+/// Batches have from one to `max_batch_size` regions.
+RegionSet make_region_set(const RegionMapPointer& map, NodeId node, uint32_t max_batch_size, Random& random) {
+  RegionSet set(map, node);
+  for (uint32_t begin = 0; begin < set.regions.size(); begin = set.batches.back().end) {
+    const size_t end = std::min<size_t>(begin + 1 + random() % max_batch_size, set.regions.size());
+    set.batches.push_back({begin, static_cast<uint32_t>(end)});
+  }
+  return set;
+}
+
+/// One node's data in one tick.
+struct NodeExchange {
+  NodeExchange(NodeId node, RegionSet source_set, RegionSet target_set)
+      : sources(std::move(source_set)),
+        targets(std::move(target_set)),
+        exchange(node, kReach, sources, targets) {}
+
+  /// Calls `route` with the outboxes of `producer`.
+  void fill_parcels(size_t producer, const std::function<void(Outboxes&)>& route) {
+    Outboxes outboxes;
+    outboxes.reset_outboxes(exchange.get_producer(producer).link_count);
+    route(outboxes);
+    outboxes.fill_parcels(exchange.get_producer(producer).select_parcels(parcels));
+  }
+
+  Parcel join_parcels(std::span<const EntityExchange::Input> inputs) const {
+    Parcel joined;
+    for (const EntityExchange::Input& input : inputs) {
+      std::ranges::copy(parcels[input.link].arrivals, std::back_inserter(joined.arrivals));
+      std::ranges::copy(parcels[input.link].ghosts, std::back_inserter(joined.ghosts));
+    }
+    return joined;
+  }
+
+  RegionSet sources;
+  RegionSet targets;
+  EntityExchange exchange;
+  std::vector<Parcel> parcels{exchange.get_link_count()};
+};
+
 /// Runs the exchanges of all nodes on entities that walk at random, appear and disappear.
 class EntityExchangeTest : public testing::Test {
  protected:
   EntityExchangeTest() {
-    for (NodeId node = 0; node < kNodeCount; ++node) exchanges_.emplace_back(node, kReach);
     for (; next_id_ < 3000; ++next_id_) {
       const int32_t spread = next_id_ % 3 == 0 ? 90000 : 12000;
       entities_.push_back(
@@ -81,12 +121,13 @@ class EntityExchangeTest : public testing::Test {
   }
 
   /// Steps the entities of `region`, and returns those that stay in its successor.
-  std::vector<Entity> route_region(const Region& region, size_t source, std::vector<Entity>& next_entities) {
-    std::vector<Entity> entities;
+  std::vector<Entity> route_region(const Region& region, size_t source, Outboxes& outboxes,
+                                   std::vector<Entity>& next_entities) {
+    std::vector<Entity>& entities = routed_entities_.emplace_back();
     std::ranges::copy_if(entities_, std::back_inserter(entities),
                          [&](const Entity& entity) { return region.bounds.contains(entity.position); });
     std::vector<uint32_t> removed_indices;
-    std::vector<Entity> births;
+    std::vector<Entity>& births = routed_entities_.emplace_back();
     for (uint32_t index = 0; index < entities.size(); ++index) {
       move_entity(entities[index], random_);
       if (random_() % 50 == 0) {
@@ -98,33 +139,37 @@ class EntityExchangeTest : public testing::Test {
                                                                                           : entities[index]);
     }
     std::vector<uint32_t> departed_indices;
-    exchanges_[region.owner].route_source(source, {entities, removed_indices, births}, departed_indices);
-    remove_entities(entities, departed_indices);
-    return entities;
+    nodes_[region.owner].exchange.route_source(source, {entities, removed_indices, births}, outboxes,
+                                               departed_indices);
+    std::vector<Entity> retained = entities;
+    remove_entities(retained, departed_indices);
+    return retained;
   }
 
   void deliver_messages(const RegionMap& source_map, const RegionMap& target_map) {
-    std::vector<std::vector<PeerMessage>> inboxes(kNodeCount);
     for (NodeId node = 0; node < kNodeCount; ++node) {
-      const Peers peers = exchanges_[node].list_peers();
-      for (const NodeId peer : peers.receivers)
-        inboxes[peer].push_back({node, exchanges_[node].encode_message(peer)});
+      const Peers& peers = nodes_[node].exchange.get_peers();
       const Peers expected_peers = find_peers(source_map, target_map, kReach, node);
-      EXPECT_EQ(peers.receivers, expected_peers.receivers);
-      EXPECT_EQ(peers.senders, expected_peers.senders);
-    }
-    for (NodeId node = 0; node < kNodeCount; ++node) {
-      std::ranges::shuffle(inboxes[node], random_);
-      EXPECT_EQ(inboxes[node].size(), exchanges_[node].list_peers().senders.size());
-      for (const PeerMessage& message : inboxes[node]) exchanges_[node].decode_message(message);
+      ASSERT_EQ(peers.receivers, expected_peers.receivers);
+      ASSERT_EQ(peers.senders, expected_peers.senders);
+      for (size_t index = 0; index < peers.receivers.size(); ++index) {
+        Parcel message = nodes_[node].join_parcels(nodes_[node].exchange.get_receiver_inputs(index));
+        std::ranges::copy(message.arrivals, std::back_inserter(message.ghosts));
+        NodeExchange& receiver = nodes_[peers.receivers[index]];
+        const std::vector<NodeId>& senders = receiver.exchange.get_peers().senders;
+        const size_t sender = std::ranges::find(senders, node) - senders.begin();
+        ASSERT_LT(sender, senders.size());
+        receiver.fill_parcels(receiver.sources.batches.size() + sender, [&](Outboxes& outboxes) {
+          receiver.exchange.route_received_entities(sender, message.ghosts, outboxes);
+        });
+      }
     }
   }
 
   /// `owned` has the entities that stayed in `regions`.
   void check_batch(std::span<const Region> regions, size_t batch, std::vector<Entity> owned) {
-    std::vector<Entity> arrivals;
-    std::vector<Entity> ghosts;
-    exchanges_[regions.front().owner].collect_batch(batch, arrivals, ghosts);
+    const NodeExchange& node = nodes_[regions.front().owner];
+    const auto [arrivals, ghosts] = node.join_parcels(node.exchange.get_batch_inputs(batch));
     owned.insert(owned.end(), arrivals.begin(), arrivals.end());
     std::vector<Entity> expected_owned;
     std::vector<Entity> expected_ghosts;
@@ -147,29 +192,30 @@ class EntityExchangeTest : public testing::Test {
     EXPECT_TRUE(sort_by_id(ghosts) == expected_ghosts) << "region " << regions.front().key;
   }
 
-  /// Batches have from one to `max_batch_size` regions.
-  void check_tick(const RegionMap& source_map, const RegionMap& target_map, uint32_t max_batch_size) {
-    std::vector<std::vector<Region>> targets(kNodeCount);
-    std::vector<std::vector<BatchRange>> batches(kNodeCount);
-    for (const Region& region : target_map.get_regions()) targets[region.owner].push_back(region);
-    for (NodeId node = 0; node < kNodeCount; ++node) {
-      for (uint32_t begin = 0; begin < targets[node].size(); begin = batches[node].back().end) {
-        const size_t end = std::min<size_t>(begin + 1 + random_() % max_batch_size, targets[node].size());
-        batches[node].push_back({begin, static_cast<uint32_t>(end)});
-      }
-      exchanges_[node].set_maps(source_map, target_map, batches[node]);
-    }
+  void check_tick(const RegionMapPointer& source_map, const RegionMapPointer& target_map,
+                  uint32_t max_batch_size) {
+    nodes_.clear();
+    routed_entities_.clear();
     std::vector<Entity> next_entities;
     std::map<CellKey, std::vector<Entity>> retained;
-    std::vector<size_t> counts(kNodeCount);
-    for (const Region& region : source_map.get_regions()) {
-      retained[region.key] = route_region(region, counts[region.owner]++, next_entities);
+    for (NodeId id = 0; id < kNodeCount; ++id) {
+      RegionSet sources = make_region_set(source_map, id, max_batch_size, random_);
+      NodeExchange& node = nodes_.emplace_back(id, std::move(sources),
+                                               make_region_set(target_map, id, max_batch_size, random_));
+      for (size_t producer = 0; const Batch& batch : node.sources.batches) {
+        node.fill_parcels(producer++, [&](Outboxes& outboxes) {
+          for (uint32_t source = batch.begin; source < batch.end; ++source) {
+            const Region& region = node.sources.regions[source];
+            retained[region.key] = route_region(region, source, outboxes, next_entities);
+          }
+        });
+      }
     }
     entities_ = sort_by_id(next_entities);
-    deliver_messages(source_map, target_map);
-    for (NodeId node = 0; node < kNodeCount; ++node) {
-      for (size_t batch = 0; const auto [begin, end] : batches[node]) {
-        const auto regions = std::span(targets[node]).subspan(begin, end - begin);
+    deliver_messages(*source_map, *target_map);
+    for (const NodeExchange& node : nodes_) {
+      for (size_t batch = 0; const auto [begin, end, entity_count] : node.targets.batches) {
+        const auto regions = std::span(node.targets.regions).subspan(begin, end - begin);
         std::vector<Entity> owned;
         for (const Region& region : regions)
           std::ranges::copy(retained[region.key], std::back_inserter(owned));
@@ -179,25 +225,27 @@ class EntityExchangeTest : public testing::Test {
   }
 
   Random random_{1};
-  std::deque<EntityExchange> exchanges_;
+  std::deque<NodeExchange> nodes_;
+  /// What the outboxes refer to.
+  std::deque<std::vector<Entity>> routed_entities_;
   EntityId next_id_ = 0;
   std::vector<Entity> entities_;
 };
 
 TEST_F(EntityExchangeTest, EqualsBruteForceAtCornersEightLevelsApart) {
-  const RegionMap map = make_corner_map(random_);
+  const RegionMapPointer map = make_corner_map(random_);
   std::vector<uint32_t> indices;
-  map.find_intersecting_regions(make_point_box(kCenter).get_grown(1), indices);
-  const auto get_depth = [&](uint32_t index) { return get_key_depth(map.get_regions()[index].key); };
+  map->find_intersecting_regions(make_point_box(kCenter).get_grown(1), indices);
+  const auto get_depth = [&](uint32_t index) { return get_key_depth(map->get_regions()[index].key); };
   const auto [shallowest, deepest] = std::ranges::minmax(indices, {}, get_depth);
   ASSERT_EQ(get_depth(deepest) - get_depth(shallowest), 8);
   for (int tick = 0; tick < 20; ++tick) check_tick(map, map, tick < 10 ? 1 : 6);
 }
 
 TEST_F(EntityExchangeTest, EqualsBruteForceWhileTheMapChanges) {
-  RegionMap map = make_corner_map(random_);
+  RegionMapPointer map = make_corner_map(random_);
   for (int tick = 0; tick < 40; ++tick) {
-    const RegionMap next_map = tick % 4 == 3 ? map : make_corner_map(random_);
+    const RegionMapPointer next_map = tick % 4 == 3 ? map : make_corner_map(random_);
     check_tick(map, next_map, 1 + tick % 7);
     map = next_map;
   }
@@ -205,12 +253,15 @@ TEST_F(EntityExchangeTest, EqualsBruteForceWhileTheMapChanges) {
 
 TEST(EntityExchange, RejectsEntitiesThatBreakTheReach) {
   const Box3 bounds = {{0, 0, 0}, {10000, 10000, 1}};
-  const RegionMap map(bounds, {}, {{kRootKey, bounds}});
-  EntityExchange exchange(0, kReach);
-  exchange.set_maps(map, map, std::vector<BatchRange>{{0, 1}});
+  RegionSet set(
+      std::make_shared<const RegionMap>(bounds, SplitRule{}, std::vector<Region>{{kRootKey, bounds}}), 0);
+  set.divide_into_batches({}, 1);
+  const EntityExchange exchange(0, kReach, set, set);
+  Outboxes outboxes;
+  outboxes.reset_outboxes(1);
   const auto expect_error = [&](const Entity& entity, const char* text) {
     std::vector<uint32_t> departed_indices;
-    EXPECT_THAT([&] { exchange.route_source(0, {std::span(&entity, 1)}, departed_indices); },
+    EXPECT_THAT([&] { exchange.route_source(0, {std::span(&entity, 1)}, outboxes, departed_indices); },
                 testing::ThrowsMessage<Error>(testing::HasSubstr(text)));
   };
   expect_error({.position = {10500, 0, 0}}, "maximum displacement");

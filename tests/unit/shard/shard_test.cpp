@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <random>
 
 #include "compiler/compiler.h"
 #include "importer/city/city.h"
@@ -162,7 +163,7 @@ TEST_F(ShardTest, RestartsFromStoredRecordsOnAnotherNodeCountAtEveryTick) {
       loaded[loader].push_back({key, stored.entities});
     }
     ShardCluster cluster(get_model(), pool_, {{40}, make_planner_nodes(node_count)});
-    cluster.restore_run(reference_.get_summary().tick, *restore_region_map(layout, *make_domain(get_model())),
+    cluster.restore_run(reference_.get_summary().tick, restore_region_map(layout, *make_domain(get_model())),
                         loaded);
     check_ticks(cluster, 1);
   }
@@ -177,10 +178,82 @@ TEST_F(ShardTest, RestartsFromTheTilesOfAReferenceRun) {
     loaded[3].push_back({tile, reference_.get_tiles()[tile].entities});
   }
   ShardCluster cluster(get_model(), pool_, {{40}, make_planner_nodes(4)});
-  cluster.restore_run(100, *restore_region_map(layout, *make_domain(get_model())), loaded);
+  cluster.restore_run(100, restore_region_map(layout, *make_domain(get_model())), loaded);
   EXPECT_GT(cluster.get_map()->get_regions().size(), 10);
   check_ticks(cluster, 30);
 }
+
+/// Shards that have all ticks open at once, and receive their messages in a random order.
+class OpenTicksTest : public ShardTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  static constexpr NodeId kNodeCount = 4;
+  static constexpr Tick kTickCount = 120;
+
+  /// Takes the maps from a cluster in lockstep.
+  void open_ticks(const PlannerOptions& options) {
+    ShardCluster cluster(get_model(), pool_, {options, make_planner_nodes(kNodeCount)});
+    cluster.start_run();
+    for (NodeId node = 0; node < kNodeCount; ++node)
+      shards_.emplace_back(get_model(), pools_.emplace_back(GetParam()), node)
+          .begin_initial_tick(cluster.get_map());
+    for (Tick tick = 1; tick < kTickCount; ++tick) {
+      cluster.advance_tick();
+      for (Shard& shard : shards_) shard.begin_next_tick(cluster.get_map());
+    }
+  }
+
+  void compute_node(NodeId node) {
+    const ShardProgress progress = shards_[node].wait_for_progress();
+    for (const PeerMessage& message : progress.outgoing)
+      undelivered_.emplace_back(message.peer, PeerMessage{message.tick, node, message.payload});
+    for (const ShardOutput& output : progress.outputs) {
+      ASSERT_EQ(output.tick, finished_counts_[node]++);
+      ASSERT_LT(output.tick, progress.sent_tick_count);
+      states_[output.tick] += output.state;
+    }
+  }
+
+  void check_states() {
+    std::mt19937 random(1);
+    while (!undelivered_.empty() || std::ranges::any_of(shards_, &Shard::is_active)) {
+      compute_node(random() % kNodeCount);
+      if (undelivered_.empty() || random() % 2 == 0) continue;
+      const auto entry = undelivered_.begin() + random() % undelivered_.size();
+      for (int copy = 0; copy < 2; ++copy) shards_[entry->first].add_message(entry->second);
+      undelivered_.erase(entry);
+    }
+    for (Tick tick = 0; tick < kTickCount; ++tick, reference_.advance_tick())
+      ASSERT_TRUE(states_[tick] == reference_.get_summary().state) << "tick " << tick;
+  }
+
+  std::deque<ThreadPool> pools_;
+  std::deque<Shard> shards_;
+  /// Each with its receiver.
+  std::vector<std::pair<NodeId, PeerMessage>> undelivered_;
+  std::array<Tick, kNodeCount> finished_counts_{};
+  std::array<StateSummary, kTickCount> states_;
+};
+
+TEST_P(OpenTicksTest, EqualTheReference) {
+  open_ticks({10});
+  check_states();
+}
+
+TEST_P(OpenTicksTest, EqualTheReferenceWithANewMapOnEveryTick) {
+  open_ticks({.split_threshold = 40, .is_change_forced = true});
+  check_states();
+}
+
+TEST_P(OpenTicksTest, FinishNoTickWithoutItsMessages) {
+  open_ticks({10});
+  while (shards_[0].is_active()) compute_node(0);
+  EXPECT_EQ(finished_counts_[0], 0);
+  EXPECT_FALSE(shards_[0].list_awaited_senders(0).empty());
+  check_states();
+  EXPECT_TRUE(shards_[0].list_awaited_senders(kTickCount - 1).empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Threads, OpenTicksTest, testing::Values(1, 3));
 
 void check_benchmark_city(const std::vector<PlannerNode>& nodes, const PlannerOptions& options = {}) {
   ThreadPool pool(4);
@@ -201,11 +274,7 @@ TEST(ShardCluster, EqualsTheReferenceInTheBenchmarkCityOnManyThreads) {
   check_benchmark_city(make_planner_nodes(24));
 }
 
-TEST(ShardCluster, EqualsTheReferenceOnNodesLargeEnoughToStepTheirBordersFirst) {
-  check_benchmark_city(make_planner_nodes(2, 1, 2));
-}
-
-TEST(ShardCluster, EqualsTheReferenceWhenEarlyStepsMeetANewMapOnEveryTick) {
+TEST(ShardCluster, EqualsTheReferenceOnLargeNodesWithANewMapOnEveryTick) {
   check_benchmark_city(make_planner_nodes(2, 1, 4), {.split_threshold = 400, .is_change_forced = true});
 }
 

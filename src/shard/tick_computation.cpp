@@ -1,0 +1,287 @@
+#include "shard/tick_computation.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "storage/chain.h"
+
+namespace throng {
+namespace {
+
+/// One thread's scratch memory, which outlasts the shards that use it.
+struct Scratch {
+  StepWorkspace workspace;
+  std::vector<Entity> owned;
+  std::vector<Entity> ghosts;
+  StepOutput output;
+  Outboxes outboxes;
+  std::vector<uint32_t> removed_indices;
+  std::vector<uint32_t> departed_indices;
+};
+
+Scratch& get_scratch() {
+  thread_local Scratch scratch;
+  return scratch;
+}
+
+/// Appends `entities` to `output`, and frees them.
+void move_entities(std::vector<Entity>& entities, std::vector<Entity>& output) {
+  output.insert(output.end(), entities.begin(), entities.end());
+  entities = std::vector<Entity>();
+}
+
+std::span<const Entity> concatenate_entities(const RegionSet& set, const Batch& batch,
+                                             std::vector<Entity>& buffer) {
+  if (batch.end - batch.begin == 1) return set.states[batch.begin]->entities;
+  const auto states = std::span(set.states).subspan(batch.begin, batch.end - batch.begin);
+  size_t entity_count = 0;
+  for (const auto& state : states) entity_count += state->entities.size();
+  buffer.clear();
+  buffer.reserve(entity_count);
+  for (const auto& state : states)
+    buffer.insert(buffer.end(), state->entities.begin(), state->entities.end());
+  return buffer;
+}
+
+void append_record(std::vector<ReplicaRecords>& frames, NodeId replica, Record record) {
+  auto frame = std::ranges::find(frames, replica, &ReplicaRecords::replica);
+  if (frame == frames.end()) frame = frames.insert(frame, {replica});
+  frame->records.push_back(std::move(record));
+}
+
+/// One stream for each of `peers`, which continues the one with the same peer in `previous_streams`.
+template <typename Stream>
+void continue_streams(std::span<const NodeId> previous_peers, const std::vector<Stream>& previous_streams,
+                      std::span<const NodeId> peers, std::vector<Stream>& streams) {
+  for (size_t index = 0; index < peers.size(); ++index) {
+    const uint32_t previous_index = find_peer_index(previous_peers, peers[index]);
+    if (previous_index != kNoIndex) streams[index].state = previous_streams[previous_index].state;
+  }
+}
+
+}  // namespace
+
+uint32_t find_peer_index(std::span<const NodeId> peers, NodeId peer) {
+  const auto found = std::ranges::lower_bound(peers, peer);
+  return found != peers.end() && *found == peer ? found - peers.begin() : kNoIndex;
+}
+
+TickPlan::TickPlan(const ShardContext& context, std::shared_ptr<const RegionSet> source_set,
+                   std::shared_ptr<const RegionSet> target_set)
+    : sources(std::move(source_set)),
+      targets(std::move(target_set)),
+      exchange(context.node, context.model.get_reach(), *sources, *targets) {}
+
+TickComputation::TickComputation(const ShardContext& context, Tick tick, Kind kind,
+                                 std::shared_ptr<const TickPlan> plan, TickComputation* previous)
+    : context_(context),
+      tick_(tick),
+      kind_(kind),
+      plan_(std::move(plan)),
+      previous_(previous),
+      parcels_(plan_->exchange.get_link_count()),
+      source_results_(plan_->sources->batches.size()),
+      target_results_(plan_->targets->regions.size()),
+      outgoing_streams_(plan_->exchange.get_peers().receivers.size()),
+      incoming_streams_(plan_->exchange.get_peers().senders.size()) {
+  if (previous == nullptr) return;
+  const Peers& peers = plan_->exchange.get_peers();
+  const Peers& previous_peers = previous->plan_->exchange.get_peers();
+  continue_streams(previous_peers.receivers, previous->outgoing_streams_, peers.receivers, outgoing_streams_);
+  continue_streams(previous_peers.senders, previous->incoming_streams_, peers.senders, incoming_streams_);
+}
+
+bool TickComputation::is_retained() const {
+  return context_.retention_interval_ticks != 0 && tick_ % context_.retention_interval_ticks == 0;
+}
+
+void TickComputation::take_ghosts(size_t batch_index, std::vector<Entity>& ghosts) {
+  for (const EntityExchange::Input& input : plan_->exchange.get_batch_inputs(batch_index))
+    move_entities(parcels_[input.link].ghosts, ghosts);
+}
+
+void TickComputation::step_batch(size_t batch_index) {
+  Scratch& scratch = get_scratch();
+  const Batch& batch = plan_->sources->batches[batch_index];
+  SourceBatchResult& result = source_results_[batch_index];
+  const std::span<const Entity> owned = concatenate_entities(*plan_->sources, batch, scratch.owned);
+  StepOutput& output = scratch.output;
+  scratch.ghosts.clear();
+  if (kind_ == Kind::kStepped) previous_->take_ghosts(batch_index, scratch.ghosts);
+  if (kind_ == Kind::kStepped && !owned.empty()) {
+    context_.model.step_entities(tick_ - 1, owned, scratch.ghosts, scratch.workspace, output);
+  } else {
+    output.next.assign(owned.begin(), owned.end());
+    output = {.next = std::move(output.next)};
+    if (kind_ == Kind::kInitial) output.tally = tally_initial_entities(owned);
+  }
+  result = {output.tally, output.candidate_count};
+  if (kind_ == Kind::kStepped) record_costs(batch, scratch.ghosts.size(), output, result);
+
+  const EntityExchange::Producer& producer = plan_->exchange.get_producer(batch_index);
+  scratch.outboxes.reset_outboxes(producer.link_count);
+  route_output(batch, owned, output);
+  scratch.outboxes.fill_parcels(producer.select_parcels(parcels_));
+}
+
+void TickComputation::record_costs(const Batch& batch, size_t ghost_count, const StepOutput& output,
+                                   SourceBatchResult& result) {
+  for (uint32_t source = batch.begin; source < batch.end; ++source) {
+    RegionState& state = *plan_->sources->states[source];
+    const size_t count = state.entities.size();
+    const auto get_part = [&](uint64_t total) { return count == 0 ? 0 : total * count / output.next.size(); };
+    state.ghost_count = get_part(ghost_count);
+    const uint64_t agent_count = state.summary.agent_count;
+    state.cost =
+        StepWork{agent_count, count - agent_count, state.ghost_count, get_part(output.candidate_count)}
+            .get_cost();
+    result.cost += state.cost;
+  }
+}
+
+void TickComputation::route_output(const Batch& batch, std::span<const Entity> previous, StepOutput& output) {
+  std::vector<uint32_t>& removed_indices = get_scratch().removed_indices;
+  std::span<Entity> births = output.births;
+  for (uint32_t source = batch.begin, offset = 0; source < batch.end; ++source) {
+    const uint32_t count = plan_->sources->states[source]->entities.size();
+    removed_indices.clear();
+    for (const uint32_t index : output.removed_indices) {
+      if (index >= offset && index - offset < count) removed_indices.push_back(index - offset);
+    }
+    // The last region takes the births that are within no region's reach, and rejects them.
+    const std::span<Entity> other_births = std::ranges::partition(births, [&](const Entity& birth) {
+      return source + 1 == batch.end || plan_->exchange.is_within_reach(source, birth);
+    });
+    route_source(source, previous.subspan(offset, count),
+                 {std::span(output.next).subspan(offset, count), removed_indices,
+                  births.first(births.size() - other_births.size())});
+    births = other_births;
+    offset += count;
+  }
+}
+
+void TickComputation::route_source(size_t source, std::span<const Entity> previous,
+                                   const SourceEntities& stepped) {
+  Scratch& scratch = get_scratch();
+  const Region& region = plan_->sources->regions[source];
+  RegionState& state = *plan_->sources->states[source];
+  plan_->exchange.route_source(source, stepped, scratch.outboxes, scratch.departed_indices);
+  const uint32_t successor = plan_->exchange.get_successor(source);
+  if (successor == kNoIndex) {
+    state = {};
+    return;
+  }
+  if (state.has_chain && plan_->targets->regions[successor].replica == region.replica &&
+      !is_snapshot_due(region.key, tick_) && !is_retained()) {
+    encode_changes(previous, stepped.entities, scratch.departed_indices, state.delta.emplace());
+  }
+  state.keep_entities(stepped.entities, scratch.departed_indices);
+}
+
+SharedBytes TickComputation::encode_message(size_t receiver) {
+  auto& stream = outgoing_streams_[receiver];
+  const std::span<const EntityExchange::Input> inputs = plan_->exchange.get_receiver_inputs(receiver);
+  for (const EntityExchange::Input& input : inputs)
+    stream.entity_count += parcels_[input.link].arrivals.size() + parcels_[input.link].ghosts.size();
+  std::vector<Entity> entities;
+  entities.reserve(stream.entity_count);
+  for (const EntityExchange::Input& input : inputs) {
+    move_entities(parcels_[input.link].arrivals, entities);
+    move_entities(parcels_[input.link].ghosts, entities);
+  }
+  Bytes payload;
+  stream.state->encode_set(entities, payload);
+  stream.byte_count = payload.size();
+  return share_bytes(std::move(payload));
+}
+
+void TickComputation::decode_message(size_t sender, ByteSpan payload) {
+  auto& stream = incoming_streams_[sender];
+  std::vector<Entity>& entities = *stream.state;
+  ByteReader reader(payload);
+  apply_delta(reader, entities);
+  stream.entity_count = entities.size();
+  // The message of a new map may carry whole regions.
+  if (entities.capacity() > 4 * entities.size()) entities.shrink_to_fit();
+  const EntityExchange::Producer& producer = plan_->exchange.get_producer(source_results_.size() + sender);
+  Outboxes& outboxes = get_scratch().outboxes;
+  outboxes.reset_outboxes(producer.link_count);
+  plan_->exchange.route_received_entities(sender, entities, outboxes);
+  outboxes.fill_parcels(producer.select_parcels(parcels_));
+}
+
+void TickComputation::finish_batch(size_t batch_index) {
+  const RegionSet& targets = *plan_->targets;
+  std::vector<Entity> all_arrivals;
+  for (const EntityExchange::Input& input : plan_->exchange.get_batch_inputs(batch_index))
+    move_entities(parcels_[input.link].arrivals, all_arrivals);
+  std::span<Entity> arrivals = all_arrivals;
+  for (uint32_t target = targets.batches[batch_index].begin; target < targets.batches[batch_index].end;
+       ++target) {
+    const Region& region = targets.regions[target];
+    RegionState& state = *targets.states[target];
+    const std::span<Entity> others = std::ranges::partition(
+        arrivals, [&](const Entity& entity) { return region.bounds.contains(entity.position); });
+    state.add_arrivals(arrivals.first(arrivals.size() - others.size()));
+    arrivals = others;
+    TargetResult& result = target_results_[target];
+    result.summary = state.summary;
+    if (kind_ != Kind::kRestored) result.records = take_records(region.key, state);
+    if (is_load_due()) result.load = state.describe_load(region.key, *targets.map);
+  }
+}
+
+std::vector<Record> TickComputation::take_records(CellKey key, RegionState& state) const {
+  std::vector<Record> records;
+  records.push_back(state.take_record(key));
+  if (is_retained()) records.push_back({{key, RecordKind::kRetained}});
+  if (context_.density_grid.is_sampled(tick_) && !state.entities.empty())
+    records.push_back({{key, RecordKind::kDensity}, encode_density(context_.density_grid, state.entities)});
+  return records;
+}
+
+ShardOutput TickComputation::take_output() {
+  ShardOutput output = {.tick = tick_,
+                        .region_count = static_cast<uint32_t>(target_results_.size()),
+                        .sender_count = static_cast<uint32_t>(incoming_streams_.size())};
+  if (is_load_due()) output.load = {context_.node, tick_};
+  for (size_t target = 0; target < target_results_.size(); ++target) {
+    const Region& region = plan_->targets->regions[target];
+    TargetResult& result = target_results_[target];
+    output.region_key_hash += mix_bits(region.key);
+    output.state += result.summary;
+    for (Record& record : result.records) append_record(output.frames, region.replica, std::move(record));
+    if (output.load) output.load->regions.push_back(std::move(result.load));
+  }
+  for (const SourceBatchResult& result : source_results_) {
+    output.tally += result.tally;
+    output.candidate_count += result.candidate_count;
+  }
+  for (const auto& stream : outgoing_streams_) {
+    output.ghost_count += stream.entity_count;
+    output.ghost_bytes += stream.byte_count;
+  }
+  for (const auto& stream : incoming_streams_) output.received_ghost_count += stream.entity_count;
+  if (output.load) {
+    output.load->entity_count = output.state.entity_count;
+    output.load->received_ghost_count = output.received_ghost_count;
+    output.load->peer_count = output.sender_count;
+  }
+  return output;
+}
+
+uint64_t TickComputation::get_cost() const {
+  uint64_t cost = 0;
+  for (const SourceBatchResult& result : source_results_) cost += result.cost;
+  return cost;
+}
+
+EntityCounts TickComputation::count_entities() const {
+  EntityCounts counts;
+  for (size_t target = 0; target < target_results_.size(); ++target)
+    counts.emplace_hint(counts.end(), plan_->targets->regions[target].key,
+                        target_results_[target].summary.entity_count);
+  return counts;
+}
+
+}  // namespace throng

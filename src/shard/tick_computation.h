@@ -1,0 +1,111 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "shard/entity_exchange.h"
+#include "shard/shard.h"
+#include "storage/density.h"
+#include "storage/entity_codec.h"
+
+namespace throng {
+
+/// What all ticks of a shard share.
+struct ShardContext {
+  const Model& model;
+  NodeId node = 0;
+  Tick retention_interval_ticks = 0;
+  DensityGrid density_grid;
+};
+
+/// A node's regions before and after a step, and the exchange between them. Consecutive ticks share it while
+/// `sources` and `targets` are one set.
+struct TickPlan {
+  TickPlan(const ShardContext& context, std::shared_ptr<const RegionSet> source_set,
+           std::shared_ptr<const RegionSet> target_set);
+
+  std::shared_ptr<const RegionSet> sources;
+  std::shared_ptr<const RegionSet> targets;
+  EntityExchange exchange;
+};
+
+/// The data of one tick of a shard, and the work on it. The work methods may run concurrently, each once for
+/// each index, and after those that fill the parcels that it reads.
+class TickComputation {
+ public:
+  enum class Kind : uint8_t { kInitial, kRestored, kStepped };
+
+  /// `previous` is null unless `kind` is kStepped; its targets are the sources of `plan`, and it must exist
+  /// until all batches are stepped.
+  TickComputation(const ShardContext& context, Tick tick, Kind kind, std::shared_ptr<const TickPlan> plan,
+                  TickComputation* previous);
+
+  Tick get_tick() const { return tick_; }
+  const std::shared_ptr<const TickPlan>& get_plan() const { return plan_; }
+
+  /// Steps a batch of sources if the kind is kStepped, and fills its parcels. Requires that the previous tick
+  /// has finished that batch.
+  void step_batch(size_t batch_index);
+
+  /// Requires that the previous tick has encoded its message to the same peer.
+  SharedBytes encode_message(size_t receiver);
+
+  /// Fills the parcels of `sender`. Requires that the previous tick has decoded its message from the same
+  /// peer. Throws CorruptDataError.
+  void decode_message(size_t sender, ByteSpan payload);
+
+  /// Adds the arrivals to a batch of targets, and makes their records.
+  void finish_batch(size_t batch_index);
+
+  /// These three require that all work is done. The load has no completed cost.
+  ShardOutput take_output();
+  uint64_t get_cost() const;
+  EntityCounts count_entities() const;
+
+ private:
+  struct SourceBatchResult {
+    StepTally tally;
+    uint64_t candidate_count = 0;
+    uint64_t cost = 0;
+  };
+  struct TargetResult {
+    StateSummary summary;
+    std::vector<Record> records;
+    RegionLoad load;
+  };
+  /// A stream lasts for as long as its peer remains one, on both sides.
+  template <typename State>
+  struct PeerStream {
+    std::shared_ptr<State> state = std::make_shared<State>();
+    /// Of this tick's message.
+    size_t entity_count = 0;
+    size_t byte_count = 0;
+  };
+
+  bool is_retained() const;
+  bool is_load_due() const { return tick_ % kLoadReportIntervalTicks == 0; }
+  /// Appends the ghosts of a batch of targets to `ghosts`, and frees them.
+  void take_ghosts(size_t batch_index, std::vector<Entity>& ghosts);
+  void record_costs(const Batch& batch, size_t ghost_count, const StepOutput& output,
+                    SourceBatchResult& result);
+  void route_output(const Batch& batch, std::span<const Entity> previous, StepOutput& output);
+  void route_source(size_t source, std::span<const Entity> previous, const SourceEntities& stepped);
+  std::vector<Record> take_records(CellKey key, RegionState& state) const;
+
+  const ShardContext& context_;
+  const Tick tick_;
+  const Kind kind_;
+  const std::shared_ptr<const TickPlan> plan_;
+  TickComputation* const previous_;
+  /// By link. Each consumer frees what it has read.
+  std::vector<Parcel> parcels_;
+  std::vector<SourceBatchResult> source_results_;
+  std::vector<TargetResult> target_results_;
+  std::vector<PeerStream<EntityStreamEncoder>> outgoing_streams_;
+  std::vector<PeerStream<std::vector<Entity>>> incoming_streams_;
+};
+
+/// The index of `peer` in `peers`, or kNoIndex.
+uint32_t find_peer_index(std::span<const NodeId> peers, NodeId peer);
+
+}  // namespace throng
