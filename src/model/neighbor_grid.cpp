@@ -57,9 +57,9 @@ class EntityReader {
 
   /// Contains all entities that get a slot; its corners are reversed if there is none.
   Box2 read_entities() {
-    read_span<true>(input_.owned, 0);
+    read_span<true>(input_.owned, input_.steered.data(), 0);
     bounds_ = bounds_.get_grown(kInteractionRangeMm);
-    read_span<false>(input_.halo, input_.owned.size());
+    read_span<false>(input_.halo, input_.halo.data(), input_.owned.size());
     return bounds_;
   }
 
@@ -72,8 +72,7 @@ class EntityReader {
   };
 
   template <bool kIsOwned>
-  void read_span(std::span<const Entity> entities, size_t first_source) {
-    const Entity* const steered = kIsOwned ? input_.steered.data() : entities.data();
+  void read_span(std::span<const Entity> entities, const Entity* steered, size_t first_source) {
     for (size_t index = 0; index < entities.size(); index += kChunkSize) {
       Chunk chunk = {&entities[index], steered + index, first_source + index,
                      std::min(kChunkSize, entities.size() - index)};
@@ -113,6 +112,7 @@ class EntityReader {
     for (size_t index = 0; index < chunk.count; ++index) {
       const Entity& entity = chunk.entities[index];
       __builtin_prefetch(&entity + kChunkSize);
+      if constexpr (kIsOwned) __builtin_prefetch(chunk.steered + index + kChunkSize);
       if (entity.get_kind() != EntityKind::kPedestrian) [[unlikely]] {
         add_other_entity<kIsOwned>(entity);
         classes_[index] = kNoClass;
@@ -153,9 +153,9 @@ class EntityReader {
     static_assert(std::has_single_bit<unsigned>(kRankedStall));
     const Tick tick = input_.tick;
     int32_t* const records = &data_.records[kRecordSize * chunk.first_source];
-    int32_t* const column_keys = &data_.column_keys[chunk.first_source];
-    int32_t* const row_keys = &data_.row_keys[chunk.first_source];
-    int32_t* const surface_keys = &data_.surface_keys[chunk.first_source];
+    int32_t* const column_keys = data_.get_column_keys() + chunk.first_source;
+    int32_t* const row_keys = data_.get_row_keys() + chunk.first_source;
+    int32_t* const surface_keys = data_.get_surface_keys() + chunk.first_source;
     I32 min_x = set_i32(bounds_.min.x);
     I32 min_y = set_i32(bounds_.min.y);
     I32 max_x = set_i32(bounds_.max.x);
@@ -258,7 +258,7 @@ HWY_NOINLINE void sort_sources(GridData& data, size_t count, const int32_t* keys
   }
 }
 
-/// Sorts the sources, and leaves Row::key in GridData::row_keys. Those without a slot come last.
+/// Sorts the sources, and leaves Row::key in the row keys. Those without a slot come last.
 void sort_entities(GridData& data, size_t count, const Box2& bounds) {
   // As fine as possible, with no more columns than entities or than one pass sorts.
   const uint32_t width_mm = bounds.max.x - bounds.min.x + NeighborGrid::kColumnWidthMm;
@@ -271,15 +271,17 @@ void sort_entities(GridData& data, size_t count, const Box2& bounds) {
   const uint32_t rows_per_surface = data.rows_per_surface =
       NeighborGrid::compute_row(bounds.max.y) - first_row + 1;
   const uint32_t end_key = rows_per_surface * data.surfaces.size();
-  int32_t* const column_keys = data.column_keys.data();
-  int32_t* const row_keys = data.row_keys.data();
-  const int32_t* const surface_keys = data.surface_keys.data();
+  int32_t* const column_keys = data.get_column_keys();
+  int32_t* const row_keys = data.get_row_keys();
+  const int32_t* const surface_keys = data.get_surface_keys();
   for (size_t source = 0; source < count; ++source) {
     const uint32_t column = (column_keys[source] >> column_bits) - first_column;
     const uint32_t key = surface_keys[source] * rows_per_surface + (row_keys[source] - first_row);
     column_keys[source] = static_cast<int32_t>(std::min(column, max_column));
     row_keys[source] = static_cast<int32_t>(surface_keys[source] < 0 ? end_key : key);
   }
+  // A second pass overwrites the column keys, so there must be no third.
+  static_assert(2 * int64_t{NeighborGrid::kRowOffsetMm} >> kMinColumnBits < 1 << 2 * kMaxDigitBits);
   sort_sources(data, count, column_keys, max_column, true);
   sort_sources(data, count, row_keys, end_key, false);
 }
@@ -287,7 +289,7 @@ void sort_entities(GridData& data, size_t count, const Box2& bounds) {
 /// Returns the number of slots.
 uint32_t list_rows(GridData& data, uint32_t count) {
   const auto get_key = [&](uint32_t slot) {
-    return static_cast<uint32_t>(data.row_keys[data.sources[slot]]);
+    return static_cast<uint32_t>(data.get_row_keys()[data.sources[slot]]);
   };
   const uint32_t end_key = data.rows_per_surface * data.surfaces.size();
   uint32_t slot = 0;
@@ -375,7 +377,7 @@ void NeighborGrid::load_entities(const GridInput& input) {
   data.trapped_count = 0;
   if (const size_t capacity = owned_.size() + halo_.size() + kPaddingCount; data.x.size() < capacity) {
     const auto resize_arrays = [&](auto&... arrays) { (arrays.resize(capacity), ...); };
-    resize_arrays(data.column_keys, data.row_keys, data.surface_keys, data.digits, data.sources,
+    resize_arrays(data.digits, data.sources,
                   data.next_sources, data.x, data.y, data.wrapped_positions, data.motions, data.bodies,
                   data.activities);
     data.records.resize(4 * capacity);

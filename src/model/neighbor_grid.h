@@ -77,11 +77,8 @@ struct GridData {
   std::vector<const Entity*> spawn_points;
   uint32_t trapped_count = 0;
 
-  // The arrays below only grow. By source: four words per entity, and the sort keys.
+  // The arrays below only grow. By source: four words per entity, and a digit of a sort key.
   std::vector<int32_t> records;
-  std::vector<int32_t> column_keys;
-  std::vector<int32_t> row_keys;
-  std::vector<int32_t> surface_keys;
   std::vector<uint16_t> digits;
   std::vector<uint32_t> bucket_offsets;
 
@@ -94,6 +91,12 @@ struct GridData {
   std::vector<Int16Pair> motions;
   std::vector<Int16Pair> bodies;
   std::vector<int32_t> activities;
+
+  // The sort keys, by source. Each borrows the array that is written when the key is no longer needed, which
+  // is then in the cache.
+  int32_t* get_column_keys() { return reinterpret_cast<int32_t*>(sources.data()); }
+  int32_t* get_surface_keys() { return reinterpret_cast<int32_t*>(next_sources.data()); }
+  int32_t* get_row_keys() { return y.data(); }
 };
 
 /// The pedestrians of one call of Model::step_entities, sorted by surface, then into rows along the x axis,
