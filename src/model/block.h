@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "model/lanes.h"
 #include "model/neighbor_grid.h"
 #include "model/surroundings.h"
 #include "model/terrain.h"
@@ -15,21 +16,10 @@
 
 namespace throng {
 
-inline constexpr size_t kMaxLaneCount = 32;
 /// With this extent along x, every candidate's scaled offset from the centre of a part fits in 16 bits.
 inline constexpr int32_t kMaxBlockWidthMm = 9000;
 /// The scale of the steps in the contact test, per millimetre.
 inline constexpr int kStepScale = 64;
-
-template <typename T>
-struct alignas(64) LaneArray : std::array<T, kMaxLaneCount> {};
-
-/// One bit per lane.
-using LaneSet = uint32_t;
-
-constexpr bool has_lane(LaneSet lanes, size_t lane) {
-  return ((lanes >> lane) & 1) != 0;
-}
 
 struct Block {
   size_t agent_count = 0;
@@ -157,8 +147,6 @@ struct BlockContext {
   std::span<const NeighborGrid::Row> adjacent_rows;
   /// For each of them, the columns in range of the last part. They only advance.
   std::array<SlotRange, 3> row_windows{};
-  /// An obstacle further from a pedestrian's centre does not affect its step.
-  int32_t obstacle_range_mm = 0;
   /// Bodies further apart neither repel each other nor can touch within one step.
   int32_t near_range_mm = 0;
   Tick tick = 0;

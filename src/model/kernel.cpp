@@ -90,10 +90,9 @@ LaneSet find_permitted_lanes(const Block& block, uint32_t door) {
 HWY_INLINE ObstacleContact apply_obstacles(const BlockContext& context, Block& block, const Part& part,
                                            StepConstraint*& constraint) {
   const size_t lane = part.first_lane;
-  const Box2 obstacle_box = part.box.get_grown(context.obstacle_range_mm);
   ObstacleContact nearest = {{hn::Zero(kF32), hn::Zero(kF32)}, set_f32(kNoGapMm)};
   for (const Surroundings::Obstacle& obstacle : context.surroundings.get_obstacles()) {
-    if (!obstacle.barrier.box.intersects(obstacle_box)) continue;
+    if (!part.is_affected_by(obstacle.barrier)) continue;
     ObstacleContact contact = find_contact(block, lane, obstacle.barrier);
     if (obstacle.limited_door != kNoIndex) {
       const auto is_permitted = make_mask(kF32, find_permitted_lanes(block, obstacle.limited_door) >> lane);

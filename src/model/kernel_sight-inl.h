@@ -24,6 +24,10 @@ struct Part {
   /// Scaled pairs of x and y: each lane's offset from `center`, and that of the box's furthest corner.
   I16 positions;
   I16 half_size;
+
+  bool is_affected_by(const BoxedBarrier& barrier) const {
+    return ((barrier.lanes >> first_lane) & kPartLanes) != 0;
+  }
 };
 
 HWY_INLINE Part make_part(const Block& block, size_t first_lane) {
@@ -154,6 +158,7 @@ HWY_INLINE I16 compute_ray_normals(const Part& part, const Point2& point, int16_
 template <bool kIsOpening>
 HWY_INLINE void apply_barrier(Candidates& candidates, size_t first, const Part& part,
                               const BoxedBarrier& barrier) {
+  if (!part.is_affected_by(barrier)) return;
   // Exceeds every distance that the rounding of the pair terms puts in range.
   constexpr int32_t kSightRangeMm = kInteractionRangeMm + 2;
   const Box2 box = {{barrier.box.min.x - part.center.x, barrier.box.min.y - part.center.y},
@@ -256,7 +261,8 @@ HWY_INLINE void find_candidates(BlockContext& context, const Block& block, const
   for (const uint32_t surface : context.surroundings.get_other_surfaces()) {
     append_joined_candidates(context, block, part, surface);
   }
-  apply_occluders(candidates, 0, part, context.surroundings.get_occluders());
+  if (!context.surroundings.get_occluders().empty())
+    apply_occluders(candidates, 0, part, context.surroundings.get_occluders());
   context.candidate_count += candidates.count * part.agent_count;
 }
 

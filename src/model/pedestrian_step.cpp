@@ -47,12 +47,12 @@ class PedestrianStepper {
     for (const NeighborGrid::Row& row : band) band_box.add_box(context_.grid.get_box(row));
     // The rows of a crowd share one query for barriers. In a thin one, most of its result would be unused.
     const int32_t width_mm = band_box.max.x - band_box.min.x;
-    const bool is_query_shared =
-        width_mm <= kMaxQueryWidthMm &&
-        band.back().end - first.begin >= static_cast<uint32_t>(width_mm / kSharedQuerySpacingMm);
+    const bool is_thin =
+        band.back().end - first.begin < static_cast<uint32_t>(width_mm / kSharedQuerySpacingMm);
+    const bool is_query_shared = width_mm <= kMaxQueryWidthMm && !is_thin;
     if (is_query_shared) {
       context_.surroundings.query_barriers(*context_.terrain, first.surface, band_box);
-    } else {
+    } else if (is_thin) {
       prefetch_world_data(first.begin, band.back().end);
     }
     const Surface& surface = mesh_.surfaces[first.surface];
@@ -95,6 +95,9 @@ class PedestrianStepper {
                             {grid.get_column_max(grid.get_x()[run.back()]), row_box.max.y}};
       if (!is_query_shared) context_.surroundings.query_barriers(*context_.terrain, row.surface, run_box);
       context_.surroundings.select_barriers(run_box);
+      is_run_near_roads_ =
+          rules_.vehicles.has_lanes() &&
+          (run.size() <= kMaxLaneCount || rules_.vehicles.get_footprint().intersects(get_step_box(run_box)));
       while (!run.empty()) {
         run = load_block(run);
         step_block();
@@ -128,7 +131,7 @@ class PedestrianStepper {
   void step_block() {
     Block& block = block_;
     const size_t count = block.agent_count;
-    context_.surroundings.load_barriers(*context_.terrain, block.box, rules_.obstacle_range_mm,
+    context_.surroundings.load_barriers(*context_.terrain, block, rules_.obstacle_range_mm,
                                         rules_.near_range_mm + kRangeMarginMm);
     if (!context_.surroundings.get_limited_edges().empty()) {
       grant_door_permits(context_, call_.tick, block);
@@ -256,32 +259,49 @@ class PedestrianStepper {
                             : footprint.contains(position, call_.buffers.nearby_capsules);
   }
 
-  /// Prepares is_on_lanes. Returns false only if no step of the block can end on a lane.
-  bool find_nearby_lanes() const {
-    if (!rules_.vehicles.has_lanes()) return false;
-    if (is_block_small()) return true;
+  /// Contains the ends of the steps from `box` on the block's surface.
+  Box3 get_step_box(const Box2& box) const {
     const Surface& surface = mesh_.surfaces[block_.surface];
     const auto [min_z, max_z] = std::minmax(surface.from_elevation_mm, surface.to_elevation_mm);
-    const Box3 box = {{block_.box.min.x, block_.box.min.y, min_z - kMaxClimbMm},
-                      {block_.box.max.x + 1, block_.box.max.y + 1, max_z + kMaxClimbMm + 1}};
-    rules_.vehicles.get_footprint().list_capsules(box.get_grown(rules_.max_step_mm),
-                                                  call_.buffers.nearby_capsules);
-    return !call_.buffers.nearby_capsules.empty();
+    return Box3{{box.min.x, box.min.y, min_z - kMaxClimbMm},
+                {box.max.x + 1, box.max.y + 1, max_z + kMaxClimbMm + 1}}
+        .get_grown(rules_.max_step_mm);
+  }
+
+  /// Prepares is_on_lanes. Returns the lanes of the block whose step may end in the road footprint.
+  LaneSet find_lanes_near_roads() const {
+    if (!is_run_near_roads_) return 0;
+    if (is_block_small()) return get_agent_lanes(block_);
+    const RoadFootprint& footprint = rules_.vehicles.get_footprint();
+    std::vector<uint32_t>& capsules = call_.buffers.nearby_capsules;
+    footprint.list_capsules(get_step_box(block_.box), capsules);
+    LaneSet all_lanes = 0;
+    std::erase_if(capsules, [&](uint32_t index) {
+      const auto& [axis, radius_mm] = footprint.get_capsule(index);
+      const Segment segment = {{axis.start.x, axis.start.y},
+                               axis.direction_x,
+                               axis.direction_y,
+                               static_cast<float>(axis.length_mm)};
+      const LaneSet lanes = find_close_lanes(block_, segment, radius_mm + rules_.max_step_mm);
+      all_lanes |= lanes;
+      return lanes == 0;
+    });
+    return all_lanes;
   }
 
   /// Writes the results of the block.
   void move_agents() {
     const Block& block = block_;
-    const bool is_near_lanes = find_nearby_lanes();
-    const bool is_plain = mesh_.surfaces[block.surface].kind == Surface::Kind::kLevel && !is_near_lanes;
-    const LaneSet plain_lanes = is_plain ? block.staying_lanes : 0;
+    const LaneSet road_lanes = find_lanes_near_roads();
+    const bool is_level = mesh_.surfaces[block.surface].kind == Surface::Kind::kLevel;
+    const LaneSet plain_lanes = is_level ? block.staying_lanes & ~road_lanes : 0;
     const LaneSet other_lanes =
         ~plain_lanes | block.exit_lanes | block.retreating_lanes | block.flagged_lanes;
     // This completes most lanes of most blocks.
     transfer_.store_steps(block);
     for (LaneSet lanes = other_lanes & get_agent_lanes(block); lanes != 0; lanes &= lanes - 1) {
       const size_t lane = std::countr_zero(lanes);
-      complete_move(lane, *block.agents[lane], has_lane(plain_lanes, lane), is_near_lanes);
+      complete_move(lane, *block.agents[lane], has_lane(plain_lanes, lane), has_lane(road_lanes, lane));
     }
   }
 
@@ -361,6 +381,8 @@ class PedestrianStepper {
   const BlockKernel kernel_;
   const BlockTransfer transfer_ = get_block_transfer();
   std::span<const Eviction> evictions_;
+  /// False only if no step of the current run can end in the road footprint.
+  bool is_run_near_roads_ = false;
   /// The lanes of the current block that back away for a vehicle.
   LaneSet yielding_lanes_ = 0;
 };
@@ -373,7 +395,6 @@ void step_pedestrians(const StepCall& call) {
   context.near_range_mm = call.rules.near_range_mm;
   context.tick = call.tick;
   context.is_stall_due = call.tick % kStallInterval == 0;
-  context.obstacle_range_mm = call.rules.obstacle_range_mm;
   context.candidate_count = 0;
   PedestrianStepper stepper(call);
   call.output.tally.trapped_count += context.grid.get_trapped_count();

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "model/block_geometry.h"
 #include "model/terrain.h"
 
 namespace throng {
@@ -12,6 +13,8 @@ struct BoxedBarrier : Barrier {
   explicit BoxedBarrier(const Barrier& barrier) : Barrier(barrier), box(barrier.get_box()) {}
 
   Box2 box;
+  /// The lanes of the block that it may affect.
+  LaneSet lanes = ~LaneSet{0};
 };
 
 /// The barriers that can affect a block of pedestrians on one surface. Every list may hold surplus items,
@@ -39,7 +42,7 @@ class Surroundings {
 
   /// Finds the surroundings of such a block. Obstacles matter up to `obstacle_range_mm`, and other bodies can
   /// be touched up to `contact_range_mm`.
-  void load_barriers(const Terrain& terrain, const Box2& box, int32_t obstacle_range_mm,
+  void load_barriers(const Terrain& terrain, const Block& block, int32_t obstacle_range_mm,
                      int32_t contact_range_mm);
 
   /// The walls and closed doors of the joined surface `surface` that may block the block's sight.
@@ -65,12 +68,6 @@ class Surroundings {
     uint32_t next_surface = 0;
   };
 
-  /// The box of a barrier, and its index in `cached_barriers_`.
-  struct CachedBox {
-    Box2 box;
-    uint32_t index = 0;
-  };
-
   /// The elements of `joined_occluders_` that belong to `surface`.
   struct JoinedRange {
     uint32_t surface = 0;
@@ -92,8 +89,10 @@ class Surroundings {
   uint32_t surface_ = 0;
   /// The results of query_barriers and of select_barriers.
   std::vector<CachedBarrier> cached_barriers_;
-  std::vector<CachedBox> selected_boxes_;
-  std::vector<uint32_t> nearby_indices_;
+  std::vector<Segment> cached_segments_;
+  BoxList selected_boxes_;
+  std::vector<int32_t> nearby_indices_;
+  std::vector<SegmentLanes> nearby_lanes_;
 };
 
 }  // namespace throng

@@ -24,6 +24,8 @@ class RoadFootprint {
 
   explicit RoadFootprint(const WorldFile& file);
 
+  const Capsule& get_capsule(uint32_t index) const { return capsules_[index]; }
+
   bool contains(const Point3& point) const;
 
   /// Prefetches what `contains(point)` reads.
