@@ -183,20 +183,28 @@ def test_flipped_bit_in_a_run_directory_changes_no_answer(tmp_path, file_name):
             assert result.stdout == ("" if result.returncode else expected_output), index
 
 
-def doctor_record(entries, operation, change):
+def test_last_stored_tick_is_found(tmp_path):
+    """The checks that a cut-off node halts would pass if no frame were found."""
+    with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
+        run = cluster.submit_run(generate_city(tmp_path, 1), "--ticks", 7, "--wait")
+        directories = [node["data_directory"] for node in cluster.list_processes("node")]
+        assert disks.find_last_stored_tick(directories, run.rpartition("/")[2]) == 7
+
+
+def corrupt_record(entries, operation, change):
     """Applies `change` to the last successful request of `operation`."""
-    doctored = copy.deepcopy(entries)
+    corrupted = copy.deepcopy(entries)
     change(
         next(
             entry
-            for entry in reversed(doctored)
+            for entry in reversed(corrupted)
             if entry.get("operation") == operation and entry["status"] == 0
         )
     )
-    return doctored
+    return corrupted
 
 
-def list_doctored_records(entries):
+def list_corrupted_records(entries):
     """Pairs of a promise and a record that violates it."""
     earlier_digests = min(list_answers(entries, "digest"), key=lambda item: item["tick_count"] or LAST_TICK)
     changes = [
@@ -215,19 +223,22 @@ def list_doctored_records(entries):
         ("P4", "stats", lambda entry: entry["answer"].update(agent_steps=-1)),
     ]
     return [
-        (promise, doctor_record(entries, operation, change)) for promise, operation, change in changes
+        (promise, corrupt_record(entries, operation, change)) for promise, operation, change in changes
     ] + [
-        ("P1", [*doctor_record(entries, *changes[0][1:]), {"type": "fault", "start": 0, "end": time.time()}]),
+        (
+            "P1",
+            [*corrupt_record(entries, *changes[0][1:]), {"type": "fault", "start": 0, "end": time.time()}],
+        ),
         ("P5", [*entries, {"type": "halt", "tick": 130, "max_tick": 129}]),
         ("progress", [*entries, {"type": "fault", "start": 0, "end": 0, "error": "timeout"}]),
         ("processes", [*entries, {"type": "end", "stray_pids": [1]}]),
     ]
 
 
-def test_interrupted_run_and_doctored_records(tmp_path):
+def test_interrupted_run_and_corrupted_records(tmp_path):
     references = References(tmp_path)
     entries = record_interrupted_run(tmp_path, 1)
     assert_promises_hold(entries, references, ("digest", "read", "regions", "report", "stats"))
-    for index, (promise, doctored) in enumerate(list_doctored_records(entries)):
-        violations = Checker(doctored, references).list_violations()
+    for index, (promise, corrupted) in enumerate(list_corrupted_records(entries)):
+        violations = Checker(corrupted, references).list_violations()
         assert any(violation.startswith(promise) for violation in violations), (index, violations)
