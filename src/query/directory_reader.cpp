@@ -6,6 +6,7 @@
 #include "query/run_reader.h"
 #include "storage/chain.h"
 #include "storage/run_directory.h"
+#include "storage/segment_store.h"
 
 namespace throng {
 namespace {

@@ -55,14 +55,16 @@ class HistoryRunReader final : public RunReader {
   RunProgress get_progress() override {
     RunProgress progress;
     access_history_([&](const History& history) {
-      progress = {history.get_committed_tick_count(),
-                  history.is_finished(),
-                  history.get_commits(),
-                  history.get_counters(),
-                  history.get_max_region_depth(),
-                  history.get_retention().interval_ticks};
+      progress = {history.get_committed_tick_count(), history.is_finished(), history.get_counters(),
+                  history.get_max_region_depth(), history.get_retention().interval_ticks};
     });
     return progress;
+  }
+
+  std::vector<CommitMark> list_commits() override {
+    std::vector<CommitMark> commits;
+    access_history_([&](const History& history) { commits = history.list_commits(); });
+    return commits;
   }
 
   std::vector<TickSummary> get_summaries(Tick first_tick, Tick max_count) override {
@@ -127,6 +129,9 @@ class HistoryRunReader final : public RunReader {
     });
     if (tick >= tick_count) {
       if (is_finished) throw InputError("tick {} is past the end of the run, tick {}", tick, tick_count - 1);
+      if (const std::optional<Tick> count = source_->find_stopped_tick_count(); count && tick >= *count)
+        throw InputError("tick {} is past the end of the run, which was stopped after {} ticks", tick,
+                         *count);
       throw UnavailableError("tick {} is not committed yet: the run has {} committed ticks", tick,
                              tick_count);
     }

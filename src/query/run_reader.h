@@ -7,7 +7,6 @@
 
 #include "storage/density.h"
 #include "storage/history.h"
-#include "storage/segment_store.h"
 #include "world/catalog.h"
 #include "world/run_definition.h"
 
@@ -16,7 +15,6 @@ namespace throng {
 struct RunProgress {
   Tick committed_tick_count = 0;
   bool is_finished = false;
-  std::vector<CommitMark> commits;
   RunCounters counters;
   uint32_t max_region_depth = 0;
   /// Retention::interval_ticks.
@@ -24,14 +22,16 @@ struct RunProgress {
 };
 
 /// Everything stored about one run, in a directory or on a live cluster. Thread-safe. A method that takes a
-/// tick throws InputError past the end of a finished run, and UnavailableError when the tick is not committed
-/// yet or no copy is reachable. No method returns a partial answer.
+/// tick throws InputError past the end of a run that has ended, and UnavailableError when the tick is not
+/// committed yet or no copy is reachable. No method returns a partial answer.
 class RunReader {
  public:
   virtual ~RunReader() = default;
   virtual const RunDefinition& get_definition() = 0;
   virtual const Catalog& get_catalog() = 0;
   virtual RunProgress get_progress() = 0;
+  /// They cover at least the committed ticks of any earlier get_progress.
+  virtual std::vector<CommitMark> list_commits() = 0;
   /// The committed ticks from `first_tick` on, at most `max_count`.
   virtual std::vector<TickSummary> get_summaries(Tick first_tick, Tick max_count) = 0;
   virtual Layout get_layout(Tick tick) = 0;
@@ -60,6 +60,8 @@ class RecordSource {
   /// The kDensity payload of each region; empty for a region without entities.
   virtual std::vector<Bytes> read_densities(Generation generation, Tick tick,
                                             std::span<const RegionPlacement> regions) = 0;
+  /// The committed ticks of a run that was cancelled or has failed, and will commit no more.
+  virtual std::optional<Tick> find_stopped_tick_count() { return std::nullopt; }
 };
 
 /// Calls its argument with the run's current History, which does not change during the call.

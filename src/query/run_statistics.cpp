@@ -35,11 +35,12 @@ void add_populations(std::span<const RegionPlacement> regions, const BoxTree& tr
 
 nlohmann::ordered_json collect_run_statistics(RunReader& reader) {
   const RunProgress progress = reader.get_progress();
+  const std::vector<CommitMark> commits = reader.list_commits();
   std::vector<double> commit_seconds;
-  for (const CommitMark& commit : progress.commits) {
+  for (const CommitMark& commit : commits) {
     // Clocks of successive leaders may disagree, but commits never go back in time.
     const double seconds =
-        std::max(static_cast<double>(commit.unix_time_us - progress.commits.front().unix_time_us) / 1e6,
+        std::max(static_cast<double>(commit.unix_time_us - commits.front().unix_time_us) / 1e6,
                  commit_seconds.empty() ? 0 : commit_seconds.back());
     commit_seconds.resize(std::min(commit.tick + 1, progress.committed_tick_count), seconds);
   }

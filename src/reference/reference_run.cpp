@@ -87,9 +87,7 @@ class ReferenceWriter {
   void flush_history() {
     store_.sync_frames();
     batch_.counters.cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
-    const Record record{{.kind = RecordKind::kHistory}, encode_history_batch(batch_)};
-    store_.append_frame(
-        encode_frame({run_, generation_, epoch_, batch_.ticks.back().tick}, std::span(&record, 1)));
+    store_.append_frame(encode_history_frame(run_, encode_history_batch(batch_)));
     store_.sync_frames();
     batch_ = {generation_, batch_.sequence + 1};
     flush_time_ = std::chrono::system_clock::now();

@@ -98,6 +98,8 @@ class LiveRecordSource final : public RecordSource {
     return proxy_.read_records({run_, generation, tick, {regions.begin(), regions.end()}, std::nullopt});
   }
 
+  std::optional<Tick> find_stopped_tick_count() override { return proxy_.open_run(run_).stopped_tick_count; }
+
  private:
   CoordinatorProxy proxy_;
   RunId run_;
@@ -179,15 +181,12 @@ ClusterStatus get_leader_status(const CoordinatorProxy& proxy) {
 }
 
 /// Turns a standby's status 503 into a redirect to the leader, if it knows one.
-httplib::Server::HandlerResponse redirect_to_leader(const CoordinatorProxy& proxy, const Request& request,
-                                                    Response& response) {
-  if (response.status == 503) {
-    if (const ClusterStatus status = proxy.get_status(); !status.is_leader) {
-      response.set_header("Throng-Standby", "1");
-      if (!status.leader_url.empty()) response.set_redirect(status.leader_url + request.target, 307);
-    }
+void redirect_to_leader(const CoordinatorProxy& proxy, const Request& request, Response& response) {
+  if (response.status != 503) return;
+  if (const ClusterStatus status = proxy.get_status(); !status.is_leader) {
+    response.set_header("Throng-Standby", "1");
+    if (!status.leader_url.empty()) response.set_redirect(status.leader_url + request.target, 307);
   }
-  return httplib::Server::HandlerResponse::Unhandled;
 }
 
 void add_control_routes(httplib::Server& routes, const CoordinatorProxy& proxy) {
@@ -217,10 +216,8 @@ void add_control_routes(httplib::Server& routes, const CoordinatorProxy& proxy) 
 void add_coordinator_routes(httplib::Server& routes, asio::io_context& loop, Coordinator& coordinator,
                             const std::filesystem::path& world_directory) {
   const CoordinatorProxy proxy(loop, coordinator);
-  routes.set_error_handler(
-      httplib::Server::HandlerWithResponse([proxy](const Request& request, Response& response) {
-        return redirect_to_leader(proxy, request, response);
-      }));
+  routes.set_post_routing_handler(
+      [proxy](const Request& request, Response& response) { redirect_to_leader(proxy, request, response); });
   routes.Get("/leader", [proxy](const Request&, Response& response) {
     const ClusterStatus status = proxy.get_status();
     set_json_content(response, {{"is_leader", status.is_leader}, {"leader_url", status.leader_url}});

@@ -41,6 +41,14 @@ void handle_exception(const httplib::Request& request, httplib::Response& respon
   }
 }
 
+/// The library's own errors have no body.
+void describe_error(const httplib::Request& request, httplib::Response& response) {
+  if (!response.body.empty()) return;
+  set_error(response, response.status,
+            response.status == 404 ? fmt::format("there is no route {} {}", request.method, request.path)
+                                   : "the request is malformed");
+}
+
 uint64_t get_body_limit(const httplib::Request& request) {
   return request.method == "PUT" ? kMaxUploadBytes : kMaxBodyBytes;
 }
@@ -77,6 +85,7 @@ class HttpServer::Implementation : public httplib::Server {
     // The library aborts streamed responses while this is INVALID_SOCKET.
     svr_sock_ = 0;
     set_exception_handler(handle_exception);
+    set_error_handler(Handler(describe_error));
     set_default_headers({{"X-Content-Type-Options", "nosniff"}, {"X-Frame-Options", "DENY"}});
     set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
       if (is_cross_origin(request, tls_context_ != nullptr)) {

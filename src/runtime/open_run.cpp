@@ -22,7 +22,11 @@ class HttpRunReader final : public RunReader {
     return *catalog_;
   }
 
-  RunProgress get_progress() override { return nlohmann::json::parse(fetch_resource("?commits=1")); }
+  RunProgress get_progress() override { return nlohmann::json::parse(fetch_resource("")); }
+
+  std::vector<CommitMark> list_commits() override {
+    return nlohmann::json::parse(fetch_resource("?commits=1")).at("commits");
+  }
 
   std::vector<TickSummary> get_summaries(Tick first_tick, Tick max_count) override {
     std::vector<TickSummary> summaries;

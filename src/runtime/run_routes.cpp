@@ -106,8 +106,8 @@ void add_run_routes(httplib::Server& routes, const RunLookup& find_run) {
   const auto small_limit = std::make_shared<ConcurrencyLimit>(kMaxSmallReadCount);
 
   add_route("", [](RunReader& reader, const Request& request, Response& response) {
-    RunProgress progress = reader.get_progress();
-    if (!request.has_param("commits")) progress.commits.clear();
+    nlohmann::json progress = reader.get_progress();
+    progress["commits"] = request.has_param("commits") ? reader.list_commits() : std::vector<CommitMark>();
     set_json_content(response, progress);
   });
   add_route("/definition", [](RunReader& reader, const Request&, Response& response) {

@@ -16,13 +16,7 @@ constexpr bool is_snapshot_due(uint64_t region, Tick tick) {
   return (mix_bits(region) + tick) % kSnapshotIntervalTicks == 0;
 }
 
-/// Applies a snapshot or delta record to `entities`. Throws CorruptDataError.
-void apply_record(const Record& record, std::vector<Entity>& entities);
-
-/// Throws CorruptDataError unless `entities` have the count and digest in `header`.
-void verify_entities(const RecordHeader& header, std::span<const Entity> entities);
-
-/// Decodes the output of SegmentStore::read_chain, in the writer's entity order, and checks the result
+/// Decodes one chain of SegmentStore::read_chains, in the writer's entity order, and checks the result
 /// against the last record's digest. A chain that starts with a delta applies to `entities`. Throws
 /// CorruptDataError.
 std::vector<Entity> decode_chain(std::span<const Frame> chain, std::vector<Entity> entities = {});

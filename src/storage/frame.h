@@ -63,7 +63,4 @@ struct RecordId {
 /// The checksummed encoding that is both sent to the replica and appended to segments.
 Bytes encode_frame(const FrameHeader& header, std::span<const Record> records);
 
-/// Verifies all checksums; throws CorruptDataError.
-Frame decode_frame(ByteSpan bytes);
-
 }  // namespace throng

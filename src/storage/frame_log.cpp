@@ -6,8 +6,6 @@
 #include <charconv>
 #include <set>
 
-#include "storage/frame_layout.h"
-
 namespace throng {
 namespace {
 
@@ -16,6 +14,15 @@ constexpr uint64_t kSegmentSize = uint64_t{256} << 20;
 constexpr uint64_t kSearchChunkSize = 1 << 16;
 /// Records of a frame that are at most this far apart are read with one system call.
 constexpr uint64_t kMaxSkippedSize = 8 << 10;
+/// The index has about one extent per block of this many ticks.
+constexpr Tick kBlockTickCount = 32;
+/// Bounds the prefixes that a read scans for one extent.
+constexpr uint32_t kMaxExtentFrameCount = 512;
+constexpr size_t kMaxScannedExtentCount = 8;
+
+std::pair<Generation, Tick> get_block_key(Generation generation, Tick tick) {
+  return {generation, tick / kBlockTickCount};
+}
 
 /// The offset of the next possible frame after `offset`.
 uint64_t find_magic(ReadFile& file, uint64_t offset) {
@@ -38,6 +45,21 @@ void read_payloads(ReadFile& file, uint64_t frame_offset, std::span<const Direct
   }
 }
 
+/// The frame at `offset`, which had `prefix` when it was located. Throws CorruptDataError.
+Frame read_frame(ReadFile& file, uint64_t offset, const FramePrefix& prefix, const RecordFilter& filter) {
+  const auto [header, entries] =
+      parse_frame_directory(file.read_range(offset, sizeof(FramePrefix) + prefix.directory_size), filter);
+  if (header != prefix.get_header()) throw CorruptDataError("the frame at offset {} has changed", offset);
+  Frame frame{header};
+  for (size_t first = 0, end = 1; first < entries.size(); ++end) {
+    const DirectoryEntry& last = entries[end - 1];
+    if (end < entries.size() && entries[end].offset <= last.offset + last.size + kMaxSkippedSize) continue;
+    read_payloads(file, offset, std::span(entries).subspan(first, end - first), frame.records);
+    first = end;
+  }
+  return frame;
+}
+
 }  // namespace
 
 FrameLog::FrameLog(FileSystem& file_system, std::filesystem::path directory, std::string name, uint64_t run)
@@ -56,33 +78,52 @@ std::unique_lock<std::mutex> FrameLog::lock_index() {
     std::from_chars(file_name.data() + name_.size() + 1, file_name.data() + file_name.size(), segment);
     if (get_segment_path(segment).filename() != file_name) continue;
     last_segment_ = std::max(last_segment_, segment);
-    index_segment(segment);
+    try {
+      scan_segment(segment, *file_system_.open_file(get_segment_path(segment)), 0, kSegmentSize - 1,
+                   [&](const Location& location) { index_frame(segment, location); });
+    } catch (const std::system_error& error) {
+      spdlog::warn("ignoring the rest of a segment: {}", error.what());
+    }
   }
-  std::ranges::stable_sort(locations_, {}, &Location::get_key);
   is_indexed_ = true;
   return lock;
 }
 
-void FrameLog::index_segment(uint32_t segment) {
-  const std::filesystem::path path = get_segment_path(segment);
-  try {
-    const uint64_t file_size = file_system_.get_file_size(path);
-    const std::unique_ptr<ReadFile> file = file_system_.open_file(path);
-    for (uint64_t offset = 0; offset < std::min(file_size, kSegmentSize);) {
-      const auto prefix = parse_frame_prefix(file->read_range(offset, sizeof(FramePrefix)));
-      if (!prefix) {
-        offset = find_magic(*file, offset);
-        continue;
-      }
-      if (prefix->payload_size > file_size || prefix->get_frame_size() > file_size - offset) return;
-      if (prefix->run == run_) {
-        locations_.push_back({prefix->generation, prefix->tick, prefix->epoch, segment,
-                              static_cast<uint32_t>(offset), prefix->directory_size});
-      }
-      offset += prefix->get_frame_size();
+std::ranges::subrange<std::vector<FrameLog::Extent>::iterator> FrameLog::find_extents(Generation generation,
+                                                                                      Tick tick) {
+  return std::ranges::equal_range(extents_, get_block_key(generation, tick), {}, [](const Extent& extent) {
+    return get_block_key(extent.generation, extent.first_tick);
+  });
+}
+
+void FrameLog::index_frame(uint32_t segment, const Location& location) {
+  const auto& [prefix, offset] = location;
+  const uint32_t number = frame_count_++;
+  const auto block = find_extents(prefix.generation, prefix.tick);
+  if (block.empty() || block.back().segment != segment ||
+      number - block.back().first_frame_number >= kMaxExtentFrameCount) {
+    extents_.insert(block.end(),
+                    {prefix.generation, prefix.tick, prefix.tick, segment, offset, offset, number});
+    return;
+  }
+  Extent& extent = block.back();
+  extent.first_tick = std::min(extent.first_tick, prefix.tick);
+  extent.last_tick = std::max(extent.last_tick, prefix.tick);
+  extent.last_offset = offset;
+}
+
+void FrameLog::scan_segment(uint32_t segment, ReadFile& file, uint64_t first_offset, uint64_t last_offset,
+                            const std::function<void(const Location&)>& visit) {
+  const uint64_t file_size = file_system_.get_file_size(get_segment_path(segment));
+  for (uint64_t offset = first_offset; offset <= last_offset && offset < file_size;) {
+    const auto prefix = parse_frame_prefix(file.read_range(offset, sizeof(FramePrefix)));
+    if (!prefix) {
+      offset = find_magic(file, offset);
+      continue;
     }
-  } catch (const std::system_error& error) {
-    spdlog::warn("ignoring the rest of a segment: {}", error.what());
+    if (prefix->payload_size > file_size || prefix->get_frame_size() > file_size - offset) return;
+    if (prefix->run == run_) visit({*prefix, static_cast<uint32_t>(offset)});
+    offset += prefix->get_frame_size();
   }
 }
 
@@ -92,9 +133,13 @@ void FrameLog::run_write(const std::function<void()>& write) {
   } catch (const std::system_error&) {
     file_.reset();
     const auto lock = lock_index();
-    std::erase_if(locations_, [this](const Location& location) {
-      return location.segment == last_segment_ && location.offset >= synced_size_;
+    std::erase_if(extents_, [this](const Extent& extent) {
+      return extent.segment == last_segment_ && extent.first_offset >= synced_size_;
     });
+    for (Extent& extent : extents_) {
+      if (extent.segment == last_segment_)
+        extent.last_offset = std::min<uint64_t>(extent.last_offset, synced_size_ - 1);
+    }
     ++removal_count_;
     throw;
   }
@@ -114,14 +159,9 @@ void FrameLog::append_frame(ByteSpan frame) {
     file_size_ = synced_size_ = 0;
   }
   run_write([&] { file_->append_bytes(frame); });
-  const FramePrefix prefix = *parse_frame_prefix(frame);
-  const Location location{
-      prefix.generation,    prefix.tick, prefix.epoch, last_segment_, static_cast<uint32_t>(file_size_),
-      prefix.directory_size};
-  file_size_ += frame.size();
   const auto lock = lock_index();
-  locations_.insert(std::ranges::upper_bound(locations_, location.get_key(), {}, &Location::get_key),
-                    location);
+  index_frame(last_segment_, {*parse_frame_prefix(frame), static_cast<uint32_t>(file_size_)});
+  file_size_ += frame.size();
 }
 
 void FrameLog::sync_frames() {
@@ -135,71 +175,86 @@ void FrameLog::remove_segments(Tick tick_count) {
   std::set<uint32_t> old_segments;
   {
     const auto lock = lock_index();
-    for (const Location& location : locations_) {
-      if (location.tick < tick_count) old_segments.insert(location.segment);
+    for (const Extent& extent : extents_) {
+      if (extent.first_tick < tick_count) old_segments.insert(extent.segment);
     }
     if (old_segments.contains(last_segment_)) file_.reset();
-    for (const Location& location : locations_) {
-      if (location.tick >= tick_count) old_segments.erase(location.segment);
+    for (const Extent& extent : extents_) {
+      if (extent.last_tick >= tick_count) old_segments.erase(extent.segment);
     }
     if (old_segments.empty()) return;
-    std::erase_if(locations_,
-                  [&](const Location& location) { return old_segments.contains(location.segment); });
+    std::erase_if(extents_, [&](const Extent& extent) { return old_segments.contains(extent.segment); });
     ++removal_count_;
   }
   for (const uint32_t segment : old_segments) file_system_.remove_path(get_segment_path(segment));
 }
 
-std::vector<FrameHeader> FrameLog::list_frames() {
-  const auto lock = lock_index();
-  std::vector<FrameHeader> headers;
-  for (const Location& location : locations_) {
-    const FrameHeader header{run_, location.generation, location.epoch, location.tick};
-    if (headers.empty() || headers.back().generation != header.generation ||
-        headers.back().tick != header.tick) {
-      headers.push_back(header);
+void FrameLog::visit_ticks(const std::function<void(Generation, Tick)>& visit) {
+  // The first and last tick of each block.
+  std::map<std::pair<Generation, Tick>, std::pair<Tick, Tick>> blocks;
+  {
+    const auto lock = lock_index();
+    for (const Extent& extent : extents_) {
+      auto& [first_tick, last_tick] =
+          blocks.try_emplace(get_block_key(extent.generation, extent.first_tick), kNoTick, 0).first->second;
+      first_tick = std::min(first_tick, extent.first_tick);
+      last_tick = std::max(last_tick, extent.last_tick);
     }
   }
-  return headers;
+  for (const auto& [key, ticks] : blocks) {
+    for (uint64_t tick = ticks.first; tick <= ticks.second; ++tick) visit(key.first, tick);
+  }
+}
+
+std::vector<FrameLog::Location> FrameLog::locate_frames(const Extent& extent, Tick tick, ReadFile& file) {
+  std::unique_lock lock(mutex_);
+  if (!scanned_extents_.contains(extent)) {
+    lock.unlock();
+    std::vector<Location> locations;
+    scan_segment(extent.segment, file, extent.first_offset, extent.last_offset,
+                 [&](const Location& location) {
+                   if (location.prefix.generation == extent.generation) locations.push_back(location);
+                 });
+    lock.lock();
+    if (scanned_extents_.size() >= kMaxScannedExtentCount) scanned_extents_.clear();
+    scanned_extents_[extent] = std::move(locations);
+  }
+  std::vector<Location> locations;
+  std::ranges::copy_if(scanned_extents_[extent], std::back_inserter(locations),
+                       [&](const Location& location) { return location.prefix.tick == tick; });
+  return locations;
 }
 
 std::vector<Frame> FrameLog::read_frames(Generation generation, Tick tick, const RecordFilter& filter,
                                          OpenSegment& segment) {
-  std::vector<Location> locations;
+  std::vector<Extent> extents;
   {
     const auto lock = lock_index();
-    const auto range =
-        std::ranges::equal_range(locations_, std::pair(generation, tick), {}, &Location::get_key);
-    locations.assign(range.begin(), range.end());
+    std::ranges::copy_if(
+        find_extents(generation, tick), std::back_inserter(extents),
+        [&](const Extent& extent) { return extent.first_tick <= tick && tick <= extent.last_tick; });
   }
-  std::vector<Frame> frames;
-  for (const Location& location : locations) {
+  const auto ignore_errors = [&](const auto& read) {
     try {
-      if (segment.log != this || segment.number != location.segment)
-        segment = {this, location.segment, file_system_.open_file(get_segment_path(location.segment))};
-      Frame frame = read_frame(location, filter, *segment.file);
-      if (!frame.records.empty()) frames.push_back(std::move(frame));
+      read();
     } catch (const std::runtime_error& error) {
       spdlog::debug("ignoring a frame of tick {} in {}: {}", tick, directory_.string(), error.what());
     }
+  };
+  std::vector<Frame> frames;
+  for (const Extent& extent : extents) {
+    std::vector<Location> locations;
+    ignore_errors([&] {
+      if (segment.log != this || segment.number != extent.segment)
+        segment = {this, extent.segment, file_system_.open_file(get_segment_path(extent.segment))};
+      locations = locate_frames(extent, tick, *segment.file);
+    });
+    for (const Location& location : locations)
+      ignore_errors(
+          [&] { frames.push_back(read_frame(*segment.file, location.offset, location.prefix, filter)); });
   }
+  std::erase_if(frames, [](const Frame& frame) { return frame.records.empty(); });
   return frames;
-}
-
-Frame FrameLog::read_frame(const Location& location, const RecordFilter& filter, ReadFile& file) {
-  const auto [header, entries] = parse_frame_directory(
-      file.read_range(location.offset, sizeof(FramePrefix) + location.directory_size), filter);
-  if (header != FrameHeader{run_, location.generation, location.epoch, location.tick}) {
-    throw CorruptDataError("segment {} changed after it was indexed", location.segment);
-  }
-  Frame frame{header};
-  for (size_t first = 0, end = 1; first < entries.size(); ++end) {
-    const DirectoryEntry& last = entries[end - 1];
-    if (end < entries.size() && entries[end].offset <= last.offset + last.size + kMaxSkippedSize) continue;
-    read_payloads(file, location.offset, std::span(entries).subspan(first, end - first), frame.records);
-    first = end;
-  }
-  return frame;
 }
 
 }  // namespace throng

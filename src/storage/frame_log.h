@@ -3,11 +3,12 @@
 #include <atomic>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <vector>
 
 #include "storage/file_system.h"
-#include "storage/frame.h"
+#include "storage/frame_layout.h"
 
 namespace throng {
 
@@ -18,9 +19,9 @@ struct OpenSegment {
   std::unique_ptr<ReadFile> file;
 };
 
-/// A sequence of append-only segment files `<name>-<number>.segment`, and an index of their frames by
-/// generation and tick. The existing segments are indexed on first use. One thread may append and sync while
-/// any number read.
+/// A sequence of append-only segment files `<name>-<number>.segment`, and a sparse index of their frames
+/// by generation and tick. The existing segments are indexed on first use. One thread may append and sync
+/// while any number read.
 class FrameLog {
  public:
   FrameLog(FileSystem& file_system, std::filesystem::path directory, std::string name, uint64_t run);
@@ -30,8 +31,8 @@ class FrameLog {
   void append_frame(ByteSpan frame);
   void sync_frames();
 
-  /// Distinct headers, by generation and tick.
-  std::vector<FrameHeader> list_frames();
+  /// Calls `visit` once for each generation and tick that may have frames, in ascending order.
+  void visit_ticks(const std::function<void(Generation, Tick)>& visit);
 
   /// Removes the segments whose frames are all below `tick_count`. If the open segment has any such frame, it
   /// is closed, so that a later call can remove it. For the appending thread.
@@ -45,22 +46,35 @@ class FrameLog {
                                  OpenSegment& segment);
 
  private:
-  struct Location {
+  /// A part of a segment with frames of one generation and one block of ticks, among other frames. A read
+  /// scans its prefixes, so that the index needs no entry per frame.
+  struct Extent {
     Generation generation;
-    Tick tick;
-    Epoch epoch;
+    Tick first_tick;
+    Tick last_tick;
     uint32_t segment;
-    uint32_t offset;
-    uint32_t directory_size;
+    uint32_t first_offset;
+    uint32_t last_offset;
+    /// `frame_count_` before its first frame.
+    uint32_t first_frame_number;
 
-    std::pair<Generation, Tick> get_key() const { return {generation, tick}; }
+    auto operator<=>(const Extent&) const = default;
+  };
+  struct Location {
+    FramePrefix prefix;
+    uint32_t offset;
   };
 
   /// Locks the index, loading it on first use.
   std::unique_lock<std::mutex> lock_index();
-  void index_segment(uint32_t segment);
+  void index_frame(uint32_t segment, const Location& location);
+  /// The extents of the block that has `tick`, oldest first. The index must be locked.
+  std::ranges::subrange<std::vector<Extent>::iterator> find_extents(Generation generation, Tick tick);
+  /// Calls `visit` for the run's frames that start between two offsets, inclusive. Throws std::system_error.
+  void scan_segment(uint32_t segment, ReadFile& file, uint64_t first_offset, uint64_t last_offset,
+                    const std::function<void(const Location&)>& visit);
+  std::vector<Location> locate_frames(const Extent& extent, Tick tick, ReadFile& file);
   std::filesystem::path get_segment_path(uint32_t segment) const;
-  Frame read_frame(const Location& location, const RecordFilter& filter, ReadFile& file);
   /// Runs a write; after a failure the segment's unsynced contents are unknown, so it is never written again.
   void run_write(const std::function<void()>& write);
 
@@ -71,7 +85,12 @@ class FrameLog {
 
   std::mutex mutex_;
   bool is_indexed_ = false;
-  std::vector<Location> locations_;
+  /// By generation and block.
+  std::vector<Extent> extents_;
+  /// It may wrap.
+  uint32_t frame_count_ = 0;
+  /// The frames of a few recently read extents.
+  std::map<Extent, std::vector<Location>> scanned_extents_;
   uint32_t last_segment_ = 0;
   std::atomic<uint64_t> removal_count_ = 0;
 

@@ -1,25 +1,20 @@
 #include "storage/history.h"
 
 #include <algorithm>
-#include <unordered_set>
+#include <utility>
 
 #include "storage/history_codec.h"
 
 namespace throng {
 
-bool History::apply_batch(ByteSpan payload) {
-  return apply_index(index_history_batch(payload));
-}
-
-bool History::apply_index(const BatchIndex& index) {
-  const auto& [batch, ticks, layouts] = index;
-  if (!ticks.empty() && ticks.front().tick > ticks_.size()) return false;
-  for (size_t offset = 0; offset < ticks.size(); ++offset) {
-    const auto& [tick, generation, bytes] = ticks[offset];
-    if (tick != ticks.front().tick + offset)
+void History::verify_ticks(const BatchIndex& index) const {
+  for (size_t offset = 0; offset < index.ticks.size(); ++offset) {
+    const auto& [tick, generation, bytes] = index.ticks[offset];
+    if (tick != index.ticks.front().tick + offset) {
       throw CorruptDataError("history batch has tick {} at index {} after tick {}", tick, offset,
-                             ticks.front().tick);
-    if (tick >= ticks_.size()) continue;
+                             index.ticks.front().tick);
+    }
+    if (tick >= get_known_tick_count()) continue;
     if (const StateSummary state = decode_summary(bytes).state, known = get_summary(tick).state;
         state != known) {
       throw CorruptDataError("tick {} has digest {} in generation {}, but {} in generation {}", tick,
@@ -27,19 +22,40 @@ bool History::apply_index(const BatchIndex& index) {
                              get_generation(tick));
     }
   }
-  if (!ticks.empty()) ticks_.resize(std::max<size_t>(ticks_.size(), ticks.back().tick + 1));
-  for (const auto& [tick, generation, bytes] : ticks)
-    ticks_[tick] = {generation, archive_.append_bytes(bytes)};
-  for (const auto& [first_tick, max_depth, bytes] : layouts) {
-    // A layout belongs to the generation that wrote its ticks, which a batch that copies older history
-    // retains.
-    const auto entry = std::ranges::lower_bound(ticks, first_tick, {}, &BatchIndex::TickEntry::tick);
-    layouts_[{entry == ticks.end() ? batch.generation : entry->generation, first_tick}] =
-        archive_.append_bytes(bytes);
-    max_region_depth_ = std::max(max_region_depth_, max_depth);
+}
+
+void History::store_ticks(const BatchIndex& index) {
+  const Tick first_tick = index.ticks.front().tick;
+  TickEntry entry = first_tick == 0 ? TickEntry() : ticks_.get_value(first_tick - 1);
+  auto layout = index.layouts.begin();
+  for (const auto& [tick, generation, bytes] : index.ticks) {
+    if (std::exchange(entry.generation, generation) != generation) entry.layout = {};
+    for (; layout != index.layouts.end() && layout->first_tick <= tick; ++layout) {
+      entry.layout = archive_->append_bytes(layout->bytes);
+      max_region_depth_ = std::max(max_region_depth_, layout->max_depth);
+    }
+    entry.summary = archive_->append_bytes(bytes);
+    ticks_.set_value(tick, entry);
   }
+}
+
+bool History::is_next_batch(BatchKey key) const {
+  return get_batch_sequence(key) == 0 || last_key_ == key - 1;
+}
+
+bool History::apply_batch(ByteSpan payload) {
+  const BatchIndex index = index_history_batch(payload);
+  if (!is_next_batch(index.key)) return false;
+  last_key_ = index.key;
+  if (!index.ticks.empty()) {
+    if (index.ticks.front().tick > get_known_tick_count()) return false;
+    verify_ticks(index);
+    store_ticks(index);
+  }
+  const HistoryBatch& batch = index.batch;
   for (const CommitMark& commit : batch.commits) {
-    if (commits_.empty() || commit.tick > commits_.back().tick) commits_.push_back(commit);
+    if (!last_commit_ || commit.tick > last_commit_->tick)
+      commits_.append_value(last_commit_.emplace(commit));
   }
   counters_ = batch.counters;
   if (batch.retention.thinned_tick_count >= retention_.thinned_tick_count) retention_ = batch.retention;
@@ -48,9 +64,8 @@ bool History::apply_index(const BatchIndex& index) {
 }
 
 Tick History::get_committed_tick_count() const {
-  return commits_.empty()
-             ? 0
-             : std::min({commits_.back().tick + 1, get_known_tick_count(), max_committed_tick_count_});
+  return last_commit_ ? std::min({last_commit_->tick + 1, get_known_tick_count(), max_committed_tick_count_})
+                      : 0;
 }
 
 bool History::is_finished() const {
@@ -58,29 +73,27 @@ bool History::is_finished() const {
 }
 
 TickSummary History::get_summary(Tick tick) const {
-  return decode_summary(archive_.get_bytes(ticks_.at(tick).range).bytes);
+  return decode_summary(archive_->get_bytes(ticks_.get_value(tick).summary).bytes);
 }
 
 Layout History::get_layout(Tick tick) const {
-  const Generation generation = get_generation(tick);
-  const auto next = layouts_.upper_bound({generation, tick});
-  if (next == layouts_.begin() || std::prev(next)->first.first != generation) {
-    throw CorruptDataError("history has no layout for tick {} of generation {}", tick, generation);
-  }
-  return decode_layout(archive_.get_bytes(std::prev(next)->second).bytes);
+  const TickEntry entry = ticks_.get_value(tick);
+  if (entry.layout.size == 0)
+    throw CorruptDataError("history has no layout for tick {} of generation {}", tick, entry.generation);
+  return decode_layout(archive_->get_bytes(entry.layout).bytes);
+}
+
+std::vector<CommitMark> History::list_commits() const {
+  std::vector<CommitMark> commits(commits_.get_size());
+  for (size_t index = 0; index < commits.size(); ++index) commits[index] = commits_.get_value(index);
+  return commits;
 }
 
 History assemble_history(std::span<const SharedBytes> payloads) {
-  std::unordered_set<std::string_view> distinct_payloads;
-  std::map<std::pair<Generation, uint64_t>, BatchIndex> batches;
-  for (const SharedBytes& payload : payloads) {
-    if (!distinct_payloads.insert(view_as_text(*payload)).second) continue;
-    BatchIndex index = index_history_batch(*payload);
-    const std::pair key(index.batch.generation, index.batch.sequence);
-    batches.try_emplace(key, std::move(index));
-  }
+  std::map<BatchKey, ByteSpan> batches;
+  for (const SharedBytes& payload : payloads) batches.try_emplace(parse_batch_key(*payload), *payload);
   History history;
-  for (const auto& [key, index] : batches) history.apply_index(index);
+  for (const auto& [key, payload] : batches) history.apply_batch(payload);
   return history;
 }
 

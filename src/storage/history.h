@@ -7,7 +7,8 @@
 
 #include "base/bytes.h"
 #include "model/tally.h"
-#include "storage/byte_archive.h"
+#include "storage/archived_vector.h"
+#include "storage/batch_key.h"
 
 namespace throng {
 
@@ -87,7 +88,7 @@ struct Retention {
 /// The payload of a kHistory record. Batches apply in the order of (generation, sequence).
 struct HistoryBatch {
   Generation generation = 0;
-  uint64_t sequence = 0;
+  uint32_t sequence = 0;
   /// Consecutive ticks whose records are durable on two hosts. They replace earlier batches' entries for the
   /// same ticks. May be empty.
   std::vector<TickSummary> ticks;
@@ -114,18 +115,28 @@ Bytes encode_history_batch(const HistoryBatch& batch);
 /// Throws CorruptDataError.
 HistoryBatch decode_history_batch(ByteSpan bytes);
 
+/// The key of an encoded batch. Throws CorruptDataError.
+BatchKey parse_batch_key(ByteSpan bytes);
+
+/// The frame that stores the encoded batch `payload`. Its tick is the batch's sequence number.
+Bytes encode_history_frame(uint64_t run, ByteSpan payload);
+
 struct BatchIndex;
 
-/// The history of a run, accumulated from its batches. Summaries and layouts stay encoded, and are decoded on
-/// each access. Not thread-safe.
+/// The history of a run, accumulated from its batches. Everything that grows with the ticks is in a
+/// ByteArchive, and is decoded on each access. Not thread-safe.
 class History {
  public:
-  /// `payload` is an encoded batch. Returns false, and changes nothing, if it starts after a gap. Throws
-  /// CorruptDataError if it is malformed, or has another digest for a known tick.
+  /// False if the preceding batch of the same generation, which may hold a layout for this one's ticks, was
+  /// not the last.
+  bool is_next_batch(BatchKey key) const;
+  /// `payload` is an encoded batch; batches come in the order of their keys. Returns false, and ignores its
+  /// contents, if a batch or a tick before it is missing. Throws CorruptDataError if it is malformed, or has
+  /// another digest for a known tick.
   bool apply_batch(ByteSpan payload);
 
   /// Ticks with a summary, committed or not.
-  Tick get_known_tick_count() const { return static_cast<Tick>(ticks_.size()); }
+  Tick get_known_tick_count() const { return ticks_.get_size(); }
   /// Ticks 0 up to this count are committed and known.
   Tick get_committed_tick_count() const;
   /// Hides the commit marks of the ticks from `tick_count` on, until a later call.
@@ -135,28 +146,32 @@ class History {
 
   TickSummary get_summary(Tick tick) const;
   /// Of the summary, and much faster.
-  Generation get_generation(Tick tick) const { return ticks_.at(tick).generation; }
+  Generation get_generation(Tick tick) const { return ticks_.get_value(tick).generation; }
   /// The layout under which the records of `tick` were written, by the generation in its summary.
   Layout get_layout(Tick tick) const;
-  const std::vector<CommitMark>& get_commits() const { return commits_; }
+  std::vector<CommitMark> list_commits() const;
+  const std::optional<CommitMark>& get_last_commit() const { return last_commit_; }
   const RunCounters& get_counters() const { return counters_; }
   const Retention& get_retention() const { return retention_; }
   uint32_t get_max_region_depth() const { return max_region_depth_; }
-  auto take_full_chunks() { return archive_.take_full_chunks(); }
+  auto take_full_chunks() { return archive_->take_full_chunks(); }
 
  private:
-  struct EncodedSummary {
+  struct TickEntry {
     Generation generation = 0;
-    ByteArchive::Range range;
+    ByteArchive::Range summary;
+    /// Empty if no batch has had it.
+    ByteArchive::Range layout;
   };
 
-  friend History assemble_history(std::span<const SharedBytes> payloads);
-  bool apply_index(const BatchIndex& index);
+  void verify_ticks(const BatchIndex& index) const;
+  void store_ticks(const BatchIndex& index);
 
-  ByteArchive archive_;
-  std::vector<EncodedSummary> ticks_;
-  std::map<std::pair<Generation, Tick>, ByteArchive::Range> layouts_;
-  std::vector<CommitMark> commits_;
+  std::unique_ptr<ByteArchive> archive_ = std::make_unique<ByteArchive>();
+  ArchivedVector<TickEntry> ticks_{*archive_};
+  ArchivedVector<CommitMark> commits_{*archive_};
+  std::optional<CommitMark> last_commit_;
+  std::optional<BatchKey> last_key_;
   RunCounters counters_;
   Retention retention_;
   std::optional<Tick> final_tick_;
@@ -164,8 +179,8 @@ class History {
   Tick max_committed_tick_count_ = kNoTick;
 };
 
-/// The history in the encoded batches `payloads`, which may be unordered and repeated. Batches after a gap
-/// are skipped. Throws CorruptDataError.
+/// The history in the encoded batches `payloads`, which may be unordered, repeated and incomplete. Throws
+/// CorruptDataError.
 History assemble_history(std::span<const SharedBytes> payloads);
 
 }  // namespace throng

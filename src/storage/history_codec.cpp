@@ -5,6 +5,7 @@
 #include <google/protobuf/wire_format_lite.h>
 
 #include "storage/compression.h"
+#include "storage/frame.h"
 #include "storage/protobuf.h"
 
 namespace throng {
@@ -52,6 +53,12 @@ std::vector<ByteSpan> locate_fields(ByteSpan message, int field_number) {
     WireFormatLite::SkipField(&input, tag);
   }
   return fields;
+}
+
+template <typename Message>
+BatchKey read_batch_key(const Message& message) {
+  if (message.sequence() == kNoIndex) throw CorruptDataError("history batch has sequence {}", kNoIndex);
+  return make_batch_key(message.generation(), message.sequence());
 }
 
 }  // namespace
@@ -179,7 +186,7 @@ Bytes encode_history_batch(const HistoryBatch& batch) {
 
 BatchIndex index_history_batch(ByteSpan bytes) {
   const auto message = parse_message<stored::HistoryBatch>(bytes);
-  BatchIndex index{{message.generation(), message.sequence()}};
+  BatchIndex index{read_batch_key(message), {message.generation(), message.sequence()}};
   for (const ByteSpan field : locate_fields(bytes, stored::HistoryBatch::kTicksFieldNumber)) {
     const stored::TickSummary& summary = message.ticks(static_cast<int>(index.ticks.size()));
     index.ticks.push_back({summary.tick(), summary.generation(), field});
@@ -209,6 +216,16 @@ HistoryBatch decode_history_batch(ByteSpan bytes) {
   for (const BatchIndex::LayoutEntry& entry : index.layouts)
     index.batch.layouts.push_back(decode_layout(entry.bytes));
   return std::move(index.batch);
+}
+
+BatchKey parse_batch_key(ByteSpan bytes) {
+  return read_batch_key(parse_message<stored::BatchKey>(bytes));
+}
+
+Bytes encode_history_frame(uint64_t run, ByteSpan payload) {
+  const BatchKey key = parse_batch_key(payload);
+  const Record record{{.kind = RecordKind::kHistory}, {payload.begin(), payload.end()}};
+  return encode_frame({run, get_batch_generation(key), 0, get_batch_sequence(key)}, {&record, 1});
 }
 
 }  // namespace throng

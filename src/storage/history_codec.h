@@ -27,6 +27,7 @@ struct BatchIndex {
     ByteSpan bytes;
   };
 
+  BatchKey key = 0;
   /// Without ticks and layouts.
   HistoryBatch batch;
   std::vector<TickEntry> ticks;

@@ -1,7 +1,6 @@
 #include "storage/segment_store.h"
 
 #include <algorithm>
-#include <ranges>
 #include <unordered_map>
 
 #include "storage/frame_layout.h"
@@ -28,7 +27,7 @@ void SegmentStore::append_frame(ByteSpan frame) {
     spans_->add_record(header.generation, header.tick, entry.header);
     if (entry.header.kind != RecordKind::kHistory) continue;
     const std::lock_guard lock(history_index_->mutex);
-    history_index_->frames[compute_checksum(frame.subspan(entry.offset, entry.size))] = header;
+    if (header.tick != kNoIndex) history_index_->keys.add(make_batch_key(header.generation, header.tick));
   }
 }
 
@@ -36,10 +35,6 @@ void SegmentStore::sync_frames() {
   state_log_->sync_frames();
   retained_log_->sync_frames();
   history_log_->sync_frames();
-}
-
-std::vector<Frame> SegmentStore::read_chain(const RecordId& id) const {
-  return std::move(read_chains(id.generation, id.tick, std::span(&id.region, 1)).front());
 }
 
 std::vector<std::vector<Frame>> SegmentStore::read_chains(Generation generation, Tick tick,
@@ -95,52 +90,52 @@ std::vector<std::optional<Bytes>> SegmentStore::read_densities(Generation genera
   return payloads;
 }
 
-void SegmentStore::visit_history(const FrameHeader& header, OpenSegment& segment,
-                                 const std::function<void(Bytes&)>& visit) const {
+std::optional<Bytes> SegmentStore::read_history_batch(BatchKey key, OpenSegment& segment) const {
   const auto is_history = [](const RecordHeader& record) { return record.kind == RecordKind::kHistory; };
-  for (Frame& frame : history_log_->read_frames(header.generation, header.tick, is_history, segment)) {
-    for (Record& record : frame.records) visit(record.payload);
-  }
+  std::vector<Frame> frames =
+      history_log_->read_frames(get_batch_generation(key), get_batch_sequence(key), is_history, segment);
+  if (frames.empty()) return std::nullopt;
+  return std::move(frames.front().records.front().payload);
+}
+
+void SegmentStore::visit_history(const std::function<void(BatchKey, Bytes)>& visit) const {
+  OpenSegment segment;
+  history_log_->visit_ticks([&](Generation generation, Tick sequence) {
+    if (sequence == kNoIndex) return;
+    const BatchKey key = make_batch_key(generation, sequence);
+    if (std::optional<Bytes> payload = read_history_batch(key, segment)) visit(key, std::move(*payload));
+  });
 }
 
 std::vector<SharedBytes> SegmentStore::read_history() const {
   std::vector<SharedBytes> payloads;
-  OpenSegment segment;
-  for (const FrameHeader& header : history_log_->list_frames())
-    visit_history(header, segment,
-                  [&](Bytes& payload) { payloads.push_back(share_bytes(std::move(payload))); });
+  visit_history([&](BatchKey, Bytes payload) { payloads.push_back(share_bytes(std::move(payload))); });
   return payloads;
 }
 
-std::vector<uint64_t> SegmentStore::list_history_checksums() const {
+BatchSet SegmentStore::list_history_batches() const {
   HistoryIndex& index = *history_index_;
   const std::lock_guard lock(index.mutex);
   if (const uint64_t count = history_log_->get_removal_count(); index.removal_count != count) {
-    index.frames.clear();
-    OpenSegment segment;
-    for (const FrameHeader& header : history_log_->list_frames())
-      visit_history(header, segment,
-                    [&](Bytes& payload) { index.frames[compute_checksum(payload)] = header; });
+    index.keys.clear();
+    visit_history([&](BatchKey key, const Bytes&) { index.keys.add(key); });
     index.removal_count = count;
   }
-  const auto checksums = std::views::keys(index.frames);
-  return {checksums.begin(), checksums.end()};
+  return index.keys;
 }
 
-std::vector<Bytes> SegmentStore::read_history_batches(std::span<const uint64_t> checksums) const {
-  HistoryIndex& index = *history_index_;
+std::vector<Bytes> SegmentStore::read_history_batches(const BatchSet& keys) const {
   std::vector<Bytes> payloads;
   OpenSegment segment;
-  for (const uint64_t checksum : checksums) {
-    const std::lock_guard lock(index.mutex);
-    const auto entry = index.frames.find(checksum);
-    if (entry == index.frames.end()) continue;
-    const size_t count = payloads.size();
-    visit_history(entry->second, segment, [&](Bytes& payload) {
-      if (payloads.size() == count && compute_checksum(payload) == checksum)
-        payloads.push_back(std::move(payload));
-    });
-    if (payloads.size() == count) index.frames.erase(entry);
+  for (const BatchInterval& interval : list_history_batches() & keys) {
+    for (BatchKey key = interval.lower(); key < interval.upper(); ++key) {
+      const std::lock_guard lock(history_index_->mutex);
+      if (std::optional<Bytes> payload = read_history_batch(key, segment)) {
+        payloads.push_back(std::move(*payload));
+      } else {
+        history_index_->keys.subtract(key);
+      }
+    }
   }
   return payloads;
 }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "storage/batch_set.h"
 #include "storage/frame_log.h"
 #include "storage/span_index.h"
 
@@ -29,11 +30,8 @@ class SegmentStore {
   /// the appending thread. Throws std::system_error.
   void thin_frames(Tick tick_count) { state_log_->remove_segments(tick_count); }
 
-  /// The record's chain: a snapshot and then the deltas up to `id`, each as a frame with that one record.
-  /// Empty when any of them is absent.
-  std::vector<Frame> read_chain(const RecordId& id) const;
-
-  /// The chains of distinct `regions`, reading each frame once: much faster than read_chain for each.
+  /// The chain of each of the distinct `regions`: a snapshot and then the deltas up to `tick`, each as a
+  /// frame with that one record; empty when any of them is absent. It reads each frame once for all regions.
   /// A chain without a snapshot since `first_tick` starts with the delta of that tick.
   std::vector<std::vector<Frame>> read_chains(Generation generation, Tick tick,
                                               std::span<const uint64_t> regions, Tick first_tick = 0) const;
@@ -43,17 +41,17 @@ class SegmentStore {
   std::vector<std::optional<Bytes>> read_densities(Generation generation, Tick tick,
                                                    std::span<const uint64_t> regions) const;
 
-  /// The payloads of all kHistory records, in no particular order.
+  /// The payload of each history batch.
   std::vector<SharedBytes> read_history() const;
 
-  /// The checksums of those payloads. Only the first call reads them.
-  std::vector<uint64_t> list_history_checksums() const;
+  /// The keys of those payloads. Only the first call reads them.
+  BatchSet list_history_batches() const;
 
-  /// The listed payloads with `checksums` that verify; the others are no longer listed.
-  std::vector<Bytes> read_history_batches(std::span<const uint64_t> checksums) const;
+  /// The listed payloads with `keys` that verify; the others are no longer listed.
+  std::vector<Bytes> read_history_batches(const BatchSet& keys) const;
 
-  /// What read_chain can return, by generation and region. The first call reads every frame's directory. A
-  /// record that read_chain finds unreadable is omitted afterwards.
+  /// What read_chains can return, by generation and region. The first call reads every frame's directory. A
+  /// record that read_chains finds unreadable is omitted afterwards.
   std::vector<RecordSpan> list_spans() const;
 
   /// Makes list_spans omit `id`, so that repair replaces it; for a region with any unreadable record at a
@@ -66,14 +64,14 @@ class SegmentStore {
  private:
   struct HistoryIndex {
     std::mutex mutex;
-    /// FrameLog::get_removal_count when `frames` was built; absent before.
+    /// FrameLog::get_removal_count when `keys` was built; absent before.
     std::optional<uint64_t> removal_count;
-    /// By the checksum of a payload.
-    std::map<uint64_t, FrameHeader> frames;
+    BatchSet keys;
   };
 
-  void visit_history(const FrameHeader& header, OpenSegment& segment,
-                     const std::function<void(Bytes&)>& visit) const;
+  /// The first copy that verifies.
+  std::optional<Bytes> read_history_batch(BatchKey key, OpenSegment& segment) const;
+  void visit_history(const std::function<void(BatchKey, Bytes)>& visit) const;
 
   std::vector<Frame> read_frames(Generation generation, Tick tick, const RecordFilter& filter,
                                  OpenSegment& segment) const;

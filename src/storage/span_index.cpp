@@ -55,16 +55,14 @@ std::vector<RecordSpan> SpanIndex::list_spans(std::initializer_list<FrameLog*> l
     intervals_.emplace();
     OpenSegment segment;
     for (FrameLog* log : logs) {
-      for (const FrameHeader& frame : log->list_frames()) {
-        log->read_frames(
-            frame.generation, frame.tick,
-            [&](const RecordHeader& header) {
-              const RecordId id{frame.generation, frame.tick, header.region};
-              if (header.is_state() && !unreadable_records_.contains(id)) insert_record(id, header.kind);
-              return false;
-            },
-            segment);
-      }
+      log->visit_ticks([&](Generation generation, Tick tick) {
+        const auto insert_state = [&](const RecordHeader& header) {
+          const RecordId id{generation, tick, header.region};
+          if (header.is_state() && !unreadable_records_.contains(id)) insert_record(id, header.kind);
+          return false;
+        };
+        log->read_frames(generation, tick, insert_state, segment);
+      });
     }
   }
   std::vector<RecordSpan> spans;

@@ -71,6 +71,9 @@ def test_runs_are_queued_cancelled_and_deleted(cluster, scenario, reference_dige
     run_throng("cluster", "cancel", first_run)
     cluster.wait_for_end(second_run)
     assert reference_digests.startswith(run_throng("digest", first_run))
+    tick_count = cluster.get_run_status(first_run)["committed_tick_count"]
+    run_throng("read", first_run, "--tick", tick_count - 1)
+    assert call_throng("read", first_run, "--tick", tick_count).returncode == EXIT_BAD_INPUT
     run_throng("cluster", "delete", first_run)
     assert call_throng("digest", first_run).returncode == EXIT_BAD_INPUT
     assert run_throng("digest", second_run) == reference_digests

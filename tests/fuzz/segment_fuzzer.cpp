@@ -4,7 +4,7 @@
 #include "fuzz/stored_segments.h"
 #include "storage/chain.h"
 #include "storage/density.h"
-#include "storage/frame_layout.h"
+#include "support/frame_decoding.h"
 
 namespace throng {
 
@@ -29,7 +29,7 @@ void test_input(ByteSpan input) {
     if (const auto payload = store.read_densities(span.generation, span.first_tick, region).at(0))
       decode_density(*payload, cells);
     merge_density_cells(cells);
-    decode_chain(store.read_chain({span.generation, span.last_tick, span.region}));
+    decode_chain(store.read_chains(span.generation, span.last_tick, region).at(0));
   }
   for (const Record& record : decode_frame(input).records)
     THRONG_CHECK(record.header.kind <= RecordKind::kRetained);

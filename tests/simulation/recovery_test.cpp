@@ -1,5 +1,6 @@
 // Times in these tests are simulated, so they are the same on every machine.
 
+#include "protocol/common/inventory_codec.h"
 #include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
 
@@ -267,10 +268,10 @@ SIMULATION_TEST(RecoveryTest, AStandbyFetchesOnlyTheLatestHistoryWhenItTakesOver
   TestCluster cluster;
   cluster.options.ticks_per_second = 10;
   cluster.start_run(200);
-  int fetched_count = 0;
+  uint64_t fetched_count = 0;
   cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
-    fetched_count +=
-        parse_message<wire::Envelope>(message.envelope).inventory_request().history_checksums_size();
+    fetched_count += boost::icl::length(
+        parse_batch_set(parse_message<wire::Envelope>(message.envelope).inventory_request().history_keys()));
   };
   cluster.stop_server(*cluster.find_leader());
   cluster.finish_run();

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
+
 namespace throng {
 namespace {
 
@@ -110,27 +112,6 @@ uint64_t compute_address_checksum(const AddressBook& addresses) {
   for (const auto& [node, address] : addresses)
     checksum += mix_bits(compute_checksum(view_as_bytes(address)) + node);
   return checksum;
-}
-
-void append_span(wire::Spans& spans, const RecordSpan& span) {
-  spans.add_generations(span.generation);
-  spans.add_regions(span.region);
-  spans.add_first_ticks(span.first_tick);
-  spans.add_last_ticks(span.last_tick);
-}
-
-std::vector<RecordSpan> parse_spans(const wire::Spans& spans) {
-  const int count = spans.regions_size();
-  if (spans.generations_size() != count || spans.first_ticks_size() != count ||
-      spans.last_ticks_size() != count) {
-    throw CorruptDataError("the columns of {} spans differ in length", count);
-  }
-  std::vector<RecordSpan> result;
-  for (int index = 0; index < count; ++index) {
-    result.push_back(
-        {spans.generations(index), spans.regions(index), spans.first_ticks(index), spans.last_ticks(index)});
-  }
-  return result;
 }
 
 }  // namespace throng

@@ -3,10 +3,10 @@
 #include <map>
 #include <optional>
 
+#include "base/types.h"
 #include "proto/protocol.pb.h"
 #include "protocol/common/scheduler.h"
 #include "storage/protobuf.h"
-#include "storage/span_index.h"
 
 namespace throng {
 
@@ -88,10 +88,5 @@ class Messenger {
 using AddressBook = std::map<NodeId, Address>;
 
 uint64_t compute_address_checksum(const AddressBook& addresses);
-
-void append_span(wire::Spans& spans, const RecordSpan& span);
-
-/// Throws CorruptDataError.
-std::vector<RecordSpan> parse_spans(const wire::Spans& spans);
 
 }  // namespace throng

@@ -55,7 +55,7 @@ void Committer::set_final_tick(Tick tick) {
 }
 
 void Committer::repeat_last_mark() {
-  next_batch_.commits.insert(next_batch_.commits.begin(), get_history().get_commits().back());
+  next_batch_.commits.insert(next_batch_.commits.begin(), get_history().get_last_commit().value());
   request_batch();
 }
 
@@ -81,7 +81,7 @@ void Committer::append_batch() {
   const auto batch = std::make_shared<HistoryBatch>(std::exchange(
       next_batch_, {.generation = next_batch_.generation, .sequence = next_batch_.sequence + 1}));
   const SharedBytes payload = share_bytes(encode_history_batch(*batch));
-  log_.append_batch({batch->generation, batch->sequence}, *payload,
+  log_.append_batch(make_batch_key(batch->generation, batch->sequence), *payload,
                     [this, batch, payload, start_time = scheduler_.get_time()] {
                       move_to_files(context_, history_->apply_batch(*payload));
                       move_to_files(context_, log_.take_full_chunks());

@@ -53,8 +53,7 @@ bool HistoryFollower::accept_batches(const Reply& reply) {
   try {
     const auto answer = parse_message<wire::FollowedBatches>(*reply.payload);
     if (answer.is_from_start()) *history_ = {};
-    for (const std::string& batch : answer.batches())
-      history_->add_batch(parse_batch_key(view_as_bytes(batch)), view_as_bytes(batch));
+    for (const std::string& batch : answer.batches()) history_->add_batch(view_as_bytes(batch));
   } catch (const CorruptDataError&) {
     history_.reset();
     return false;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "storage/frame.h"
-
 namespace throng {
 namespace {
 
@@ -24,10 +22,7 @@ void HistoryLog::append_batch(BatchKey key, ByteSpan payload, std::function<void
   batches_.add_batch(key, payload);
   append_callback_ = std::move(callback);
   acknowledged_hosts_.clear();
-  for (auto& [node, holder] : holders_) {
-    holder.backlog.push_back(batches_.get_size() - 1);
-    send_backlog(node);
-  }
+  for (const auto& [node, holder] : holders_) send_backlog(node);
 }
 
 void HistoryLog::update_holders() {
@@ -43,73 +38,56 @@ void HistoryLog::update_holders() {
 }
 
 void HistoryLog::add_holder(const Member& member) {
-  Copy& copy = copies_[member.id];
-  copy.incarnation = member.incarnation;
-  copy.has_batch.resize(batches_.get_size());
-  Holder& holder = holders_.at(member.id);
-  for (size_t index = 0; index < batches_.get_size(); ++index) {
-    if (!copy.has_batch[index]) holder.backlog.push_back(index);
-  }
-  holder.scheduler = std::make_unique<Scheduler>(context_.environment);
+  copies_[member.id].incarnation = member.incarnation;
+  holders_.at(member.id).scheduler = std::make_unique<Scheduler>(context_.environment);
   send_backlog(member.id);
 }
 
 void HistoryLog::confirm_batches(NodeId node, const wire::Inventory& inventory) {
   if (!copies_.contains(node)) return;
-  const std::vector<bool> is_listed = batches_.mark_batches(inventory);
-  std::vector<bool>& has_batch = copies_.at(node).has_batch;
-  const auto holder = holders_.find(node);
-  for (size_t index = 0; index < has_batch.size(); ++index) {
-    if (!has_batch[index] || is_listed[index]) continue;
-    has_batch[index] = false;
-    if (holder != holders_.end()) holder->second.backlog.push_back(index);
-  }
-  if (holder != holders_.end()) send_backlog(node);
+  copies_.at(node).keys &= parse_batch_set(inventory.history_keys());
+  if (holders_.contains(node)) send_backlog(node);
 }
 
 void HistoryLog::send_backlog(NodeId node) {
   Holder& holder = holders_.at(node);
-  if (holder.in_transit_count != 0 || holder.backlog.empty()) return;
+  if (holder.is_storing) return;
   Bytes frames;
-  std::vector<size_t> indices;
-  for (; !holder.backlog.empty() && frames.size() < kMaxMessageSize; holder.backlog.pop_back()) {
-    indices.push_back(holder.backlog.back());
-    const Generation generation = batches_.get_key(indices.back()).first;
-    const MappedBytes payload = batches_.get_payload(indices.back());
-    const Record record{{.kind = RecordKind::kHistory}, {payload.bytes.begin(), payload.bytes.end()}};
-    append_bytes(frames,
-                 encode_frame({run_, generation, 0, static_cast<Tick>(indices.back())}, {&record, 1}));
+  BatchSet keys;
+  for (BatchSet backlog = get_backlog(node); !backlog.empty() && frames.size() < kMaxMessageSize;) {
+    const BatchKey key = boost::icl::last(backlog);
+    backlog.subtract(key);
+    keys.add(key);
+    append_bytes(frames, encode_history_frame(run_, batches_.get_payload(batches_.get_index(key)).bytes));
   }
-  holder.in_transit_count = indices.size();
+  if (keys.empty()) return;
+  holder.is_storing = true;
   wire::Envelope request;
   request.set_store_frames_run(run_);
   const Member& member = *context_.membership.find_member(node);
   context_.messenger.start_call(
       member.address, Channel::kBulk, std::move(request), share_bytes(std::move(frames)), kStoreTimeout,
-      holder.scheduler->guard_callback([this, &member, session = holder.session,
-                                        indices](const Reply& reply) {
+      holder.scheduler->guard_callback([this, &member, session = holder.session, keys](const Reply& reply) {
         if (member.session != session) return;
-        if (!reply.is_failed()) return acknowledge_batches(member.id, indices);
+        if (!reply.is_failed()) return acknowledge_batches(member.id, keys);
         context_.membership.quarantine_node(member.id, "it cannot store history: " + reply.response.error());
       }));
 }
 
-void HistoryLog::acknowledge_batches(NodeId node, const std::vector<size_t>& indices) {
-  std::vector<bool>& has_batch = copies_.at(node).has_batch;
-  has_batch.resize(batches_.get_size());
-  for (const size_t index : indices) has_batch[index] = true;
+void HistoryLog::acknowledge_batches(NodeId node, const BatchSet& keys) {
+  const BatchSet& stored_keys = copies_.at(node).keys += keys;
   Holder& holder = holders_.at(node);
-  holder.in_transit_count = 0;
+  holder.is_storing = false;
   send_backlog(node);
-  if (has_batch.back()) acknowledged_hosts_.insert(holder.host);
+  if (boost::icl::contains(stored_keys, boost::icl::last(batches_.get_keys())))
+    acknowledged_hosts_.insert(holder.host);
   if (is_appending() && acknowledged_hosts_.size() >= kDurableHostCount)
     std::exchange(append_callback_, {})();
 }
 
 uint64_t HistoryLog::count_under_replicated_batches() const {
   std::vector<size_t> missing_counts(kDurableHostCount, batches_.get_size());
-  for (const auto& [node, holder] : holders_)
-    missing_counts.push_back(holder.backlog.size() + holder.in_transit_count);
+  for (const auto& [node, holder] : holders_) missing_counts.push_back(boost::icl::length(get_backlog(node)));
   std::ranges::sort(missing_counts);
   const size_t count = missing_counts[kDurableHostCount - 1];
   return count > 0 && is_appending() ? count - 1 : count;

@@ -13,7 +13,7 @@ class HistoryLog {
   /// The batches on one node's disk.
   struct Copy {
     int64_t incarnation = 0;
-    std::vector<bool> has_batch;
+    BatchSet keys;
   };
   using Copies = std::map<NodeId, Copy>;
 
@@ -41,16 +41,16 @@ class HistoryLog {
   struct Holder {
     uint64_t session = 0;
     std::string host;
-    /// The indices of the batches that it lacks, apart from those in transit; the next one to send is last.
-    std::vector<size_t> backlog;
-    size_t in_transit_count = 0;
+    bool is_storing = false;
     /// Drops the replies to a holder that was replaced.
     std::unique_ptr<Scheduler> scheduler;
   };
 
   void add_holder(const Member& member);
+  /// The batches that the holder `node` has not acknowledged.
+  BatchSet get_backlog(NodeId node) const { return batches_.get_keys() - copies_.at(node).keys; }
   void send_backlog(NodeId node);
-  void acknowledge_batches(NodeId node, const std::vector<size_t>& indices);
+  void acknowledge_batches(NodeId node, const BatchSet& keys);
 
   const LeaderContext& context_;
   const RunId run_;

@@ -26,6 +26,12 @@ constexpr int kOutnumberedTakeoverPollCount = 50;
 /// metadata store has lost the first one's write.
 constexpr Generation kGenerationStride = 1000;
 
+auto* find_entry(auto& entries, RunId run) {
+  const auto entry =
+      std::ranges::find(entries, run, [](const wire::RunEntry& item) { return item.lineage(0); });
+  return entry == entries.end() ? nullptr : &*entry;
+}
+
 }  // namespace
 
 Leadership::Leadership(Environment& environment, MetadataStore& store, CoordinatorConfig config,
@@ -47,10 +53,11 @@ auto Leadership::guard_attempt(Function function) {
 }
 
 wire::RunEntry* Leadership::find_run(RunId run) {
-  for (wire::RunEntry& entry : *state_.mutable_runs()) {
-    if (entry.lineage(0) == run) return &entry;
-  }
-  return nullptr;
+  return find_entry(*state_.mutable_runs(), run);
+}
+
+const wire::RunEntry* Leadership::find_stored_run(RunId run) const {
+  return find_entry(get_stored_state().runs(), run);
 }
 
 void Leadership::observe_generation(Generation generation) {

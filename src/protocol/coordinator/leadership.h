@@ -56,6 +56,8 @@ class Leadership {
 
   /// The entry of `run`, deleted or not, or null.
   wire::RunEntry* find_run(RunId run);
+  /// The same in get_stored_state.
+  const wire::RunEntry* find_stored_run(RunId run) const;
 
   /// Calls `callback` once the edits so far are stored; never, if this leader is deposed first.
   void store_state(std::function<void()> callback);

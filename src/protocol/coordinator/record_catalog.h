@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/coordinator/leader_context.h"
+#include "storage/span_index.h"
 
 namespace throng {
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/common/inventory_codec.h"
+
 namespace throng {
 namespace {
 

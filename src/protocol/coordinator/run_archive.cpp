@@ -113,8 +113,8 @@ void RunArchive::load_history() {
     const Tick shared_count = spec_.shared_tick_count();
     if (committer_->get_durable_tick_count() < shared_count && expected_count < shared_count) {
       copy_parent_history();
-    } else if (const auto& marks = get_history().get_commits();
-               !marks.empty() && marks.back().tick >= get_entry().marked_tick_count()) {
+    } else if (const auto& mark = get_history().get_last_commit();
+               mark && mark->tick >= get_entry().marked_tick_count()) {
       write_history([this] { committer_->repeat_last_mark(); });
     } else {
       load_world();
@@ -214,9 +214,13 @@ void RunArchive::open_view(const Callback<RunView>& callback) const {
         reported_count);
     return callback(std::make_exception_ptr(error), {});
   }
-  callback(nullptr, {definition_, world_, [history = committer_->get_shared_history()](const auto& function) {
-                       history->read_history(function);
-                     }});
+  RunView view{definition_, world_, [history = committer_->get_shared_history()](const auto& function) {
+                 history->read_history(function);
+               }};
+  const wire::RunEntry* const stored = context_.leadership.find_stored_run(get_run());
+  if (stored != nullptr && get_run_state(*stored) >= RunState::kCancelled && !committer_->describe_wait())
+    view.stopped_tick_count = tick_count;
+  callback(nullptr, std::move(view));
 }
 
 void RunArchive::read_records(RecordQuery query, Callback<std::vector<Bytes>> callback) {
@@ -259,9 +263,9 @@ void RunArchive::search_for_unknown_batches() {
                                       surveyed_incarnations_.erase(node);
                                       return;
                                     }
-                                    for (const uint64_t checksum : inventory->history_checksums())
-                                      has_unknown_batches_ |=
-                                          !committer_->get_log().get_batches().find_index(checksum);
+                                    has_unknown_batches_ |=
+                                        !boost::icl::within(parse_batch_set(inventory->history_keys()),
+                                                            committer_->get_log().get_batches().get_keys());
                                   }));
   }
 }

@@ -177,9 +177,8 @@ void RunQueue::purge_deleted_runs() {
 
 RunStatus RunQueue::describe_run(const wire::RunEntry& entry) {
   RunStatus status{entry.lineage(0), get_run_state(entry), 0, entry.error()};
-  for (const wire::RunEntry& stored : context_.leadership.get_stored_state().runs()) {
-    if (stored.lineage(0) == status.run) status.committed_tick_count = stored.marked_tick_count();
-  }
+  if (const wire::RunEntry* const stored = context_.leadership.find_stored_run(status.run))
+    status.committed_tick_count = stored->marked_tick_count();
   RunArchive& archive = *archives_.at(status.run);
   if (!archive.is_loaded()) {
     status.waiting_reason = archive.get_loading_step();

@@ -1,5 +1,7 @@
 #include "protocol/coordinator/survey.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace throng {
@@ -19,14 +21,11 @@ struct SurveyCall : std::enable_shared_from_this<SurveyCall> {
   std::function<void(TaskResult<Survey>&)> callback;
   Survey survey;
   std::map<NodeId, wire::Inventory> inventories;
-  /// By checksum.
-  std::map<uint64_t, Bytes> payloads;
-  /// For each node, its batches that were unknown and that it has not been asked for.
-  std::map<NodeId, std::vector<uint64_t>> offered_checksums;
-
-  bool has_batch(uint64_t checksum) const {
-    return payloads.contains(checksum) || survey.assembled->batches.find_index(checksum);
-  }
+  std::map<BatchKey, Bytes> payloads;
+  /// Of `payloads`, and of the batches that were known before.
+  BatchSet obtained_keys;
+  /// For each node, the batches that it has not been asked for.
+  std::map<NodeId, BatchSet> offered_keys;
 
   void send_request(const Member& member, const wire::InventoryRequest& request,
                     std::function<void(wire::Inventory*)> handler) {
@@ -51,9 +50,7 @@ struct SurveyCall : std::enable_shared_from_this<SurveyCall> {
       send_request(member, request,
                    [this, barrier, node = id, incarnation = member.incarnation](wire::Inventory* inventory) {
                      if (inventory != nullptr) {
-                       std::ranges::copy_if(inventory->history_checksums(),
-                                            std::back_inserter(offered_checksums[node]),
-                                            [this](uint64_t checksum) { return !has_batch(checksum); });
+                       offered_keys[node] = parse_batch_set(inventory->history_keys());
                        inventories[node] = std::move(*inventory);
                        survey.incarnations[node] = incarnation;
                      }
@@ -65,51 +62,55 @@ struct SurveyCall : std::enable_shared_from_this<SurveyCall> {
 
   /// Asks the holder with the most missing batches, until none is left to ask.
   void fetch_batches() {
-    for (auto& [node, checksums] : offered_checksums)
-      std::erase_if(checksums, [this](uint64_t checksum) { return payloads.contains(checksum); });
-    std::erase_if(offered_checksums, [this](const auto& entry) {
+    for (auto& [node, keys] : offered_keys) keys -= obtained_keys;
+    std::erase_if(offered_keys, [this](const auto& entry) {
       return entry.second.empty() || !context.membership.find_member(entry.first)->can_serve_reads();
     });
-    if (offered_checksums.empty()) {
+    if (offered_keys.empty()) {
       return scheduler.run_task(
           Executor::kRead, [self = shared_from_this()] { return self->assemble_survey(); },
           std::move(callback));
     }
-    auto& [holder, checksums] = *std::ranges::max_element(
-        offered_checksums, {}, [](const auto& entry) { return entry.second.size(); });
-    const size_t kept_count = checksums.size() - std::min(checksums.size(), kMaxRequestedBatchCount);
+    auto& [holder, keys] = *std::ranges::max_element(
+        offered_keys, {}, [](const auto& entry) { return boost::icl::length(entry.second); });
+    const BatchSet requested_keys = select_last_batches(keys, kMaxRequestedBatchCount);
+    keys -= requested_keys;
     wire::InventoryRequest request;
     request.set_history_run(history_run);
-    request.mutable_history_checksums()->Assign(checksums.begin() + kept_count, checksums.end());
-    checksums.resize(kept_count);
-    send_request(*context.membership.find_member(holder), request, [this](const wire::Inventory* inventory) {
-      for (int index = 0; inventory != nullptr && index < inventory->history_batches_size(); ++index) {
-        const ByteSpan payload = view_as_bytes(inventory->history_batches(index));
-        payloads.try_emplace(compute_checksum(payload), payload.begin(), payload.end());
+    *request.mutable_history_keys() = encode_batch_set(requested_keys);
+    send_request(*context.membership.find_member(holder), request,
+                 [this, node = holder](const wire::Inventory* inventory) {
+                   if (inventory != nullptr) accept_batches(node, *inventory);
+                   fetch_batches();
+                 });
+  }
+
+  void accept_batches(NodeId node, const wire::Inventory& inventory) {
+    offered_keys[node] &= parse_batch_set(inventory.history_keys());
+    for (const std::string& batch : inventory.history_batches()) {
+      try {
+        const BatchKey key = parse_batch_key(view_as_bytes(batch));
+        payloads.try_emplace(key, batch.begin(), batch.end());
+        obtained_keys.add(key);
+      } catch (const CorruptDataError& error) {
+        spdlog::warn("ignoring a history batch from node {}: {}", node, error.what());
       }
-      fetch_batches();
-    });
+    }
   }
 
   /// Appends the fetched batches to the known ones, or starts anew if some belong between these.
   void assemble_batches() {
-    std::map<BatchKey, Bytes> batches;
-    for (auto& [checksum, payload] : payloads) {
-      const BatchKey key = parse_batch_key(payload);
-      batches[key] = std::move(payload);
-    }
+    if (!obtained_keys.empty()) survey.max_generation = get_batch_generation(boost::icl::last(obtained_keys));
+    if (payloads.empty()) return;
     const BatchList& known = survey.assembled->batches;
-    if (known.get_size() > 0) survey.max_generation = known.get_key(known.get_size() - 1).first;
-    if (batches.empty()) return;
-    survey.max_generation = std::max(survey.max_generation, batches.rbegin()->first.first);
-    if (known.get_size() > 0 && batches.begin()->first <= known.get_key(known.get_size() - 1)) {
+    if (known.get_size() > 0 && payloads.begin()->first <= boost::icl::last(known.get_keys())) {
       for (size_t index = 0; index < known.get_size(); ++index) {
         const MappedBytes payload = known.get_payload(index);
-        batches[known.get_key(index)].assign(payload.bytes.begin(), payload.bytes.end());
+        payloads[parse_batch_key(payload.bytes)].assign(payload.bytes.begin(), payload.bytes.end());
       }
       *survey.assembled = {};
     }
-    for (auto& [key, payload] : batches) survey.assembled->add_batch(key, std::exchange(payload, {}));
+    for (auto& [key, payload] : payloads) survey.assembled->add_batch(std::exchange(payload, {}));
   }
 
   Survey assemble_survey() {
@@ -117,12 +118,11 @@ struct SurveyCall : std::enable_shared_from_this<SurveyCall> {
     std::map<NodeId, std::vector<RecordSpan>> spans;
     for (const auto& [node, inventory] : inventories) {
       spans[node] = parse_spans(inventory.spans());
-      const auto& checksums = inventory.history_checksums();
-      if (checksums.empty()) continue;
-      survey.copies[node] = {survey.incarnations.at(node), survey.assembled->batches.mark_batches(inventory)};
+      const BatchSet keys = parse_batch_set(inventory.history_keys());
+      if (keys.empty()) continue;
+      survey.copies[node] = {survey.incarnations.at(node), keys & survey.assembled->batches.get_keys()};
       // A node whose batch could not be fetched must be asked again later.
-      if (!std::ranges::all_of(checksums, [this](uint64_t checksum) { return has_batch(checksum); }))
-        survey.incarnations.erase(node);
+      if (!boost::icl::within(keys, obtained_keys)) survey.incarnations.erase(node);
     }
     survey.catalog = std::make_shared<RecordCatalog>(spans);
     survey.max_generation = std::max(survey.max_generation, survey.catalog->get_max_generation());
@@ -146,6 +146,7 @@ void survey_nodes(const LeaderContext& context, const Scheduler& scheduler,
   const auto call = std::make_shared<SurveyCall>(context, scheduler);
   call->history_run = request.history_run();
   call->survey.assembled = known_history ? std::move(known_history) : std::make_shared<AssembledHistory>();
+  call->obtained_keys = call->survey.assembled->batches.get_keys();
   call->callback = std::move(callback);
   call->list_inventories(request);
 }

@@ -28,7 +28,7 @@ struct RecordScrubber::Scrub {
   std::optional<std::vector<std::shared_ptr<SegmentStore>>> stores;
   SpanSweep sweep;
   /// Of that store; not verified yet.
-  std::vector<uint64_t> history_checksums;
+  BatchSet history_keys;
   uint64_t damaged_record_count = 0;
 
   /// Returns the response's payload after the last chunk.
@@ -43,17 +43,18 @@ struct RecordScrubber::Scrub {
 
   /// Returns whether this was the store's last chunk.
   bool verify_store(const SegmentStore& store) {
-    if (sweep.is_finished() && history_checksums.empty()) {
+    if (sweep.is_finished() && history_keys.empty()) {
       sweep = SpanSweep(store.list_spans());
-      history_checksums = store.list_history_checksums();
+      history_keys = store.list_history_batches();
     }
     uint64_t size = 0;
-    for (; size < kChunkSize && !history_checksums.empty(); history_checksums.pop_back()) {
-      for (const Bytes& batch : store.read_history_batches({&history_checksums.back(), 1}))
-        size += kTickCost + batch.size();
+    while (size < kChunkSize && !history_keys.empty()) {
+      const BatchSet keys = select_last_batches(history_keys, 1);
+      for (const Bytes& batch : store.read_history_batches(keys)) size += kTickCost + batch.size();
+      history_keys -= keys;
     }
     verify_ticks(store, size);
-    return sweep.is_finished() && history_checksums.empty();
+    return sweep.is_finished() && history_keys.empty();
   }
 
   void verify_ticks(const SegmentStore& store, uint64_t size) {

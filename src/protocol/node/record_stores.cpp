@@ -1,8 +1,8 @@
 #include "protocol/node/record_stores.h"
 
 #include <algorithm>
-
 #include <optional>
+
 #include "storage/chain.h"
 #include "storage/entity_codec.h"
 #include "storage/run_directory.h"
@@ -102,16 +102,13 @@ Bytes RecordStores::read_inventory(const wire::InventoryRequest& request) {
   wire::Inventory inventory;
   *inventory.mutable_spans() = list_spans(request.lineage());
   if (request.history_run() == 0) return serialize_message(inventory);
-  const std::vector<uint64_t> requested(request.history_checksums().begin(),
-                                        request.history_checksums().end());
+  BatchSet keys;
   for (const auto& store : get_run_stores(request.history_run())) {
-    if (requested.empty()) {
-      for (const uint64_t checksum : store->list_history_checksums())
-        inventory.add_history_checksums(checksum);
-    }
-    for (const Bytes& batch : store->read_history_batches(requested))
+    keys += store->list_history_batches();
+    for (const Bytes& batch : store->read_history_batches(parse_batch_set(request.history_keys())))
       inventory.add_history_batches(batch.data(), batch.size());
   }
+  *inventory.mutable_history_keys() = encode_batch_set(keys);
   return serialize_message(inventory);
 }
 

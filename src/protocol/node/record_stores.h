@@ -5,6 +5,7 @@
 #include <mutex>
 #include <vector>
 
+#include "protocol/common/inventory_codec.h"
 #include "protocol/common/messenger.h"
 #include "protocol/coordinator.h"
 #include "protocol/node/span_sweep.h"

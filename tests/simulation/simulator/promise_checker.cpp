@@ -2,9 +2,9 @@
 
 #include "storage/density.h"
 #include "storage/entity_codec.h"
-#include "storage/frame_layout.h"
 #include "storage/run_directory.h"
 #include "storage/segment_store.h"
+#include "support/frame_decoding.h"
 #include "world/catalog.h"
 
 namespace throng {

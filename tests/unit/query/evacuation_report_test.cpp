@@ -24,11 +24,11 @@ std::unique_ptr<RunReader> make_reader(const std::vector<Tick>& removal_ticks, u
     summary.tally.cohort_removal_counts.add_count(0, removal_count);
     batch.ticks.push_back(summary);
   }
-  History history;
-  history.apply_batch(encode_history_batch(batch));
+  const auto history = std::make_shared<History>();
+  history->apply_batch(encode_history_batch(batch));
   return make_run_reader(
       {}, {.exit_ids = {"east", "west"}, .cohorts = {{"fans", 4}}},
-      [history](const auto& use_history) { use_history(history); }, nullptr);
+      [history](const auto& use_history) { use_history(*history); }, nullptr);
 }
 
 nlohmann::ordered_json build_json(RunReader& reader) {

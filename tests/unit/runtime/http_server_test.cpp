@@ -115,7 +115,7 @@ TEST(HttpServerTest, RefusesMalformedAndOversizedRequests) {
               Not(HasSubstr("secret")));
   EXPECT_THAT(server.exchange_text("GET /" + std::string(8100, 'a') +
                                    " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"),
-              StartsWith("HTTP/1.1 404"));
+              AllOf(StartsWith("HTTP/1.1 404"), HasSubstr(R"({"error":"there is no route GET /aaa)")));
   EXPECT_THAT(server.request_value("Host: localhost\r\n"), HasSubstr("secret"));
 }
 

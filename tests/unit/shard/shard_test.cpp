@@ -75,8 +75,8 @@ class ShardTest : public testing::Test {
           StoredRegion& stored = stored_[region.key] = std::move(previous[region.key]);
           ASSERT_TRUE(record.header.kind == RecordKind::kSnapshot || stored.region == region);
           stored.region = region;
-          apply_record(record, stored.entities);
-          ASSERT_EQ(summarize_entities(stored.entities).digest, record.header.digest);
+          // This checks the record's digest.
+          stored.entities = decode_chain(std::vector{Frame{{}, {record}}}, std::move(stored.entities));
           for (const Entity& entity : stored.entities) ASSERT_TRUE(region.bounds.contains(entity.position));
         }
       }

@@ -31,7 +31,7 @@ Entity perturb_entity(std::mt19937& random, Entity entity) {
 
 TEST(EntityCodec, SnapshotsPreserveEveryBitAndTheOrder) {
   std::mt19937 random(1);
-  for (const size_t count : {0, 1, 2, 50, 5000}) {
+  for (const size_t count : {0, 1, 2, 16, 17, 18, 50, 8192, 8193, 20000}) {
     std::vector<Entity> entities;
     for (size_t index = 0; index < count; ++index) entities.push_back(make_random_entity(random, random()));
     Bytes bytes;
@@ -49,6 +49,7 @@ TEST(EntityCodec, StreamReproducesSetsWithArrivalsAndDepartures) {
   EntityStreamEncoder encoder;
   std::vector<Entity> entities;
   std::vector<Entity> decoded;
+  std::vector<Bytes> deltas;
   EntityId next_id = 0;
   for (int tick = 0; tick < 200; ++tick) {
     std::erase_if(entities, [&](const Entity&) { return tick % 50 == 49 || random() % 20 == 0; });
@@ -57,12 +58,17 @@ TEST(EntityCodec, StreamReproducesSetsWithArrivalsAndDepartures) {
       entities.push_back(make_random_entity(random, next_id++));
     }
     std::ranges::shuffle(entities, random);
-    Bytes bytes;
+    Bytes& bytes = deltas.emplace_back();
     encoder.encode_set(entities, bytes);
     ByteReader reader(bytes);
     apply_delta(reader, decoded);
     ASSERT_EQ(sort_by_id(decoded), sort_by_id(entities)) << "tick " << tick;
     ASSERT_TRUE(reader.get_remaining().empty());
+    if (tick % 10 != 0) continue;
+    std::vector<ByteReader> readers(deltas.begin(), deltas.end());
+    std::vector<Entity> accumulated;
+    apply_deltas(readers, accumulated);
+    ASSERT_EQ(accumulated, decoded) << "tick " << tick;
   }
 }
 

@@ -7,7 +7,7 @@
 namespace throng {
 namespace {
 
-HistoryBatch make_batch(Generation generation, uint64_t sequence, Tick first_tick, Tick last_tick) {
+HistoryBatch make_batch(Generation generation, uint32_t sequence, Tick first_tick, Tick last_tick) {
   HistoryBatch batch{generation, sequence};
   for (Tick tick = first_tick; tick <= last_tick; ++tick)
     batch.ticks.push_back({tick, generation, {.digest = {tick, 1}}});
@@ -57,6 +57,40 @@ TEST(History, RejectsAGapAndAnotherDigest) {
   ++divergent.ticks[1].state.digest.high;
   EXPECT_THROW(history.apply_batch(encode_history_batch(divergent)), CorruptDataError);
   EXPECT_EQ(history.get_known_tick_count(), 5);
+}
+
+TEST(History, ABatchAfterAMissingOneIsIgnoredAlthoughItsTicksAreKnown) {
+  HistoryBatch without_layout = make_batch(2, 2, 5, 6);
+  without_layout.layouts.clear();
+  const History history =
+      assemble_history(std::vector{encode_batch(make_batch(1, 0, 0, 9)), encode_batch(make_batch(2, 0, 3, 3)),
+                                   encode_batch(without_layout)});
+  EXPECT_EQ(history.get_generation(3), 2);
+  EXPECT_EQ(history.get_generation(5), 1);
+}
+
+TEST(History, KeepsEveryTickAndMarkOfALongRunWithRollbacks) {
+  History history;
+  std::vector<Generation> generations;
+  std::vector<CommitMark> commits;
+  for (Generation generation = 1; generation <= 20; ++generation) {
+    generations.resize(generations.size() * 2 / 3);
+    for (uint32_t sequence = 0; sequence < 100; ++sequence) {
+      const Tick tick = generations.size();
+      HistoryBatch batch = make_batch(generation, sequence, tick, tick + generation);
+      if (sequence > 0) batch.layouts.clear();
+      if (commits.empty() || tick > commits.back().tick)
+        batch.commits = {commits.emplace_back(CommitMark{tick, tick})};
+      ASSERT_TRUE(history.apply_batch(encode_history_batch(batch)));
+      generations.resize(tick + generation + 1, generation);
+    }
+  }
+  EXPECT_EQ(history.list_commits(), commits);
+  ASSERT_EQ(history.get_known_tick_count(), generations.size());
+  for (Tick tick = 0; tick < generations.size(); ++tick) {
+    ASSERT_EQ(history.get_summary(tick), make_batch(generations[tick], 0, tick, tick).ticks.front());
+    ASSERT_EQ(history.get_layout(tick).epoch, generations[tick]);
+  }
 }
 
 TEST(Density, PartsOfACellAddUpAcrossRecords) {

@@ -5,6 +5,7 @@
 #include "model/tally.h"
 #include "storage/chain.h"
 #include "storage/entity_codec.h"
+#include "storage/history.h"
 #include "support/temporary_directory.h"
 
 namespace throng {
@@ -34,6 +35,10 @@ Bytes make_frame(Tick tick, uint64_t run = kRun) {
   return encode_frame({run, kGeneration, 1, tick}, std::span(&record, 1));
 }
 
+std::vector<Frame> read_chain(const SegmentStore& store, Generation generation, Tick tick) {
+  return store.read_chains(generation, tick, {&kRegion, 1}).at(0);
+}
+
 class SegmentStoreTest : public testing::Test {
  protected:
   SegmentStore open_store() { return {get_system_file_system(), directory_.get_path(), kRun}; }
@@ -51,7 +56,7 @@ class SegmentStoreTest : public testing::Test {
     const SegmentStore store = open_store();
     Tick count = 0;
     for (Tick tick = 0; tick < kTickCount; ++tick) {
-      const std::vector<Frame> chain = store.read_chain({kGeneration, tick, kRegion});
+      const std::vector<Frame> chain = read_chain(store, kGeneration, tick);
       if (chain.empty()) continue;
       EXPECT_EQ(decode_chain(chain), make_state(tick));
       ++count;
@@ -71,8 +76,8 @@ class SegmentStoreTest : public testing::Test {
 TEST_F(SegmentStoreTest, ReadsEveryTickAfterReopening) {
   write_segment();
   EXPECT_EQ(count_readable_ticks(), kTickCount);
-  EXPECT_THAT(open_store().read_chain({kGeneration + 1, 0, kRegion}), IsEmpty());
-  EXPECT_THAT(open_store().read_chain({kGeneration, kTickCount, kRegion}), IsEmpty());
+  EXPECT_THAT(read_chain(open_store(), kGeneration + 1, 0), IsEmpty());
+  EXPECT_THAT(read_chain(open_store(), kGeneration, kTickCount), IsEmpty());
 }
 
 TEST_F(SegmentStoreTest, AFlippedBitLosesOnlyTheTicksUpToTheNextSnapshot) {
@@ -104,18 +109,48 @@ TEST_F(SegmentStoreTest, SpansFollowAppendsInAnyOrder) {
   EXPECT_THAT(store.list_spans(), ElementsAre(RecordSpan{kGeneration, kRegion, 5, 10}));
 }
 
+TEST_F(SegmentStoreTest, FindsFramesOfManyBlocksThatWereAppendedOutOfOrder) {
+  constexpr Tick kFrameCount = 2003;
+  SegmentStore store = open_store();
+  for (Tick index = 0; index < kFrameCount; ++index) {
+    store.append_frame(make_frame(index * 37 % kFrameCount));
+    // A read must not hide the frames that follow it.
+    store.read_frames(kGeneration, 0, [](const RecordHeader&) { return true; });
+  }
+  const SegmentStore reopened = open_store();
+  for (const SegmentStore* reader : {&std::as_const(store), &reopened}) {
+    EXPECT_THAT(reader->list_spans(), ElementsAre(RecordSpan{kGeneration, kRegion, 0, kFrameCount - 1}));
+    for (Tick tick = 0; tick < kFrameCount; ++tick)
+      ASSERT_EQ(decode_chain(read_chain(*reader, kGeneration, tick)), make_state(tick));
+  }
+}
+
+TEST_F(SegmentStoreTest, ListsHistoryBatchesAsIntervalsWithoutThoseThatFailVerification) {
+  SegmentStore store = open_store();
+  for (const uint32_t sequence : {3, 2, 0, 1})
+    store.append_frame(encode_history_frame(kRun, encode_history_batch({kGeneration, sequence})));
+  const BatchSet keys(BatchInterval(make_batch_key(kGeneration, 0), make_batch_key(kGeneration, 4)));
+  EXPECT_EQ(store.list_history_batches(), keys);
+  segment_path_.replace_filename("history-000001.segment");
+  Bytes bytes = get_system_file_system().read_file(segment_path_);
+  bytes.back() ^= 1;
+  overwrite_segment(bytes);
+  EXPECT_EQ(store.read_history_batches(keys).size(), 3);
+  EXPECT_EQ(store.list_history_batches(), keys - make_batch_key(kGeneration, 1));
+}
+
 TEST_F(SegmentStoreTest, SpansOmitARecordThatFailedVerification) {
   Bytes bytes = write_segment();
   bytes[make_frame(0).size() + make_frame(1).size() - 1] ^= 1;
   overwrite_segment(bytes);
   SegmentStore store = open_store();
   EXPECT_THAT(store.list_spans(), ElementsAre(RecordSpan{kGeneration, kRegion, 0, 11}));
-  EXPECT_THAT(store.read_chain({kGeneration, 3, kRegion}), IsEmpty());
+  EXPECT_THAT(read_chain(store, kGeneration, 3), IsEmpty());
   EXPECT_THAT(store.list_spans(),
               ElementsAre(RecordSpan{kGeneration, kRegion, 0, 0}, RecordSpan{kGeneration, kRegion, 5, 11}));
   store.append_frame(make_frame(1));
   EXPECT_THAT(store.list_spans(), ElementsAre(RecordSpan{kGeneration, kRegion, 0, 11}));
-  EXPECT_EQ(decode_chain(store.read_chain({kGeneration, 3, kRegion})), make_state(3));
+  EXPECT_EQ(decode_chain(read_chain(store, kGeneration, 3)), make_state(3));
 }
 
 TEST_F(SegmentStoreTest, RefusesDamagedFramesAndOtherRuns) {

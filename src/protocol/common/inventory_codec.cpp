@@ -1,0 +1,42 @@
+#include "protocol/common/inventory_codec.h"
+
+namespace throng {
+
+void append_span(wire::Spans& spans, const RecordSpan& span) {
+  spans.add_generations(span.generation);
+  spans.add_regions(span.region);
+  spans.add_first_ticks(span.first_tick);
+  spans.add_last_ticks(span.last_tick);
+}
+
+std::vector<RecordSpan> parse_spans(const wire::Spans& spans) {
+  const int count = spans.regions_size();
+  if (spans.generations_size() != count || spans.first_ticks_size() != count ||
+      spans.last_ticks_size() != count) {
+    throw CorruptDataError("the columns of {} spans differ in length", count);
+  }
+  std::vector<RecordSpan> result;
+  for (int index = 0; index < count; ++index) {
+    result.push_back(
+        {spans.generations(index), spans.regions(index), spans.first_ticks(index), spans.last_ticks(index)});
+  }
+  return result;
+}
+
+wire::BatchKeys encode_batch_set(const BatchSet& keys) {
+  wire::BatchKeys message;
+  for (const BatchInterval& interval : keys) {
+    message.add_bounds(interval.lower());
+    message.add_bounds(interval.upper());
+  }
+  return message;
+}
+
+BatchSet parse_batch_set(const wire::BatchKeys& keys) {
+  BatchSet set;
+  for (int index = 0; index + 1 < keys.bounds_size(); index += 2)
+    set.add(BatchInterval(keys.bounds(index), keys.bounds(index + 1)));
+  return set;
+}
+
+}  // namespace throng

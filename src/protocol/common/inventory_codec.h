@@ -1,0 +1,20 @@
+#pragma once
+
+#include "proto/protocol.pb.h"
+#include "storage/batch_set.h"
+#include "storage/span_index.h"
+
+// The wire forms of what a node stores: record spans and history batches.
+
+namespace throng {
+
+void append_span(wire::Spans& spans, const RecordSpan& span);
+
+/// Throws CorruptDataError.
+std::vector<RecordSpan> parse_spans(const wire::Spans& spans);
+
+wire::BatchKeys encode_batch_set(const BatchSet& keys);
+
+BatchSet parse_batch_set(const wire::BatchKeys& keys);
+
+}  // namespace throng
