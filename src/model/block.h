@@ -98,25 +98,25 @@ struct Candidates {
   /// Whether any element of `hidden_lanes` may be non-zero; its content is unspecified otherwise.
   bool has_hidden_lanes = false;
   /// The scaled offset from the part's centre.
-  std::vector<Int16Pair> positions;
+  AlignedVector<Int16Pair> positions;
   /// As in NeighborGrid.
-  std::vector<Int16Pair> motions;
-  std::vector<Int16Pair> bodies;
-  std::vector<int32_t> slots;
+  AlignedVector<Int16Pair> motions;
+  AlignedVector<Int16Pair> bodies;
+  AlignedVector<int32_t> slots;
   /// The lanes of the part that do not see the candidate.
-  std::vector<int32_t> hidden_lanes;
+  AlignedVector<int32_t> hidden_lanes;
 
   /// One field of two candidates in each element.
-  std::vector<Int16Pair> paired_x;
-  std::vector<Int16Pair> paired_y;
-  std::vector<Int16Pair> paired_motion_x;
-  std::vector<Int16Pair> paired_motion_y;
-  std::vector<Int16Pair> paired_hidden_lanes;
+  AlignedVector<Int16Pair> paired_x;
+  AlignedVector<Int16Pair> paired_y;
+  AlignedVector<Int16Pair> paired_motion_x;
+  AlignedVector<Int16Pair> paired_motion_y;
+  AlignedVector<Int16Pair> paired_hidden_lanes;
 
   /// Lists of candidate indices.
-  std::vector<int32_t> near_indices;
-  std::vector<int32_t> ranked_indices;
-  std::vector<int32_t> behind_indices;
+  AlignedVector<int32_t> near_indices;
+  AlignedVector<int32_t> ranked_indices;
+  AlignedVector<int32_t> behind_indices;
 
   /// Makes room for `added_count` more candidates and for a vector after them.
   void reserve_candidates(size_t added_count) {
@@ -124,7 +124,7 @@ struct Candidates {
     if (slots.size() >= capacity) [[likely]] {
       return;
     }
-    for (std::vector<int32_t>* array :
+    for (AlignedVector<int32_t>* array :
          {&positions, &motions, &bodies, &slots, &hidden_lanes, &paired_x, &paired_y, &paired_motion_x,
           &paired_motion_y, &paired_hidden_lanes, &near_indices, &ranked_indices, &behind_indices}) {
       array->resize(2 * capacity);

@@ -199,7 +199,7 @@ class LanePacker {
 /// Builds a list of indices, one vector of consecutive ones at a time.
 class IndexListWriter {
  public:
-  HWY_INLINE explicit IndexListWriter(std::vector<int32_t>& storage) : begin_(storage.data()), end_(begin_) {}
+  HWY_INLINE explicit IndexListWriter(AlignedVector<int32_t>& storage) : begin_(storage.data()), end_(begin_) {}
 
   HWY_INLINE void append_lanes(I32 first_index, Mask32 mask) {
     const LanePacker selected(mask);

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "model/aligned_vector.h"
 #include "world/entity.h"
 #include "world/world.h"
 
@@ -78,19 +79,19 @@ struct GridData {
   uint32_t trapped_count = 0;
 
   // The arrays below only grow. By source: four words per entity, and a digit of a sort key.
-  std::vector<int32_t> records;
-  std::vector<uint16_t> digits;
-  std::vector<uint32_t> bucket_offsets;
+  AlignedVector<int32_t> records;
+  AlignedVector<uint16_t> digits;
+  AlignedVector<uint32_t> bucket_offsets;
 
   // By slot.
-  std::vector<uint32_t> sources;
-  std::vector<uint32_t> next_sources;
-  std::vector<int32_t> x;
-  std::vector<int32_t> y;
-  std::vector<Int16Pair> wrapped_positions;
-  std::vector<Int16Pair> motions;
-  std::vector<Int16Pair> bodies;
-  std::vector<int32_t> activities;
+  AlignedVector<uint32_t> sources;
+  AlignedVector<uint32_t> next_sources;
+  AlignedVector<int32_t> x;
+  AlignedVector<int32_t> y;
+  AlignedVector<Int16Pair> wrapped_positions;
+  AlignedVector<Int16Pair> motions;
+  AlignedVector<Int16Pair> bodies;
+  AlignedVector<int32_t> activities;
 
   // The sort keys, by source. Each borrows the array that is written when the key is no longer needed, which
   // is then in the cache.

@@ -44,7 +44,7 @@ struct StepWorkspace::Buffers {
   /// Sorted by slot.
   std::vector<Eviction> evictions;
   /// Some of the slots of one row.
-  std::vector<int32_t> row_slots;
+  AlignedVector<int32_t> row_slots;
   BlockContext context;
   Block block;
   /// Of the road footprint, for the current block.
