@@ -166,7 +166,7 @@ void prepare_birth(const Traffic& traffic, Entity& entity) {
 std::optional<Entity> complete_birth(const Traffic& traffic, const Vehicle& pending,
                                      const PedestrianSighting& sighting, Entity& entity) {
   if (!pending.is_admitted() || traffic.has_closure_change()) return std::nullopt;
-  if (sighting.contact_mm == 0) {
+  if (sighting.is_body_occupied) {
     // Only every other step counts.
     entity.stall = compute_next_stall(pending, sighting, traffic.get_tick(), pending.step_mm, 0);
     return std::nullopt;

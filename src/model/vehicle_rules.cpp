@@ -9,13 +9,9 @@
 namespace throng {
 
 VehicleRules::VehicleRules(const World& world, const RunDefinition& definition)
-    : tables_(std::make_unique<Tables>(world, definition)) {}
+    : tables_(std::make_unique<Tables>(world, definition)), has_lanes_(!tables_->network.flows.empty()) {}
 
 VehicleRules::~VehicleRules() = default;
-
-bool VehicleRules::has_lanes() const {
-  return !tables_->network.flows.empty();
-}
 
 int32_t VehicleRules::get_wide_range_mm() const {
   return std::max(tables_->network.header.wide_range_mm, get_pedestrian_range_mm());
@@ -152,7 +148,7 @@ bool VehicleStep::steer_pedestrian(const Entity& pedestrian, FloatVector& direct
 }
 
 bool VehicleStep::has_retreat(const Box2& box) const {
-  return state_->has_retreat && state_->ensure_crossings().may_retreat(box);
+  return state_->has_retreat && state_->ensure_crossings().select_retreats(box);
 }
 
 std::optional<Point2> VehicleStep::find_retreat_origin(const Point3& position, FloatVector direction) const {

@@ -26,7 +26,7 @@ class VehicleRules {
   ~VehicleRules();
 
   /// False when the world has no vehicles; no entity is wide then, and no other call is needed.
-  bool has_lanes() const;
+  bool has_lanes() const { return has_lanes_; }
 
   /// Reach::wide_range_mm; zero without lanes.
   int32_t get_wide_range_mm() const;
@@ -54,6 +54,7 @@ class VehicleRules {
 
  private:
   std::unique_ptr<const Tables> tables_;
+  bool has_lanes_;
 };
 
 /// One call of Model::step_entities as the vehicle rules see it. A thread reuses one instance.
@@ -79,8 +80,9 @@ class VehicleStep {
   /// Rarely true: a vehicle near `box` has been blocked for so long that the crowd retreats from it.
   bool has_retreat(const Box2& box) const;
 
-  /// For any pedestrian, if has_retreat: the point at which `direction` leads it into the lane of such a
-  /// vehicle. Unless a wall is before that point, the pedestrian gives way by walking backwards.
+  /// For any pedestrian in the box of the last call of has_retreat, if that was true: the point at which
+  /// `direction` leads it into the lane of such a vehicle. Unless a wall is before that point, the pedestrian
+  /// gives way by walking backwards.
   std::optional<Point2> find_retreat_origin(const Point3& position, FloatVector direction) const;
 
   /// For a wide pedestrian, before collision tests: removes the part of `step_mm` that enters a vehicle's

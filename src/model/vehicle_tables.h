@@ -10,10 +10,13 @@ namespace throng {
 
 /// What the vehicle rules read that is constant during a run.
 struct VehicleRules::Tables {
+  /// Between a pedestrian's body and a vehicle's.
+  static constexpr int32_t kClearanceMm = 100;
+
   Tables(const World& world, const RunDefinition& definition)
       : population(world.get_population()),
         seed(definition.seed),
-        max_pedestrian_radius_mm(static_cast<int32_t>(world.get_header().max_radius_mm)),
+        pedestrian_clearance_mm(static_cast<int32_t>(world.get_header().max_radius_mm) + kClearanceMm),
         network(view_road_network(world.get_file())),
         footprint(world.get_file()),
         narrow_sections(world.get_file()),
@@ -27,7 +30,8 @@ struct VehicleRules::Tables {
 
   Population population;
   uint64_t seed;
-  int32_t max_pedestrian_radius_mm;
+  /// Between a pedestrian's centre and a vehicle's body.
+  int32_t pedestrian_clearance_mm;
   RoadNetwork network;
   RoadFootprint footprint;
   NarrowSections narrow_sections;

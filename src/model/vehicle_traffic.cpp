@@ -45,6 +45,7 @@ void Traffic::add_entity(const Entity& entity, uint32_t owned_index) {
     vehicle.turn = entity.location - network.links.size();
     vehicle.link = network.turns[vehicle.turn].from_link;
   }
+  __builtin_prefetch(&network.links[vehicle.link]);
   vehicle.timer = entity.timer;
   vehicle.id = entity.id;
   vehicle.owned_index = owned_index;
@@ -55,12 +56,27 @@ void Traffic::add_entity(const Entity& entity, uint32_t owned_index) {
   (entity.is_agent() ? vehicles_ : pending_births_).push_back(vehicle);
 }
 
+void Traffic::prefetch_lanes() const {
+  const RoadNetwork& network = get_network();
+  for (const Vehicle& vehicle : vehicles_) {
+    const Lane& lane =
+        is_in_junction(vehicle) ? network.turns[vehicle.turn].lane : network.links[vehicle.link].lane;
+    __builtin_prefetch(&network.segments[lane.first_segment]);
+    __builtin_prefetch(&network.segments[lane.first_segment + lane.segment_count - 1]);
+    if (!vehicle.is_admitted()) continue;
+    const Turn& turn = network.turns[vehicle.turn];
+    __builtin_prefetch(network.segments.data() + turn.lane.first_segment);
+    if (turn.to_link != kNoIndex) __builtin_prefetch(&network.links[turn.to_link]);
+  }
+}
+
 void Traffic::sort_entities() {
   const auto get_total_key = [](const Vehicle& vehicle) {
     return std::pair(get_sort_key(vehicle), vehicle.id);
   };
   std::ranges::sort(vehicles_, {}, get_total_key);
   std::ranges::sort(pending_births_, {}, get_total_key);
+  prefetch_lanes();
   for (const Vehicle& vehicle : vehicles_) {
     if (vehicle.stage == VehicleStage::kIdle || vehicle.turn == kNoIndex) continue;
     const Turn& turn = get_network().turns[vehicle.turn];

@@ -97,6 +97,8 @@ class Traffic {
   int32_t compute_max_step_mm(const Vehicle& vehicle, const Vehicle* leader) const;
 
  private:
+  /// The entities of a tick evict the road network from the caches. This overlaps the misses.
+  void prefetch_lanes() const;
   int32_t compute_junction_step_mm(const Vehicle& vehicle, int32_t turn_offset_mm) const;
 
   const VehicleRules::Tables* tables_ = nullptr;

@@ -5,12 +5,6 @@
 
 namespace throng {
 
-Point3 LaneSegment::compute_point(int32_t lane_offset_mm) const {
-  const auto distance = static_cast<float>(lane_offset_mm - offset_mm);
-  return {start.x + static_cast<int32_t>(std::lrint(direction_x * distance)),
-          start.y + static_cast<int32_t>(std::lrint(direction_y * distance)), start.z};
-}
-
 Box3 LaneSegment::compute_box(int32_t radius_mm) const {
   Box3 box = make_point_box(start)
                  .get_union(make_point_box(compute_point(get_end_offset_mm())))

@@ -15,12 +15,16 @@ namespace throng {
 inline constexpr int32_t kLaneWidthMm = 3500;
 inline constexpr int32_t kVehicleHalfLengthMm = 2500;
 inline constexpr int32_t kVehicleHalfWidthMm = 900;
-/// Between a pedestrian's body and a vehicle's.
-inline constexpr int32_t kVehicleClearanceMm = 100;
 /// The least distance along a lane between the centres of two vehicles.
 inline constexpr int32_t kVehicleSpacingMm = 7500;
 /// A vehicle affects only what is less than this above or below it.
 inline constexpr int32_t kVehicleHeightMm = 1800;
+
+/// To the nearest, and ties to even, for a magnitude below 2^31. Unlike std::lrint, it is not a library call.
+inline int32_t round_to_integer(float value) {
+  constexpr double kShift = 0x1.8p52;
+  return static_cast<int32_t>(static_cast<double>(value) + kShift - kShift);
+}
 
 /// A straight, level part of a lane.
 struct LaneSegment {
@@ -35,7 +39,11 @@ struct LaneSegment {
   int32_t get_end_offset_mm() const { return offset_mm + length_mm; }
 
   /// The point at `lane_offset_mm` along the lane, extrapolated when that is outside the segment.
-  Point3 compute_point(int32_t lane_offset_mm) const;
+  Point3 compute_point(int32_t lane_offset_mm) const {
+    const auto distance = static_cast<float>(lane_offset_mm - offset_mm);
+    return {start.x + round_to_integer(direction_x * distance),
+            start.y + round_to_integer(direction_y * distance), start.z};
+  }
 
   /// The distance of `point` ahead of `start`, and to the left of the segment.
   float compute_along_mm(const Point3& point) const {
