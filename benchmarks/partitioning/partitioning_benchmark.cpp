@@ -182,6 +182,7 @@ void run_benchmark(const Model& model, ShardCluster& cluster, Tick tick_count, T
   }
   series.print_summary();
   churn.print_summary(agent_steps);
+  fmt::print("digest of tick {}: {}\n", cluster.get_tick(), format_hash(cluster.sum_states().digest));
   const double cpu_seconds = static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC;
   fmt::print("CPU time per agent-step: {:.1f} ns\n", divide_counts(1e9 * cpu_seconds, agent_steps));
 }

@@ -9,6 +9,7 @@
 #include "compiler/road_paths.h"
 #include "compiler/road_turns.h"
 #include "world/road_footprint.h"
+#include "world/road_ranges.h"
 #include "world/road_routes.h"
 
 namespace throng {
@@ -17,72 +18,6 @@ namespace {
 /// How far the footprint extends to the side of a lane's centre, and along it beyond a vehicle's centre.
 constexpr int32_t kFootprintHalfWidthMm = 2000;
 constexpr int32_t kFootprintHalfLengthMm = kVehicleHalfLengthMm + 600;
-/// Bounds the distance from a vehicle's centre to a pedestrian that touches its part of the footprint.
-constexpr int32_t kFootprintReachMm = 3700;
-
-/// The part of a lane from `begin_mm` to `end_mm`.
-Box3 compute_lane_box(const RoadNetwork& network, const Lane& lane, int32_t begin_mm, int32_t end_mm) {
-  Box3 box = kEmptyBox;
-  if (lane.segment_count == 0) return box;
-  std::vector<LaneSegment> path;
-  append_path(network.get_path(lane), std::max(begin_mm, 0), end_mm, path);
-  for (const LaneSegment& segment : path) {
-    box = box.get_union(make_point_box(segment.start)).get_union(make_point_box(compute_end_point(segment)));
-  }
-  return box;
-}
-
-int32_t get_longest_side_mm(const Box3& box) {
-  return std::max({box.max.x - box.min.x, box.max.y - box.min.y, box.max.z - box.min.z});
-}
-
-/// The largest distance, along one axis, from a spawn point to a vehicle at its birth.
-int32_t compute_birth_distance_mm(const RoadNetwork& network) {
-  int32_t distance_mm = 0;
-  for (const VehicleFlow& flow : network.flows) {
-    const Link& origin = network.links[flow.origin_link];
-    for (const Turn& turn : network.turns.subspan(origin.first_turn, origin.turn_count)) {
-      const Lane& lane = turn.junction == kNoIndex ? network.links[turn.to_link].lane : turn.lane;
-      const Box3 box = compute_lane_box(network, lane, turn.entry_offset_mm, turn.entry_offset_mm + 1);
-      distance_mm = std::max(distance_mm, get_longest_side_mm(box.get_union(make_point_box(flow.position))));
-    }
-  }
-  return distance_mm;
-}
-
-/// A vehicle reads along its link, or within one junction, its approaches and the windows of its exits.
-RoadHeader compute_header(const RoadNetwork& network) {
-  RoadHeader header;
-  std::vector<Box3> boxes(network.junction_turn_counts.size(), kEmptyBox);
-  const auto add_box = [&](uint32_t junction, const Lane& lane, int32_t begin_mm, int32_t end_mm) {
-    if (junction == kNoIndex) return Box3{};
-    const Box3 box = compute_lane_box(network, lane, begin_mm, end_mm);
-    boxes[junction] = boxes[junction].get_union(box);
-    return box;
-  };
-  for (const Link& link : network.links) {
-    add_box(link.start_junction, link.lane, 0, link.get_window_mm());
-    add_box(link.end_junction, link.lane, link.lane.length_mm - link.get_approach_mm(), link.lane.length_mm);
-    header.wide_range_mm = std::max(header.wide_range_mm, link.get_window_mm());
-    header.max_step_mm = std::max(header.max_step_mm, link.lane.max_step_mm);
-  }
-  for (const Turn& turn : network.turns) {
-    Box3 box = add_box(turn.junction, turn.lane, 0, turn.lane.length_mm);
-    if (turn.junction != kNoIndex && turn.to_link != kNoIndex) {
-      box = box.get_union(compute_lane_box(network, network.links[turn.to_link].lane, 0, 1));
-    }
-    header.max_displacement_mm = std::max(header.max_displacement_mm, box.max.z - box.min.z);
-    if (turn.junction != kNoIndex) header.max_step_mm = std::max(header.max_step_mm, turn.lane.max_step_mm);
-  }
-  for (const Box3& box : boxes)
-    header.wide_range_mm = std::max(header.wide_range_mm, get_longest_side_mm(box));
-  const int32_t birth_distance_mm = compute_birth_distance_mm(network);
-  header.wide_range_mm += std::max(kVehicleSpacingMm, kFootprintReachMm) + 2 * birth_distance_mm;
-  // Consecutive segments may be apart by the distance at which their points are merged.
-  header.max_displacement_mm =
-      std::max({header.max_displacement_mm, birth_distance_mm, header.max_step_mm + 1000});
-  return header;
-}
 
 /// A capsule for each segment of a lane, and a disc for each spawn point and each level of a node.
 std::vector<RoadFootprint::Capsule> list_capsules(const RoadLayout& layout) {
@@ -180,7 +115,7 @@ void add_road_sections(const Scenario& scenario, ThreadPool& pool, WorldFileWrit
   }
   writer.add_section(
       kRoadHeaderSection,
-      std::vector{scenario.vehicles.empty() ? RoadHeader{} : compute_header(arrays.get_view())});
+      std::vector{scenario.vehicles.empty() ? RoadHeader{} : compute_road_header(arrays.get_view())});
   visit_road_sections(arrays,
                       [&](std::string_view name, const auto& values) { writer.add_section(name, values); });
   RoadFootprint::add_sections(list_capsules(layout), writer);

@@ -24,7 +24,9 @@ inline void check_model_version(const RunDefinition& definition) {
       definition.model_version, kModelVersion);
 }
 
-/// An entity without Entity::kWideFlag is read only by entities at most this far away along every axis.
+/// An entity without Entity::kWideFlag is read only by entities at most this far away along every axis. A
+/// pedestrian reads one on another surface only if that one is also this near a connector that it is on, or
+/// that ends on its level.
 inline constexpr int32_t kInteractionRangeMm = 3000;
 
 /// Whether the step from `tick` counts everyone's neighbours. Other steps skip the pedestrians that cannot
@@ -35,9 +37,9 @@ constexpr bool is_neighbor_count_due(Tick tick) {
 
 /// Bounds on how far entities read and move, along every axis.
 struct Reach {
-  /// Per tick, for an entity without Entity::kWideFlag; also bounds a birth's distance from its spawn point.
+  /// Per tick, for a pedestrian; also bounds a birth's distance from its spawn point.
   int32_t max_displacement_mm = 0;
-  /// The same, for an entity that is wide before or after the step.
+  /// The same, for a vehicle.
   int32_t max_wide_displacement_mm = 0;
   /// Beyond kInteractionRangeMm and up to this range, a wide entity is read only by entities near lanes.
   int32_t wide_range_mm = 0;

@@ -3,6 +3,7 @@
 #include "partition/peers.h"
 #include "world/placement_run.h"
 #include "world/road_footprint.h"
+#include "world/road_ranges.h"
 #include "world/sections.h"
 
 namespace throng {
@@ -10,10 +11,20 @@ namespace {
 
 /// Covers the rounding of positions to millimetres.
 constexpr int32_t kMarginMm = 16;
+/// With fewer floors, cuts between them save few ghosts and add many peers (journal/ghosts.md).
+constexpr double kMinStackedFloorCount = 4.5;
+constexpr int32_t kMinFloorDistanceMm = 2048;
+constexpr int32_t kFloorSamplesPerAxis = 4;
+
+std::vector<Box2> build_tree_nodes(std::span<const Box3> boxes) {
+  std::vector<Box2> footprints;
+  std::ranges::transform(boxes, std::back_inserter(footprints), &Box3::get_footprint);
+  return BoxTree::build_nodes(std::move(footprints));
+}
 
 class ModelDomain final : public Domain {
  public:
-  explicit ModelDomain(const Model& model) : model_(model), roads_(model.get_world().get_file()) {}
+  explicit ModelDomain(const Model& model) : model_(model) {}
 
   Box3 get_bounds() const override { return model_.get_world().get_bounds(); }
 
@@ -23,14 +34,44 @@ class ModelDomain final : public Domain {
       clipped = clipped.get_union(occupiable.get_grown(kMarginMm).get_intersection(box));
     };
     const Box3 search_box = box.get_grown(kMarginMm);
-    model_.get_world().get_mesh().visit_cell_boxes(search_box,
-                                                   [&](uint32_t, const Box3& cell) { add_box(cell); });
+    mesh_.visit_cell_boxes(search_box, [&](uint32_t, const Box3& cell) { add_box(cell); });
     for (const Box3& lane : roads_.list_boxes(search_box)) add_box(lane);
     return clipped;
   }
 
-  bool is_near_lanes(const Box3& bounds) const override {
-    return model_.is_near_lanes(bounds.get_grown(get_max_displacement(true, model_.get_reach())));
+  RegionRanges compute_ranges(CellKey key, const Box3& bounds) const override {
+    RegionRanges ranges;
+    if (is_within_half(key)) ranges.vertical_read_box = bound_connectors(bounds.get_grown(kInteractionRangeMm));
+    const Box3 stepped_box = bounds.get_grown(reach_.max_displacement_mm);
+    if (!model_.is_near_lanes(stepped_box)) return ranges;
+    for (const Box3& lane : roads_.list_boxes(stepped_box))
+      ranges.lane_bounds = ranges.lane_bounds.get_union(lane.get_intersection(stepped_box));
+    ranges.vehicle_read_box = bounds.get_grown(reach_.wide_pedestrian_range_mm);
+    if (ranges.has_lanes())
+      ranges.vehicle_read_box = ranges.vehicle_read_box.get_union(bound_vehicle_reads(ranges.lane_bounds));
+    return ranges;
+  }
+
+  bool has_stacked_floors(const Box3& box) const override {
+    const Box3 bounds = clip_box(box);
+    if (bounds.is_empty() || bounds.max.z - bounds.min.z < kMinFloorDistanceMm) return false;
+    constexpr int32_t kSampleCount = kFloorSamplesPerAxis * kFloorSamplesPerAxis;
+    const auto get_sample = [](int32_t min, int32_t max, int32_t index) {
+      return min + (max - min) / (2 * kFloorSamplesPerAxis) * (2 * index + 1);
+    };
+    int32_t floor_count = 0;
+    Box3 floors = kEmptyBox;
+    for (int32_t sample = 0; sample < kSampleCount; ++sample) {
+      const Point2 point = {get_sample(bounds.min.x, bounds.max.x, sample % kFloorSamplesPerAxis),
+                            get_sample(bounds.min.y, bounds.max.y, sample / kFloorSamplesPerAxis)};
+      mesh_.cell_tree.visit_items({point, point}, 0, mesh_.cells.size(), [&](uint32_t cell) {
+        if (!is_on_level(cell) || !mesh_.contains_point(cell, point)) return;
+        ++floor_count;
+        if (mesh_.get_cell_box(cell).intersects(box)) floors = floors.get_union(mesh_.get_cell_box(cell));
+      });
+    }
+    return floor_count >= kMinStackedFloorCount * kSampleCount &&
+           floors.max.z - floors.min.z > kMinFloorDistanceMm;
   }
 
   std::vector<InitialBlock> estimate_initial_population() const override {
@@ -43,8 +84,41 @@ class ModelDomain final : public Domain {
   }
 
  private:
+  bool is_on_level(uint32_t cell) const {
+    return mesh_.surfaces[mesh_.cells[cell].surface].kind == Surface::Kind::kLevel;
+  }
+
+  /// Contains the pedestrians in `box` that can be read from another elevation: those on a connector, and
+  /// those within kInteractionRangeMm of one on the levels that it joins.
+  Box3 bound_connectors(const Box3& box) const {
+    Box3 result = kEmptyBox;
+    mesh_.visit_cell_boxes(box.get_grown(kMarginMm), [&](uint32_t cell, const Box3& cell_box) {
+      if (!is_on_level(cell)) result = result.get_union(cell_box.get_widened(kInteractionRangeMm + kMarginMm));
+    });
+    return result;
+  }
+
+  /// Contains the vehicles that those in `lane_bounds` read, and those that can read a pedestrian in it at the
+  /// next tick.
+  Box3 bound_vehicle_reads(const Box3& lane_bounds) const {
+    Box3 result = lane_bounds.get_grown(vehicle_ranges_.link_range_mm);
+    const Box3 reader_box = lane_bounds.get_grown(vehicle_ranges_.birth_distance_mm);
+    const std::vector<Box3>& boxes = vehicle_ranges_.junction_boxes;
+    junction_tree_.visit_items(reader_box.get_footprint(), 0, boxes.size(), [&](uint32_t junction) {
+      if (boxes[junction].intersects(reader_box))
+        result = result.get_union(boxes[junction].get_grown(vehicle_ranges_.margin_mm));
+    });
+    return result.get_intersection(lane_bounds.get_grown(reach_.wide_range_mm))
+        .get_union(lane_bounds.get_grown(get_approach_range(reach_)));
+  }
+
   const Model& model_;
-  RoadFootprint roads_;
+  const Mesh& mesh_ = model_.get_world().get_mesh();
+  Reach reach_ = model_.get_reach();
+  RoadFootprint roads_{model_.get_world().get_file()};
+  VehicleRanges vehicle_ranges_ = compute_vehicle_ranges(view_road_network(model_.get_world().get_file()));
+  std::vector<Box2> junction_nodes_ = build_tree_nodes(vehicle_ranges_.junction_boxes);
+  BoxTree junction_tree_{junction_nodes_, vehicle_ranges_.junction_boxes.size()};
 };
 
 }  // namespace

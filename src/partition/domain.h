@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "model/model.h"
-#include "spatial/geometry.h"
+#include "partition/region_map.h"
 
 namespace throng {
 
@@ -23,8 +23,10 @@ class Domain {
   virtual Box3 get_bounds() const = 0;
   /// A box within `box` that contains every position in `box` that an entity can have; may be empty.
   virtual Box3 clip_box(const Box3& box) const = 0;
-  /// Region::is_near_lanes of a region with `bounds`.
-  virtual bool is_near_lanes(const Box3& bounds) const = 0;
+  /// Of the region with `key` and `bounds`.
+  virtual RegionRanges compute_ranges(CellKey key, const Box3& bounds) const = 0;
+  /// Whether `box` has several floors, at a position that has so many that it should be cut between them.
+  virtual bool has_stacked_floors(const Box3& box) const = 0;
   virtual std::vector<InitialBlock> estimate_initial_population() const = 0;
 };
 

@@ -13,8 +13,7 @@ void append_proposed_cells(const OctreeCell& cell, const SplitRule& rule, std::s
     cells.push_back({cell.key, static_cast<uint32_t>(positions.size())});
     return;
   }
-  for (uint32_t rank = 0; rank < cell.get_child_count(); ++rank) {
-    const OctreeCell child = cell.get_child(rank);
+  for (const OctreeCell& child : cell.list_children()) {
     const size_t outside_count = std::ranges::partition(positions, [&](const Point3& point) {
                                    return child.box.contains(point);
                                  }).size();

@@ -25,13 +25,6 @@ constexpr Tick kMaxProbationTicks = 20'000;
 constexpr Tick kProbationGrowth = 4;
 constexpr double kLimitDoublingTicks = 50;
 constexpr double kMinCapacityLimit = 1e-4;
-/// Ghosts per owned entity above which a node's ghost factor rises, and below which it falls.
-constexpr double kHighGhostRatio = 0.9;
-constexpr double kLowGhostRatio = 0.75;
-constexpr double kGhostFactorDoublingTicks = 120;
-constexpr double kMaxGhostFactor = 2;
-/// Fewer than 5% of the nodes are enlarged, so that the p95 load is that of a balanced node.
-constexpr size_t kNodesPerEnlargedNode = 30;
 
 /// Of the positive `values`; zero without any.
 double compute_median(std::span<const double> values) {
@@ -83,7 +76,6 @@ void NodeCapacities::update_capacities(const NodeTable& table, Tick tick) {
   }
   balance_ = measure_balance(reports, speeds);
   balance_.ghost_heavy_ticks = ghost_heavy_ticks;
-  update_ghost_factors(table, elapsed_ticks);
 }
 
 void NodeCapacities::update_speeds(const NodeTable& table, Tick elapsed_ticks) {
@@ -116,31 +108,11 @@ void NodeCapacities::update_speeds(const NodeTable& table, Tick elapsed_ticks) {
   }
 }
 
-void NodeCapacities::update_ghost_factors(const NodeTable& table, Tick elapsed_ticks) {
-  const double growth = std::exp2(elapsed_ticks / kGhostFactorDoublingTicks);
-  const auto get_ghost_ratio = [](const NodeRecord* record) {
-    return static_cast<double>(record->report.received_ghost_count) /
-           static_cast<double>(record->report.entity_count + 1);
-  };
-  std::vector<NodeRecord*> records;
-  for (const PlannerNode& node : table.get_nodes()) records.push_back(&records_[node.id]);
-  // The ratio falls with the square root of a node's size.
-  std::ranges::stable_sort(records, std::greater(), [&](const NodeRecord* record) {
-    return get_ghost_ratio(record) * std::sqrt(record->ghost_factor);
-  });
-  for (size_t rank = 0; rank < records.size(); ++rank) {
-    double& factor = records[rank]->ghost_factor;
-    const double ratio = rank < records.size() / kNodesPerEnlargedNode ? get_ghost_ratio(records[rank]) : 0;
-    if (ratio > kHighGhostRatio) factor = std::min(factor * growth, kMaxGhostFactor);
-    if (ratio < kLowGhostRatio) factor = std::max(factor / growth, 1.0);
-  }
-}
-
 std::vector<double> NodeCapacities::list_capacities(const NodeTable& table) {
   std::vector<double> capacities;
   for (const PlannerNode& node : table.get_nodes()) {
     const NodeRecord& record = records_[node.id];
-    capacities.push_back(std::min(record.speed * record.ghost_factor, record.get_capacity_limit(tick_)) *
+    capacities.push_back(std::min(record.speed, record.get_capacity_limit(tick_)) *
                          node.thread_count);
   }
   return capacities;

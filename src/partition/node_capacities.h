@@ -29,8 +29,6 @@ class NodeCapacities {
     LoadReport report;
     /// Smoothed, per thread, and relative to the median node.
     double speed = 1;
-    /// Enlarges a node that receives more ghosts than it owns.
-    double ghost_factor = 1;
     Tick ghost_heavy_ticks = 0;
     /// The node gets no regions until shortly before `probation_end_tick`, and then ever more.
     Tick probation_end_tick = 0;
@@ -41,7 +39,6 @@ class NodeCapacities {
   };
 
   void update_speeds(const NodeTable& table, Tick elapsed_ticks);
-  void update_ghost_factors(const NodeTable& table, Tick elapsed_ticks);
 
   std::unordered_map<NodeId, NodeRecord> records_;
   Tick tick_ = 0;

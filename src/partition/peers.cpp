@@ -5,9 +5,13 @@
 namespace throng {
 namespace {
 
-/// No source reaches a target from further away; `is_near_lanes` describes either of them.
-int32_t get_search_distance(bool is_near_lanes, const Reach& reach) {
-  return get_read_range(RangeClass::kVehicle, is_near_lanes, reach) + get_max_displacement(true, reach);
+/// No source reaches `region`, and it reaches no target, from further away.
+int32_t get_search_distance(const Region& region, const Reach& reach) {
+  if (region.ranges.vehicle_read_box.is_empty()) {
+    return kInteractionRangeMm + reach.max_displacement_mm + reach.max_wide_displacement_mm;
+  }
+  return std::max({kInteractionRangeMm, reach.wide_range_mm, get_approach_range(reach)}) +
+         2 * reach.max_displacement_mm + reach.max_wide_displacement_mm;
 }
 
 void sort_distinct_peers(std::vector<NodeId>& nodes, NodeId own_node) {
@@ -21,7 +25,7 @@ template <typename Predicate>
 std::vector<uint32_t> find_linked_regions(const Region& region, const RegionMap& map, const Reach& reach,
                                           Predicate is_linked) {
   std::vector<uint32_t> indices;
-  map.find_intersecting_regions(region.bounds.get_grown(get_search_distance(region.is_near_lanes, reach)),
+  map.find_intersecting_regions(region.bounds.get_grown(get_search_distance(region, reach)),
                                 indices);
   std::erase_if(indices, [&](uint32_t index) { return !is_linked(map.get_regions()[index]); });
   return indices;
@@ -29,11 +33,31 @@ std::vector<uint32_t> find_linked_regions(const Region& region, const RegionMap&
 
 }  // namespace
 
+Box3 get_reachable_box(const Region& region, RangeClass range_class, const Reach& reach) {
+  if (range_class == RangeClass::kNarrow) return region.bounds.get_grown(reach.max_displacement_mm);
+  const bool moves_far = range_class == RangeClass::kVehicle && region.ranges.has_lanes();
+  return region.ranges.lane_bounds.get_grown(moves_far ? reach.max_wide_displacement_mm : 0);
+}
+
+ReadBoxes get_read_boxes(const Region& region, RangeClass range_class, const Reach& reach) {
+  const RegionRanges& ranges = region.ranges;
+  ReadBoxes boxes = {region.bounds.get_grown(kInteractionRangeMm)};
+  if (range_class == RangeClass::kVehicle) return {boxes.near_box.get_union(ranges.vehicle_read_box)};
+  if (ranges.vertical_read_box != kEverywhere) {
+    boxes.vertical_box = boxes.near_box.get_intersection(ranges.vertical_read_box);
+    boxes.near_box = region.bounds.get_widened(kInteractionRangeMm);
+  }
+  if (range_class == RangeClass::kWidePedestrian && ranges.has_lanes())
+    boxes.lane_box = ranges.lane_bounds.get_grown(reach.wide_pedestrian_range_mm);
+  return boxes;
+}
+
 bool can_reach_region(const Region& source, const Region& target, const Reach& reach) {
-  const int32_t distance =
-      get_max_displacement(source.is_near_lanes, reach) +
-      get_read_range(RangeClass::kVehicle, source.is_near_lanes && target.is_near_lanes, reach);
-  return source.bounds.get_grown(distance).intersects(target.bounds);
+  return std::ranges::any_of(kRangeClasses, [&](RangeClass range_class) {
+    const Box3 origin = get_reachable_box(source, range_class, reach);
+    return !origin.is_empty() && std::ranges::any_of(get_read_boxes(target, range_class, reach).list_boxes(),
+                                                     [&](const Box3& box) { return box.intersects(origin); });
+  });
 }
 
 std::vector<uint32_t> find_target_regions(const Region& source, const RegionMap& target_map,

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <vector>
 
 #include "model/model.h"
@@ -15,26 +15,38 @@ struct Peers {
   std::vector<NodeId> senders;
 };
 
-/// How far an entity of a region moves in one step.
-constexpr int32_t get_max_displacement(bool is_near_lanes, const Reach& reach) {
-  return std::max(reach.max_displacement_mm, is_near_lanes ? reach.max_wide_displacement_mm : 0);
-}
-
 /// Entities that are read from equally far away.
 enum class RangeClass : uint8_t { kNarrow, kWidePedestrian, kVehicle };
-inline constexpr size_t kRangeClassCount = 3;
+inline constexpr std::array kRangeClasses = {RangeClass::kNarrow, RangeClass::kWidePedestrian, RangeClass::kVehicle};
+inline constexpr size_t kRangeClassCount = kRangeClasses.size();
 
 inline RangeClass get_range_class(const Entity& entity) {
   if (!entity.is_wide()) return RangeClass::kNarrow;
   return entity.get_kind() == EntityKind::kPedestrian ? RangeClass::kWidePedestrian : RangeClass::kVehicle;
 }
 
-/// How far away a region reads an entity. No class is read from further away than kVehicle.
-constexpr int32_t get_read_range(RangeClass range_class, bool is_reader_near_lanes, const Reach& reach) {
-  if (range_class == RangeClass::kNarrow || !is_reader_near_lanes) return kInteractionRangeMm;
-  return std::max(kInteractionRangeMm,
-                  range_class == RangeClass::kVehicle ? reach.wide_range_mm : reach.wide_pedestrian_range_mm);
+/// Bounds the distance between a wide pedestrian and the position, one tick earlier, of a vehicle that reads
+/// it, or of that vehicle's spawn point.
+constexpr int32_t get_approach_range(const Reach& reach) {
+  return reach.wide_pedestrian_range_mm + reach.max_wide_displacement_mm;
 }
+
+/// Contains the entities of `range_class` that come out of a step of `region`; may be empty.
+Box3 get_reachable_box(const Region& region, RangeClass range_class, const Reach& reach);
+
+/// Together, these contain the entities of one RangeClass that a region owns or reads. The last two may be
+/// empty.
+struct ReadBoxes {
+  Box3 near_box;
+  /// Around the connectors to other floors.
+  Box3 vertical_box = kEmptyBox;
+  /// The pedestrians that only its vehicles and their spawn points read.
+  Box3 lane_box = kEmptyBox;
+
+  std::array<Box3, 3> list_boxes() const { return {near_box, vertical_box, lane_box}; }
+};
+
+ReadBoxes get_read_boxes(const Region& region, RangeClass range_class, const Reach& reach);
 
 /// Whether an entity that `source` owns at one tick can be owned or read by `target` at the next.
 bool can_reach_region(const Region& source, const Region& target, const Reach& reach);

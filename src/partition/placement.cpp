@@ -27,10 +27,6 @@ struct Range {
   uint32_t end = kNoIndex;
 };
 
-double sum_values(std::span<const double> values) {
-  return std::accumulate(values.begin(), values.end(), 0.0);
-}
-
 /// Cuts the curve into one range per node.
 class CurveCutter {
  public:
@@ -49,11 +45,9 @@ class CurveCutter {
 
   /// Requires has_all_owners.
   bool has_underloaded_node() const {
-    std::vector<double> costs(shares_.size());
-    for (size_t index = 0; index < problem_.owners.size(); ++index)
-      costs[problem_.owners[index]] += problem_.costs[index];
-    for (uint32_t node = 0; node < costs.size(); ++node) {
-      if (is_underloaded(node, costs[node])) return true;
+    const std::vector<double> step_times = compute_step_times(problem_, problem_.owners);
+    for (uint32_t node = 0; node < step_times.size(); ++node) {
+      if (is_underloaded(node, step_times[node] * problem_.speeds[node])) return true;
     }
     return false;
   }
@@ -226,12 +220,16 @@ double compute_moved_cost(const PlacementProblem& problem, std::span<const uint3
 
 }  // namespace
 
-double compute_imbalance(const PlacementProblem& problem, std::span<const uint32_t> owners) {
+std::vector<double> compute_step_times(const PlacementProblem& problem, std::span<const uint32_t> owners) {
   std::vector<double> step_times(problem.speeds.size());
   for (size_t index = 0; index < owners.size(); ++index) {
-    step_times[owners[index]] += problem.costs[index] / problem.speeds[owners[index]];
+    if (const uint32_t node = owners[index]; node != kNoIndex) step_times[node] += problem.costs[index] / problem.speeds[node];
   }
-  return std::ranges::max(step_times) * sum_values(problem.speeds) / sum_values(problem.costs);
+  return step_times;
+}
+
+double compute_imbalance(const PlacementProblem& problem, std::span<const uint32_t> owners) {
+  return std::ranges::max(compute_step_times(problem, owners)) * sum_values(problem.speeds) / sum_values(problem.costs);
 }
 
 std::vector<uint32_t> place_regions(const PlacementProblem& problem) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -14,7 +15,16 @@ struct PlacementProblem {
   std::vector<uint32_t> owners;
   /// Per node; positive.
   std::vector<double> speeds;
+  /// Per region: the cost below which a range at its location receives more ghosts than it owns entities.
+  std::vector<double> min_range_costs;
 };
+
+inline double sum_values(std::span<const double> values) {
+  return std::accumulate(values.begin(), values.end(), 0.0);
+}
+
+/// Per node; a region whose entry in `owners` is kNoIndex counts for none.
+std::vector<double> compute_step_times(const PlacementProblem& problem, std::span<const uint32_t> owners);
 
 /// The longest step time of a node over that of a perfect balance; every region has an owner in `owners`.
 double compute_imbalance(const PlacementProblem& problem, std::span<const uint32_t> owners);

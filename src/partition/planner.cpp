@@ -7,7 +7,7 @@
 
 #include "base/hash.h"
 #include "partition/node_capacities.h"
-#include "partition/placement.h"
+#include "partition/range_sizes.h"
 #include "partition/region_tree.h"
 
 namespace throng {
@@ -120,11 +120,14 @@ struct Planner::State {
       known_cost += leaf.cost;
     }
     const double node_cost = std::max(1.0, known_cost / static_cast<double>(region_counts.size()));
+    // Both options ask for a fine partition, whatever it costs.
+    const bool limits_ghosts = !options.is_change_forced && split_rule.threshold >= kMinAdaptiveThreshold;
     PlacementProblem problem = {.speeds = capacities.list_capacities(node_table)};
     for (const Leaf& leaf : tree.get_leaves()) {
       problem.costs.push_back(leaf.has_load ? leaf.forecast_cost(forecast_ticks)
                                             : node_cost / region_counts[leaf.region.owner]);
       problem.owners.push_back(node_table.find_index(leaf.region.owner));
+      problem.min_range_costs.push_back(limits_ghosts ? leaf.min_range_cost : 0);
     }
     return problem;
   }
@@ -132,14 +135,14 @@ struct Planner::State {
   bool is_severely_imbalanced() {
     const PlacementProblem problem = describe_placement();
     const double noise_margin = kSevereImbalancePerNode * static_cast<double>(problem.speeds.size());
-    return compute_imbalance(problem, problem.owners) >=
+    return compute_unplanned_imbalance(problem) >=
            std::min(kSevereImbalance + noise_margin, kMaxSevereImbalance);
   }
 
   /// Returns whether any owner changed.
   bool update_owners() {
     const PlacementProblem problem = describe_placement();
-    const std::vector<uint32_t> owners = place_regions(problem);
+    const std::vector<uint32_t> owners = place_sized_ranges(problem);
     if (owners == problem.owners) return false;
     for (size_t index = 0; index < owners.size(); ++index) {
       tree.get_leaves()[index].region.owner = node_table.get_nodes()[owners[index]].id;
@@ -223,7 +226,8 @@ RegionMapPointer Planner::plan_recovery_map(const RegionMap& stored_map, std::sp
 
 void Planner::add_load_report(const LoadReport& report) {
   state_->capacities.add_report(report);
-  for (const RegionLoad& load : report.regions) state_->tree.set_load(load, report.tick);
+  const double min_range_cost = estimate_min_range_cost(report);
+  for (const RegionLoad& load : report.regions) state_->tree.set_load(load, report.tick, min_range_cost);
 }
 
 const LoadBalance& Planner::get_balance() const {

@@ -1,11 +1,12 @@
 #include "partition/region_map.h"
 
 #include <algorithm>
+#include <bitset>
 #include <functional>
 #include <iterator>
+#include <span>
 #include <utility>
 
-#include <span>
 #include "base/hash.h"
 
 namespace throng {
@@ -42,18 +43,38 @@ void read_nodes(ByteReader& reader, Region& region) {
 }
 
 bool has_equal_shape(const Region& left, const Region& right) {
-  return left.key == right.key && left.bounds == right.bounds && left.is_near_lanes == right.is_near_lanes;
+  return left.key == right.key && left.bounds == right.bounds && left.ranges == right.ranges;
+}
+
+/// An inserted region has those that differ from their defaults, and a bit for each in the argument.
+constexpr Box3 RegionRanges::* kRangeBoxes[] = {&RegionRanges::lane_bounds, &RegionRanges::vehicle_read_box,
+                                                &RegionRanges::vertical_read_box};
+
+void append_shape(Bytes& output, const Region& region) {
+  std::bitset<std::size(kRangeBoxes)> has_box;
+  for (size_t index = 0; index < has_box.size(); ++index)
+    has_box[index] = region.ranges.*kRangeBoxes[index] != RegionRanges{}.*kRangeBoxes[index];
+  append_operation(output, Operation::kInsert, has_box.to_ulong());
+  append_value(output, region.key);
+  append_value(output, region.bounds);
+  for (size_t index = 0; index < has_box.size(); ++index) {
+    if (has_box[index]) append_value(output, region.ranges.*kRangeBoxes[index]);
+  }
+}
+
+Region read_shape(ByteReader& reader, std::bitset<std::size(kRangeBoxes)> has_box) {
+  Region region = {reader.read_value<CellKey>(), reader.read_value<Box3>()};
+  for (size_t index = 0; index < has_box.size(); ++index) {
+    if (has_box[index]) region.ranges.*kRangeBoxes[index] = reader.read_value<Box3>();
+  }
+  return region;
 }
 
 uint64_t hash_map(const Box3& world_bounds, const SplitRule& split_rule, std::span<const Region> regions) {
-  uint64_t hash = compute_checksum(view_array_bytes(std::span(&world_bounds, 1))) +
-                  compute_checksum(view_array_bytes(std::span(&split_rule, 1)));
-  for (const Region& region : regions) {
-    const uint64_t nodes = uint64_t{region.owner} << 32 | region.replica;
-    hash += mix_bits(mix_bits(region.key + (region.is_near_lanes ? 1 : 0)) + nodes) ^
-            compute_checksum(view_array_bytes(std::span(&region.bounds, 1)));
-  }
-  return hash;
+  static_assert(std::has_unique_object_representations_v<Region>);
+  return compute_checksum(view_array_bytes(std::span(&world_bounds, 1))) +
+         compute_checksum(view_array_bytes(std::span(&split_rule, 1))) +
+         compute_checksum(view_array_bytes(regions));
 }
 
 /// The sorted keys of the cells that `map` divides.
@@ -134,9 +155,7 @@ Bytes encode_region_map(const RegionMap& map, const RegionMap& base) {
       append_operation(output, Operation::kReassign, 1);
       ++base_region;
     } else {
-      append_operation(output, Operation::kInsert, region->is_near_lanes ? 1 : 0);
-      append_value(output, region->key);
-      append_value(output, region->bounds);
+      append_shape(output, *region);
     }
     append_nodes(output, *region++);
   }
@@ -156,7 +175,7 @@ RegionMapPointer decode_region_map(ByteSpan bytes, const RegionMap& base) {
     const auto operation = static_cast<Operation>(code & 3);
     const uint64_t argument = code >> 2;
     if (operation == Operation::kInsert) {
-      regions.push_back({reader.read_value<CellKey>(), reader.read_value<Box3>(), argument != 0});
+      regions.push_back(read_shape(reader, argument));
     } else if (argument == 0 || argument > unread.size()) {
       throw CorruptDataError("region map refers to {} base regions, but {} remain", argument, unread.size());
     } else {

@@ -10,13 +10,25 @@
 
 namespace throng {
 
+/// What lanes and floors change about the entities that a region has and reads (partition/peers.h).
+struct RegionRanges {
+  /// Contains its vehicles, and its wide pedestrians before and after a step.
+  Box3 lane_bounds = kEmptyBox;
+  /// Contains the vehicles and their spawn points that it reads beyond kInteractionRangeMm.
+  Box3 vehicle_read_box = kEmptyBox;
+  /// Contains the pedestrians above or below its bounds that it reads within kInteractionRangeMm.
+  Box3 vertical_read_box = kEverywhere;
+
+  bool has_lanes() const { return !lane_bounds.is_empty(); }
+  bool operator==(const RegionRanges&) const = default;
+};
+
 /// A leaf of the octree: the unit of work, placement and storage.
 struct Region {
   CellKey key = kRootKey;
   /// The part of the cell in which entities can be. The region owns the entities whose position it contains.
   Box3 bounds;
-  /// Whether its entities can be wide, become wide in one step, or read wide entities.
-  bool is_near_lanes = false;
+  RegionRanges ranges;
   NodeId owner = 0;
   /// Stores the second copy of the region's records; on another host than `owner`.
   NodeId replica = 0;
@@ -35,7 +47,7 @@ struct SplitRule {
   /// region that only tens of thousands of them split it.
   uint32_t compute_weight(uint64_t agent_count, uint64_t spawn_point_count) const;
 
-  bool can_split(const OctreeCell& cell) const { return cell.get_side_mm() / 2 >= min_side_mm; }
+  bool can_split(const OctreeCell& cell) const { return cell.get_side_mm() / 2 >= min_side_mm && get_key_depth(cell.key) < kMaxCellDepth; }
   bool should_split(const OctreeCell& cell, uint64_t weight) const {
     return weight > threshold && can_split(cell);
   }

@@ -13,6 +13,11 @@ constexpr Tick kMaxPeriodTicks = 1500;
 constexpr uint64_t kAssumedCandidateCount = 150;
 /// The weight of the latest report in Leaf::cost_trend.
 constexpr double kTrendWeight = 0.3;
+/// Per report. Leaf::min_range_cost halves in about 1,200 ticks, so a range with a good shape does not shrink
+/// into one with a bad shape.
+constexpr double kMinRangeCostDecay = 0.997;
+/// Wider cells are divided in the plane first, so that a building's floors stay together on the curve.
+constexpr int32_t kMaxHalvedSideMm = 1 << 17;
 
 double get_volume(const Box3& box) {
   return static_cast<double>(box.max.x - box.min.x) * (box.max.y - box.min.y) * (box.max.z - box.min.z);
@@ -71,7 +76,7 @@ bool RegionTree::restore_leaves(const RegionMap& map) {
   return true;
 }
 
-void RegionTree::set_load(const RegionLoad& load, Tick tick) {
+void RegionTree::set_load(const RegionLoad& load, Tick tick, double min_range_cost) {
   Leaf* leaf = find_leaf(load.key);
   if (leaf == nullptr) return;
   if (load.cost == 0) {
@@ -84,6 +89,7 @@ void RegionTree::set_load(const RegionLoad& load, Tick tick) {
     leaf->cost = cost;
     leaf->cost_tick = tick;
   }
+  leaf->min_range_cost = std::max(min_range_cost, kMinRangeCostDecay * leaf->min_range_cost);
   leaf->weight = load.weight;
   leaf->has_load = true;
   leaf->proposed_cells = load.proposed_cells;
@@ -105,11 +111,17 @@ Leaf* RegionTree::find_leaf(CellKey key) {
   return leaf != leaves_.end() && leaf->region.key == key ? &*leaf : nullptr;
 }
 
+bool RegionTree::should_halve(const OctreeCell& cell) const {
+  return cell.is_half_rank(kLowerHalfRank) &&
+         cell.get_side_mm() <= std::max(kMaxHalvedSideMm, (cell.box.max.z - cell.box.min.z) / 2) &&
+         domain_->has_stacked_floors(cell.box);
+}
+
 void RegionTree::append_leaf(const OctreeCell& cell, Leaf leaf) {
   leaf.region.key = cell.key;
   leaf.region.bounds = domain_->clip_box(cell.box);
   if (leaf.region.bounds.is_empty()) return;
-  leaf.region.is_near_lanes = domain_->is_near_lanes(leaf.region.bounds);
+  leaf.region.ranges = domain_->compute_ranges(cell.key, leaf.region.bounds);
   leaves_.push_back(std::move(leaf));
 }
 
@@ -132,9 +144,8 @@ void RegionTree::append_initial_leaves(const OctreeCell& cell, std::span<const I
                 {{.owner = kNoIndex, .replica = kNoIndex}, weight, estimate_cost(agents, spawn_points)});
     return;
   }
-  for (uint32_t rank = 0; rank < cell.get_child_count(); ++rank) {
-    append_initial_leaves(cell.get_child(rank), overlapping, rule, max_spawn_point_count);
-  }
+  for (const OctreeCell& child : cell.list_children(should_halve(cell)))
+    append_initial_leaves(child, overlapping, rule, max_spawn_point_count);
 }
 
 void RegionTree::append_updated_leaves(const OctreeCell& cell, std::span<Leaf> leaves,
@@ -157,24 +168,33 @@ void RegionTree::append_updated_leaves(const OctreeCell& cell, std::span<Leaf> l
     append_merged_leaf(cell, leaves);
     return;
   }
-  for (uint32_t rank = 0; rank < cell.get_child_count(); ++rank) {
-    const OctreeCell child = cell.get_child(rank);
+  const bool is_halved = cell.is_half_rank(get_child_rank(cell.key, leaves.front().region.key));
+  for (const OctreeCell& child : cell.list_children(is_halved))
     append_updated_leaves(child, select_descendants(leaves, child.key, get_leaf_key), update);
-  }
 }
 
 void RegionTree::append_split_leaves(const OctreeCell& cell, const Leaf& parent,
                                      std::span<const CellCount> counts, const TreeUpdate& update) {
   record_split(cell.key, update.tick);
-  for (uint32_t rank = 0; rank < cell.get_child_count(); ++rank) {
-    const OctreeCell child = cell.get_child(rank);
-    const auto child_counts = select_descendants(counts, child.key, &CellCount::key);
+  const bool is_halved = should_halve(cell);
+  const std::vector<OctreeCell> children = cell.list_children(is_halved);
+  const auto is_occupiable = [&](const OctreeCell& half) { return !domain_->clip_box(half.box).is_empty(); };
+  // Owners propose no halves, so those share the weight equally until they report.
+  const auto half_weight = static_cast<uint32_t>(
+      is_halved ? sum_weights(counts) / std::ranges::count_if(children, is_occupiable) : 0);
+  for (const OctreeCell& child : children) {
+    const CellCount half_count = {child.key, half_weight};
+    const auto child_counts =
+        is_halved ? std::span(&half_count, 1) : select_descendants(counts, child.key, &CellCount::key);
     const uint32_t weight = sum_weights(child_counts);
-    if (update.split_rule.should_split(child, weight) && child_counts.front().key != child.key) {
+    if (update.split_rule.should_split(child, weight) &&
+        (child_counts.front().key != child.key || should_halve(child))) {
       append_split_leaves(child, parent, child_counts, update);
     } else {
-      const double cost = scale_cost(parent, weight);
-      append_leaf(child, {parent.region, weight, cost, parent.cost_trend * cost / parent.cost});
+      Leaf leaf = {parent.region, weight, scale_cost(parent, weight)};
+      leaf.cost_trend = parent.cost_trend * leaf.cost / parent.cost;
+      leaf.min_range_cost = parent.min_range_cost;
+      append_leaf(child, std::move(leaf));
     }
   }
 }
@@ -184,6 +204,7 @@ void RegionTree::append_merged_leaf(const OctreeCell& cell, std::span<const Leaf
   Leaf merged = {std::ranges::max_element(leaves, {}, &Leaf::cost)->region, sum_weights(leaves)};
   for (const Leaf& leaf : leaves) {
     merged.cost += leaf.cost;
+    merged.min_range_cost = std::max(merged.min_range_cost, leaf.min_range_cost);
     for (CellKey key = get_parent_key(leaf.region.key); key != cell.key; key = get_parent_key(key)) {
       histories_[key].is_merged = true;
     }

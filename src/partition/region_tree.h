@@ -27,6 +27,8 @@ struct Leaf {
   /// False from RegionTree::restore_leaves until the region's first report.
   bool has_load = true;
   std::vector<CellCount> proposed_cells;
+  /// The greatest recent estimate of its PlacementProblem::min_range_costs.
+  double min_range_cost = 0;
 
   double forecast_cost(Tick tick_count) const { return std::max(cost / 2, cost + cost_trend * tick_count); }
 };
@@ -60,7 +62,7 @@ class RegionTree {
   bool restore_leaves(const RegionMap& map);
 
   /// Ignores a region that is no longer a leaf.
-  void set_load(const RegionLoad& load, Tick tick);
+  void set_load(const RegionLoad& load, Tick tick, double min_range_cost);
 
   /// Splits and merges; returns whether anything changed. Every leaf must have a load.
   bool update_leaves(const TreeUpdate& update);
@@ -74,6 +76,7 @@ class RegionTree {
   };
 
   Leaf* find_leaf(CellKey key);
+  bool should_halve(const OctreeCell& cell) const;
   void append_leaf(const OctreeCell& cell, Leaf leaf);
   void append_initial_leaves(const OctreeCell& cell, std::span<const InitialBlock> blocks,
                              const SplitRule& rule, uint64_t max_spawn_point_count);

@@ -14,11 +14,11 @@ constexpr size_t kMaxSelectionSize = 2048;
 
 /// Routes all of `entities`, and returns how many of them the router's targets own.
 template <typename Entities>
-size_t route_in_chunks(const EntityRouter& router, RouteSelection& selection, const Entities& entities,
+size_t route_in_chunks(const EntityRouter& router, RouteSelection& selection, const Entities& entities, const KnownVehicles& vehicles,
                        Outboxes& outboxes) {
   size_t owned_count = 0;
   for (size_t begin = 0; begin < entities.size(); begin += kMaxSelectionSize) {
-    selection.clear_selection();
+    selection.clear_selection(vehicles);
     for (size_t index = begin; index < std::min<size_t>(begin + kMaxSelectionSize, entities.size()); ++index)
       selection.select_entity(entities[index]);
     owned_count += router.route_selection(selection, outboxes);
@@ -42,11 +42,6 @@ Box3 exclude_box(const Box3& box, const Box3& obstacle) {
     }
   }
   return best;
-}
-
-/// Contains the entities of `region` after a step.
-Box3 get_reachable_box(const Region& region, const Reach& reach) {
-  return region.bounds.get_grown(get_max_displacement(region.is_near_lanes, reach));
 }
 
 }  // namespace
@@ -103,11 +98,12 @@ void EntityExchange::link_source(const Region& region, const RegionSet& targets,
     const uint32_t outbox =
         link_last_producer(batch != kNoIndex ? batch_inputs_[batch] : receivers[target.owner]);
     producers_.back().has_receivers |= batch == kNoIndex;
-    source.router.add_target(target, get_reachable_box(region, reach_), reach_, outbox);
+    source.router.add_target(target, &region, reach_, outbox);
     if (source.successor != kNoIndex && batch == target_batches_[source.successor]) {
       source.successor_outbox = outbox;
     } else {
-      source.interior = exclude_box(source.interior, target.bounds.get_grown(kInteractionRangeMm));
+      for (const Box3& box : get_read_boxes(target, RangeClass::kNarrow, reach_).list_boxes())
+        source.interior = exclude_box(source.interior, box);
     }
   }
 }
@@ -126,7 +122,7 @@ void EntityExchange::link_senders(const RegionMap& source_map, const RegionSet& 
     producers_.push_back({link_count_});
     EntityRouter& router = sender_routers_.emplace_back();
     for (const uint32_t target : peer_targets) {
-      router.add_target(targets.regions[target], kEverywhere, reach_,
+      router.add_target(targets.regions[target], nullptr, reach_,
                         link_last_producer(batch_inputs_[target_batches_[target]]));
     }
   }
@@ -148,7 +144,7 @@ void EntityExchange::route_source(size_t source_index, const SourceEntities& inp
         static_cast<size_t>(entities[index].is_wide()) | (interior.contains(entities[index]) ? 0 : 1);
   }
 
-  workspace.selection.clear_selection();
+  workspace.selection.clear_selection(input.vehicles);
   workspace.movers.clear();
   for (const Entity& birth : input.births) workspace.movers.push_back(&birth);
   departed_indices.clear();
@@ -159,8 +155,8 @@ void EntityExchange::route_source(size_t source_index, const SourceEntities& inp
     while (removed != removed_end && *removed < index) departed_indices.push_back(*removed++);
     if (removed != removed_end && *removed == index) continue;
     const Entity& entity = entities[index];
-    // A wide entity in a region that is not near lanes takes the movers' path, which rejects it.
-    if (retained.contains(entity) && (source.region->is_near_lanes || !entity.is_wide())) {
+    // A wide entity in a region without lanes takes the movers' path, which rejects it.
+    if (retained.contains(entity) && (source.region->ranges.has_lanes() || !entity.is_wide())) {
       workspace.selection.select_entity(entity);
     } else {
       departed_indices.push_back(index);
@@ -169,16 +165,14 @@ void EntityExchange::route_source(size_t source_index, const SourceEntities& inp
   }
   departed_indices.insert(departed_indices.end(), removed, removed_end);
   source.router.route_selection(workspace.selection, outboxes, source.successor_outbox);
-  route_movers(source_index, workspace, outboxes);
+  route_movers(source_index, input.vehicles, workspace, outboxes);
 }
 
 bool EntityExchange::is_within_reach(size_t source, const Entity& entity) const {
-  const Region& region = *sources_[source].region;
-  return get_reachable_box(region, reach_).contains(entity.position) &&
-         (region.is_near_lanes || !entity.is_wide());
+  return get_reachable_box(*sources_[source].region, get_range_class(entity), reach_).contains(entity.position);
 }
 
-void EntityExchange::route_movers(size_t source_index, Workspace& workspace, Outboxes& outboxes) const {
+void EntityExchange::route_movers(size_t source_index, const KnownVehicles& vehicles, Workspace& workspace, Outboxes& outboxes) const {
   const Source& source = sources_[source_index];
   const Region& region = *source.region;
   for (const Entity* mover : workspace.movers) {
@@ -188,12 +182,12 @@ void EntityExchange::route_movers(size_t source_index, Workspace& workspace, Out
         "entity {} at ({}, {}, {}) mm is beyond the maximum displacement of {} mm from its region, or is "
         "wide but not near lanes",
         entity.id, entity.position.x, entity.position.y, entity.position.z,
-        get_max_displacement(region.is_near_lanes, reach_));
+        get_range_class(entity) == RangeClass::kVehicle ? reach_.max_wide_displacement_mm : reach_.max_displacement_mm);
   }
   const size_t owned_count = route_in_chunks(
       source.router, workspace.selection,
       workspace.movers | std::views::transform([](const Entity* mover) -> const Entity& { return *mover; }),
-      outboxes);
+      vehicles, outboxes);
   if (owned_count != workspace.movers.size()) {
     throw Error("{} entities of region {:#x} moved to positions outside the walkable space and the lanes",
                 workspace.movers.size() - owned_count, region.key);
@@ -202,7 +196,7 @@ void EntityExchange::route_movers(size_t source_index, Workspace& workspace, Out
 
 void EntityExchange::route_received_entities(size_t sender, std::span<const Entity> entities,
                                              Outboxes& outboxes) const {
-  route_in_chunks(sender_routers_[sender], get_workspace().selection, entities, outboxes);
+  route_in_chunks(sender_routers_[sender], get_workspace().selection, entities, std::nullopt, outboxes);
 }
 
 }  // namespace throng

@@ -14,6 +14,7 @@ struct SourceEntities {
   /// Ascending indices in `entities` to ignore.
   std::span<const uint32_t> removed_indices;
   std::span<const Entity> births;
+  KnownVehicles vehicles;
 };
 
 /// The routes of one node in the exchange that follows a step: every entity goes to the batch of target
@@ -80,7 +81,7 @@ class EntityExchange {
   void link_source(const Region& region, const RegionSet& targets,
                    std::map<NodeId, std::vector<Input>>& receivers);
   void link_senders(const RegionMap& source_map, const RegionSet& targets);
-  void route_movers(size_t source_index, Workspace& workspace, Outboxes& outboxes) const;
+  void route_movers(size_t source_index, const KnownVehicles& vehicles, Workspace& workspace, Outboxes& outboxes) const;
 
   NodeId node_;
   Reach reach_;

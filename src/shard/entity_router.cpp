@@ -23,7 +23,8 @@ std::span<Item> filter_by_box(std::span<Item> items, const Box3& box, std::vecto
 
 }  // namespace
 
-void RouteSelection::clear_selection() {
+void RouteSelection::clear_selection(const KnownVehicles& vehicles) {
+  vehicles_ = vehicles;
   selected_.clear();
   for (std::vector<Probe>& probes : probes_) probes.clear();
 }
@@ -47,11 +48,27 @@ void Outboxes::fill_parcels(std::span<Parcel> parcels) const {
   }
 }
 
-void EntityRouter::add_target(const Region& region, const Box3& origin, const Reach& reach, uint32_t outbox) {
-  for (size_t index = 0; index < kRangeClassCount; ++index) {
-    const Box3 read_box =
-        region.bounds.get_grown(get_read_range(static_cast<RangeClass>(index), region.is_near_lanes, reach));
-    if (read_box.intersects(origin)) targets_[index].push_back({region.bounds, read_box, outbox});
+Box3 EntityRouter::Target::compute_read_box(const KnownVehicles& vehicles) const {
+  if (vehicle_range_mm == 0 || !vehicles) return read_box;
+  Box3 box = kEmptyBox;
+  for (const Point3& position : *vehicles) {
+    if (vehicle_box.contains(position)) box = box.get_union(make_point_box(position).get_grown(vehicle_range_mm));
+  }
+  return box.get_intersection(read_box);
+}
+
+void EntityRouter::add_target(const Region& region, const Region* source, const Reach& reach, uint32_t outbox) {
+  for (const RangeClass range_class : kRangeClasses) {
+    const Box3 origin = source != nullptr ? get_reachable_box(*source, range_class, reach) : kEverywhere;
+    const auto add_box = [&](const Box3& read_box, int32_t vehicle_range_mm) {
+      if (!read_box.intersects(origin)) return;
+      targets_[static_cast<size_t>(range_class)].push_back(
+          {region.bounds, read_box, outbox, vehicle_range_mm, get_reachable_box(region, RangeClass::kVehicle, reach)});
+    };
+    const ReadBoxes boxes = get_read_boxes(region, range_class, reach);
+    add_box(boxes.near_box, 0);
+    add_box(boxes.vertical_box, 0);
+    add_box(boxes.lane_box, get_approach_range(reach));
   }
 }
 
@@ -89,8 +106,10 @@ void EntityRouter::route_probes(RouteSelection& selection, std::span<RouteSelect
   }
   for (const Target& target : targets) {
     if (target.outbox == excluded_outbox) continue;
+    const Box3 read_box = target.compute_read_box(selection.vehicles_);
+    if (read_box.is_empty()) continue;
     const BoxFilter owned_filter(target.bounds);
-    for (const RouteSelection::Probe& probe : filter_by_box(probes, target.read_box, matches)) {
+    for (const RouteSelection::Probe& probe : filter_by_box(probes, read_box, matches)) {
       RouteSelection::Selected& selected = selection.selected_[probe.index];
       if (owned_filter.contains(probe)) selected.owning_outbox = target.outbox;
       if (std::exchange(selected.last_outbox, target.outbox) != target.outbox)

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -12,10 +13,15 @@
 
 namespace throng {
 
+/// The positions, before a step, of the vehicles and vehicle spawn points that the stepped regions owned or
+/// read. Absent if they are unknown.
+using KnownVehicles = std::optional<std::span<const Point3>>;
+
 /// Entities selected for routing, and scratch memory that one thread reuses.
 class RouteSelection {
  public:
-  void clear_selection();
+  /// Pedestrians that only vehicles could read will be routed only if one of `vehicles` is near.
+  void clear_selection(const KnownVehicles& vehicles);
 
   /// `entity` must stay unchanged until the parcels are filled.
   void select_entity(const Entity& entity) {
@@ -42,6 +48,7 @@ class RouteSelection {
     uint32_t outbox = 0;
   };
 
+  KnownVehicles vehicles_;
   std::vector<Selected> selected_;
   std::vector<Probe> probes_[kRangeClassCount];
   /// By the recursion depth of route_probes, which halves fewer than 2^32 targets.
@@ -77,8 +84,9 @@ class Outboxes {
 /// which then receives each entity once.
 class EntityRouter {
  public:
-  /// `origin` contains every entity that will be routed. The targets of one outbox are added consecutively.
-  void add_target(const Region& region, const Box3& origin, const Reach& reach, uint32_t outbox);
+  /// The routed entities come out of `source`, or out of any region if it is null. The targets of one outbox
+  /// are added consecutively.
+  void add_target(const Region& region, const Region* source, const Reach& reach, uint32_t outbox);
 
   /// Adds the selected entities to all outboxes but `excluded_outbox`. Returns how many of them the targets
   /// of those outboxes own.
@@ -90,6 +98,11 @@ class EntityRouter {
     Box3 bounds;
     Box3 read_box;
     uint32_t outbox = 0;
+    /// If positive, the region reads only what is within this range of a known vehicle in `vehicle_box`.
+    int32_t vehicle_range_mm = 0;
+    Box3 vehicle_box;
+
+    Box3 compute_read_box(const KnownVehicles& vehicles) const;
   };
 
   static void route_probes(RouteSelection& selection, std::span<RouteSelection::Probe> probes,

@@ -14,6 +14,7 @@ struct Scratch {
   std::vector<Entity> owned;
   std::vector<Entity> ghosts;
   StepOutput output;
+  std::vector<Point3> vehicle_positions;
   Outboxes outboxes;
   std::vector<uint32_t> removed_indices;
   std::vector<uint32_t> departed_indices;
@@ -41,6 +42,20 @@ std::span<const Entity> concatenate_entities(const RegionSet& set, const Batch& 
   for (const auto& state : states)
     buffer.insert(buffer.end(), state->entities.begin(), state->entities.end());
   return buffer;
+}
+
+/// The KnownVehicles of a step of `batch`.
+std::span<const Point3> list_vehicles(const RegionSet& set, const Batch& batch, std::span<const Entity> owned,
+                                      Scratch& scratch) {
+  scratch.vehicle_positions.clear();
+  const auto regions = std::span(set.regions).subspan(batch.begin, batch.end - batch.begin);
+  if (std::ranges::none_of(regions, &RegionRanges::has_lanes, &Region::ranges)) return {};
+  for (const std::span<const Entity> entities : {owned, std::span<const Entity>(scratch.ghosts)}) {
+    for (const Entity& entity : entities) {
+      if (get_range_class(entity) == RangeClass::kVehicle) scratch.vehicle_positions.push_back(entity.position);
+    }
+  }
+  return scratch.vehicle_positions;
 }
 
 void append_record(std::vector<ReplicaRecords>& frames, NodeId replica, Record record) {
@@ -142,6 +157,8 @@ void TickComputation::record_costs(const Batch& batch, size_t ghost_count, const
 void TickComputation::route_output(const Batch& batch, std::span<const Entity> previous, StepOutput& output) {
   std::vector<uint32_t>& removed_indices = get_scratch().removed_indices;
   std::span<Entity> births = output.births;
+  KnownVehicles vehicles;
+  if (kind_ == Kind::kStepped) vehicles = list_vehicles(*plan_->sources, batch, previous, get_scratch());
   for (uint32_t source = batch.begin, offset = 0; source < batch.end; ++source) {
     const uint32_t count = plan_->sources->states[source]->entities.size();
     removed_indices.clear();
@@ -154,7 +171,7 @@ void TickComputation::route_output(const Batch& batch, std::span<const Entity> p
     });
     route_source(source, previous.subspan(offset, count),
                  {std::span(output.next).subspan(offset, count), removed_indices,
-                  births.first(births.size() - other_births.size())});
+                  births.first(births.size() - other_births.size()), vehicles});
     births = other_births;
     offset += count;
   }

@@ -79,6 +79,13 @@ struct Box3 {
     return {{min.x - margin, min.y - margin, min.z - margin},
             {max.x + margin, max.y + margin, max.z + margin}};
   }
+
+  /// This box, extended by `margin` along x and y.
+  constexpr Box3 get_widened(int32_t margin) const {
+    return {{min.x - margin, min.y - margin, min.z}, {max.x + margin, max.y + margin, max.z}};
+  }
+
+  constexpr Box2 get_footprint() const { return {{min.x, min.y}, {max.x - 1, max.y - 1}}; }
 };
 
 inline constexpr Box3 kEverywhere = {{-kMaxCoordinateMm, -kMaxCoordinateMm, -kMaxCoordinateMm},

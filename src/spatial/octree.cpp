@@ -11,14 +11,6 @@ namespace {
 /// (journal/keys-and-cell-shape.md).
 constexpr int32_t kHeightToSideRatio = 4;
 
-/// The coordinate at which each axis of the cell divides; the top of the cell if it has four children.
-Point3 get_division_point(const OctreeCell& cell) {
-  const int32_t half_side = cell.get_side_mm() / 2;
-  const Point3& min = cell.box.min;
-  return {min.x + half_side, min.y + half_side,
-          cell.get_dimension_count() == 3 ? std::midpoint(min.z, cell.box.max.z) : cell.box.max.z};
-}
-
 int32_t round_up_to_power_of_two(int32_t value) {
   return static_cast<int32_t>(std::bit_ceil(static_cast<uint32_t>(value)));
 }
@@ -30,25 +22,37 @@ uint32_t OctreeCell::get_dimension_count() const {
 }
 
 OctreeCell OctreeCell::get_child(uint32_t rank) const {
+  const CellKey marker = key & -key;
+  OctreeCell child = {key - marker + (2 * rank + 1) * (marker >> 3), box, orientation};
+  const auto halve_axis = [&](int32_t Point3::* axis, bool is_upper) {
+    Point3& face = is_upper ? child.box.min : child.box.max;
+    face.*axis = std::midpoint(box.min.*axis, box.max.*axis);
+  };
+  if (is_half_rank(rank)) {
+    halve_axis(&Point3::z, rank != kLowerHalfRank);
+    return child;
+  }
   const uint32_t dimension_count = get_dimension_count();
   const uint32_t corner = orientation.get_child_corner(rank, dimension_count);
-  const Point3 division = get_division_point(*this);
-  const CellKey marker = key & -key;
-  OctreeCell child = {key - marker + (2 * rank + 1) * (marker >> 3), box,
-                      orientation.get_child_orientation(rank, dimension_count)};
-  ((corner & 1) != 0 ? child.box.min : child.box.max).x = division.x;
-  ((corner & 2) != 0 ? child.box.min : child.box.max).y = division.y;
-  ((corner & 4) != 0 ? child.box.min : child.box.max).z = division.z;
+  child.orientation = orientation.get_child_orientation(rank, dimension_count);
+  halve_axis(&Point3::x, (corner & 1) != 0);
+  halve_axis(&Point3::y, (corner & 2) != 0);
+  if (dimension_count == 3) halve_axis(&Point3::z, (corner & 4) != 0);
   return child;
+}
+
+std::vector<OctreeCell> OctreeCell::list_children(bool is_halved) const {
+  if (is_halved) return {get_child(kLowerHalfRank), get_child(kLowerHalfRank + 1)};
+  std::vector<OctreeCell> children(get_child_count());
+  for (uint32_t rank = 0; rank < children.size(); ++rank) children[rank] = get_child(rank);
+  return children;
 }
 
 OctreeCell OctreeCell::get_descendant(CellKey descendant_key) const {
   THRONG_CHECK(contains_key(key, descendant_key));
   OctreeCell cell = *this;
-  while (get_key_depth(cell.key) < get_key_depth(descendant_key)) {
-    const auto rank = static_cast<uint32_t>(descendant_key >> (std::countr_zero(cell.key) - 2));
-    cell = cell.get_child(rank & (cell.get_child_count() - 1));
-  }
+  while (get_key_depth(cell.key) < get_key_depth(descendant_key))
+    cell = cell.get_child(get_child_rank(cell.key, descendant_key));
   return cell;
 }
 

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <vector>
 
 #include "spatial/geometry.h"
 #include "spatial/hilbert_curve.h"
@@ -39,6 +40,20 @@ constexpr bool contains_key(CellKey key, CellKey descendant) {
   return descendant >= get_first_key(key) && descendant <= get_last_key(key);
 }
 
+/// A cell with four children can instead be cut between its floors, into halves of this rank and the next.
+inline constexpr uint32_t kLowerHalfRank = 4;
+
+/// The rank of the child of the cell `key` that is or contains `descendant`.
+constexpr uint32_t get_child_rank(CellKey key, CellKey descendant) {
+  return (descendant >> (std::countr_zero(key) - 2)) & 7;
+}
+
+/// True at least for the halves of a cell and their descendants.
+constexpr bool is_within_half(CellKey key) {
+  constexpr CellKey kHighestRankBits = 0x1249249249249249;
+  return (key & (key - 1) & kHighestRankBits) != 0;
+}
+
 /// A cell is a box with a square base, and its side and height are powers of two. It has four children until
 /// it is four times as high as it is wide, and eight afterwards, so that the curve through a flat world stays
 /// contiguous.
@@ -51,8 +66,13 @@ struct OctreeCell {
   uint32_t get_dimension_count() const;
   uint32_t get_child_count() const { return 1U << get_dimension_count(); }
 
-  /// The child at `rank` in curve order. The cell is at least 2 mm wide and above kMaxCellDepth.
+  bool is_half_rank(uint32_t rank) const { return rank >= get_child_count(); }
+
+  /// The child at `rank` in curve order, or a half. The cell is at least 2 mm wide and above kMaxCellDepth.
   OctreeCell get_child(uint32_t rank) const;
+
+  /// In curve order: the two halves if `is_halved`, which requires four children, and else the children.
+  std::vector<OctreeCell> list_children(bool is_halved = false) const;
 
   /// The cell with `descendant_key`, which lies within this cell.
   OctreeCell get_descendant(CellKey descendant_key) const;

@@ -12,7 +12,6 @@ namespace throng {
 /// A domain made of boxes, for tests of partitioning that need no compiled world.
 struct BoxDomain final : Domain {
   std::vector<Box3> walkable_boxes;
-  std::vector<Box3> lane_boxes;
   std::vector<InitialBlock> population;
 
   Box3 get_bounds() const override { return clip_box(kEverywhere); }
@@ -25,10 +24,8 @@ struct BoxDomain final : Domain {
     return clipped;
   }
 
-  bool is_near_lanes(const Box3& bounds) const override {
-    return std::ranges::any_of(lane_boxes,
-                               [&](const Box3& lane) { return lane.get_grown(5000).intersects(bounds); });
-  }
+  RegionRanges compute_ranges(CellKey, const Box3&) const override { return {}; }
+  bool has_stacked_floors(const Box3&) const override { return false; }
 
   std::vector<InitialBlock> estimate_initial_population() const override { return population; }
 };

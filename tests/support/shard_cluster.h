@@ -69,6 +69,11 @@ class ShardCluster {
   }
 
   Tick get_tick() const { return nodes_.front().output.tick; }
+  StateSummary sum_states() const {
+    StateSummary state;
+    for (const Node& node : nodes_) state += node.output.state;
+    return state;
+  }
   const RegionMapPointer& get_map() const { return map_; }
   const std::vector<Node>& get_nodes() const { return nodes_; }
 

@@ -59,6 +59,7 @@ class PlannerTest : public testing::Test {
 
   std::map<NodeId, LoadReport> make_reports() {
     std::map<NodeId, LoadReport> reports;
+    std::map<NodeId, double> min_sizes;
     for (const Region& region : map_->get_regions()) {
       const uint32_t count = count_entities(region.bounds);
       RegionLoad load = {region.key, count, 0, StepWork{count, 0, 0, 150ULL * count}.get_cost()};
@@ -67,10 +68,12 @@ class PlannerTest : public testing::Test {
       LoadReport& report = reports.try_emplace(region.owner, LoadReport{region.owner, tick_}).first->second;
       report.completed_cost += kLoadReportIntervalTicks * load.cost;
       report.entity_count += count;
-      report.received_ghost_count = get_ghost_count_(region.owner);
+      min_sizes[region.owner] += count * get_min_range_size_(region.bounds);
       report.regions.push_back(load);
     }
     for (auto& [node, report] : reports) {
+      // The square root of the entity count times the mean of the entities' minimums.
+      report.received_ghost_count = std::llround(std::sqrt(min_sizes[node]));
       report.busy_time_us =
           std::llround(static_cast<double>(report.completed_cost) / 1000 * get_slowdown_(node));
     }
@@ -121,6 +124,11 @@ class PlannerTest : public testing::Test {
     return longest * static_cast<double>(nodes_.size()) / total;
   }
 
+  void run_ticks_without_ghost_heavy_nodes(Tick tick_count) {
+    for (const Tick end = tick_ + tick_count; tick_ < end; run_ticks(kLoadReportIntervalTicks))
+      ASSERT_EQ(planner_->get_balance().ghost_heavy_node_count, 0) << "tick " << tick_;
+  }
+
   uint32_t get_max_depth() const {
     uint32_t depth = 0;
     for (const Region& region : map_->get_regions()) depth = std::max(depth, get_key_depth(region.key));
@@ -140,7 +148,8 @@ class PlannerTest : public testing::Test {
   std::vector<InitialBlock> blocks_ = {{make_square(1000, 1000, 900), 700'000},
                                        {make_square(5000, 300, 400), 300'000}};
   std::function<double(NodeId)> get_slowdown_ = [](NodeId) { return 1.0; };
-  std::function<uint64_t(NodeId)> get_ghost_count_ = [](NodeId) { return 0; };
+  /// The entity count at which a range at a location has as many ghosts.
+  std::function<double(const Box3&)> get_min_range_size_ = [](const Box3&) { return 0; };
   std::vector<PlannerNode> nodes_;
   std::unique_ptr<Planner> planner_;
   RegionMapPointer map_;
@@ -259,16 +268,61 @@ TEST_F(PlannerTest, ThrottledNodeThatLooksFastWithLittleWorkIsTriedEverMoreRarel
   EXPECT_LT(idle_tick_counts[1], 5000);
 }
 
-TEST_F(PlannerTest, NodeWithMoreGhostsThanEntitiesGrowsUntilItOwnsMore) {
-  get_ghost_count_ = [](NodeId node) { return node == 7 ? 13'000 : 3000; };
+TEST_F(PlannerTest, RangesGrowOnlyWhereTheyHaveMoreGhostsThanEntities) {
+  get_min_range_size_ = [](const Box3& bounds) {
+    return bounds.intersects(make_square(5000, 300, 130)) ? 14'000 : 3000;
+  };
   start_planner(100);
   run_ticks(10);
-  EXPECT_EQ(planner_->get_balance().ghost_heavy_node_count, 1);
+  EXPECT_GT(planner_->get_balance().ghost_heavy_node_count, 1);
   EXPECT_EQ(planner_->get_balance().ghost_heavy_ticks, 10);
-  run_ticks(200);
-  EXPECT_EQ(planner_->get_balance().ghost_heavy_node_count, 0);
+  run_ticks(90);
+  const uint64_t map_count = map_count_;
+  run_ticks_without_ghost_heavy_nodes(1500);
+  EXPECT_LE(map_count_, map_count + 2);
   EXPECT_LT(planner_->get_balance().p95_load, 1.25);
-  EXPECT_GT(planner_->get_balance().max_load, 1.25);
+  EXPECT_GT(planner_->get_balance().max_load, 1.4);
+}
+
+TEST_F(PlannerTest, FewerNodesAreUsedWhileEveryRangeIsTooSmallForItsGhosts) {
+  get_min_range_size_ = [](const Box3&) { return 60'000; };
+  start_planner(40);
+  run_ticks(100);
+  const uint64_t map_count = map_count_;
+  run_ticks_without_ghost_heavy_nodes(1000);
+  EXPECT_LE(map_count_, map_count + 2);
+  EXPECT_GE(make_reports().size(), 12);
+  get_min_range_size_ = [](const Box3&) { return 0; };
+  run_ticks(2500);
+  EXPECT_EQ(make_reports().size(), 40);
+}
+
+TEST_F(PlannerTest, CrowdOfFewerRegionsThanNodesHasNoGhostHeavyNode) {
+  blocks_ = {{make_square(1000, 1000, 60), 12'000}};
+  get_min_range_size_ = [](const Box3&) { return 1500; };
+  start_planner(200);
+  run_ticks(200);
+  run_ticks_without_ghost_heavy_nodes(1000);
+  EXPECT_GE(make_reports().size(), 4);
+}
+
+TEST_F(PlannerTest, SlowNodeIsRelievedAlthoughItsShareIsTooSmallForItsGhosts) {
+  get_min_range_size_ = [](const Box3&) { return 40'000; };
+  start_planner(16);
+  run_ticks(100);
+  get_slowdown_ = [](NodeId node) { return node == 7 ? 10.0 : 1.0; };
+  run_ticks(2 * kLoadReportIntervalTicks + kMapDelayTicks);
+  EXPECT_LT(measure_imbalance(), 1.3);
+  run_ticks_without_ghost_heavy_nodes(500);
+}
+
+TEST_F(PlannerTest, IdleNodeTakesOverFromTheLastActiveNode) {
+  get_min_range_size_ = [](const Box3&) { return 4'000'000; };
+  start_planner(3);
+  run_ticks(400);
+  ASSERT_EQ(make_reports().size(), 1);
+  std::erase_if(nodes_, [&](const PlannerNode& node) { return node.id == map_->get_regions().front().owner; });
+  check_map(*planner_->plan_recovery_map(*map_, nodes_));
 }
 
 TEST_F(PlannerTest, TimingNoiseAndPausesCauseFewMaps) {

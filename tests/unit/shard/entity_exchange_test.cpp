@@ -7,7 +7,6 @@
 #include <random>
 
 #include "storage/entity_codec.h"
-#include "support/box_domain.h"
 #include "support/entity_order.h"
 
 namespace throng {
@@ -27,11 +26,21 @@ int32_t draw_offset(Random& random, int32_t limit) {
   return static_cast<int32_t>(random() % (2 * limit + 1)) - limit;
 }
 
-BoxDomain make_test_domain() {
-  BoxDomain domain;
-  domain.walkable_boxes = {{{0, 0, 0}, {kSideMm, kSideMm, 8192}}};
-  domain.lane_boxes = {{{0, kCenter.y + 6000, 0}, {kSideMm, kCenter.y + 12000, 2000}}};
-  return domain;
+constexpr Box3 kWorld = {{0, 0, 0}, {kSideMm, kSideMm, 8192}};
+constexpr Box3 kLane = {{0, kCenter.y + 6000, 0}, {kSideMm, kCenter.y + 12000, 2000}};
+constexpr Box3 kConnector = make_point_box(kCenter).get_grown(3500);
+
+RegionRanges compute_ranges(const Box3& bounds) {
+  RegionRanges ranges = {.vertical_read_box = kConnector};
+  if (const Box3 stepped_box = bounds.get_grown(kReach.max_displacement_mm); stepped_box.intersects(kLane)) {
+    ranges.lane_bounds = stepped_box.get_intersection(kLane);
+    ranges.vehicle_read_box = ranges.lane_bounds.get_grown(kReach.wide_range_mm);
+  }
+  return ranges;
+}
+
+bool is_vehicle(const Entity& entity) {
+  return get_range_class(entity) == RangeClass::kVehicle;
 }
 
 /// Refines the cells that intersect `focus` down to 2 m.
@@ -41,8 +50,7 @@ void append_regions(const OctreeCell& cell, const Box3& focus, Random& random, s
       append_regions(cell.get_child(rank), focus, random, regions);
     }
   } else {
-    regions.push_back({cell.key, cell.box, make_test_domain().is_near_lanes(cell.box),
-                       static_cast<NodeId>(random() % kNodeCount)});
+    regions.push_back({cell.key, cell.box, compute_ranges(cell.box), static_cast<NodeId>(random() % kNodeCount)});
   }
 }
 
@@ -51,19 +59,22 @@ void append_regions(const OctreeCell& cell, const Box3& focus, Random& random, s
 RegionMapPointer make_corner_map(Random& random) {
   const Point3 corner = {kCenter.x - static_cast<int32_t>(random() % 2) * 8192,
                          kCenter.y - static_cast<int32_t>(random() % 2) * 8192, 0};
-  const Box3 bounds = make_test_domain().get_bounds();
   std::vector<Region> regions;
-  append_regions(make_root_cell(bounds), {corner, {corner.x + 8192, corner.y + 8192, 8192}}, random, regions);
-  return std::make_shared<const RegionMap>(bounds, SplitRule{}, std::move(regions));
+  append_regions(make_root_cell(kWorld), {corner, {corner.x + 8192, corner.y + 8192, 8192}}, random, regions);
+  return std::make_shared<const RegionMap>(kWorld, SplitRule{}, std::move(regions));
 }
 
+/// Vehicles stay on the lane.
 void move_entity(Entity& entity, Random& random) {
-  const Box3 lane = make_test_domain().lane_boxes.front();
   const Point3 from = entity.position;
-  const int32_t limit = entity.is_wide() ? kReach.max_wide_displacement_mm : kReach.max_displacement_mm;
+  const int32_t limit = is_vehicle(entity) ? kReach.max_wide_displacement_mm : kReach.max_displacement_mm;
   entity.position = {from.x + draw_offset(random, limit), from.y + draw_offset(random, limit),
                      std::clamp(from.z + draw_offset(random, 500), 0, 8191)};
-  entity.flags = (lane.contains(entity.position) ? Entity::kWideFlag : 0) | (entity.id & Entity::kKindMask);
+  if (!is_vehicle(entity)) {
+    entity.flags = kLane.contains(entity.position) ? Entity::kWideFlag : 0;
+  } else if (!kLane.contains(entity.position)) {
+    entity.position = from;
+  }
   entity.timer = random();
 }
 
@@ -118,6 +129,11 @@ class EntityExchangeTest : public testing::Test {
            {kCenter.x + draw_offset(random_, spread), kCenter.y + draw_offset(random_, spread),
             kCenter.z + draw_offset(random_, 4000)}});
     }
+    for (const int32_t offset_mm : {-80000, -45000, 2000, 60000}) {
+      entities_.push_back({.id = next_id_++,
+                           .position = {kCenter.x + offset_mm, kLane.min.y, 0},
+                           .flags = static_cast<uint8_t>(EntityKind::kVehicle) | Entity::kWideFlag});
+    }
   }
 
   /// Steps the entities of `region`, and returns those that stay in its successor.
@@ -126,6 +142,11 @@ class EntityExchangeTest : public testing::Test {
     std::vector<Entity>& entities = routed_entities_.emplace_back();
     std::ranges::copy_if(entities_, std::back_inserter(entities),
                          [&](const Entity& entity) { return region.bounds.contains(entity.position); });
+    std::vector<Point3> vehicles;
+    for (const Entity& entity : entities_) {
+      if (is_vehicle(entity) && region.ranges.vehicle_read_box.contains(entity.position))
+        vehicles.push_back(entity.position);
+    }
     std::vector<uint32_t> removed_indices;
     std::vector<Entity>& births = routed_entities_.emplace_back();
     for (uint32_t index = 0; index < entities.size(); ++index) {
@@ -139,7 +160,7 @@ class EntityExchangeTest : public testing::Test {
                                                                                           : entities[index]);
     }
     std::vector<uint32_t> departed_indices;
-    nodes_[region.owner].exchange.route_source(source, {entities, removed_indices, births}, outboxes,
+    nodes_[region.owner].exchange.route_source(source, {entities, removed_indices, births, vehicles}, outboxes,
                                                departed_indices);
     std::vector<Entity> retained = entities;
     remove_entities(retained, departed_indices);
@@ -171,25 +192,37 @@ class EntityExchangeTest : public testing::Test {
     const NodeExchange& node = nodes_[regions.front().owner];
     const auto [arrivals, ghosts] = node.join_parcels(node.exchange.get_batch_inputs(batch));
     owned.insert(owned.end(), arrivals.begin(), arrivals.end());
+    const auto is_owned = [&](const Entity& entity) {
+      return std::ranges::any_of(regions, [&](const Region& region) { return region.bounds.contains(entity.position); });
+    };
+    const auto has_vehicle_within = [&](int32_t range_mm, const Entity& entity, const auto& is_included) {
+      const Box3 box = make_point_box(entity.position).get_grown(range_mm);
+      return entity.is_wide() && std::ranges::any_of(entities_, [&](const Entity& other) {
+               return is_vehicle(other) && box.contains(other.position) && is_included(other);
+             });
+    };
     std::vector<Entity> expected_owned;
-    std::vector<Entity> expected_ghosts;
+    std::vector<Entity> unmatched_ghosts = sort_by_id(ghosts);
     for (const Entity& entity : entities_) {
-      const int32_t wide_range = entity.get_kind() == EntityKind::kPedestrian
-                                     ? kReach.wide_pedestrian_range_mm
-                                     : kReach.wide_range_mm;
-      const auto can_read = [&](const Region& region) {
-        const int32_t range = entity.is_wide() && region.is_near_lanes ? wide_range : kInteractionRangeMm;
-        return make_point_box(entity.position).get_grown(range).intersects(region.bounds);
+      const auto is_near = [&](const Region& region) {
+        const bool reads_vertically = is_vehicle(entity) || kConnector.contains(entity.position);
+        return (reads_vertically ? region.bounds.get_grown(kInteractionRangeMm)
+                                 : region.bounds.get_widened(kInteractionRangeMm)).contains(entity.position);
       };
-      if (std::ranges::any_of(
-              regions, [&](const Region& region) { return region.bounds.contains(entity.position); })) {
+      const int32_t range_mm = is_vehicle(entity) ? kReach.wide_range_mm : kReach.wide_pedestrian_range_mm;
+      if (is_owned(entity)) {
         expected_owned.push_back(entity);
-      } else if (std::ranges::any_of(regions, can_read)) {
-        expected_ghosts.push_back(entity);
+      } else if (std::ranges::any_of(regions, is_near) || has_vehicle_within(range_mm, entity, is_owned)) {
+        ASSERT_EQ(std::erase(unmatched_ghosts, entity), 1) << "entity " << entity.id;
       }
     }
     EXPECT_TRUE(sort_by_id(owned) == expected_owned) << "region " << regions.front().key;
-    EXPECT_TRUE(sort_by_id(ghosts) == expected_ghosts) << "region " << regions.front().key;
+    // A surplus ghost is wide, and a pedestrian only if a vehicle of any batch is almost in range.
+    for (const Entity& ghost : unmatched_ghosts) {
+      EXPECT_FALSE(is_owned(ghost));
+      EXPECT_TRUE(has_vehicle_within(get_approach_range(kReach) + kReach.max_wide_displacement_mm, ghost,
+                                     [](const Entity&) { return true; })) << "entity " << ghost.id;
+    }
   }
 
   void check_tick(const RegionMapPointer& source_map, const RegionMapPointer& target_map,

@@ -264,9 +264,7 @@ void check_benchmark_city(const std::vector<PlannerNode>& nodes, const PlannerOp
   ShardCluster cluster(cluster_model, pool, {options, nodes, options.is_change_forced ? 0U : 10U});
   ReferenceSimulation reference(reference_model, pool);
   for (cluster.start_run(); cluster.get_tick() < 200; cluster.advance_tick(), reference.advance_tick()) {
-    StateSummary state;
-    for (const ShardCluster::Node& node : cluster.get_nodes()) state += node.output.state;
-    ASSERT_TRUE(state == reference.get_summary().state) << "tick " << cluster.get_tick();
+    ASSERT_TRUE(cluster.sum_states() == reference.get_summary().state) << "tick " << cluster.get_tick();
   }
 }
 

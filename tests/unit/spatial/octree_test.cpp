@@ -58,6 +58,27 @@ TEST(Octree, KeysIdentifyCellsOfAllDepths) {
   }
 }
 
+TEST(Octree, HalvesHaveTheirOwnKeysAndKeepTheCurve) {
+  const OctreeCell root = make_root_cell({{0, 0, 0}, {1024, 1024, 64}});
+  const OctreeCell cell = root.get_child(3);
+  const std::vector<OctreeCell> halves = cell.list_children(true);
+  ASSERT_EQ(halves.size(), 2);
+  EXPECT_EQ(halves[0].box.get_union(halves[1].box), cell.box);
+  EXPECT_EQ(halves[0].box.max.z, 32);
+  EXPECT_EQ(halves[1].box.min.z, 32);
+  EXPECT_LT(get_last_key(cell.get_child(3).key), get_first_key(halves[0].key));
+  for (const OctreeCell& half : halves) {
+    EXPECT_EQ(get_parent_key(half.key), cell.key);
+    for (uint32_t rank = 0; rank < 4; ++rank) {
+      const OctreeCell child = half.get_child(rank);
+      EXPECT_EQ(child.box, cell.get_child(rank).box.get_intersection(half.box));
+      EXPECT_EQ(root.get_descendant(child.key).box, child.box);
+      EXPECT_TRUE(is_within_half(child.key));
+      EXPECT_FALSE(is_within_half(cell.get_child(rank).key));
+    }
+  }
+}
+
 TEST(HilbertCurve, ConsecutiveIndicesAreAdjacent) {
   std::map<uint64_t, Point2> points;
   for (int32_t cell = 0; cell < 64 * 64; ++cell) {

@@ -1,0 +1,62 @@
+# A tower: 10 floors of 100 m by 100 m, 3 m apart, with 20,000 people on each, who leave by four staircases.
+levels:
+  - {id: floor-0, elevation: 0, walkable: &floor "POLYGON ((0 0, 100 0, 100 100, 0 100, 0 0))"}
+  - {id: floor-1, elevation: 3, walkable: *floor}
+  - {id: floor-2, elevation: 6, walkable: *floor}
+  - {id: floor-3, elevation: 9, walkable: *floor}
+  - {id: floor-4, elevation: 12, walkable: *floor}
+  - {id: floor-5, elevation: 15, walkable: *floor}
+  - {id: floor-6, elevation: 18, walkable: *floor}
+  - {id: floor-7, elevation: 21, walkable: *floor}
+  - {id: floor-8, elevation: 24, walkable: *floor}
+  - {id: floor-9, elevation: 27, walkable: *floor}
+connectors:
+  - {id: stair-1a, kind: stairs, from: {level: floor-1, edge: [[20, 24], [20, 27]]}, to: {level: floor-0, edge: [[26, 24], [26, 27]]}}
+  - {id: stair-1b, kind: stairs, from: {level: floor-1, edge: [[74, 24], [74, 27]]}, to: {level: floor-0, edge: [[80, 24], [80, 27]]}}
+  - {id: stair-1c, kind: stairs, from: {level: floor-1, edge: [[20, 76], [20, 79]]}, to: {level: floor-0, edge: [[26, 76], [26, 79]]}}
+  - {id: stair-1d, kind: stairs, from: {level: floor-1, edge: [[74, 76], [74, 79]]}, to: {level: floor-0, edge: [[80, 76], [80, 79]]}}
+  - {id: stair-2a, kind: stairs, from: {level: floor-2, edge: [[26, 20], [26, 23]]}, to: {level: floor-1, edge: [[20, 20], [20, 23]]}}
+  - {id: stair-2b, kind: stairs, from: {level: floor-2, edge: [[80, 20], [80, 23]]}, to: {level: floor-1, edge: [[74, 20], [74, 23]]}}
+  - {id: stair-2c, kind: stairs, from: {level: floor-2, edge: [[26, 72], [26, 75]]}, to: {level: floor-1, edge: [[20, 72], [20, 75]]}}
+  - {id: stair-2d, kind: stairs, from: {level: floor-2, edge: [[80, 72], [80, 75]]}, to: {level: floor-1, edge: [[74, 72], [74, 75]]}}
+  - {id: stair-3a, kind: stairs, from: {level: floor-3, edge: [[20, 24], [20, 27]]}, to: {level: floor-2, edge: [[26, 24], [26, 27]]}}
+  - {id: stair-3b, kind: stairs, from: {level: floor-3, edge: [[74, 24], [74, 27]]}, to: {level: floor-2, edge: [[80, 24], [80, 27]]}}
+  - {id: stair-3c, kind: stairs, from: {level: floor-3, edge: [[20, 76], [20, 79]]}, to: {level: floor-2, edge: [[26, 76], [26, 79]]}}
+  - {id: stair-3d, kind: stairs, from: {level: floor-3, edge: [[74, 76], [74, 79]]}, to: {level: floor-2, edge: [[80, 76], [80, 79]]}}
+  - {id: stair-4a, kind: stairs, from: {level: floor-4, edge: [[26, 20], [26, 23]]}, to: {level: floor-3, edge: [[20, 20], [20, 23]]}}
+  - {id: stair-4b, kind: stairs, from: {level: floor-4, edge: [[80, 20], [80, 23]]}, to: {level: floor-3, edge: [[74, 20], [74, 23]]}}
+  - {id: stair-4c, kind: stairs, from: {level: floor-4, edge: [[26, 72], [26, 75]]}, to: {level: floor-3, edge: [[20, 72], [20, 75]]}}
+  - {id: stair-4d, kind: stairs, from: {level: floor-4, edge: [[80, 72], [80, 75]]}, to: {level: floor-3, edge: [[74, 72], [74, 75]]}}
+  - {id: stair-5a, kind: stairs, from: {level: floor-5, edge: [[20, 24], [20, 27]]}, to: {level: floor-4, edge: [[26, 24], [26, 27]]}}
+  - {id: stair-5b, kind: stairs, from: {level: floor-5, edge: [[74, 24], [74, 27]]}, to: {level: floor-4, edge: [[80, 24], [80, 27]]}}
+  - {id: stair-5c, kind: stairs, from: {level: floor-5, edge: [[20, 76], [20, 79]]}, to: {level: floor-4, edge: [[26, 76], [26, 79]]}}
+  - {id: stair-5d, kind: stairs, from: {level: floor-5, edge: [[74, 76], [74, 79]]}, to: {level: floor-4, edge: [[80, 76], [80, 79]]}}
+  - {id: stair-6a, kind: stairs, from: {level: floor-6, edge: [[26, 20], [26, 23]]}, to: {level: floor-5, edge: [[20, 20], [20, 23]]}}
+  - {id: stair-6b, kind: stairs, from: {level: floor-6, edge: [[80, 20], [80, 23]]}, to: {level: floor-5, edge: [[74, 20], [74, 23]]}}
+  - {id: stair-6c, kind: stairs, from: {level: floor-6, edge: [[26, 72], [26, 75]]}, to: {level: floor-5, edge: [[20, 72], [20, 75]]}}
+  - {id: stair-6d, kind: stairs, from: {level: floor-6, edge: [[80, 72], [80, 75]]}, to: {level: floor-5, edge: [[74, 72], [74, 75]]}}
+  - {id: stair-7a, kind: stairs, from: {level: floor-7, edge: [[20, 24], [20, 27]]}, to: {level: floor-6, edge: [[26, 24], [26, 27]]}}
+  - {id: stair-7b, kind: stairs, from: {level: floor-7, edge: [[74, 24], [74, 27]]}, to: {level: floor-6, edge: [[80, 24], [80, 27]]}}
+  - {id: stair-7c, kind: stairs, from: {level: floor-7, edge: [[20, 76], [20, 79]]}, to: {level: floor-6, edge: [[26, 76], [26, 79]]}}
+  - {id: stair-7d, kind: stairs, from: {level: floor-7, edge: [[74, 76], [74, 79]]}, to: {level: floor-6, edge: [[80, 76], [80, 79]]}}
+  - {id: stair-8a, kind: stairs, from: {level: floor-8, edge: [[26, 20], [26, 23]]}, to: {level: floor-7, edge: [[20, 20], [20, 23]]}}
+  - {id: stair-8b, kind: stairs, from: {level: floor-8, edge: [[80, 20], [80, 23]]}, to: {level: floor-7, edge: [[74, 20], [74, 23]]}}
+  - {id: stair-8c, kind: stairs, from: {level: floor-8, edge: [[26, 72], [26, 75]]}, to: {level: floor-7, edge: [[20, 72], [20, 75]]}}
+  - {id: stair-8d, kind: stairs, from: {level: floor-8, edge: [[80, 72], [80, 75]]}, to: {level: floor-7, edge: [[74, 72], [74, 75]]}}
+  - {id: stair-9a, kind: stairs, from: {level: floor-9, edge: [[20, 24], [20, 27]]}, to: {level: floor-8, edge: [[26, 24], [26, 27]]}}
+  - {id: stair-9b, kind: stairs, from: {level: floor-9, edge: [[74, 24], [74, 27]]}, to: {level: floor-8, edge: [[80, 24], [80, 27]]}}
+  - {id: stair-9c, kind: stairs, from: {level: floor-9, edge: [[20, 76], [20, 79]]}, to: {level: floor-8, edge: [[26, 76], [26, 79]]}}
+  - {id: stair-9d, kind: stairs, from: {level: floor-9, edge: [[74, 76], [74, 79]]}, to: {level: floor-8, edge: [[80, 76], [80, 79]]}}
+exits:
+  - {id: exit, level: floor-0, area: "POLYGON ((99 30, 100 30, 100 70, 99 70, 99 30))"}
+groups:
+  - {id: crowd-0, level: floor-0, area: *floor, count: 20000}
+  - {id: crowd-1, level: floor-1, area: *floor, count: 20000}
+  - {id: crowd-2, level: floor-2, area: *floor, count: 20000}
+  - {id: crowd-3, level: floor-3, area: *floor, count: 20000}
+  - {id: crowd-4, level: floor-4, area: *floor, count: 20000}
+  - {id: crowd-5, level: floor-5, area: *floor, count: 20000}
+  - {id: crowd-6, level: floor-6, area: *floor, count: 20000}
+  - {id: crowd-7, level: floor-7, area: *floor, count: 20000}
+  - {id: crowd-8, level: floor-8, area: *floor, count: 20000}
+  - {id: crowd-9, level: floor-9, area: *floor, count: 20000}

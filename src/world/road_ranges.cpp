@@ -1,0 +1,80 @@
+#include "world/road_ranges.h"
+
+#include <algorithm>
+
+namespace throng {
+namespace {
+
+/// Bounds the distance from a vehicle's centre to a pedestrian that touches its part of the footprint.
+constexpr int32_t kFootprintReachMm = 3700;
+
+/// The part of a lane from `begin_mm` to `end_mm`.
+Box3 compute_lane_box(const RoadNetwork& network, const Lane& lane, int32_t begin_mm, int32_t end_mm) {
+  Box3 box = kEmptyBox;
+  if (lane.segment_count == 0) return box;
+  std::vector<LaneSegment> path;
+  append_path(network.get_path(lane), std::max(begin_mm, 0), end_mm, path);
+  for (const LaneSegment& segment : path) {
+    box = box.get_union(make_point_box(segment.start)).get_union(make_point_box(segment.compute_point(segment.get_end_offset_mm())));
+  }
+  return box;
+}
+
+int32_t get_longest_side_mm(const Box3& box) {
+  return std::max({box.max.x - box.min.x, box.max.y - box.min.y, box.max.z - box.min.z});
+}
+
+int32_t compute_birth_distance_mm(const RoadNetwork& network) {
+  int32_t distance_mm = 0;
+  for (const VehicleFlow& flow : network.flows) {
+    const Link& origin = network.links[flow.origin_link];
+    for (const Turn& turn : network.turns.subspan(origin.first_turn, origin.turn_count)) {
+      const Lane& lane = turn.junction == kNoIndex ? network.links[turn.to_link].lane : turn.lane;
+      const Box3 box = compute_lane_box(network, lane, turn.entry_offset_mm, turn.entry_offset_mm + 1);
+      distance_mm = std::max(distance_mm, get_longest_side_mm(box.get_union(make_point_box(flow.position))));
+    }
+  }
+  return distance_mm;
+}
+
+}  // namespace
+
+VehicleRanges compute_vehicle_ranges(const RoadNetwork& network) {
+  VehicleRanges ranges = {.junction_boxes = std::vector(network.junction_turn_counts.size(), kEmptyBox),
+                          .birth_distance_mm = compute_birth_distance_mm(network)};
+  ranges.margin_mm = std::max(kVehicleSpacingMm, kFootprintReachMm) + 2 * ranges.birth_distance_mm;
+  const auto add_box = [&](uint32_t junction, const Lane& lane, int32_t begin_mm, int32_t end_mm) {
+    if (junction == kNoIndex) return;
+    Box3& box = ranges.junction_boxes[junction];
+    box = box.get_union(compute_lane_box(network, lane, begin_mm, end_mm));
+  };
+  for (const Link& link : network.links) {
+    add_box(link.start_junction, link.lane, 0, link.get_window_mm());
+    add_box(link.end_junction, link.lane, link.lane.length_mm - link.get_approach_mm(), link.lane.length_mm);
+    ranges.link_range_mm = std::max(ranges.link_range_mm, link.get_window_mm() + ranges.margin_mm);
+  }
+  for (const Turn& turn : network.turns) add_box(turn.junction, turn.lane, 0, turn.lane.length_mm);
+  return ranges;
+}
+
+RoadHeader compute_road_header(const RoadNetwork& network) {
+  const VehicleRanges ranges = compute_vehicle_ranges(network);
+  RoadHeader header = {ranges.link_range_mm, ranges.birth_distance_mm};
+  for (const Box3& box : ranges.junction_boxes)
+    header.wide_range_mm = std::max(header.wide_range_mm, get_longest_side_mm(box) + ranges.margin_mm);
+  for (const Link& link : network.links)
+    header.max_step_mm = std::max(header.max_step_mm, link.lane.max_step_mm);
+  for (const Turn& turn : network.turns) {
+    if (turn.junction == kNoIndex) continue;
+    Box3 box = compute_lane_box(network, turn.lane, 0, turn.lane.length_mm);
+    if (turn.to_link != kNoIndex)
+      box = box.get_union(compute_lane_box(network, network.links[turn.to_link].lane, 0, 1));
+    header.max_displacement_mm = std::max(header.max_displacement_mm, box.max.z - box.min.z);
+    header.max_step_mm = std::max(header.max_step_mm, turn.lane.max_step_mm);
+  }
+  // Consecutive segments may be apart by the distance at which their points are merged.
+  header.max_displacement_mm = std::max(header.max_displacement_mm, header.max_step_mm + 1000);
+  return header;
+}
+
+}  // namespace throng

@@ -1,0 +1,139 @@
+// Scenarios in which few ghosts are needed: the results must equal the reference, and no node may receive
+// more ghosts than it owns entities for long.
+
+#include <gtest/gtest.h>
+
+#include "compiler/compiler.h"
+#include "reference/reference_simulation.h"
+#include "support/box_domain.h"
+#include "support/shard_cluster.h"
+
+namespace throng {
+namespace {
+
+constexpr Tick kMapDelayTicks = 10;
+
+struct GhostTraffic {
+  /// The longest time for which one node received more ghosts than it owned entities.
+  Tick heavy_ticks = 0;
+  /// Of the last tick.
+  double ghosts_per_entity = 0;
+  size_t active_node_count = 0;
+};
+
+GhostTraffic run_scenario(const std::string& scenario, uint32_t node_count, Tick tick_count,
+                          const PlannerOptions& options = {}) {
+  ThreadPool pool(2);
+  const auto world = make_world(compile_world(parse_scenario(scenario), pool));
+  const Model model(world, make_run_definition(*world));
+  ShardCluster cluster(model, pool, {options, make_planner_nodes(node_count), options.is_change_forced ? 0 : kMapDelayTicks});
+  ReferenceSimulation reference(model, pool);
+  GhostTraffic traffic;
+  std::vector<Tick> heavy_ticks(node_count);
+  for (cluster.start_run(); cluster.get_tick() < tick_count; cluster.advance_tick(), reference.advance_tick()) {
+    if (cluster.sum_states() != reference.get_summary().state) {
+      ADD_FAILURE() << "tick " << cluster.get_tick() << " differs from the reference";
+      break;
+    }
+    for (NodeId node = 0; node < node_count; ++node) {
+      const ShardOutput& output = cluster.get_nodes()[node].output;
+      heavy_ticks[node] = output.received_ghost_count > output.state.entity_count ? heavy_ticks[node] + 1 : 0;
+      traffic.heavy_ticks = std::max(traffic.heavy_ticks, heavy_ticks[node]);
+    }
+  }
+  for (const ShardCluster::Node& node : cluster.get_nodes()) {
+    traffic.ghosts_per_entity += static_cast<double>(node.output.received_ghost_count) /
+                                 static_cast<double>(reference.get_summary().state.entity_count);
+    traffic.active_node_count += node.output.region_count > 0 ? 1 : 0;
+  }
+  return traffic;
+}
+
+std::string format_rectangle(int min_x, int min_y, int max_x, int max_y) {
+  return fmt::format("\"POLYGON (({0} {1}, {2} {1}, {2} {3}, {0} {3}, {0} {1}))\"", min_x, min_y, max_x, max_y);
+}
+
+/// Six square floors, joined by one staircase, with an exit on the lowest.
+std::string make_tower(int side, double floor_distance, int count_per_floor) {
+  const std::string floor = format_rectangle(0, 0, side, side);
+  std::string levels;
+  std::string connectors;
+  std::string groups;
+  for (int index = 0; index < 6; ++index) {
+    levels += fmt::format("{{id: f{}, elevation: {}, walkable: {}}},", index, index * floor_distance, floor);
+    groups += fmt::format("{{id: g{0}, level: f{0}, area: {1}, count: {2}}},", index, floor, count_per_floor);
+    if (index == 0) continue;
+    const int y = 4 + index % 2 * 4;
+    connectors += fmt::format(
+        "{{id: s{0}, kind: stairs, from: {{level: f{0}, edge: [[{2}, {4}], [{2}, {5}]]}}, "
+        "to: {{level: f{1}, edge: [[{3}, {4}], [{3}, {5}]]}}}},",
+        index, index - 1, index % 2 == 0 ? 5 : 10, index % 2 == 0 ? 10 : 5, y, y + 3);
+  }
+  return fmt::format("{{levels: [{}], connectors: [{}], groups: [{}], exits: [{{id: out, level: f0, area: {}}}]}}",
+                     levels, connectors, groups, format_rectangle(side - 1, 0, side, 5));
+}
+
+/// A square of 130 m, crossed by streets every 25 m that continue for 150 m, with traffic from each end.
+std::string make_street_grid(int pedestrian_count, int vehicles_per_flow) {
+  std::string roads;
+  std::string vehicles;
+  for (int offset = 15; offset < 130; offset += 25) {
+    std::string horizontal = fmt::format("-150 {}", offset);
+    std::string vertical = fmt::format("{} -150", offset);
+    for (const int along : {15, 40, 65, 90, 115, 280}) {
+      horizontal += fmt::format(", {} {}", along, offset);
+      vertical += fmt::format(", {} {}", offset, along);
+    }
+    for (const std::string& line : {horizontal, vertical}) {
+      roads += fmt::format("{{id: r{}, level: square, line: \"LINESTRING ({})\", lanes: 1, speed_limit: 13.9}},",
+                           roads.size(), line);
+    }
+    vehicles += fmt::format(
+        "{{id: a{0}, count: {2}, from: [-150, {0}], to: [{1}, 280], start: 0, end: 30}},"
+        "{{id: b{0}, count: {2}, from: [{0}, 280], to: [280, {1}], start: 0, end: 30}},",
+        offset, 130 - offset, vehicles_per_flow);
+  }
+  const std::string square = format_rectangle(0, 0, 130, 130);
+  return fmt::format(
+      "{{levels: [{{id: square, elevation: 0, walkable: {0}}}], exits: [{{id: out, area: {1}}}], "
+      "groups: [{{id: crowd, area: {0}, count: {2}}}], roads: [{3}], vehicles: [{4}]}}",
+      square, format_rectangle(0, 0, 1, 10), pedestrian_count, roads, vehicles);
+}
+
+TEST(GhostTraffic, StackedFloorsAreNotGhostsOfEachOther) {
+  const GhostTraffic traffic = run_scenario(make_tower(40, 3, 2500), 6, 100);
+  EXPECT_EQ(traffic.heavy_ticks, 0);
+  EXPECT_EQ(traffic.active_node_count, 6);
+  EXPECT_LT(traffic.ghosts_per_entity, 0.4);
+}
+
+TEST(GhostTraffic, SmallRegionsReadAcrossStairsBetweenCloseFloors) {
+  for (const double floor_distance : {2.2, 3.0, 4.5}) {
+    run_scenario(make_tower(16, floor_distance, 100), 20, 150, {.split_threshold = 10});
+    run_scenario(make_tower(16, floor_distance, 100), 8, 150, {.split_threshold = 40, .is_change_forced = true});
+  }
+}
+
+TEST(GhostTraffic, HotSpotOnACellCornerUsesOnlyNodesThatOwnMoreThanTheyReceive) {
+  const std::string scenario = fmt::format(
+      "{{levels: [{{id: square, elevation: 0, walkable: {}}}], exits: [{{id: center, area: {}}}], "
+      "groups: [{{id: crowd, area: {}, count: 12000}}]}}",
+      format_rectangle(0, 0, 260, 260), format_rectangle(130, 130, 132, 132), format_rectangle(101, 101, 161, 161));
+  const GhostTraffic traffic = run_scenario(scenario, 40, 300);
+  EXPECT_GT(traffic.heavy_ticks, 0);
+  EXPECT_LE(traffic.heavy_ticks, 80);
+  EXPECT_GE(traffic.active_node_count, 5);
+}
+
+TEST(GhostTraffic, PedestriansOnLanesAreFarGhostsOnlyNearVehicles) {
+  const GhostTraffic traffic = run_scenario(make_street_grid(16'000, 1), 8, 30);
+  EXPECT_LE(traffic.heavy_ticks, 1);
+  EXPECT_LT(traffic.ghosts_per_entity, 0.3);
+}
+
+TEST(GhostTraffic, SmallRegionsReadTheirJunctionsAndCrossings) {
+  run_scenario(make_street_grid(200, 12), 40, 400, {.split_threshold = 4});
+}
+
+}  // namespace
+}  // namespace throng
