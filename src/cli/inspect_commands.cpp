@@ -35,7 +35,7 @@ void print_digests(RunReader& reader, const InspectArguments& /*arguments*/) {
 void print_agents(RunReader& reader, const InspectArguments& arguments) {
   const std::vector<Entity> agents = AgentSelection(reader, arguments.box).read_agents(arguments.tick);
   fmt::print("{}\n", AgentTableWriter::kHeader);
-  AgentTableWriter(reader.get_catalog()).write_rows(stdout, agents);
+  AgentTableWriter(reader.get_catalog_header()).write_rows(stdout, agents);
 }
 
 void print_regions(RunReader& reader, const InspectArguments& arguments) {

@@ -10,7 +10,7 @@ namespace throng {
 AgentSelection::AgentSelection(RunReader& reader, const std::optional<ScenarioBox>& box,
                                const std::optional<std::string>& level_id)
     : reader_(reader),
-      converter_(reader.get_catalog().frame),
+      converter_(reader.get_catalog_header().frame),
       box_(box),
       world_box_(box ? converter_.convert_box(*box) : kEverywhere) {
   if (!level_id) return;

@@ -135,7 +135,7 @@ struct RunView {
   std::shared_ptr<const World> world;
   /// Calls its argument with the current History; commits wait until the call returns.
   std::function<void(const std::function<void(const History&)>&)> access_history;
-  /// The committed ticks of a run that was cancelled or has failed, once its last commit has ended.
+  /// The committed ticks of a run that was cancelled or has failed, and will commit no more.
   std::optional<Tick> stopped_tick_count;
 };
 

@@ -40,17 +40,24 @@ std::vector<Entity> merge_by_id(std::span<const std::vector<Entity>> parts) {
   return entities;
 }
 
+Catalog copy_header(const Catalog& catalog) {
+  const auto& [name, frame, bounds, levels, exit_ids, door_ids, cohorts, shapes] = catalog;
+  return {name, frame, bounds, levels, exit_ids, door_ids, cohorts};
+}
+
 class HistoryRunReader final : public RunReader {
  public:
   HistoryRunReader(RunDefinition definition, Catalog catalog, HistoryAccess access_history,
                    std::shared_ptr<RecordSource> source)
       : definition_(std::move(definition)),
         catalog_(std::move(catalog)),
+        catalog_header_(copy_header(catalog_)),
         access_history_(std::move(access_history)),
         source_(std::move(source)) {}
 
   const RunDefinition& get_definition() override { return definition_; }
   const Catalog& get_catalog() override { return catalog_; }
+  const Catalog& get_catalog_header() override { return catalog_header_; }
 
   RunProgress get_progress() override {
     RunProgress progress;
@@ -143,6 +150,7 @@ class HistoryRunReader final : public RunReader {
 
   const RunDefinition definition_;
   const Catalog catalog_;
+  const Catalog catalog_header_;
   const HistoryAccess access_history_;
   const std::shared_ptr<RecordSource> source_;
 };
@@ -150,7 +158,7 @@ class HistoryRunReader final : public RunReader {
 }  // namespace
 
 DensityGrid get_stored_density_grid(RunReader& reader) {
-  DensityGrid grid = choose_density_grid(reader.get_catalog());
+  DensityGrid grid = choose_density_grid(reader.get_catalog_header());
   grid.interval_ticks = std::max(grid.interval_ticks, reader.get_progress().retention_interval_ticks);
   return grid;
 }

@@ -29,6 +29,8 @@ class RunReader {
   virtual ~RunReader() = default;
   virtual const RunDefinition& get_definition() = 0;
   virtual const Catalog& get_catalog() = 0;
+  /// The catalog without its shapes, which are nearly all of its bytes.
+  virtual const Catalog& get_catalog_header() = 0;
   virtual RunProgress get_progress() = 0;
   /// They cover at least the committed ticks of any earlier get_progress.
   virtual std::vector<CommitMark> list_commits() = 0;

@@ -16,10 +16,9 @@ class HttpRunReader final : public RunReader {
 
   const RunDefinition& get_definition() override { return definition_; }
 
-  const Catalog& get_catalog() override {
-    const std::lock_guard lock(catalog_mutex_);
-    if (!catalog_) catalog_ = parse_catalog(view_as_bytes(fetch_resource("/catalog.bin")));
-    return *catalog_;
+  const Catalog& get_catalog() override { return fetch_catalog("/catalog.bin", catalog_); }
+  const Catalog& get_catalog_header() override {
+    return fetch_catalog("/catalog.bin?header=1", catalog_header_);
   }
 
   RunProgress get_progress() override { return nlohmann::json::parse(fetch_resource("")); }
@@ -59,11 +58,18 @@ class HttpRunReader final : public RunReader {
     return client_.send_request("GET", run_path_ + suffix);
   }
 
+  const Catalog& fetch_catalog(const std::string& suffix, std::optional<Catalog>& cached) {
+    const std::lock_guard lock(catalog_mutex_);
+    if (!cached) cached = parse_catalog(view_as_bytes(fetch_resource(suffix)));
+    return *cached;
+  }
+
   ClusterClient client_;
   const std::string run_path_;
   const RunDefinition definition_;
   std::mutex catalog_mutex_;
   std::optional<Catalog> catalog_;
+  std::optional<Catalog> catalog_header_;
 };
 
 }  // namespace

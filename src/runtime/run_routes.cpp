@@ -118,8 +118,9 @@ void add_run_routes(httplib::Server& routes, const RunLookup& find_run) {
     catalog["density_grid"]["interval_ticks"] = get_stored_density_grid(reader).interval_ticks;
     set_json_content(response, catalog);
   });
-  add_route(R"(/catalog\.bin)", [](RunReader& reader, const Request&, Response& response) {
-    set_array_content(response, serialize_catalog(reader.get_catalog()));
+  add_route(R"(/catalog\.bin)", [](RunReader& reader, const Request& request, Response& response) {
+    set_array_content(response, serialize_catalog(request.has_param("header") ? reader.get_catalog_header()
+                                                                              : reader.get_catalog()));
   });
   add_route("/summaries", [](RunReader& reader, const Request& request, Response& response) {
     set_json_content(response, read_summaries(reader, request));

@@ -214,13 +214,17 @@ void RunArchive::open_view(const Callback<RunView>& callback) const {
         reported_count);
     return callback(std::make_exception_ptr(error), {});
   }
-  RunView view{definition_, world_, [history = committer_->get_shared_history()](const auto& function) {
-                 history->read_history(function);
-               }};
+  const auto access_history = [history = committer_->get_shared_history()](const auto& function) {
+    history->read_history(function);
+  };
+  callback(nullptr,
+           {definition_, world_, access_history, is_stopped() ? std::optional(tick_count) : std::nullopt});
+}
+
+bool RunArchive::is_stopped() const {
   const wire::RunEntry* const stored = context_.leadership.find_stored_run(get_run());
-  if (stored != nullptr && get_run_state(*stored) >= RunState::kCancelled && !committer_->describe_wait())
-    view.stopped_tick_count = tick_count;
-  callback(nullptr, std::move(view));
+  return stored != nullptr && get_run_state(*stored) >= RunState::kCancelled &&
+         !committer_->describe_wait() && count_lost_summaries() == 0;
 }
 
 void RunArchive::read_records(RecordQuery query, Callback<std::vector<Bytes>> callback) {

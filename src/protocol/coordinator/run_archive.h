@@ -39,6 +39,8 @@ class RunArchive {
   Committer& get_committer() { return *committer_; }
   const History& get_history() const { return committer_->get_history(); }
   Repairer& get_repairer() { return *repairer_; }
+  /// Whether the run was cancelled or has failed, and will commit no more ticks.
+  bool is_stopped() const;
   /// Fails while ticks that clients were told of are missing from the history.
   void open_view(const Callback<RunView>& callback) const;
   void read_records(RecordQuery query, Callback<std::vector<Bytes>> callback);

@@ -39,8 +39,8 @@ void validate_fork(RunArchive& parent, const RunDefinition& definition, Tick tic
   }
   const Tick tick_count = parent.get_history().get_committed_tick_count();
   if (tick < tick_count) return;
-  if (parent.get_history().is_finished())
-    throw InputError("tick {} is past the parent's last, {}", tick, tick_count - 1);
+  if (parent.is_finished() || parent.is_stopped())
+    throw InputError("tick {} is past the parent's last, {}", tick, int64_t{tick_count} - 1);
   throw UnavailableError("tick {} of the parent is not committed", tick);
 }
 

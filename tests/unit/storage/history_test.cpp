@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "storage/density.h"
-
 namespace throng {
 namespace {
 
@@ -91,21 +89,6 @@ TEST(History, KeepsEveryTickAndMarkOfALongRunWithRollbacks) {
     ASSERT_EQ(history.get_summary(tick), make_batch(generations[tick], 0, tick, tick).ticks.front());
     ASSERT_EQ(history.get_layout(tick).epoch, generations[tick]);
   }
-}
-
-TEST(Density, PartsOfACellAddUpAcrossRecords) {
-  const DensityGrid grid{1000, 10, {0, 4000}};
-  const Entity vehicle{.flags = static_cast<uint8_t>(EntityKind::kVehicle)};
-  std::vector<DensityCell> cells;
-  decode_density(
-      encode_density(grid,
-                     std::vector<Entity>{{.position = {-1, 0, 1999}}, {.position = {0, 0, 0}}, vehicle}),
-      cells);
-  decode_density(encode_density(grid, std::vector<Entity>{{.position = {-1000, 999, 0}},
-                                                          {.position = {5, -1001, 2001}}}),
-                 cells);
-  merge_density_cells(cells);
-  EXPECT_EQ(cells, (std::vector<DensityCell>{{0, 0, -1, 2}, {0, 0, 0, 1}, {1, -2, 0, 1}}));
 }
 
 }  // namespace

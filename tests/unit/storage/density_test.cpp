@@ -1,0 +1,35 @@
+#include "storage/density.h"
+
+#include <gtest/gtest.h>
+
+namespace throng {
+namespace {
+
+TEST(Density, PartsOfACellAddUpAcrossRecords) {
+  const DensityGrid grid{1000, 10, {0, 4000}};
+  const Entity vehicle{.flags = static_cast<uint8_t>(EntityKind::kVehicle)};
+  std::vector<DensityCell> cells;
+  decode_density(
+      encode_density(grid,
+                     std::vector<Entity>{{.position = {-1, 0, 1999}}, {.position = {0, 0, 0}}, vehicle}),
+      cells);
+  decode_density(encode_density(grid, std::vector<Entity>{{.position = {-1000, 999, 0}},
+                                                          {.position = {5, -1001, 2001}}}),
+                 cells);
+  merge_density_cells(cells);
+  EXPECT_EQ(cells, (std::vector<DensityCell>{{0, 0, -1, 2}, {0, 0, 0, 1}, {1, -2, 0, 1}}));
+}
+
+TEST(Density, CountsEachCellOfALargeAreaOnce) {
+  constexpr int32_t kSide = 70;
+  std::vector<Entity> entities;
+  for (int32_t index = 0; index < 3 * kSide * kSide; ++index)
+    entities.push_back({.position = {index % kSide * 1000, index / kSide % kSide * 1000, 0}});
+  const std::vector<DensityCell> cells = count_density({1000, 10, {0}}, entities);
+  ASSERT_EQ(cells.size(), kSide * kSide);
+  for (int32_t index = 0; index < kSide * kSide; ++index)
+    ASSERT_EQ(cells[index], (DensityCell{0, index / kSide, index % kSide, 3}));
+}
+
+}  // namespace
+}  // namespace throng
