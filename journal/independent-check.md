@@ -33,7 +33,7 @@ The load is a generated city of 6,000 agents with a surge of 2,500, at 40 ticks/
 | Test | Faults | When |
 | --- | --- | --- |
 | `test_short_schedule` | 17 kinds, in four schedules of about a minute | CI |
-| `test_interrupted_run_and_doctored_records` | `run` killed and resumed; then 17 doctored records, each of which must be caught under the right promise | CI |
+| `test_interrupted_run_and_corrupted_records` | `run` killed and resumed; then 17 corrupted records, each of which must be caught under the right promise | CI |
 | `test_every_fault` | All 28 kinds of `faults.py`, in a seeded order | `THRONG_FAULT_SEEDS=1,2,3 pytest tests/promises`, as root |
 | `test_partitions` | Six machines as network namespaces, with TLS: one node, one-way, the leader, a half, one link, the leader's machine lost | The same |
 
