@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ctime>
 #include <string>
+#include <numeric>
 
 #include "compiler/compiler.h"
 #include "compiler/road_compiler.h"
@@ -48,7 +49,9 @@ void measure_steps(const World& world, Tick tick_limit) {
     output.removed_indices.clear();
     output.births.clear();
     const double start_seconds = get_cpu_seconds();
-    step.load_entities(rules, tick, entities, {});
+    std::vector<uint32_t> wide_indices(entities.size());
+    std::iota(wide_indices.begin(), wide_indices.end(), 0U);
+    step.load_entities(rules, tick, entities, {}, wide_indices);
     step.step_vehicles(output);
     const double tick_seconds = get_cpu_seconds() - start_seconds;
     cpu_seconds += tick_seconds;

@@ -31,7 +31,7 @@ void tally_remaining_entity(const Entity& entity, StepTally& tally) {
 /// Steps the vehicles and their spawn points, and tallies them but not their births.
 void step_vehicles(const StepCall& call, std::span<const Entity> halo) {
   StepOutput& output = call.output;
-  call.buffers.vehicles.load_entities(call.rules.vehicles, call.tick, call.owned, halo);
+  call.buffers.vehicles.load_entities(call.rules.vehicles, call.tick, call.owned, halo, call.buffers.context.grid.get_wide_sources());
   call.buffers.vehicles.step_vehicles(output);
   const std::vector<uint32_t> removed_indices = std::exchange(output.removed_indices, {});
   for (const uint32_t index : call.buffers.context.grid.get_other_indices()) {

@@ -71,6 +71,13 @@ class EntityReader {
     size_t count;
   };
 
+  /// Sets of a chunk's entities that need scalar code, one bit each.
+  struct Exceptions {
+    /// The pedestrians whose radius or rank is random.
+    uint64_t random_bodies = 0;
+    uint64_t wide_entities = 0;
+  };
+
   template <bool kIsOwned>
   void read_span(std::span<const Entity> entities, const Entity* steered, size_t first_source) {
     for (size_t index = 0; index < entities.size(); index += kChunkSize) {
@@ -83,7 +90,10 @@ class EntityReader {
         chunk.steered = std::copy_n(chunk.steered, chunk.count, padded_steered_.data()) - chunk.count;
         std::fill(classes_.begin() + chunk.count, classes_.end(), kNoClass);
       }
-      complete_bodies(chunk, write_records<kIsOwned>(chunk));
+      const Exceptions exceptions = write_records<kIsOwned>(chunk);
+      complete_bodies(chunk, exceptions.random_bodies);
+      for (uint64_t indices = exceptions.wide_entities; indices != 0; indices &= indices - 1)
+        data_.wide_sources.push_back(chunk.first_source + std::countr_zero(indices));
     }
   }
 
@@ -147,9 +157,8 @@ class EntityReader {
                           set_i32(kMovingActivity << kActivityShift));
   }
 
-  /// Returns the set of the chunk's pedestrians whose radius or rank is random.
   template <bool kIsOwned>
-  HWY_INLINE uint64_t write_records(const Chunk& chunk) {
+  HWY_INLINE Exceptions write_records(const Chunk& chunk) {
     static_assert(std::has_single_bit<unsigned>(kRankedStall));
     const Tick tick = input_.tick;
     int32_t* const records = &data_.records[kRecordSize * chunk.first_source];
@@ -160,7 +169,7 @@ class EntityReader {
     I32 min_y = set_i32(bounds_.min.y);
     I32 max_x = set_i32(bounds_.max.x);
     I32 max_y = set_i32(bounds_.max.y);
-    uint64_t random_bodies = 0;
+    Exceptions exceptions;
     for (size_t index = 0; index < chunk.count; index += kPartLaneCount) {
       const auto get_entity = [first = chunk.entities + index](size_t lane) { return first + lane; };
       const MotionLanes motion = load_motion_lanes(get_entity);
@@ -185,7 +194,8 @@ class EntityReader {
             hn::Or(hn::Or(motion.x - min_x, max_x - motion.x), hn::Or(motion.y - min_y, max_y - motion.y));
         classes = hn::Or(classes, hn::BroadcastSignBit(margins));
       }
-      random_bodies |= uint64_t{get_lane_set(kI32, hn::And(is_random, classes > set_i32(kNoClass)))} << index;
+      exceptions.wide_entities |= uint64_t{get_lane_set(kI32, status.test_flags(Entity::kWideFlag))} << index;
+      exceptions.random_bodies |= uint64_t{get_lane_set(kI32, hn::And(is_random, classes > set_i32(kNoClass)))} << index;
       hn::StoreInterleaved4(
           motion.x, motion.y,
           compute_motions(status, motion.last_step, hn::LoadU(kI32, &intents_[index]), tick), bodies, kI32,
@@ -198,7 +208,8 @@ class EntityReader {
       bounds_ = {{hn::GetLane(hn::MinOfLanes(kI32, min_x)), hn::GetLane(hn::MinOfLanes(kI32, min_y))},
                  {hn::GetLane(hn::MaxOfLanes(kI32, max_x)), hn::GetLane(hn::MaxOfLanes(kI32, max_y))}};
     }
-    return random_bodies;
+    exceptions.wide_entities &= ~uint64_t{0} >> (kChunkSize - chunk.count);
+    return exceptions;
   }
 
   HWY_INLINE void complete_bodies(const Chunk& chunk, uint64_t indices) {
@@ -374,6 +385,7 @@ void NeighborGrid::load_entities(const GridInput& input) {
   data.rows.clear();
   data.other_indices.clear();
   data.spawn_points.clear();
+  data.wide_sources.clear();
   data.trapped_count = 0;
   if (const size_t capacity = owned_.size() + halo_.size() + kPaddingCount; data.x.size() < capacity) {
     const auto resize_arrays = [&](auto&... arrays) { (arrays.resize(capacity), ...); };

@@ -77,6 +77,7 @@ struct GridData {
   std::vector<uint32_t> other_indices;
   std::vector<const Entity*> spawn_points;
   uint32_t trapped_count = 0;
+  std::vector<uint32_t> wide_sources;
 
   // The arrays below only grow. By source: four words per entity, and a digit of a sort key.
   AlignedVector<int32_t> records;
@@ -146,6 +147,8 @@ class NeighborGrid {
 
   /// The indices in `owned` of the entities that are not pedestrians, ascending.
   std::span<const uint32_t> get_other_indices() const { return data_.other_indices; }
+  /// The sources of the entities of both spans with Entity::kWideFlag, ascending.
+  std::span<const uint32_t> get_wide_sources() const { return data_.wide_sources; }
   /// Of the steered pedestrians.
   uint32_t get_trapped_count() const { return data_.trapped_count; }
 

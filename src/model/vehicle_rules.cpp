@@ -57,19 +57,15 @@ void VehicleRules::create_spawn_points(const Box3& box, std::vector<Entity>& ent
 }
 
 struct VehicleStep::State {
-  void add_entities(std::span<const Entity> entities, bool is_owned) {
-    const auto is_wide = [](const Entity& entity) { return entity.is_wide(); };
-    for (auto next = entities.begin(); (next = std::find_if(next, entities.end(), is_wide)) != entities.end();
-         ++next) {
-      const Entity& entity = *next;
-      const auto index = static_cast<uint32_t>(next - entities.begin());
-      if (entity.get_kind() == EntityKind::kPedestrian) {
-        pedestrians.push_back(&entity);
-      } else if (entity.get_kind() != EntityKind::kPedestrianSpawnPoint) {
-        traffic.add_entity(entity, is_owned ? index : kNoIndex);
-        if (is_owned && !entity.is_agent()) spawn_point_indices.push_back(index);
-        has_owned_traffic |= is_owned;
-      }
+  /// `owned_index` is kNoIndex for an entity of the halo.
+  void add_entity(const Entity& entity, uint32_t owned_index) {
+    if (entity.get_kind() == EntityKind::kPedestrian) {
+      pedestrians.push_back(&entity);
+    } else if (entity.get_kind() != EntityKind::kPedestrianSpawnPoint) {
+      traffic.add_entity(entity, owned_index);
+      if (owned_index == kNoIndex) return;
+      if (!entity.is_agent()) spawn_point_indices.push_back(owned_index);
+      has_owned_traffic = true;
     }
   }
 
@@ -94,7 +90,7 @@ VehicleStep::VehicleStep() : state_(std::make_unique<State>()) {}
 VehicleStep::~VehicleStep() = default;
 
 void VehicleStep::load_entities(const VehicleRules& rules, Tick tick, std::span<const Entity> owned,
-                                std::span<const Entity> halo) {
+                                std::span<const Entity> halo, std::span<const uint32_t> wide_indices) {
   State& state = *state_;
   state.owned = owned;
   state.has_crossings = false;
@@ -102,8 +98,9 @@ void VehicleStep::load_entities(const VehicleRules& rules, Tick tick, std::span<
   state.pedestrians.clear();
   state.spawn_point_indices.clear();
   state.traffic.reset_index(rules.get_tables(), tick);
-  state.add_entities(owned, true);
-  state.add_entities(halo, false);
+  for (const uint32_t index : wide_indices) {
+    index < owned.size() ? state.add_entity(owned[index], index) : state.add_entity(halo[index - owned.size()], kNoIndex);
+  }
   state.traffic.sort_entities();
   const auto is_requesting = [&](const Vehicle& vehicle) { return is_requesting_retreat(vehicle, tick); };
   state.has_retreat = std::ranges::any_of(state.traffic.get_vehicles(), is_requesting) ||

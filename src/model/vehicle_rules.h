@@ -63,9 +63,10 @@ class VehicleStep {
   VehicleStep();
   ~VehicleStep();
 
-  /// Indexes the wide entities of both spans. The arguments must stay valid during the calls below.
+  /// Indexes the wide entities of both spans, whose ascending indices in their concatenation are `wide_indices`.
+  /// The spans of entities must stay valid during the calls below.
   void load_entities(const VehicleRules& rules, Tick tick, std::span<const Entity> owned,
-                     std::span<const Entity> halo);
+                     std::span<const Entity> halo, std::span<const uint32_t> wide_indices);
 
   /// Steps the owned vehicles and vehicle spawn points: writes their elements of `output.next`, which must
   /// have the size of `owned`, and appends to `output.removed_indices` (ascending among themselves) and
