@@ -66,7 +66,7 @@ struct Block {
   LaneSet queued_lanes = 0;
   /// The pedestrians that face a crowd with other directions; only in such a step too.
   LaneSet opposed_lanes = 0;
-  /// The caller starts it with the lanes that back off.
+  /// BlockTransfer::load_agents starts it with the lanes that back off.
   LaneSet retreating_lanes = 0;
 
   /// Results of BlockKernel::select_steps.
@@ -151,6 +151,9 @@ struct BlockContext {
   int32_t near_range_mm = 0;
   Tick tick = 0;
   bool is_stall_due = false;
+  /// Select the random streams of the tick.
+  uint64_t noise_key = 0;
+  uint64_t back_off_key = 0;
 
   Candidates candidates;
   /// Those of a block's parts follow each other; `constraint_offsets` has the start of each, and the end.
@@ -162,7 +165,6 @@ struct BlockContext {
 
 /// The pedestrian rules for one SIMD target.
 struct BlockKernel {
-  LaneSet (*find_ranked_lanes)(const Block& block);
   /// Computes the step that each pedestrian tries, and the constraints on it.
   void (*propose_steps)(BlockContext& context, Block& block);
   /// Selects the first of a fixed series of variations of each proposed step that meets the constraints.

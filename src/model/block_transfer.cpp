@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "model/kernel_entity-inl.h"
+#include "model/parameters.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace throng::HWY_NAMESPACE {
@@ -25,7 +26,22 @@ HWY_INLINE I32 get_low_halves(I32 pairs) {
   return hn::ShiftRight<16>(hn::ShiftLeft<16>(pairs));
 }
 
-HWY_INLINE void load_part_agents(Block& block, size_t first_lane, Tick tick) {
+/// A pedestrian that stays stalled backs off in one of 16 periods, at random. That breaks an arch of bodies
+/// at a door, in which everyone has a clear view ahead.
+HWY_INLINE void draw_noise(const BlockContext& context, Block& block, size_t first_lane, I32 stalls,
+                           I32 ids) {
+  const Mask32 is_backing_off =
+      hn::And(stalls == set_i32(kMaxStall),
+              hn::ShiftRight<28>(draw_lane_bits(context.back_off_key, ids)) == hn::Zero(kI32));
+  block.retreating_lanes |= get_lane_set(kI32, is_backing_off) << first_lane;
+  const I32 bits = draw_lane_bits(context.noise_key, ids);
+  const F32 scale = set_f32(kRankedNoiseMm / 32768);
+  hn::Store(hn::ConvertTo(kF32, get_low_halves(bits)) * scale, kF32, block.noise_x.data() + first_lane);
+  hn::Store(hn::ConvertTo(kF32, hn::ShiftRight<16>(bits)) * scale, kF32, block.noise_y.data() + first_lane);
+}
+
+HWY_INLINE void load_part_agents(const BlockContext& context, Block& block, size_t first_lane,
+                                 bool has_ranks) {
   const auto get_agent = [&](size_t lane) { return block.agents[first_lane + lane]; };
   const auto store_lanes = [&](I32 values, LaneArray<int32_t>& lanes)
                                HWY_ATTR { hn::Store(values, kI32, lanes.data() + first_lane); };
@@ -39,7 +55,7 @@ HWY_INLINE void load_part_agents(Block& block, size_t first_lane, Tick tick) {
   store_lanes(get_low_halves(motion.last_step), block.last_step_x);
   store_lanes(hn::ShiftRight<16>(motion.last_step), block.last_step_y);
   store_lanes(get_low_halves(status.speed_and_cohort), block.speed_mm_per_s);
-  const Mask32 is_under_way = status.test_under_way(tick);
+  const Mask32 is_under_way = status.test_under_way(context.tick);
   hn::Store(hn::BitCast(kF32, hn::IfThenElseZero(is_under_way, directions.first)), kF32,
             block.direction_x.data() + first_lane);
   hn::Store(hn::BitCast(kF32, hn::IfThenElseZero(is_under_way, directions.second)), kF32,
@@ -47,6 +63,7 @@ HWY_INLINE void load_part_agents(Block& block, size_t first_lane, Tick tick) {
   block.wide_lanes |= get_lane_set(kI32, status.test_flags(Entity::kWideFlag)) << first_lane;
   block.flagged_lanes |= get_lane_set(kI32, status.test_flags(kDoorPermitFlag | kRetreatingFlag))
                          << first_lane;
+  if (has_ranks) draw_noise(context, block, first_lane, status.get_stalls(), load_ids(get_agent));
 }
 
 void load_agents(const BlockContext& context, Entity* steered, std::span<const uint32_t> slots,
@@ -54,11 +71,13 @@ void load_agents(const BlockContext& context, Entity* steered, std::span<const u
   const uint32_t* const sources = context.grid.get_sources();
   const Int16Pair* const bodies = context.grid.get_bodies();
   const size_t count = block.agent_count;
+  Int16Pair all_bodies = 0;
 #pragma GCC unroll 4
   for (size_t lane = 0; lane < count; ++lane) {
     const uint32_t slot = slots[lane];
     const Int16Pair body = bodies[slot];
     Entity* const agent = steered + sources[slot];
+    all_bodies |= body;
     block.agents[lane] = agent;
     block.cells[lane] = static_cast<int32_t>(agent->location);
     block.radius_mm[lane] = static_cast<int16_t>(body);
@@ -68,7 +87,9 @@ void load_agents(const BlockContext& context, Entity* steered, std::span<const u
   std::fill_n(block.agents.data() + count, -count % kPartLaneCount, block.agents[count - 1]);
   block.wide_lanes = 0;
   block.flagged_lanes = 0;
-  for (size_t lane = 0; lane < count; lane += kPartLaneCount) load_part_agents(block, lane, context.tick);
+  block.retreating_lanes = 0;
+  for (size_t lane = 0; lane < count; lane += kPartLaneCount)
+    load_part_agents(context, block, lane, all_bodies >> 16 != 0);
   // Entities are in arbitrary order, so those of the next block are not cached.
 #pragma GCC unroll 4
   for (const uint32_t slot : slots.subspan(count, std::min(slots.size() - count, kMaxLaneCount))) {

@@ -235,14 +235,6 @@ HWY_INLINE PartVector relax_step(const Block& block, const PairSums& sums, size_
                     hn::Min(allowance - compute_dot_product(step, wall.normal), hn::Zero(kF32)));
 }
 
-LaneSet find_ranked_lanes(const Block& block) {
-  LaneSet lanes = 0;
-  for (size_t lane = 0; lane < kMaxLaneCount; lane += kPartLaneCount) {
-    lanes |= get_lane_set(kI32, load_integers(block.rank, lane) > hn::Zero(kI32)) << lane;
-  }
-  return lanes & get_agent_lanes(block);
-}
-
 /// Gait::compute_free_step for all lanes. Also finds the walking lanes.
 HWY_INLINE void apply_gait(Block& block) {
   const Gait& gait = block.gait;
@@ -300,7 +292,7 @@ void propose_steps(BlockContext& context, Block& block) {
 }  // namespace
 
 BlockKernel get_target_kernel() {
-  return {find_ranked_lanes, propose_steps, select_steps};
+  return {propose_steps, select_steps};
 }
 
 }  // namespace throng::HWY_NAMESPACE

@@ -92,6 +92,14 @@ struct StatusLanes {
 
   HWY_INLINE Mask32 test_flags(uint8_t flag_bits) const { return test_bits(0, flag_bits); }
 
+  HWY_INLINE I32 get_stalls() const { return hn::And(hn::ShiftRight<8>(bytes), set_i32(0xFF)); }
+
+  /// compute_heading_rank for all lanes.
+  HWY_INLINE I32 compute_heading_ranks(Tick tick) const {
+    return hn::ShiftLeft<6>(
+        hn::And(hn::And(bytes, set_i32(0xFF)) + set_i32(compute_heading_rotation(tick)), set_i32(128)));
+  }
+
   /// is_under_way for all lanes.
   HWY_INLINE Mask32 test_under_way(Tick tick) const {
     constexpr hn::RebindToUnsigned<decltype(kI32)> kU32;
@@ -105,6 +113,22 @@ template <typename EntityFunction>
 HWY_INLINE StatusLanes load_status_lanes(const EntityFunction& get_entity) {
   const Quads quads = load_quads([&](size_t lane) -> const void* { return &get_entity(lane)->progress; });
   return {quads.first, quads.second, quads.third, quads.fourth};
+}
+
+template <typename EntityFunction>
+HWY_INLINE I32 load_ids(const EntityFunction& get_entity) {
+  return load_quads([&](size_t lane) -> const void* { return &get_entity(lane)->id; }).first;
+}
+
+/// 32 uniform bits for each ID. `key` is a result of draw_random_bits, which selects the stream.
+HWY_INLINE I32 draw_lane_bits(uint64_t key, I32 ids) {
+  constexpr hn::RebindToUnsigned<decltype(kI32)> kU32;
+  // The multipliers are those of the finalizer of MurmurHash3.
+  auto bits = hn::BitCast(kU32, ids) + hn::Set(kU32, static_cast<uint32_t>(key));
+  bits = hn::Xor(bits, hn::ShiftRight<16>(bits)) * hn::Set(kU32, 0x85EBCA6BU);
+  bits = hn::Xor(bits, hn::Set(kU32, static_cast<uint32_t>(key >> 32)));
+  bits = hn::Xor(bits, hn::ShiftRight<13>(bits)) * hn::Set(kU32, 0xC2B2AE35U);
+  return hn::BitCast(kI32, hn::Xor(bits, hn::ShiftRight<16>(bits)));
 }
 
 /// The first slot from `slot` on, and at most `end`, that is not before `column_x`, the start of a column.

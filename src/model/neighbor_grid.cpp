@@ -73,8 +73,8 @@ class EntityReader {
 
   /// Sets of a chunk's entities that need scalar code, one bit each.
   struct Exceptions {
-    /// The pedestrians whose radius or rank is random.
-    uint64_t random_bodies = 0;
+    /// The pedestrians whose radius has a distribution.
+    uint64_t random_radii = 0;
     uint64_t wide_entities = 0;
   };
 
@@ -91,7 +91,7 @@ class EntityReader {
         std::fill(classes_.begin() + chunk.count, classes_.end(), kNoClass);
       }
       const Exceptions exceptions = write_records<kIsOwned>(chunk);
-      complete_bodies(chunk, exceptions.random_bodies);
+      draw_radii(chunk, exceptions.random_radii);
       for (uint64_t indices = exceptions.wide_entities; indices != 0; indices &= indices - 1)
         data_.wide_sources.push_back(chunk.first_source + std::countr_zero(indices));
     }
@@ -145,6 +145,18 @@ class EntityReader {
                     to_halves(hn::IfThenElseZero(status.test_under_way(tick), intent)));
   }
 
+  /// The priority that resolves a deadlock; zero for a pedestrian that neither is stalled nor retreats.
+  HWY_INLINE I32 compute_ranks(const StatusLanes& status, I32 ids) const {
+    const I32 stalls = status.get_stalls();
+    const I32 dominance = hn::IfThenElseZero(stalls > set_i32(kDominantStall - 1), set_i32(kDominantRank));
+    const I32 random_rank =
+        hn::And(hn::ShiftRight<20>(draw_lane_bits(rank_key_, ids)), set_i32((1 << 12) - 2));
+    const I32 rank = hn::Or(hn::Or(dominance, status.compute_heading_ranks(input_.tick)),
+                            hn::Or(set_i32(1 << 12), random_rank));
+    return hn::Or(hn::IfThenElseZero(stalls > set_i32(kRankedStall - 1), rank),
+                  hn::IfThenElseZero(status.test_flags(kRetreatingFlag), set_i32(kRetreatingRank)));
+  }
+
   /// Shifted by kActivityShift.
   HWY_INLINE static I32 compute_activities(const StatusLanes& steered, I32 last_step, I32 classes,
                                            Tick tick) {
@@ -176,8 +188,10 @@ class EntityReader {
       const StatusLanes status = load_status_lanes(get_entity);
       I32 classes = hn::LoadU(kI32, &classes_[index]);
       I32 bodies = hn::LoadU(kI32, &radii_[index]);
-      const Mask32 is_random =
-          hn::Or(bodies == hn::Zero(kI32), status.test_bits(256 - kRankedStall, kRetreatingFlag));
+      const Mask32 is_random = bodies == hn::Zero(kI32);
+      if (!hn::AllFalse(kI32, status.test_bits(256 - kRankedStall, kRetreatingFlag))) {
+        bodies = hn::Or(bodies, hn::ShiftLeft<16>(compute_ranks(status, load_ids(get_entity))));
+      }
       if constexpr (kIsOwned) {
         const Mask32 is_pedestrian = classes > set_i32(kNoClass);
         min_x = hn::IfThenElse(is_pedestrian, hn::Min(min_x, motion.x), min_x);
@@ -195,7 +209,8 @@ class EntityReader {
         classes = hn::Or(classes, hn::BroadcastSignBit(margins));
       }
       exceptions.wide_entities |= uint64_t{get_lane_set(kI32, status.test_flags(Entity::kWideFlag))} << index;
-      exceptions.random_bodies |= uint64_t{get_lane_set(kI32, hn::And(is_random, classes > set_i32(kNoClass)))} << index;
+      exceptions.random_radii |= uint64_t{get_lane_set(kI32, hn::And(is_random, classes > set_i32(kNoClass)))}
+                                 << index;
       hn::StoreInterleaved4(
           motion.x, motion.y,
           compute_motions(status, motion.last_step, hn::LoadU(kI32, &intents_[index]), tick), bodies, kI32,
@@ -212,16 +227,14 @@ class EntityReader {
     return exceptions;
   }
 
-  HWY_INLINE void complete_bodies(const Chunk& chunk, uint64_t indices) {
+  HWY_INLINE void draw_radii(const Chunk& chunk, uint64_t indices) {
     const Population& population = input_.world.get_population();
     const uint64_t seed = input_.seed;
-    const Tick tick = input_.tick;
     for (; indices != 0; indices &= indices - 1) {
       const size_t index = std::countr_zero(indices);
       const Entity& entity = chunk.entities[index];
       data_.records[kRecordSize * (chunk.first_source + index) + 3] |=
-          make_int16_pair(population.draw_radius_mm(population.cohorts[entity.cohort], seed, entity.id),
-                          compute_rank(entity, seed, tick));
+          population.draw_radius_mm(population.cohorts[entity.cohort], seed, entity.id);
     }
   }
 
@@ -229,6 +242,7 @@ class EntityReader {
 
   const GridInput& input_;
   GridData& data_;
+  const uint64_t rank_key_ = draw_random_bits(input_.seed, 0, kRankPurpose, input_.tick >> 10);
   Box2 bounds_;
   /// Of the current chunk.
   alignas(64) std::array<int32_t, kChunkSize> classes_{};
@@ -389,9 +403,8 @@ void NeighborGrid::load_entities(const GridInput& input) {
   data.trapped_count = 0;
   if (const size_t capacity = owned_.size() + halo_.size() + kPaddingCount; data.x.size() < capacity) {
     const auto resize_arrays = [&](auto&... arrays) { (arrays.resize(capacity), ...); };
-    resize_arrays(data.digits, data.sources,
-                  data.next_sources, data.x, data.y, data.wrapped_positions, data.motions, data.bodies,
-                  data.activities);
+    resize_arrays(data.digits, data.sources, data.next_sources, data.x, data.y, data.wrapped_positions,
+                  data.motions, data.bodies, data.activities);
     data.records.resize(4 * capacity);
   }
   HWY_DYNAMIC_DISPATCH(build_grid)(input, data);

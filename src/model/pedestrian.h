@@ -38,14 +38,6 @@ inline constexpr RandomPurpose kRankPurpose = offset_purpose(RandomPurpose::kPed
 inline constexpr RandomPurpose kNoisePurpose = offset_purpose(RandomPurpose::kPedestrianRules, 1);
 inline constexpr RandomPurpose kBackOffPurpose = offset_purpose(RandomPurpose::kPedestrianRules, 2);
 
-/// Whether `pedestrian` backs off in the step from `tick`. One that stays stalled does so in one of 16
-/// periods of 16 ticks, at random. That breaks an arch of bodies at a door, in which everyone has a clear
-/// view ahead.
-inline bool is_backing_off(const Entity& pedestrian, uint64_t seed, Tick tick) {
-  return pedestrian.stall == kMaxStall &&
-         draw_random_bits(seed, pedestrian.id, kBackOffPurpose, tick >> 4) >> 60 == 0;
-}
-
 /// Whether the pre-movement time of `pedestrian` is over in the step from `tick`.
 inline bool has_started(const Entity& pedestrian, Tick tick) {
   return ((pedestrian.flags & kDoorPermitFlag) != 0) | (tick >= pedestrian.timer);
@@ -73,21 +65,12 @@ inline Point2 get_plane_position(const Entity& entity) {
 /// The part of a rank that favours half of the headings. Streams along the boundary of that half have no
 /// clear winner, so the half turns by 225 degrees every 1,024 ticks, and starts away from the axes and the
 /// diagonals.
-inline int16_t compute_heading_rank(uint8_t heading, Tick tick) {
-  return static_cast<int16_t>(((heading + 48 + (tick >> 10) * 160) & 128) << 6);
+inline int compute_heading_rotation(Tick tick) {
+  return static_cast<int>((48 + (tick >> 10) * 160) % 256);
 }
 
-/// The priority that resolves a deadlock; zero for a pedestrian that neither is stalled nor retreats.
-inline int16_t compute_rank(const Entity& pedestrian, uint64_t seed, Tick tick) {
-  const int16_t retreat = (pedestrian.flags & kRetreatingFlag) != 0 ? kRetreatingRank : 0;
-  if (pedestrian.stall < kRankedStall) [[likely]] {
-    return retreat;
-  }
-  const auto random_rank =
-      static_cast<int>(draw_random_bits(seed, pedestrian.id, kRankPurpose, tick >> 10) >> 53);
-  return static_cast<int16_t>((pedestrian.stall >= kDominantStall ? kDominantRank : 0) |
-                              compute_heading_rank(pedestrian.heading, tick) | 1 << 12 | random_rank << 1 |
-                              retreat);
+inline int16_t compute_heading_rank(uint8_t heading, Tick tick) {
+  return static_cast<int16_t>(((heading + compute_heading_rotation(tick)) & 128) << 6);
 }
 
 }  // namespace throng

@@ -137,7 +137,6 @@ class PedestrianStepper {
       grant_door_permits(context_, call_.tick, block);
       block.flagged_lanes = get_agent_lanes(block);
     }
-    draw_noise();
     if (!evictions_.empty() && evictions_.front().slot <= block.slots[count - 1]) apply_evictions();
     yielding_lanes_ = 0;
     const bool has_wide_agents = block.wide_lanes != 0;
@@ -159,19 +158,6 @@ class PedestrianStepper {
     }
     move_agents();
     if (context_.is_stall_due) update_stalls();
-  }
-
-  void draw_noise() {
-    block_.retreating_lanes = 0;
-    for (LaneSet lanes = kernel_.find_ranked_lanes(block_); lanes != 0; lanes &= lanes - 1) {
-      const size_t lane = std::countr_zero(lanes);
-      block_.retreating_lanes |=
-          LaneSet{is_backing_off(*block_.agents[lane], rules_.definition.seed, call_.tick)} << lane;
-      const uint64_t bits =
-          draw_random_bits(rules_.definition.seed, block_.agents[lane]->id, kNoisePurpose, call_.tick >> 3);
-      block_.noise_x[lane] = static_cast<int16_t>(bits) * (kRankedNoiseMm / 32768);
-      block_.noise_y[lane] = static_cast<int16_t>(bits >> 16) * (kRankedNoiseMm / 32768);
-    }
   }
 
   void set_direction(size_t lane, const FloatVector& direction) {
@@ -395,6 +381,9 @@ void step_pedestrians(const StepCall& call) {
   context.near_range_mm = call.rules.near_range_mm;
   context.tick = call.tick;
   context.is_stall_due = call.tick % kStallInterval == 0;
+  const uint64_t seed = call.rules.definition.seed;
+  context.noise_key = draw_random_bits(seed, 0, kNoisePurpose, call.tick >> 3);
+  context.back_off_key = draw_random_bits(seed, 0, kBackOffPurpose, call.tick >> 4);
   context.candidate_count = 0;
   PedestrianStepper stepper(call);
   call.output.tally.trapped_count += context.grid.get_trapped_count();
