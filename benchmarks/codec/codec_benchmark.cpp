@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "model/simd_target.h"
 #include "query/run_reader.h"
 #include "storage/chain.h"
 #include "storage/entity_codec.h"
@@ -34,6 +35,7 @@ struct Measurement {
 };
 
 void run_benchmark(const std::string& directory, Tick tick) {
+  apply_simd_environment();
   const auto reader = open_run_directory(directory);
   const std::vector<Entity> entities = reader->read_entities(tick, kEverywhere);
   const std::vector<Entity> successors = reader->read_entities(tick + 1, kEverywhere);

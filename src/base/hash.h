@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <string>
@@ -33,10 +34,12 @@ std::string format_hash(const Hash128& hash);
 /// Inverse of format_hash; throws CorruptDataError.
 Hash128 parse_hash(std::string_view text);
 
+inline constexpr std::array<uint64_t, 2> kMixFactors = {0xBF58476D1CE4E5B9, 0x94D049BB133111EB};
+
 /// A bijective 64-bit mixer (the SplitMix64 finalizer).
 constexpr uint64_t mix_bits(uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xBF58476D1CE4E5B9ULL;
-  value = (value ^ (value >> 27)) * 0x94D049BB133111EBULL;
+  value = (value ^ (value >> 30)) * kMixFactors[0];
+  value = (value ^ (value >> 27)) * kMixFactors[1];
   return value ^ (value >> 31);
 }
 

@@ -67,9 +67,6 @@ constexpr uint64_t hash_entity_id(EntityId id) {
 
 StateSummary summarize_entities(std::span<const Entity> entities);
 
-/// Also copies `entities` to `destination`. If they overlap, `destination` is at most `entities.data()`.
-StateSummary copy_and_summarize_entities(std::span<const Entity> entities, Entity* destination);
-
 /// The tally of tick 0, whose state is `entities`.
 StepTally tally_initial_entities(std::span<const Entity> entities);
 

@@ -37,17 +37,13 @@ void fit_capacity(std::vector<Entity>& entities, size_t size) {
 }  // namespace
 
 void RegionState::keep_entities(std::span<const Entity> next, std::span<const uint32_t> departed_indices) {
-  summary = {};
-  size_t kept_count = 0;
-  size_t run_begin = 0;
-  for (size_t run = 0; run <= departed_indices.size(); ++run) {
-    const size_t run_end = run < departed_indices.size() ? departed_indices[run] : next.size();
-    summary += copy_and_summarize_entities(next.subspan(run_begin, run_end - run_begin),
-                                           entities.data() + kept_count);
-    kept_count += run_end - run_begin;
-    run_begin = run_end + 1;
+  entities.resize(next.size() - departed_indices.size());
+  for (size_t run = 0, begin = 0; run <= departed_indices.size(); ++run) {
+    const size_t end = run < departed_indices.size() ? departed_indices[run] : next.size();
+    std::copy(next.data() + begin, next.data() + end, entities.data() + begin - run);
+    begin = end + 1;
   }
-  entities.resize(kept_count);
+  summary = summarize_entities(entities);
 }
 
 void RegionState::add_arrivals(std::span<Entity> arrivals) {

@@ -25,7 +25,7 @@ struct RegionState {
   /// The current tick's delta so far; absent when the tick gets a snapshot or no record.
   std::optional<Bytes> delta;
 
-  /// Replaces the entities by `next` without the ascending `departed_indices`. `next` may be `entities`.
+  /// Replaces the entities by `next` without the ascending `departed_indices`.
   void keep_entities(std::span<const Entity> next, std::span<const uint32_t> departed_indices);
 
   /// Reorders `arrivals`.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "storage/compression.h"
+#include "storage/entity_changes.h"
 #include "storage/entity_codec.h"
 #include "storage/entity_fields.h"
 #include "storage/sparse_column.h"
@@ -15,15 +16,12 @@ namespace throng {
 namespace {
 
 struct Scratch {
-  /// One byte for each bit of the bitmap.
-  Bytes change_flags;
+  EntityChanges found_changes;
   Bytes bitmap;
   Bytes changes;
   std::vector<uint32_t> indices;
   /// For each entity of the current tick, its index in the array that is being decoded.
   std::vector<uint32_t> slots;
-  /// Empty between calls of the encoder.
-  std::array<SparseColumn, kEntityFields.size()> patches;
   SparseColumn decoded_patches;
 };
 
@@ -48,82 +46,12 @@ size_t get_bitmap_size(size_t entity_count) {
   return (entity_count + 7) / 8;
 }
 
-using Int32x4 [[gnu::vector_size(16)]] = int32_t;
-using Uint64x2 [[gnu::vector_size(16)]] = uint64_t;
-using Uint16x8 [[gnu::vector_size(16)]] = uint16_t;
-using Uint32x4 [[gnu::vector_size(16)]] = uint32_t;
-
-template <typename Vector>
-Vector load_lanes(const Entity& entity, size_t offset) {
-  Vector vector;
-  std::memcpy(&vector, reinterpret_cast<const uint8_t*>(&entity) + offset, sizeof(vector));
-  return vector;
-}
-
-/// The wrapping differences of 16 bytes of two entities.
-template <typename Vector>
-Vector subtract_lanes(const Entity& next, const Entity& previous, size_t offset) {
-  return load_lanes<Vector>(next, offset) - load_lanes<Vector>(previous, offset);
-}
-
-/// Writes the low bytes of the change of `vx` and of `vy` to `change`. Returns false if `next` is `previous`
-/// after this change and a move by the new velocity.
-bool needs_patch(const Entity& previous, const Entity& next, uint16_t& change) {
-  static_assert(offsetof(Entity, position) == 4 && offsetof(Entity, vx) == 16 && offsetof(Entity, vy) == 18);
-  // {0, vx, vy, 0}: the shift extends the sign of the high half of each lane.
-  const auto words = load_lanes<Uint16x8>(next, 14);
-  const auto widened =
-      std::bit_cast<Int32x4>(__builtin_shufflevector(words, words, 0, 0, 1, 1, 2, 2, 3, 3)) >> 16;
-  const auto step = std::bit_cast<Uint32x4>(widened & Int32x4{0, -1, -1, 0});
-  const auto middle = subtract_lanes<Uint16x8>(next, previous, 16);
-  const Uint32x4 residual = (subtract_lanes<Uint32x4>(next, previous, 0) - step) |
-                            std::bit_cast<Uint32x4>((middle + Uint16x8{128, 128}) & ~Uint16x8{255, 255}) |
-                            subtract_lanes<Uint32x4>(next, previous, 24);
-  const uint32_t velocity_change = std::bit_cast<Uint32x4>(middle)[0] & 0x00FF00FF;
-  change = static_cast<uint16_t>(velocity_change | (velocity_change >> 8));
-  const auto halves = std::bit_cast<Uint64x2>(residual);
-  return (halves[0] | halves[1]) != 0;
-}
-
-/// Adds the fields in which `next` differs from the prediction to the patches, as those of the survivor at
-/// `index`.
-void add_patches(Entity predicted, const Entity& next, uint32_t index, Scratch& scratch) {
-  predicted.vx = static_cast<int16_t>(predicted.vx + static_cast<int8_t>(next.vx - predicted.vx));
-  predicted.vy = static_cast<int16_t>(predicted.vy + static_cast<int8_t>(next.vy - predicted.vy));
-  displace_entity(predicted, next.vx, next.vy, 1);
-  std::array<int32_t, kEntityFields.size()> differences;
-  uint32_t field_mask = 0;
-#pragma GCC unroll 16
-  for (size_t field = 0; field < kEntityFields.size(); ++field) {
-    differences[field] = kEntityFields[field].subtract_values(next, predicted);
-    field_mask |= (differences[field] != 0 ? 1U : 0U) << field;
-  }
-  for (; field_mask != 0; field_mask &= field_mask - 1) {
-    const int field = std::countr_zero(field_mask);
-    scratch.patches[field].add_value(index, encode_zigzag(differences[field]));
-  }
-}
-
-/// `flags` has `entity_count` bytes, `change_count` of which are one, and then at least seven zeros.
-void append_bitmap(const uint8_t* flags, size_t entity_count, size_t change_count, Bytes& output) {
-  const std::span bitmap(grow_buffer(get_scratch().bitmap, get_bitmap_size(entity_count)),
-                         get_bitmap_size(entity_count));
-  for (uint8_t& byte : bitmap) {
-    uint64_t word = 0;
-    std::memcpy(&word, std::exchange(flags, flags + sizeof(word)), sizeof(word));
-    byte = (word * 0x0102040810204080) >> 56;
-  }
-  // Unless the bits are skewed, a code table costs more time than its few saved bytes are worth.
-  const bool is_skewed = 8 * std::min(change_count, entity_count - change_count) < entity_count;
-  is_skewed ? append_block(bitmap, output) : append_raw_block(bitmap, output);
-}
-
-void append_patches(Scratch& scratch, Bytes& output) {
+void append_patches(std::span<SparseColumn> patches, Bytes& output) {
   uint16_t field_mask = 0;
   for (size_t field = 0; field < kEntityFields.size(); ++field)
-    field_mask |= (scratch.patches[field].indices.empty() ? 0U : 1U) << field;
+    field_mask |= (patches[field].indices.empty() ? 0U : 1U) << field;
   append_value(output, field_mask);
-  for (SparseColumn& column : scratch.patches) {
+  for (SparseColumn& column : patches) {
     if (!column.indices.empty()) column.flush_values(output);
   }
 }
@@ -221,35 +149,16 @@ class DeltaDecoder {
 void encode_changes(std::span<const Entity> previous, std::span<const Entity> next,
                     std::span<const uint32_t> departed_indices, Bytes& output) {
   THRONG_CHECK(previous.size() == next.size());
-  Scratch& scratch = get_scratch();
-  const size_t survivor_count = previous.size() - departed_indices.size();
-  uint8_t* const flags = grow_buffer(scratch.change_flags, survivor_count + 8);
-  uint8_t* const changes = grow_buffer(scratch.changes, 2 * survivor_count);
-  uint32_t* const patched_indices = grow_buffer(scratch.indices, survivor_count);
-  size_t change_count = 0;
-  size_t index = 0;
-  // Between two departures, a survivor's index is its old index minus the departures before it.
-  for (size_t departure_count = 0; departure_count <= departed_indices.size(); ++departure_count, ++index) {
-    const size_t end =
-        departure_count < departed_indices.size() ? departed_indices[departure_count] : previous.size();
-    size_t patch_count = 0;
-    for (; index < end; ++index) {
-      __builtin_prefetch(previous.data() + index + kPrefetchEntityCount);
-      __builtin_prefetch(next.data() + index + kPrefetchEntityCount);
-      uint16_t change = 0;
-      patched_indices[patch_count] = index;
-      patch_count += needs_patch(previous[index], next[index], change) ? 1 : 0;
-      std::memcpy(changes + 2 * change_count, &change, sizeof(change));
-      change_count += flags[index - departure_count] = change != 0 ? 1 : 0;
-    }
-    for (const uint32_t old_index : std::span(patched_indices, patch_count))
-      add_patches(previous[old_index], next[old_index], old_index - departure_count, scratch);
-  }
-  std::fill_n(flags + survivor_count, 8, 0);
+  EntityChanges& changes = get_scratch().found_changes;
+  find_changes(previous, next, departed_indices, changes);
   append_index_list(departed_indices, output);
-  append_bitmap(flags, survivor_count, change_count, output);
-  append_block({changes, 2 * change_count}, output);
-  append_patches(scratch, output);
+  // Unless the bits are skewed, a code table costs more time than its few saved bytes are worth.
+  const size_t survivor_count = previous.size() - departed_indices.size();
+  const size_t change_count = changes.velocity_changes.size() / 2;
+  const bool is_skewed = 8 * std::min(change_count, survivor_count - change_count) < survivor_count;
+  is_skewed ? append_block(changes.bitmap, output) : append_raw_block(changes.bitmap, output);
+  append_block(changes.velocity_changes, output);
+  append_patches(changes.patches, output);
   trim_scratch(previous.size());
 }
 

@@ -15,13 +15,8 @@ class EntityField {
   constexpr EntityField(size_t offset, size_t size)
       : word_offset_(offset + size - sizeof(uint32_t)), shift_(8 * (sizeof(uint32_t) - size)) {}
 
+  constexpr size_t get_offset() const { return word_offset_ + shift_ / 8; }
   constexpr size_t get_size() const { return sizeof(uint32_t) - shift_ / 8; }
-
-  /// The difference, in the signed range of the field.
-  int32_t subtract_values(const Entity& minuend, const Entity& subtrahend) const {
-    const uint32_t difference = (load_word(minuend) >> shift_) - (load_word(subtrahend) >> shift_);
-    return static_cast<int32_t>(difference << shift_) >> shift_;
-  }
 
   void add_value(Entity& entity, uint32_t value) const {
     const uint32_t word = load_word(entity) + (value << shift_);

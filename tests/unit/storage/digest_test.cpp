@@ -4,6 +4,7 @@
 #include <bit>
 #include <random>
 
+#include "model/simd_target.h"
 #include "model/tally.h"
 
 namespace throng {
@@ -38,6 +39,38 @@ void expect_distinct_halves(const std::vector<Hash128>& digests) {
     std::ranges::sort(sorted, {}, half);
     EXPECT_EQ(std::ranges::adjacent_find(sorted, {}, half), sorted.end());
   }
+}
+
+/// The definition in docs/formats.md, for one entity.
+StateSummary summarize_entity(const Entity& entity) {
+  const auto words = std::bit_cast<std::array<uint64_t, 5>>(entity);
+  const auto multiply_words = [](uint64_t first, uint64_t second) {
+    return std::bit_cast<Hash128>(__uint128_t{first} * second);
+  };
+  const Hash128 first = multiply_words(words[0] ^ 0x243F6A8885A308D3, words[1] ^ 0x13198A2E03707344);
+  const Hash128 second = multiply_words(words[2] ^ 0xA4093822299F31D0, words[3] ^ 0x082EFA98EC4E6C89);
+  const uint64_t left = first.low ^ second.high;
+  const uint64_t right = first.high ^ second.low;
+  const Hash128 low = multiply_words(left ^ words[4], left + right);
+  const Hash128 high = multiply_words(right ^ words[4], ~(left + right));
+  return {
+      1, entity.is_agent() ? 1U : 0U, hash_entity_id(entity.id), {low.low ^ low.high, high.low ^ high.high}};
+}
+
+TEST(Digest, EqualsTheScalarDefinitionOnEverySimdTarget) {
+  std::mt19937_64 random(1);
+  std::vector<Entity> entities = {{.id = UINT32_MAX}};
+  while (entities.size() < 200)
+    entities.push_back(
+        std::bit_cast<Entity>(std::array<uint64_t, 5>{random(), random(), random(), random(), random()}));
+  for (const std::string& target : list_simd_targets()) {
+    select_simd_target(target);
+    StateSummary expected;
+    for (size_t count = 0; count < entities.size(); expected += summarize_entity(entities[count++]))
+      ASSERT_TRUE(summarize_entities(std::span(entities).first(count)) == expected)
+          << target << ", " << count;
+  }
+  select_simd_target("");
 }
 
 TEST(Digest, DoesNotDependOnTheOrder) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <random>
+
+#include "model/simd_target.h"
 #include "support/entity_order.h"
 
 namespace throng {
@@ -70,6 +72,26 @@ TEST(EntityCodec, StreamReproducesSetsWithArrivalsAndDepartures) {
     apply_deltas(readers, accumulated);
     ASSERT_EQ(accumulated, decoded) << "tick " << tick;
   }
+}
+
+TEST(EntityCodec, EverySimdTargetEncodesTheSameChanges) {
+  std::mt19937 random(3);
+  std::vector<Entity> previous;
+  std::vector<Entity> next;
+  std::vector<uint32_t> departed_indices;
+  for (EntityId id = 0; id < 3000; ++id) {
+    next.push_back(perturb_entity(random, previous.emplace_back(make_random_entity(random, id))));
+    if (random() % (id < 200 ? 2 : 50) == 0) departed_indices.push_back(id);
+  }
+  Bytes expected;
+  encode_changes(previous, next, departed_indices, expected);
+  for (const std::string& target : list_simd_targets()) {
+    select_simd_target(target);
+    Bytes bytes;
+    encode_changes(previous, next, departed_indices, bytes);
+    EXPECT_EQ(bytes, expected) << target;
+  }
+  select_simd_target("");
 }
 
 TEST(EntityCodec, EveryTruncationOfADeltaThrows) {
