@@ -116,13 +116,6 @@ HWY_INLINE std::span<const int32_t> list_candidates_behind(Candidates& candidate
                                                            int32_t range_mm) {
   const Int16Pair* const positions = candidates.positions.data();
   const size_t count = candidates.count;
-  // Most walls have nobody behind them.
-  I32 min_product = set_i32(INT32_MAX);
-  HWY_UNROLL(4)
-  for (size_t index = first; index < count; index += kPartLaneCount) {
-    min_product = hn::Min(min_product, multiply_pairs(load_pairs(positions + index), line.normal));
-  }
-  if (hn::AllFalse(kI32, min_product < line.limit)) return {};
   const auto set_corner = [](const Point2& corner) HWY_ATTR {
     constexpr int32_t kMaxOffsetMm = INT16_MAX / kPositionScale;
     return set_pair(wrap_position({std::clamp(corner.x, -kMaxOffsetMm, kMaxOffsetMm),

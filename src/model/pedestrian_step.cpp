@@ -16,7 +16,7 @@ namespace {
 
 /// Bounds on the extent along x of the pedestrians that share a query for barriers, and on a gap between
 /// them.
-constexpr int32_t kMaxQueryWidthMm = 200000;
+constexpr int32_t kMaxQueryWidthMm = 600000;
 constexpr int32_t kMaxQueryGapMm = 25000;
 /// Several rows share a query if they hold a pedestrian for each such length along x.
 constexpr int32_t kSharedQuerySpacingMm = 2000;
