@@ -28,6 +28,7 @@ from throng_cli import (
     Json,
     add_cluster_arguments,
     call_throng,
+    check_digests,
     generate_city,
     open_benchmark_cluster,
     run_throng,
@@ -221,6 +222,7 @@ def main() -> None:
                 sys.exit(f"the run ended before a whole phase of {workload}; raise --ticks")
             print(json.dumps({"workload": workload} | summarize_workload(result)), flush=True)
         benchmark.check_sample()
+        check_digests(run, directory / "reference", scenario, "--ticks", arguments.ticks)
 
 
 if __name__ == "__main__":

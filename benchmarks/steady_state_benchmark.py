@@ -74,14 +74,14 @@ def make_scenario(agent_count: int, duration: float, seed: int) -> Json:
 
 
 def measure_processes(processes: list[Json]) -> Counter[str]:
-    """By role: the proportional set size in megabytes, and the open files."""
+    """By role: the proportional set size in kilobytes, and the open files."""
     totals: Counter[str] = Counter()
     for process in processes:
         if not is_running(process["pid"]):
             raise SystemExit(
                 f"{process['role']} {process['id']} ended:\n{Path(process['log']).read_text()[-2000:]}"
             )
-        totals[f"{process['role']}_mb"] += round(read_memory_bytes(process["pid"]) / 1e6)
+        totals[f"{process['role']}_kb"] += round(read_memory_bytes(process["pid"]) / 1e3)
         totals["open_files"] += len(os.listdir(f"/proc/{process['pid']}/fd"))
     return totals
 
