@@ -44,3 +44,29 @@ from smoother velocities in the model.
 
 A 5-multiplication NH hash in place of XXH3-128 for the digest took 7.2-8.2 ns against 8.9-9.8, and was rejected as under 1% of a
 step. `committed-step.md` reverses that decision and the one against the experimental API.
+
+## Format 3: a bitmap and byte planes
+
+The model had since come to change most steps by multiples of 4 mm. In the surge, 62% of the velocities did not change, and the
+four-bit code needed 0.36 escapes per entity. Zstandard decoded 1.36 bytes per entity, with two tables, and the decoder
+touched every entity in every tick. Times are from a loaded machine, with old and new at once; the city has 1.1 M agents.
+
+| Change | Bytes per entity | Encode ns | Decode ns | Kept |
+| --- | --- | --- | --- | --- |
+| Delta of format 2 | 0.643 | 10.9 | 8.5 | |
+| A raw bitmap, and one block of the changes; patches as one sparse column per field; a chain in one pass | 0.627 | 9.2 | 4.4 | yes |
+| Snapshot of format 2 | 12.4 | 131 | 110 | |
+| Byte planes of each field's zigzag differences, one pass per field | 11.5 | 113 | 52 | no |
+| Byte planes by 16 x 16 transpositions, with differences only for four fields | 10.9 | 70 | 43 | yes |
+
+The one-pass decoder keeps each position as it would be after the last delta at the current velocity. A change of velocity then
+adds its product with the remaining ticks, and an entity without a change costs nothing.
+
+- **Wrong guess: the bitmap would save 0.045 bytes,** as the entropy of the sample said. The motion took 0.548 against 0.545: the
+  old code's symbol for two zeros had been as good.
+- **Differences make noise larger.** Taking them for all 40 planes has an entropy of 11.5 bytes, for none 12.4, and for the better
+  choice of each plane 10.6.
+- **The price is in small sets.** A ghost rose from 0.97 to 1.13 bytes.
+- **Zstandard has a fixed cost per block** of 4.3 µs to encode and 2.2 µs to decode, and then 1.6 and 0.75 ns per byte. A fixed four-bit
+  code for multiples of 4 would avoid it, and was estimated at 0.07 more bytes per agent-step, which the budget does not have.
+- A bitmap that depends on whether the agent stood still would save 0.07 bytes, but needs a pass over all entities in each tick.

@@ -28,11 +28,34 @@ machines differ by more than some of the changes.
   over 100 ms, and the read waits for its last region.
 - **Reading chains in parallel groups would shorten a fork's first tick**, whose serial read takes 45 ms. It went from
   0.45 to 0.49 s and took 12% more CPU; removed.
-- **Not built:** sharing a read between the owner and the replica, which would halve the load on the arena's nodes; Huffman
-  tables that are not rebuilt per block; a fork that continues its parent's chains instead of writing snapshots.
+- **Not built:** Huffman tables that are not rebuilt per block; a fork that continues its parent's chains instead of writing snapshots.
 
 A fork's first tick took 0.33 to 0.47 s on 32 cores at 1d885fd, and 0.45 to 0.62 s at da7144d. Between them regions doubled
 and threads began to share allocator arenas; the cause was not isolated.
+
+## Second round: a cheaper read
+
+Reads in the arena still missed both goals, with a p99 of 222 to 338 ms and a slowdown of 8 to 10%. Decoding was nearly all of
+their cost, and `throng read` added a process start. The times below are processor times on a machine with a load average of 30,
+about twice those of an idle one; old and new ran at once. The city has 1.1 M agents, of which 1 M surge.
+
+| Change | Effect by itself |
+| --- | --- |
+| A bitmap of changed velocities, and a chain applied in one pass ([delta-format.md](delta-format.md)) | A delta, per entity: 8.5 to 4.4 ns |
+| Snapshots as byte planes | Decoding, per entity: 110 to 43 ns. A read does it for each chain, and again for the answer to the coordinator |
+| A snapshot every 80 ticks instead of 128 | 40 deltas per chain instead of 64, for 0.05 stored bytes per agent-step |
+| These three together | A mean chain, per entity, from the rows above: 650 to 220 ns |
+| The regions of a read alternate between owner and replica | Not isolated. It halves each node's part |
+| GeographicLib instead of PROJ, which loaded 32 more shared libraries | Process start: 33 to 26 ms |
+| `throng read` fetches the catalog without its shapes | Not isolated. The catalog of the 5 M city has 0.9 MB |
+
+Tried or considered, and not kept:
+
+- **Sending the answer to `throng read` as a snapshot,** a third of the bytes. The client fell from 48 to 42 ms, and the
+  coordinator rose from 11 to 18 ms.
+- **Decoding only the entities near the box.** A region's digest covers all its entities, so such a read could not be verified.
+- **Not loading Highway's library,** whose static initializer calibrates a timer for a seventh of the process start. It would take
+  a dispatch of our own.
 
 ## Memory over 36,000 ticks
 
@@ -40,9 +63,27 @@ With 360,000 agents, time per tick, the nodes and the open files were flat, but 
 It held each summary twice: decoded, and as a frame for new history holders.
 
 Summaries and layouts now stay encoded, in chunks of 256 KiB that move to unlinked, mapped files. An index of about 200 bytes per
-tick remains in the heap. The first version trusted those files, and a flipped bit there reached clients as a wrong digest; each
+tick remained in the heap. The first version trusted those files, and a flipped bit there reached clients as a wrong digest; each
 range now has a checksum.
 
 One run of the benchmark at da7144d ended after 15 minutes because a process had died; its logs were not kept. New pedestrian rules had
 raised the halls' population by half, which would have needed about all of the 23 GB that were free, so a full disk is the
 likely cause. Two later runs, of 145,000 and 5,700 agents, finished with the reference's digests.
+
+The second round removed the indices that had an entry per tick or per batch:
+
+| Index | Before | Now |
+| --- | --- | --- |
+| Coordinator: summaries, layouts, commit marks and batches | 20 to 64 bytes each | Pages of 128 entries in the same temporary files; 16 bytes per page in the heap |
+| Coordinator and node: history batches by checksum | 40 and 80 bytes per batch, and 8 in each inventory | Intervals of (generation, sequence), one per generation or gap |
+| Node: the offset of each frame | 24 bytes per frame, and several frames per tick | 28 bytes per 32 ticks. A read scans the frame prefixes of that part of the segment |
+
+With 4,500 agents on a loaded machine, from tick 3,000 to 33,000, the anonymous memory of the leading coordinator went from 3.1 to
+5.4 MB before the change, and stayed between 3.1 and 3.8 MB after it. The four nodes went from 39 to 55 MB before, and from 43 to 45 MB after.
+
+One range of offsets per block of ticks would have been too simple: a repair appends old ticks among new ones, so a range could
+span a whole segment. A range therefore ends after 512 frames. Batches are now identified as records are, by a generation that is assumed to
+have one writer. The checksums had not protected against a second writer either, since batches were merged by key.
+
+The change also exposed a difference between the two places that assembled a history. A coordinator ignored a batch whose
+predecessor was missing, and a reader of the directories did not, so it could have paired a tick with an older layout. The rule is now in `History`.

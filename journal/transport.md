@@ -73,6 +73,11 @@ sets how soon after the election (0.5 to 1 s) the next write is sent. Eight faul
 The mean fell from 1.09 to 0.83 s, and the worst case did not improve. The main reason to keep it is that it also grows
 beyond 1 s on a slow disk.
 
+On real machines the 95th percentile of 21 such faults was once 1.16 s and once 1.77 s. These are neighbouring steps of this
+schedule, not a regression. In 40 local faults the gaps lay near 0.6 s (16), 0.95 s (16) and 1.4 s (7), and one was 1.66 s. All eight
+long ones followed a pause: every third attempt goes to the paused member and times out, so an election that ends just after an
+attempt costs two more.
+
 The first HTTP client waited 60 s for a response from a leader whose machine was destroyed, while the run finished without it.
 A short timeout would break reads of a whole city. Now the client asks who leads twice a second during a slow request.
 
