@@ -223,11 +223,11 @@ class RouteGraphBuilder {
     const RouteGraph graph = get_graph();
     pool_.run_loop(patches_.size(), [&](size_t index, size_t) {
       Patch& patch = patches_[index];
-      const PatchVisibility visibility = compute_patch_visibility(mesh_, graph, patch);
+      const PatchLegs legs = compute_patch_visibility(mesh_, graph, patch).legs;
       std::vector<uint32_t> exit_costs(patch.port_count, kInfiniteCost);
       for (uint32_t to = 0; to < patch.port_count; ++to) {
         exit_costs[to] = 0;
-        const std::vector<NodePath> paths = find_node_paths(visibility, graph.get_ports(patch), exit_costs);
+        const std::vector<NodePath> paths = find_node_paths(legs, graph.get_ports(patch), exit_costs);
         exit_costs[to] = kInfiniteCost;
         for (uint32_t from = 0; from < patch.port_count; ++from) {
           const uint32_t cost = paths[from].cost;

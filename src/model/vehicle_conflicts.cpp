@@ -53,15 +53,18 @@ TurnConflict compute_conflict(const RoadNetwork& network, const Turn& leader, co
 
 }  // namespace
 
-TurnConflicts::TurnConflicts(const RoadNetwork& network) : network_(network) {}
+TurnConflicts::TurnConflicts(const RoadNetwork& network)
+    : network_(network), entries_(network.junction_turn_counts.size()) {}
 
 TurnConflict TurnConflicts::get_conflict(uint32_t leader_turn, uint32_t follower_turn) const {
   const Turn& leader = network_.turns[leader_turn];
   const Turn& follower = network_.turns[follower_turn];
   const uint32_t turn_count = network_.junction_turn_counts[follower.junction];
-  Entry& entry = entries_.get_element(follower.junction, network_.junction_turn_counts.size())
-                     .get_element(follower.index_in_junction, turn_count)
-                     .get_element(leader.index_in_junction, turn_count);
+  const auto* rows = entries_[follower.junction].ensure_value(
+      [&] { return std::make_unique<LazyPointer<Entry[]>[]>(turn_count); });
+  Entry* row =
+      rows[follower.index_in_junction].ensure_value([&] { return std::make_unique<Entry[]>(turn_count); });
+  Entry& entry = row[leader.index_in_junction];
   if (entry.is_known) return {entry.entry_mm, entry.lag_mm, entry.exit_mm};
   const TurnConflict conflict = compute_conflict(network_, leader, follower);
   entry.entry_mm = conflict.entry_mm;

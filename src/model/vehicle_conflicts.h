@@ -2,8 +2,9 @@
 
 #include <atomic>
 #include <cstdint>
-#include <memory>
+#include <vector>
 
+#include "routing/lazy_pointer.h"
 #include "world/road_network.h"
 
 namespace throng {
@@ -28,27 +29,6 @@ class TurnConflicts {
   TurnConflict get_conflict(uint32_t leader_turn, uint32_t follower_turn) const;
 
  private:
-  /// An array that is allocated by the first thread that needs it.
-  template <typename T>
-  class LazyArray {
-   public:
-    LazyArray() = default;
-    LazyArray(const LazyArray&) = delete;
-    ~LazyArray() { delete[] elements_.load(); }
-
-    T& get_element(size_t index, size_t element_count) const {
-      T* elements = elements_.load(std::memory_order_acquire);
-      if (elements == nullptr) [[unlikely]] {
-        auto created = std::make_unique<T[]>(element_count);
-        if (elements_.compare_exchange_strong(elements, created.get())) elements = created.release();
-      }
-      return elements[index];
-    }
-
-   private:
-    mutable std::atomic<T*> elements_ = nullptr;
-  };
-
   /// Threads that race to fill an entry store equal values.
   struct Entry {
     std::atomic<int32_t> entry_mm;
@@ -59,7 +39,7 @@ class TurnConflicts {
 
   const RoadNetwork& network_;
   /// By junction, follower and leader.
-  LazyArray<LazyArray<LazyArray<Entry>>> entries_;
+  std::vector<LazyPointer<LazyPointer<Entry[]>[]>> entries_;
 };
 
 }  // namespace throng

@@ -37,7 +37,7 @@ class ExpiringMap {
   void set_value(const Key& key, std::shared_ptr<const Value> value, Tick tick) {
     Shard& shard = get_shard(key);
     const std::scoped_lock lock(shard.mutex);
-    if (is_expired(shard.last_sweep, tick, kLifetimeTicks)) {
+    if (is_expired(shard.last_sweep, tick, kLifetimeTicks / 8)) {
       shard.last_sweep = tick;
       std::erase_if(shard.entries, [&](const auto& item) {
         return is_expired(item.second.last_use, tick, kLifetimeTicks) && item.second.value.use_count() == 1;

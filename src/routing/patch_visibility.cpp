@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <memory_resource>
+#include <utility>
+
+#include "base/error.h"
 
 namespace throng {
 namespace {
@@ -19,7 +22,7 @@ class VisibilityBuilder {
       : mesh_(mesh), graph_(graph), patch_(patch), cell_nodes_(patch.cell_count, &scratch_memory_) {
     result_.nodes.reserve(kInitialCapacity);
     result_.windows.reserve(kInitialCapacity);
-    result_.legs.reserve(kInitialCapacity);
+    result_.legs.items.reserve(kInitialCapacity);
   }
 
   PatchVisibility build_visibility() {
@@ -30,10 +33,10 @@ class VisibilityBuilder {
         if (is_boundary(edge)) add_corner_after({cell, edge});
       }
     }
-    result_.leg_offsets.reserve(result_.nodes.size() + 1);
+    result_.legs.offsets.reserve(result_.nodes.size() + 1);
     last_seen_nodes_.assign(result_.nodes.size(), kNoIndex);
     for (uint32_t node = 0; node < result_.nodes.size(); ++node) {
-      result_.leg_offsets.push_back(result_.legs.size());
+      result_.legs.offsets.push_back(result_.legs.items.size());
       size_t window = result_.windows.size();
       for (const uint32_t cell : node_cells_[node]) result_.windows.push_back({.node = node, .side = {cell}});
       for (; window < result_.windows.size(); ++window) {
@@ -41,9 +44,10 @@ class VisibilityBuilder {
         add_child_windows(window);
       }
     }
-    result_.leg_offsets.push_back(result_.legs.size());
-    // A copy has no spare capacity.
-    return result_;
+    result_.legs.offsets.push_back(result_.legs.items.size());
+    THRONG_CHECK(result_.nodes.size() >> PatchLegs::kNodeBits == 0 &&
+                 result_.windows.size() >> PatchLegs::kWindowBits == 0);
+    return std::move(result_);
   }
 
  private:
@@ -78,7 +82,6 @@ class VisibilityBuilder {
                 start.y + (edge.end.y - edge.start.y) * port.fraction},
                {port.cell, port.edge}, std::span(&port.cell, 1));
     }
-    result_.port_count = patch_.port_count;
   }
 
   void add_corner_after(CellEdge incoming) {
@@ -122,9 +125,9 @@ class VisibilityBuilder {
     const PatchVisibility::Node& root = result_.nodes[window.node];
     for (const uint32_t node : cell_nodes_[graph_.cell_slots[window.side.cell].index]) {
       const PatchVisibility::Node& from = result_.nodes[node];
-      const bool is_port = node < result_.port_count;
+      const bool is_port = node < patch_.port_count;
       const bool is_same_gate =
-          is_port && window.node < result_.port_count && from.side.edge == root.side.edge;
+          is_port && window.node < patch_.port_count && from.side.edge == root.side.edge;
       if (node == window.node || is_same_gate || last_seen_nodes_[node] == window.node) continue;
       if (window.parent != kNoIndex && (compute_orientation(root.position, window.right, from.position) < 0 ||
                                         compute_orientation(root.position, window.left, from.position) > 0)) {
@@ -134,14 +137,14 @@ class VisibilityBuilder {
       const double x = from.position.x - root.position.x;
       const double y = from.position.y - root.position.y;
       const auto length_mm = static_cast<uint32_t>(std::sqrt(x * x + y * y) / kPortFractionScale) + 1;
-      result_.legs.push_back({index, length_mm, node, is_port ? 0 : find_obstacle_side(node, window)});
+      result_.legs.items.push_back({index, node, length_mm, is_port ? 0 : find_obstacle_side(node, window)});
     }
   }
 
   int32_t find_obstacle_side(uint32_t corner, const Window& window) const {
     const Point2 from = result_.nodes[corner].position;
     const Point2 to = result_.nodes[window.node].position;
-    const CornerEnds& ends = corner_ends_[corner - result_.port_count];
+    const CornerEnds& ends = corner_ends_[corner - patch_.port_count];
     const int32_t before_side = get_sign(compute_orientation(from, to, ends.before));
     const int32_t after_side = get_sign(compute_orientation(from, to, ends.after));
     if (before_side != 0 || after_side != 0) return get_sign(before_side + after_side);
@@ -174,14 +177,14 @@ PatchVisibility compute_patch_visibility(const Mesh& mesh, const RouteGraph& gra
   return VisibilityBuilder(mesh, graph, patch).build_visibility();
 }
 
-std::vector<NodePath> find_node_paths(const PatchVisibility& visibility, std::span<const Port> ports,
+std::vector<NodePath> find_node_paths(const PatchLegs& legs, std::span<const Port> ports,
                                       std::span<const uint32_t> exit_costs) {
-  std::vector<NodePath> paths(visibility.nodes.size());
+  std::vector<NodePath> paths(legs.offsets.size() - 1);
   std::vector<uint32_t> open_corners;
   open_corners.reserve(paths.size() - ports.size());
   const auto relax_legs = [&](uint32_t node, uint32_t node_cost, float cost_factor) {
-    for (uint32_t index = visibility.leg_offsets[node]; index < visibility.leg_offsets[node + 1]; ++index) {
-      const PatchVisibility::Leg& leg = visibility.legs[index];
+    for (uint32_t index = legs.offsets[node]; index < legs.offsets[node + 1]; ++index) {
+      const PatchLegs::Leg& leg = legs.items[index];
       const uint32_t cost =
           node_cost + static_cast<uint32_t>(static_cast<double>(leg.length_mm) * cost_factor + 0.999);
       NodePath& path = paths[leg.from_node];

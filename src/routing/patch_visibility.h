@@ -9,6 +9,26 @@
 
 namespace throng {
 
+/// The straight legs between the nodes of a patch that see each other.
+struct PatchLegs {
+  static constexpr int kWindowBits = 23;
+  static constexpr int kNodeBits = 14;
+
+  /// A leg to the node of `window`.
+  struct Leg {
+    uint64_t window : kWindowBits;
+    uint64_t from_node : kNodeBits;
+    /// Rounded up, and at least 1.
+    uint64_t length_mm : 25;
+    /// From a corner: 1 if its obstacle is left of the leg, -1 if right, 0 if no shortest path takes the leg.
+    int64_t obstacle_side : 2;
+  };
+
+  /// The legs to node i are items[offsets[i]] up to the next offset.
+  std::vector<uint32_t> offsets;
+  std::vector<Leg> items;
+};
+
 /// Who sees what inside one patch; it does not depend on destinations or closures.
 ///
 /// The nodes are the patch's ports, followed by its corners: the reflex vertices of its boundary. A shortest
@@ -33,22 +53,9 @@ struct PatchVisibility {
     Point2 left;
   };
 
-  /// A straight leg to the node of `window`.
-  struct Leg {
-    uint32_t window = 0;
-    /// Rounded up, and at least 1.
-    uint32_t length_mm = 0;
-    uint32_t from_node : 30 = 0;
-    /// From a corner: 1 if its obstacle is left of the leg, -1 if right, 0 if no shortest path takes the leg.
-    int32_t obstacle_side : 2 = 0;
-  };
-
   std::vector<Node> nodes;
-  uint32_t port_count = 0;
   std::vector<Window> windows;
-  /// The legs to node i are legs[leg_offsets[i]] up to the next offset.
-  std::vector<uint32_t> leg_offsets;
-  std::vector<Leg> legs;
+  PatchLegs legs;
 };
 
 /// `point` in the coordinates of PatchVisibility::Node.
@@ -70,7 +77,7 @@ struct NodePath {
 };
 
 /// The path of each node, when leaving through `ports[i]` costs `exit_costs[i]`.
-std::vector<NodePath> find_node_paths(const PatchVisibility& visibility, std::span<const Port> ports,
+std::vector<NodePath> find_node_paths(const PatchLegs& legs, std::span<const Port> ports,
                                       std::span<const uint32_t> exit_costs);
 
 }  // namespace throng

@@ -1,7 +1,6 @@
 #include "routing/port_search.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -13,35 +12,14 @@ constexpr int32_t kFocusMarginMm = 60000;
 
 }  // namespace
 
-bool ClosureDependencies::read_is_closed(uint32_t closable) {
-  if (closable == kNoIndex) return false;
-  const auto found = std::ranges::lower_bound(changing_, closable);
-  if (found == changing_.end() || *found != closable) return false;
-  const auto index = static_cast<size_t>(found - changing_.begin());
-  words_.resize((changing_.size() + 63) / 64);
-  words_[index / 64] |= uint64_t{1} << (index % 64);
-  return state_->is_closed(closable);
-}
-
-bool ClosureDependencies::is_valid_in(const ClosureState& state) const {
-  if (&state == state_) return true;
-  for (size_t index = 0; index < words_.size(); ++index) {
-    for (uint64_t word = words_[index]; word != 0; word &= word - 1) {
-      const uint32_t closable = changing_[index * 64 + std::countr_zero(word)];
-      if (state.is_closed(closable) != state_->is_closed(closable)) return false;
-    }
-  }
-  return true;
-}
-
 PortSearch::PortSearch(const RouteGraph& graph, std::span<const uint32_t> arrival_ports,
                        const RouteTarget& destination, ClosureDependencies dependencies)
     : graph_(graph), destination_(destination), dependencies_(std::move(dependencies)) {
   for (const uint32_t port : arrival_ports) {
     const uint32_t patch = graph_.ports[port].patch;
-    Visit& visit = get_visit(patch);
-    costs_[visit.offset + port - graph_.patches[patch].first_port] = 0;
-    push_patch(patch, visit, 0);
+    Page& page = ensure_page(patch);
+    page.costs[port - page.first_port] = 0;
+    push_patch(patch, 0);
   }
 }
 
@@ -64,27 +42,34 @@ std::vector<uint32_t> PortSearch::find_exit_costs(uint32_t patch) {
 }
 
 size_t PortSearch::estimate_size_bytes() const {
-  constexpr size_t kMapEntryBytes = 40;
-  return sizeof(*this) + visits_.size() * kMapEntryBytes + costs_.capacity() * sizeof(uint32_t) +
-         queue_.capacity() * sizeof(QueueEntry);
+  return sizeof(*this) + page_bytes_ + queue_.capacity() * sizeof(QueueEntry);
 }
 
-PortSearch::Visit& PortSearch::get_visit(uint32_t patch) {
-  const auto [found, is_new] = visits_.try_emplace(patch, Visit{static_cast<uint32_t>(costs_.size())});
-  if (is_new) costs_.resize(costs_.size() + 2 * size_t{graph_.patches[patch].port_count}, kInfiniteCost);
-  return found->second;
+PortSearch::Page& PortSearch::ensure_page(uint32_t patch) {
+  const uint32_t index = patch / kPatchesPerPage;
+  if (last_page_.first == index) return *last_page_.second;
+  const auto [found, is_new] = pages_.try_emplace(index);
+  Page& page = found->second;
+  last_page_ = {index, &page};
+  if (!is_new) return page;
+  const Patch& last =
+      graph_.patches[std::min<size_t>((index + size_t{1}) * kPatchesPerPage, graph_.patches.size()) - 1];
+  page.pending_costs.fill(kInfiniteCost);
+  page.first_port = graph_.patches[size_t{index} * kPatchesPerPage].first_port;
+  page.costs.assign(last.first_port + last.port_count - page.first_port, kInfiniteCost | kPassedBit);
+  page_bytes_ += sizeof(*found) + page.costs.size() * sizeof(uint32_t);
+  return page;
 }
 
 std::vector<uint32_t> PortSearch::read_exit_costs(const Patch& patch) {
   std::vector<uint32_t> costs;
   costs.reserve(patch.port_count);
   for (const Port& port : graph_.get_ports(patch)) {
-    const uint32_t neighbor = graph_.ports[port.twin].patch;
-    const auto found = visits_.find(neighbor);
-    const bool is_known = is_passable(port) && found != visits_.end();
-    const uint32_t cost = is_known
-                              ? costs_[found->second.offset + port.twin - graph_.patches[neighbor].first_port]
-                              : kInfiniteCost;
+    uint32_t cost = kInfiniteCost;
+    if (is_passable(port)) {
+      const Page& page = ensure_page(graph_.ports[port.twin].patch);
+      cost = page.costs[port.twin - page.first_port] & ~kPassedBit;
+    }
     costs.push_back(add_gate_cost(port, cost));
   }
   return costs;
@@ -119,9 +104,10 @@ void PortSearch::set_focus(const Box2& bounds) {
   std::make_heap(queue_.begin(), queue_.end());
 }
 
-void PortSearch::push_patch(uint32_t patch, Visit& visit, uint32_t cost) {
-  if (cost >= visit.pending_cost) return;
-  visit.pending_cost = cost;
+void PortSearch::push_patch(uint32_t patch, uint32_t cost) {
+  uint32_t& pending_cost = ensure_page(patch).pending_costs[patch % kPatchesPerPage];
+  if (cost >= pending_cost) return;
+  pending_cost = cost;
   queue_.push_back({compute_key(patch, cost), cost, patch});
   std::push_heap(queue_.begin(), queue_.end());
 }
@@ -130,17 +116,18 @@ void PortSearch::expand_next_patch() {
   std::pop_heap(queue_.begin(), queue_.end());
   const QueueEntry entry = queue_.back();
   queue_.pop_back();
-  Visit& visit = get_visit(entry.patch);
-  if (entry.cost != visit.pending_cost) return;
-  visit.pending_cost = kInfiniteCost;
+  Page& page = ensure_page(entry.patch);
+  uint32_t& pending_cost = page.pending_costs[entry.patch % kPatchesPerPage];
+  if (entry.cost != pending_cost) return;
+  pending_cost = kInfiniteCost;
   const Patch& patch = graph_.patches[entry.patch];
   ++expansion_count_;
   // A large search waits on memory, so each pass requests what the next one reads.
   relaxations_.clear();
-  for (uint32_t index = 0; index < patch.port_count; ++index) {
-    const uint32_t cost = costs_[visit.offset + index];
-    if (std::exchange(costs_[visit.offset + patch.port_count + index], cost) == cost) continue;
-    relaxations_.emplace_back(graph_.ports[patch.first_port + index].twin, cost);
+  for (uint32_t port = patch.first_port; port < patch.first_port + patch.port_count; ++port) {
+    uint32_t& cost = page.costs[port - page.first_port];
+    if ((cost & kPassedBit) != 0) continue;
+    relaxations_.emplace_back(graph_.ports[port].twin, std::exchange(cost, cost | kPassedBit));
     __builtin_prefetch(&graph_.ports[relaxations_.back().first].gap_mm);
   }
   for (const auto& [port, cost] : relaxations_) {
@@ -149,8 +136,15 @@ void PortSearch::expand_next_patch() {
     for (size_t from = 0; from < row.size(); from += kCostsPerCacheLine) __builtin_prefetch(&row[from]);
     __builtin_prefetch(&row.back());
   }
-  for (const auto& [port, cost] : relaxations_) {
-    if (is_passable(graph_.ports[port])) relax_patch(port, add_gate_cost(graph_.ports[port], cost));
+  // The ports of a gate are consecutive, and queue their patch once.
+  uint32_t least_cost = kInfiniteCost;
+  for (size_t index = 0; index < relaxations_.size(); ++index) {
+    const auto [twin, cost] = relaxations_[index];
+    const Port& port = graph_.ports[twin];
+    if (is_passable(port)) least_cost = std::min(least_cost, relax_patch(twin, add_gate_cost(port, cost)));
+    if (index + 1 < relaxations_.size() && graph_.ports[relaxations_[index + 1].first].patch == port.patch)
+      continue;
+    if (least_cost != kInfiniteCost) push_patch(port.patch, std::exchange(least_cost, kInfiniteCost));
   }
 }
 
@@ -160,20 +154,22 @@ std::span<const uint32_t> PortSearch::get_cost_row(uint32_t port) const {
                               patch.port_count);
 }
 
-void PortSearch::relax_patch(uint32_t port, uint32_t exit_cost) {
+uint32_t PortSearch::relax_patch(uint32_t port, uint32_t exit_cost) {
   const uint32_t patch = graph_.ports[port].patch;
-  Visit& visit = get_visit(patch);
+  Page& page = ensure_page(patch);
   const std::span<const uint32_t> row = get_cost_row(port);
-  uint32_t* costs = &costs_[visit.offset];
-  uint32_t least_cost = kInfiniteCost;
+  uint32_t* costs = &page.costs[graph_.patches[patch].first_port - page.first_port];
+  // In signed arithmetic, which every vector instruction set can compare.
+  auto least_leg = static_cast<int32_t>(kInfiniteCost - exit_cost);
   for (size_t from = 0; from < row.size(); ++from) {
-    const uint32_t cost = exit_cost + row[from];
+    const auto leg = static_cast<int32_t>(row[from]);
     const uint32_t known_cost = costs[from];
-    const uint32_t improved_cost = cost < known_cost ? cost : kInfiniteCost;
-    least_cost = std::min(least_cost, improved_cost);
-    costs[from] = std::min(cost, known_cost);
+    const uint32_t improved_mask =
+        leg < static_cast<int32_t>((known_cost & ~kPassedBit) - exit_cost) ? UINT32_MAX : 0;
+    least_leg = std::min(least_leg, static_cast<int32_t>(row[from] | (~improved_mask & kInfiniteCost)));
+    costs[from] = ((exit_cost + row[from]) & improved_mask) | (known_cost & ~improved_mask);
   }
-  push_patch(patch, visit, least_cost);
+  return exit_cost + least_leg;
 }
 
 }  // namespace throng

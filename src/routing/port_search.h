@@ -1,14 +1,14 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
-#include <memory_resource>
 #include <span>
 #include <unordered_map>
 #include <utility>
 #include <vector>
 
+#include "routing/closure_dependencies.h"
 #include "routing/route_graph.h"
-#include "world/closures.h"
 
 namespace throng {
 
@@ -28,30 +28,6 @@ struct RouteTarget {
     return uint64_t{index} << 32 | uint64_t{min_gap_mm} << 8 | uint64_t{is_squeezing} << 7 |
            uint64_t{variant} << 3 | uint64_t{static_cast<uint8_t>(kind)} << 1;
   }
-};
-
-/// A closure state, and the closables whose state some result depends on.
-class ClosureDependencies {
- public:
-  /// `changing` lists, in ascending order, the closables that are closed in any state; all three outlive
-  /// this.
-  ClosureDependencies(const ClosureState& state, std::span<const uint32_t> changing)
-      : state_(&state), changing_(changing) {}
-
-  /// Whether `closable`, which may be kNoIndex, is closed; the result depends on it from now on.
-  bool read_is_closed(uint32_t closable);
-
-  /// Whether the result holds in `state` too.
-  bool is_valid_in(const ClosureState& state) const;
-
-  /// Requires is_valid_in(state).
-  void set_state(const ClosureState& state) { state_ = &state; }
-
- private:
-  const ClosureState* state_;
-  std::span<const uint32_t> changing_;
-  /// A bit per element of `changing_`; empty when none is set.
-  std::vector<uint64_t> words_;
 };
 
 /// A resumable, label-correcting A* search backwards from a destination; its queue holds whole patches. It
@@ -74,45 +50,51 @@ class PortSearch {
   size_t get_expansion_count() const { return expansion_count_; }
 
  private:
-  /// The state of a patch that the search has reached.
-  struct Visit {
-    /// Into `costs_`: the best known cost from each port, then the cost that each has passed on to its twin.
-    uint32_t offset = 0;
-    /// The least cost that is not passed on yet.
-    uint32_t pending_cost = kInfiniteCost;
+  static constexpr uint32_t kPatchesPerPage = 16;
+  /// Set in the cost of a port once that has been passed on to its twin.
+  static constexpr uint32_t kPassedBit = kInfiniteCost + 1;
+
+  /// The state of kPatchesPerPage consecutive patches, which are mostly close together.
+  struct Page {
+    /// By patch: the least cost that is not passed on yet.
+    std::array<uint32_t, kPatchesPerPage> pending_costs = {};
+    uint32_t first_port = 0;
+    /// The best known cost from each port, with kPassedBit.
+    std::vector<uint32_t> costs;
   };
 
   struct QueueEntry {
     /// `cost` plus the lower bound on the cost from `focus_`.
     uint32_t key = 0;
-    /// The entry is stale unless this is Visit::pending_cost.
+    /// The entry is stale unless this is its element of Page::pending_costs.
     uint32_t cost = 0;
     uint32_t patch = 0;
 
     bool operator<(const QueueEntry& other) const { return key > other.key; }
   };
 
-  Visit& get_visit(uint32_t patch);
+  Page& ensure_page(uint32_t patch);
   std::vector<uint32_t> read_exit_costs(const Patch& patch);
   bool is_passable(const Port& port);
   /// The cost on leaving through `port`, given `cost` from its twin on.
   uint32_t add_gate_cost(const Port& port, uint32_t cost) const;
   uint32_t compute_key(uint32_t patch, uint32_t cost) const;
   void set_focus(const Box2& bounds);
-  void push_patch(uint32_t patch, Visit& visit, uint32_t cost);
+  void push_patch(uint32_t patch, uint32_t cost);
   void expand_next_patch();
   /// The costs to `port` from each port of its patch.
   std::span<const uint32_t> get_cost_row(uint32_t port) const;
-  /// Relaxes the ports of the patch that `port` leaves at `exit_cost`.
-  void relax_patch(uint32_t port, uint32_t exit_cost);
+  /// Relaxes the ports of the patch that `port` leaves at `exit_cost`. Returns the least new cost.
+  uint32_t relax_patch(uint32_t port, uint32_t exit_cost);
 
   const RouteGraph& graph_;
   RouteTarget destination_;
   ClosureDependencies dependencies_;
-  /// Threads share malloc's arenas, so a call per visit would contend for their locks.
-  std::pmr::monotonic_buffer_resource visit_memory_;
-  std::pmr::unordered_map<uint32_t, Visit> visits_{&visit_memory_};
-  std::vector<uint32_t> costs_;
+  /// By patch / kPatchesPerPage.
+  std::unordered_map<uint32_t, Page> pages_;
+  /// The last result of ensure_page.
+  std::pair<uint32_t, Page*> last_page_ = {kNoIndex, nullptr};
+  size_t page_bytes_ = 0;
   std::vector<QueueEntry> queue_;
   /// The ports that one expansion passes costs on to, with those costs.
   std::vector<std::pair<uint32_t, uint32_t>> relaxations_;

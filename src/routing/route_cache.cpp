@@ -7,9 +7,9 @@
 namespace throng {
 namespace {
 
-/// A search below this size takes milliseconds to repeat, so it is kept only while it is in use.
-constexpr size_t kSmallSearchBytes = size_t{1} << 20;
-constexpr Tick kSmallSearchLifetimeTicks = 128;
+/// An unused search is kept for the first of these, and longer the more work it holds.
+constexpr Tick kMinSearchLifetimeTicks = 128;
+constexpr size_t kSearchBytesPerLifetimeTick = 1024;
 constexpr int kPatchCountAhead = 8;
 
 uint64_t allocate_cache_id() {
@@ -56,8 +56,8 @@ std::shared_ptr<const PatchRoutes> RouteCache::get_routes(const RouteTarget& des
   }
 
   ExitCosts exits = find_exit_costs(destination, key, state, tick);
-  auto routes = std::make_shared<PatchRoutes>(world_.get_mesh(), graph_, patch, std::move(layout),
-                                              exits.costs, std::move(exits.dependencies));
+  auto routes = std::make_shared<PatchRoutes>(graph_, patch, std::move(layout), exits.costs,
+                                              std::move(exits.dependencies));
   routes_.set_value(key, routes, tick);
   return routes;
 }
@@ -125,12 +125,12 @@ std::unique_ptr<PortSearch> RouteCache::start_search(const RouteTarget& destinat
 
 std::shared_ptr<RouteCache::SharedSearch> RouteCache::get_search(uint64_t key, Tick tick) {
   const std::scoped_lock lock(searches_mutex_);
-  if (is_expired(last_search_sweep_, tick, kSmallSearchLifetimeTicks)) {
+  if (is_expired(last_search_sweep_, tick, kMinSearchLifetimeTicks / 4)) {
     last_search_sweep_ = tick;
     std::erase_if(searches_, [&](const auto& item) {
       const SharedSearch& search = *item.second;
-      const bool is_evicted = search.size_bytes < kSmallSearchBytes &&
-                              is_expired(search.last_tick, tick, kSmallSearchLifetimeTicks);
+      const bool is_evicted = is_expired(
+          search.last_tick, tick, kMinSearchLifetimeTicks + search.size_bytes / kSearchBytesPerLifetimeTick);
       search_bytes_ -= is_evicted ? search.size_bytes : 0;
       return is_evicted;
     });
@@ -157,10 +157,15 @@ void RouteCache::record_search_size(uint64_t key, size_t size_bytes) {
   }
 }
 
+void RouteView::release_if_expired(Tick tick) {
+  if (cache_id_ != 0 && is_expired(first_tick_, tick, kReleaseIntervalTicks)) *this = {};
+}
+
 void RouteView::select_phase(RouteCache& cache, uint32_t phase, Tick tick) {
-  const bool is_same_interval =
-      std::exchange(tick_, tick) / kReleaseIntervalTicks == tick / kReleaseIntervalTicks;
-  if (cache_id_ == cache.get_id() && phase_ == phase && is_same_interval) return;
+  release_if_expired(tick);
+  tick_ = tick;
+  if (cache_id_ == cache.get_id() && phase_ == phase) return;
+  first_tick_ = tick;
   cache_ = &cache;
   cache_id_ = cache.get_id();
   state_ = &cache.get_state(phase);

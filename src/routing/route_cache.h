@@ -9,6 +9,7 @@
 
 #include "routing/expiring_map.h"
 #include "routing/patch_routes.h"
+#include "routing/port_search.h"
 #include "world/world.h"
 
 namespace throng {
@@ -74,7 +75,7 @@ class RouteCache {
   /// while.
   void store_costs_ahead(PortSearch& search, RoutesKey key, Tick tick);
   std::unique_ptr<PortSearch> start_search(const RouteTarget& destination, const ClosureState& state) const;
-  /// Also evicts the small searches that have expired.
+  /// Also evicts the searches that have expired.
   std::shared_ptr<SharedSearch> get_search(uint64_t key, Tick tick);
   /// Evicts the least recently used searches while all together exceed their memory budget.
   void record_search_size(uint64_t key, size_t size_bytes);
@@ -104,6 +105,10 @@ class RouteView {
   /// Invalidates the references that get_routes and get_cell_routes returned.
   void select_phase(RouteCache& cache, uint32_t phase, Tick tick);
 
+  /// Lets go of routes that it has held for kReleaseIntervalTicks, so that those out of use can expire.
+  /// select_phase must precede its next use.
+  void release_if_expired(Tick tick);
+
   const World& get_world() const { return cache_->get_world(); }
   const Mesh& get_mesh() const { return get_world().get_mesh(); }
   const RouteGraph& get_graph() const { return cache_->get_graph(); }
@@ -121,15 +126,14 @@ class RouteView {
     const RoutesKey key = {destination.get_key(), cell};
     Slot<CellRoutes>& slot = cell_slots_[key.compute_hash() >> (64 - kSlotBits)];
     if (slot.key != key) [[unlikely]] {
-      const CellSlot patch_slot = get_graph().cell_slots[cell];
-      slot = {key, &get_routes(destination, patch_slot.patch).get_cell_routes(patch_slot.index)};
+      const PatchRoutes& routes = get_routes(destination, get_graph().cell_slots[cell].patch);
+      slot = {key, &routes.get_cell_routes(get_mesh(), get_graph(), cell)};
     }
     return *slot.value;
   }
 
  private:
   static constexpr int kSlotBits = 12;
-  /// The view lets go of its routes once in this many ticks, so that those out of use can expire.
   static constexpr Tick kReleaseIntervalTicks = 128;
 
   template <typename Value>
@@ -144,6 +148,8 @@ class RouteView {
   uint64_t cache_id_ = 0;
   const ClosureState* state_ = nullptr;
   uint32_t phase_ = 0;
+  /// Of the last release, and of the last call of select_phase.
+  Tick first_tick_ = 0;
   Tick tick_ = 0;
   std::vector<Slot<PatchRoutes>> slots_;
   /// The keys hold a cell instead of a patch.

@@ -370,14 +370,14 @@ bool is_zone_status_changed(const World& world, Tick tick, const Entity& agent) 
 }  // namespace
 
 struct RouteWorkspace::Caches {
-  RouteView view;
-  /// The routes before the events of the step.
-  RouteView previous_view;
-  /// The router and the tick that the views and the flags below are for.
-  std::pair<uint64_t, Tick> step = {0, 0};
-  bool is_event_tick = false;
-  /// Whether it is some Via::until.
-  bool is_expiry_tick = false;
+  /// By phase modulo 2, since an event's step reads two phases, and a thread may alternate between ticks.
+  std::array<RouteView, 2> views;
+
+  RouteView& select_view(RouteCache& cache, uint32_t phase, Tick tick) {
+    views[(phase + 1) % 2].release_if_expired(tick);
+    views[phase % 2].select_phase(cache, phase, tick);
+    return views[phase % 2];
+  }
 };
 
 RouteWorkspace::RouteWorkspace() : caches_(std::make_unique<Caches>()) {}
@@ -394,23 +394,13 @@ Router::Router(std::shared_ptr<const World> world, const RunDefinition& definiti
 
 Router::~Router() = default;
 
-RouteWorkspace::Caches& Router::select_tick(Tick tick, RouteWorkspace& workspace) const {
-  RouteWorkspace::Caches& caches = workspace.get_caches();
-  const std::pair step = {cache_->get_id(), tick};
-  if (std::exchange(caches.step, step) == step) return caches;
-  const uint32_t phase = cache_->get_schedule().find_phase(tick);
-  caches.is_event_tick = phase > 0 && cache_->get_schedule().get_phases()[phase].first_tick == tick;
-  caches.is_expiry_tick = std::ranges::binary_search(expiry_ticks_, tick);
-  caches.view.select_phase(*cache_, phase, tick);
-  caches.previous_view = {};
-  if (caches.is_event_tick) caches.previous_view.select_phase(*cache_, phase - 1, tick);
-  return caches;
-}
-
 void Router::steer_agents(Tick tick, std::span<Entity> entities, RouteWorkspace& workspace) const {
-  RouteWorkspace::Caches& caches = select_tick(tick, workspace);
-  const bool is_event_tick = caches.is_event_tick;
-  const bool is_expiry_tick = caches.is_expiry_tick;
+  RouteWorkspace::Caches& caches = workspace.get_caches();
+  const uint32_t phase = cache_->get_schedule().find_phase(tick);
+  const bool is_event_tick = phase > 0 && cache_->get_schedule().get_phases()[phase].first_tick == tick;
+  const bool is_expiry_tick = std::ranges::binary_search(expiry_ticks_, tick);
+  RouteView& view = caches.select_view(*cache_, phase, tick);
+  RouteView& previous_view = is_event_tick ? caches.select_view(*cache_, phase - 1, tick) : view;
   const int tick_exponent = std::countr_zero(tick);
   // Most agents fail the first test below, which needs only their route state.
   const uint32_t max_exponent = is_event_tick || is_expiry_tick || tick_exponent >= kStalledIntervalExponent
@@ -425,10 +415,10 @@ void Router::steer_agents(Tick tick, std::span<Entity> entities, RouteWorkspace&
                         (state.has_zone != 0 && (is_expiry_tick || state.is_in_zone == 0) &&
                          is_zone_status_changed(*world_, tick, agent));
     if (!is_due && !is_event_tick) continue;
-    Decision decision(caches.view, seed_, tick, agent);
+    Decision decision(view, seed_, tick, agent);
     // An event leaves those whose routes it does not change exactly as they would be without it.
     const bool is_rerouted =
-        is_event_tick && state.is_initialized() && decision.is_route_changed(caches.previous_view);
+        is_event_tick && state.is_initialized() && decision.is_route_changed(previous_view);
     if (is_rerouted) decision.drop_detour();
     if (is_due || is_rerouted) decision.revise_route();
   }
@@ -462,7 +452,8 @@ uint32_t Router::find_reached_exit(Tick tick, const Entity& agent) const {
 }
 
 uint32_t Router::compute_remaining_distance(Tick tick, const Entity& agent, RouteWorkspace& workspace) const {
-  RouteView& view = select_tick(tick, workspace).view;
+  RouteView& view =
+      workspace.get_caches().select_view(*cache_, cache_->get_schedule().find_phase(tick), tick);
   Entity copy = agent;
   const uint32_t cost = Decision(view, seed_, tick, copy).compute_remaining_cost();
   return cost == kInfiniteCost ? kNoIndex : cost;

@@ -71,8 +71,6 @@ class Router {
   uint32_t compute_remaining_distance(Tick tick, const Entity& agent, RouteWorkspace& workspace) const;
 
  private:
-  RouteWorkspace::Caches& select_tick(Tick tick, RouteWorkspace& workspace) const;
-
   std::shared_ptr<const World> world_;
   uint64_t seed_;
   /// Each Via::until, ascending.

@@ -23,11 +23,8 @@ constexpr float kPortSlackShare = 0.1F;
 
 /// The offset from the walker of the point beyond the next node; `origin` is that of the cursor's patch.
 FloatVector compute_node_aim(const RouteCursor& cursor, FloatVector origin) {
-  const PatchLayout& layout = cursor.get_layout();
-  const FloatVector position = origin + cursor.get_window().node_position;
-  return cursor.get_port() == kNoIndex
-             ? position
-             : position + layout.gates[cursor.get_window().node].normal * kAimDepthMm;
+  const PatchLayout::Node& node = cursor.get_layout_node();
+  return origin + node.position + node.normal * kAimDepthMm;
 }
 
 /// The right and the left end of the usable part of the gate of `window`, which has no parent.
@@ -37,7 +34,7 @@ std::array<SteeringVertex, 2> find_usable_ends(const PatchLayout& layout, const 
   const FloatVector start = ends[0].position;
   const FloatVector step = (ends[1].position - start) * (1.0F / kPortFractionScale);
   for (size_t end = 0; end < ends.size(); ++end) {
-    const uint8_t fraction = layout.gates[window.node].usable_fractions[end];
+    const uint8_t fraction = layout.nodes[window.node].usable_fractions[end];
     if (fraction != end * kPortFractionScale) ends[end] = {.position = start + step * fraction};
   }
   return ends;
@@ -107,7 +104,7 @@ Steering follow_route(const RouteView& view, const Walker& walker, RouteCursor c
       cursor.enter_parent();
       continue;
     }
-    const FloatVector offset = origin + window.node_position;
+    const FloatVector offset = origin + cursor.get_layout_node().position;
     const bool is_bend =
         is_at_corner && obstacle_side != 0 && !is_in_open(cursor.get_layout().vertices[window.portal.left]);
     if (is_bend || compute_dot(offset, offset) > kLookaheadMm * kLookaheadMm ||
@@ -140,13 +137,12 @@ bool is_way_free(const Mesh& mesh, const ClosureState& state, const Walker& walk
 RouteCursor::RouteCursor(RouteView& view, const RouteTarget& destination, const Walker& walker)
     : view_(view), destination_(destination) {
   const CellRoutes& cell = view.get_cell_routes(destination, walker.cell);
-  routes_ = cell.routes;
-  if (!routes_->has_route()) return;
-  corners_ = cell.corners;
-  const StartSelector::Start start =
-      cell.selector.find_start(compute_offset(get_layout().origin, walker.position));
+  routes_ = &cell.get_patch_routes();
+  layout_ = &routes_->get_layout();
+  corners_ = cell.get_corners();
+  const CellRoutes::Start start = cell.find_start(walker.position);
   window_ = start.window;
-  start_cost_ = routes_->get_base_cost() + static_cast<uint32_t>(std::min(start.cost, 1e9F));
+  start_cost_ = start.cost;
 }
 
 RouteCursor::RouteCursor(RouteView& view, const RouteTarget& destination, const Port& port)
@@ -158,13 +154,14 @@ RouteCursor::RouteCursor(RouteView& view, const RouteTarget& destination, const 
 bool RouteCursor::pass_node() {
   if (get_node().is_arrival) return false;
   if (get_port() == kNoIndex) return start_leg(*routes_, get_window().node);
-  const PatchLayout::Gate& gate = get_layout().gates[get_window().node];
-  return start_leg(view_.get_routes(destination_, gate.twin_patch), gate.twin_node);
+  const PatchLayout::Node& port = get_layout_node();
+  return start_leg(view_.get_routes(destination_, port.twin_patch), port.twin_node);
 }
 
 bool RouteCursor::start_leg(const PatchRoutes& routes, uint32_t node) {
   if (!routes.has_route() || routes.get_node(node).next_window == kNoIndex) return false;
   routes_ = &routes;
+  layout_ = &routes.get_layout();
   window_ = routes.get_node(node).next_window;
   return true;
 }

@@ -26,8 +26,9 @@ class RouteCursor {
   RouteCursor(RouteView& view, const RouteTarget& destination, const Port& port);
 
   bool is_valid() const { return window_ != kNoIndex; }
-  const PatchLayout& get_layout() const { return routes_->get_layout(); }
+  const PatchLayout& get_layout() const { return *layout_; }
   const PatchLayout::Window& get_window() const { return get_layout().windows[window_]; }
+  const PatchLayout::Node& get_layout_node() const { return get_layout().nodes[get_window().node]; }
   const PatchRoutes::Node& get_node() const { return routes_->get_node(get_window().node); }
 
   /// The sharp corners of the walker's cell.
@@ -39,7 +40,7 @@ class RouteCursor {
   /// The next node as an index into RouteGraph::ports, or kNoIndex when it is a corner.
   uint32_t get_port() const {
     const uint32_t node = get_window().node;
-    return node < get_layout().gates.size() ? get_layout().first_port + node : kNoIndex;
+    return node < get_layout().port_count ? get_layout().first_port + node : kNoIndex;
   }
 
   /// Enters the next cell on the way to the node; requires that get_window() has a parent.
@@ -55,6 +56,7 @@ class RouteCursor {
   RouteView& view_;
   RouteTarget destination_;
   const PatchRoutes* routes_ = nullptr;
+  const PatchLayout* layout_ = nullptr;
   std::span<const SteeringVertex> corners_;
   uint32_t window_ = kNoIndex;
   uint32_t start_cost_ = kInfiniteCost;
