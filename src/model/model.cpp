@@ -31,7 +31,12 @@ void tally_remaining_entity(const Entity& entity, StepTally& tally) {
 /// Steps the vehicles and their spawn points, and tallies them but not their births.
 void step_vehicles(const StepCall& call, std::span<const Entity> halo) {
   StepOutput& output = call.output;
-  call.buffers.vehicles.load_entities(call.rules.vehicles, call.tick, call.owned, halo, call.buffers.context.grid.get_wide_sources());
+  call.buffers.vehicles.load_entities(call.rules.vehicles, call.tick, call.owned, halo,
+                                      call.buffers.context.grid.get_wide_sources());
+  for (const uint32_t source : call.buffers.context.grid.get_wide_sources()) {
+    const Entity& entity = source < call.owned.size() ? call.owned[source] : halo[source - call.owned.size()];
+    if (entity.get_kind() != EntityKind::kPedestrian) output.vehicle_positions.push_back(entity.position);
+  }
   call.buffers.vehicles.step_vehicles(output);
   const std::vector<uint32_t> removed_indices = std::exchange(output.removed_indices, {});
   for (const uint32_t index : call.buffers.context.grid.get_other_indices()) {
@@ -134,6 +139,7 @@ void Model::step_entities(Tick tick, std::span<const Entity> owned, std::span<co
   output.next.assign(owned.begin(), owned.end());
   output.removed_indices.clear();
   output.births.clear();
+  output.vehicle_positions.clear();
   output.tally = {};
   output.candidate_count = 0;
 

@@ -57,6 +57,8 @@ struct StepOutput {
   StepTally tally;
   /// Neighbour pairs examined: a cost measure, which depends on how the entities were grouped.
   uint64_t candidate_count = 0;
+  /// Before the step, of the entities of both spans that are wide and not pedestrians.
+  std::vector<Point3> vehicle_positions;
 };
 
 /// Scratch memory that one thread reuses between steps. It never affects results.

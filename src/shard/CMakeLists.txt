@@ -1,1 +1,2 @@
-throng_add_module(shard PUBLIC throng_partition throng_storage)
+find_package(hwy REQUIRED)
+throng_add_module(shard PUBLIC throng_partition throng_storage PRIVATE hwy::hwy)

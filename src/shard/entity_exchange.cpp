@@ -1,29 +1,20 @@
 #include "shard/entity_exchange.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
-
-#include "storage/entity_codec.h"
 
 namespace throng {
 namespace {
 
-/// Bounds a thread's scratch memory when whole regions move.
-constexpr size_t kMaxSelectionSize = 2048;
+struct Scratch {
+  ClassPositions selected;
+  /// The births, and the entities that leave their source.
+  std::vector<Entity> movers;
+};
 
-/// Routes all of `entities`, and returns how many of them the router's targets own.
-template <typename Entities>
-size_t route_in_chunks(const EntityRouter& router, RouteSelection& selection, const Entities& entities, const KnownVehicles& vehicles,
-                       Outboxes& outboxes) {
-  size_t owned_count = 0;
-  for (size_t begin = 0; begin < entities.size(); begin += kMaxSelectionSize) {
-    selection.clear_selection(vehicles);
-    for (size_t index = begin; index < std::min<size_t>(begin + kMaxSelectionSize, entities.size()); ++index)
-      selection.select_entity(entities[index]);
-    owned_count += router.route_selection(selection, outboxes);
-  }
-  return owned_count;
+Scratch& get_scratch() {
+  thread_local Scratch scratch;
+  return scratch;
 }
 
 /// The largest part of `box` that lies on one side of `obstacle`.
@@ -46,13 +37,6 @@ Box3 exclude_box(const Box3& box, const Box3& obstacle) {
 
 }  // namespace
 
-struct EntityExchange::Workspace {
-  RouteSelection selection;
-  std::vector<uint32_t> border_indices;
-  /// The births, and the entities that leave their source.
-  std::vector<const Entity*> movers;
-};
-
 EntityExchange::EntityExchange(NodeId node, const Reach& reach, const RegionSet& sources,
                                const RegionSet& targets)
     : node_(node), reach_(reach), batch_inputs_(targets.batches.size()) {
@@ -69,11 +53,6 @@ EntityExchange::EntityExchange(NodeId node, const Reach& reach, const RegionSet&
     receiver_inputs_.push_back(std::move(inputs));
   }
   link_senders(*sources.map, targets);
-}
-
-EntityExchange::Workspace& EntityExchange::get_workspace() {
-  thread_local Workspace workspace;
-  return workspace;
 }
 
 uint32_t EntityExchange::link_last_producer(std::vector<Input>& inputs) {
@@ -95,12 +74,12 @@ void EntityExchange::link_source(const Region& region, const RegionSet& targets,
   for (const uint32_t index : indices) {
     const Region& target = regions[index];
     const uint32_t batch = target.owner == node_ ? target_batches_[targets.find_index(target.key)] : kNoIndex;
-    const uint32_t outbox =
+    const uint32_t parcel =
         link_last_producer(batch != kNoIndex ? batch_inputs_[batch] : receivers[target.owner]);
     producers_.back().has_receivers |= batch == kNoIndex;
-    source.router.add_target(target, &region, reach_, outbox);
+    source.router.add_target(target, &region, reach_, parcel);
     if (source.successor != kNoIndex && batch == target_batches_[source.successor]) {
-      source.successor_outbox = outbox;
+      source.successor_parcel = parcel;
     } else {
       for (const Box3& box : get_read_boxes(target, RangeClass::kNarrow, reach_).list_boxes())
         source.interior = exclude_box(source.interior, box);
@@ -128,75 +107,60 @@ void EntityExchange::link_senders(const RegionMap& source_map, const RegionSet& 
   }
 }
 
-void EntityExchange::route_source(size_t source_index, const SourceEntities& input, Outboxes& outboxes,
+void EntityExchange::route_source(size_t source_index, const SourceEntities& input, std::span<Parcel> parcels,
                                   std::vector<uint32_t>& departed_indices) const {
   const Source& source = sources_[source_index];
-  Workspace& workspace = get_workspace();
-  const std::span<const Entity> entities = input.entities;
-  if (workspace.border_indices.size() < entities.size()) workspace.border_indices.resize(entities.size());
-  uint32_t* const border_indices = workspace.border_indices.data();
-  size_t border_count = 0;
-  const BoxFilter interior(source.interior);
-  for (size_t index = 0; index < entities.size(); ++index) {
-    __builtin_prefetch(entities.data() + index + kPrefetchEntityCount);
-    border_indices[border_count] = index;
-    border_count +=
-        static_cast<size_t>(entities[index].is_wide()) | (interior.contains(entities[index]) ? 0 : 1);
-  }
-
-  workspace.selection.clear_selection(input.vehicles);
-  workspace.movers.clear();
-  for (const Entity& birth : input.births) workspace.movers.push_back(&birth);
+  Scratch& scratch = get_scratch();
+  for (PositionColumns& columns : scratch.selected) columns.row_count = 0;
+  scratch.movers.assign(input.births.begin(), input.births.end());
   departed_indices.clear();
-  const BoxFilter retained(source.successor != kNoIndex ? source.region->bounds : kEmptyBox);
-  auto removed = input.removed_indices.begin();
-  const auto removed_end = input.removed_indices.end();
-  for (const uint32_t index : std::span(border_indices, border_count)) {
-    while (removed != removed_end && *removed < index) departed_indices.push_back(*removed++);
-    if (removed != removed_end && *removed == index) continue;
-    const Entity& entity = entities[index];
-    // A wide entity in a region without lanes takes the movers' path, which rejects it.
-    if (retained.contains(entity) && (source.region->ranges.has_lanes() || !entity.is_wide())) {
-      workspace.selection.select_entity(entity);
-    } else {
-      departed_indices.push_back(index);
-      workspace.movers.push_back(&entity);
-    }
+  const Box3& retained = source.successor != kNoIndex ? source.region->bounds : kEmptyBox;
+  // A wide entity in a region without lanes takes the movers' path, which rejects it.
+  const SelectionRule rule = {retained, source.region->ranges.has_lanes() ? retained : kEmptyBox,
+                              source.interior};
+  for (size_t run = 0, begin = 0; run <= input.removed_indices.size(); ++run) {
+    const bool is_last = run == input.removed_indices.size();
+    const size_t end = is_last ? input.entities.size() : input.removed_indices[run];
+    const size_t first_mover = departed_indices.size();
+    select_positions(input.entities, begin, end, rule, scratch.selected, departed_indices);
+    for (const uint32_t index : std::span(departed_indices).subspan(first_mover))
+      scratch.movers.push_back(input.entities[index]);
+    if (!is_last) departed_indices.push_back(end);
+    begin = end + 1;
   }
-  departed_indices.insert(departed_indices.end(), removed, removed_end);
-  source.router.route_selection(workspace.selection, outboxes, source.successor_outbox);
-  route_movers(source_index, input.vehicles, workspace, outboxes);
+  source.router.deliver_selection({input.entities, input.vehicles, parcels, source.successor_parcel},
+                                  scratch.selected);
+  route_movers(source_index, {scratch.movers, input.vehicles, parcels});
+  // All entities of a region move when it gets a new key or owner.
+  if (source.successor == kNoIndex) scratch.movers = std::vector<Entity>();
 }
 
 bool EntityExchange::is_within_reach(size_t source, const Entity& entity) const {
-  return get_reachable_box(*sources_[source].region, get_range_class(entity), reach_).contains(entity.position);
+  return get_reachable_box(*sources_[source].region, get_range_class(entity), reach_)
+      .contains(entity.position);
 }
 
-void EntityExchange::route_movers(size_t source_index, const KnownVehicles& vehicles, Workspace& workspace, Outboxes& outboxes) const {
+void EntityExchange::route_movers(size_t source_index, const EntityRouter::Delivery& movers) const {
   const Source& source = sources_[source_index];
-  const Region& region = *source.region;
-  for (const Entity* mover : workspace.movers) {
-    const Entity& entity = *mover;
+  for (const Entity& entity : movers.entities) {
     if (is_within_reach(source_index, entity)) continue;
     throw Error(
         "entity {} at ({}, {}, {}) mm is beyond the maximum displacement of {} mm from its region, or is "
         "wide but not near lanes",
         entity.id, entity.position.x, entity.position.y, entity.position.z,
-        get_range_class(entity) == RangeClass::kVehicle ? reach_.max_wide_displacement_mm : reach_.max_displacement_mm);
+        get_range_class(entity) == RangeClass::kVehicle ? reach_.max_wide_displacement_mm
+                                                        : reach_.max_displacement_mm);
   }
-  const size_t owned_count = route_in_chunks(
-      source.router, workspace.selection,
-      workspace.movers | std::views::transform([](const Entity* mover) -> const Entity& { return *mover; }),
-      vehicles, outboxes);
-  if (owned_count != workspace.movers.size()) {
+  const size_t arrival_count = source.router.deliver_entities(movers);
+  if (arrival_count != movers.entities.size()) {
     throw Error("{} entities of region {:#x} moved to positions outside the walkable space and the lanes",
-                workspace.movers.size() - owned_count, region.key);
+                movers.entities.size() - arrival_count, source.region->key);
   }
 }
 
 void EntityExchange::route_received_entities(size_t sender, std::span<const Entity> entities,
-                                             Outboxes& outboxes) const {
-  route_in_chunks(sender_routers_[sender], get_workspace().selection, entities, std::nullopt, outboxes);
+                                             std::span<Parcel> parcels) const {
+  sender_routers_[sender].deliver_entities({entities, std::nullopt, parcels});
 }
 
 }  // namespace throng

@@ -54,34 +54,33 @@ class EntityExchange {
   /// Whether `entity` is within the reach of `source`, which may then route it as a birth.
   bool is_within_reach(size_t source, const Entity& entity) const;
 
-  /// Adds the entities of `source` to `outboxes`, which has one for each link of its batch. Sets
+  /// Adds the entities of `source` to `parcels`, which has one for each link of its batch. Sets
   /// `departed_indices` to the ascending indices of the entities that are removed or do not remain in the
   /// successor; the remaining ones are not delivered to it.
   /// Throws Error for an entity that has moved beyond the reach or out of the world.
-  void route_source(size_t source, const SourceEntities& input, Outboxes& outboxes,
+  void route_source(size_t source, const SourceEntities& input, std::span<Parcel> parcels,
                     std::vector<uint32_t>& departed_indices) const;
 
-  /// Adds the entities that `sender` has sent to `outboxes`, which has one for each of its links.
-  void route_received_entities(size_t sender, std::span<const Entity> entities, Outboxes& outboxes) const;
+  /// Adds the entities that `sender` has sent to `parcels`, which has one for each of its links.
+  void route_received_entities(size_t sender, std::span<const Entity> entities,
+                               std::span<Parcel> parcels) const;
 
  private:
   struct Source {
     const Region* region = nullptr;
     uint32_t successor = kNoIndex;
-    uint32_t successor_outbox = kNoIndex;
+    uint32_t successor_parcel = kNoIndex;
     /// Only the successor's batch owns or reads a narrow entity in this box.
     Box3 interior = kEmptyBox;
     EntityRouter router;
   };
-  struct Workspace;
 
-  static Workspace& get_workspace();
   /// Returns the index, among the links of the last producer, of the one to the consumer with `inputs`.
   uint32_t link_last_producer(std::vector<Input>& inputs);
   void link_source(const Region& region, const RegionSet& targets,
                    std::map<NodeId, std::vector<Input>>& receivers);
   void link_senders(const RegionMap& source_map, const RegionSet& targets);
-  void route_movers(size_t source_index, const KnownVehicles& vehicles, Workspace& workspace, Outboxes& outboxes) const;
+  void route_movers(size_t source_index, const EntityRouter::Delivery& movers) const;
 
   NodeId node_;
   Reach reach_;

@@ -1,121 +1,135 @@
 #include "shard/entity_router.h"
 
-#include <utility>
+#include <algorithm>
 
 namespace throng {
 namespace {
 
-/// Above this many targets, the entities are first filtered by the bounding box of each half of them.
-constexpr size_t kMaxScannedTargetCount = 10;
+/// Above this many destinations, the entities are first filtered by the bounding box of each half of them.
+constexpr size_t kMaxScannedDestinationCount = 8;
+/// Bounds a thread's scratch memory when whole regions move.
+constexpr size_t kMaxSelectionSize = 4096;
 
-/// Copies the items whose position is in `box` to `buffer`, and returns them.
-template <typename Item>
-std::span<Item> filter_by_box(std::span<Item> items, const Box3& box, std::vector<Item>& buffer) {
-  if (buffer.size() < items.size()) buffer.resize(items.size());
-  const BoxFilter filter(box);
-  Item* end = buffer.data();
-  for (const Item& item : items) {
-    *end = item;
-    end += filter.contains(item) ? 1 : 0;
-  }
-  return {buffer.data(), end};
+struct Scratch {
+  ClassPositions selected;
+  std::vector<uint32_t> outlier_indices;
+  /// By the recursion depth of deliver_positions, which halves fewer than 2^32 destinations.
+  std::array<PositionColumns, 32> halves;
+  std::vector<Box3> read_boxes;
+  PositionColumns read;
+  PositionColumns owned;
+};
+
+Scratch& get_scratch() {
+  thread_local Scratch scratch;
+  return scratch;
+}
+
+/// Most parcels are filled at once, and then have no spare capacity.
+void reserve_entities(std::vector<Entity>& entities, size_t added_count) {
+  if (entities.size() + added_count > entities.capacity())
+    entities.reserve(entities.size() + std::max(added_count, entities.size() / 2));
 }
 
 }  // namespace
 
-void RouteSelection::clear_selection(const KnownVehicles& vehicles) {
-  vehicles_ = vehicles;
-  selected_.clear();
-  for (std::vector<Probe>& probes : probes_) probes.clear();
-}
-
-void Outboxes::reset_outboxes(size_t count) {
-  if (outboxes_.size() < count) outboxes_.resize(count);
-  for (Outbox& outbox : outboxes_) {
-    outbox.arrivals.clear();
-    outbox.ghosts.clear();
-  }
-}
-
-void Outboxes::fill_parcels(std::span<Parcel> parcels) const {
-  const auto copy_entities = [](std::span<const Entity* const> entities, std::vector<Entity>& copies) {
-    copies.reserve(entities.size());
-    for (const Entity* const entity : entities) copies.push_back(*entity);
-  };
-  for (size_t index = 0; index < parcels.size(); ++index) {
-    copy_entities(outboxes_[index].arrivals, parcels[index].arrivals);
-    copy_entities(outboxes_[index].ghosts, parcels[index].ghosts);
-  }
-}
-
-Box3 EntityRouter::Target::compute_read_box(const KnownVehicles& vehicles) const {
-  if (vehicle_range_mm == 0 || !vehicles) return read_box;
-  Box3 box = kEmptyBox;
+Box3 EntityRouter::ReadArea::compute_box(const KnownVehicles& vehicles) const {
+  if (vehicle_range_mm == 0 || !vehicles) return box;
+  Box3 near_vehicles = kEmptyBox;
   for (const Point3& position : *vehicles) {
-    if (vehicle_box.contains(position)) box = box.get_union(make_point_box(position).get_grown(vehicle_range_mm));
+    if (vehicle_box.contains(position))
+      near_vehicles = near_vehicles.get_union(make_point_box(position).get_grown(vehicle_range_mm));
   }
-  return box.get_intersection(read_box);
+  return near_vehicles.get_intersection(box);
 }
 
-void EntityRouter::add_target(const Region& region, const Region* source, const Reach& reach, uint32_t outbox) {
+void EntityRouter::add_target(const Region& region, const Region* source, const Reach& reach,
+                              uint32_t parcel) {
   for (const RangeClass range_class : kRangeClasses) {
+    std::vector<Destination>& destinations = destinations_[static_cast<size_t>(range_class)];
     const Box3 origin = source != nullptr ? get_reachable_box(*source, range_class, reach) : kEverywhere;
-    const auto add_box = [&](const Box3& read_box, int32_t vehicle_range_mm) {
-      if (!read_box.intersects(origin)) return;
-      targets_[static_cast<size_t>(range_class)].push_back(
-          {region.bounds, read_box, outbox, vehicle_range_mm, get_reachable_box(region, RangeClass::kVehicle, reach)});
+    const auto add_area = [&](const Box3& box, int32_t vehicle_range_mm) {
+      if (!box.intersects(origin)) return;
+      if (destinations.empty() || destinations.back().parcel != parcel) destinations.push_back({parcel});
+      Destination& destination = destinations.back();
+      destination.read_areas.push_back(
+          {box, vehicle_range_mm, get_reachable_box(region, RangeClass::kVehicle, reach)});
+      destination.bounds = destination.bounds.get_union(box);
+      if (destination.owned_boxes.empty() || destination.owned_boxes.back() != region.bounds)
+        destination.owned_boxes.push_back(region.bounds);
     };
     const ReadBoxes boxes = get_read_boxes(region, range_class, reach);
-    add_box(boxes.near_box, 0);
-    add_box(boxes.vertical_box, 0);
-    add_box(boxes.lane_box, get_approach_range(reach));
+    add_area(boxes.near_box, 0);
+    add_area(boxes.vertical_box, 0);
+    add_area(boxes.lane_box, get_approach_range(reach));
   }
 }
 
-size_t EntityRouter::route_selection(RouteSelection& selection, Outboxes& outboxes,
-                                     uint32_t excluded_outbox) const {
-  selection.deliveries_.clear();
-  for (size_t index = 0; index < kRangeClassCount; ++index) {
-    route_probes(selection, selection.probes_[index], targets_[index], excluded_outbox, 0);
-  }
-  size_t owned_count = 0;
-  for (const auto& [index, outbox] : selection.deliveries_) {
-    const RouteSelection::Selected& selected = selection.selected_[index];
-    const bool is_owned = selected.owning_outbox == outbox;
-    owned_count += is_owned ? 1 : 0;
-    Outboxes::Outbox& destination = outboxes.outboxes_[outbox];
-    (is_owned ? destination.arrivals : destination.ghosts).push_back(selected.entity);
-  }
-  return owned_count;
+size_t EntityRouter::deliver_selection(const Delivery& delivery, const ClassPositions& selected) const {
+  size_t arrival_count = 0;
+  for (size_t index = 0; index < kRangeClassCount; ++index)
+    arrival_count += deliver_positions(delivery, selected[index], destinations_[index], 0);
+  return arrival_count;
 }
 
-void EntityRouter::route_probes(RouteSelection& selection, std::span<RouteSelection::Probe> probes,
-                                std::span<const Target> targets, uint32_t excluded_outbox, size_t depth) {
-  if (probes.empty()) return;
-  std::vector<RouteSelection::Probe>& matches = selection.matches_[depth];
-  if (targets.size() > kMaxScannedTargetCount) {
-    for (const auto half : {targets.first(targets.size() / 2), targets.subspan(targets.size() / 2)}) {
-      Box3 box = kEmptyBox;
-      for (const Target& target : half) {
-        if (target.outbox != excluded_outbox) box = box.get_union(target.read_box);
-      }
-      if (!box.is_empty())
-        route_probes(selection, filter_by_box(probes, box, matches), half, excluded_outbox, depth + 1);
-    }
-    return;
+size_t EntityRouter::deliver_entities(const Delivery& delivery) const {
+  Scratch& scratch = get_scratch();
+  size_t arrival_count = 0;
+  for (size_t begin = 0; begin < delivery.entities.size(); begin += kMaxSelectionSize) {
+    for (PositionColumns& columns : scratch.selected) columns.row_count = 0;
+    scratch.outlier_indices.clear();
+    select_positions(delivery.entities, begin, std::min(begin + kMaxSelectionSize, delivery.entities.size()),
+                     {}, scratch.selected, scratch.outlier_indices);
+    arrival_count += deliver_selection(delivery, scratch.selected);
   }
-  for (const Target& target : targets) {
-    if (target.outbox == excluded_outbox) continue;
-    const Box3 read_box = target.compute_read_box(selection.vehicles_);
-    if (read_box.is_empty()) continue;
-    const BoxFilter owned_filter(target.bounds);
-    for (const RouteSelection::Probe& probe : filter_by_box(probes, read_box, matches)) {
-      RouteSelection::Selected& selected = selection.selected_[probe.index];
-      if (owned_filter.contains(probe)) selected.owning_outbox = target.outbox;
-      if (std::exchange(selected.last_outbox, target.outbox) != target.outbox)
-        selection.deliveries_.push_back({probe.index, target.outbox});
+  return arrival_count;
+}
+
+size_t EntityRouter::deliver_positions(const Delivery& delivery, const PositionColumns& positions,
+                                       std::span<const Destination> destinations, size_t depth) {
+  if (positions.row_count == 0) return 0;
+  size_t arrival_count = 0;
+  if (destinations.size() <= kMaxScannedDestinationCount) {
+    for (const Destination& destination : destinations) {
+      if (destination.parcel != delivery.excluded_parcel)
+        arrival_count += fill_parcel(delivery, positions, destination);
+    }
+    return arrival_count;
+  }
+  PositionColumns& matches = get_scratch().halves[depth];
+  for (const auto half :
+       {destinations.first(destinations.size() / 2), destinations.subspan(destinations.size() / 2)}) {
+    Box3 box = kEmptyBox;
+    for (const Destination& destination : half) box = box.get_union(destination.bounds);
+    filter_positions(positions, {&box, 1}, matches);
+    arrival_count += deliver_positions(delivery, matches, half, depth + 1);
+  }
+  return arrival_count;
+}
+
+size_t EntityRouter::fill_parcel(const Delivery& delivery, const PositionColumns& positions,
+                                 const Destination& destination) {
+  Scratch& scratch = get_scratch();
+  scratch.read_boxes.clear();
+  for (const ReadArea& area : destination.read_areas) {
+    if (const Box3 box = area.compute_box(delivery.vehicles); !box.is_empty())
+      scratch.read_boxes.push_back(box);
+  }
+  filter_positions(positions, scratch.read_boxes, scratch.read);
+  filter_positions(scratch.read, destination.owned_boxes, scratch.owned);
+  Parcel& parcel = delivery.parcels[destination.parcel];
+  reserve_entities(parcel.arrivals, scratch.owned.row_count);
+  reserve_entities(parcel.ghosts, scratch.read.row_count - scratch.owned.row_count);
+  std::span<const int32_t> owned_indices = scratch.owned.get_indices();
+  for (const int32_t index : scratch.read.get_indices()) {
+    if (!owned_indices.empty() && owned_indices.front() == index) {
+      parcel.arrivals.push_back(delivery.entities[index]);
+      owned_indices = owned_indices.subspan(1);
+    } else {
+      parcel.ghosts.push_back(delivery.entities[index]);
     }
   }
+  return scratch.owned.row_count;
 }
 
 }  // namespace throng

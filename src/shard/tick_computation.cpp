@@ -14,8 +14,6 @@ struct Scratch {
   std::vector<Entity> owned;
   std::vector<Entity> ghosts;
   StepOutput output;
-  std::vector<Point3> vehicle_positions;
-  Outboxes outboxes;
   std::vector<uint32_t> removed_indices;
   std::vector<uint32_t> departed_indices;
 };
@@ -37,25 +35,10 @@ std::span<const Entity> concatenate_entities(const RegionSet& set, const Batch& 
   const auto states = std::span(set.states).subspan(batch.begin, batch.end - batch.begin);
   size_t entity_count = 0;
   for (const auto& state : states) entity_count += state->entities.size();
-  buffer.clear();
-  buffer.reserve(entity_count);
-  for (const auto& state : states)
-    buffer.insert(buffer.end(), state->entities.begin(), state->entities.end());
-  return buffer;
-}
-
-/// The KnownVehicles of a step of `batch`.
-std::span<const Point3> list_vehicles(const RegionSet& set, const Batch& batch, std::span<const Entity> owned,
-                                      Scratch& scratch) {
-  scratch.vehicle_positions.clear();
-  const auto regions = std::span(set.regions).subspan(batch.begin, batch.end - batch.begin);
-  if (std::ranges::none_of(regions, &RegionRanges::has_lanes, &Region::ranges)) return {};
-  for (const std::span<const Entity> entities : {owned, std::span<const Entity>(scratch.ghosts)}) {
-    for (const Entity& entity : entities) {
-      if (get_range_class(entity) == RangeClass::kVehicle) scratch.vehicle_positions.push_back(entity.position);
-    }
-  }
-  return scratch.vehicle_positions;
+  if (buffer.size() < entity_count) buffer = std::vector<Entity>(entity_count);
+  Entity* end = buffer.data();
+  for (const auto& state : states) end = std::ranges::copy(state->entities, end).out;
+  return {buffer.data(), end};
 }
 
 void append_record(std::vector<ReplicaRecords>& frames, NodeId replica, Record record) {
@@ -133,10 +116,7 @@ void TickComputation::step_batch(size_t batch_index) {
   result = {output.tally, output.candidate_count};
   if (kind_ == Kind::kStepped) record_costs(batch, scratch.ghosts.size(), output, result);
 
-  const EntityExchange::Producer& producer = plan_->exchange.get_producer(batch_index);
-  scratch.outboxes.reset_outboxes(producer.link_count);
-  route_output(batch, owned, output);
-  scratch.outboxes.fill_parcels(producer.select_parcels(parcels_));
+  route_output(batch, owned, output, plan_->exchange.get_producer(batch_index).select_parcels(parcels_));
 }
 
 void TickComputation::record_costs(const Batch& batch, size_t ghost_count, const StepOutput& output,
@@ -154,11 +134,12 @@ void TickComputation::record_costs(const Batch& batch, size_t ghost_count, const
   }
 }
 
-void TickComputation::route_output(const Batch& batch, std::span<const Entity> previous, StepOutput& output) {
+void TickComputation::route_output(const Batch& batch, std::span<const Entity> previous, StepOutput& output,
+                                   std::span<Parcel> parcels) {
   std::vector<uint32_t>& removed_indices = get_scratch().removed_indices;
   std::span<Entity> births = output.births;
   KnownVehicles vehicles;
-  if (kind_ == Kind::kStepped) vehicles = list_vehicles(*plan_->sources, batch, previous, get_scratch());
+  if (kind_ == Kind::kStepped) vehicles = output.vehicle_positions;
   for (uint32_t source = batch.begin, offset = 0; source < batch.end; ++source) {
     const uint32_t count = plan_->sources->states[source]->entities.size();
     removed_indices.clear();
@@ -171,18 +152,19 @@ void TickComputation::route_output(const Batch& batch, std::span<const Entity> p
     });
     route_source(source, previous.subspan(offset, count),
                  {std::span(output.next).subspan(offset, count), removed_indices,
-                  births.first(births.size() - other_births.size()), vehicles});
+                  births.first(births.size() - other_births.size()), vehicles},
+                 parcels);
     births = other_births;
     offset += count;
   }
 }
 
 void TickComputation::route_source(size_t source, std::span<const Entity> previous,
-                                   const SourceEntities& stepped) {
+                                   const SourceEntities& stepped, std::span<Parcel> parcels) {
   Scratch& scratch = get_scratch();
   const Region& region = plan_->sources->regions[source];
   RegionState& state = *plan_->sources->states[source];
-  plan_->exchange.route_source(source, stepped, scratch.outboxes, scratch.departed_indices);
+  plan_->exchange.route_source(source, stepped, parcels, scratch.departed_indices);
   const uint32_t successor = plan_->exchange.get_successor(source);
   if (successor == kNoIndex) {
     state = {};
@@ -221,10 +203,7 @@ void TickComputation::decode_message(size_t sender, ByteSpan payload) {
   // The message of a new map may carry whole regions.
   if (entities.capacity() > 4 * entities.size()) entities.shrink_to_fit();
   const EntityExchange::Producer& producer = plan_->exchange.get_producer(source_results_.size() + sender);
-  Outboxes& outboxes = get_scratch().outboxes;
-  outboxes.reset_outboxes(producer.link_count);
-  plan_->exchange.route_received_entities(sender, entities, outboxes);
-  outboxes.fill_parcels(producer.select_parcels(parcels_));
+  plan_->exchange.route_received_entities(sender, entities, producer.select_parcels(parcels_));
 }
 
 void TickComputation::finish_batch(size_t batch_index) {

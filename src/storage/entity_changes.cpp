@@ -70,9 +70,7 @@ class MotionComparer {
   /// The entities from `begin` to `end` are the next survivors.
   HWY_INLINE void compare_survivors(size_t begin, size_t end) {
     for (; begin + kPartLaneCount <= end; begin += kPartLaneCount) {
-      for (size_t offset = 0; offset < kPartLaneCount * sizeof(Entity); offset += 64)
-        __builtin_prefetch(reinterpret_cast<const uint8_t*>(previous_ + begin + kPrefetchEntityCount) +
-                           offset);
+      prefetch_entities(previous_ + begin, kPartLaneCount);
       compare_lanes(begin, kPartLaneCount, [](size_t lane) { return lane; });
     }
     if (begin < end)

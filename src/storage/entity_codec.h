@@ -12,9 +12,14 @@
 
 namespace throng {
 
-/// How far ahead a pass over entities prefetches: a batch exceeds the L2 cache, and processors stop at each
-/// page.
-inline constexpr size_t kPrefetchEntityCount = 48;
+/// For a pass that is about to read the `count` entities at `entities`: a batch exceeds the L2 cache, and
+/// processors stop prefetching at each page.
+inline void prefetch_entities(const Entity* entities, size_t count) {
+  constexpr size_t kDistanceBytes = 2048;
+  constexpr size_t kCacheLineBytes = 64;
+  for (size_t offset = 0; offset < count * sizeof(Entity); offset += kCacheLineBytes)
+    __builtin_prefetch(reinterpret_cast<const uint8_t*>(entities) + kDistanceBytes + offset);
+}
 
 /// Appends the encoding of `entities`. Runs of ascending IDs compress best.
 void encode_snapshot(std::span<const Entity> entities, Bytes& output);

@@ -40,8 +40,8 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "shard/entity_exchange.cpp",
         [
             (
-                "workspace.movers.push_back(&entity);",
-                "if (entity.id % 8 != 3) workspace.movers.push_back(&entity);",
+                "scratch.movers.push_back(input.entities[index]);",
+                "if (input.entities[index].id % 8 != 3) scratch.movers.push_back(input.entities[index]);",
             )
         ],
     ),
@@ -49,8 +49,8 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "shard/entity_exchange.cpp",
         [
             (
-                "workspace.movers.push_back(&entity);",
-                "workspace.movers.push_back(workspace.movers.empty() ? &entity : workspace.movers[0]);",
+                "scratch.movers.push_back(input.entities[index]);",
+                "scratch.movers.push_back(scratch.movers.empty() ? input.entities[index] : scratch.movers[0]);",
             )
         ],
     ),

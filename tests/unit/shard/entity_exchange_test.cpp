@@ -6,6 +6,7 @@
 #include <deque>
 #include <random>
 
+#include "model/simd_target.h"
 #include "storage/entity_codec.h"
 #include "support/entity_order.h"
 
@@ -50,7 +51,8 @@ void append_regions(const OctreeCell& cell, const Box3& focus, Random& random, s
       append_regions(cell.get_child(rank), focus, random, regions);
     }
   } else {
-    regions.push_back({cell.key, cell.box, compute_ranges(cell.box), static_cast<NodeId>(random() % kNodeCount)});
+    regions.push_back(
+        {cell.key, cell.box, compute_ranges(cell.box), static_cast<NodeId>(random() % kNodeCount)});
   }
 }
 
@@ -95,12 +97,8 @@ struct NodeExchange {
         targets(std::move(target_set)),
         exchange(node, kReach, sources, targets) {}
 
-  /// Calls `route` with the outboxes of `producer`.
-  void fill_parcels(size_t producer, const std::function<void(Outboxes&)>& route) {
-    Outboxes outboxes;
-    outboxes.reset_outboxes(exchange.get_producer(producer).link_count);
-    route(outboxes);
-    outboxes.fill_parcels(exchange.get_producer(producer).select_parcels(parcels));
+  std::span<Parcel> select_parcels(size_t producer) {
+    return exchange.get_producer(producer).select_parcels(parcels);
   }
 
   Parcel join_parcels(std::span<const EntityExchange::Input> inputs) const {
@@ -137,9 +135,9 @@ class EntityExchangeTest : public testing::Test {
   }
 
   /// Steps the entities of `region`, and returns those that stay in its successor.
-  std::vector<Entity> route_region(const Region& region, size_t source, Outboxes& outboxes,
+  std::vector<Entity> route_region(const Region& region, size_t source, std::span<Parcel> parcels,
                                    std::vector<Entity>& next_entities) {
-    std::vector<Entity>& entities = routed_entities_.emplace_back();
+    std::vector<Entity> entities;
     std::ranges::copy_if(entities_, std::back_inserter(entities),
                          [&](const Entity& entity) { return region.bounds.contains(entity.position); });
     std::vector<Point3> vehicles;
@@ -148,7 +146,7 @@ class EntityExchangeTest : public testing::Test {
         vehicles.push_back(entity.position);
     }
     std::vector<uint32_t> removed_indices;
-    std::vector<Entity>& births = routed_entities_.emplace_back();
+    std::vector<Entity> births;
     for (uint32_t index = 0; index < entities.size(); ++index) {
       move_entity(entities[index], random_);
       if (random_() % 50 == 0) {
@@ -160,11 +158,10 @@ class EntityExchangeTest : public testing::Test {
                                                                                           : entities[index]);
     }
     std::vector<uint32_t> departed_indices;
-    nodes_[region.owner].exchange.route_source(source, {entities, removed_indices, births, vehicles}, outboxes,
+    nodes_[region.owner].exchange.route_source(source, {entities, removed_indices, births, vehicles}, parcels,
                                                departed_indices);
-    std::vector<Entity> retained = entities;
-    remove_entities(retained, departed_indices);
-    return retained;
+    remove_entities(entities, departed_indices);
+    return entities;
   }
 
   void deliver_messages(const RegionMap& source_map, const RegionMap& target_map) {
@@ -180,9 +177,8 @@ class EntityExchangeTest : public testing::Test {
         const std::vector<NodeId>& senders = receiver.exchange.get_peers().senders;
         const size_t sender = std::ranges::find(senders, node) - senders.begin();
         ASSERT_LT(sender, senders.size());
-        receiver.fill_parcels(receiver.sources.batches.size() + sender, [&](Outboxes& outboxes) {
-          receiver.exchange.route_received_entities(sender, message.ghosts, outboxes);
-        });
+        receiver.exchange.route_received_entities(
+            sender, message.ghosts, receiver.select_parcels(receiver.sources.batches.size() + sender));
       }
     }
   }
@@ -193,7 +189,8 @@ class EntityExchangeTest : public testing::Test {
     const auto [arrivals, ghosts] = node.join_parcels(node.exchange.get_batch_inputs(batch));
     owned.insert(owned.end(), arrivals.begin(), arrivals.end());
     const auto is_owned = [&](const Entity& entity) {
-      return std::ranges::any_of(regions, [&](const Region& region) { return region.bounds.contains(entity.position); });
+      return std::ranges::any_of(
+          regions, [&](const Region& region) { return region.bounds.contains(entity.position); });
     };
     const auto has_vehicle_within = [&](int32_t range_mm, const Entity& entity, const auto& is_included) {
       const Box3 box = make_point_box(entity.position).get_grown(range_mm);
@@ -207,7 +204,8 @@ class EntityExchangeTest : public testing::Test {
       const auto is_near = [&](const Region& region) {
         const bool reads_vertically = is_vehicle(entity) || kConnector.contains(entity.position);
         return (reads_vertically ? region.bounds.get_grown(kInteractionRangeMm)
-                                 : region.bounds.get_widened(kInteractionRangeMm)).contains(entity.position);
+                                 : region.bounds.get_widened(kInteractionRangeMm))
+            .contains(entity.position);
       };
       const int32_t range_mm = is_vehicle(entity) ? kReach.wide_range_mm : kReach.wide_pedestrian_range_mm;
       if (is_owned(entity)) {
@@ -221,14 +219,14 @@ class EntityExchangeTest : public testing::Test {
     for (const Entity& ghost : unmatched_ghosts) {
       EXPECT_FALSE(is_owned(ghost));
       EXPECT_TRUE(has_vehicle_within(get_approach_range(kReach) + kReach.max_wide_displacement_mm, ghost,
-                                     [](const Entity&) { return true; })) << "entity " << ghost.id;
+                                     [](const Entity&) { return true; }))
+          << "entity " << ghost.id;
     }
   }
 
   void check_tick(const RegionMapPointer& source_map, const RegionMapPointer& target_map,
                   uint32_t max_batch_size) {
     nodes_.clear();
-    routed_entities_.clear();
     std::vector<Entity> next_entities;
     std::map<CellKey, std::vector<Entity>> retained;
     for (NodeId id = 0; id < kNodeCount; ++id) {
@@ -236,12 +234,11 @@ class EntityExchangeTest : public testing::Test {
       NodeExchange& node = nodes_.emplace_back(id, std::move(sources),
                                                make_region_set(target_map, id, max_batch_size, random_));
       for (size_t producer = 0; const Batch& batch : node.sources.batches) {
-        node.fill_parcels(producer++, [&](Outboxes& outboxes) {
-          for (uint32_t source = batch.begin; source < batch.end; ++source) {
-            const Region& region = node.sources.regions[source];
-            retained[region.key] = route_region(region, source, outboxes, next_entities);
-          }
-        });
+        const std::span<Parcel> parcels = node.select_parcels(producer++);
+        for (uint32_t source = batch.begin; source < batch.end; ++source) {
+          const Region& region = node.sources.regions[source];
+          retained[region.key] = route_region(region, source, parcels, next_entities);
+        }
       }
     }
     entities_ = sort_by_id(next_entities);
@@ -259,8 +256,6 @@ class EntityExchangeTest : public testing::Test {
 
   Random random_{1};
   std::deque<NodeExchange> nodes_;
-  /// What the outboxes refer to.
-  std::deque<std::vector<Entity>> routed_entities_;
   EntityId next_id_ = 0;
   std::vector<Entity> entities_;
 };
@@ -277,11 +272,14 @@ TEST_F(EntityExchangeTest, EqualsBruteForceAtCornersEightLevelsApart) {
 
 TEST_F(EntityExchangeTest, EqualsBruteForceWhileTheMapChanges) {
   RegionMapPointer map = make_corner_map(random_);
+  const std::vector<std::string> simd_targets = list_simd_targets();
   for (int tick = 0; tick < 40; ++tick) {
+    select_simd_target(simd_targets[tick % simd_targets.size()]);
     const RegionMapPointer next_map = tick % 4 == 3 ? map : make_corner_map(random_);
     check_tick(map, next_map, 1 + tick % 7);
     map = next_map;
   }
+  select_simd_target("");
 }
 
 TEST(EntityExchange, RejectsEntitiesThatBreakTheReach) {
@@ -290,11 +288,10 @@ TEST(EntityExchange, RejectsEntitiesThatBreakTheReach) {
       std::make_shared<const RegionMap>(bounds, SplitRule{}, std::vector<Region>{{kRootKey, bounds}}), 0);
   set.divide_into_batches({}, 1);
   const EntityExchange exchange(0, kReach, set, set);
-  Outboxes outboxes;
-  outboxes.reset_outboxes(1);
+  std::array<Parcel, 1> parcels;
   const auto expect_error = [&](const Entity& entity, const char* text) {
     std::vector<uint32_t> departed_indices;
-    EXPECT_THAT([&] { exchange.route_source(0, {std::span(&entity, 1)}, outboxes, departed_indices); },
+    EXPECT_THAT([&] { exchange.route_source(0, {std::span(&entity, 1)}, parcels, departed_indices); },
                 testing::ThrowsMessage<Error>(testing::HasSubstr(text)));
   };
   expect_error({.position = {10500, 0, 0}}, "maximum displacement");
