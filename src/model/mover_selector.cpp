@@ -18,9 +18,7 @@ namespace {
 
 using Row = NeighborGrid::Row;
 
-// Waking a pedestrian needlessly changes no result, so the loops below ignore the ends of rows within a
-// vector.
-
+/// May also count some slots after the row.
 HWY_INLINE bool has_idle_slot(NeighborGrid& grid, const Row& row) {
   I32 bits = hn::Zero(kI32);
   for (size_t slot = row.begin; slot < row.end; slot += kPartLaneCount)
@@ -37,8 +35,14 @@ HWY_INLINE void wake_neighbors(NeighborGrid& grid, const Row& row, size_t first_
   size_t slot = first_slot & ~(kPartLaneCount - 1);
   do {
     const I16 offsets = load_pairs(grid.get_wrapped_positions() + slot) - set_pair(wrap_position(center));
+    // The offsets wrap, so they are right only within the row and the columns in range.
+    const I32 slots = hn::Iota(kI32, static_cast<int32_t>(slot));
+    const I32 margins = hn::Or(hn::Or(slots - set_i32(static_cast<int32_t>(first_slot)),
+                                      set_i32(static_cast<int32_t>(row.end) - 1) - slots),
+                               set_i32(max_x) - hn::LoadU(kI32, grid.get_x() + slot));
     const Mask32 is_near =
-        multiply_pairs(offsets, offsets) < set_i32(range_mm * range_mm * kPositionScale * kPositionScale);
+        hn::And(margins > set_i32(-1), multiply_pairs(offsets, offsets) <
+                                           set_i32(range_mm * range_mm * kPositionScale * kPositionScale));
     const I32 activities = hn::LoadU(kI32, grid.get_activities() + slot);
     hn::StoreU(activities + hn::IfThenElseZero(is_near, hn::And(activities, set_i32(kIdleActivity))), kI32,
                grid.get_activities() + slot);

@@ -157,11 +157,11 @@ class EntityReader {
                   hn::IfThenElseZero(status.test_flags(kRetreatingFlag), set_i32(kRetreatingRank)));
   }
 
-  /// Shifted by kActivityShift.
-  HWY_INLINE static I32 compute_activities(const StatusLanes& steered, I32 last_step, I32 classes,
-                                           Tick tick) {
+  /// Shifted by kActivityShift. One that was under way before it was steered can still win a door permit.
+  HWY_INLINE static I32 compute_activities(const StatusLanes& status, const StatusLanes& steered,
+                                           I32 last_step, I32 classes, Tick tick) {
     const Mask32 is_busy =
-        hn::Or(steered.test_under_way(tick),
+        hn::Or(hn::Or(status.test_under_way(tick), steered.test_under_way(tick)),
                steered.test_bits(0xFF, Entity::kWideFlag | kDoorPermitFlag | kRetreatingFlag));
     const Mask32 is_idle =
         hn::AndNot(is_busy, hn::And(last_step == hn::Zero(kI32), hn::TestBit(classes, set_i32(1))));
@@ -200,7 +200,7 @@ class EntityReader {
         max_y = hn::IfThenElse(is_pedestrian, hn::Max(max_y, motion.y), max_y);
         const StatusLanes steered =
             load_status_lanes([first = chunk.steered + index](size_t lane) { return first + lane; });
-        bodies = hn::Or(bodies, compute_activities(steered, motion.last_step, classes, tick));
+        bodies = hn::Or(bodies, compute_activities(status, steered, motion.last_step, classes, tick));
         data_.trapped_count +=
             hn::CountTrue(kI32, hn::And(is_pedestrian, steered.test_flags(Entity::kTrappedFlag)));
       } else {

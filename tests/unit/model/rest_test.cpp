@@ -62,5 +62,24 @@ TEST(Rest, UndisturbedBystanderIsTalliedWithoutNeighborSearch) {
   EXPECT_EQ(output.candidate_count, 0);
 }
 
+// Others count it as a rival for door permits, so it must be able to receive one.
+TEST(Rest, PedestrianIsSteppedInTheTickInWhichItBecomesTrapped) {
+  ScenarioSketch sketch = make_two_floors();
+  sketch.add_individuals("walker", "lower", {{1, 4}});
+  sketch.add_item("events", "time: 0.5, close: out");
+  CrowdSimulation simulation(sketch.format_scenario(60));
+  simulation.advance_to_tick(5);
+  Entity walker = *simulation.find_entity(0);
+  ASSERT_TRUE(is_under_way(walker, 5) && !is_neighbor_count_due(5));
+  walker.vx = walker.vy = 0;
+  StepWorkspace workspace;
+  StepOutput output;
+  simulation.get_model().step_entities(5, {&walker, 1}, {}, workspace, output);
+  ASSERT_FALSE(is_under_way(output.next[0], 5));
+  EXPECT_EQ(output.tally.trapped_count, 1);
+  EXPECT_EQ(output.tally.active_count, 0);
+  EXPECT_GT(output.candidate_count, 0);
+}
+
 }  // namespace
 }  // namespace throng
