@@ -100,6 +100,9 @@ HWY_INLINE WideLanes load_word_pairs(const Entity* entities, const IndexFunction
 /// The sums of a StateSummary in each lane, for fewer than 2^32 entities.
 class LaneSums {
  public:
+  HWY_INLINE explicit LaneSums(U64 zero)
+      : digest_{zero, zero}, upper_half_sum_(zero), id_hash_sum_(zero), agent_count_(zero) {}
+
   /// Ignores the lanes in which `used_bits` is zero.
   template <typename IndexFunction>
   HWY_INLINE void add_entities(const Entity* entities, const IndexFunction& get_index, U64 used_bits) {
@@ -138,7 +141,7 @@ class LaneSums {
 }  // namespace
 
 StateSummary summarize_on_target(std::span<const Entity> entities) {
-  LaneSums sums{};
+  LaneSums sums(hn::Zero(kU64));
   size_t first = 0;
   for (; first + kEntityLaneCount <= entities.size(); first += kEntityLaneCount)
     sums.add_entities(&entities[first], [](size_t lane) { return lane; }, set_u64(UINT64_MAX));

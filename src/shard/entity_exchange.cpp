@@ -107,7 +107,7 @@ void EntityExchange::link_senders(const RegionMap& source_map, const RegionSet& 
   }
 }
 
-void EntityExchange::route_source(size_t source_index, const SourceEntities& input, std::span<Parcel> parcels,
+void EntityExchange::route_source(size_t source_index, const SourceEntities& input, ParcelBuilder& parcels,
                                   std::vector<uint32_t>& departed_indices) const {
   const Source& source = sources_[source_index];
   Scratch& scratch = get_scratch();
@@ -159,7 +159,7 @@ void EntityExchange::route_movers(size_t source_index, const EntityRouter::Deliv
 }
 
 void EntityExchange::route_received_entities(size_t sender, std::span<const Entity> entities,
-                                             std::span<Parcel> parcels) const {
+                                             ParcelBuilder& parcels) const {
   sender_routers_[sender].deliver_entities({entities, std::nullopt, parcels});
 }
 

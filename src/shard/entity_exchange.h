@@ -54,16 +54,15 @@ class EntityExchange {
   /// Whether `entity` is within the reach of `source`, which may then route it as a birth.
   bool is_within_reach(size_t source, const Entity& entity) const;
 
-  /// Adds the entities of `source` to `parcels`, which has one for each link of its batch. Sets
+  /// Adds the entities of `source` to `parcels`, by the links of its batch. Sets
   /// `departed_indices` to the ascending indices of the entities that are removed or do not remain in the
   /// successor; the remaining ones are not delivered to it.
   /// Throws Error for an entity that has moved beyond the reach or out of the world.
-  void route_source(size_t source, const SourceEntities& input, std::span<Parcel> parcels,
+  void route_source(size_t source, const SourceEntities& input, ParcelBuilder& parcels,
                     std::vector<uint32_t>& departed_indices) const;
 
-  /// Adds the entities that `sender` has sent to `parcels`, which has one for each of its links.
-  void route_received_entities(size_t sender, std::span<const Entity> entities,
-                               std::span<Parcel> parcels) const;
+  /// Adds the entities that `sender` has sent to `parcels`, by its links.
+  void route_received_entities(size_t sender, std::span<const Entity> entities, ParcelBuilder& parcels) const;
 
  private:
   struct Source {

@@ -25,12 +25,6 @@ Scratch& get_scratch() {
   return scratch;
 }
 
-/// Most parcels are filled at once, and then have no spare capacity.
-void reserve_entities(std::vector<Entity>& entities, size_t added_count) {
-  if (entities.size() + added_count > entities.capacity())
-    entities.reserve(entities.size() + std::max(added_count, entities.size() / 2));
-}
-
 }  // namespace
 
 Box3 EntityRouter::ReadArea::compute_box(const KnownVehicles& vehicles) const {
@@ -117,16 +111,16 @@ size_t EntityRouter::fill_parcel(const Delivery& delivery, const PositionColumns
   }
   filter_positions(positions, scratch.read_boxes, scratch.read);
   filter_positions(scratch.read, destination.owned_boxes, scratch.owned);
-  Parcel& parcel = delivery.parcels[destination.parcel];
-  reserve_entities(parcel.arrivals, scratch.owned.row_count);
-  reserve_entities(parcel.ghosts, scratch.read.row_count - scratch.owned.row_count);
+  Entity* arrival = delivery.parcels.add_arrivals(destination.parcel, scratch.owned.row_count);
+  Entity* ghost =
+      delivery.parcels.add_ghosts(destination.parcel, scratch.read.row_count - scratch.owned.row_count);
   std::span<const int32_t> owned_indices = scratch.owned.get_indices();
   for (const int32_t index : scratch.read.get_indices()) {
     if (!owned_indices.empty() && owned_indices.front() == index) {
-      parcel.arrivals.push_back(delivery.entities[index]);
+      *arrival++ = delivery.entities[index];
       owned_indices = owned_indices.subspan(1);
     } else {
-      parcel.ghosts.push_back(delivery.entities[index]);
+      *ghost++ = delivery.entities[index];
     }
   }
   return scratch.owned.row_count;

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "shard/parcel.h"
 #include "shard/position_filter.h"
 
 namespace throng {
@@ -11,12 +12,6 @@ namespace throng {
 /// The positions, before a step, of the vehicles and vehicle spawn points that the stepped regions owned or
 /// read. Absent if they are unknown.
 using KnownVehicles = std::optional<std::span<const Point3>>;
-
-/// Some of the entities that a set of regions owns, and of the others that it reads.
-struct Parcel {
-  std::vector<Entity> arrivals;
-  std::vector<Entity> ghosts;
-};
 
 /// Copies entities to the parcels of the regions that own or read them. Several regions may share a parcel,
 /// which then receives each entity once.
@@ -26,7 +21,7 @@ class EntityRouter {
     std::span<const Entity> entities;
     /// Pedestrians that only vehicles could read are delivered only if one of these is near.
     KnownVehicles vehicles;
-    std::span<Parcel> parcels;
+    ParcelBuilder& parcels;
     /// The index of a parcel that receives nothing.
     uint32_t excluded_parcel = kNoIndex;
   };

@@ -36,6 +36,11 @@ void fit_capacity(std::vector<Entity>& entities, size_t size) {
 
 }  // namespace
 
+void RegionState::begin_delta(std::span<const Entity> next, std::span<const uint32_t> departed_indices) {
+  delta.emplace().reserve(previous_delta_size + previous_delta_size / 2);
+  encode_changes(entities, next, departed_indices, *delta);
+}
+
 void RegionState::keep_entities(std::span<const Entity> next, std::span<const uint32_t> departed_indices) {
   entities.resize(next.size() - departed_indices.size());
   for (size_t run = 0, begin = 0; run <= departed_indices.size(); ++run) {
@@ -71,6 +76,7 @@ Record RegionState::take_record(CellKey key) {
   if (delta) {
     record.header.kind = RecordKind::kDelta;
     record.payload = *std::exchange(delta, std::nullopt);
+    previous_delta_size = record.payload.size();
   } else {
     // The survivors of the previous snapshot are still in order.
     const auto unsorted = std::ranges::is_sorted_until(entities, {}, &Entity::id);

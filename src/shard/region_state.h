@@ -24,6 +24,10 @@ struct RegionState {
   uint32_t ghost_count = 0;
   /// The current tick's delta so far; absent when the tick gets a snapshot or no record.
   std::optional<Bytes> delta;
+  size_t previous_delta_size = 0;
+
+  /// Precedes keep_entities, with the same arguments, if the tick gets a delta.
+  void begin_delta(std::span<const Entity> next, std::span<const uint32_t> departed_indices);
 
   /// Replaces the entities by `next` without the ascending `departed_indices`.
   void keep_entities(std::span<const Entity> next, std::span<const uint32_t> departed_indices);

@@ -14,6 +14,7 @@ struct Scratch {
   std::vector<Entity> owned;
   std::vector<Entity> ghosts;
   StepOutput output;
+  ParcelBuilder parcels;
   std::vector<uint32_t> removed_indices;
   std::vector<uint32_t> departed_indices;
 };
@@ -23,10 +24,10 @@ Scratch& get_scratch() {
   return scratch;
 }
 
-/// Appends `entities` to `output`, and frees them.
-void move_entities(std::vector<Entity>& entities, std::vector<Entity>& output) {
-  output.insert(output.end(), entities.begin(), entities.end());
-  entities = std::vector<Entity>();
+/// Appends the entities of `slice` to `output`, and releases them.
+void move_entities(EntitySlice& slice, std::vector<Entity>& output) {
+  output.insert(output.end(), slice.entities.begin(), slice.entities.end());
+  slice = {};
 }
 
 std::span<const Entity> concatenate_entities(const RegionSet& set, const Batch& batch,
@@ -116,7 +117,9 @@ void TickComputation::step_batch(size_t batch_index) {
   result = {output.tally, output.candidate_count};
   if (kind_ == Kind::kStepped) record_costs(batch, scratch.ghosts.size(), output, result);
 
-  route_output(batch, owned, output, plan_->exchange.get_producer(batch_index).select_parcels(parcels_));
+  scratch.parcels.clear_parcels();
+  route_output(batch, output);
+  scratch.parcels.fill_parcels(plan_->exchange.get_producer(batch_index).select_parcels(parcels_));
 }
 
 void TickComputation::record_costs(const Batch& batch, size_t ghost_count, const StepOutput& output,
@@ -134,8 +137,7 @@ void TickComputation::record_costs(const Batch& batch, size_t ghost_count, const
   }
 }
 
-void TickComputation::route_output(const Batch& batch, std::span<const Entity> previous, StepOutput& output,
-                                   std::span<Parcel> parcels) {
+void TickComputation::route_output(const Batch& batch, StepOutput& output) {
   std::vector<uint32_t>& removed_indices = get_scratch().removed_indices;
   std::span<Entity> births = output.births;
   KnownVehicles vehicles;
@@ -150,21 +152,18 @@ void TickComputation::route_output(const Batch& batch, std::span<const Entity> p
     const std::span<Entity> other_births = std::ranges::partition(births, [&](const Entity& birth) {
       return source + 1 == batch.end || plan_->exchange.is_within_reach(source, birth);
     });
-    route_source(source, previous.subspan(offset, count),
-                 {std::span(output.next).subspan(offset, count), removed_indices,
-                  births.first(births.size() - other_births.size()), vehicles},
-                 parcels);
+    route_source(source, {std::span(output.next).subspan(offset, count), removed_indices,
+                          births.first(births.size() - other_births.size()), vehicles});
     births = other_births;
     offset += count;
   }
 }
 
-void TickComputation::route_source(size_t source, std::span<const Entity> previous,
-                                   const SourceEntities& stepped, std::span<Parcel> parcels) {
+void TickComputation::route_source(size_t source, const SourceEntities& stepped) {
   Scratch& scratch = get_scratch();
   const Region& region = plan_->sources->regions[source];
   RegionState& state = *plan_->sources->states[source];
-  plan_->exchange.route_source(source, stepped, parcels, scratch.departed_indices);
+  plan_->exchange.route_source(source, stepped, scratch.parcels, scratch.departed_indices);
   const uint32_t successor = plan_->exchange.get_successor(source);
   if (successor == kNoIndex) {
     state = {};
@@ -172,7 +171,7 @@ void TickComputation::route_source(size_t source, std::span<const Entity> previo
   }
   if (state.has_chain && plan_->targets->regions[successor].replica == region.replica &&
       !is_snapshot_due(region.key, tick_) && !is_retained()) {
-    encode_changes(previous, stepped.entities, scratch.departed_indices, state.delta.emplace());
+    state.begin_delta(stepped.entities, scratch.departed_indices);
   }
   state.keep_entities(stepped.entities, scratch.departed_indices);
 }
@@ -181,7 +180,8 @@ SharedBytes TickComputation::encode_message(size_t receiver) {
   auto& stream = outgoing_streams_[receiver];
   const std::span<const EntityExchange::Input> inputs = plan_->exchange.get_receiver_inputs(receiver);
   for (const EntityExchange::Input& input : inputs)
-    stream.entity_count += parcels_[input.link].arrivals.size() + parcels_[input.link].ghosts.size();
+    stream.entity_count +=
+        parcels_[input.link].arrivals.entities.size() + parcels_[input.link].ghosts.entities.size();
   std::vector<Entity> entities;
   entities.reserve(stream.entity_count);
   for (const EntityExchange::Input& input : inputs) {
@@ -203,7 +203,10 @@ void TickComputation::decode_message(size_t sender, ByteSpan payload) {
   // The message of a new map may carry whole regions.
   if (entities.capacity() > 4 * entities.size()) entities.shrink_to_fit();
   const EntityExchange::Producer& producer = plan_->exchange.get_producer(source_results_.size() + sender);
-  plan_->exchange.route_received_entities(sender, entities, producer.select_parcels(parcels_));
+  ParcelBuilder& parcels = get_scratch().parcels;
+  parcels.clear_parcels();
+  plan_->exchange.route_received_entities(sender, entities, parcels);
+  parcels.fill_parcels(producer.select_parcels(parcels_));
 }
 
 void TickComputation::finish_batch(size_t batch_index) {

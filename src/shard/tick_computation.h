@@ -88,10 +88,8 @@ class TickComputation {
   void take_ghosts(size_t batch_index, std::vector<Entity>& ghosts);
   void record_costs(const Batch& batch, size_t ghost_count, const StepOutput& output,
                     SourceBatchResult& result);
-  void route_output(const Batch& batch, std::span<const Entity> previous, StepOutput& output,
-                    std::span<Parcel> parcels);
-  void route_source(size_t source, std::span<const Entity> previous, const SourceEntities& stepped,
-                    std::span<Parcel> parcels);
+  void route_output(const Batch& batch, StepOutput& output);
+  void route_source(size_t source, const SourceEntities& stepped);
   std::vector<Record> take_records(CellKey key, RegionState& state) const;
 
   const ShardContext& context_;

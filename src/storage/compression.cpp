@@ -44,13 +44,14 @@ void append_block(ByteSpan bytes, Bytes& output) {
   if (bytes.size() >= kMinCompressedSize) {
     thread_local const Compressor context = make_compressor();
     const size_t capacity = ZSTD_compressBound(bytes.size());
-    const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(capacity);
-    const size_t size = ZSTD_compress2(context.get(), buffer.get(), capacity, bytes.data(), bytes.size());
+    thread_local Bytes scratch;
+    uint8_t* const buffer = grow_buffer(scratch, capacity);
+    const size_t size = ZSTD_compress2(context.get(), buffer, capacity, bytes.data(), bytes.size());
     THRONG_CHECK(!ZSTD_isError(size));
     if (size < bytes.size()) {
       append_varint(output, 2 * bytes.size() + 1);
       append_varint(output, size);
-      append_bytes(output, {buffer.get(), size});
+      append_bytes(output, {buffer, size});
       return;
     }
   }

@@ -13,8 +13,9 @@
 namespace throng {
 
 /// For a pass that is about to read the `count` entities at `entities`: a batch exceeds the L2 cache, and
-/// processors stop prefetching at each page.
-inline void prefetch_entities(const Entity* entities, size_t count) {
+/// processors stop prefetching at each page. GCC drops calls of a function that only prefetches, unless it is
+/// inlined.
+[[gnu::always_inline]] inline void prefetch_entities(const Entity* entities, size_t count) {
   constexpr size_t kDistanceBytes = 2048;
   constexpr size_t kCacheLineBytes = 64;
   for (size_t offset = 0; offset < count * sizeof(Entity); offset += kCacheLineBytes)

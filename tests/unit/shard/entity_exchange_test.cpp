@@ -90,6 +90,11 @@ RegionSet make_region_set(const RegionMapPointer& map, NodeId node, uint32_t max
   return set;
 }
 
+struct JoinedParcels {
+  std::vector<Entity> arrivals;
+  std::vector<Entity> ghosts;
+};
+
 /// One node's data in one tick.
 struct NodeExchange {
   NodeExchange(NodeId node, RegionSet source_set, RegionSet target_set)
@@ -97,15 +102,15 @@ struct NodeExchange {
         targets(std::move(target_set)),
         exchange(node, kReach, sources, targets) {}
 
-  std::span<Parcel> select_parcels(size_t producer) {
-    return exchange.get_producer(producer).select_parcels(parcels);
+  void fill_parcels(size_t producer, ParcelBuilder& builder) {
+    builder.fill_parcels(exchange.get_producer(producer).select_parcels(parcels));
   }
 
-  Parcel join_parcels(std::span<const EntityExchange::Input> inputs) const {
-    Parcel joined;
+  JoinedParcels join_parcels(std::span<const EntityExchange::Input> inputs) const {
+    JoinedParcels joined;
     for (const EntityExchange::Input& input : inputs) {
-      std::ranges::copy(parcels[input.link].arrivals, std::back_inserter(joined.arrivals));
-      std::ranges::copy(parcels[input.link].ghosts, std::back_inserter(joined.ghosts));
+      std::ranges::copy(parcels[input.link].arrivals.entities, std::back_inserter(joined.arrivals));
+      std::ranges::copy(parcels[input.link].ghosts.entities, std::back_inserter(joined.ghosts));
     }
     return joined;
   }
@@ -135,8 +140,7 @@ class EntityExchangeTest : public testing::Test {
   }
 
   /// Steps the entities of `region`, and returns those that stay in its successor.
-  std::vector<Entity> route_region(const Region& region, size_t source, std::span<Parcel> parcels,
-                                   std::vector<Entity>& next_entities) {
+  std::vector<Entity> route_region(const Region& region, size_t source, std::vector<Entity>& next_entities) {
     std::vector<Entity> entities;
     std::ranges::copy_if(entities_, std::back_inserter(entities),
                          [&](const Entity& entity) { return region.bounds.contains(entity.position); });
@@ -158,8 +162,8 @@ class EntityExchangeTest : public testing::Test {
                                                                                           : entities[index]);
     }
     std::vector<uint32_t> departed_indices;
-    nodes_[region.owner].exchange.route_source(source, {entities, removed_indices, births, vehicles}, parcels,
-                                               departed_indices);
+    nodes_[region.owner].exchange.route_source(source, {entities, removed_indices, births, vehicles},
+                                               builder_, departed_indices);
     remove_entities(entities, departed_indices);
     return entities;
   }
@@ -171,14 +175,14 @@ class EntityExchangeTest : public testing::Test {
       ASSERT_EQ(peers.receivers, expected_peers.receivers);
       ASSERT_EQ(peers.senders, expected_peers.senders);
       for (size_t index = 0; index < peers.receivers.size(); ++index) {
-        Parcel message = nodes_[node].join_parcels(nodes_[node].exchange.get_receiver_inputs(index));
+        JoinedParcels message = nodes_[node].join_parcels(nodes_[node].exchange.get_receiver_inputs(index));
         std::ranges::copy(message.arrivals, std::back_inserter(message.ghosts));
         NodeExchange& receiver = nodes_[peers.receivers[index]];
         const std::vector<NodeId>& senders = receiver.exchange.get_peers().senders;
         const size_t sender = std::ranges::find(senders, node) - senders.begin();
         ASSERT_LT(sender, senders.size());
-        receiver.exchange.route_received_entities(
-            sender, message.ghosts, receiver.select_parcels(receiver.sources.batches.size() + sender));
+        receiver.exchange.route_received_entities(sender, message.ghosts, builder_);
+        receiver.fill_parcels(receiver.sources.batches.size() + sender, builder_);
       }
     }
   }
@@ -234,11 +238,11 @@ class EntityExchangeTest : public testing::Test {
       NodeExchange& node = nodes_.emplace_back(id, std::move(sources),
                                                make_region_set(target_map, id, max_batch_size, random_));
       for (size_t producer = 0; const Batch& batch : node.sources.batches) {
-        const std::span<Parcel> parcels = node.select_parcels(producer++);
         for (uint32_t source = batch.begin; source < batch.end; ++source) {
           const Region& region = node.sources.regions[source];
-          retained[region.key] = route_region(region, source, parcels, next_entities);
+          retained[region.key] = route_region(region, source, next_entities);
         }
+        node.fill_parcels(producer++, builder_);
       }
     }
     entities_ = sort_by_id(next_entities);
@@ -256,6 +260,7 @@ class EntityExchangeTest : public testing::Test {
 
   Random random_{1};
   std::deque<NodeExchange> nodes_;
+  ParcelBuilder builder_;
   EntityId next_id_ = 0;
   std::vector<Entity> entities_;
 };
@@ -288,7 +293,7 @@ TEST(EntityExchange, RejectsEntitiesThatBreakTheReach) {
       std::make_shared<const RegionMap>(bounds, SplitRule{}, std::vector<Region>{{kRootKey, bounds}}), 0);
   set.divide_into_batches({}, 1);
   const EntityExchange exchange(0, kReach, set, set);
-  std::array<Parcel, 1> parcels;
+  ParcelBuilder parcels;
   const auto expect_error = [&](const Entity& entity, const char* text) {
     std::vector<uint32_t> departed_indices;
     EXPECT_THAT([&] { exchange.route_source(0, {std::span(&entity, 1)}, parcels, departed_indices); },
