@@ -61,6 +61,7 @@ struct Block {
   LaneArray<float> free_step_mm;
   LaneArray<float> proposed_step_x;
   LaneArray<float> proposed_step_y;
+  /// Only in a step that counts neighbours.
   LaneArray<int32_t> neighbor_counts;
   /// The pedestrians that wait behind another or at a door's flow limit; only in a step that updates stalls.
   LaneSet queued_lanes = 0;
@@ -85,7 +86,7 @@ inline LaneSet get_agent_lanes(const Block& block) {
 }
 
 /// Two half-planes per lane of a part, which the step must stay in:
-/// (step * kStepScale) . normal / 2^15 <= limit.
+/// (step * kStepScale) . normal / 2^16 <= limit, with both products rounded up.
 struct StepConstraint {
   LaneArray<int16_t> normal_x;
   LaneArray<int16_t> normal_y;
@@ -106,14 +107,12 @@ struct Candidates {
   /// The lanes of the part that do not see the candidate.
   AlignedVector<int32_t> hidden_lanes;
 
-  /// One field of two candidates in each element.
-  AlignedVector<Int16Pair> paired_x;
-  AlignedVector<Int16Pair> paired_y;
-  AlignedVector<Int16Pair> paired_motion_x;
-  AlignedVector<Int16Pair> paired_motion_y;
+  /// For each two candidates, the low halves of both and then the high halves.
+  AlignedVector<Int16Pair> paired_positions;
   AlignedVector<Int16Pair> paired_hidden_lanes;
 
   /// Lists of candidate indices.
+  AlignedVector<int32_t> front_indices;
   AlignedVector<int32_t> near_indices;
   AlignedVector<int32_t> ranked_indices;
   AlignedVector<int32_t> behind_indices;
@@ -125,8 +124,8 @@ struct Candidates {
       return;
     }
     for (AlignedVector<int32_t>* array :
-         {&positions, &motions, &bodies, &slots, &hidden_lanes, &paired_x, &paired_y, &paired_motion_x,
-          &paired_motion_y, &paired_hidden_lanes, &near_indices, &ranked_indices, &behind_indices}) {
+         {&positions, &motions, &bodies, &slots, &hidden_lanes, &paired_positions, &paired_hidden_lanes,
+          &front_indices, &near_indices, &ranked_indices, &behind_indices}) {
       array->resize(2 * capacity);
     }
   }

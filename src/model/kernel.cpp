@@ -18,7 +18,7 @@ namespace {
 
 /// The length of a wall's StepConstraint normal, and the resulting scale of its limit per millimetre.
 constexpr float kWallNormalLength = 16384;
-constexpr float kWallLimitScale = kWallNormalLength * kStepScale / 32768;
+constexpr float kWallLimitScale = kWallNormalLength * kStepScale / 65536;
 /// The gap of a lane that faces no obstacle.
 constexpr float kNoGapMm = 1000;
 /// Closer to a barrier, as when a door closes on a body, the rounding error of the nearest point would tilt
@@ -30,8 +30,10 @@ HWY_INLINE PartVector add_scaled(const PartVector& base, const PartVector& direc
 }
 
 HWY_INLINE PartVector limit_length(const PartVector& vector, F32 max_length) {
-  const F32 length = hn::Sqrt(compute_dot_product(vector, vector));
-  const F32 scale = hn::Min(max_length / hn::Max(length, set_f32(0.01F)), set_f32(1));
+  const F32 square = compute_dot_product(vector, vector);
+  const auto is_long = square > max_length * max_length;
+  if (hn::AllFalse(kF32, is_long)) return vector;
+  const F32 scale = hn::IfThenElse(is_long, max_length / hn::Sqrt(square), set_f32(1));
   return {vector.x * scale, vector.y * scale};
 }
 
@@ -102,7 +104,7 @@ HWY_INLINE ObstacleContact apply_obstacles(const BlockContext& context, Block& b
     store_halves(round_to_halves(contact.normal.x * set_f32(kWallNormalLength)), constraint->normal_x);
     store_halves(round_to_halves(contact.normal.y * set_f32(kWallNormalLength)), constraint->normal_y);
     store_halves(
-        round_to_halves(hn::Max(contact.gap_mm * set_f32(kWallLimitScale) - set_f32(2), set_f32(-1))),
+        round_to_halves(hn::Max(contact.gap_mm * set_f32(kWallLimitScale) - set_f32(1), set_f32(-1))),
         constraint->limit);
     ++constraint;
     nearest = select_nearer(nearest, contact);
@@ -132,18 +134,25 @@ HWY_INLINE PartVector compute_wall_repulsion(std::span<const StepConstraint> wal
   return repulsion;
 }
 
-/// The step that a scaled `headway` allows.
-HWY_INLINE F32 compute_headway_step(const Block& block, F32 headway, size_t lane) {
+/// The step that `headway_mm` allows.
+HWY_INLINE F32 compute_headway_step(const Block& block, F32 headway_mm, size_t lane) {
   const F32 radius = load_part(block.radius_mm, lane);
-  const F32 gap = headway * set_f32(1.0F / kPositionScale) - (radius + radius);
+  const F32 gap = headway_mm - (radius + radius);
   return (gap - set_f32(kStandingGapMm)) * set_f32(1 / kTimeGapTicks);
 }
 
-/// The weighted counts of the neighbours.
+/// W and the imbalance of parameters.h; neither is negative.
 struct Crowding {
   F32 ahead;
-  F32 total;
+  F32 imbalance;
 };
+
+HWY_INLINE Crowding compute_crowding(const PairSums& sums, const PartVector& direction) {
+  const F32 forward_moment = compute_dot_product(sums.moment, direction);
+  const F32 ahead = sums.weighted_count * set_f32(kCountShare) + sums.front_weight * set_f32(kFrontShare) +
+                    forward_moment * set_f32(kMomentShare);
+  return {hn::Max(ahead, hn::Zero(kF32)), hn::Max(hn::Neg(forward_moment), hn::Zero(kF32))};
+}
 
 /// The target step along the walking direction, for a pedestrian without a rank.
 HWY_INLINE F32 compute_forward_step(const Block& block, const PairSums& sums, size_t lane,
@@ -151,8 +160,9 @@ HWY_INLINE F32 compute_forward_step(const Block& block, const PairSums& sums, si
   const F32 zero = hn::Zero(kF32);
   const F32 one = set_f32(1);
   const F32 free_step = load_part(block.free_step_mm, lane);
-  const F32 imbalance = hn::Max(crowding.total - (crowding.ahead + crowding.ahead), zero);
-  const F32 headway_step = compute_headway_step(block, sums.headway, lane) - imbalance * set_f32(kBrakingMm);
+  const F32 imbalance = crowding.imbalance;
+  const F32 headway_step =
+      compute_headway_step(block, sums.headway_mm, lane) - imbalance * set_f32(kBrakingMm);
   const F32 slowdown = one + crowding.ahead * set_f32(block.is_escalator ? 0 : kCrowdSlowdown);
   const F32 jam = crowding.ahead * crowding.ahead * set_f32(1 / (kJamCrowding * kJamCrowding));
   const F32 step = clamp_lanes(headway_step, zero, free_step / slowdown) * hn::Max(one - jam * jam, zero);
@@ -165,32 +175,38 @@ HWY_INLINE F32 compute_forward_step(const Block& block, const PairSums& sums, si
 
 /// The target step to the right of `direction`.
 HWY_INLINE F32 compute_sidestep(const Block& block, const PairSums& sums, size_t lane,
-                                const Crowding& crowding, const PartVector& direction) {
+                                const PartVector& direction) {
   const F32 progress = hn::Max(compute_dot_product(direction, load_last_step(block, lane)), hn::Zero(kF32));
-  const F32 excess_crowding = hn::Max(crowding.total - set_f32(kStreamCrowding), hn::Zero(kF32));
+  const F32 excess_count = hn::Max(sums.weighted_count - set_f32(kStreamNeighborCount), hn::Zero(kF32));
   const F32 max_sidestep =
-      set_f32(kMaxSidestepMm) / (set_f32(1) + progress * excess_crowding * set_f32(kStreamInertia));
-  const F32 agility = hn::Max(
-      set_f32(kMaxAgility) - crowding.total * set_f32((kMaxAgility - 1) / kAgilityCrowding), set_f32(1));
-  return clamp_lanes(sums.sidestep * set_f32(kSidestepMm / kSidestepUnit) * agility, hn::Neg(max_sidestep),
+      set_f32(kMaxSidestepMm) / (set_f32(1) + progress * excess_count * set_f32(kStreamInertia));
+  const F32 agility =
+      hn::Max(set_f32(kMaxAgility) - sums.weighted_count * set_f32((kMaxAgility - 1) / kAgilityNeighborCount),
+              set_f32(1));
+  const F32 leftward_moment = direction.x * sums.moment.y - direction.y * sums.moment.x;
+  return clamp_lanes(sums.sidestep_mm * agility + leftward_moment * set_f32(kSpreadMm), hn::Neg(max_sidestep),
                      max_sidestep);
 }
 
 /// The step that a pedestrian would take without inertia.
 HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& sums, size_t lane,
-                                          const PartVector& direction, const PartVector& wall_repulsion) {
-  const Crowding crowding = {sums.crowding * set_f32(2 / kCrowdingUnit),
-                             sums.total_crowding * set_f32(2 / kCrowdingUnit)};
-  const auto is_ranked = load_part(block.rank, lane) > set_f32(kRetreatingRank);
+                                          const PartVector& direction, const PartVector& wall_repulsion,
+                                          Tick tick) {
+  const Crowding crowding = compute_crowding(sums, direction);
+  const F32 rank = load_part(block.rank, lane);
+  const auto is_ranked = rank > set_f32(kRetreatingRank);
   F32 forward = compute_forward_step(block, sums, lane, crowding);
   forward = hn::IfThenElse(is_ranked, hn::Max(forward, set_f32(kRankedStepMm)), forward);
   forward = hn::IfThenElse(make_mask(kF32, block.retreating_lanes >> lane), set_f32(-kRankedStepMm), forward);
-  const F32 rightward = compute_sidestep(block, sums, lane, crowding, direction);
+  const auto is_detouring = hn::And(hn::And(is_ranked, rank < set_f32(kDominantRank)),
+                                    sums.weighted_count < set_f32(kDetourNeighborCount));
+  const F32 rightward =
+      hn::IfThenElse(is_detouring, set_f32(tick / kDetourTicks % 2 == 0 ? kRankedStepMm : -kRankedStepMm),
+                     compute_sidestep(block, sums, lane, direction));
   PartVector target = {direction.x * forward + direction.y * rightward,
                        direction.y * forward - direction.x * rightward};
 
-  const F32 compression = sums.compression * set_f32(1 / kCompressionUnit);
-  const F32 squared_compression = compression * compression;
+  const F32 squared_compression = sums.compression * sums.compression;
   const F32 stiffness = set_f32(1) + squared_compression * squared_compression * set_f32(kBodyStiffening);
   target = add_scaled(
       target,
@@ -213,7 +229,7 @@ HWY_INLINE PartVector relax_step(const Block& block, const PairSums& sums, size_
                                  const PartVector& target, const ObstacleContact& wall) {
   const PartVector last = load_last_step(block, lane);
   const F32 free_step = load_part(block.free_step_mm, lane);
-  const auto is_exact = hn::Or(sums.neighbor_counts < set_f32(kQuantizedNeighborCount),
+  const auto is_exact = hn::Or(sums.weighted_count < set_f32(kQuantizedNeighborCount),
                                free_step < set_f32(kQuantizedFreeStepMm));
   const auto relax_axis = [&](F32 last_step, F32 target_step) HWY_ATTR {
     const F32 difference = target_step - last_step;
@@ -256,25 +272,24 @@ HWY_INLINE size_t propose_part_steps(BlockContext& context, Block& block, const 
                                      size_t first_constraint) {
   const size_t lane = part.first_lane;
   find_candidates(context, block, part);
-  PairSums sums = {};
+  PairSums sums;
   StepConstraint* const walls = sum_pair_terms(context, block, part, first_constraint, sums);
-  hn::Store(hn::ConvertTo(kI32, sums.neighbor_counts), kI32, block.neighbor_counts.data() + lane);
   StepConstraint* walls_end = walls;
   const ObstacleContact wall = apply_obstacles(context, block, part, walls_end);
-  const PartVector target = compute_target_step(block, sums, lane, load_direction(block, lane),
-                                                compute_wall_repulsion({walls, walls_end}, wall));
+  const PartVector target =
+      compute_target_step(block, sums, lane, load_direction(block, lane),
+                          compute_wall_repulsion({walls, walls_end}, wall), context.tick);
   const PartVector step = relax_step(block, sums, lane, target, wall);
   const auto is_mobile = make_mask(kF32, block.walking_lanes >> lane | sums.disturbed_lanes);
   hn::Store(hn::IfThenElseZero(is_mobile, step.x), kF32, block.proposed_step_x.data() + lane);
   hn::Store(hn::IfThenElseZero(is_mobile, step.y), kF32, block.proposed_step_y.data() + lane);
   if (context.is_stall_due) {
     const auto is_queued =
-        hn::Or(compute_headway_step(block, sums.queue_headway, lane) < set_f32(kQueuedStepMm),
-               sums.queue_crowding > set_f32(kQueuedCrowding * kCrowdingUnit / 2));
+        hn::Or(compute_headway_step(block, sums.queue_headway_mm, lane) < set_f32(kQueuedStepMm),
+               sums.queue_weight > set_f32(kQueuedWeight));
     block.queued_lanes |= get_lane_set(kF32, is_queued) << lane;
-    const auto is_opposed =
-        sums.crowding - sums.queue_crowding > set_f32(kOpposedCrowding * kCrowdingUnit / 2);
-    block.opposed_lanes |= get_lane_set(kF32, is_opposed) << lane;
+    const auto is_opposed = sums.front_weight - sums.queue_weight > set_f32(kOpposedWeight);
+    block.opposed_lanes |= (get_lane_set(kF32, is_opposed) << lane) & block.walking_lanes;
   }
   return walls_end - context.constraints.data();
 }

@@ -167,7 +167,9 @@ class LanePacker {
   Mask32 mask_;
 #else
   HWY_INLINE explicit LanePacker(Mask32 mask)
-      : lanes_(get_lane_set(kI32, mask)), lane_numbers_(hn::Load(kI32, kLaneNumbers[lanes_].data())) {}
+      : lanes_(get_lane_set(kI32, mask)),
+        lane_numbers_(hn::PromoteTo(
+            kI32, hn::Load(hn::Rebind<uint8_t, decltype(kI32)>(), kLaneNumbers[lanes_].data()))) {}
 
   HWY_INLINE size_t count_lanes() const { return hwy::PopCount(lanes_); }
 
@@ -182,10 +184,10 @@ class LanePacker {
  private:
   /// For each set of lanes, its members in ascending order.
   alignas(64) static constexpr auto kLaneNumbers = [] {
-    std::array<std::array<int32_t, kPartLaneCount>, 1 << kPartLaneCount> numbers{};
+    std::array<std::array<uint8_t, kPartLaneCount>, 1 << kPartLaneCount> numbers{};
     for (size_t lanes = 0; lanes < numbers.size(); ++lanes) {
       for (size_t lane = 0, count = 0; lane < kPartLaneCount; ++lane) {
-        if (has_lane(lanes, lane)) numbers[lanes][count++] = static_cast<int32_t>(lane);
+        if (has_lane(lanes, lane)) numbers[lanes][count++] = static_cast<uint8_t>(lane);
       }
     }
     return numbers;
@@ -199,7 +201,8 @@ class LanePacker {
 /// Builds a list of indices, one vector of consecutive ones at a time.
 class IndexListWriter {
  public:
-  HWY_INLINE explicit IndexListWriter(AlignedVector<int32_t>& storage) : begin_(storage.data()), end_(begin_) {}
+  HWY_INLINE explicit IndexListWriter(AlignedVector<int32_t>& storage)
+      : begin_(storage.data()), end_(begin_) {}
 
   HWY_INLINE void append_lanes(I32 first_index, Mask32 mask) {
     const LanePacker selected(mask);
@@ -212,7 +215,7 @@ class IndexListWriter {
   /// The list with an even length, completed by `filler` if necessary.
   HWY_INLINE std::span<const int32_t> complete_pairs(size_t filler) {
     *end_ = static_cast<int32_t>(filler);
-    return {begin_, end_ + (end_ - begin_) % 2};
+    return {begin_, end_ + ((end_ - begin_) & 1)};
   }
 
  private:

@@ -43,15 +43,16 @@ HWY_INLINE I16 round_step(I16 scaled_step) {
 /// The lanes whose step, in millimetres, violates one of `constraints`.
 HWY_INLINE auto find_violations(std::span<const StepConstraint> constraints, I16 step_x, I16 step_y) {
   static_assert(kStepScale == 1 << 6);
-  const I16 scaled_x = hn::ShiftLeft<6>(step_x);
-  const I16 scaled_y = hn::ShiftLeft<6>(step_y);
-  I16 max_excess = hn::Zero(kI16);
+  // The products are rounded down, so the step is negated.
+  const I16 back_x = hn::ShiftLeft<6>(hn::Neg(step_x));
+  const I16 back_y = hn::ShiftLeft<6>(hn::Neg(step_y));
+  I16 min_slack = hn::Zero(kI16);
   for (const StepConstraint& constraint : constraints) {
-    const I16 approach = hn::SaturatedAdd(multiply_q15(scaled_x, load_halves(constraint.normal_x)),
-                                          multiply_q15(scaled_y, load_halves(constraint.normal_y)));
-    max_excess = hn::Max(max_excess, hn::SaturatedSub(approach, load_halves(constraint.limit)));
+    const I16 retreat = hn::MulHigh(back_x, load_halves(constraint.normal_x)) +
+                        hn::MulHigh(back_y, load_halves(constraint.normal_y));
+    min_slack = hn::Min(min_slack, hn::SaturatedAdd(retreat, load_halves(constraint.limit)));
   }
-  return to_pairs(max_excess) > hn::Zero(kI32);
+  return to_pairs(min_slack) != hn::Zero(kI32);
 }
 
 /// The ends of the steps, in millimetres from the first corner of the block's box.
@@ -133,12 +134,13 @@ HWY_INLINE std::span<StepConstraint> keep_tight_constraints(std::span<StepConstr
     const I16 normal_x = load_halves(constraint.normal_x);
     const I16 normal_y = load_halves(constraint.normal_y);
     const I16 limit = load_halves(constraint.limit);
-    const I16 max_approach = hn::SaturatedAdd(multiply_q15(max_step, hn::Abs(normal_x)),
-                                              multiply_q15(max_step, hn::Abs(normal_y)));
+    // The approach of a step is rounded up twice, and this bound is rounded down twice.
+    const I16 max_approach = to_signed(hn::MulHigh(to_unsigned(max_step), to_unsigned(hn::Abs(normal_x))) +
+                                       hn::MulHigh(to_unsigned(max_step), to_unsigned(hn::Abs(normal_y))));
     store_halves(normal_x, constraints[count].normal_x);
     store_halves(normal_y, constraints[count].normal_y);
     store_halves(limit, constraints[count].limit);
-    count += hn::AllFalse(kI16, hn::And(halves, max_approach > limit)) ? 0 : 1;
+    count += hn::AllFalse(kI16, hn::And(halves, max_approach > limit - set_i16(2))) ? 0 : 1;
   }
   return constraints.first(count);
 }

@@ -53,14 +53,17 @@ HWY_INLINE I32 compute_squared_gap(I16 positions, I16 half_size) {
 
 /// Exceeds the squared scaled length of every offset that compute_coarse_square puts below `range_mm`.
 HWY_INLINE I32 set_squared_range(int32_t range_mm) {
-  return set_i32((range_mm * range_mm + 2 * 4096) * kPositionScale * kPositionScale);
+  int32_t square = (range_mm * range_mm + 2 * 4096) * kPositionScale * kPositionScale;
+  // GCC compiles a comparison with a known constant to two instructions.
+  asm("" : "+r"(square));
+  return set_i32(square);
 }
 
 /// Appends the pedestrians of `windows` that are in range of the part's box.
 HWY_INLINE void append_candidates(BlockContext& context, const Part& part,
                                   std::span<const SlotRange> windows) {
   Candidates& candidates = context.candidates;
-  size_t slot_count = 0;
+  uint32_t slot_count = 0;
   for (const SlotRange& window : windows) slot_count += window.end - window.begin;
   candidates.reserve_candidates(slot_count);
   const Int16Pair* const grid_positions = context.grid.get_wrapped_positions();
@@ -75,20 +78,24 @@ HWY_INLINE void append_candidates(BlockContext& context, const Part& part,
   const I32 squared_range = set_squared_range(kInteractionRangeMm);
   size_t count = candidates.count;
   for (const SlotRange window : windows) {
-    // For each lane, the first slot of a vector in which it is past the window.
-    const I32 end_slots = set_i32(static_cast<int32_t>(window.end)) - hn::Iota(kI32, 0);
+    if (window.begin == window.end) continue;
     I32 first_slot = set_i32(static_cast<int32_t>(window.begin));
-    for (size_t slot = window.begin; slot < window.end; slot += kPartLaneCount) {
+    size_t slot = window.begin;
+    Mask32 is_kept;
+    do {
       const I16 offsets = load_pairs(grid_positions + slot) - center;
-      const LanePacker kept(
-          hn::And(first_slot < end_slots, compute_squared_gap(offsets, half_size) < squared_range));
+      is_kept = compute_squared_gap(offsets, half_size) < squared_range;
+      const LanePacker kept(is_kept);
       kept.store_packed(to_pairs(offsets), positions + count);
       kept.store_packed(hn::LoadU(kI32, grid_motions + slot), motions + count);
       kept.store_packed(hn::LoadU(kI32, grid_bodies + slot), bodies + count);
       kept.store_indices(first_slot, slots + count);
       count += kept.count_lanes();
       first_slot = first_slot + set_i32(kPartLaneCount);
-    }
+      slot += kPartLaneCount;
+    } while (slot < window.end);
+    // Removes those past the end of the window.
+    count -= hwy::PopCount(get_lane_set(kI32, is_kept) >> (window.end + kPartLaneCount - slot));
   }
   // The part's centre fills the last vector, which the sight tests read whole.
   hn::StoreU(hn::Zero(kI32), kI32, positions + count);

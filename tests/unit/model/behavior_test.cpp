@@ -81,6 +81,34 @@ TEST(Range, NeighborCountsUpTo3Metres) {
   EXPECT_NE(step_once(7.9).first, alone.first);
 }
 
+/// The first step of a walker that starts in a tick without periodic rules, 1.3 m behind someone who stands.
+/// Another 19 stand on an arc of `radius` round it, whose middle is `angle` to the left of its direction.
+Point2 step_beside_arc(double radius, double angle) {
+  ScenarioSketch sketch = make_hall();
+  sketch.add_individuals("walker", "floor", {{5, 5}}, "profile: steady, start_delay: 0.3");
+  ScenarioSketch::Ring positions = {{6.3, 5}};
+  for (int index = -9; index <= 9; ++index) {
+    const double direction = angle + index * 0.11;
+    positions.push_back({5 + radius * std::cos(direction), 5 + radius * std::sin(direction)});
+  }
+  sketch.add_individuals("bystanders", "floor", positions, "start_delay: 100");
+  CrowdSimulation simulation(sketch.format_scenario(60));
+  simulation.advance_to_tick(4);
+  return {simulation.find_entity(0)->vx, simulation.find_entity(0)->vy};
+}
+
+TEST(Range, DistantNeighborsActFromEveryDirection) {
+  constexpr double kLeft = std::numbers::pi / 2;
+  const Point2 baseline = step_beside_arc(4, 0);
+  for (int quadrant = 0; quadrant < 4; ++quadrant) {
+    EXPECT_EQ(step_beside_arc(3.003, quadrant * kLeft), baseline) << "quadrant " << quadrant;
+  }
+  EXPECT_GT(step_beside_arc(2.9, 2 * kLeft).x, baseline.x);
+  EXPECT_LT(step_beside_arc(2.9, 0).x, baseline.x);
+  EXPECT_LT(step_beside_arc(2.9, kLeft).y, baseline.y);
+  EXPECT_GT(step_beside_arc(2.9, -kLeft).y, baseline.y);
+}
+
 TEST(PreMovement, WalkerStartsOnTimeAndReachesFreeSpeed) {
   ScenarioSketch sketch = make_hall();
   sketch.add_individuals("walker", "floor", {{5, 5}}, "profile: steady, start_delay: 12.3");
