@@ -65,7 +65,7 @@ struct LoadReport {
   bool operator==(const LoadReport&) const = default;
 };
 
-/// How evenly the nodes are loaded, by the latest report of each.
+/// How evenly the nodes that have regions are loaded, by the latest report of each.
 struct LoadBalance {
   /// A node's cost divided by its speed, relative to a perfect balance.
   double p95_load = 0;
@@ -76,6 +76,8 @@ struct LoadBalance {
   Tick ghost_heavy_ticks = 0;
   double mean_peer_count = 0;
   uint32_t max_peer_count = 0;
+  /// The other nodes; measure_balance leaves it zero.
+  uint32_t idle_node_count = 0;
 };
 
 /// `speeds` has the speed of the node of each report.

@@ -71,11 +71,13 @@ void NodeCapacities::update_capacities(const NodeTable& table, Tick tick) {
     if (record.report.tick + 2 * kLoadReportIntervalTicks <= tick) record.report = {};
     record.ghost_heavy_ticks = record.report.is_ghost_heavy() ? record.ghost_heavy_ticks + elapsed_ticks : 0;
     ghost_heavy_ticks = std::max(ghost_heavy_ticks, record.ghost_heavy_ticks);
+    if (record.report.completed_cost == 0) continue;
     reports.push_back(record.report);
     speeds.push_back(record.speed * node.thread_count);
   }
   balance_ = measure_balance(reports, speeds);
   balance_.ghost_heavy_ticks = ghost_heavy_ticks;
+  balance_.idle_node_count = table.get_nodes().size() - reports.size();
 }
 
 void NodeCapacities::update_speeds(const NodeTable& table, Tick elapsed_ticks) {
@@ -112,8 +114,7 @@ std::vector<double> NodeCapacities::list_capacities(const NodeTable& table) {
   std::vector<double> capacities;
   for (const PlannerNode& node : table.get_nodes()) {
     const NodeRecord& record = records_[node.id];
-    capacities.push_back(std::min(record.speed, record.get_capacity_limit(tick_)) *
-                         node.thread_count);
+    capacities.push_back(std::min(record.speed, record.get_capacity_limit(tick_)) * node.thread_count);
   }
   return capacities;
 }

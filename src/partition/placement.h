@@ -15,6 +15,8 @@ struct PlacementProblem {
   std::vector<uint32_t> owners;
   /// Per node; positive.
   std::vector<double> speeds;
+  /// Per node: NodeTable::get_hosts.
+  std::vector<uint32_t> hosts;
   /// Per region: the cost below which a range at its location receives more ghosts than it owns entities.
   std::vector<double> min_range_costs;
 };

@@ -122,7 +122,8 @@ struct Planner::State {
     const double node_cost = std::max(1.0, known_cost / static_cast<double>(region_counts.size()));
     // Both options ask for a fine partition, whatever it costs.
     const bool limits_ghosts = !options.is_change_forced && split_rule.threshold >= kMinAdaptiveThreshold;
-    PlacementProblem problem = {.speeds = capacities.list_capacities(node_table)};
+    PlacementProblem problem = {.speeds = capacities.list_capacities(node_table),
+                                .hosts = node_table.get_hosts()};
     for (const Leaf& leaf : tree.get_leaves()) {
       problem.costs.push_back(leaf.has_load ? leaf.forecast_cost(forecast_ticks)
                                             : node_cost / region_counts[leaf.region.owner]);

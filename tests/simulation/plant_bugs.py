@@ -60,7 +60,7 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     ),
     "narrow_ghost_band": (
         "partition/peers.cpp",
-        [("source.bounds.get_grown(distance).intersects", "source.bounds.get_grown(1000).intersects")],
+        [("{region.bounds.get_grown(kInteractionRangeMm)}", "{region.bounds.get_grown(1000)}")],
     ),
     "mixed_tick_read": (
         "protocol/node/record_stores.cpp",

@@ -270,7 +270,7 @@ TEST_F(PlannerTest, ThrottledNodeThatLooksFastWithLittleWorkIsTriedEverMoreRarel
 
 TEST_F(PlannerTest, RangesGrowOnlyWhereTheyHaveMoreGhostsThanEntities) {
   get_min_range_size_ = [](const Box3& bounds) {
-    return bounds.intersects(make_square(5000, 300, 130)) ? 14'000 : 3000;
+    return bounds.intersects(make_square(5000, 300, 90)) ? 14'000 : 3000;
   };
   start_planner(100);
   run_ticks(10);
@@ -282,6 +282,30 @@ TEST_F(PlannerTest, RangesGrowOnlyWhereTheyHaveMoreGhostsThanEntities) {
   EXPECT_LE(map_count_, map_count + 2);
   EXPECT_LT(planner_->get_balance().p95_load, 1.25);
   EXPECT_GT(planner_->get_balance().max_load, 1.4);
+  EXPECT_EQ(planner_->get_balance().idle_node_count, 0);
+}
+
+TEST_F(PlannerTest, LargerHotSpotsKeepTheBalanceOfTheActiveNodesAndIdleEachHostEvenly) {
+  for (const int32_t side_m : {130, 170, 300}) {
+    get_min_range_size_ = [side_m](const Box3& bounds) {
+      return bounds.intersects(make_square(5000, 300, side_m)) ? 14'000 : 3000;
+    };
+    pending_maps_.clear();
+    start_planner(100, {}, 10);
+    run_ticks(100);
+    map_count_ = 0;
+    for (int sample = 0; sample < 100; ++sample) {
+      run_ticks(10);
+      ASSERT_LE(planner_->get_balance().ghost_heavy_ticks, 40) << side_m;
+    }
+    EXPECT_LT(planner_->get_balance().p95_load, 1.25) << side_m;
+    // Idle nodes return one by one as the estimates decay; the interval would allow 100 maps.
+    EXPECT_LE(map_count_, 33) << side_m;
+  }
+  std::map<NodeId, int> active_counts;
+  for (const auto& [node, report] : make_reports()) ++active_counts[node / 10];
+  EXPECT_GT(planner_->get_balance().idle_node_count, 20);
+  for (const auto& [host, count] : active_counts) EXPECT_NEAR(count, active_counts[0], 1);
 }
 
 TEST_F(PlannerTest, FewerNodesAreUsedWhileEveryRangeIsTooSmallForItsGhosts) {
@@ -321,7 +345,8 @@ TEST_F(PlannerTest, IdleNodeTakesOverFromTheLastActiveNode) {
   start_planner(3);
   run_ticks(400);
   ASSERT_EQ(make_reports().size(), 1);
-  std::erase_if(nodes_, [&](const PlannerNode& node) { return node.id == map_->get_regions().front().owner; });
+  std::erase_if(nodes_,
+                [&](const PlannerNode& node) { return node.id == map_->get_regions().front().owner; });
   check_map(*planner_->plan_recovery_map(*map_, nodes_));
 }
 
