@@ -9,7 +9,7 @@ namespace {
 
 /// Larger batches read fewer ghosts per entity, and smaller ones fit a core's cache
 /// (journal/committed-step.md).
-constexpr size_t kMaxBatchEntityCount = 20480;
+constexpr size_t kMaxBatchEntityCount = 12288;
 constexpr size_t kMaxBatchRegionCount = 48;
 constexpr size_t kMinBatchesPerThread = 4;
 
