@@ -23,7 +23,7 @@ struct SegmentOffsets {
   F32 squared_distance;
 };
 
-HWY_INLINE SegmentOffsets compute_offsets(const Block& block, size_t lane, const Segment& segment) {
+HWY_INLINE SegmentOffsets compute_offsets(const Block& block, size_t lane, const UnitSegment& segment) {
   const F32 x = hn::ConvertTo(kF32, load_integers(block.x, lane) - set_i32(segment.start.x));
   const F32 y = hn::ConvertTo(kF32, load_integers(block.y, lane) - set_i32(segment.start.y));
   const F32 direction_x = set_f32(segment.direction_x);
@@ -41,7 +41,7 @@ HWY_INLINE F32 set_squared_bound(int32_t range_mm, float tolerance_mm) {
 
 }  // namespace
 
-size_t find_nearby_segments(const Block& block, const BoxList& boxes, const Segment* segments,
+size_t find_nearby_segments(const Block& block, const BoxList& boxes, const UnitSegment* segments,
                             int32_t close_range_mm, int32_t* indices, SegmentLanes* lanes) {
   const Box2 box = block.box.get_grown(kInteractionRangeMm);
   size_t count = 0;
@@ -61,7 +61,7 @@ size_t find_nearby_segments(const Block& block, const BoxList& boxes, const Segm
   const F32 close_bound = set_squared_bound(close_range_mm, kToleranceMm);
   const size_t agent_count = block.agent_count;
   for (size_t index = 0; index < count; ++index) {
-    const Segment segment = segments[indices[index]];
+    const UnitSegment segment = segments[indices[index]];
     SegmentLanes sets;
     for (size_t lane = 0; lane < agent_count; lane += kPartLaneCount) {
       const SegmentOffsets offsets = compute_offsets(block, lane, segment);
@@ -77,7 +77,7 @@ size_t find_nearby_segments(const Block& block, const BoxList& boxes, const Segm
   return count;
 }
 
-LaneSet find_close_lanes(const Block& block, const Segment& segment, int32_t range_mm) {
+LaneSet find_close_lanes(const Block& block, const UnitSegment& segment, int32_t range_mm) {
   const F32 bound = set_squared_bound(range_mm, compute_tolerance_mm(segment.length_mm));
   LaneSet lanes = 0;
   for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
@@ -95,12 +95,12 @@ namespace throng {
 HWY_EXPORT(find_nearby_segments);
 HWY_EXPORT(find_close_lanes);
 
-size_t find_nearby_segments(const Block& block, const BoxList& boxes, const Segment* segments,
+size_t find_nearby_segments(const Block& block, const BoxList& boxes, const UnitSegment* segments,
                             int32_t close_range_mm, int32_t* indices, SegmentLanes* lanes) {
   return HWY_DYNAMIC_DISPATCH(find_nearby_segments)(block, boxes, segments, close_range_mm, indices, lanes);
 }
 
-LaneSet find_close_lanes(const Block& block, const Segment& segment, int32_t range_mm) {
+LaneSet find_close_lanes(const Block& block, const UnitSegment& segment, int32_t range_mm) {
   return HWY_DYNAMIC_DISPATCH(find_close_lanes)(block, segment, range_mm);
 }
 

@@ -14,7 +14,7 @@ namespace throng {
 
 struct Block;
 
-struct Segment {
+struct UnitSegment {
   Point2 start;
   /// A unit vector.
   float direction_x = 0;
@@ -43,10 +43,10 @@ struct SegmentLanes {
 
 /// For each segment of `boxes` that may be within kInteractionRangeMm of `block`, in order, writes its index
 /// and its lanes. Returns their number. Both outputs are as long as the arrays of `boxes`.
-size_t find_nearby_segments(const Block& block, const BoxList& boxes, const Segment* segments,
+size_t find_nearby_segments(const Block& block, const BoxList& boxes, const UnitSegment* segments,
                             int32_t close_range_mm, int32_t* indices, SegmentLanes* lanes);
 
 /// The lanes whose pedestrian is within `range_mm` of `segment`.
-LaneSet find_close_lanes(const Block& block, const Segment& segment, int32_t range_mm);
+LaneSet find_close_lanes(const Block& block, const UnitSegment& segment, int32_t range_mm);
 
 }  // namespace throng

@@ -264,10 +264,10 @@ class PedestrianStepper {
     LaneSet all_lanes = 0;
     std::erase_if(capsules, [&](uint32_t index) {
       const auto& [axis, radius_mm] = footprint.get_capsule(index);
-      const Segment segment = {{axis.start.x, axis.start.y},
-                               axis.direction_x,
-                               axis.direction_y,
-                               static_cast<float>(axis.length_mm)};
+      const UnitSegment segment = {{axis.start.x, axis.start.y},
+                                   axis.direction_x,
+                                   axis.direction_y,
+                                   static_cast<float>(axis.length_mm)};
       const LaneSet lanes = find_close_lanes(block_, segment, radius_mm + rules_.max_step_mm);
       all_lanes |= lanes;
       return lanes == 0;

@@ -22,7 +22,7 @@ bool may_face(const Barrier& barrier, const Box2& box) {
              (std::abs(edge_x) + std::abs(edge_y)) * kInteractionRangeMm;
 }
 
-Segment make_segment(const Barrier& barrier) {
+UnitSegment make_segment(const Barrier& barrier) {
   const auto x = static_cast<float>(barrier.end.x - barrier.start.x);
   const auto y = static_cast<float>(barrier.end.y - barrier.start.y);
   const float length_mm = std::sqrt(x * x + y * y);

@@ -89,7 +89,7 @@ class Surroundings {
   uint32_t surface_ = 0;
   /// The results of query_barriers and of select_barriers.
   std::vector<CachedBarrier> cached_barriers_;
-  std::vector<Segment> cached_segments_;
+  std::vector<UnitSegment> cached_segments_;
   BoxList selected_boxes_;
   std::vector<int32_t> nearby_indices_;
   std::vector<SegmentLanes> nearby_lanes_;
