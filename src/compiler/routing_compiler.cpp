@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <utility>
 
 #include "compiler/routing_patches.h"
@@ -102,6 +103,46 @@ void restrict_arrival(const Mesh& mesh, CellEdge side, uint32_t max_radius_mm, P
     port.usable_fractions[1] = std::max(kPortFractionScale - from_end, port.usable_fractions[0] + 1);
 }
 
+/// Sets the alias table of `triangles`, by Vose's method.
+void assign_aliases(std::span<ZoneTriangle> triangles) {
+  std::vector<double> weights;
+  for (const auto& [vertices, own_share, alias] : triangles)
+    weights.push_back(static_cast<double>(compute_orientation(vertices[0], vertices[1], vertices[2])));
+  const double mean =
+      std::accumulate(weights.begin(), weights.end(), 0.0) / static_cast<double>(weights.size());
+  std::vector<uint32_t> light;
+  std::vector<uint32_t> heavy;
+  for (uint32_t index = 0; index < weights.size(); ++index)
+    (weights[index] < mean ? light : heavy).push_back(index);
+  while (!light.empty() && !heavy.empty()) {
+    const uint32_t index = light.back();
+    const uint32_t alias = heavy.back();
+    light.pop_back();
+    triangles[index].own_share = static_cast<uint32_t>(weights[index] / mean * triangles[index].own_share);
+    triangles[index].alias = alias;
+    weights[alias] -= mean - weights[index];
+    if (weights[alias] >= mean) continue;
+    light.push_back(alias);
+    heavy.pop_back();
+  }
+}
+
+/// Appends the triangles of the zone that consists of `patches`.
+void append_zone_triangles(const Mesh& mesh, const RouteGraph& graph, std::span<const uint32_t> patches,
+                           std::vector<ZoneTriangle>& triangles) {
+  const size_t first_triangle = triangles.size();
+  for (const uint32_t patch : patches) {
+    for (const uint32_t cell : graph.get_cells(graph.patches[patch])) {
+      const Point2 apex = mesh.get_edges(cell).front().start;
+      for (const Edge& edge : mesh.get_edges(cell)) {
+        if (compute_orientation(apex, edge.start, edge.end) > 0)
+          triangles.push_back({{apex, edge.start, edge.end}});
+      }
+    }
+  }
+  assign_aliases(std::span(triangles).subspan(first_triangle));
+}
+
 class RouteGraphBuilder {
  public:
   RouteGraphBuilder(const World& world, ThreadPool& pool)
@@ -115,14 +156,23 @@ class RouteGraphBuilder {
     }
     add_costs();
     add_bottlenecks();
-    add_area_cells();
+    add_areas();
     write_route_graph(get_graph(), writer);
   }
 
  private:
   RouteGraph get_graph() const {
-    return {cell_slots_,  patches_,           patch_cells_, ports_,          costs_,
-            bottlenecks_, area_cell_offsets_, area_cells_,  min_cost_factor_};
+    return {cell_slots_,
+            patches_,
+            patch_cells_,
+            ports_,
+            costs_,
+            bottlenecks_,
+            area_patch_offsets_,
+            area_patches_,
+            zone_triangle_offsets_,
+            zone_triangles_,
+            min_cost_factor_};
   }
 
   void add_patches() {
@@ -279,26 +329,20 @@ class RouteGraphBuilder {
     });
   }
 
-  void add_area_cells() {
-    std::vector<std::vector<uint32_t>> areas(world_.get_closables().exit_count +
-                                             world_.get_header().zone_count);
-    for (uint32_t cell = 0; cell < mesh_.cells.size(); ++cell) {
-      for (const uint32_t area : mesh_.get_areas(cell)) areas[area].push_back(cell);
+  void add_areas() {
+    const uint32_t exit_count = world_.get_closables().exit_count;
+    std::vector<std::vector<uint32_t>> areas(exit_count + world_.get_header().zone_count);
+    for (uint32_t patch = 0; patch < patches_.size(); ++patch) {
+      for (const uint32_t area : mesh_.get_areas(patch_cells_[patches_[patch].first_cell]))
+        areas[area].push_back(patch);
     }
-    area_cell_offsets_.push_back(0);
-    for (const std::vector<uint32_t>& cells : areas) {
-      std::vector<double> sums;
-      double sum = 0;
-      for (const uint32_t cell : cells) {
-        const std::span<const Edge> edges = mesh_.get_edges(cell);
-        for (const Edge& edge : edges)
-          sum += static_cast<double>(compute_orientation(edges[0].start, edge.start, edge.end));
-        sums.push_back(sum);
-      }
-      for (size_t index = 0; index < cells.size(); ++index) {
-        area_cells_.push_back({cells[index], static_cast<uint32_t>(sums[index] / sum * UINT32_MAX)});
-      }
-      area_cell_offsets_.push_back(area_cells_.size());
+    for (const std::vector<uint32_t>& patches : areas) {
+      area_patches_.insert(area_patches_.end(), patches.begin(), patches.end());
+      area_patch_offsets_.push_back(area_patches_.size());
+    }
+    for (const std::vector<uint32_t>& patches : std::span(areas).subspan(exit_count)) {
+      append_zone_triangles(mesh_, get_graph(), patches, zone_triangles_);
+      zone_triangle_offsets_.push_back(zone_triangles_.size());
     }
   }
 
@@ -313,8 +357,10 @@ class RouteGraphBuilder {
   size_t cost_count_ = 0;
   std::vector<uint32_t> costs_;
   std::vector<Bottleneck> bottlenecks_;
-  std::vector<uint32_t> area_cell_offsets_;
-  std::vector<AreaCell> area_cells_;
+  std::vector<uint32_t> area_patch_offsets_ = {0};
+  std::vector<uint32_t> area_patches_;
+  std::vector<uint32_t> zone_triangle_offsets_ = {0};
+  std::vector<ZoneTriangle> zone_triangles_;
   float min_cost_factor_ = 1;
 };
 

@@ -13,8 +13,8 @@ constexpr int32_t kFocusMarginMm = 60000;
 }  // namespace
 
 PortSearch::PortSearch(const RouteGraph& graph, std::span<const uint32_t> arrival_ports,
-                       const RouteTarget& destination, ClosureDependencies dependencies)
-    : graph_(graph), destination_(destination), dependencies_(std::move(dependencies)) {
+                       const RouteTarget& destination, SearchScope scope, ClosureDependencies dependencies)
+    : graph_(graph), destination_(destination), scope_(scope), dependencies_(std::move(dependencies)) {
   for (const uint32_t port : arrival_ports) {
     const uint32_t patch = graph_.ports[port].patch;
     Page& page = ensure_page(patch);
@@ -31,7 +31,7 @@ std::vector<uint32_t> PortSearch::find_exit_costs(uint32_t patch) {
   set_focus(record.bounds);
   for (size_t batch_size = 4;; batch_size += batch_size / 4) {
     std::vector<uint32_t> costs = read_exit_costs(record);
-    const uint32_t limit = std::min(std::ranges::min(costs) + record.max_cost, kInfiniteCost - 1);
+    const uint32_t limit = std::min(std::ranges::min(costs) + record.max_cost, scope_.max_cost);
     const auto is_complete = [&] { return queue_.empty() || queue_.front().key > limit; };
     if (is_complete()) {
       std::ranges::replace_if(costs, [&](uint32_t cost) { return cost > limit; }, kInfiniteCost);
@@ -77,7 +77,9 @@ std::vector<uint32_t> PortSearch::read_exit_costs(const Patch& patch) {
 
 bool PortSearch::is_passable(const Port& port) {
   const uint16_t gap_mm = destination_.is_squeezing ? port.squeeze_gap_mm : port.gap_mm;
-  return gap_mm >= destination_.min_gap_mm && !dependencies_.read_is_closed(port.door_closable) &&
+  return gap_mm >= destination_.min_gap_mm &&
+         (scope_.room == kNoIndex || graph_.patches[port.patch].room == scope_.room) &&
+         !dependencies_.read_is_closed(port.door_closable) &&
          !dependencies_.read_is_closed(port.connector_closable);
 }
 

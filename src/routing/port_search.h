@@ -30,6 +30,14 @@ struct RouteTarget {
   }
 };
 
+/// The routes that a search considers.
+struct SearchScope {
+  /// They stay in this room, unless it is kNoIndex.
+  uint32_t room = kNoIndex;
+  /// From the port at which they leave a patch; below kInfiniteCost.
+  uint32_t max_cost = kInfiniteCost - 1;
+};
+
 /// A resumable, label-correcting A* search backwards from a destination; its queue holds whole patches. It
 /// advances only as far as the requested patches need, and because costs are integers, no result depends on
 /// the earlier requests.
@@ -37,7 +45,7 @@ class PortSearch {
  public:
   /// The destination is reached on entering a patch through one of `arrival_ports`.
   PortSearch(const RouteGraph& graph, std::span<const uint32_t> arrival_ports, const RouteTarget& destination,
-             ClosureDependencies dependencies);
+             SearchScope scope, ClosureDependencies dependencies);
 
   /// The cost to the destination on leaving `patch` through each of its ports. It is kInfiniteCost where
   /// there is no route, and where it exceeds the least by more than Patch::max_cost.
@@ -89,6 +97,7 @@ class PortSearch {
 
   const RouteGraph& graph_;
   RouteTarget destination_;
+  SearchScope scope_;
   ClosureDependencies dependencies_;
   /// By patch / kPatchesPerPage.
   std::unordered_map<uint32_t, Page> pages_;

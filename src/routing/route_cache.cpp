@@ -11,6 +11,8 @@ namespace {
 constexpr Tick kMinSearchLifetimeTicks = 128;
 constexpr size_t kSearchBytesPerLifetimeTick = 1024;
 constexpr int kPatchCountAhead = 8;
+/// A detour leads to a bottleneck within about 100 m, so a much longer route to one is never taken.
+constexpr uint32_t kMaxDetourCost = 200000;
 
 uint64_t allocate_cache_id() {
   static std::atomic<uint64_t> last_id = 0;
@@ -18,10 +20,8 @@ uint64_t allocate_cache_id() {
 }
 
 void append_area_ports(const RouteGraph& graph, uint32_t area, std::vector<uint32_t>& ports) {
-  for (const AreaCell& area_cell : graph.get_area_cells(area)) {
-    const CellSlot slot = graph.cell_slots[area_cell.cell];
-    if (slot.index != 0) continue;
-    const Patch& patch = graph.patches[slot.patch];
+  for (const uint32_t area_patch : graph.get_area_patches(area)) {
+    const Patch& patch = graph.patches[area_patch];
     for (uint32_t index = 0; index < patch.port_count; ++index) ports.push_back(patch.first_port + index);
   }
 }
@@ -105,6 +105,7 @@ std::unique_ptr<PortSearch> RouteCache::start_search(const RouteTarget& destinat
                                                      const ClosureState& state) const {
   ClosureDependencies dependencies(state, changing_closables_);
   std::vector<uint32_t> ports;
+  SearchScope scope;
   switch (destination.kind) {
     case RouteTarget::Kind::kExitSet:
       for (const uint32_t exit : world_.get_population().get_exits(destination.index)) {
@@ -118,9 +119,11 @@ std::unique_ptr<PortSearch> RouteCache::start_search(const RouteTarget& destinat
     case RouteTarget::Kind::kBottleneck:
       for (const Port& port : graph_.get_ports(graph_.bottlenecks[destination.index]))
         ports.push_back(port.twin);
+      scope = {graph_.patches[graph_.ports[graph_.bottlenecks[destination.index].first_port].patch].room,
+               kMaxDetourCost};
       break;
   }
-  return std::make_unique<PortSearch>(graph_, ports, destination, std::move(dependencies));
+  return std::make_unique<PortSearch>(graph_, ports, destination, scope, std::move(dependencies));
 }
 
 std::shared_ptr<RouteCache::SharedSearch> RouteCache::get_search(uint64_t key, Tick tick) {

@@ -15,8 +15,10 @@ void visit_sections(Graph& graph, Visitor&& visit) {
   visit("routing.ports", graph.ports);
   visit("routing.costs", graph.costs);
   visit("routing.bottlenecks", graph.bottlenecks);
-  visit("routing.area_cell_offsets", graph.area_cell_offsets);
-  visit("routing.area_cells", graph.area_cells);
+  visit("routing.area_patch_offsets", graph.area_patch_offsets);
+  visit("routing.area_patches", graph.area_patches);
+  visit("routing.zone_triangle_offsets", graph.zone_triangle_offsets);
+  visit("routing.zone_triangles", graph.zone_triangles);
 }
 
 }  // namespace

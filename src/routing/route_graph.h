@@ -94,11 +94,14 @@ struct CellSlot {
   uint32_t index = 0;
 };
 
-/// A cell of an exit or a zone, with the share of the area that it and the preceding cells cover, out of
-/// 2^32-1.
-struct AreaCell {
-  uint32_t cell = 0;
-  uint32_t cumulative_share = 0;
+/// A triangle of a zone, and an entry of the zone's alias table: a uniform choice among the entries, and then
+/// of `alias` or the entry itself, draws a triangle by area.
+struct ZoneTriangle {
+  std::array<Point2, 3> vertices;
+  /// The probability of the entry itself, out of 2^16.
+  uint32_t own_share = 1 << 16;
+  /// Among the triangles of the zone.
+  uint32_t alias = 0;
 };
 
 /// Views of the routing sections of a world file.
@@ -110,8 +113,10 @@ struct RouteGraph {
   std::span<const uint32_t> costs;
   std::span<const Bottleneck> bottlenecks;
   /// Indexed like the members of Mesh::area_set_members.
-  std::span<const uint32_t> area_cell_offsets;
-  std::span<const AreaCell> area_cells;
+  std::span<const uint32_t> area_patch_offsets;
+  std::span<const uint32_t> area_patches;
+  std::span<const uint32_t> zone_triangle_offsets;
+  std::span<const ZoneTriangle> zone_triangles;
   /// The least Port::cost_factor.
   float min_cost_factor = 1;
 
@@ -126,8 +131,12 @@ struct RouteGraph {
     return ports.subspan(owner.first_port, owner.port_count);
   }
 
-  std::span<const AreaCell> get_area_cells(uint32_t area) const {
-    return area_cells.subspan(area_cell_offsets[area], area_cell_offsets[area + 1] - area_cell_offsets[area]);
+  std::span<const uint32_t> get_area_patches(uint32_t area) const {
+    return area_patches.first(area_patch_offsets[area + 1]).subspan(area_patch_offsets[area]);
+  }
+
+  std::span<const ZoneTriangle> get_zone_triangles(uint32_t zone) const {
+    return zone_triangles.first(zone_triangle_offsets[zone + 1]).subspan(zone_triangle_offsets[zone]);
   }
 };
 

@@ -23,9 +23,12 @@ constexpr int kMinIntervalExponent = 1;
 constexpr int kMaxIntervalExponent = 7;
 /// The share of Steering::straight_distance_mm that a pedestrian may cover between revisions.
 constexpr float kStraightShare = 0.5F;
-/// The interval doubles for each of these that its free speed in mm/s exceeds its step in mm by: below 45%
-/// and 20% of its free speed.
-constexpr std::array<int32_t, 2> kSlowSpeedRatios = {22, 50};
+/// The same in a crowd, below kSteadySpeedPercent of its free speed, after a revision that kept the heading.
+constexpr float kSteadyStraightShare = 1;
+constexpr int32_t kSteadySpeedPercent = 70;
+/// The interval doubles for each of these that its free speed in mm/s exceeds its step in mm by: below 45%,
+/// 23% and 11% of its free speed.
+constexpr std::array<int32_t, 3> kSlowSpeedRatios = {22, 44, 88};
 /// From this Entity::stall on, a pedestrian is revised every 2^kStalledIntervalExponent ticks or sooner.
 constexpr uint8_t kRevisionStall = 8;
 constexpr int kStalledIntervalExponent = 4;
@@ -62,6 +65,8 @@ constexpr float kZoneArrivalMm = 500;
 constexpr float kZoneArrivalMmPerStall = 300;
 /// On its way there it tries a better position at most this often.
 constexpr Tick kZoneTrialInterval = 16;
+/// While it is stalled, it reviews its position only this often.
+constexpr Tick kStalledChoiceInterval = 64;
 
 /// The destinations to try, in order: whether through gaps that the body only just fits, and whether to any
 /// exit.
@@ -270,10 +275,14 @@ class Decision {
                                      RouteState::kOptionCount);
   }
 
+  bool is_slowed_by_crowd(int32_t speed_percent) const {
+    const int32_t step_mm = agent_.speed * speed_percent / (100 * kTicksPerSecond);
+    return state_.crowding == 3 && compute_squared_speed(agent_) <= step_mm * step_mm;
+  }
+
   bool is_queueing(int32_t speed_percent = kQueueSpeedPercent) const {
-    const int32_t queue_speed = agent_.speed * speed_percent / (100 * kTicksPerSecond);
     // It is queueing only once it has been free to move for a while.
-    return state_.crowding == 3 && compute_squared_speed(agent_) <= queue_speed * queue_speed &&
+    return is_slowed_by_crowd(speed_percent) &&
            tick_ >= world_.get_population().draw_start_delay(cohort_, seed_, agent_.id) + kDetourInterval;
   }
 
@@ -311,11 +320,16 @@ class Decision {
 
   void wait_in_zone(uint32_t zone) {
     if (state_.is_in_zone != 0 && state_.is_walking == 0) return;
-    const ZonePositions positions(view_, world_.get_closables().exit_count + zone, walker_,
+    const ZonePositions positions(view_, zone, walker_,
                                   draw_random_bits(seed_, agent_.id, kZonePurpose, agent_.stage));
     const uint32_t previous = state_.is_in_zone != 0 ? state_.get_option() : kNoIndex;
-    ZonePositions::Choice choice = positions.choose_position(previous);
-    if (tick_ % kZoneTrialInterval == 0)
+    // The frequent revisions of a stalled pedestrian are only for it to give up.
+    const bool is_choice_due =
+        previous == kNoIndex || agent_.stall < kRevisionStall || tick_ % kStalledChoiceInterval == 0;
+    ZonePositions::Choice choice =
+        is_choice_due ? positions.choose_position(previous)
+                      : ZonePositions::Choice{previous, positions.compute_position(previous)};
+    if (is_choice_due && tick_ % kZoneTrialInterval == 0)
       positions.try_candidate(mix_bits(traits_ + tick_) % ZonePositions::kCandidateCount, choice);
     state_.is_in_zone = 1;
     const FloatVector offset = compute_offset(walker_.position, choice.position);
@@ -335,13 +349,16 @@ class Decision {
   }
 
   void apply_steering(const Steering& steering) {
-    if (state_.is_walking == 0 ||
-        std::abs(wrap_angle(steering.direction - walker_.heading)) > kHeadingTolerances[state_.crowding]) {
-      agent_.heading = round_to_heading(steering.direction);
-    }
+    const bool is_steady =
+        state_.is_walking != 0 &&
+        std::abs(wrap_angle(steering.direction - walker_.heading)) <= kHeadingTolerances[state_.crowding];
+    if (!is_steady) agent_.heading = round_to_heading(steering.direction);
     state_.is_walking = 1;
+    const float share = is_steady && state_.is_in_zone == 0 && is_slowed_by_crowd(kSteadySpeedPercent)
+                            ? kSteadyStraightShare
+                            : kStraightShare;
     const auto straight_ticks = static_cast<uint32_t>(
-        kStraightShare * kTicksPerSecond * steering.straight_distance_mm / std::max<float>(agent_.speed, 1));
+        share * kTicksPerSecond * steering.straight_distance_mm / std::max<float>(agent_.speed, 1));
     state_.interval_exponent = std::clamp(static_cast<int>(std::bit_width(straight_ticks)) - 1,
                                           kMinIntervalExponent, kMaxIntervalExponent);
   }

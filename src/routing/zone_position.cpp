@@ -5,43 +5,55 @@
 #include "world/random.h"
 
 namespace throng {
+namespace {
 
-ZonePositions::ZonePositions(const RouteView& view, uint32_t area, const Walker& walker, uint64_t random_bits)
+/// A triangle of `cell`, between an edge and the mean of the vertices.
+std::array<Point2, 3> draw_cell_triangle(const Mesh& mesh, uint32_t cell, uint64_t random_bits) {
+  const std::span<const Edge> edges = mesh.get_edges(cell);
+  const Edge& base = edges[reduce_random_bits(random_bits, edges.size())];
+  const auto compute_mean = [&](int32_t Point2::* coordinate) {
+    int64_t sum = 0;
+    for (const Edge& edge : edges) sum += edge.start.*coordinate;
+    return static_cast<int32_t>(sum / std::ssize(edges));
+  };
+  return {{{compute_mean(&Point2::x), compute_mean(&Point2::y)}, base.start, base.end}};
+}
+
+const std::array<Point2, 3>& draw_zone_triangle(std::span<const ZoneTriangle> triangles,
+                                                uint64_t random_bits) {
+  const uint32_t index = reduce_random_bits(random_bits, triangles.size());
+  // An array, because a branch would be unpredictable.
+  const std::array options = {triangles[index].alias, index};
+  return triangles[options[static_cast<uint16_t>(random_bits) < triangles[index].own_share ? 1 : 0]].vertices;
+}
+
+Point2 draw_point(const std::array<Point2, 3>& triangle, uint64_t random_bits) {
+  constexpr int64_t kScale = 1 << 16;
+  const auto [low, high] =
+      std::minmax<int64_t>({static_cast<uint16_t>(random_bits), static_cast<uint16_t>(random_bits >> 16)});
+  const auto interpolate = [&](int32_t Point2::* coordinate) {
+    return static_cast<int32_t>((low * (triangle[0].*coordinate) + (high - low) * (triangle[1].*coordinate) +
+                                 (kScale - high) * (triangle[2].*coordinate)) /
+                                kScale);
+  };
+  return {interpolate(&Point2::x), interpolate(&Point2::y)};
+}
+
+}  // namespace
+
+ZonePositions::ZonePositions(const RouteView& view, uint32_t zone, const Walker& walker, uint64_t random_bits)
     : mesh_(view.get_mesh()),
-      graph_(view.get_graph()),
+      triangles_(view.get_graph().get_zone_triangles(zone)),
       state_(view.get_state()),
-      area_(area),
+      area_(view.get_world().get_closables().exit_count + zone),
       walker_(walker),
       random_bits_(random_bits) {}
 
 Point2 ZonePositions::compute_position(uint32_t candidate) const {
   const uint64_t bits = mix_bits(random_bits_ + candidate);
-  const auto cells = graph_.get_area_cells(area_);
-  const auto found =
-      std::ranges::lower_bound(cells, static_cast<uint32_t>(bits), {}, &AreaCell::cumulative_share);
-  const std::span<const Edge> edges = mesh_.get_edges(candidate == kOwnCell ? walker_.cell : found->cell);
-
-  const Point2 apex = edges[0].start;
-  const auto compute_area = [&](const Edge& edge) {
-    return static_cast<double>(compute_orientation(apex, edge.start, edge.end));
-  };
-  double remaining_area = 0;
-  for (const Edge& edge : edges) remaining_area += compute_area(edge);
-  remaining_area *= static_cast<double>(bits >> 48) / 65536;
-  const Edge* base = edges.data();
-  while (base != &edges.back() && (remaining_area -= compute_area(*base)) >= 0) ++base;
-
-  const uint64_t more_bits = mix_bits(bits);
-  int64_t first = static_cast<uint16_t>(more_bits);
-  int64_t second = static_cast<uint16_t>(more_bits >> 16);
-  if (first + second > 65536) {
-    first = 65536 - first;
-    second = 65536 - second;
-  }
-  const auto interpolate = [&](int32_t from, int32_t to_first, int32_t to_second) {
-    return from + static_cast<int32_t>((first * (to_first - from) + second * (to_second - from)) / 65536);
-  };
-  return {interpolate(apex.x, base->start.x, base->end.x), interpolate(apex.y, base->start.y, base->end.y)};
+  return draw_point(candidate == kOwnCell ? draw_cell_triangle(mesh_, walker_.cell, bits)
+                                          : draw_zone_triangle(triangles_, bits),
+                    mix_bits(bits));
 }
 
 bool ZonePositions::try_candidate(uint32_t candidate, Choice& choice) const {

@@ -15,8 +15,8 @@ class ZonePositions {
   /// A last resort after the others: a position in the pedestrian's own cell.
   static constexpr uint32_t kOwnCell = kCandidateCount;
 
-  /// `area` is the zone as a member of Mesh::area_set_members. `random_bits` is constant for the pedestrian.
-  ZonePositions(const RouteView& view, uint32_t area, const Walker& walker, uint64_t random_bits);
+  /// `random_bits` is constant for the pedestrian.
+  ZonePositions(const RouteView& view, uint32_t zone, const Walker& walker, uint64_t random_bits);
 
   struct Choice {
     uint32_t candidate = 0;
@@ -31,12 +31,13 @@ class ZonePositions {
   /// passes no closed door. Returns whether it did.
   bool try_candidate(uint32_t candidate, Choice& choice) const;
 
- private:
   Point2 compute_position(uint32_t candidate) const;
 
+ private:
   const Mesh& mesh_;
-  const RouteGraph& graph_;
+  std::span<const ZoneTriangle> triangles_;
   const ClosureState& state_;
+  /// The zone as a member of Mesh::area_set_members.
   uint32_t area_;
   const Walker& walker_;
   uint64_t random_bits_;
