@@ -25,9 +25,8 @@ struct Part {
   I16 positions;
   I16 half_size;
 
-  bool is_affected_by(const BoxedBarrier& barrier) const {
-    return ((barrier.lanes >> first_lane) & kPartLanes) != 0;
-  }
+  bool has_any_lane(LaneSet block_lanes) const { return ((block_lanes >> first_lane) & kPartLanes) != 0; }
+  bool is_affected_by(const BoxedBarrier& barrier) const { return has_any_lane(barrier.lanes); }
 };
 
 HWY_INLINE Part make_part(const Block& block, size_t first_lane) {
@@ -60,6 +59,7 @@ HWY_INLINE I32 set_squared_range(int32_t range_mm) {
 }
 
 /// Appends the pedestrians of `windows` that are in range of the part's box.
+template <bool kStoresSlots>
 HWY_INLINE void append_candidates(BlockContext& context, const Part& part,
                                   std::span<const SlotRange> windows) {
   Candidates& candidates = context.candidates;
@@ -89,7 +89,7 @@ HWY_INLINE void append_candidates(BlockContext& context, const Part& part,
       kept.store_packed(to_pairs(offsets), positions + count);
       kept.store_packed(hn::LoadU(kI32, grid_motions + slot), motions + count);
       kept.store_packed(hn::LoadU(kI32, grid_bodies + slot), bodies + count);
-      kept.store_indices(first_slot, slots + count);
+      if constexpr (kStoresSlots) kept.store_indices(first_slot, slots + count);
       count += kept.count_lanes();
       first_slot = first_slot + set_i32(kPartLaneCount);
       slot += kPartLaneCount;
@@ -210,6 +210,7 @@ inline void apply_vertical_range(BlockContext& context, size_t first, const Bloc
   Candidates& candidates = context.candidates;
   enable_hidden_lanes(candidates, candidates.count);
   for (size_t index = first; index < candidates.count; ++index) {
+    if (candidates.hidden_lanes[index] == kPartLanes) continue;
     const I32 z = set_i32(context.grid.get_entity(candidates.slots[index]).position.z);
     const I32 height = hn::Abs(load_integers(block.z, part.first_lane) - z);
     candidates.hidden_lanes[index] |=
@@ -230,7 +231,7 @@ HWY_NOINLINE inline void append_joined_candidates(BlockContext& context, const B
     windows[row] = {grid.find_first_slot(rows[row], sight_box.min.x),
                     grid.find_first_slot(rows[row], grid.get_column_max(sight_box.max.x) + 1)};
   }
-  append_candidates(context, part, windows);
+  append_candidates<true>(context, part, windows);
   if (candidates.count == first) return;
   enable_hidden_lanes(candidates, first);
   std::fill_n(candidates.hidden_lanes.data() + first, candidates.count - first, kPartLanes);
@@ -256,13 +257,17 @@ HWY_INLINE void find_candidates(BlockContext& context, const Block& block, const
     const uint32_t begin = skip_columns(grid.get_x(), windows[row].begin, row_end, begin_x);
     windows[row] = {begin, skip_columns(grid.get_x(), std::max(windows[row].end, begin), row_end, end_x)};
   }
-  append_candidates(context, part, windows);
-  if (block.is_steep) apply_vertical_range(context, 0, block, part);
-  for (const uint32_t surface : context.surroundings.get_other_surfaces()) {
-    append_joined_candidates(context, block, part, surface);
+  const Surroundings& surroundings = context.surroundings;
+  if (!block.is_steep && surroundings.get_other_surfaces().empty() && !part.has_any_lane(surroundings.get_occluded_lanes())) {
+    append_candidates<false>(context, part, windows);
+  } else {
+    append_candidates<true>(context, part, windows);
+    if (block.is_steep) apply_vertical_range(context, 0, block, part);
+    for (const uint32_t surface : surroundings.get_other_surfaces()) {
+      append_joined_candidates(context, block, part, surface);
+    }
+    apply_occluders(candidates, 0, part, surroundings.get_occluders());
   }
-  if (!context.surroundings.get_occluders().empty())
-    apply_occluders(candidates, 0, part, context.surroundings.get_occluders());
   context.candidate_count += candidates.count * part.agent_count;
 }
 

@@ -58,7 +58,7 @@ void Surroundings::query_barriers(const Terrain& terrain, uint32_t surface, cons
     BoxList& boxes = selected_boxes_;
     const auto resize_arrays = [&](auto&... arrays) { (arrays.resize(2 * capacity), ...); };
     resize_arrays(boxes.min_x, boxes.min_y, boxes.max_x, boxes.max_y, boxes.segment_indices, nearby_indices_,
-                  nearby_lanes_);
+                  nearby_lanes_, obstacles_, occluders_);
   }
 }
 
@@ -89,8 +89,6 @@ void Surroundings::load_barriers(const Terrain& terrain, const Block& block, int
   const size_t nearby_count =
       find_nearby_segments(block, selected_boxes_, cached_segments_.data(), obstacle_range_mm,
                            nearby_indices_.data(), nearby_lanes_.data());
-  obstacles_.clear();
-  occluders_.clear();
   joined_occluders_.clear();
   joined_ranges_.clear();
   openings_.clear();
@@ -100,6 +98,7 @@ void Surroundings::load_barriers(const Terrain& terrain, const Block& block, int
 
   const Box2 contact_box = block.box.get_grown(contact_range_mm + Terrain::kDetourMm);
   LaneSet behind_lanes = 0;
+  size_t obstacle_count = 0;
   for (size_t item = 0; item < nearby_count; ++item) {
     const CachedBarrier& cached = cached_barriers_[nearby_indices_[item]];
     const SegmentLanes& lanes = nearby_lanes_[item];
@@ -111,22 +110,31 @@ void Surroundings::load_barriers(const Terrain& terrain, const Block& block, int
         openings_.emplace_back(Opening{cached.barrier, cached.next_surface}).barrier.lanes = lanes.left_lanes;
       }
     }
-    if (lanes.close_lanes != 0 && cached.passage != Passage::kOpen) {
-      obstacles_.emplace_back(Obstacle{cached.barrier, cached.limited_door}).barrier.lanes =
-          lanes.close_lanes;
-    }
+    Obstacle& obstacle = obstacles_[obstacle_count];
+    obstacle.barrier = cached.barrier;
+    obstacle.barrier.lanes = lanes.close_lanes;
+    obstacle.limited_door = cached.limited_door;
+    obstacle_count += static_cast<size_t>(lanes.close_lanes != 0) & static_cast<size_t>(cached.passage != Passage::kOpen);
   }
+  obstacle_count_ = obstacle_count;
   if (surfaces_.size() > 1) terrain.add_connected_surfaces(contact_box, 1, surfaces_);
   for (const Opening& opening : openings_) add_surface(opening.surface);
 
   // A line that leaves the surface reaches a pedestrian on it only through the back of another barrier. So no
   // wall hides anyone from a lane that is behind no barrier in range, as along a street.
   const LaneSet shadowed_lanes = surfaces_.size() > 1 ? ~LaneSet{0} : behind_lanes;
+  size_t occluder_count = 0;
+  LaneSet occluded_lanes = 0;
   for (size_t item = 0; item < nearby_count && shadowed_lanes != 0; ++item) {
     const CachedBarrier& cached = cached_barriers_[nearby_indices_[item]];
-    const LaneSet lanes = nearby_lanes_[item].left_lanes & shadowed_lanes;
-    if (lanes != 0 && cached.passage == Passage::kWall) occluders_.emplace_back(cached.barrier).lanes = lanes;
+    const LaneSet lanes = nearby_lanes_[item].left_lanes & (cached.passage == Passage::kWall ? shadowed_lanes : 0);
+    occluders_[occluder_count] = cached.barrier;
+    occluders_[occluder_count].lanes = lanes;
+    occluder_count += lanes != 0 ? 1 : 0;
+    occluded_lanes |= lanes;
   }
+  occluder_count_ = occluder_count;
+  occluded_lanes_ = occluded_lanes;
 }
 
 std::span<const BoxedBarrier> Surroundings::find_joined_occluders(const Terrain& terrain, uint32_t surface) {

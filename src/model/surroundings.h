@@ -10,6 +10,7 @@
 namespace throng {
 
 struct BoxedBarrier : Barrier {
+  BoxedBarrier() = default;
   explicit BoxedBarrier(const Barrier& barrier) : Barrier(barrier), box(barrier.get_box()) {}
 
   Box2 box;
@@ -49,9 +50,11 @@ class Surroundings {
   std::span<const BoxedBarrier> find_joined_occluders(const Terrain& terrain, uint32_t surface);
 
   /// In the order of the barrier index.
-  std::span<const Obstacle> get_obstacles() const { return obstacles_; }
+  std::span<const Obstacle> get_obstacles() const { return std::span(obstacles_).first(obstacle_count_); }
   /// The walls and closed doors of the block's surface.
-  std::span<const BoxedBarrier> get_occluders() const { return occluders_; }
+  std::span<const BoxedBarrier> get_occluders() const { return std::span(occluders_).first(occluder_count_); }
+  /// Contains the lanes of all occluders.
+  LaneSet get_occluded_lanes() const { return occluded_lanes_; }
   std::span<const Opening> get_openings() const { return openings_; }
   /// The mesh edges of the open doors with a flow limit.
   std::span<const uint32_t> get_limited_edges() const { return limited_edges_; }
@@ -78,8 +81,12 @@ class Surroundings {
   void add_surface(uint32_t surface);
 
   Box2 sight_box_;
+  /// Filled without branches, so they are longer than their counts.
   std::vector<Obstacle> obstacles_;
   std::vector<BoxedBarrier> occluders_;
+  size_t obstacle_count_ = 0;
+  size_t occluder_count_ = 0;
+  LaneSet occluded_lanes_ = 0;
   std::vector<BoxedBarrier> joined_occluders_;
   std::vector<JoinedRange> joined_ranges_;
   std::vector<Opening> openings_;
