@@ -46,6 +46,8 @@ struct Block {
   LaneArray<int32_t> cells;
   LaneArray<int16_t> radius_mm;
   LaneArray<int16_t> rank;
+  /// The part of a rank that depends on the heading, for those without a rank too.
+  LaneArray<int32_t> heading_ranks;
   /// The unit walking direction; zero for a pedestrian that stands.
   LaneArray<float> direction_x;
   LaneArray<float> direction_y;

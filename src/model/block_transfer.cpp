@@ -55,6 +55,7 @@ HWY_INLINE void load_part_agents(const BlockContext& context, Block& block, size
   store_lanes(get_low_halves(motion.last_step), block.last_step_x);
   store_lanes(hn::ShiftRight<16>(motion.last_step), block.last_step_y);
   store_lanes(get_low_halves(status.speed_and_cohort), block.speed_mm_per_s);
+  store_lanes(status.compute_heading_ranks(context.tick), block.heading_ranks);
   const Mask32 is_under_way = status.test_under_way(context.tick);
   hn::Store(hn::BitCast(kF32, hn::IfThenElseZero(is_under_way, directions.first)), kF32,
             block.direction_x.data() + first_lane);

@@ -11,6 +11,7 @@
 
 #include "model/kernel_lanes-inl.h"
 #include "model/pedestrian.h"
+#include "routing/heading.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace throng::HWY_NAMESPACE {
@@ -94,10 +95,12 @@ struct StatusLanes {
 
   HWY_INLINE I32 get_stalls() const { return hn::And(hn::ShiftRight<8>(bytes), set_i32(0xFF)); }
 
-  /// compute_heading_rank for all lanes.
+  /// The part of a rank that favours half of the headings. Streams along the boundary of that half have no
+  /// clear winner, so the half turns by 225 degrees every 1,024 ticks, and starts away from the axes and the
+  /// diagonals.
   HWY_INLINE I32 compute_heading_ranks(Tick tick) const {
-    return hn::ShiftLeft<6>(
-        hn::And(hn::And(bytes, set_i32(0xFF)) + set_i32(compute_heading_rotation(tick)), set_i32(128)));
+    const I32 rotation = set_i32(static_cast<int32_t>((48 + (tick >> 10) * 160) % kHeadingCount));
+    return hn::ShiftLeft<6>(hn::And(hn::And(bytes, set_i32(0xFF)) + rotation, set_i32(128)));
   }
 
   /// is_under_way for all lanes.

@@ -422,12 +422,8 @@ HWY_NOINLINE inline void sum_rank_terms(BlockContext& context, Block& block, con
   if (indices.empty()) return;
   const I16 rank = duplicate_lanes(load_integers(block.rank, part.first_lane));
   const I16 radius = duplicate_lanes(load_integers(block.radius_mm, part.first_lane));
-  LaneArray<int32_t> heading_ranks{};
-  for (size_t lane = 0; lane < part.agent_count; ++lane) {
-    heading_ranks[lane] = compute_heading_rank(block.agents[part.first_lane + lane]->heading, context.tick);
-  }
-  const I16 right_of_way =
-      hn::Or(duplicate_lanes(load_integers(heading_ranks, 0)), hn::And(rank, set_i16(kDominantRank / 2 - 2)));
+  const I16 right_of_way = hn::Or(duplicate_lanes(load_integers(block.heading_ranks, part.first_lane)),
+                                  hn::And(rank, set_i16(kDominantRank / 2 - 2)));
   Mask16 is_disturbed = hn::FirstN(kI16, 0);
   Mask16 is_opposed = is_disturbed;
   Mask16 is_following = is_disturbed;

@@ -62,15 +62,4 @@ inline Point2 get_plane_position(const Entity& entity) {
   return {entity.position.x, entity.position.y};
 }
 
-/// The part of a rank that favours half of the headings. Streams along the boundary of that half have no
-/// clear winner, so the half turns by 225 degrees every 1,024 ticks, and starts away from the axes and the
-/// diagonals.
-inline int compute_heading_rotation(Tick tick) {
-  return static_cast<int>((48 + (tick >> 10) * 160) % 256);
-}
-
-inline int16_t compute_heading_rank(uint8_t heading, Tick tick) {
-  return static_cast<int16_t>(((heading + compute_heading_rotation(tick)) & 128) << 6);
-}
-
 }  // namespace throng
