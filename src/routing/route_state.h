@@ -3,9 +3,15 @@
 #include <bit>
 #include <cstdint>
 
-#include "routing/router.h"
+#include "world/entity.h"
 
 namespace throng {
+
+/// Bounds on RouteState::interval_exponent. Every heading is revised at multiples of the longest interval.
+inline constexpr int kMinIntervalExponent = 1;
+inline constexpr int kMaxIntervalExponent = 7;
+/// From this Entity::stall on, a pedestrian counts as stalled, and is revised more often.
+inline constexpr uint8_t kRevisionStall = 8;
 
 /// The fields of a pedestrian's Entity::progress.
 struct RouteState {
@@ -19,7 +25,7 @@ struct RouteState {
   /// At its free speed, its heading is revised every 2^interval_exponent ticks. Zero only before
   /// its first revision.
   uint32_t interval_exponent : 3;
-  /// From 0 for a lone walker to 3 in a dense crowd.
+  /// From 0 for a lone walker to kMaxCrowding in a dense crowd.
   uint32_t crowding : 2;
   /// It is inside a dense queue, not at its edge.
   uint32_t is_enclosed : 1;
@@ -31,6 +37,7 @@ struct RouteState {
   /// for none.
   uint32_t option : 16;
 
+  static constexpr uint32_t kMaxCrowding = 3;
   static constexpr uint32_t kLongDelay = 6;
   static constexpr uint32_t kOptionCount = (1U << 16) - 1;
 
@@ -40,8 +47,21 @@ struct RouteState {
   void set_option(uint32_t index) { option = index == kNoIndex ? 0 : index % kOptionCount + 1; }
 };
 
+/// RouteState::is_walking, as a mask of Entity::progress.
+inline constexpr uint32_t kWalkingBit = 1;
+
+/// Whether `agent` walks along get_heading_vector(agent.heading). False while it is trapped, and while it
+/// waits at its position in a zone.
+inline bool is_walking(const Entity& agent) {
+  return (agent.progress & kWalkingBit) != 0;
+}
+
 inline RouteState get_route_state(const Entity& agent) {
   return std::bit_cast<RouteState>(agent.progress);
+}
+
+inline int32_t compute_squared_speed(const Entity& agent) {
+  return agent.vx * agent.vx + agent.vy * agent.vy;
 }
 
 inline void set_route_state(Entity& agent, RouteState state) {

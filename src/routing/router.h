@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "routing/heading.h"
-#include "world/entity.h"
+#include "routing/route_state.h"
 #include "world/run_definition.h"
 #include "world/world.h"
 
@@ -17,15 +17,6 @@
 namespace throng {
 
 class RouteCache;
-
-/// The bit of a pedestrian's Entity::progress that says it is bound somewhere.
-inline constexpr uint32_t kWalkingBit = 1;
-
-/// Whether `agent` walks along get_heading_vector(agent.heading). False while it is trapped, and while it
-/// waits at its position in a zone.
-inline bool is_walking(const Entity& agent) {
-  return (agent.progress & kWalkingBit) != 0;
-}
 
 /// Caches that one thread reuses between calls, with any router. They never affect results.
 class RouteWorkspace {

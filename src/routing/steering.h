@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "routing/funnel.h"
-#include "routing/route_cache.h"
+#include "routing/route_view.h"
 
 namespace throng {
 

@@ -6,14 +6,11 @@
 #include <set>
 
 #include "routing/route_state.h"
+#include "routing/zone_position.h"
 #include "unit/routing/point_walker.h"
 
 namespace throng {
 namespace {
-
-std::string format_box(double x0, double y0, double x1, double y1) {
-  return fmt::format("\"POLYGON (({0} {1}, {2} {1}, {2} {3}, {0} {3}, {0} {1}))\"", x0, y0, x1, y1);
-}
 
 /// A corridor of 40 m by 4 m with exit 0 in the west, exit 1 in the east and a door at x = 5.
 std::string make_corridor(const std::string& group_keys, const std::string& other_keys = "") {
@@ -24,8 +21,8 @@ doors: [{{id: door, line: [[5, 0], [5, 4]]}}]
 zones: [{{id: zone, area: {}}}]
 groups: [{{id: group, {}}}]
 {})",
-                     format_box(0, 0, 40, 4), format_box(0, 0, 1, 4), format_box(39, 0, 40, 4),
-                     format_box(20, 0, 30, 4), group_keys, other_keys);
+                     format_rectangle(0, 0, 40, 4), format_rectangle(0, 0, 1, 4),
+                     format_rectangle(39, 0, 40, 4), format_rectangle(20, 0, 30, 4), group_keys, other_keys);
 }
 
 /// Two floors joined by the connectors `near` and `far`, of which `near` has the keys `near_keys`.
@@ -41,8 +38,8 @@ connectors:
 exits: [{{id: exit, level: ground, area: {}}}]
 groups: [{{id: group, level: upper, positions: [[5, 2]]}}]
 {})",
-                     format_box(18, 0, 30, 20), format_box(0, 0, 10, 20), near_keys,
-                     format_box(29, 0, 30, 20), other_keys);
+                     format_rectangle(18, 0, 30, 20), format_rectangle(0, 0, 10, 20), near_keys,
+                     format_rectangle(29, 0, 30, 20), other_keys);
 }
 
 constexpr std::string_view kUpperEnd = "{level: upper, edge: [[10, 1], [10, 3]]}";
@@ -117,8 +114,8 @@ TEST(RouterTest, PassesThroughAZoneWithoutStopping) {
 }
 
 TEST(RouterTest, SpreadsThroughAZoneAndStaysUntilItsTime) {
-  PointWalker walker(
-      make_corridor("area: " + format_box(6, 0, 19, 4) + ", count: 100, via: [{zone: zone, until: 40}]"));
+  PointWalker walker(make_corridor("area: " + format_rectangle(6, 0, 19, 4) +
+                                   ", count: 100, via: [{zone: zone, until: 40}]"));
   const int32_t zone_x = compile_test_world(make_corridor("positions: [[1, 1]]"))->get_bounds().min.x + 20000;
   std::set<int32_t> occupied_metres;
   for (const Entity& agent : walker.create_agents()) {
@@ -129,6 +126,26 @@ TEST(RouterTest, SpreadsThroughAZoneAndStaysUntilItsTime) {
     occupied_metres.insert((walk.states[399].position.x - zone_x) / 1000);
   }
   EXPECT_EQ(occupied_metres.size(), 10U);
+}
+
+TEST(RouterTest, DrawsZonePositionsUniformly) {
+  // The door divides the zone into cells of very different sizes.
+  const auto world = compile_test_world(R"(
+levels: [{id: ground, walkable: 'POLYGON ((0 0, 40 0, 40 4, 0 4, 0 0))'}]
+exits: [{id: exit, area: 'POLYGON ((39 0, 40 0, 40 4, 39 4, 39 0))'}]
+doors: [{id: door, line: [[1, 0], [3, 4]]}]
+zones: [{id: zone, area: 'POLYGON ((0 0, 10 0, 10 4, 0 4, 0 0))'}]
+groups: [{id: group, positions: [[20, 2]]}])");
+  RouteCache cache(*world, make_run_definition(*world));
+  RouteView view;
+  view.select_phase(cache, 0, 0);
+  const Walker walker;
+  std::array<int, 10> metre_counts = {};
+  for (uint64_t draw = 0; draw < 100000; ++draw) {
+    const Point2 position = ZonePositions(view, 0, walker, mix_bits(draw)).compute_position(0);
+    ++metre_counts[std::min((position.x - world->get_bounds().min.x) / 1000, 9)];
+  }
+  for (const int count : metre_counts) EXPECT_NEAR(count, 10000, 500);
 }
 
 TEST(RouterTest, SkipsAZoneThatIsLateOrUnreachable) {
@@ -166,7 +183,7 @@ levels: [{{id: ground, walkable: "POLYGON ((0 0, 20 0, 20 20, 0 20, 0 0), (10 0.
 exits: [{{id: exit, area: {}}}]
 profiles: [{{id: body, speed: 1, radius: {}}}]
 groups: [{{id: group, profile: body, positions: [[2, 1]]}}])yaml",
-                                   format_box(19, 0, 20, 2), radius))
+                                   format_rectangle(19, 0, 20, 2), radius))
         .walk_first_agent();
   };
   EXPECT_LT(measure_walk(0.2).length_mm, 17500);
@@ -227,8 +244,8 @@ TEST(RouterTest, SomeLeaveAQueueForAnotherExit) {
 levels: [{{id: ground, walkable: {}}}]
 exits: [{{id: near, area: {}}}, {{id: far, area: {}}}]
 groups: [{{id: group, count: 200, area: {}}}])",
-                                 format_box(0, 0, 30, 20), format_box(10, 19.5, 11, 20),
-                                 format_box(20, 19.5, 21, 20), format_box(5, 10, 12, 15)));
+                                 format_rectangle(0, 0, 30, 20), format_rectangle(10, 19.5, 11, 20),
+                                 format_rectangle(20, 19.5, 21, 20), format_rectangle(5, 10, 12, 15)));
   size_t diverted_count = 0;
   for (Entity agent : walker.create_agents()) {
     EXPECT_EQ(walker.walk_agent(agent).exit, 0U);
@@ -251,7 +268,7 @@ std::string make_street_grid() {
 levels: [{{id: ground, walkable: "{})"}}]
 exits: [{{id: exit, area: {}}}]
 groups: [{{id: group, count: 40, area: {}}}])yaml",
-                     walkable, format_box(200, 498, 210, 500), format_box(195, 60, 215, 80));
+                     walkable, format_rectangle(200, 498, 210, 500), format_rectangle(195, 60, 215, 80));
 }
 
 /// The state of `agent` after it has stood for `tick_count` ticks among `neighbor_count` others.

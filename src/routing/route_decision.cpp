@@ -1,0 +1,316 @@
+#include "routing/route_decision.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "routing/detour.h"
+#include "routing/zone_position.h"
+#include "world/random.h"
+
+namespace throng {
+namespace {
+
+constexpr RandomPurpose kTraitsPurpose = offset_purpose(RandomPurpose::kRoutingRules, 0);
+constexpr RandomPurpose kZonePurpose = offset_purpose(RandomPurpose::kRoutingRules, 1);
+constexpr RandomPurpose kDetourPurpose = offset_purpose(RandomPurpose::kRoutingRules, 2);
+constexpr RandomPurpose kDelayPurpose = offset_purpose(RandomPurpose::kRoutingRules, 3);
+
+/// The share of Steering::straight_distance_mm that a pedestrian may cover between revisions.
+constexpr float kStraightShare = 0.5F;
+/// The same in a crowd, below kSteadySpeedPercent of its free speed, after a revision that kept the heading.
+constexpr float kSteadyStraightShare = 1;
+constexpr int32_t kSteadySpeedPercent = 70;
+
+/// By crowding: the share of a passage's spare width over which lanes are distributed.
+constexpr std::array<float, 4> kLaneShares = {0, 0.45F, 0.75F, 1};
+/// By crowding: Walker::street_scale, outside dense queues.
+constexpr std::array<float, 4> kStreetScales = {0, 0.6F, 0.8F, 0.95F};
+/// By crowding: the error of the heading that is left uncorrected.
+constexpr std::array<Angle, 4> kHeadingTolerances = {200, 400, 600, 700};
+/// From this Entity::stall on, a pedestrian gives up its lane.
+constexpr uint8_t kLaneStall = 40;
+
+/// A pedestrian in a crowd queues below this share of its free speed.
+constexpr int32_t kQueueSpeedPercent = 60;
+/// A queueing pedestrian considers a detour every kDetourInterval ticks, or once in kDetourReviewPeriod such
+/// intervals during one.
+constexpr Tick kDetourInterval = 64;
+constexpr uint32_t kDetourReviewPeriod = 2;
+
+/// At multiples of this, RouteState::delay rises with a probability of a half or falls.
+constexpr Tick kDelayInterval = 1 << kMaxIntervalExponent;
+/// It tries a variant only below this share of its free speed, and so not once it has passed the bottleneck.
+constexpr int32_t kJamSpeedPercent = 30;
+
+/// A pedestrian stops this near its position in a zone, and farther from it the longer it is stalled.
+constexpr float kZoneArrivalMm = 500;
+constexpr float kZoneArrivalMmPerStall = 300;
+/// On its way there it tries a better position at most this often.
+constexpr Tick kZoneTrialInterval = 16;
+/// While it is stalled, it reviews its position only this often.
+constexpr Tick kStalledChoiceInterval = 64;
+
+/// The destinations to try, in order: whether through gaps that the body only just fits, and whether to any
+/// exit.
+constexpr std::array<std::pair<bool, bool>, 4> kExitChoices = {
+    {{false, false}, {false, true}, {true, false}, {true, true}}};
+
+float convert_to_share(uint64_t bits) {
+  return static_cast<float>(static_cast<uint16_t>(bits)) / 65535;
+}
+
+}  // namespace
+
+RouteDecision::RouteDecision(RouteView& view, uint64_t seed, Tick tick, Entity& agent)
+    : view_(view),
+      world_(view.get_world()),
+      cohort_(world_.get_population().cohorts[agent.cohort]),
+      seed_(seed),
+      tick_(tick),
+      agent_(agent),
+      state_(get_route_state(agent)),
+      traits_(draw_random_bits(seed, agent.id, kTraitsPurpose)) {
+  walker_ = {.position = {agent.position.x, agent.position.y},
+             .cell = agent.location,
+             .heading = agent.heading * kAnglePerHeading,
+             .radius_mm = static_cast<float>(cohort_.max_radius_mm),
+             .lane = convert_to_share(traits_),
+             .spread = kLaneShares[state_.crowding],
+             .is_enclosed = state_.is_enclosed != 0,
+             .street_scale = state_.is_enclosed != 0 ? 1 : kStreetScales[state_.crowding]};
+  if (agent.stall >= kLaneStall) walker_.drop_lane();
+}
+
+void RouteDecision::revise_route() {
+  review_delay();
+  const std::span<const Via> vias = world_.get_population().get_vias(cohort_);
+  while (agent_.stage < vias.size() && !pursue_zone(vias[agent_.stage])) {
+    ++agent_.stage;
+    state_.is_in_zone = 0;
+    state_.variant = 0;
+    state_.set_option(kNoIndex);
+  }
+  state_.has_zone = agent_.stage < vias.size() ? 1 : 0;
+  bool has_route = state_.has_zone != 0;
+  for (const auto& [is_squeezing, is_fallback] : kExitChoices) {
+    if (has_route) break;
+    state_.is_fallback = is_fallback ? 1 : 0;
+    has_route = pursue_exits(get_destination(is_fallback, is_squeezing));
+  }
+  if (!has_route) stop_walking();
+  agent_.flags = has_route ? agent_.flags & ~Entity::kTrappedFlag : agent_.flags | Entity::kTrappedFlag;
+  set_route_state(agent_, state_);
+}
+
+bool RouteDecision::is_route_changed(RouteView& previous) {
+  const auto is_changed = [&](auto&& compute_value) {
+    constexpr int64_t kRoundingMm = 2;
+    return std::abs(int64_t{compute_value(previous)} - compute_value(view_)) > kRoundingMm;
+  };
+  if (state_.is_in_zone != 0) return false;
+  const RouteTarget usual = get_destination(false, false);
+  const uint32_t patch = view_.get_graph().cell_slots[walker_.cell].patch;
+  const PatchRoutes& routes = view_.get_routes(usual, patch);
+  if (&routes == &previous.get_routes(usual, patch) && routes.has_route() && state_.get_option() == kNoIndex)
+    return false;
+  const RouteTarget destination = select_destination(view_).first;
+  if (destination.get_key() != select_destination(previous).first.get_key() ||
+      is_changed([&](RouteView& view) { return compute_cost(view, destination); })) {
+    return true;
+  }
+  const uint32_t detour = get_detour();
+  return detour != kNoIndex &&
+         (is_changed([&](RouteView& view) {
+            return compute_cost(view, make_detour_destination(destination, detour));
+          }) ||
+          is_changed([&](RouteView& view) { return compute_onward_cost(view, destination, detour); }));
+}
+
+RouteTarget RouteDecision::make_destination(RouteTarget::Kind kind, uint32_t index, bool is_squeezing) const {
+  constexpr int32_t kRoundingMm = 3;
+  const uint32_t min_gap_mm =
+      is_squeezing ? 2 * world_.get_population().draw_radius_mm(cohort_, seed_, agent_.id) - kRoundingMm
+                   : compute_min_gap_mm(cohort_.max_radius_mm);
+  return {index, static_cast<uint16_t>(min_gap_mm), kind, static_cast<uint8_t>(state_.variant), is_squeezing};
+}
+
+RouteTarget RouteDecision::get_destination(bool is_fallback, bool is_squeezing) const {
+  const std::span<const Via> vias = world_.get_population().get_vias(cohort_);
+  return agent_.stage < vias.size()
+             ? make_destination(RouteTarget::Kind::kZone, vias[agent_.stage].zone, is_squeezing)
+             : make_destination(RouteTarget::Kind::kExitSet, is_fallback ? 0 : cohort_.exit_set,
+                                is_squeezing);
+}
+
+std::pair<RouteTarget, uint32_t> RouteDecision::select_destination(RouteView& view) const {
+  std::pair<RouteTarget, uint32_t> result;
+  for (const auto& [is_squeezing, is_fallback] : kExitChoices) {
+    result.first = get_destination(is_fallback, is_squeezing);
+    result.second = compute_cost(view, result.first);
+    if (result.second != kInfiniteCost) break;
+  }
+  return result;
+}
+
+bool RouteDecision::is_inside(const RouteView& view, const RouteTarget& destination) const {
+  switch (destination.kind) {
+    case RouteTarget::Kind::kExitSet:
+      return find_open_exit(world_, view.get_state(), walker_.cell, destination.index) != kNoIndex;
+    case RouteTarget::Kind::kZone:
+      return is_in_area(world_.get_mesh(), walker_.cell,
+                        world_.get_closables().exit_count + destination.index);
+    case RouteTarget::Kind::kBottleneck: {
+      const RouteGraph& graph = view.get_graph();
+      const Port& port = graph.ports[graph.bottlenecks[destination.index].first_port];
+      return graph.get_cell_patch(walker_.cell).room != graph.patches[port.patch].room;
+    }
+  }
+  return false;
+}
+
+uint32_t RouteDecision::compute_cost(RouteView& view, const RouteTarget& destination) const {
+  return is_inside(view, destination) ? 0 : compute_route_cost(view, destination, walker_);
+}
+
+bool RouteDecision::pursue_zone(const Via& via) {
+  const RouteTarget destination = get_destination(false, false);
+  if (tick_ >= via.until) return false;
+  if (is_inside(view_, destination)) {
+    if (via.until != kNoTick) wait_in_zone(via.zone);
+    return via.until != kNoTick;
+  }
+  if (state_.is_in_zone != 0) state_.set_option(kNoIndex);
+  state_.is_in_zone = 0;
+  return walk_to(destination) || walk_to(get_destination(false, true));
+}
+
+bool RouteDecision::pursue_exits(const RouteTarget& destination) {
+  if (!is_inside(view_, destination)) return walk_to(destination);
+  stop_walking();
+  return true;
+}
+
+bool RouteDecision::walk_to(const RouteTarget& destination) {
+  if (is_considering_detour()) {
+    const uint64_t bits = draw_random_bits(seed_, agent_.id, kDetourPurpose, tick_ + 1);
+    const DetourAttitude attitude = {convert_to_share(traits_ >> 16), state_.is_enclosed != 0};
+    state_.set_option(choose_detour(view_, destination, walker_, get_detour(), attitude, bits));
+  }
+  std::optional<Steering> steering;
+  if (state_.get_option() != kNoIndex) {
+    // A detour is valid only while the destination that it was chosen for has a route.
+    if (compute_route_cost(view_, destination, walker_) == kInfiniteCost) return false;
+    const RouteTarget detour = make_detour_destination(destination, get_detour());
+    if (!is_inside(view_, detour)) steering = compute_steering(view_, detour, walker_);
+    if (!steering) drop_detour();
+  }
+  if (!steering) steering = compute_steering(view_, destination, walker_);
+  if (steering) apply_steering(*steering);
+  return steering.has_value();
+}
+
+uint32_t RouteDecision::get_detour() const {
+  if (state_.get_option() == kNoIndex) return kNoIndex;
+  return find_congruent_bottleneck(view_.get_graph(), walker_, state_.get_option(), RouteState::kOptionCount);
+}
+
+bool RouteDecision::is_slowed_by_crowd(int32_t speed_percent) const {
+  const int32_t step_mm = agent_.speed * speed_percent / (100 * kTicksPerSecond);
+  return state_.crowding == RouteState::kMaxCrowding && compute_squared_speed(agent_) <= step_mm * step_mm;
+}
+
+bool RouteDecision::is_queueing(int32_t speed_percent) const {
+  // It is queueing only once it has been free to move for a while.
+  return is_slowed_by_crowd(speed_percent) &&
+         tick_ >= world_.get_population().draw_start_delay(cohort_, seed_, agent_.id) + kDetourInterval;
+}
+
+bool RouteDecision::is_considering_detour() const {
+  return tick_ % kDetourInterval == 0 && is_queueing(kQueueSpeedPercent) &&
+         (state_.get_option() == kNoIndex ||
+          reduce_random_bits(draw_random_bits(seed_, agent_.id, kDetourPurpose, tick_),
+                             kDetourReviewPeriod) == 0);
+}
+
+void RouteDecision::review_delay() {
+  if (state_.is_walking == 0 || state_.is_in_zone != 0) {
+    state_.delay = 0;
+  } else if (state_.delay > RouteState::kLongDelay) {
+    state_.delay = RouteState::kLongDelay;
+    RouteTarget destination = get_destination(state_.is_fallback != 0, false);
+    destination.variant =
+        reduce_random_bits(draw_random_bits(seed_, agent_.id, kDelayPurpose, tick_), kRouteVariantCount);
+    if (destination.variant == state_.variant || !is_queueing(kJamSpeedPercent) ||
+        is_inside(view_, destination) || !leads_out_of_queue(view_, destination, walker_)) {
+      return;
+    }
+    state_.variant = destination.variant;
+    --state_.delay;
+    drop_detour();
+  } else if (tick_ % kDelayInterval == 0) {
+    if (!is_queueing(kQueueSpeedPercent)) {
+      state_.delay -= state_.delay > 0 ? 1 : 0;
+    } else if (state_.delay < RouteState::kLongDelay) {
+      state_.delay += draw_random_bits(seed_, agent_.id, kDelayPurpose, tick_) & 1;
+    }
+  }
+}
+
+void RouteDecision::wait_in_zone(uint32_t zone) {
+  if (state_.is_in_zone != 0 && state_.is_walking == 0) return;
+  const ZonePositions positions(view_, zone, walker_,
+                                draw_random_bits(seed_, agent_.id, kZonePurpose, agent_.stage));
+  const uint32_t previous = state_.is_in_zone != 0 ? state_.get_option() : kNoIndex;
+  // The frequent revisions of a stalled pedestrian are only for it to give up.
+  const bool is_choice_due =
+      previous == kNoIndex || agent_.stall < kRevisionStall || tick_ % kStalledChoiceInterval == 0;
+  ZonePositions::Choice choice = is_choice_due
+                                     ? positions.choose_position(previous)
+                                     : ZonePositions::Choice{previous, positions.compute_position(previous)};
+  if (is_choice_due && tick_ % kZoneTrialInterval == 0)
+    positions.try_candidate(mix_bits(traits_ + tick_) % ZonePositions::kCandidateCount, choice);
+  state_.is_in_zone = 1;
+  const FloatVector offset = compute_offset(walker_.position, choice.position);
+  const float distance_mm = compute_length(offset);
+  if (distance_mm < kZoneArrivalMm + kZoneArrivalMmPerStall * static_cast<float>(agent_.stall)) {
+    stop_walking();
+    return;
+  }
+  state_.set_option(choice.candidate);
+  apply_steering({compute_angle(offset), distance_mm + 2 * kZoneArrivalMm});
+}
+
+void RouteDecision::stop_walking() {
+  state_.is_walking = 0;
+  state_.interval_exponent = kMaxIntervalExponent;
+  state_.set_option(kNoIndex);
+}
+
+void RouteDecision::apply_steering(const Steering& steering) {
+  const bool is_steady =
+      state_.is_walking != 0 &&
+      std::abs(wrap_angle(steering.direction - walker_.heading)) <= kHeadingTolerances[state_.crowding];
+  if (!is_steady) agent_.heading = round_to_heading(steering.direction);
+  state_.is_walking = 1;
+  const float share = is_steady && state_.is_in_zone == 0 && is_slowed_by_crowd(kSteadySpeedPercent)
+                          ? kSteadyStraightShare
+                          : kStraightShare;
+  const auto straight_ticks = static_cast<uint32_t>(share * kTicksPerSecond * steering.straight_distance_mm /
+                                                    std::max<float>(agent_.speed, 1));
+  state_.interval_exponent = std::clamp(static_cast<int>(std::bit_width(straight_ticks)) - 1,
+                                        kMinIntervalExponent, kMaxIntervalExponent);
+}
+
+uint32_t find_open_exit(const World& world, const ClosureState& state, uint32_t cell, uint32_t exit_set) {
+  for (const uint32_t area : world.get_mesh().get_areas(cell)) {
+    if (area < world.get_closables().exit_count &&
+        !state.is_closed(world.get_closables().get_exit_closable(area)) &&
+        std::ranges::binary_search(world.get_population().get_exits(exit_set), area)) {
+      return area;
+    }
+  }
+  return kNoIndex;
+}
+
+}  // namespace throng

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <unordered_map>
+#include <vector>
+
+#include "routing/route_cache.h"
+
+namespace throng {
+
+/// One thread's lock-free view of a RouteCache during one phase of its schedule.
+class RouteView {
+ public:
+  /// Invalidates the references that get_routes and get_cell_routes returned.
+  void select_phase(RouteCache& cache, uint32_t phase, Tick tick);
+
+  /// Lets go of routes that it has held for kReleaseIntervalTicks, so that those out of use can expire.
+  /// select_phase must precede its next use.
+  void release_if_expired(Tick tick);
+
+  const World& get_world() const { return cache_->get_world(); }
+  const Mesh& get_mesh() const { return get_world().get_mesh(); }
+  const RouteGraph& get_graph() const { return cache_->get_graph(); }
+  const ClosureState& get_state() const { return *state_; }
+
+  const PatchRoutes& get_routes(const RouteTarget& destination, uint32_t patch) {
+    const RoutesKey key = {destination.get_key(), patch};
+    Slot<PatchRoutes>& slot = slots_[key.compute_hash() >> (64 - kSlotBits)];
+    if (slot.key != key) [[unlikely]]
+      slot = {key, &load_routes(destination, patch)};
+    return *slot.value;
+  }
+
+  const CellRoutes& get_cell_routes(const RouteTarget& destination, uint32_t cell) {
+    const RoutesKey key = {destination.get_key(), cell};
+    Slot<CellRoutes>& slot = cell_slots_[key.compute_hash() >> (64 - kSlotBits)];
+    if (slot.key != key) [[unlikely]] {
+      const PatchRoutes& routes = get_routes(destination, get_graph().cell_slots[cell].patch);
+      slot = {key, &routes.get_cell_routes(get_mesh(), get_graph(), cell)};
+    }
+    return *slot.value;
+  }
+
+ private:
+  static constexpr int kSlotBits = 12;
+  static constexpr Tick kReleaseIntervalTicks = 128;
+
+  template <typename Value>
+  struct Slot {
+    RoutesKey key;
+    const Value* value = nullptr;
+  };
+
+  const PatchRoutes& load_routes(const RouteTarget& destination, uint32_t patch);
+
+  RouteCache* cache_ = nullptr;
+  uint64_t cache_id_ = 0;
+  const ClosureState* state_ = nullptr;
+  uint32_t phase_ = 0;
+  /// Of the last release, and of the last call of select_phase.
+  Tick first_tick_ = 0;
+  Tick tick_ = 0;
+  std::vector<Slot<PatchRoutes>> slots_;
+  /// The keys hold a cell instead of a patch.
+  std::vector<Slot<CellRoutes>> cell_slots_;
+  /// Owns all routes that were loaded since the last release.
+  std::unordered_map<RoutesKey, std::shared_ptr<const PatchRoutes>, KeyHasher> routes_;
+};
+
+}  // namespace throng
