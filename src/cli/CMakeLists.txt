@@ -9,6 +9,11 @@ file(GLOB daemon_sources CONFIGURE_DEPENDS daemon/*.cpp)
 add_executable(throng-daemon main.cpp number_options.cpp ${daemon_sources})
 target_link_libraries(throng-daemon PRIVATE throng_runtime CLI11::CLI11)
 target_link_options(throng-daemon PRIVATE LINKER:--as-needed)
+# Sanitizers bring their own allocator.
+if(NOT THRONG_SANITIZERS)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(throng-daemon PRIVATE PkgConfig::jemalloc)
+endif()
 add_dependencies(throng throng-daemon)
 
 # A bundle (packaging/) has its libraries in ../lib. DT_RPATH applies to their dependencies too.

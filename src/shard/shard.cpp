@@ -35,10 +35,10 @@ struct Shard::State {
     return index < ticks.size() ? &ticks[index] : nullptr;
   }
 
-  void open_tick(Tick tick, TickComputation::Kind kind, std::shared_ptr<const TickPlan> plan) {
+  void open_tick(Tick tick, TickComputation::Kind kind, const std::shared_ptr<const TickPlan>& plan) {
     const std::lock_guard lock(mutex);
-    TickSchedule& schedule = ticks.emplace_back(graph, context, tick, kind, std::move(plan),
-                                                ticks.empty() ? nullptr : &ticks.back());
+    TickSchedule& schedule =
+        ticks.emplace_back(graph, context, tick, kind, plan, ticks.empty() ? nullptr : &ticks.back());
     const auto [first, last] = early_messages.equal_range(tick);
     for (auto entry = first; entry != last; ++entry) schedule.add_message(entry->second);
     early_messages.erase(early_messages.begin(), last);
@@ -117,7 +117,7 @@ void Shard::begin_next_tick(const RegionMapPointer& map) {
   const std::shared_ptr<const RegionSet> targets = state.choose_targets(tick, plan->targets, map);
   if (plan->sources != plan->targets || targets != plan->targets)
     plan = std::make_shared<const TickPlan>(state.context, plan->targets, targets);
-  state.open_tick(tick, TickComputation::Kind::kStepped, std::move(plan));
+  state.open_tick(tick, TickComputation::Kind::kStepped, plan);
 }
 
 ShardProgress Shard::wait_for_progress() {

@@ -24,10 +24,10 @@ Scratch& get_scratch() {
   return scratch;
 }
 
-/// Appends the entities of `slice` to `output`, and releases them.
-void move_entities(EntitySlice& slice, std::vector<Entity>& output) {
-  output.insert(output.end(), slice.entities.begin(), slice.entities.end());
-  slice = {};
+/// The first `count` entities of `buffer`, whose contents are lost.
+std::span<Entity> reuse_buffer(std::vector<Entity>& buffer, size_t count) {
+  if (buffer.size() < count) buffer = std::vector<Entity>(count);
+  return std::span(buffer).first(count);
 }
 
 std::span<const Entity> concatenate_entities(const RegionSet& set, const Batch& batch,
@@ -36,8 +36,7 @@ std::span<const Entity> concatenate_entities(const RegionSet& set, const Batch& 
   const auto states = std::span(set.states).subspan(batch.begin, batch.end - batch.begin);
   size_t entity_count = 0;
   for (const auto& state : states) entity_count += state->entities.size();
-  if (buffer.size() < entity_count) buffer = std::vector<Entity>(entity_count);
-  Entity* end = buffer.data();
+  Entity* end = reuse_buffer(buffer, entity_count).data();
   for (const auto& state : states) end = std::ranges::copy(state->entities, end).out;
   return {buffer.data(), end};
 }
@@ -94,9 +93,19 @@ bool TickComputation::is_retained() const {
   return context_.retention_interval_ticks != 0 && tick_ % context_.retention_interval_ticks == 0;
 }
 
-void TickComputation::take_ghosts(size_t batch_index, std::vector<Entity>& ghosts) {
-  for (const EntityExchange::Input& input : plan_->exchange.get_batch_inputs(batch_index))
-    move_entities(parcels_[input.link].ghosts, ghosts);
+std::span<Entity> TickComputation::take_entities(std::span<const EntityExchange::Input> inputs,
+                                                 std::initializer_list<EntitySlice Parcel::*> slices,
+                                                 std::vector<Entity>& buffer) {
+  size_t entity_count = 0;
+  for (const EntityExchange::Input& input : inputs) {
+    for (const auto slice : slices) entity_count += (parcels_[input.link].*slice).entities.size();
+  }
+  Entity* end = reuse_buffer(buffer, entity_count).data();
+  for (const EntityExchange::Input& input : inputs) {
+    for (const auto slice : slices)
+      end = std::ranges::copy(std::exchange(parcels_[input.link].*slice, {}).entities, end).out;
+  }
+  return {buffer.data(), end};
 }
 
 void TickComputation::step_batch(size_t batch_index) {
@@ -105,17 +114,19 @@ void TickComputation::step_batch(size_t batch_index) {
   SourceBatchResult& result = source_results_[batch_index];
   const std::span<const Entity> owned = concatenate_entities(*plan_->sources, batch, scratch.owned);
   StepOutput& output = scratch.output;
-  scratch.ghosts.clear();
-  if (kind_ == Kind::kStepped) previous_->take_ghosts(batch_index, scratch.ghosts);
+  std::span<const Entity> ghosts;
+  if (kind_ == Kind::kStepped)
+    ghosts = previous_->take_entities(previous_->plan_->exchange.get_batch_inputs(batch_index),
+                                      {&Parcel::ghosts}, scratch.ghosts);
   if (kind_ == Kind::kStepped && !owned.empty()) {
-    context_.model.step_entities(tick_ - 1, owned, scratch.ghosts, scratch.workspace, output);
+    context_.model.step_entities(tick_ - 1, owned, ghosts, scratch.workspace, output);
   } else {
     output.next.assign(owned.begin(), owned.end());
     output = {.next = std::move(output.next)};
     if (kind_ == Kind::kInitial) output.tally = tally_initial_entities(owned);
   }
   result = {output.tally, output.candidate_count};
-  if (kind_ == Kind::kStepped) record_costs(batch, scratch.ghosts.size(), output, result);
+  if (kind_ == Kind::kStepped) record_costs(batch, ghosts.size(), output, result);
 
   scratch.parcels.clear_parcels();
   route_output(batch, output);
@@ -178,16 +189,10 @@ void TickComputation::route_source(size_t source, const SourceEntities& stepped)
 
 SharedBytes TickComputation::encode_message(size_t receiver) {
   auto& stream = outgoing_streams_[receiver];
-  const std::span<const EntityExchange::Input> inputs = plan_->exchange.get_receiver_inputs(receiver);
-  for (const EntityExchange::Input& input : inputs)
-    stream.entity_count +=
-        parcels_[input.link].arrivals.entities.size() + parcels_[input.link].ghosts.entities.size();
   std::vector<Entity> entities;
-  entities.reserve(stream.entity_count);
-  for (const EntityExchange::Input& input : inputs) {
-    move_entities(parcels_[input.link].arrivals, entities);
-    move_entities(parcels_[input.link].ghosts, entities);
-  }
+  take_entities(plan_->exchange.get_receiver_inputs(receiver), {&Parcel::arrivals, &Parcel::ghosts},
+                entities);
+  stream.entity_count = entities.size();
   Bytes payload;
   stream.state->encode_set(entities, payload);
   stream.byte_count = payload.size();
@@ -212,9 +217,8 @@ void TickComputation::decode_message(size_t sender, ByteSpan payload) {
 void TickComputation::finish_batch(size_t batch_index) {
   const RegionSet& targets = *plan_->targets;
   std::vector<Entity> all_arrivals;
-  for (const EntityExchange::Input& input : plan_->exchange.get_batch_inputs(batch_index))
-    move_entities(parcels_[input.link].arrivals, all_arrivals);
-  std::span<Entity> arrivals = all_arrivals;
+  std::span<Entity> arrivals =
+      take_entities(plan_->exchange.get_batch_inputs(batch_index), {&Parcel::arrivals}, all_arrivals);
   for (uint32_t target = targets.batches[batch_index].begin; target < targets.batches[batch_index].end;
        ++target) {
     const Region& region = targets.regions[target];

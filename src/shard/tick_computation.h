@@ -84,8 +84,10 @@ class TickComputation {
 
   bool is_retained() const;
   bool is_load_due() const { return tick_ % kLoadReportIntervalTicks == 0; }
-  /// Appends the ghosts of a batch of targets to `ghosts`, and frees them.
-  void take_ghosts(size_t batch_index, std::vector<Entity>& ghosts);
+  /// Moves the `slices` of the parcels of `inputs` to the start of `buffer`, and returns them.
+  std::span<Entity> take_entities(std::span<const EntityExchange::Input> inputs,
+                                  std::initializer_list<EntitySlice Parcel::*> slices,
+                                  std::vector<Entity>& buffer);
   void record_costs(const Batch& batch, size_t ghost_count, const StepOutput& output,
                     SourceBatchResult& result);
   void route_output(const Batch& batch, StepOutput& output);

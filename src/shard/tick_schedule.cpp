@@ -20,7 +20,7 @@ uint64_t make_order(Tick tick, Phase phase, size_t entity_count = 0) {
 }  // namespace
 
 TickSchedule::TickSchedule(TaskGraph& graph, const ShardContext& context, Tick tick,
-                           TickComputation::Kind kind, std::shared_ptr<const TickPlan> plan,
+                           TickComputation::Kind kind, const std::shared_ptr<const TickPlan>& plan,
                            TickSchedule* previous)
     : graph_(graph),
       computation_(context, tick, kind, plan, previous != nullptr ? &previous->computation_ : nullptr),

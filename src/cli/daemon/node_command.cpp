@@ -2,7 +2,6 @@
 
 #include <fstream>
 
-#include "base/allocator.h"
 #include "cli/command.h"
 #include "cli/daemon/daemon_options.h"
 #include "cli/number_options.h"
@@ -11,9 +10,6 @@
 
 namespace throng {
 namespace {
-
-/// Moving regions needs several times their size for one tick, which malloc would keep.
-constexpr auto kMemoryReleaseInterval = std::chrono::seconds(2);
 
 struct NodeArguments {
   DaemonOptions daemon;
@@ -32,15 +28,7 @@ std::string get_default_host() {
   return machine_id.empty() ? name : name + "-" + machine_id.substr(0, kMachineIdDigits);
 }
 
-void release_memory_periodically(Environment& environment) {
-  environment.start_timer(kMemoryReleaseInterval, [&environment] {
-    ::malloc_trim(0);
-    release_memory_periodically(environment);
-  });
-}
-
 void run_node(const NodeArguments& arguments) {
-  configure_allocator(arguments.thread_count);
   NodeConfig config = arguments.config;
   for (const Address& address : config.coordinators) parse_endpoint(address);
   const std::optional<Credentials> credentials = start_daemon(arguments.daemon);
@@ -53,7 +41,6 @@ void run_node(const NodeArguments& arguments) {
                                     arguments.retired_directories.end());
   config.world_directory = resolve_world_directory(arguments.daemon, arguments.member);
   spdlog::info("node {} of host {} listens at {}", config.id, config.host, config.address);
-  release_memory_periodically(environment);
   environment.run_machine(*make_node(std::move(config), environment));
 }
 
