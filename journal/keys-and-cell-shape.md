@@ -43,9 +43,8 @@ columns for two more levels. City of 600,000 agents on 120 nodes, medians over 1
 | Columns down to 8 m, at least 4 m wide | 1,701 | 0.42 | 6.6 | 1.1 |
 | The same, with the least fill and the ghost factor of [placement.md](placement.md#small-nodes), and a newer model | 1,683 | 0.40 | 6.6 | 0.24 |
 
-## What this shape does badly
+## Stacked floors
 
 Ten floors 3 m apart with 2 people/m2 on each get 1.4 ghosts per agent between 40 nodes, against 0.35 for the same
 crowd on one floor, with cubes and with columns alike. A node's column is about 15 m wide, and the 3 m range also applies vertically, though nobody
-sees through a floor. Splitting by floor first, with a vertical range only near connectors, should fix it. It was not
-built: the vertical range is a movement rule, and sloped tiers would be cut into strips.
+sees through a floor. Such cells are now halved between their floors ([ghosts.md](ghosts.md#floors)).

@@ -98,7 +98,46 @@ a machine there, so one node's load matters little, and there were more maps: 65
 The rule was not adopted for that reason. Both rates are from one run on the same machines; the means were 19.4 and 18.1 ticks/s.
 With 36 faults between ticks 2,030 and 3,990, a median of 12, 24 and 39 nodes were ghost-heavy before, during and after them. After them 190 nodes were idle,
 and the p95 load was 1.10 among the active nodes and 1.36 over all. The digests were compared with the reference up to tick 2,812, and are equal.
-The rule bounds the period per node, not per location. Cuts chosen by their estimated ghosts would address the location; not built.
+The rule bounds the period per node, not per location.
+
+## A minimum range per location
+
+After the [exact remedies](ghosts.md#why-nodes-received-more-ghosts-than-they-owned), what remains is geometry: 3,000 agents on four crowded floors fill a square of 14 m, whose band
+holds as many. Both earlier rules attached the remedy to a node, so the location stayed ghost-heavy under its next owner. The idle rule's extra maps have a plain
+explanation in the code, though it was not measured: a node that became idle still had regions, so the imbalance was severe and did not wait for the interval.
+
+Now each report gives its regions an estimate of the break-even cost, the node's cost times the square of its ghost ratio. Placement divides a region's cost by the growth that it needs, and otherwise works as before.
+The test for a severe imbalance uses the divided costs, so no map comes early. The estimates keep their maximum, because the next cuts give a range another shape.
+
+The rows are from fixed dumps with the real planner, node speeds that wander by 15%, and maps delayed by 40 ticks. Loads are by speed, over all nodes.
+
+| City of 500,000, tick 3,050, 100 nodes, 800 ticks | Longest ghost-heavy period | Ghost-heavy nodes, mean | Load, p95 / busiest | Idle nodes | Maps |
+| --- | --- | --- | --- | --- | --- |
+| No rule | 640 | 8.8 | 1.18 / 1.27 | 0 | 72 |
+| Planned at 1.25 times the minimum | 75 | 0.62 | 1.42 / 1.87 | 2 | 66 |
+| 1.4 times | 70 | 0.21 | 1.53 / 1.90 | 6 | 58 |
+| 1.6 times | 40 | 0.09 | 1.69 / 2.17 | 11 | 63 |
+| 1.4 times, estimates that halve in 350 ticks instead of 900 | 50 | 0.65 | 1.46 / 1.85 | 4 | 74 |
+| 1.4 times, in 3,500 ticks | 40 | 0.10 | 1.59 / 2.04 | 8 | 56 |
+
+The choice is 1.33 and 1,200 ticks. It left the p95 load far above 1.25 wherever over 5% of the nodes are enlarged: the two targets conflict there. The busiest nodes set the rate, so
+the others can grow at little cost, and fewer nodes send fewer messages. Loads here are over the nodes in use.
+
+| Dump | Common growth | Ghost-heavy nodes, mean | Load, p95 / busiest | Idle nodes | Ghosts per agent | Agents moved per map |
+| --- | --- | --- | --- | --- | --- | --- |
+| 500,000, tick 3,050 | No | 0.20 | 1.41 / 1.79 | 5 | 0.59 | 2.7% |
+| | Yes | 0.12 | 1.20 / 1.45 | 22 | 0.54 | 3.0% |
+| 5 M, tick 3,050, 1,000 nodes | No | 1.8 | 1.21 / 1.93 | 0 | 0.49 | 1.9% |
+| | Yes | 1.2 | 1.17 / 1.70 | 55 | 0.48 | 2.4% |
+| 5 M, tick 1,850 | Either | 0.5 | 1.13 / 1.50 | 0 | 0.45 | 1.4% |
+
+- Taking the common growth from one percentile made it jump whenever a hot spot was near 5% of the cost: 15 maps in 1,500 ticks of a constant load. It is now the mean from 3% to 6%. Idle nodes still return one map at a time.
+- Counting a very slow node's regions at its own share made all ranges grow because of that node. They count at the mean share.
+- With fewer regions than nodes, the balance tolerates any placement, so a last pass extends every range that is under its minimum.
+
+In the stepped benchmark (the same city to tick 6,100) the longest period fell from 995 ticks to 30, and the mean number of ghost-heavy nodes from 7.6 to 0.04, with 464 maps instead of 572.
+The busiest node's median cost rose from 1,116 to 1,298 µs, all of it after the surge; in the surge it is 961.
+Cuts chosen by estimated ghosts could lower that price: the curve's ranges have roughly a quarter more border than squares. Not built.
 
 ## What is left
 

@@ -50,6 +50,19 @@ What remains is about 100 messages per machine and tick in each direction, and u
 cut it, and none was built: one stream per pair of hosts that carries all their nodes' messages, which needs a process per host; two-way
 streams, whose acknowledgements ride on the data, but whose failure has two owners; and a range for vehicles that follows each junction's size.
 
+A range for each junction came later ([ghosts.md](ghosts.md#vehicles)). With it, fewer ghosts, a faster step and the task graph of [committed-step.md](committed-step.md), 160 nodes reached the first row below; the parts were not separated.
+One machine then spent 27% on its compute threads, 24% on event loops, 14% on tunnels and 12% on disk threads and kernel workers. No symbol had over 3%, and the machines with the most stolen time were 8% idle while others were 40%.
+
+| Option, 16 machines | Nodes | Mean ticks/s | Kept |
+| --- | --- | --- | --- |
+| Defaults | 160 | 25.4, 24.6 | |
+| The map interval and the window of 1,000 nodes (31 and 28 ticks) | 160 | 27.7 | Already so at that size |
+| That, and a host's measured speed instead of its square root | 160 | 26.7 | No |
+| A map every 80 ticks | 160 | 29.0 | No: it lengthens the ghost-heavy periods |
+| Defaults, 1.25 M agents | 16 | 89.2, 89.3 | |
+| A window of at least 48 ticks | 16 | 86.3, 86.6 | No |
+| That, and a map every 60 ticks | 16 | 89.2, 88.4 | No |
+
 ## Why 64 machines wait
 
 Each node logged when every task ended and every message arrived, and the critical path was followed backwards through the logs.
