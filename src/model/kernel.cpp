@@ -272,7 +272,7 @@ HWY_INLINE size_t propose_part_steps(BlockContext& context, Block& block, const 
                                      size_t first_constraint) {
   const size_t lane = part.first_lane;
   find_candidates(context, block, part);
-  PairSums sums;
+  PairSums sums = {};
   StepConstraint* const walls = sum_pair_terms(context, block, part, first_constraint, sums);
   StepConstraint* walls_end = walls;
   const ObstacleContact wall = apply_obstacles(context, block, part, walls_end);
