@@ -10,6 +10,7 @@ import statistics
 import subprocess
 import sys
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from throng_cli import (
@@ -68,27 +69,38 @@ def time_run(command: list[str]) -> tuple[float, int]:
     return time.monotonic() - start_time, peak_bytes
 
 
-def compute_worst_window_share(commit_seconds: list[float], work: list[int], window: int) -> float:
-    """The least rate of `work`, which has one value per tick, in any window, as a share of its mean rate."""
-    totals = list(itertools.accumulate(work))
-    rates = (
-        (totals[tick] - totals[tick - window])
-        / max(commit_seconds[tick] - commit_seconds[tick - window], 1e-6)
-        for tick in range(window, len(commit_seconds))
-    )
-    return min(rates) * commit_seconds[-1] / (totals[-1] - totals[0])
+def list_window_sums(totals: Sequence[float], window: int) -> list[float]:
+    """The increase of `totals` over each run of `window` ticks, indexed by the tick before the run."""
+    return [last - first for first, last in zip(totals, totals[window:], strict=False)]
+
+
+def summarize_windows(stats: Json) -> Json:
+    """The rates in the slowest window and in the one with the least rate of work: agents plus neighbours."""
+    commit_seconds: list[float] = stats["commit_seconds"]
+    window = min(WINDOW_TICKS, len(commit_seconds) - 1)
+    work = map(sum, zip(stats["agent_counts"], stats["neighbor_counts"], strict=True))
+    total_work = list(itertools.accumulate(work))
+    mean_work_rate = (total_work[-1] - total_work[0]) / commit_seconds[-1]
+    window_seconds = list_window_sums(commit_seconds, window)
+    shares = [
+        window_work / max(seconds, 1e-6) / mean_work_rate
+        for window_work, seconds in zip(list_window_sums(total_work, window), window_seconds, strict=True)
+    ]
+    worst_tick = window_seconds.index(max(window_seconds))
+    return {
+        "worst_window_first_tick": worst_tick,
+        "worst_window_ticks_per_second": window / window_seconds[worst_tick],
+        "worst_window_share_of_mean_work_rate": shares[worst_tick],
+        "least_work_rate_first_tick": shares.index(min(shares)),
+        "least_share_of_mean_work_rate": min(shares),
+    }
 
 
 def summarize_run(stats: Json, wall_seconds: float, peak_bytes: int) -> Json:
     commit_seconds: list[float] = stats["commit_seconds"]
     step_count = len(commit_seconds) - 1
-    window = min(WINDOW_TICKS, step_count)
-    worst_window_seconds = max(
-        last - first for first, last in zip(commit_seconds, commit_seconds[window:], strict=False)
-    )
     gaps = list_commit_gaps(stats)
     agent_steps = stats["agent_steps"]
-    work = [sum(counts) for counts in zip(stats["agent_counts"], stats["neighbor_counts"], strict=True)]
     return {
         "ticks": step_count,
         "peak_agent_count": max(stats["agent_counts"]),
@@ -96,9 +108,7 @@ def summarize_run(stats: Json, wall_seconds: float, peak_bytes: int) -> Json:
         # An upper bound: it includes stopping the cluster after the last commit.
         "seconds_to_first_tick": wall_seconds - commit_seconds[-1],
         "mean_ticks_per_second": step_count / commit_seconds[-1],
-        "worst_window_ticks_per_second": window / worst_window_seconds,
-        # Counted work is agents plus their neighbours.
-        "worst_window_share_of_mean_work_rate": compute_worst_window_share(commit_seconds, work, window),
+        **summarize_windows(stats),
         "p99_commit_gap_seconds": statistics.quantiles(gaps, n=100, method="inclusive")[-1],
         "agent_steps_per_core_second": agent_steps / stats["cpu_seconds"],
         "mean_busy_cores": stats["cpu_seconds"] / commit_seconds[-1],
