@@ -148,7 +148,7 @@ struct Crowding {
 };
 
 HWY_INLINE Crowding compute_crowding(const PairSums& sums, const PartVector& direction) {
-  const F32 forward_moment = compute_dot_product(sums.moment, direction);
+  const F32 forward_moment = compute_dot_product({sums.moment_x, sums.moment_y}, direction);
   const F32 ahead = sums.weighted_count * set_f32(kCountShare) + sums.front_weight * set_f32(kFrontShare) +
                     forward_moment * set_f32(kMomentShare);
   return {hn::Max(ahead, hn::Zero(kF32)), hn::Max(hn::Neg(forward_moment), hn::Zero(kF32))};
@@ -183,7 +183,7 @@ HWY_INLINE F32 compute_sidestep(const Block& block, const PairSums& sums, size_t
   const F32 agility =
       hn::Max(set_f32(kMaxAgility) - sums.weighted_count * set_f32((kMaxAgility - 1) / kAgilityNeighborCount),
               set_f32(1));
-  const F32 leftward_moment = direction.x * sums.moment.y - direction.y * sums.moment.x;
+  const F32 leftward_moment = direction.x * sums.moment_y - direction.y * sums.moment_x;
   return clamp_lanes(sums.sidestep_mm * agility + leftward_moment * set_f32(kSpreadMm), hn::Neg(max_sidestep),
                      max_sidestep);
 }
@@ -272,7 +272,7 @@ HWY_INLINE size_t propose_part_steps(BlockContext& context, Block& block, const 
                                      size_t first_constraint) {
   const size_t lane = part.first_lane;
   find_candidates(context, block, part);
-  PairSums sums = {};
+  PairSums sums;
   StepConstraint* const walls = sum_pair_terms(context, block, part, first_constraint, sums);
   StepConstraint* walls_end = walls;
   const ObstacleContact wall = apply_obstacles(context, block, part, walls_end);

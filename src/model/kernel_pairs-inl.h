@@ -19,9 +19,13 @@ namespace throng::HWY_NAMESPACE {
 
 /// The sums of each lane over its visible neighbours; docs/model.md defines them.
 struct PairSums {
+  // Leaves the sums uninitialized. An implicit constructor would lack the attribute of the SIMD target.
+  HWY_INLINE PairSums() {}  // NOLINT(modernize-use-equals-default)
+
   /// Within the interaction range: the sum of the weights, and that of the weighted offsets in metres.
   F32 weighted_count;
-  PartVector moment;
+  F32 moment_x;
+  F32 moment_y;
 
   /// Within the front disc.
   F32 front_weight;
@@ -242,7 +246,8 @@ HWY_NOINLINE void sum_range_terms(const Candidates& candidates, const LaneFrame&
     hn::Store(multiply_pairs(counts, set_i16(1)) - set_i32(1), kI32, neighbor_counts);
   sums.weighted_count = sum_halves(weights) * set_f32(1.0F / kFullWeight) - set_f32(1);
   const F32 moment_scale = set_f32(0.001F / (kFullWeight * kPositionScale));
-  sums.moment = {hn::ConvertTo(kF32, moment_x) * moment_scale, hn::ConvertTo(kF32, moment_y) * moment_scale};
+  sums.moment_x = hn::ConvertTo(kF32, moment_x) * moment_scale;
+  sums.moment_y = hn::ConvertTo(kF32, moment_y) * moment_scale;
 }
 
 /// The terms of the visible neighbours in the front disc. The sidestep grows with the square of the closing
