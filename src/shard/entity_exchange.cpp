@@ -44,7 +44,7 @@ EntityExchange::EntityExchange(NodeId node, const Reach& reach, const RegionSet&
     target_batches_.resize(targets.batches[batch].end, batch);
   std::map<NodeId, std::vector<Input>> receivers;
   for (const Batch& batch : sources.batches) {
-    producers_.push_back({link_count_});
+    producers_.emplace_back();
     for (uint32_t source = batch.begin; source < batch.end; ++source)
       link_source(sources.regions[source], targets, receivers);
   }
@@ -57,11 +57,9 @@ EntityExchange::EntityExchange(NodeId node, const Reach& reach, const RegionSet&
 
 uint32_t EntityExchange::link_last_producer(std::vector<Input>& inputs) {
   const auto producer = static_cast<uint32_t>(producers_.size() - 1);
-  if (inputs.empty() || inputs.back().producer != producer) {
-    inputs.push_back({link_count_++, producer});
-    ++producers_.back().link_count;
-  }
-  return inputs.back().link - producers_.back().first_link;
+  if (inputs.empty() || inputs.back().producer != producer)
+    inputs.push_back({producers_.back().link_count++, producer});
+  return inputs.back().link;
 }
 
 void EntityExchange::link_source(const Region& region, const RegionSet& targets,
@@ -98,7 +96,7 @@ void EntityExchange::link_senders(const RegionMap& source_map, const RegionSet& 
   }
   for (const auto& [peer, peer_targets] : senders) {
     peers_.senders.push_back(peer);
-    producers_.push_back({link_count_});
+    producers_.emplace_back();
     EntityRouter& router = sender_routers_.emplace_back();
     for (const uint32_t target : peer_targets) {
       router.add_target(targets.regions[target], nullptr, reach_,

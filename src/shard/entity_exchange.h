@@ -19,21 +19,16 @@ struct SourceEntities {
 
 /// The routes of one node in the exchange that follows a step: every entity goes to the batch of target
 /// regions that contains its position and to each one that can read it. Sources are the node's regions before
-/// the step, and targets those after it. A link carries one Parcel per tick from a producer, which is a batch
+/// the step, and targets those after it. A link carries parcels from a producer, which is a batch
 /// of sources or a sender, to a consumer, which is a batch of targets or a receiver. Immutable.
 class EntityExchange {
  public:
   struct Producer {
-    /// Its links are consecutive.
-    uint32_t first_link = 0;
     uint32_t link_count = 0;
     bool has_receivers = false;
-
-    std::span<Parcel> select_parcels(std::span<Parcel> parcels) const {
-      return parcels.subspan(first_link, link_count);
-    }
   };
   struct Input {
+    /// Among the links of the producer.
     uint32_t link = 0;
     /// The index of a batch of sources, or else their count plus the index of a sender.
     uint32_t producer = 0;
@@ -43,7 +38,6 @@ class EntityExchange {
   EntityExchange(NodeId node, const Reach& reach, const RegionSet& sources, const RegionSet& targets);
 
   const Peers& get_peers() const { return peers_; }
-  size_t get_link_count() const { return link_count_; }
   const Producer& get_producer(size_t producer) const { return producers_[producer]; }
   std::span<const Input> get_batch_inputs(size_t batch) const { return batch_inputs_[batch]; }
   std::span<const Input> get_receiver_inputs(size_t receiver) const { return receiver_inputs_[receiver]; }
@@ -88,7 +82,6 @@ class EntityExchange {
   std::vector<EntityRouter> sender_routers_;
   /// The index of each target's batch.
   std::vector<uint32_t> target_batches_;
-  uint32_t link_count_ = 0;
   std::vector<Producer> producers_;
   std::vector<std::vector<Input>> batch_inputs_;
   std::vector<std::vector<Input>> receiver_inputs_;

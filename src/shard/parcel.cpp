@@ -34,10 +34,12 @@ void ParcelBuilder::SegmentList::clear_segments() {
   entity_count = 0;
 }
 
-void ParcelBuilder::fill_parcels(std::span<Parcel> parcels) {
+std::vector<Parcel> ParcelBuilder::take_parcels(size_t parcel_count) {
+  std::vector<Parcel> parcels(parcel_count);
   arrivals_.fill_slices(parcels, &Parcel::arrivals);
   ghosts_.fill_slices(parcels, &Parcel::ghosts);
   clear_parcels();
+  return parcels;
 }
 
 void ParcelBuilder::clear_parcels() {

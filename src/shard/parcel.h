@@ -28,8 +28,8 @@ class ParcelBuilder {
   Entity* add_arrivals(uint32_t parcel, size_t count) { return arrivals_.add_segment(parcel, count); }
   Entity* add_ghosts(uint32_t parcel, size_t count) { return ghosts_.add_segment(parcel, count); }
 
-  /// Moves what was added to the empty `parcels`.
-  void fill_parcels(std::span<Parcel> parcels);
+  /// Removes what was added, and returns it as `parcel_count` parcels.
+  std::vector<Parcel> take_parcels(size_t parcel_count);
   void clear_parcels();
 
  private:

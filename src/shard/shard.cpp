@@ -12,7 +12,6 @@ namespace throng {
 
 struct Shard::State {
   ShardContext context;
-  ThreadPool& pool;
   /// Guards `early_messages`, the messages of `ticks`, and changes of `ticks` itself.
   std::mutex mutex;
   /// For ticks that are not open yet.
@@ -28,7 +27,7 @@ struct Shard::State {
   /// Of the first tick's sources, for use until a tick has finished.
   EntityCounts first_entity_counts;
   /// The last member, because its tasks use the others until it is destroyed.
-  TaskGraph graph{pool};
+  TaskGraph graph{context.pool};
 
   TickSchedule* find_tick(Tick tick) {
     const Tick index = ticks.empty() ? 0 : tick - ticks.front().get_computation().get_tick();
@@ -49,7 +48,7 @@ struct Shard::State {
     THRONG_CHECK(ticks.empty());
     for (size_t index = 0; index < sources->regions.size(); ++index)
       first_entity_counts[sources->regions[index].key] = sources->states[index]->entities.size();
-    sources->divide_into_batches(first_entity_counts, pool.get_thread_count());
+    sources->divide_into_batches(first_entity_counts, context.pool.get_thread_count());
     sent_tick_count = tick;
     open_tick(tick, kind,
               std::make_shared<const TickPlan>(context, sources, choose_targets(tick, sources, map)));
@@ -68,13 +67,13 @@ struct Shard::State {
     }
     const auto targets = std::make_shared<RegionSet>(map, context.node, sources.get());
     targets->divide_into_batches(finished != nullptr ? finished->count_entities() : first_entity_counts,
-                                 pool.get_thread_count());
+                                 context.pool.get_thread_count());
     return map == sources->map && targets->batches == sources->batches ? sources : targets;
   }
 
   void take_output(std::vector<ShardOutput>& outputs) {
     TickSchedule& schedule = ticks[first_open_index];
-    ShardOutput& output = outputs.emplace_back(schedule.take_output(pool.get_thread_count()));
+    ShardOutput& output = outputs.emplace_back(schedule.take_output(context.pool.get_thread_count()));
     completed_cost += schedule.get_computation().get_cost();
     if (output.load) output.load->completed_cost = std::exchange(completed_cost, 0);
     const std::lock_guard lock(mutex);
@@ -83,15 +82,14 @@ struct Shard::State {
 };
 
 Shard::Shard(const Model& model, ThreadPool& pool, NodeId node, Tick retention_interval_ticks)
-    : state_(new State{{model, node, retention_interval_ticks,
-                        choose_density_grid(parse_catalog_header(model.get_world().get_catalog_bytes()))},
-                       pool}) {}
+    : state_(new State{{model, pool, node, retention_interval_ticks,
+                        choose_density_grid(parse_catalog_header(model.get_world().get_catalog_bytes()))}}) {}
 
 Shard::~Shard() = default;
 
 void Shard::begin_initial_tick(const RegionMapPointer& map) {
   const auto sources = std::make_shared<RegionSet>(map, state_->context.node);
-  state_->pool.run_loop(sources->regions.size(), [&](size_t index, size_t) {
+  state_->context.pool.run_loop(sources->regions.size(), [&](size_t index, size_t) {
     sources->states[index]->entities =
         state_->context.model.create_initial_entities(sources->regions[index].bounds);
   });

@@ -1,12 +1,16 @@
 #include "shard/tick_computation.h"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "storage/chain.h"
 
 namespace throng {
 namespace {
+
+/// The arrivals from one batch to a peer are sent as a snapshot from this count on.
+constexpr size_t kMinSnapshotEntityCount = 256;
 
 /// One thread's scratch memory, which outlasts the shards that use it.
 struct Scratch {
@@ -77,7 +81,7 @@ TickComputation::TickComputation(const ShardContext& context, Tick tick, Kind ki
       kind_(kind),
       plan_(std::move(plan)),
       previous_(previous),
-      parcels_(plan_->exchange.get_link_count()),
+      parcels_(plan_->sources->batches.size() + plan_->exchange.get_peers().senders.size()),
       source_results_(plan_->sources->batches.size()),
       target_results_(plan_->targets->regions.size()),
       outgoing_streams_(plan_->exchange.get_peers().receivers.size()),
@@ -96,15 +100,18 @@ bool TickComputation::is_retained() const {
 std::span<Entity> TickComputation::take_entities(std::span<const EntityExchange::Input> inputs,
                                                  std::initializer_list<EntitySlice Parcel::*> slices,
                                                  std::vector<Entity>& buffer) {
+  const auto visit_slices = [&](const auto& visit) {
+    for (const EntityExchange::Input& input : inputs) {
+      for (std::vector<Parcel>& parcels : parcels_[input.producer]) {
+        for (const auto slice : slices) visit(parcels[input.link].*slice);
+      }
+    }
+  };
   size_t entity_count = 0;
-  for (const EntityExchange::Input& input : inputs) {
-    for (const auto slice : slices) entity_count += (parcels_[input.link].*slice).entities.size();
-  }
+  visit_slices([&](const EntitySlice& slice) { entity_count += slice.entities.size(); });
   Entity* end = reuse_buffer(buffer, entity_count).data();
-  for (const EntityExchange::Input& input : inputs) {
-    for (const auto slice : slices)
-      end = std::ranges::copy(std::exchange(parcels_[input.link].*slice, {}).entities, end).out;
-  }
+  visit_slices(
+      [&](EntitySlice& slice) { end = std::ranges::copy(std::exchange(slice, {}).entities, end).out; });
   return {buffer.data(), end};
 }
 
@@ -130,7 +137,8 @@ void TickComputation::step_batch(size_t batch_index) {
 
   scratch.parcels.clear_parcels();
   route_output(batch, output);
-  scratch.parcels.fill_parcels(plan_->exchange.get_producer(batch_index).select_parcels(parcels_));
+  parcels_[batch_index].push_back(
+      scratch.parcels.take_parcels(plan_->exchange.get_producer(batch_index).link_count));
 }
 
 void TickComputation::record_costs(const Batch& batch, size_t ghost_count, const StepOutput& output,
@@ -189,11 +197,26 @@ void TickComputation::route_source(size_t source, const SourceEntities& stepped)
 
 SharedBytes TickComputation::encode_message(size_t receiver) {
   auto& stream = outgoing_streams_[receiver];
-  std::vector<Entity> entities;
-  take_entities(plan_->exchange.get_receiver_inputs(receiver), {&Parcel::arrivals, &Parcel::ghosts},
-                entities);
-  stream.entity_count = entities.size();
+  const std::span<const EntityExchange::Input> inputs = plan_->exchange.get_receiver_inputs(receiver);
+  std::vector<EntitySlice> moved_slices;
+  for (const EntityExchange::Input& input : inputs) {
+    EntitySlice& arrivals = parcels_[input.producer].front()[input.link].arrivals;
+    if (arrivals.entities.size() < kMinSnapshotEntityCount) continue;
+    stream.entity_count += arrivals.entities.size();
+    moved_slices.push_back(std::exchange(arrivals, {}));
+  }
+  std::vector<Bytes> snapshots(moved_slices.size());
+  context_.pool.run_loop(snapshots.size(), [&](size_t index, size_t) {
+    encode_snapshot(std::exchange(moved_slices[index], {}).entities, snapshots[index]);
+  });
   Bytes payload;
+  append_varint(payload, snapshots.size());
+  for (const Bytes& snapshot : snapshots) {
+    append_varint(payload, snapshot.size());
+    append_bytes(payload, snapshot);
+  }
+  std::vector<Entity> entities;
+  stream.entity_count += take_entities(inputs, {&Parcel::arrivals, &Parcel::ghosts}, entities).size();
   stream.state->encode_set(entities, payload);
   stream.byte_count = payload.size();
   return share_bytes(std::move(payload));
@@ -201,17 +224,30 @@ SharedBytes TickComputation::encode_message(size_t receiver) {
 
 void TickComputation::decode_message(size_t sender, ByteSpan payload) {
   auto& stream = incoming_streams_[sender];
-  std::vector<Entity>& entities = *stream.state;
   ByteReader reader(payload);
-  apply_delta(reader, entities);
-  stream.entity_count = entities.size();
-  // The message of a new map may carry whole regions.
-  if (entities.capacity() > 4 * entities.size()) entities.shrink_to_fit();
-  const EntityExchange::Producer& producer = plan_->exchange.get_producer(source_results_.size() + sender);
-  ParcelBuilder& parcels = get_scratch().parcels;
-  parcels.clear_parcels();
-  plan_->exchange.route_received_entities(sender, entities, parcels);
-  parcels.fill_parcels(producer.select_parcels(parcels_));
+  std::vector<ByteReader> snapshots;
+  for (uint64_t count = reader.read_varint(); count > 0; --count)
+    snapshots.emplace_back(reader.read_bytes(reader.read_varint()));
+  std::vector<std::vector<Parcel>>& parts = parcels_[source_results_.size() + sender];
+  parts.resize(snapshots.size());
+  std::atomic<size_t> moved_count = 0;
+  context_.pool.run_loop(snapshots.size(), [&](size_t index, size_t) {
+    std::vector<Entity> entities;
+    decode_snapshot(snapshots[index], entities);
+    moved_count += entities.size();
+    parts[index] = route_received_entities(sender, entities);
+  });
+  apply_delta(reader, *stream.state);
+  parts.push_back(route_received_entities(sender, *stream.state));
+  stream.entity_count = moved_count + stream.state->size();
+}
+
+std::vector<Parcel> TickComputation::route_received_entities(size_t sender,
+                                                             std::span<const Entity> entities) const {
+  ParcelBuilder& builder = get_scratch().parcels;
+  builder.clear_parcels();
+  plan_->exchange.route_received_entities(sender, entities, builder);
+  return builder.take_parcels(plan_->exchange.get_producer(source_results_.size() + sender).link_count);
 }
 
 void TickComputation::finish_batch(size_t batch_index) {

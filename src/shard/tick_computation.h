@@ -13,6 +13,7 @@ namespace throng {
 /// What all ticks of a shard share.
 struct ShardContext {
   const Model& model;
+  ThreadPool& pool;
   NodeId node = 0;
   Tick retention_interval_ticks = 0;
   DensityGrid density_grid;
@@ -47,6 +48,8 @@ class TickComputation {
   /// has finished that batch.
   void step_batch(size_t batch_index);
 
+  /// A message has the number of its snapshots, each of those with its size, and then a delta of the stream.
+  /// The snapshots hold the regions that change their owner, and are encoded and decoded in parallel.
   /// Requires that the previous tick has encoded its message to the same peer.
   SharedBytes encode_message(size_t receiver);
 
@@ -92,6 +95,7 @@ class TickComputation {
                     SourceBatchResult& result);
   void route_output(const Batch& batch, StepOutput& output);
   void route_source(size_t source, const SourceEntities& stepped);
+  std::vector<Parcel> route_received_entities(size_t sender, std::span<const Entity> entities) const;
   std::vector<Record> take_records(CellKey key, RegionState& state) const;
 
   const ShardContext& context_;
@@ -99,8 +103,8 @@ class TickComputation {
   const Kind kind_;
   const std::shared_ptr<const TickPlan> plan_;
   TickComputation* const previous_;
-  /// By link. Each consumer frees what it has read.
-  std::vector<Parcel> parcels_;
+  /// By producer, then by the part of its message, then by link. Each consumer frees what it has read.
+  std::vector<std::vector<std::vector<Parcel>>> parcels_;
   std::vector<SourceBatchResult> source_results_;
   std::vector<TargetResult> target_results_;
   std::vector<PeerStream<EntityStreamEncoder>> outgoing_streams_;

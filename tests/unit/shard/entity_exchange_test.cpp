@@ -103,14 +103,16 @@ struct NodeExchange {
         exchange(node, kReach, sources, targets) {}
 
   void fill_parcels(size_t producer, ParcelBuilder& builder) {
-    builder.fill_parcels(exchange.get_producer(producer).select_parcels(parcels));
+    parcels[producer] = builder.take_parcels(exchange.get_producer(producer).link_count);
   }
 
   JoinedParcels join_parcels(std::span<const EntityExchange::Input> inputs) const {
     JoinedParcels joined;
     for (const EntityExchange::Input& input : inputs) {
-      std::ranges::copy(parcels[input.link].arrivals.entities, std::back_inserter(joined.arrivals));
-      std::ranges::copy(parcels[input.link].ghosts.entities, std::back_inserter(joined.ghosts));
+      std::ranges::copy(parcels.at(input.producer)[input.link].arrivals.entities,
+                        std::back_inserter(joined.arrivals));
+      std::ranges::copy(parcels.at(input.producer)[input.link].ghosts.entities,
+                        std::back_inserter(joined.ghosts));
     }
     return joined;
   }
@@ -118,7 +120,8 @@ struct NodeExchange {
   RegionSet sources;
   RegionSet targets;
   EntityExchange exchange;
-  std::vector<Parcel> parcels{exchange.get_link_count()};
+  /// By producer.
+  std::map<size_t, std::vector<Parcel>> parcels;
 };
 
 /// Runs the exchanges of all nodes on entities that walk at random, appear and disappear.

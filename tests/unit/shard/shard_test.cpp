@@ -272,6 +272,10 @@ TEST(ShardCluster, EqualsTheReferenceInTheBenchmarkCityOnManyThreads) {
   check_benchmark_city(make_planner_nodes(24));
 }
 
+TEST(ShardCluster, EqualsTheReferenceWhenLargeRegionsChangeTheirOwner) {
+  check_benchmark_city(make_planner_nodes(3, 1, 2), {.split_threshold = 4000, .is_change_forced = true});
+}
+
 TEST(ShardCluster, EqualsTheReferenceOnLargeNodesWithANewMapOnEveryTick) {
   check_benchmark_city(make_planner_nodes(2, 1, 4), {.split_threshold = 400, .is_change_forced = true});
 }
