@@ -104,27 +104,26 @@ void RouteDecision::revise_route() {
 }
 
 bool RouteDecision::is_route_changed(RouteView& previous) {
-  const auto is_changed = [&](auto&& compute_value) {
-    constexpr int64_t kRoundingMm = 2;
-    return std::abs(int64_t{compute_value(previous)} - compute_value(view_)) > kRoundingMm;
-  };
   if (state_.is_in_zone != 0) return false;
   const RouteTarget usual = get_destination(false, false);
   const uint32_t patch = view_.get_graph().cell_slots[walker_.cell].patch;
   const PatchRoutes& routes = view_.get_routes(usual, patch);
   if (&routes == &previous.get_routes(usual, patch) && routes.has_route() && state_.get_option() == kNoIndex)
     return false;
-  const RouteTarget destination = select_destination(view_).first;
-  if (destination.get_key() != select_destination(previous).first.get_key() ||
-      is_changed([&](RouteView& view) { return compute_cost(view, destination); })) {
+  const auto is_different = [](uint32_t first_cost, uint32_t second_cost) {
+    constexpr int64_t kRoundingMm = 2;
+    return std::abs(int64_t{first_cost} - second_cost) > kRoundingMm;
+  };
+  const auto [destination, cost] = select_destination(view_);
+  const auto [previous_destination, previous_cost] = select_destination(previous);
+  if (destination.get_key() != previous_destination.get_key() || is_different(cost, previous_cost))
     return true;
-  }
   const uint32_t detour = get_detour();
-  return detour != kNoIndex &&
-         (is_changed([&](RouteView& view) {
-            return compute_cost(view, make_detour_destination(destination, detour));
-          }) ||
-          is_changed([&](RouteView& view) { return compute_onward_cost(view, destination, detour); }));
+  if (detour == kNoIndex) return false;
+  const RouteTarget bottleneck = make_detour_destination(destination, detour);
+  return is_different(compute_cost(view_, bottleneck), compute_cost(previous, bottleneck)) ||
+         is_different(compute_onward_cost(view_, destination, detour),
+                      compute_onward_cost(previous, destination, detour));
 }
 
 RouteTarget RouteDecision::make_destination(RouteTarget::Kind kind, uint32_t index, bool is_squeezing) const {
