@@ -50,7 +50,7 @@ inline constexpr float kOpposedWeight = 1.8F;
 
 /// With at least kQuantizedNeighborCount neighbours and a free step of kQuantizedFreeStepMm, a step changes
 /// by multiples of kStepQuantumMm per axis, which keeps deltas small.
-inline constexpr float kStepQuantumMm = 4;
+inline constexpr float kStepQuantumMm = 5;
 inline constexpr float kQuantizedNeighborCount = 3;
 inline constexpr float kQuantizedFreeStepMm = 25;
 /// Bounds what the quantum and the rounding to millimetres add to the length of a step.
