@@ -4,7 +4,9 @@
 
 The whole system has 213 ns per agent-step and core, of which the step was allotted 120. A bare AVX-512 prototype without
 walls or routing took 83. The first design took about 210 on an idle AVX2 core, and the second was meant to halve that in
-the worst window of the surge. It removed a quarter.
+the worst window of the surge. It removed a quarter. The third round aimed at half of the work that is not pair arithmetic,
+and removed 34 to 39% of it (the first five rows of the roofline). Together with new pair terms (pair-terms.md) and cheaper routing and vehicles, the step now
+takes 65 to 72% of the second design's time.
 
 ## Design
 
@@ -12,6 +14,11 @@ Pedestrians are sorted into rows 3.07 m high, so the neighbours of a group are t
 shares the search for walls and the work on entities. The kernel steps it in parts of one pedestrian per 32-bit lane: 8
 with AVX2, 16 with AVX-512. Each part packs its own candidates, and the two 16-bit halves of a lane take two candidates at
 once, which one 32-bit broadcast loads. Pedestrians that stand still, and that nobody disturbs, never enter a block.
+
+An entity is read in three sequential passes (copy, steer, grid) and once at random, by its block. The grid pass and the
+block load 16 bytes per entity at a time and transpose them into lanes. The sort moves only 4-byte indices. Each block
+classifies its lanes against each nearby barrier once; a wall is tested for sight only from lanes that are behind some
+barrier, because a line that leaves a surface must enter it again to reach anyone.
 
 The first design (up to commit 4c32bd4) had one pedestrian per 16-bit lane, rows of 4.1 m and one candidate per vector.
 A per-agent neighbour list with gathers was rejected without being built.
@@ -22,35 +29,92 @@ The state is that of `generate city --agents 5000000 --surge 2000000 --seed 21` 
 (about 65), in the reference run's tiles of about 7,000 entities; every 11th or 23rd tile is stepped for 16 ticks. The
 machine is a Zen 5 at 3.4 GHz whose cores other work shared, so its speed varied by a factor of 1.6 from minute to minute.
 Binaries that run at once on the same core, timed in thread CPU time, agree within 1%, and all gains below were measured
-that way. Each change left a hash of all output states unchanged. There are no performance counters: instructions are
+that way. Each change left a hash of all output states unchanged, unless noted. There are no performance counters: instructions are
 counted by callgrind, which lacks AVX-512, and time is attributed by `perf record -e cpu-clock`.
+
+The third round used the same states, at ticks 200, 900 and 1,700, in every 11th tile of about 18,000 entities with 0.24
+ghosts each, which is the size of a node's batch. Its gains are in the sum of the least time of each call over three to
+five repeats, and repeat within about 0.7%. Where the mean over all repeats differs, it is given too: it includes the
+cache misses that other processes cause.
 
 ## Roofline
 
-Per agent-step at tick 1,700, where 22% of the pedestrians are at rest and an agent has 136 candidates with AVX2 and 157
-with AVX-512. Cycles are from a loaded machine, which took 190 and 144 ns in all; the best runs took 163 and 118. Bytes
-are loads and stores with AVX2, estimated from the layout; only about 90 of them go beyond the caches. The floor assumes
-four vector operations or six instructions per cycle, and no miss or misprediction.
+Nanoseconds per agent-step at commit c31c4d9, and in parentheses at b3c14ad, profiled at once on one core. The states are
+those of the older rules. At tick 1,700 an agent has 129 candidates with AVX2 and 149 with AVX-512. The floor is the
+instruction count at 3.4 GHz and six per cycle, or four in the three rows of pair terms, with no miss or misprediction.
 
-| Phase | Instructions, AVX2 | Bytes | Floor (cycles) | Cycles, AVX2 | Cycles, AVX-512 |
-| --- | --- | --- | --- | --- | --- |
-| Read, sort and copy 1.2 entities | 219 | 400 | 37 | 61 | 68 |
-| Select those who may move | 61 | 50 | 10 | 30 | 34 |
-| Load and store blocks | 91 | 130 | 15 | 37 | 37 |
-| Barriers near a block | 39 | 100 | 7 | 23 | 22 |
-| Pack candidates, list the near ones | 190 | 950 | 32 | 77 | 34 |
-| Sight | 115 | 300 | 19 | 54 | 29 |
-| Terms within 3 m: 8.9 iterations of 48 operations | 613 | 430 | 107 | 175 | 100 |
-| Near terms and ranks | 151 | 300 | 30 | 48 | 37 |
-| Velocity and walls | 66 | 100 | 12 | 36 | 19 |
-| Contact test and cell | 67 | 400 | 11 | 24 | 22 |
-| Routing | 75 | | | 41 | 43 |
-| Vehicles | 67 | | | 34 | 39 |
-| All | 1,754 | | 280 without the last two | 640 | 484 |
+| Phase | Instructions, tick 1,700, AVX2 | Floor | Tick 1,700, AVX2 | AVX-512 | Tick 200, AVX2 | AVX-512 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Copy, read and sort 1.24 entities | 110, and the C library's copy | 5.4 | 16.8 (22.8) | 16.0 (22.3) | 16.0 (20.0) | 16.0 (19.2) |
+| Select those who may move | 15 | 0.7 | 2.8 (10.9) | 1.9 (10.5) | 0.8 (3.6) | 0.7 (3.1) |
+| Load and store blocks, and roads | 66 | 3.2 | 10.5 (15.1) | 9.5 (13.9) | 11.9 (20.9) | 11.3 (19.5) |
+| Barriers near a block | 38 | 1.9 | 5.3 (5.6) | 4.3 (5.3) | 6.6 (7.8) | 5.6 (7.3) |
+| Sight | 54 | 2.6 | 6.7 (11.0) | 4.0 (6.6) | 5.8 (11.3) | 3.5 (6.7) |
+| Pack and list candidates | 178 | 8.7 | 16.7 (18.0) | 8.7 (8.7) | 16.5 (17.6) | 9.1 (9.1) |
+| Terms within 3 m | 142 | 10.4 | 10.9 (46.8) | 6.7 (26.8) | 9.8 (40.1) | 5.7 (23.3) |
+| Terms in the front disc | 124 | 9.1 | 9.7 | 7.2 | 8.4 | 6.3 |
+| Near terms and ranks | 142 | 10.4 | 12.2 (14.0) | 8.7 (10.2) | 8.3 (9.9) | 6.0 (7.2) |
+| Velocity and walls | 55 | 2.7 | 6.8 (11.3) | 3.5 (6.3) | 8.1 (13.4) | 4.9 (8.0) |
+| Contact test and cell | 67 | 3.3 | 7.7 (7.2) | 6.1 (5.8) | 6.1 (5.9) | 5.0 (4.5) |
+| Births | 0 | | 0 | 0 | 1.0 (1.3) | 1.0 (1.3) |
+| Routing and vehicles | 60 | | 12.3 (19.8) | 11.5 (19.1) | 17.1 (19.7) | 16.9 (19.3) |
+| All | 1,050 | 58 without the last two | 118 (183) | 88 (136) | 116 (172) | 92 (129) |
 
-The step runs at about three instructions per cycle in every large phase, so its instruction count bounds it, not memory.
-The terms within 3 m are a third of that count, and 58% of the pairs are in range. With a square part, the best
-shape, it would be 65%. Halving the step from here needs cheaper rules, not a better arrangement of these.
+The pair terms run within 20% of their floor, so only other rules can make them cheaper. The other rows take 2 to 4 times
+theirs, about 45 ns above it in all, and no longer follow their instruction count: one change below that removed
+instructions gained nothing. Callgrind's simple predictor counts 2.8 mispredicted branches per agent-step, many at the ends of loops
+over 3 to 30 items; at 18 cycles each they would be 15 ns. A batch also touches about 130 bytes per entity, 3 MB in all,
+which exceeds a core's 1 MB cache. That is the headroom left. It is spread over a dozen places, and none of the later attempts
+on them gained more than 2%. Clang 19 gains 3.5 to 5.7% over GCC 12, evenly across the phases, and link-time optimization 1.3%.
+
+## Changes of the third round, each by itself
+
+All but the hash leave the states unchanged. For the first three rows and the two on prefetching and alignment, that was
+also checked over 600 to 4,000 ticks of two cities, Monaco and the golden scenario.
+
+| Change | Tick 1,700: AVX2, AVX-512 | Tick 200: AVX2, AVX-512 |
+| --- | --- | --- |
+| Transposing entities into lanes for the grid and the blocks, sorting indices, and marking idle pedestrians in the grid pass, as one change (93e2197) | 6%, 12% | 5%, 5% |
+| Keeping the sort keys in the arrays that replace them (c0544fe) | 1%, 1% | 1.5%, 1% |
+| Testing barriers and roads against all lanes, no sight test from lanes behind no barrier, and prefetching world data only in thin crowds (e75c515) | -2% to -1%, 5%; at tick 900, 5%, 7% | 1% (mean 6%), 7% |
+| Aligning scratch arrays to 1 KiB (7af3f9f) | 0.7%, 0.4%, and no bad luck | 0%, 0% |
+| Listing the wide entities for the vehicles in the grid pass (c8d1439) | 0%, 0.7% | 0.5%, 1.3% |
+| A 32-bit hash in vector code for ranks and noise (28d897e) | 0.7%, 1.7% | |
+| Prefetching the next row, barrier queries of up to 600 m, and no scan for anyone behind a wall (c8bf0f0) | 0%, 1% (mean 2%) | 1%, 2% (mean 2%, 3%) |
+| Listing barriers without branches, and packing slots only where lanes can be hidden (eb13d83) | 1%, 1% | 2%, 1% |
+| Heading ranks from the block load (5e1f7c8) | 1.4%, 0% | 0%, 0% |
+
+The loss in the third row was bad luck with the heap. The same machine code took 16 instead of 7 ns to list candidates,
+probably because a list that is mostly empty began just before a page boundary, so that each append wrote to two pages.
+It did not recur with aligned arrays. Monaco's thin crowd gained 3% from the changes up to c8bf0f0.
+
+## Failures and wrong guesses of the third round
+
+| Attempt | Result |
+| --- | --- |
+| One list of candidates for two AVX2 parts, expected to gain 4% | 1 to 3% slower: 17% more candidates cost what packing and sight saved |
+| Copying, steering and reading the entities in pieces of 256, so that they stay in the cache | 0% |
+| Smaller batches, for the same reason | 0% at half the size, and 3% slower at a quarter, with 0.7 ghosts per agent |
+| Finding the windows of all parts of a block in advance, on the guess that their latency is exposed | 0% |
+| Selecting, with vector code, the edges of a cell that a block can cross | 0 to 1% slower, despite fewer instructions |
+| Prefetching those edges | 0 to 0.7% |
+| Culling the candidates of a wall by a strip along it, instead of by the distance from its box | 1 to 3% slower |
+| Listing the movers of 8 rows at once, to prefetch entities across the ends of rows | 0% |
+| Not prefetching the next block's entities | 3 to 7% slower in the mean |
+| Columns of at least 128 instead of 64 mm | 0% |
+| Batching the loads of the sort's scatter loop, on the guess that they wait for its stores | 0.3 ns per entity and pass in isolation, where the whole pass takes 1.3; in the step it took about 3, from cache misses. Not kept |
+| Marking a pedestrian idle by its steered state alone, and waking whole vectors of slots | The same hashes, but one that stops in this tick can still win a door permit, so a result could have depended on the batch. Found by reading; fixed in 624454c |
+| A new struct named like one in `spatial` | The linker merged their vector code, and a buffer overflowed; ThreadSanitizer found it. Fixed in c3acb60 |
+
+These were rejected by estimate, without being built:
+
+| Idea | Estimate |
+| --- | --- |
+| Keeping the sorted order from the last tick | A step is about as long as the spacing along a row, so an insertion sort would mispredict more than the two radix passes cost |
+| Storing the barriers of each tile of the grid across ticks | At most the 5 ns of that row, for about 3 bytes per agent that would be read from memory |
+| Skipping whole areas at rest | A pedestrian at rest now costs only the first row, and dominant walkers cross the arena's zones |
+| Reading the rows in place, without packing | 28% more terms within 3 m: up to 5% with AVX2, a loss with AVX-512, and a second path for hidden lanes |
+| Stepping the entities in place, without the copy | Door permits and deltas need the state before steering |
 
 ## Changes of the second design, each by itself
 
@@ -65,7 +129,7 @@ shape, it would be 65%. Halving the step from here needs cheaper rules, not a be
 | Ending a barrier query at a gap of 25 m in a thin crowd | 2% at 3.5 neighbours | 0%, 0% |
 | All of it, together with the changes of the same period to rules and routing, and so on another state | 26%, 21% | 9%, 13% |
 
-Skipping those at rest has a price: neighbours are counted only in every 16th step, in which routing needs the count of
+Skipping those at rest has a price: neighbours are counted only in every 16th step (now the 20th), in which routing needs the count of
 everyone anyway.
 
 ## Failures and wrong guesses of the second design
