@@ -47,6 +47,43 @@ share of the run's CPU time. The noise is about 0.1%. The kept changes sum to ab
 Zstandard remains 2.4% of the time, of which building and writing Huffman tables is about 1%. Allocation is 0.9%, and no call site makes
 a tenth of the calls.
 
+### The third round
+
+Shares of the CPU time of all processes, from one profile per state: 5 M agents, early ticks, 2x4 threads, a loaded Zen 5 with AVX-512.
+The model became faster at the same time, so an unchanged share is a gain. Equal code varies by up to a third between profiles.
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| No border masks; 1 M agents | 0.9%, and their second halo | 0 | yes |
+| The delta's comparison and patches in vectors of 16 entities | 3.3% | 1.8% | yes |
+| The digest in vectors, with each 128-bit product made of four; its copy is now in the next row | 3.0% | 1.5% | yes |
+| `memmove` for whole regions, and the region's own array as the delta's previous state | 4.7% | 2.5% | yes |
+| Box tests in vectors, on columns of positions | 3.6% | 2.8% | yes |
+| The step lists the vehicles, instead of a pass of its own | 1.1% | 0.1% | yes |
+| Two allocations per step for all parcels, a reserved delta, a reused compression buffer | 2.9% | 1.2% | yes |
+| jemalloc; see Memory | 189 ns per agent-step | 183 ns | yes |
+| Batches of 4,000, 7,000, 10,000 and 14,000 entities against 20,480, as concurrent runs on 8 idle cores | | 0, 0 and +4, -5, -1% | 12,288, for its memory |
+| A split threshold of 8,192 | | +5%, and 0.03 more stored bytes | no |
+
+- **A hash of AES rounds** took 1.3 to 1.6 ns per entity in a loop of its own, against 2.1 for the vector code and 3.4 for scalar code. It
+  would change the stored format for 0.5% of the time. With AVX2 the vector digest is no faster than the scalar one was.
+- **GCC deleted the prefetches** when they moved into a function of their own, which has no effect that it can see. The comparison went from 1.8%
+  to 3.3% until that function was always inlined.
+- **Larger batches do not pay,** although they read fewer ghosts. I expected the opposite once no barrier needed small ones. Probably they lose as much
+  in the cache: a step touches about 200 bytes per entity, and the cores share 1 MB of L3 each.
+
+In concurrent runs of 400 ticks, everything outside the model took 46 ns per agent-step at b3c14ad and 32 ns at fc07113. The aim was half.
+
+| Part | b3c14ad, ns | fc07113, ns | Headroom |
+| --- | --- | --- | --- |
+| Exchange | 9.1 | 7.1 | A ghost is copied three times; a step that read several spans would save two, about 2 ns |
+| Copies | 5.2 | 4.3 | A batch is gathered, copied by the model, and written back. One array per batch would save a copy, about 1.5 ns, but regions would no longer own their entities |
+| Encoding, without Zstandard | 8.7 | 4.6 | It waits for memory; only fusing it with the model's store would help |
+| Zstandard | 6.1 | 4.3 | About 5 microseconds of each call are fixed, but large blocks take most of the time. Fixed codes would need another format |
+| Digest | 4.2 | 2.2 | 0.7 ns with AES |
+| Allocation | 3.0 | 1.7 | |
+| Kernel and etcd | 10.3 | 7.5 | The machine was oversubscribed twice, which inflates both |
+
 ## Idle cores
 
 An idle 32-core machine, 5 M agents, the first 300 or 400 ticks, as nodes x threads.
@@ -88,6 +125,38 @@ run, and its digests were not checked.
 
 Refitting the cost of a batch to the new step, on 288 batches, lowered its error only from 15.2% to 14.6%; the constants stayed.
 
+### A task graph instead of barriers
+
+Early steps left 29 of 32 cores busy on a quiet machine, and 23.6 on one whose virtual cores vary in speed: every barrier waits for
+the core that is slow at that moment, and so does the peer. Since fc72223 a node has no barrier. Stepping a batch, finishing it, and encoding or
+decoding a message are tasks, and each waits only for those that write its input. This replaced early steps, small last batches and
+the border masks of `scale-out.md`, and fixed the objection above: busy time is now the wall time of the tasks divided by the thread count,
+whenever they ran.
+
+| Setup | Variant | Busy cores | Ticks/s |
+| --- | --- | --- | --- |
+| 1 M agents, 400 ticks, 2x4 on a loaded machine; one run each, with no other change | Barriers | 5.3 | 35.4 |
+| | Task graph | 5.9 | 42.2 |
+| 2.5 M agents, 250 ticks, 2x4 on 8 idle cores; two runs each | Task graph, 1 open tick | 7.2, 7.1 | 28.6, 26.7 |
+| | 4 open ticks | 7.6, 7.7 | 30.9, 31.2 |
+| | 12 open ticks (kept) | 7.8, 7.6 | 30.8, 31.1 |
+| 5 M agents, 2x16 on 32 idle cores; with all other changes up to f3232c3 | Task graph | 30.5 | 38.0 |
+
+Four open ticks are enough on a quiet machine. Twelve cover a peer that is a third slower for a second, and cost only their records.
+The lead that a batch can have is its distance in batches from the slow peer, so a node of eight batches, nearly all with peers, gains little slack.
+
+- **The thread that calls the shard only waits,** if the pool has workers. If it took tasks, a finished message would wait for its step.
+- **Decoding starts only when a batch has all its messages.** Otherwise each message would wake two threads, on nodes whose cost is already
+  mostly messages. This was reasoned, not measured.
+- **A new map needs no barrier either:** its batches are formed from the entity counts of the last finished tick, and again once its own are known.
+
+### Moving regions
+
+On four machines, maps that moved regions caused commit gaps of 0.3 to 0.65 s, which I first took for the closures at nearby ticks. One
+task encoded up to 350,000 entities for a peer, at 150 to 230 ns each, and one decoded them at 200 to 500 ns, through about nine newly
+allocated arrays of that size. Now the arrivals from each batch are a snapshot of their own, and the snapshots are processed in a parallel
+loop: 60 to 90 ns and 40 to 60 ns per entity on three threads of a loaded machine. The gaps on four machines were not measured again.
+
 ## Memory
 
 A heap profile of one of four nodes found 42 MB of entities in 263 MB. Routing held 135 MB, in every process again, which is why 16 nodes
@@ -100,6 +169,17 @@ took 548 bytes per agent and four took 355.
 | Message buffers that are freed, not kept per thread: one rebalance moved 270,000 entities in a tick, in five copies | 35 MB per node of four threads |
 | Routing movers in chunks | 3 MB per thread |
 | A fixed trim threshold while compiling | 52 to 6 MB in the supervising process |
+
+Later the C library's `malloc` took up to 2.4% of the time, sorting the free blocks of a fragmented heap. Three concurrent runs of 350 ticks of the
+5 M city on 2x16 threads, with the allocator preloaded:
+
+| Allocator | Peak memory, MiB | ns per agent-step |
+| --- | --- | --- |
+| glibc with the settings above | 841 | 189 |
+| mimalloc 2.0 | 784 | 185 |
+| **jemalloc 5.3, two arenas, unused pages returned within 2 s** | 687 | 183 |
+
+jemalloc replaced the settings and the periodic `malloc_trim`. It costs a small node 2 MB: 40 nodes with 200,000 agents took 382 MiB instead of 299.
 
 ## The first tick of a fork
 
@@ -124,3 +204,8 @@ with empty route caches, and 0.08 s the snapshot. Several machines, recoveries a
 One run of `closure_benchmark.py`, which forks at ticks 340 to 420, then had gaps of 0.499, 0.412 and 0.469 s. Over 1,600 ticks, two
 alternating runs each showed no difference beyond their spread: 21.9 and 22.4 ticks/s before, 21.2 and 23.5 after; 255 and 246 bytes per
 agent before, 246 and 244 after. The time to the first tick of a run did not improve: 1.70 and 1.84 s before, 1.84 and 1.65 s after.
+
+At 279926a, one run of `closure_benchmark.py` on four machines of 8 cores, one of which also ran the coordinator, had fork gaps of 0.86, 0.72 and
+0.68 s, from 1.2 to 1.5 s. The goal of 0.5 s is still missed there. Preparing the nodes takes 0.14 to 0.18 s of that. On one machine the first tick takes
+3.5 s of CPU time for 3 M agents: about half builds route tables that the parent run already had, a fifth decodes the regions, and a seventh
+is the step. Keeping the parent's tables is the next gain, and needs them to record every closable that they depend on, not only those that the run changes.

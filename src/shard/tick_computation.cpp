@@ -110,8 +110,10 @@ std::span<Entity> TickComputation::take_entities(std::span<const EntityExchange:
   size_t entity_count = 0;
   visit_slices([&](const EntitySlice& slice) { entity_count += slice.entities.size(); });
   Entity* end = reuse_buffer(buffer, entity_count).data();
-  visit_slices(
-      [&](EntitySlice& slice) { end = std::ranges::copy(std::exchange(slice, {}).entities, end).out; });
+  visit_slices([&](EntitySlice& slice) {
+    end = std::copy(slice.entities.begin(), slice.entities.end(), end);
+    slice = {};
+  });
   return {buffer.data(), end};
 }
 

@@ -25,6 +25,6 @@ def reference_digests(reference_run):
 @pytest.fixture
 def cluster(tmp_path):
     """Six nodes on three hosts."""
-    with start_cluster(tmp_path / "cluster", "--nodes", 6, "--hosts", 3, "--threads", 1) as started:
+    with start_cluster(tmp_path / "cluster", "--nodes", 6, "--hosts", 3, "--threads", 2) as started:
         yield started
     shutil.rmtree(started.directory / "etcd")
