@@ -59,6 +59,50 @@ The guess was 100 ns per revision; it is 700 to 850. A revision visits only 2.2 
 cache misses (not counted): the entities of a tick evict the tables. The budget of 20 ns is missed. Prefetching would need the step to
 announce its agents earlier than one block ahead.
 
+## Fewer revisions
+
+Measured like the vehicles (vehicles.md, Speed). Routing took 29.6 and 20.4 ns per agent-step at ticks 900 and 1,700. A count showed that
+over half of all revisions were of pedestrians in zones, nine in ten of them stalled, and that 70% of the others kept the heading.
+
+| Change | Result |
+| --- | --- |
+| A pedestrian that is stalled in a zone tests its line of sight every 64 ticks instead of 16; a branch-free search for its cell | Zone positions 7.6 to 5.9 ns at tick 900, 3.6 to 2.1 at tick 1,700 |
+| An alias table of triangles instead of that search and a scan of the cell | 5.2 and 1.6 ns |
+| A third halving of the rate, below 11% of the free speed | Revisions outside zones, per 1,000 agent-steps: 22.4 to 20.5 |
+| Twice the interval in a dense crowd after a revision that kept the heading | 17.6; with the previous row 16.4, and door flows within 1.5% |
+| **Both, the latter only below 70% of the free speed** | Without that condition a test walker at full speed overshot a corner. The count was not repeated |
+| Twice the shortest interval too; four times the interval; four times, and twice after a turn | 16.2, 13.8, 12.6; the flow of a 5 m door falls from 2.49 to 2.48, 2.38, 2.37. Not kept |
+| Collecting the due pedestrians without branches, and prefetching their tables in three stages | 3 to 6% of routing, within the noise. Not kept |
+| Giving up in a zone five times as far from the position | 7% less CPU time for a city of 600,000, but those who stop block the way in: 219,000 instead of 231,000 were in the zones at tick 1,900. Not kept |
+
+The aim was a half, and about a quarter was reached. The earlier guess that cache misses bound a revision was wrong: tables of half the
+size and prefetching both left its time unchanged. It is a chain of divisions, roots and unpredictable branches.
+
+## Memory
+
+The heap of one router that steers the whole 5-million city for 160 ticks was 146 MB at tick 200 and 230 MB at tick 1,700. It is now 68
+and 128 MB. The parts at tick 1,700:
+
+| Part | Before | Change |
+| --- | --- | --- |
+| Windows | 64 MB | 20 bytes instead of 72: rays are vertex indices, and their normals are computed when a cell is first used |
+| Legs | 23 MB | 8 bytes instead of 12 |
+| Candidate lists and per-cell records | 28 MB | A pointer per cell; only 22% of the cells are ever used |
+| Searches | 66 MB | One word per port instead of two, in pages of 16 patches; large ones expire too; detours are bounded |
+| Candidates of used cells, nodes | 43 MB | Unchanged |
+
+A detour to a gate 0.7 m away searched the whole arena, since a search must cover the largest cost within the requested patch, and a
+ring-shaped patch there is 500 m long. Detours now stay in their room and within 200 m.
+
+With empty caches, the first tick's steering fell from 1.17 to 0.74 s, and the longest call for 256 pedestrians from 41 to 24 ms. On a
+quarter of the 60 km grid with 600 groups, compiling and two ticks fell from 33.3 to 27.6 CPU seconds, of which about 17 are compiling.
+
+| Attempt | Result |
+| --- | --- |
+| Patches of at most 200 m | 3% fewer windows and 20% smaller searches. Not kept |
+| Patches of 80 or 48 edges instead of 160 | 42% and 58% fewer windows, but 21% and 37% more ports, each a source of error. Not kept |
+| Sharing the tables of destinations and phases whose exit costs are equal | 3% less memory, 12% after a closure, and a closure's tick 8% faster, for one more map. Not kept |
+
 ## Lanes
 
 RiMEA 15 with equal speeds is the test: 500 people round a corner must take less than the long straight, 73 s.

@@ -96,14 +96,31 @@ Built: the compiler finds the narrow sections, and each holds either pedestrians
 | the yield to a pedestrian at the boundary times out; turns that overlap a narrow part join it | 17 of 3,000 |
 | pedestrians are excluded only from the narrow part, not its margins | 15 of 3,000 |
 | a strip with room for a single file beside the vehicle counts as narrow | 3 of 3,000 |
-| a standing vehicle closes a section only when its body is in it; no margin at the exit | 1 of 6,000 |
+| a standing vehicle closes a section only when its body is in it; no margin at the exit | 1 of 6,000; after other rule changes, 2 of 16,000 |
+| a vehicle's front or rear stops closing a section once another has been blocked there for 90 s | fixed two of three known seeds, but again 2 of 8,000, and 4 on further seeds; not kept |
 
 Wrong guess: that exclusion can only help. Most failures after the first row were its own: a vehicle that waited for its turn in a
 junction closed the section, and the crowd that waited for the section blocked the vehicle whose turn it was.
 
+What remains are pockets between a wall and turning vehicles that wait for each other. A turning body sweeps 2.75 m behind its centre,
+and only reversing would free a pedestrian there.
+
 In Monaco the first version found 22 sections of up to 1.5 km, all in the levels that the importer makes for road tunnels. Cells that
 are not connected to an exit are now ignored, which leaves one section of 25 m. The benchmark city has none; the search takes 0.04
 CPU seconds there, and 0.2 in Monaco.
+
+## Speed
+
+Shares of a profile of a fifth of the 5-million city, evolved for 128 ticks with AVX2 on a loaded machine, in ns per agent-step at ticks
+900 and 1,700. The unchanged pair terms took 74 to 87 ns in these runs. No state changed.
+
+| change | vehicles and crossings |
+| --- | --- |
+| before | 21.8, 16.0 |
+| the candidate paths of a 4 m cell are cached for the step; retreats are selected per block; the braking step is computed once per vehicle | 17.5, 14.6, with the pair terms 3% and 12% slower |
+| the grid lists the wide entities and tests a block against a capsule at once; lanes are prefetched; not measured apart | 14.6, 11.3 |
+
+The aim was a half, and this is a third. A pedestrian on a lane still takes five queries per step, and no function exceeds 2 ns.
 
 ## Routes
 
