@@ -78,21 +78,24 @@ lateral moment had been dropped as having no effect; with it back, the gate gets
 changed nothing.
 
 RiMEA 5 failed in 9 of 400 seeds (11 before), and one was among the ten of its first check. In most failures the walker stood in a pocket
-between a person and a wall or another person. Ranked walkers in a thin crowd now try each side for 2 s, which made it 3 of 400, and 0.9%
+between a person and a wall or another person. Ranked walkers in a thin crowd now try each side for 2 s, which made it 3 or 4 of 400, and 0.9%
 instead of 1.8% in 3,600 other runs. Slowing them during the detour made it 9%, because they then stall further.
 
 ## Costs
 
+The new rules stored 3.8% more, so the quantum of a change of velocity rose from 4 to 5 mm per tick. By itself, that took 4.4% off the
+stored bytes, and 0.01 m/s off the speed in thin corridors. The table includes it.
+
 | Measure | Old | New |
 | --- | --- | --- |
-| Stored bytes per agent-step; reference run of 1 M agents, 1,900 ticks | 0.646 | 0.670 |
+| Stored bytes per agent-step; reference run of 1 M agents, 1,900 ticks | 0.646 | 0.641 |
 | Its mean neighbour count | 73.0 | 74.0 |
-| Its share of walkers at tick 1,900 | 55.3% | 55.6% |
-| 1,000 against 1,000, four seeds: flow; peak density | 0.93 to 0.94; 5.8 to 6.2 | 0.89 to 0.91; 6.2 to 6.8 |
-| 3,000 against 3,000 | 0.48; 6.4 | 0.41; 6.4 |
-| Single file at 1.7 per metre, in m/s; the measured band is 0.07 to 0.38 | 0.26 | 0.36 |
-| Largest error of a corridor speed, in m/s | 0.10 | 0.11 |
-| Clearing time of a two-way door with deep crowds, extrapolated from 120 s | 520 s | 280 s |
+| Its share of walkers at tick 1,900 (with the old quantum) | 55.3% | 55.6% |
+| 1,000 against 1,000, four seeds: flow; peak density | 0.93 to 0.94; 5.8 to 6.2 | 0.88 to 0.90; 6.1 to 6.4 |
+| 3,000 against 3,000 | 0.48; 6.4 | 0.41; 6.5 |
+| Single file at 1.7 per metre, in m/s; the measured band is 0.07 to 0.38 (old quantum) | 0.26 | 0.36 |
+| Largest error of a corridor speed, in m/s | 0.10 | 0.12 |
+| Clearing time of a two-way door with deep crowds, extrapolated from 120 s (old quantum) | 520 s | 280 s |
 
 ## Failures and wrong guesses
 
@@ -100,6 +103,7 @@ instead of 1.8% in 3,600 other runs. Slowing them during the detour made it 9%, 
 | --- | --- |
 | Expecting half from the operation counts | The two lists cost as much as half of the 3 m loop, and packing did not get cheaper. Both wait for a chain from a mask through a table to a store |
 | Blaming that on loads that wait for the addresses of earlier stores | A test loop showed no such wait |
+| Leaving the sums uninitialized with an implicit constructor, to avoid a `rep stos` per part | GCC on aarch64 refuses to inline the vectors' constructors into it. An explicit one works |
 | `-fno-tree-pre`, against GCC's copies of accumulators | 1% fewer instructions, and no time |
 
 These were rejected by counting operations, without being built:

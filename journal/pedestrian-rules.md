@@ -1,7 +1,8 @@
 # Pedestrian rules: door flow, jams and stored bytes
 
 The start was a collision-free speed model with ranks, fitted in a scalar prototype on axis-aligned corridors. Flows are
-persons/(m s), means of 2 to 10 seeds. Constants were fitted with an evolution strategy over about 25 measurements.
+persons/(m s), means of 2 to 10 seeds. Constants were fitted with an evolution strategy over about 25 measurements. The sums over
+neighbours were later replaced and refitted (pair-terms.md); the figures here are those of the earlier sums.
 
 ## Wide doors
 
