@@ -155,7 +155,7 @@ The lead that a batch can have is its distance in batches from the slow peer, so
 On four machines, maps that moved regions caused commit gaps of 0.3 to 0.65 s, which I first took for the closures at nearby ticks. One
 task encoded up to 350,000 entities for a peer, at 150 to 230 ns each, and one decoded them at 200 to 500 ns, through about nine newly
 allocated arrays of that size. Now the arrivals from each batch are a snapshot of their own, and the snapshots are processed in a parallel
-loop: 60 to 90 ns and 40 to 60 ns per entity on three threads of a loaded machine. The gaps on four machines were not measured again.
+loop: 60 to 90 ns and 40 to 60 ns per entity on three threads of a loaded machine. In a second run on four other machines, the longest such gap was 0.18 s.
 
 ## Memory
 
@@ -205,7 +205,13 @@ One run of `closure_benchmark.py`, which forks at ticks 340 to 420, then had gap
 alternating runs each showed no difference beyond their spread: 21.9 and 22.4 ticks/s before, 21.2 and 23.5 after; 255 and 246 bytes per
 agent before, 246 and 244 after. The time to the first tick of a run did not improve: 1.70 and 1.84 s before, 1.84 and 1.65 s after.
 
-At 279926a, one run of `closure_benchmark.py` on four machines of 8 cores, one of which also ran the coordinator, had fork gaps of 0.86, 0.72 and
-0.68 s, from 1.2 to 1.5 s. The goal of 0.5 s is still missed there. Preparing the nodes takes 0.14 to 0.18 s of that. On one machine the first tick takes
-3.5 s of CPU time for 3 M agents: about half builds route tables that the parent run already had, a fifth decodes the regions, and a seventh
-is the step. Keeping the parent's tables is the next gain, and needs them to record every closable that they depend on, not only those that the run changes.
+On four machines of 8 cores, one of which also ran the coordinator, `closure_benchmark.py` had fork gaps of 0.86, 0.72 and 0.68 s at 279926a, and of
+0.75, 0.82 and 0.95 s at 5acb58b on other machines; before, they were 1.2 to 1.5 s. **The goal of 0.5 s is still missed there.** I expected moving regions
+to be the cause, but a fork moves none. The logs of the last two forks:
+
+| Part | Time | Remedy, not built |
+| --- | --- | --- |
+| The nodes build the model and list their records | 0.23 to 0.25 s | Keep what the parent's model already has |
+| They read, decode and exchange the stored tick | 0.08 to 0.10 s | |
+| They step it. Half of a fork's CPU time builds route tables that the parent had | 0.16 s | Keep the tables; they must then record every closable that they depend on |
+| Each replicates and syncs about 8 MB of snapshots, and the leader commits | 0.31 to 0.44 s | Continue the parent's chains with deltas, or send each snapshot as soon as it is encoded |
