@@ -138,4 +138,5 @@ while anybody stands at the edge of its lane.
 
 Resetting the stall count of a car that has a leader and may drive under 2 m/s raised that to 11.3, and passed 400 seeds of each
 crossing test. In the city it left 115,000 people after 3,000 s instead of 130,000, and they left at about the same rate, so it
-is not the main cause there. It was adopted with the next change of the rules. Keeping crosswalks clear was not tried.
+is not the main cause there. It was adopted with the next change of the rules. With those changes together, the
+city of 500,000 with a surge of 200,000 (seed 22) and `hub-1` closed empties in 5,657 s instead of 7,736 s. Keeping crosswalks clear was not tried.
