@@ -62,6 +62,16 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "partition/peers.cpp",
         [("{region.bounds.get_grown(kInteractionRangeMm)}", "{region.bounds.get_grown(1000)}")],
     ),
+    "missing_peer": (
+        "partition/peers.cpp",
+        [
+            (
+                "return std::ranges::any_of(kRangeClasses,",
+                "return source.bounds.get_grown(1000).intersects(target.bounds) &&"
+                "std::ranges::any_of(kRangeClasses,",
+            )
+        ],
+    ),
     "mixed_tick_read": (
         "protocol/node/record_stores.cpp",
         [
