@@ -23,11 +23,16 @@ MAX_WINDOW_TICKS = 128
 OUTAGE_S = 3
 
 
-def remove_shared_world_directory(process):
-    """On real machines each process has its own world files, and loses them with its disk."""
+def adapt_command(process):
+    """Gives `process` its own world files, which it loses with its disk, as on real machines.
+
+    Every second node gets worker threads, with which it steps and abandons ticks concurrently.
+    """
     command = list(process["command"])
     if "--world-dir" in command:
         del command[command.index("--world-dir") : command.index("--world-dir") + 2]
+    if process["role"] == "node":
+        command[command.index("--threads") + 1] = str(1 + process["id"] % 2)
     return process | {"command": command}
 
 
@@ -116,7 +121,7 @@ class FaultInjector:
         self.cluster.kill_processes(processes)
         yield
         processes = self.generator.sample(processes, len(processes))
-        self.cluster.restart_processes(list(map(remove_shared_world_directory, processes)))
+        self.cluster.restart_processes(list(map(adapt_command, processes)))
 
     @contextlib.contextmanager
     def keep_paused(self, processes):
@@ -202,7 +207,7 @@ class FaultInjector:
         coordinators = self.cluster.list_processes("coordinator")
         self.cluster.kill_processes(coordinators)
         commands = [item | {"command": [*item["command"], "--scrub-interval=24"]} for item in coordinators]
-        self.cluster.restart_processes(list(map(remove_shared_world_directory, commands)))
+        self.cluster.restart_processes(list(map(adapt_command, commands)))
         probe = Clients(Record(self.scratch_directory / "probes.jsonl"), self.clients.seed)
         nodes = self.cluster.list_processes("node")
         with contextlib.suppress(TimeoutError):

@@ -67,7 +67,7 @@ class NamespaceCluster(LocalCluster):
         run_ip_commands(["link set lo up", f"address add {address}/24 dev eth0", "link set eth0 up"], prefix)
         etcd_urls = join_addresses("https://{}:2379")
         arguments = {
-            "node": f"--id {machine} --host m{machine} --threads 1 --advertise {address} "
+            "node": f"--id {machine} --host m{machine} --threads {1 + machine % 2} --advertise {address} "
             f"--coordinators {join_addresses('{}:7400')} --listen 0.0.0.0:7402",
             "etcd": f"--members {etcd_urls} --index {machine}",
             "coordinator": f"--etcd {etcd_urls} --listen 0.0.0.0:7400 --http 0.0.0.0:7401 "

@@ -18,7 +18,7 @@ import disks
 import pytest
 from check import Checker, References, count_outcomes
 from clients import PROGRESS_TIMEOUT_S, Clients, Run, Submitter
-from faults import FaultInjector, remove_shared_world_directory
+from faults import FaultInjector, adapt_command
 from partitions import PartitionInjector, start_namespace_cluster
 from record import Record, read_record
 from throng_cli import call_throng, list_children, make_command, run_throng, start_cluster, wait_until
@@ -45,7 +45,7 @@ def start_local_cluster(directory):
     with start_cluster(directory, "--nodes", 6, "--hosts", 3, "--threads", 1) as cluster:
         processes = [process for process in cluster.list_processes() if process["role"] != "etcd"]
         cluster.kill_processes(processes)
-        cluster.restart_processes(list(map(remove_shared_world_directory, processes)))
+        cluster.restart_processes(list(map(adapt_command, processes)))
         yield cluster
 
 
@@ -143,8 +143,8 @@ def record_interrupted_run(directory, seed):
     run = Run("local", str(output), definition)
     arguments = (scenario, "--output", output, "--ticks", LAST_TICK, "--close", "hub-1@5")
     with clients.start_load():
-        for stop_signal in (signal.SIGKILL, signal.SIGINT, signal.SIGKILL):
-            options = ("--nodes", generator.randint(2, 6), "--threads", 1, *RUN_OPTIONS)
+        for stop_signal, thread_count in ((signal.SIGKILL, 1), (signal.SIGINT, 2), (signal.SIGKILL, 3)):
+            options = ("--nodes", generator.randint(2, 6), "--threads", thread_count, *RUN_OPTIONS)
             with subprocess.Popen(make_command("run", *arguments, *options)) as process:
                 try:
                     if not clients.runs:
