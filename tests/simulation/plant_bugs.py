@@ -50,7 +50,8 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         [
             (
                 "scratch.movers.push_back(input.entities[index]);",
-                "scratch.movers.push_back(scratch.movers.empty() ? input.entities[index] : scratch.movers[0]);",
+                "scratch.movers.push_back("
+                "scratch.movers.empty() ? input.entities[index] : scratch.movers[0]);",
             )
         ],
     ),
