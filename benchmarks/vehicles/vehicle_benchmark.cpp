@@ -5,8 +5,8 @@
 
 #include <algorithm>
 #include <ctime>
-#include <string>
 #include <numeric>
+#include <string>
 
 #include "compiler/compiler.h"
 #include "compiler/road_compiler.h"

@@ -6,8 +6,8 @@
 
 namespace throng {
 
-/// An unaligned vector store is slower if it spans two cache lines, and far slower if it spans two pages. With
-/// this alignment, the first few hundred elements of an array are in one page.
+/// An unaligned vector store is slower if it spans two cache lines, and far slower if it spans two pages.
+/// With this alignment, the first few hundred elements of an array are in one page.
 template <typename T>
 struct AlignedAllocator {
   using value_type = T;

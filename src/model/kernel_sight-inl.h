@@ -258,7 +258,8 @@ HWY_INLINE void find_candidates(BlockContext& context, const Block& block, const
     windows[row] = {begin, skip_columns(grid.get_x(), std::max(windows[row].end, begin), row_end, end_x)};
   }
   const Surroundings& surroundings = context.surroundings;
-  if (!block.is_steep && surroundings.get_other_surfaces().empty() && !part.has_any_lane(surroundings.get_occluded_lanes())) {
+  if (!block.is_steep && surroundings.get_other_surfaces().empty() &&
+      !part.has_any_lane(surroundings.get_occluded_lanes())) {
     append_candidates<false>(context, part, windows);
   } else {
     append_candidates<true>(context, part, windows);

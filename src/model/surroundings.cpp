@@ -114,7 +114,8 @@ void Surroundings::load_barriers(const Terrain& terrain, const Block& block, int
     obstacle.barrier = cached.barrier;
     obstacle.barrier.lanes = lanes.close_lanes;
     obstacle.limited_door = cached.limited_door;
-    obstacle_count += static_cast<size_t>(lanes.close_lanes != 0) & static_cast<size_t>(cached.passage != Passage::kOpen);
+    obstacle_count +=
+        static_cast<size_t>(lanes.close_lanes != 0) & static_cast<size_t>(cached.passage != Passage::kOpen);
   }
   obstacle_count_ = obstacle_count;
   if (surfaces_.size() > 1) terrain.add_connected_surfaces(contact_box, 1, surfaces_);
@@ -127,7 +128,8 @@ void Surroundings::load_barriers(const Terrain& terrain, const Block& block, int
   LaneSet occluded_lanes = 0;
   for (size_t item = 0; item < nearby_count && shadowed_lanes != 0; ++item) {
     const CachedBarrier& cached = cached_barriers_[nearby_indices_[item]];
-    const LaneSet lanes = nearby_lanes_[item].left_lanes & (cached.passage == Passage::kWall ? shadowed_lanes : 0);
+    const LaneSet lanes =
+        nearby_lanes_[item].left_lanes & (cached.passage == Passage::kWall ? shadowed_lanes : 0);
     occluders_[occluder_count] = cached.barrier;
     occluders_[occluder_count].lanes = lanes;
     occluder_count += lanes != 0 ? 1 : 0;

@@ -99,7 +99,8 @@ void VehicleStep::load_entities(const VehicleRules& rules, Tick tick, std::span<
   state.spawn_point_indices.clear();
   state.traffic.reset_index(rules.get_tables(), tick);
   for (const uint32_t index : wide_indices) {
-    index < owned.size() ? state.add_entity(owned[index], index) : state.add_entity(halo[index - owned.size()], kNoIndex);
+    index < owned.size() ? state.add_entity(owned[index], index)
+                         : state.add_entity(halo[index - owned.size()], kNoIndex);
   }
   state.traffic.sort_entities();
   const auto is_requesting = [&](const Vehicle& vehicle) { return is_requesting_retreat(vehicle, tick); };

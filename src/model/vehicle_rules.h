@@ -63,8 +63,8 @@ class VehicleStep {
   VehicleStep();
   ~VehicleStep();
 
-  /// Indexes the wide entities of both spans, whose ascending indices in their concatenation are `wide_indices`.
-  /// The spans of entities must stay valid during the calls below.
+  /// Indexes the wide entities of both spans, whose ascending indices in their concatenation are
+  /// `wide_indices`. The spans of entities must stay valid during the calls below.
   void load_entities(const VehicleRules& rules, Tick tick, std::span<const Entity> owned,
                      std::span<const Entity> halo, std::span<const uint32_t> wide_indices);
 

@@ -41,7 +41,8 @@ class ModelDomain final : public Domain {
 
   RegionRanges compute_ranges(CellKey key, const Box3& bounds) const override {
     RegionRanges ranges;
-    if (is_within_half(key)) ranges.vertical_read_box = bound_connectors(bounds.get_grown(kInteractionRangeMm));
+    if (is_within_half(key))
+      ranges.vertical_read_box = bound_connectors(bounds.get_grown(kInteractionRangeMm));
     const Box3 stepped_box = bounds.get_grown(reach_.max_displacement_mm);
     if (!model_.is_near_lanes(stepped_box)) return ranges;
     for (const Box3& lane : roads_.list_boxes(stepped_box))
@@ -93,13 +94,14 @@ class ModelDomain final : public Domain {
   Box3 bound_connectors(const Box3& box) const {
     Box3 result = kEmptyBox;
     mesh_.visit_cell_boxes(box.get_grown(kMarginMm), [&](uint32_t cell, const Box3& cell_box) {
-      if (!is_on_level(cell)) result = result.get_union(cell_box.get_widened(kInteractionRangeMm + kMarginMm));
+      if (!is_on_level(cell))
+        result = result.get_union(cell_box.get_widened(kInteractionRangeMm + kMarginMm));
     });
     return result;
   }
 
-  /// Contains the vehicles that those in `lane_bounds` read, and those that can read a pedestrian in it at the
-  /// next tick.
+  /// Contains the vehicles that those in `lane_bounds` read, and those that can read a pedestrian in it at
+  /// the next tick.
   Box3 bound_vehicle_reads(const Box3& lane_bounds) const {
     Box3 result = lane_bounds.get_grown(vehicle_ranges_.link_range_mm);
     const Box3 reader_box = lane_bounds.get_grown(vehicle_ranges_.birth_distance_mm);

@@ -25,8 +25,7 @@ template <typename Predicate>
 std::vector<uint32_t> find_linked_regions(const Region& region, const RegionMap& map, const Reach& reach,
                                           Predicate is_linked) {
   std::vector<uint32_t> indices;
-  map.find_intersecting_regions(region.bounds.get_grown(get_search_distance(region, reach)),
-                                indices);
+  map.find_intersecting_regions(region.bounds.get_grown(get_search_distance(region, reach)), indices);
   std::erase_if(indices, [&](uint32_t index) { return !is_linked(map.get_regions()[index]); });
   return indices;
 }

@@ -17,7 +17,8 @@ struct Peers {
 
 /// Entities that are read from equally far away.
 enum class RangeClass : uint8_t { kNarrow, kWidePedestrian, kVehicle };
-inline constexpr std::array kRangeClasses = {RangeClass::kNarrow, RangeClass::kWidePedestrian, RangeClass::kVehicle};
+inline constexpr std::array kRangeClasses = {RangeClass::kNarrow, RangeClass::kWidePedestrian,
+                                             RangeClass::kVehicle};
 inline constexpr size_t kRangeClassCount = kRangeClasses.size();
 
 inline RangeClass get_range_class(const Entity& entity) {

@@ -223,13 +223,15 @@ double compute_moved_cost(const PlacementProblem& problem, std::span<const uint3
 std::vector<double> compute_step_times(const PlacementProblem& problem, std::span<const uint32_t> owners) {
   std::vector<double> step_times(problem.speeds.size());
   for (size_t index = 0; index < owners.size(); ++index) {
-    if (const uint32_t node = owners[index]; node != kNoIndex) step_times[node] += problem.costs[index] / problem.speeds[node];
+    if (const uint32_t node = owners[index]; node != kNoIndex)
+      step_times[node] += problem.costs[index] / problem.speeds[node];
   }
   return step_times;
 }
 
 double compute_imbalance(const PlacementProblem& problem, std::span<const uint32_t> owners) {
-  return std::ranges::max(compute_step_times(problem, owners)) * sum_values(problem.speeds) / sum_values(problem.costs);
+  return std::ranges::max(compute_step_times(problem, owners)) * sum_values(problem.speeds) /
+         sum_values(problem.costs);
 }
 
 std::vector<uint32_t> place_regions(const PlacementProblem& problem) {

@@ -47,7 +47,9 @@ struct SplitRule {
   /// region that only tens of thousands of them split it.
   uint32_t compute_weight(uint64_t agent_count, uint64_t spawn_point_count) const;
 
-  bool can_split(const OctreeCell& cell) const { return cell.get_side_mm() / 2 >= min_side_mm && get_key_depth(cell.key) < kMaxCellDepth; }
+  bool can_split(const OctreeCell& cell) const {
+    return cell.get_side_mm() / 2 >= min_side_mm && get_key_depth(cell.key) < kMaxCellDepth;
+  }
   bool should_split(const OctreeCell& cell, uint64_t weight) const {
     return weight > threshold && can_split(cell);
   }

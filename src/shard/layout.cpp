@@ -18,8 +18,8 @@ RegionMapPointer restore_region_map(const Layout& layout, const Domain& domain) 
   std::vector<Region> regions;
   regions.reserve(layout.regions.size());
   for (const RegionPlacement& placement : layout.regions) {
-    regions.push_back({placement.key, placement.box, domain.compute_ranges(placement.key, placement.box), placement.owner,
-                       placement.replica});
+    regions.push_back({placement.key, placement.box, domain.compute_ranges(placement.key, placement.box),
+                       placement.owner, placement.replica});
   }
   std::ranges::sort(regions, {}, &Region::key);
   return std::make_shared<const RegionMap>(domain.get_bounds(), SplitRule{}, std::move(regions));

@@ -15,7 +15,8 @@ Box3 compute_lane_box(const RoadNetwork& network, const Lane& lane, int32_t begi
   std::vector<LaneSegment> path;
   append_path(network.get_path(lane), std::max(begin_mm, 0), end_mm, path);
   for (const LaneSegment& segment : path) {
-    box = box.get_union(make_point_box(segment.start)).get_union(make_point_box(segment.compute_point(segment.get_end_offset_mm())));
+    box = box.get_union(make_point_box(segment.start))
+              .get_union(make_point_box(segment.compute_point(segment.get_end_offset_mm())));
   }
   return box;
 }

@@ -26,11 +26,13 @@ GhostTraffic run_scenario(const std::string& scenario, uint32_t node_count, Tick
   ThreadPool pool(2);
   const auto world = make_world(compile_world(parse_scenario(scenario), pool));
   const Model model(world, make_run_definition(*world));
-  ShardCluster cluster(model, pool, {options, make_planner_nodes(node_count), options.is_change_forced ? 0 : kMapDelayTicks});
+  ShardCluster cluster(
+      model, pool, {options, make_planner_nodes(node_count), options.is_change_forced ? 0 : kMapDelayTicks});
   ReferenceSimulation reference(model, pool);
   GhostTraffic traffic;
   std::vector<Tick> heavy_ticks(node_count);
-  for (cluster.start_run(); cluster.get_tick() < tick_count; cluster.advance_tick(), reference.advance_tick()) {
+  for (cluster.start_run(); cluster.get_tick() < tick_count;
+       cluster.advance_tick(), reference.advance_tick()) {
     if (cluster.sum_states() != reference.get_summary().state) {
       ADD_FAILURE() << "tick " << cluster.get_tick() << " differs from the reference";
       break;
@@ -50,7 +52,8 @@ GhostTraffic run_scenario(const std::string& scenario, uint32_t node_count, Tick
 }
 
 std::string format_rectangle(int min_x, int min_y, int max_x, int max_y) {
-  return fmt::format("\"POLYGON (({0} {1}, {2} {1}, {2} {3}, {0} {3}, {0} {1}))\"", min_x, min_y, max_x, max_y);
+  return fmt::format("\"POLYGON (({0} {1}, {2} {1}, {2} {3}, {0} {3}, {0} {1}))\"", min_x, min_y, max_x,
+                     max_y);
 }
 
 /// Six square floors, joined by one staircase, with an exit on the lowest.
@@ -69,8 +72,9 @@ std::string make_tower(int side, double floor_distance, int count_per_floor) {
         "to: {{level: f{1}, edge: [[{3}, {4}], [{3}, {5}]]}}}},",
         index, index - 1, index % 2 == 0 ? 5 : 10, index % 2 == 0 ? 10 : 5, y, y + 3);
   }
-  return fmt::format("{{levels: [{}], connectors: [{}], groups: [{}], exits: [{{id: out, level: f0, area: {}}}]}}",
-                     levels, connectors, groups, format_rectangle(side - 1, 0, side, 5));
+  return fmt::format(
+      "{{levels: [{}], connectors: [{}], groups: [{}], exits: [{{id: out, level: f0, area: {}}}]}}", levels,
+      connectors, groups, format_rectangle(side - 1, 0, side, 5));
 }
 
 /// A square of 130 m, crossed by streets every 25 m that continue for 150 m, with traffic from each end.
@@ -85,8 +89,9 @@ std::string make_street_grid(int pedestrian_count, int vehicles_per_flow) {
       vertical += fmt::format(", {} {}", offset, along);
     }
     for (const std::string& line : {horizontal, vertical}) {
-      roads += fmt::format("{{id: r{}, level: square, line: \"LINESTRING ({})\", lanes: 1, speed_limit: 13.9}},",
-                           roads.size(), line);
+      roads +=
+          fmt::format("{{id: r{}, level: square, line: \"LINESTRING ({})\", lanes: 1, speed_limit: 13.9}},",
+                      roads.size(), line);
     }
     vehicles += fmt::format(
         "{{id: a{0}, count: {2}, from: [-150, {0}], to: [{1}, 280], start: 0, end: 30}},"
@@ -110,7 +115,8 @@ TEST(GhostTraffic, StackedFloorsAreNotGhostsOfEachOther) {
 TEST(GhostTraffic, SmallRegionsReadAcrossStairsBetweenCloseFloors) {
   for (const double floor_distance : {2.2, 3.0, 4.5}) {
     run_scenario(make_tower(16, floor_distance, 100), 20, 150, {.split_threshold = 10});
-    run_scenario(make_tower(16, floor_distance, 100), 8, 150, {.split_threshold = 40, .is_change_forced = true});
+    run_scenario(make_tower(16, floor_distance, 100), 8, 150,
+                 {.split_threshold = 40, .is_change_forced = true});
   }
 }
 
@@ -118,7 +124,8 @@ TEST(GhostTraffic, HotSpotOnACellCornerUsesOnlyNodesThatOwnMoreThanTheyReceive) 
   const std::string scenario = fmt::format(
       "{{levels: [{{id: square, elevation: 0, walkable: {}}}], exits: [{{id: center, area: {}}}], "
       "groups: [{{id: crowd, area: {}, count: 12000}}]}}",
-      format_rectangle(0, 0, 260, 260), format_rectangle(130, 130, 132, 132), format_rectangle(101, 101, 161, 161));
+      format_rectangle(0, 0, 260, 260), format_rectangle(130, 130, 132, 132),
+      format_rectangle(101, 101, 161, 161));
   const GhostTraffic traffic = run_scenario(scenario, 40, 300);
   EXPECT_GT(traffic.heavy_ticks, 0);
   EXPECT_LE(traffic.heavy_ticks, 80);

@@ -5,8 +5,8 @@
 #include <stdexcept>
 
 #include "base/error.h"
-#include "support/compiled_world.h"
 #include "partition/domain.h"
+#include "support/compiled_world.h"
 
 namespace throng {
 namespace {
@@ -197,12 +197,15 @@ void TrafficRun::check_isolated_steps(const StepOutput& output) {
   const auto domain = make_domain(model_);
   for (uint32_t index = 0; index < entities_.size(); ++index) {
     const Entity& entity = entities_[index];
-    const Box3 vehicle_read_box = domain->compute_ranges(kRootKey, make_point_box(entity.position)).vehicle_read_box;
+    const Box3 vehicle_read_box =
+        domain->compute_ranges(kRootKey, make_point_box(entity.position)).vehicle_read_box;
     const bool is_near_lanes = model_.is_near_lanes(make_point_box(entity.position));
     std::vector<Entity> halo;
     for (const Entity& other : entities_) {
-      const bool is_far_visible = is_near_lanes && (other.get_kind() == EntityKind::kPedestrian || vehicle_read_box.contains(other.position));
-      const int32_t range_mm = is_far_visible ? get_visible_range_mm(model_.get_reach(), entity, other) : kInteractionRangeMm;
+      const bool is_far_visible = is_near_lanes && (other.get_kind() == EntityKind::kPedestrian ||
+                                                    vehicle_read_box.contains(other.position));
+      const int32_t range_mm =
+          is_far_visible ? get_visible_range_mm(model_.get_reach(), entity, other) : kInteractionRangeMm;
       if (other.id != entity.id && is_within(entity.position, other.position, range_mm))
         halo.push_back(other);
     }
