@@ -137,6 +137,19 @@ the others can grow at little cost, and fewer nodes send fewer messages. Loads h
 
 In the stepped benchmark (the same city to tick 6,100) the longest period fell from 995 ticks to 30, and the mean number of ghost-heavy nodes from 7.6 to 0.04, with 464 maps instead of 572.
 The busiest node's median cost rose from 1,116 to 1,298 µs, all of it after the surge; in the surge it is 961.
+
+On 100 machines with 1,000 nodes, one run each:
+
+| | Enlarged nodes (8dbf9fe) | Idle nodes (d9c76ec) | Minimum range (0abef21, with a faster step and fewer peers) |
+| --- | --- | --- | --- |
+| Longest ghost-heavy period after the surge | 1,500 ticks, with faults | 139, with faults | 74, and 260 with a fault every 4 s |
+| Ticks/s over the surge: mean, worst window | 18.7, 16.6 | 18.1, 14.0 | 22.5, 14.7 |
+| Maps by tick 1,900 | About 65 | 65 by tick 1,340 | 64 |
+
+The worst window is again below the first column's. It is a dip of 4 s at tick 1,700, with two maps in it as usual, 6 idle nodes and no unusual load; I did not find the cause, and could not repeat the run.
+The dumps had predicted 55 idle nodes at tick 3,050. There were about 180, and 433 by tick 6,000; I had no dump that late. The first 70 became idle within two maps, and the rate
+then fell to about 8 ticks/s for 3 s. Limiting how many become idle per map might avoid that; not tried.
+
 Cuts chosen by estimated ghosts could lower that price: the curve's ranges have roughly a quarter more border than squares. Not built.
 
 ## What is left

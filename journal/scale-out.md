@@ -104,4 +104,8 @@ machines' noise, which means deeper halos or batches that advance independently.
 | On an overloaded coordinator, 227 of 1,000 nodes registered in three minutes | Abandoned handshakes filled its accept queue | Fixed ([transport.md](transport.md#a-full-accept-queue)) |
 | The world took 42 s to reach 400 machines, close to the 45 s after which all ask the leader | Each level of the tree of hosts waited for the whole file | Chunks are forwarded as they arrive: 22 s, and 11 s for the smaller world on 1,000 machines |
 
+Releasing 32 machines halved the rate of three runs on the others. The stopped runs of two earlier clusters still had their nodes on those machines, and each used half a core, presumably
+to copy the lost records again. The three runs were repeated without them; the one that had finished gave 10.1 ticks/s in its worst window instead of 23.6. The repeat of the slow-node test
+was void, because the chosen node was idle.
+
 My first pause test was wrong: it resumed each node after 3.5 s, so it measured the pause rather than the detection.
