@@ -1,6 +1,7 @@
 #include "partition/peers.h"
 
 #include <algorithm>
+#include <set>
 
 namespace throng {
 namespace {
@@ -14,12 +15,6 @@ int32_t get_search_distance(const Region& region, const Reach& reach) {
          2 * reach.max_displacement_mm + reach.max_wide_displacement_mm;
 }
 
-void sort_distinct_peers(std::vector<NodeId>& nodes, NodeId own_node) {
-  std::erase(nodes, own_node);
-  std::ranges::sort(nodes);
-  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
-}
-
 /// The ascending indices of the regions of `map` near `region` that satisfy `is_linked`.
 template <typename Predicate>
 std::vector<uint32_t> find_linked_regions(const Region& region, const RegionMap& map, const Reach& reach,
@@ -28,6 +23,30 @@ std::vector<uint32_t> find_linked_regions(const Region& region, const RegionMap&
   map.find_intersecting_regions(region.bounds.get_grown(get_search_distance(region, reach)), indices);
   std::erase_if(indices, [&](uint32_t index) { return !is_linked(map.get_regions()[index]); });
   return indices;
+}
+
+/// The other owners in `other_map` of a region for which `is_linked(own, other)` holds with a region of
+/// `node` in `own_map`. It tests no further region of a known peer, because a node's event loop calls it and
+/// long vehicle ranges link all pairs of small regions (journal/independent-check.md).
+template <typename Predicate>
+std::vector<NodeId> find_linked_owners(const RegionMap& own_map, const RegionMap& other_map,
+                                       const Reach& reach, NodeId node, Predicate is_linked) {
+  std::set<NodeId> unlinked_owners;
+  for (const Region& other : other_map.get_regions()) unlinked_owners.insert(other.owner);
+  unlinked_owners.erase(node);
+  std::vector<NodeId> peers;
+  for (const Region& own : own_map.get_regions()) {
+    if (own.owner != node || unlinked_owners.empty()) continue;
+    const auto is_new_link = [&](const Region& other) {
+      return unlinked_owners.contains(other.owner) && is_linked(own, other);
+    };
+    for (const uint32_t index : find_linked_regions(own, other_map, reach, is_new_link)) {
+      const NodeId peer = other_map.get_regions()[index].owner;
+      if (unlinked_owners.erase(peer) != 0) peers.push_back(peer);
+    }
+  }
+  std::ranges::sort(peers);
+  return peers;
 }
 
 }  // namespace
@@ -72,22 +91,12 @@ std::vector<uint32_t> find_source_regions(const RegionMap& source_map, const Reg
 }
 
 Peers find_peers(const RegionMap& source_map, const RegionMap& target_map, const Reach& reach, NodeId node) {
-  Peers peers;
-  for (const Region& source : source_map.get_regions()) {
-    if (source.owner != node) continue;
-    for (const uint32_t index : find_target_regions(source, target_map, reach)) {
-      peers.receivers.push_back(target_map.get_regions()[index].owner);
-    }
-  }
-  for (const Region& target : target_map.get_regions()) {
-    if (target.owner != node) continue;
-    for (const uint32_t index : find_source_regions(source_map, target, reach)) {
-      peers.senders.push_back(source_map.get_regions()[index].owner);
-    }
-  }
-  sort_distinct_peers(peers.receivers, node);
-  sort_distinct_peers(peers.senders, node);
-  return peers;
+  const auto can_send = [&](const Region& own, const Region& other) {
+    return can_reach_region(own, other, reach);
+  };
+  const auto can_receive = [&](const Region& own, const Region& other) { return can_send(other, own); };
+  return {find_linked_owners(source_map, target_map, reach, node, can_send),
+          find_linked_owners(target_map, source_map, reach, node, can_receive)};
 }
 
 }  // namespace throng
