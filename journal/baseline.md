@@ -70,6 +70,30 @@ The baseline's rates are 4 to 6% higher than with seed 47, so much of the differ
 the baseline, the worst window is unchanged (1.39 against 1.40), and the rate per core rose by 2%, which is less than the range of the runs.
 The first tick became later again; the cause was not measured.
 
+## After the redesign of the pair terms and the task graph
+
+The same machine type, method and node counts; seed 89, which no change was tuned on. Every run's digests equal its reference's, and none
+had a recovery.
+
+| Measure | Baseline, 1ae45ed | 1f1ea6e | Ratio of the medians |
+| --- | --- | --- | --- |
+| Seconds to the first tick | 1.26, 1.14, 1.14 | 1.62, 1.65, 1.62 | 1.43 |
+| Ticks/s, mean | 17.30, 17.54, 18.32 | 37.25, 39.14, 40.87 | 2.23 |
+| Ticks/s, worst 100 ticks | 13.65, 13.50, 14.10 | 28.54, 32.17, 32.41 | 2.36 |
+| Commit gap, p99 (s) | 0.142, 0.134, 0.132 | 0.057, 0.059, 0.054 | 0.43 |
+| Million agent-steps/s per core | 2.42, 2.52, 2.71 | 4.75, 4.99, 5.20 | 1.98 |
+| Busy cores | 28.4, 27.6, 26.8 | 31.4, 31.4, 31.5 | 1.14 |
+| Memory per agent (bytes) | 472, 485, 491 | 223, 225, 226 | 0.46 |
+| Stored bytes per agent-step | 0.721, 0.723, 0.724 | 0.701, 0.702, 0.701 | 0.97 |
+| Neighbours per agent | 80.2 | 76.5 | 0.95 |
+
+Both commits became 10 to 12% faster from their first run to their third, so that spread is the host's. With seed 73, f3232c3 had 4.96 to 5.11 M
+agent-steps/s per core against 3.40 to 3.70 M for b3c14ad. That build had a buffer overrun (fixed in c3acb60), but equal digests.
+
+The earlier tables' share of the mean work rate is the least of any window. It fell to 0.712, 0.648 and 0.674, under the 70% that it had
+just met. That window turned out to be ticks 50 to 150, with the fewest neighbours, and not the worst window of the surge: cheaper pairs
+raise the mean work rate and help those ticks least. The benchmark now reports both. The slowest window has 1.005, 1.085 and 1.044.
+
 ## Acceptance run
 
 At 0f242b5, seven commits earlier, on 32 AVX-512 cores that other work kept at a load of 60-80, so only the CPU figures mean
