@@ -35,7 +35,12 @@ not detect a dead link to one.
 By extrapolation, the direct path fills the leader's event loop at about 5,000 nodes. Relays should then also add up their
 group's reports. A simulation of 10,000 nodes agrees: the loop needs 119% of a core, without system calls, and the map differences come to
 440 MB/s. It fits in 57 GB only because the nodes share one world file and own less than one region each; two attempts with more regions ran
-out of memory.
+out of memory. That run, at b65cd28, has `--agents-per-node 6` and took 13 minutes:
+
+| Nodes | Regions | Leader's messages/s, in and out | Leader's output | Leader's event loop | Gap: node killed, node paused, leader killed | First maps of a recovery |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,000, with the default agents | 4,705 | 8,800 and 8,800 | 4 MB/s | 13% of a core | 0.3, 0.6 and 1.4 s | 0.3 MB |
+| 10,000 | 7,099 | 35,000 and 20,000 | 440 MB/s | 119% | 0.3, 1.5 and 1.4 s | 1.5 MB |
 
 ## Also changed
 

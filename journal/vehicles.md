@@ -122,6 +122,20 @@ Shares of a profile of a fifth of the 5-million city, evolved for 128 ticks with
 
 The aim was a half, and this is a third. A pedestrian on a lane still takes five queries per step, and no function exceeds 2 ns.
 
+## The benchmark under load
+
+`vehicle_benchmark` gave 323 ns per vehicle-step for the 5-million city at 0da0b51, against 188 ns at a4771b9. The guess was
+a regression from the narrow sections and the cached paths. The builds of b3c14ad, which has neither, and of 0da0b51 then ran
+the first 6,000 ticks at the same time, under a load average of 55 on 32 cores. Both took 333 ns, so those changes are not the cause.
+The build of a4771b9 was not run again.
+
+| CPU time | a4771b9, load not recorded | 0da0b51, load average 20 to 60 |
+| --- | --- | --- |
+| Per vehicle-step: Monaco, cities of 500,000, 5 million, 30 million | 138, 184, 188, 370 ns | 173, 182, 323, 449 ns |
+| The 30 km grid: compiling, the tick of a closure | 16 s, 9 s | 19 s, 10 s |
+
+At a4771b9, vehicles and crossings took about 4% of the CPU time of the first 600 ticks of the city of 500,000.
+
 ## Routes
 
 A table per destination is 3,000 x 71,544 entries on a large grid. Only the links on the flows' routes are stored,
