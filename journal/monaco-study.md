@@ -58,3 +58,6 @@ baseline takes 2.0 GB.
 | 135 variants of a YAML, a JSON, a WKT and a GeoJSON file (encodings, line endings, case, stray characters) | None is misread. Each gives the clean file's digest, or an error with its line |
 | The systemd units from the .deb, on three containers with their own networks and TLS | Digests equal the reference's, also with one machine's services killed and another rebooted during the run. Debian's own etcd takes port 2379 as soon as it is installed, so the units now use 7403 |
 | The archive on a minimal Debian 12 | Runs the demo. With degrees, PROJ printed that it has no database; fixed |
+
+Times of the study on an idle 8-core machine at 7046238, for 61,312 agents and 87,366 ticks: `check` 0.6 s, `run` 242 s, `fork` 287 s,
+`report` 8.5 s, `compare` 9.0 s, and a GeoJSON export with `--every 600` 4.3 s.

@@ -87,3 +87,14 @@ have one writer. The checksums had not protected against a second writer either,
 
 The change also exposed a difference between the two places that assembled a history. A coordinator ignored a batch whose
 predecessor was missing, and a reader of the directories did not, so it could have paired a tick with an older layout. The rule is now in `History`.
+
+**I had watched only anonymous memory.** In the final benchmark, the proportional set size of the coordinators still rose by 11 MB. A
+smaller run showed the growth in the leader's mapped file pages, at 140 bytes per tick, probably those that it reads for the standbys.
+The kernel can reclaim them. Releasing them with `madvise`, or reading the files with `pread`, was not built.
+
+## Result of the second round
+
+Over HTTP, the p99 in the arena fell from 288 to 134 ms on four machines, and from 222-338 to 73-95 ms on one. The city stores 0.68
+bytes per agent-step over 3,000 ticks. `throng read` still missed on four machines, with 235 and 314 ms. Its processes took 57 ms of
+processor time each and shared 4 cores with the coordinator and etcd; on the finished run, the longest of 60 such reads took 144 ms.
+What lengthens the tail during a run was not isolated.
