@@ -93,6 +93,22 @@ Borders first gains 2% on average and costs 9% more CPU time, for two halos and 
 interior work, because the rate is the goal; the margin is within the noise of any one pair. Only slack of several ticks would absorb the
 machines' noise, which means deeper halos or batches that advance independently. Neither was built.
 
+## 400 and 1,000 machines
+
+Commit 8dbf9fe with the change of 2888780, by the method of docs/scaling.md; one run each of 1,900 ticks, with the reference's digests and no
+recovery. Later builds have a faster step, fewer ghosts and peers, other movement rules and a task graph, and have not run at these sizes.
+
+| Agents | Machines, one node each | Worst 100 ticks | Required; goal | Mean | Commit gap, p99 | Lag, p50 / p99 | Start | Agent-steps per CPU second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 M | 999 of one core, and the coordinator's | 27.7 | 10; 30 | 43.0 | 0.31 s | 40 / 55 | 11 s | 1.1 M |
+| 30 M | 400 of two cores | 28.8 | 10; 50 | 38.4 | 0.15 s | 12 / 25 | 22 s | 3.0 M |
+
+The 30 M run had 9,989 regions of depth 11 at most, a p95 load of 1.08, 0.08 ghosts per agent at 1.1 bytes, no ghost-heavy node, and 7.8 peers
+on average and 15 at most. With 1,000 machines the coordinator used about one core, and its machine's tunnels two more.
+
+At 1,000 nodes on 100 machines, that build relieved a node that was stopped for 45 of every 50 ms of all its regions within 6 s, with no
+recovery. In the next 33 s the node had one region for 3 s.
+
 ## What only the large runs found
 
 | Symptom | Cause | State |
