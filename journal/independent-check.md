@@ -1,8 +1,8 @@
 # The independent check
 
 A reviewer who had written none of the code listed the promises from the documents, and wrote `tests/promises` without the
-simulator's checker or the cluster tests' assertions. A second such reviewer checked that work, extended it, and repeated it on the
-final code. Both are models.
+simulator's checker or the cluster tests' assertions. A second such reviewer checked that work, extended it, and repeated it. A third
+repeated it on the final code, after the task graph, format 3 and the narrower ghost selection. All three are models.
 
 ## Promises and how each is checked
 
@@ -27,7 +27,7 @@ fsync (the simulator), and that a drain causes no rollback (`tests/cluster`).
 
 Four clients call `digest`, `read`, `regions`, `report`, `stats` and the HTTP routes, at committed and uncommitted ticks and
 with boxes on agents and region corners. A fifth calls `status`, `submit` and `fork`, so that a run is always in progress.
-The load is a generated city of 6,000 agents with a surge of 2,500, at 40 ticks/s, in about 100 regions on 6 nodes.
+The load is a generated city of 6,000 agents with a surge of 2,500, at 40 ticks/s, in about 100 regions on 6 nodes, of which every second has worker threads.
 `check.py` then compares the record with reference runs.
 
 | Test | Faults | When |
@@ -54,6 +54,7 @@ The seed fixes the faults and their order, not their timing. `clients.py` and `c
 | **Wrong answer.** `compare` of a thinned and a whole run reported density differences between identical runs | By hand | fb7c4fc |
 | `compare` failed for every thinned run and its fork, because it read the first different tick | By hand; now in the record | 1d18111 |
 | Builds with equal model versions were said to be compatible, although the encoding of a read had changed between two such builds | Reading | da0268c |
+| **No progress.** A node's event loop tested every pair of regions in range to find its peers. With 3,500 regions (`--split-threshold 1`) beside fast roads, a loaded machine missed heartbeats in every generation, and repeated recoveries until it was stopped after 10 minutes | A random scenario | 062bb95 |
 
 The cause of the failed restart is not proven. The port lay in the ephemeral range, where any socket of the machine could take it, and
 a killed process releases its lock file before its sockets; 150 immediate restarts did not reproduce the latter. Both are
@@ -62,6 +63,9 @@ fixed, and the unchanged test then passed with that seed.
 The first version of the check passed on the code that lost the world file: a fork, or a new leader, fetched the file again
 before the last copy went. It now gives each process its own world directory, never forks the first run, and replaces the
 leader's disk last. That version fails on the old code.
+
+Since 062bb95 the search skips the regions of known peers. In 27 s of that run, a node's event loop takes 0.2 s of CPU time instead of 3 to 5 s.
+On overloaded cores, 70 s had 1 recovery and 43 commits instead of 8 and 6. The results are the same, so no test that is independent of timing tells the two apart.
 
 Every command of the command line was also tried by hand, with about 130 good and bad argument lists, on the documented
 example and on a scenario in degrees near the antimeridian. Outputs and exit statuses were as documented.
@@ -77,6 +81,9 @@ example and on a scenario in degrees near the antimeridian. Outputs and exit sta
 | The planted mixed-tick read returns half of a chain instead of dropping one delta in four | Easier to catch. The earlier form was planted again, and is caught at seed 0 |
 | `test_retention` bounds all segments by 0.7 instead of the state segments by 0.5, and compares no densities | Follows the new interval; the simulator still checks the exact set of ticks |
 | The scrub test waits for new copies on the disks instead of a pending audit | As strict |
+| The planted narrow ghost band shrinks the read boxes instead of only the links between regions | Easier to catch. The earlier form is back as `missing_peer`, and is caught at seed 1 |
+| The planted dropped and duplicated migrants, and the shard tests, follow the new exchange | As strict; the test of borders-first steps went with that feature |
+| Every local fault test ran its nodes with one thread, like the simulator | **A gap** once nodes had a task graph: no test abandoned a tick that workers were stepping. `tests/promises` now mixes thread counts |
 
 No other fault test changed its limits, timing, workload or seed. The new `files_in_use` schedule and the new `compare` request
 both fail on the code before their fixes.
@@ -84,6 +91,23 @@ both fail on the code before their fixes.
 Suspicions that proved wrong, each tried through the command line: a fork at a tick that its running parent then thins; a parent
 deleted while its fork is queued; a leader killed just after `cancel` or `delete`; segments deleted under running nodes; all node disks
 emptied under cancelled runs; and, for the skipped pedestrians and border-first stepping, four scenarios with a split threshold of 25.
+
+## Random scenarios
+
+A throwaway generator made scenarios unlike the tests', each rotated and moved at random, with 70 to 3,800 entities, radii up to 0.5 m, sources, zones, closures
+and reopenings: towers of 5 to 10 floors 2.05 to 4.5 m apart, stacked terraces joined by connectors of 0.3 to 3 m, street grids with narrow strips and
+speed limits of 2 to 45 m/s, road bridges above them, and halls with 2 cm walls and limited doors. `THRONG_SIMD` varied between and within the comparisons.
+
+| Comparison | c31c4d9 | 0abef21 | Differences |
+| --- | --- | --- | --- |
+| The whole world in a shuffled order, against shards on 2 to 40 nodes with thresholds of 2 to 150, for up to 700 ticks | 354 scenarios | 103 | None |
+| The same, against single entities that were stepped with only the ghosts that a region of 1 mm would read | 12.6 million steps | 3.8 million | None |
+| `run` on 2 to 9 nodes of 1 to 4 threads with thresholds of 1 to 300, against `reference`: digests, reads, retention, a fork | 18, and Monaco twice without a fork | 66 | None; one further run stalled, the last finding above |
+| 12,000 ticks with 32 to 42 kills, pauses, emptied disks and zeroed segments, then a fork and exports | 3 | | None |
+| A hot spot on 40 nodes of two hosts, 29 to 34 of them idle, with kills; then exports without each host | | 1 | None |
+| `cancel`, then a killed leader: the reported end of the run stays | | 8 | None |
+
+The stall was at first overlooked: the driver logged only finished runs, and its count of them had stopped rising.
 
 ## Results
 
@@ -98,15 +122,21 @@ emptied under cancelled runs; and, for the skipped pedestrians and border-first 
 | c6aa493 | One machine: the three long tests, seed 105 | 6,692 | No violation |
 | 52c491e, the same sources | 16 virtual machines, 9 runs of 40,000 agents | 6,808 | No violation |
 | 52c491e | Simulator, seeds 7,000,000 to 7,099,999 | | No failure |
-| **d9c76ec** | 16 virtual machines, 9 runs of 20,000 agents, 16,000 of them in the surge, so that nodes became ghost-heavy and idle | 7,063 | No violation |
-| **d9c76ec** | Simulator, seeds 8,000,000 to 8,099,999 | | No failure |
+| d9c76ec | 16 virtual machines, 9 runs of 20,000 agents, 16,000 of them in the surge, so that nodes became ghost-heavy and idle | 7,063 | No violation |
+| d9c76ec | Simulator, seeds 8,000,000 to 8,099,999 | | No failure |
+| 0abef21 | One machine: the three long tests, seed 307 | 11,354 | No violation |
+| **1f1ea6e**, the same but for formatting | 16 virtual machines, 16 runs of 20,000 or 40,000 agents, with up to 10 nodes idle. The faults hit the last 7 runs | 11,950, of which 5,422 after the first fault | No violation |
+| 1f1ea6e | Simulator, seeds 10,000,000 to 10,059,999 | | No failure |
+| **062bb95**, which changes only the search for peers | One machine: the three long tests, seed 308 | 9,844 | No violation |
+| **062bb95** | Simulator, seeds 10,060,000 to 10,068,999, and 31,400 seeds from 11,000,000 | | No failure |
 
 The virtual machines had 2 cores and used TLS, with a client on a further machine. Each run had 1,000 ticks at 30 per second. The faults
 were three partitions of about 20 s (a half, two machines, one-way); power loss on one machine, on all, and on the three control machines;
 each control machine paused; a disk limited to 10 operations per second; and a worker and a control machine destroyed.
 
 These records were checked without fault intervals, so that any lag counted, and none occurred. The cut-off workers stored at most 10 ticks
-beyond the count reported at the cut, while the other side committed 270 or more. The disks were audited only on one machine, and
+beyond the count reported at the cut, while the other side committed 270 or more; for 1f1ea6e the sample of the two cut-off machines missed the running run, and the
+longest pause of the reported count was 6.9 s, in a power loss of 4 s. The disks were audited only on one machine, and
 the long tests did not run on d9c76ec, which changes only the capacities that placement uses, and was not adopted (placement.md).
 
 ## Libraries against their documentation
@@ -130,4 +160,6 @@ the long tests did not run on d9c76ec, which changes only the capacities that pl
 
 - A flipped bit that nothing reads stays until the next scrub, up to a day. Errors of memory or processors are not detected.
 - Ticks with no copy are refused for 30 s or more before they are recomputed.
+- Regions within a vehicle's range of each other are linked in pairs, so thousands of tiny regions beside a fast road step at a few ticks per second. The search for
+  peers is still quadratic, at a lower cost, if some other node is out of their range.
 - etcd disks restored from a backup on a majority of members lose the runs submitted since.
