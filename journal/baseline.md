@@ -90,6 +90,10 @@ had a recovery.
 Both commits became 10 to 12% faster from their first run to their third, so that spread is the host's. With seed 73, f3232c3 had 4.96 to 5.11 M
 agent-steps/s per core against 3.40 to 3.70 M for b3c14ad. That build had a buffer overrun (fixed in c3acb60), but equal digests.
 
+The peer benchmark then gave only 4.34 M with seed 1, so that seed was timed too. 1f1ea6e had 5.03, 4.85 and 4.89 M, alternating with 213dffc at
+4.94, 4.70 and 4.70 M. The worst windows were 23.4, 29.6 and 31.7 ticks/s, and 29.7, 29.0 and 29.6. The only change of the sources between the
+two shortens the search for peers; the cause of the 4% between their medians, and of the one slow window, was not found.
+
 The earlier tables' share of the mean work rate is the least of any window. It fell to 0.712, 0.648 and 0.674, under the 70% that it had
 just met. That window turned out to be ticks 50 to 150, with the fewest neighbours, and not the worst window of the surge: cheaper pairs
 raise the mean work rate and help those ticks least. The benchmark now reports both. The slowest window has 1.005, 1.085 and 1.044.

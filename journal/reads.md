@@ -98,3 +98,5 @@ Over HTTP, the p99 in the arena fell from 288 to 134 ms on four machines, and fr
 bytes per agent-step over 3,000 ticks. `throng read` still missed on four machines, with 235 and 314 ms. Its processes took 57 ms of
 processor time each and shared 4 cores with the coordinator and etcd; on the finished run, the longest of 60 such reads took 144 ms.
 What lengthens the tail during a run was not isolated.
+
+At 0f242b5, `view` showed the 5 M city's first picture after 2.5 to 3.4 s and another tick after 0.2 s, with software rendering. It has not been timed on that city since.
