@@ -80,9 +80,8 @@ Commit acb3baf suppresses "unlock of an unlocked mutex" under `send_to_leader`. 
 | Point-to-segment distance in four arithmetics: integers in `spatial`, floats in `routing`, doubles in `model` and in `importer`. Likewise the interpolations, and two sine series | They round differently. Merging them changes digests or the frozen benchmark city |
 | Two radix sorts, in the neighbour grid and in the reader | Their keys and buffers differ, and the first is on the hot path |
 | The compiler's `SegmentIndex` beside `BoxIndex` | They order ties differently, so a merge changes compiled worlds |
-| A directory's reader and the leader each assemble a history from batches | The leader also keeps the batches, and drops those after a gap in a generation's sequence. A merge would change recovery |
 | Three warnings limit their own rate, in two lines each | One runs on the injected clock, and two on the system's |
-| `SegmentStore::read_chain`, `decode_frame`, `compute_remaining_distance` and `collect_entities` have callers only in tests, benchmarks and the verification | They are short, and their callers would each repeat them |
+| `compute_remaining_distance` and `collect_entities` have callers only in tests, benchmarks and the verification | They are short, and their callers would each repeat them |
 | The corridor and door experiments exist in C++ and in Python | The first is for calibration and unit tests; the second also drives JuPedSim |
 | `report` and `exporter` link GEOS and GeographicLib through `scenario` | They convert coordinates and unite outlines. The daemons load neither library |
 | Some headers include a project header only for their users | Removing those adds as many includes elsewhere |
