@@ -157,7 +157,9 @@ ordered_json list_runs(ClusterClient& client) {
   }
   // A new leader knows a run's labels only once it has loaded the definition.
   ordered_json rows = ordered_json::array();
-  for (const RunStatus& run : client.get_status().runs) {
+  const ClusterStatus status = client.get_status();
+  if (!status.is_confirmed) spdlog::warn("the leader is not confirmed by etcd; the list may be outdated");
+  for (const RunStatus& run : status.runs) {
     if (definitions.contains(run.run))
       rows.push_back(make_list_row(client.get_run_url(run.run), run, definitions[run.run]));
   }
@@ -187,8 +189,13 @@ void execute_drain(const ClusterArguments& arguments) {
   const auto is_drained = [&](const NodeStatus& node) {
     return node.id == arguments.node && node.state == NodeState::kDrained;
   };
-  while (std::ranges::none_of(client.get_status().nodes, is_drained))
-    std::this_thread::sleep_for(kDrainPollInterval);
+  for (;; std::this_thread::sleep_for(kDrainPollInterval)) {
+    const ClusterStatus status = client.get_status();
+    if (std::ranges::any_of(status.nodes, is_drained)) break;
+    if (status.unlisted_run_count > 0)
+      throw UnavailableError("node {} must not be stopped: {}", arguments.node,
+                             describe_unlisted_runs(status));
+  }
   spdlog::info("node {} is drained and may be stopped", arguments.node);
 }
 

@@ -95,6 +95,8 @@ struct RunStatus {
   /// Empty and zero for a run of the first release, and until the leader has read the definition.
   RunLabels labels;
   int64_t submit_unix_time_us = 0;
+  /// As in ClusterStatus.
+  bool is_confirmed = false;
 
   // The remaining fields are set only for the runs that compute.
   /// At the last committed tick.

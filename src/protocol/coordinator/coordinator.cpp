@@ -257,7 +257,8 @@ class CoordinatorMachine final : public Coordinator {
 
   void store_edits(const Callback<>& answer) {
     update_runs();
-    run_table_.store_edits([answer] { answer(nullptr); });
+    // The predecessor answers from its own state until its lease ends.
+    run_table_.store_edits([this, answer] { leadership_.confirm_leadership([answer] { answer(nullptr); }); });
   }
 
   /// Answers once the working nodes have tombstones of `run`, so that a recovery of the run list omits it.
@@ -271,24 +272,22 @@ class CoordinatorMachine final : public Coordinator {
   /// Passes `use` the archive of `run` once that is loaded, and has all ticks that any leader has reported.
   template <typename Result, typename Use>
   void open_archive(RunId run, const Callback<Result>& answer, const Use& use) {
-    const auto open = [this, run, use] {
-      RunArchive& archive = term_->queue.get_archive(run);
-      archive.call_when_loaded([&archive, use] { use(archive); });
-    };
-    // No successor can have more ticks of a finished run.
-    if (term_->queue.get_archive(run).is_finished() && !leadership_.has_active_predecessor()) return open();
-    leadership_.confirm_leadership([open, answer] {
+    // Even a finished run needs the confirmation, because a successor may have deleted it.
+    leadership_.confirm_leadership([this, run, use, answer] {
       try {
-        open();
+        RunArchive& archive = term_->queue.get_archive(run);
+        if (run_table_.find_stored_entry(run) == nullptr)
+          throw UnavailableError("run {:016x} is being submitted", run);
+        archive.call_when_loaded([&archive, use] { use(archive); });
       } catch (const Error&) {
-        answer(std::current_exception(), {});
+        confirm_refusal(answer)(std::current_exception(), {});
       }
     });
   }
 
   /// Evicts the files of deleted runs from the cache, and finds out whether its disk is full.
   void check_cache() {
-    const std::set<std::string> hashes = list_unused_files(run_table_.get_entries());
+    const std::set<std::string> hashes = list_unused_files(run_table_);
     for (const std::string& hash : hashes) {
       if (!evicted_hashes_.contains(hash)) files_.evict_file(parse_hash(hash));
     }

@@ -89,6 +89,7 @@ ClusterClient::LeaderConnection ClusterClient::acquire_connection() {
   if (const std::lock_guard lock(mutex_); !idle_connections_.empty()) {
     LeaderConnection connection = std::move(idle_connections_.back());
     idle_connections_.pop_back();
+    connection.is_reused = true;
     return connection;
   }
   return connect_to_leader();
@@ -96,6 +97,7 @@ ClusterClient::LeaderConnection ClusterClient::acquire_connection() {
 
 ClusterClient::LeaderConnection ClusterClient::connect_to_leader() const {
   std::string failure;
+  std::optional<LeaderConnection> unconfirmed_leader;
   for (std::string url : coordinator_urls_) {
     // A standby names the leader, which must then name itself.
     for (int hop = 0; hop < 2; ++hop) {
@@ -111,14 +113,19 @@ ClusterClient::LeaderConnection ClusterClient::connect_to_leader() const {
       if (result->status == 404 || (body.is_object() && body.value("is_leader", false))) {
         client->set_read_timeout(kResponseTimeout);
         client->set_write_timeout(kResponseTimeout);
-        return {result->status == 404 ? url : body.value("leader_url", url), std::move(client)};
+        LeaderConnection leader{result->status == 404 ? url : body.value("leader_url", url),
+                                std::move(client)};
+        if (!result->has_header("Throng-Unconfirmed")) return leader;
+        if (!unconfirmed_leader) unconfirmed_leader = std::move(leader);
+        break;
       }
       failure = fmt::format("the cluster at {} has no leader", url);
       url = body.is_object() ? body.value("leader_url", "") : "";
       if (!url.starts_with(get_scheme(url_))) break;
     }
   }
-  throw UnavailableError("{}", failure);
+  if (!unconfirmed_leader) throw UnavailableError("{}", failure);
+  return std::move(*unconfirmed_leader);
 }
 
 httplib::Result ClusterClient::send_to_leader(LeaderConnection& connection, const std::string& method,
@@ -150,9 +157,11 @@ std::string ClusterClient::send_request(const std::string& method, const std::st
       }
       if (result->has_header("Throng-Standby"))
         throw UnavailableError("{} is no longer the leader", connection.url);
+      const bool is_confirmed = !result->has_header("Throng-Unconfirmed");
+      if (connection.is_reused && !is_confirmed) continue;
       response = std::make_unique<httplib::Response>(std::move(*result));
       const std::lock_guard lock(mutex_);
-      if (method == "GET") idle_connections_.push_back(std::move(connection));
+      if (method == "GET" && is_confirmed) idle_connections_.push_back(std::move(connection));
     } catch (const UnavailableError&) {
       if (!deadline) deadline = Clock::now() + leader_timeout_;
       if (Clock::now() >= *deadline) throw;

@@ -32,10 +32,13 @@ class ClusterClient {
   struct LeaderConnection {
     std::string url;
     std::unique_ptr<HttpClient> client;
+    /// It has served an earlier request, so its server may have been deposed since it was found.
+    bool is_reused = false;
   };
 
   /// Throws UnavailableError.
   LeaderConnection acquire_connection();
+  /// Prefers a leader that the metadata store has confirmed.
   LeaderConnection connect_to_leader() const;
   /// A slow response is awaited only while its server is still the leader and answers other requests.
   httplib::Result send_to_leader(LeaderConnection& connection, const std::string& method,

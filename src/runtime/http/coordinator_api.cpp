@@ -224,6 +224,13 @@ ClusterStatus get_leader_status(const CoordinatorProxy& proxy) {
   return status;
 }
 
+/// `body` is derived from `status`. The header makes a client look for a successor.
+HttpResponse make_status_response(const ClusterStatus& status, const json& body) {
+  HttpResponse response = make_json_response(body);
+  if (!status.is_confirmed) response.headers["Throng-Unconfirmed"] = "1";
+  return response;
+}
+
 /// Turns a standby's status 503 into a redirect to the leader, if it knows one.
 void redirect_to_leader(const CoordinatorProxy& proxy, const HttpRequest& request, HttpResponse& response) {
   if (response.status != 503) return;
@@ -238,7 +245,7 @@ void redirect_to_leader(const CoordinatorProxy& proxy, const HttpRequest& reques
 void add_status_routes(HttpServer& server, const CoordinatorProxy& proxy, const CoordinatorProcess& process) {
   server.add_route("GET", "/leader", Workload::kControl, [proxy](const HttpRequest&) {
     const ClusterStatus status = proxy.get_status();
-    return make_json_response({{"is_leader", status.is_leader}, {"leader_url", status.leader_url}});
+    return make_status_response(status, {{"is_leader", status.is_leader}, {"leader_url", status.leader_url}});
   });
   server.add_route("GET", "/metrics", Workload::kStatus, [proxy, process](const HttpRequest&) {
     const ClusterStatus status = proxy.get_status();
@@ -247,12 +254,17 @@ void add_status_routes(HttpServer& server, const CoordinatorProxy& proxy, const 
       throw UnavailableError("this coordinator is not the leader");
     return make_text_response(format_metrics(status), "text/plain; version=0.0.4");
   });
-  server.add_route("GET", "/status", Workload::kStatus,
-                   [proxy](const HttpRequest&) { return make_json_response(get_leader_status(proxy)); });
-  server.add_route("GET", "/runs", Workload::kStatus,
-                   [proxy](const HttpRequest&) { return make_json_response(get_leader_status(proxy).runs); });
+  server.add_route("GET", "/status", Workload::kStatus, [proxy](const HttpRequest&) {
+    const ClusterStatus status = get_leader_status(proxy);
+    return make_status_response(status, status);
+  });
+  server.add_route("GET", "/runs", Workload::kStatus, [proxy](const HttpRequest&) {
+    const ClusterStatus status = get_leader_status(proxy);
+    return make_status_response(status, status.runs);
+  });
   server.add_route("GET", "/runs/*/status", Workload::kMetadata, [proxy](const HttpRequest& request) {
-    return make_json_response(find_run_status(proxy, get_leader_status(proxy), get_path_run(request)));
+    const ClusterStatus status = get_leader_status(proxy);
+    return make_status_response(status, find_run_status(proxy, status, get_path_run(request)));
   });
 }
 

@@ -40,5 +40,30 @@ TEST(ClusterClientTest, AbandonsAPendingRequestWhenTheLeaderChanges) {
   client_returned.set_value();
 }
 
+TEST(ClusterClientTest, LeavesALeaderThatIsNotConfirmedForOneThatIs) {
+  std::array<std::atomic<bool>, 2> is_confirmed = {true, false};
+  std::array<HttpServer, 2> servers;
+  std::vector<std::string> urls;
+  for (size_t index = 0; index < servers.size(); ++index) {
+    for (const char* path : {"/leader", "/status"}) {
+      servers[index].add_route("GET", path, Workload::kControl, [&is_confirmed, index](const auto&) {
+        HttpResponse response = make_json_response({{"is_leader", true}, {"index", index}});
+        if (!is_confirmed[index]) response.headers["Throng-Unconfirmed"] = "1";
+        return response;
+      });
+    }
+    urls.push_back(start_server(servers[index]));
+  }
+  ClusterClient client(urls[0] + "," + urls[1]);
+  const auto get_server_index = [&] {
+    return nlohmann::json::parse(client.send_request("GET", "/status")).at("index");
+  };
+  EXPECT_EQ(get_server_index(), 0);
+  is_confirmed[0] = false;
+  EXPECT_EQ(get_server_index(), 0);
+  is_confirmed[1] = true;
+  EXPECT_EQ(get_server_index(), 1);
+}
+
 }  // namespace
 }  // namespace throng

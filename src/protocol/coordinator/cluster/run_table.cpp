@@ -39,6 +39,12 @@ const wire::RunEntry* RunTable::find_stored_entry(RunId run) const {
   return find_run(get_stored_entries(), run);
 }
 
+bool RunTable::is_deletion_stored(const wire::RunEntry& entry) const {
+  if (!entry.is_deleted() || !leadership_.is_leader()) return entry.is_deleted();
+  const wire::RunEntry* const stored = find_stored_entry(get_run_id(entry));
+  return stored != nullptr && stored->is_deleted();
+}
+
 std::vector<NodeId> RunTable::list_draining_nodes() const {
   return list_node_ids(leadership_.get_state().draining_nodes());
 }

@@ -34,6 +34,9 @@ class RunTable {
   const wire::RunEntry* find_stored_entry(RunId run) const;
   /// `run` has an entry.
   const wire::RunEntry& get_entry(RunId run) const { return *find_entry(run); }
+  /// Whether `entry`, of get_entries, is deleted for every successor too. For a standby, these are the
+  /// entries that it has read.
+  bool is_deletion_stored(const wire::RunEntry& entry) const;
   std::vector<NodeId> list_draining_nodes() const;
 
   // The transitions take effect in get_entries at once, and the leader's next write stores them. Except for

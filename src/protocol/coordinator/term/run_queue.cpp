@@ -58,7 +58,8 @@ void RunQueue::update_archives() {
     const RunId run = get_run_id(entry);
     if (entry.is_deleted()) {
       stop_run(run);
-      archives_.erase(run);
+      // Until then a successor may list the run, so the records that it shares must stay.
+      if (run_table_.is_deletion_stored(entry)) archives_.erase(run);
       continue;
     }
     if (!archives_.contains(run) || should_reload(*archives_.at(run), run_scheduler_.is_admitted(run))) {
@@ -168,9 +169,7 @@ void RunQueue::track_draining_nodes() {
 }
 
 RunStatus RunQueue::describe_run(const wire::RunEntry& entry) const {
-  RunStatus status{get_run_id(entry), get_run_state(entry), 0, entry.error()};
-  if (const wire::RunEntry* const stored = run_table_.find_stored_entry(status.run))
-    status.committed_tick_count = stored->marked_tick_count();
+  RunStatus status{get_run_id(entry), get_run_state(entry), entry.marked_tick_count(), entry.error()};
   const RunArchive& archive = *archives_.at(status.run);
   status.labels = {archive.get_spec().name(), archive.get_spec().owner()};
   status.submit_unix_time_us = archive.get_spec().submit_unix_time_us();
@@ -200,7 +199,7 @@ NodeState RunQueue::get_node_state(const Member& member, bool is_replicated) con
 }
 
 void RunQueue::describe_cluster(ClusterStatus& status) const {
-  for (const wire::RunEntry& entry : run_table_.get_entries()) {
+  for (const wire::RunEntry& entry : run_table_.get_stored_entries()) {
     if (!entry.is_deleted()) status.runs.push_back(describe_run(entry));
   }
   // While the other hosts are too few, draining nodes stay in use.
@@ -219,7 +218,10 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
     if (!archive->is_loaded()) continue;
     status.under_replicated_record_count += archive->count_under_replicated_items();
   }
-  is_replicated &= !status.is_audit_pending && status.under_replicated_record_count == 0;
+  for (RunStatus& run : status.runs) run.is_confirmed = status.is_confirmed;
+  // No audit covers the runs that only a successor or only the nodes know.
+  is_replicated &= status.is_confirmed && status.unlisted_run_count == 0 && !status.is_audit_pending &&
+                   status.under_replicated_record_count == 0;
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
     NodeStatus& node = status.nodes.emplace_back(NodeStatus{
         id, member.host, member.address, get_node_state(member, is_replicated), member.available_disk_bytes});

@@ -52,6 +52,7 @@ class RunQueue {
   void schedule_runs();
   void finish_run(RunId run, const std::string& error);
   void track_draining_nodes();
+  /// `entry` is stored, because a change of leader takes back every other state.
   RunStatus describe_run(const wire::RunEntry& entry) const;
   NodeState get_node_state(const Member& member, bool is_replicated) const;
 

@@ -16,14 +16,14 @@ constexpr int kMaxDeletedEntryCount = 32;
 
 }  // namespace
 
-std::set<std::string> list_unused_files(const RunTable::Entries& entries) {
+std::set<std::string> list_unused_files(const RunTable& run_table) {
   std::set<std::string> hashes;
-  for (const wire::RunEntry& entry : entries) {
-    if (entry.is_deleted()) hashes.insert({entry.world_hash(), entry.catalog_hash()});
+  for (const wire::RunEntry& entry : run_table.get_entries()) {
+    if (run_table.is_deletion_stored(entry)) hashes.insert({entry.world_hash(), entry.catalog_hash()});
   }
   hashes.erase("");
-  for (const wire::RunEntry& entry : entries) {
-    if (entry.is_deleted()) continue;
+  for (const wire::RunEntry& entry : run_table.get_entries()) {
+    if (run_table.is_deletion_stored(entry)) continue;
     hashes.erase(entry.world_hash());
     hashes.erase(entry.catalog_hash());
   }
@@ -69,8 +69,7 @@ void RunSweeper::sweep_runs() {
     checksum = mix_bits(mix_bits(checksum + get_run_id(entry)) + (entry.is_deleted() ? 1 : 0));
   }
   if (std::exchange(input_checksum_, checksum) == checksum) return;
-  for (const std::string& hash : list_unused_files(run_table_.get_entries()))
-    request.add_evicted_hashes(hash);
+  for (const std::string& hash : list_unused_files(run_table_)) request.add_evicted_hashes(hash);
   for (const RunId run : request.deleted_runs()) {
     if (!keys_.contains(run) || keys_.at(run) == KeyState::kOther) resolve_key(run, true);
   }

@@ -8,8 +8,8 @@ namespace throng {
 
 using RunArchives = std::map<RunId, std::unique_ptr<RunArchive>>;
 
-/// The hashes of the files that deleted `entries` name, and no other entry does.
-std::set<std::string> list_unused_files(const RunTable::Entries& entries);
+/// The hashes of the files that only entries whose deletion is stored name.
+std::set<std::string> list_unused_files(const RunTable& run_table);
 
 /// Compares the runs that the nodes hold with the run list. It has the nodes remove what deletions and
 /// retention have given up and no fork shares, and finds the runs that the list lacks. Only a tombstone in

@@ -1,0 +1,87 @@
+// Only what the metadata store holds removes data or reaches a client.
+
+#include "simulation/cluster_fixture.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr RunId kRun = TestCluster::kRun;
+
+void ignore_answer(const std::exception_ptr&) {}
+
+/// Calls `start` on the leader during an outage of the metadata store, which lasts until `check` has returned
+/// and the leader is killed.
+void lose_edit(TestCluster& cluster, const std::function<void(Coordinator&)>& start,
+               const std::function<void()>& check) {
+  Server& leader = *cluster.find_leader();
+  cluster.block_links({leader.address}, {SimulatedSystem::kMetadataAddress});
+  cluster.get_system().metadata_outage_count = 1;
+  cluster.run_for(500ms);
+  start(leader.get_coordinator());
+  cluster.run_for(3s);
+  check();
+  cluster.stop_server(leader);
+  cluster.get_system().metadata_outage_count = 0;
+  cluster.run_until("a standby leads", [&] { return cluster.get_status().is_confirmed; });
+}
+
+SIMULATION_TEST(StoredStateTest, AnUnstoredDeletionOfAForkThinsNoneOfItsTicks) {
+  constexpr RunId kFork = 2;
+  constexpr Tick kForkTick = 65;
+  TestCluster cluster({4, 4, 2});
+  cluster.options.retained_tick_count = 25;
+  cluster.options.ticks_per_second = 10;
+  cluster.start_run(kForkTick + 1);
+  RunDefinition definition = cluster.reference.get_definition();
+  definition.last_tick = kForkTick + 2;
+  const ReferenceRun fork(cluster.reference.get_world(), definition);
+  cluster.submit_run(fork, fork.make_fork_request(kFork, cluster.options, kRun, kForkTick));
+  cluster.finish_run(kFork);
+  cluster.finish_run(kRun);
+  lose_edit(
+      cluster, [](Coordinator& leader) { leader.delete_run(kFork, ignore_answer); },
+      [&] {
+        EXPECT_TRUE(cluster.find_run_status(kFork));
+        cluster.check_disks(kFork, 2);
+      });
+  EXPECT_TRUE(cluster.find_run_status(kFork));
+}
+
+SIMULATION_TEST(StoredStateTest, AnUnstoredCancellationIsNotReported) {
+  TestCluster cluster({3, 3, 2});
+  cluster.start_run();
+  lose_edit(
+      cluster, [](Coordinator& leader) { leader.cancel_run(kRun, ignore_answer); },
+      [&] {
+        EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kRunning);
+        EXPECT_FALSE(cluster.find_run_status(kRun)->is_confirmed);
+      });
+  cluster.finish_run();
+}
+
+SIMULATION_TEST(StoredStateTest, ADeposedLeaderServesNoRunThatItsSuccessorHasDeleted) {
+  TestCluster cluster({5, 5, 2});
+  cluster.start_run();
+  cluster.finish_run();
+  Server& old_leader = *cluster.find_leader();
+  const Server& standby = cluster.get_coordinators()[1 - old_leader.id];
+  cluster.block_links({old_leader.address, "node-0", "node-1", "node-2"},
+                      {standby.address, "node-3", "node-4", SimulatedSystem::kMetadataAddress});
+  cluster.run_until("the standby leads", [&] { return cluster.find_leader() == &standby; });
+  ASSERT_EQ(cluster.delete_run(kRun), "");
+
+  const ClusterStatus status = old_leader.get_coordinator().get_status();
+  ASSERT_EQ(status.runs.size(), 1);
+  EXPECT_FALSE(status.runs[0].is_confirmed);
+  const auto answer = std::make_shared<std::optional<std::exception_ptr>>();
+  old_leader.get_coordinator().open_run(
+      kRun, [answer](const std::exception_ptr& error, const RunView&) { *answer = error; });
+  cluster.run_until("the old leader answers", [&] { return answer->has_value(); });
+  ASSERT_TRUE(**answer);
+  EXPECT_THROW(std::rethrow_exception(**answer), UnavailableError);
+}
+
+}  // namespace
+}  // namespace throng
