@@ -95,11 +95,6 @@ void RouteDecision::revise_route() {
 
 bool RouteDecision::is_route_changed(RouteView& previous) {
   if (state_.is_in_zone != 0) return false;
-  const RouteTarget usual = get_destination(false, false);
-  const uint32_t patch = view_.get_graph().cell_slots[walker_.cell].patch;
-  const PatchRoutes& routes = view_.get_routes(usual, patch);
-  if (&routes == &previous.get_routes(usual, patch) && routes.has_route() && state_.is_diverted == 0)
-    return false;
   const auto is_different = [](uint32_t first_cost, uint32_t second_cost) {
     constexpr int64_t kRoundingMm = 2;
     return std::abs(int64_t{first_cost} - second_cost) > kRoundingMm;

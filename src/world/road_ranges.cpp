@@ -38,6 +38,20 @@ int32_t compute_birth_distance_mm(const RoadNetwork& network) {
   return distance_mm;
 }
 
+/// A vehicle remains a leader on its link for the first kVehicleSpacingMm of `turn`. VehicleRanges::margin_mm
+/// covers that distance, but not a change of level within it.
+void add_leader_elevations(const RoadNetwork& network, const Turn& turn, VehicleRanges& ranges) {
+  const Link& link = network.links[turn.from_link];
+  if (link.is_origin()) return;
+  const Box3 box = compute_lane_box(network, turn.lane, 0, kVehicleSpacingMm)
+                       .get_union(make_point_box(network.get_path(link.lane).back().start));
+  ranges.link_range_mm = std::max(ranges.link_range_mm, box.max.z - box.min.z);
+  if (link.start_junction == kNoIndex || link.lane.length_mm > link.window_mm) return;
+  Box3& start_box = ranges.junction_boxes[link.start_junction];
+  start_box.min.z = std::min(start_box.min.z, box.min.z);
+  start_box.max.z = std::max(start_box.max.z, box.max.z);
+}
+
 }  // namespace
 
 VehicleRanges compute_vehicle_ranges(const RoadNetwork& network) {
@@ -55,6 +69,7 @@ VehicleRanges compute_vehicle_ranges(const RoadNetwork& network) {
     ranges.link_range_mm = std::max(ranges.link_range_mm, link.window_mm + ranges.margin_mm);
   }
   for (const Turn& turn : network.turns) add_box(turn.junction, turn.lane, 0, turn.lane.length_mm);
+  for (const Turn& turn : network.turns) add_leader_elevations(network, turn, ranges);
   return ranges;
 }
 

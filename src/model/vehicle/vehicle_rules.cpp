@@ -20,8 +20,7 @@ int32_t VehicleRules::get_wide_range_mm() const {
 
 int32_t VehicleRules::get_pedestrian_range_mm() const {
   if (!has_lanes()) return 0;
-  const RoadHeader& header = tables_->network.header;
-  return std::min(compute_pedestrian_range_mm(header), header.wide_range_mm) + tables_->narrow_extent_mm;
+  return compute_pedestrian_range_mm(tables_->network.header) + tables_->narrow_extent_mm;
 }
 
 int32_t VehicleRules::get_max_displacement_mm() const {
