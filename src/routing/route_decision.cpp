@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <optional>
 
 #include "routing/gait.h"
 #include "routing/zone_position.h"
@@ -76,7 +77,12 @@ RouteDecision::RouteDecision(RouteView& view, uint64_t seed, Tick tick, Entity& 
 
 void RouteDecision::revise_route() {
   const std::span<const Via> vias = world_.get_population().get_vias(cohort_);
+  std::optional<uint8_t> first_unreachable_stage;
+  state_.is_fallback = 0;
   while (agent_.stage < vias.size() && !pursue_zone(vias[agent_.stage])) {
+    if (!first_unreachable_stage && tick_ < vias[agent_.stage].until &&
+        !is_inside(view_, get_destination(false, false)))
+      first_unreachable_stage = agent_.stage;
     ++agent_.stage;
     state_.is_in_zone = 0;
     drop_passage();
@@ -89,12 +95,34 @@ void RouteDecision::revise_route() {
     has_route = pursue_exits(get_destination(is_fallback, is_squeezing));
   }
   if (!has_route) stop_walking();
+  // A trapped pedestrian skips no zone, since the opening that frees it may lead there too.
+  if (!has_route && first_unreachable_stage) {
+    agent_.stage = *first_unreachable_stage;
+    state_.has_zone = 1;
+  }
   agent_.flags = has_route ? agent_.flags & ~Entity::kTrappedFlag : agent_.flags | Entity::kTrappedFlag;
   set_route_state(agent_, state_);
 }
 
+bool RouteDecision::restore_skipped_zone(RouteView& previous) {
+  if (has_started(agent_, tick_ - 1)) return false;
+  const std::span<const Via> vias = world_.get_population().get_vias(cohort_);
+  for (uint8_t stage = 0; stage < agent_.stage; ++stage) {
+    const RouteTarget zone = make_destination(RouteTarget::Kind::kZone, vias[stage].zone, true);
+    if (tick_ >= vias[stage].until || compute_cost(previous, zone) != kInfiniteCost ||
+        compute_cost(view_, zone) == kInfiniteCost)
+      continue;
+    agent_.stage = stage;
+    state_.is_in_zone = 0;
+    return true;
+  }
+  return false;
+}
+
 bool RouteDecision::is_route_changed(RouteView& previous) {
   if (state_.is_in_zone != 0) return false;
+  // Any later destination can free it, and a revision that finds none changes nothing.
+  if (agent_.is_trapped() && state_.has_zone != 0) return true;
   const auto is_different = [](uint32_t first_cost, uint32_t second_cost) {
     constexpr int64_t kRoundingMm = 2;
     return std::abs(int64_t{first_cost} - second_cost) > kRoundingMm;
@@ -230,12 +258,10 @@ bool RouteDecision::walk_to(const RouteTarget& destination) {
 bool RouteDecision::update_passage(const RouteTarget& destination) {
   const RouteGraph& graph = view_.get_graph();
   const uint32_t previous = get_passage();
-  if (previous != kNoIndex &&
-      !is_past_passage(world_.get_mesh(), graph, previous, walker_.cell, walker_.position)) {
-    // The passage of a pedestrian that has fallen back to any exit need not lead to `destination`.
-    return get_route_state(agent_).is_fallback == 0 ||
-           view_.get_routes(destination, graph.cell_slots[walker_.cell].patch).has_route();
-  }
+  // A passage towards any exit need not lead to the pedestrian's own exits, nor the reverse.
+  if (previous != kNoIndex && get_route_state(agent_).is_fallback == state_.is_fallback &&
+      !is_past_passage(world_.get_mesh(), graph, previous, walker_.cell, walker_.position))
+    return true;
   const FreeRoute free_route = find_free_route(view_, destination, walker_);
   if (free_route.cost == kInfiniteCost) return false;
   const bool is_free =

@@ -16,6 +16,10 @@ class RouteDecision {
   /// Writes the router's fields of the pedestrian.
   void revise_route();
 
+  /// Returns a pedestrian that has not moved yet to the first zone that it skipped and that the closures of
+  /// this step, against those of `previous`, make reachable. Returns whether there is one.
+  bool restore_skipped_zone(RouteView& previous);
+
   /// Whether the closures of this step, against those of `previous`, change a route that the pedestrian uses.
   bool is_route_changed(RouteView& previous);
 

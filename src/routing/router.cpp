@@ -224,7 +224,8 @@ void Router::steer_agents(Tick tick, const QueueTable& table, std::span<Entity> 
     if (!is_due && !is_event_tick && !is_review_due) continue;
     RouteDecision decision(view, seed_, tick, agent);
     // An event leaves those whose routes it does not change exactly as they would be without it.
-    if (is_event_tick && state.is_initialized() && decision.is_route_changed(previous_view)) {
+    if (is_event_tick && state.is_initialized() &&
+        (decision.restore_skipped_zone(previous_view) || decision.is_route_changed(previous_view))) {
       decision.drop_passage();
       is_due = true;
     } else if (is_review_due && decision.review_passage(tick)) {

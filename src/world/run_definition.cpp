@@ -4,11 +4,15 @@
 
 namespace throng {
 
-void RunDefinition::override_events(const Event& added) {
-  std::erase_if(events, [&](const Event& event) {
+std::vector<Event> RunDefinition::override_events(const Event& added) {
+  const auto is_overridden = [&](const Event& event) {
     return event.closable == added.closable && event.is_close != added.is_close && event.tick >= added.tick;
-  });
+  };
+  std::vector<Event> dropped;
+  std::ranges::copy_if(events, std::back_inserter(dropped), is_overridden);
+  std::erase_if(events, is_overridden);
   events.insert(std::ranges::upper_bound(events, added.tick, {}, &Event::tick), added);
+  return dropped;
 }
 
 bool RunDefinition::has_same_states(const RunDefinition& other, Tick tick) const {

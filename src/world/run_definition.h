@@ -34,8 +34,8 @@ struct RunDefinition {
   /// The scenario's `duration`, for reports; zero if it was not recorded.
   Tick duration_ticks = 0;
 
-  /// Inserts `added`, and drops the opposite events of its closable from its tick on.
-  void override_events(const Event& added);
+  /// Inserts `added`, and drops the opposite events of its closable from its tick on. Returns those.
+  std::vector<Event> override_events(const Event& added);
 
   /// Whether both definitions give the same states up to `tick`.
   bool has_same_states(const RunDefinition& other, Tick tick) const;

@@ -41,9 +41,12 @@ void add_event(RunDefinition& definition, const World& world, std::string_view i
     throw InputError("cannot {} '{}': the scenario has no exit, door, connector or road with that ID",
                      is_close ? "close" : "open", id);
   }
-  definition.override_events(added);
-  (is_close ? definition.added_closures : definition.added_openings)
-      .push_back(fmt::format("{}@{}", id, static_cast<double>(tick) / kTicksPerSecond));
+  const auto format_event = [&](const Event& event) {
+    return fmt::format("{}@{}", id, static_cast<double>(event.tick) / kTicksPerSecond);
+  };
+  for (const Event& dropped : definition.override_events(added))
+    std::erase(is_close ? definition.added_openings : definition.added_closures, format_event(dropped));
+  (is_close ? definition.added_closures : definition.added_openings).push_back(format_event(added));
 }
 
 }  // namespace
