@@ -2,10 +2,12 @@
 
 #include <fstream>
 
+#include "base/stop_signals.h"
 #include "cli/command.h"
 #include "cli/daemon/daemon_options.h"
 #include "cli/number_options.h"
 #include "protocol/node.h"
+#include "protocol/node/store/run_files.h"
 #include "runtime/process_environment.h"
 
 namespace throng {
@@ -40,6 +42,7 @@ void run_node(const NodeArguments& arguments) {
   config.retired_directories.assign(arguments.retired_directories.begin(),
                                     arguments.retired_directories.end());
   config.world_directory = resolve_world_directory(arguments.daemon, arguments.member);
+  remove_abandoned_temporary_files(get_kept_directory(config.data_directory));
   spdlog::info("node {} of host {} listens at {}", config.id, config.host, config.address);
   environment.run_machine(*make_node(std::move(config), environment));
 }
@@ -61,8 +64,9 @@ void add_node_command(CLI::App& app) {
       "--host", arguments->config.host,
       "The failure domain; the two copies of a tick are in different ones (default: this machine)");
   add_thread_option(command, arguments->thread_count);
-  command.add_option("--retired-dir", arguments->retired_directories,
-                     "The data directory of a node that no longer runs, to serve read-only; repeatable");
+  command.add_option(
+      "--retired-dir", arguments->retired_directories,
+      "The data directory of a node that no longer runs, to serve without adding to it; repeatable");
   command.callback([arguments] { run_node(*arguments); });
 }
 

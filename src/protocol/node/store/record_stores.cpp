@@ -165,7 +165,15 @@ void RecordStores::remove_run(RunId run) {
     const std::lock_guard lock(mutex_);
     stores_[run].clear();
   }
-  file_system_.remove_path(get_segment_directory(directories_.front(), run));
+  for (const std::filesystem::path& directory : directories_) {
+    try {
+      file_system_.remove_path(get_segment_directory(directory, run));
+    } catch (const std::system_error& error) {
+      // A retired directory may be read-only.
+      if (directory == directories_.front()) throw;
+      spdlog::debug("{}", error.what());
+    }
+  }
 }
 
 bool RecordStores::detect_loss() {

@@ -112,7 +112,7 @@ void RunFiles::store_file(RunId run, const Hash128& hash, ByteSpan bytes) {
   const fs::path path = get_cached_world_path(get_kept_directory(directories_.front()), hash);
   file_system_.replace_file(path, bytes);
   const std::lock_guard lock(mutex_);
-  if (get_tombstones().contains(run)) return remove_unnamed_files();
+  if (get_tombstones().contains(run)) return remove_unnamed_files(directories_.front());
   verified_paths_.insert(path);
 }
 
@@ -121,15 +121,22 @@ void RunFiles::delete_runs(std::span<const RunId> runs) {
   const std::lock_guard lock(mutex_);
   for (const RunId run : runs) has_unwritten_tombstones_ |= get_tombstones().insert(run).second;
   write_tombstones();
-  for (const RunId run : runs) {
-    verified_paths_.erase(get_manifest_path(directories_.front(), run));
-    file_system_.remove_path(get_manifest_path(directories_.front(), run));
+  for (const fs::path& directory : directories_) {
+    try {
+      for (const RunId run : runs) {
+        verified_paths_.erase(get_manifest_path(directory, run));
+        file_system_.remove_path(get_manifest_path(directory, run));
+      }
+      remove_unnamed_files(directory);
+    } catch (const std::system_error& error) {
+      // A retired directory may be read-only.
+      if (directory == directories_.front()) throw;
+      spdlog::debug("{}", error.what());
+    }
   }
-  remove_unnamed_files();
 }
 
-void RunFiles::remove_unnamed_files() {
-  const fs::path& directory = directories_.front();
+void RunFiles::remove_unnamed_files(const fs::path& directory) {
   std::set<std::string> named_hashes;
   for (const RunId run : list_runs(file_system_, directory)) {
     if (!file_system_.has_path(get_manifest_path(directory, run))) continue;
@@ -138,11 +145,11 @@ void RunFiles::remove_unnamed_files() {
     if (!manifest) return;
     named_hashes.insert({manifest->entry().world_hash(), manifest->entry().catalog_hash()});
   }
-  for (const fs::path name : file_system_.list_directory(get_kept_directory(directory))) {
-    // The temporary file of a write, which a crash may have left, starts with the hash too.
-    if (named_hashes.contains(name.native().substr(0, name.native().find('.')))) continue;
-    verified_paths_.erase(get_kept_directory(directory) / name);
-    file_system_.remove_path(get_kept_directory(directory) / name);
+  for (const Hash128& hash : list_cached_files(file_system_, get_kept_directory(directory))) {
+    if (named_hashes.contains(format_hash(hash))) continue;
+    const fs::path path = get_cached_world_path(get_kept_directory(directory), hash);
+    verified_paths_.erase(path);
+    file_system_.remove_path(path);
   }
 }
 

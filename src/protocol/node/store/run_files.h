@@ -43,7 +43,7 @@ class RunFiles {
   /// The mutex is locked in these.
   std::set<RunId>& get_tombstones();
   void write_tombstones();
-  void remove_unnamed_files();
+  void remove_unnamed_files(const std::filesystem::path& directory);
 
   FileSystem& file_system_;
   const std::vector<std::filesystem::path> directories_;

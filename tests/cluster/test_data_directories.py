@@ -1,0 +1,29 @@
+"""What a deletion removes from the directories of nodes."""
+
+from throng_cli import run_throng, start_cluster, wait_until
+
+
+def test_deletion_keeps_files_that_throng_did_not_write(tmp_path, scenario):
+    with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
+        directory = cluster.directory / "nodes/0/files"
+        foreign_paths = [directory / name for name in ("reports/1.txt", "notes.bin", "0" * 32 + ".txt")]
+        for path in foreign_paths:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_text("keep")
+        run = cluster.submit_run(scenario, "--ticks", 5, "--wait")
+        wait_until(lambda: len(list(directory.glob("*.bin"))) == 3)
+        run_throng("cluster", "delete", run)
+        wait_until(lambda: len(list(directory.glob("*.bin"))) <= 1)
+    assert [path.read_text() for path in foreign_paths] == ["keep"] * 3
+
+
+def test_deletion_removes_the_run_from_retired_directories(tmp_path, scenario):
+    with start_cluster(tmp_path / "cluster", "--nodes", 4, "--threads", 1) as cluster:
+        options = ["--ticks", 5, "--split-threshold", 60, "--min-nodes", 4, "--wait"]
+        run_id = cluster.submit_run(scenario, *options).rpartition("/")[2]
+    assert list(cluster.directory.glob(f"nodes/[23]/runs/{run_id}/*"))
+    with start_cluster(tmp_path / "cluster", "--nodes", 2) as cluster:
+        run_throng("cluster", "delete", f"{cluster.url}/runs/{run_id}")
+        paths = [cluster.directory / f"nodes/{node}/runs/{run_id}" for node in range(4)]
+        wait_until(lambda: not any(path.exists() for path in paths))
+        wait_until(lambda: not list(cluster.directory.glob("nodes/*/files/*.bin")))
