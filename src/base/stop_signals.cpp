@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <random>
 
 #include "base/error.h"
 #include "base/number_text.h"
@@ -19,7 +20,6 @@ constexpr std::string_view kTemporaryPrefix = "throng-";
 constexpr size_t kMaxTemporaryFileCount = 64;
 
 std::atomic<int> received_signal = 0;
-std::atomic<uint64_t> temporary_file_count = 0;
 std::array<std::atomic<const char*>, kMaxTemporaryFileCount> temporary_paths{};
 std::atomic<bool> is_ending = false;
 
@@ -47,19 +47,21 @@ void replace_temporary_path(const char* old_path, const char* new_path) {
   while (is_ending) ::pause();
 }
 
+/// Processes of different containers or machines can have the same ID.
+std::string make_temporary_name() {
+  std::random_device random;
+  return fmt::format("{}{}-{:08x}{:08x}.tmp", kTemporaryPrefix, ::getpid(), random(), random());
+}
+
 }  // namespace
 
 TemporaryFile::TemporaryFile(std::filesystem::path target)
-    : target_(std::move(target)),
-      path_(target_.parent_path() /
-            fmt::format("{}{}-{}.tmp", kTemporaryPrefix, ::getpid(), ++temporary_file_count)) {
+    : target_(std::move(target)), path_(target_.parent_path() / make_temporary_name()) {
   for (const int signal : kFatalSignals) {
     struct sigaction action{};
     if (::sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_DFL)
       std::signal(signal, end_process);
   }
-  // A killed process with the same ID may have left it.
-  ::unlink(path_.c_str());
   replace_temporary_path(nullptr, path_.c_str());
 }
 
@@ -72,11 +74,15 @@ void TemporaryFile::replace_target() const {
   std::filesystem::rename(path_, target_);
 }
 
+bool is_temporary_file(const std::filesystem::path& path) {
+  return path.filename().native().starts_with(kTemporaryPrefix) && path.extension() == ".tmp";
+}
+
 void remove_abandoned_temporary_files(const std::filesystem::path& directory) {
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
     const std::string name = entry.path().filename();
-    if (!name.starts_with(kTemporaryPrefix) || !name.ends_with(".tmp")) continue;
+    if (!is_temporary_file(name)) continue;
     const std::string_view numbers = std::string_view(name).substr(kTemporaryPrefix.size());
     const std::optional<pid_t> pid = convert_to_number<pid_t>(numbers.substr(0, numbers.find('-')));
     // Signal 0 only tests whether the process exists.

@@ -24,6 +24,9 @@ class TemporaryFile {
   const std::filesystem::path path_;
 };
 
+/// Whether `path` has the name of a TemporaryFile.
+bool is_temporary_file(const std::filesystem::path& path);
+
 /// Removes what the TemporaryFile objects of killed processes of this machine have left in `directory`.
 void remove_abandoned_temporary_files(const std::filesystem::path& directory);
 

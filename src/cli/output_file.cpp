@@ -1,9 +1,12 @@
 #include "cli/output_file.h"
 
 #include <algorithm>
-#include <cctype>
+#include <regex>
 #include <set>
 
+#include "exporter/agent_table.h"
+#include "exporter/trajectory_writer.h"
+#include "report/html.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -11,7 +14,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kSampleBytes = 16 << 20;
+/// std::regex needs stack space for each character.
+constexpr uint64_t kHeadBytes = 4096;
 
 /// Whether `file` is in what a run's or a cluster's processes keep beside its manifest.
 bool is_managed_file(const fs::path& file) {
@@ -26,39 +30,26 @@ bool is_managed_file(const fs::path& file) {
   return is_run_file(file);
 }
 
-/// Lowercase, and without whitespace, quotes and the zero bytes of UTF-16.
-std::string normalize_text(std::string_view text) {
-  std::string result;
-  for (const unsigned char character : text) {
-    if (character > ' ' && character != '"' && character != '\'')
-      result.push_back(static_cast<char>(std::tolower(character)));
-  }
-  return result;
-}
-
-/// What the existing `file` holds, if some command reads such files. Outputs and inputs share the extensions
-/// .json, .geojson and .csv, so the contents decide.
-std::string_view classify_input_file(const fs::path& file) {
-  static const std::set<std::string> kScenarioExtensions = {".yaml", ".yml"};
-  static const std::set<std::string> kMapExtensions = {".osm", ".pbf", ".o5m", ".bz2", ".gz"};
-  const Bytes sample =
-      get_system_file_system().open_file(file)->read_range(0, std::min(kSampleBytes, fs::file_size(file)));
-  const std::string text = normalize_text(view_as_text(sample));
-  const auto contains_any = [&](std::initializer_list<std::string_view> words) {
-    return std::ranges::any_of(words,
-                               [&](std::string_view word) { return text.find(word) != std::string::npos; });
-  };
-  // Earlier outputs may quote any text of a scenario.
-  if (text.empty() || text.starts_with("sqliteformat3") || text.starts_with("<!doctypehtml") ||
-      text.starts_with("tick,time,") || contains_any({"evacuation_time", "start_time:"}))
-    return {};
-  const std::string extension = normalize_text(file.extension().native());
-  if (kScenarioExtensions.contains(extension) || contains_any({"walkable:"})) return "a scenario";
-  if (kMapExtensions.contains(extension) || contains_any({"<osm", "osmheader"})) return "a map";
-  if (contains_any(
-          {"polygon(", "polygonz", "linestring(", "linestringz", "point(", "pointz", "coordinates:"}))
-    return "geometry";
-  return contains_any({"-----begin"}) ? "credentials" : "";
+/// Whether `text`, the start of a file, has the head that `export`, `report` or `compare` writes. Inputs may
+/// contain any word, and share the extensions .json, .geojson and .csv.
+bool is_earlier_output(std::string_view text) {
+  const std::string heads[] = {std::string(kPageHead),
+                               fmt::format("tick,time,{}\n", AgentTableWriter::kHeader),
+                               "section,id,measure,value\nrun,",
+                               "section,id,measure,a,b,difference\nrun,",
+                               "{\n  \"first_different_tick\": ",
+                               "{\"type\":\"FeatureCollection\",\"features\":[\n]}\n"};
+  if (std::ranges::any_of(heads, [&](const std::string& head) { return text.starts_with(head); }))
+    return true;
+  // The first page of a database holds its schema.
+  if (text.starts_with("SQLite format 3")) return text.find(kTrajectoryTableSchema) != std::string_view::npos;
+  // A JSON report, a GeoJSON export, and a report or comparison as text.
+  static const std::regex kHeadPattern(
+      R"(\{\n  "name": ".*",\n  "seed": \d+,\n  "closures": \[|)"
+      R"(\{"type":"FeatureCollection","features":\[\n\{"type":"Feature","properties":\{"id":\d+,"kind":"\w+",)"
+      R"("group":".*","start_time":[\d.]+,"end_time":[\d.]+\},"geometry":|)"
+      R"(.*, seed \d+[;,].*\n(.+\n)*\nMeasure +(Value|A +B +B - A)\nEvacuation time \(s\) )");
+  return std::regex_search(text.begin(), text.end(), kHeadPattern, std::regex_constants::match_continuous);
 }
 
 }  // namespace
@@ -71,8 +62,13 @@ fs::path resolve_output_file(const std::string& path) {
     throw InputError("--output {}: expected the name of a regular file, not standard output", path);
   fs::path file = fs::weakly_canonical(fs::absolute(path));
   if (is_managed_file(file)) throw InputError("--output {}: this file is part of a run or a cluster", path);
-  if (const std::string_view kind = fs::exists(file) ? classify_input_file(file) : ""; !kind.empty())
-    throw InputError("--output {}: this file holds {}; choose another name, or remove it first", path, kind);
+  if (!fs::exists(file)) return file;
+  if (const Bytes head = get_system_file_system().open_file(file)->read_range(0, kHeadBytes);
+      !head.empty() && !is_earlier_output(view_as_text(head)))
+    throw InputError(
+        "--output {}: this file is no earlier export, report or comparison; choose another name, or remove "
+        "it first",
+        path);
   return file;
 }
 

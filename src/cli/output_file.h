@@ -6,8 +6,8 @@
 namespace throng {
 
 /// The value of --output FILE as an absolute path without symbolic links, so that a rename replaces a link's
-/// target. Throws InputError for anything but a regular or absent file, and for a file that some command
-/// reads: a scenario, geometry, a map, credentials, or a part of a run or cluster.
+/// target. Throws InputError unless the file is absent, empty or an earlier output, and for a part of a run
+/// or cluster.
 std::filesystem::path resolve_output_file(const std::string& path);
 
 }  // namespace throng

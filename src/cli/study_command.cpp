@@ -11,6 +11,7 @@
 #include "cli/run_options.h"
 #include "report/local_study.h"
 #include "report/study_output.h"
+#include "runtime/process.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -114,12 +115,29 @@ void compute_study(PairedStudy& study, const StudyArguments& arguments) {
   completion.get();
 }
 
+/// Throws InputError unless `directory` is absent or empty, apart from `own_marker` and the markers of killed
+/// studies, which it removes.
+void check_study_directory(const std::filesystem::path& directory,
+                           const std::filesystem::path& own_marker = {}) {
+  if (!std::filesystem::is_directory(directory)) return check_output_directory(directory);
+  for (const std::filesystem::path path : std::filesystem::directory_iterator(directory)) {
+    if (path == own_marker) continue;
+    if (!is_temporary_file(path)) check_output_directory(directory);
+    if (is_file_locked(path))
+      throw InputError("output directory {} is in use by another study", directory.string());
+    if (!own_marker.empty()) std::filesystem::remove(path);
+  }
+}
+
 void run_study_command(const StudyArguments& arguments) {
   const std::filesystem::path directory = arguments.output_directory;
-  check_output_directory(directory);
+  check_study_directory(directory);
   const StudyPlan plan = make_plan(arguments);
   PairedStudy study(plan);
-  std::filesystem::create_directories(directory);
+  // Each study locks its marker before it looks for others, so no two proceed.
+  const TemporaryFile marker(directory / "study.json");
+  const FileDescriptor lock = acquire_lock_file(marker.get_path(), {});
+  check_study_directory(directory, marker.get_path());
   compute_study(study, arguments);
   const nlohmann::ordered_json document = study.convert_to_json();
   for (size_t index = 1; index < plan.cases.size(); ++index) {

@@ -21,7 +21,10 @@ AgentSelection::AgentSelection(RunReader& reader, const std::optional<ScenarioBo
   level_ = level - catalog.levels.begin();
   world_box_.min.z = std::max(world_box_.min.z, level->elevation_mm);
   world_box_.max.z = std::min(world_box_.max.z, level->elevation_mm + 1);
-  if (std::ranges::count(catalog.levels, level->elevation_mm, &Catalog::Level::elevation_mm) > 1)
+  has_shared_elevation_ =
+      std::ranges::count(catalog.levels, level->elevation_mm, &Catalog::Level::elevation_mm) > 1;
+  if (has_shared_elevation_ ||
+      std::ranges::count(catalog.shapes, Catalog::Shape::Kind::kConnector, &Catalog::Shape::kind) > 0)
     level_area_ = compute_level_area(catalog, level_);
 }
 
@@ -36,7 +39,8 @@ std::vector<Entity> AgentSelection::read_agents(Tick tick) const {
   const std::vector<bool> is_inside = locate_points(*level_area_, points);
   std::vector<Entity> agents;
   for (size_t index = 0; index < entities.size(); ++index) {
-    if (is_inside[index]) agents.push_back(entities[index]);
+    if (is_inside[index] || (!has_shared_elevation_ && entities[index].get_kind() != EntityKind::kPedestrian))
+      agents.push_back(entities[index]);
   }
   return agents;
 }

@@ -29,8 +29,10 @@ class AgentSelection {
   std::optional<ScenarioBox> box_;
   Box3 world_box_;
   uint32_t level_ = kNoIndex;
-  /// Set when other levels have the same elevation.
+  /// Set when connectors or other levels may have the same elevation.
   std::optional<Area> level_area_;
+  /// Otherwise the area applies only to pedestrians, because a road need not lie in it.
+  bool has_shared_elevation_ = false;
 };
 
 }  // namespace throng

@@ -22,14 +22,12 @@ constexpr double kBoundaryMarginMm = 2;
 constexpr const char* kSchema = R"sql(
 PRAGMA journal_mode = OFF;
 BEGIN;
-CREATE TABLE trajectory_data (frame INTEGER NOT NULL, id INTEGER NOT NULL, pos_x REAL NOT NULL, pos_y REAL NOT NULL,
-                              ori_x REAL NOT NULL, ori_y REAL NOT NULL);
 CREATE TABLE metadata (key TEXT NOT NULL UNIQUE PRIMARY KEY, value TEXT NOT NULL);
 CREATE TABLE geometry (hash INTEGER NOT NULL, wkt TEXT NOT NULL);
 CREATE TABLE frame_data (frame INTEGER NOT NULL, geometry_hash INTEGER NOT NULL);
 CREATE UNIQUE INDEX geometry_hash ON geometry (hash);
-CREATE INDEX frame_id_idx ON trajectory_data (frame, id);
 )sql";
+constexpr const char* kTrajectoryIndexSchema = "CREATE INDEX frame_id_idx ON trajectory_data (frame, id)";
 
 class JupedsimWriter final : public TrajectoryWriter {
  public:
@@ -41,7 +39,8 @@ class JupedsimWriter final : public TrajectoryWriter {
     const int status = sqlite3_open(std::filesystem::absolute(path).c_str(), &database);
     database_.reset(database);
     check_status(status);
-    check_status(sqlite3_exec(database, kSchema, nullptr, nullptr, nullptr));
+    for (const char* sql : {kSchema, kTrajectoryTableSchema, kTrajectoryIndexSchema})
+      check_status(sqlite3_exec(database, sql, nullptr, nullptr, nullptr));
     insert_position_ = prepare_statement("INSERT INTO trajectory_data VALUES (?, ?, ?, ?, ?, ?)");
     write_geometry(catalog, level);
   }
@@ -57,6 +56,8 @@ class JupedsimWriter final : public TrajectoryWriter {
 
   void finish_file() override {
     write_pending_rows();
+    if (!has_rows_)
+      throw InputError("the selection holds no pedestrian, and PedPy loads no file without one");
     run_statement(prepare_statement("COMMIT"));
   }
 
@@ -75,6 +76,7 @@ class JupedsimWriter final : public TrajectoryWriter {
       const auto [x, y] = convert_to_metres(points[index]);
       const double speed = std::max(std::hypot(agent.vx, agent.vy), 1.0);
       run_statement(insert_position_, frame, agent.id, x, y, agent.vx / speed, agent.vy / speed);
+      has_rows_ = true;
     }
     pending_rows_.clear();
   }
@@ -149,6 +151,7 @@ class JupedsimWriter final : public TrajectoryWriter {
   CoordinateFrame frame_;
   Tick interval_ticks_;
   Area interior_;
+  bool has_rows_ = false;
   /// Frames and pedestrians.
   std::vector<std::pair<Tick, Entity>> pending_rows_;
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> database_{nullptr, sqlite3_close};

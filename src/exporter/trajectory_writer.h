@@ -26,8 +26,14 @@ std::unique_ptr<TrajectoryWriter> make_csv_writer(const std::filesystem::path& p
 std::unique_ptr<TrajectoryWriter> make_geojson_writer(const std::filesystem::path& path,
                                                       const Catalog& catalog);
 
+/// SQLite stores this text, which tells an export from other databases.
+inline constexpr const char* kTrajectoryTableSchema =
+    R"sql(CREATE TABLE trajectory_data (frame INTEGER NOT NULL, id INTEGER NOT NULL, pos_x REAL NOT NULL, pos_y REAL NOT NULL,
+                              ori_x REAL NOT NULL, ori_y REAL NOT NULL))sql";
+
 /// JuPedSim's SQLite format, version 2: pedestrians only, in metres, without elevation. The geometry is
-/// compute_level_area of `level`, with its parts joined; positions outside its interior are omitted.
+/// compute_level_area of `level`, with its parts joined; positions outside its interior are omitted. Each
+/// tick is a multiple of `interval_ticks`. finish_file throws InputError if no position remains.
 std::unique_ptr<TrajectoryWriter> make_jupedsim_writer(const std::filesystem::path& path,
                                                        const Catalog& catalog, uint32_t level,
                                                        Tick interval_ticks);

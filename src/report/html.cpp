@@ -59,14 +59,11 @@ std::string escape_html(std::string_view text) {
 }
 
 std::string render_page(std::string_view title, std::string_view body) {
-  return fmt::format(R"html(<!DOCTYPE html>
-<html lang="en"><head><meta charset="utf-8"><meta name="viewport" content="width=device-width">
-<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
-<title>{0}</title><style>{1}</style></head>
+  return fmt::format(R"html({3}<title>{0}</title><style>{1}</style></head>
 <body><h1>{0}</h1>
 {2}</body></html>
 )html",
-                     escape_html(title), kStyle, body);
+                     escape_html(title), kStyle, body, kPageHead);
 }
 
 std::string render_table(const Table& table) {

@@ -7,6 +7,12 @@
 
 namespace throng {
 
+/// How every page starts.
+inline constexpr std::string_view kPageHead = R"html(<!DOCTYPE html>
+<html lang="en"><head><meta charset="utf-8"><meta name="viewport" content="width=device-width">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+)html";
+
 /// `text`, safe inside an element or a quoted attribute.
 std::string escape_html(std::string_view text);
 

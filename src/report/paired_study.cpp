@@ -8,6 +8,7 @@
 #include "query/run_outcome.h"
 #include "report/hot_spots.h"
 #include "report/statistics.h"
+#include "report/study_verdict.h"
 #include "storage/disk_estimate.h"
 
 namespace throng {
@@ -63,12 +64,16 @@ void judge_variants(Json& variants) {
   judge_family(group_differences);
 }
 
-void rank_variants(Json& variants) {
-  std::vector<Json*> ranking;
-  for (Json& variant : variants) ranking.push_back(&variant);
-  std::ranges::stable_sort(ranking, std::greater(),
-                           [](const Json* variant) { return measure_harm((*variant)["difference"]); });
-  for (size_t index = 0; index < ranking.size(); ++index) (*ranking[index])["rank"] = index + 1;
+/// `mean_times` has the mean time of those who leave, for each variant. It compares variants that leave
+/// equally many agents behind, which have no paired difference if the baseline leaves another number.
+void rank_variants(Json& variants, const std::vector<double>& mean_times) {
+  std::vector<size_t> ranking(variants.size());
+  std::iota(ranking.begin(), ranking.end(), 0);
+  std::ranges::stable_sort(ranking, {}, [&](size_t index) {
+    return std::tuple(-measure_harm(variants[index]["difference"]).first, -mean_times[index],
+                      describe_case(variants[index]));
+  });
+  for (size_t index = 0; index < ranking.size(); ++index) variants[ranking[index]]["rank"] = index + 1;
 }
 
 }  // namespace
@@ -135,6 +140,14 @@ void PairedStudy::add_result(size_t run, const EvacuationReport& report, const D
   ++finished_run_count_;
 }
 
+bool PairedStudy::has_same_counts(size_t run, size_t cohort) const {
+  const std::vector<MeasureValues>& values = results_[run].values;
+  const std::vector<MeasureValues>& baseline = results_[get_baseline_run(run)].values;
+  const auto get_count = [](const MeasureValues& measures) { return measures[kNotEvacuatedIndex]; };
+  return cohort < catalog_.cohorts.size() ? get_count(values[cohort]) == get_count(baseline[cohort])
+                                          : std::ranges::equal(values, baseline, {}, get_count, get_count);
+}
+
 Json PairedStudy::summarize_case(size_t case_index, size_t cohort, bool is_paired) const {
   Json summary;
   for (size_t measure = 0; measure < kStudyMeasures.size(); ++measure) {
@@ -144,9 +157,9 @@ Json PairedStudy::summarize_case(size_t case_index, size_t cohort, bool is_paire
       const MeasureValues& values = results_[run].values[cohort];
       const MeasureValues& baseline = results_[get_baseline_run(run)].values[cohort];
       // The mean time falls when the slowest never leave.
-      const bool is_biased =
-          measure == kMeanTimeIndex && values[kNotEvacuatedIndex] != baseline[kNotEvacuatedIndex];
-      sample.push_back(!is_paired ? values[measure] : is_biased ? NAN : values[measure] - baseline[measure]);
+      const bool is_biased = measure == kMeanTimeIndex &&
+                             (is_paired ? !has_same_counts(run, cohort) : values[kNotEvacuatedIndex] != 0);
+      sample.push_back(is_biased ? NAN : values[measure] - (is_paired ? baseline[measure] : 0));
     }
     Json& result = summary[kStudyMeasures[measure].key];
     // Omitting the slowest runs would bias the statistics.
@@ -230,7 +243,13 @@ Json PairedStudy::convert_to_json() const {
     (index == 0 ? study["baseline"] : study["variants"].emplace_back()) = std::move(result);
   }
   judge_variants(study["variants"]);
-  rank_variants(study["variants"]);
+  std::vector<double> mean_times(plan_.cases.size() - 1);
+  for (size_t run = 0; run < get_run_count(); ++run) {
+    const double time = results_[run].values.back()[kMeanTimeIndex];
+    if (const size_t case_index = run % plan_.cases.size(); case_index > 0 && !std::isnan(time))
+      mean_times[case_index - 1] += time / plan_.seed_count;
+  }
+  rank_variants(study["variants"], mean_times);
   return study;
 }
 

@@ -68,6 +68,9 @@ class PairedStudy {
 
   static MeasureValues measure_removals(const EventSeries& removals, uint64_t agent_count,
                                         double remaining_count);
+  /// Whether `run` leaves as many agents behind as its baseline: of `cohort`, or of each one if that is all
+  /// agents.
+  bool has_same_counts(size_t run, size_t cohort) const;
   /// The statistics of each measure of `values[cohort]`, or of its differences from the baseline.
   nlohmann::ordered_json summarize_case(size_t case_index, size_t cohort, bool is_paired) const;
   void add_effects(size_t case_index, nlohmann::ordered_json& variant) const;

@@ -62,11 +62,12 @@ def test_level_includes_its_flat_connectors(tmp_path, other_elevation):
 @pytest.mark.parametrize("command", [("report", "--csv"), ("export", "--format", "csv", "--to", 0)])
 def test_output_through_a_symbolic_link_replaces_its_target(baseline, tmp_path, command):
     target, link = tmp_path / "target.csv", tmp_path / "link.csv"
-    target.write_text("earlier")
+    run_throng("report", baseline, "--html", "--output", target)
     link.symlink_to(target)
     run_throng(*command, baseline, "--output", link)
     assert link.is_symlink()
     assert "guests" in target.read_text()
+    assert "<!DOCTYPE" not in target.read_text()
     link.unlink()
     link.symlink_to(baseline / "run.json")
     assert call_throng(*command, baseline, "--output", link).returncode == EXIT_BAD_INPUT
@@ -123,6 +124,16 @@ def test_bad_export_keeps_the_existing_file(baseline, tmp_path, options):
     )
     assert path.read_text() == "earlier"
     assert list(tmp_path.iterdir()) == [path]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs needs root")
+def test_geojson_export_of_one_tick_counts_the_properties_of_each_feature(baseline, tmp_path):
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32k", "tmpfs", tmp_path], check=True)
+    try:
+        result = call_throng("export", baseline, "--format", "geojson", "--to", 0, "--output", tmp_path / "a")
+        assert "half of the free space" in result.stderr
+    finally:
+        subprocess.run(["umount", tmp_path], check=True)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs needs root")
@@ -201,3 +212,42 @@ def test_pedpy_accepts_the_ends_of_a_gentle_ramp(tmp_path, level, area):
     )
     assert walkable_area.area == pytest.approx(area)
     assert data["id"].nunique() == 30
+
+
+def test_level_excludes_a_ramp_at_its_elevation(write_scenario, tmp_path):
+    def make_level(name, elevation, x):
+        return {
+            "id": name,
+            "elevation": elevation,
+            "walkable": f"POLYGON (({x} 0, {x + 5} 0, {x + 5} 4, {x} 4))",
+        }
+
+    ends = [{"level": level, "edge": [[x, 1], [x, 3]]} for level, x in (("low", 5), ("high", 45))]
+    scenario = write_scenario(
+        levels=[make_level("low", 0, 0), make_level("middle", 0.05, 100), make_level("high", 0.1, 45)],
+        connectors=[{"id": "ramp", "kind": "ramp", "from": ends[0], "to": ends[1]}],
+        exits=[{"id": "end", "level": "high", "area": "POLYGON ((49 0, 50 0, 50 4, 49 4))"}],
+        groups=[{"id": "walker", "level": "low", "positions": [[1, 2]]}],
+    )
+    run_throng("reference", scenario, "--output", tmp_path / "run")
+
+    def export_x(level):
+        path = tmp_path / f"{level}.csv"
+        run_throng("export", tmp_path / "run", "--format", "csv", "--level", level, "--output", path)
+        return [float(row["x"]) for row in csv.DictReader(path.read_text().splitlines())]
+
+    assert export_x("middle") == []
+    assert 4.5 < max(export_x("low")) <= 5
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [(("--from", 45, "--every", 50), "no multiple"), (("--box=90,90,0,91,91,1",), "no pedestrian")],
+)
+def test_jupedsim_export_refuses_what_its_reader_would_misread(baseline, tmp_path, options, cause):
+    result = call_throng(
+        "export", baseline, "--format", "jupedsim", *options, "--output", tmp_path / "a.sqlite"
+    )
+    assert result.returncode == EXIT_BAD_INPUT
+    assert cause in result.stderr
+    assert list(tmp_path.iterdir()) == []

@@ -15,6 +15,14 @@ INPUTS = {
     "plan.csv": f'WKT,name\n"{SQUARE}",hall\n'.encode(),
     "plan.txt": SQUARE.encode("utf-16"),
     "town.xml": b'<?xml version="1.0"?><osm version="0.6"></osm>',
+    "comment.yaml": b"# Target: evacuation_time below 120 s\nduration: 10",
+    "named.json": json.dumps({"name": "hall", "seed": 1, "levels": [], "start_time": 0}, indent=2).encode(),
+    "event.geojson": b'{"type":"FeatureCollection","features":[\n{"properties":{"start_time":1}}]}',
+    "people.csv": b"tick,time,x,y\n0,0,1,2\n",
+    "page.html": b"<!DOCTYPE html>\n<p>evacuation_time</p>",
+    "survey.sqlite": b"SQLite format 3\0CREATE TABLE answers (evacuation_time REAL)",
+    "notes.txt": b"hall, seed 1; to do",
+    "long-line.txt": b"a, seed 1;" * 10_000,
     "key.pem": b"-----BEGIN CERTIFICATE-----",
 }
 
@@ -46,21 +54,49 @@ def test_every_kind_of_output_can_be_replaced(baseline, stairs_closed, tmp_path)
     assert [path.name for path in tmp_path.iterdir()] == ["output"]
 
 
+def test_a_text_report_can_be_replaced_whatever_its_ids(write_scenario, tmp_path):
+    scenario = write_scenario(
+        name="walkable: POINT (1 2)",
+        levels=[{"id": "ground", "walkable": SQUARE}],
+        exits=[{"id": "Assembly point (east)", "area": "POLYGON ((8 0, 9 0, 9 9, 8 9, 8 0))"}],
+        groups=[{"id": "guest", "positions": [[6, 4]]}],
+    )
+    run_throng("reference", scenario, "--output", tmp_path / "run")
+    for _ in range(2):
+        run_throng("report", tmp_path / "run", "--output", tmp_path / "report.txt")
+    assert "Assembly point (east)" in (tmp_path / "report.txt").read_text()
+
+
+def test_a_study_keeps_its_directory_from_other_commands_until_it_is_killed(rooms, tmp_path):
+    options = ("--close", "near", "--threads", 1, "--output", tmp_path)
+    command = make_command("study", rooms, "--seeds", 100_000, *options)
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert any("finished" in line for line in process.stderr)
+            for name in ("study", "reference"):
+                assert call_throng(name, rooms, *options).returncode == EXIT_BAD_INPUT
+        finally:
+            process.kill()
+    run_throng("study", rooms, *options)
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["study.csv", "study.html", "study.json"]
+
+
 @pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
 def test_interrupted_export_leaves_only_the_earlier_file(baseline, tmp_path, stop_signal):
     path = tmp_path / "agents.sqlite"
     command = make_command("export", baseline, "--format", "jupedsim", "--output", path)
+    earlier_output = run_throng("report", baseline, "--csv").encode()
 
     def interrupt_export():
         """False if the export ended before the signal."""
-        path.write_text("earlier")
+        path.write_bytes(earlier_output)
         with subprocess.Popen(
             command, preexec_fn=lambda: signal.signal(stop_signal, signal.SIG_DFL)
         ) as process:
             while process.poll() is None and not list(tmp_path.glob("*.tmp")):
                 pass
             process.send_signal(stop_signal)
-        return process.returncode == -stop_signal and path.read_bytes() == b"earlier"
+        return process.returncode == -stop_signal and path.read_bytes() == earlier_output
 
     wait_until(interrupt_export)
     assert list(tmp_path.iterdir()) == [path]

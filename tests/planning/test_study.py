@@ -179,3 +179,26 @@ def test_interrupted_study_leaves_no_run_on_the_cluster(rooms, tmp_path):
             assert study.returncode == -signal.SIGTERM
         assert [run["run"] for run in cluster.get_status()["runs"]] == [other_run[-16:]]
     assert call_throng(*arguments, "--output", tmp_path / "other").returncode == EXIT_UNAVAILABLE
+
+
+def make_box(x0, x1):
+    return f"POLYGON (({x0} 0, {x1} 0, {x1} 4, {x0} 4, {x0} 0))"
+
+
+def test_no_figure_or_rank_favours_a_variant_that_traps_people(write_scenario, tmp_path):
+    scenario = write_scenario(
+        levels=[{"id": "ground", "walkable": make_box(0, 60)}],
+        doors=[{"id": "office", "line": [[55, 0], [55, 4]]}],
+        exits=[{"id": "far", "area": make_box(0, 1)}, {"id": "near", "area": make_box(49, 50)}],
+        groups=[
+            {"id": "visitors", "area": make_box(42, 48), "count": 10},
+            {"id": "staff", "area": make_box(56, 60), "count": 3, "start_delay": 20},
+        ],
+    )
+    for index, variants in enumerate([("office", "office,near"), ("office,near", "office")]):
+        directory = tmp_path / str(index)
+        _, study = run_study(scenario, directory, *(f"--variant={variant}" for variant in variants))
+        ranks = {name: variant["rank"] for name, variant in zip(variants, study["variants"], strict=True)}
+        assert ranks == {"office,near": 1, "office": 2}
+        assert study["baseline"]["statistics"]["mean_evacuation_time"]["mean"] > 0
+        assert [variant["statistics"]["mean_evacuation_time"] for variant in study["variants"]] == [None] * 2
