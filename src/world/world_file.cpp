@@ -1,5 +1,7 @@
 #include "world/world_file.h"
 
+#include "base/hash.h"
+
 namespace throng {
 namespace {
 
@@ -42,11 +44,12 @@ Bytes WorldFileWriter::serialize() const {
     append_value(output, entry);
     end = entry.offset + entry.size;
   }
-  output.reserve(end);
+  output.reserve(end + sizeof(Hash128));
   for (const auto& [name, bytes] : sections_) {
     output.resize(align_offset(output.size()));
     append_bytes(output, bytes);
   }
+  append_value(output, hash_bytes(output));
   return output;
 }
 
@@ -66,6 +69,15 @@ WorldFile::WorldFile(ByteSpan bytes, std::shared_ptr<const void> owner)
     }
     sections_.emplace(name, bytes.subspan(entry.offset, entry.size));
   }
+}
+
+void WorldFile::verify_checksum() const {
+  // The magic and the section count are as long as the hash.
+  const ByteSpan contents = bytes_.first(bytes_.size() - sizeof(Hash128));
+  if (hash_bytes(contents) != ByteReader(bytes_.last(sizeof(Hash128))).read_value<Hash128>())
+    throw CorruptDataError(
+        "the world file fails its checksum: it was modified, or compiled by an earlier release; compile the "
+        "scenario again");
 }
 
 ByteSpan WorldFile::get_section_bytes(std::string_view name) const {

@@ -10,7 +10,7 @@
 #include "base/bytes.h"
 
 // A world file is a directory of named sections, each a 64-byte-aligned array of a trivially copyable type
-// without padding bytes.
+// without padding bytes. It ends with the hash of all earlier bytes.
 
 namespace throng {
 
@@ -47,6 +47,10 @@ class WorldFile {
   WorldFile(ByteSpan bytes, std::shared_ptr<const void> owner);
 
   ByteSpan get_bytes() const { return bytes_; }
+
+  /// Reads the whole file, and throws CorruptDataError unless it is as the compiler wrote it. The model
+  /// trusts the sizes of the sections and the indices in them.
+  void verify_checksum() const;
 
   /// Throws CorruptDataError when the section is absent.
   template <typename T>

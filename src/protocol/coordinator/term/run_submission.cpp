@@ -154,7 +154,7 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
     return submitter.scheduler_.guard_callback([self = shared_from_this(), step](auto&&... arguments) {
       try {
         step(arguments...);
-      } catch (const Error&) {
+      } catch (const std::exception&) {
         self->finish_submission(std::current_exception());
       }
     });
@@ -218,6 +218,19 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
     if (!file.value)
       throw UnavailableError("the cluster lacks the world file: PUT /worlds/{} first", entry.world_hash());
     world = file.value;
+    submitter.scheduler_.run_task(
+        Executor::kSmallRead,
+        [file = world] {
+          WorldFile(file->bytes, file).verify_checksum();
+          return true;
+        },
+        make_step([this](const TaskResult<bool>& result) {
+          if (!result.value) throw InputError("world {} is invalid: {}", entry.world_hash(), result.error);
+          accept_verified_world();
+        }));
+  }
+
+  void accept_verified_world() {
     try {
       const Catalog header = parse_catalog_header(view_catalog(world));
       validate_events(request.definition, *view_world(world));
