@@ -47,11 +47,11 @@ enum class Executor : uint8_t {
 };
 inline constexpr size_t kExecutorCount = 5;
 
-/// The oldest unfinished task of Executor::kCompute.
+/// The oldest unfinished task of an executor.
 struct ComputeTask {
   /// Differs from that of the previous task.
   uint64_t number = 0;
-  /// Processor time of the executor's thread and the compute pool, since the process started.
+  /// Processor time of the executor's thread and its pool, since the process started.
   Duration cpu_time{};
 };
 
@@ -71,14 +71,15 @@ class Environment {
   virtual void send_message(const Address& address, Channel channel, Message message) = 0;
   /// Opens the stream ahead of its first message, unless it is open.
   virtual void open_stream(const Address& address, Channel channel) = 0;
-  /// Closes the streams to `address` and drops their queued messages, without a connection loss event.
+  /// Closes the streams to `address` and drops their queued messages, without a connection loss event. As on
+  /// a broken stream, messages that have left the queue may still arrive, even after those of a later stream.
   virtual void close_streams(const Address& address) = 0;
 
   /// Runs `task`, which does not throw, on `executor`; then calls `completion` with its wall time.
   virtual void post_task(Executor executor, std::function<void()> task,
                          std::function<void(Duration)> completion) = 0;
   /// Absent while the executor is idle.
-  virtual std::optional<ComputeTask> get_compute_task() = 0;
+  virtual std::optional<ComputeTask> get_compute_task(Executor executor = Executor::kCompute) = 0;
   /// For tasks on Executor::kCompute.
   virtual ThreadPool& get_compute_pool() = 0;
   /// To be called by tasks on `executor`, which is neither kCompute nor kDisk, and whose priority its threads

@@ -1,5 +1,8 @@
 #include "runtime/disk_reserve.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 
 namespace throng {
@@ -10,11 +13,28 @@ namespace fs = std::filesystem;
 constexpr uint64_t kCapacityPerReserve = 8;
 constexpr uint64_t kMaxSmallFileBytes = 64 << 10;
 
-/// The space at `path`, which need not exist, beyond the reserve.
-uint64_t get_unreserved_bytes(const fs::path& path, uint64_t reserved_bytes) {
+fs::path find_existing_ancestor(const fs::path& path) {
   fs::path existing = fs::absolute(path);
   while (!fs::exists(existing)) existing = existing.parent_path();
-  const fs::space_info space = fs::space(existing);
+  return existing;
+}
+
+/// Opens an unnamed file, which blocks on a frozen file system and leaves no trace in `directory`. Other
+/// errors, such as a lack of space or of support for O_TMPFILE, do not show that the disk is read-only. A
+/// directory that was removed meanwhile gives EPERM too, and then ENOENT for `access`.
+void check_writable(const fs::path& directory) {
+  const int descriptor = ::open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600);
+  if (descriptor >= 0) {
+    ::close(descriptor);
+  } else if (errno == EROFS || errno == EACCES || errno == EIO ||
+             (errno == EPERM && ::access(directory.c_str(), W_OK) != 0 && errno == EPERM)) {
+    throw_system_error("cannot write in " + directory.string());
+  }
+}
+
+/// The space at `path`, which need not exist, beyond the reserve.
+uint64_t get_unreserved_bytes(const fs::path& path, uint64_t reserved_bytes) {
+  const fs::space_info space = fs::space(find_existing_ancestor(path));
   return space.available - std::min({space.available, reserved_bytes, space.capacity / kCapacityPerReserve});
 }
 
@@ -57,6 +77,7 @@ class ReservingFileSystem final : public FileSystem {
   }
 
   uint64_t get_available_bytes(const fs::path& directory) override {
+    check_writable(find_existing_ancestor(directory));
     return get_unreserved_bytes(directory, reserved_bytes_);
   }
 

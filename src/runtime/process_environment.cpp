@@ -67,27 +67,32 @@ ThreadPool& ProcessEnvironment::get_executor_pool(Executor executor) {
   constexpr size_t kMaxThreadCount = 8;
   // Threads inherit the priority of the thread that starts them.
   std::optional<ThreadPool>& pool = executor_pools_.at(static_cast<size_t>(executor));
-  return pool ? *pool : pool.emplace(std::min(get_core_count(), kMaxThreadCount));
+  if (!pool)
+    progress_.at(static_cast<size_t>(executor)).pool =
+        &pool.emplace(std::min(get_core_count(), kMaxThreadCount));
+  return *pool;
 }
 
-std::optional<ComputeTask> ProcessEnvironment::get_compute_task() {
-  const uint64_t number = finished_compute_task_count_;
-  if (number == posted_compute_task_count_ || compute_thread_ == pthread_t{}) return std::nullopt;
-  return ComputeTask{number, duration_cast<Duration>(get_thread_cpu_time(compute_thread_) +
-                                                     compute_pool_.get_worker_cpu_time())};
+std::optional<ComputeTask> ProcessEnvironment::get_compute_task(Executor executor) {
+  const ExecutorProgress& progress = progress_.at(static_cast<size_t>(executor));
+  const uint64_t number = progress.finished_task_count;
+  if (number == progress.posted_task_count || progress.thread == pthread_t{}) return std::nullopt;
+  auto cpu_time = get_thread_cpu_time(progress.thread);
+  if (ThreadPool* const pool = executor == Executor::kCompute ? &compute_pool_ : progress.pool.load())
+    cpu_time += pool->get_worker_cpu_time();
+  return ComputeTask{number, duration_cast<Duration>(cpu_time)};
 }
 
 void ProcessEnvironment::post_task(Executor executor, std::function<void()> task,
                                    std::function<void(Duration)> completion) {
-  if (executor == Executor::kCompute) {
-    ++posted_compute_task_count_;
-    task = [this, task = std::move(task)] {
-      compute_thread_ = ::pthread_self();
-      task();
-      ++finished_compute_task_count_;
-    };
-  }
   const auto index = static_cast<size_t>(executor);
+  ExecutorProgress& progress = progress_.at(index);
+  ++progress.posted_task_count;
+  task = [&progress, task = std::move(task)] {
+    progress.thread = ::pthread_self();
+    task();
+    ++progress.finished_task_count;
+  };
   std::optional<asio::thread_pool>& thread = executors_.at(index);
   if (!thread) {
     asio::post(thread.emplace(1), [executor, index] {

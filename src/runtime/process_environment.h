@@ -33,22 +33,29 @@ class ProcessEnvironment final : public Environment {
   void close_streams(const Address& address) override;
   void post_task(Executor executor, std::function<void()> task,
                  std::function<void(Duration)> completion) override;
-  std::optional<ComputeTask> get_compute_task() override;
+  std::optional<ComputeTask> get_compute_task(Executor executor = Executor::kCompute) override;
   ThreadPool& get_compute_pool() override { return compute_pool_; }
   ThreadPool& get_executor_pool(Executor executor) override;
   FileSystem& get_file_system() override { return *file_system_; }
 
  private:
+  /// What the event loop may read of an executor's thread.
+  struct ExecutorProgress {
+    uint64_t posted_task_count = 0;
+    std::atomic<uint64_t> finished_task_count = 0;
+    /// Zero before the first task starts.
+    std::atomic<pthread_t> thread{};
+    /// Null until a task uses it.
+    std::atomic<ThreadPool*> pool = nullptr;
+  };
+
   asio::io_context loop_{1};
   Transport transport_;
   const std::unique_ptr<FileSystem> file_system_;
   std::mt19937_64 random_;
   ThreadPool compute_pool_;
   std::array<std::optional<ThreadPool>, kExecutorCount> executor_pools_;
-  uint64_t posted_compute_task_count_ = 0;
-  std::atomic<uint64_t> finished_compute_task_count_ = 0;
-  /// Zero before the first task starts.
-  std::atomic<pthread_t> compute_thread_{};
+  std::array<ExecutorProgress, kExecutorCount> progress_;
   /// By Executor; each thread starts with its first task.
   std::array<std::optional<asio::thread_pool>, kExecutorCount> executors_;
 };

@@ -49,6 +49,9 @@ void Messenger::send_envelope(const Address& address, Channel channel, wire::Env
                               SharedBytes payload) {
   envelope.set_sender(address_);
   envelope.set_wire_version(kWireVersion);
+  envelope.set_sender_process(process_id_);
+  envelope.set_connection_number(connection_number_);
+  envelope.set_is_bulk(channel == Channel::kBulk);
   if (channel == Channel::kControl) round_trips_.stamp_envelope(address, environment_.get_time(), envelope);
   if (term_ != 0) {
     envelope.set_term(term_);
@@ -65,7 +68,13 @@ void Messenger::start_call(const Address& address, Channel channel, wire::Envelo
   expiry_.request_call();
 }
 
+void Messenger::close_streams(const Address& address) {
+  ++connection_number_;
+  environment_.close_streams(address);
+}
+
 void Messenger::fail_calls(const Address& address) {
+  ++connection_number_;
   fail_calls_if([&](const Call& call) { return call.address == address; }, "was interrupted");
 }
 
@@ -86,6 +95,14 @@ void Messenger::fail_calls_if(const std::function<bool(const Call&)>& predicate,
   });
 }
 
+bool Messenger::accept_connection(const wire::Envelope& envelope) {
+  IncomingConnection& latest = incoming_connections_[{envelope.sender(), envelope.is_bulk()}];
+  if (envelope.sender_process() == latest.sender_process && envelope.connection_number() < latest.number)
+    return false;
+  latest = {envelope.sender_process(), envelope.connection_number()};
+  return true;
+}
+
 std::optional<wire::Envelope> Messenger::receive_message(Message& message) {
   wire::Envelope envelope;
   if (!envelope.ParseFromArray(message.envelope.data(), static_cast<int>(message.envelope.size()))) {
@@ -100,6 +117,7 @@ std::optional<wire::Envelope> Messenger::receive_message(Message& message) {
     }
     return std::nullopt;
   }
+  if (!accept_connection(envelope)) return std::nullopt;
   round_trips_.record_envelope(envelope, environment_.get_time());
   if (!message.payload) message.payload = get_empty_payload();
   if (!envelope.has_response()) return envelope;

@@ -74,10 +74,14 @@ class Messenger {
   void start_call(const Address& address, Channel channel, wire::Envelope envelope, SharedBytes payload,
                   Duration timeout, ReplyHandler handler);
 
+  /// To be called after each loss of a connection to `address`, too.
   void fail_calls(const Address& address);
 
-  /// Returns the envelope of `message`, unless it is malformed, of another wire version or a response, which
-  /// goes to its handler. Afterwards the message's payload is not null.
+  /// As in Environment. The receiver ignores their remaining messages once it has one of a later stream.
+  void close_streams(const Address& address);
+
+  /// Returns the envelope of `message`, unless it is malformed, of another wire version, from a superseded
+  /// connection, or a response, which goes to its handler. Afterwards the message's payload is not null.
   std::optional<wire::Envelope> receive_message(Message& message);
 
   Responder make_responder(const wire::Envelope& request, Channel channel) {
@@ -91,6 +95,15 @@ class Messenger {
     ReplyHandler handler;
   };
 
+  /// The latest connection on which a sender's messages of one channel have arrived.
+  struct IncomingConnection {
+    uint64_t sender_process = 0;
+    uint64_t number = 0;
+  };
+
+  /// Returns false for an envelope of a connection that a later one has replaced. TCP still delivers the data
+  /// of a closed socket, possibly after that of its successor.
+  bool accept_connection(const wire::Envelope& envelope);
   void fail_calls_if(const std::function<bool(const Call&)>& predicate, std::string_view reason);
   void expire_calls();
 
@@ -98,6 +111,10 @@ class Messenger {
   Address address_;
   Term term_{};
   uint64_t next_call_id_;
+  const uint64_t process_id_ = next_call_id_;
+  uint64_t connection_number_ = 0;
+  /// By sender, and whether the channel is kBulk.
+  std::map<std::pair<Address, bool>, IncomingConnection> incoming_connections_;
   std::map<uint64_t, Call> calls_;
   Time next_warning_time_{};
   RoundTripMeter round_trips_;

@@ -41,6 +41,7 @@ inline constexpr Duration kMinIsolatedTimeout = 600ms;
 inline constexpr Duration kHungWriteTime = 1s;
 inline constexpr Duration kMinDiskTimeout = 3s;
 inline constexpr Duration kMinQuarantine = 5s;
+inline constexpr Duration kLinkProbeInterval = 1s;
 inline constexpr int kMaxQuarantineDoublingCount = 4;
 /// After this long without a failure, a node's next quarantine is the shortest again.
 inline constexpr Duration kFailureMemory = 3min;

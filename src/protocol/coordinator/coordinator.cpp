@@ -20,13 +20,14 @@ constexpr Duration kCallTimeout = 10s;
 constexpr Duration kTransferTimeout = 150s;
 constexpr Duration kTombstoneTimeout = 2s;
 constexpr Duration kCacheCheckInterval = 500ms;
+constexpr Duration kCacheCheckTimeout = 10s;
 
 /// Absent unless `error` is an `Exception`.
 template <typename Exception>
 std::optional<Exception> cast_error(const std::exception_ptr& error) {
   try {
     if (error) std::rethrow_exception(error);
-  } catch (const Error& exception) {
+  } catch (const std::exception& exception) {
     if (const auto* const match = dynamic_cast<const Exception*>(&exception)) return *match;
   }
   return std::nullopt;
@@ -61,10 +62,9 @@ class CoordinatorMachine final : public Coordinator {
         messenger_(environment, config.address),
         files_(environment, messenger_, {config.world_directory}),
         membership_(environment, messenger_),
-        leadership_(
-            environment, metadata_store, config,
-            {[this] { change_role(); }, [this] { return can_drive_run() ? membership_.count_hosts() : 0; },
-             [this] { return membership_.get_members().size(); }}),
+        leadership_(environment, metadata_store, config,
+                    {[this] { change_role(); }, [this] { return get_fitness(); },
+                     [this] { return membership_.get_members().size(); }}),
         node_client_(messenger_, membership_, config.max_table_send_bytes),
         run_table_(leadership_, metadata_store),
         follower_(environment, leadership_, messenger_, files_),
@@ -84,7 +84,7 @@ class CoordinatorMachine final : public Coordinator {
         handle_heartbeat(envelope->sender(), *envelope->mutable_heartbeat());
       if (envelope && envelope->has_chunk_request()) files_.serve_chunk(*envelope);
       if (envelope && envelope->has_follow_request()) serve_follower(*envelope);
-    } catch (const CorruptDataError& error) {
+    } catch (const std::exception& error) {
       spdlog::error("ignoring a message from {}: {}", envelope->sender(), error.what());
     }
     if (membership_.get_version() != version) updates_.request_call();
@@ -217,7 +217,7 @@ class CoordinatorMachine final : public Coordinator {
     };
     try {
       serve(answer);
-    } catch (const Error&) {
+    } catch (const std::exception&) {
       confirm_refusal(answer)(std::current_exception(), Result()...);
     }
   }
@@ -242,12 +242,13 @@ class CoordinatorMachine final : public Coordinator {
     return leadership_.has_lease() || (!leadership_.has_active_predecessor() && membership_.has_majority());
   }
 
-  /// False if this coordinator's planning hangs or its disk is full, or if only a run of another model
-  /// version is running.
-  bool can_drive_run() const {
+  /// It has no hosts if one of its executors hangs, or its disk is full, read-only or hung.
+  Leadership::Fitness get_fitness() const {
     auto running = run_table_.get_entries() | std::views::filter(is_running);
-    return !watchdog_.is_hung() && !is_disk_full_ &&
-           (running.empty() || std::ranges::any_of(running, has_own_model));
+    const bool is_working = !watchdog_.is_hung() && !is_disk_full_ &&
+                            scheduler_.get_time() - cache_check_time_ < kCacheCheckTimeout;
+    return {is_working ? membership_.count_hosts() : 0, membership_.list_placement_nodes().empty(),
+            !running.empty() && std::ranges::none_of(running, has_own_model)};
   }
 
   void check_listed_run(RunId run) const {
@@ -279,14 +280,15 @@ class CoordinatorMachine final : public Coordinator {
         if (run_table_.find_stored_entry(run) == nullptr)
           throw UnavailableError("run {:016x} is being submitted", run);
         archive.call_when_loaded([&archive, use] { use(archive); });
-      } catch (const Error&) {
+      } catch (const std::exception&) {
         confirm_refusal(answer)(std::current_exception(), {});
       }
     });
   }
 
-  /// Evicts the files of deleted runs from the cache, and finds out whether its disk is full.
+  /// Evicts the files of deleted runs from the cache, and finds out whether its disk is full or read-only.
   void check_cache() {
+    cache_check_time_ = scheduler_.get_time();
     const std::set<std::string> hashes = list_unused_files(run_table_);
     for (const std::string& hash : hashes) {
       if (!evicted_hashes_.contains(hash)) files_.evict_file(parse_hash(hash));
@@ -333,18 +335,20 @@ class CoordinatorMachine final : public Coordinator {
 
   void handle_heartbeat(const Address& address, wire::Heartbeat& heartbeat) {
     leadership_.observe_term(Term(heartbeat.term()));
-    if (membership_.handle_heartbeat(address, heartbeat) && heartbeat.has_progress()) {
+    if (membership_.handle_heartbeat(address, heartbeat)) {
       term_->queue.handle_progress(NodeId(heartbeat.node()), *heartbeat.mutable_progress());
     }
   }
 
   const CoordinatorConfig config_;
   Environment& environment_;
-  ComputeWatchdog watchdog_;
+  ProcessWatchdog watchdog_;
   Messenger messenger_;
   FileCache files_;
   std::set<std::string> evicted_hashes_;
   bool is_disk_full_ = false;
+  /// When the last check of the disk began.
+  Time cache_check_time_{};
   Membership membership_;
   Leadership leadership_;
   NodeClient node_client_;

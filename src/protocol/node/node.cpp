@@ -62,6 +62,9 @@ class NodeMachine final : public Machine {
       dispatch_message(*envelope, message.payload);
     } catch (const std::exception& error) {
       spdlog::error("ignoring a message from {}: {}", envelope->sender(), error.what());
+      // The leader sends neither message again, and would wait for the stepper for ever.
+      if (stepper_ && (envelope->has_start_generation() || envelope->has_grant_generation()))
+        stepper_->report_failure(error.what(), false);
     }
   }
 
@@ -99,8 +102,9 @@ class NodeMachine final : public Machine {
     if (coordinator == leader_) {
       heartbeat.set_echoed_stamp_us(leader_stamp_us_);
       heartbeat.set_connection_loss_count(connection_loss_count_);
-      heartbeat.set_is_compute_hung(watchdog_.is_hung());
+      heartbeat.set_is_compute_hung(watchdog_.is_compute_hung());
       writer_.report_health(heartbeat);
+      heartbeat.set_disk_stall_us(std::max(heartbeat.disk_stall_us(), watchdog_.get_disk_stall().count()));
       messenger_.get_round_trips().report_samples(heartbeat);
       if (stepper_) stepper_->take_progress(*heartbeat.mutable_progress());
     }
@@ -319,7 +323,7 @@ class NodeMachine final : public Machine {
   RecordRefiller refiller_;
   RecordScrubber scrubber_;
   RunKeeper keeper_;
-  ComputeWatchdog watchdog_;
+  ProcessWatchdog watchdog_;
   Throttle reports_;
   MapCache maps_;
   AddressBook addresses_;

@@ -8,6 +8,7 @@ using namespace std::chrono_literals;
 constexpr Duration kRetransmissionInterval = 200ms;
 constexpr Duration kUserTimeout = 10s;
 constexpr Duration kMetadataTimeout = 1s;
+constexpr Duration kMaxLateDelay = 7s;
 
 }  // namespace
 
@@ -92,7 +93,22 @@ void SimulatedProcess::open_stream(const Address& address, Channel channel) {
 }
 
 void SimulatedProcess::close_streams(const Address& address) {
-  for (const Channel channel : {Channel::kControl, Channel::kBulk}) streams_.erase({address, channel});
+  for (const Channel channel : {Channel::kControl, Channel::kBulk}) {
+    if (const auto entry = streams_.extract({address, channel})) deliver_late_messages(*entry.mapped());
+  }
+}
+
+void SimulatedProcess::deliver_late_messages(const Stream& stream) {
+  const auto target = stream.acceptor.value_or(std::weak_ptr<SimulatedProcess>()).lock();
+  if (!target || stream.messages.empty()) return;
+  auto messages = stream.messages;
+  messages.resize(system_.late_random.draw_between(1, messages.size()));
+  target->start_timer(system_.late_random.draw_duration(0s, kMaxLateDelay),
+                      [&target = *target, source = address_, messages = std::move(messages)] {
+                        if (target.system_.is_link_blocked(source, target.address_)) return;
+                        target.system_.late_message_count += messages.size();
+                        for (const auto& [time, message] : messages) target.machine->handle_message(message);
+                      });
 }
 
 void SimulatedProcess::send_message(const Address& address, Channel channel, Message message) {
@@ -143,7 +159,7 @@ void SimulatedProcess::deliver_messages(const std::shared_ptr<Stream>& stream) {
 void SimulatedProcess::break_stream(const Stream& stream) {
   // A paused process learns of the failure, and so opens a new stream, only when it resumes.
   run_callback([this, key = std::pair(stream.target, stream.channel)] {
-    streams_.erase(key);
+    if (const auto entry = streams_.extract(key)) deliver_late_messages(*entry.mapped());
     machine->handle_connection_loss(key.first);
   });
 }
@@ -164,13 +180,17 @@ void SimulatedProcess::post_task(Executor executor, std::function<void()> task,
   if (tasks.size() == 1) start_task(executor);
 }
 
-std::optional<ComputeTask> SimulatedProcess::get_compute_task() {
-  if (tasks_[static_cast<size_t>(Executor::kCompute)].empty()) return std::nullopt;
-  return ComputeTask{compute_task_count_, compute_state == ComputeState::kBlocked ? Duration() : get_time()};
+std::optional<ComputeTask> SimulatedProcess::get_compute_task(Executor executor) {
+  const auto index = static_cast<size_t>(executor);
+  if (tasks_[index].empty()) return std::nullopt;
+  const bool is_blocked = blocked_executors.contains(executor) ||
+                          (executor == Executor::kCompute && compute_state == ComputeState::kBlocked) ||
+                          (executor == Executor::kDisk && disk_hang_end > get_time());
+  return ComputeTask{task_counts_[index], is_blocked ? Duration() : get_time()};
 }
 
 void SimulatedProcess::start_task(Executor executor) {
-  if (executor == Executor::kCompute) ++compute_task_count_;
+  ++task_counts_[static_cast<size_t>(executor)];
   Duration max = executor == Executor::kCompute ? system_.timing.compute * slowdown : system_.timing.disk;
   if (executor == Executor::kTables) max = system_.timing.table.value_or(max);
   start_timer(system_.random.draw_duration(max / 2, max) + (executor == Executor::kDisk ? disk_delay : 0s),
@@ -178,7 +198,7 @@ void SimulatedProcess::start_task(Executor executor) {
 }
 
 void SimulatedProcess::finish_task(Executor executor, Time start_time) {
-  if ((executor == Executor::kDisk && disk_hang_end > get_time()) ||
+  if (blocked_executors.contains(executor) || (executor == Executor::kDisk && disk_hang_end > get_time()) ||
       (executor == Executor::kCompute && compute_state != ComputeState::kWorking)) {
     return start_timer(100ms, [this, executor, start_time] { finish_task(executor, start_time); });
   }

@@ -26,13 +26,16 @@ struct SimulatedSystem {
   /// The name of the metadata store in `blocked_links`.
   static constexpr const char* kMetadataAddress = "etcd";
 
-  explicit SimulatedSystem(uint64_t seed, size_t thread_count = 1) : random(seed), pool(thread_count) {}
+  explicit SimulatedSystem(uint64_t seed, size_t thread_count = 1)
+      : random(seed), late_random(~seed), pool(thread_count) {}
 
   bool is_link_blocked(const Address& from, const Address& to) const {
     return !blocked_links.empty() && blocked_links.contains({from, to});
   }
 
   Random random;
+  /// A separate sequence, so that late messages do not change the faults that a seed draws.
+  Random late_random;
   EventQueue events;
   Timing timing;
   ThreadPool pool;
@@ -44,6 +47,8 @@ struct SimulatedSystem {
   std::multiset<std::pair<Address, Address>> blocked_links;
   std::map<std::string, std::string> metadata;
   int metadata_outage_count = 0;
+  /// Of the messages that were delivered after their stream had been closed.
+  uint64_t late_message_count = 0;
   /// Sees each message as it is sent.
   std::function<void(const Address& from, const Address& to, const Message&)> send_listener;
   /// The same, for statistics.
@@ -73,7 +78,7 @@ class SimulatedProcess final : public Environment,
   void post_task(Executor executor, std::function<void()> task,
                  std::function<void(Duration)> completion) override;
   ThreadPool& get_executor_pool(Executor) override { return system_.pool; }
-  std::optional<ComputeTask> get_compute_task() override;
+  std::optional<ComputeTask> get_compute_task(Executor executor) override;
   ThreadPool& get_compute_pool() override { return system_.pool; }
   FileSystem& get_file_system() override { return disk_; }
   void get_value(const std::string& key, std::function<void(Outcome, Value)> callback) override;
@@ -103,6 +108,8 @@ class SimulatedProcess final : public Environment,
   enum class ComputeState : uint8_t { kWorking, kBlocked, kSpinning };
   /// Compute tasks end only while it is kWorking.
   ComputeState compute_state = ComputeState::kWorking;
+  /// The tasks of these executors use no processor time, and do not end.
+  std::set<Executor> blocked_executors;
 
  private:
   struct Stream {
@@ -129,6 +136,8 @@ class SimulatedProcess final : public Environment,
   void schedule_delivery(const std::shared_ptr<Stream>& stream, Duration delay);
   void deliver_messages(const std::shared_ptr<Stream>& stream);
   void break_stream(const Stream& stream);
+  /// As the kernel does for a closed socket, sends some of the remaining messages of `stream` later.
+  void deliver_late_messages(const Stream& stream);
   void start_task(Executor executor);
   void finish_task(Executor executor, Time start_time);
   /// Applies `operation` to the metadata store, if it is reachable, and passes on whether an answer came.
@@ -143,7 +152,7 @@ class SimulatedProcess final : public Environment,
   std::map<std::pair<Address, Channel>, std::shared_ptr<Stream>> streams_;
   /// The first of each executor is running.
   std::array<std::deque<Task>, kExecutorCount> tasks_;
-  uint64_t compute_task_count_ = 0;
+  std::array<uint64_t, kExecutorCount> task_counts_{};
   std::chrono::nanoseconds real_loop_time_{};
 };
 

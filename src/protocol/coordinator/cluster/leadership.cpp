@@ -26,6 +26,14 @@ constexpr int kOutnumberedTakeoverPollCount = 50;
 /// metadata store has lost the first one's write.
 constexpr uint32_t kGenerationStride = 1000;
 
+/// Whether a standby with `fitness` should replace the working leader of `state`. It never holds both ways.
+bool is_fitter_than_leader(const Leadership::Fitness& fitness, const wire::ClusterState& state) {
+  if (fitness.host_count < 2) return false;
+  if (state.host_count() < 2) return true;
+  if (fitness.lacks_running_model != state.lacks_running_model()) return state.lacks_running_model();
+  return fitness.host_count >= (state.lacks_working_pair() ? state.host_count() + 1 : 2 * state.host_count());
+}
+
 }  // namespace
 
 Leadership::Leadership(Environment& environment, MetadataStore& store, CoordinatorConfig config,
@@ -102,8 +110,9 @@ bool Leadership::should_take_over(bool is_changed) {
     environment_.open_stream(state_.leader_address(), Channel::kControl);
   }
   // A leader that reaches the metadata store but few nodes is replaced too.
-  const bool has_more_hosts_than_leader = listener_.count_hosts() >= 2 * std::max(state_.host_count(), 1U);
-  outnumbered_poll_count_ = has_more_hosts_than_leader ? outnumbered_poll_count_ + 1 : 0;
+
+  outnumbered_poll_count_ =
+      is_fitter_than_leader(listener_.get_fitness(), state_) ? outnumbered_poll_count_ + 1 : 0;
   const int poll_count =
       std::max(kTakeoverPollCount, static_cast<int>(listener_.count_nodes() / kNodesPerTakeoverPoll));
   return unchanged_poll_count_ >= (is_leader_disconnected_ ? kDisconnectedTakeoverPollCount : poll_count) ||
@@ -126,7 +135,10 @@ void Leadership::confirm_leadership(std::function<void()> callback) {
 void Leadership::start_write() {
   write_start_time_ = scheduler_.get_time();
   state_.set_sequence(state_.sequence() + 1);
-  state_.set_host_count(listener_.count_hosts());
+  const Fitness fitness = listener_.get_fitness();
+  state_.set_host_count(fitness.host_count);
+  state_.set_lacks_working_pair(fitness.lacks_working_pair);
+  state_.set_lacks_running_model(fitness.lacks_running_model);
   written_value_ = state_.SerializeAsString();
   written_callbacks_ = std::exchange(queued_callbacks_, {});
   send_write();

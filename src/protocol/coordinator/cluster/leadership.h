@@ -13,11 +13,17 @@ namespace throng {
 /// clients, so that the leader's tick counts are the latest.
 class Leadership {
  public:
+  /// How well a coordinator can lead; as in wire::ClusterState.
+  struct Fitness {
+    uint32_t host_count = 0;
+    bool lacks_working_pair = false;
+    bool lacks_running_model = false;
+  };
+
   struct Listener {
     /// Called after is_leader() changes.
     std::function<void()> handle_role_change;
-    /// The number of hosts that this coordinator can use.
-    std::function<uint32_t()> count_hosts;
+    std::function<Fitness()> get_fitness;
     /// The number of nodes that have registered.
     std::function<size_t()> count_nodes;
   };

@@ -48,6 +48,9 @@ struct Member {
   Address address;
   int64_t incarnation = 0;
   uint32_t thread_count = 1;
+  /// When this incarnation registered, and how many directly before it ended soon after they had.
+  Time incarnation_time{};
+  int short_incarnation_count = 0;
   /// Changes whenever the node may have lost messages or state, or must stop its work.
   uint64_t session = 0;
   /// The one generation that the node takes part in, or zero; and when it was asked to.
@@ -59,6 +62,9 @@ struct Member {
   /// This leader has yet to learn whether it does.
   bool is_unprobed = true;
   bool is_draining = false;
+  /// On a standby: when the node last answered a probe, and whether one is pending.
+  std::optional<Time> probe_answer_time;
+  bool has_pending_probe = false;
   /// Present during a quarantine.
   std::optional<Time> quarantine_end;
   /// The other end of the link for which it is quarantined, until a probe of the link succeeds.

@@ -12,7 +12,8 @@ using namespace timing;
 
 constexpr Duration kMaxDiskStall = 1h;
 constexpr Duration kExpectedNodeTimeout = 30s;
-constexpr Duration kProbeInterval = 1s;
+/// A node is in a crash loop after this many processes in a row that each lasted less than kMinQuarantine.
+constexpr int kCrashLoopRestartCount = 3;
 
 /// A node that was slow returns once it writes 8 MB/s, and its link carries 30 Mbit/s without delay.
 constexpr Duration kSpeedProbeInterval = 3s;
@@ -94,7 +95,32 @@ Member* Membership::register_member(const Address& address, const wire::Heartbea
   member.quarantine_end.reset();
   member.unreached_peer.reset();
   member.slowness_expiry.reset();
+  detect_crash_loop(member, !is_new);
   return &member;
+}
+
+void Membership::detect_crash_loop(Member& member, bool is_restart) {
+  const Time now = environment_.get_time();
+  const Duration lifetime = now - std::exchange(member.incarnation_time, now);
+  member.short_incarnation_count =
+      is_restart && lifetime < kMinQuarantine ? member.short_incarnation_count + 1 : 0;
+  if (member.short_incarnation_count < kCrashLoopRestartCount || list_placement_nodes().empty()) return;
+  member.quarantine_end = now + kMinQuarantine;
+  member.fault = "its process restarts repeatedly";
+  if (member.short_incarnation_count == kCrashLoopRestartCount)
+    spdlog::warn("quarantining node {}: {}", member.id, member.fault);
+}
+
+void Membership::probe_from_standby(Member& member) {
+  if (std::exchange(member.has_pending_probe, true)) return;
+  wire::Envelope probe;
+  probe.set_probe_address("");
+  // The node measures no round trips on the bulk channel, so a slow standby does not make it look slow.
+  messenger_.start_call(member.address, Channel::kBulk, std::move(probe), nullptr, 2 * kRegistrationTimeout,
+                        [this, &member](const Reply& reply) {
+                          member.has_pending_probe = false;
+                          if (!reply.is_failed()) member.probe_answer_time = environment_.get_time();
+                        });
 }
 
 bool Membership::handle_heartbeat(const Address& address, const wire::Heartbeat& heartbeat) {
@@ -106,6 +132,7 @@ bool Membership::handle_heartbeat(const Address& address, const wire::Heartbeat&
   if (term_ == 0) {
     // So that a takeover does not wait for a handshake with every node.
     environment_.open_stream(address, Channel::kControl);
+    probe_from_standby(*member);
     return false;
   }
   if (heartbeat.term() == term_) update_member(*member, heartbeat);
@@ -148,7 +175,7 @@ void Membership::handle_connection_loss(const Address& address) {
 void Membership::mark_unreachable(const Address& address, const std::string& reason) {
   for (auto& [id, member] : members_) {
     if (member.address != address) continue;
-    environment_.close_streams(address);
+    messenger_.close_streams(address);
     member.ping.silence.reset();
     member.is_unprobed = false;
     if (!std::exchange(member.is_reachable, false)) continue;
@@ -165,6 +192,8 @@ void Membership::check_members() {
   if (term_ == 0) return;
   for (const NodeId node : detector_.advance_time(elapsed)) handle_timeout(members_.at(node));
   for (const Quarantine& quarantine : quarantines_.advance_time(elapsed, now)) quarantine_node(quarantine);
+  if (std::vector<NodeLink> links = links_.check_links(now); !links.empty())
+    quarantine_link_ends(std::move(links));
   for (auto& [id, member] : members_) {
     if (detector_.is_ping_due(member, now)) send_ping(member);
     if (member.quarantine_end && now >= *member.quarantine_end) check_quarantine(member);
@@ -189,12 +218,12 @@ void Membership::check_quarantine(Member& member) {
     return probe_speed(member);
   member.slowness_expiry.reset();
   const Member* const peer = member.unreached_peer ? find_member(*member.unreached_peer) : nullptr;
-  if (peer == nullptr || !peer->can_compute()) {
+  if (peer == nullptr || !peer->can_compute() || swap_link_ends(member)) {
     member.quarantine_end.reset();
     member.unreached_peer.reset();
     return record_change();
   }
-  member.quarantine_end = environment_.get_time() + kProbeInterval;
+  member.quarantine_end = environment_.get_time() + kLinkProbeInterval;
   if (!member.is_reachable) return;
   wire::Envelope probe;
   probe.set_probe_address(peer->address);
@@ -202,6 +231,23 @@ void Membership::check_quarantine(Member& member) {
                         [&member](const Reply& reply) {
                           if (!reply.is_failed()) member.unreached_peer.reset();
                         });
+}
+
+bool Membership::swap_link_ends(const Member& member) {
+  const auto is_partner = [&](const auto& entry) {
+    const Member& other = entry.second;
+    return other.host != member.host && other.is_reachable && other.disk_error.empty() &&
+           (other.can_compute() || other.unreached_peer) && other.id != member.unreached_peer &&
+           !links_.is_suspected(member.id, other.id);
+  };
+  if (!member.is_reachable || !member.disk_error.empty() || !list_placement_nodes().empty() ||
+      std::ranges::none_of(members_, is_partner))
+    return false;
+  for (const auto& [id, other] : members_) {
+    if (other.can_compute() && links_.is_suspected(member.id, id))
+      quarantine_node({id, fmt::format("the link between nodes {} and {} fails", id, member.id), member.id});
+  }
+  return true;
 }
 
 void Membership::probe_speed(Member& member) {
@@ -237,6 +283,7 @@ void Membership::quarantine_node(const Quarantine& quarantine) {
 }
 
 void Membership::quarantine_link_ends(std::vector<NodeLink> links) {
+  for (const NodeLink& link : links) links_.suspect_link(link, false);
   for (const Quarantine& quarantine :
        quarantines_.choose_link_ends(std::move(links), detector_.get_timeout(), environment_.get_time()))
     quarantine_node(quarantine);
@@ -244,6 +291,11 @@ void Membership::quarantine_link_ends(std::vector<NodeLink> links) {
 
 void Membership::report_link_reset(const NodeLink& link) {
   if (quarantines_.record_link_reset(link, environment_.get_time())) quarantine_link_ends({link});
+}
+
+void Membership::report_failed_call(const NodeLink& link) {
+  links_.suspect_link(link, false);
+  record_change();
 }
 
 void Membership::set_draining(std::span<const NodeId> nodes) {
@@ -270,7 +322,7 @@ uint32_t Membership::count_hosts() const {
   const Time now = environment_.get_time();
   std::set<std::string_view> hosts;
   for (const auto& [id, member] : members_) {
-    if (term_ != 0 ? member.is_reachable : now - member.heartbeat_time < 2 * kRegistrationTimeout) {
+    if (term_ != 0 ? member.is_reachable : member.probe_answer_time > now - 2 * kRegistrationTimeout) {
       hosts.insert(member.host);
     }
   }

@@ -9,12 +9,13 @@
 #include "partition/planner.h"
 #include "protocol/common/messenger.h"
 #include "protocol/coordinator/cluster/failure_detector.h"
+#include "protocol/coordinator/cluster/link_monitor.h"
 #include "protocol/coordinator/cluster/quarantine_policy.h"
 
 namespace throng {
 
 /// The registered nodes. A leader pings them, and applies the decisions of the FailureDetector and of the
-/// QuarantinePolicy. A standby only records registrations.
+/// QuarantinePolicy. A standby only records registrations, and which nodes it can call.
 class Membership {
  public:
   Membership(Environment& environment, Messenger& messenger);
@@ -36,6 +37,11 @@ class Membership {
   void quarantine_link_ends(std::vector<NodeLink> links);
   /// Tolerates a reset of the link, but not a second one soon after.
   void report_link_reset(const NodeLink& link);
+  /// Probes the link, and quarantines one end if it fails.
+  void verify_link(const NodeLink& link) { links_.suspect_link(link, true); }
+  /// Notes that a call on the link has failed, until a probe of it succeeds.
+  void report_failed_call(const NodeLink& link);
+  const LinkMonitor& get_links() const { return links_; }
   void set_draining(std::span<const NodeId> nodes);
 
   const MemberTable& get_members() const { return members_; }
@@ -68,7 +74,7 @@ class Membership {
     }
     return added;
   }
-  /// The hosts that answer, or on a standby those that register.
+  /// The hosts that answer the leader's pings, or a standby's probes.
   uint32_t count_hosts() const;
   /// Whether most nodes have answered this leader recently.
   bool has_majority() const { return detector_.has_majority(environment_.get_time()); }
@@ -92,6 +98,12 @@ class Membership {
   /// Ends the quarantine, whose time is up, if its cause is gone.
   void check_quarantine(Member& member);
   void probe_speed(Member& member);
+  /// While no two hosts can store: if `member`, which is quarantined for a link, may work with another host,
+  /// quarantines the other ends of its failed links instead. Returns whether it has.
+  bool swap_link_ends(const Member& member);
+  /// Keeps a node that restarts repeatedly out of the runs until one of its processes lasts.
+  void detect_crash_loop(Member& member, bool is_restart);
+  void probe_from_standby(Member& member);
 
   Environment& environment_;
   Messenger& messenger_;
@@ -99,6 +111,7 @@ class Membership {
   MemberTable members_;
   FailureDetector detector_{members_};
   QuarantinePolicy quarantines_{members_};
+  LinkMonitor links_{messenger_, members_};
   std::vector<NodeId> draining_nodes_;
   uint64_t version_ = 0;
   Time change_time_;

@@ -16,6 +16,8 @@ constexpr uint32_t kMinIdDistance = 10;
 /// It doubles with each attempt, for large regions on slow disks.
 constexpr Duration kFirstAttemptDuration = 1s;
 constexpr int kMaxDoublingCount = 5;
+/// From this attempt on, the links to the targets are probed, because no tick may use them.
+constexpr int kLateAttempt = 2;
 constexpr Duration kCopyTimeout = 10min;
 /// This fraction of the rollback limit is reserved for the ticks before a generation's first checkpoint,
 /// which rely on the previous generation's last.
@@ -109,7 +111,7 @@ class TargetChooser {
 
 }  // namespace
 
-Checkpointer::Checkpointer(Environment& environment, const NodeClient& node_client, RunArchive& archive,
+Checkpointer::Checkpointer(Environment& environment, NodeClient& node_client, RunArchive& archive,
                            Tick first_tick, Tick max_rollback_tick_count,
                            std::function<void()> handle_completion)
     : environment_(environment),
@@ -155,16 +157,18 @@ void Checkpointer::start_attempt(int attempt) {
   const TargetChooser chooser(node_client_.get_membership().list_placement_nodes());
   for (const auto& [holders, spans] : pending_spans_)
     request_copies(holders, holders.at(attempt % 2),
-                   chooser.choose_targets(holders, environment_.generate_random()));
+                   chooser.choose_targets(holders, environment_.generate_random()), attempt >= kLateAttempt);
 }
 
-void Checkpointer::request_copies(const Holders& holders, NodeId source, std::span<const NodeId> targets) {
+void Checkpointer::request_copies(const Holders& holders, NodeId source, std::span<const NodeId> targets,
+                                  bool is_late) {
   const auto barrier = std::make_shared<CompletionBarrier>([this, holders] { finish_holders(holders); });
   wire::Envelope envelope;
   wire::CopyRequest& request = *envelope.mutable_copy_request();
   request.add_lineage(archive_.get_run());
   *request.mutable_spans() = pending_spans_.at(holders);
   for (const NodeId target : targets) {
+    if (is_late) node_client_.edit_membership().verify_link({source, target});
     request.set_target(node_client_.get_address(target));
     barrier->add_operation();
     node_client_.start_call(source, Channel::kBulk, envelope, nullptr, kCopyTimeout,

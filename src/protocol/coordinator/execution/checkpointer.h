@@ -11,7 +11,7 @@ class Checkpointer {
  public:
   /// The generation starts at `first_tick`. `handle_completion` is called after each checkpoint,
   /// which raises the limit.
-  Checkpointer(Environment& environment, const NodeClient& node_client, RunArchive& archive, Tick first_tick,
+  Checkpointer(Environment& environment, NodeClient& node_client, RunArchive& archive, Tick first_tick,
                Tick max_rollback_tick_count, std::function<void()> handle_completion);
 
   ///  The generation's ticks up to `tick` are durable.
@@ -26,11 +26,11 @@ class Checkpointer {
 
   /// Requests the copies that are pending, and again from and to other nodes if they take too long.
   void start_attempt(int attempt);
-  void request_copies(const Holders& holders, NodeId source, std::span<const NodeId> targets);
+  void request_copies(const Holders& holders, NodeId source, std::span<const NodeId> targets, bool is_late);
   void finish_holders(const Holders& holders);
 
   Environment& environment_;
-  const NodeClient& node_client_;
+  NodeClient& node_client_;
   RunArchive& archive_;
   const Tick first_tick_;
   const Tick max_rollback_tick_count_;

@@ -18,6 +18,8 @@ constexpr Duration kStragglerWait = 3s;
 constexpr Duration kRecoveryStragglerWait = 200ms;
 /// Before it recomputes committed ticks, a generation waits until no node has come or gone for this long.
 constexpr Duration kRecomputationDelay = 2s;
+/// Or for this long in all, because a node in a crash loop never stops coming and going.
+constexpr Duration kMaxRecomputationDelay = 10s;
 constexpr Duration kMinPlanInterval = 10ms;
 constexpr size_t kForcedEpochCount = 16;
 
@@ -132,15 +134,29 @@ void GenerationController::wait_to_start(Wait wait) {
   start_retries_.request_call();
 }
 
-std::shared_ptr<RecordCatalog> GenerationController::locate_records() {
+RecordCatalog GenerationController::make_catalog(RecordLocator::Inventories inventories,
+                                                 std::span<const PlannerNode> nodes) const {
+  const LinkMonitor& links = node_client_.get_membership().get_links();
+  std::erase_if(inventories, [&](const auto& entry) {
+    const auto is_cut_off = [&](const PlannerNode& node) { return links.is_suspected(node.id, entry.first); };
+    return links.has_suspected_links() &&
+           !std::ranges::binary_search(nodes, entry.first, {}, &PlannerNode::id) &&
+           std::ranges::any_of(nodes, is_cut_off);
+  });
+  return RecordCatalog(inventories);
+}
+
+std::shared_ptr<RecordCatalog> GenerationController::locate_records(std::span<const PlannerNode> nodes) {
   RecordLocator::Inventories inventories = participants_.list_inventories();
-  auto catalog = std::make_shared<RecordCatalog>(inventories);
+  auto catalog = std::make_shared<RecordCatalog>(make_catalog(inventories, nodes));
   const Tick tick = goal_.start_tick_count - 1;
   if (goal_.start_tick_count == 0 || catalog->has_tick(archive_.get_history(), tick)) return catalog;
   const std::optional<NodeId> pending_node = locator_.complete_inventories(inventories);
-  *catalog = RecordCatalog(inventories);
+  *catalog = make_catalog(inventories, nodes);
   if (catalog->has_tick(archive_.get_history(), tick)) return catalog;
-  if (pending_node || node_client_.get_membership().get_time_since_change() < kRecomputationDelay) {
+  if (!incomplete_time_) incomplete_time_ = scheduler_.get_time();
+  if (pending_node || (node_client_.get_membership().get_time_since_change() < kRecomputationDelay &&
+                       scheduler_.get_time() - *incomplete_time_ < kMaxRecomputationDelay)) {
     wait_to_start({WaitReason::kHolders, pending_node, tick});
     return nullptr;
   }
@@ -158,7 +174,7 @@ void GenerationController::plan_start_if_ready() {
                                               is_urgent ? kRecoveryStragglerWait : kStragglerWait)))
     return wait_to_start({WaitReason::kPreparation, preparing_node});
   if (nodes.empty()) return wait_to_start(describe_missing_hosts(node_client_.get_membership()));
-  const std::shared_ptr<RecordCatalog> catalog = locate_records();
+  const std::shared_ptr<RecordCatalog> catalog = locate_records(nodes);
   if (!catalog) return;
   spdlog::info("generation {} is prepared on {} nodes", generation_, nodes.size());
   is_planning_ = true;
@@ -221,12 +237,17 @@ void GenerationController::send_start(StartPlan& plan, const Bytes& map_encoding
   AddressBook addresses;
   for (const auto& [id, member] : node_client_.get_membership().get_members()) addresses[id] = member.address;
   const uint64_t address_checksum = compute_address_checksum(addresses);
+  // The nodes have reported their maps of the expected tick, and an epoch is unique only within a generation.
+  const wire::StoredTick& expected = participants_.get_expected_tick();
+  const bool is_expected_tick =
+      expected.tick() == plan.start.tick() && expected.generation() == plan.start.loaded_generation();
   std::map<std::pair<bool, bool>, SharedBytes> payloads;
   wire::Envelope envelope;
   envelope.set_start_generation(generation_);
   for (auto& [id, participant] : participants_.get_participants()) {
     if (participant.stage != Stage::kPrepared) continue;
-    const bool has_map = plan.stored_epoch && participant.cached_epoch == plan.stored_epoch;
+    const bool has_map =
+        is_expected_tick && plan.stored_epoch && participant.cached_epoch == plan.stored_epoch;
     const bool has_addresses = participant.address_checksum == address_checksum;
     SharedBytes& payload = payloads[{has_map, has_addresses}];
     if (!payload) {
@@ -253,12 +274,19 @@ void GenerationController::start_late_nodes() {
   tables_.send_tables();
 }
 
+void GenerationController::check_lost_generation(const Participant& participant) {
+  const Member& member = *participant.member;
+  // Only a heartbeat that echoes a message after the Prepare was certainly sent after it.
+  if (participant.stage == Stage::kPreparing || member.ping.echoed_stamp <= member.generation_time) return;
+  spdlog::error("node {} has lost its state of generation {}", member.id, generation_);
+  node_client_.edit_membership().quarantine_node({member.id, "it has lost the state of its generation"});
+}
+
 void GenerationController::handle_progress(NodeId node, wire::Progress& progress) {
   Participant* const participant = participants_.find_participant(node);
-  if (is_ended_ || progress.generation() != generation_ || participant == nullptr ||
-      participant->stage != Stage::kStarted || assembler_->get_next_tick() > last_tick_) {
-    return;
-  }
+  if (is_ended_ || participant == nullptr) return;
+  if (progress.generation() != generation_) return check_lost_generation(*participant);
+  if (participant->stage != Stage::kStarted || assembler_->get_next_tick() > last_tick_) return;
   try {
     for (wire::TickReport& report : *progress.mutable_reports()) {
       assembler_->add_report(report);
@@ -271,6 +299,12 @@ void GenerationController::handle_progress(NodeId node, wire::Progress& progress
     if (!progress.error().empty()) throw Error("node {}: {}", node, progress.error());
   } catch (const Error& error) {
     return end_generation(GenerationEnd::Kind::kFailed, error.what());
+  }
+  for (const NodeId holder : list_node_ids(progress.unreachable_holders())) {
+    if (node_client_.get_membership().find_member(holder) == nullptr) continue;
+    node_client_.edit_membership().report_failed_call({node, holder});
+    end_generation(GenerationEnd::Kind::kInterrupted,
+                   fmt::format("node {} cannot fetch records from node {}", node, holder));
   }
   if (progress.is_load_failed()) {
     return end_generation(GenerationEnd::Kind::kMissingRecords,
@@ -409,7 +443,11 @@ void GenerationController::extend_horizon() {
   if (is_ended_) return;
   const Tick base = get_uncommitted_tick();
   const Tick window = window_.get_size();
-  Tick target = std::min({base + window - 1, last_tick_, get_paced_tick(), checkpointer_->get_tick_limit()});
+  Tick paced_tick = get_paced_tick();
+  // A node leaves only when a tick without it is committed, and another run or a drain waits for that.
+  if (!planned_maps_.empty() && participants_.has_surplus_node())
+    paced_tick = std::max(paced_tick, horizon_ + 1);
+  Tick target = std::min({base + window - 1, last_tick_, paced_tick, checkpointer_->get_tick_limit()});
   // Until a recovery has committed, later ticks and maps would only take processors from the slowest nodes.
   if (goal_.is_recovery && !has_committed_tick()) target = std::min(target, first_tick_);
   if (target <= horizon_) return;
@@ -421,6 +459,7 @@ void GenerationController::extend_horizon() {
     const std::shared_ptr<const PlannedMap> map = planned_maps_.front();
     if (!participants_.has_placement_nodes(*map)) {
       planned_maps_.clear();
+      plans_.request_call();
       break;
     }
     assembler_->add_epoch(++epoch_tick, map);
@@ -450,6 +489,14 @@ void GenerationController::extend_horizon() {
 bool GenerationController::needs_node(NodeId node) {
   const Participant* const participant = participants_.find_participant(node);
   return is_started() && participant != nullptr && participant->needed_tick_count > get_uncommitted_tick();
+}
+
+std::vector<NodeId> GenerationController::list_needed_nodes() {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, participant] : participants_.get_participants()) {
+    if (needs_node(id)) nodes.push_back(id);
+  }
+  return nodes;
 }
 
 Wait GenerationController::describe_wait() const {

@@ -71,6 +71,7 @@ class GenerationController {
   uint64_t get_agent_count() const { return assembler_->get_previous_state().agent_count; }
   /// Whether an uncommitted tick depends on `node`.
   bool needs_node(NodeId node);
+  std::vector<NodeId> list_needed_nodes();
   void describe_run(RunStatus& status) const;
   void describe_node(NodeStatus& status);
 
@@ -79,7 +80,12 @@ class GenerationController {
   void handle_prepared(const Participant& participant);
   void plan_start_if_ready();
   /// The copies of the tick to restore, or of an earlier one; null while the generation waits for some.
-  std::shared_ptr<RecordCatalog> locate_records();
+  std::shared_ptr<RecordCatalog> locate_records(std::span<const PlannerNode> nodes);
+  /// Without the holders that are not among `nodes`, and whose link to one of those fails.
+  RecordCatalog make_catalog(RecordLocator::Inventories inventories,
+                             std::span<const PlannerNode> nodes) const;
+  /// Quarantines a participant that reports another generation than the one that it has prepared.
+  void check_lost_generation(const Participant& participant);
   void wait_to_start(Wait wait);
   void start_nodes(StartPlan& plan);
   /// Sends `plan.start` to the prepared nodes, each time without what the node has already.
@@ -114,6 +120,8 @@ class GenerationController {
   Tick watermark_tick_count_ = 0;
   Duration commit_latency_{};
   Wait start_wait_;
+  /// When the generation first found the tick to restore incomplete.
+  std::optional<Time> incomplete_time_;
 
   std::optional<TickAssembler> assembler_;
   std::optional<Checkpointer> checkpointer_;

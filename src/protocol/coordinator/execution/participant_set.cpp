@@ -129,6 +129,12 @@ bool ParticipantSet::has_placement_nodes(const PlannedMap& map) const {
   });
 }
 
+bool ParticipantSet::has_surplus_node() const {
+  return std::ranges::any_of(participants_, [this](const auto& entry) {
+    return entry.second.needed_tick_count == kNoTick && !allocated_nodes_.contains(entry.first);
+  });
+}
+
 bool ParticipantSet::has_only_stragglers(Duration min_wait) const {
   return median_answer_time_ &&
          scheduler_.get_time() - *median_answer_time_ >= min_wait + 2 * (*median_answer_time_ - start_time_);

@@ -50,9 +50,12 @@ class ParticipantSet {
 
   std::map<NodeId, Participant>& get_participants() { return participants_; }
   Participant* find_participant(NodeId node);
+  const wire::StoredTick& get_expected_tick() const { return prepare_.expected_tick(); }
   /// Prepared and allocated participants that a map may use.
   std::vector<PlannerNode> list_placement_nodes() const;
   bool has_placement_nodes(const PlannedMap& map) const;
+  /// Whether the last map uses a node that is no longer allocated.
+  bool has_surplus_node() const;
   /// Whether the nodes that are still preparing are so much slower than the others that they should join
   /// later.
   bool has_only_stragglers(Duration min_wait) const;

@@ -11,6 +11,10 @@ namespace {
 constexpr int kMaxConsecutiveFailureCount = 3;
 /// A recomputation is abandoned when the copies return, unless it is within this many ticks of them.
 constexpr Tick kMinSkippedTickCount = 200;
+/// After this many generations in a row without a commit, each further one waits, so that a lasting fault
+/// does not exhaust the generation numbers.
+constexpr int kMaxUndelayedGenerationCount = 10;
+constexpr Duration kGenerationDelay = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -37,6 +41,7 @@ RunDriver::RunDriver(Environment& environment, NodeClient& node_client, RunArchi
       // The planning of other runs does not wait for it.
       Executor::kSmallRead,
       [world = archive.get_world(), definition = archive.get_definition(), spec = archive.get_spec()] {
+        world->get_file().verify_checksum();
         return std::make_shared<RunPlanner>(world, definition, spec);
       },
       [this](auto& planner) {
@@ -67,7 +72,9 @@ void RunDriver::advance_run() {
   if (!controller_) return choose_goal();
   const Tick tick_count = committer_.get_durable_tick_count();
   const Repairer& repairer = archive_.get_repairer();
+  // The audit also counts the copies behind failed links, which the nodes cannot fetch.
   if (is_extending_ && controller_->has_committed_tick() &&
+      !node_client_.get_membership().get_links().has_suspected_links() &&
       controller_->get_uncommitted_tick() + kMinSkippedTickCount < tick_count &&
       std::exchange(examined_audit_number_, repairer.get_audit_number()) != repairer.get_audit_number() &&
       repairer.get_catalog().has_tick(archive_.get_history(), tick_count - 1)) {
@@ -132,6 +139,7 @@ void RunDriver::handle_generation_end(const GenerationEnd& end) {
   if (controller_->has_committed_tick()) {
     consecutive_failure_count_ = 0;
     needs_inventory_ = false;
+    uncommitted_generation_count_ = 0;
   }
   needs_inventory_ |= end.kind == GenerationEnd::Kind::kMissingRecords;
   controller_.reset();
@@ -145,7 +153,9 @@ void RunDriver::handle_generation_end(const GenerationEnd& end) {
   if (!is_completed_)
     spdlog::warn("recovering after tick {}: {}", int64_t{committer_.get_durable_tick_count()} - 1,
                  end.reason);
-  advance_run();
+  if (++uncommitted_generation_count_ <= kMaxUndelayedGenerationCount) return advance_run();
+  is_busy_ = true;
+  scheduler_.start_timer(kGenerationDelay, [this] { is_busy_ = false; });
 }
 
 void RunDriver::describe_run(RunStatus& status) const {

@@ -59,6 +59,8 @@ class RunDriver {
   /// Whether records were missing since the last commit.
   bool needs_inventory_ = false;
   int consecutive_failure_count_ = 0;
+  /// The generations that have ended since the last commit.
+  int uncommitted_generation_count_ = 0;
   Scheduler scheduler_;
 };
 

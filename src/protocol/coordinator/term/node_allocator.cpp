@@ -202,6 +202,13 @@ void NodeAllocator::allocate_nodes(std::span<const RunDemand> demands) {
     for (const NodeId node : allocation_.at(demands[index].run))
       pool.set_owner(node_indices.at(node), &share);
   }
+  // A move that is still pending is decided anew. Further moves on top of it could leave each of two runs
+  // with only nodes that the other holds.
+  for (Share& share : shares) {
+    for (const NodeId node : share.demand->held_nodes) {
+      if (node_indices.contains(node)) pool.set_owner(node_indices.at(node), &share);
+    }
+  }
   allocation_.clear();
   if (shares.empty()) return;
   allocation_[shares.front().demand->run] = {};

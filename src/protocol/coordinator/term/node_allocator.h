@@ -19,6 +19,8 @@ struct RunDemand {
   uint64_t agent_count = 0;
   /// The nodes that hold the tick from which it continues.
   std::set<NodeId> preferred_nodes;
+  /// The nodes on which its uncommitted ticks depend. It releases one only with two other hosts to move to.
+  std::vector<NodeId> held_nodes;
 };
 
 /// Divides the nodes among the runs (docs/protocol.md#concurrent-runs). Any allocation is correct, so it may

@@ -47,7 +47,10 @@ void RunScheduler::schedule_runs(std::span<RunArchive* const> archives) {
     if (const GenerationController* const controller = scheduled.get_controller();
         controller != nullptr && controller->has_committed_tick())
       scheduled.demand.agent_count = controller->get_agent_count();
-    if (!scheduled.driver || scheduled.driver->needs_nodes()) demands.push_back(scheduled.demand);
+    if (scheduled.driver && !scheduled.driver->needs_nodes()) continue;
+    demands.push_back(scheduled.demand);
+    if (GenerationController* const controller = scheduled.get_controller())
+      demands.back().held_nodes = controller->list_needed_nodes();
   }
   const uint64_t version = node_client_.get_membership().get_version();
   const bool have_members_changed = std::exchange(membership_version_, version) != version;

@@ -82,7 +82,8 @@ void RegionLoader::fetch_regions(NodeId holder, std::span<const uint64_t> keys) 
   *envelope.mutable_read_request() = sources_->request;
   envelope.mutable_read_request()->mutable_regions()->Add(keys.begin(), keys.end());
   ++pending_call_count_;
-  const auto accept_reply = [this, keys = std::vector(keys.begin(), keys.end())](const Reply& reply) {
+  const auto accept_reply = [this, holder, keys = std::vector(keys.begin(), keys.end())](const Reply& reply) {
+    if (reply.is_failed()) failed_holders_.insert(holder);
     sources_->replies.emplace_back(keys, reply);
     if (--pending_call_count_ == 0) scheduler_.defer_call(listener_);
   };

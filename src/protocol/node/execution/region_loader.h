@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/node/execution/node_context.h"
 #include "shard/shard.h"
 
@@ -18,6 +20,8 @@ class RegionLoader {
                const RegionMap& loaded_map, std::function<void()> listener);
 
   bool is_fetching() const { return pending_call_count_ > 0; }
+  /// The holders whose calls have failed.
+  const std::set<NodeId>& get_failed_holders() const { return failed_holders_; }
   /// The result must not be called while is_fetching.
   LoadFunction get_load_function() const;
 
@@ -30,6 +34,7 @@ class RegionLoader {
   const std::shared_ptr<Sources> sources_;
   const std::function<void()> listener_;
   size_t pending_call_count_ = 0;
+  std::set<NodeId> failed_holders_;
   Scheduler scheduler_;
 };
 

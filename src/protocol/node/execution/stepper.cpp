@@ -209,6 +209,10 @@ void Stepper::begin_tick(Tick tick, std::function<bool(Shard&)> begin) {
 
 void Stepper::continue_computing() {
   if (!model_ || has_failed_ || (loader_ && loader_->is_fetching())) return;
+  if (loader_ && !loader_->get_failed_holders().empty()) {
+    for (const NodeId holder : loader_->get_failed_holders()) events_.add_unreachable_holders(holder);
+    return report_failure("", true);
+  }
   loader_.reset();
   begin_granted_ticks();
   if (!engine_) return;

@@ -28,6 +28,8 @@ class Stepper {
   /// `error` is empty unless the load failed.
   void handle_table_load(const std::string& error);
   void handle_connection_loss(const Address& address);
+  /// Halts the stepper, and tells the leader.
+  void report_failure(const std::string& error, bool is_load_failed);
 
   /// Describes the current state, and moves the events since the previous call to `progress`.
   void take_progress(wire::Progress& progress);
@@ -54,7 +56,7 @@ class Stepper {
   /// Gives the shard its new ticks and messages, and keeps one compute task queued while it has work.
   void continue_computing();
   void handle_result(TaskResult<ComputeResult>& result);
-  void report_failure(const std::string& error, bool is_load_failed);
+
   void send_message(const PeerMessage& message);
   void finish_tick(FinishedTick& finished);
 

@@ -10,6 +10,8 @@ namespace {
 
 constexpr double kSlowDiskBytesPerSecond = 5e6;
 constexpr Duration kMaxProbeDelay = std::chrono::seconds(30);
+/// A disk check waits behind removals and manifests, whose duration is unknown.
+constexpr Duration kMaxCheckTime = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -52,6 +54,7 @@ void FrameWriter::start_batch() {
         last_delay_ = scheduler_.get_time() - batch_request_time_;
         completed_delay_ = std::max(completed_delay_, last_delay_);
         batch_deadline_.reset();
+        check_start_time_ = scheduler_.get_time();
         if (!result.error.empty()) {
           if (disk_error_.empty()) {
             spdlog::warn("cannot store records: {}", result.error);
@@ -68,6 +71,7 @@ void FrameWriter::start_batch() {
 
 void FrameWriter::check_disk(std::function<bool()> detect_loss, std::function<void()> handle_loss) {
   if (std::exchange(is_checking_, true)) return;
+  check_start_time_ = scheduler_.get_time();
   const bool is_full = available_bytes_ && *available_bytes_ < kMinAvailableBytes;
   const bool needs_probe = (!disk_error_.empty() || is_full) && scheduler_.get_time() >= probe_time_;
   const auto has_loss = std::make_shared<bool>(false);
@@ -83,7 +87,7 @@ void FrameWriter::check_disk(std::function<bool()> detect_loss, std::function<vo
         is_checking_ = false;
         if (*has_loss) handle_loss();
         if (result.error.empty()) available_bytes_ = result.value;
-        if (needs_probe) disk_error_ = result.error;
+        if (needs_probe || !result.error.empty()) disk_error_ = result.error;
       });
 }
 
@@ -95,6 +99,9 @@ void FrameWriter::report_health(wire::Heartbeat& heartbeat) {
     if (last_delay_ > timing::kSlowWriteTime)
       completed_delay_ = std::max(completed_delay_, scheduler_.get_time() - batch_request_time_);
     heartbeat.set_disk_stall_us(std::max(Duration(1), scheduler_.get_time() - *batch_deadline_).count());
+  } else if (is_checking_) {
+    heartbeat.set_disk_stall_us(
+        std::max(Duration(), scheduler_.get_time() - check_start_time_ - kMaxCheckTime).count());
   }
   heartbeat.set_write_delay_us(std::exchange(completed_delay_, {}).count());
   heartbeat.set_completed_disk_stall_us(std::exchange(completed_stall_, {}).count());

@@ -53,6 +53,7 @@ class FrameWriter {
   Time probe_time_{};
   std::optional<uint64_t> available_bytes_;
   bool is_checking_ = false;
+  Time check_start_time_{};
   Scheduler scheduler_;
 };
 

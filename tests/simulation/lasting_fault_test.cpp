@@ -1,0 +1,203 @@
+// Faults that never end. Times in these tests are simulated, so they are the same on every machine.
+
+#include "protocol/common/messenger.h"
+#include "simulation/cluster_fixture.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr RunId kRun = TestCluster::kRun;
+constexpr RunId kSecondRun = 2;
+constexpr std::array kExecutors = {Executor::kCompute, Executor::kDisk, Executor::kRead, Executor::kSmallRead,
+                                   Executor::kTables};
+
+wire::ClusterState read_cluster_state(TestCluster& cluster) {
+  return parse_message<wire::ClusterState>(view_as_bytes(cluster.get_system().metadata.at("state")));
+}
+
+/// The addresses of the owner and the replica of one region, and those of all other nodes.
+std::array<std::vector<Address>, 2> partition_by_holders(TestCluster& cluster) {
+  const std::vector<NodeId> holders = cluster.list_holders(kRun);
+  std::array<std::vector<Address>, 2> sides;
+  for (const Server& node : cluster.get_nodes())
+    sides.at(std::ranges::count(holders, node.id) != 0 ? 0 : 1).push_back(node.address);
+  return sides;
+}
+
+/// Stops `node` 0.5 s after each start, and starts it 1 s later.
+void start_crash_loop(TestCluster& cluster, Server& node) {
+  node.process ? cluster.stop_server(node) : cluster.start_server(node);
+  cluster.get_system().events.schedule_event(node.process ? 500ms : 1s,
+                                             [&cluster, &node] { start_crash_loop(cluster, node); });
+}
+
+SIMULATION_TEST(LastingFaultTest, AnUnreachableCheckpointTargetIsQuarantined) {
+  TestCluster cluster({.node_count = 3, .host_count = 3, .max_rollback_tick_count = 60});
+  cluster.options.split_threshold = 0;
+  cluster.start_run(10);
+  const auto [holders, idle_nodes] = partition_by_holders(cluster);
+  cluster.block_links(holders, idle_nodes);
+  EXPECT_EQ(cluster.run_until_finished(kRun).counters.recovery_count, 0);
+  for (const NodeStatus& node : cluster.get_status().nodes)
+    EXPECT_EQ(node.state, node.address == idle_nodes[0] ? NodeState::kQuarantined : NodeState::kLive);
+  EXPECT_LT(cluster.get_longest_commit_gap(), 30s);
+}
+
+SIMULATION_TEST(LastingFaultTest, ARecoveryRecomputesTheRecordsBehindDeadLinks) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    TestCluster cluster({4, 4, 1}, seed);
+    cluster.start_run(100);
+    const auto [holders, others] = partition_by_holders(cluster);
+    cluster.block_links(holders, others);
+    cluster.run_until_finished(kRun);
+    EXPECT_LT(cluster.get_longest_commit_gap(), 60s) << "seed " << seed;
+  }
+}
+
+SIMULATION_TEST(LastingFaultTest, AForkRecomputesTheRecordsBehindDeadLinks) {
+  TestCluster cluster({4, 4, 1});
+  cluster.options.split_threshold = 0;
+  cluster.options.ticks_per_second = 1;
+  cluster.start_run(30);
+  const auto [holders, others] = partition_by_holders(cluster);
+  cluster.block_links(holders, others);
+  cluster.options.ticks_per_second = 0;
+  const auto fork = make_closure_run(cluster.reference, 20);
+  const Time start_time = cluster.get_time();
+  cluster.submit_run(*fork, fork->make_fork_request(kSecondRun, cluster.options, kRun, 20));
+  cluster.run_until_committed(kSecondRun, 60);
+  EXPECT_LT(cluster.get_time() - start_time, 60s);
+}
+
+SIMULATION_TEST(LastingFaultTest, ADeadLinkLeavesTheLastNodeOfAHostInService) {
+  for (const Address peer : {"node-0", "node-2"}) {
+    TestCluster cluster({3, 2, 1});
+    cluster.start_run();
+    cluster.block_links({"node-1"}, {peer});
+    cluster.run_until_finished(kRun);
+    EXPECT_LT(cluster.get_longest_commit_gap(), 15s) << peer;
+  }
+}
+
+SIMULATION_TEST(LastingFaultTest, TheOnlyWorkingPairOfNodesIsFound) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    TestCluster cluster({4, seed % 2 == 0 ? 2U : 4U, 1}, seed);
+    cluster.start_run();
+    const std::set<uint64_t> working_pair = {seed / 2 % 4, (seed / 2 + 1) % 4};
+    for (const Server& first : cluster.get_nodes()) {
+      for (const Server& second : cluster.get_nodes()) {
+        if (first.id < second.id && std::set<uint64_t>{first.id, second.id} != working_pair)
+          cluster.block_links({first.address}, {second.address});
+      }
+    }
+    cluster.run_until_committed(kRun, 200);
+  }
+}
+
+SIMULATION_TEST(LastingFaultTest, ReplacesALeaderWhoseHostsCannotReachEachOther) {
+  TestCluster cluster({3, 3, 2});
+  cluster.start_run();
+  cluster.block_links({cluster.find_leader()->address}, {"node-0"});
+  cluster.block_links({"node-1"}, {"node-2"});
+  cluster.run_until_finished(kRun);
+  EXPECT_LT(cluster.get_longest_commit_gap(), 30s);
+}
+
+SIMULATION_TEST(LastingFaultTest, NodesThatAcceptNoConnectionsCauseNoTakeover) {
+  TestCluster cluster({4, 4, 3});
+  cluster.start_run();
+  const uint32_t term = read_cluster_state(cluster).term();
+  for (const auto& [source, process] : cluster.get_system().processes)
+    cluster.get_system().blocked_links.insert({{source, "node-2"}, {source, "node-3"}});
+  cluster.run_for(60s);
+  cluster.run_until_finished(kRun);
+  EXPECT_EQ(read_cluster_state(cluster).term(), term);
+}
+
+SIMULATION_TEST(LastingFaultTest, ARunOfAnotherModelVersionDoesNotPreventATakeover) {
+  TestCluster cluster({3, 3, 2});
+  cluster.start_run();
+  cluster.forget_run(kRun);
+  for (Server& coordinator : cluster.get_coordinators()) cluster.stop_server(coordinator);
+  cluster.run_for(1s);
+  wire::ClusterState state = read_cluster_state(cluster);
+  state.mutable_runs(0)->set_model_version(state.runs(0).model_version() + 1);
+  cluster.get_system().metadata["state"] = state.SerializeAsString();
+  for (Server& coordinator : cluster.get_coordinators()) cluster.start_server(coordinator);
+  cluster.run_for(5s);
+  const uint32_t term = read_cluster_state(cluster).term();
+  cluster.run_for(20s);
+  EXPECT_EQ(read_cluster_state(cluster).term(), term);
+  const Address old_leader = cluster.find_leader()->address;
+  cluster.block_links({old_leader}, {"node-0", "node-1", "node-2"});
+  cluster.run_for(20s);
+  EXPECT_NE(cluster.find_leader()->address, old_leader);
+}
+
+SIMULATION_TEST(LastingFaultTest, ANodeInACrashLoopDoesNotPreventARollback) {
+  TestCluster cluster({6, 6, 1});
+  cluster.start_run(100);
+  const std::vector<NodeId> holders = cluster.list_holders(kRun);
+  start_crash_loop(cluster, *std::ranges::find_if(cluster.get_nodes(), [&](const Server& node) {
+                     return std::ranges::count(holders, node.id) == 0;
+                   }));
+  cluster.destroy_nodes(kRun, holders);
+  cluster.run_until_finished(kRun);
+  EXPECT_LT(cluster.get_longest_commit_gap(), 40s);
+}
+
+SIMULATION_TEST(LastingFaultTest, ANodeInACrashLoopStopsCausingRecoveries) {
+  TestCluster cluster({4, 4, 1});
+  cluster.options.ticks_per_second = 10;
+  cluster.start_run();
+  start_crash_loop(cluster, cluster.find_busiest_node());
+  EXPECT_LE(cluster.run_until_finished(kRun).counters.recovery_count, 5);
+}
+
+SIMULATION_TEST(LastingFaultTest, ANodeWithAHungExecutorIsQuarantined) {
+  for (const Executor executor : kExecutors) {
+    SCOPED_TRACE(static_cast<int>(executor));
+    TestCluster cluster;
+    cluster.options.ticks_per_second = 5;
+    cluster.start_run();
+    Server& node = cluster.find_busiest_node();
+    node.process->blocked_executors = {executor};
+    node.process->post_task(executor, [] {}, [](Duration) {});
+    cluster.run_for(35s);
+    EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kQuarantined);
+    cluster.run_until_finished(kRun);
+    cluster.read_tick(kRun, 20);
+    node.process->blocked_executors.clear();
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kLive);
+  }
+}
+
+SIMULATION_TEST(LastingFaultTest, AnIdleNodeWithAHungDiskIsQuarantined) {
+  TestCluster cluster;
+  cluster.run_for(3s);
+  cluster.get_nodes()[0].process->disk_hang_end = Time::max();
+  cluster.run_for(17s);
+  EXPECT_EQ(cluster.get_node_status(NodeId{0}).state, NodeState::kQuarantined);
+}
+
+SIMULATION_TEST(LastingFaultTest, ALeaderWithAHungExecutorIsReplaced) {
+  for (const Executor executor : kExecutors) {
+    SCOPED_TRACE(static_cast<int>(executor));
+    TestCluster cluster;
+    cluster.start_run();
+    Server& leader = *cluster.find_leader();
+    leader.process->blocked_executors = {executor};
+    leader.process->post_task(executor, [] {}, [](Duration) {});
+    cluster.stop_server(cluster.find_busiest_node());
+    cluster.run_for(executor == Executor::kDisk ? 20s : 40s);
+    EXPECT_NE(cluster.find_leader(), &leader);
+    cluster.finish_run();
+  }
+}
+
+}  // namespace
+}  // namespace throng

@@ -1,0 +1,58 @@
+#include "simulation/cluster_fixture.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr RunId kRun = TestCluster::kRun;
+constexpr RunId kSecondRun = 2;
+
+SIMULATION_TEST(NodeHandoverTest, QuickDrainsBesideTwoRunsEndWithoutARecovery) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    TestCluster cluster({10, 10, 1}, seed);
+    cluster.options.ticks_per_second = 1;
+    cluster.start_run(2);
+    cluster.submit_run(cluster.reference, cluster.reference.make_request(kSecondRun, cluster.options));
+    cluster.run_until_committed(kSecondRun, 10);
+    // Four nodes of one run, and then two of the other.
+    std::vector<NodeId> nodes;
+    for (const auto& [run, total_count] : {std::pair(1 + seed % 2, 4U), {2 - seed % 2, 6U}}) {
+      std::vector<NodeStatus> statuses = cluster.get_status().nodes;
+      std::ranges::rotate(statuses, statuses.begin() + std::ssize(statuses) * static_cast<int>(seed) / 24);
+      for (const NodeStatus& node : statuses) {
+        if (node.run == run && nodes.size() < total_count) nodes.push_back(node.id);
+      }
+    }
+    ASSERT_EQ(nodes.size(), 6);
+    for (const NodeId node : nodes) {
+      cluster.call_leader([&](Coordinator& leader, const Callback<>& callback) {
+        leader.set_draining(node, true, callback);
+      });
+    }
+    cluster.run_until(
+        "the nodes are drained",
+        [&] {
+          return std::ranges::count(cluster.get_status().nodes, NodeState::kDrained, &NodeStatus::state) == 6;
+        },
+        60s);
+    for (const RunStatus& run : cluster.get_status().runs) EXPECT_EQ(run.counters.recovery_count, 0);
+  }
+}
+
+SIMULATION_TEST(NodeHandoverTest, ASlowlyPacedRunReleasesNodesWithoutWaitingForItsPace) {
+  TestCluster cluster({6, 6, 1});
+  const RunOptions unpaced_options = cluster.options;
+  cluster.options.ticks_per_second = 0.01;
+  cluster.start_run(1);
+  const Time start_time = cluster.get_time();
+  cluster.submit_run(get_test_run(0), get_test_run(0).make_request(kSecondRun, unpaced_options));
+  cluster.run_until_committed(kSecondRun, 10);
+  EXPECT_LT(cluster.get_time() - start_time, 5s);
+  EXPECT_LE(cluster.find_run_status(kRun)->committed_tick_count, 4);
+  EXPECT_EQ(cluster.find_run_status(kRun)->counters.recovery_count, 0);
+}
+
+}  // namespace
+}  // namespace throng
