@@ -4,8 +4,10 @@
 
 #include "base/thread_pool.h"
 #include "query/directory_cache.h"
+#include "query/reported_tick_count.h"
 #include "query/run_reader.h"
 #include "storage/chain.h"
+#include "storage/history_codec.h"
 #include "storage/holder_order.h"
 #include "storage/indexed_history.h"
 #include "storage/run_directory.h"
@@ -212,6 +214,19 @@ std::shared_ptr<const IndexedHistory> load_indexed_history(
                                   [source] { return assemble_history(source->read_history_batches()); }});
 }
 
+/// Whether two of `payloads` are copies of a batch with the last commit mark of `history`, which has applied
+/// `applied_batches`.
+bool is_last_mark_replicated(const History& history, std::span<const ByteSpan> applied_batches,
+                             std::span<const SharedBytes> payloads) {
+  const auto batch = std::find_if(applied_batches.rbegin(), applied_batches.rend(), [&](ByteSpan payload) {
+    const std::vector<CommitMark> marks = index_history_batch(payload).batch.commits;
+    return !marks.empty() && marks.back().tick + 1 >= history.get_committed_tick_count();
+  });
+  return batch != applied_batches.rend() && std::ranges::count_if(payloads, [&](const SharedBytes& payload) {
+                                              return std::ranges::equal(*payload, *batch);
+                                            }) >= 2;
+}
+
 }  // namespace
 
 std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& directory) {
@@ -225,9 +240,16 @@ std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& direc
     return make_run_reader(std::move(manifest.definition), std::move(catalog), std::move(history), source,
                            cache);
 
+  const Tick reported_tick_count = read_reported_tick_count(directory, manifest.run);
   const std::vector<SharedBytes> payloads = source->read_history_batches();
   std::vector<ByteSpan> applied_batches;
-  const auto history = std::make_shared<const History>(assemble_history(payloads, &applied_batches));
+  const auto history = std::make_shared<History>(assemble_history(payloads, &applied_batches));
+  if (const Tick tick_count = history->get_committed_tick_count(); tick_count <= reported_tick_count) {
+    history->restore_commit_mark(reported_tick_count);
+  } else if (!has_finished && !manifest.is_reference &&
+             !is_last_mark_replicated(*history, applied_batches, payloads)) {
+    store_reported_tick_count(directory, manifest.run, tick_count);
+  }
   if (has_finished && !history->is_finished()) {
     throw CorruptDataError("the history of the finished run {} is damaged in every copy from tick {}; {}",
                            directory.string(), history->get_committed_tick_count(),

@@ -68,6 +68,13 @@ Tick History::get_committed_tick_count() const {
                       : 0;
 }
 
+void History::restore_commit_mark(Tick tick_count) {
+  tick_count = std::min(tick_count, get_known_tick_count());
+  if (tick_count <= get_committed_tick_count()) return;
+  last_commit_ = CommitMark{tick_count - 1, last_commit_.value_or(CommitMark()).unix_time_us};
+  commits_.append_value(*last_commit_);
+}
+
 bool History::is_finished() const {
   return final_tick_ && *final_tick_ < get_committed_tick_count();
 }
@@ -81,6 +88,14 @@ Layout History::get_layout(Tick tick) const {
   if (entry.layout.size == 0)
     throw CorruptDataError("history has no layout for tick {} of generation {}", tick, entry.generation);
   return decode_layout(archive_->get_bytes(entry.layout).bytes);
+}
+
+bool History::is_layout_start(Tick tick) const {
+  const auto get_layout_id = [this](Tick index) {
+    const TickEntry entry = ticks_.get_value(index);
+    return std::tuple(entry.generation, entry.layout.chunk, entry.layout.offset);
+  };
+  return tick == 0 || get_layout_id(tick - 1) != get_layout_id(tick);
 }
 
 std::vector<CommitMark> History::list_commits() const {

@@ -145,6 +145,8 @@ class History {
   Tick get_committed_tick_count() const;
   /// Hides the commit marks of the ticks from `tick_count` on, until a later call.
   void limit_committed_ticks(Tick tick_count) { max_committed_tick_count_ = tick_count; }
+  /// Counts the known ticks below `tick_count` as committed, although their commit mark is lost.
+  void restore_commit_mark(Tick tick_count);
   /// Whether the final tick is committed.
   bool is_finished() const;
 
@@ -153,6 +155,8 @@ class History {
   Generation get_generation(Tick tick) const { return ticks_.get_value(tick).generation; }
   /// The layout under which the records of `tick` were written, by the generation in its summary.
   Layout get_layout(Tick tick) const;
+  /// Whether `tick` is the first, or may have another layout than the previous tick. It decodes neither.
+  bool is_layout_start(Tick tick) const;
   std::vector<CommitMark> list_commits() const;
   const std::optional<CommitMark>& get_last_commit() const { return last_commit_; }
   const RunCounters& get_counters() const { return counters_; }

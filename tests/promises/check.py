@@ -104,6 +104,23 @@ def list_tick_counts(request):
     return [(request["run"], answer["tick_count"])] if "tick_count" in answer else []
 
 
+def accumulate_tick_counts(requests: list[dict]) -> dict[str, list[tuple[float, int]]]:
+    """For each run, ascending pairs of a time and the highest count that `requests` had reported by then."""
+    observations = collections.defaultdict(lambda: [(0, 0)])
+    for request in requests:
+        for run, tick_count in list_tick_counts(request) if request["status"] == 0 else ():
+            observations[run].append((request["end"], tick_count))
+    return {
+        run: list(itertools.accumulate(sorted(pairs), lambda a, b: (b[0], max(a[1], b[1]))))
+        for run, pairs in observations.items()
+    }
+
+
+def is_audit(request: dict) -> bool:
+    """Whether `request` read a run directory of its own, made of the disks of all hosts but one."""
+    return "removed_host" in request["parameters"]
+
+
 class Checker:
     """Each `check_` method yields one `PROMISE: cause` for each violation."""
 
@@ -123,18 +140,14 @@ class Checker:
                 self.request_times.setdefault(key, request["start"])
                 if request["status"] == 0:
                     self.acknowledgement_times.setdefault(key, request["end"])
-        observations = collections.defaultdict(lambda: [(0, 0)])
-        for request in self.entries["request"]:
-            for run, tick_count in list_tick_counts(request) if request["status"] == 0 else ():
-                observations[run].append((request["end"], tick_count))
-        self.reported_counts = {
-            run: list(itertools.accumulate(sorted(pairs), lambda a, b: (b[0], max(a[1], b[1]))))
-            for run, pairs in observations.items()
-        }
+        self.reported_counts = accumulate_tick_counts(self.entries["request"])
+        self.client_counts = accumulate_tick_counts(
+            [request for request in self.entries["request"] if not is_audit(request)]
+        )
 
-    def get_reported_tick_count(self, run, time):
+    def get_reported_tick_count(self, run, time, includes_audits=True):
         """The highest committed tick count that any client had been told before `time`."""
-        pairs = self.reported_counts.get(run, [(0, 0)])
+        pairs = (self.reported_counts if includes_audits else self.client_counts).get(run, [(0, 0)])
         return pairs[bisect.bisect_left(pairs, (time, 0)) - 1][1]
 
     def was_requested(self, operation, run, time):
@@ -182,7 +195,8 @@ class Checker:
         if "tick" in request["parameters"] or request["operation"] == "http_summaries":
             return
         for run, tick_count in list_tick_counts(request):
-            reported_count = self.get_reported_tick_count(run, request["start"])
+            # Two audits read different directories, of which only one may have a mark in flight.
+            reported_count = self.get_reported_tick_count(run, request["start"], not is_audit(request))
             if tick_count < reported_count and not self.may_lag(request):
                 yield f"P1: run {run} has {tick_count} ticks after {reported_count} were reported"
 
