@@ -19,14 +19,22 @@ fs::path get_manifest_path(const fs::path& directory) {
   return directory / "run.json";
 }
 
-/// Segments are append-only, so links stay right while the parent runs on.
+/// Segments are append-only, so links stay right while the parent runs on. It may thin some meanwhile, after
+/// its history says so; the history is therefore linked last, from a later listing.
 void link_segments(const fs::path& source_directory, const fs::path& target_directory, uint64_t run) {
   FileSystem& file_system = get_system_file_system();
-  for (const std::string& node : file_system.list_directory(get_nodes_directory(source_directory))) {
-    const fs::path source = get_segment_directory(get_nodes_directory(source_directory) / node, run);
-    const fs::path target = get_segment_directory(get_nodes_directory(target_directory) / node, run);
-    for (const std::string& name : file_system.list_directory(source))
-      link_file(source / name, target / name);
+  for (const bool is_history : {false, true}) {
+    for (const std::string& node : file_system.list_directory(get_nodes_directory(source_directory))) {
+      const fs::path source = get_segment_directory(get_nodes_directory(source_directory) / node, run);
+      const fs::path target = get_segment_directory(get_nodes_directory(target_directory) / node, run);
+      for (const std::string& name : file_system.list_directory(source)) {
+        try {
+          if (name.starts_with("history-") == is_history) link_file(source / name, target / name);
+        } catch (const std::system_error&) {
+          if (is_history || file_system.has_path(source / name)) throw;
+        }
+      }
+    }
   }
 }
 
