@@ -91,6 +91,7 @@ void Committer::handle_durable_batch(const HistoryBatch& batch, Time start_time)
   if (!batch.commits.empty()) run_table_.raise_marked_tick_count(run_, batch.commits.back().tick + 1);
   if (!batch.ticks.empty()) {
     const Tick tick_count = batch.ticks.back().tick + 1;
+    if (batch.ticks.front().tick < durable_tick_count_) ++recomputed_batch_count_;
     durable_tick_count_ = std::max(durable_tick_count_, tick_count);
     store_watermark(batch.generation, tick_count, start_time);
   } else if (!batch.commits.empty()) {

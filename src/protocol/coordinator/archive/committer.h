@@ -40,10 +40,15 @@ class Committer {
   /// The ticks that clients may have been told of, by any leader.
   Tick get_reported_tick_count() const { return reported_tick_count_; }
 
+  /// The batches since the construction that have replaced the records of durable ticks.
+  uint64_t get_recomputed_batch_count() const { return recomputed_batch_count_; }
+
   /// Later ticks belong to `generation`; earlier ones that are not in a batch yet are dropped.
   void begin_generation(Generation generation);
   /// Ticks are consecutive within a generation. `layout` is present if it starts at this tick.
   void add_tick(TickSummary summary, std::optional<Layout> layout);
+  /// Whether added ticks are not in a batch yet.
+  bool has_queued_ticks() const { return !next_batch_.ticks.empty(); }
   void set_final_tick(Tick tick);
   /// Stores the last commit mark again. One that was found on a disk may never have been fsynced.
   void repeat_last_mark();
@@ -84,6 +89,7 @@ class Committer {
   /// Ticks with a mark in some batch, the next one included.
   Tick marked_tick_count_;
   Tick reported_tick_count_;
+  uint64_t recomputed_batch_count_ = 0;
   bool has_final_tick_ = false;
   int pending_write_count_ = 0;
   std::function<void(const CommitEvent&)> handle_event_ = [](const CommitEvent&) {};

@@ -10,12 +10,23 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 10ms;
+/// Bounds one batch of a fork's shared ticks, and so its time on the event loop. The size is an estimate of
+/// the decoded bytes.
+constexpr size_t kMaxSharedBatchSize = 1 << 20;
 constexpr Duration kRetryDelay = 300ms;
 /// Lets a new leader load the running run before those that have stopped.
 constexpr Duration kStoppedRunDelay = 2s;
 /// How long to wait for the holders of committed history before recomputing it.
 constexpr Duration kRunningHistoryTimeout = 10s;
 constexpr Duration kStoppedHistoryTimeout = 30s;
+
+size_t estimate_size(const TickSummary& summary, const std::optional<Layout>& layout) {
+  const StepTally& tally = summary.tally;
+  const size_t entry_count = tally.exit_counts.get_entries().size() + tally.door_counts.get_entries().size() +
+                             tally.cohort_removal_counts.get_entries().size();
+  return sizeof(summary) + summary.congestion_table.size() + entry_count * 2 * sizeof(uint64_t) +
+         (layout ? layout->regions.size() * sizeof(RegionPlacement) : 0);
+}
 
 }  // namespace
 
@@ -106,7 +117,10 @@ void RunArchive::load_history() {
       copy_parent_history();
     } else if (const auto& mark = get_history().get_last_commit();
                mark && mark->tick >= get_entry().marked_tick_count()) {
-      write_history([this] { committer_->repeat_last_mark(); });
+      write_history([this] {
+        committer_->repeat_last_mark();
+        finish_loading();
+      });
     } else {
       finish_loading();
     }
@@ -123,8 +137,13 @@ void RunArchive::copy_parent_history() {
       finish_loading();
       return true;
     }
-    const auto parent = std::make_shared<SharedHistory>(std::move(scan.assembled->history));
-    write_history([this, parent] { append_shared_ticks(*parent); });
+    const auto parent = std::make_shared<const History>(std::move(scan.assembled->history));
+    Retention retention = parent->get_retention();
+    if (const Tick tick = get_spec().shared_tick_count() - 1; retention.thinned_tick_count > tick)
+      retention.thinned_tick_count = tick - tick % retention.interval_ticks;
+    committer_->set_retention(retention);
+    // An earlier leader may have copied the first ticks.
+    write_history([this, parent] { append_shared_ticks(parent, committer_->get_durable_tick_count()); });
     return true;
   });
 }
@@ -135,27 +154,24 @@ void RunArchive::write_history(std::function<void()> write) {
       scheduler_.guard_callback([this, write = std::move(write)](Generation generation) {
         committer_->begin_generation(generation);
         write();
-        finish_loading();
       }));
 }
 
-void RunArchive::append_shared_ticks(const SharedHistory& parent) {
-  Retention retention = parent.get_history().get_retention();
-  if (const Tick tick = get_spec().shared_tick_count() - 1; retention.thinned_tick_count > tick) {
-    retention.thinned_tick_count = tick - tick % retention.interval_ticks;
+void RunArchive::append_shared_ticks(const std::shared_ptr<const History>& parent, Tick first_tick) {
+  const Tick tick_count = get_spec().shared_tick_count();
+  Tick tick = first_tick;
+  if (!committer_->has_queued_ticks()) {
+    for (size_t size = 0; tick < tick_count && size < kMaxSharedBatchSize; ++tick) {
+      TickSummary summary = parent->get_summary(tick);
+      std::optional<Layout> layout;
+      if (parent->is_layout_start(tick)) layout.emplace(parent->get_layout(tick)).first_tick = tick;
+      size += estimate_size(summary, layout);
+      committer_->add_tick(std::move(summary), std::move(layout));
+    }
   }
-  committer_->set_retention(retention);
-  std::map<Tick, Layout> layouts;
-  visit_layout_ranges(parent, get_spec().shared_tick_count(),
-                      [&](const TickRange& range, Generation, Layout& layout) {
-                        layout.first_tick = range.first_tick;
-                        layouts[range.first_tick] = std::move(layout);
-                      });
-  for (Tick tick = 0; tick < get_spec().shared_tick_count(); ++tick) {
-    auto layout = layouts.extract(tick);
-    committer_->add_tick(parent.get_history().get_summary(tick),
-                         layout ? std::optional(std::move(layout.mapped())) : std::nullopt);
-  }
+  if (tick >= tick_count) return finish_loading();
+  loading_step_ = committer_->describe_wait().value_or(loading_step_);
+  scheduler_.start_timer(kPollInterval, [this, parent, tick] { append_shared_ticks(parent, tick); });
 }
 
 void RunArchive::finish_loading() {
@@ -181,8 +197,10 @@ void RunArchive::finish_loading() {
 }
 
 bool RunArchive::may_have_unreported_marks() const {
-  return !is_loaded() && error_.empty() && !source_.get_blocker() &&
-         get_entry().watermark_tick_count() > get_entry().marked_tick_count();
+  // A status shows the stored marked count, which lags behind get_entry() during a write.
+  const wire::RunEntry* const stored = run_table_.find_stored_entry(get_run());
+  return !is_loaded() && error_.empty() && !source_.get_blocker() && stored != nullptr &&
+         stored->watermark_tick_count() > stored->marked_tick_count();
 }
 
 void RunArchive::call_when_loaded(std::function<void()> callback) {

@@ -76,9 +76,12 @@ class RunArchive {
   /// Calls `accept` with a scan of the history of `run`, or retries `step` if it returns false.
   void scan_history(RunId run, void (RunArchive::*step)(), std::function<bool(InventoryScan&)> accept);
   void copy_parent_history();
-  /// Calls `write` in a generation of its own. Loading ends only when its batches are committed.
+  /// Calls `write` in a generation of its own; that must lead to finish_loading.
   void write_history(std::function<void()> write);
-  void append_shared_ticks(const SharedHistory& parent);
+  /// Copies the summaries and layouts from `first_tick` on, one batch of bounded size per turn of the event
+  /// loop.
+  void append_shared_ticks(const std::shared_ptr<const History>& parent, Tick first_tick);
+  /// Loading ends only when the batches of write_history are committed.
   void finish_loading();
   void search_for_unknown_batches();
 
