@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kHolderCount = 3;
 constexpr size_t kDurableHostCount = 2;
 constexpr size_t kMaxMessageSize = 1 << 20;
+/// After it, a new holder gets all batches.
+constexpr Duration kInventoryTimeout = std::chrono::seconds(10);
 constexpr Duration kStoreTimeout = std::chrono::seconds(60);
 
 }  // namespace
@@ -45,9 +47,31 @@ void HistoryLog::update_holders() {
 }
 
 void HistoryLog::add_holder(const Member& member) {
+  const bool is_known = copies_.contains(member.id);
   copies_[member.id].incarnation = member.incarnation;
   holders_.at(member.id).scheduler = std::make_unique<Scheduler>(environment_);
+  if (!is_known && get_durable_batch_count() > 0) list_stored_batches(member);
   send_backlog(member.id);
+}
+
+void HistoryLog::list_stored_batches(const Member& member) {
+  Holder& holder = holders_.at(member.id);
+  holder.is_storing = true;
+  BatchSet keys = batches_.get_keys();
+  // A commit waits for this batch's acknowledgement.
+  if (is_appending()) keys.subtract(boost::icl::last(batches_.get_keys()));
+  wire::Envelope request;
+  request.mutable_inventory_request()->set_history_run(run_);
+  request.mutable_inventory_request()->set_history_tag(tag_);
+  node_client_.start_call(
+      member.id, Channel::kControl, std::move(request), nullptr, kInventoryTimeout,
+      holder.scheduler->guard_callback([this, &member, &holder, keys](const Reply& reply) {
+        if (member.session != holder.session) return;
+        holder.is_storing = false;
+        if (const auto inventory = parse_reply<wire::Inventory>(reply))
+          copies_.at(member.id).keys += keys & parse_batch_set(inventory->history_keys());
+        send_backlog(member.id);
+      }));
 }
 
 void HistoryLog::confirm_batches(NodeId node, const wire::Inventory& inventory) {

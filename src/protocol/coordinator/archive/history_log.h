@@ -44,12 +44,15 @@ class HistoryLog {
   struct Holder {
     uint64_t session = 0;
     std::string host;
+    /// A call that stores or lists batches is in flight.
     bool is_storing = false;
     /// Drops the replies to a holder that was replaced.
     std::unique_ptr<Scheduler> scheduler;
   };
 
   void add_holder(const Member& member);
+  /// Asks a new holder for its batches, because it may have restarted with its disk.
+  void list_stored_batches(const Member& member);
   /// The batches that the holder `node` has not acknowledged.
   BatchSet get_backlog(NodeId node) const { return batches_.get_keys() - copies_.at(node).keys; }
   void send_backlog(NodeId node);
