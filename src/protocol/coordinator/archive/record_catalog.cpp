@@ -6,6 +6,9 @@
 namespace throng {
 namespace {
 
+/// Bounds the time for which the event loop may wait for the history's lock.
+constexpr Tick kMaxLockedTickCount = 4096;
+
 std::pair<Generation, uint64_t> get_chain_key(const RecordSpan& span) {
   return {span.generation, span.region};
 }
@@ -87,13 +90,18 @@ void visit_layout_ranges(const SharedHistory& history, Tick tick_count,
     Generation generation{};
     Layout layout = history.read_history([&](const History& locked) {
       generation = locked.get_generation(range.last_tick);
-      Layout found = locked.get_layout(range.last_tick);
-      while (range.first_tick > std::max(found.first_tick, first_tick) &&
-             locked.get_generation(range.first_tick - 1) == generation) {
-        --range.first_tick;
-      }
-      return found;
+      return locked.get_layout(range.last_tick);
     });
+    // Returns whether the range may extend further.
+    const auto extend_range = [&](const History& locked) {
+      for (Tick count = 0; count < kMaxLockedTickCount; ++count, --range.first_tick) {
+        if (range.first_tick <= std::max(layout.first_tick, first_tick) ||
+            locked.get_generation(range.first_tick - 1) != generation)
+          return false;
+      }
+      return true;
+    };
+    for (bool is_open = true; is_open;) is_open = history.read_history(extend_range);
     visit(range, generation, layout);
     tick_count = range.first_tick;
   }
@@ -113,7 +121,7 @@ Audit audit_records(const SharedHistory& history, Tick tick_count, const Retenti
                         }
                       });
   merge_ranges(needed_spans, get_chain_key);
-  Audit audit;
+  Audit audit{retention};
   for (const RecordSpan& needed : needed_spans) {
     for (RecordSpan part = needed; part.first_tick <= needed.last_tick;
          part.first_tick = part.last_tick + 1) {

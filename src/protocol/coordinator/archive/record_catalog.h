@@ -41,7 +41,7 @@ class RecordCatalog {
 };
 
 /// Calls `visit` for each maximal range of ticks from `first_tick` and below `tick_count` with one generation
-/// and layout, last first. It holds the history's lock only while it looks up one range.
+/// and layout, last first. It holds the history's lock only for a bounded number of ticks at a time.
 void visit_layout_ranges(const SharedHistory& history, Tick tick_count,
                          const std::function<void(const TickRange&, Generation, Layout&)>& visit,
                          Tick first_tick = 0);
@@ -57,6 +57,8 @@ struct AuditNodes {
 };
 
 struct Audit {
+  /// Says which ticks were audited.
+  Retention retention;
   /// The ticks in which some region has no copy: ascending, and neither overlapping nor adjacent.
   std::vector<TickRange> lost_ticks;
   /// Records that are not on two hosts.

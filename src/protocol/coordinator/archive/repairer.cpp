@@ -47,6 +47,7 @@ void Repairer::start_round_if_due() {
   }
   round_time_.reset();
   is_auditing_ = true;
+  recomputed_batch_count_ = committer_.get_recomputed_batch_count();
   // The records of these ticks were durable before any node lists its inventory.
   const Tick tick_count = committer_.get_durable_tick_count();
   scan_nodes(node_client_, scheduler_, request_, nullptr,
@@ -68,17 +69,28 @@ void Repairer::audit_catalog(Tick tick_count) {
        retention = committer_.get_history().get_retention(), catalog = catalog_,
        nodes = std::move(nodes)] { return audit_records(*history, tick_count, retention, *catalog, nodes); },
       [this](TaskResult<Audit>& result) {
-        if (!result.error.empty())
+        if (!result.error.empty()) {
           spdlog::error("cannot audit run {:016x}: {}", request_.lineage(0), result.error);
+          request_audit();
+        }
         is_auditing_ = false;
         audit_ = std::move(result.value);
         ++audit_number_;
         loss_time_ = audit_.lost_ticks.empty() ? std::nullopt
                                                : std::optional(loss_time_.value_or(scheduler_.get_time()));
+        if (loss_time_) watch_recomputation(audit_number_);
         // Transfers of an earlier round may be making the same copies.
         if (transfer_count_ == 0) start_transfers();
         start_round_if_due();
       });
+}
+
+void Repairer::watch_recomputation(uint64_t audit_number) {
+  scheduler_.start_timer(kAuditDelay, [this, audit_number] {
+    if (audit_number != audit_number_ || is_auditing_) return;
+    recomputed_batch_count_ == committer_.get_recomputed_batch_count() ? watch_recomputation(audit_number)
+                                                                       : schedule_round(0s);
+  });
 }
 
 void Repairer::start_transfers() {

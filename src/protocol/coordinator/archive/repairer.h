@@ -33,6 +33,8 @@ class Repairer {
   void schedule_round(Duration delay);
   void start_round_if_due();
   void audit_catalog(Tick tick_count);
+  /// Schedules a round once ticks are recomputed, unless another audit than `audit_number` has completed.
+  void watch_recomputation(uint64_t audit_number);
   void start_transfers();
 
   Environment& environment_;
@@ -42,6 +44,8 @@ class Repairer {
   std::shared_ptr<const RecordCatalog> catalog_;
   Audit audit_;
   uint64_t audit_number_ = 0;
+  /// Committer::get_recomputed_batch_count at the start of the last round.
+  uint64_t recomputed_batch_count_ = 0;
   std::optional<Time> loss_time_;
   std::optional<Time> round_time_;
   bool is_auditing_ = false;

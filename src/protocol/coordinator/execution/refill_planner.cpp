@@ -33,13 +33,15 @@ class RefillPlanner {
  public:
   explicit RefillPlanner(const RefillInputs& inputs) : inputs_(inputs) {}
 
-  RefillPlan plan_block(const TickRange& block) {
+  RefillPlan plan_block(const RefillBlock& refill_block) {
+    const TickRange& block = refill_block.ticks;
     wire::RefillRequest& request = plan_.request;
     request.set_run(inputs_.lineage[0]);
     request.set_definition(serialize_run_definition(inputs_.model->get_definition()));
     request.set_first_tick(block.first_tick);
+    request.set_first_stored_tick(refill_block.first_stored_tick);
     std::vector<Phase> phases = list_phases(block);
-    for (const Phase& phase : phases) find_lost_regions(phase);
+    for (const Phase& phase : phases) find_lost_regions(phase, refill_block.has_all_regions);
     if (block.first_tick > 0)
       add_phase(list_phases({block.first_tick - 1, block.first_tick - 1}).front(), false);
     for (const Phase& phase : phases) add_phase(phase, true);
@@ -92,10 +94,10 @@ class RefillPlanner {
   }
 
   /// A region that is lost at any tick of the block is computed at all.
-  void find_lost_regions(const Phase& phase) {
+  void find_lost_regions(const Phase& phase, bool includes_all) {
     for (const RegionPlacement& region : phase.layout.regions) {
       const RegionId id(phase.generation, region.key);
-      if (!cover_ticks(id, phase.ticks) && lost_regions_.insert(id).second)
+      if ((includes_all || !cover_ticks(id, phase.ticks)) && lost_regions_.insert(id).second)
         source_boxes_.push_back(get_source_box(*inputs_.model, region.box));
     }
   }
@@ -173,14 +175,34 @@ class RefillPlanner {
   RefillPlan plan_;
 };
 
+RefillBlock find_first_block(const TickRange& lost_ticks, const Retention& retention) {
+  const Tick tick = lost_ticks.first_tick;
+  // Tick 0 is a block of its own, and every other block ends at a multiple of the block size.
+  if (tick == 0) return {};
+  const auto get_block_start = [](Tick block_tick, Tick size) { return (block_tick - 1) / size * size + 1; };
+  if (tick <= retention.thinned_tick_count)
+    return {{get_block_start(tick, retention.interval_ticks), tick}, tick, true};
+  const Tick first_tick = get_block_start(tick, kRefillBlockTickCount);
+  const Tick last_tick = std::min(first_tick + kRefillBlockTickCount - 1, lost_ticks.last_tick);
+  if (first_tick > retention.thinned_tick_count) return {{first_tick, last_tick}, first_tick};
+  // It stores the block from its start, so that the chains equal those of any other refill of it.
+  return {{get_block_start(first_tick, retention.interval_ticks), last_tick}, first_tick, true};
+}
+
 }  // namespace
 
-RefillPlan plan_refill(const RefillInputs& inputs, const TickRange& lost_ticks) {
-  // Tick 0 is a block of its own, and every other block ends at a multiple of the block size.
-  const Tick block_end =
-      (lost_ticks.first_tick + kRefillBlockTickCount - 1) / kRefillBlockTickCount * kRefillBlockTickCount;
-  const Tick first_tick = block_end == 0 ? 0 : block_end - kRefillBlockTickCount + 1;
-  return RefillPlanner(inputs).plan_block({first_tick, std::min(block_end, lost_ticks.last_tick)});
+std::vector<RefillBlock> list_refill_blocks(std::span<const TickRange> lost_ticks,
+                                            const Retention& retention) {
+  std::vector<RefillBlock> blocks;
+  for (size_t index = 0; index < lost_ticks.size(); ++index) {
+    const RefillBlock block = find_first_block(lost_ticks[index], retention);
+    if (index == 0 || lost_ticks[index - 1].last_tick + 1 < block.ticks.first_tick) blocks.push_back(block);
+  }
+  return blocks;
+}
+
+RefillPlan plan_refill(const RefillInputs& inputs, const RefillBlock& block) {
+  return RefillPlanner(inputs).plan_block(block);
 }
 
 }  // namespace throng

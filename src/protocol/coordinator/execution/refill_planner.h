@@ -22,8 +22,20 @@ struct RefillPlan {
   double lost_fraction = 0;
 };
 
-/// The refill of the first block of `lost_ticks`, which follow a complete tick or start the run. Throws
-/// UnavailableError if a needed record has no reachable copy, or if too much is lost for one node.
-RefillPlan plan_refill(const RefillInputs& inputs, const TickRange& lost_ticks);
+/// The ticks that one refill computes. It stores those from `first_stored_tick` on.
+struct RefillBlock {
+  TickRange ticks;
+  Tick first_stored_tick = 0;
+  /// Whether it computes all regions, because the records of the lost regions' neighbours are thinned.
+  bool has_all_regions = false;
+};
+
+/// The first block of each of the ascending `lost_ticks` that does not depend on an earlier lost range. The
+/// first range always has one.
+std::vector<RefillBlock> list_refill_blocks(std::span<const TickRange> lost_ticks,
+                                            const Retention& retention);
+
+/// Throws UnavailableError if a needed record has no reachable copy, or if too much is lost for one node.
+RefillPlan plan_refill(const RefillInputs& inputs, const RefillBlock& block);
 
 }  // namespace throng

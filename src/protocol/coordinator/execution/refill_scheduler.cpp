@@ -26,11 +26,15 @@ RefillScheduler::RefillScheduler(Environment& environment, const NodeClient& nod
       model_(std::move(model)),
       scheduler_(environment) {}
 
+std::vector<RefillBlock> RefillScheduler::list_blocks() const {
+  const Audit& audit = archive_.get_repairer().get_audit();
+  return list_refill_blocks(audit.lost_ticks, audit.retention);
+}
+
 bool RefillScheduler::is_effective() const {
   const size_t node_count = node_client_.get_membership().list_placement_nodes().size();
-  const size_t refill_count =
-      std::min({node_count, kMaxRefillCount, archive_.get_repairer().get_audit().lost_ticks.size()});
-  // Under retention, the neighbours' records are thinned.
+  const size_t refill_count = std::min({node_count, kMaxRefillCount, list_blocks().size()});
+  // Under retention, a refill computes all regions on one node.
   return archive_.get_committer().get_retention().interval_ticks == 0 && !has_failed_ &&
          kRefillCostFactor * lost_fraction_ * static_cast<double>(node_count) <
              static_cast<double>(refill_count);
@@ -39,20 +43,20 @@ bool RefillScheduler::is_effective() const {
 void RefillScheduler::start_round(Tick tick_count, bool is_urgent) {
   const Repairer& repairer = archive_.get_repairer();
   if (is_in_round_ || repairer.get_audit().lost_ticks.empty() || !repairer.is_current() ||
-      repairer.get_audit_number() < min_audit_number_ || scheduler_.get_time() < retry_time_ ||
-      archive_.get_committer().get_retention().interval_ticks != 0)
+      repairer.get_audit_number() < min_audit_number_ || scheduler_.get_time() < retry_time_)
     return;
   std::vector<PlannerNode> nodes = node_client_.get_membership().list_placement_nodes();
-  std::vector<TickRange> ranges = repairer.get_audit().lost_ticks;
-  std::erase_if(ranges, [&](const TickRange& range) { return range.last_tick >= tick_count; });
+  std::vector<RefillBlock> blocks = list_blocks();
+  std::erase_if(blocks, [&](const RefillBlock& block) { return block.ticks.last_tick >= tick_count; });
   const size_t max_count = is_urgent ? nodes.size() : (nodes.size() + kNodesPerRefill - 1) / kNodesPerRefill;
-  ranges.resize(std::min({ranges.size(), max_count, kMaxRefillCount}));
-  if (ranges.empty()) return;
+  blocks.resize(std::min({blocks.size(), max_count, kMaxRefillCount}));
+  if (blocks.empty()) return;
   const std::set<Tick> previous_ticks = std::exchange(refilled_ticks_, {});
-  for (const TickRange& range : ranges) {
-    if (previous_ticks.contains(range.first_tick))
-      return finish_round(fmt::format("tick {} is still lost", range.first_tick));
-    refilled_ticks_.insert(range.first_tick);
+  for (const RefillBlock& block : blocks) {
+    if (previous_ticks.contains(block.ticks.last_tick))
+      return finish_round(fmt::format("ticks {} to {} still have lost records", block.first_stored_tick,
+                                      block.ticks.last_tick));
+    refilled_ticks_.insert(block.ticks.last_tick);
   }
   RefillInputs inputs{archive_.get_committer().get_shared_history(), repairer.get_shared_catalog(), model_,
                       archive_.get_lineage()};
@@ -62,9 +66,9 @@ void RefillScheduler::start_round(Tick tick_count, bool is_urgent) {
   is_in_round_ = true;
   scheduler_.run_task(
       Executor::kRead,
-      [inputs = std::move(inputs), ranges = std::move(ranges)] {
+      [inputs = std::move(inputs), blocks = std::move(blocks)] {
         std::vector<RefillPlan> plans;
-        for (const TickRange& range : ranges) plans.push_back(plan_refill(inputs, range));
+        for (const RefillBlock& block : blocks) plans.push_back(plan_refill(inputs, block));
         return plans;
       },
       [this, nodes = std::move(nodes)](TaskResult<std::vector<RefillPlan>>& plans) {

@@ -20,6 +20,7 @@ class RefillScheduler {
   bool is_effective() const;
 
  private:
+  std::vector<RefillBlock> list_blocks() const;
   void send_requests(std::vector<RefillPlan>& plans, std::span<const PlannerNode> nodes);
   void finish_round(const std::string& error);
 
@@ -30,7 +31,7 @@ class RefillScheduler {
   bool is_in_round_ = false;
   /// The first audit that reflects the last round.
   uint64_t min_audit_number_ = 1;
-  /// The first tick of each lost range that the last round has worked on.
+  /// The last tick of each block that the last round has worked on.
   std::set<Tick> refilled_ticks_;
   bool has_failed_ = false;
   Time retry_time_{};

@@ -6,6 +6,12 @@
 #include "storage/frame_layout.h"
 
 namespace throng {
+namespace {
+
+/// Exceeds a block plus the longest interval between retained ticks.
+constexpr Tick kMaxReplayTickCount = 1024;
+
+}  // namespace
 
 struct RegionReplay::Neighborhood {
   std::vector<std::pair<Box3, const std::vector<Entity>*>> regions;
@@ -54,7 +60,7 @@ RegionReplay::RegionReplay(std::shared_ptr<const Model> model, wire::RefillReque
       density_grid_(choose_density_grid(parse_catalog_header(model_->get_world().get_catalog_bytes()))),
       tick_(request_.first_tick()) {
   for (const wire::RefillRequest::Phase& phase : request_.phases()) {
-    if (uint64_t{phase.last_tick()} >= uint64_t{tick_} + kRefillBlockTickCount)
+    if (uint64_t{phase.last_tick()} >= uint64_t{tick_} + kMaxReplayTickCount)
       throw CorruptDataError("a refill from tick {} cannot reach tick {}", tick_, phase.last_tick());
     Phase decoded{Generation(phase.generation()), phase.last_tick(),
                   decode_layout(view_as_bytes(phase.lost_layout())),
@@ -116,7 +122,8 @@ const CongestionTable& RegionReplay::load_table(ThreadPool& pool) {
 std::vector<Record> RegionReplay::encode_records(uint64_t key, std::vector<Entity> entities,
                                                  LostRegion& region) const {
   std::ranges::sort(entities, {}, &Entity::id);
-  const bool is_snapshot = region.tick == kNoTick || region.tick + 1 != tick_;
+  const bool is_snapshot =
+      region.tick == kNoTick || region.tick + 1 != tick_ || tick_ == request_.first_stored_tick();
   std::vector<Record> records = {
       {{key, is_snapshot ? RecordKind::kSnapshot : RecordKind::kDelta, static_cast<uint32_t>(entities.size()),
         summarize_entities(entities).digest}}};
@@ -165,7 +172,7 @@ void RegionReplay::compute_tick(ThreadPool& pool) {
                   format_hash(expected));
     throw CorruptDataError("the refilled tick {} does not have its digest", tick_);
   }
-  if (!records.empty())
+  if (!records.empty() && tick_ >= request_.first_stored_tick())
     append_bytes(frames_, encode_frame({request_.run(), phase.generation, kRefillEpoch, tick_}, records));
   previous_phase_ = phase;
   if (phase.last_tick <= tick_++) phases_.pop_front();

@@ -1,0 +1,56 @@
+// Lost regions of earlier ticks are refilled while the run goes on, whatever preceded the loss.
+
+#include "simulation/cluster_fixture.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr RunId kRun = TestCluster::kRun;
+
+std::unique_ptr<ReferenceRun> make_long_run() {
+  const auto square = make_square_run(40, 900, 1500);
+  return std::make_unique<ReferenceRun>(square->get_world(), square->get_definition());
+}
+
+/// Destroys both copies of a region, and expects that all kept ticks return within the same generation.
+void expect_refill(TestCluster& cluster) {
+  const Tick tick_count = cluster.find_run_status(kRun)->committed_tick_count;
+  cluster.destroy_nodes(kRun, cluster.list_holders(kRun));
+  const Generation generation = cluster.find_run_status(kRun)->generation;
+  cluster.run_until_replicated();
+  EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kRunning);
+  EXPECT_EQ(cluster.find_run_status(kRun)->generation, generation);
+  EXPECT_GT(cluster.count_refill_segments(), 0);
+  cluster.check_disks(kRun, 2);
+  for (Tick tick = 0; tick < tick_count; tick += 10) cluster.read_tick(kRun, tick);
+  cluster.read_tick(kRun, 100, std::nullopt);
+}
+
+SIMULATION_TEST(RefillTest, RefillsRangesThatAnEarlierRecoveryDividesWithinABlock) {
+  const auto reference = make_long_run();
+  TestCluster cluster({8, 8, 1});
+  cluster.options.ticks_per_second = 5;
+  cluster.submit_run(*reference, reference->make_request(kRun, cluster.options));
+  cluster.run_until_committed(kRun, 130);
+  cluster.stop_server(cluster.get_coordinators()[0]);
+  cluster.start_server(cluster.get_coordinators()[0]);
+  cluster.run_until_committed(kRun, 400);
+  expect_refill(cluster);
+}
+
+SIMULATION_TEST(RefillTest, RefillsRetainedAndRecentTicksUnderRetention) {
+  const auto reference = make_long_run();
+  for (const Tick retained_tick_count : {25, 290, 330}) {
+    TestCluster cluster({4, 4, 1});
+    cluster.options.ticks_per_second = 5;
+    cluster.options.retained_tick_count = retained_tick_count;
+    cluster.submit_run(*reference, reference->make_request(kRun, cluster.options));
+    cluster.run_until_committed(kRun, 400);
+    expect_refill(cluster);
+  }
+}
+
+}  // namespace
+}  // namespace throng
