@@ -38,6 +38,7 @@ StepTally& StepTally::operator+=(const StepTally& other) {
   id_hash_change += other.id_hash_change;
   active_count += other.active_count;
   trapped_count += other.trapped_count;
+  trapped_spawn_point_count += other.trapped_spawn_point_count;
   neighbor_count += other.neighbor_count;
   exit_counts += other.exit_counts;
   door_counts += other.door_counts;

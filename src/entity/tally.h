@@ -59,6 +59,8 @@ struct StepTally {
   uint64_t advancing_count = 0;
   /// Over the agents that are not trapped.
   PositionSum position_sum{};
+  /// Spawn points of vehicles that cannot produce a birth until something opens.
+  uint64_t trapped_spawn_point_count = 0;
 
   StepTally& operator+=(const StepTally& other);
   bool operator==(const StepTally&) const = default;

@@ -25,6 +25,8 @@ void tally_remaining_entity(const Entity& entity, StepTally& tally) {
     ++tally.active_count;
   } else if (entity.is_agent()) {
     ++tally.trapped_count;
+  } else {
+    ++tally.trapped_spawn_point_count;
   }
 }
 
@@ -43,9 +45,6 @@ void step_vehicles(const StepCall& call, std::span<const Entity> halo) {
     if (call.owned[index].get_kind() == EntityKind::kPedestrianSpawnPoint) continue;
     if (std::ranges::binary_search(removed_indices, index)) {
       call.remove_entity(index);
-    } else if (!output.next[index].is_agent() && is_event_due(call.rules.definition, call.tick + 1)) {
-      // A trapped spawn point is in no other count, and the event may open its road.
-      ++output.tally.active_count;
     } else {
       tally_remaining_entity(output.next[index], output.tally);
     }
@@ -195,14 +194,15 @@ void Model::step_entities(Tick tick, const CongestionTable& table, std::span<con
     output.tally.id_hash_change += hash_entity_id(birth.id);
     tally_remaining_entity(birth, output.tally);
   }
-  if (is_progress_sampled(tick + 1)) sample_progress(tick, output);
+  if (is_progress_sampled(tick + 1)) sample_progress(rules_->world->get_mesh(), tick, output);
 }
 
 bool Model::is_finished(Tick tick, const StepTally& tally,
                         const std::optional<ProgressMark>& progress) const {
   const RunDefinition& definition = rules_->definition;
   return tick >= definition.last_tick || (progress && rules_->stall_rule.is_stalled(tick, *progress)) ||
-         (tally.active_count == 0 && (tally.trapped_count == 0 || !is_event_due(definition, tick)));
+         (tally.active_count == 0 &&
+          (tally.trapped_count + tally.trapped_spawn_point_count == 0 || !is_event_due(definition, tick)));
 }
 
 }  // namespace throng

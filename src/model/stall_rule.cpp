@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/pedestrian/pedestrian.h"
+#include "routing/gait.h"
 #include "routing/heading.h"
 #include "world/doors.h"
 #include "world/exit_counters.h"
@@ -17,14 +18,14 @@ constexpr uint64_t kTimeoutPassageCount = 4;
 /// back and forth turn within every window.
 constexpr Tick kWindowTicks = 210 * kTicksPerSecond;
 static_assert(is_progress_sampled(kWindowTicks) && 4 * uint64_t{kWindowTicks} < kMinTimeoutTicks);
-/// Of its free speed; stairs allow more.
+/// Of its free speed on its surface.
 constexpr float kMinWalkingFraction = 0.1F;
 /// Set in the Entity::flags of a pedestrian that was impeded in a sample of the current window.
 constexpr uint8_t kImpededFlag = 0x20;
 static_assert((kImpededFlag & (kDoorMemoryFlag | kRetreatingFlag | kPassingFlag)) == 0);
 
 /// Updates kImpededFlag, and returns whether `agent` counts for StepTally::advancing_count.
-bool update_advance(Entity& agent, Tick tick) {
+bool update_advance(const Mesh& mesh, Entity& agent, Tick tick) {
   if (agent.get_kind() == EntityKind::kVehicle) return agent.vx != 0 || agent.vy != 0;
   if (!has_started(agent, tick)) return true;
   const FloatVector heading = get_heading_vector(agent.heading);
@@ -37,12 +38,14 @@ bool update_advance(Entity& agent, Tick tick) {
   if ((tick + 1) % kWindowTicks != 0) return false;
   const bool was_impeded = (agent.flags & kImpededFlag) != 0;
   agent.flags &= ~kImpededFlag;
-  return !was_impeded && step_mm * kTicksPerSecond >= kMinWalkingFraction * static_cast<float>(agent.speed);
+  const Gait gait = compute_gait(mesh.surfaces[mesh.cells[agent.location].surface]);
+  return !was_impeded && step_mm > 0 &&
+         step_mm >= kMinWalkingFraction * gait.compute_free_step(agent.speed, heading);
 }
 
 }  // namespace
 
-void sample_progress(Tick tick, StepOutput& output) {
+void sample_progress(const Mesh& mesh, Tick tick, StepOutput& output) {
   PositionSum& sum = output.tally.position_sum;
   auto next_removed = output.removed_indices.begin();
   for (uint32_t index = 0; index < output.next.size(); ++index) {
@@ -50,7 +53,7 @@ void sample_progress(Tick tick, StepOutput& output) {
     if (next_removed != output.removed_indices.end() && *next_removed == index) {
       ++next_removed;
     } else if (entity.is_agent() && !entity.is_trapped()) {
-      output.tally.advancing_count += update_advance(entity, tick) ? 1 : 0;
+      output.tally.advancing_count += update_advance(mesh, entity, tick) ? 1 : 0;
       sum = {sum[0] + entity.position.x, sum[1] + entity.position.y, sum[2] + entity.position.z};
     }
   }

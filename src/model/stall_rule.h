@@ -6,7 +6,7 @@ namespace throng {
 
 /// Adds the progress sums of the agents that survive the step from `tick` to its tally, and updates
 /// the flag in which each pedestrian remembers that it was impeded.
-void sample_progress(Tick tick, StepOutput& output);
+void sample_progress(const Mesh& mesh, Tick tick, StepOutput& output);
 
 /// Decides when a run without progress ends.
 class StallRule {

@@ -86,6 +86,7 @@ void write_summary(const TickSummary& summary, stored::TickSummary& message) {
   message.set_id_hash_change(summary.tally.id_hash_change);
   message.set_active_count(summary.tally.active_count);
   message.set_trapped_count(summary.tally.trapped_count);
+  message.set_trapped_spawn_point_count(summary.tally.trapped_spawn_point_count);
   message.set_neighbor_count(summary.tally.neighbor_count);
   write_counts(summary.tally.exit_counts, *message.mutable_exit_counts());
   write_counts(summary.tally.door_counts, *message.mutable_door_counts());
@@ -113,7 +114,7 @@ TickSummary read_summary(const stored::TickSummary& message) {
                     message.active_count(), message.trapped_count(), message.neighbor_count(),
                     read_counts(message.exit_counts()), read_counts(message.door_counts()),
                     read_counts(message.cohort_removal_counts()), message.advancing_count(),
-                    read_position_sum(message.position_sum())},
+                    read_position_sum(message.position_sum()), message.trapped_spawn_point_count()},
           .candidate_count = message.candidate_count(),
           .ghost_count = message.ghost_count(),
           .ghost_bytes = message.ghost_bytes(),

@@ -25,6 +25,7 @@ TEST(History, BatchesRoundTrip) {
   batch.ticks[0].tally.exit_counts.add_count(70, 3);
   batch.ticks[0].tally.exit_counts.add_count(2);
   batch.ticks[0].tally.door_counts.add_count(1);
+  batch.ticks[0].tally.trapped_spawn_point_count = 16;
   batch.ticks[0].tally.cohort_removal_counts.add_count(0, 4);
   batch.layouts[0].regions.push_back({3, 1, {{-5, 6, 7}, {8, 9, 10}}, NodeId{7}, NodeId{8}});
   batch.commits = {{9, 1234}};

@@ -1,0 +1,30 @@
+#include <gtest/gtest.h>
+
+#include "support/crowd_scenarios.h"
+#include "support/evacuation.h"
+
+namespace throng {
+namespace {
+
+// The sum of their positions is constant, and each moves at under a tenth of its free speed.
+TEST(StallRule, RidersOfSlowOpposedBeltsMakeProgress) {
+  const auto box = ScenarioSketch::make_box;
+  ScenarioSketch sketch;
+  sketch.add_level("centre", 0, {box(-5, -5, 5, 5)});
+  sketch.add_item("profiles", "id: adult, speed: 1.3");
+  for (const int sign : {-1, 1}) {
+    const std::string side = sign < 0 ? "west" : "east";
+    sketch.add_level(side, 0, {box(125 * sign, -5, 130 * sign, 5)});
+    sketch.add_item("connectors", fmt::format("id: {0}-belt, kind: escalator, speed: 0.1, from: {{level: "
+                                              "centre, edge: [[{1}, -1], [{1}, 1]]}}, "
+                                              "to: {{level: {0}, edge: [[{2}, -1], [{2}, 1]]}}",
+                                              side, 5 * sign, 125 * sign));
+    sketch.add_area("exits", side + "-exit", side, box(129 * sign, -5, 130 * sign, 5));
+    sketch.add_individuals(side + "bound", "centre", {{3.0 * sign, 0}},
+                           fmt::format("exits: [{}-exit]", side));
+  }
+  expect_complete_evacuation(parse_scenario(sketch.format_scenario(3000)), 2);
+}
+
+}  // namespace
+}  // namespace throng
