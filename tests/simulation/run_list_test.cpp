@@ -1,7 +1,7 @@
 // Submissions, deletions, forks and the recovery of the run list, racing with failures.
 
 #include "protocol/common/messenger.h"
-#include "simulation/cluster_fixture.h"
+#include "simulation/run_list_fixture.h"
 
 namespace throng {
 namespace {
@@ -12,37 +12,6 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 constexpr RunId kRun = TestCluster::kRun;
-
-std::unique_ptr<ReferenceRun> make_short_run(size_t scenario, uint64_t seed = 0) {
-  RunDefinition definition = get_test_run(scenario).get_definition();
-  definition.last_tick = 10;
-  definition.seed = seed;
-  return std::make_unique<ReferenceRun>(get_test_run(scenario).get_world(), definition);
-}
-
-void submit_and_wait(TestCluster& cluster, const ReferenceRun& reference, RunId run) {
-  cluster.submit_run(reference, reference.make_request(run, cluster.options));
-  ASSERT_TRUE(cluster.run_until_answered(run));
-}
-
-void visit_servers(TestCluster& cluster, const std::function<void(Server&)>& visit) {
-  std::ranges::for_each(cluster.get_nodes(), visit);
-  std::ranges::for_each(cluster.get_coordinators(), visit);
-}
-
-/// Stops all servers, calls `change`, and starts them again.
-void restart_cluster(TestCluster& cluster, const std::function<void()>& change) {
-  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
-  cluster.run_for(2s);
-  change();
-  visit_servers(cluster, [&](Server& server) { cluster.start_server(server); });
-  cluster.run_for(5s);
-}
-
-void lose_metadata_store(TestCluster& cluster) {
-  cluster.get_checker().allow_lower_tick_counts();
-  restart_cluster(cluster, [&] { cluster.get_system().metadata.clear(); });
-}
 
 void remove_world_files(TestCluster& cluster, const ReferenceRun& reference) {
   const std::string hash = format_hash(reference.get_definition().world_hash);
@@ -403,10 +372,9 @@ SIMULATION_TEST(RunListTest, ARunThatTheNodesHoldIsUnavailableAndNotUnknown) {
   EXPECT_THAT([&] { std::rethrow_exception(answer); },
               testing::ThrowsMessage<UnavailableError>(HasSubstr("throng cluster recover")));
   EXPECT_THAT(cluster.delete_run(2), HasSubstr("has no run"));
-  // Without its manifest, no recovery can be awaited.
   for (Server& node : cluster.get_nodes()) cluster.stop_server(node);
   cluster.run_for(2s);
-  EXPECT_THAT(cluster.delete_run(kRun), HasSubstr("has no run"));
+  EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
 }
 
 }  // namespace

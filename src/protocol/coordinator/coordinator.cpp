@@ -120,17 +120,24 @@ class CoordinatorMachine final : public Coordinator {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
       check_listed_run(run);
       if (run_table_.cancel_run(run)) term_->queue.stop_run(run);
-      store_edits(answer);
+      store_edits_on_nodes([this, run] { return !term_->queue.is_manifest_updating(run); }, answer);
     });
   }
 
   void delete_run(RunId run, Callback<> callback) override {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
+      // A run that no recovery can list would otherwise hold up all removals for good.
+      if (const RunSweeper& sweeper = term_->queue.get_sweeper();
+          run_table_.find_entry(run) == nullptr && sweeper.get_unlisted_runs().contains(run) &&
+          !sweeper.is_pending() && !sweeper.is_recoverable(run)) {
+        wire::RunEntry entry;
+        entry.add_lineage(run);
+        run_table_.add_run(entry);
+      }
       check_listed_run(run);
       run_table_.delete_run(run);
-      store_edits([this, run, answer](const std::exception_ptr&) {
-        await_tombstones(run, scheduler_.get_time() + kTombstoneTimeout, answer);
-      });
+      store_edits_on_nodes([this, run] { return term_->queue.get_sweeper().has_spread_tombstone(run); },
+                           answer);
     });
   }
 
@@ -262,12 +269,17 @@ class CoordinatorMachine final : public Coordinator {
     run_table_.store_edits([this, answer] { leadership_.confirm_leadership([answer] { answer(nullptr); }); });
   }
 
-  /// Answers once the working nodes have tombstones of `run`, so that a recovery of the run list omits it.
-  void await_tombstones(RunId run, Time deadline, const Callback<>& answer) {
+  /// Answers once the edits are stored and `is_on_nodes`, so that they survive a loss of the metadata store.
+  void store_edits_on_nodes(const std::function<bool()>& is_on_nodes, const Callback<>& answer) {
+    store_edits([=, this](const std::exception_ptr&) {
+      await_nodes(is_on_nodes, scheduler_.get_time() + kTombstoneTimeout, answer);
+    });
+  }
+
+  void await_nodes(const std::function<bool()>& is_on_nodes, Time deadline, const Callback<>& answer) {
     update_runs();
-    if (term_->queue.get_sweeper().has_spread_tombstone(run) || scheduler_.get_time() >= deadline)
-      return answer(nullptr);
-    term_->scheduler.start_timer(5ms, [=, this] { await_tombstones(run, deadline, answer); });
+    if (is_on_nodes() || scheduler_.get_time() >= deadline) return answer(nullptr);
+    term_->scheduler.start_timer(5ms, [=, this] { await_nodes(is_on_nodes, deadline, answer); });
   }
 
   /// Passes `use` the archive of `run` once that is loaded, and has all ticks that any leader has reported.

@@ -65,7 +65,7 @@ void ClientWorkload::delete_run() {
 }
 
 void ClientWorkload::check_stored_ticks() {
-  if (cluster_.has_damaged_disks || cluster_.get_checker().has_lost_metadata()) return;
+  if (cluster_.has_damaged_disks) return;
   for (const RunId run : live_runs_) cluster_.check_disks(run, 1);
 }
 

@@ -81,8 +81,8 @@ void ManifestReplicator::accept_reply(NodeId node, const Reply& reply) {
   holder.is_updating = false;
   holder.is_lacking_files = !answer->missing_hashes().empty();
   holder.is_confirmed = !holder.is_lacking_files && !answer->is_deleted();
-  if (holder.is_confirmed) return;
-  holder.scheduler->start_timer(kSearchInterval, [this, node] { send_request(node); });
+  if (!holder.is_confirmed)
+    holder.scheduler->start_timer(kSearchInterval, [this, node] { send_request(node); });
   handle_answer_(*answer);
 }
 

@@ -16,10 +16,10 @@ std::string get_key(RunId run) {
   return fmt::format("runs/{:016x}", run);
 }
 
-std::string serialize_tombstone() {
+wire::RunSpec make_tombstone() {
   wire::RunSpec spec;
   spec.set_is_deleted(true);
-  return spec.SerializeAsString();
+  return spec;
 }
 
 /// Throws InputError unless `value` is a spec with `definition`.
@@ -59,9 +59,12 @@ void RunTable::set_state(RunId run, RunState state) {
   edit_entry(run).set_state(static_cast<uint32_t>(state));
 }
 
-void RunTable::add_run(const wire::RunEntry& entry) {
+void RunTable::add_run(const wire::RunEntry& entry, RunId next_run) {
   THRONG_CHECK(find_entry(get_run_id(entry)) == nullptr);
-  *leadership_.edit_state().add_runs() = entry;
+  Entries& entries = *leadership_.edit_state().mutable_runs();
+  const auto index = std::ranges::find(entries, next_run, get_run_id) - entries.begin();
+  *entries.Add() = entry;
+  std::rotate(entries.pointer_begin() + index, entries.pointer_end() - 1, entries.pointer_end());
 }
 
 void RunTable::start_run(RunId run) {
@@ -141,7 +144,7 @@ void RunTable::read_key(RunId run, std::function<void(Outcome, const MetadataSto
 }
 
 bool RunTable::is_tombstone(const MetadataStore::Value& value) {
-  return value == serialize_tombstone();
+  return value == make_tombstone().SerializeAsString();
 }
 
 void RunTable::store_spec(RunId run, const wire::RunSpec& spec, const Callback<>& callback) {
@@ -165,11 +168,15 @@ void RunTable::store_spec(RunId run, const wire::RunSpec& spec, const Callback<>
 }
 
 void RunTable::write_tombstone(RunId run, std::function<void(bool)> callback) {
-  read_key(run, [&store = store_, run, callback = std::move(callback)](Outcome outcome,
-                                                                       const MetadataStore::Value& value) {
+  replace_spec(run, make_tombstone(), std::move(callback));
+}
+
+void RunTable::replace_spec(RunId run, const wire::RunSpec& spec, std::function<void(bool)> callback) {
+  read_key(run, [&store = store_, run, new_value = spec.SerializeAsString(), callback = std::move(callback)](
+                    Outcome outcome, const MetadataStore::Value& value) {
     if (outcome != Outcome::kSucceeded || is_tombstone(value))
       return callback(outcome == Outcome::kSucceeded);
-    store.compare_and_swap(get_key(run), value, serialize_tombstone(), [callback](Outcome write_outcome) {
+    store.compare_and_swap(get_key(run), value, new_value, [callback](Outcome write_outcome) {
       callback(write_outcome == Outcome::kSucceeded);
     });
   });

@@ -42,7 +42,10 @@ class RunTable {
   // The transitions take effect in get_entries at once, and the leader's next write stores them. Except for
   // add_run and delete_run, `run` has an entry.
 
-  void add_run(const wire::RunEntry& entry);
+  /// Inserts `entry` before the entry of `next_run`, or at the end if there is none.
+  void add_run(const wire::RunEntry& entry, RunId next_run = 0);
+  /// For a run whose entry was inferred.
+  void replace_entry(const wire::RunEntry& entry) { edit_entry(get_run_id(entry)) = entry; }
   /// From queued to running.
   void start_run(RunId run);
   /// From running to queued.
@@ -84,6 +87,8 @@ class RunTable {
   void store_spec(RunId run, const wire::RunSpec& spec, const Callback<>& callback);
   /// Passes on whether the write has succeeded.
   void write_tombstone(RunId run, std::function<void(bool)> callback);
+  /// The same, for a run whose spec was inferred. A tombstone stays.
+  void replace_spec(RunId run, const wire::RunSpec& spec, std::function<void(bool)> callback);
 
  private:
   wire::RunEntry& edit_entry(RunId run);

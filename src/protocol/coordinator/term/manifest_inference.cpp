@@ -99,10 +99,12 @@ wire::Manifest infer_manifest(RunId run, const std::map<RunId, FoundRun>& found_
                               const std::vector<Candidate>& candidates, std::optional<Hash128> named_hash) {
   const History& history = found_runs.at(run).history->get_history();
   const Tick tick_count = history.get_committed_tick_count();
-  if (tick_count == 0) throw InputError("no reachable node has its definition; submit it again with this ID");
+  if (tick_count == 0)
+    throw InputError("no reachable node has its definition; submit it again with this ID, or delete it");
   if (found_runs.at(run).holder_count < 2 && !named_hash)
     throw InputError(
-        "only one node holds its history, so it was probably deleted; name its world to list it");
+        "only one node holds its history, so it was probably deleted; name its world to list it, or delete "
+        "it");
   const Candidate& world = choose_world(history, candidates, named_hash);
   const RunDefinition definition{.world_hash = world.world_hash, .last_tick = tick_count - 1};
   wire::Manifest manifest;
@@ -198,6 +200,7 @@ struct InferenceCall : std::enable_shared_from_this<InferenceCall> {
 
   Inference infer_all() {
     for (const auto& [run, found] : found_runs) {
+      if (request.deleted_runs.contains(run)) continue;
       const auto named = request.world_hashes.find(run);
       try {
         result.manifests.push_back(infer_manifest(
@@ -220,6 +223,8 @@ void infer_manifests(FileSystem& file_system, const NodeClient& node_client, Fil
                      const Scheduler& scheduler, InferenceRequest request,
                      std::function<void(Inference&)> callback) {
   const auto call = std::make_shared<InferenceCall>(file_system, node_client, files, scheduler);
+  if (!request.runs.empty())
+    request.runs.insert(request.runs.end(), request.deleted_runs.begin(), request.deleted_runs.end());
   call->request = std::move(request);
   call->callback = std::move(callback);
   call->scan_next_run();

@@ -10,6 +10,8 @@ namespace throng {
 struct InferenceRequest {
   /// The runs with records and without a manifest.
   std::vector<RunId> runs;
+  /// Those with records and a tombstone, which may be their ancestors.
+  std::set<RunId> deleted_runs;
   /// The hashes of the files in the nodes' caches.
   std::set<std::string> cached_hashes;
   /// The worlds that the user has named.

@@ -62,10 +62,8 @@ void RunQueue::update_archives() {
       if (run_table_.is_deletion_stored(entry)) archives_.erase(run);
       continue;
     }
-    if (!archives_.contains(run) || should_reload(*archives_.at(run), run_scheduler_.is_admitted(run))) {
-      stop_run(run);
-      archives_[run] = make_archive_(run);
-    }
+    if (!archives_.contains(run) || should_reload(*archives_.at(run), run_scheduler_.is_admitted(run)))
+      reload_run(run);
     update_state(entry, *archives_.at(run));
   }
   const auto& stored_entries = run_table_.get_stored_entries();
@@ -76,9 +74,15 @@ void RunQueue::update_archives() {
   }
 }
 
+void RunQueue::reload_run(RunId run) {
+  stop_run(run);
+  archives_[run] = make_archive_(run);
+}
+
 void RunQueue::update_state(const wire::RunEntry& entry, RunArchive& archive) {
   const RunId run = get_run_id(entry);
   RunSource& source = archive.get_source();
+  if (source.has_cancelled_manifest() && run_table_.cancel_run(run)) stop_run(run);
   if (entry.is_blocked()) {
     // After a change of leader, only an attempt to load the world tells whether the run is still blocked.
     if (source.has_spec() && has_own_model(entry)) source.request_world();
@@ -149,6 +153,9 @@ void RunQueue::await_holdings(RunId run, Time deadline, const Callback<>& callba
   }
   if (entry == nullptr && sweeper_.is_recoverable(run))
     return refuse("the nodes hold it, and `throng cluster recover` lists it again");
+  if (entry == nullptr && sweeper_.get_unlisted_runs().contains(run))
+    return refuse(
+        "no reachable node has its manifest; start all nodes and run `throng cluster recover`, or delete it");
   callback(std::make_exception_ptr(UnknownRunError(run)));
 }
 

@@ -34,11 +34,16 @@ class RunQueue {
 
   /// Throws UnknownRunError for a run that is not listed, and Error for one that cannot be loaded.
   RunArchive& get_archive(RunId run);
-  /// Answers with UnknownRunError if `run` is deleted or not recoverable, and else with UnavailableError.
+  /// Answers with UnknownRunError if `run` is deleted or no node knows of it, and else with UnavailableError.
   void confirm_absence(RunId run, const Callback<>& callback);
   RunArchive* find_loaded_archive(RunId run);
+  bool is_manifest_updating(RunId run) const {
+    return archives_.contains(run) && archives_.at(run)->get_source().is_updating();
+  }
   /// Stops the run's generation, if it has one, at once.
   void stop_run(RunId run) { run_scheduler_.stop_run(run); }
+  /// Loads the run anew, from its entry and its key.
+  void reload_run(RunId run);
   RunSweeper& get_sweeper() { return sweeper_; }
 
   void describe_cluster(ClusterStatus& status) const;

@@ -1,5 +1,6 @@
 #include "protocol/coordinator/term/run_recovery.h"
 
+#include "protocol/common/inferred_entry.h"
 #include "protocol/coordinator/term/manifest_inference.h"
 
 namespace throng {
@@ -7,10 +8,17 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 
-/// Of two manifests of a run, the one that was written later has the higher rank.
+/// Of two manifests of a run, the one that was not inferred, and then the one that was written later, has the
+/// higher rank.
 auto get_manifest_rank(const wire::Manifest& manifest) {
   const wire::RunEntry& entry = manifest.entry();
-  return std::tuple(entry.marked_tick_count(), entry.state(), !entry.catalog_hash().empty());
+  return std::tuple(!is_inferred(entry), entry.marked_tick_count(), entry.state(),
+                    !entry.catalog_hash().empty());
+}
+
+auto get_submission_order(const wire::Manifest& manifest) {
+  return std::tuple(manifest.spec().submit_unix_time_us(), manifest.list_index(),
+                    manifest.entry().lineage(0));
 }
 
 }  // namespace
@@ -31,6 +39,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   Callback<RunRecovery> callback;
   InferenceRequest inference;
   std::set<RunId> held_runs;
+  std::set<RunId> announced_runs;
   std::set<RunId> tombstones;
   std::map<RunId, wire::Manifest> manifests;
   /// The last is next.
@@ -74,7 +83,8 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
 
   void accept_holdings(const wire::Holdings& holdings) {
     for (const auto& [run, checksum] : holdings.runs()) held_runs.insert(run);
-    held_runs.insert(holdings.deleted_runs().begin(), holdings.deleted_runs().end());
+    announced_runs.insert(holdings.announced_runs().begin(), holdings.announced_runs().end());
+    inference.deleted_runs.insert(holdings.deleted_runs().begin(), holdings.deleted_runs().end());
     tombstones.insert(holdings.tombstones().begin(), holdings.tombstones().end());
     inference.cached_hashes.insert(holdings.cached_hashes().begin(), holdings.cached_hashes().end());
     for (const wire::Manifest& manifest : holdings.manifests()) {
@@ -86,34 +96,42 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
 
   void infer_missing_manifests() {
     for (const RunId run : held_runs) {
-      if (tombstones.contains(run) || run_table.find_entry(run) != nullptr) continue;
-      manifests.contains(run) ? pending_manifests.push_back(manifests.at(run))
-                              : inference.runs.push_back(run);
+      const wire::RunEntry* const entry = run_table.find_entry(run);
+      if (tombstones.contains(run) || (entry != nullptr && (entry->is_deleted() || !manifests.contains(run))))
+        continue;
+      if (manifests.contains(run)) {
+        pending_manifests.push_back(manifests.at(run));
+      } else if (announced_runs.contains(run) && !inference.world_hashes.contains(run)) {
+        result.warnings.push_back(fmt::format(
+            "run {:016x} is not recovered: no reachable node has its manifest; repeat the recovery when all "
+            "nodes are up. If its manifests are lost, submit it again with this ID, name its world, or "
+            "delete it",
+            run));
+      } else {
+        inference.runs.push_back(run);
+      }
     }
     infer_manifests(restorer.file_system_, node_client, restorer.files_, scheduler, std::move(inference),
                     make_step([this](Inference& inferred) {
                       std::ranges::move(inferred.manifests, std::back_inserter(pending_manifests));
                       std::ranges::move(inferred.warnings, std::back_inserter(result.warnings));
-                      std::ranges::sort(
-                          pending_manifests, std::greater(), [](const wire::Manifest& manifest) {
-                            return std::tuple(manifest.spec().submit_unix_time_us(), manifest.list_index(),
-                                              manifest.entry().lineage(0));
-                          });
+                      std::ranges::sort(pending_manifests, std::greater(), get_submission_order);
                       list_next_run();
                     }));
   }
 
   void list_next_run() {
-    if (pending_manifests.empty()) {
-      std::erase_if(tombstones, [this](RunId run) { return !held_runs.contains(run); });
+    if (pending_manifests.empty())
       return run_table.store_edits(make_step([this] { write_next_tombstone(); }));
-    }
     const wire::Manifest& manifest = pending_manifests.back();
+    if (const wire::RunEntry* const entry = run_table.find_entry(get_run_id(manifest.entry()));
+        entry != nullptr && is_inferred(*entry) && !is_inferred(manifest.entry()))
+      return replace_inferred_run(manifest);
     run_table.store_spec(manifest.entry().lineage(0), manifest.spec(),
                          make_step([this](const std::exception_ptr& error) {
                            try {
                              if (error) std::rethrow_exception(error);
-                             add_entry(pending_manifests.back().entry());
+                             add_entry(pending_manifests.back());
                            } catch (const InputError& refusal) {
                              result.warnings.emplace_back(refusal.what());
                            } catch (const Error& failure) {
@@ -124,16 +142,47 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
                          }));
   }
 
-  void add_entry(const wire::RunEntry& entry) {
-    if (run_table.find_entry(get_run_id(entry)) != nullptr) return;
-    run_table.add_run(entry);
-    result.added_runs.push_back(get_run_id(entry));
+  /// `manifest` is the next one.
+  void replace_inferred_run(const wire::Manifest& manifest) {
+    const RunId run = get_run_id(manifest.entry());
+    run_table.replace_spec(run, manifest.spec(), make_step([this, run](bool is_written) {
+                             if (!is_written) return fail_recovery("the metadata store does not answer");
+                             if (const wire::RunEntry* const entry = run_table.find_entry(run);
+                                 entry != nullptr && !entry->is_deleted()) {
+                               run_table.replace_entry(pending_manifests.back().entry());
+                               queue.reload_run(run);
+                             }
+                             pending_manifests.pop_back();
+                             list_next_run();
+                           }));
+  }
+
+  /// The first listed run that was submitted after the run of `manifest`, or zero.
+  RunId find_next_run(const wire::Manifest& manifest) const {
+    for (const wire::RunEntry& entry : run_table.get_entries()) {
+      const auto listed = manifests.find(get_run_id(entry));
+      if (listed != manifests.end() && get_submission_order(listed->second) > get_submission_order(manifest))
+        return listed->first;
+    }
+    return 0;
+  }
+
+  void add_entry(const wire::Manifest& manifest) {
+    const wire::RunEntry& entry = manifest.entry();
+    const RunId run = get_run_id(entry);
+    if (run_table.find_entry(run) != nullptr) {
+      if (get_run_state(entry) == RunState::kCancelled && run_table.cancel_run(run)) queue.stop_run(run);
+      return;
+    }
+    run_table.add_run(entry, find_next_run(manifest));
+    result.added_runs.push_back(run);
     queue.update_runs();
   }
 
   /// These let the nodes remove the records of deleted runs, so they follow the forks that share some.
   void write_next_tombstone() {
-    if (tombstones.empty()) return callback(nullptr, std::move(result));
+    if (tombstones.empty())
+      return run_table.store_edits(make_step([this] { callback(nullptr, std::move(result)); }));
     const RunId run = tombstones.extract(tombstones.begin()).value();
     if (run_table.find_entry(run) != nullptr) {
       run_table.delete_run(run);

@@ -17,6 +17,7 @@ constexpr Duration kPollInterval = 5ms;
 /// For nodes of two hosts to register, and for the parent of a fork to load.
 constexpr Duration kClusterTimeout = 20s;
 constexpr Duration kReplicationTimeout = 2min;
+constexpr Duration kAnnouncementTimeout = 2s;
 
 void validate_request(const RunRequest& request) {
   const RunOptions& options = request.options;
@@ -274,12 +275,23 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
   bool is_replicated() const { return queue.get_archive(request.run).get_source().is_replicated(); }
 
   void await_replication() {
-    if (is_listed() && is_replicated()) return finish_submission(nullptr);
+    if (is_listed() && is_replicated())
+      return await_announcement(environment.get_time() + kAnnouncementTimeout);
     if (node_client.get_membership().list_placement_nodes().empty())
       deadline = std::min(deadline, environment.get_time() + kClusterTimeout);
     retry_step(&Submission::await_replication,
                fmt::format("run {:016x} is queued, but not stored on two hosts yet; repeat the request",
                            request.run));
+  }
+
+  /// Any node may have a tombstone of the ID that the metadata store has lost.
+  void await_announcement(Time announcement_deadline) {
+    if (is_listed() && (spec.has_run_directory() || queue.get_sweeper().has_announced_run(request.run) ||
+                        environment.get_time() >= announcement_deadline))
+      return finish_submission(nullptr);
+    submitter.scheduler_.start_timer(kPollInterval, make_step([this, announcement_deadline] {
+                                       await_announcement(announcement_deadline);
+                                     }));
   }
 };
 

@@ -53,9 +53,15 @@ std::optional<std::set<RunId>> RunSweeper::list_used_runs() const {
 }
 
 bool RunSweeper::are_all_forks_listed() const {
-  return !is_pending() && std::ranges::none_of(unlisted_runs_, [this](const auto& entry) {
-    return is_recoverable(entry.first);
-  });
+  return !is_pending() && unlisted_runs_.empty();
+}
+
+bool RunSweeper::is_recoverable(RunId run) const {
+  return unlisted_runs_.contains(run) && std::ranges::any_of(nodes_, [&](const auto& entry) {
+           const std::optional<wire::Holdings>& holdings = entry.second.holdings;
+           return holdings && holdings->runs().contains(run) && holdings->runs().at(run) != 0 &&
+                  node_client_.get_membership().find_member(entry.first)->is_reachable;
+         });
 }
 
 void RunSweeper::sweep_runs() {
@@ -66,7 +72,13 @@ void RunSweeper::sweep_runs() {
   for (const wire::RunEntry& entry : run_table_.get_stored_entries()) {
     (entry.is_deleted() ? request.mutable_deleted_runs() : request.mutable_listed_runs())
         ->Add(get_run_id(entry));
-    checksum = mix_bits(mix_bits(checksum + get_run_id(entry)) + (entry.is_deleted() ? 1 : 0));
+    const auto archive = archives_.find(get_run_id(entry));
+    const bool is_announced = !entry.is_deleted() && archive != archives_.end() &&
+                              !archive->second->get_spec().has_run_directory() &&
+                              archive->second->get_source().is_replicated();
+    if (is_announced) request.add_announced_runs(get_run_id(entry));
+    checksum = mix_bits(mix_bits(checksum + get_run_id(entry)) + (entry.is_deleted() ? 1 : 0) +
+                        (is_announced ? 2 : 0));
   }
   if (std::exchange(input_checksum_, checksum) == checksum) return;
   for (const std::string& hash : list_unused_files(run_table_)) request.add_evicted_hashes(hash);
@@ -88,9 +100,8 @@ void RunSweeper::classify_runs(const std::set<RunId>& used_runs) {
   for (const auto& [node, sweep] : nodes_) {
     if (!sweep.holdings) continue;
     deleted_runs.insert(sweep.holdings->deleted_runs().begin(), sweep.holdings->deleted_runs().end());
-    const bool is_reachable = node_client_.get_membership().find_member(node)->is_reachable;
     for (const auto& [run, checksum] : sweep.holdings->runs()) {
-      if (!archives_.contains(run)) unlisted_runs[run] |= is_reachable ? checksum : 0;
+      if (!archives_.contains(run)) unlisted_runs[run] |= checksum;
     }
   }
   for (const RunId run : deleted_runs) unlisted_runs.try_emplace(run);
@@ -110,7 +121,8 @@ void RunSweeper::classify_runs(const std::set<RunId>& used_runs) {
 void RunSweeper::sweep_node(const Member& member, const wire::SweepRequest& common_request,
                             const std::optional<std::set<RunId>>& used_runs) {
   NodeSweep& sweep = nodes_[member.id];
-  if (sweep.session != member.session) sweep = {member.session};
+  if (sweep.session != member.session)
+    sweep = {.session = member.session, .holdings = std::move(sweep.holdings)};
   if (sweep.is_calling || scheduler_.get_time() < sweep.retry_time) return;
   std::set<RunId> deleted_runs(common_request.deleted_runs().begin(), common_request.deleted_runs().end());
   if (sweep.holdings) {
@@ -127,7 +139,12 @@ void RunSweeper::sweep_node(const Member& member, const wire::SweepRequest& comm
     if (used_runs && !used_runs->contains(run) && !sweep.purged_runs.contains(run))
       request.add_purged_runs(run);
   }
-  if (sweep.holdings && request.deleted_runs().empty() && request.purged_runs().empty()) return;
+  for (const RunId run : common_request.announced_runs()) {
+    if (!sweep.announced_runs.contains(run)) request.add_announced_runs(run);
+  }
+  if (sweep.has_answered && request.deleted_runs().empty() && request.purged_runs().empty() &&
+      request.announced_runs().empty())
+    return;
   *request.mutable_listed_runs() = common_request.listed_runs();
   *request.mutable_evicted_hashes() = common_request.evicted_hashes();
   sweep.is_calling = true;
@@ -145,6 +162,9 @@ void RunSweeper::accept_holdings(NodeSweep& sweep, const wire::SweepRequest& req
     sweep.retry_time = scheduler_.get_time() + kRetryDelay;
     return scheduler_.start_timer(kRetryDelay, [this] { input_checksum_.reset(); });
   }
+  sweep.has_answered = true;
+  sweep.announced_runs.insert(request.announced_runs().begin(), request.announced_runs().end());
+  for (const RunId run : request.deleted_runs()) sweep.announced_runs.erase(run);
   sweep.deleted_runs.insert(request.deleted_runs().begin(), request.deleted_runs().end());
   sweep.purged_runs.insert(request.purged_runs().begin(), request.purged_runs().end());
   // The metadata store has lost these deletions.
@@ -192,19 +212,28 @@ void RunSweeper::forget_deleted_entries() {
 }
 
 bool RunSweeper::has_spread_tombstone(RunId run) const {
+  return is_applied(&NodeSweep::deleted_runs, run);
+}
+
+bool RunSweeper::has_announced_run(RunId run) const {
+  return is_applied(&NodeSweep::announced_runs, run);
+}
+
+bool RunSweeper::is_applied(std::set<RunId> NodeSweep::* runs, RunId run) const {
   return std::ranges::all_of(node_client_.get_membership().get_members(), [&](const auto& entry) {
     const auto sweep = nodes_.find(entry.first);
-    return !entry.second.can_compute() || (sweep != nodes_.end() && sweep->second.deleted_runs.contains(run));
+    return !entry.second.can_compute() || (sweep != nodes_.end() && (sweep->second.*runs).contains(run));
   });
 }
 
 bool RunSweeper::is_pending() const {
   const auto is_unanswered = [this](const auto& entry) {
     const auto sweep = nodes_.find(entry.first);
-    return entry.second.can_store() && (sweep == nodes_.end() || !sweep->second.holdings);
+    return entry.second.can_store() && (sweep == nodes_.end() || !sweep->second.has_answered);
   };
   return !input_checksum_ || !node_client_.get_membership().is_settled(0) ||
          std::ranges::any_of(node_client_.get_membership().get_members(), is_unanswered) ||
+         std::ranges::none_of(nodes_, [](const auto& entry) { return entry.second.holdings.has_value(); }) ||
          std::ranges::any_of(keys_, [](const auto& entry) { return entry.second == KeyState::kPending; });
 }
 

@@ -24,13 +24,15 @@ class RunSweeper {
 
   /// Whether every working node has a tombstone of the deleted `run`.
   bool has_spread_tombstone(RunId run) const;
+  /// Whether every working node knows that `run` exists, and has said whether it has a tombstone of it.
+  bool has_announced_run(RunId run) const;
   /// For a run that has just got its tombstone in the metadata store.
   void add_tombstone(RunId run);
-  /// The runs that nodes hold, and that are neither listed, nor shared by a fork, nor deleted; each with the
-  /// checksum of its definition, or zero.
+  /// The runs that nodes hold or know of, reachable or not, and that are neither listed, nor shared by a
+  /// fork, nor deleted; each with the checksum of its definition, or zero.
   const std::map<RunId, uint64_t>& get_unlisted_runs() const { return unlisted_runs_; }
   /// Whether `run` is one of those and a reachable node has its manifest, so that a recovery will list it.
-  bool is_recoverable(RunId run) const { return unlisted_runs_.contains(run) && unlisted_runs_.at(run) != 0; }
+  bool is_recoverable(RunId run) const;
   /// Whether those may not reflect the nodes' disks yet.
   bool is_pending() const;
 
@@ -39,14 +41,19 @@ class RunSweeper {
     uint64_t session = 0;
     bool is_calling = false;
     Time retry_time{};
-    /// What the node has answered in this session, and the deletions that it has applied.
+    /// The node's last answer in this term. It holds while the node is silent.
     std::optional<wire::Holdings> holdings;
+    /// Whether that is of this session, and what the node has applied in this session.
+    bool has_answered = false;
+    std::set<RunId> announced_runs;
     std::set<RunId> deleted_runs;
     std::set<RunId> purged_runs;
   };
   enum class KeyState : uint8_t { kPending, kTombstone, kOther };
 
   void sweep_runs();
+  /// Whether `run` is in the set `runs` of every working node.
+  bool is_applied(std::set<RunId> NodeSweep::* runs, RunId run) const;
   /// False while the nodes may hold an unlisted fork, which shares the records of any run.
   bool are_all_forks_listed() const;
   /// Absent unless the ancestors of every run that may still be listed after a change of leader are known.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/number_text.h"
+#include "protocol/common/inferred_entry.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -53,6 +54,12 @@ std::vector<RunId> list_runs(FileSystem& file_system, const fs::path& directory)
   return runs;
 }
 
+bool has_lost_cancellation(const wire::RunEntry& stored_entry, const wire::RunEntry& entry) {
+  return static_cast<RunState>(stored_entry.state()) == RunState::kCancelled &&
+         static_cast<RunState>(entry.state()) == RunState::kQueued &&
+         stored_entry.definition_checksum() == entry.definition_checksum();
+}
+
 }  // namespace
 
 fs::path get_kept_directory(const fs::path& data_directory) {
@@ -63,9 +70,13 @@ std::set<RunId>& RunFiles::get_tombstones() {
   if (tombstones_) return *tombstones_;
   tombstones_.emplace();
   for (const fs::path& directory : directories_) {
-    if (const auto stored = read_message_file<wire::Tombstones>(file_system_, get_tombstones_path(directory)))
+    if (const auto stored =
+            read_message_file<wire::Tombstones>(file_system_, get_tombstones_path(directory))) {
       tombstones_->insert(stored->runs().begin(), stored->runs().end());
+      announced_runs_.insert(stored->announced_runs().begin(), stored->announced_runs().end());
+    }
   }
+  for (const RunId run : *tombstones_) announced_runs_.erase(run);
   return *tombstones_;
 }
 
@@ -73,6 +84,7 @@ void RunFiles::write_tombstones() {
   if (!has_unwritten_tombstones_) return;
   wire::Tombstones message;
   message.mutable_runs()->Add(tombstones_->begin(), tombstones_->end());
+  message.mutable_announced_runs()->Add(announced_runs_.begin(), announced_runs_.end());
   try {
     file_system_.replace_file(get_tombstones_path(directories_.front()), encode_file(message));
     has_unwritten_tombstones_ = false;
@@ -81,19 +93,25 @@ void RunFiles::write_tombstones() {
   }
 }
 
-bool RunFiles::store_manifest(const wire::Manifest& manifest) {
+wire::Kept RunFiles::store_manifest(const wire::Manifest& manifest) {
   const std::lock_guard lock(mutex_);
   const RunId run = manifest.entry().lineage(0);
-  if (get_tombstones().contains(run)) return false;
+  wire::Kept answer;
+  answer.set_is_deleted(get_tombstones().contains(run));
+  if (answer.is_deleted()) return answer;
   const fs::path path = get_manifest_path(directories_.front(), run);
-  const Bytes bytes = encode_file(manifest);
+  const auto stored = read_message_file<wire::Manifest>(file_system_, path);
+  answer.set_is_cancelled(stored && has_lost_cancellation(stored->entry(), manifest.entry()));
+  const bool is_kept =
+      answer.is_cancelled() || (stored && is_inferred(manifest.entry()) && !is_inferred(stored->entry()));
+  const Bytes bytes = encode_file(is_kept ? *stored : manifest);
   if (!file_system_.has_path(path) || file_system_.read_file(path) != bytes) {
     file_system_.replace_file(path, bytes);
   } else if (!verified_paths_.contains(path)) {
     file_system_.sync_file(path);
   }
   verified_paths_.insert(path);
-  return true;
+  return answer;
 }
 
 bool RunFiles::has_file(const Hash128& hash, bool is_scrub) {
@@ -116,10 +134,20 @@ void RunFiles::store_file(RunId run, const Hash128& hash, ByteSpan bytes) {
   verified_paths_.insert(path);
 }
 
+void RunFiles::announce_runs(std::span<const RunId> runs) {
+  const std::lock_guard lock(mutex_);
+  for (const RunId run : runs)
+    has_unwritten_tombstones_ |= !get_tombstones().contains(run) && announced_runs_.insert(run).second;
+  write_tombstones();
+}
+
 void RunFiles::delete_runs(std::span<const RunId> runs) {
   if (runs.empty()) return;
   const std::lock_guard lock(mutex_);
-  for (const RunId run : runs) has_unwritten_tombstones_ |= get_tombstones().insert(run).second;
+  for (const RunId run : runs) {
+    has_unwritten_tombstones_ |= get_tombstones().insert(run).second;
+    announced_runs_.erase(run);
+  }
   write_tombstones();
   for (const fs::path& directory : directories_) {
     try {
@@ -161,6 +189,10 @@ wire::Holdings RunFiles::list_holdings(const wire::SweepRequest& request) {
   for (const RunId run : tombstones) {
     if (request.is_detailed() || listed_runs.contains(run)) holdings.add_tombstones(run);
   }
+  for (const RunId run : announced_runs_) {
+    (*holdings.mutable_runs())[run] = 0;
+    if (request.is_detailed()) holdings.add_announced_runs(run);
+  }
   for (const fs::path& directory : directories_) {
     for (const RunId run : list_runs(file_system_, directory)) {
       if (tombstones.contains(run)) {
@@ -180,8 +212,8 @@ wire::Holdings RunFiles::list_holdings(const wire::SweepRequest& request) {
 
 bool RunFiles::detect_loss() {
   const std::lock_guard lock(mutex_);
-  has_unwritten_tombstones_ |=
-      !get_tombstones().empty() && !file_system_.has_path(get_tombstones_path(directories_.front()));
+  has_unwritten_tombstones_ |= (!get_tombstones().empty() || !announced_runs_.empty()) &&
+                               !file_system_.has_path(get_tombstones_path(directories_.front()));
   write_tombstones();
   return std::erase_if(verified_paths_,
                        [this](const fs::path& path) { return !file_system_.has_path(path); }) > 0;

@@ -12,23 +12,26 @@ namespace throng {
 std::filesystem::path get_kept_directory(const std::filesystem::path& data_directory);
 
 /// What a node stores of runs besides their records: manifests, the world files and catalogs that these name,
-/// and tombstones. A file is removed only with the node's last manifest that names it, and a deleted run
-/// never gets a manifest again, so the order of requests does not matter. Thread-safe; methods block on the
-/// disk.
+/// tombstones, and the IDs of all other runs of the cluster. A file is removed only with the node's last
+/// manifest that names it, and a deleted run never gets a manifest again, so the order of requests does not
+/// matter. Thread-safe; methods block on the disk.
 class RunFiles {
  public:
   /// The first of `directories` is the node's own, and the others are retired.
   RunFiles(FileSystem& file_system, std::vector<std::filesystem::path> directories)
       : file_system_(file_system), directories_(std::move(directories)) {}
 
-  /// Returns false, and stores nothing, if the run has a tombstone.
-  bool store_manifest(const wire::Manifest& manifest);
+  /// Stores nothing if the run has a tombstone. Keeps a manifest that has what the metadata store has lost: a
+  /// cancellation, or a definition that `manifest` only infers. The result has no `missing_hashes`.
+  wire::Kept store_manifest(const wire::Manifest& manifest);
 
   /// Whether the file is durable and verifies. Unless `is_scrub`, it is read only once.
   bool has_file(const Hash128& hash, bool is_scrub);
   /// For a file that the manifest of `run` names.
   void store_file(RunId run, const Hash128& hash, ByteSpan bytes);
 
+  /// Remembers that `runs` exist, until they are deleted.
+  void announce_runs(std::span<const RunId> runs);
   /// Adds tombstones, and removes the runs' manifests and files. It works on a full disk.
   void delete_runs(std::span<const RunId> runs);
 
@@ -50,6 +53,8 @@ class RunFiles {
   std::mutex mutex_;
   /// Absent before the first use.
   std::optional<std::set<RunId>> tombstones_;
+  /// Loaded and written with the tombstones.
+  std::set<RunId> announced_runs_;
   bool has_unwritten_tombstones_ = false;
   /// What this process has stored or verified.
   std::set<std::filesystem::path> verified_paths_;

@@ -34,9 +34,9 @@ void RunKeeper::keep_run(const wire::KeepRequest& request, const Messenger::Resp
   if (!entry.catalog_hash().empty()) keep->hashes.push_back(parse_hash(entry.catalog_hash()));
   scheduler_.run_task(
       Executor::kDisk, [files = files_, keep] { return files->store_manifest(keep->request.manifest()); },
-      [this, keep](const TaskResult<bool>& is_stored) {
-        if (!is_stored.error.empty()) return keep->responder.send_status(is_stored.error);
-        keep->answer.set_is_deleted(!is_stored.value);
+      [this, keep](const TaskResult<wire::Kept>& answer) {
+        if (!answer.error.empty()) return keep->responder.send_status(answer.error);
+        keep->answer = answer.value;
         keep_next_file(keep);
       });
 }
@@ -80,6 +80,8 @@ void RunKeeper::sweep_runs(const wire::SweepRequest& request, const Messenger::R
       Executor::kDisk,
       [&file_system = file_system_, cache_directory = cache_directory_, files = files_, stores = stores_,
        request] {
+        files->announce_runs(
+            {request.announced_runs().data(), static_cast<size_t>(request.announced_runs_size())});
         files->delete_runs({request.deleted_runs().data(), static_cast<size_t>(request.deleted_runs_size())});
         for (const RunId run : request.purged_runs()) stores->remove_run(run);
         wire::Holdings holdings = files->list_holdings(request);

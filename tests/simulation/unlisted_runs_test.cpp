@@ -1,0 +1,201 @@
+// What the nodes know and the metadata store has lost, while some nodes are silent.
+
+#include "protocol/common/messenger.h"
+#include "simulation/run_list_fixture.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr RunId kRun = TestCluster::kRun;
+constexpr RunId kFork = 2;
+
+std::vector<Server*> list_manifest_holders(TestCluster& cluster, RunId run) {
+  std::vector<Server*> holders;
+  for (Server& node : cluster.get_nodes()) {
+    if (node.disk.has_path(fmt::format("/nodes/{}/runs/{:016x}/manifest", node.id, run)))
+      holders.push_back(&node);
+  }
+  return holders;
+}
+
+/// Restarts the cluster with `metadata`, and without `absent_nodes`.
+void restore_metadata(TestCluster& cluster, const std::map<std::string, std::string>& metadata,
+                      const std::vector<Server*>& absent_nodes = {}) {
+  cluster.get_checker().allow_lower_tick_counts();
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  cluster.run_for(2s);
+  cluster.get_system().metadata = metadata;
+  visit_servers(cluster, [&](Server& server) {
+    if (std::ranges::count(absent_nodes, &server) == 0) cluster.start_server(server);
+  });
+  cluster.run_for(10s);
+}
+
+/// Six nodes with a fork whose parent is deleted.
+struct OrphanCluster : TestCluster {
+  OrphanCluster() : TestCluster({6, 6, 1}) {
+    start_run();
+    finish_run();
+    metadata_before_fork = get_system().metadata;
+    submit_run(*fork, fork->make_fork_request(kFork, options, kRun, 100));
+    finish_run(kFork);
+    delete_run(kRun);
+    forget_run(kFork);
+  }
+
+  const std::unique_ptr<ReferenceRun> fork = make_closure_run(reference, 100);
+  std::map<std::string, std::string> metadata_before_fork;
+};
+
+SIMULATION_TEST(UnlistedRunsTest, SharedRecordsStayWhileTheManifestHoldersAreSilent) {
+  for (const bool is_rolled_back : {false, true}) {
+    for (const bool were_holders_seen : {false, true}) {
+      OrphanCluster cluster;
+      const std::vector<Server*> holders = list_manifest_holders(cluster, kFork);
+      ASSERT_EQ(holders.size(), 3);
+      if (!is_rolled_back) cluster.metadata_before_fork.clear();
+      restore_metadata(cluster, cluster.metadata_before_fork,
+                       were_holders_seen ? std::vector<Server*>() : holders);
+      for (Server* const node : holders) cluster.stop_server(*node);
+      cluster.run_for(10s);
+      EXPECT_THROW(open_run(cluster, kFork), UnavailableError);
+      const RunRecovery early_recovery = cluster.recover_runs();
+      EXPECT_THAT(early_recovery.added_runs, IsEmpty());
+      EXPECT_THAT(early_recovery.warnings,
+                  testing::Contains(HasSubstr("no reachable node has its manifest")));
+      cluster.run_for(10s);
+
+      for (Server* const node : holders) cluster.start_server(*node);
+      cluster.run_for(5s);
+      cluster.check_disks(kFork, 2);
+      EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(kFork));
+    }
+  }
+}
+
+SIMULATION_TEST(UnlistedRunsTest, DeletingARunWhoseManifestsAreLostLetsRemovalsContinue) {
+  OrphanCluster cluster;
+  restore_metadata(cluster, {}, list_manifest_holders(cluster, kFork));
+  cluster.recover_runs();
+  ASSERT_TRUE(cluster.has_files(kRun));
+  EXPECT_EQ(cluster.delete_run(kFork), "");
+  cluster.run_until("the records are removed",
+                    [&] { return !cluster.has_files(kRun) && !cluster.has_files(kFork); });
+  EXPECT_EQ(cluster.get_status().unlisted_run_count, 0);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownBeforeANodeHasAnswered) {
+  TestCluster cluster({3, 3, 2});
+  cluster.start_run();
+  cluster.forget_run(kRun);
+  restore_metadata(cluster, {});
+  for (Server& node : cluster.get_nodes()) cluster.stop_server(node, true);
+  cluster.stop_server(*cluster.find_leader());
+  cluster.run_for(10s);
+  EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, NoNodeIsDrainedWhileARunIsUnlisted) {
+  TestCluster cluster({4, 4, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  cluster.forget_run(kRun);
+  restore_metadata(cluster, {});
+  cluster.call_leader([](Coordinator& leader, const Callback<>& callback) {
+    leader.set_draining(NodeId{0}, true, callback);
+  });
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.get_node_status(NodeId{0}).state, NodeState::kDraining);
+  cluster.recover_runs();
+  cluster.run_until("the node is drained",
+                    [&] { return cluster.get_node_status(NodeId{0}).state == NodeState::kDrained; });
+  cluster.stop_server(cluster.get_nodes()[0]);
+  cluster.check_disks(kRun, 2);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ADeletedIdIsRefusedAlthoughItsManifestHoldersAreNew) {
+  for (const bool is_recovered : {false, true}) {
+    TestCluster cluster({3, 3, 1});
+    const auto reference = make_short_run(0);
+    submit_and_wait(cluster, *reference, kRun);
+    cluster.finish_run();
+    cluster.delete_run(kRun);
+    cluster.run_until("the records are removed", [&] { return !cluster.has_files(kRun); });
+    for (const char* host : {"new-0", "new-1", "new-2"}) cluster.add_node(host);
+    restore_metadata(cluster, {});
+    if (is_recovered) cluster.recover_runs();
+    for (const NodeId node : {NodeId{0}, NodeId{1}, NodeId{2}}) {
+      if (is_recovered) cluster.stop_server(cluster.get_nodes()[node]);
+      cluster.call_leader([node](Coordinator& leader, const Callback<>& callback) {
+        leader.set_draining(node, true, callback);
+      });
+    }
+    TestCluster::upload_world(*cluster.find_leader(), *reference);
+    EXPECT_THAT(cluster.submit_request(reference->make_request(kRun, cluster.options)),
+                HasSubstr("was deleted"));
+  }
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ACancellationSurvivesTheRestoreOfAnOlderMetadataStore) {
+  TestCluster cluster({4, 4, 1});
+  cluster.options.ticks_per_second = 5;
+  cluster.start_run();
+  const auto metadata = cluster.get_system().metadata;
+  cluster.run_until_committed(kRun, 50);
+  cluster.call_leader(
+      [](Coordinator& leader, const Callback<>& callback) { leader.cancel_run(kRun, callback); });
+  restore_metadata(cluster, metadata);
+  EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kCancelled);
+  EXPECT_GE(cluster.find_run_status(kRun)->committed_tick_count, 50);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, RecoveredRunsPrecedeLaterSubmissions) {
+  TestCluster cluster({3, 3, 1});
+  const auto reference = make_short_run(0);
+  for (const RunId run : {7, 5}) {
+    submit_and_wait(cluster, *reference, run);
+    cluster.forget_run(run);
+  }
+  restore_metadata(cluster, {});
+  submit_and_wait(cluster, *reference, 6);
+  cluster.recover_runs();
+  const auto has_id = [](RunId run) { return testing::Field(&RunStatus::run, run); };
+  EXPECT_THAT(cluster.get_status().runs, ElementsAre(has_id(7), has_id(5), has_id(6)));
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ARecoveryReplacesAnInferredDefinitionByTheStoredOne) {
+  TestCluster cluster({3, 3, 1});
+  const auto reference = make_short_run(0, 77);
+  submit_and_wait(cluster, *reference, kRun);
+  cluster.finish_run();
+  cluster.forget_run(kRun);
+  // As after a recovery during which the manifest holders were down.
+  auto metadata = cluster.get_system().metadata;
+  auto state = parse_message<wire::ClusterState>(view_as_bytes(metadata.at("state")));
+  state.mutable_runs(0)->set_model_version(0);
+  metadata["state"] = state.SerializeAsString();
+  std::string& key_value = metadata.at(fmt::format("runs/{:016x}", kRun));
+  auto spec = parse_message<wire::RunSpec>(view_as_bytes(key_value));
+  spec.set_definition(
+      serialize_run_definition({.world_hash = reference->get_definition().world_hash, .last_tick = 10}));
+  key_value = spec.SerializeAsString();
+  restore_metadata(cluster, metadata);
+
+  cluster.recover_runs();
+  RunDefinition definition;
+  cluster.call_leader([&](Coordinator& leader, const Callback<>& callback) {
+    leader.open_run(kRun, [&definition, callback](const std::exception_ptr& error, const RunView& view) {
+      definition = view.definition;
+      callback(error);
+    });
+  });
+  EXPECT_EQ(definition, reference->get_definition());
+}
+
+}  // namespace
+}  // namespace throng
