@@ -144,13 +144,15 @@ class EndpointLocator {
 
   /// Empty `exits` means all.
   uint32_t ensure_exit_destination(std::vector<uint32_t> exits) {
+    const uint32_t fallback = exits.empty() ? kNoIndex : ensure_exit_destination({});
     const auto [entry, is_new] = exit_destinations_.try_emplace(exits, endpoints_.destinations.size());
     if (!is_new) return entry->second;
     if (exits.empty()) {
       exits.resize(scenario_.exits.size());
       std::iota(exits.begin(), exits.end(), 0);
     }
-    std::vector<uint32_t>& targets = endpoints_.destinations.emplace_back().targets;
+    std::vector<uint32_t>& targets =
+        endpoints_.destinations.emplace_back(TargetSet{.fallback = fallback}).targets;
     for (const uint32_t exit : exits) {
       for (const StreetPosition& position : list_exit_positions(exit))
         targets.push_back(ensure_position(position, false));

@@ -12,8 +12,9 @@ namespace throng {
 /// The targets of which a vehicle reaches one: the road point nearest to `to`, or those at some exits.
 struct TargetSet {
   std::vector<uint32_t> targets;
-  /// For a `to` in an exit: that exit, and the set that replaces this one while it is closed.
+  /// For a `to` in an exit: that exit.
   uint32_t exit = kNoIndex;
+  /// For a `to` in an exit, and for some exits: the set of all exits.
   uint32_t fallback = kNoIndex;
 };
 

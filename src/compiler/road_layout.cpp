@@ -247,8 +247,14 @@ class LayoutBuilder {
 
   RoadEndpoint make_endpoint(const StreetPosition& position, bool is_origin) {
     const uint32_t node = find_node(position);
-    return node == kNoIndex ? make_street_endpoint(position, is_origin)
-                            : make_node_endpoint(position.point, node, is_origin);
+    if (node == kNoIndex) return make_street_endpoint(position, is_origin);
+    RoadEndpoint endpoint = make_node_endpoint(position.point, node, is_origin);
+    const Street& street = graph_.streets[position.street];
+    const int32_t node_distance_mm =
+        std::min(position.offset_mm, get_path_length_mm(street.center) - position.offset_mm);
+    if (position.exit == kNoIndex && node_distance_mm > nodes_[node].half_width_mm)
+      endpoint.road = street.road;
+    return endpoint;
   }
 
   /// Adds a straight connection if both are in one node.
@@ -273,8 +279,11 @@ class LayoutBuilder {
     for (const StreetPosition& target : endpoints.targets)
       layout_.targets.push_back(make_endpoint(target, false));
     for (size_t flow = 0; flow < endpoints.flow_origins.size(); ++flow) {
-      for (const uint32_t target : endpoints.destinations[endpoints.flow_destinations[flow]].targets)
-        connect_endpoints(endpoints.flow_origins[flow], target);
+      for (uint32_t destination = endpoints.flow_destinations[flow]; destination != kNoIndex;
+           destination = endpoints.destinations[destination].fallback) {
+        for (const uint32_t target : endpoints.destinations[destination].targets)
+          connect_endpoints(endpoints.flow_origins[flow], target);
+      }
     }
   }
 

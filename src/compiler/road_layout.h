@@ -39,6 +39,8 @@ struct TrackPosition {
 struct RoadEndpoint {
   Point3 point;
   std::vector<TrackPosition> positions;
+  /// The road that it is on, if it is in a node but clear of the other roads. No track there has that road.
+  uint32_t road = kNoIndex;
 };
 
 struct RoadLayout {

@@ -33,6 +33,12 @@ struct DraftTurn {
   /// kNoIndex for a turn to a link.
   uint32_t target = kNoIndex;
   bool is_from_wrong_lane = false;
+
+  /// `road` may be kNoIndex.
+  void add_entered_road(uint32_t road) {
+    if (road != kNoIndex && !std::ranges::binary_search(entered_roads, road))
+      entered_roads.insert(std::ranges::lower_bound(entered_roads, road), road);
+  }
 };
 
 /// Lists the fastest path from one vertex to each exit of its junction, and those that avoid closed roads.
@@ -139,6 +145,7 @@ class TurnSearch {
       arrival.target = target;
       arrival.turn.exit = layout_.endpoints.targets[target].exit;
       arrival.turn.carriageway = kNoIndex;
+      if (layout_.targets[target].road != start_road_) arrival.add_entered_road(layout_.targets[target].road);
     }
   }
 
@@ -260,6 +267,7 @@ class ArrayBuilder {
           turns.push_back({turn, {}, {track.road}});
         }
       }
+      for (DraftTurn& turn : turns) turn.add_entered_road(layout_.origins[link - graph_.link_count].road);
     }
     std::ranges::stable_sort(turns, {}, [](const DraftTurn& draft) { return draft.turn.carriageway; });
     return turns;

@@ -148,8 +148,9 @@ struct Destination {
   /// The routes of its flows while everything is open and free of queues, sorted by link.
   uint32_t first_choice = 0;
   uint32_t choice_count = 0;
-  /// For a point in an exit: that exit, and the destination that replaces this one while it is closed.
+  /// For a point in an exit: that exit.
   uint32_t exit = kNoIndex;
+  /// For a point in an exit, and for some exits: the destination of a vehicle that has no route to this one.
   uint32_t fallback = kNoIndex;
 };
 

@@ -40,6 +40,8 @@ class RouteCosts {
   /// longer and do not soon return to the street of `choice`. The fastest is first.
   std::vector<uint32_t> list_alternatives(const RouteChoice& choice, uint64_t max_extra_ms) const;
 
+  bool has_route(uint32_t turn) const { return compute_time_ms(turn) != kNoRouteMs; }
+
   /// The choices on `start_links` and on every link that they lead to, sorted by link. There are no delays.
   std::vector<RouteChoice> list_choices(std::span<const uint32_t> start_links) const;
 

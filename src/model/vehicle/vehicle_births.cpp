@@ -104,14 +104,15 @@ std::optional<Vehicle> place_birth(const Traffic& traffic, const Entity& spawn_p
              : std::nullopt;
 }
 
-/// The turns of the route or, without one, all open turns to links.
-std::vector<uint32_t> list_birth_turns(const Traffic& traffic, const RouteChoice& choice) {
+/// The turns of the route or, without one, the open turns to links from which one can open.
+std::vector<uint32_t> list_birth_turns(const Traffic& traffic, uint16_t cohort, const RouteChoice& choice) {
   std::vector<uint32_t> turns;
   const Link& origin = traffic.get_network().links[choice.link];
   for (uint32_t turn = origin.first_turn; turn < origin.first_turn + origin.turn_count; ++turn) {
     if (choice.turn_mask != 0
             ? choice.contains(turn)
-            : traffic.is_open(turn) && traffic.get_network().turns[turn].to_link != kNoIndex) {
+            : traffic.is_open(turn) && traffic.get_network().turns[turn].to_link != kNoIndex &&
+                  traffic.is_on_open_route(cohort, turn)) {
       turns.push_back(turn);
     }
   }
@@ -169,12 +170,13 @@ uint32_t count_due_vehicles(const Traffic& traffic, const Entity& spawn_point) {
 void prepare_birth(const Traffic& traffic, Entity& entity) {
   const VehicleRules::Tables& tables = traffic.get_tables();
   if (traffic.get_tick() + 2 < tables.population.cohorts[entity.cohort].get_due_tick(entity.progress)) return;
-  const RouteChoice choice = traffic.find_choice({.link = tables.get_flow(entity.cohort).origin_link,
-                                                  .id = get_next_id(traffic, entity),
-                                                  .cohort = entity.cohort});
+  const Vehicle unborn = {.link = tables.get_flow(entity.cohort).origin_link,
+                          .id = get_next_id(traffic, entity),
+                          .cohort = entity.cohort};
+  const RouteChoice choice = traffic.find_choice(unborn);
   const bool has_route = choice.turn_mask != 0;
   entity.flags = (entity.flags & ~(kNoRouteFlag | Entity::kTrappedFlag)) | (has_route ? 0 : kNoRouteFlag);
-  const std::vector<uint32_t> turns = list_birth_turns(traffic, choice);
+  const std::vector<uint32_t> turns = list_birth_turns(traffic, entity.cohort, choice);
   entity.stage = static_cast<uint8_t>(turns.empty() ? VehicleStage::kIdle : VehicleStage::kWaiting);
   const auto try_turn = [&](uint32_t turn) {
     if (!place_birth(traffic, entity, turn, kMaxVehicleStepMm)) return false;
@@ -189,7 +191,7 @@ void prepare_birth(const Traffic& traffic, Entity& entity) {
   // The last of the vehicles that are due gains by any street that is slower by less than its wait.
   const uint64_t wait_ms = has_route ? kBirthWaitMs * count_due_vehicles(traffic, entity) : 0;
   if (wait_ms >= kMinDivertingWaitMs &&
-      std::ranges::any_of(traffic.find_costs(entity.cohort).list_alternatives(choice, wait_ms), try_turn))
+      std::ranges::any_of(traffic.find_costs(unborn).list_alternatives(choice, wait_ms), try_turn))
     return;
   if (std::ranges::all_of(turns,
                           [&](uint32_t turn) { return is_blocked_by_trapped(traffic, turn, has_route); })) {

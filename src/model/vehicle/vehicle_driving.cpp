@@ -175,6 +175,8 @@ class VehicleUpdate {
   /// The vehicle stands. The flag starts at a vehicle that has no turn to take, and spreads backwards.
   bool is_immobile() const {
     if (next_.is_admitted()) return false;
+    const Arrival* arrival = traffic_.find_closed_arrival(next_, vehicle_.offset_mm);
+    if (arrival != nullptr && arrival->offset_mm == vehicle_.offset_mm) return link_.component == kNoIndex;
     if (leader_ != nullptr) return leader_->has_flag(kImmobileFlag);
     if (vehicle_.stage != VehicleStage::kWaiting) return false;
     const auto is_blocked = [&](uint32_t turn) {
@@ -199,6 +201,8 @@ class VehicleUpdate {
       next_.stage = VehicleStage::kIdle;
       from_offset_mm = 0;
       choose_route(traffic_, next_, from_offset_mm);
+      if (const Arrival* arrival = traffic_.find_closed_arrival(next_, from_offset_mm))
+        next_.offset_mm = std::min(next_.offset_mm, arrival->offset_mm);
     }
     if (!next_.is_arriving()) return std::nullopt;
     const Arrival& arrival = *traffic_.find_arrival(next_, from_offset_mm);

@@ -112,14 +112,29 @@ void Traffic::sort_entities() {
   components_ = tables_->router.find_components(closure_state_);
 }
 
-uint32_t Traffic::find_destination(uint16_t cohort) const {
-  const uint32_t index = tables_->get_flow(cohort).destination;
+uint32_t Traffic::find_destination(const Vehicle& vehicle, int32_t from_offset_mm) const {
+  const uint32_t index = tables_->get_flow(vehicle.cohort).destination;
   const Destination& destination = get_network().destinations[index];
-  return closures_.is_exit_open(destination.exit) ? index : destination.fallback;
+  if (destination.fallback == kNoIndex) return index;
+  const bool has_route =
+      closures_.is_exit_open(destination.exit) &&
+      (find_link_arrival(get_network(), index, vehicle.link, from_offset_mm, closures_) != nullptr ||
+       routes_->find_choice(closure_state_, index, vehicle.link, 0).turn_mask != 0);
+  return has_route ? index : destination.fallback;
+}
+
+const Arrival* Traffic::find_closed_arrival(const Vehicle& vehicle, int32_t from_offset_mm) const {
+  if (!vehicle.has_flag(kNoRouteFlag) || vehicle.is_admitted()) return nullptr;
+  // To make way, it also relies on roads that are closed now.
+  const uint32_t component = vehicle.has_flag(kObstructingFlag) ? get_network().links[vehicle.link].component
+                                                                : get_component(vehicle.link);
+  if (component != kNoIndex) return nullptr;
+  return find_link_arrival(get_network(), find_destination(vehicle, from_offset_mm), vehicle.link,
+                           from_offset_mm, {});
 }
 
 RouteChoice Traffic::find_choice(const Vehicle& vehicle) const {
-  const uint32_t destination = find_destination(vehicle.cohort);
+  const uint32_t destination = find_destination(vehicle, vehicle.offset_mm);
   tables_->router.record_use(destination, tick_);
   return routes_->find_choice(closure_state_, destination, vehicle.link,
                               draw_random_bits(tables_->seed, vehicle.id, kDriverPurpose));
@@ -186,6 +201,8 @@ int32_t Traffic::compute_max_step_mm(const Vehicle& vehicle, const Vehicle* lead
     step_mm = std::min(step_mm, compute_following_step_mm(leader->offset_mm - vehicle.offset_mm, *leader));
   }
   if (vehicle.is_admitted()) return std::min(step_mm, compute_junction_step_mm(vehicle, turn_offset_mm));
+  if (const Arrival* arrival = find_closed_arrival(vehicle, vehicle.offset_mm))
+    step_mm = std::min(step_mm, compute_stop_step_mm(arrival->offset_mm - vehicle.offset_mm));
   return vehicle.is_arriving() ? step_mm
                                : std::min(step_mm, compute_stop_line_step_mm(link, -turn_offset_mm));
 }
@@ -291,9 +308,8 @@ uint32_t Traffic::choose_turn(const Vehicle& vehicle) const {
   const bool is_busy = find_members(get_network().turns[turn].junction).size() >= kMinBusyMemberCount;
   const bool is_cutting = is_cutting_into_stream(vehicle, turn);
   if (!is_cutting && (!is_busy || !has_crossing_vehicle(turn))) return turn;
-  for (const uint32_t alternative :
-       find_costs(vehicle.cohort)
-           .list_alternatives(choice, is_cutting ? kMaxCuttingDetourMs : kMaxCrossingDetourMs)) {
+  for (const uint32_t alternative : find_costs(vehicle).list_alternatives(
+           choice, is_cutting ? kMaxCuttingDetourMs : kMaxCrossingDetourMs)) {
     const Turn& other = get_network().turns[alternative];
     const bool is_u_turn = (other.carriageway ^ get_network().links[vehicle.link].carriageway) == 1;
     if (other.bypassed_link == kNoIndex && !is_u_turn && has_room(alternative, 0) &&

@@ -52,14 +52,23 @@ class Traffic {
   /// The turns that `vehicle` may take from its link.
   RouteChoice find_choice(const Vehicle& vehicle) const;
 
-  const RouteCosts& find_costs(uint16_t cohort) const {
-    return routes_->ensure_costs(closure_state_, find_destination(cohort));
+  const RouteCosts& find_costs(const Vehicle& vehicle) const {
+    return routes_->ensure_costs(closure_state_, find_destination(vehicle, vehicle.offset_mm));
   }
+
+  /// Whether `turn` leads to the destination of `cohort` while everything is open.
+  bool is_on_open_route(uint16_t cohort, uint32_t turn) const {
+    return routes_->ensure_costs(0, tables_->get_flow(cohort).destination).has_route(turn);
+  }
+
+  /// For a vehicle without a route, on a link to which it could not return: the first closed exit at or after
+  /// `from_offset_mm`, before which it waits. Otherwise null.
+  const Arrival* find_closed_arrival(const Vehicle& vehicle, int32_t from_offset_mm) const;
 
   /// Where `vehicle` reaches its destination on its link, at or after `from_offset_mm`, or null.
   const Arrival* find_arrival(const Vehicle& vehicle, int32_t from_offset_mm) const {
-    return find_link_arrival(get_network(), find_destination(vehicle.cohort), vehicle.link, from_offset_mm,
-                             closures_);
+    return find_link_arrival(get_network(), find_destination(vehicle, from_offset_mm), vehicle.link,
+                             from_offset_mm, closures_);
   }
 
   /// The strongly connected component of `link` over the open turns.
@@ -117,8 +126,8 @@ class Traffic {
   uint32_t choose_lane(const Vehicle& vehicle, const RouteChoice& choice) const;
   /// Whether `turn` leads from a wrong lane into a stream that has no gap for `vehicle`.
   bool is_cutting_into_stream(const Vehicle& vehicle, uint32_t turn) const;
-  /// The destination of `cohort`, or its fallback.
-  uint32_t find_destination(uint16_t cohort) const;
+  /// The destination of `vehicle`, or its fallback if no route leads there from `from_offset_mm` of its link.
+  uint32_t find_destination(const Vehicle& vehicle, int32_t from_offset_mm) const;
   /// Whether an admitted vehicle has yet to cross `turn` near its start.
   bool has_crossing_vehicle(uint32_t turn) const;
   /// How long vehicles from other links would delay `vehicle` on `turn`.

@@ -44,7 +44,7 @@ TEST(VehicleExits, TheNearestAllowedExitCountsTheVehicles) {
 }
 
 TEST(VehicleExits, VehiclesDivertFromAClosedExit) {
-  for (const std::string_view destination : {"", "exits: [east, west]", "to: [398, 0]"}) {
+  for (const std::string_view destination : {"", "exits: [east, west]", "exits: [east]", "to: [398, 0]"}) {
     EXPECT_THAT(count_exits(make_two_exits(destination, "{time: 0, close: east}")),
                 ElementsAre(Count{kWestExit, 20}))
         << destination;
@@ -67,12 +67,14 @@ TEST(VehicleExits, AnExitRemovesNobodyFromTheTickOfItsClosure) {
 }
 
 TEST(VehicleExits, VehiclesWithoutAnOpenExitAreTrappedUntilOneOpens) {
-  TrafficRun run(make_two_exits("exits: [east]", "{time: 5, close: east}"));
+  TrafficRun run(make_two_exits("exits: [east]", "{time: 0, close: west}, {time: 5, close: east}"));
   run.run_to_end();
   EXPECT_LT(run.get_tick(), 1000);
   EXPECT_EQ(run.get_tally().trapped_count, 20);
-  EXPECT_THAT(count_exits(make_two_exits("exits: [east]", "{time: 5, close: east}, {time: 200, open: east}")),
-              ElementsAre(Count{kEastExit, 20}));
+  EXPECT_THAT(
+      count_exits(make_two_exits("exits: [east]",
+                                 "{time: 0, close: west}, {time: 5, close: east}, {time: 200, open: east}")),
+      ElementsAre(Count{kEastExit, 20}));
 }
 
 TEST(VehicleExits, AnExitOnAnotherLevelRemovesNobody) {
