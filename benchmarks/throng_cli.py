@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -114,6 +115,7 @@ class LocalCluster:
         self.directory = directory
         self.url = url
         self.restarted_processes: list[subprocess.Popen[bytes]] = []
+        self.port_reservations: dict[int, socket.socket] = {}
 
     def get_status(self) -> Json:
         status: Json = json.loads(run_throng("cluster", "status", "--dir", self.directory, "--json"))
@@ -170,6 +172,21 @@ class LocalCluster:
         for process in processes:
             os.kill(process["pid"], signal.SIGKILL)
         wait_until(lambda: not any(is_running(process["pid"]) for process in processes))
+        self.reserve_ports()
+
+    def reserve_ports(self) -> None:
+        """Keeps other clusters from choosing the ports of killed coordinators, which can still bind them."""
+        config_path = self.directory / "cluster.json"
+        ports = json.loads(config_path.read_text())["ports"] if config_path.exists() else []
+        for port in set(ports) - self.port_reservations.keys():
+            reservation = socket.socket()
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            try:
+                reservation.bind(("127.0.0.1", port))
+                self.port_reservations[port] = reservation
+            except OSError:
+                # Its coordinator is running.
+                reservation.close()
 
     def restart_processes(self, processes: list[Json]) -> None:
         for process in processes:
@@ -186,6 +203,8 @@ def start_cluster(directory: Path, *options: object) -> Iterator[LocalCluster]:
         for process in cluster.restarted_processes:
             process.kill()
             process.wait()
+        for reservation in cluster.port_reservations.values():
+            reservation.close()
         run_throng("cluster", "down", "--dir", directory)
 
 

@@ -1,7 +1,11 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <unistd.h>
+
+#include <csignal>
 #include <cstdio>
+#include <cstring>
 #include <map>
 
 #include "base/error.h"
@@ -25,7 +29,21 @@ int report_error(const std::exception& error, int exit_status) {
   return exit_status;
 }
 
+/// Async-signal-safe. A log would otherwise not tell a crash from a kill.
+void report_crash(int signal) {
+  for (const char* text : {"[critical] ended by SIG", ::sigabbrev_np(signal), "\n"})
+    std::ignore = ::write(STDERR_FILENO, text, std::strlen(text));
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
 int run_command(int argument_count, char** arguments) {
+  for (const int signal : {SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV}) {
+    // A sanitizer's handler gives a better report.
+    struct sigaction action{};
+    if (::sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_DFL)
+      std::signal(signal, report_crash);
+  }
   spdlog::set_default_logger(spdlog::stderr_color_mt("throng"));
   CLI::App app("Throng: reproducible evacuation simulation on a cluster", "throng");
   app.set_version_flag("--version",

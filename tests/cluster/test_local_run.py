@@ -56,7 +56,8 @@ class BackgroundRun:
 
 
 @contextlib.contextmanager
-def start_run(*arguments, rate=60):
+def start_run(*arguments, rate=15):
+    """The run must not finish before the test has acted on it, which takes seconds on a loaded machine."""
     command = make_command("run", *arguments, "--rate", rate, *SMALL_REGIONS)
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         try:
@@ -155,6 +156,15 @@ def test_running_or_finished_run_is_never_overwritten(scenario, reference_digest
     assert run_throng("digest", output) == reference_digests
 
 
+def test_a_crash_is_logged_although_the_run_survives_it(scenario, output, find_crashes):
+    with start_run(scenario, "--output", output) as run:
+        run.wait_for_digests(1)
+        os.kill(run.find_children("coordinator")[0], signal.SIGABRT)
+        run.wait_for_log_line("restarting: coordinator")
+        run.wait_for_digests(30)
+    assert [crash.rpartition(": ")[2] for crash in find_crashes()] == ["[critical] ended by SIGABRT"]
+
+
 def test_nodes_load_no_gis_library(scenario, output):
     with start_run(scenario, "--output", output) as run:
         run.wait_for_digests(1)
@@ -186,8 +196,7 @@ def test_run_halts_on_a_full_disk_and_continues(scenario, reference_digests, tmp
     if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300M", "tmpfs", tmp_path]).returncode != 0:
         pytest.skip("mounting a small file system requires root")
     try:
-        # The run must not finish before the disk is full, which takes seconds on a loaded machine.
-        with start_run(scenario, "--output", tmp_path / "run", rate=15) as run:
+        with start_run(scenario, "--output", tmp_path / "run") as run:
             run.wait_for_digests(30)
             with pytest.raises(OSError, match="No space"):
                 (tmp_path / "filler").write_bytes(bytes(300 << 20))

@@ -34,6 +34,11 @@ SHORT_SCHEDULES = {
     "files_in_use": ["flipped_bits_in_use", "damaged_coordinator_disks", "flipped_bits_in_use"],
     "replacement": ["metadata_outage", "drain", "added_node", "rolling_replacement"],
 }
+PARTITION_SCHEDULES = {
+    "nodes": ["node_partition", "one_way_partition", "dead_link"],
+    "leader": ["leader_partition", "half_partition"],
+}
+LONG_TIMEOUT_S = 7200
 # Beyond the second checkpoint.
 CONCURRENT_LAST_TICK = 600
 CONCURRENT_SCHEDULES = {
@@ -137,6 +142,13 @@ def test_concurrent_runs(tmp_path, schedule):
     check_concurrent_runs(tmp_path, 1, CONCURRENT_SCHEDULES[schedule])
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="creating network namespaces needs root")
+@pytest.mark.parametrize("schedule", PARTITION_SCHEDULES)
+def test_partitions(tmp_path, schedule):
+    check_cluster_faults(tmp_path, 1, PARTITION_SCHEDULES[schedule], PartitionInjector)
+
+
+@pytest.mark.timeout(LONG_TIMEOUT_S)
 @pytest.mark.parametrize("check", [check_cluster_faults, check_concurrent_runs], ids=["city", "concurrent"])
 @pytest.mark.parametrize("injector_type", [FaultInjector, PartitionInjector], ids=["processes", "partitions"])
 @pytest.mark.parametrize("seed", LONG_SEEDS)
