@@ -34,6 +34,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, RunId run)
       {"fill_all_disks", &FaultInjector::fill_all_disks},
       {"fill_coordinator_disk", &FaultInjector::fill_coordinator_disk},
       {"remove_live_files", &FaultInjector::remove_live_files},
+      {"truncate_live_files", &FaultInjector::truncate_live_files},
+      {"fail_disk", &FaultInjector::fail_disk},
       {"kill_copy_target", &FaultInjector::kill_copy_target},
       {"clear_caches", &FaultInjector::clear_caches},
       {"empty_disk", &FaultInjector::empty_disk},
@@ -251,6 +253,23 @@ void FaultInjector::remove_live_files() {
   std::erase_if(draw_node().disk.files, [&](const auto&) { return random_.draw_percent(percent); });
 }
 
+void FaultInjector::truncate_live_files() {
+  cluster_.has_damaged_disks = true;
+  draw_node().disk.truncate_file(random_);
+}
+
+void FaultInjector::fail_disk() {
+  SimulatedDisk& disk = draw_node().disk;
+  disk.has_read_errors = random_.draw_percent(40);
+  disk.write_error = disk.has_read_errors || random_.draw_percent(50) ? std::errc::io_error
+                                                                      : std::errc::read_only_file_system;
+  cluster_.has_damaged_disks |= disk.has_read_errors;
+  schedule_undo(20s, [&disk] {
+    disk.write_error.reset();
+    disk.has_read_errors = false;
+  });
+}
+
 void FaultInjector::kill_copy_target() {
   // The repair of the disk needs copies.
   if (!std::exchange(kills_copy_target_, true)) empty_disk();
@@ -269,7 +288,9 @@ void FaultInjector::schedule_target_kill(const Address& address) {
 
 void FaultInjector::clear_caches() {
   for (std::deque<Server>* servers : {&cluster_.get_nodes(), &cluster_.get_coordinators()}) {
-    for (Server& server : *servers) server.disk.remove_path("/worlds");
+    for (Server& server : *servers) {
+      if (!server.disk.write_error) server.disk.remove_path("/worlds");
+    }
   }
 }
 

@@ -56,6 +56,9 @@ class FaultInjector {
   void fill_coordinator_disk();
   void empty_disk();
   void remove_live_files();
+  void truncate_live_files();
+  /// EIO on all operations or on writes, or EROFS.
+  void fail_disk();
   void clear_caches();
   void kill_copy_target();
   void restore_old_disk();

@@ -16,6 +16,7 @@ class SimulatedDisk::Appender final : public AppendFile {
   Appender(SimulatedDisk& disk, std::string path) : disk_(disk), path_(std::move(path)) {}
 
   void append_bytes(ByteSpan bytes) override {
+    disk_.check_writable(path_);
     // Writes to an unlinked file succeed.
     if (!disk_.files.contains(path_)) return;
     throng::append_bytes(disk_.get_file(path_).bytes, disk_.is_full ? bytes.first(bytes.size() / 2) : bytes);
@@ -24,6 +25,7 @@ class SimulatedDisk::Appender final : public AppendFile {
   }
 
   void sync_file() override {
+    disk_.check_writable(path_);
     if (disk_.drops_syncs || !disk_.files.contains(path_)) return;
     File& file = disk_.get_file(path_);
     file.synced_size = file.bytes.size();
@@ -51,6 +53,14 @@ class SimulatedDisk::Reader final : public ReadFile {
   const File& file_;
 };
 
+void SimulatedDisk::check_writable(const std::string& path) const {
+  if (write_error) throw_disk_error(*write_error, path);
+}
+
+void SimulatedDisk::check_readable(const std::string& path) const {
+  if (has_read_errors) throw_disk_error(std::errc::io_error, path);
+}
+
 SimulatedDisk::File& SimulatedDisk::get_file(const std::string& path) {
   const auto entry = files.find(path);
   if (entry == files.end()) throw_disk_error(std::errc::no_such_file_or_directory, path);
@@ -58,25 +68,30 @@ SimulatedDisk::File& SimulatedDisk::get_file(const std::string& path) {
 }
 
 std::unique_ptr<AppendFile> SimulatedDisk::create_file(const std::filesystem::path& path) {
+  check_writable(path);
   if (!files.try_emplace(path).second) throw_disk_error(std::errc::file_exists, path);
   return std::make_unique<Appender>(*this, path);
 }
 
 void SimulatedDisk::replace_file(const std::filesystem::path& path, ByteSpan bytes) {
+  check_writable(path);
   if (is_full) throw_disk_error(std::errc::no_space_on_device, path);
   files[path] = {{bytes.begin(), bytes.end()}, bytes.size()};
 }
 
 void SimulatedDisk::sync_file(const std::filesystem::path& path) {
+  check_readable(path);
   File& file = get_file(path);
   if (!drops_syncs) file.synced_size = file.bytes.size();
 }
 
 std::unique_ptr<ReadFile> SimulatedDisk::open_file(const std::filesystem::path& path) {
+  check_readable(path);
   return std::make_unique<Reader>(get_file(path));
 }
 
 MappedBytes SimulatedDisk::map_file(const std::filesystem::path& path) {
+  check_readable(path);
   if (shared_files.contains(path)) return shared_files.at(path);
   const Bytes& bytes = get_file(path).bytes;
   constexpr std::align_val_t kPageAlignment{4096};
@@ -91,6 +106,7 @@ bool SimulatedDisk::has_path(const std::filesystem::path& path) {
 }
 
 std::vector<std::string> SimulatedDisk::list_directory(const std::filesystem::path& directory) {
+  check_readable(directory);
   const std::string prefix = directory.string() + "/";
   std::set<std::string> names;
   for (auto entry = files.lower_bound(prefix); entry != files.end() && entry->first.starts_with(prefix);
@@ -101,6 +117,7 @@ std::vector<std::string> SimulatedDisk::list_directory(const std::filesystem::pa
 }
 
 void SimulatedDisk::remove_path(const std::filesystem::path& path) {
+  check_writable(path);
   std::erase_if(files,
                 [&](const auto& entry) { return (entry.first + "/").starts_with(path.string() + "/"); });
 }

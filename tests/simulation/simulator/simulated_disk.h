@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "simulation/simulator/event_queue.h"
 
@@ -25,7 +26,8 @@ class SimulatedDisk final : public FileSystem {
   bool has_path(const std::filesystem::path& path) override;
   std::vector<std::string> list_directory(const std::filesystem::path& directory) override;
   void remove_path(const std::filesystem::path& path) override;
-  uint64_t get_available_bytes(const std::filesystem::path&) override {
+  uint64_t get_available_bytes(const std::filesystem::path& directory) override {
+    check_writable(directory);
     return is_full ? 0 : uint64_t{1} << 40;
   }
 
@@ -40,6 +42,10 @@ class SimulatedDisk final : public FileSystem {
   std::map<std::string, MappedBytes> shared_files;
   /// Appends are cut short and fail.
   bool is_full = false;
+  /// If present, every change of the disk fails with it, as EIO or EROFS do.
+  std::optional<std::errc> write_error;
+  /// Files cannot be opened or listed, although their sizes are known.
+  bool has_read_errors = false;
   /// The process is about to die, so that a sync does not happen.
   bool drops_syncs = false;
   /// Receives the appended bytes that each sync makes durable.
@@ -48,6 +54,8 @@ class SimulatedDisk final : public FileSystem {
  private:
   class Appender;
   class Reader;
+  void check_writable(const std::string& path) const;
+  void check_readable(const std::string& path) const;
   File& get_file(const std::string& path);
   File* draw_file(Random& random);
 };
