@@ -198,11 +198,11 @@ RunStatus RunQueue::describe_run(const wire::RunEntry& entry) const {
 
 NodeState RunQueue::get_node_state(const Member& member, bool is_replicated) const {
   if (!member.is_reachable) return NodeState::kUnreachable;
+  const bool is_needed = needed_draining_nodes_.contains(member.id) || run_scheduler_.needs_node(member.id);
+  if (member.is_draining && is_replicated && !is_needed) return NodeState::kDrained;
   if (!member.disk_error.empty()) return NodeState::kDiskFull;
   if (member.quarantine_end) return NodeState::kQuarantined;
-  if (!member.is_draining) return NodeState::kLive;
-  const bool is_needed = needed_draining_nodes_.contains(member.id) || run_scheduler_.needs_node(member.id);
-  return is_replicated && !is_needed ? NodeState::kDrained : NodeState::kDraining;
+  return member.is_draining ? NodeState::kDraining : NodeState::kLive;
 }
 
 void RunQueue::describe_cluster(ClusterStatus& status) const {
