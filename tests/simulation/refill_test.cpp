@@ -52,5 +52,28 @@ SIMULATION_TEST(RefillTest, RefillsRetainedAndRecentTicksUnderRetention) {
   }
 }
 
+SIMULATION_TEST(RefillTest, RecomputedTicksOfAFinishedRunAreThinnedAgain) {
+  const auto reference = make_long_run();
+  TestCluster cluster({2, 2, 1});
+  cluster.has_damaged_disks = true;
+  cluster.options.retained_tick_count = 25;
+  cluster.submit_run(*reference, reference->make_request(kRun, cluster.options));
+  cluster.finish_run();
+  const auto count_state_bytes = [&] {
+    cluster.run_for(5s);
+    size_t count = 0;
+    for (const auto& [path, file] : cluster.get_nodes()[0].disk.files)
+      count += path.find("/state-") == std::string::npos ? 0 : file.bytes.size();
+    return count;
+  };
+  const size_t byte_count = count_state_bytes();
+  for (Server& node : cluster.get_nodes())
+    std::erase_if(node.disk.files,
+                  [](const auto& entry) { return entry.first.find("/retained-") != std::string::npos; });
+  cluster.run_for(5s);
+  cluster.finish_run();
+  EXPECT_LT(count_state_bytes(), 3 * byte_count);
+}
+
 }  // namespace
 }  // namespace throng

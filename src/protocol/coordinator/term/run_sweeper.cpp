@@ -261,7 +261,8 @@ void RunSweeper::thin_runs() {
   std::erase_if(thin_requests_, [this](const auto& entry) { return !archives_.contains(entry.first); });
   for (auto& [run, request] : requests) {
     request.set_run(run);
-    const std::pair sent(serialize_message(request), node_client_.get_membership().get_version());
+    const std::tuple sent(serialize_message(request), node_client_.get_membership().get_version(),
+                          archives_.at(run)->get_repairer().get_audit_number());
     if (std::exchange(thin_requests_[run], sent) == sent) continue;
     wire::Envelope envelope;
     *envelope.mutable_thin_request() = std::move(request);

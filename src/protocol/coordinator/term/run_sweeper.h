@@ -73,8 +73,9 @@ class RunSweeper {
   std::map<NodeId, NodeSweep> nodes_;
   std::map<RunId, KeyState> keys_;
   std::map<RunId, uint64_t> unlisted_runs_;
-  /// The last ThinRequest of each run, and the version of the membership that received it.
-  std::map<RunId, std::pair<Bytes, uint64_t>> thin_requests_;
+  /// The last ThinRequest of each run, the version of the membership that received it, and the run's audit
+  /// number then. An audit follows each recomputation, which may have stored thinned ticks again.
+  std::map<RunId, std::tuple<Bytes, uint64_t, uint64_t>> thin_requests_;
   /// The checksum of the inputs of the last sweep; absent when another is due.
   std::optional<uint64_t> input_checksum_;
   Throttle sweeps_;
