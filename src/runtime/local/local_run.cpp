@@ -219,6 +219,9 @@ void run_local_cluster(const fs::path& run_directory, const LocalRunOptions& req
       progress.is_finished && !needs_repair(directory, manifest)) {
     spdlog::info("the run is already finished, at tick {}", progress.committed_tick_count - 1);
     const TransientFiles stale_files(directory);
+    // The previous process may have been killed after the last commit.
+    if (!fs::exists(get_finished_marker_path(directory)))
+      get_system_file_system().replace_file(get_finished_marker_path(directory), {});
     return;
   }
   if (manifest.is_reference) {
