@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/file_descriptor.h"
 #include "base/stop_signals.h"
@@ -100,7 +101,8 @@ class SystemFileSystem final : public FileSystem {
  public:
   std::unique_ptr<AppendFile> create_file(const fs::path& path) override {
     create_parent_directories(fs::absolute(path));
-    return std::make_unique<SystemAppendFile>(fs::absolute(path), O_EXCL);
+    // Without O_APPEND, a write after a truncation would restore the size, and leave a hole.
+    return std::make_unique<SystemAppendFile>(fs::absolute(path), O_EXCL | O_APPEND);
   }
 
   void replace_file(const fs::path& path, ByteSpan bytes) override {
@@ -159,6 +161,19 @@ class SystemFileSystem final : public FileSystem {
 };
 
 }  // namespace
+
+bool is_disk_failure(const std::system_error& error) {
+  constexpr std::array kOtherCodes = {ENOSPC, EDQUOT, EFBIG, ENOENT, EEXIST, EMFILE, ENFILE, ENOMEM, EINTR};
+  return std::ranges::count(kOtherCodes, error.code().value()) == 0;
+}
+
+bool FileSystem::has_readable_file(const fs::path& path, uint64_t min_size) {
+  try {
+    return !open_file(path)->read_range(min_size - 1, 1).empty();
+  } catch (const std::system_error& error) {
+    return !is_disk_failure(error) && error.code() != std::errc::no_such_file_or_directory;
+  }
+}
 
 void link_file(const fs::path& source, const fs::path& target) {
   create_parent_directories(fs::absolute(target));

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <system_error>
 #include <vector>
 
 #include "base/bytes.h"
@@ -56,7 +57,14 @@ class FileSystem {
   Bytes read_file(const std::filesystem::path& path) {
     return open_file(path)->read_range(0, get_file_size(path));
   }
+
+  /// False if `path` is missing, has fewer than `min_size` bytes, or is on a failed disk. It reads a byte,
+  /// because the kernel's caches answer for the size. It does not throw, and `min_size` is positive.
+  bool has_readable_file(const std::filesystem::path& path, uint64_t min_size);
 };
+
+/// Whether `error` shows that a disk is broken or read-only, as opposed to full, or that a file is missing.
+bool is_disk_failure(const std::system_error& error);
 
 /// Durably creates `target` and its missing parent directories, as a hard link to `source`, or as a copy
 /// where the file systems allow no link.

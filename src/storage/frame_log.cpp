@@ -70,8 +70,7 @@ std::filesystem::path FrameLog::get_segment_path(uint32_t segment) const {
 }
 
 bool FrameLog::has_segment(uint32_t segment, uint64_t min_size) const {
-  const std::filesystem::path path = get_segment_path(segment);
-  return file_system_.has_path(path) && file_system_.get_file_size(path) >= min_size;
+  return file_system_.has_readable_file(get_segment_path(segment), min_size);
 }
 
 std::unique_lock<std::mutex> FrameLog::lock_index() {
@@ -196,6 +195,8 @@ void FrameLog::sync_frames() {
     file_->sync_file();
     // Writes to a file that was unlinked succeed.
     if (!has_segment(last_segment_, file_size_)) {
+      // Appends may have restored the synced size.
+      has_lost_frames_ = true;
       throw std::system_error(std::make_error_code(std::errc::no_such_file_or_directory),
                               get_segment_path(last_segment_).string() + " was removed or truncated");
     }
@@ -210,6 +211,7 @@ void FrameLog::close_segment() {
 }
 
 bool FrameLog::has_all_segments() {
+  if (has_lost_frames_) return false;
   // Indexing holds the lock for long, and an index that is being built is current.
   std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return true;

@@ -42,7 +42,8 @@ class FrameLog {
   /// appending thread.
   void remove_segments(Tick tick_count, std::span<const TickRange> kept_ranges);
 
-  /// Whether no indexed segment has been removed or truncated from outside. For the appending thread.
+  /// Whether no indexed segment has been removed or truncated from outside, or is unreadable. For the
+  /// appending thread.
   bool has_all_segments();
 
   void append_index(Bytes& output);
@@ -113,6 +114,7 @@ class FrameLog {
   std::unique_ptr<AppendFile> file_;
   uint64_t file_size_ = 0;
   uint64_t synced_size_ = 0;
+  bool has_lost_frames_ = false;
 };
 
 }  // namespace throng

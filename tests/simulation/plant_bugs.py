@@ -129,13 +129,13 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     ),
     "scrub_ignores_damage": (
         "protocol/node/store/record_scrubber.cpp",
-        [("if (missing_records.empty()) return;", "return;")],
+        [("if (missing_records.empty()) return 0;", "return 0;")],
     ),
     "repair_to_the_same_host": (
         "protocol/coordinator/archive/record_catalog.cpp",
         [
-            ("if (host && *host != entry->second) return;", "if (host) return;"),
-            ("target.host != host &&", ""),
+            ("list_hosts(holders, nodes).size();", "holders.size();"),
+            ("!hosts.contains(target.host) &&", ""),
         ],
     ),
     "submission_confirmed_before_its_copies": (
@@ -160,7 +160,7 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     ),
     "unsynced_records_are_listed": (
         "protocol/node/store/record_stores.cpp",
-        [("file_system.sync_file(directory / name);", "")],
+        [("file_system_.sync_file(directory / name);", "")],
     ),
     "checkpoint_without_a_third_host": (
         "protocol/coordinator/execution/checkpointer.cpp",

@@ -44,11 +44,14 @@ SharedFile cache_bytes(FileSystem& file_system, const fs::path& directory, const
   return std::make_shared<MappedBytes>(MappedBytes{*bytes, bytes});
 }
 
+uint64_t get_chunk_size(uint64_t file_size) {
+  return std::clamp(file_size / kChunkCount + 1, kMinChunkSize, kMaxChunkSize);
+}
+
 /// `bytes` is the start of a file of `file_size`.
 Bytes copy_chunk(ByteSpan bytes, uint64_t file_size, uint64_t offset) {
-  const uint64_t chunk_size = std::clamp(file_size / kChunkCount + 1, kMinChunkSize, kMaxChunkSize);
   const ByteSpan rest = bytes.subspan(std::min(offset, bytes.size()));
-  const ByteSpan chunk = rest.first(std::min(chunk_size, rest.size()));
+  const ByteSpan chunk = rest.first(std::min(get_chunk_size(file_size), rest.size()));
   return {chunk.begin(), chunk.end()};
 }
 
@@ -230,14 +233,18 @@ void FileCache::serve_chunk(const wire::Envelope& request) {
   scheduler_.run_task(
       Executor::kRead,
       [&file_system = file_system_, directories = directories_, hash, open_file = find_open_file(hash),
-       offset] {
-        MappedBytes file = open_file ? *open_file : MappedBytes();
-        for (auto directory = directories.rbegin(); directory != directories.rend() && file.bytes.empty();
-             ++directory) {
-          if (const fs::path path = get_cached_world_path(*directory, hash); file_system.has_path(path))
-            file = file_system.map_file(path);
+       offset]() -> std::pair<uint64_t, Bytes> {
+        if (open_file)
+          return {open_file->bytes.size(), copy_chunk(open_file->bytes, open_file->bytes.size(), offset)};
+        for (auto directory = directories.rbegin(); directory != directories.rend(); ++directory) {
+          const fs::path path = get_cached_world_path(*directory, hash);
+          // A truncation or an I/O error under a mapping would end the process.
+          if (const uint64_t size = file_system.has_path(path) ? file_system.get_file_size(path) : 0;
+              size > 0)
+            return {size,
+                    file_system.open_file(path)->read_range(std::min(offset, size), get_chunk_size(size))};
         }
-        return std::pair(file.bytes.size(), copy_chunk(file.bytes, file.bytes.size(), offset));
+        return {};
       },
       [responder](auto& result) {
         if (!result.error.empty()) return responder.send_status(result.error);

@@ -1,6 +1,7 @@
 #include "runtime/local/copy_audit.h"
 
 #include "protocol/coordinator/archive/record_catalog.h"
+#include "protocol/node/store/record_scrubber.h"
 #include "storage/run_directory.h"
 #include "storage/segment_store.h"
 
@@ -19,6 +20,7 @@ uint64_t count_missing_copies(const std::filesystem::path& run_directory) {
     const auto open_store = [&](uint64_t run) {
       SegmentStore store(file_system, get_segment_directory(get_nodes_directory(run_directory) / name, run),
                          run);
+      verify_records(store);
       std::ranges::copy(store.list_spans(), std::back_inserter(inventories[node]));
       return store;
     };

@@ -17,6 +17,8 @@ struct InventoryScan {
   Generation max_generation{};
   /// The incarnation of each node that answered.
   std::map<NodeId, int64_t> incarnations;
+  /// The nodes whose records do not count as copies.
+  std::set<NodeId> failed_disk_nodes;
   /// Every node that was asked has answered.
   bool is_complete = true;
 };

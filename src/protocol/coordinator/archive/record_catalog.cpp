@@ -1,6 +1,7 @@
 #include "protocol/coordinator/archive/record_catalog.h"
 
 #include <algorithm>
+#include <set>
 #include "storage/holder_order.h"
 
 namespace throng {
@@ -29,26 +30,44 @@ void merge_ranges(std::vector<Range>& ranges, GetKey get_key) {
   ranges = std::move(merged);
 }
 
-/// Audits `span`, all of whose records are on exactly the nodes `holders`.
-void audit_span(const RecordSpan& span, std::span<const NodeId> holders, const AuditNodes& nodes,
-                Audit& audit) {
-  std::optional<std::string_view> host;
+/// The hosts of those of `holders` whose copies count.
+std::set<std::string_view> list_hosts(std::span<const NodeId> holders, const AuditNodes& nodes) {
+  std::set<std::string_view> hosts;
   for (const NodeId holder : holders) {
-    const auto entry = nodes.hosts.find(holder);
-    if (entry == nodes.hosts.end()) continue;
-    if (host && *host != entry->second) return;
-    host = entry->second;
+    if (const auto entry = nodes.hosts.find(holder); entry != nodes.hosts.end()) hosts.insert(entry->second);
   }
-  audit.under_replicated_count += span.last_tick - span.first_tick + 1;
-  if (holders.empty()) return audit.lost_ticks.push_back({span.first_tick, span.last_tick});
+  return hosts;
+}
+
+/// Has one of `holders` copy `span` to a further host. Returns false if no target is on one.
+bool add_transfer(const RecordSpan& span, std::span<const NodeId> holders, const AuditNodes& nodes,
+                  Audit& audit) {
+  const std::set<std::string_view> hosts = list_hosts(holders, nodes);
   const NodeId source = holders[nodes.seed % holders.size()];
   for (size_t offset = 0; offset < nodes.targets.size(); ++offset) {
     const PlannerNode& target =
         nodes.targets[(mix_bits(nodes.seed + source) % nodes.targets.size() + offset) % nodes.targets.size()];
-    if (target.host != host && std::ranges::count(holders, target.id) == 0) {
-      return audit.transfers[{source, target.id}].push_back(span);
+    if (!hosts.contains(target.host) && std::ranges::count(holders, target.id) == 0) {
+      audit.transfers[{source, target.id}].push_back(span);
+      return true;
     }
   }
+  return false;
+}
+
+/// Audits `span`, all of whose records are on exactly the nodes `holders`.
+void audit_span(const RecordSpan& span, std::span<const NodeId> holders, const AuditNodes& nodes,
+                Audit& audit) {
+  if (const size_t host_count = list_hosts(holders, nodes).size(); host_count >= 2) {
+    const Tick tick = nodes.checkpoint_tick;
+    if (host_count == 2 && span.first_tick <= tick && tick <= span.last_tick &&
+        add_transfer({span.generation, span.region, tick, tick}, holders, nodes, audit))
+      ++audit.under_replicated_count;
+    return;
+  }
+  audit.under_replicated_count += span.last_tick - span.first_tick + 1;
+  if (holders.empty()) return audit.lost_ticks.push_back({span.first_tick, span.last_tick});
+  add_transfer(span, holders, nodes, audit);
 }
 
 }  // namespace

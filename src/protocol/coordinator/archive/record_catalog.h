@@ -54,6 +54,8 @@ struct AuditNodes {
   std::vector<PlannerNode> targets;
   /// Varies the choice of targets.
   uint64_t seed = 0;
+  /// The records of this tick need a third host, if a target is on one.
+  Tick checkpoint_tick = kNoTick;
 };
 
 struct Audit {
@@ -61,7 +63,7 @@ struct Audit {
   Retention retention;
   /// The ticks in which some region has no copy: ascending, and neither overlapping nor adjacent.
   std::vector<TickRange> lost_ticks;
-  /// Records that are not on two hosts.
+  /// Records that are not on two hosts, or lack a checkpoint's third copy.
   uint64_t under_replicated_count = 0;
   /// What each source should copy to each target.
   std::map<std::pair<NodeId, NodeId>, std::vector<RecordSpan>> transfers;

@@ -20,6 +20,7 @@ Repairer::Repairer(Environment& environment, const NodeClient& node_client, wire
       request_(std::move(request)),
       committer_(committer),
       catalog_(std::move(catalog)),
+      checkpoint_membership_version_(node_client.get_membership().get_version()),
       scheduler_(environment) {
   if (committer.get_durable_tick_count() > 0) request_audit();
 }
@@ -31,6 +32,13 @@ void Repairer::request_audit() {
 uint64_t Repairer::request_prompt_audit() {
   schedule_round(0s);
   return audit_number_ + (is_auditing_ ? 2 : 1);
+}
+
+void Repairer::set_checkpoint_tick(Tick tick) {
+  checkpoint_tick_ = tick;
+  // Its copies may have been made on nodes that have left since.
+  const uint64_t version = node_client_.get_membership().get_version();
+  if (std::exchange(checkpoint_membership_version_, version) != version) request_audit();
 }
 
 void Repairer::schedule_round(Duration delay) {
@@ -51,18 +59,20 @@ void Repairer::start_round_if_due() {
   // The records of these ticks were durable before any node lists its inventory.
   const Tick tick_count = committer_.get_durable_tick_count();
   scan_nodes(node_client_, scheduler_, request_, nullptr,
-             [this, tick_count](TaskResult<InventoryScan>& scan) {
+             [this, tick_count, checkpoint_tick = checkpoint_tick_](TaskResult<InventoryScan>& scan) {
                if (scan.value.catalog) catalog_ = scan.value.catalog;
                if (!scan.error.empty() || !scan.value.is_complete) request_audit();
-               audit_catalog(tick_count);
+               audit_catalog(tick_count, checkpoint_tick, scan.value.failed_disk_nodes);
              });
 }
 
-void Repairer::audit_catalog(Tick tick_count) {
+void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick,
+                             const std::set<NodeId>& failed_disk_nodes) {
   AuditNodes nodes{{}, node_client_.get_membership().list_placement_nodes(), environment_.generate_random()};
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
-    if (!member.is_draining) nodes.hosts[id] = member.host;
+    if (!member.is_draining && !failed_disk_nodes.contains(id)) nodes.hosts[id] = member.host;
   }
+  if (!committer_.get_history().is_finished()) nodes.checkpoint_tick = checkpoint_tick;
   scheduler_.run_task(
       Executor::kRead,
       [history = committer_.get_shared_history(), tick_count,

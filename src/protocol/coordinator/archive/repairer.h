@@ -18,6 +18,9 @@ class Repairer {
   /// Schedules a round without delay, and returns the number of its audit.
   uint64_t request_prompt_audit();
 
+  /// Repair keeps the last complete checkpoint on three hosts, until the run is finished.
+  void set_checkpoint_tick(Tick tick);
+
   /// Whether the audit reflects all requests so far.
   bool is_current() const { return !round_time_ && !is_auditing_; }
   const Audit& get_audit() const { return audit_; }
@@ -32,7 +35,7 @@ class Repairer {
  private:
   void schedule_round(Duration delay);
   void start_round_if_due();
-  void audit_catalog(Tick tick_count);
+  void audit_catalog(Tick tick_count, Tick checkpoint_tick, const std::set<NodeId>& failed_disk_nodes);
   /// Schedules a round once ticks are recomputed, unless another audit than `audit_number` has completed.
   void watch_recomputation(uint64_t audit_number);
   void start_transfers();
@@ -42,6 +45,8 @@ class Repairer {
   const wire::InventoryRequest request_;
   const Committer& committer_;
   std::shared_ptr<const RecordCatalog> catalog_;
+  Tick checkpoint_tick_ = kNoTick;
+  uint64_t checkpoint_membership_version_;
   Audit audit_;
   uint64_t audit_number_ = 0;
   /// Committer::get_recomputed_batch_count at the start of the last round.

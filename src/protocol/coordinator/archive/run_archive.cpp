@@ -192,6 +192,7 @@ void RunArchive::finish_loading() {
                     if (ManifestReplicator* const replicator = source_.find_replicator())
                       replicator->scrub_copies(node);
                   });
+  start_initial_scrubs();
   search_for_unknown_batches();
   for (const auto& callback : std::exchange(load_callbacks_, {})) callback();
 }
@@ -244,7 +245,13 @@ void RunArchive::handle_membership_change() {
   if (ManifestReplicator* const replicator = source_.find_replicator()) replicator->update_holders();
   if (!is_loaded()) return;
   repairer_->request_audit();
+  start_initial_scrubs();
   search_for_unknown_batches();
+}
+
+void RunArchive::start_initial_scrubs() {
+  scrubs_->start_initial_scrubs(committer_->get_durable_tick_count() == 0,
+                                [this] { repairer_->request_audit(); });
 }
 
 void RunArchive::search_for_unknown_batches() {
@@ -277,7 +284,8 @@ uint64_t RunArchive::count_under_replicated_items() const {
 
 bool RunArchive::is_audit_pending() const {
   if (!is_loaded()) return error_.empty();
-  return !repairer_->is_current() || pending_search_count_ > 0 || source_.is_updating();
+  return !repairer_->is_current() || pending_search_count_ > 0 || scrubs_->has_initial_scrubs() ||
+         source_.is_updating();
 }
 
 Tick RunArchive::count_lost_summaries() const {

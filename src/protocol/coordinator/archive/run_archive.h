@@ -83,6 +83,7 @@ class RunArchive {
   void append_shared_ticks(const std::shared_ptr<const History>& parent, Tick first_tick);
   /// Loading ends only when the batches of write_history are committed.
   void finish_loading();
+  void start_initial_scrubs();
   void search_for_unknown_batches();
 
   Environment& environment_;

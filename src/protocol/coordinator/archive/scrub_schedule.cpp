@@ -7,6 +7,7 @@ namespace {
 constexpr int kRetriesPerInterval = 24;
 /// A scrub takes as long as the node's records need; the end of the node's session interrupts it.
 constexpr Duration kScrubTimeout = std::chrono::days(365);
+constexpr Duration kInitialRetryDelay = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -21,6 +22,33 @@ ScrubSchedule::ScrubSchedule(Environment& environment, const NodeClient& node_cl
       retry_delay_(interval / kRetriesPerInterval),
       scheduler_(environment) {
   scheduler_.start_timer(retry_delay_, [this] { start_due_scrubs(); });
+}
+
+void ScrubSchedule::start_initial_scrubs(bool is_empty, const std::function<void()>& request_audit) {
+  wire::Envelope envelope;
+  *envelope.mutable_scrub_request() = request_;
+  envelope.mutable_scrub_request()->set_is_initial(true);
+  for (const auto& [id, member] : node_client_.get_membership().get_members()) {
+    if (!member.can_serve_reads() ||
+        std::exchange(scrubbed_incarnations_[id], member.incarnation) == member.incarnation || is_empty)
+      continue;
+    ++initial_scrub_count_;
+    const auto accept_reply = [this, node = id, request_audit](const Reply& reply) {
+      if (const auto inventory = parse_reply<wire::Inventory>(reply)) {
+        --initial_scrub_count_;
+        request_audit();
+        if (reply.response.damaged_record_count() > 0) handler_(node, true, *inventory);
+        return;
+      }
+      scrubbed_incarnations_.erase(node);
+      scheduler_.start_timer(kInitialRetryDelay, [this, request_audit] {
+        --initial_scrub_count_;
+        start_initial_scrubs(false, request_audit);
+      });
+    };
+    node_client_.start_call(id, Channel::kControl, envelope, nullptr, kScrubTimeout,
+                            scheduler_.guard_callback(accept_reply));
+  }
 }
 
 void ScrubSchedule::start_due_scrubs() {

@@ -5,7 +5,7 @@
 
 namespace throng {
 
-/// Has each node verify its copies of one run, once per `interval`.
+/// Has each node verify its copies of one run, once per `interval`, and as soon as it has started.
 class ScrubSchedule {
  public:
   /// Receives the node, whether an audit is due, and the history batches that verify on the node. One is due
@@ -16,6 +16,12 @@ class ScrubSchedule {
   /// `request` names the run, then its ancestors.
   ScrubSchedule(Environment& environment, const NodeClient& node_client, const RunTable& run_table,
                 Duration interval, wire::ScrubRequest request, ResultHandler handler);
+
+  /// Has each node of a new incarnation verify what it has found on its disk, and then calls `request_audit`.
+  /// If `is_empty`, the run has no records yet, and the present incarnations need no scrub.
+  void start_initial_scrubs(bool is_empty, const std::function<void()>& request_audit);
+  /// Whether inventories may still list records that were damaged before a node started.
+  bool has_initial_scrubs() const { return initial_scrub_count_ > 0; }
 
  private:
   void start_due_scrubs();
@@ -31,6 +37,9 @@ class ScrubSchedule {
   /// Time::max() during a scrub.
   std::map<NodeId, Time> due_times_;
   size_t pending_count_ = 0;
+  /// The incarnation of each node whose initial scrub is complete or in progress.
+  std::map<NodeId, int64_t> scrubbed_incarnations_;
+  size_t initial_scrub_count_ = 0;
   Scheduler scheduler_;
 };
 

@@ -6,25 +6,31 @@
 
 namespace throng {
 
+/// Verifies the payloads of all listed records of `store`; the damaged ones are no longer listed.
+void verify_records(const SegmentStore& store);
+
 /// Serves wire::ScrubRequest, one at a time and at a limited rate: it verifies the checksums of all records
 /// of some runs. Damaged records leave the node's inventory, so that the next audit replaces them.
 class RecordScrubber {
  public:
   RecordScrubber(Environment& environment, std::shared_ptr<RecordStores> stores)
-      : stores_(std::move(stores)), scheduler_(environment) {}
+      : environment_(environment), stores_(std::move(stores)), scheduler_(environment) {}
 
   /// Throws CorruptDataError.
   void queue_scrub(const wire::ScrubRequest& request, Messenger::Responder responder);
-  /// Drops the requests that are not in progress.
+  /// Drops all requests but the first.
   void drop_queued_scrubs();
 
  private:
   struct Scrub;
   void verify_chunk();
 
+  Environment& environment_;
   std::shared_ptr<RecordStores> stores_;
-  /// The first is in progress.
+  /// The initial ones first. Each chunk is of the first.
   std::deque<std::shared_ptr<Scrub>> scrubs_;
+  /// A chunk is being verified, or a timer will start the next.
+  bool is_active_ = false;
   Scheduler scheduler_;
 };
 

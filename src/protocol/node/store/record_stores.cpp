@@ -16,17 +16,6 @@ namespace {
 /// Bounds the node's file descriptors.
 constexpr size_t kMaxOpenStoreCount = 16;
 
-/// A process that was killed may have left frames in the page cache only, which must not count as copies.
-void sync_segments(FileSystem& file_system, const std::filesystem::path& directory) {
-  for (const std::string& name : file_system.list_directory(directory)) {
-    try {
-      file_system.sync_file(directory / name);
-    } catch (const std::system_error& error) {
-      spdlog::warn("{}", error.what());
-    }
-  }
-}
-
 /// One result per region, from the first store for which `read` does not return a missing one.
 template <typename Read, typename IsMissing>
 auto search_stores(const std::vector<std::shared_ptr<SegmentStore>>& stores,
@@ -49,13 +38,46 @@ auto search_stores(const std::vector<std::shared_ptr<SegmentStore>>& stores,
 
 }  // namespace
 
+bool RecordStores::record_error(const std::system_error& error) {
+  if (!is_disk_failure(error)) return false;
+  if (!has_disk_failed_.exchange(true))
+    spdlog::warn("the records in {} do not count as copies: {}", directories_.front().string(), error.what());
+  return true;
+}
+
+bool RecordStores::sync_segments(const std::filesystem::path& directory) {
+  bool has_segments = false;
+  for (const std::string& name : file_system_.list_directory(directory)) {
+    has_segments |= name.ends_with(".segment");
+    try {
+      file_system_.sync_file(directory / name);
+    } catch (const std::system_error& error) {
+      if (!record_error(error)) spdlog::warn("{}", error.what());
+    }
+  }
+  return has_segments;
+}
+
+bool RecordStores::is_verified(const std::shared_ptr<SegmentStore>& store) {
+  const std::lock_guard lock(mutex_);
+  return !unverified_stores_.contains(store);
+}
+
+void RecordStores::mark_verified(const std::shared_ptr<SegmentStore>& store) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(unverified_stores_,
+                [&](const auto& entry) { return entry.expired() || entry.lock() == store; });
+}
+
 std::vector<std::shared_ptr<SegmentStore>> RecordStores::get_run_stores(RunId run) {
   if (const std::lock_guard lock(mutex_); stores_.contains(run)) return stores_.at(run);
   std::vector<std::shared_ptr<SegmentStore>> stores;
   for (const std::filesystem::path& directory : directories_) {
     const std::filesystem::path path = get_segment_directory(directory, run);
-    sync_segments(file_system_, path);
     stores.push_back(std::make_shared<SegmentStore>(file_system_, path, run));
+    if (!sync_segments(path)) continue;
+    const std::lock_guard lock(mutex_);
+    unverified_stores_.insert(stores.back());
   }
   const std::lock_guard lock(mutex_);
   return stores_.try_emplace(run, std::move(stores)).first->second;
@@ -103,10 +125,21 @@ wire::Spans RecordStores::list_tick_records(const Lineage& lineage, const wire::
 
 Bytes RecordStores::read_inventory(const wire::InventoryRequest& request) {
   wire::Inventory inventory;
+  try {
+    inventory = build_inventory(request);
+  } catch (const std::system_error& error) {
+    if (!record_error(error)) throw;
+  }
+  inventory.set_has_disk_failed(has_disk_failed_);
+  return serialize_message(inventory);
+}
+
+wire::Inventory RecordStores::build_inventory(const wire::InventoryRequest& request) {
+  wire::Inventory inventory;
   *inventory.mutable_spans() = request.has_expected_tick()
                                    ? list_tick_records(request.lineage(), request.expected_tick())
                                    : list_spans(request.lineage());
-  if (request.history_run() == 0) return serialize_message(inventory);
+  if (request.history_run() == 0) return inventory;
   BatchSet keys;
   for (const auto& store : get_run_stores(request.history_run())) {
     keys += store->list_history_batches(request.history_tag());
@@ -115,7 +148,7 @@ Bytes RecordStores::read_inventory(const wire::InventoryRequest& request) {
       inventory.add_history_batches(batch.data(), batch.size());
   }
   *inventory.mutable_history_keys() = encode_batch_set(keys);
-  return serialize_message(inventory);
+  return inventory;
 }
 
 std::vector<std::vector<Frame>> RecordStores::read_chains(const Lineage& lineage, Generation generation,
@@ -149,14 +182,22 @@ std::pair<wire::Response, Bytes> RecordStores::read_records(const wire::ReadRequ
   return join_region_results(results);
 }
 
-void RecordStores::copy_frames(const Lineage& lineage, TickRecords records, Bytes& output) {
+void RecordStores::copy_frames(const Lineage& lineage, const TickRecords& records, Bytes& output) {
+  // A refilled delta continues only a refilled chain, so a region's original and refilled records are both
+  // copied, from whichever stores have them.
+  std::set<std::tuple<uint64_t, RecordKind, bool>> copied_records;
   for (const auto& store : get_lineage_stores(lineage)) {
-    for (Frame& frame : store->take_whole_records(records.generation, records.tick, records.regions)) {
+    std::set<uint64_t> regions = records.regions;
+    for (Frame& frame : store->take_whole_records(records.generation, records.tick, regions)) {
+      std::erase_if(frame.records, [&](const Record& record) {
+        return !copied_records
+                    .emplace(record.header.region, record.header.kind, frame.header.epoch == kRefillEpoch)
+                    .second;
+      });
       frame.header.run = lineage[0];
-      append_bytes(output, encode_frame(frame.header, frame.records));
+      if (!frame.records.empty()) append_bytes(output, encode_frame(frame.header, frame.records));
     }
-    for (const uint64_t region : records.regions)
-      store->mark_unreadable({records.generation, records.tick, region});
+    for (const uint64_t region : regions) store->mark_unreadable({records.generation, records.tick, region});
   }
 }
 
@@ -187,17 +228,29 @@ bool RecordStores::detect_loss() {
     const std::lock_guard erase_lock(mutex_);
     stores_.erase(run);
   }
-  return has_loss;
+  try {
+    if (has_disk_failed_) probe_disk();
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("{}", error.what());
+  }
+  const bool has_failed = has_disk_failed_;
+  return std::exchange(is_failure_reported_, has_failed) != has_failed || has_loss;
 }
 
 void RecordStores::probe_disk(size_t byte_count) {
-  if (const uint64_t available = get_available_bytes(); available < kMinAvailableBytes + byte_count) {
-    throw UnavailableError("the disk of {} is full: {} bytes are available", directories_.front().string(),
-                           available);
-  }
   const std::filesystem::path path = directories_.front() / "probe";
-  file_system_.replace_file(path, Bytes(byte_count, 1));
-  file_system_.remove_path(path);
+  try {
+    if (const uint64_t available = get_available_bytes(); available < kMinAvailableBytes + byte_count) {
+      throw UnavailableError("the disk of {} is full: {} bytes are available", directories_.front().string(),
+                             available);
+    }
+    file_system_.replace_file(path, Bytes(byte_count, 1));
+    file_system_.remove_path(path);
+    has_disk_failed_ = false;
+  } catch (const std::system_error& error) {
+    record_error(error);
+    throw;
+  }
 }
 
 }  // namespace throng

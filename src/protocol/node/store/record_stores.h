@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "protocol/common/file_cache.h"
@@ -30,6 +32,11 @@ class RecordStores {
 
   std::vector<std::shared_ptr<SegmentStore>> get_lineage_stores(const Lineage& lineage);
 
+  /// False for a store that was opened with segments, until mark_verified. Its spans come from the frames'
+  /// directories, so they may include records with damaged payloads.
+  bool is_verified(const std::shared_ptr<SegmentStore>& store);
+  void mark_verified(const std::shared_ptr<SegmentStore>& store);
+
   wire::Spans list_spans(const Lineage& lineage);
 
   /// A span for each region with a record of `tick`. Unlike list_spans, it does not check their chains.
@@ -46,12 +53,12 @@ class RecordStores {
   std::pair<wire::Response, Bytes> read_records(const wire::ReadRequest& request, ThreadPool& pool);
 
   /// Appends `records` to `output`, as frames of the lineage's first run.
-  void copy_frames(const Lineage& lineage, TickRecords records, Bytes& output);
+  void copy_frames(const Lineage& lineage, const TickRecords& records, Bytes& output);
 
   void remove_run(RunId run);
 
-  /// Whether segments were removed or truncated from outside; their runs are then indexed again. For the
-  /// appending thread.
+  /// Whether earlier inventories are outdated: the disk has failed or works again, or segments were removed,
+  /// truncated or have become unreadable. Their runs are then indexed again. For the appending thread.
   bool detect_loss();
 
   uint64_t get_available_bytes() { return file_system_.get_available_bytes(directories_.front()); }
@@ -62,12 +69,23 @@ class RecordStores {
  private:
   /// Empty for a removed run.
   std::vector<std::shared_ptr<SegmentStore>> get_run_stores(RunId run);
+  wire::Inventory build_inventory(const wire::InventoryRequest& request);
+  /// A process that was killed may have left frames in the page cache only, which must not count as copies.
+  /// Returns whether `directory` has segments.
+  bool sync_segments(const std::filesystem::path& directory);
+  /// Returns is_disk_failure, and remembers a failure.
+  bool record_error(const std::system_error& error);
 
   FileSystem& file_system_;
   const std::vector<std::filesystem::path> directories_;
   /// The own stores that may have open segments, most recently used last.
   std::deque<std::weak_ptr<SegmentStore>> open_stores_;
+  /// Until probe_disk succeeds. The page cache may still serve reads.
+  std::atomic<bool> has_disk_failed_ = false;
+  /// Its value at the last detect_loss.
+  bool is_failure_reported_ = false;
   std::mutex mutex_;
+  std::set<std::weak_ptr<SegmentStore>, std::owner_less<>> unverified_stores_;
   std::map<RunId, std::vector<std::shared_ptr<SegmentStore>>> stores_;
 };
 

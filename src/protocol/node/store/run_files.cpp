@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/number_text.h"
+#include "base/stream_hasher.h"
 #include "protocol/common/inferred_entry.h"
 #include "storage/run_directory.h"
 
@@ -54,6 +55,15 @@ std::vector<RunId> list_runs(FileSystem& file_system, const fs::path& directory)
   return runs;
 }
 
+/// It reads the file, because a truncation or an I/O error under a mapping would end the process.
+Hash128 hash_file(ReadFile& file, uint64_t size) {
+  constexpr uint64_t kChunkSize = 1 << 20;
+  StreamHasher hasher;
+  for (uint64_t offset = 0; offset < size; offset += kChunkSize)
+    hasher.add_bytes(file.read_range(offset, std::min(kChunkSize, size - offset)));
+  return hasher.get_hash();
+}
+
 bool has_lost_cancellation(const wire::RunEntry& stored_entry, const wire::RunEntry& entry) {
   return static_cast<RunState>(stored_entry.state()) == RunState::kCancelled &&
          static_cast<RunState>(entry.state()) == RunState::kQueued &&
@@ -74,6 +84,7 @@ std::set<RunId>& RunFiles::get_tombstones() {
             read_message_file<wire::Tombstones>(file_system_, get_tombstones_path(directory))) {
       tombstones_->insert(stored->runs().begin(), stored->runs().end());
       announced_runs_.insert(stored->announced_runs().begin(), stored->announced_runs().end());
+      if (directory == directories_.front()) tombstones_size_ = encode_file(*stored).size();
     }
   }
   for (const RunId run : *tombstones_) announced_runs_.erase(run);
@@ -86,7 +97,9 @@ void RunFiles::write_tombstones() {
   message.mutable_runs()->Add(tombstones_->begin(), tombstones_->end());
   message.mutable_announced_runs()->Add(announced_runs_.begin(), announced_runs_.end());
   try {
-    file_system_.replace_file(get_tombstones_path(directories_.front()), encode_file(message));
+    const Bytes bytes = encode_file(message);
+    file_system_.replace_file(get_tombstones_path(directories_.front()), bytes);
+    tombstones_size_ = bytes.size();
     has_unwritten_tombstones_ = false;
   } catch (const std::system_error& error) {
     spdlog::debug("cannot write the tombstones yet: {}", error.what());
@@ -110,20 +123,23 @@ wire::Kept RunFiles::store_manifest(const wire::Manifest& manifest) {
   } else if (!verified_paths_.contains(path)) {
     file_system_.sync_file(path);
   }
-  verified_paths_.insert(path);
+  verified_paths_[path] = bytes.size();
   return answer;
 }
 
 bool RunFiles::has_file(const Hash128& hash, bool is_scrub) {
   const fs::path path = get_cached_world_path(get_kept_directory(directories_.front()), hash);
   if (!file_system_.has_path(path)) return false;
-  if (const std::lock_guard lock(mutex_); !is_scrub && verified_paths_.contains(path)) return true;
-  const bool is_intact = hash_bytes(file_system_.map_file(path).bytes) == hash;
+  if (const std::lock_guard lock(mutex_); !is_scrub && verified_paths_.contains(path) &&
+                                          file_system_.has_readable_file(path, verified_paths_.at(path)))
+    return true;
+  const uint64_t size = file_system_.get_file_size(path);
+  const bool is_intact = hash_file(*file_system_.open_file(path), size) == hash;
   if (is_intact) file_system_.sync_file(path);
   const std::lock_guard lock(mutex_);
   verified_paths_.erase(path);
   // A deletion may have removed the file meanwhile.
-  return is_intact && file_system_.has_path(path) && verified_paths_.insert(path).second;
+  return is_intact && file_system_.has_path(path) && verified_paths_.emplace(path, size).second;
 }
 
 void RunFiles::store_file(RunId run, const Hash128& hash, ByteSpan bytes) {
@@ -131,7 +147,7 @@ void RunFiles::store_file(RunId run, const Hash128& hash, ByteSpan bytes) {
   file_system_.replace_file(path, bytes);
   const std::lock_guard lock(mutex_);
   if (get_tombstones().contains(run)) return remove_unnamed_files(directories_.front());
-  verified_paths_.insert(path);
+  verified_paths_[path] = bytes.size();
 }
 
 void RunFiles::announce_runs(std::span<const RunId> runs) {
@@ -212,11 +228,14 @@ wire::Holdings RunFiles::list_holdings(const wire::SweepRequest& request) {
 
 bool RunFiles::detect_loss() {
   const std::lock_guard lock(mutex_);
-  has_unwritten_tombstones_ |= (!get_tombstones().empty() || !announced_runs_.empty()) &&
-                               !file_system_.has_path(get_tombstones_path(directories_.front()));
+  has_unwritten_tombstones_ |=
+      (!get_tombstones().empty() || !announced_runs_.empty()) &&
+      (tombstones_size_ == 0 ||
+       !file_system_.has_readable_file(get_tombstones_path(directories_.front()), tombstones_size_));
   write_tombstones();
-  return std::erase_if(verified_paths_,
-                       [this](const fs::path& path) { return !file_system_.has_path(path); }) > 0;
+  return std::erase_if(verified_paths_, [this](const auto& entry) {
+           return !file_system_.has_readable_file(entry.first, entry.second);
+         }) > 0;
 }
 
 }  // namespace throng

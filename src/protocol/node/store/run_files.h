@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -38,8 +39,8 @@ class RunFiles {
   /// Without `cached_hashes`.
   wire::Holdings list_holdings(const wire::SweepRequest& request);
 
-  /// Whether a file that was stored or verified has disappeared since the previous call. It also writes the
-  /// tombstones that are not on the disk.
+  /// Whether a file that was stored or verified has disappeared, shrunk or become unreadable since the
+  /// previous call. It also writes the tombstones that are not on the disk.
   bool detect_loss();
 
  private:
@@ -56,8 +57,10 @@ class RunFiles {
   /// Loaded and written with the tombstones.
   std::set<RunId> announced_runs_;
   bool has_unwritten_tombstones_ = false;
-  /// What this process has stored or verified.
-  std::set<std::filesystem::path> verified_paths_;
+  /// Of their file in the own directory; zero without an intact one.
+  uint64_t tombstones_size_ = 0;
+  /// What this process has stored or verified, with the size of each file.
+  std::map<std::filesystem::path, uint64_t> verified_paths_;
 };
 
 }  // namespace throng

@@ -111,8 +111,9 @@ void RunKeeper::thin_run(const wire::ThinRequest& request) {
 
 std::function<bool()> RunKeeper::make_loss_check() const {
   return [files = files_, stores = stores_] {
-    const bool has_lost_records = stores->detect_loss();
-    return files->detect_loss() || has_lost_records;
+    // Only the first may throw, which would discard the other's result.
+    const bool has_lost_files = files->detect_loss();
+    return stores->detect_loss() || has_lost_files;
   };
 }
 

@@ -1,0 +1,182 @@
+// A copy that is damaged, or on a failed disk, stops counting. Each test keeps its fault, waits until the
+// leader reports nothing as under-replicated, and then examines the disks.
+
+#include "simulation/cluster_fixture.h"
+#include "storage/frame_layout.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr RunId kRun = TestCluster::kRun;
+constexpr RunId kFork = 2;
+
+std::vector<SimulatedDisk::File*> find_files(Server& node, std::string_view name_part) {
+  std::vector<SimulatedDisk::File*> files;
+  for (auto& [path, file] : node.disk.files) {
+    if (path.find(name_part) != std::string::npos) files.push_back(&file);
+  }
+  require_condition(!files.empty(), "node {} has no file named {}", node.id, name_part);
+  return files;
+}
+
+/// Flips a bit of each frame of `tick` in the node's state segments, in its prefix or else in its last
+/// payload.
+void damage_frames(Server& node, RunId run, Tick tick, bool is_in_prefix) {
+  for (SimulatedDisk::File* const file : find_files(node, fmt::format("{:016x}/state-", run))) {
+    for (size_t offset = 0; offset < file->bytes.size();) {
+      const FramePrefix prefix = parse_frame_prefix(ByteSpan(file->bytes).subspan(offset)).value();
+      if (prefix.tick == tick) file->bytes[offset + (is_in_prefix ? 0 : prefix.get_frame_size() - 1)] ^= 1;
+      offset += prefix.get_frame_size();
+    }
+  }
+}
+
+void wait_for_repair(TestCluster& cluster) {
+  cluster.run_for(3s);
+  cluster.run_until_replicated();
+}
+
+void erase_disk(TestCluster& cluster, Server& node) {
+  cluster.stop_server(node);
+  node.disk.files.clear();
+  cluster.start_server(node);
+  wait_for_repair(cluster);
+}
+
+void drain_node(TestCluster& cluster, NodeId node) {
+  cluster.call_leader(
+      [&](Coordinator& leader, const Callback<>& callback) { leader.set_draining(node, true, callback); });
+  cluster.run_until("the node is drained",
+                    [&] { return cluster.get_node_status(node).state == NodeState::kDrained; });
+}
+
+SIMULATION_TEST(DiskFaultTest, CopiesOnAFailedDiskAreReplaced) {
+  for (const auto& [error, has_read_errors] : {std::pair(std::errc::io_error, true),
+                                               {std::errc::io_error, false},
+                                               {std::errc::read_only_file_system, false}}) {
+    TestCluster cluster({3, 3, 1});
+    cluster.start_run();
+    cluster.finish_run();
+    Server& node = cluster.get_nodes()[0];
+    node.disk.write_error = error;
+    node.disk.has_read_errors = has_read_errors;
+    wait_for_repair(cluster);
+    cluster.stop_server(node);
+    cluster.check_disks(kRun, 2);
+  }
+}
+
+SIMULATION_TEST(DiskFaultTest, CopiesOnAFailedDiskCountAgainWhenItWorks) {
+  TestCluster cluster({2, 2, 1});
+  cluster.start_run();
+  const Tick tick_count = cluster.finish_run().committed_tick_count;
+  SimulatedDisk& disk = cluster.get_nodes()[0].disk;
+  disk.write_error = std::errc::io_error;
+  cluster.run_for(10s);
+  EXPECT_GT(cluster.get_status().under_replicated_record_count, 2 * tick_count);
+  disk.write_error.reset();
+  cluster.run_until_replicated();
+  cluster.check_disks(kRun, 2);
+}
+
+SIMULATION_TEST(DiskFaultTest, AnOpenSegmentThatLosesOneByteIsRepaired) {
+  TestCluster cluster({2, 2, 1});
+  cluster.has_damaged_disks = true;
+  cluster.start_run(50);
+  SimulatedDisk::File& file = *find_files(cluster.get_nodes()[0], "/state-").back();
+  file.bytes.resize(--file.synced_size);
+  cluster.finish_run();
+}
+
+SIMULATION_TEST(DiskFaultTest, TruncatedInputsAndTombstonesAreStoredAgain) {
+  TestCluster cluster({2, 2, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  Server& node = cluster.get_nodes()[0];
+  for (const char* const name_part : {"/files/", "/manifest", "/tombstones"}) {
+    Bytes& bytes = find_files(node, name_part).front()->bytes;
+    const Bytes expected = bytes;
+    bytes.pop_back();
+    wait_for_repair(cluster);
+    EXPECT_EQ(find_files(node, name_part).front()->bytes, expected) << name_part;
+  }
+}
+
+SIMULATION_TEST(DiskFaultTest, ANodeWithAFullOrFailedDiskCanBeDrained) {
+  for (const bool is_full : {true, false}) {
+    TestCluster cluster({3, 3, 1});
+    cluster.start_run();
+    cluster.finish_run();
+    Server& node = cluster.get_nodes()[0];
+    node.disk.is_full = is_full;
+    node.disk.has_read_errors = !is_full;
+    if (!is_full) node.disk.write_error = std::errc::io_error;
+    cluster.run_for(3s);
+    ASSERT_EQ(cluster.get_node_status(node.id).state, NodeState::kDiskFull);
+    drain_node(cluster, node.id);
+    cluster.stop_server(node);
+    cluster.check_disks(kRun, 2);
+  }
+}
+
+SIMULATION_TEST(DiskFaultTest, ARestartedNodeVerifiesItsPayloads) {
+  TestCluster cluster({2, 2, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  Server& node = cluster.get_nodes()[0];
+  cluster.stop_server(node);
+  damage_frames(node, kRun, 101, false);
+  cluster.start_server(node);
+  wait_for_repair(cluster);
+  cluster.check_disks(kRun, 2);
+}
+
+SIMULATION_TEST(DiskFaultTest, RepairCopiesAForksOwnRecordsAndItsParentsRefilledOnes) {
+  const auto square = make_square_run(40, 900, 1500);
+  const ReferenceRun reference(square->get_world(), square->get_definition());
+  TestCluster cluster({2, 2, 1});
+  cluster.has_damaged_disks = true;
+  cluster.options.split_threshold = 1000;
+  cluster.options.ticks_per_second = 5;
+  cluster.submit_run(reference, reference.make_request(kRun, cluster.options));
+  cluster.run_until_committed(kRun, 100);
+  cluster.submit_run(reference, reference.make_fork_request(kFork, cluster.options, kRun, 90));
+  cluster.run_until_committed(kFork, 91);
+  cluster.call_leader(
+      [](Coordinator& leader, const Callback<>& callback) { leader.cancel_run(kFork, callback); });
+  std::deque<Server>& nodes = cluster.get_nodes();
+  erase_disk(cluster, nodes[1]);
+
+  for (Server& node : nodes) cluster.stop_server(node);
+  damage_frames(nodes[0], kRun, 21, true);
+  for (const RunId run : {kRun, kFork}) damage_frames(nodes[1], run, 21, true);
+  for (Server& node : nodes) cluster.start_server(node);
+  cluster.read_tick(kRun, 21);
+  cluster.run_for(5s);
+  ASSERT_GT(cluster.count_refill_segments(), 0);
+  EXPECT_EQ(cluster.delete_run(kRun), "");
+  erase_disk(cluster, nodes[0]);
+  cluster.check_disks(kFork, 2);
+}
+
+SIMULATION_TEST(DiskFaultTest, ADrainKeepsTheThirdCopyOfTheLastCheckpoint) {
+  const auto reference = make_square_run(40, 1500, 1500);
+  TestCluster cluster({3, 3, 1});
+  cluster.options.split_threshold = 1000;
+  cluster.options.ticks_per_second = 20;
+  cluster.submit_run(*reference, reference->make_request(kRun, cluster.options));
+  cluster.run_until_committed(kRun, 850);
+  const std::vector<NodeId> holders = cluster.list_holders(kRun);
+  const auto third_node = NodeId(3 - holders[0] - holders[1]);
+  for (const char* const host : {"host-3", "host-4"}) cluster.add_node(host);
+  cluster.run_for(1s);
+  drain_node(cluster, third_node);
+  cluster.stop_server(cluster.get_nodes()[third_node]);
+  ASSERT_LT(cluster.find_run_status(kRun)->committed_tick_count, 1100);
+  EXPECT_THAT(cluster.destroy_nodes(kRun, holders), testing::AllOf(testing::Gt(0), testing::Lt(300)));
+}
+
+}  // namespace
+}  // namespace throng
