@@ -30,8 +30,8 @@ std::string describe_failure(const std::string& url, httplib::Error error) {
     case httplib::Error::ConnectionTimeout:
       return fmt::format("cannot connect to {}", url);
     case httplib::Error::SSLServerVerification:
-      throw InputError("the certificate of {} is of other credentials, or its host is not in their --names",
-                       url);
+      return fmt::format("the certificate of {} is of other credentials, or its host is not in their --names",
+                         url);
     default:
       return fmt::format("no response from {}: it is paused or stopped, or refuses this user or certificate",
                          url);
@@ -97,6 +97,8 @@ ClusterClient::LeaderConnection ClusterClient::acquire_connection() {
 
 ClusterClient::LeaderConnection ClusterClient::connect_to_leader() const {
   std::string failure;
+  std::string certificate_failure;
+  bool has_trusted_coordinator = false;
   std::optional<LeaderConnection> unconfirmed_leader;
   for (std::string url : coordinator_urls_) {
     // A standby names the leader, which must then name itself.
@@ -105,9 +107,12 @@ ClusterClient::LeaderConnection ClusterClient::connect_to_leader() const {
       set_http_timeout(*client, kDiscoveryTimeout);
       const httplib::Result result = client->Get("/leader");
       if (!result) {
-        failure = describe_failure(url, classify_http_error(*client, result.error()));
+        const httplib::Error error = classify_http_error(*client, result.error());
+        failure = describe_failure(url, error);
+        if (error == httplib::Error::SSLServerVerification) certificate_failure = failure;
         break;
       }
+      has_trusted_coordinator = true;
       const json body = json::parse(result->body, nullptr, false);
       // Status 404 is from a server that has only the read routes.
       if (result->status == 404 || (body.is_object() && body.value("is_leader", false))) {
@@ -124,6 +129,8 @@ ClusterClient::LeaderConnection ClusterClient::connect_to_leader() const {
       if (!url.starts_with(get_scheme(url_))) break;
     }
   }
+  // While credentials are renewed, some coordinators have other ones.
+  if (!has_trusted_coordinator && !certificate_failure.empty()) throw InputError("{}", certificate_failure);
   if (!unconfirmed_leader) throw UnavailableError("{}", failure);
   return std::move(*unconfirmed_leader);
 }
