@@ -17,8 +17,9 @@ using std::chrono::duration_cast;
 
 ProcessEnvironment::ProcessEnvironment(const Endpoint& listen_endpoint,
                                        const std::optional<Credentials>& credentials,
-                                       size_t compute_thread_count, uint64_t reserved_disk_bytes)
-    : transport_(loop_, listen_endpoint, credentials),
+                                       size_t compute_thread_count, uint64_t reserved_disk_bytes,
+                                       const std::string& cluster_id)
+    : transport_(loop_, listen_endpoint, credentials, cluster_id),
       file_system_(make_reserving_file_system(reserved_disk_bytes)),
       random_(generate_run_id()),
       compute_pool_(compute_thread_count) {}

@@ -13,9 +13,10 @@ namespace throng {
 /// The clock, sockets, threads and disk of a node or coordinator process.
 class ProcessEnvironment final : public Environment {
  public:
-  /// `reserved_disk_bytes` is as for make_reserving_file_system.
+  /// `reserved_disk_bytes` is as for make_reserving_file_system, and `cluster_id` as for Transport.
   ProcessEnvironment(const Endpoint& listen_endpoint, const std::optional<Credentials>& credentials,
-                     size_t compute_thread_count, uint64_t reserved_disk_bytes = 0);
+                     size_t compute_thread_count, uint64_t reserved_disk_bytes = 0,
+                     const std::string& cluster_id = "");
 
   uint16_t get_port() const { return transport_.get_port(); }
   asio::io_context& get_loop() { return loop_; }

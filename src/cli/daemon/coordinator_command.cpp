@@ -27,7 +27,7 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   if (http_endpoint.port == 0)
     throw InputError("--http {} needs a port other than 0", arguments.http_address);
   ProcessEnvironment environment(parse_endpoint(arguments.member.listen_address), credentials, 1,
-                                 arguments.member.get_reserved_disk_bytes());
+                                 arguments.member.get_reserved_disk_bytes(), arguments.member.cluster_id);
   const CoordinatorConfig config{
       .address = get_advertised_address(arguments.member, environment.get_port()),
       .client_url = (credentials ? "https://" : "http://") +

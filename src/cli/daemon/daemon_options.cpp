@@ -38,6 +38,8 @@ void add_member_options(CLI::App& command, MemberOptions& options) {
   command.add_option(
       "--world-dir", options.world_directory,
       "The cache of world files, which a machine's processes may share (default: in --data-dir)");
+  // An empty group hides an option from --help.
+  command.add_option("--cluster-id", options.cluster_id)->group("");
   add_integer_option(command, "--reserve-disk", options.reserved_disk_mb,
                      "Megabytes of the disk to leave free for etcd; at most an eighth of the disk")
       ->capture_default_str();

@@ -24,6 +24,8 @@ struct MemberOptions {
   std::string listen_address;
   std::string advertised_host;
   std::string world_directory;
+  /// Empty except in a local cluster.
+  std::string cluster_id;
   /// The three etcd members of a local cluster may each need two more log files of 64 MB.
   uint32_t reserved_disk_mb = 512;
 

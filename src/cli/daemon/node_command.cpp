@@ -35,7 +35,8 @@ void run_node(const NodeArguments& arguments) {
   for (Address& address : config.coordinators) address = format_endpoint(parse_endpoint(address));
   const std::optional<Credentials> credentials = start_daemon(arguments.daemon);
   ProcessEnvironment environment(parse_endpoint(arguments.member.listen_address), credentials,
-                                 arguments.thread_count, arguments.member.get_reserved_disk_bytes());
+                                 arguments.thread_count, arguments.member.get_reserved_disk_bytes(),
+                                 arguments.member.cluster_id);
   if (config.host.empty()) config.host = get_default_host();
   config.address = get_advertised_address(arguments.member, environment.get_port());
   config.data_directory = arguments.daemon.data_directory;

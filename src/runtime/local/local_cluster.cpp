@@ -28,6 +28,7 @@ LocalProcess make_process(const fs::path& directory, const std::string& role, ui
                        .log_path = directory / "logs" / (name + ".log"),
                        .lock_path = directory / "locks" / name};
   process.command.insert(process.command.end(), arguments.begin(), arguments.end());
+  if (role != "etcd") process.command.push_back("--cluster-id=" + get_cluster_id(directory));
   process.command.insert(process.command.end(),
                          {"--data-dir", process.data_directory, "--lock-file", process.lock_path});
   return process;
@@ -80,19 +81,26 @@ fs::path get_world_directory(const fs::path& directory) {
   return directory / "worlds";
 }
 
+std::string get_cluster_id(const fs::path& directory) {
+  return fmt::format("{:016x}", compute_checksum(view_as_bytes(directory.native())));
+}
+
 fs::path get_socket_directory(const fs::path& directory) {
-  return fmt::format("/tmp/throng-{}/{:016x}", ::geteuid(),
-                     compute_checksum(view_as_bytes(directory.native())));
+  return fmt::format("/tmp/throng-{}/{}", ::geteuid(), get_cluster_id(directory));
+}
+
+std::vector<std::string> list_etcd_urls(const fs::path& directory, const LocalClusterConfig& config) {
+  std::vector<std::string> urls(config.coordinator_count);
+  for (uint32_t id = 0; id < config.coordinator_count; ++id)
+    urls[id] = fmt::format("unix://{}/etcd-{}:0", get_socket_directory(directory).string(), id);
+  return urls;
 }
 
 std::vector<LocalProcess> list_local_processes(const fs::path& directory, const LocalClusterConfig& config) {
-  std::vector<std::string> etcd_urls;
-  std::vector<std::string> coordinator_addresses;
-  for (uint32_t id = 0; id < config.coordinator_count; ++id) {
-    etcd_urls.push_back(fmt::format("unix://{}/etcd-{}:0", get_socket_directory(directory).string(), id));
-    coordinator_addresses.push_back(format_loopback_address(config.ports.at(1 + 2 * id)));
-  }
-  const std::string etcd_list = fmt::to_string(fmt::join(etcd_urls, ","));
+  std::vector<std::string> coordinator_addresses(config.coordinator_count);
+  for (uint32_t id = 0; id < config.coordinator_count; ++id)
+    coordinator_addresses[id] = format_loopback_address(config.ports.at(1 + 2 * id));
+  const std::string etcd_list = fmt::to_string(fmt::join(list_etcd_urls(directory, config), ","));
   const std::string coordinator_list = fmt::to_string(fmt::join(coordinator_addresses, ","));
   std::vector<LocalProcess> processes;
   for (uint32_t id = 0; id < config.coordinator_count; ++id) {
@@ -121,8 +129,8 @@ std::vector<LocalProcess> list_local_processes(const fs::path& directory, const 
   }
   // The sole etcd member of `throng run` is disposable, and is restarted when the disk has space again.
   for (LocalProcess& process : processes) {
-    if (config.coordinator_count == 1 && process.role != "etcd")
-      process.command.emplace_back("--reserve-disk=0");
+    if (config.coordinator_count == 1)
+      process.command.emplace_back(process.role == "etcd" ? "--bootstrap" : "--reserve-disk=0");
   }
   return processes;
 }

@@ -49,8 +49,14 @@ std::string get_cluster_url(const LocalClusterConfig& config);
 
 std::filesystem::path get_world_directory(const std::filesystem::path& directory);
 
+/// It depends only on the canonical path `directory`, so a copy has another one than its original.
+std::string get_cluster_id(const std::filesystem::path& directory);
+
 /// Holds etcd's Unix sockets. It is outside `directory`, whose path may be too long for a socket address.
 std::filesystem::path get_socket_directory(const std::filesystem::path& directory);
+
+std::vector<std::string> list_etcd_urls(const std::filesystem::path& directory,
+                                        const LocalClusterConfig& config);
 
 /// The etcd members, the coordinators and then the nodes. The data directories of other nodes, from earlier
 /// starts, are assigned to these nodes. `directory` is canonical.

@@ -16,6 +16,8 @@ using asio::ip::tcp;
 
 /// The first bytes of a stream; the last one is the version of the framing.
 constexpr std::array<uint8_t, 8> kPreamble = {'T', 'H', 'R', 'O', 'N', 'G', 0, 1};
+/// Of a sender with a cluster tag, which follows.
+constexpr std::array<uint8_t, 8> kTaggedPreamble = {'T', 'H', 'R', 'O', 'N', 'G', 1, 1};
 constexpr size_t kReadBufferBytes = 16 << 10;
 
 // A stream must either break during a partition or work right after it: one that breaks later costs another
@@ -55,8 +57,8 @@ void set_socket_options(tcp::socket& socket, const TcpOptions& options) {
 
 }  // namespace
 
-Connection::Connection(tcp::socket socket, asio::ssl::context* tls_context)
-    : socket_(std::move(socket)), handshake_timer_(socket_.get_executor()) {
+Connection::Connection(tcp::socket socket, asio::ssl::context* tls_context, uint64_t cluster_tag)
+    : socket_(std::move(socket)), handshake_timer_(socket_.get_executor()), cluster_tag_(cluster_tag) {
   if (tls_context != nullptr) tls_stream_.emplace(socket_, *tls_context);
 }
 
@@ -81,7 +83,10 @@ asio::awaitable<void> Connection::connect_to_server(Endpoint endpoint) {
   } else if (!is_server_trusted(socket_.native_handle())) {
     throw Error("the listener is not a local process of this user, so --credentials is required");
   }
-  const asio::const_buffer preamble = asio::buffer(kPreamble);
+  Bytes bytes;
+  append_bytes(bytes, cluster_tag_ == 0 ? kPreamble : kTaggedPreamble);
+  if (cluster_tag_ != 0) append_value(bytes, cluster_tag_);
+  const asio::const_buffer preamble = asio::buffer(bytes);
   co_await write_buffers(std::span(&preamble, 1));
   is_authenticated_ = true;
 }
@@ -99,7 +104,14 @@ asio::awaitable<void> Connection::authenticate_client() {
   }
   std::array<uint8_t, kPreamble.size()> preamble{};
   co_await read_bytes(preamble);
-  if (preamble != kPreamble) throw Error("the client does not use this version of the cluster protocol");
+  if (preamble == kTaggedPreamble) {
+    std::array<uint8_t, sizeof(uint64_t)> tag{};
+    co_await read_bytes(tag);
+    if (cluster_tag_ != 0 && std::bit_cast<uint64_t>(tag) != cluster_tag_)
+      throw Error("the client belongs to the local cluster of another directory");
+  } else if (preamble != kPreamble) {
+    throw Error("the client does not use this version of the cluster protocol");
+  }
   is_authenticated_ = true;
 }
 

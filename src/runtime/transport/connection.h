@@ -18,7 +18,8 @@ namespace throng {
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   /// `tls_context` is null for a loopback connection, whose other end must belong to this user.
-  Connection(asio::ip::tcp::socket socket, asio::ssl::context* tls_context);
+  /// The handshake fails if the two ends' values of `cluster_tag` differ, and neither is zero.
+  Connection(asio::ip::tcp::socket socket, asio::ssl::context* tls_context, uint64_t cluster_tag);
 
   /// The handshakes of the two ends. Each fails after a timeout.
   asio::awaitable<void> connect_to_server(Endpoint endpoint);
@@ -37,6 +38,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::ip::tcp::socket socket_;
   std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> tls_stream_;
   asio::steady_timer handshake_timer_;
+  uint64_t cluster_tag_;
   bool is_open_ = true;
   bool is_authenticated_ = false;
   Bytes read_buffer_;

@@ -9,6 +9,7 @@
 #include <asio/use_awaitable.hpp>
 #include <map>
 
+#include "base/hash.h"
 #include "runtime/process.h"
 #include "runtime/transport/connection.h"
 
@@ -94,8 +95,10 @@ asio::awaitable<void> write_queue(StreamPointer stream) {
 class Transport::Implementation {
  public:
   Implementation(asio::io_context& loop, const Endpoint& endpoint,
-                 const std::optional<Credentials>& credentials)
-      : loop_(loop), acceptor_(loop) {
+                 const std::optional<Credentials>& credentials, const std::string& cluster_id)
+      : loop_(loop),
+        cluster_tag_(cluster_id.empty() ? 0 : compute_checksum(view_as_bytes(cluster_id))),
+        acceptor_(loop) {
     if (credentials) {
       tls_context_ = std::make_unique<asio::ssl::context>(asio::ssl::context::tls);
       configure_tls_context(tls_context_->native_handle(), *credentials, credentials->member_authority);
@@ -129,7 +132,7 @@ class Transport::Implementation {
     if (!stream) {
       stream = std::make_shared<OutgoingStream>();
       stream->key = key;
-      stream->connection = std::make_shared<Connection>(tcp::socket(loop_), tls_context_.get());
+      stream->connection = std::make_shared<Connection>(tcp::socket(loop_), tls_context_.get(), cluster_tag_);
       start_stream_task(stream, run_stream(stream));
     }
     return stream;
@@ -183,7 +186,7 @@ class Transport::Implementation {
         co_await retry_timer.async_wait(asio::use_awaitable);
         continue;
       }
-      auto connection = std::make_shared<Connection>(std::move(socket), tls_context_.get());
+      auto connection = std::make_shared<Connection>(std::move(socket), tls_context_.get(), cluster_tag_);
       asio::co_spawn(loop_, receive_messages(std::move(connection)), rethrow_error);
     }
   }
@@ -219,6 +222,7 @@ class Transport::Implementation {
   }
 
   asio::io_context& loop_;
+  uint64_t cluster_tag_;
   std::unique_ptr<asio::ssl::context> tls_context_;
   tcp::acceptor acceptor_;
   Machine* machine_ = nullptr;
@@ -227,8 +231,8 @@ class Transport::Implementation {
 };
 
 Transport::Transport(asio::io_context& loop, const Endpoint& listen_endpoint,
-                     const std::optional<Credentials>& credentials)
-    : implementation_(std::make_unique<Implementation>(loop, listen_endpoint, credentials)) {}
+                     const std::optional<Credentials>& credentials, const std::string& cluster_id)
+    : implementation_(std::make_unique<Implementation>(loop, listen_endpoint, credentials, cluster_id)) {}
 
 Transport::~Transport() = default;
 

@@ -18,8 +18,9 @@ class Transport {
   /// Bound on the envelope plus the payload of a message.
   static constexpr size_t kMaxMessageBytes = size_t{1} << 31;
 
+  /// Unless `cluster_id` is empty, it refuses the streams of transports with another one.
   Transport(asio::io_context& loop, const Endpoint& listen_endpoint,
-            const std::optional<Credentials>& credentials);
+            const std::optional<Credentials>& credentials, const std::string& cluster_id = "");
   ~Transport();
 
   uint16_t get_port() const;

@@ -94,6 +94,10 @@ void Leadership::examine_state(const MetadataStore::Value& value) {
     return;
   }
   const bool is_changed = std::exchange(stored_value_, value) != value;
+  // The first value may be of a copy of another cluster's store, whose leader still runs. Only a leader that
+  // changes the value is known to be of this cluster.
+  has_seen_write_ |= std::exchange(has_read_state_, true) && is_changed;
+  if (!has_seen_write_) state_.clear_leader_url();
   if (is_changed) lease_start_ = scheduler_.get_time() + kLeaseDuration + kLeaseMargin;
   if (!should_take_over(is_changed)) return;
   state_.set_leader_address(config_.address);

@@ -39,7 +39,8 @@ class Leadership {
   /// since before this call; never, if this leader is deposed first.
   void confirm_leadership(std::function<void()> callback);
 
-  /// On the leader, this includes edits that are not stored yet.
+  /// On the leader, this includes edits that are not stored yet. On a standby, the leader's URL is empty
+  /// until it has seen a write.
   const wire::ClusterState& get_state() const { return state_; }
 
   /// For the leader: the state of its last successful write.
@@ -95,6 +96,8 @@ class Leadership {
   int unchanged_poll_count_ = 0;
   int outnumbered_poll_count_ = 0;
   bool is_leader_disconnected_ = false;
+  bool has_read_state_ = false;
+  bool has_seen_write_ = false;
   Scheduler scheduler_;
 };
 

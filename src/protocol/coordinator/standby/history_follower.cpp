@@ -33,7 +33,7 @@ void HistoryFollower::request_batches() {
     world_.reset();
     history_.reset();
   }
-  if (run_ == 0 || state.leader_address() == messenger_.get_address())
+  if (run_ == 0 || state.leader_url().empty() || state.leader_address() == messenger_.get_address())
     return scheduler_.start_timer(kPollInterval, [this] { request_batches(); });
   if (!history_) {
     history_ = std::make_shared<AssembledHistory>();
