@@ -38,6 +38,11 @@ struct ClusterArguments {
     if (directory.empty() == url.empty()) throw InputError("expected either --dir DIR or --cluster URL");
     return url.empty() ? get_cluster_url(read_cluster_config(directory)) : url;
   }
+
+  std::string get_running_url() const {
+    const std::string checked_url = get_url();
+    return directory.empty() ? checked_url : get_running_cluster_url(directory);
+  }
 };
 
 std::string describe_unlisted_runs(const ClusterStatus& status) {
@@ -167,7 +172,7 @@ ordered_json list_runs(ClusterClient& client) {
 }
 
 void execute_list(const ClusterArguments& arguments) {
-  ClusterClient client(arguments.get_url());
+  ClusterClient client(arguments.get_running_url());
   const ordered_json rows = list_runs(client);
   if (arguments.is_json) return fmt::print("{}\n", rows.dump(2));
   const ordered_json empty_row = make_list_row("", {}, {});
@@ -181,7 +186,7 @@ void execute_list(const ClusterArguments& arguments) {
 }
 
 void execute_drain(const ClusterArguments& arguments) {
-  ClusterClient client(arguments.get_url());
+  ClusterClient client(arguments.get_running_url());
   client.send_request("POST",
                       fmt::format("/nodes/{}/{}", arguments.node, arguments.is_undo ? "undrain" : "drain"));
   if (arguments.is_undo) return;

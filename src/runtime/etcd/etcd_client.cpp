@@ -1,10 +1,11 @@
 #include "runtime/etcd/etcd_client.h"
 
-#include <openssl/evp.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/post.hpp>
 #include <thread>
+
+#include "runtime/etcd/etcd_values.h"
 
 namespace throng {
 namespace {
@@ -21,25 +22,6 @@ constexpr auto kProbeTimeout = std::chrono::milliseconds(500);
 constexpr auto kRetryDelay = std::chrono::milliseconds(5);
 constexpr auto kMinWarningInterval = std::chrono::seconds(5);
 constexpr size_t kConcurrentCallCount = 4;
-
-std::string encode_base64(std::string_view bytes) {
-  Bytes text((bytes.size() + 2) / 3 * 4 + 1);
-  text.resize(EVP_EncodeBlock(text.data(), view_as_bytes(bytes).data(), static_cast<int>(bytes.size())));
-  return std::string(view_as_text(text));
-}
-
-std::string decode_base64(std::string_view text) {
-  Bytes bytes(text.size());
-  const int size = EVP_DecodeBlock(bytes.data(), view_as_bytes(text).data(), static_cast<int>(text.size()));
-  if (size < 0) throw CorruptDataError("etcd returned a value that is not base64");
-  // OpenSSL decodes each padding character to a zero byte.
-  bytes.resize(size - std::ranges::count(text, '='));
-  return std::string(view_as_text(bytes));
-}
-
-std::string encode_key(const std::string& key) {
-  return encode_base64("throng/" + key);
-}
 
 struct Answer {
   httplib::Error error = httplib::Error::Success;
@@ -98,13 +80,21 @@ EtcdClient::EtcdClient(std::vector<std::string> urls, std::optional<Credentials>
 
 std::optional<json> EtcdClient::call_method(const std::string& method, const json& request,
                                             Clock::time_point deadline) {
+  std::optional<MemberResponse> response = call_member(method, request, deadline);
+  return response ? std::optional(std::move(response->body)) : std::nullopt;
+}
+
+std::optional<EtcdClient::MemberResponse> EtcdClient::call_member(const std::string& method,
+                                                                  const json& request,
+                                                                  Clock::time_point deadline) {
   for (auto now = Clock::now(); now + kRetryDelay < deadline; now = Clock::now()) {
     MemberConnection connection = acquire_connection();
+    if (!connection.client) break;
     set_http_timeout(*connection.client, deadline - now);
     const Answer answer = post_request(*connection.client, method, request);
     if (answer.error == httplib::Error::Success && answer.status == 200) {
-      json response = json::parse(answer.body, nullptr, false);
-      if (!response.contains("header")) return std::nullopt;
+      MemberResponse response{connection.member_index, json::parse(answer.body, nullptr, false)};
+      if (!response.body.contains("header")) return std::nullopt;
       const std::lock_guard lock(mutex_);
       idle_connections_.push_back(std::move(connection));
       success_time_ = Clock::now();
@@ -117,13 +107,63 @@ std::optional<json> EtcdClient::call_method(const std::string& method, const jso
   return std::nullopt;
 }
 
+std::optional<MetadataStore::Value> EtcdClient::read_value(const std::string& key,
+                                                           Clock::time_point deadline) {
+  for (size_t attempt = 0; attempt < urls_.size(); ++attempt) {
+    const std::optional<MemberResponse> response = call_member("kv/txn", make_read_request(key), deadline);
+    if (!response) break;
+    const auto [value, integrity] = parse_read_response(key, response->body);
+    if (integrity == EtcdValue::Integrity::kVerified) return std::make_optional(value);
+    if (integrity == EtcdValue::Integrity::kDamaged) {
+      record_failure(response->member_index, fmt::format("its value of '{}' fails its checksum", key));
+    } else if (!confirm_value(key, value, response->member_index, deadline)) {
+      record_failure(response->member_index, fmt::format("no other member confirms its value of '{}'", key));
+    } else {
+      if (value) call_method("kv/txn", make_checksum_request(key, *value), deadline);
+      return std::make_optional(value);
+    }
+  }
+  return std::nullopt;
+}
+
+bool EtcdClient::confirm_value(const std::string& key, const MetadataStore::Value& value, size_t source_index,
+                               Clock::time_point deadline) {
+  bool has_other_member = false;
+  const size_t first_index = confirming_index_;
+  for (size_t offset = 0, remaining_count = urls_.size() - 1; offset < urls_.size(); ++offset) {
+    const size_t index = (first_index + offset) % urls_.size();
+    if (index == source_index) continue;
+    const Clock::duration timeout = (deadline - Clock::now()) / static_cast<int>(remaining_count--);
+    const std::unique_ptr<HttpClient> client = open_connection(index);
+    if (!client || timeout < kRetryDelay) return false;
+    set_http_timeout(*client, timeout);
+    const Answer answer = post_request(*client, "kv/txn", make_read_request(key));
+    if (const json body = json::parse(answer.body, nullptr, false); body.contains("header")) {
+      const EtcdValue other = parse_read_response(key, body);
+      if (other.value == value && other.integrity != EtcdValue::Integrity::kDamaged) {
+        confirming_index_ = index;
+        return true;
+      }
+    }
+    has_other_member |=
+        answer.error != httplib::Error::Connection && answer.error != httplib::Error::ConnectionTimeout;
+  }
+  return !has_other_member;
+}
+
+std::optional<int64_t> EtcdClient::read_revision() {
+  const std::optional<json> response =
+      call_method("kv/range", {{"key", encode_etcd_key("probe")}}, Clock::now() + kProbeTimeout);
+  return response ? std::optional(get_etcd_revision(*response)) : std::nullopt;
+}
+
 bool EtcdClient::probe_read() {
-  return call_method("kv/range", {{"key", encode_key("probe")}}, Clock::now() + kProbeTimeout).has_value();
+  return read_revision().has_value();
 }
 
 bool EtcdClient::probe_write() {
   // Unlike a put, a deletion is accepted during a NOSPACE alarm.
-  return call_method("kv/deleterange", {{"key", encode_key("probe")}}, Clock::now() + kProbeTimeout)
+  return call_method("kv/deleterange", {{"key", encode_etcd_key("probe")}}, Clock::now() + kProbeTimeout)
       .has_value();
 }
 
@@ -132,11 +172,25 @@ bool EtcdClient::is_available() const {
   return success_time_ && Clock::now() - *success_time_ < kMaxCallTimeout;
 }
 
+std::unique_ptr<HttpClient> EtcdClient::open_connection(size_t member_index) {
+  try {
+    return make_http_client(urls_[member_index], credentials_);
+  } catch (const Error& error) {
+    // The credential files are read for each connection, and may be missing while they are replaced.
+    record_failure(member_index, error.what());
+    return nullptr;
+  }
+}
+
 EtcdClient::MemberConnection EtcdClient::acquire_connection() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   std::erase_if(idle_connections_,
                 [&](const MemberConnection& idle) { return idle.member_index != member_index_; });
-  if (idle_connections_.empty()) return {member_index_, make_http_client(urls_[member_index_], credentials_)};
+  if (idle_connections_.empty()) {
+    const size_t member_index = member_index_;
+    lock.unlock();
+    return {member_index, open_connection(member_index)};
+  }
   MemberConnection connection = std::move(idle_connections_.back());
   idle_connections_.pop_back();
   return connection;
@@ -153,39 +207,12 @@ void EtcdClient::record_failure(size_t member_index, const std::string& reason) 
 EtcdMetadataStore::EtcdMetadataStore(asio::io_context& loop, EtcdClient& client)
     : loop_(loop), client_(client), call_timeout_(kMinCallTimeout), threads_(kConcurrentCallCount) {}
 
-void EtcdMetadataStore::get_value(const std::string& key, std::function<void(Outcome, Value)> callback) {
-  start_call("kv/range", {{"key", encode_key(key)}},
-             [callback = std::move(callback)](const Response& response) {
-               Value value;
-               if (response && response->contains("kvs"))
-                 value = decode_base64(response->at("kvs").at(0).value("value", ""));
-               callback(response ? Outcome::kSucceeded : Outcome::kUnavailable, std::move(value));
-             });
-}
-
-void EtcdMetadataStore::compare_and_swap(const std::string& key, const Value& expected, const Value& desired,
-                                         std::function<void(Outcome)> callback) {
-  json comparison = expected ? json{{"target", "VALUE"}, {"value", encode_base64(*expected)}}
-                             : json{{"target", "CREATE"}, {"create_revision", "0"}};
-  comparison.update({{"key", encode_key(key)}, {"result", "EQUAL"}});
-  json operation;
-  operation[desired ? "request_put" : "request_delete_range"]["key"] = encode_key(key);
-  if (desired) operation["request_put"]["value"] = encode_base64(*desired);
-  start_call("kv/txn", {{"compare", json::array({comparison})}, {"success", json::array({operation})}},
-             [callback = std::move(callback)](const Response& response) {
-               if (!response) return callback(Outcome::kUnavailable);
-               // A failed comparison has status 200 and omits "succeeded".
-               callback(response->value("succeeded", false) ? Outcome::kSucceeded : Outcome::kConflict);
-             });
-}
-
-void EtcdMetadataStore::start_call(std::string method, json request,
-                                   std::function<void(const Response&)> callback) {
+template <typename Call, typename Callback>
+void EtcdMetadataStore::start_call(Call call, Callback callback) {
   const Clock::time_point start_time = Clock::now();
-  asio::post(threads_, [this, method = std::move(method), request = std::move(request),
-                        callback = std::move(callback), start_time,
+  asio::post(threads_, [this, call = std::move(call), callback = std::move(callback), start_time,
                         deadline = start_time + call_timeout_]() mutable {
-    Response response = client_.call_method(method, request, deadline);
+    auto response = call(deadline);
     asio::post(loop_, [this, callback = std::move(callback), response = std::move(response),
                        latency = Clock::now() - start_time] {
       const Clock::duration timeout = response
@@ -195,6 +222,24 @@ void EtcdMetadataStore::start_call(std::string method, json request,
       callback(response);
     });
   });
+}
+
+void EtcdMetadataStore::get_value(const std::string& key, std::function<void(Outcome, Value)> callback) {
+  start_call([this, key](Clock::time_point deadline) { return client_.read_value(key, deadline); },
+             [callback = std::move(callback)](const std::optional<Value>& value) {
+               callback(value ? Outcome::kSucceeded : Outcome::kUnavailable, value.value_or(Value()));
+             });
+}
+
+void EtcdMetadataStore::compare_and_swap(const std::string& key, const Value& expected, const Value& desired,
+                                         std::function<void(Outcome)> callback) {
+  start_call([this, request = make_swap_request(key, expected, desired)](
+                 Clock::time_point deadline) { return client_.call_method("kv/txn", request, deadline); },
+             [callback = std::move(callback)](const std::optional<json>& response) {
+               if (!response) return callback(Outcome::kUnavailable);
+               // A failed comparison has status 200 and omits "succeeded".
+               callback(response->value("succeeded", false) ? Outcome::kSucceeded : Outcome::kConflict);
+             });
 }
 
 }  // namespace throng

@@ -2,6 +2,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/thread_pool.hpp>
+#include <atomic>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
@@ -21,6 +22,14 @@ class EtcdClient {
   std::optional<nlohmann::json> call_method(const std::string& method, const nlohmann::json& request,
                                             Clock::time_point deadline);
 
+  /// A linearizable read. It skips members whose value is damaged. A value without a checksum, or its
+  /// absence, counts once a second member confirms it, or if no other accepts connections. Empty without such
+  /// a value.
+  std::optional<MetadataStore::Value> read_value(const std::string& key, Clock::time_point deadline);
+
+  /// The revision of a linearizable read; empty unless that succeeds within half a second.
+  std::optional<int64_t> read_revision();
+
   /// Whether a linearizable read, or a write that changes nothing, succeeds within half a second.
   bool probe_read();
   bool probe_write();
@@ -34,6 +43,17 @@ class EtcdClient {
     std::unique_ptr<HttpClient> client;
   };
 
+  struct MemberResponse {
+    size_t member_index = 0;
+    nlohmann::json body;
+  };
+
+  std::optional<MemberResponse> call_member(const std::string& method, const nlohmann::json& request,
+                                            Clock::time_point deadline);
+  bool confirm_value(const std::string& key, const MetadataStore::Value& value, size_t source_index,
+                     Clock::time_point deadline);
+  /// The client is null in both if the credentials cannot be loaded.
+  std::unique_ptr<HttpClient> open_connection(size_t member_index);
   MemberConnection acquire_connection();
   void record_failure(size_t member_index, const std::string& reason);
 
@@ -42,6 +62,8 @@ class EtcdClient {
   mutable std::mutex mutex_;
   /// The member that requests go to until one fails.
   size_t member_index_ = 0;
+  /// The member that last confirmed a value.
+  std::atomic<size_t> confirming_index_ = 0;
   std::vector<MemberConnection> idle_connections_;
   Clock::time_point next_warning_time_;
   std::optional<Clock::time_point> success_time_;
@@ -57,9 +79,9 @@ class EtcdMetadataStore final : public MetadataStore {
                         std::function<void(Outcome)> callback) override;
 
  private:
-  using Response = std::optional<nlohmann::json>;
-
-  void start_call(std::string method, nlohmann::json request, std::function<void(const Response&)> callback);
+  /// Runs `call` with a deadline on another thread, and passes its optional result to `callback`.
+  template <typename Call, typename Callback>
+  void start_call(Call call, Callback callback);
 
   asio::io_context& loop_;
   EtcdClient& client_;

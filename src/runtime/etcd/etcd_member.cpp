@@ -8,7 +8,9 @@
 #include <thread>
 
 #include "runtime/etcd/etcd_address.h"
-#include "runtime/etcd/etcd_peers.h"
+#include "runtime/etcd/etcd_data.h"
+#include "runtime/etcd/etcd_monitor.h"
+#include "runtime/etcd/etcd_values.h"
 #include "storage/file_system.h"
 
 namespace throng {
@@ -17,12 +19,13 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr auto kRetryDelay = std::chrono::milliseconds(200);
-constexpr auto kTrialTimeout = std::chrono::seconds(10);
+constexpr auto kTrialTimeout = std::chrono::seconds(20);
+constexpr auto kJoinTimeout = std::chrono::seconds(60);
 constexpr auto kLoadTimeout = std::chrono::milliseconds(500);
 constexpr auto kQuorumTimeout = std::chrono::seconds(15);
 constexpr auto kRecoveryTimeout = std::chrono::seconds(60);
 /// The log may not record the most recent ones yet.
-constexpr size_t kMinSnapshotCount = 3;
+constexpr int kMinSnapshotCount = 3;
 /// etcd preallocates two log files of 64 MB. With less space, its failure says nothing about its data.
 constexpr uint64_t kStartBytes = 160'000'000;
 /// A member with data needs about this much to start and to store a deletion.
@@ -34,9 +37,13 @@ InitialCluster make_bootstrap_cluster(const EtcdMemberConfig& config) {
   return cluster;
 }
 
-size_t count_snapshots(const fs::path& data_directory) {
-  return std::ranges::count_if(get_system_file_system().list_directory(data_directory / "member" / "snap"),
-                               [](const std::string& name) { return name.ends_with(".snap"); });
+/// An empty name, and then the names of the snapshot files from the oldest on.
+std::vector<std::string> list_snapshots(const fs::path& data_directory) {
+  std::vector<std::string> names(1);
+  std::ranges::copy_if(get_system_file_system().list_directory(data_directory / "member" / "snap"),
+                       std::back_inserter(names),
+                       [](const std::string& name) { return name.ends_with(".snap"); });
+  return names;
 }
 
 /// Holds back disk space, unless the disk is nearly full.
@@ -69,20 +76,91 @@ void prepare_member(const EtcdMemberConfig& config) {
   claim_listen_addresses(config);
 }
 
+bool has_exited_on_data(const EtcdMemberConfig& config, TrialOutcome outcome) {
+  return outcome == TrialOutcome::kExited && fs::space(config.data_directory).available >= kStartBytes;
+}
+
+/// Throws InputError if the data is of a member with another URL, or of a cluster that --members cannot be.
+void check_data_owner(const EtcdMemberConfig& config, const EtcdData& data, bool is_recovery) {
+  const auto& urls = data.database.peer_urls;
+  const auto stored = urls.find(data.log.metadata.member_id());
+  if (config.member_urls.size() == 1) {
+    // No peer uses a sole member's URL, so it may change.
+    if (urls.size() <= 1 || is_recovery) return;
+    throw InputError("--members has one URL, but the data in {} is of a cluster of {} members; list them all",
+                     config.data_directory.string(), urls.size());
+  }
+  const std::string url = get_advertised_urls(config, config.index).peer;
+  if (stored == urls.end() || stored->second == url) return;
+  throw InputError(
+      "--index {} has peer URL {}, but the data is of the member at {}; correct --index and --members, or, "
+      "if "
+      "it is a copy of that member's disk, delete {}",
+      config.index, url, stored->second, (config.data_directory / "member").string());
+}
+
+/// The log records a commit late. If the members were copied at different moments, a leader could replace an
+/// entry that this member has applied, and its values would differ for good.
+void commit_applied_entries(const EtcdData& data) {
+  // etcd decides whether a partly written record is damage.
+  if (data.log.torn_byte_count == 0 || data.is_log_behind())
+    commit_etcd_log(data.log, data.database.applied_index);
+}
+
 /// etcd exits on data that is damaged, that belongs to a removed ID, or that is older than what the leader
 /// knows it to have. Only damage shows without a quorum.
-bool is_data_rejected(const EtcdMemberConfig& config, EtcdPeers& peers) {
-  const Clock::duration timeout = peers.commit_barrier() ? Clock::duration(kTrialTimeout) : kLoadTimeout;
-  return run_etcd_trial(config, make_etcd_command(config, make_bootstrap_cluster(config)), timeout,
-                        &EtcdClient::probe_read) == TrialOutcome::kExited &&
-         fs::space(config.data_directory).available >= kStartBytes;
+bool is_data_rejected(const EtcdMemberConfig& config, const std::optional<EtcdData>& data, EtcdPeers& peers) {
+  if (data && data->is_log_behind()) {
+    spdlog::warn("the database of etcd member {} has applied entry {}, but its log ends at entry {}",
+                 config.index, data->database.applied_index, data->log.last_index);
+    return true;
+  }
+  const bool has_quorum = peers.commit_barrier();
+  if (has_quorum && is_etcd_data_marked_rejected(config.data_directory)) return true;
+  if (has_quorum && data && peers.is_data_ahead(*data)) {
+    if (data->database.peer_urls.size() == 1) {
+      throw InputError(
+          "this member was recovered, but the others have formed a quorum from older data; stop them and "
+          "delete "
+          "their data directories, or delete {} to keep their data",
+          (config.data_directory / "member").string());
+    }
+    spdlog::warn("etcd member {} has entries up to {} that the others lack", config.index,
+                 data->log.last_index);
+    return true;
+  }
+  if (data) commit_applied_entries(*data);
+  EtcdMonitor monitor(config);
+  auto health = EtcdMonitor::Health::kStarting;
+  const auto is_decided = [&](EtcdClient& member) {
+    if (!has_quorum) return member.probe_read();
+    health = monitor.check_member();
+    return health != EtcdMonitor::Health::kStarting;
+  };
+  const TrialOutcome outcome =
+      run_etcd_trial(config, make_etcd_command(config, make_bootstrap_cluster(config)),
+                     has_quorum ? Clock::duration(kTrialTimeout) : kLoadTimeout, is_decided);
+  return health == EtcdMonitor::Health::kRejected || has_exited_on_data(config, outcome);
+}
+
+InitialCluster prepare_sole_member(const EtcdMemberConfig& config, const std::optional<EtcdData>& data) {
+  if (!has_etcd_data(config.data_directory) && !config.is_bootstrap) {
+    throw InputError(
+        "--members has one URL, and {} has no etcd data; list all members, or pass --bootstrap for a new "
+        "cluster, or run once with --recover if the only member lost its data",
+        config.data_directory.string());
+  }
+  if (data) commit_applied_entries(*data);
+  return make_bootstrap_cluster(config);
 }
 
 InitialCluster prepare_membership(const EtcdMemberConfig& config) {
-  if (config.member_urls.size() == 1) return make_bootstrap_cluster(config);
+  const std::optional<EtcdData> data = read_etcd_data(config.data_directory);
+  if (data) check_data_owner(config, *data, false);
+  if (config.member_urls.size() == 1) return prepare_sole_member(config, data);
   EtcdPeers peers(config);
   const bool has_data = has_etcd_data(config.data_directory);
-  if (has_data && !is_data_rejected(config, peers)) return make_bootstrap_cluster(config);
+  if (has_data && !is_data_rejected(config, data, peers)) return make_bootstrap_cluster(config);
   if (!has_data && config.is_bootstrap && peers.list_running_members().empty())
     return make_bootstrap_cluster(config);
   const Clock::time_point deadline = Clock::now() + kQuorumTimeout;
@@ -99,8 +177,10 @@ InitialCluster prepare_membership(const EtcdMemberConfig& config) {
     // The cause may be outside the data, so the next start tries it again.
     if (has_etcd_data(config.data_directory) && Clock::now() > deadline) {
       throw Error(
-          "etcd exits on the data in {}, and the other members have no quorum; if most are damaged, see "
-          "`throng cluster recover`",
+          "the etcd data in {} is unusable, and the other members have no quorum; if most are damaged or "
+          "were "
+          "copied while they ran, use `throng cluster recover --dir`, or `throng etcd --recover` on real "
+          "machines",
           config.data_directory.string());
     }
     if (is_first_attempt) {
@@ -113,11 +193,35 @@ InitialCluster prepare_membership(const EtcdMemberConfig& config) {
   }
 }
 
+/// etcd exits unless it starts with the current members, which change while others join too.
+void join_cluster(const EtcdMemberConfig& config, InitialCluster& cluster) {
+  const EtcdPeers peers(config);
+  const auto has_started = [&] {
+    if (run_etcd_trial(config, make_etcd_command(config, cluster), kTrialTimeout, &EtcdClient::probe_read) !=
+            TrialOutcome::kExited ||
+        has_etcd_data(config.data_directory))
+      return true;
+    std::this_thread::sleep_for(kRetryDelay);
+    cluster = peers.fetch_current_cluster().value_or(cluster);
+    return false;
+  };
+  wait_until(has_started, kJoinTimeout);
+}
+
+/// `cluster recover` restores their runs from the nodes. False if a request fails.
+bool delete_damaged_values(EtcdClient& member) {
+  const Clock::time_point deadline = Clock::now() + kTrialTimeout;
+  const std::optional<nlohmann::json> scan = member.call_method("kv/range", make_scan_request(), deadline);
+  return scan && std::ranges::all_of(list_damaged_keys(*scan), [&](const std::string& key) {
+           spdlog::warn("deleting the value of '{}', which fails its checksum", key);
+           return member.call_method("kv/txn", make_delete_request(key), deadline).has_value();
+         });
+}
+
 }  // namespace
 
 bool has_etcd_data(const fs::path& data_directory) {
-  std::error_code error;
-  return !fs::is_empty(data_directory / "member" / "wal", error) && !error;
+  return !list_etcd_log_files(data_directory).empty();
 }
 
 void move_etcd_data_aside(const fs::path& data_directory) {
@@ -136,7 +240,12 @@ void release_etcd_ballast(const fs::path& data_directory) {
 
 void execute_etcd_member(const EtcdMemberConfig& config) {
   prepare_member(config);
-  execute_etcd(config, make_etcd_command(config, prepare_membership(config)));
+  InitialCluster cluster = prepare_membership(config);
+  // A database without its log must not be the base of a new log.
+  if (!has_etcd_data(config.data_directory)) move_etcd_data_aside(config.data_directory);
+  if (cluster.is_existing) join_cluster(config, cluster);
+  if (config.member_urls.size() > 1) fork_etcd_monitor(config);
+  execute_etcd(config, make_etcd_command(config, cluster));
 }
 
 void recover_etcd_member(const EtcdMemberConfig& config) {
@@ -148,26 +257,41 @@ void recover_etcd_member(const EtcdMemberConfig& config) {
                        running.front(), config.member_urls[running.front()]);
     }
   }
+  if (const std::optional<EtcdData> data = read_etcd_data(config.data_directory)) {
+    check_data_owner(config, *data, true);
+    // Forcing drops the entries after the last recorded commit, although they may have been acknowledged.
+    commit_etcd_log(data->log, data->get_end_index());
+  }
   CommandLine command = make_etcd_command(config, {{config.index}});
   if (has_etcd_data(config.data_directory)) {
     command.emplace_back("--force-new-cluster");
   } else {
     move_etcd_data_aside(config.data_directory);
   }
-  // Forcing drops the log's last entries, which the database may have applied. After a snapshot, the others
-  // copy that database instead of replaying the log, which would leave them with other values.
+  // The database may have applied entries that the log lacks. After a snapshot, the others copy the database
+  // instead of replaying the log, which would leave them with other values.
   command.emplace_back("--snapshot-count=1");
   // No waiting member finds this one before the restart that discards the log.
   command.push_back(fmt::format("--listen-peer-urls={}", get_etcd_socket_directory(config)
                                                              ? "unix://recovery:0"
                                                              : "https://127.0.0.1:0"));
+  std::optional<std::string> previous_snapshot;
   const auto has_snapshot = [&](EtcdClient& member) {
-    return member.probe_write() && count_snapshots(config.data_directory) >= kMinSnapshotCount;
+    if (!member.probe_write()) return false;
+    if (!previous_snapshot && delete_damaged_values(member))
+      previous_snapshot = list_snapshots(config.data_directory).back();
+    return previous_snapshot &&
+           std::ranges::count_if(list_snapshots(config.data_directory), [&](const std::string& name) {
+             return name > *previous_snapshot;
+           }) >= kMinSnapshotCount;
   };
-  if (run_etcd_trial(config, command, kRecoveryTimeout, has_snapshot) != TrialOutcome::kHealthy) {
+  const TrialOutcome outcome = run_etcd_trial(config, command, kRecoveryTimeout, has_snapshot);
+  if (outcome != TrialOutcome::kHealthy) {
+    if (has_exited_on_data(config, outcome)) mark_etcd_data_rejected(config.data_directory);
     throw Error("etcd did not start from {}; if its data is damaged, move that directory away and repeat",
                 (config.data_directory / "member").string());
   }
+  clear_etcd_data_rejection(config.data_directory);
 }
 
 }  // namespace throng

@@ -29,10 +29,10 @@ bool has_etcd_data(const std::filesystem::path& data_directory);
 /// Renames the member's data, and removes the data that an earlier call renamed.
 void move_etcd_data_aside(const std::filesystem::path& data_directory);
 
-/// Replaces this process with etcd. A member keeps its ID and data unless etcd rejects them. Otherwise, and
-/// without data, it joins under a new ID once the other members have a quorum, because its vote could elect
-/// a leader that lacks acknowledged writes (journal/etcd-membership.md). Throws InputError instead of
-/// replacing a member whose URL does not lead to this process.
+/// Replaces this process with etcd. A member keeps its ID and data unless etcd or EtcdMonitor rejects them.
+/// Otherwise, and without data, it joins under a new ID once the other members have a quorum, because its
+/// vote could elect a leader that lacks acknowledged writes (journal/etcd-membership.md). Throws InputError
+/// instead of replacing a member whose URL does not lead to this process, and for another member's data.
 [[noreturn]] void execute_etcd_member(const EtcdMemberConfig& config);
 
 /// Rewrites the data of a stopped member, which may have none, so that it is the only member. The others

@@ -52,6 +52,19 @@ std::vector<size_t> EtcdPeers::list_running_members() const {
   return indices;
 }
 
+bool EtcdPeers::is_own_member_running() const {
+  return fetch_member_list(config_, config_.index).has_value();
+}
+
+std::optional<InitialCluster> EtcdPeers::fetch_current_cluster() const {
+  for (const size_t index : list_running_members()) {
+    const InitialCluster cluster =
+        make_initial_cluster(fetch_member_list(config_, index).value_or(json::array()), true);
+    if (std::ranges::count(cluster.members, config_.index) > 0) return cluster;
+  }
+  return std::nullopt;
+}
+
 bool EtcdPeers::commit_barrier() {
   const auto commit_write = [&] { return client_.probe_write(); };
   const size_t running_count = list_running_members().size();
@@ -62,6 +75,16 @@ bool EtcdPeers::commit_barrier() {
     if (commit_write()) return true;
   }
   return false;
+}
+
+bool EtcdPeers::is_data_ahead(const EtcdData& data) {
+  const std::optional<json> status =
+      client_.call_method("maintenance/status", json::object(), Clock::now() + kMembershipTimeout);
+  if (!status) return false;
+  const uint64_t term = std::stoull(status->value("raftTerm", "0"));
+  // The barrier follows every committed entry, and every entry of its own term that this member can have.
+  const uint64_t index = data.log.last_term == term ? data.log.last_index : data.database.applied_index;
+  return data.log.last_term > term || index >= std::stoull(status->value("raftIndex", "0"));
 }
 
 std::optional<InitialCluster> EtcdPeers::find_unused_registration() {

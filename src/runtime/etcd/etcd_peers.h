@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/etcd/etcd_client.h"
+#include "runtime/etcd/etcd_data.h"
 #include "runtime/etcd/etcd_process.h"
 
 namespace throng {
@@ -14,9 +15,19 @@ class EtcdPeers {
   /// The other members whose etcd answers, with or without a quorum.
   std::vector<size_t> list_running_members() const;
 
+  /// Whether this member's own etcd answers, with or without a quorum.
+  bool is_own_member_running() const;
+
+  /// The current members, for a start that another member's addition has outdated.
+  std::optional<InitialCluster> fetch_current_cluster() const;
+
   /// Commits an empty write without this member. Every later quorum then includes a member that has all
   /// earlier writes, whatever this one has forgotten. False when the others have no quorum.
   bool commit_barrier();
+
+  /// After commit_barrier: whether `data` has entries that the others have lost, as when their backups are
+  /// older. Such a member could depose their leader, and no write would commit any more.
+  bool is_data_ahead(const EtcdData& data);
 
   /// How this member starts if its ID is registered and has never been used, so that it has forgotten
   /// nothing.

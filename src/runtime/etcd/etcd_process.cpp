@@ -82,8 +82,9 @@ CommandLine make_etcd_command(const EtcdMemberConfig& config, const InitialClust
                          // more: that the member to be removed is not running.
                          "--strict-reconfig-check=false",
                          // Each commit rewrites the run list, and nothing reads its earlier revisions.
-                         "--auto-compaction-retention=10s", "--snapshot-count=10000", "--max-wals=2",
-                         "--logger=zap", "--log-level=error"};
+                         "--auto-compaction-retention=10s",
+                         // etcd keeps the log since its last snapshot, and an entry has the run list twice.
+                         "--snapshot-count=100", "--max-wals=1", "--logger=zap", "--log-level=error"};
   if (!get_etcd_socket_directory(config))
     std::ranges::move(make_tls_arguments(config.credentials.value()), std::back_inserter(command));
   return command;

@@ -6,6 +6,8 @@
 #include <csignal>
 #include <set>
 
+#include "runtime/etcd/etcd_client.h"
+#include "runtime/etcd/etcd_data.h"
 #include "runtime/etcd/etcd_member.h"
 #include "runtime/http/api_json.h"
 #include "runtime/http/cluster_client.h"
@@ -23,7 +25,13 @@ namespace fs = std::filesystem;
 constexpr uint32_t kCoordinatorCount = 3;
 constexpr uint32_t kDefaultNodeCount = 3;
 constexpr auto kStartTimeout = std::chrono::seconds(120);
+constexpr auto kQuorumTimeout = std::chrono::seconds(10);
 constexpr auto kStopTimeout = std::chrono::seconds(60);
+
+/// The cluster did not start because of an etcd member.
+class EtcdStartError : public Error {
+  using Error::Error;
+};
 
 fs::path get_config_path(const fs::path& directory) {
   return directory / "cluster.json";
@@ -37,10 +45,26 @@ FileDescriptor lock_cluster(const fs::path& directory) {
 void write_cluster_config(const fs::path& directory, const LocalClusterConfig& config) {
   FileSystem& file_system = get_system_file_system();
   const fs::path path = get_config_path(directory);
-  const std::string text = nlohmann::json(config).dump(2) + "\n";
+  nlohmann::json object = config;
+  object["cluster_id"] = get_cluster_id(fs::canonical(directory));
+  const std::string text = object.dump(2) + "\n";
   // A start with the same configuration must work on a full disk.
   if (fs::exists(path) && view_as_text(file_system.read_file(path)) == text) return;
   file_system.replace_file(path, view_as_bytes(text));
+}
+
+/// Keeps the ports only if they were chosen for this directory, because those of a copy are in the URLs of
+/// the original. Earlier releases stored no cluster ID; their ports are kept if all are free.
+std::vector<BoundSocket> reserve_own_ports(const fs::path& directory, LocalClusterConfig& config) {
+  const std::string id = get_cluster_id(directory);
+  const auto stored = nlohmann::json::parse(get_system_file_system().read_file(get_config_path(directory)));
+  const std::vector<uint16_t> stored_ports = config.ports;
+  std::vector<BoundSocket> sockets = reserve_cluster_ports(config);
+  if (stored.contains("cluster_id") ? stored["cluster_id"] == id : config.ports == stored_ports)
+    return sockets;
+  // The stored ports that are free stay reserved meanwhile, so that none is chosen again.
+  config.ports.clear();
+  return reserve_cluster_ports(config);
 }
 
 /// The running processes, whatever configuration started them.
@@ -94,6 +118,12 @@ std::vector<LocalProcess> list_etcd_members_with_data(const fs::path& directory,
   return members;
 }
 
+std::vector<fs::path> list_data_directories(const std::vector<LocalProcess>& processes) {
+  std::vector<fs::path> directories(processes.size());
+  std::ranges::transform(processes, directories.begin(), &LocalProcess::data_directory);
+  return directories;
+}
+
 bool has_stored_runs(const fs::path& directory) {
   FileSystem& file_system = get_system_file_system();
   const fs::path nodes_directory = get_nodes_directory(directory);
@@ -116,7 +146,9 @@ void start_missing_processes(const fs::path& directory, const LocalClusterConfig
     const auto is_ready = [&] {
       int wait_status = 0;
       if (const auto child = children.extract(::waitpid(-1, &wait_status, WNOHANG))) {
-        throw Error("{}", describe_process_exit(*child.mapped(), wait_status));
+        const std::string description = describe_process_exit(*child.mapped(), wait_status);
+        if (child.mapped()->role == "etcd") throw EtcdStartError("{}", description);
+        throw Error("{}", description);
       }
       return are_nodes_registered(client, config.node_count) &&
              std::ranges::all_of(processes, [](const LocalProcess& process) {
@@ -124,6 +156,9 @@ void start_missing_processes(const fs::path& directory, const LocalClusterConfig
              });
     };
     if (!wait_until(is_ready, kStartTimeout)) {
+      EtcdClient etcd(list_etcd_urls(directory, config), std::nullopt);
+      if (!wait_until([&] { return etcd.probe_write(); }, kQuorumTimeout))
+        throw EtcdStartError("etcd has no quorum; see {}", (directory / "logs").string());
       throw Error("the cluster was not ready within {} s; see {}", kStartTimeout.count(),
                   (directory / "logs").string());
     }
@@ -148,24 +183,41 @@ void kill_all_processes(const fs::path& directory) {
   }
 }
 
-/// Starts the cluster from the etcd data of any majority, or else of any one member, or else from none.
-void start_with_recovered_etcd(const fs::path& directory, const LocalClusterConfig& config) {
-  const std::vector<LocalProcess> members = list_etcd_members_with_data(directory, config);
-  try {
-    if (2 * members.size() > config.coordinator_count)
-      return start_missing_processes(directory, config, false);
-  } catch (const Error& error) {
-    spdlog::warn("{}", error.what());
-  }
+/// Starts the cluster from the most recent etcd data that is usable, or else from none.
+void start_with_newest_etcd_data(const fs::path& directory, const LocalClusterConfig& config) {
   kill_all_processes(directory);
-  for (const LocalProcess& member : members) {
+  const std::vector<LocalProcess> members = list_etcd_members_with_data(directory, config);
+  const LocalProcess* source = nullptr;
+  for (const size_t index : sort_etcd_data_by_recency(list_data_directories(members))) {
+    const LocalProcess& member = members[index];
+    clear_etcd_data_rejection(member.data_directory);
     int wait_status = 0;
     ::waitpid(start_local_process(member, false, {"--recover"}), &wait_status, 0);
-    if (wait_status == 0) return start_missing_processes(directory, config, false);
-    spdlog::warn("{}", describe_process_exit(member, wait_status));
+    if (wait_status == 0) {
+      source = &member;
+      break;
+    }
+    // A cause outside the data, such as a full disk, is no reason to use older data.
+    const std::string description = describe_process_exit(member, wait_status);
+    if (!is_etcd_data_marked_rejected(member.data_directory)) throw Error("{}", description);
+    spdlog::warn("{}", description);
   }
-  for (const LocalProcess& member : members) move_etcd_data_aside(member.data_directory);
-  start_missing_processes(directory, config, true);
+  // The others must not form a quorum of their own.
+  for (const LocalProcess& member : members) {
+    if (&member != source) move_etcd_data_aside(member.data_directory);
+  }
+  start_missing_processes(directory, config, source == nullptr);
+}
+
+/// Starts the cluster from the etcd data of any majority, or else as start_with_newest_etcd_data.
+void start_with_recovered_etcd(const fs::path& directory, const LocalClusterConfig& config) {
+  try {
+    if (2 * list_etcd_members_with_data(directory, config).size() > config.coordinator_count)
+      return start_missing_processes(directory, config, false);
+  } catch (const EtcdStartError& error) {
+    spdlog::warn("{}", error.what());
+  }
+  start_with_newest_etcd_data(directory, config);
 }
 
 LocalClusterConfig start_existing_cluster(const fs::path& cluster_directory,
@@ -175,7 +227,7 @@ LocalClusterConfig start_existing_cluster(const fs::path& cluster_directory,
   const bool is_running = !list_running_processes(directory).empty();
   LocalClusterConfig config = merge_config(read_cluster_config(directory), requested, is_running);
   const std::vector<BoundSocket> reserved_ports =
-      is_running ? std::vector<BoundSocket>() : reserve_cluster_ports(config);
+      is_running ? std::vector<BoundSocket>() : reserve_own_ports(directory, config);
   const std::vector<LocalProcess> members = list_etcd_members_with_data(directory, config);
   for (const LocalProcess& member : members) release_etcd_ballast(member.data_directory);
   const bool is_new = members.empty() && !is_running && !has_stored_runs(directory);
@@ -188,8 +240,15 @@ LocalClusterConfig start_existing_cluster(const fs::path& cluster_directory,
         cluster_directory.string());
   }
   write_cluster_config(directory, config);
-  is_recovery ? start_with_recovered_etcd(directory, config)
-              : start_missing_processes(directory, config, is_new);
+  if (!is_running && members.size() == config.coordinator_count &&
+      is_inconsistent_etcd_backup(list_data_directories(members))) {
+    spdlog::warn("the etcd members' data was copied while they ran; all continue from the most recent copy");
+    start_with_newest_etcd_data(directory, config);
+  } else if (is_recovery) {
+    start_with_recovered_etcd(directory, config);
+  } else {
+    start_missing_processes(directory, config, is_new);
+  }
   return config;
 }
 
@@ -200,6 +259,18 @@ LocalClusterConfig read_cluster_config(const fs::path& directory) {
     throw InputError("{} is not a cluster's directory: it has no cluster.json", directory.string());
   }
   return nlohmann::json::parse(get_system_file_system().read_file(get_config_path(directory)));
+}
+
+std::string get_running_cluster_url(const fs::path& directory) {
+  const LocalClusterConfig config = read_cluster_config(directory);
+  if (std::ranges::none_of(list_local_processes(fs::canonical(directory), config),
+                           [](const LocalProcess& process) {
+                             return process.role == "coordinator" && find_lock_holder(process.lock_path);
+                           })) {
+    throw UnavailableError("no coordinator of {0} is running; start it with: throng cluster up --dir {0}",
+                           directory.string());
+  }
+  return get_cluster_url(config);
 }
 
 LocalClusterConfig start_cluster(const fs::path& cluster_directory, const LocalClusterConfig& requested) {

@@ -11,6 +11,10 @@ namespace throng {
 /// Throws InputError when `directory` holds no cluster.
 LocalClusterConfig read_cluster_config(const std::filesystem::path& directory);
 
+/// Throws UnavailableError unless a coordinator of `directory` runs, because its port may then be another
+/// cluster's.
+std::string get_running_cluster_url(const std::filesystem::path& directory);
+
 /// Creates the cluster in `directory` or starts its processes that are not running, and returns once all
 /// nodes have registered. A zero count in `requested` keeps the previous value, or selects a default.
 /// Throws InputError when most etcd members have lost their data.

@@ -10,7 +10,10 @@
 #include <thread>
 
 #include "runtime/etcd/etcd_client.h"
+#include "runtime/etcd/etcd_data.h"
 #include "runtime/etcd/etcd_member.h"
+#include "runtime/etcd/etcd_values.h"
+#include "storage/file_system.h"
 #include "support/temporary_directory.h"
 
 namespace throng {
@@ -139,10 +142,69 @@ class EtcdTest : public testing::Test {
     return get_value() == std::pair(Outcome::kSucceeded, desired);
   }
 
+  /// Reads with a client of all members that asks member `first_index` first.
+  Value read_from_first_member(size_t first_index) {
+    std::vector<std::string> urls = urls_;
+    std::swap(urls[0], urls[first_index]);
+    std::pair<Outcome, Value> result;
+    complete_call(urls, result.first, kTimeout, [&](MetadataStore& store) {
+      store.get_value("key", [&](Outcome outcome, Value value) { result = {outcome, std::move(value)}; });
+    });
+    EXPECT_EQ(result.first, Outcome::kSucceeded);
+    return result.second;
+  }
+
+  std::string read_database(size_t index) const {
+    return std::string(
+        view_as_text(get_system_file_system().read_file(get_data_directory(index) / "member/snap/db")));
+  }
+
+  /// Waits until the member's database file has all earlier writes. The pages of a marker may precede their
+  /// transaction's commit, but not that of the previous marker.
+  void wait_for_database(size_t index) {
+    for (int round = 0; round < 2; ++round) {
+      const std::string key = fmt::format("marker-{}", ++marker_count_);
+      call_method("kv/put", {{"key", encode_etcd_key(key)}});
+      ASSERT_TRUE(wait_until([&] { return read_database(index).find(key) != std::string::npos; }, kTimeout));
+    }
+  }
+
+  /// Flips the lowest bit of the last byte of each `text` in the member's database.
+  void flip_database_bit(size_t index, const std::string& text) const {
+    const std::string content = read_database(index);
+    std::fstream file(get_data_directory(index) / "member/snap/db", std::ios::in | std::ios::out);
+    for (size_t offset = 0; (offset = content.find(text, offset)) != std::string::npos; ++offset)
+      file.seekp(static_cast<std::streamoff>(offset + text.size() - 1))
+          .put(static_cast<char>(text.back() ^ 1));
+  }
+
+  void kill_all_members() {
+    for (size_t index = 0; index < kMemberCount; ++index) kill_member(index);
+  }
+
+  void restore_member(size_t index, const fs::path& backup) const {
+    fs::remove_all(get_data_directory(index));
+    fs::rename(backup, get_data_directory(index));
+  }
+
+  /// Restarts the member when it exits, as a service manager does.
+  void wait_for_replacement(size_t index) {
+    const auto is_replaced = [&] {
+      if (::waitpid(pids_[index], nullptr, WNOHANG) == pids_[index]) start_member(index);
+      return fs::exists(get_data_directory(index) / "member.replaced");
+    };
+    ASSERT_TRUE(wait_until(is_replaced, 4 * kTimeout));
+  }
+
+  void expect_value_on_all_members(const Value& value) {
+    for (size_t index = 0; index < kMemberCount; ++index) EXPECT_EQ(get_value(index).second, value) << index;
+  }
+
  private:
   TemporaryDirectory directory_;
   std::vector<std::string> urls_;
   std::array<pid_t, kMemberCount> pids_{};
+  int marker_count_ = 0;
 };
 
 TEST_F(EtcdTest, ComparesAndSwapsBinaryValues) {
@@ -225,10 +287,8 @@ TEST_F(EtcdTest, IndexOfARunningMemberIsRefused) {
 
 TEST_F(EtcdTest, RecoversFromOneMemberOnlyWhenNoOtherRuns) {
   ASSERT_TRUE(write_value(std::nullopt, "value"));
-  // Within this time the database has the last write, although the log does not record its commit.
   ASSERT_TRUE(write_value("value", "last"));
   ASSERT_EQ(get_value(1).second, "last");
-  std::this_thread::sleep_for(std::chrono::milliseconds(500));
   kill_member(0);
   kill_member(1);
   EXPECT_FALSE(recover_member(1));
@@ -239,10 +299,8 @@ TEST_F(EtcdTest, RecoversFromOneMemberOnlyWhenNoOtherRuns) {
   }
   ASSERT_TRUE(recover_member(1));
   start_member(1);
-  const Value recovered = get_value(1).second;
-  EXPECT_TRUE(recovered == "last" || recovered == "value");
-  for (const size_t index : {0, 2}) EXPECT_EQ(get_value(index).second, recovered);
-  EXPECT_TRUE(write_value(recovered, "next"));
+  for (const size_t index : {1, 0, 2}) EXPECT_EQ(get_value(index).second, "last");
+  EXPECT_TRUE(write_value("last", "next"));
   for (size_t index = 0; index < kMemberCount; ++index) EXPECT_EQ(get_value(index).second, "next");
   EXPECT_EQ(list_member_ids().size(), kMemberCount);
 }
@@ -277,6 +335,148 @@ TEST_F(EtcdTest, MemberWithAnEmptyDiskFormsNoQuorumWithALaggingMember) {
   EXPECT_EQ(get_value(std::nullopt, std::chrono::seconds(3)).first, Outcome::kUnavailable);
   start_member(1);
   EXPECT_EQ(get_value(0).second, "new");
+}
+
+TEST_F(EtcdTest, MemberWithoutLogFilesFormsNoQuorumWithALaggingMember) {
+  ASSERT_TRUE(write_value(std::nullopt, "old"));
+  kill_member(2);
+  ASSERT_TRUE(write_value("old", "new"));
+  kill_all_members();
+  for (const fs::path& path : list_etcd_log_files(get_data_directory(0)))
+    fs::rename(path, path.parent_path() / "0.tmp");
+  start_member(0);
+  start_member(2);
+  EXPECT_EQ(get_value(std::nullopt, std::chrono::seconds(3)).first, Outcome::kUnavailable);
+  start_member(1);
+  expect_value_on_all_members("new");
+}
+
+TEST_F(EtcdTest, DamagedValueIsNotReadAndItsMemberExitsAndRejoins) {
+  ASSERT_TRUE(write_value(std::nullopt, "seed 4242"));
+  wait_for_database(0);
+  kill_all_members();
+  flip_database_bit(0, "seed 4242");
+  // It starts before the others have a quorum with which it could be compared.
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  EXPECT_EQ(read_from_first_member(0), "seed 4242");
+  wait_for_replacement(0);
+  expect_value_on_all_members("seed 4242");
+}
+
+TEST_F(EtcdTest, DamagedValueWithoutAChecksumIsNotRead) {
+  // As an earlier release stored it. The value is "seed 4242".
+  call_method("kv/put", {{"key", encode_etcd_key("key")}, {"value", "c2VlZCA0MjQy"}});
+  wait_for_database(0);
+  kill_all_members();
+  flip_database_bit(0, "seed 4242");
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  EXPECT_EQ(read_from_first_member(0), "seed 4242");
+}
+
+TEST_F(EtcdTest, DamagedMemberIsReplacedAtItsStart) {
+  ASSERT_TRUE(write_value(std::nullopt, "seed 4242"));
+  wait_for_database(0);
+  kill_member(0);
+  flip_database_bit(0, "seed 4242");
+  ASSERT_EQ(get_value(1).second, "seed 4242");
+  start_member(0);
+  wait_for_replacement(0);
+  expect_value_on_all_members("seed 4242");
+}
+
+TEST_F(EtcdTest, RecoveryDeletesADamagedValue) {
+  ASSERT_TRUE(write_value(std::nullopt, "seed 4242"));
+  wait_for_database(0);
+  kill_all_members();
+  flip_database_bit(0, "seed 4242");
+  ASSERT_TRUE(recover_member(0));
+  start_member(0);
+  EXPECT_EQ(get_value(0), std::pair(Outcome::kSucceeded, Value()));
+}
+
+TEST_F(EtcdTest, MemberWhoseBackupIsNewerThanTheOthersAdoptsTheirValues) {
+  ASSERT_TRUE(write_value(std::nullopt, "old"));
+  kill_all_members();
+  for (const size_t index : {1, 2})
+    fs::copy(get_data_directory(index), get_data_directory(kMemberCount + index),
+             fs::copy_options::recursive);
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  // More entries than the others commit after their restore.
+  for (int count = 0; count < 50; ++count) call_method("kv/put", {{"key", encode_etcd_key("other")}});
+  ASSERT_TRUE(write_value("old", "only in one backup"));
+  wait_for_database(0);
+  kill_all_members();
+  const std::vector directories = {get_data_directory(1), get_data_directory(0), get_data_directory(2)};
+  EXPECT_FALSE(is_inconsistent_etcd_backup(directories));
+  for (const size_t index : {1, 2}) restore_member(index, get_data_directory(kMemberCount + index));
+  EXPECT_TRUE(is_inconsistent_etcd_backup(directories));
+  EXPECT_EQ(sort_etcd_data_by_recency(directories).front(), 1);
+  for (const size_t index : {1, 2}) start_member(index);
+  ASSERT_TRUE(write_value("old", "new"));
+  start_member(0);
+  wait_for_replacement(0);
+  expect_value_on_all_members("new");
+}
+
+TEST_F(EtcdTest, MemberWhoseLogIsOlderThanItsDatabaseDoesNotVoteButCanBeRecovered) {
+  ASSERT_TRUE(write_value(std::nullopt, "old"));
+  kill_member(2);
+  const fs::path log_directory = get_data_directory(0) / "member/wal";
+  fs::copy(log_directory, get_data_directory(kMemberCount));
+  ASSERT_TRUE(write_value("old", "only in the database"));
+  wait_for_database(0);
+  kill_all_members();
+  fs::remove_all(log_directory);
+  fs::rename(get_data_directory(kMemberCount), log_directory);
+  start_member(0);
+  start_member(2);
+  EXPECT_EQ(get_value(std::nullopt, std::chrono::seconds(3)).first, Outcome::kUnavailable);
+  kill_all_members();
+  ASSERT_TRUE(recover_member(0));
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  ASSERT_TRUE(write_value("only in the database", "new"));
+  expect_value_on_all_members("new");
+}
+
+TEST_F(EtcdTest, MemberThatMissedARecoveryRejoins) {
+  ASSERT_TRUE(write_value(std::nullopt, "old"));
+  kill_all_members();
+  for (const size_t index : {0, 1}) fs::remove_all(get_data_directory(index));
+  ASSERT_TRUE(recover_member(0));
+  for (const size_t index : {0, 1}) start_member(index);
+  ASSERT_EQ(get_value(1).first, Outcome::kSucceeded);
+  ASSERT_TRUE(write_value(std::nullopt, "new"));
+  start_member(2);
+  wait_for_replacement(2);
+  expect_value_on_all_members("new");
+}
+
+TEST_F(EtcdTest, DataOfAnotherMemberAndASingleUrlAreRefused) {
+  ASSERT_TRUE(write_value(std::nullopt, "value"));
+  wait_for_database(0);
+  kill_all_members();
+  EtcdMemberConfig config = make_config(1);
+  config.data_directory = get_data_directory(0);
+  const auto is_refused = [&] {
+    return has_process_succeeded(fork_process([&] {
+      try {
+        // It ends a member that starts.
+        ::alarm(kTimeout.count());
+        execute_etcd_member(config);
+      } catch (const InputError& error) {
+        fmt::print(stderr, "{}\n", error.what());
+      }
+    }));
+  };
+  EXPECT_TRUE(is_refused());
+  config = make_config(0);
+  config.member_urls.resize(1);
+  EXPECT_TRUE(is_refused());
+  config.data_directory = get_data_directory(kMemberCount);
+  EXPECT_TRUE(is_refused());
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  expect_value_on_all_members("value");
+  EXPECT_FALSE(fs::exists(get_data_directory(0) / "member.replaced"));
 }
 
 }  // namespace

@@ -1,0 +1,133 @@
+#include "runtime/etcd/etcd_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <thread>
+
+#include "runtime/etcd/etcd_data.h"
+#include "runtime/etcd/etcd_values.h"
+
+namespace throng {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto kScanTimeout = std::chrono::seconds(5);
+/// Longer than the 6 s after which a starting member repeats its first proposal.
+constexpr auto kStallTimeout = std::chrono::seconds(8);
+/// A pause of the machine makes time pass without a check.
+constexpr int kMinStalledCheckCount = 5;
+constexpr auto kWarningInterval = std::chrono::seconds(30);
+constexpr Clock::duration kMinCheckInterval = std::chrono::milliseconds(250);
+constexpr Clock::duration kMaxCheckInterval = std::chrono::seconds(15);
+
+/// Whether two members have the same values at one revision; absent if a request fails.
+std::optional<bool> compare_members(EtcdClient& first, EtcdClient& second) {
+  const std::optional<int64_t> earlier_revision = first.read_revision();
+  if (!earlier_revision) return std::nullopt;
+  const auto second_scan = second.call_method("kv/range", make_scan_request(), Clock::now() + kScanTimeout);
+  const std::optional<int64_t> later_revision = first.read_revision();
+  if (!second_scan || !later_revision) return std::nullopt;
+  // All three reads are linearizable.
+  const int64_t revision = get_etcd_revision(*second_scan);
+  if (revision < *earlier_revision || revision > *later_revision) return false;
+  const auto first_scan =
+      first.call_method("kv/range", make_scan_request(revision), Clock::now() + kScanTimeout);
+  return first_scan ? std::optional(are_scans_equal(*first_scan, *second_scan)) : std::nullopt;
+}
+
+void wait_for_rejection(const EtcdMemberConfig& config) {
+  std::optional<EtcdMonitor> monitor;
+  Clock::time_point warning_time = Clock::now() + kWarningInterval;
+  for (Clock::duration interval = kMinCheckInterval;; std::this_thread::sleep_for(interval)) {
+    try {
+      const EtcdMonitor::Health health = (monitor ? *monitor : monitor.emplace(config)).check_member();
+      if (health == EtcdMonitor::Health::kRejected) return;
+      if (health == EtcdMonitor::Health::kServing) {
+        interval = std::min(2 * interval, kMaxCheckInterval);
+      } else if (Clock::now() > warning_time) {
+        warning_time = Clock::now() + kWarningInterval;
+        spdlog::error(
+            "etcd member {} has no quorum yet; if most members run and were restored from backups, stop "
+            "them, run `throng etcd --recover` on the one with the latest backup, and delete the data of the "
+            "others",
+            config.index);
+      }
+    } catch (const std::exception& error) {
+      // As while the credential files are replaced.
+      spdlog::error("cannot compare etcd member {} with the others: {}", config.index, error.what());
+      std::this_thread::sleep_for(kMaxCheckInterval);
+    }
+  }
+}
+
+}  // namespace
+
+EtcdMonitor::EtcdMonitor(const EtcdMemberConfig& config) : config_(config), peers_(config) {
+  for (const std::string& url : config.member_urls)
+    clients_.push_back(std::make_unique<EtcdClient>(std::vector{url}, config.credentials));
+}
+
+EtcdMonitor::Health EtcdMonitor::check_member() {
+  // etcd serves clients only once it has applied a write of its own.
+  has_served_ = has_served_ || clients_[config_.index]->probe_read();
+  if (has_served_ ? !is_outvoted() : !is_log_stalled())
+    return has_served_ ? Health::kServing : Health::kStarting;
+  spdlog::error("etcd member {} {}", config_.index,
+                has_served_ ? "has other values than most members: its data is damaged"
+                            : "stores none of the writes that the others commit: its data is of another "
+                              "cluster, or of a backup that theirs lacks");
+  return Health::kRejected;
+}
+
+bool EtcdMonitor::is_log_stalled() {
+  const std::vector<fs::path> paths = list_etcd_log_files(config_.data_directory);
+  const bool is_expected_to_write =
+      !paths.empty() && peers_.is_own_member_running() && peers_.commit_barrier();
+  const fs::file_time_type write_time =
+      paths.empty() ? fs::file_time_type() : fs::last_write_time(paths.back());
+  if (std::exchange(log_write_time_, write_time) != write_time || !is_expected_to_write) {
+    stall_start_time_.reset();
+    stalled_check_count_ = 0;
+    return false;
+  }
+  if (!stall_start_time_) stall_start_time_ = Clock::now();
+  return ++stalled_check_count_ >= kMinStalledCheckCount && Clock::now() - *stall_start_time_ > kStallTimeout;
+}
+
+bool EtcdMonitor::is_outvoted() {
+  // The members that differ from this one, and equal the first of them.
+  std::vector<EtcdClient*> majority;
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    if (index == config_.index) continue;
+    const std::optional<bool> is_equal = compare_members(*clients_[config_.index], *clients_[index]);
+    if (!is_equal.has_value()) continue;
+    if (!*is_equal &&
+        (majority.empty() || compare_members(*majority.front(), *clients_[index]).value_or(false)))
+      majority.push_back(clients_[index].get());
+  }
+  return 2 * majority.size() > clients_.size();
+}
+
+void fork_etcd_monitor(const EtcdMemberConfig& config) {
+  const pid_t parent = ::getpid();
+  const pid_t child = ::fork();
+  if (child < 0) throw_system_error("cannot start the monitor of etcd");
+  if (child > 0) return;
+  try {
+    bind_lifetime_to_parent(parent);
+    // The coordinators warn of members that do not answer.
+    spdlog::set_level(spdlog::level::err);
+    wait_for_rejection(config);
+    mark_etcd_data_rejected(config.data_directory);
+    spdlog::error("stopping etcd member {}; start it again, and it copies the data of the others",
+                  config.index);
+    ::kill(parent, SIGKILL);
+  } catch (const std::exception& error) {
+    spdlog::error("{}", error.what());
+  }
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace throng

@@ -1,0 +1,153 @@
+#include "runtime/etcd/etcd_values.h"
+
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/hash.h"
+
+namespace throng {
+namespace {
+
+using nlohmann::json;
+using Integrity = EtcdValue::Integrity;
+
+constexpr const char* kValuePrefix = "throng/";
+constexpr const char* kChecksumPrefix = "throng-checksum/";
+
+std::string encode_base64(std::string_view bytes) {
+  Bytes text((bytes.size() + 2) / 3 * 4 + 1);
+  text.resize(EVP_EncodeBlock(text.data(), view_as_bytes(bytes).data(), static_cast<int>(bytes.size())));
+  return std::string(view_as_text(text));
+}
+
+std::string decode_base64(std::string_view text) {
+  Bytes bytes(text.size());
+  const int size = EVP_DecodeBlock(bytes.data(), view_as_bytes(text).data(), static_cast<int>(text.size()));
+  if (size < 0) throw CorruptDataError("etcd returned a value that is not base64");
+  // OpenSSL decodes each padding character to a zero byte.
+  bytes.resize(size - std::ranges::count(text, '='));
+  return std::string(view_as_text(bytes));
+}
+
+struct StoredKey {
+  std::string value;
+  int64_t revision = 0;
+
+  bool operator==(const StoredKey& other) const { return value == other.value; }
+};
+
+using StoredKeys = std::map<std::string, StoredKey>;
+
+/// `range` is the response to a range request. The gateway omits empty fields, and quotes integers.
+StoredKeys parse_range(const json& range) {
+  StoredKeys keys;
+  for (const json& entry : range.value("kvs", json::array())) {
+    keys[decode_base64(entry.value("key", ""))] = {decode_base64(entry.value("value", "")),
+                                                   std::stoll(entry.value("mod_revision", "0"))};
+  }
+  return keys;
+}
+
+std::string format_checksum(const std::string& key, const std::string& value) {
+  return fmt::format("{:016x}", compute_checksum(view_as_bytes(key + '\0' + value)));
+}
+
+EtcdValue verify_value(const StoredKeys& keys, const std::string& key) {
+  const auto value = keys.find(kValuePrefix + key);
+  const auto checksum = keys.find(kChecksumPrefix + key);
+  if (value == keys.end())
+    return {std::nullopt, checksum == keys.end() ? Integrity::kUnverified : Integrity::kDamaged};
+  const auto& [text, revision] = value->second;
+  if (checksum != keys.end() && checksum->second.value == format_checksum(key, text))
+    return {text, Integrity::kVerified};
+  // During an upgrade, an earlier release may write the value after the checksum.
+  const bool has_checksum = checksum != keys.end() && checksum->second.revision >= revision;
+  return {text, has_checksum ? Integrity::kDamaged : Integrity::kUnverified};
+}
+
+json make_comparison(const std::string& full_key, const std::optional<std::string>& expected) {
+  json comparison = expected ? json{{"target", "VALUE"}, {"value", encode_base64(*expected)}}
+                             : json{{"target", "CREATE"}, {"create_revision", "0"}};
+  comparison.update({{"key", encode_base64(full_key)}, {"result", "EQUAL"}});
+  return comparison;
+}
+
+json make_operation(const char* name, const std::string& full_key) {
+  return {{name, {{"key", encode_base64(full_key)}}}};
+}
+
+json make_put(const std::string& full_key, const std::string& value) {
+  json operation = make_operation("request_put", full_key);
+  operation["request_put"]["value"] = encode_base64(value);
+  return operation;
+}
+
+/// A transaction that applies the operation `name` to the value and the checksum of `key`.
+json make_transaction(const char* name, const std::string& key) {
+  return {{"success", json::array({make_operation(name, kValuePrefix + key),
+                                   make_operation(name, kChecksumPrefix + key)})}};
+}
+
+}  // namespace
+
+std::string encode_etcd_key(const std::string& key) {
+  return encode_base64(kValuePrefix + key);
+}
+
+json make_read_request(const std::string& key) {
+  return make_transaction("request_range", key);
+}
+
+EtcdValue parse_read_response(const std::string& key, const json& response) {
+  StoredKeys keys;
+  for (const json& result : response.value("responses", json::array()))
+    keys.merge(parse_range(result.value("response_range", json::object())));
+  return verify_value(keys, key);
+}
+
+json make_swap_request(const std::string& key, const std::optional<std::string>& expected,
+                       const std::optional<std::string>& desired) {
+  json request = desired ? make_checksum_request(key, *desired) : make_delete_request(key);
+  if (desired) request["success"].push_back(make_put(kValuePrefix + key, *desired));
+  request["compare"] = json::array({make_comparison(kValuePrefix + key, expected)});
+  // A member with a damaged key has only its checksum.
+  if (!expected) request["compare"].push_back(make_comparison(kChecksumPrefix + key, std::nullopt));
+  return request;
+}
+
+json make_checksum_request(const std::string& key, const std::string& value) {
+  return {{"compare", json::array({make_comparison(kValuePrefix + key, value)})},
+          {"success", json::array({make_put(kChecksumPrefix + key, format_checksum(key, value))})}};
+}
+
+json make_delete_request(const std::string& key) {
+  return make_transaction("request_delete_range", key);
+}
+
+json make_scan_request(int64_t revision) {
+  const std::string unbounded = encode_base64(std::string(1, '\0'));
+  return {{"key", unbounded}, {"range_end", unbounded}, {"revision", std::to_string(revision)}};
+}
+
+std::vector<std::string> list_damaged_keys(const json& response) {
+  const StoredKeys keys = parse_range(response);
+  std::vector<std::string> damaged_keys;
+  for (const auto& [full_key, stored] : keys) {
+    if (!full_key.starts_with(kChecksumPrefix)) continue;
+    const std::string key = full_key.substr(std::strlen(kChecksumPrefix));
+    if (verify_value(keys, key).integrity == Integrity::kDamaged) damaged_keys.push_back(key);
+  }
+  return damaged_keys;
+}
+
+bool are_scans_equal(const json& first, const json& second) {
+  return parse_range(first) == parse_range(second);
+}
+
+int64_t get_etcd_revision(const json& response) {
+  return std::stoll(response.at("header").value("revision", "0"));
+}
+
+}  // namespace throng

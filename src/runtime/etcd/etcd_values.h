@@ -1,0 +1,53 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+
+// Requests for etcd's JSON gateway. etcd does not verify its database, so the transaction that writes the key
+// "throng/KEY" also writes a checksum to "throng-checksum/KEY" (journal/bug-E2-damaged-etcd-value.md).
+
+namespace throng {
+
+struct EtcdValue {
+  enum class Integrity : uint8_t {
+    kVerified,
+    /// The key is absent, or an earlier release wrote it.
+    kUnverified,
+    kDamaged,
+  };
+
+  std::optional<std::string> value;
+  Integrity integrity = Integrity::kUnverified;
+};
+
+/// As a request names it.
+std::string encode_etcd_key(const std::string& key);
+
+/// For kv/txn: a linearizable read, and the result in its response.
+nlohmann::json make_read_request(const std::string& key);
+EtcdValue parse_read_response(const std::string& key, const nlohmann::json& response);
+
+/// For kv/txn: as MetadataStore::compare_and_swap.
+nlohmann::json make_swap_request(const std::string& key, const std::optional<std::string>& expected,
+                                 const std::optional<std::string>& desired);
+
+/// For kv/txn: adds the checksum if `key` has `value`.
+nlohmann::json make_checksum_request(const std::string& key, const std::string& value);
+
+/// For kv/txn: deletes `key`, whatever its value.
+nlohmann::json make_delete_request(const std::string& key);
+
+/// For kv/range: all keys at `revision`, or the current ones for 0.
+nlohmann::json make_scan_request(int64_t revision = 0);
+
+/// The keys in the response to a scan whose values are damaged.
+std::vector<std::string> list_damaged_keys(const nlohmann::json& response);
+
+/// Whether the responses to two scans have the same keys and values.
+bool are_scans_equal(const nlohmann::json& first, const nlohmann::json& second);
+
+/// The revision of the member's database when it made `response`.
+int64_t get_etcd_revision(const nlohmann::json& response);
+
+}  // namespace throng

@@ -1,0 +1,116 @@
+"""Copies and backups of a local cluster's directory."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+import urllib.request
+
+from daemons import reserve_ports, start_daemon
+from throng_cli import EXIT_UNAVAILABLE, call_throng, run_throng, start_cluster, wait_until
+
+SIZE_OPTIONS = ["--nodes", 2, "--threads", 1]
+
+
+def copy_directory(source, target):
+    """Keeps etcd's preallocated files sparse."""
+    subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
+
+
+def read_ports(directory):
+    return set(json.loads((directory / "cluster.json").read_text())["ports"])
+
+
+def list_run_states(cluster):
+    return [(run["run"], run["state"]) for run in wait_until(lambda: cluster.get_status().get("runs"))]
+
+
+def test_commands_for_a_copy_do_not_reach_the_original(tmp_path, scenario):
+    with start_cluster(tmp_path / "original", *SIZE_OPTIONS) as original:
+        run_id = original.submit_run(scenario, "--ticks", 5, "--wait").rpartition("/")[2]
+    copy_directory(tmp_path / "original", tmp_path / "copy")
+    with start_cluster(tmp_path / "original") as original:
+        digests = run_throng("digest", f"{original.url}/runs/{run_id}")
+        for command in (["list"], ["drain", "--node", 0, "--undo"]):
+            assert call_throng("cluster", *command, "--dir", tmp_path / "copy").returncode == EXIT_UNAVAILABLE
+        with start_cluster(tmp_path / "copy") as copy:
+            run_throng("cluster", "delete", f"{copy.url}/runs/{run_id}")
+            assert run_throng("digest", f"{original.url}/runs/{run_id}") == digests
+            wait_until(lambda: not list(copy.directory.glob("nodes/*/runs/*/*.segment")))
+
+
+def test_a_copy_takes_no_port_of_a_stopped_original(tmp_path):
+    with start_cluster(tmp_path / "original", *SIZE_OPTIONS):
+        pass
+    copy_directory(tmp_path / "original", tmp_path / "copy")
+    with start_cluster(tmp_path / "copy"):
+        assert not read_ports(tmp_path / "copy") & read_ports(tmp_path / "original")
+
+
+def test_a_node_of_another_local_cluster_is_refused(tmp_path):
+    with (
+        start_cluster(tmp_path / "first", *SIZE_OPTIONS) as first,
+        start_cluster(tmp_path / "second", "--nodes", 3, "--threads", 1) as second,
+    ):
+        node = second.list_processes("node")[2]
+        second.kill_processes([node])
+        # As when the first cluster has taken the ports of the second one's crashed coordinators.
+        index = node["command"].index("--coordinators") + 1
+        node["command"][index] = first.list_processes("node")[0]["command"][index]
+        second.restart_processes([node])
+        log = first.directory / f"logs/coordinator-{first.find_leader()['id']}.log"
+        wait_until(lambda: "local cluster of another directory" in log.read_text())
+        assert [node["id"] for node in wait_until(lambda: first.get_status().get("nodes"))] == [0, 1]
+
+
+def test_a_standby_names_no_leader_that_it_has_not_seen_write(tmp_path):
+    with start_cluster(tmp_path / "cluster", *SIZE_OPTIONS) as cluster, contextlib.ExitStack() as stack:
+        command = cluster.list_processes("coordinator")[0]["command"]
+        cluster.kill_processes(cluster.list_processes("coordinator"))
+        port = reserve_ports(stack, 2)
+        url = f"http://127.0.0.1:{port + 1}"
+        arguments = ["--etcd", command[command.index("--etcd") + 1], "--data-dir", tmp_path / "standby"]
+        arguments += ["--listen", f"127.0.0.1:{port}", "--http", f"127.0.0.1:{port + 1}"]
+        start_daemon(stack, "coordinator", *arguments)
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+        def fetch_leader_url():
+            with contextlib.suppress(OSError):
+                return json.load(opener.open(f"{url}/leader", timeout=60))["leader_url"]
+
+        assert wait_until(fetch_leader_url) == url
+
+
+def test_a_backup_of_running_members_starts_from_the_most_recent_one(tmp_path, scenario):
+    with start_cluster(tmp_path / "cluster", *SIZE_OPTIONS) as cluster:
+        run = cluster.submit_run(scenario, "--rate", 1)
+    for member in (0, 1):
+        copy_directory(cluster.directory / f"etcd/{member}", tmp_path / f"backup-{member}")
+    with start_cluster(tmp_path / "cluster") as cluster:
+        run_throng("cluster", "cancel", f"{cluster.url}/runs/{run.rpartition('/')[2]}")
+        run_id = cluster.submit_run(scenario, "--ticks", 5, "--wait").rpartition("/")[2]
+        expected_states = list_run_states(cluster)
+        cluster.submit_run(scenario, "--ticks", 1, "--name", "last-backed-up-write")
+        database = cluster.directory / "etcd/2/member/snap/db"
+        wait_until(lambda: b"last-backed-up-write" in database.read_bytes())
+    for member in (0, 1):
+        shutil.rmtree(cluster.directory / f"etcd/{member}")
+        (tmp_path / f"backup-{member}").rename(cluster.directory / f"etcd/{member}")
+    with start_cluster(tmp_path / "cluster") as cluster:
+        assert list_run_states(cluster)[:2] == expected_states
+        assert expected_states[1] == (run_id, "finished")
+
+
+def test_recovery_keeps_etcd_when_a_node_does_not_start(tmp_path, scenario):
+    with start_cluster(tmp_path / "cluster", *SIZE_OPTIONS) as cluster:
+        run = cluster.submit_run(scenario, "--rate", 1)
+        cluster.kill_processes(cluster.list_processes("etcd")[:1])
+        wait_until(lambda: call_throng("cluster", "cancel", run).returncode == 0)
+    node_directory = cluster.directory / "nodes/1"
+    node_directory.rename(tmp_path / "unmounted")
+    node_directory.symlink_to(tmp_path / "disk")
+    assert call_throng("cluster", "recover", "--dir", cluster.directory).returncode != 0
+    (tmp_path / "unmounted").rename(tmp_path / "disk")
+    with start_cluster(tmp_path / "cluster") as cluster:
+        assert list_run_states(cluster) == [(run.rpartition("/")[2], "cancelled")]
+    assert not list(cluster.directory.glob("etcd/*/member.replaced"))
