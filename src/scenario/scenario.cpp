@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <unordered_map>
 
 #include "base/units.h"
@@ -58,6 +59,12 @@ void visit_items(const YamlNode& node, size_t max_size, const Visitor& visit) {
 
 /// Reads the sections in an order in which each references only earlier ones.
 class ScenarioParser {
+  struct OmittedProfileKeys {
+    bool is_speed_omitted = false;
+    bool is_radius_omitted = false;
+    bool is_share_omitted = false;
+  };
+
  public:
   explicit ScenarioParser(const std::filesystem::path& path) : errors_(path), geometry_(path.parent_path()) {
     scenario_.path = path;
@@ -260,21 +267,29 @@ class ScenarioParser {
   void read_profile(MappingReader& reader, ProfileSpec& profile) {
     profile.speed = kDefaultSpeed;
     profile.radius = kDefaultRadius;
-    reader.read_optional(
+    OmittedProfileKeys& omitted = omitted_profile_keys_[&profile - scenario_.profiles.data()];
+    omitted.is_speed_omitted = !reader.read_optional(
         "speed", [&](auto& value) { profile.speed = read_distribution(reader, value, kWalkingSpeedRange); });
-    reader.read_optional(
+    omitted.is_radius_omitted = !reader.read_optional(
         "radius", [&](auto& value) { profile.radius = read_distribution(reader, value, kBodyRadiusRange); });
-    reader.read_optional("uninformed_share",
-                         [&](auto& value) { profile.uninformed_share = parse_number(value, kShareRange); });
+    omitted.is_share_omitted = !reader.read_optional("uninformed_share", [&](auto& value) {
+      profile.uninformed_share = parse_number(value, kShareRange);
+    });
   }
 
-  /// The file may define the default profile itself.
+  /// The file may define the default profile itself, at any index. It supplies the keys that the others omit.
   void add_default_profile() {
     auto& profiles = scenario_.profiles;
     default_profile_ =
         std::ranges::find(profiles, kDefaultProfileId, [](auto& profile) { return profile.name.id; }) -
         profiles.begin();
     if (default_profile_ == profiles.size()) profiles.push_back(make_default_profile());
+    const ProfileSpec defaults = profiles[default_profile_];
+    for (const auto& [index, omitted] : omitted_profile_keys_) {
+      if (omitted.is_speed_omitted) profiles[index].speed = defaults.speed;
+      if (omitted.is_radius_omitted) profiles[index].radius = defaults.radius;
+      if (omitted.is_share_omitted) profiles[index].uninformed_share = defaults.uninformed_share;
+    }
   }
 
   /// Adds one cohort of `count` agents to the totals; each limit is reported once.
@@ -428,6 +443,8 @@ class ScenarioParser {
   Scenario scenario_;
   std::unordered_map<std::string, Definition> definitions_;
   uint32_t default_profile_ = 0;
+  /// By the index of the profile.
+  std::map<size_t, OmittedProfileKeys> omitted_profile_keys_;
   size_t cohort_count_ = 0;
   uint64_t agent_count_ = 0;
 };
