@@ -1,5 +1,7 @@
 #include "importer/osm/osm_exits.h"
 
+#include <numbers>
+
 #include "base/error.h"
 #include "importer/osm/osm_bounds.h"
 #include "importer/planar.h"
@@ -203,6 +205,17 @@ class ExitChooser {
   std::vector<ExitSite> sites_;
 };
 
+/// The side of a terminal's square at `node`. A `flow_limit` applies to each connected part of a border, so
+/// the square leaves room for a centre all round it.
+double fit_terminal_side(const WalkNetwork& network, const WalkNode& node) {
+  constexpr double kWallClearanceM = 0.17;
+  constexpr double kMinSideM = 0.1;
+  double side_m = kTerminalSideM;
+  for (const WalkEdgeEnd& end : node.ends)
+    side_m = std::min(side_m, (network.edges[end.edge].width_m - 2 * kWallClearanceM) / std::numbers::sqrt2);
+  return std::max(side_m, kMinSideM);
+}
+
 }  // namespace
 
 std::vector<ExitSite> choose_boundary_exits(const OsmMap& map, const WalkNetwork& network,
@@ -250,12 +263,13 @@ std::vector<ExitSite> choose_terminal_exits(const OsmMap& map, const WalkNetwork
     const Vector2 center = convert_to_vector(node.point);
     const Pose pose = {center,
                        (convert_to_vector(points[end == 0 ? 1 : points.size() - 2]) - center).get_unit()};
-    const double reach_m = kTerminalSideM / 2;
+    const double side_m = std::max(fit_terminal_side(network, node), flow_per_s / kFlowLimitRange.max);
+    const double reach_m = side_m / 2;
     sites.push_back({name,
                      {node.point, node.floor},
                      {round_to_millimetres(pose.make_rectangle(-reach_m, -reach_m, reach_m, reach_m))},
                      {},
-                     flow_limit});
+                     std::min(flow_per_s / side_m, kFlowLimitRange.max)});
   }
   return sites;
 }
