@@ -1,5 +1,8 @@
 #include "compiler/door_groups.h"
 
+#include <map>
+#include <set>
+
 #include "base/units.h"
 #include "compiler/exit_openings.h"
 #include "routing/gait.h"
@@ -18,15 +21,23 @@ constexpr double kMaxBorderOverhangMm = 500;
 /// A door this near to a border is drawn on it, or along it.
 constexpr double kOnBorderMm = 50;
 constexpr double kAlongBorderMm = 300;
+/// Doors span a border if they leave at most this much of it.
+constexpr double kMaxUncoveredMm = 100;
 constexpr double kRoundingMm = 3;
+/// The weight of a border between two exits, which agents cross only if the first does not remove them.
+constexpr double kSharedBorderWeight = 0.25;
+
+double compute_permit_weight(const DoorSegment& segment) {
+  return measure_line(segment.permit_line) * (segment.is_shared ? kSharedBorderWeight : 1);
+}
 
 /// Spreads `flow_limit` times `width_mm` over the permit lines of `segments`.
 void spread_flow(std::span<DoorSegment> segments, const std::optional<double>& flow_limit, double width_mm) {
   if (!flow_limit) return;
   double length_mm = 0;
-  for (const DoorSegment& segment : segments) length_mm += measure_line(segment.permit_line);
+  for (const DoorSegment& segment : segments) length_mm += compute_permit_weight(segment);
   for (DoorSegment& segment : segments) {
-    const double share = measure_line(segment.permit_line) / std::max(length_mm, 1.0);
+    const double share = compute_permit_weight(segment) / std::max(length_mm, 1.0);
     segment.max_flow = static_cast<float>(*flow_limit * width_mm / kMillimetresPerMetre * share);
     segment.is_limited = true;
   }
@@ -40,6 +51,32 @@ Range project_permit_lines(std::span<const DoorSegment> segments, const LineFram
     for (const Point2& point : segment.permit_line) range.add_value(frame.measure_along(point));
   }
   return range;
+}
+
+/// The length of the permit lines of `segments` that are not on a border between two exits.
+double measure_outer_length(std::span<const DoorSegment> segments) {
+  double length_mm = 0;
+  for (const DoorSegment& segment : segments)
+    length_mm += segment.is_shared ? 0 : measure_line(segment.permit_line);
+  return length_mm;
+}
+
+/// The rectangle between the door `line`, which agents approach from its left, and its `segments` on a
+/// border.
+std::array<Point2, 4> compute_front_corners(const Line& line, std::span<const DoorSegment> segments) {
+  const LineFrame frame(line);
+  Range along = {0, frame.get_length()};
+  Range across = {0, 0};
+  for (const DoorSegment& segment : segments) {
+    for (const Point2& point : {segment.start, segment.end}) {
+      along.add_value(frame.measure_along(point));
+      across.add_value(frame.measure_across(point));
+    }
+  }
+  return {frame.make_point(along.begin - kRoundingMm, across.begin - kRoundingMm),
+          frame.make_point(along.end + kRoundingMm, across.begin - kRoundingMm),
+          frame.make_point(along.end + kRoundingMm, across.end + kRoundingMm),
+          frame.make_point(along.begin - kRoundingMm, across.end + kRoundingMm)};
 }
 
 /// A part of a door line that is wholly inside or outside the exits.
@@ -94,7 +131,10 @@ class GroupBuilder {
           segment.exit_cell = part.exit_cell;
         }
         spread_flow(segments, line.flow_limit, width_mm);
-        for (DoorGroup& border : borders) spread_flow(border, line.flow_limit, width_mm);
+        for (DoorGroup& border : borders) {
+          pool_flow(border, line.flow_limit, width_mm);
+          for (DoorSegment& segment : border) segment.has_free_end = line.has_free_end;
+        }
         if (!borders.empty()) segments.insert(segments.end(), borders[0].begin(), borders[0].end());
         groups[first_group].insert(groups[first_group].end(), segments.begin(), segments.end());
         // Its permits must not admit those who come from the other side.
@@ -135,28 +175,105 @@ class GroupBuilder {
   void add_exit(uint32_t exit) {
     for (const ExitBorder& border : borders_.get_borders(exit)) {
       DoorGroup& group = groups.emplace_back(make_border_group(border));
-      const Line longest = std::ranges::max(group, {}, [](const DoorSegment& segment) {
+      for (DoorSegment& segment : group) segment.exit = exit;
+      // A side that it shares with another exit is not part of its width, unless it has no other.
+      DoorGroup sides = group;
+      if (measure_outer_length(sides) > 0)
+        std::erase_if(sides, [](const DoorSegment& segment) { return segment.is_shared; });
+      const Line longest = std::ranges::max(sides, {}, [](const DoorSegment& segment) {
                              return measure_line(segment.permit_line);
                            }).permit_line;
-      spread_flow(
-          group, scenario_.exits[exit].flow_limit,
-          longest[0] == longest[1] ? 0 : project_permit_lines(group, LineFrame(longest)).get_length());
+      pool_flow(group, scenario_.exits[exit].flow_limit,
+                longest[0] == longest[1] ? 0 : project_permit_lines(sides, LineFrame(longest)).get_length());
     }
   }
 
   void add_exit_openings(std::span<const DoorLine> doors) {
-    for (const ExitOpening& opening : list_exit_openings(scenario_, mesh_, doors, borders_, errors_)) {
+    ExitBorders merged_borders(scenario_, mesh_, header_.min_radius_mm);
+    merged_borders.merge_unlimited_exits();
+    for (const ExitOpening& opening : list_exit_openings(scenario_, mesh_, doors, merged_borders, errors_)) {
       DoorGroup& group =
           groups.emplace_back(opening.border != nullptr ? make_border_group(*opening.border)
                                                         : split_line(opening.level, {.line = opening.line}));
       spread_flow(group, compute_max_opening_flow(opening.width_mm) * opening.flow_factor, opening.width_mm);
+      for (DoorSegment segment : list_inner_segments(opening.border, merged_borders)) {
+        // At the rate per metre of the opening's own width.
+        spread_flow({&segment, 1}, compute_max_opening_flow(opening.width_mm) * opening.flow_factor,
+                    measure_line(segment.permit_line));
+        group.push_back(segment);
+      }
       for (DoorSegment& segment : group) segment.opening_width_mm = static_cast<float>(opening.width_mm);
     }
+  }
+
+  /// The fronts of the doors that span a whole border, each alone or together.
+  std::vector<DoorFront> list_fronts() const {
+    std::vector<DoorFront> fronts;
+    uint32_t group = 0;
+    for (const auto& [key, covers] : border_covers_) {
+      const ExitBorder* border = key.second;
+      const double length_mm = measure_outer_length(make_border_group(*border)) - kMaxUncoveredMm;
+      std::map<uint32_t, double> door_lengths_mm;
+      for (const BorderCover& cover : covers) door_lengths_mm[cover.door] += cover.length_mm;
+      const auto add_group = [&](const auto& is_member) {
+        double covered_mm = 0;
+        for (const BorderCover& cover : covers) covered_mm += is_member(cover.door) ? cover.length_mm : 0;
+        if (covered_mm < length_mm) return;
+        for (const BorderCover& cover : covers) {
+          if (is_member(cover.door))
+            fronts.push_back(
+                {key.first, group, header_.closables.get_door_closable(cover.door), cover.corners});
+        }
+        ++group;
+      };
+      for (const auto& entry : door_lengths_mm) add_group([&](uint32_t door) { return door == entry.first; });
+      add_group([&](uint32_t door) { return door_lengths_mm.at(door) < length_mm; });
+    }
+    return fronts;
   }
 
   std::vector<DoorGroup> groups;
 
  private:
+  /// The piece of a border on which a part of a door acts.
+  struct BorderCover {
+    uint32_t door = 0;
+    double length_mm = 0;
+    std::array<Point2, 4> corners;
+  };
+
+  /// spread_flow for `segments` on a border, which also share their permits by demand.
+  void pool_flow(std::span<DoorSegment> segments, const std::optional<double>& flow_limit, double width_mm) {
+    spread_flow(segments, flow_limit, width_mm);
+    for (DoorSegment& segment : segments) segment.pool = segment.max_flow > 0 ? pool_count_ : kNoIndex;
+    pool_count_ += flow_limit ? 1 : 0;
+  }
+
+  /// The segments between the exits that are merged behind `border`, which may be null. Agents reach them
+  /// through an exit that is closed, or not theirs.
+  DoorGroup list_inner_segments(const ExitBorder* border, const ExitBorders& merged_borders) {
+    DoorGroup segments;
+    if (border == nullptr) return segments;
+    std::set<uint32_t> exits;
+    for (const BorderPortal& portal : border->portals) {
+      for (const uint32_t area : mesh_.get_areas(portal.exit_cell)) {
+        if (area < scenario_.exits.size() && merged_borders.get_merged_exit(area) == border->exit)
+          exits.insert(area);
+      }
+    }
+    std::set<Line> lines;
+    for (const BorderPortal& portal : border->portals) lines.insert(portal.line);
+    for (const uint32_t exit : exits) {
+      for (const ExitBorder& own_border : borders_.get_borders(exit)) {
+        for (const BorderPortal& portal : own_border.portals) {
+          if (portal.source_cell != kNoIndex && lines.insert(portal.line).second)
+            segments.push_back(make_border_segment(portal));
+        }
+      }
+    }
+    return segments;
+  }
+
   static DoorSegment make_segment(uint32_t level, const Line& line) {
     return {.start = line[0], .end = line[1], .permit_line = line, .level = level};
   }
@@ -165,6 +282,8 @@ class GroupBuilder {
     DoorSegment segment = make_segment(mesh_.cells[portal.exit_cell].surface, portal.line);
     segment.permit_line = portal.usable_line;
     segment.exit_cell = portal.exit_cell;
+    segment.source_cell = portal.source_cell;
+    segment.is_shared = portal.is_shared;
     segment.scope = Scope::kLeaving;
     return segment;
   }
@@ -235,8 +354,13 @@ class GroupBuilder {
     return parts;
   }
 
+  /// A border in front of a door, and the door's line with that border on its left.
+  struct BorderHit : ExitBorders::Hit {
+    Line line;
+  };
+
   /// The borders on either side of `part` at which agents leave on their way to it, nearest first.
-  std::vector<ExitBorders::Hit> find_border_hits(const DoorPart& part) {
+  std::vector<BorderHit> find_border_hits(const DoorPart& part) {
     const uint32_t level = scenario_.doors[part.line.door].level;
     const LineFrame frame(part.line.line);
     const double middle = frame.get_length() / 2;
@@ -249,33 +373,39 @@ class GroupBuilder {
     if (!has_exit ||
         (part.exit_cell == kNoIndex && (own_cell == kNoIndex || borders_.is_approached(own_cell))))
       return {};
-    std::vector<ExitBorders::Hit> hits;
+    const Line& line = part.line.line;
+    std::vector<BorderHit> hits;
     for (const double sign : {-1.0, 1.0}) {
       // It starts behind the door, which may be on the border.
       Point2 from = frame.make_point(middle, -2 * sign * kRoundingMm);
       if (mesh_.find_cell(level, from) == kNoIndex) from = midpoint;
       const auto hit =
           borders_.find_approached_border(level, from, frame.make_point(middle, sign * kMaxBorderDistanceMm));
-      if (hit) hits.push_back(*hit);
+      if (hit) hits.push_back({*hit, sign > 0 ? line : Line{line[1], line[0]}});
     }
     std::ranges::stable_sort(hits, {}, &ExitBorders::Hit::distance_mm);
     if (hits.size() > 1 && hits[0].distance_mm <= kOnBorderMm) hits.pop_back();
     return hits;
   }
 
-  /// The segments of `border` whose coordinate along `frame` is in `span`.
-  DoorGroup clip_border(const ExitBorder& border, const LineFrame& frame, const Range& span) const {
+  /// The segments of the border of `hit` whose coordinate along `frame` is in `span`. Those who enter the
+  /// exit behind the door are not on their way to it.
+  DoorGroup clip_border(const BorderHit& hit, const LineFrame& frame, const Range& span) const {
+    const LineFrame door(hit.line);
     const auto clip_line = [&](const Line& line) {
       const double start = frame.measure_along(line[0]);
       const double end = frame.measure_along(line[1]);
       Range fractions;
       fractions.keep_nonnegative(start - span.begin, end - span.begin);
       fractions.keep_nonnegative(span.end - start, span.end - end);
+      fractions.keep_nonnegative(door.measure_across(line[0]) + 2 * kRoundingMm,
+                                 door.measure_across(line[1]) + 2 * kRoundingMm);
       return fractions.get_length() > 0 ? slice_line(line, fractions) : Line{};
     };
     DoorGroup segments;
-    for (const auto& [line, usable_line, exit_cell] : border.portals) {
-      const BorderPortal clipped = {clip_line(line), clip_line(usable_line), exit_cell};
+    for (const auto& [line, usable_line, exit_cell, source_cell, is_shared] : hit.border->portals) {
+      const BorderPortal clipped = {clip_line(line), clip_line(usable_line), exit_cell, source_cell,
+                                    is_shared};
       if (clipped.line[0] != clipped.line[1]) segments.push_back(make_border_segment(clipped));
     }
     return segments;
@@ -285,20 +415,24 @@ class GroupBuilder {
   /// `opening_mm` is the length of the line that it is part of.
   std::vector<DoorGroup> list_door_borders(const DoorPart& part, double opening_mm) {
     const LineFrame frame(part.line.line);
-    std::vector<ExitBorders::Hit> hits = find_border_hits(part);
+    std::vector<BorderHit> hits = find_border_hits(part);
     if (2 * frame.get_length() < opening_mm) {
       // A line that only passes through an exit is not its door, unless it runs along the border.
       std::erase_if(hits, [](const ExitBorders::Hit& hit) { return hit.distance_mm > kAlongBorderMm; });
       if (hits.empty()) return {};
     }
     std::vector<DoorGroup> borders;
-    for (const ExitBorders::Hit& hit : hits) {
+    const auto add_border = [&](const BorderHit& hit, DoorGroup segments) {
+      border_covers_[{hit.border->exit, hit.border}].push_back(
+          {part.line.door, measure_outer_length(segments), compute_front_corners(hit.line, segments)});
+      borders.push_back(std::move(segments));
+    };
+    for (const BorderHit& hit : hits) {
       const Range span = compute_border_span(part, *hit.border, kMaxBorderOverhangMm);
-      DoorGroup segments =
-          clip_border(*hit.border, frame, compute_border_span(part, *hit.border, kMaxCoordinateMm));
+      DoorGroup segments = clip_border(hit, frame, compute_border_span(part, *hit.border, kMaxCoordinateMm));
       const Range usable = project_permit_lines(segments, frame);
       if (usable.begin >= span.begin - kRoundingMm && usable.end <= span.end + kRoundingMm)
-        borders.push_back(std::move(segments));
+        add_border(hit, std::move(segments));
     }
     const DoorSpec& spec = scenario_.doors[part.line.door];
     if (borders.empty() && !hits.empty()) {
@@ -307,8 +441,8 @@ class GroupBuilder {
           "the exit '{}' reaches in front of the door and more than {} m beside it, so agents "
           "can leave without passing the door; draw the exit behind the door",
           scenario_.exits[hits[0].border->exit].name.id, kMaxBorderOverhangMm / kMillimetresPerMetre);
-      borders.push_back(clip_border(*hits[0].border, frame,
-                                    compute_border_span(part, *hits[0].border, kMaxBorderOverhangMm)));
+      add_border(hits[0], clip_border(hits[0], frame,
+                                      compute_border_span(part, *hits[0].border, kMaxBorderOverhangMm)));
     } else if (hits.empty() && part.exit_cell != kNoIndex && frame.get_length() > kMaxBorderOverhangMm) {
       errors_.add_warning(
           spec.name,
@@ -326,12 +460,15 @@ class GroupBuilder {
   const Mesh& mesh_;
   CompileErrors& errors_;
   ExitBorders borders_;
+  /// By exit and border; the borders of one exit are in one array.
+  std::map<std::pair<uint32_t, const ExitBorder*>, std::vector<BorderCover>> border_covers_;
+  uint32_t pool_count_ = 0;
 };
 
 }  // namespace
 
-std::vector<DoorGroup> list_door_groups(const Scenario& scenario, const WorldHeader& header, const Mesh& mesh,
-                                        std::span<const DoorLine> lines, CompileErrors& errors) {
+DoorGroups list_door_groups(const Scenario& scenario, const WorldHeader& header, const Mesh& mesh,
+                            std::span<const DoorLine> lines, CompileErrors& errors) {
   GroupBuilder builder(scenario, header, mesh, errors);
   for (std::span<const DoorLine> remaining = lines; !remaining.empty();) {
     const auto door_lines = std::ranges::equal_range(remaining, remaining[0].door, {}, &DoorLine::door);
@@ -346,7 +483,7 @@ std::vector<DoorGroup> list_door_groups(const Scenario& scenario, const WorldHea
   }
   builder.add_exit_openings(lines);
   std::erase_if(builder.groups, [](const DoorGroup& group) { return group.empty(); });
-  return std::move(builder.groups);
+  return {std::move(builder.groups), builder.list_fronts()};
 }
 
 }  // namespace throng

@@ -258,6 +258,7 @@ class DoorFitter {
         if (line.is_on_wall[end]) continue;
         const std::optional<Point2> joint = find_nearest_on_lines(others, line.line[end], max_gap_mm_);
         if (!joint) {
+          line.has_free_end = true;
           free_ends.push_back(describe_point(scenario_, line.line[end]));
         } else if (compute_distance(*joint, line.line[1 - end]) > kToleranceMm) {
           line.line[end] = *joint;

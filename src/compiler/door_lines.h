@@ -18,6 +18,8 @@ struct DoorLine {
   std::array<bool, 2> is_on_wall = {};
   /// That of the door, unless another door in the same opening has one as strict.
   std::optional<double> flow_limit;
+  /// Whether an end is at no wall or door.
+  bool has_free_end = false;
 };
 
 /// The openings of all doors, in door order. A door loses the parts that are in or just in front of walls,

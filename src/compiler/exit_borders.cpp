@@ -1,25 +1,22 @@
 #include "compiler/exit_borders.h"
 
 #include <map>
+#include <numeric>
+#include <utility>
 
 #include "compiler/disjoint_sets.h"
 #include "routing/mesh_walk.h"
 
 namespace throng {
-namespace {
-
-bool is_in_area(const Mesh& mesh, uint32_t cell, uint32_t area) {
-  return std::ranges::count(mesh.get_areas(cell), area) > 0;
-}
-
-}  // namespace
 
 ExitBorders::ExitBorders(const Scenario& scenario, const Mesh& mesh, uint32_t radius_mm)
     : scenario_(scenario),
       mesh_(mesh),
       radius_mm_(static_cast<float>(radius_mm)),
+      merged_exits_(scenario.exits.size()),
       exit_cells_(scenario.exits.size()),
       borders_(scenario.exits.size()) {
+  std::iota(merged_exits_.begin(), merged_exits_.end(), 0);
   for (uint32_t cell = 0; cell < mesh.cells.size(); ++cell) {
     for (const uint32_t area : mesh.get_areas(cell)) {
       if (area < exit_cells_.size()) exit_cells_[area].push_back(cell);
@@ -27,14 +24,65 @@ ExitBorders::ExitBorders(const Scenario& scenario, const Mesh& mesh, uint32_t ra
   }
 }
 
+void ExitBorders::merge_unlimited_exits() {
+  const auto is_unlimited = [&](uint32_t area) {
+    return area < scenario_.exits.size() && !scenario_.exits[area].flow_limit;
+  };
+  DisjointSets sets(exit_cells_.size());
+  for (uint32_t exit = 0; exit < exit_cells_.size(); ++exit) {
+    if (!is_unlimited(exit)) continue;
+    const auto unite_exits = [&](uint32_t cell) {
+      for (const uint32_t area : mesh_.get_areas(cell)) {
+        if (is_unlimited(area)) sets.unite_sets(exit, area);
+      }
+    };
+    for (const uint32_t cell : exit_cells_[exit]) {
+      unite_exits(cell);
+      for (const Edge& edge : mesh_.get_edges(cell)) {
+        if (!edge.is_wall()) unite_exits(edge.neighbor_cell);
+      }
+    }
+  }
+  for (uint32_t exit = 0; exit < exit_cells_.size(); ++exit) {
+    merged_exits_[exit] = sets.find_root(exit);
+    if (merged_exits_[exit] == exit) continue;
+    std::vector<uint32_t> cells;
+    std::ranges::set_union(exit_cells_[merged_exits_[exit]], std::exchange(exit_cells_[exit], {}),
+                           std::back_inserter(cells));
+    exit_cells_[merged_exits_[exit]] = std::move(cells);
+  }
+}
+
+bool ExitBorders::is_in_merged_exit(uint32_t cell, uint32_t exit) const {
+  return std::ranges::binary_search(exit_cells_[exit], cell);
+}
+
+bool ExitBorders::is_shared_edge(const Edge& edge) const {
+  // A smaller overlap is a drawing error.
+  constexpr double kMaxOverlapMm = 200;
+  const LineFrame frame({edge.start, edge.end});
+  const auto is_in_area = [&](uint32_t area, double across_mm) {
+    const uint32_t cell = mesh_.find_cell(mesh_.cells[edge.neighbor_cell].surface,
+                                          frame.make_point(frame.get_length() / 2, across_mm));
+    return cell != kNoIndex && std::ranges::count(mesh_.get_areas(cell), area) > 0;
+  };
+  return std::ranges::any_of(mesh_.get_areas(edge.neighbor_cell), [&](uint32_t area) {
+    return area < scenario_.exits.size() && is_in_area(area, -kMaxOverlapMm) &&
+           !is_in_area(area, kMaxOverlapMm);
+  });
+}
+
 std::vector<Range> ExitBorders::list_usable_ranges(uint32_t cell, const Line& edge) const {
   constexpr double kMinStepMm = 5;
   constexpr float kMaxStepMm = 2000;
+  // Rounding would cut an edge that is exactly one radius from a wall into fragments.
+  constexpr float kMinGapMm = 3;
   const LineFrame frame(edge);
   std::vector<Range> ranges;
   bool was_usable = false;
   for (double along = 0;;) {
-    const float gap_mm = measure_wall_distance(mesh_, cell, frame.make_point(along), kMaxStepMm) - radius_mm_;
+    const float gap_mm =
+        measure_wall_distance(mesh_, cell, frame.make_point(along), kMaxStepMm) - radius_mm_ - kMinGapMm;
     // No step passes the end of a range by more than kMinStepMm.
     if (gap_mm >= 0 && !was_usable) ranges.push_back({along, along});
     if (gap_mm >= 0 || was_usable) ranges.back().end = along;
@@ -52,7 +100,7 @@ std::span<const ExitBorder> ExitBorders::get_borders(uint32_t exit) {
   std::multimap<Point2, uint32_t> joints;
   for (const uint32_t cell : exit_cells_[exit]) {
     for (const Edge& edge : mesh_.get_edges(cell)) {
-      if (edge.is_wall() || is_in_area(mesh_, edge.neighbor_cell, exit)) continue;
+      if (edge.is_wall() || is_in_merged_exit(edge.neighbor_cell, exit)) continue;
       const LineFrame frame({edge.end, edge.start});
       const std::vector<Range> ranges = list_usable_ranges(cell, {edge.end, edge.start});
       double begin = 0;
@@ -64,7 +112,9 @@ std::span<const ExitBorder> ExitBorders::get_borders(uint32_t exit) {
         portals.push_back({{frame.make_point(begin), frame.make_point(end)},
                            {frame.make_point(std::max(range.begin - radius_mm_, begin)),
                             frame.make_point(std::min(range.end + radius_mm_, end))},
-                           cell});
+                           cell,
+                           is_in_exit(edge.neighbor_cell) ? edge.neighbor_cell : kNoIndex,
+                           is_shared_edge(edge)});
         begin = end;
       }
     }
@@ -120,14 +170,21 @@ void ExitBorders::mark_approached_cells() {
 
 std::optional<ExitBorders::Hit> ExitBorders::find_approached_border(uint32_t level, const Point2& from,
                                                                     const Point2& to) {
-  const uint32_t first_cell = mesh_.find_cell(level, from);
+  // is_segment_free follows a line along an edge only through the cell on its left.
+  uint32_t first_cell = kNoIndex;
+  mesh_.visit_cells(level, {from, from}, [&](uint32_t cell) {
+    const auto is_on_left = [&](const Edge& edge) { return compute_orientation(from, to, edge.start) > 0; };
+    if (first_cell == kNoIndex && mesh_.contains_point(cell, from) &&
+        std::ranges::any_of(mesh_.get_edges(cell), is_on_left))
+      first_cell = cell;
+  });
   if (first_cell == kNoIndex) return std::nullopt;
   std::optional<Hit> hit;
   is_segment_free(mesh_, first_cell, from, to, [&](const Edge& edge) {
     const uint32_t cell = mesh_.edges[edge.twin_edge].neighbor_cell;
     if (!is_in_exit(cell) || !is_approached(edge.neighbor_cell)) return true;
-    for (const ExitBorder& border : get_borders(std::ranges::min(mesh_.get_areas(cell)))) {
-      for (const auto& [line, usable_line, exit_cell] : border.portals) {
+    for (const ExitBorder& border : get_borders(merged_exits_[std::ranges::min(mesh_.get_areas(cell))])) {
+      for (const auto& [line, usable_line, exit_cell, source_cell, is_shared] : border.portals) {
         if (exit_cell == cell && compute_orientation(from, to, line[0]) >= 0 &&
             compute_orientation(from, to, line[1]) <= 0) {
           hit = {&border, compute_distance(from, find_nearest_point(line[0], line[1], from))};

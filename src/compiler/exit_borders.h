@@ -15,6 +15,10 @@ struct BorderPortal {
   /// The part that bodies cover when they cross where walls let their centres.
   Line usable_line;
   uint32_t exit_cell = 0;
+  /// The cell on its left if that is in another exit, otherwise kNoIndex.
+  uint32_t source_cell = kNoIndex;
+  /// Whether it divides the exit from a neighbouring one, as opposed to lying within one that it overlaps.
+  bool is_shared = false;
 };
 
 /// A part of the border of an exit along which a centre can move: from wall to wall, or all round.
@@ -34,6 +38,13 @@ class ExitBorders {
   /// `radius_mm` is that of the smallest body.
   ExitBorders(const Scenario& scenario, const Mesh& mesh, uint32_t radius_mm);
 
+  /// Treats exits without a `flow_limit` that touch or overlap as one, which has the least of their indices.
+  /// The others then have no borders. It must precede all other calls.
+  void merge_unlimited_exits();
+
+  /// The exit that `exit` is merged into, or itself.
+  uint32_t get_merged_exit(uint32_t exit) const { return merged_exits_[exit]; }
+
   std::span<const ExitBorder> get_borders(uint32_t exit);
 
   /// Whether some group or source can walk to `cell` without entering an exit.
@@ -45,6 +56,9 @@ class ExitBorders {
 
  private:
   bool is_in_exit(uint32_t cell) const { return mesh_.is_in_exit(cell, scenario_.exits.size()); }
+  bool is_in_merged_exit(uint32_t cell, uint32_t exit) const;
+  /// BorderPortal::is_shared of `edge`, which leads out of an exit.
+  bool is_shared_edge(const Edge& edge) const;
   /// The ranges along `edge` of `cell`, in millimetres, at which walls let a centre cross it.
   std::vector<Range> list_usable_ranges(uint32_t cell, const Line& edge) const;
   void mark_approached_cells();
@@ -54,6 +68,7 @@ class ExitBorders {
   const Mesh& mesh_;
   float radius_mm_;
   /// By exit; the borders are computed on first use.
+  std::vector<uint32_t> merged_exits_;
   std::vector<std::vector<uint32_t>> exit_cells_;
   std::vector<std::vector<ExitBorder>> borders_;
   /// By cell; computed on first use.

@@ -64,6 +64,17 @@ std::pair<double, double> measure_border(const ExitBorder& border, const Line& l
   return {range.get_length(), depth_mm};
 }
 
+/// Whether `border` encloses the gap `line`, so that those who cross the border are on their way to the gap.
+/// It does not if the gap is beside the exit: a side doorway, or the space between a pillar and the exit's
+/// wall.
+bool is_enclosed(const Line& line, const ExitBorder& border) {
+  const LineFrame frame(line);
+  const std::optional<Line> chord = find_chord(border);
+  if (!chord) return measure_border(border, {line[1], line[0]}).second <= kSameOpeningMm;
+  const double along_mm = frame.measure_along((*chord)[1]) - frame.measure_along((*chord)[0]);
+  return along_mm > std::abs(frame.measure_across((*chord)[1]) - frame.measure_across((*chord)[0]));
+}
+
 /// A gap between walls that agents cross from left to right, at the `border` of an exit.
 struct Doorway {
   Line line;
@@ -93,7 +104,7 @@ class OpeningFinder {
       if (doorway.depth_mm >= -kRoundingMm ||
           (find_chord(*doorway.border) &&
            measure_border(*doorway.border, doorway.line).first < measure_line(doorway.line) + kProbeMm)) {
-        covered_doorways[doorway.border].push_back(doorway);
+        if (is_enclosed(doorway.line, *doorway.border)) covered_doorways[doorway.border].push_back(doorway);
       } else {
         add_opening({level_, nullptr, doorway.line, measure_line(doorway.line)});
       }

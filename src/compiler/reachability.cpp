@@ -12,6 +12,16 @@
 namespace throng {
 namespace {
 
+/// The gap that a body must fit to follow a route across the portal `side`; at most `max_gap_mm`.
+uint32_t measure_route_gap(const Mesh& mesh, CellEdge side, uint32_t max_gap_mm) {
+  const Edge& edge = mesh.edges[side.edge];
+  const uint32_t gap_mm = std::min(measure_portal_gap(mesh, side, max_gap_mm), max_gap_mm);
+  if (!enters_area(mesh, edge)) return gap_mm;
+  const float clearance_mm =
+      std::ranges::max(measure_edge_clearances(mesh, edge, static_cast<float>(max_gap_mm) / 2));
+  return std::min(gap_mm, compute_arrival_gap_mm(clearance_mm));
+}
+
 /// Unites the cells on both sides of each portal that is not a RestrictedPortal, and returns the passages.
 std::vector<RestrictedPortal> unite_cells(const Mesh& mesh, uint32_t max_gap_mm, DisjointSets& sets) {
   std::vector<RestrictedPortal> passages;
@@ -23,12 +33,9 @@ std::vector<RestrictedPortal> unite_cells(const Mesh& mesh, uint32_t max_gap_mm,
       if (edge.is_wall()) continue;
       const Surface& other = mesh.surfaces[mesh.cells[edge.neighbor_cell].surface];
       if (opposes_escalator(surface, other, edge)) continue;
-      auto gap_mm = static_cast<uint32_t>(compute_distance(edge.start, edge.end));
-      if (gap_mm < max_gap_mm && (find_outgoing_wall(mesh, side).edge == kNoIndex ||
-                                  find_outgoing_wall(mesh, get_twin_edge(mesh, side)).edge == kNoIndex)) {
-        gap_mm = max_gap_mm;
-      }
-      if (gap_mm < max_gap_mm || opposes_escalator(other, surface, edge)) {
+      const uint32_t gap_mm = measure_route_gap(mesh, side, max_gap_mm);
+      if (gap_mm < max_gap_mm || opposes_escalator(other, surface, edge) ||
+          measure_route_gap(mesh, get_twin_edge(mesh, side), max_gap_mm) < max_gap_mm) {
         passages.push_back({cell, edge.neighbor_cell, gap_mm});
       } else if (edge.neighbor_cell < cell) {
         sets.unite_sets(cell, edge.neighbor_cell);

@@ -24,18 +24,8 @@ constexpr uint32_t kMaxLargeWorldPortCount = 7;
 /// A gate shorter than this has one port, at its centre.
 constexpr float kSinglePortGateMm = 1300;
 constexpr float kPortInsetMm = 250;
-/// A centre must be able to enter an exit or a zone by this much.
-constexpr uint32_t kArrivalMarginMm = 10;
 /// Scaled coordinates in a patch must fit in 30 bits.
 constexpr int32_t kMaxCellExtentMm = (1 << 30) / kPortFractionScale;
-
-/// The point at `fraction` / kPortFractionScale of `edge`; the same point for its twin.
-Point2 interpolate_edge(const Edge& edge, int64_t fraction) {
-  const auto interpolate = [&](int64_t start, int64_t end) {
-    return static_cast<int32_t>((start * kPortFractionScale + (end - start) * fraction) / kPortFractionScale);
-  };
-  return {interpolate(edge.start.x, edge.end.x), interpolate(edge.start.y, edge.end.y)};
-}
 
 /// The cost of a horizontal millimetre of `connector`, on the way to its gate `edge`.
 float compute_cost_factor(const Surface& connector, const Edge& edge) {
@@ -60,16 +50,9 @@ void restrict_arrival(const Mesh& mesh, CellEdge side, uint32_t max_radius_mm, G
   const Edge& edge = mesh.edges[side.edge];
   if (!enters_area(mesh, edge)) return;
   const auto limit_mm = static_cast<float>(max_radius_mm + kArrivalMarginMm);
-  std::array<float, kPortFractionScale + 1> distances_mm{};
-  for (int fraction = 0; fraction <= kPortFractionScale; ++fraction)
-    distances_mm[fraction] =
-        measure_wall_distance(mesh, side.cell, interpolate_edge(edge, fraction), limit_mm);
+  const auto distances_mm = measure_edge_clearances(mesh, edge, limit_mm);
   const float best_mm = std::ranges::max(distances_mm);
-  if (best_mm < limit_mm) {
-    const auto radius_mm = static_cast<uint32_t>(std::max(best_mm - kArrivalMarginMm, 0.0F));
-    anchor.gap_mm = std::min<uint32_t>(anchor.gap_mm, compute_min_gap_mm(radius_mm));
-    anchor.squeeze_gap_mm = static_cast<uint16_t>(std::max(2 * best_mm - kArrivalMarginMm, 0.0F));
-  }
+  if (best_mm < limit_mm) anchor.restrict_gaps(best_mm);
   // Steering keeps a body's width from the ends, so a gate that meets its walls steeply stays whole.
   const int slack = 1 + static_cast<int>(2 * limit_mm / compute_length(compute_offset(edge.start, edge.end)) *
                                          kPortFractionScale);

@@ -68,11 +68,14 @@ void classify_portal(const World& world, CellEdge side, Resolution resolution, M
     const CellEdge end_wall = find_outgoing_wall(mesh, twin);
     const bool has_walls = start_wall.edge != kNoIndex && end_wall.edge != kNoIndex;
     if (has_walls && length_mm <= kMaxDoorwayMm) {
-      const auto gap_mm = static_cast<uint16_t>(length_mm);
-      partition.gaps_mm[side.edge] = gap_mm;
-      is_barrier = is_barrier || gap_mm < compute_min_gap_mm(world.get_header().max_radius_mm) ||
-                   (measure_wall_corner(mesh, start_wall).is_sharp() &&
-                    measure_wall_corner(mesh, end_wall).is_sharp());
+      partition.gaps_mm[side.edge] = static_cast<uint16_t>(length_mm);
+      is_barrier = is_barrier || (measure_wall_corner(mesh, start_wall).is_sharp() &&
+                                  measure_wall_corner(mesh, end_wall).is_sharp());
+    }
+    const uint32_t max_gap_mm = compute_min_gap_mm(world.get_header().max_radius_mm);
+    if (const uint32_t gap_mm = measure_portal_gap(mesh, side, max_gap_mm); gap_mm < max_gap_mm) {
+      partition.gaps_mm[side.edge] = static_cast<uint16_t>(gap_mm);
+      is_barrier = true;
     }
     is_barrier = is_barrier || (has_walls && is_cross_section_end(mesh, side, start_wall) &&
                                 is_cross_section_end(mesh, twin, end_wall));

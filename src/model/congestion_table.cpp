@@ -68,6 +68,8 @@ Bytes Model::encode_congestion_table(uint32_t index, KeyedSums sums, ByteSpan pr
   sections.get_section(CongestionSection::kVehicles) =
       rules_->vehicles.encode_congestion(index, section_sums.get_section(CongestionSection::kVehicles),
                                          previous_sections.get_section(CongestionSection::kVehicles));
+  sections.get_section(CongestionSection::kPermits) =
+      PermitPools::encode_table(section_sums.get_section(CongestionSection::kPermits));
   return join_sections(sections);
 }
 
@@ -80,6 +82,7 @@ CongestionTablePointer Model::load_congestion_table(Tick first_tick, ByteSpan by
   table->router = make_router(*rules_, sections.get_section(CongestionSection::kExits));
   table->queues =
       table->router->load_table(first_tick, sections.get_section(CongestionSection::kPedestrians), pool);
+  table->permit_pools = rules_->permit_pools.load_table(sections.get_section(CongestionSection::kPermits));
   table->vehicle_routes =
       rules_->vehicles.load_routes(first_tick, sections.get_section(CongestionSection::kVehicles),
                                    recent_table != nullptr ? recent_table->vehicle_routes : nullptr, pool);

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/types.h"
+#include "model/pedestrian/permit_pools.h"
 #include "routing/queue_table.h"
 #include "routing/router.h"
 
@@ -13,8 +14,8 @@ namespace throng {
 class VehicleRoutes;
 
 /// The rules that exchange sums through the congestion table. Each has its own keys and bytes.
-enum class CongestionSection : uint8_t { kPedestrians, kVehicles, kExits };
-inline constexpr size_t kCongestionSectionCount = 3;
+enum class CongestionSection : uint8_t { kPedestrians, kVehicles, kExits, kPermits };
+inline constexpr size_t kCongestionSectionCount = 4;
 
 /// The bits of a key that belong to its section's rules.
 inline constexpr int kSectionKeyBitCount = 56;
@@ -31,6 +32,7 @@ struct CongestionTable {
   /// Under the run's events and the closures of full exits.
   std::shared_ptr<const Router> router;
   QueueTable queues;
+  PermitPools::Table permit_pools;
   std::shared_ptr<const VehicleRoutes> vehicle_routes;
 };
 

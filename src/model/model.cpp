@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "entity/simd_target.h"
 #include "model/pedestrian/parameters.h"
+#include "model/pedestrian/pedestrian.h"
 #include "model/rules.h"
 #include "world/initial_state.h"
 
@@ -28,6 +29,21 @@ void tally_remaining_entity(const Entity& entity, StepTally& tally) {
   } else {
     ++tally.trapped_spawn_point_count;
   }
+}
+
+std::set<std::pair<uint32_t, uint32_t>> list_exit_zones(const World& world) {
+  const Mesh& mesh = world.get_mesh();
+  const uint32_t exit_count = world.get_closables().exit_count;
+  std::set<std::pair<uint32_t, uint32_t>> pairs;
+  for (size_t set = 1; set < mesh.area_set_offsets.size(); ++set) {
+    const auto areas =
+        mesh.area_set_members.first(mesh.area_set_offsets[set]).subspan(mesh.area_set_offsets[set - 1]);
+    const auto first_zone = std::ranges::lower_bound(areas, exit_count);
+    for (const uint32_t exit : std::span(areas.begin(), first_zone)) {
+      for (const uint32_t area : std::span(first_zone, areas.end())) pairs.emplace(exit, area - exit_count);
+    }
+  }
+  return pairs;
 }
 
 /// Steps the vehicles and their spawn points, and tallies them but not their births.
@@ -59,6 +75,8 @@ RunRules::RunRules(std::shared_ptr<const World> compiled_world, RunDefinition ru
       closures(definition),
       barriers(world->get_file()),
       doors(world->get_file()),
+      permit_pools(doors),
+      exit_zones(list_exit_zones(*world)),
       grid_tables(*world),
       router(std::make_shared<const Router>(world, definition)),
       exit_capacities(*world),
@@ -100,13 +118,11 @@ void StepCall::remove_pedestrian(uint32_t index, uint32_t exit) const {
 }
 
 uint32_t StepCall::find_reached_exit(Entity pedestrian, const MeshWalk& walk) const {
-  const uint32_t last_cell = pedestrian.location;
-  for (const uint32_t cell : std::span(walk.exit_cells).first(walk.exit_cell_count)) {
-    pedestrian.location = cell;
-    if (const uint32_t exit = table.router->find_reached_exit(tick, pedestrian); exit != kNoIndex)
-      return exit;
+  for (uint32_t index = 0; index < walk.exit_cell_count; ++index) {
+    const Entity entered =
+        make_moved_pedestrian(pedestrian, walk.exit_cells[index], walk.exit_entries[index]);
+    if (const uint32_t exit = table.router->find_reached_exit(tick, entered); exit != kNoIndex) return exit;
   }
-  pedestrian.location = last_cell;
   return table.router->find_reached_exit(tick, pedestrian);
 }
 
@@ -170,7 +186,8 @@ void Model::step_entities(Tick tick, const CongestionTable& table, std::span<con
 
   StepWorkspace::Buffers& buffers = workspace.get_buffers();
   const StepCall call = {*rules_, tick, table, owned, buffers, output};
-  const Terrain terrain(*rules_->world, rules_->barriers, rules_->doors, rules_->closures.get_state(tick));
+  const Terrain terrain(*rules_->world, rules_->barriers, rules_->doors,
+                        table.router->get_closure_state(tick));
   buffers.context.terrain = &terrain;
   table.router->steer_agents(tick, table.queues, output.next, buffers.routes);
   if (is_congestion_sample_due(tick)) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "model/congestion_table.h"
@@ -25,6 +27,9 @@ struct RunRules {
   ClosureSchedule closures;
   BarrierIndex barriers;
   Doors doors;
+  PermitPools permit_pools;
+  /// Each exit with each zone that overlaps it.
+  std::set<std::pair<uint32_t, uint32_t>> exit_zones;
   GridTables grid_tables;
   /// Steps use CongestionTable::router, which also knows the full exits.
   std::shared_ptr<const Router> router;

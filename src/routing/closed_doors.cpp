@@ -10,7 +10,7 @@ ClosedDoors::ClosedDoors(const World& world, const RouteGraph& graph, const Clos
     : doors_(world.get_file()) {
   const Mesh& mesh = world.get_mesh();
   std::ranges::copy_if(doors_.segments, std::back_inserter(segments_),
-                       [&](const DoorSegment& segment) { return state.is_closed(segment.closable); });
+                       [&](const DoorSegment& segment) { return doors_.is_wall(mesh, state, segment); });
   index_segments();
   const auto min_gap_mm = static_cast<int32_t>(compute_min_gap_mm(world.get_header().min_radius_mm));
   std::vector<DoorSegment> sealed = segments_;
@@ -19,15 +19,18 @@ ClosedDoors::ClosedDoors(const World& world, const RouteGraph& graph, const Clos
   segments_ = std::move(sealed);
   index_segments();
 
+  const uint32_t max_radius_mm = world.get_header().max_radius_mm;
+  const int32_t range_mm =
+      std::max(kPortDoorClearanceMm, static_cast<int32_t>(max_radius_mm + kArrivalMarginMm));
   std::map<uint32_t, std::vector<DoorSegment>> screens;
   for (const DoorSegment& segment : segments_) {
     std::set<uint32_t> patches;
-    const Box2 box = make_segment_box(segment.start, segment.end).get_grown(kPortDoorClearanceMm);
+    const Box2 box = make_segment_box(segment.start, segment.end).get_grown(range_mm);
     for (const uint32_t surface : doors_.get_surfaces(segment))
       mesh.visit_cells(surface, box, [&](uint32_t cell) { patches.insert(graph.cell_slots[cell].patch); });
     for (const uint32_t patch : patches) screens[patch].push_back(segment);
   }
-  graph_ = std::make_unique<const CutGateGraph>(graph, mesh, screens);
+  graph_ = std::make_unique<const CutGateGraph>(graph, mesh, max_radius_mm, screens);
   for (const auto& [patch, screen] : screens) {
     std::vector<Point2> ends;
     for (const DoorSegment& segment : screen) ends.insert(ends.end(), {segment.start, segment.end});

@@ -31,6 +31,8 @@ class ClosedDoors {
   /// The graph that searches must use in this state.
   const RouteGraph& get_graph() const { return graph_->get_graph(); }
 
+  const Doors& get_doors() const { return doors_; }
+
   /// Null when no door in `patch` is closed.
   const ClosedPatch* find_patch(uint32_t patch) const {
     if (patches_.empty()) return nullptr;

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <array>
 
+#include "routing/gait.h"
+#include "spatial/plane_geometry.h"
+
 namespace throng {
 namespace {
 
@@ -113,6 +116,39 @@ float measure_wall_distance(const Mesh& mesh, uint32_t cell, const Point2& point
         distance_mm = std::min(distance_mm, compute_length(find_nearest_point(start, end)));
       });
   return distance_mm;
+}
+
+uint32_t measure_portal_gap(const Mesh& mesh, CellEdge side, uint32_t limit_mm) {
+  constexpr float kStepMm = 2;
+  const Edge& edge = mesh.edges[side.edge];
+  const float length_mm = compute_length(compute_offset(edge.start, edge.end));
+  if (length_mm >= static_cast<float>(limit_mm) ||
+      (find_outgoing_wall(mesh, side).edge != kNoIndex &&
+       find_outgoing_wall(mesh, get_twin_edge(mesh, side)).edge != kNoIndex)) {
+    return static_cast<uint32_t>(length_mm);
+  }
+  if (mesh.cells[side.cell].area_set != mesh.cells[edge.neighbor_cell].area_set) return limit_mm;
+  // The border of an exit or a zone divides a gap into several portals. Both twins sample the same points.
+  const auto [start, end] = std::minmax(edge.start, edge.end);
+  const uint32_t cell = std::min(side.cell, edge.neighbor_cell);
+  const float max_clearance_mm = static_cast<float>(limit_mm) / 2;
+  const auto measure_clearance = [&](const Point2& point) {
+    return measure_wall_distance(mesh, cell, point, max_clearance_mm);
+  };
+  float best_mm = measure_clearance(end);
+  for (float along_mm = 0; along_mm < length_mm && best_mm < max_clearance_mm;) {
+    const float clearance_mm = measure_clearance(interpolate_point(start, end, along_mm / length_mm));
+    best_mm = std::max(best_mm, clearance_mm);
+    along_mm += best_mm - clearance_mm + kStepMm;
+  }
+  return static_cast<uint32_t>(2 * best_mm);
+}
+
+bool is_enterable(const Mesh& mesh, const ClosureState& state, const Edge& edge) {
+  const Surface& source = mesh.surfaces[mesh.cells[mesh.edges[edge.twin_edge].neighbor_cell].surface];
+  const Surface& target = mesh.surfaces[mesh.cells[edge.neighbor_cell].surface];
+  return &source == &target ||
+         (!state.is_closed(target.closable) && !opposes_escalator(source, target, edge));
 }
 
 SteeringVertex describe_vertex(const Mesh& mesh, CellEdge side, const Point2& origin) {

@@ -89,6 +89,13 @@ SteeringVertex describe_vertex(const Mesh& mesh, CellEdge side, const Point2& or
 /// The distance from `point`, which is in or on `cell`, to the nearest wall; at most `limit_mm`.
 float measure_wall_distance(const Mesh& mesh, uint32_t cell, const Point2& point, float limit_mm);
 
+/// The width of the gap between walls that a body must fit to cross the portal `side`. Any result from
+/// `limit_mm` on means that the gap is at least that wide.
+uint32_t measure_portal_gap(const Mesh& mesh, CellEdge side, uint32_t limit_mm);
+
+/// False if the portal `edge` leads into a closed connector, or against the direction of an escalator.
+bool is_enterable(const Mesh& mesh, const ClosureState& state, const Edge& edge);
+
 /// Whether the portal `edge` leads into an exit or a zone.
 inline bool enters_area(const Mesh& mesh, const Edge& edge) {
   return !std::ranges::includes(mesh.get_areas(mesh.edges[edge.twin_edge].neighbor_cell),

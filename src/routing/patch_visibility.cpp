@@ -16,8 +16,8 @@ int32_t get_sign(int64_t value) {
   return static_cast<int32_t>(value > 0) - static_cast<int32_t>(value < 0);
 }
 
-/// The position on `gate` of the port at `fraction`: where `doors` cover that, the nearest open one, since
-/// the open part of the gate may have no port of its own. It is the same point for the twin.
+}  // namespace
+
 int32_t find_open_fraction(const Edge& gate, int32_t fraction, DoorScreen doors) {
   if (gate.end < gate.start) {
     return kPortFractionScale -
@@ -39,6 +39,8 @@ int32_t find_open_fraction(const Edge& gate, int32_t fraction, DoorScreen doors)
   }
   return fraction;
 }
+
+namespace {
 
 class VisibilityBuilder {
  public:

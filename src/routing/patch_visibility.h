@@ -35,6 +35,10 @@ inline constexpr int32_t kDoorCornerOffsetMm = 30;
 /// A port that a closed door covers moves along its gate until it is this far from closed doors.
 inline constexpr int32_t kPortDoorClearanceMm = 200;
 
+/// The position on `gate` of the port at `fraction`: where `doors` cover that, the nearest open one, since
+/// the open part of the gate may have no port of its own. It is the same point for the twin.
+int32_t find_open_fraction(const Edge& gate, int32_t fraction, DoorScreen doors);
+
 /// Who sees what inside one patch; it does not depend on destinations.
 ///
 /// The nodes are the patch's ports, followed by its corners: the reflex vertices of its boundary, and points

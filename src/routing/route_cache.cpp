@@ -54,6 +54,10 @@ RouteTarget RouteCache::normalize_gap(RouteTarget destination) {
   const std::vector<uint16_t>& gaps_mm = *gaps_mm_.ensure_value([&] {
     std::set<uint16_t> gaps = {Anchor::kUnlimitedGap};
     for (const Anchor& anchor : graph_.anchors) gaps.insert({anchor.gap_mm, anchor.squeeze_gap_mm});
+    const uint32_t max_gap_mm = compute_min_gap_mm(world_.get_header().max_radius_mm);
+    for (uint32_t gap_mm = 0; world_.get_closables().door_count > 0 && gap_mm <= max_gap_mm;
+         gap_mm += CutGateGraph::kGapStepMm)
+      gaps.insert(gap_mm);
     return std::make_unique<std::vector<uint16_t>>(gaps.begin(), gaps.end());
   });
   destination.min_gap_mm = *std::ranges::lower_bound(gaps_mm, destination.min_gap_mm);

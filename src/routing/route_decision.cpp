@@ -214,7 +214,8 @@ bool RouteDecision::is_inside(const RouteView& view, const RouteTarget& destinat
   return destination.kind == RouteTarget::Kind::kZone
              ? is_in_area(world_.get_mesh(), walker_.cell,
                           world_.get_closables().exit_count + destination.index)
-             : find_open_exit(world_, view.get_state(), walker_.cell, destination.index) != kNoIndex;
+             : find_open_exit(world_, view.get_doors(), view.get_state(), agent_, destination.index) !=
+                   kNoIndex;
 }
 
 uint32_t RouteDecision::compute_cost(RouteView& view, const RouteTarget& destination) const {
@@ -339,12 +340,16 @@ void RouteDecision::apply_steering(const Steering& steering) {
                                         kMinIntervalExponent, kMaxIntervalExponent);
 }
 
-uint32_t find_open_exit(const World& world, const ClosureState& state, uint32_t cell, uint32_t exit_set) {
-  for (const uint32_t area : world.get_mesh().get_areas(cell)) {
+uint32_t find_open_exit(const World& world, const Doors& doors, const ClosureState& state,
+                        const Entity& agent, uint32_t exit_set) {
+  const Mesh& mesh = world.get_mesh();
+  for (const uint32_t area : mesh.get_areas(agent.location)) {
     if (area < world.get_closables().exit_count &&
         !state.is_closed(world.get_closables().get_exit_closable(area)) &&
         std::ranges::binary_search(world.get_population().get_exits(exit_set), area)) {
-      return area;
+      return doors.is_in_closed_front(mesh, state, agent.location, {agent.position.x, agent.position.y})
+                 ? kNoIndex
+                 : area;
     }
   }
   return kNoIndex;

@@ -84,7 +84,9 @@ class RouteDecision {
   Walker walker_;
 };
 
-/// The first open exit of `exit_set` that contains `cell`, or kNoIndex.
-uint32_t find_open_exit(const World& world, const ClosureState& state, uint32_t cell, uint32_t exit_set);
+/// The first open exit of `exit_set` that contains `agent`, unless it is in front of a closed door; or
+/// kNoIndex.
+uint32_t find_open_exit(const World& world, const Doors& doors, const ClosureState& state,
+                        const Entity& agent, uint32_t exit_set);
 
 }  // namespace throng

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "routing/mesh_walk.h"
 #include "world/world.h"
 
 namespace throng {
@@ -26,6 +27,22 @@ void visit_sections(Graph& graph, Visitor&& visit) {
 }
 
 }  // namespace
+
+Point2 interpolate_edge(const Edge& edge, int64_t fraction) {
+  const auto interpolate = [&](int64_t start, int64_t end) {
+    return static_cast<int32_t>((start * kPortFractionScale + (end - start) * fraction) / kPortFractionScale);
+  };
+  return {interpolate(edge.start.x, edge.end.x), interpolate(edge.start.y, edge.end.y)};
+}
+
+std::array<float, kPortFractionScale + 1> measure_edge_clearances(const Mesh& mesh, const Edge& edge,
+                                                                  float limit_mm) {
+  const uint32_t cell = mesh.edges[edge.twin_edge].neighbor_cell;
+  std::array<float, kPortFractionScale + 1> distances_mm{};
+  for (int fraction = 0; fraction <= kPortFractionScale; ++fraction)
+    distances_mm[fraction] = measure_wall_distance(mesh, cell, interpolate_edge(edge, fraction), limit_mm);
+  return distances_mm;
+}
 
 size_t count_destinations(const World& world) {
   return world.get_population().exit_set_offsets.size() - 1 + world.get_header().zone_count;

@@ -32,6 +32,15 @@ constexpr uint32_t compute_min_gap_mm(uint32_t radius_mm) {
   return 2 * radius_mm + 90;
 }
 
+/// A centre must be able to enter an exit or a zone by this much.
+inline constexpr uint32_t kArrivalMarginMm = 10;
+
+/// The gap that stands for the border of an exit or a zone on which no point is more than `clearance_mm` from
+/// a wall.
+constexpr uint32_t compute_arrival_gap_mm(float clearance_mm) {
+  return compute_min_gap_mm(static_cast<uint32_t>(std::max(clearance_mm - kArrivalMarginMm, 0.0F)));
+}
+
 struct Port {
   uint32_t patch = 0;
   uint32_t cell = 0;
@@ -68,6 +77,13 @@ struct Anchor {
   uint16_t gap_mm = kUnlimitedGap;
   /// Replaces `gap_mm` for a body that uses every gap that it fits.
   uint16_t squeeze_gap_mm = kUnlimitedGap;
+
+  /// For a gate into an exit or a zone, on which no point is more than `clearance_mm` from a wall.
+  void restrict_gaps(float clearance_mm) {
+    gap_mm = std::min<uint32_t>(gap_mm, compute_arrival_gap_mm(clearance_mm));
+    squeeze_gap_mm =
+        std::min(squeeze_gap_mm, static_cast<uint16_t>(std::max(2 * clearance_mm - kArrivalMarginMm, 0.0F)));
+  }
 };
 
 struct Patch {
@@ -171,6 +187,13 @@ struct RouteGraph {
     return zone_triangles.first(zone_triangle_offsets[zone + 1]).subspan(zone_triangle_offsets[zone]);
   }
 };
+
+/// The point at `fraction` / kPortFractionScale of `edge`; the same point for its twin.
+Point2 interpolate_edge(const Edge& edge, int64_t fraction);
+
+/// By fraction of the portal `edge`: the distance to the nearest wall, up to `limit_mm`.
+std::array<float, kPortFractionScale + 1> measure_edge_clearances(const Mesh& mesh, const Edge& edge,
+                                                                  float limit_mm);
 
 /// The exit sets and zones.
 size_t count_destinations(const World& world);

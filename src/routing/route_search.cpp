@@ -315,11 +315,17 @@ std::optional<std::vector<PortRoute>> search_passage(const RouteQuery& query, ui
 
 std::vector<uint32_t> list_destination_anchors(const World& world, const RouteQuery& query) {
   std::vector<uint32_t> anchors;
+  const Mesh& mesh = world.get_mesh();
   const auto add_area = [&](uint32_t area) {
     for (const uint32_t index : query.graph.get_area_patches(area)) {
       const Patch& patch = query.graph.patches[index];
-      for (uint32_t offset = 0; offset < patch.anchor_count; ++offset)
-        anchors.push_back(patch.first_anchor + offset);
+      const uint32_t cell = query.graph.get_cells(patch).front();
+      for (uint32_t anchor = patch.first_anchor; anchor < patch.first_anchor + patch.anchor_count; ++anchor) {
+        if (query.destination.kind == RouteTarget::Kind::kZone ||
+            !query.closed_doors.get_doors().is_in_closed_front(mesh, query.state, cell,
+                                                               query.graph.anchors[anchor].position))
+          anchors.push_back(anchor);
+      }
     }
   };
   if (query.destination.kind == RouteTarget::Kind::kZone) {

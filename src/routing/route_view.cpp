@@ -1,6 +1,19 @@
 #include "routing/route_view.h"
 
 namespace throng {
+namespace {
+
+/// The cell of `point`, which is nearer to a centre in `cell` than any wall; kNoIndex if it cannot be
+/// entered.
+uint32_t find_adjacent_cell(const Mesh& mesh, const ClosureState& state, uint32_t cell, const Point2& point) {
+  for (const Edge& edge : mesh.get_edges(cell)) {
+    if (!edge.is_wall() && is_enterable(mesh, state, edge) && mesh.contains_point(edge.neighbor_cell, point))
+      return edge.neighbor_cell;
+  }
+  return mesh.find_cell(mesh.cells[cell].surface, point);
+}
+
+}  // namespace
 
 void RouteView::release_if_expired(Tick tick) {
   if (cache_id_ != 0 && is_expired(first_tick_, tick, kReleaseIntervalTicks)) *this = {};
@@ -55,6 +68,25 @@ const PatchRoutes& RouteView::load_routes(const RouteTarget& destination, uint32
   const RoutesKey key = {destination.get_key(), patch};
   find_patch_slot(key) = {key, &routes};
   return routes;
+}
+
+std::pair<const CellRoutes*, CellRoutes::Start> RouteView::find_start_beside_door(
+    const RouteTarget& destination, uint32_t cell, const Point2& position) {
+  constexpr int32_t kOffsetMm = 3 * kOnDoorMm;
+  const DoorScreen doors = get_cell_routes(destination, cell).get_patch_routes().get_layout().closed_doors;
+  if (!is_near_door(doors, position, kOnDoorMm)) return {};
+  for (const int32_t offset_x : {0, -kOffsetMm, kOffsetMm}) {
+    for (const int32_t offset_y : {0, -kOffsetMm, kOffsetMm}) {
+      const Point2 point = {position.x + offset_x, position.y + offset_y};
+      if (is_near_door(doors, point, kOnDoorMm) || crosses_closed_door(cell, position, point)) continue;
+      const uint32_t point_cell = find_adjacent_cell(get_mesh(), *state_, cell, point);
+      if (point_cell == kNoIndex) continue;
+      const CellRoutes& routes = get_cell_routes(destination, point_cell);
+      if (const CellRoutes::Start start = routes.find_start(point); start.window != kNoIndex)
+        return {&routes, start};
+    }
+  }
+  return {};
 }
 
 std::pair<const CellRoutes*, CellRoutes::Start> RouteView::find_start_beyond_gate(

@@ -27,6 +27,7 @@ class RouteView {
   const Mesh& get_mesh() const { return get_world().get_mesh(); }
   const RouteGraph& get_graph() const { return *graph_; }
   const ClosureState& get_state() const { return *state_; }
+  const Doors& get_doors() const { return closed_doors_->get_doors(); }
   const QueueTable& get_table() const { return *table_; }
 
   /// Without `has_tolls`, they ignore the tolls of get_table().
@@ -56,7 +57,9 @@ class RouteView {
     const CellRoutes::Start start = routes.find_start(position);
     if (start.window != kNoIndex) [[likely]]
       return {&routes, start};
-    return find_start_beyond_gate(destination, cell, position);
+    const auto beside_door = find_start_beside_door(destination, cell, position);
+    return beside_door.second.window != kNoIndex ? beside_door
+                                                 : find_start_beyond_gate(destination, cell, position);
   }
 
   /// Whether a closed door is between `from`, which is in `cell`, and `to`.
@@ -83,6 +86,11 @@ class RouteView {
   }
 
   const PatchRoutes& load_routes(const RouteTarget& destination, uint32_t patch);
+  /// A walker on the line of a closed door can be in a cell on the door's other side. Its route then starts a
+  /// few millimetres from the line, on its own side. The start is empty for any other walker.
+  std::pair<const CellRoutes*, CellRoutes::Start> find_start_beside_door(const RouteTarget& destination,
+                                                                         uint32_t cell,
+                                                                         const Point2& position);
   /// A closed door that cuts a gate can leave a walker with no port on its side. Its route then starts beyond
   /// the part of the gate that it can reach.
   std::pair<const CellRoutes*, CellRoutes::Start> find_start_beyond_gate(const RouteTarget& destination,

@@ -10,6 +10,7 @@
 #include "entity/keyed_sums.h"
 #include "routing/heading.h"
 #include "routing/route_state.h"
+#include "world/doors.h"
 #include "world/run_definition.h"
 #include "world/world.h"
 
@@ -66,6 +67,8 @@ class Router {
   /// entities, which `create_entities` returns, will form once they have spread over the passages.
   QueueTable predict_initial_table(const std::function<std::vector<Entity>()>& create_entities) const;
 
+  const ClosureState& get_closure_state(Tick tick) const { return schedule_.get_state(tick); }
+
   static constexpr Tick kCrowdingInterval = 20;
 
   /// Whether the step from `tick` must call record_crowding.
@@ -92,6 +95,7 @@ class Router {
   Router(const Router&) = default;
 
   std::shared_ptr<const World> world_;
+  Doors doors_;
   uint64_t seed_;
   ClosureSchedule schedule_;
   /// The tolls change only in every this many tables.

@@ -26,7 +26,8 @@ struct Barrier {
   }
 };
 
-/// The barriers of each surface, in the order of the mesh's edges and then of the door segments.
+/// The barriers of each surface, in the order of the mesh's edges and then of the door segments. Between the
+/// two, a connector has the walls of a level that stand just in front of its ends.
 class BarrierIndex {
  public:
   static constexpr std::string_view kBarrierSection = "barriers";

@@ -7,6 +7,8 @@
 
 #include "base/types.h"
 #include "spatial/plane_geometry.h"
+#include "world/closures.h"
+#include "world/mesh.h"
 #include "world/world_file.h"
 
 // Doors are not part of the mesh, so an open door without a flow limit affects no cell, route or step.
@@ -15,8 +17,8 @@ namespace throng {
 
 /// A straight piece of a door, or of the line on which a connector or an exit limits its flow.
 struct DoorSegment {
-  /// Whom the segment counts and limits. A closed door stops everybody.
-  enum class Scope : uint8_t {
+  /// Whom the segment counts and limits. Doors::is_wall tells whether it stops everybody.
+  enum class Scope : uint16_t {
     kEveryone,
     /// Those whom the exit of `exit_cell` would remove. The segment is on its border, with the exit on its
     /// right, and acts only in that direction.
@@ -43,14 +45,27 @@ struct DoorSegment {
   uint32_t door = kNoIndex;
   uint32_t closable = kNoIndex;
   uint32_t exit_cell = kNoIndex;
+  /// On a border between two exits: the cell on its left. It does not act on those who leave there.
+  uint32_t source_cell = kNoIndex;
+  /// The exit whose `flow_limit` it is; it does not act on those whom another exit removes. Otherwise
+  /// kNoIndex.
+  uint32_t exit = kNoIndex;
+  /// Segments on one border share their `max_flow` by demand if they have an equal index other than kNoIndex.
+  uint32_t pool = kNoIndex;
   /// A range of Doors::surfaces: its level, and the connectors that end near it.
   uint32_t first_surface = 0;
   uint32_t surface_count = 0;
   Scope scope = Scope::kEveryone;
-  uint8_t color = 0;
+  uint16_t color = 0;
   bool is_limited = false;
   /// Whether both ends are on walls.
   bool is_between_walls = false;
+  /// Whether agents can walk round its door.
+  bool has_free_end = false;
+  /// BorderPortal::is_shared, for a segment on the border of an exit.
+  bool is_shared = false;
+
+  Point2 get_midpoint() const { return interpolate_point(start, end, 0.5); }
 
   /// The line belongs to its right side.
   bool is_on_left(const Point2& point) const { return compute_orientation(start, end, point) > 0; }
@@ -63,21 +78,50 @@ struct DoorSegment {
   }
 };
 
+/// The part of an exit between one of its doors and the border at which that door acts. While all doors that
+/// span the border are closed, it is plain floor: it removes nobody, and the border stops nobody.
+struct DoorFront {
+  uint32_t exit = 0;
+  /// Equal for the doors that span a border together.
+  uint32_t group = 0;
+  uint32_t closable = 0;
+  /// A counter-clockwise rectangle.
+  std::array<Point2, 4> corners;
+};
+
 struct Doors {
   static constexpr std::string_view kSegmentSection = "doors.segments";
   static constexpr std::string_view kSurfaceSection = "doors.surfaces";
+  static constexpr std::string_view kFrontSection = "doors.fronts";
 
   explicit Doors(const WorldFile& file)
       : segments(file.get_section<DoorSegment>(kSegmentSection)),
-        surfaces(file.get_section<uint32_t>(kSurfaceSection)) {}
+        surfaces(file.get_section<uint32_t>(kSurfaceSection)),
+        fronts(file.get_section<DoorFront>(kFrontSection)) {}
 
   std::span<const uint32_t> get_surfaces(const DoorSegment& segment) const {
     return surfaces.subspan(segment.first_surface, segment.surface_count);
   }
 
+  /// Whether `point` of `cell` is in a DoorFront whose doors are all closed.
+  bool is_in_closed_front(const Mesh& mesh, const ClosureState& state, uint32_t cell,
+                          const Point2& point) const;
+
+  /// Whether `segment` stops everybody. The line of a closed door does. A segment on the border of an exit
+  /// does only where agents could otherwise leave in front of a closed door that they cannot walk round.
+  bool is_wall(const Mesh& mesh, const ClosureState& state, const DoorSegment& segment) const {
+    return state.is_closed(segment.closable) &&
+           (segment.scope != DoorSegment::Scope::kLeaving || is_border_blocked(mesh, state, segment));
+  }
+
   /// Along a Hilbert curve.
   std::span<const DoorSegment> segments;
   std::span<const uint32_t> surfaces;
+  /// Ordered by exit, then by group.
+  std::span<const DoorFront> fronts;
+
+ private:
+  bool is_border_blocked(const Mesh& mesh, const ClosureState& state, const DoorSegment& segment) const;
 };
 
 }  // namespace throng

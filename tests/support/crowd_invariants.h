@@ -97,7 +97,8 @@ class StepInspector {
   template <typename Predicate>
   bool has_edge(uint32_t surface, const Point3& point, int32_t range_mm, Predicate predicate) const {
     bool is_found = std::ranges::any_of(doors_.segments, [&](const DoorSegment& door) {
-      return is_closed(door.closable) && std::ranges::count(doors_.get_surfaces(door), surface) > 0 &&
+      return doors_.is_wall(mesh_, schedule_.get_state(simulation_.get_tick() - 1), door) &&
+             std::ranges::count(doors_.get_surfaces(door), surface) > 0 &&
              (predicate(Edge{door.start, door.end, kNoIndex, kLeftDoorSide}) ||
               predicate(Edge{door.end, door.start}));
     });

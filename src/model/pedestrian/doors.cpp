@@ -3,14 +3,13 @@
 #include <cmath>
 #include <tuple>
 
+#include "entity/congestion_schedule.h"
 #include "model/pedestrian/pedestrian.h"
 #include "world/opening_flow.h"
 
 namespace throng {
 namespace {
 
-/// Permits are issued in turn at points along a segment, at most this far apart.
-constexpr double kPermitSpacingMm = 1000;
 constexpr int32_t kPermitRangeMm = 1200;
 /// Permits are issued slightly below the limit, because the time from a permit to its crossing varies.
 constexpr double kPermitRateFactor = 0.98;
@@ -63,22 +62,37 @@ bool is_heading_across(const Entity& pedestrian, const DoorSegment& segment, flo
 }
 
 /// At the opening of an exit, a slow or large pedestrian can use only a share of the permits, and the others
-/// lapse while it is the winner. Multiples of the golden ratio spread that share evenly.
+/// lapse while it is the winner.
 bool can_use_permit(const DoorSegment& segment, uint64_t permit, double speed_mm_per_s, double radius_mm) {
-  constexpr uint32_t kGoldenFraction = 0x9E3779B9;
   return segment.opening_width_mm == 0 ||
-         static_cast<uint32_t>(permit * kGoldenFraction) <
-             compute_opening_flow_share(segment.opening_width_mm, speed_mm_per_s, radius_mm) * UINT32_MAX;
+         compute_permit_fraction(permit) <
+             compute_opening_flow_share(segment.opening_width_mm, speed_mm_per_s, radius_mm);
 }
 
 }  // namespace
 
+uint32_t DoorStep::find_removing_exit(const DoorSegment& segment, uint32_t cell,
+                                      const Entity& pedestrian) const {
+  Entity entered = make_moved_pedestrian(pedestrian, cell, segment.get_midpoint());
+  RouteState state = get_route_state(entered);
+  const bool has_zone = state.has_zone != 0;
+  state.has_zone = 0;
+  set_route_state(entered, state);
+  const uint32_t exit = call_.table.router->find_reached_exit(context_.tick, entered);
+  if (!has_zone) return exit;
+  const Population& population = call_.rules.world->get_population();
+  const auto vias = population.get_vias(population.cohorts[pedestrian.cohort]).subspan(pedestrian.stage);
+  const auto is_in_exit = [&](const Via& via) { return call_.rules.exit_zones.contains({exit, via.zone}); };
+  return std::ranges::all_of(vias, is_in_exit) ? exit : kNoIndex;
+}
+
 bool DoorStep::is_in_scope(const DoorSegment& segment, const Entity& pedestrian) const {
   if (segment.scope == DoorSegment::Scope::kEveryone) return true;
-  Entity entered = pedestrian;
-  entered.location = segment.exit_cell;
-  const bool is_leaving = router_.find_reached_exit(context_.tick, entered) != kNoIndex;
-  return is_leaving == (segment.scope == DoorSegment::Scope::kLeaving);
+  const uint32_t exit = find_removing_exit(segment, segment.exit_cell, pedestrian);
+  if (segment.scope == DoorSegment::Scope::kPassing) return exit == kNoIndex;
+  if (exit == kNoIndex || (segment.exit != kNoIndex && segment.exit != exit)) return false;
+  return segment.source_cell == kNoIndex ||
+         find_removing_exit(segment, segment.source_cell, pedestrian) == kNoIndex;
 }
 
 bool DoorStep::is_held(const DoorSegment& segment, const Entity& pedestrian) const {
@@ -128,19 +142,26 @@ uint32_t DoorStep::find_permit_winner(const DoorSegment& segment, const Point2& 
 
 void DoorStep::issue_permits(const DoorSegment& segment, Block& block) const {
   const auto& [start, end] = segment.permit_line;
-  const double permits_per_tick = segment.max_flow * kPermitRateFactor / kTicksPerSecond;
-  const uint64_t key =
-      uint64_t{static_cast<uint32_t>(start.x + end.x)} << 32 | static_cast<uint32_t>(start.y + end.y);
+  const PermitPool* pool = segment.pool == kNoIndex
+                               ? nullptr
+                               : &call_.rules.permit_pools.get_pool(call_.table.permit_pools, segment.pool);
+  const double flow = pool != nullptr ? pool->get_flow() : segment.max_flow;
+  const double permits_per_tick = flow * kPermitRateFactor / kTicksPerSecond;
+  const uint64_t key = pool != nullptr ? segment.pool
+                                       : uint64_t{static_cast<uint32_t>(start.x + end.x)} << 32 |
+                                             static_cast<uint32_t>(start.y + end.y);
   const double phase = static_cast<double>(mix_bits(key) >> 56) / 256;
   const auto count_permits = [&](double end_tick) {
     return static_cast<uint64_t>(end_tick * permits_per_tick + phase);
   };
-  const uint64_t point_count = static_cast<uint64_t>(compute_distance(start, end) / kPermitSpacingMm) + 1;
+  const uint64_t point_count = pool != nullptr ? pool->points.size() : count_permit_points(segment);
   const uint64_t first_permit = count_permits(context_.tick);
   const uint64_t end_permit = std::min(count_permits(context_.tick + 1.0), first_permit + point_count);
   for (uint64_t permit = first_permit; permit < end_permit; ++permit) {
-    const Point2 point = interpolate_point(
-        start, end, (static_cast<double>(permit % point_count) + 0.5) / static_cast<double>(point_count));
+    const PermitPool::Point* pooled = pool != nullptr ? &pool->select_point(permit) : nullptr;
+    if (pooled != nullptr && &call_.rules.doors.segments[pooled->segment] != &segment) continue;
+    const Point2 point =
+        pooled != nullptr ? pooled->position : compute_permit_point(segment, permit % point_count);
     if (!block.box.get_grown(kPermitRangeMm).intersects({point, point})) continue;
     const auto winner = std::ranges::find(block.slots, find_permit_winner(segment, point));
     if (winner == block.slots.end()) continue;
@@ -153,7 +174,33 @@ void DoorStep::issue_permits(const DoorSegment& segment, Block& block) const {
   }
 }
 
+void DoorStep::sample_demand(const Entity& pedestrian) const {
+  const int32_t half_step_mm = pedestrian.speed / (2 * kTicksPerSecond);
+  if (!is_under_way(pedestrian, context_.tick) ||
+      compute_squared_speed(pedestrian) > half_step_mm * half_step_mm)
+    return;
+  constexpr uint64_t kNoKey = UINT64_MAX;
+  std::pair<int64_t, uint64_t> nearest = {kPermitRangeMm * kPermitRangeMm - 1, kNoKey};
+  for (const auto& [segment, passability] : context_.surroundings.get_doors()) {
+    if (passability != Passability::kLimited || segment->pool == kNoIndex || !is_held(*segment, pedestrian))
+      continue;
+    const auto& points = call_.rules.permit_pools.get_pool(call_.table.permit_pools, segment->pool).points;
+    const auto index = static_cast<uint32_t>(segment - call_.rules.doors.segments.data());
+    for (const PermitPool::Point& point :
+         std::ranges::equal_range(points, index, {}, &PermitPool::Point::segment)) {
+      nearest = std::min(nearest, {compute_squared_distance(get_plane_position(pedestrian), point.position),
+                                   PermitPools::make_key(segment->pool, &point - points.data())});
+    }
+  }
+  if (nearest.second != kNoKey)
+    call_.output.congestion_sums.add_term(make_congestion_key(CongestionSection::kPermits, nearest.second),
+                                          1);
+}
+
 void DoorStep::grant_permits(Block& block) const {
+  if (is_congestion_sample_due(context_.tick)) {
+    for (size_t lane = 0; lane < block.agent_count; ++lane) sample_demand(*block.agents[lane]);
+  }
   for (const auto& [segment, passability] : context_.surroundings.get_doors()) {
     if (passability == Passability::kLimited) issue_permits(*segment, block);
   }
@@ -188,7 +235,9 @@ void DoorStep::record_step(Entity& pedestrian, const Point2& origin, bool is_rem
                                 : segment->is_crossed(origin, position);
     if (is_crossed && (memory.crossings & bit) == 0 && is_in_scope(*segment, pedestrian)) {
       memory.crossings |= bit;
-      if (segment->door != kNoIndex) door_counts.add_count(segment->door);
+      if (segment->door != kNoIndex &&
+          !call_.rules.closures.get_state(context_.tick).is_closed(segment->closable))
+        door_counts.add_count(segment->door);
     }
     if (((memory.permits | memory.crossings) & bit) == 0) continue;
     const double squared_distance = compute_squared_segment_distance(position, segment->start, segment->end);

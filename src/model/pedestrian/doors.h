@@ -3,8 +3,7 @@
 #include <cstdint>
 
 #include "entity/tally.h"
-#include "model/simd/block.h"
-#include "routing/router.h"
+#include "model/rules.h"
 
 namespace throng {
 
@@ -15,7 +14,7 @@ namespace throng {
 /// every partition finds the same winner.
 class DoorStep {
  public:
-  DoorStep(const Router& router, BlockContext& context) : router_(router), context_(context) {}
+  explicit DoorStep(const StepCall& call) : call_(call), context_(call.buffers.context) {}
 
   /// Grants the permits that `block` wins, and lifts the limits for those who hold one.
   void grant_permits(Block& block) const;
@@ -29,14 +28,19 @@ class DoorStep {
                    SparseCounts& door_counts) const;
 
  private:
+  /// The exit that removes `pedestrian` if it steps from `segment` into `cell`, at once or after it has
+  /// visited zones that all overlap that exit; otherwise kNoIndex.
+  uint32_t find_removing_exit(const DoorSegment& segment, uint32_t cell, const Entity& pedestrian) const;
   bool is_in_scope(const DoorSegment& segment, const Entity& pedestrian) const;
   /// Whether `pedestrian` needs a permit for `segment` and has none.
   bool is_held(const DoorSegment& segment, const Entity& pedestrian) const;
   /// The slot of the winner of a permit at `point`, or kNoIndex.
   uint32_t find_permit_winner(const DoorSegment& segment, const Point2& point) const;
   void issue_permits(const DoorSegment& segment, Block& block) const;
+  /// Adds `pedestrian` to the demand of the nearest point of a pool, if it waits for a permit there.
+  void sample_demand(const Entity& pedestrian) const;
 
-  const Router& router_;
+  const StepCall& call_;
   BlockContext& context_;
 };
 

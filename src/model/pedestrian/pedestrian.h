@@ -63,6 +63,14 @@ constexpr uint8_t get_priority_heading(Tick tick) {
   return static_cast<uint8_t>(144 - (tick >> 10) * 160);
 }
 
+/// `pedestrian` as if it were at `position` in `cell`.
+inline Entity make_moved_pedestrian(Entity pedestrian, uint32_t cell, const Point2& position) {
+  pedestrian.position.x = position.x;
+  pedestrian.position.y = position.y;
+  pedestrian.location = cell;
+  return pedestrian;
+}
+
 inline Point2 get_plane_position(const Entity& entity) {
   return {entity.position.x, entity.position.y};
 }

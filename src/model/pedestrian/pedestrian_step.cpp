@@ -36,7 +36,7 @@ class PedestrianStepper {
         context_(call.buffers.context),
         block_(call.buffers.block),
         kernel_(get_block_kernel()),
-        doors_(*call.table.router, call.buffers.context),
+        doors_(call),
         evictions_(call.buffers.evictions) {}
 
   /// Steps the first few of `rows`, and returns the others.

@@ -120,6 +120,7 @@ void Surroundings::load_barriers(const Terrain& terrain, const Block& block, int
     obstacle.barrier = cached.barrier;
     obstacle.barrier.lanes = lanes.close_lanes;
     obstacle.limit = cached.passability == Passability::kLimited ? cached.door : nullptr;
+    obstacle.radius_share = cached.passability == Passability::kBlocked ? 0.0F : 1.0F;
     obstacle_count += static_cast<size_t>(lanes.close_lanes != 0) &
                       static_cast<size_t>(cached.passability != Passability::kOpen);
   }

@@ -22,13 +22,16 @@ struct BoxedBarrier : Barrier {
 /// which change no result.
 class Surroundings {
  public:
-  /// A barrier that bodies keep their radius from.
+  /// A barrier that restricts steps.
   struct Obstacle {
     BoxedBarrier barrier;
     /// The segment whose flow limit is the obstacle, or null.
     const DoorSegment* limit = nullptr;
     /// With a limit: the lanes that it does not hold back. DoorStep sets them.
     LaneSet permitted_lanes = 0;
+    /// The share of its radius that a body keeps from it. It is 0 for Passability::kBlocked, which stops only
+    /// centres: bodies overlap it as they leave the connector, and routes do not avoid gaps beside it.
+    float radius_share = 1;
   };
 
   struct Door {

@@ -6,7 +6,7 @@
 #include "model/model.h"
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/pedestrian.h"
-#include "routing/gait.h"
+#include "routing/mesh_walk.h"
 
 namespace throng {
 namespace {
@@ -46,16 +46,9 @@ Terrain::Terrain(const World& world, const BarrierIndex& barriers, const Doors& 
 
 Passability Terrain::classify_edge(uint32_t surface, const Edge& edge) const {
   if (edge.is_wall()) return Passability::kWall;
-  const uint32_t next_surface = mesh_.cells[edge.neighbor_cell].surface;
-  if (next_surface != surface) {
-    const Surface& current = mesh_.surfaces[surface];
-    const Surface& next = mesh_.surfaces[next_surface];
-    if ((next.closable != kNoIndex && closures_.is_closed(next.closable)) ||
-        opposes_escalator(current, next, edge)) {
-      return Passability::kBlocked;
-    }
-  }
-  return Passability::kOpen;
+  const bool is_open =
+      mesh_.cells[edge.neighbor_cell].surface == surface || is_enterable(mesh_, closures_, edge);
+  return is_open ? Passability::kOpen : Passability::kBlocked;
 }
 
 MeshWalk Terrain::walk_mesh(const Entity& pedestrian, const Point2& target) const {
@@ -81,6 +74,7 @@ MeshWalk Terrain::walk_mesh(const Entity& pedestrian, const Point2& target) cons
     if (portal == nullptr) break;
     if (mesh_.cells[portal->neighbor_cell].area_set != mesh_.cells[cell].area_set &&
         is_in_exit(portal->neighbor_cell) && walk.exit_cell_count < walk.exit_cells.size()) {
+      walk.exit_entries[walk.exit_cell_count] = find_nearest_point(portal->start, portal->end, target);
       walk.exit_cells[walk.exit_cell_count++] = portal->neighbor_cell;
     }
     cell = portal->neighbor_cell;

@@ -29,6 +29,8 @@ struct MeshWalk {
   uint32_t cell = kNoIndex;
   /// A cell of each set of exits that the step enters, in order. It can pass through a thin exit.
   std::array<uint32_t, 4> exit_cells{};
+  /// For each of them, a point of the portal through which the step enters it.
+  std::array<Point2, 4> exit_entries{};
   uint32_t exit_cell_count = 0;
 };
 
@@ -51,7 +53,7 @@ class Terrain {
     if (barrier.portal_edge != kNoIndex) return classify_edge(surface, mesh_.edges[barrier.portal_edge]);
     if (barrier.door_segment == kNoIndex) return Passability::kWall;
     const DoorSegment& segment = doors_.segments[barrier.door_segment];
-    if (closures_.is_closed(segment.closable)) return Passability::kWall;
+    if (doors_.is_wall(mesh_, closures_, segment)) return Passability::kWall;
     return segment.is_limited ? Passability::kLimited : Passability::kOpen;
   }
 
@@ -70,7 +72,7 @@ class Terrain {
     barriers_.visit_barriers(surface, make_segment_box(from, to), [&](const Barrier& barrier) {
       if (barrier.door_segment == kNoIndex) return;
       const DoorSegment& door = doors_.segments[barrier.door_segment];
-      if (barrier.start == door.start && closures_.is_closed(door.closable) && door.is_crossed(from, to))
+      if (barrier.start == door.start && doors_.is_wall(mesh_, closures_, door) && door.is_crossed(from, to))
         visit(door);
     });
   }

@@ -54,7 +54,9 @@ HWY_INLINE ObstacleContact select_nearer(const ObstacleContact& first, const Obs
 
 /// Both sides of a barrier count, because the free end of a connector's side is a wall of only one side. The
 /// gap is kNoGapMm for lanes that are exactly on the barrier or far from it.
-HWY_INLINE ObstacleContact find_contact(const Block& block, size_t lane, const Barrier& barrier) {
+HWY_INLINE ObstacleContact find_contact(const Block& block, size_t lane,
+                                        const Surroundings::Obstacle& obstacle) {
+  const Barrier& barrier = obstacle.barrier;
   const auto edge_x = static_cast<float>(barrier.end.x - barrier.start.x);
   const auto edge_y = static_cast<float>(barrier.end.y - barrier.start.y);
   const PartVector edge = {set_f32(edge_x), set_f32(edge_y)};
@@ -74,7 +76,8 @@ HWY_INLINE ObstacleContact find_contact(const Block& block, size_t lane, const B
   }
   const F32 inverse_distance = set_f32(1) / hn::Max(distance, set_f32(0.01F));
 
-  const F32 gap = clamp_lanes(distance - load_part(block.radius_mm, lane), hn::Zero(kF32), set_f32(kNoGapMm));
+  const F32 radius = load_part(block.radius_mm, lane) * set_f32(obstacle.radius_share);
+  const F32 gap = clamp_lanes(distance - radius, hn::Zero(kF32), set_f32(kNoGapMm));
   return {{nearest.x * inverse_distance, nearest.y * inverse_distance},
           hn::IfThenElse(distance > set_f32(0.01F), gap, set_f32(kNoGapMm))};
 }
@@ -87,7 +90,7 @@ HWY_INLINE ObstacleContact apply_obstacles(const BlockContext& context, Block& b
   ObstacleContact nearest = {{hn::Zero(kF32), hn::Zero(kF32)}, set_f32(kNoGapMm)};
   for (const Surroundings::Obstacle& obstacle : context.surroundings.get_obstacles()) {
     if (!part.is_affected_by(obstacle.barrier)) continue;
-    ObstacleContact contact = find_contact(block, lane, obstacle.barrier);
+    ObstacleContact contact = find_contact(block, lane, obstacle);
     if (obstacle.limit != nullptr) {
       const auto is_permitted = make_mask(kF32, obstacle.permitted_lanes >> lane);
       contact.gap_mm = hn::IfThenElse(is_permitted, set_f32(kNoGapMm), contact.gap_mm);

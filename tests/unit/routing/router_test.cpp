@@ -226,7 +226,9 @@ TEST(RouterTest, DoesNotSqueezeTowardsAPartOfAnExitThatNoCentreCanEnter) {
   // The way round is 0.35 m wide, and the exit reaches 0.14 m into the northern aisle.
   const PointWalker::Walk walk = PointWalker(R"yaml(
 levels: [{id: ground, walkable: "POLYGON ((0 0, 12 0, 12 4, 0 4, 0 2.2, 11.65 2.2, 11.65 2, 0 2, 0 0))"}]
-exits: [{id: exit, area: "POLYGON ((0 0, 6 0, 6 2.34, 0 2.34, 0 0))"}]
+exits: [{id: exit, area: "POLYGON ((0 0, 6 0, 6 2.34, 0 2.34, 0 0))"},
+        {id: north, area: "POLYGON ((0 3, 1 3, 1 4, 0 4, 0 3))"}]
+events: [{time: 0, close: north}]
 groups: [{id: group, positions: [[5, 3]]}])yaml")
                                      .walk_first_agent();
   EXPECT_EQ(walk.exit, 0U);

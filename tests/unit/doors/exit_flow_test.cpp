@@ -1,0 +1,150 @@
+#include "random_sketch.h"
+#include "support/new_model_check.h"
+
+// An exit passes its stated or implied flow, whatever else is drawn near it.
+
+namespace throng {
+namespace {
+
+constexpr auto make_box = ScenarioSketch::make_box;
+
+/// Adds a hall that ends at x = 0 and has `holes`, and a crowd in it.
+void add_hall(ScenarioSketch& sketch, std::vector<ScenarioSketch::Ring> holes = {},
+              const std::string& fields = "") {
+  holes.insert(holes.begin(), make_box(-10, -4, 0, 4));
+  sketch.add_level("floor", 0, holes);
+  sketch.add_area("groups", "crowd", "floor", make_box(-9, -4, -2.5, 4), "count: 80, " + fields);
+}
+
+TEST(ExitFlow, SmallPillarChangesTheTimeLittle) {
+  for (const uint32_t seed : list_test_seeds(12)) {
+    RandomSketch plain(seed);
+    const double half = plain.draw_length(1.5, 3);
+    const double depth = plain.draw_length(0.3, 1);
+    plain.add_area("exits", "out", "floor", make_box(-depth, -half, 0, half));
+    RandomSketch obstructed = plain;
+    const double x = -plain.draw_length(0.5, 2);
+    const double y = half - plain.draw_length(0, seed % 2 == 0 ? 0.6 : half);
+    add_hall(plain);
+    add_hall(obstructed, {make_box(x, y, x + 0.3, y + 0.3)});
+    EXPECT_LT(run_sketch(obstructed).get_time_s() / run_sketch(plain).get_time_s(), 1.3)
+        << obstructed.format_scenario(600);
+  }
+}
+
+TEST(ExitFlow, EmptySideRoomChangesTheTimeLittle) {
+  for (const uint32_t seed : list_test_seeds(12)) {
+    RandomSketch plain(seed);
+    const double width = plain.draw_length(2, 4);
+    plain.add_area("exits", "out", "floor", make_box(-plain.draw_length(0.4, 0.9), -width, 0, 0));
+    plain.add_area("groups", "crowd", "floor", make_box(-16, -width, -2, 0), "count: 80");
+    RandomSketch branched = plain;
+    const double end = -plain.draw_length(0, 0.5);
+    const double begin = end - plain.draw_length(0.8, 1);
+    plain.add_level("floor", 0, {make_box(-16, -width, 0, 0)});
+    branched.add_level("floor", 0,
+                       {make_box(-16, -width, 0, 4), make_box(-17, 0, begin, 0.2), make_box(end, 0, 1, 0.2)});
+    EXPECT_LT(run_sketch(branched).get_time_s() / run_sketch(plain).get_time_s(), 1.2)
+        << branched.format_scenario(600);
+  }
+}
+
+/// A hall with a doorway of 2 m, in which there is one exit or one on each half.
+RandomSketch make_doorway(uint32_t seed, bool is_split, const std::string& exit_fields = "",
+                          const std::string& door_fields = "") {
+  RandomSketch sketch(seed);
+  const double depth = sketch.draw_length(0.5, 2);
+  const double door_x = seed % 2 == 0 ? 0 : sketch.draw_length(0, 0.4);
+  sketch.add_level("floor", 0,
+                   {{{-10, -4}, {0, -4}, {0, -1}, {depth, -1}, {depth, 1}, {0, 1}, {0, 4}, {-10, 4}}});
+  sketch.add_area("groups", "crowd", "floor", make_box(-9, -4, -1, 4), "count: 120");
+  const double step = is_split ? 1 : 2;
+  for (int index = 0; index < (is_split ? 2 : 1); ++index) {
+    const double y = index - 1;
+    sketch.add_area("exits", fmt::format("exit-{}", index), "floor", make_box(0, y, depth, y + step),
+                    exit_fields);
+    if (!door_fields.empty())
+      sketch.add_door(fmt::format("door-{}", index), "floor", {{door_x, y}, {door_x, y + step}}, door_fields);
+  }
+  return sketch;
+}
+
+TEST(ExitFlow, ExitInTwoPiecesKeepsTheFlowOfItsDoorway) {
+  for (const uint32_t seed : list_test_seeds(3)) {
+    RandomSketch split = make_doorway(seed, true);
+    SCOPED_TRACE(split.format_scenario(600));
+    const double flow = run_sketch(make_doorway(seed, false)).get_flow();
+    EXPECT_NEAR(run_sketch(split).get_flow() / flow, 1, 0.1);
+    split.add_closure("exit-0");
+    EXPECT_LT(run_sketch(split).get_flow() / flow, 1.1);
+    EXPECT_NEAR(run_sketch(make_doorway(seed, true, "flow_limit: 0.8")).get_flow(), 1.52, 0.12);
+    EXPECT_NEAR(run_sketch(make_doorway(seed, true, "", "flow_limit: 0.8")).get_flow(), 1.52, 0.12);
+  }
+}
+
+/// A corridor with a free-standing exit for one person per second, and a crowd on one side or on both.
+RandomSketch make_island(uint32_t seed) {
+  RandomSketch sketch(seed);
+  const double half = sketch.draw_length(1, 2.5);
+  sketch.add_level("floor", 0, {make_box(-20, -half - 0.25, 20, half + 0.25)});
+  sketch.add_area("exits", "out", "floor", make_box(-half, -half, half, half),
+                  fmt::format("flow_limit: {}", 0.5 / half));
+  sketch.add_area("groups", "crowd", "floor", make_box(seed % 4 == 0 ? -18 : 3, -half, 18, half),
+                  "count: 70");
+  return sketch;
+}
+
+TEST(ExitFlow, LimitIsReachedFromOneSide) {
+  for (const uint32_t seed : list_test_seeds(5)) {
+    const RandomSketch sketch = make_island(seed);
+    EXPECT_NEAR(run_sketch(sketch).get_flow(), 0.96, 0.07) << sketch.format_scenario(600);
+  }
+}
+
+TEST(ExitFlow, DemandForPermitsDependsOnlyOnCommittedState) {
+  const auto world = compile_test_world(make_island(1).format_scenario(600));
+  check_steps_with_new_models(world, make_run_definition(*world), 260);
+}
+
+TEST(ExitFlow, ZoneOnAnExitKeepsItsLimit) {
+  for (const uint32_t seed : list_test_seeds(4)) {
+    RandomSketch sketch(seed);
+    const bool has_door = seed % 2 == 0;
+    add_hall(sketch, {}, "via: [platform]");
+    sketch.add_area("zones", "platform", "floor", make_box(-sketch.draw_length(1, 2), -4, 0, 4));
+    sketch.add_area("exits", "train", "floor", make_box(-2, -4, 0, 4), has_door ? "" : "flow_limit: 0.125");
+    if (has_door) sketch.add_door("gate", "floor", {{-1.5, -4}, {-1.5, 4}}, "flow_limit: 0.125");
+    const SketchOutcome outcome = run_sketch(sketch);
+    EXPECT_NEAR(outcome.get_flow(), 0.96, 0.07) << sketch.format_scenario(600);
+    EXPECT_EQ(outcome.count_door_crossings(), has_door ? 80 : 0) << sketch.format_scenario(600);
+  }
+}
+
+TEST(ExitFlow, LimitActsOnlyOnThoseWhomItsExitRemoves) {
+  for (const uint32_t seed : list_test_seeds(4)) {
+    RandomSketch sketch(seed);
+    const bool is_closed = seed % 2 == 0;
+    add_hall(sketch, {}, is_closed ? "" : "exits: [fast]");
+    const double shift = seed % 4 < 2 ? 0 : sketch.draw_length(0, 1);
+    sketch.add_area("exits", "slow", "floor", make_box(-0.4, shift - 1, 0, shift + 1), "flow_limit: 0.2");
+    sketch.add_area("exits", "fast", "floor", make_box(-0.4, -1, 0, 1), "flow_limit: 0.8");
+    if (is_closed) sketch.add_closure("slow");
+    EXPECT_NEAR(run_sketch(sketch).get_flow(), 1.52, 0.12) << sketch.format_scenario(600);
+  }
+}
+
+TEST(ExitSliver, GivesASealedRoomNoRoute) {
+  for (const uint32_t seed : list_test_seeds(6)) {
+    RandomSketch sketch(seed);
+    sketch.add_level("floor", 0, {make_box(-20, -5, 4, 5), make_box(0, -6, 0.2, 6)});
+    sketch.add_area("exits", "out", "floor", make_box(-1, -1, 0.2 + sketch.draw_length(0.02, 0.14), 1));
+    RandomSketch sealed = sketch;
+    sketch.add_area("groups", "crowd", "floor", make_box(-20, -5, 4, 5), "count: 40");
+    EXPECT_EQ(run_sketch(sketch).removal_ticks.size(), 40) << sketch.format_scenario(600);
+    sealed.add_area("groups", "crowd", "floor", make_box(0.2, -5, 4, 5), "count: 40");
+    EXPECT_THROW(compile_test_world(sealed.format_scenario(600)), InputError);
+  }
+}
+
+}  // namespace
+}  // namespace throng
