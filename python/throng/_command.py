@@ -36,7 +36,15 @@ def make_command(name: str, arguments: Iterable[object], /, **options: object) -
 
 def run_command(name: str, /, *arguments: object, **options: object) -> str:
     """Returns the command's standard output."""
-    result = subprocess.run(make_command(name, arguments, **options), capture_output=True, encoding="utf-8")
-    if result.returncode != 0:
-        raise make_error(result.returncode, result.stderr)
-    return result.stdout
+    command, pipe = make_command(name, arguments, **options), subprocess.PIPE
+    with subprocess.Popen(command, stdout=pipe, stderr=pipe, encoding="utf-8") as process:
+        try:
+            standard_output, standard_error = process.communicate()
+        except BaseException:
+            # A kill would skip the command's cleanup, such as the deletion of a study's runs.
+            process.terminate()
+            process.communicate()
+            raise
+    if process.returncode != 0:
+        raise make_error(process.returncode, standard_error)
+    return standard_output

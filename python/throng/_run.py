@@ -1,7 +1,5 @@
 """Runs, and the functions that start them."""
 
-import contextlib
-import functools
 import io
 import json
 import os
@@ -41,6 +39,8 @@ RUN_LIST_COLUMNS = [
 POLL_INTERVAL_SECONDS = 0.2
 # A command creates its directory, or is started with --resume, before it locks the run.
 START_TIMEOUT_SECONDS = 2
+# As for `throng submit --wait`.
+UNAVAILABLE_TIMEOUT_SECONDS = 120
 
 
 def format_box(box: Sequence[float] | None) -> str | None:
@@ -52,6 +52,9 @@ class Run:
 
     def __init__(self, location: Location) -> None:
         self.location = os.fspath(location)
+        if not self._is_url():
+            self.location = os.fspath(Path(location).absolute())
+        self._started_server: RunServer | None = None
         self._group_ids: dict[str, list[str]] = {}
 
     def __repr__(self) -> str:
@@ -65,12 +68,14 @@ class Run:
 
     def close(self) -> None:
         """Stops the process that reads the run; a later read starts another."""
-        if server := self.__dict__.pop("_server", None):
-            server.close()
+        if self._started_server:
+            self._started_server.close()
 
-    @functools.cached_property
+    @property
     def _server(self) -> RunServer:
-        return RunServer(self.location)
+        if not self._started_server or not self._started_server.is_running():
+            self._started_server = RunServer(self.location)
+        return self._started_server
 
     @property
     def group_ids(self) -> list[str]:
@@ -95,12 +100,14 @@ class Run:
     def wait(self, tick: int | None = None, timeout: float | None = None) -> Self:
         """Waits until `tick` is committed or the run is finished.
 
-        Raises TimeoutError after `timeout` seconds, and ThrongError if nothing computes the run any more.
+        Raises TimeoutError after `timeout` seconds, ThrongError if nothing computes the run any more,
+        and UnavailableError after two minutes without an answer.
         """
-        start_time = live_time = time.monotonic()
+        start_time = live_time = answer_time = time.monotonic()
         while True:
-            with contextlib.suppress(UnavailableError):
+            try:
                 state = json.loads(self._server.fetch_route("/state"))
+                answer_time = time.monotonic()
                 if state["state"] == "finished" or (
                     tick is not None and tick < state["committed_tick_count"]
                 ):
@@ -109,6 +116,9 @@ class Run:
                     live_time = time.monotonic()
                 elif self._is_url() or time.monotonic() - live_time > START_TIMEOUT_SECONDS:
                     raise ThrongError(self._describe_stop())
+            except UnavailableError:
+                if time.monotonic() - answer_time > UNAVAILABLE_TIMEOUT_SECONDS:
+                    raise
             if timeout is not None and time.monotonic() - start_time > timeout:
                 raise TimeoutError(f"{self.location} is not finished after {timeout} s")
             time.sleep(POLL_INTERVAL_SECONDS)
@@ -142,7 +152,7 @@ class Run:
         **options: object,
     ) -> Path:
         """Writes trajectories as "jupedsim", "csv" or "geojson"; `options` are `level` and `every`."""
-        options |= {"from": first_tick, "to": last_tick, "box": format_box(box)}
+        options = {"from": first_tick, "to": last_tick, "box": format_box(box)} | options
         run_command("export", self.location, output=output, format=file_format, **options)
         return Path(output)
 

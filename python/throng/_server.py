@@ -1,7 +1,9 @@
 """The HTTP server of `throng view`, which decodes records and follows a cluster's leader."""
 
+import http.client
 import json
 import subprocess
+import tempfile
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -22,18 +24,24 @@ class RunServer:
         pipe = subprocess.PIPE
         command = make_command("view", [location], until_eof=True)
         # Its own session keeps Ctrl-C in an interactive interpreter from ending the server.
-        process = subprocess.Popen(
-            command, stdin=pipe, stdout=pipe, stderr=pipe, text=True, start_new_session=True
-        )
-        assert process.stdout is not None
-        self.url: str = process.stdout.readline().strip()
-        if not self.url:
-            standard_error = process.communicate()[1]
-            raise make_error(process.returncode, standard_error)
+        # Its log goes to a file, because it would block on a pipe that nobody reads.
+        with tempfile.TemporaryFile("w+", encoding="utf-8") as log:
+            process = self._process = subprocess.Popen(
+                command, stdin=pipe, stdout=pipe, stderr=log, text=True, start_new_session=True
+            )
+            assert process.stdout is not None
+            self.url: str = process.stdout.readline().strip()
+            if not self.url:
+                process.communicate()
+                log.seek(0)
+                raise make_error(process.returncode, log.read())
         self.close = weakref.finalize(self, _stop_process, process)
         self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         # Of the last response; it changes when another run replaces the directory.
         self.run_identity = ""
+
+    def is_running(self) -> bool:
+        return self._process.poll() is None
 
     def fetch_route(self, route: str, **parameters: str | None) -> bytes:
         query = urllib.parse.urlencode(
@@ -47,3 +55,5 @@ class RunServer:
         except urllib.error.HTTPError as error:
             error_type = {400: InputError, 503: UnavailableError}.get(error.code, ThrongError)
             raise error_type(json.load(error)["error"]) from None
+        except (OSError, http.client.HTTPException) as error:
+            raise UnavailableError(f"the process that reads the run does not answer: {error}") from None

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <csignal>
 #include <map>
 #include <thread>
 
@@ -197,6 +198,8 @@ class ClusterStudy {
 }  // namespace
 
 void run_study_on_cluster(PairedStudy& study, const std::string& url) {
+  // Ctrl-C also ends the reader of a pipe, and a line of progress must not end the cleanup.
+  std::signal(SIGPIPE, SIG_IGN);
   const DeferredSignals signals;
   ClusterStudy(study, url).compute_runs();
 }

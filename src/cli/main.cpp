@@ -7,8 +7,10 @@
 #include <cstdio>
 #include <cstring>
 #include <map>
+#include <span>
 
 #include "base/error.h"
+#include "base/terminal_text.h"
 #include "cli/command.h"
 #include "model/model.h"
 
@@ -25,7 +27,7 @@ std::multimap<int, CommandFactory>& get_command_factories() {
 }
 
 int report_error(const std::exception& error, int exit_status) {
-  std::fprintf(stderr, "error: %s\n", error.what());
+  std::fprintf(stderr, "error: %s\n", escape_control_characters(error.what()).c_str());
   return exit_status;
 }
 
@@ -35,6 +37,19 @@ void report_crash(int signal) {
     std::ignore = ::write(STDERR_FILENO, text, std::strlen(text));
   std::signal(signal, SIG_DFL);
   std::raise(signal);
+}
+
+/// In the reverse order, as CLI11 takes them. It reads "--name=" as "--name", and would take the next
+/// argument for the value.
+std::vector<std::string> list_arguments(std::span<char*> arguments) {
+  std::vector<std::string> list;
+  for (const std::string_view argument : arguments) {
+    const bool has_empty_value = argument.starts_with("--") && argument.find('=') == argument.size() - 1;
+    list.emplace_back(argument.substr(0, argument.size() - (has_empty_value ? 1 : 0)));
+    if (has_empty_value) list.emplace_back();
+  }
+  std::ranges::reverse(list);
+  return list;
 }
 
 int run_command(int argument_count, char** arguments) {
@@ -51,7 +66,7 @@ int run_command(int argument_count, char** arguments) {
   app.require_subcommand(1);
   for (const auto& [order, factory] : get_command_factories()) factory(app);
   try {
-    app.parse(argument_count, arguments);
+    app.parse(list_arguments(std::span(arguments, argument_count).subspan(1)));
   } catch (const CLI::ParseError& error) {
     // CLI11 reports an unknown command as a missing one.
     if (dynamic_cast<const CLI::RequiredError*>(&error) != nullptr && app.remaining_size(true) > 0)

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "base/terminal_text.h"
 #include "cli/command.h"
 #include "cli/read_options.h"
 #include "report/run_pages.h"
@@ -54,7 +55,8 @@ std::string format_report(const ReportArguments& arguments) {
   const RunAnalysis analysis = analyze_run(*reader, evacuation);
   if (format == "json") return analysis.document.dump(2) + "\n";
   if (format == "csv") return convert_to_csv(analysis.document, false);
-  return format == "html" ? render_report_page(analysis) : format_report_text(analysis);
+  return format == "html" ? render_report_page(analysis)
+                          : escape_control_characters(format_report_text(analysis));
 }
 
 std::string format_run_comparison(const ReportArguments& arguments) {
@@ -64,7 +66,8 @@ std::string format_run_comparison(const ReportArguments& arguments) {
   const RunComparison comparison = compare_runs({reader_a.get(), reader_b.get()}, {report_a, report_b});
   if (format == "json") return comparison.document.dump(2) + "\n";
   if (format == "csv") return convert_to_csv(comparison.document, true);
-  return format == "html" ? render_comparison_page(comparison) : format_comparison_text(comparison);
+  return format == "html" ? render_comparison_page(comparison)
+                          : escape_control_characters(format_comparison_text(comparison));
 }
 
 void add_output_options(CLI::App& command, ReportArguments& arguments) {

@@ -4,6 +4,7 @@
 
 #include "base/number_text.h"
 #include "base/stop_signals.h"
+#include "base/terminal_text.h"
 #include "cli/cluster_study.h"
 #include "cli/command.h"
 #include "cli/number_options.h"
@@ -152,7 +153,7 @@ void run_study_command(const StudyArguments& arguments) {
                                    {"study.html", render_study_page(document)}}) {
     get_system_file_system().replace_file(directory / name, view_as_bytes(text));
   }
-  fmt::print("{}", format_study_text(document));
+  fmt::print("{}", escape_control_characters(format_study_text(document)));
 }
 
 void add_study_command(CLI::App& app) {

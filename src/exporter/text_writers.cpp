@@ -82,10 +82,10 @@ class GeoJsonWriter final : public TrajectoryWriter {
     const bool is_line = trajectory.positions.size() > 1;
     file_.print("{}\n", std::exchange(separator_, ","));
     file_.print(
-        R"({{"type":"Feature","properties":{{"id":{},"kind":"{}","group":{},"start_time":{},"end_time":{}}},"geometry":{{"type":"{}","coordinates":{}}}}})",
+        R"({{"type":"Feature","properties":{{"id":{},"kind":"{}","group":{},"start_time":{},"end_time":{}}},"geometry":{{"type":"{}","coordinates":{}}},"id":{}}})",
         agent.id, get_kind_name(agent), nlohmann::json(catalog_.cohorts.at(agent.cohort).id).dump(),
         format_seconds(trajectory.first_tick), format_seconds(trajectory.last_tick),
-        is_line ? "LineString" : "Point", is_line ? "[" + coordinates + "]" : coordinates);
+        is_line ? "LineString" : "Point", is_line ? "[" + coordinates + "]" : coordinates, feature_count_++);
   }
 
   fmt::buffered_file file_;
@@ -93,6 +93,8 @@ class GeoJsonWriter final : public TrajectoryWriter {
   CoordinateConverter converter_;
   std::map<EntityId, Trajectory> trajectories_;
   const char* separator_ = "";
+  /// GDAL would otherwise take the property `id`, which an agent's features share, as the feature's ID.
+  uint64_t feature_count_ = 0;
 };
 
 }  // namespace

@@ -2,11 +2,14 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/terminal_text.h"
+
 namespace throng {
 
 std::string escape_csv_field(std::string_view text) {
   std::string field = text.find_first_of("=+-@\t\r") == 0 ? "'" : "";
-  for (const char character : text) field.append(character == '"' ? 2 : 1, character);
+  for (const char character : escape_control_characters(text))
+    field.append(character == '"' ? 2 : 1, character);
   return text.find_first_of(",;\"\r\n") == std::string_view::npos ? field : '"' + field + '"';
 }
 

@@ -142,6 +142,11 @@ RunComparison compare_runs(const std::array<RunReader*, 2>& readers,
                           "evacuation_time_95"})
     document[key] = whole[key];
   document["compared_ticks"] = last_tick;
+  for (const auto& [side, key] : {std::pair(0, "a"), {1, "b"}}) {
+    const RunDefinition& definition = readers[side]->get_definition();
+    document["model_version"][key] = definition.model_version;
+    document["world_hash"][key] = format_hash(definition.world_hash);
+  }
   const bool can_locate =
       first_tick && has_stored_state(*readers[0], *first_tick) && has_stored_state(*readers[1], *first_tick);
   document["first_difference"] =
@@ -174,7 +179,7 @@ std::string convert_to_csv(const Json& document, bool is_comparison) {
   };
   add_rows("run", "", document);
   if (is_comparison) {
-    for (const char* key : {"state", "end_reason"})
+    for (const char* key : {"state", "end_reason", "model_version", "world_hash"})
       text += fmt::format("run,,{},{},{},\n", key, format_csv_value(document[key]["a"]),
                           format_csv_value(document[key]["b"]));
     text += fmt::format("run,,compared_ticks,{0},{0},0\n", document["compared_ticks"].dump());

@@ -155,6 +155,17 @@ std::vector<std::string> list_findings(const RunComparison& comparison) {
       cut_off_sides.emplace_back(side == 0 ? "A" : "B");
   }
   std::vector<std::string> sentences;
+  const RunDefinition& a = comparison.runs[0].definition;
+  const RunDefinition& b = comparison.runs[1].definition;
+  if (a.model_version != b.model_version) {
+    sentences.emplace_back(
+        "A and B were computed with different model versions, which changes results without any closure; "
+        "compute both with one build.");
+  } else if (a.world_hash != b.world_hash) {
+    sentences.emplace_back("A and B have different scenarios, so a difference need not come from a closure.");
+  } else if (a.seed != b.seed) {
+    sentences.emplace_back("A and B have different seeds, so a difference need not come from a closure.");
+  }
   if (!cut_off_sides.empty()) {
     sentences.push_back(
         fmt::format("{0} {1} cut off at {2} s, so the counts, flows and densities of both runs cover only "

@@ -1,6 +1,6 @@
 #include "world/run_definition.h"
 
-#include <nlohmann/json.hpp>
+#include "world/json_number.h"
 
 namespace throng {
 
@@ -44,14 +44,18 @@ RunDefinition parse_run_definition(std::string_view text) {
   try {
     const auto document = nlohmann::json::parse(text);
     RunDefinition definition{.world_hash = parse_hash(document.at("world_hash").get<std::string>()),
-                             .model_version = document.at("model_version"),
-                             .seed = document.at("seed"),
-                             .last_tick = document.at("last_tick"),
+                             .model_version = read_unsigned<uint32_t>(document, "model_version"),
+                             .seed = read_unsigned<uint64_t>(document, "seed"),
+                             .last_tick = read_unsigned<Tick>(document, "last_tick"),
                              .added_closures = document.at("added_closures"),
                              .added_openings = document.value("added_openings", std::vector<std::string>()),
-                             .duration_ticks = document.value("duration_ticks", Tick{0})};
+                             .duration_ticks = document.contains("duration_ticks")
+                                                   ? read_unsigned<Tick>(document, "duration_ticks")
+                                                   : 0};
     for (const auto& event : document.at("events")) {
-      definition.events.push_back({event.at("tick"), event.at("closable"), event.at("is_close").get<bool>()});
+      definition.events.push_back({read_unsigned<Tick>(event, "tick"),
+                                   read_unsigned<uint32_t>(event, "closable"),
+                                   event.at("is_close").get<bool>()});
     }
     return definition;
   } catch (const nlohmann::json::exception& error) {

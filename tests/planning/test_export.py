@@ -251,3 +251,9 @@ def test_jupedsim_export_refuses_what_its_reader_would_misread(baseline, tmp_pat
     assert result.returncode == EXIT_BAD_INPUT
     assert cause in result.stderr
     assert list(tmp_path.iterdir()) == []
+
+
+def test_each_geojson_feature_has_its_own_id(baseline, tmp_path):
+    run_throng("export", baseline, "--format", "geojson", "--to", 1, "--output", tmp_path / "agents.geojson")
+    features = json.loads((tmp_path / "agents.geojson").read_text())["features"]
+    assert [feature["id"] for feature in features] == list(range(163))

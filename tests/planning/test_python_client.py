@@ -1,6 +1,8 @@
 import io
 import json
+import os
 import shutil
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -8,7 +10,15 @@ from pathlib import Path
 import pandas as pd
 import pytest
 import throng
-from throng_cli import THRONG_BINARY, make_command, run_throng, start_cluster, wait_until
+from throng_cli import (
+    THRONG_BINARY,
+    is_running,
+    list_children,
+    make_command,
+    run_throng,
+    start_cluster,
+    wait_until,
+)
 
 
 @pytest.fixture(autouse=True)
@@ -108,3 +118,60 @@ def test_example_runs(rooms, tmp_path):
     example = Path(__file__).parents[2] / "python/examples/closed_exit.py"
     output = subprocess.check_output([sys.executable, example, rooms, "near", tmp_path], text=True)
     assert "'difference':" in output
+
+
+def test_a_killed_reader_is_restarted(baseline):
+    other_children = list_children(os.getpid())
+    with throng.Run(baseline) as run:
+        tick_count = run.get_tick_count()
+        (reader,) = list_children(os.getpid()).keys() - other_children.keys()
+        os.kill(reader, signal.SIGKILL)
+        os.waitid(os.P_PID, reader, os.WEXITED | os.WNOWAIT)
+        assert run.get_tick_count() == tick_count
+
+
+def test_wait_ends_when_the_cluster_is_gone(rooms, tmp_path, monkeypatch):
+    monkeypatch.setattr(throng._run, "UNAVAILABLE_TIMEOUT_SECONDS", 1)
+    with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
+        run = throng.submit_scenario(rooms, cluster.url, rate=1)
+        wait_until(lambda: cluster.get_run_status(run.location)["committed_tick_count"])
+        run.get_tick_count()
+    with run, pytest.raises(throng.UnavailableError):
+        run.wait(timeout=120)
+
+
+def test_a_run_keeps_its_directory_when_the_working_directory_changes(baseline, tmp_path, monkeypatch):
+    monkeypatch.chdir(baseline.parent)
+    run = throng.Run(baseline.name)
+    monkeypatch.chdir(tmp_path)
+    assert set(pd.read_csv(run.export("agents.csv", "csv", to=1))["tick"]) == {0, 1}
+
+
+def test_an_empty_option_does_not_consume_the_next(rooms, tmp_path):
+    with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
+        throng.submit_scenario(rooms, cluster.url, name="", seed=3, ticks=1)
+        assert list(throng.list_runs(cluster.url)["seed"]) == [3]
+
+
+@pytest.mark.parametrize("client", ["python", "pipe"])
+def test_an_interrupted_study_deletes_its_runs(rooms, tmp_path, client):
+    with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
+        output = str(tmp_path / "study")
+        arguments = f"{str(rooms)!r}, {output!r}, 500, 'near', cluster={cluster.url!r}"
+        program = f"import throng; throng.run_study({arguments})"
+        options = ("--seeds", 500, "--close", "near", "--cluster", cluster.url, "--output", output)
+        command = (
+            [sys.executable, "-c", program] if client == "python" else make_command("study", rooms, *options)
+        )
+        with subprocess.Popen(
+            command,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+        ) as process:
+            wait_until(lambda: len(cluster.get_status().get("runs", [])) > 30)
+            children = list_children(process.pid)
+            process.stdout.close()
+            process.send_signal(signal.SIGINT)
+        assert not any(map(is_running, children))
+        assert wait_until(lambda: (status := cluster.get_status()).get("is_leader") and status)["runs"] == []

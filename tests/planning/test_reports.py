@@ -6,6 +6,7 @@ import math
 import os
 import re
 import subprocess
+from pathlib import Path
 
 import matplotlib.image
 import numpy as np
@@ -163,3 +164,17 @@ def test_printed_page_keeps_its_legends_and_headings(page, write_scenario, tmp_p
     pixels = matplotlib.image.imread(io.BytesIO(image))[..., :3] * 255
     # No cell has the colour of "F ≤ 5", so only the legend can.
     assert (np.abs(pixels - (0x9C, 0x11, 0x16)).max(axis=2) < 4).sum() > 50
+
+
+def test_a_comparison_names_every_other_difference_of_its_inputs(rooms, baseline, stairs_closed, tmp_path):
+    (tmp_path / "edited.yaml").write_text(rooms.read_text().replace("count: 160", "count: 150"))
+    run_throng("reference", tmp_path / "edited.yaml", "--ticks", 1, "--output", tmp_path / "scenarios")
+    run_throng("reference", rooms, "--seed", 9, "--ticks", 1, "--output", tmp_path / "seeds")
+    stored_run = Path(__file__).parents[1] / "data/stored-run-v3"
+    runs = {"scenarios": tmp_path / "scenarios", "seeds": tmp_path / "seeds", "model versions": stored_run}
+    for name, run in runs.items():
+        for option in ("--text", "--html"):
+            assert f"different {name}" in run_throng("compare", baseline, run, option)
+    assert "different s" not in run_throng("compare", baseline, stairs_closed, "--text")
+    versions = json.loads(run_throng("compare", baseline, stored_run, "--json"))["model_version"]
+    assert versions["a"] != versions["b"]

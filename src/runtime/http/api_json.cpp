@@ -2,6 +2,7 @@
 
 #include "base/number_text.h"
 #include "storage/run_directory.h"
+#include "world/json_number.h"
 
 namespace throng {
 namespace {
@@ -122,13 +123,18 @@ void from_json(const json& input, RunRequest& request) {
   request.run = parse_run_id(input.value("run", "0"));
   try {
     request.definition = parse_run_definition(input.at("definition").dump());
+    const json options = input.value("options", json::object());
+    for (const char* key :
+         {"split_threshold", "merge_threshold", "initial_node_count", "retained_tick_count"}) {
+      if (options.contains(key)) read_unsigned<uint32_t>(options, key);
+    }
+    if (input.contains("fork")) request.fork = ForkOrigin{.tick = read_unsigned<Tick>(input["fork"], "tick")};
   } catch (const CorruptDataError& error) {
     throw InputError("{}", error.what());
   }
   request.options = input.value("options", RunOptions());
   request.labels = parse_labels(input);
-  if (!input.contains("fork")) return;
-  request.fork = ForkOrigin{.tick = input["fork"].at("tick")};
+  if (!request.fork) return;
   for (const json& ancestor : input["fork"].at("ancestors"))
     request.fork->ancestors.push_back(parse_run_id(ancestor));
 }

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -22,6 +23,21 @@ constexpr size_t kMaxConnectionCount = 1024;
 constexpr uint64_t kMaxBodyBytes = 2 << 20;
 constexpr uint64_t kMaxUploadBytes = uint64_t{4} << 30;
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(100);
+constexpr auto kLingerTimeout = std::chrono::seconds(5);
+
+/// Closing a socket with unread input resets the connection, and the client then loses the response (RFC
+/// 9112, 9.6).
+void drain_socket(int socket) {
+  ::shutdown(socket, SHUT_WR);
+  const Clock::time_point deadline = Clock::now() + kLingerTimeout;
+  std::vector<char> buffer(1 << 16);
+  for (pollfd request{socket, POLLIN, 0};;) {
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+    if (timeout.count() <= 0 || ::poll(&request, 1, static_cast<int>(timeout.count())) <= 0 ||
+        ::recv(socket, buffer.data(), buffer.size(), 0) <= 0)
+      return;
+  }
+}
 
 /// A page that rebinds its DNS name to loopback sends that name as Host.
 bool is_loopback_authority(const std::string& host) {
@@ -92,6 +108,7 @@ class HttpServer::Dispatcher {
     HttpConnection connection(socket, tls_context);
     try {
       while (serve_request(connection, tls_context != nullptr)) continue;
+      drain_socket(socket);
     } catch (const ConnectionLostError&) {
       // This is how every idle connection ends.
       return;

@@ -1,0 +1,54 @@
+"""What a cluster does with unusual submissions."""
+
+import json
+import urllib.error
+import urllib.request
+
+import pytest
+from throng_cli import run_throng, start_cluster
+
+
+@pytest.fixture
+def small_cluster(tmp_path):
+    with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
+        yield cluster
+
+
+def send_request(url, body=None):
+    """Returns the status and the JSON of the response."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(url, body and json.dumps(body).encode(), timeout=120) as response:
+            return response.status, json.load(response)
+    except urllib.error.HTTPError as error:
+        return error.code, json.load(error)
+
+
+def test_numbers_out_of_range_are_refused(small_cluster, scenario):
+    run = small_cluster.submit_run(scenario, "--ticks", 9, "--wait")
+    definition = send_request(f"{run}/definition")[1]
+    changes = [{"last_tick": value} for value in (2**32 + 7, -5, 7.5, "7")]
+    changes += [{"seed": value} for value in (2**64, -1)]
+    changes += [
+        {"events": [{"tick": 1, "closable": 0, "is_close": True} | {key: 2**32}]}
+        for key in ("tick", "closable")
+    ]
+    requests = [{"definition": definition | change} for change in changes]
+    requests += [{"definition": definition, "options": {"split_threshold": value}} for value in (-1, 1.5)]
+    requests += [{"definition": definition, "fork": {"tick": 2**32 + 1, "ancestors": [run[-16:]]}}]
+    for request in requests:
+        status, answer = send_request(f"{small_cluster.find_leader()['url']}/runs", request)
+        assert (status, "expected an integer" in answer.get("error", "")) == (400, True), request
+    request = {"definition": definition | {"last_tick": 7.0, "seed": 2**64 - 1}}
+    assert send_request(f"{small_cluster.find_leader()['url']}/runs", request)[0] == 200
+
+
+def test_a_large_body_gets_its_status(small_cluster):
+    url = small_cluster.find_leader()["url"]
+    assert send_request(f"{url}/runs", {"name": "x" * (30 << 20)})[0] == 413
+
+
+def test_labels_reach_a_terminal_as_text(small_cluster, scenario):
+    small_cluster.submit_run(scenario, "--ticks", 1, "--name", "drill\x1b[2J \u00a0", "--owner", "\u009b2J\r")
+    listing = run_throng("cluster", "list", "--cluster", small_cluster.url)
+    assert ',drill\\x1b[2J \u00a0,"\\x9b2J\\x0d",' in listing
