@@ -1,3 +1,4 @@
+import contextlib
 import io
 import json
 import os
@@ -172,6 +173,9 @@ def test_an_interrupted_study_deletes_its_runs(rooms, tmp_path, client):
             wait_until(lambda: len(cluster.get_status().get("runs", [])) > 30)
             children = list_children(process.pid)
             process.stdout.close()
+            # The next line of progress is due within 5 s.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(6 if client == "pipe" else 0)
             process.send_signal(signal.SIGINT)
         assert not any(map(is_running, children))
         assert wait_until(lambda: (status := cluster.get_status()).get("is_leader") and status)["runs"] == []
