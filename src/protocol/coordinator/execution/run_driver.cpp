@@ -59,8 +59,8 @@ void RunDriver::end_run(const std::string& error) {
   scheduler_.defer_call([handle_end = handle_end_, error] { handle_end(error); });
 }
 
-bool RunDriver::is_cancelled() const {
-  return get_run_state(archive_.get_entry()) == RunState::kCancelled;
+bool RunDriver::is_cancelled_or_failed() const {
+  return get_run_state(archive_.get_entry()) >= RunState::kCancelled;
 }
 
 void RunDriver::handle_commit(const CommitEvent& event) {
@@ -89,12 +89,13 @@ void RunDriver::choose_goal() {
   const History& history = archive_.get_history();
   const Tick tick_count = committer_.get_durable_tick_count();
   const Tick marked_count = committer_.get_reported_tick_count();
-  is_extending_ = is_cancelled() ? history.get_committed_tick_count() < marked_count : !history.is_finished();
+  is_extending_ =
+      is_cancelled_or_failed() ? history.get_committed_tick_count() < marked_count : !history.is_finished();
   if (is_extending_) {
     // After the last tick, only its commit mark may be missing.
     if (is_completed_ && committer_.describe_wait()) return;
-    return start_generation(tick_count,
-                            is_cancelled() ? marked_count - 1 : archive_.get_definition().last_tick);
+    return start_generation(
+        tick_count, is_cancelled_or_failed() ? marked_count - 1 : archive_.get_definition().last_tick);
   }
   Repairer& repairer = archive_.get_repairer();
   if (!final_audit_number_) {

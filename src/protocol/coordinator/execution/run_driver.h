@@ -5,9 +5,9 @@
 
 namespace throng {
 
-/// Starts generations of one run until it has all its ticks: those up to its end, unless it is cancelled, and
-/// those of which no copy is left. A start, a recovery, a resume and a recomputation differ only in their
-/// goal.
+/// Starts generations of one run until it has all its ticks: those up to its end, unless it is cancelled or
+/// has failed, and those of which no copy is left. A start, a recovery, a resume and a recomputation differ
+/// only in their goal.
 class RunDriver {
  public:
   /// `archive` is loaded. `handle_end` is called once, with an empty string unless the run cannot continue.
@@ -28,7 +28,7 @@ class RunDriver {
   void describe_run(RunStatus& status) const;
 
  private:
-  bool is_cancelled() const;
+  bool is_cancelled_or_failed() const;
   void handle_commit(const CommitEvent& event);
   void choose_goal();
   void start_generation(Tick start_tick_count, Tick last_tick);

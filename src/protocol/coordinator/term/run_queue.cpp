@@ -10,6 +10,8 @@ namespace {
 /// Lost ticks of a run that is not running are recomputed once their copies have been absent for this long.
 constexpr Duration kLossTimeout = std::chrono::seconds(30);
 
+/// After the recomputation of such ticks has failed.
+constexpr Duration kRecomputationRetryDelay = std::chrono::minutes(10);
 /// A run that lacks its definition or its world file yields to other runs, and later fails.
 constexpr Duration kYieldTimeout = std::chrono::seconds(5);
 constexpr Duration kBlockTimeout = std::chrono::seconds(30);
@@ -108,7 +110,9 @@ void RunQueue::schedule_runs() {
     const RunState state = get_run_state(entry);
     if (state <= RunState::kRunning && !archive.get_error().empty()) {
       finish_run(archive.get_run(), archive.get_error());
-    } else if (archive.is_loaded() && archive.get_source().has_spec() && state != RunState::kFailed &&
+    } else if (archive.is_loaded() && archive.get_source().has_spec() && !entry.is_blocked() &&
+               (!retry_times_.contains(archive.get_run()) ||
+                scheduler_.get_time() >= retry_times_.at(archive.get_run())) &&
                archive.get_source().get_blocked_duration() < kYieldTimeout &&
                (state <= RunState::kRunning || run_scheduler_.is_scheduled(archive.get_run()) ||
                 needs_recomputation(archive))) {
@@ -125,6 +129,8 @@ void RunQueue::schedule_runs() {
 
 void RunQueue::finish_run(RunId run, const std::string& error) {
   if (!error.empty()) spdlog::error("run {:016x} failed: {}", run, error);
+  if (!error.empty() && get_run_state(run_table_.get_entry(run)) > RunState::kRunning)
+    retry_times_[run] = scheduler_.get_time() + kRecomputationRetryDelay;
   error.empty() ? run_table_.finish_run(run) : run_table_.fail_run(run, error);
   stop_run(run);
   run_table_.store_edits(scheduler_.guard_callback([this] { update_runs(); }));

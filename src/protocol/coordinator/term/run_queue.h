@@ -70,6 +70,8 @@ class RunQueue {
   uint64_t membership_version_ = 0;
   /// Draining nodes on which an uncommitted tick depends.
   std::set<NodeId> needed_draining_nodes_;
+  /// For each ended run whose recomputation has failed, when the next may start.
+  std::map<RunId, Time> retry_times_;
   Scheduler scheduler_;
 };
 
