@@ -1,6 +1,7 @@
 // A copy that is damaged, or on a failed disk, stops counting. Each test keeps its fault, waits until the
 // leader reports nothing as under-replicated, and then examines the disks.
 
+#include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
 #include "storage/frame_layout.h"
 
@@ -176,6 +177,42 @@ SIMULATION_TEST(DiskFaultTest, ADrainKeepsTheThirdCopyOfTheLastCheckpoint) {
   cluster.stop_server(cluster.get_nodes()[third_node]);
   ASSERT_LT(cluster.find_run_status(kRun)->committed_tick_count, 1100);
   EXPECT_THAT(cluster.destroy_nodes(kRun, holders), testing::AllOf(testing::Gt(0), testing::Lt(300)));
+}
+
+SIMULATION_TEST(DiskFaultTest, ACheckpointWhoseOwnerCannotReadItIsCopiedFromTheReplica) {
+  const auto reference = make_square_run(40, 1500, 1500);
+  TestCluster cluster({4, 4, 1});
+  cluster.options.split_threshold = 1000;
+  cluster.options.ticks_per_second = 20;
+  cluster.submit_run(*reference, reference->make_request(kRun, cluster.options));
+  cluster.run_until_committed(kRun, 1);
+  const std::vector<NodeId> holders = cluster.list_holders(kRun);
+  cluster.run_until("900 ticks are committed", [&] {
+    for (SimulatedDisk::File* const file : find_files(cluster.get_nodes()[holders[0]], "/state-"))
+      std::ranges::fill(file->bytes, 0);
+    return cluster.find_run_status(kRun)->committed_tick_count >= 900;
+  });
+  EXPECT_THAT(cluster.destroy_nodes(kRun, holders), testing::AllOf(testing::Gt(0), testing::Lt(300)));
+}
+
+SIMULATION_TEST(DiskFaultTest, LostTicksOfAFailedRunAreRecomputed) {
+  TestCluster cluster({2, 2, 1});
+  cluster.has_damaged_disks = true;
+  cluster.start_run(60);
+  Server& coordinator = cluster.get_coordinators()[0];
+  cluster.stop_server(coordinator);
+  cluster.run_for(2s);
+  std::string& value = cluster.get_system().metadata.at("state");
+  auto state = parse_message<wire::ClusterState>(view_as_bytes(value));
+  state.mutable_runs(0)->set_state(static_cast<uint32_t>(RunState::kFailed));
+  value = state.SerializeAsString();
+  for (Server& node : cluster.get_nodes()) damage_frames(node, kRun, 21, true);
+  cluster.start_server(coordinator);
+  cluster.read_tick(kRun, 21);
+  wait_for_repair(cluster);
+  cluster.check_disks(kRun, 2);
+  EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kFailed);
+  EXPECT_LT(cluster.find_run_status(kRun)->committed_tick_count, 100);
 }
 
 }  // namespace

@@ -39,6 +39,7 @@ void Repairer::set_checkpoint_tick(Tick tick) {
   // Its copies may have been made on nodes that have left since.
   const uint64_t version = node_client_.get_membership().get_version();
   if (std::exchange(checkpoint_membership_version_, version) != version) request_audit();
+  if (std::exchange(has_checkpoint_damage_, false)) schedule_round(0s);
 }
 
 void Repairer::schedule_round(Duration delay) {

@@ -20,6 +20,8 @@ class Repairer {
 
   /// Repair keeps the last complete checkpoint on three hosts, until the run is finished.
   void set_checkpoint_tick(Tick tick);
+  /// Has the checkpoint in progress audited when it ends, because its source could not read some records.
+  void report_checkpoint_damage() { has_checkpoint_damage_ = true; }
 
   /// Whether the audit reflects all requests so far.
   bool is_current() const { return !round_time_ && !is_auditing_; }
@@ -47,6 +49,7 @@ class Repairer {
   std::shared_ptr<const RecordCatalog> catalog_;
   Tick checkpoint_tick_ = kNoTick;
   uint64_t checkpoint_membership_version_;
+  bool has_checkpoint_damage_ = false;
   Audit audit_;
   uint64_t audit_number_ = 0;
   /// Committer::get_recomputed_batch_count at the start of the last round.

@@ -172,7 +172,11 @@ void Checkpointer::request_copies(const Holders& holders, NodeId source, std::sp
     request.set_target(node_client_.get_address(target));
     barrier->add_operation();
     node_client_.start_call(source, Channel::kBulk, envelope, nullptr, kCopyTimeout,
-                            scheduler_->guard_callback([barrier](const Reply& reply) {
+                            scheduler_->guard_callback([this, barrier](const Reply& reply) {
+                              // Repair then takes the omitted records from the other holder, or finds them
+                              // lost.
+                              if (reply.response.damaged_record_count() > 0)
+                                archive_.get_repairer().report_checkpoint_damage();
                               if (!reply.is_failed()) barrier->finish_operation();
                             }));
   }

@@ -36,10 +36,19 @@ struct RecordCopier::Copy {
   /// Until the first chunk.
   std::vector<RecordSpan> spans;
   SpanSweep sweep;
+  /// The spans and records that were omitted because they are unreadable.
+  uint64_t damaged_count = 0;
+
+  void send_result(const std::string& error) const {
+    wire::Response response;
+    response.set_error(error);
+    response.set_damaged_record_count(damaged_count);
+    responder.send_response(std::move(response));
+  }
 
   /// Extends each span back to the snapshot on which it depends, and drops those that are unreadable.
   void start_sweep(RecordStores& stores) {
-    std::erase_if(spans, [&](RecordSpan& span) {
+    damaged_count += std::erase_if(spans, [&](RecordSpan& span) {
       const auto chains = stores.read_chains(lineage, span.generation, span.first_tick, {&span.region, 1});
       if (!chains[0].empty()) span.first_tick = chains[0].front().header.tick;
       return chains[0].empty();
@@ -51,7 +60,7 @@ struct RecordCopier::Copy {
     if (!spans.empty()) start_sweep(stores);
     Bytes chunk;
     while (!sweep.is_finished() && chunk.size() < kChunkSize)
-      stores.copy_frames(lineage, sweep.take_tick(), chunk);
+      damaged_count += stores.copy_frames(lineage, sweep.take_tick(), chunk);
     return chunk;
   }
 };
@@ -87,14 +96,14 @@ void RecordCopier::copy_chunk(const std::shared_ptr<Copy>& copy) {
   scheduler_.run_task(
       Executor::kRead, [copy, stores = stores_] { return copy->read_chunk(*stores); },
       [this, copy](TaskResult<Bytes>& chunk) {
-        if (chunk.value.empty()) return copy->responder.send_status(chunk.error);
+        if (chunk.value.empty()) return copy->send_result(chunk.error);
         wire::Envelope request;
         request.set_store_frames_run(copy->lineage[0]);
         messenger_.start_call(
             copy->target, Channel::kBulk, std::move(request), share_bytes(std::move(chunk.value)),
             kStoreTimeout, scheduler_.guard_callback([this, copy](const Reply& reply) {
               if (reply.is_failed() || copy->sweep.is_finished())
-                return copy->responder.send_status(reply.response.error());
+                return copy->send_result(reply.response.error());
               scheduler_.start_timer(environment_.get_compute_task() ? kChunkPause : Duration(),
                                      [this, copy] { copy_chunk(copy); });
             }));

@@ -182,10 +182,11 @@ std::pair<wire::Response, Bytes> RecordStores::read_records(const wire::ReadRequ
   return join_region_results(results);
 }
 
-void RecordStores::copy_frames(const Lineage& lineage, const TickRecords& records, Bytes& output) {
+size_t RecordStores::copy_frames(const Lineage& lineage, const TickRecords& records, Bytes& output) {
   // A refilled delta continues only a refilled chain, so a region's original and refilled records are both
   // copied, from whichever stores have them.
   std::set<std::tuple<uint64_t, RecordKind, bool>> copied_records;
+  std::set<uint64_t> missing_regions = records.regions;
   for (const auto& store : get_lineage_stores(lineage)) {
     std::set<uint64_t> regions = records.regions;
     for (Frame& frame : store->take_whole_records(records.generation, records.tick, regions)) {
@@ -198,7 +199,9 @@ void RecordStores::copy_frames(const Lineage& lineage, const TickRecords& record
       if (!frame.records.empty()) append_bytes(output, encode_frame(frame.header, frame.records));
     }
     for (const uint64_t region : regions) store->mark_unreadable({records.generation, records.tick, region});
+    std::erase_if(missing_regions, [&](uint64_t region) { return !regions.contains(region); });
   }
+  return missing_regions.size();
 }
 
 void RecordStores::remove_run(RunId run) {
@@ -245,6 +248,7 @@ void RecordStores::probe_disk(size_t byte_count) {
                              available);
     }
     file_system_.replace_file(path, Bytes(byte_count, 1));
+    file_system_.open_file(path)->read_range(0, 1);
     file_system_.remove_path(path);
     has_disk_failed_ = false;
   } catch (const std::system_error& error) {

@@ -52,8 +52,9 @@ class RecordStores {
   /// The response to a wire::ReadRequest, and its payload.
   std::pair<wire::Response, Bytes> read_records(const wire::ReadRequest& request, ThreadPool& pool);
 
-  /// Appends `records` to `output`, as frames of the lineage's first run.
-  void copy_frames(const Lineage& lineage, const TickRecords& records, Bytes& output);
+  /// Appends `records` to `output`, as frames of the lineage's first run. Returns the count of those that are
+  /// unreadable.
+  size_t copy_frames(const Lineage& lineage, const TickRecords& records, Bytes& output);
 
   void remove_run(RunId run);
 
@@ -63,7 +64,7 @@ class RecordStores {
 
   uint64_t get_available_bytes() { return file_system_.get_available_bytes(directories_.front()); }
 
-  /// Throws unless the node's own directory has space and accepts a durable write of `byte_count`.
+  /// Throws unless the node's own directory has space and accepts a durable write of `byte_count` and a read.
   void probe_disk(size_t byte_count = 1);
 
  private:
