@@ -1,4 +1,6 @@
-"""What a deletion removes from the directories of nodes."""
+"""The data directories of nodes: retired ones, and what a deletion removes."""
+
+from pathlib import Path
 
 from throng_cli import run_throng, start_cluster, wait_until
 
@@ -27,3 +29,16 @@ def test_deletion_removes_the_run_from_retired_directories(tmp_path, scenario):
         paths = [cluster.directory / f"nodes/{node}/runs/{run_id}" for node in range(4)]
         wait_until(lambda: not any(path.exists() for path in paths))
         wait_until(lambda: not list(cluster.directory.glob("nodes/*/files/*.bin")))
+
+
+def test_a_retired_directory_that_gets_a_node_again_has_no_other_server(tmp_path):
+    with start_cluster(tmp_path / "cluster", "--nodes", 3, "--threads", 1):
+        pass
+    with start_cluster(tmp_path / "cluster", "--nodes", 2) as cluster:
+        run_throng("cluster", "add", "--dir", cluster.directory, "--nodes", 1)
+        commands = [
+            Path(f"/proc/{node['pid']}/cmdline").read_text().split("\0")
+            for node in cluster.list_processes("node")
+        ]
+        directory = str((cluster.directory / "nodes/2").resolve())
+        assert [directory in command for command in commands] == [False, False, True]

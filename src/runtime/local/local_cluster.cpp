@@ -126,6 +126,7 @@ std::vector<LocalProcess> list_local_processes(const fs::path& directory, const 
                              "--world-dir",    get_world_directory(directory)};
     arguments.insert(arguments.end(), retired_arguments[id].begin(), retired_arguments[id].end());
     processes.push_back(make_process(directory, "node", id, host, get_nodes_directory(directory), arguments));
+    processes.back().retired_arguments = retired_arguments[id];
   }
   // The sole etcd member of `throng run` is disposable, and is restarted when the disk has space again.
   for (LocalProcess& process : processes) {

@@ -36,6 +36,8 @@ struct LocalProcess {
   std::filesystem::path lock_path;
   /// Of a coordinator: its own URL, by which the status names the leader.
   std::string url;
+  /// Of a node: the part of `command` that names the retired directories that it serves.
+  CommandLine retired_arguments;
 };
 
 /// Throws InputError unless there are at least 2 hosts and a node for each.

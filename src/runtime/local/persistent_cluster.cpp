@@ -183,6 +183,19 @@ void kill_all_processes(const fs::path& directory) {
   }
 }
 
+/// Ends the nodes whose retired directories differ in `config`. A directory that two nodes serve would count
+/// as two copies.
+void kill_reassigned_nodes(const fs::path& directory, const LocalClusterConfig& config) {
+  const std::vector<LocalProcess> processes = list_local_processes(directory, config);
+  for (const LocalProcess& previous : list_local_processes(directory, read_cluster_config(directory))) {
+    const auto next = std::ranges::find(processes, previous.lock_path, &LocalProcess::lock_path);
+    if (next == processes.end() || next->retired_arguments == previous.retired_arguments) continue;
+    if (const std::optional<pid_t> pid = find_lock_holder(previous.lock_path)) ::kill(*pid, SIGKILL);
+    if (!wait_until([&] { return !is_file_locked(previous.lock_path); }, kStopTimeout))
+      throw Error("node {} did not end within {} s", previous.id, kStopTimeout.count());
+  }
+}
+
 /// Starts the cluster from the most recent etcd data that is usable, or else from none.
 void start_with_newest_etcd_data(const fs::path& directory, const LocalClusterConfig& config) {
   kill_all_processes(directory);
@@ -239,6 +252,7 @@ LocalClusterConfig start_existing_cluster(const fs::path& cluster_directory,
         config.coordinator_count - members.size(), config.coordinator_count, (directory / "etcd").string(),
         cluster_directory.string());
   }
+  if (is_running) kill_reassigned_nodes(directory, config);
   write_cluster_config(directory, config);
   if (!is_running && members.size() == config.coordinator_count &&
       is_inconsistent_etcd_backup(list_data_directories(members))) {
