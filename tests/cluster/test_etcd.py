@@ -8,17 +8,17 @@ import subprocess
 import urllib.request
 
 import pytest
-from daemons import reserve_ports, start_daemon
+from daemons import reserve_ports, start_daemon, start_secure_cluster
 from throng_cli import EXIT_BAD_INPUT, call_throng, run_throng, start_cluster, wait_until
 
 
 class EtcdMachines:
-    """Three machines that differ in their loopback address, as real ones differ in their name."""
+    """Machines that differ in their loopback address, as real ones differ in their name."""
 
-    def __init__(self, stack, directory):
+    def __init__(self, stack, directory, machine_count=3):
         self.stack = stack
         self.directory = directory
-        self.hosts = [f"127.0.0.{machine + 2}" for machine in range(3)]
+        self.hosts = [f"127.0.0.{machine + 2}" for machine in range(machine_count)]
         port = reserve_ports(stack, 2)
         self.urls = [f"https://{host}:{port}" for host in self.hosts]
         run_throng("credentials", "--output", directory / "credentials", "--names", ",".join(self.hosts))
@@ -72,6 +72,72 @@ def test_wrong_options_of_a_replacement_change_no_member(tmp_path):
         machines.start_member(1, 1, "--bootstrap")
         new_ids = machines.list_member_ids(1)
         assert (len(new_ids), len(new_ids & member_ids)) == (3, 2)
+
+
+def test_a_certificate_that_etcd_refuses_changes_no_member(tmp_path):
+    with contextlib.ExitStack() as stack:
+        machines = EtcdMachines(stack, tmp_path)
+        members = [machines.start_member(machine, machine, "--bootstrap") for machine in range(3)]
+        member_ids = [machines.list_member_ids(machine) for machine in range(3)][-1]
+        members[1].kill()
+        members[1].wait()
+        credentials = machines.credentials
+        machines.credentials = shutil.copytree(credentials, tmp_path / "edited")
+        # OpenSSL skips a byte order mark, and Go does not.
+        certificate = machines.credentials / "certificate.pem"
+        certificate.write_bytes(b"\xef\xbb\xbf" + certificate.read_bytes())
+        assert machines.start_member(1, 1).wait(120) == EXIT_BAD_INPUT
+        machines.credentials = credentials
+        assert machines.list_member_ids(0) == member_ids
+        assert not (tmp_path / "1/member.replaced").exists()
+
+
+def test_members_that_join_at_once_keep_running(tmp_path):
+    with contextlib.ExitStack() as stack:
+        machines = EtcdMachines(stack, tmp_path, 5)
+        assert machines.start_member(0, 0, "--recover").wait(120) == 0
+        members = [machines.start_member(machine, machine) for machine in range(5)]
+        for machine in range(5):
+            machines.list_member_ids(machine)
+        wait_until(lambda: len(machines.list_member_ids(0)) == 5)
+        assert [member.poll() for member in members] == [None] * 5
+
+
+def test_a_coordinator_outlasts_missing_credential_files(tmp_path):
+    with contextlib.ExitStack() as stack:
+        machines = EtcdMachines(stack, tmp_path, 1)
+        port = reserve_ports(stack, 2)
+        arguments = [
+            "--etcd",
+            machines.urls[0],
+            "--listen",
+            f"127.0.0.1:{port}",
+            "--http",
+            f"127.0.0.1:{port + 1}",
+        ]
+        arguments += ["--data-dir", tmp_path / "coordinator", "--credentials", machines.credentials]
+        log = tmp_path / "log"
+        output = stack.enter_context(log.open("wb"))
+        coordinator = start_daemon(stack, "coordinator", *arguments, stdout=output, stderr=output)
+        wait_until(lambda: "coordinator listens" in log.read_text())
+        machines.credentials.rename(tmp_path / "moved")
+        wait_until(lambda: "cannot load" in log.read_text())
+        (tmp_path / "moved").rename(machines.credentials)
+        machines.start_member(0, 0, "--bootstrap")
+        wait_until(lambda: "leading the cluster" in log.read_text() or coordinator.poll() is not None)
+        assert coordinator.poll() is None
+
+
+def test_a_client_skips_a_coordinator_with_other_credentials(tmp_path, monkeypatch):
+    with contextlib.ExitStack() as stack:
+        urls = []
+        for name in ("old", "new"):
+            run_throng("credentials", "--output", tmp_path / name, "--names", "localhost")
+            urls.append(start_secure_cluster(stack, tmp_path / f"{name}-data", tmp_path / name / "member")[0])
+            monkeypatch.setenv("THRONG_CREDENTIALS", str(tmp_path / name / "client"))
+            wait_until(lambda: call_throng("cluster", "list", "--cluster", urls[-1]).returncode == 0)
+        wait_until(lambda: call_throng("cluster", "list", "--cluster", urls[0]).returncode == EXIT_BAD_INPUT)
+        wait_until(lambda: call_throng("cluster", "list", "--cluster", ",".join(urls)).returncode == 0)
 
 
 def test_etcd_variables_of_the_user_are_ignored(tmp_path, scenario, monkeypatch):

@@ -16,7 +16,9 @@ using nlohmann::json;
 // after the election the next one is sent. It starts short, and grows when etcd is slow
 // (journal/transport.md).
 constexpr Clock::duration kMinCallTimeout = std::chrono::milliseconds(200);
-constexpr Clock::duration kMaxCallTimeout = std::chrono::seconds(2);
+/// Above the 6 s after which etcd itself gives up on a request.
+constexpr Clock::duration kMaxCallTimeout = std::chrono::seconds(7);
+constexpr auto kAvailabilityTimeout = std::chrono::seconds(2);
 constexpr int kTimeoutPerLatency = 4;
 constexpr auto kProbeTimeout = std::chrono::milliseconds(500);
 constexpr auto kRetryDelay = std::chrono::milliseconds(5);
@@ -72,7 +74,7 @@ std::string describe_failure(const Answer& answer) {
 EtcdClient::EtcdClient(std::vector<std::string> urls, std::optional<Credentials> credentials)
     : urls_(std::move(urls)),
       credentials_(std::move(credentials)),
-      next_warning_time_(Clock::now() + kMaxCallTimeout) {
+      next_warning_time_(Clock::now() + kAvailabilityTimeout) {
   THRONG_CHECK(!urls_.empty());
   // Reports an invalid URL now rather than at the first failover.
   for (const std::string& url : urls_) make_http_client(url, credentials_);
@@ -169,7 +171,7 @@ bool EtcdClient::probe_write() {
 
 bool EtcdClient::is_available() const {
   const std::lock_guard lock(mutex_);
-  return success_time_ && Clock::now() - *success_time_ < kMaxCallTimeout;
+  return success_time_ && Clock::now() - *success_time_ < kAvailabilityTimeout;
 }
 
 std::unique_ptr<HttpClient> EtcdClient::open_connection(size_t member_index) {

@@ -11,6 +11,7 @@
 #include "runtime/etcd/etcd_data.h"
 #include "runtime/etcd/etcd_monitor.h"
 #include "runtime/etcd/etcd_values.h"
+#include "runtime/transport/network.h"
 #include "storage/file_system.h"
 
 namespace throng {
@@ -74,6 +75,28 @@ void prepare_member(const EtcdMemberConfig& config) {
   release_etcd_ballast(config.data_directory);
   if (urls.size() > 1) allocate_ballast(config.data_directory);
   claim_listen_addresses(config);
+}
+
+/// Throws InputError if etcd exits even without data, so that its options do not count against the data.
+void check_etcd_options(const EtcdMemberConfig& config) {
+  if (get_etcd_socket_directory(config) || fs::space(config.data_directory).available < kStartBytes) return;
+  EtcdMemberConfig trial = config;
+  trial.data_directory /= "throng-option-check";
+  fs::remove_all(trial.data_directory);
+  CommandLine command = make_etcd_command(trial, {{config.index}});
+  // No other process may find this empty store.
+  for (const char* option : {"--listen-client-urls", "--listen-peer-urls"})
+    command.push_back(fmt::format("{}=https://{}", option, format_endpoint({config.listen_host, 0})));
+  const auto has_started = [&](EtcdClient&) { return has_etcd_data(trial.data_directory); };
+  const TrialOutcome outcome = run_etcd_trial(trial, command, kTrialTimeout, has_started);
+  fs::remove_all(trial.data_directory);
+  if (outcome == TrialOutcome::kExited) {
+    throw InputError(
+        "etcd exits even without data, so the membership is unchanged; check its message above, that "
+        "--listen {} "
+        "is an IP address, and the files of --credentials",
+        config.listen_host);
+  }
 }
 
 bool has_exited_on_data(const EtcdMemberConfig& config, TrialOutcome outcome) {
@@ -163,6 +186,7 @@ InitialCluster prepare_membership(const EtcdMemberConfig& config) {
   if (has_data && !is_data_rejected(config, data, peers)) return make_bootstrap_cluster(config);
   if (!has_data && config.is_bootstrap && peers.list_running_members().empty())
     return make_bootstrap_cluster(config);
+  check_etcd_options(config);
   const Clock::time_point deadline = Clock::now() + kQuorumTimeout;
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     std::optional<InitialCluster> cluster;
@@ -251,6 +275,7 @@ void execute_etcd_member(const EtcdMemberConfig& config) {
 void recover_etcd_member(const EtcdMemberConfig& config) {
   prepare_member(config);
   verify_own_url(config);
+  check_etcd_options(config);
   if (config.member_urls.size() > 1) {
     if (const std::vector<size_t> running = EtcdPeers(config).list_running_members(); !running.empty()) {
       throw InputError("etcd member {} is running at {}; --recover requires that no member with data runs",

@@ -1,7 +1,11 @@
 #include "runtime/etcd/etcd_monitor.h"
 
+#include <fcntl.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/wait.h>
 
+#include <array>
 #include <csignal>
 #include <thread>
 
@@ -62,6 +66,14 @@ void wait_for_rejection(const EtcdMemberConfig& config) {
   }
 }
 
+/// Makes the kernel end this process with SIGIO when the pipe's other end is closed.
+void end_with_pipe(const FileDescriptor& read_end) {
+  std::signal(SIGIO, SIG_DFL);
+  if (::fcntl(read_end.get(), F_SETOWN, ::getpid()) != 0 || ::fcntl(read_end.get(), F_SETFL, O_ASYNC) != 0)
+    throw_system_error("cannot watch a pipe");
+  if (pollfd request{read_end.get(), POLLIN, 0}; ::poll(&request, 1, 0) > 0) std::_Exit(EXIT_SUCCESS);
+}
+
 }  // namespace
 
 EtcdMonitor::EtcdMonitor(const EtcdMemberConfig& config) : config_(config), peers_(config) {
@@ -111,19 +123,28 @@ bool EtcdMonitor::is_outvoted() {
 }
 
 void fork_etcd_monitor(const EtcdMemberConfig& config) {
-  const pid_t parent = ::getpid();
+  const pid_t member = ::getpid();
+  std::array<int, 2> pipe{};
+  if (::pipe(pipe.data()) != 0) throw_system_error("cannot create a pipe");
+  const FileDescriptor read_end(pipe[0], "cannot create a pipe");
   const pid_t child = ::fork();
   if (child < 0) throw_system_error("cannot start the monitor of etcd");
-  if (child > 0) return;
+  if (child > 0) {
+    ::waitpid(child, nullptr, 0);
+    return;
+  }
+  // etcd expects no child process, so the monitor is a grandchild, which outlives its parent.
+  ::close(pipe[1]);
+  if (::fork() != 0) std::_Exit(EXIT_SUCCESS);
   try {
-    bind_lifetime_to_parent(parent);
+    end_with_pipe(read_end);
     // The coordinators warn of members that do not answer.
     spdlog::set_level(spdlog::level::err);
     wait_for_rejection(config);
     mark_etcd_data_rejected(config.data_directory);
     spdlog::error("stopping etcd member {}; start it again, and it copies the data of the others",
                   config.index);
-    ::kill(parent, SIGKILL);
+    ::kill(member, SIGKILL);
   } catch (const std::exception& error) {
     spdlog::error("{}", error.what());
   }

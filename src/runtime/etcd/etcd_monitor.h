@@ -36,7 +36,7 @@ class EtcdMonitor {
   int stalled_check_count_ = 0;
 };
 
-/// Starts a child process that ends with this one, and kills it if the member is rejected. The member is then
+/// Starts a process that ends with this one, and kills it if the member is rejected. The member is then
 /// replaced at its next start. This process must have no other thread that holds a lock.
 void fork_etcd_monitor(const EtcdMemberConfig& config);
 

@@ -451,6 +451,24 @@ TEST_F(EtcdTest, MemberThatMissedARecoveryRejoins) {
   expect_value_on_all_members("new");
 }
 
+TEST_F(EtcdTest, RecoveryKeepsAWriteWhoseCommitTheLogDoesNotRecord) {
+  ASSERT_TRUE(write_value(std::nullopt, "old"));
+  wait_for_database(0);
+  const fs::path database = get_data_directory(0) / "member/snap/db";
+  kill_member(0);
+  fs::copy(database, get_data_directory(kMemberCount));
+  start_member(0);
+  ASSERT_EQ(get_value(0).second, "old");
+  ASSERT_TRUE(write_value("old", "last"));
+  ASSERT_EQ(get_value(0).second, "last");
+  kill_all_members();
+  // As after a crash before the database has stored the write.
+  fs::rename(get_data_directory(kMemberCount), database);
+  ASSERT_TRUE(recover_member(0));
+  start_member(0);
+  EXPECT_EQ(get_value(0).second, "last");
+}
+
 TEST_F(EtcdTest, DataOfAnotherMemberAndASingleUrlAreRefused) {
   ASSERT_TRUE(write_value(std::nullopt, "value"));
   wait_for_database(0);
