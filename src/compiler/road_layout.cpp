@@ -5,14 +5,13 @@
 #include <set>
 #include <utility>
 
+#include "compiler/road_chains.h"
 #include "compiler/road_paths.h"
 #include "world/road_network.h"
 
 namespace throng {
 namespace {
 
-/// The distance from the widest street of a node to the ends of the lanes.
-constexpr int32_t kNodeMarginMm = 2000;
 constexpr int32_t kLaneChangeLengthMm = 16000;
 constexpr uint32_t kUTurnPenaltyMs = 15000;
 constexpr uint32_t kWrongLanePenaltyMs = 5000;
@@ -112,10 +111,16 @@ class LayoutBuilder {
     std::vector<LaneSegment> center;
     append_path(street.center, lanes.setbacks_mm[0], length_mm - lanes.setbacks_mm[1], center);
     const int32_t max_step_mm = std::clamp(
-        static_cast<int32_t>(std::lround(road.speed_limit * kMillimetresPerMetre)) / kTicksPerSecond, 1,
-        kMaxVehicleStepMm);
+        static_cast<int32_t>(std::lround(get_speed_limit(scenario_, street) * kMillimetresPerMetre)) /
+            kTicksPerSecond,
+        1, kMaxVehicleStepMm);
     const auto make_lane =
         road.is_single_track && !road.is_oneway ? make_single_track_path : make_parallel_path;
+    uint32_t road_key = street.road;
+    if (!street.joined_roads.empty()) {
+      road_key = scenario_.roads.size() + street_index;
+      (layout_.joined_roads[road_key] = street.joined_roads).push_back(street.road);
+    }
     lanes.first_track = layout_.tracks.size();
     for (uint32_t direction = 0; direction < (road.is_oneway ? 1 : 2); ++direction) {
       if (direction == 1) center = make_reversed_path(center);
@@ -125,7 +130,7 @@ class LayoutBuilder {
       nodes_[street.nodes[1 - direction]].incoming.push_back(carriageway);
       for (uint32_t lane = 0; lane < carriageway.lane_count; ++lane) {
         layout_.tracks.push_back({make_lane(center, get_lane_shift_mm(road, lane)), add_vertex(),
-                                  add_vertex(), street.road, max_step_mm, 2 * street_index + direction});
+                                  add_vertex(), road_key, max_step_mm, 2 * street_index + direction});
       }
     }
     lanes.track_count = layout_.tracks.size() - lanes.first_track;
@@ -230,7 +235,8 @@ class LayoutBuilder {
       for (uint32_t lane = 0; lane < carriageway.lane_count; ++lane) {
         const Track& track = layout_.tracks[carriageway.first_track + lane];
         const LaneSegment& segment = is_origin ? track.path.front() : track.path.back();
-        Point3 point = shift_right(position, segment, get_lane_shift_mm(scenario_.roads[track.road], lane));
+        const RoadSpec& road = scenario_.roads[graph_.streets[track.carriageway / 2].road];
+        Point3 point = shift_right(position, segment, get_lane_shift_mm(road, lane));
         point.z = segment.start.z;
         std::vector<LaneSegment> path = make_path(
             is_origin ? std::array{point, segment.start} : std::array{compute_end_point(segment), point},
@@ -302,6 +308,7 @@ class LayoutBuilder {
 RoadLayout make_road_layout(const Scenario& scenario) {
   StreetGraph graph = make_street_graph(scenario);
   remove_unused_streets(locate_endpoints(scenario, graph).list_positions(), graph);
+  join_short_streets(scenario, locate_endpoints(scenario, graph).list_positions(), graph);
   separate_opposing_streets(scenario, graph);
   add_lane_change_nodes(scenario, locate_endpoints(scenario, graph).list_positions(), graph);
   return LayoutBuilder(scenario, graph).build_layout();

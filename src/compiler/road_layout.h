@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "compiler/road_endpoints.h"
@@ -16,6 +17,7 @@ struct Track {
   /// A lane shares its vertices only with connections, and a connection only with lanes.
   uint32_t from_vertex = 0;
   uint32_t to_vertex = 0;
+  /// A road, or a key of RoadLayout::joined_roads.
   uint32_t road = 0;
   int32_t max_step_mm = 0;
   /// For a lane: twice the street's index, plus one when it runs against the road's line.
@@ -47,6 +49,8 @@ struct RoadLayout {
   std::vector<Track> tracks;
   uint32_t vertex_count = 0;
   uint32_t node_count = 0;
+  /// The roads of each street that has several, by a key that is the index of no road.
+  std::map<uint32_t, std::vector<uint32_t>> joined_roads;
   StreetEndpoints endpoints;
   /// In the order of `endpoints`.
   std::vector<RoadEndpoint> origins;

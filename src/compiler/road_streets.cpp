@@ -205,6 +205,13 @@ int32_t get_half_width_mm(const RoadSpec& road) {
   return static_cast<int32_t>(count_lanes(road, 0) + count_lanes(road, 1)) * kLaneWidthMm / 2;
 }
 
+double get_speed_limit(const Scenario& scenario, const Street& street) {
+  double speed_limit = scenario.roads[street.road].speed_limit;
+  for (const uint32_t road : street.joined_roads)
+    speed_limit = std::min(speed_limit, scenario.roads[road].speed_limit);
+  return speed_limit;
+}
+
 StreetGraph make_street_graph(const Scenario& scenario) {
   return StreetBuilder(scenario).build_graph();
 }
@@ -284,7 +291,8 @@ void add_lane_change_nodes(const Scenario& scenario, std::span<const StreetPosit
       };
       if (!is_last && std::ranges::any_of(endpoint_offsets_mm[index], is_near)) continue;
       const uint32_t end_node = is_last ? street.nodes[1] : graph.node_count++;
-      graph.streets.push_back({{}, street.road, {std::exchange(start_node, end_node), end_node}});
+      graph.streets.push_back(
+          {{}, street.road, {std::exchange(start_node, end_node), end_node}, street.joined_roads});
       append_path(street.center, std::exchange(begin_mm, end_mm), end_mm, graph.streets.back().center);
     }
   }

@@ -18,6 +18,8 @@ struct Street {
   std::vector<LaneSegment> center;
   uint32_t road = 0;
   std::array<uint32_t, 2> nodes = {};
+  /// The other roads that join_short_streets made a part of it; ascending. They have the lanes of `road`.
+  std::vector<uint32_t> joined_roads;
 };
 
 struct StreetPosition {
@@ -45,6 +47,12 @@ struct StreetGraph {
 uint32_t count_lanes(const RoadSpec& road, uint32_t direction);
 
 int32_t get_half_width_mm(const RoadSpec& road);
+
+/// The distance from the widest street of a node to the ends of the lanes.
+inline constexpr int32_t kNodeMarginMm = 2000;
+
+/// The lowest of its roads, in m/s.
+double get_speed_limit(const Scenario& scenario, const Street& street);
 
 StreetGraph make_street_graph(const Scenario& scenario);
 

@@ -1,10 +1,12 @@
 #include "compiler/road_turns.h"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <map>
 #include <queue>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "compiler/road_paths.h"
@@ -15,6 +17,9 @@ namespace {
 /// Bounds on the search for detours within one junction, from one link.
 constexpr size_t kMaxMultipleClosureSearchCount = 64;
 constexpr size_t kMaxDetourArcCount = 4000;
+/// Bounds on the enumeration of all detours, in paths to any vertex and in turns.
+constexpr size_t kMaxEnumeratedPathCount = 50'000;
+constexpr size_t kMaxEnumeratedTurnCount = 500;
 /// A vehicle cannot leave a turn whose exit closes, so an exit this near a stop line is reached at that line.
 constexpr int32_t kMaxExitDistanceMm = 20000;
 
@@ -53,16 +58,15 @@ class TurnSearch {
     std::vector<std::vector<uint32_t>> closures = {{}};
     size_t arc_count = 0;
     size_t multiple_closure_count = 0;
-    for (size_t index = 0; index < closures.size() && arc_count < kMaxDetourArcCount; ++index) {
+    size_t index = 0;
+    for (; index < closures.size() && arc_count < kMaxDetourArcCount; ++index) {
       const std::vector<uint32_t> closed_roads = closures[index];
       const bool has_alternatives = label_vertices(closed_roads);
       std::set<uint32_t> used_roads;
       for (const auto& [vertex, label] : labels_) {
-        if (vertex == start_vertex_ ||
-            (exits_[vertex].link_arc == nullptr && exits_[vertex].targets.empty())) {
-          continue;
-        }
-        const DraftTurn draft = trace_path(vertex);
+        if (!is_turn_end(vertex)) continue;
+        const DraftTurn draft = trace_path(
+            label, [&](const Label& current) { return labels_.at(graph_.arcs[current.arc].from_vertex); });
         used_roads.insert(draft.entered_roads.begin(), draft.entered_roads.end());
         if (!known_paths_.emplace(vertex, draft.entered_roads).second) continue;
         if (index > 0) arc_count += draft.arcs.size();
@@ -78,6 +82,12 @@ class TurnSearch {
         if (index > 0) ++multiple_closure_count;
       }
     }
+    if (index == closures.size() && multiple_closure_count < kMaxMultipleClosureSearchCount) return;
+    for (const DraftTurn& draft : enumerate_detours()) {
+      const uint32_t vertex = graph_.arcs[draft.arcs.back()].to_vertex;
+      if (known_paths_.emplace(vertex, draft.entered_roads).second)
+        append_targets(draft, exits_[vertex], turns);
+    }
   }
 
  private:
@@ -86,7 +96,56 @@ class TurnSearch {
     /// The last arc of the path, and its road.
     uint32_t arc = kNoIndex;
     uint32_t road = kNoIndex;
+    /// In enumerate_detours: the label that it extends, and a bit for each road that it has entered.
+    uint32_t parent = kNoIndex;
+    uint64_t road_mask = 0;
   };
+
+  bool is_turn_end(uint32_t vertex) const {
+    return vertex != start_vertex_ && (exits_[vertex].link_arc != nullptr || !exits_[vertex].targets.empty());
+  }
+
+  Label extend_label(const Label& label, uint32_t arc_index) const {
+    const Arc& arc = graph_.arcs[arc_index];
+    const Track& track = layout_.tracks[arc.track];
+    const uint32_t travel_ms =
+        Lane{.max_step_mm = track.max_step_mm}.compute_travel_ms(arc.end_mm - arc.begin_mm);
+    return {label.cost_ms + travel_ms + track.penalty_ms + 1, arc_index, track.road};
+  }
+
+  /// A path for each minimal set of roads that leads to an end, and so an open one under any closures that
+  /// leave a way. Empty if they exceed the bounds.
+  std::vector<DraftTurn> enumerate_detours() const {
+    // The number of roads, the cost and the index of a label.
+    using Entry = std::tuple<int, uint32_t, uint32_t>;
+    std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue;
+    std::vector<Label> labels = {{0, kNoIndex, start_road_}};
+    std::map<uint32_t, std::vector<uint64_t>> vertex_road_masks;
+    std::map<uint32_t, size_t> road_bits;
+    std::vector<DraftTurn> drafts;
+    for (queue.emplace(0, 0, 0); !queue.empty();) {
+      const uint32_t index = std::get<2>(queue.top());
+      queue.pop();
+      const Label label = labels[index];
+      const uint32_t vertex = label.arc == kNoIndex ? start_vertex_ : graph_.arcs[label.arc].to_vertex;
+      std::vector<uint64_t>& masks = vertex_road_masks[vertex];
+      if (std::ranges::any_of(masks, [&](uint64_t mask) { return (mask & ~label.road_mask) == 0; })) continue;
+      masks.push_back(label.road_mask);
+      if (is_turn_end(vertex))
+        drafts.push_back(trace_path(label, [&](const Label& current) { return labels[current.parent]; }));
+      for (const uint32_t arc : exits_[vertex].junction_arcs) {
+        Label next = extend_label(label, arc);
+        const size_t bit = road_bits.try_emplace(next.road, road_bits.size()).first->second;
+        if (bit >= 64 || labels.size() == kMaxEnumeratedPathCount) return {};
+        next.parent = index;
+        next.road_mask = label.road_mask | (next.road == label.road ? 0 : uint64_t{1} << bit);
+        queue.emplace(std::popcount(next.road_mask), next.cost_ms, labels.size());
+        labels.push_back(next);
+      }
+      if (drafts.size() > kMaxEnumeratedTurnCount) return {};
+    }
+    return drafts;
+  }
 
   /// Dijkstra's search. Returns whether some vertex has more than one path.
   bool label_vertices(const std::vector<uint32_t>& closed_roads) {
@@ -102,11 +161,8 @@ class TurnSearch {
       if (cost_ms != label.cost_ms) continue;
       for (const uint32_t arc_index : exits_[vertex].junction_arcs) {
         const Arc& arc = graph_.arcs[arc_index];
-        const Track& track = layout_.tracks[arc.track];
-        if (track.road != label.road && std::ranges::binary_search(closed_roads, track.road)) continue;
-        const uint32_t travel_ms =
-            Lane{.max_step_mm = track.max_step_mm}.compute_travel_ms(arc.end_mm - arc.begin_mm);
-        const Label next = {cost_ms + travel_ms + track.penalty_ms + 1, arc_index, track.road};
+        const Label next = extend_label(label, arc_index);
+        if (next.road != label.road && std::ranges::binary_search(closed_roads, next.road)) continue;
         const auto [entry, is_new] = labels_.try_emplace(arc.to_vertex, next);
         has_alternatives |= !is_new;
         if (!is_new && entry->second.cost_ms <= next.cost_ms) continue;
@@ -117,15 +173,16 @@ class TurnSearch {
     return has_alternatives;
   }
 
-  DraftTurn trace_path(uint32_t vertex) const {
+  /// The path that ends in `label`, which has an arc. `get_previous(label)` is the label before that arc.
+  DraftTurn trace_path(Label label, const auto& get_previous) const {
     DraftTurn draft;
-    draft.turn.junction = graph_.vertex_junctions[vertex];
-    draft.turn.cost_ms = labels_.at(vertex).cost_ms;
+    draft.turn.junction = graph_.vertex_junctions[graph_.arcs[label.arc].to_vertex];
+    draft.turn.cost_ms = label.cost_ms;
     std::set<uint32_t> entered_roads;
-    for (Label label = labels_.at(vertex); label.arc != kNoIndex;) {
+    while (label.arc != kNoIndex) {
       draft.arcs.push_back(label.arc);
       draft.is_from_wrong_lane |= layout_.tracks[graph_.arcs[label.arc].track].is_from_wrong_lane;
-      const Label previous = labels_.at(graph_.arcs[label.arc].from_vertex);
+      const Label previous = get_previous(label);
       if (label.road != previous.road) entered_roads.insert(label.road);
       label = previous;
     }
@@ -290,9 +347,14 @@ class ArrayBuilder {
     turn.from_link = link;
     if (turn.junction != kNoIndex) turn.index_in_junction = arrays_.junction_turn_counts[turn.junction]++;
     turn.first_road = arrays_.entered_roads.size();
-    turn.road_count = draft.entered_roads.size();
-    arrays_.entered_roads.insert(arrays_.entered_roads.end(), draft.entered_roads.begin(),
-                                 draft.entered_roads.end());
+    for (const uint32_t road : draft.entered_roads) {
+      if (const auto joined = layout_.joined_roads.find(road); joined != layout_.joined_roads.end()) {
+        std::ranges::copy(joined->second, std::back_inserter(arrays_.entered_roads));
+      } else {
+        arrays_.entered_roads.push_back(road);
+      }
+    }
+    turn.road_count = arrays_.entered_roads.size() - turn.first_road;
     if (turn.to_link == kNoIndex) {
       arrivals_[draft.target].push_back({link, static_cast<uint32_t>(arrays_.turns.size()), 0, turn.exit});
     } else {

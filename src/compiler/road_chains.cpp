@@ -1,0 +1,101 @@
+#include "compiler/road_chains.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "compiler/road_paths.h"
+
+namespace throng {
+namespace {
+
+/// The length that a street of `road` needs for a link of `link_length_mm`.
+int32_t compute_street_length_mm(const RoadSpec& road, int32_t link_length_mm) {
+  return 2 * (get_half_width_mm(road) + kNodeMarginMm) + link_length_mm;
+}
+
+class StreetJoiner {
+ public:
+  StreetJoiner(const Scenario& scenario, std::span<const StreetPosition> endpoints, StreetGraph& graph)
+      : scenario_(scenario),
+        streets_(graph.streets),
+        has_endpoint_(streets_.size()),
+        node_streets_(graph.node_count) {
+    for (const StreetPosition& endpoint : endpoints) has_endpoint_[endpoint.street] = true;
+    for (uint32_t street = 0; street < streets_.size(); ++street) {
+      for (const uint32_t node : streets_[street].nodes) node_streets_[node].push_back(street);
+    }
+  }
+
+  /// A street that becomes a part of another is left without a centre line.
+  void join_streets(bool requires_equal_speed) {
+    for (uint32_t index = 0; index < streets_.size(); ++index) {
+      if (!is_joinable(index)) continue;
+      const int32_t min_length_mm =
+          compute_street_length_mm(scenario_.roads[streets_[index].road], 3 * kVehicleSpacingMm);
+      for (const size_t end : {1, 0}) {
+        while (get_path_length_mm(streets_[index].center) < min_length_mm &&
+               extend_street(index, end, requires_equal_speed)) {
+        }
+      }
+    }
+  }
+
+ private:
+  bool is_joinable(uint32_t index) const {
+    const Street& street = streets_[index];
+    return !street.center.empty() && !has_endpoint_[index] &&
+           get_path_length_mm(street.center) <
+               compute_street_length_mm(scenario_.roads[street.road], kVehicleSpacingMm);
+  }
+
+  /// Joins the street beyond `end` of street `index` to it. Returns false if there is none that fits.
+  bool extend_street(uint32_t index, size_t end, bool requires_equal_speed) {
+    Street& street = streets_[index];
+    const std::vector<uint32_t>& neighbors = node_streets_[street.nodes[end]];
+    if (neighbors.size() != 2) return false;
+    const uint32_t other_index = neighbors[neighbors[0] == index ? 1 : 0];
+    if (other_index == index || !is_joinable(other_index)) return false;
+    Street& other = streets_[other_index];
+    const bool is_reversed = other.nodes[end] == street.nodes[end];
+    const uint32_t far_node = other.nodes[is_reversed ? 1 - end : end];
+    const RoadSpec& road = scenario_.roads[street.road];
+    const RoadSpec& other_road = scenario_.roads[other.road];
+    if (far_node == street.nodes[1 - end] || road.level != other_road.level ||
+        road.is_single_track != other_road.is_single_track ||
+        count_lanes(road, 0) != count_lanes(other_road, is_reversed ? 1 : 0) ||
+        count_lanes(road, 1) != count_lanes(other_road, is_reversed ? 0 : 1) ||
+        (requires_equal_speed && get_speed_limit(scenario_, street) != get_speed_limit(scenario_, other))) {
+      return false;
+    }
+    std::vector<LaneSegment> tail = std::exchange(other.center, {});
+    if (is_reversed) tail = make_reversed_path(tail);
+    if (end == 0) std::swap(street.center, tail);
+    append_path(tail, 0, get_path_length_mm(tail), street.center);
+    street.nodes[end] = far_node;
+    std::ranges::replace(node_streets_[far_node], other_index, index);
+    std::set<uint32_t> roads(street.joined_roads.begin(), street.joined_roads.end());
+    roads.insert(other.joined_roads.begin(), other.joined_roads.end());
+    roads.insert(other.road);
+    roads.erase(street.road);
+    street.joined_roads.assign(roads.begin(), roads.end());
+    return true;
+  }
+
+  const Scenario& scenario_;
+  std::vector<Street>& streets_;
+  std::vector<bool> has_endpoint_;
+  std::vector<std::vector<uint32_t>> node_streets_;
+};
+
+}  // namespace
+
+void join_short_streets(const Scenario& scenario, std::span<const StreetPosition> endpoints,
+                        StreetGraph& graph) {
+  StreetJoiner joiner(scenario, endpoints, graph);
+  joiner.join_streets(true);
+  joiner.join_streets(false);
+  std::erase_if(graph.streets, [](const Street& street) { return street.center.empty(); });
+}
+
+}  // namespace throng

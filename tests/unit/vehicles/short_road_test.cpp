@@ -1,0 +1,103 @@
+// Streets and junctions that are drawn as many short roads.
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+#include "support/seed_range.h"
+#include "traffic_run.h"
+
+namespace throng {
+namespace {
+
+/// A straight street of 600 m in roads of `road_length`, which are shuffled and drawn in either direction,
+/// between two of 100 m. The limit from x = 300 to 350 is `slow_speed`.
+std::string make_street(int road_length, double slow_speed, int vehicle_count, std::string_view events = "") {
+  std::vector<std::string> roads = {"{id: approach, line: [[-100, 0], [0, 0]]}",
+                                    "{id: departure, line: [[600, 0], [700, 0]]}"};
+  std::mt19937 random(road_length);
+  for (int x = 0; x < 600; x += road_length) {
+    const int reversal = random() % 2 == 0 ? 0 : road_length;
+    roads.push_back(fmt::format("{{id: road{}, line: [[{}, 0], [{}, 0]], speed_limit: {}}}", x, x + reversal,
+                                x + road_length - reversal, x >= 300 && x < 350 ? slow_speed : 13.9));
+  }
+  std::ranges::shuffle(roads, random);
+  return kRemoteLevel +
+         fmt::format(
+             "roads: [{}]\nvehicles: [{{id: cars, count: {}, from: [-80, 0], to: [700, 0]}}]\nevents: [{}]\n",
+             fmt::join(roads, ", "), vehicle_count, events);
+}
+
+double measure_last_tick(const std::string& yaml) {
+  TrafficRun run(yaml);
+  run.enable_isolation_check(97);
+  run.run_to_end();
+  EXPECT_EQ(run.count_unfinished(), 0);
+  return run.get_tick();
+}
+
+TEST(ShortRoads, AStreetKeepsItsSpeedLimitsAndItsCapacity) {
+  const double expected_lone_tick = measure_last_tick(make_street(50, 2.8, 1));
+  const double expected_queue_tick = measure_last_tick(make_street(50, 13.9, 60));
+  for (const int road_length : {2, 5, 10}) {
+    EXPECT_NEAR(measure_last_tick(make_street(road_length, 2.8, 1)) / expected_lone_tick, 1, 0.15)
+        << road_length;
+    EXPECT_NEAR(measure_last_tick(make_street(road_length, 13.9, 60)) / expected_queue_tick, 1, 0.15)
+        << road_length;
+  }
+}
+
+TEST(ShortRoads, EachRoadOfAStreetClosesIt) {
+  for (int x = 100; x < 160; x += 10) {
+    TrafficRun run(make_street(10, 13.9, 2, fmt::format("{{time: 0, close: road{}}}", x)));
+    run.run_to_end();
+    EXPECT_EQ(run.get_tally().trapped_count, 2) << x;
+  }
+}
+
+/// Whether a vehicle crosses a grid of `size` by `size` nodes 8 m apart, which is one junction. Only the
+/// roads of a random spanning tree are open.
+bool can_cross_grid(int size, uint32_t seed) {
+  std::vector<std::pair<int, int>> edges;
+  for (int node = 0; node < size * size; ++node) {
+    if (node % size > 0) edges.emplace_back(node - 1, node);
+    if (node >= size) edges.emplace_back(node - size, node);
+  }
+  std::mt19937 random(seed);
+  std::ranges::shuffle(edges, random);
+  std::vector<int> components(static_cast<size_t>(size) * size);
+  std::iota(components.begin(), components.end(), 0);
+  std::string roads;
+  std::string events;
+  for (const auto& [first, second] : edges) {
+    roads += fmt::format(", {{id: road{}-{}, line: [[{}, {}], [{}, {}]]}}", first, second, first % size * 8,
+                         first / size * 8, second % size * 8, second / size * 8);
+    if (components[first] == components[second])
+      events += fmt::format("{{time: 0, close: road{}-{}}}, ", first, second);
+    std::ranges::replace(components, int{components[first]}, int{components[second]});
+  }
+  TrafficRun run(
+      kRemoteLevel +
+      fmt::format(
+          "roads: [{{id: west, line: [[-100, 0], [0, 0]]}}, {{id: east, line: [[{}, 0], [200, 0]]}}{}]\n"
+          "vehicles: [{{id: cars, count: 2, from: [-100, 0], to: [200, 0]}}]\nevents: [{}]\n",
+          (size - 1) * 8, roads, events));
+  run.run_to_end();
+  return run.count_unfinished() == 0;
+}
+
+TEST(ShortRoads, AVehicleFindsTheOnlyWayThroughAJunction) {
+  for (const uint32_t seed : list_test_seeds(12)) EXPECT_TRUE(can_cross_grid(4, seed)) << "seed " << seed;
+}
+
+TEST(KnownIssueTest, AVehicleFindsTheOnlyWayThroughAVeryLargeJunction) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_cross_grid(6, 1)), "can_cross_grid");
+}
+
+}  // namespace
+}  // namespace throng
