@@ -32,6 +32,8 @@ constexpr float kDetourRangeMm = 500;
 constexpr float kRetreatBeginMm = -2 * kVehicleHalfLengthMm;
 constexpr float kRetreatEndMm = kVehicleHalfLengthMm + kClaimMm;
 constexpr int32_t kHalfLaneMm = kLaneWidthMm / 2;
+/// A pedestrian this near the middle of a vehicle, along its lane, has found a way past it.
+constexpr float kPassingRangeMm = 1000;
 
 /// How far ahead a vehicle at `step_mm` looks for pedestrians.
 int32_t compute_path_length_mm(int32_t step_mm) {
@@ -151,12 +153,15 @@ void Crossings::add_pedestrian(const Point3& position) {
     Claim& claim = claims_[candidate.path];
     // A vehicle reads lane_pedestrian_count from the step in which it reaches kRetreatStallCount.
     const bool is_settled = claim.stop_mm == 0 && claim.is_lane_occupied && !claim.vehicle->is_birth() &&
-                            claim.vehicle->stall < kRetreatStallCount - 1;
+                            claim.vehicle->stall < kRetreatStallCount - 1 && !claim.is_trapped_in_section();
     if (is_settled || claim.vehicle->owned_index == kNoIndex) continue;
     const int32_t lane_contact_mm = paths_.find_contact(candidate.sweeps, position, kHalfLaneMm).distance_mm;
     if (lane_contact_mm == VehiclePaths::kNoContactMm) continue;
     claim.is_lane_occupied |= lane_contact_mm <= kClaimMm;
     if (lane_contact_mm <= kClaimMm) ++claim.lane_pedestrian_count;
+    claim.is_being_passed |=
+        lane_contact_mm == 0 && claim.is_trapped_in_section() &&
+        std::abs(paths_.get_sweeps(candidate.path).front().compute_ahead_mm(position)) <= kPassingRangeMm;
     // It also yields to a pedestrian at the edge of the lane, if it can stop in time.
     if (!claim.is_claiming() && lane_contact_mm > claim.barrier_mm)
       claim.stop_mm = std::min(claim.stop_mm, lane_contact_mm);
@@ -177,6 +182,7 @@ void Crossings::add_pedestrians(std::span<const Entity* const> pedestrians) {
     claim.is_lane_occupied |= distance_mm <= kClaimMm;
     const bool is_inside =
         distance_mm == 0 && !claim.vehicle->is_birth() && is_body_in_section(path, section, 0);
+    claim.is_section_in_use |= is_inside && claim.is_trapped_in_section();
     const bool can_yield = distance_mm > claim.braking_mm && !claim.is_claiming() &&
                            !narrow_states_.is_vehicle_phase(section, traffic_->get_tick());
     if (state.has_pedestrian ? !is_inside : can_yield) claim.stop_before_contact(distance_mm);
@@ -189,7 +195,9 @@ PedestrianSighting Crossings::get_sighting(const Vehicle& vehicle) const {
                                                   : &vehicle - traffic_->get_vehicles().data()];
   PedestrianSighting sighting = {.is_body_occupied = claim.is_body_occupied,
                                  .is_lane_occupied = claim.is_lane_occupied,
-                                 .lane_pedestrian_count = claim.lane_pedestrian_count};
+                                 .lane_pedestrian_count = claim.lane_pedestrian_count,
+                                 .is_section_in_use = claim.is_section_in_use,
+                                 .is_being_passed = claim.is_being_passed};
   if (claim.stop_mm != VehiclePaths::kNoContactMm)
     sighting.max_step_mm = compute_stop_step_mm(std::max(claim.stop_mm - kStopMarginMm, 0));
   return sighting;
@@ -385,8 +393,12 @@ uint8_t compute_next_stall(const Vehicle& vehicle, const PedestrianSighting& sig
 uint8_t compute_next_deadlock_count(const Vehicle& vehicle, const PedestrianSighting& sighting, Tick tick) {
   // More pedestrians are a crowd that waits for something else.
   constexpr uint32_t kMaxEnclosedCount = 64;
-  if (vehicle.stall != kRetreatStallCount) return 0;
-  const bool is_counted = sighting.lane_pedestrian_count <= kMaxEnclosedCount && tick % kSlowCountTicks == 1;
+  // A trapped vehicle is not held up, but it seals its section if nobody gets past it.
+  const bool is_sealing = sighting.is_section_in_use &&
+                          (!sighting.is_being_passed || vehicle.deadlock_count == kMaxDeadlockCount);
+  if (vehicle.stall != kRetreatStallCount && !is_sealing) return 0;
+  const bool is_counted =
+      (is_sealing || sighting.lane_pedestrian_count <= kMaxEnclosedCount) && tick % kSlowCountTicks == 1;
   return std::min<int>(vehicle.deadlock_count + (is_counted ? 1 : 0), kMaxDeadlockCount);
 }
 

@@ -37,6 +37,10 @@ struct PedestrianSighting {
   bool is_lane_occupied = false;
   /// The number of such pedestrians; complete only at the highest stall count.
   uint32_t lane_pedestrian_count = 0;
+  /// For a trapped vehicle that stands in a narrow section: a pedestrian is in the section or about to enter
+  /// it, and one is beside the middle of the body.
+  bool is_section_in_use = false;
+  bool is_being_passed = false;
 };
 
 class Crossings {
@@ -80,12 +84,17 @@ class Crossings {
     bool is_body_occupied = false;
     bool is_lane_occupied = false;
     uint32_t lane_pedestrian_count = 0;
+    bool is_section_in_use = false;
+    bool is_being_passed = false;
     /// Its centre is in a narrow section.
     bool is_in_section = false;
     /// The narrow section that it is at in the vehicles' phase, or kNoIndex.
     uint32_t priority_section = kNoIndex;
 
     bool is_claiming() const { return evasion_mm >= 0; }
+    bool is_trapped_in_section() const {
+      return is_in_section && vehicle->step_mm == 0 && vehicle->has_flag(Entity::kTrappedFlag);
+    }
     /// Lowers `stop_mm`; to zero if the next step could reach `contact_mm`.
     void stop_before_contact(int32_t contact_mm);
   };

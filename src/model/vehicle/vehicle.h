@@ -16,7 +16,8 @@
 //   timer     kWaiting: the tick of arrival at the junction; kAdmitted: the rank, lowest first
 //   stage     VehicleStage
 //   stall     how long pedestrians have held it up (crossing.cpp)
-//   heading   how long a few of them have blocked it since `stall` reached its maximum
+//   heading   how long a few of them have blocked it since `stall` reached its maximum, or it has sealed a
+//   passage
 // A spawn point uses `location` for the turn of its next birth, `stage` and `stall`.
 
 namespace throng {

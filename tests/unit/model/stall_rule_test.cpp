@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/crowd_scenarios.h"
@@ -24,6 +25,22 @@ TEST(StallRule, RidersOfSlowOpposedBeltsMakeProgress) {
                            fmt::format("exits: [{}-exit]", side));
   }
   expect_complete_evacuation(parse_scenario(sketch.format_scenario(3000)), 2);
+}
+
+TEST(KnownIssueTest, ARunWhoseSourceTrappedPedestriansBlockEndsSoonAfterTheStallTimeout) {
+  const auto box = ScenarioSketch::make_box;
+  ScenarioSketch sketch;
+  sketch.add_level("hall", 0, {box(0, 0, 30, 30)});
+  sketch.add_area("exits", "exit", "hall", box(29, 0, 30, 2));
+  sketch.add_area("sources", "train", "hall", box(14, 14, 16, 16), "count: 500, end: 60");
+  sketch.add_item("events", "time: 0, close: exit");
+  const auto world = compile_test_world(sketch.format_scenario(7200));
+  const Model model(world, make_run_definition(*world));
+  ThreadPool pool(1);
+  ReferenceSimulation simulation(model, pool);
+  while (!simulation.is_finished() && simulation.get_summary().tick < 1100 * kTicksPerSecond)
+    simulation.advance_tick();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(simulation.is_finished()), "is_finished");
 }
 
 }  // namespace

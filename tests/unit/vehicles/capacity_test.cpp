@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "traffic_run.h"
@@ -156,19 +157,39 @@ TEST(VehicleRouteChoice, ClosingANarrowShortcutGainsLittle) {
 }
 
 // The bottlenecks are 40 s after the fork, so every vehicle chooses long before it adds to a queue.
+std::string make_distant_bottlenecks() {
+  return kRemoteLevel +
+         "roads: [{id: trunk, line: [[0, 0], [200, 0]], lanes: 2, oneway: true},"
+         " {id: north, line: [[200, 0], [250, 30], [750, 30]], lanes: 2, oneway: true},"
+         " {id: north-bridge, line: [[750, 30], [800, 30], [850, 0]], speed_limit: 4, oneway: true},"
+         " {id: south, line: [[200, 0], [250, -130], [750, -130]], lanes: 2, oneway: true},"
+         " {id: south-bridge, line: [[750, -130], [800, -30], [850, 0]], speed_limit: 4, oneway: true},"
+         " {id: motorway, line: [[850, 0], [1000, 0]], lanes: 2, oneway: true}]\n"
+         "vehicles: [{id: cars, count: 500, from: [0, 0], to: [1000, 0], end: 660}]\n";
+}
+
 TEST(VehicleRouteChoice, TwoDistantBottlenecksAreNearlyAsFastAsTheBestSplit) {
-  TrafficRun run(
-      kRemoteLevel +
-      "roads: [{id: trunk, line: [[0, 0], [200, 0]], lanes: 2, oneway: true},"
-      " {id: north, line: [[200, 0], [250, 30], [750, 30]], lanes: 2, oneway: true},"
-      " {id: north-bridge, line: [[750, 30], [800, 30], [850, 0]], speed_limit: 4, oneway: true},"
-      " {id: south, line: [[200, 0], [250, -130], [750, -130]], lanes: 2, oneway: true},"
-      " {id: south-bridge, line: [[750, -130], [800, -30], [850, 0]], speed_limit: 4, oneway: true},"
-      " {id: motorway, line: [[850, 0], [1000, 0]], lanes: 2, oneway: true}]\n"
-      "vehicles: [{id: cars, count: 500, from: [0, 0], to: [1000, 0], end: 660}]\n");
+  TrafficRun run(make_distant_bottlenecks());
   run.run_to_end();
   // Each bridge passes 1,250 vehicles per hour, and the longer route takes 110 s.
   EXPECT_LE(run.get_tick(), 1.15 * (500 * 3600.0 / 2500 + 110) * kTicksPerSecond);
+}
+
+TEST(KnownIssueTest, TwoEqualDistantBottlenecksEachGetAFifthOfTheVehiclesOfEveryMinute) {
+  TrafficRun run(make_distant_bottlenecks());
+  std::map<EntityId, bool> is_north_by_id;
+  run.run_to_end([&](const Entity& vehicle) {
+    const auto [x, y] = run.locate_entity(vehicle);
+    if (x > 300) is_north_by_id.try_emplace(vehicle.id, y > 0);
+  });
+  // A minute has 45 births, and the first queues have formed after three minutes.
+  int min_route_count = 45;
+  for (EntityId first_id = 135; first_id + 45 <= 500; first_id += 45) {
+    int north_count = 0;
+    for (EntityId id = first_id; id < first_id + 45; ++id) north_count += is_north_by_id.at(id) ? 1 : 0;
+    min_route_count = std::min({min_route_count, north_count, 45 - north_count});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_route_count, 9), "min_route_count");
 }
 
 TEST(VehicleRouteChoice, VehiclesThatWaitToBeBornUseBothDirections) {

@@ -1,0 +1,19 @@
+"""Known limits of the route choice."""
+
+import json
+import statistics
+from pathlib import Path
+
+import pytest
+from road_closure_sweep import MAX_RATIO, MEASURED_SEEDS, make_scenario, measure_evacuation_seconds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="drivers minimize their own time")
+def test_closing_a_road_does_not_shorten_an_evacuation(tmp_path: Path) -> None:
+    path = tmp_path / "scenario.json"
+    path.write_text(json.dumps(make_scenario(225)))
+    open_seconds, closed_seconds = (
+        statistics.mean(measure_evacuation_seconds(path, closed_id, seed) for seed in MEASURED_SEEDS)
+        for closed_id in (None, "road-3")
+    )
+    assert open_seconds <= MAX_RATIO * closed_seconds
