@@ -4,13 +4,17 @@
 
 namespace throng {
 
+FloatVector compute_axis(const Surface& connector) {
+  return (compute_offset(connector.from_edge[0], connector.to_edge[0]) +
+          compute_offset(connector.from_edge[1], connector.to_edge[1])) *
+         0.5F;
+}
+
 Gait compute_gait(const Surface& surface) {
   Gait gait;
   if (surface.kind == Surface::Kind::kLevel) return gait;
   const auto rise = static_cast<float>(surface.to_elevation_mm - surface.from_elevation_mm);
-  const FloatVector axis = (compute_offset(surface.from_edge[0], surface.to_edge[0]) +
-                            compute_offset(surface.from_edge[1], surface.to_edge[1])) *
-                           0.5F;
+  const FloatVector axis = compute_axis(surface);
   const float squared_run = std::max(compute_dot(axis, axis), 1.0F);
   const float slope_cosine = std::sqrt(squared_run / (squared_run + rise * rise));
   gait.uphill = axis * rise;

@@ -29,6 +29,9 @@ struct Gait {
   }
 };
 
+/// The horizontal offset from the middle of the `from` edge of `connector` to that of its `to` edge.
+FloatVector compute_axis(const Surface& connector);
+
 Gait compute_gait(const Surface& surface);
 
 /// Whether the portal `edge` between `connector` and a level is at the connector's `to` end.

@@ -94,7 +94,7 @@ void RouteDecision::revise_route() {
     state_.is_fallback = is_fallback ? 1 : 0;
     has_route = pursue_exits(get_destination(is_fallback, is_squeezing));
   }
-  if (!has_route) stop_walking();
+  if (!has_route) wait_for_route();
   // A trapped pedestrian skips no zone, since the opening that frees it may lead there too.
   if (!has_route && first_unreachable_stage) {
     agent_.stage = *first_unreachable_stage;
@@ -317,6 +317,13 @@ void RouteDecision::wait_in_zone(uint32_t zone) {
   }
   state_.set_option(choice.candidate);
   apply_steering({compute_angle(offset), distance_mm + 2 * kZoneArrivalMm});
+}
+
+void RouteDecision::wait_for_route() {
+  stop_walking();
+  const Mesh& mesh = world_.get_mesh();
+  const Surface& surface = mesh.surfaces[mesh.cells[walker_.cell].surface];
+  if (surface.kind == Surface::Kind::kEscalator) apply_steering({compute_angle(compute_axis(surface))});
 }
 
 void RouteDecision::stop_walking() {

@@ -69,6 +69,8 @@ class RouteDecision {
   bool is_slowed_by_crowd(int32_t speed_percent) const;
 
   void wait_in_zone(uint32_t zone);
+  /// A trapped pedestrian stands, once its escalator has carried it to the end.
+  void wait_for_route();
   void stop_walking();
   void apply_steering(const Steering& steering);
 

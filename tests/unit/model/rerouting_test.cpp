@@ -47,6 +47,34 @@ TEST(Rerouting, ACrowdThatADoorCutsOffLeavesByTheExitsThatItIsDivertedTo) {
   EXPECT_EQ(simulation.get_total().removal_count, 300);
 }
 
+TEST(Rerouting, TrappedRidersReachTheEndOfTheirEscalatorAndLeaveWhenTheExitReopens) {
+  const auto box = ScenarioSketch::make_box;
+  for (const double half_angle_tangent : {0.0, 0.3}) {
+    ScenarioSketch sketch(half_angle_tangent);
+    sketch.add_level("upper", 4, {box(0, 0, 10, 10)});
+    sketch.add_level("lower", 0, {box(20, 0, 40, 10)});
+    sketch.add_connector("belt", "escalator", "upper", 10, "lower", 20, 4, 5.2);
+    sketch.add_area("exits", "exit", "lower", box(39, 4, 40, 6));
+    sketch.add_area("groups", "riders", "upper", box(5, 2, 9, 8), "count: 8");
+    sketch.add_item("events", "time: 15, close: exit");
+    sketch.add_item("events", "time: 100, open: exit");
+    CrowdSimulation simulation(sketch.format_scenario(300));
+    const auto count_riders = [&] {
+      const Mesh& mesh = simulation.get_model().get_world().get_mesh();
+      return std::ranges::count_if(simulation.get_entities(), [&](const Entity& entity) {
+        return mesh.surfaces[mesh.cells[entity.location].surface].kind == Surface::Kind::kEscalator;
+      });
+    };
+    simulation.advance_to_tick(150);
+    ASSERT_EQ(count_riders(), 8);
+    simulation.advance_to_tick(1000);
+    EXPECT_EQ(count_riders(), 0);
+    EXPECT_EQ(simulation.get_output().tally.trapped_count, 8);
+    simulation.advance_to_end();
+    EXPECT_EQ(simulation.get_total().removal_count, 8);
+  }
+}
+
 /// A group of 20 waits in the zone at the east end of a hall until 60 s. The door `west` is between the group
 /// and the exit, and the door `east` between the exit and the zone.
 CrowdSimulation make_assembly_simulation(double start_delay, const std::vector<std::string>& events) {
