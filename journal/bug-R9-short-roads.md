@@ -8,4 +8,5 @@
   enters all of its roads. Streets of 26 m were tried first, and left a queue 16% slower than on long roads.
 - **Cost.** A speed limit or a closure can act up to about 35 m beyond its road, and the joined vertices offer no U-turn.
 - **Tests.** `ShortRoads.AStreetKeepsItsSpeedLimitsAndItsCapacity` and `ShortRoads.EachRoadOfAStreetClosesIt`.
-- **Remains.** A chain whose nodes have side streets in use, or whose lanes differ, is still one junction.
+- **Remains.** A chain whose nodes have side streets in use, or whose lanes differ, is still one junction:
+  `KnownIssueTest.AStreetWhoseLanesChangeEveryTenMetresKeepsItsSpeedLimits`. That needs a speed limit for each segment of a turn.

@@ -6,24 +6,20 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cstdlib>
 
 #include "base/thread_pool.h"
 #include "random_scenarios.h"
+#include "support/seed_range.h"
 #include "traffic_run.h"
 
 namespace throng {
 namespace {
 
-uint32_t read_setting(const char* name, uint32_t default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : std::stoul(text);
-}
-
 void run_seeds(std::string (*make_scenario)(uint32_t), uint32_t default_seed_count,
                Tick isolation_period_ticks) {
-  const uint32_t first_seed = read_setting("THRONG_FIRST_SEED", 1);
-  std::vector<Tick> end_ticks(read_setting("THRONG_SEED_COUNT", default_seed_count));
+  const auto seeds = list_test_seeds(default_seed_count);
+  const uint32_t first_seed = seeds.front();
+  std::vector<Tick> end_ticks(seeds.size());
   std::atomic<size_t> deadlock_count = 0;
   ThreadPool pool(std::min<size_t>(get_core_count(), 4));
   pool.run_loop(end_ticks.size(), [&](size_t index, size_t) {
@@ -65,6 +61,10 @@ TEST(VehicleProperties, OverloadedRingsEmpty) {
 
 TEST(VehicleProperties, TangledRoadsWithClosuresEmpty) {
   run_seeds(make_tangle_scenario, 40, 7);
+}
+
+TEST(VehicleProperties, ShortRoadsWithClosingExitsEmpty) {
+  run_seeds(make_short_road_scenario, 20, 41);
 }
 
 TEST(VehicleProperties, CrossingsInContinuousCrowdsEmpty) {

@@ -47,17 +47,24 @@ class ScenarioText {
                                  flows_.size(), count, fmt::join(from, ", "), fmt::join(to, ", "), end));
   }
 
+  void add_exit_flow(const Position& from, std::string_view exit, uint32_t count, double end) {
+    flows_.push_back(fmt::format("{{id: flow{}, count: {}, from: [{:.3f}], exits: [{}], end: {}}}",
+                                 flows_.size(), count, fmt::join(from, ", "), exit, end));
+  }
+
+  void add_temporary_closure(std::string_view id) {
+    const double time = draw_number(0, 90);
+    add_closure(id, time);
+    events_.push_back(fmt::format("{{time: {:.1f}, open: {}}}", time + draw_number(0.2, 120), id));
+  }
+
   void add_closure(std::string_view id, double time) {
     events_.push_back(fmt::format("{{time: {:.1f}, close: {}}}", time, id));
   }
 
   void add_temporary_closures(uint32_t count) {
-    for (uint32_t index = 0; index < count; ++index) {
-      const uint32_t road = draw_index(roads_.size());
-      const double time = draw_number(0, 90);
-      events_.push_back(fmt::format("{{time: {:.1f}, close: road{}}}", time, road));
-      events_.push_back(fmt::format("{{time: {:.1f}, open: road{}}}", time + draw_number(0.2, 120), road));
-    }
+    for (uint32_t index = 0; index < count; ++index)
+      add_temporary_closure(fmt::format("road{}", draw_index(roads_.size())));
   }
 
   std::string format_scenario(const std::string& other_sections = kRemoteLevel) const {
@@ -198,6 +205,46 @@ std::string make_tangle_scenario(uint32_t seed) {
   }
   text.add_temporary_closures(text.draw_index(6));
   return text.format_scenario();
+}
+
+std::string make_short_road_scenario(uint32_t seed) {
+  ScenarioText text(seed);
+  const auto add_street = [&](const Position& from, const Position& to, bool is_oneway) {
+    const uint32_t lane_count = text.draw_chance(0.2) ? 2 : 1;
+    const uint32_t road_count = 4 + text.draw_index(30);
+    const double amplitude = text.draw_number(0, 12);
+    Position start = from;
+    for (uint32_t road = 1; road <= road_count; ++road) {
+      const double fraction = 1.0 * road / road_count;
+      const Position end = road == road_count
+                               ? to
+                               : Position{std::lerp(from[0], to[0], fraction) +
+                                              amplitude * std::sin(fraction * 2 * std::numbers::pi),
+                                          std::lerp(from[1], to[1], fraction)};
+      std::vector<Position> line = {start, end};
+      if (!is_oneway && text.draw_chance(0.5)) std::ranges::reverse(line);
+      text.add_road(line, lane_count, is_oneway, text.draw_chance(0.8) ? 13.9 : text.draw_number(3, 25));
+      start = end;
+    }
+  };
+  const double radius = text.draw_number(40, 120);
+  const double first_angle = text.draw_number(0, 2);
+  const auto get_position = [&](int arm, double distance) {
+    return make_polar(distance, first_angle + arm % 3 * 2 * std::numbers::pi / 3);
+  };
+  std::string exits;
+  for (int arm = 0; arm < 3; ++arm) {
+    add_street(get_position(arm, radius), get_position(arm + 1, radius), text.draw_chance(0.5));
+    const auto [x, y] = get_position(arm, radius + 120);
+    add_street(get_position(arm, radius), {x, y}, text.draw_chance(0.5));
+    const std::string exit = fmt::format("exit{}", arm);
+    exits += fmt::format("\n  - {{id: {}, area: {}}}", exit, format_rectangle(x - 9, y - 9, x + 9, y + 9));
+    if (text.draw_chance(0.7)) text.add_temporary_closure(exit);
+    text.add_exit_flow(get_position(arm + 1, radius * text.draw_number(0.3, 1)), exit, 20, 60);
+  }
+  text.add_temporary_closures(text.draw_index(6));
+  return text.format_scenario(fmt::format("levels: [{{id: ground, walkable: {}}}]\nexits:{}\n",
+                                          format_rectangle(900, 900, 910, 910), exits));
 }
 
 std::string make_crossing_scenario(uint32_t seed) {

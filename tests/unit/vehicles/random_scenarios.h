@@ -19,6 +19,9 @@ std::string make_ring_scenario(uint32_t seed);
 /// Winding roads with dense vertices, acute angles and crossings without a vertex, which close and reopen.
 std::string make_tangle_scenario(uint32_t seed);
 
+/// A ring with three streets to exits, all bent and drawn in short roads. Roads and exits close and reopen.
+std::string make_short_road_scenario(uint32_t seed);
+
 /// A road with one or two crosswalks for continuous crowds; the queue at one reaches across the other.
 std::string make_crossing_scenario(uint32_t seed);
 

@@ -52,6 +52,14 @@ TEST(ShortRoads, AStreetKeepsItsSpeedLimitsAndItsCapacity) {
   }
 }
 
+TEST(KnownIssueTest, AStreetWhoseLanesChangeEveryTenMetresKeepsItsSpeedLimits) {
+  std::string yaml = make_street(10, 2.8, 1);
+  for (int x = 0; x < 600; x += 20)
+    yaml.insert(yaml.find(fmt::format("id: road{},", x)), "lanes_backward: 2, ");
+  const double ratio = measure_last_tick(yaml) / measure_last_tick(make_street(50, 2.8, 1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 1, 0.15), "ratio");
+}
+
 TEST(ShortRoads, EachRoadOfAStreetClosesIt) {
   for (int x = 100; x < 160; x += 10) {
     TrafficRun run(make_street(10, 13.9, 2, fmt::format("{{time: 0, close: road{}}}", x)));
