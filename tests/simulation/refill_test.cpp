@@ -1,6 +1,8 @@
 // Lost regions of earlier ticks are refilled while the run goes on, whatever preceded the loss.
 
 #include "simulation/cluster_fixture.h"
+#include "storage/frame_layout.h"
+#include "support/frame_decoding.h"
 
 namespace throng {
 namespace {
@@ -14,6 +16,24 @@ std::unique_ptr<ReferenceRun> make_long_run() {
   return std::make_unique<ReferenceRun>(square->get_world(), square->get_definition());
 }
 
+/// A read may combine the records of several refills in one chain, so these must be equal.
+void expect_equal_refills(TestCluster& cluster) {
+  std::map<RecordId, std::set<Bytes>> payloads;
+  const auto add_frame = [&](ByteSpan bytes) {
+    const Frame frame = decode_frame(bytes);
+    for (const auto& [header, payload] : frame.records) {
+      if (header.is_state())
+        payloads[{frame.header.generation, frame.header.tick, header.region}].insert(payload);
+    }
+  };
+  for (const Server& node : cluster.get_nodes()) {
+    for (const auto& [path, file] : node.disk.files) {
+      if (path.find("/refill-") != std::string::npos) visit_frames(file.bytes, add_frame);
+    }
+  }
+  for (const auto& [id, variants] : payloads) EXPECT_EQ(variants.size(), 1) << "tick " << id.tick;
+}
+
 /// Destroys both copies of a region, and expects that all kept ticks return within the same generation.
 void expect_refill(TestCluster& cluster) {
   const Tick tick_count = cluster.find_run_status(kRun)->committed_tick_count;
@@ -24,6 +44,7 @@ void expect_refill(TestCluster& cluster) {
   EXPECT_EQ(cluster.find_run_status(kRun)->generation, generation);
   EXPECT_GT(cluster.count_refill_segments(), 0);
   cluster.check_disks(kRun, 2);
+  expect_equal_refills(cluster);
   for (Tick tick = 0; tick < tick_count; tick += 10) cluster.read_tick(kRun, tick);
   cluster.read_tick(kRun, 100, std::nullopt);
 }

@@ -39,6 +39,7 @@ class RefillPlanner {
     request.set_run(inputs_.lineage[0]);
     request.set_definition(serialize_run_definition(inputs_.model->get_definition()));
     request.set_first_tick(block.first_tick);
+    request.set_retention_interval_ticks(inputs_.retention_interval_ticks);
     request.set_first_stored_tick(refill_block.first_stored_tick);
     std::vector<Phase> phases = list_phases(block);
     for (const Phase& phase : phases) find_lost_regions(phase, refill_block.has_all_regions);
@@ -182,11 +183,9 @@ RefillBlock find_first_block(const TickRange& lost_ticks, const Retention& reten
   const auto get_block_start = [](Tick block_tick, Tick size) { return (block_tick - 1) / size * size + 1; };
   if (tick <= retention.thinned_tick_count)
     return {{get_block_start(tick, retention.interval_ticks), tick}, tick, true};
-  const Tick first_tick = get_block_start(tick, kRefillBlockTickCount);
-  const Tick last_tick = std::min(first_tick + kRefillBlockTickCount - 1, lost_ticks.last_tick);
-  if (first_tick > retention.thinned_tick_count) return {{first_tick, last_tick}, first_tick};
-  // It stores the block from its start, so that the chains equal those of any other refill of it.
-  return {{get_block_start(first_tick, retention.interval_ticks), last_tick}, first_tick, true};
+  const Tick block_start = get_block_start(tick, kRefillBlockTickCount);
+  const Tick first_tick = std::max(block_start, retention.thinned_tick_count + 1);
+  return {{first_tick, std::min(block_start + kRefillBlockTickCount - 1, lost_ticks.last_tick)}, first_tick};
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ struct RefillInputs {
   std::shared_ptr<const RecordCatalog> catalog;
   std::shared_ptr<const Model> model;
   google::protobuf::RepeatedField<uint64_t> lineage;
+  Tick retention_interval_ticks = 0;
   /// The addresses of the nodes that serve reads.
   AddressBook addresses;
 };

@@ -59,7 +59,7 @@ void RefillScheduler::start_round(Tick tick_count, bool is_urgent) {
     refilled_ticks_.insert(block.ticks.last_tick);
   }
   RefillInputs inputs{archive_.get_committer().get_shared_history(), repairer.get_shared_catalog(), model_,
-                      archive_.get_lineage()};
+                      archive_.get_lineage(), repairer.get_audit().retention.interval_ticks};
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
     if (member.can_serve_reads()) inputs.addresses[id] = member.address;
   }

@@ -122,8 +122,11 @@ const CongestionTable& RegionReplay::load_table(ThreadPool& pool) {
 std::vector<Record> RegionReplay::encode_records(uint64_t key, std::vector<Entity> entities,
                                                  LostRegion& region) const {
   std::ranges::sort(entities, {}, &Entity::id);
+  // Under retention, the stored records of a refill may also start at a retained tick or at the next. All
+  // refills write snapshots there, so that their chains are equal.
+  const Tick interval = request_.retention_interval_ticks();
   const bool is_snapshot =
-      region.tick == kNoTick || region.tick + 1 != tick_ || tick_ == request_.first_stored_tick();
+      region.tick == kNoTick || region.tick + 1 != tick_ || (interval != 0 && tick_ % interval <= 1);
   std::vector<Record> records = {
       {{key, is_snapshot ? RecordKind::kSnapshot : RecordKind::kDelta, static_cast<uint32_t>(entities.size()),
         summarize_entities(entities).digest}}};
