@@ -4,6 +4,8 @@
 #include <fstream>
 #include <numeric>
 
+#include "storage/file_system.h"
+
 namespace throng {
 namespace {
 
@@ -14,6 +16,10 @@ constexpr uint64_t kMaxMissingEntryCount = 1'000'000;
 
 fs::path get_rejection_path(const fs::path& data_directory) {
   return data_directory / "member" / "rejected";
+}
+
+fs::path get_join_path(const fs::path& data_directory) {
+  return data_directory / "throng-join-pending";
 }
 
 std::vector<std::optional<EtcdData>> read_all_data(const std::vector<fs::path>& data_directories) {
@@ -49,6 +55,15 @@ void clear_etcd_data_rejection(const fs::path& data_directory) {
 
 bool is_etcd_data_marked_rejected(const fs::path& data_directory) {
   return fs::exists(get_rejection_path(data_directory));
+}
+
+void set_etcd_join_pending(const fs::path& data_directory, bool is_pending) {
+  if (is_pending) return get_system_file_system().replace_file(get_join_path(data_directory), {});
+  if (fs::remove(get_join_path(data_directory))) get_system_file_system().sync_file(data_directory);
+}
+
+bool is_etcd_join_pending(const fs::path& data_directory) {
+  return fs::exists(get_join_path(data_directory));
 }
 
 std::vector<size_t> sort_etcd_data_by_recency(const std::vector<fs::path>& data_directories) {

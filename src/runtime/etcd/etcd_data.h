@@ -27,6 +27,11 @@ void mark_etcd_data_rejected(const std::filesystem::path& data_directory);
 void clear_etcd_data_rejection(const std::filesystem::path& data_directory);
 bool is_etcd_data_marked_rejected(const std::filesystem::path& data_directory);
 
+/// Durably records whether the member's next ID has never been used. A member that has lost its disk cannot
+/// know that.
+void set_etcd_join_pending(const std::filesystem::path& data_directory, bool is_pending);
+bool is_etcd_join_pending(const std::filesystem::path& data_directory);
+
 /// The indices of `data_directories`, the member with the most recent writes first.
 std::vector<size_t> sort_etcd_data_by_recency(const std::vector<std::filesystem::path>& data_directories);
 

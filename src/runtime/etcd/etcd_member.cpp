@@ -268,6 +268,7 @@ void execute_etcd_member(const EtcdMemberConfig& config) {
   // A database without its log must not be the base of a new log.
   if (!has_etcd_data(config.data_directory)) move_etcd_data_aside(config.data_directory);
   if (cluster.is_existing) join_cluster(config, cluster);
+  set_etcd_join_pending(config.data_directory, false);
   if (config.member_urls.size() > 1) fork_etcd_monitor(config);
   execute_etcd(config, make_etcd_command(config, cluster));
 }

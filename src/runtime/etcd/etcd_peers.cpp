@@ -58,7 +58,7 @@ bool EtcdPeers::is_own_member_running() const {
 
 std::optional<InitialCluster> EtcdPeers::fetch_current_cluster() const {
   for (const size_t index : list_running_members()) {
-    const InitialCluster cluster =
+    InitialCluster cluster =
         make_initial_cluster(fetch_member_list(config_, index).value_or(json::array()), true);
     if (std::ranges::count(cluster.members, config_.index) > 0) return cluster;
   }
@@ -96,7 +96,9 @@ std::optional<InitialCluster> EtcdPeers::find_unused_registration() {
     // Only the members of a bootstrap have a name before their first start.
     if (own->contains("name") && config_.is_bootstrap) return make_initial_cluster(members, false);
     // Of two members, the other has every write, and no quorum without this one.
-    if (!own->contains("name") && members.size() == 2) return make_initial_cluster(members, true);
+    // Of more, several interrupted joins may have left them without a quorum too.
+    if (!own->contains("name") && (members.size() == 2 || is_etcd_join_pending(config_.data_directory)))
+      return make_initial_cluster(members, true);
   }
   return std::nullopt;
 }
@@ -111,6 +113,7 @@ std::optional<InitialCluster> EtcdPeers::replace_member(const std::function<void
   verify_own_url(config_);
   if (old_id && !call_membership("remove", {{"ID", *old_id}})) return std::nullopt;
   discard_data();
+  set_etcd_join_pending(config_.data_directory, true);
   const std::optional<json> added =
       call_membership("add", {{"peerURLs", json::array({get_advertised_urls(config_, config_.index).peer})}});
   if (!added) return std::nullopt;

@@ -12,6 +12,7 @@
 #include "runtime/etcd/etcd_client.h"
 #include "runtime/etcd/etcd_data.h"
 #include "runtime/etcd/etcd_member.h"
+#include "runtime/etcd/etcd_peers.h"
 #include "runtime/etcd/etcd_values.h"
 #include "storage/file_system.h"
 #include "support/temporary_directory.h"
@@ -469,6 +470,30 @@ TEST_F(EtcdTest, RecoveryKeepsAWriteWhoseCommitTheLogDoesNotRecord) {
   EXPECT_EQ(get_value(0).second, "last");
 }
 
+TEST_F(EtcdTest, MemberWhoseJoinWasInterruptedCompletesAQuorum) {
+  ASSERT_TRUE(write_value(std::nullopt, "value"));
+  kill_member(0);
+  fs::remove_all(get_data_directory(0) / "member");
+  {
+    const EtcdMemberConfig config = make_config(0);
+    EtcdPeers peers(config);
+    ASSERT_TRUE(wait_until([&] { return peers.commit_barrier() && peers.replace_member([] {}); }, kTimeout));
+  }
+  kill_member(1);
+  start_member(0);
+  EXPECT_EQ(get_value(0).second, "value");
+}
+
+TEST_F(EtcdTest, RemovesALogFileSoonAfterItIsFull) {
+  const fs::path first_path = list_etcd_log_files(get_data_directory(0)).at(0);
+  // The comparison fails, so that only the log grows.
+  const nlohmann::json request = make_swap_request("key", std::string(1'000'000, 'x'), "value");
+  while (list_etcd_log_files(get_data_directory(0)).back() == first_path) call_method("kv/txn", request);
+  for (int count = 0; count < 200; ++count) call_method("kv/put", {{"key", encode_etcd_key("other")}});
+  // etcd looks for such files every 30 s.
+  EXPECT_TRUE(wait_until([&] { return !fs::exists(first_path); }, 4 * kTimeout));
+}
+
 TEST_F(EtcdTest, DataOfAnotherMemberAndASingleUrlAreRefused) {
   ASSERT_TRUE(write_value(std::nullopt, "value"));
   wait_for_database(0);
@@ -495,6 +520,30 @@ TEST_F(EtcdTest, DataOfAnotherMemberAndASingleUrlAreRefused) {
   for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
   expect_value_on_all_members("value");
   EXPECT_FALSE(fs::exists(get_data_directory(0) / "member.replaced"));
+}
+
+TEST(EtcdMetadataStoreTest, CompletesAWriteThatTakesSeconds) {
+  httplib::Server server;
+  server.new_task_queue = [] { return new httplib::ThreadPool(32); };
+  server.Post("/v3/kv/txn", [](const httplib::Request&, httplib::Response& response) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(2100));
+    response.set_content(R"({"header": {}, "succeeded": true})", "application/json");
+  });
+  const int port = server.bind_to_any_port("127.0.0.1");
+  const std::jthread thread([&] { server.listen_after_bind(); });
+  ASSERT_TRUE(wait_until([&] { return server.is_running(); }, kTimeout));
+  asio::io_context loop;
+  const auto work = asio::make_work_guard(loop);
+  EtcdClient client({fmt::format("http://127.0.0.1:{}", port)}, std::nullopt);
+  EtcdMetadataStore store(loop, client);
+  Outcome result = Outcome::kUnavailable;
+  const auto has_succeeded = [&] {
+    store.compare_and_swap("key", std::nullopt, "value", [&](Outcome outcome) { result = outcome; });
+    loop.run_one();
+    return result == Outcome::kSucceeded;
+  };
+  EXPECT_TRUE(wait_until(has_succeeded, 2 * kTimeout));
+  server.stop();
 }
 
 }  // namespace
