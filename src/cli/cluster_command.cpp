@@ -1,6 +1,7 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
 #include <thread>
 
 #include "cli/cluster_options.h"
@@ -22,6 +23,7 @@ constexpr size_t kWorldDigitCount = 8;
 constexpr auto kStatusLeaderTimeout = std::chrono::seconds(2);
 constexpr auto kRecoveryLeaderTimeout = std::chrono::seconds(30);
 constexpr auto kDrainPollInterval = std::chrono::milliseconds(100);
+constexpr auto kDrainReportInterval = std::chrono::seconds(10);
 
 struct ClusterArguments {
   std::string directory;
@@ -185,21 +187,46 @@ void execute_list(const ClusterArguments& arguments) {
   }
 }
 
+size_t count_live_hosts(const ClusterStatus& status) {
+  std::set<std::string> hosts;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.state == NodeState::kLive) hosts.insert(node.host);
+  }
+  return hosts.size();
+}
+
+/// An unreachable node keeps that state, and a new leader does not list it.
+bool is_node_drained(const ClusterStatus& status, NodeId id) {
+  const auto node = std::ranges::find(status.nodes, id, &NodeStatus::id);
+  if (node != status.nodes.end() && (node->state != NodeState::kUnreachable || node->region_count > 0))
+    return node->state == NodeState::kDrained;
+  return status.is_confirmed && !status.is_audit_pending && status.under_replicated_record_count == 0 &&
+         status.unlisted_run_count == 0 && count_live_hosts(status) >= 2;
+}
+
+std::string describe_drain_wait(const ClusterStatus& status) {
+  if (count_live_hosts(status) < 2) return "live nodes on two hosts; start or add a node";
+  if (status.under_replicated_record_count > 0)
+    return fmt::format("copies of {} records", status.under_replicated_record_count);
+  return status.is_audit_pending ? "an audit of the copies" : "a committed tick without the node";
+}
+
 void execute_drain(const ClusterArguments& arguments) {
   ClusterClient client(arguments.get_running_url());
   client.send_request("POST",
                       fmt::format("/nodes/{}/{}", arguments.node, arguments.is_undo ? "undrain" : "drain"));
   if (arguments.is_undo) return;
   spdlog::info("waiting until other hosts have the regions and records of node {}", arguments.node);
-  const auto is_drained = [&](const NodeStatus& node) {
-    return node.id == arguments.node && node.state == NodeState::kDrained;
-  };
+  Clock::time_point report_time = Clock::now() + kDrainReportInterval;
   for (;; std::this_thread::sleep_for(kDrainPollInterval)) {
     const ClusterStatus status = client.get_status();
-    if (std::ranges::any_of(status.nodes, is_drained)) break;
+    if (is_node_drained(status, arguments.node)) break;
     if (status.unlisted_run_count > 0)
       throw UnavailableError("node {} must not be stopped: {}", arguments.node,
                              describe_unlisted_runs(status));
+    if (Clock::now() < report_time) continue;
+    report_time = Clock::now() + kDrainReportInterval;
+    spdlog::info("waiting for {}", describe_drain_wait(status));
   }
   spdlog::info("node {} is drained and may be stopped", arguments.node);
 }

@@ -2,8 +2,10 @@
 
 import csv
 import json
+import subprocess
 import urllib.request
 
+import pytest
 from throng_cli import (
     EXIT_BAD_INPUT,
     EXIT_UNAVAILABLE,
@@ -114,6 +116,20 @@ def test_drained_node_leaves_without_a_rollback(cluster, scenario, reference_run
     assert run_throng("digest", run) == reference_digests
     assert run_throng("read", run, "--tick", 10) == run_throng("read", reference_run, "--tick", 10)
     assert read_stats(run)["recovery_count"] == 0
+
+
+def test_drain_of_a_dead_node_returns_when_its_records_are_copied(tmp_path, scenario, reference_run):
+    with start_cluster(tmp_path / "cluster", "--nodes", 3, "--threads", 1) as cluster:
+        run = cluster.submit_run(scenario, "--ticks", 20, "--split-threshold", 60, "--min-nodes", 3, "--wait")
+        nodes = cluster.list_processes("node")
+        arguments = ["cluster", "drain", "--dir", cluster.directory, "--node", 0]
+        cluster.kill_processes(nodes[:2])
+        with pytest.raises(subprocess.TimeoutExpired):
+            call_throng(*arguments, timeout=3)
+        cluster.restart_processes(nodes[1:2])
+        run_throng(*arguments)
+        cluster.kill_processes([cluster.list_processes("node")[1]])
+        assert run_throng("read", run, "--tick", 10) == run_throng("read", reference_run, "--tick", 10)
 
 
 def test_up_refuses_a_directory_with_other_files(tmp_path):
