@@ -1,0 +1,11 @@
+# `etcd --recover` lost an acknowledged write
+
+**Found by** the review tester (a model). A test had been changed to accept the value before the last write.
+
+**Cause.** `--force-new-cluster` drops the entries after the last commit that the log records, and the log records a commit only with a later write.
+
+**Fix.** The recovery first marks the whole log as committed. An entry that was never acknowledged may take effect, which its writer must expect anyway. The test is strict again, and has no delay.
+
+**Cost.** None.
+
+**Tests.** `EtcdTest.RecoversFromOneMemberOnlyWhenNoOtherRuns`, `RecoveryKeepsAWriteWhoseCommitTheLogDoesNotRecord`.
