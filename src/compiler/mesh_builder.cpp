@@ -125,8 +125,8 @@ class MeshBuilder {
   };
 
   void build_level(uint32_t level, const LevelContents& contents, ThreadPool& pool) {
-    const Outline outline = build_level_outline(scenario_, level, contents,
-                                                std::span(surfaces_).subspan(scenario_.levels.size()), pool);
+    const Outline outline = build_level_outline(
+        scenario_, level, contents, std::span(surfaces_).subspan(scenario_.levels.size()), errors_, pool);
     for (const uint32_t end : contents.connector_ends) is_end_settled_[end] = 0;
     for (const Segment& segment : outline.mouths) mouths_[segment.tag.index].push_back(segment);
     for (const auto& [end, point] : find_excess_lengths(outline.unsupported_landings)) {

@@ -57,12 +57,12 @@ Surface orient_connector(Surface connector, uint32_t end) {
   return connector;
 }
 
-/// The point of a side of `connector` at which its height over the `from` level reaches kHeadroomMm.
-Point2 find_cutout_corner(const Surface& connector, int side) {
+/// The point of a side of `connector` at which its height over the `from` level reaches `height_mm`.
+Point2 find_cutout_corner(const Surface& connector, int side, double height_mm = kHeadroomMm) {
   const Point2& start = connector.from_edge[side];
   const Point2& end = connector.to_edge[side];
-  const double fraction =
-      kHeadroomMm / std::max(1, std::abs(connector.to_elevation_mm - connector.from_elevation_mm));
+  const double fraction = std::max(height_mm, 0.0) /
+                          std::max(1, std::abs(connector.to_elevation_mm - connector.from_elevation_mm));
   if (fraction >= 1) return end;
   // The odds of compute_connector_fraction are proportional to the odds of the position along the side.
   const double middle = compute_connector_fraction(connector, interpolate_point(start, end, 0.5));
@@ -83,6 +83,112 @@ void add_connector_end(const Surface& connector, uint32_t end, std::vector<Segme
   add_ring(std::array{first, second, second_front, first_front}, {Kind::kLanding, end}, segments);
   segments.push_back({first, second, {Kind::kMouth, end}});
   segments.push_back({first_front, second_front, {Kind::kLandingFront, end}});
+}
+
+/// The polygons of `area`, with only those of their rings whose boxes meet `box`.
+Area select_near_rings(const Area& area, const Box2& box) {
+  const auto is_near = [&](const auto& ring) {
+    Box2 ring_box;
+    for (const Point2& point : ring) ring_box.add_point(point);
+    return ring_box.intersects(box);
+  };
+  Area result;
+  for (const Polygon& polygon : area) {
+    if (!is_near(polygon.shell)) continue;
+    std::ranges::copy_if(polygon.holes, std::back_inserter(result.emplace_back(Polygon{polygon.shell}).holes),
+                         is_near);
+  }
+  return result;
+}
+
+/// A cutout keeps this distance from other objects, and leaves ways of twice this width.
+constexpr double kCutoutMarginMm = 250;
+
+/// Whether `cutout` would cover a connector's edge, a door, an exit or a start position on `level`, or most
+/// of the floor of a zone, a group or a source.
+bool covers_object(const Scenario& scenario, uint32_t level, const LevelContents& contents,
+                   const Area& cutout) {
+  const Area margin = buffer_area(cutout, kCutoutMarginMm);
+  const Box2 box = compute_area_box(margin);
+  const auto is_covered = [&](const Area& area) {
+    const Area near_area = select_near_rings(area, box);
+    return !near_area.empty() && !intersect_areas(near_area, margin).empty();
+  };
+  const auto is_line_covered = [&](const Point2& start, const Point2& end) {
+    return make_segment_box(start, end).intersects(box) &&
+           is_covered(buffer_line(std::array{start, end}, kCutoutMarginMm, false));
+  };
+  const auto is_mostly_covered = [&](const auto& spec) {
+    if (spec.level != level || !is_covered(spec.area)) return false;
+    const Area floor = intersect_areas(
+        select_near_rings(scenario.levels[level].walkable, compute_area_box(spec.area)), spec.area);
+    return 2 * measure_area(intersect_areas(floor, margin)) > measure_area(floor);
+  };
+  const auto is_cohort_covered = [&](const CohortSpec& cohort) {
+    return is_mostly_covered(cohort) ||
+           (cohort.level == level && std::ranges::any_of(cohort.positions, [&](const Point2& position) {
+              return is_line_covered(position, {position.x + 1, position.y});
+            }));
+  };
+  const auto is_end_covered = [&](uint32_t end) {
+    const auto& edge = get_connector_end(scenario, end).edge;
+    return is_line_covered(edge[0], edge[1]);
+  };
+  const auto is_door_covered = [&](const DoorSpec& door) {
+    return door.level == level && is_line_covered(door.line[0], door.line[1]);
+  };
+  const auto is_exit_covered = [&](const AreaSpec& exit) {
+    return exit.level == level && is_covered(exit.area);
+  };
+  return std::ranges::any_of(contents.connector_ends, is_end_covered) ||
+         std::ranges::any_of(scenario.doors, is_door_covered) ||
+         std::ranges::any_of(scenario.exits, is_exit_covered) ||
+         std::ranges::any_of(scenario.zones, is_mostly_covered) ||
+         std::ranges::any_of(scenario.groups, is_cohort_covered) ||
+         std::ranges::any_of(scenario.sources, is_cohort_covered);
+}
+
+/// Whether `near_floor` has no way round `cutout`. The test without a margin covers ways that are narrower.
+bool divides_floor(const Area& near_floor, const Area& cutout) {
+  const Area cut_floor = subtract_areas(near_floor, cutout);
+  return cut_floor.size() != near_floor.size() ||
+         buffer_area(cut_floor, -kCutoutMarginMm).size() != buffer_area(near_floor, -kCutoutMarginMm).size();
+}
+
+/// Adds the cutouts of the `connectors` that pass through `level` on their way between two others.
+void add_passing_connectors(const Scenario& scenario, uint32_t level, const LevelContents& contents,
+                            std::span<const Surface> connectors, std::vector<Segment>& segments,
+                            CompileErrors& errors) {
+  constexpr double kMaxDetourMm = 5000;
+  const LevelSpec& spec = scenario.levels[level];
+  for (uint32_t index = 0; index < connectors.size(); ++index) {
+    const Surface& connector = connectors[index];
+    const auto [min_mm, max_mm] = std::minmax(connector.from_elevation_mm, connector.to_elevation_mm);
+    if (spec.elevation_mm <= min_mm || spec.elevation_mm >= max_mm ||
+        !is_convex_connector(connector.from_edge, connector.to_edge)) {
+      continue;
+    }
+    const Surface oriented = orient_connector(connector, 0);
+    const double height_mm = std::abs(spec.elevation_mm - connector.from_elevation_mm);
+    const Area cutout = {{{find_cutout_corner(oriented, 0, height_mm - kHeadroomMm),
+                           find_cutout_corner(oriented, 1, height_mm - kHeadroomMm),
+                           find_cutout_corner(oriented, 1, height_mm + kHeadroomMm),
+                           find_cutout_corner(oriented, 0, height_mm + kHeadroomMm)}}};
+    const Area overlap = intersect_areas(select_near_rings(spec.walkable, compute_area_box(cutout)), cutout);
+    if (overlap.empty()) continue;
+    const Area surroundings = buffer_area(cutout, kMaxDetourMm);
+    const Area near_floor =
+        intersect_areas(select_near_rings(spec.walkable, compute_area_box(surroundings)), surroundings);
+    if (divides_floor(near_floor, cutout) || covers_object(scenario, level, contents, cutout)) {
+      errors.add_warning(
+          scenario.connectors[index].name,
+          "the connector passes through level '{}' at {}, where an opening would block a way or cover "
+          "another object; agents on the two pass through each other",
+          spec.name.id, describe_point(scenario, overlap[0].shell[0]));
+    } else {
+      add_ring(cutout[0].shell, {Kind::kCutout, 2 * index}, segments);
+    }
+  }
 }
 
 /// The segments that bound the walkable space, which is on their left, and an index on them.
@@ -188,12 +294,13 @@ std::vector<LevelContents> list_level_contents(const Scenario& scenario, Compile
 }
 
 Outline build_level_outline(const Scenario& scenario, uint32_t level, const LevelContents& contents,
-                            std::span<const Surface> connectors, ThreadPool& pool) {
+                            std::span<const Surface> connectors, CompileErrors& errors, ThreadPool& pool) {
   std::vector<Segment> segments;
   add_area(scenario.levels[level].walkable, {Kind::kFloor}, segments);
   for (const uint32_t end : contents.connector_ends) {
     add_connector_end(orient_connector(connectors[end / 2], end), end, segments);
   }
+  add_passing_connectors(scenario, level, contents, connectors, segments, errors);
   const WallIndex walls(segments, pool);
   segments.insert(segments.end(), contents.constraints.begin(), contents.constraints.end());
   for (const uint32_t area : contents.areas) {

@@ -27,10 +27,10 @@ const ConnectorSpec::End& get_connector_end(const Scenario& scenario, uint32_t e
 /// The contents of each level. Reports the connectors that are not convex quadrilaterals, and omits them.
 std::vector<LevelContents> list_level_contents(const Scenario& scenario, CompileErrors& errors);
 
-/// The outline of a level, with the cutouts and landings of its connectors. `connectors` are the surfaces of
-/// all connectors.
+/// The outline of a level, with the landings of its connectors and the cutouts of all that meet it.
+/// `connectors` are the surfaces of all connectors.
 Outline build_level_outline(const Scenario& scenario, uint32_t level, const LevelContents& contents,
-                            std::span<const Surface> connectors, ThreadPool& pool);
+                            std::span<const Surface> connectors, CompileErrors& errors, ThreadPool& pool);
 
 /// The outline of a connector whose ends have the given fragments in their levels' outlines.
 Outline build_connector_outline(const Surface& connector, std::span<const Segment> from_mouth,

@@ -75,6 +75,11 @@ class ScenarioSketch {
     return text;
   }
 
+  /// The point of the sketch that is at `point` of the scenario.
+  Point undo_rotation(const Point& point) const {
+    return {point.x * cosine_ + point.y * sine_, point.y * cosine_ - point.x * sine_};
+  }
+
  private:
   std::vector<std::string> format_rotated(const Ring& points, std::string_view separator) const {
     std::vector<std::string> texts;
