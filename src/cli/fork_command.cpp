@@ -69,6 +69,7 @@ void fork_directory(RunReader& parent, const ForkArguments& arguments) {
   RunManifest manifest{generate_run_id(),
                        make_fork_definition(parent_manifest.definition, *world, arguments),
                        {{parent_manifest.run, arguments.tick}}};
+  manifest.retained_tick_count = parent.get_progress().retained_tick_count;
   for (const Ancestor& ancestor : parent_manifest.ancestors) {
     manifest.ancestors.push_back({ancestor.run, std::min(ancestor.last_shared_tick, arguments.tick)});
   }
@@ -94,7 +95,11 @@ void fork_live_run(RunReader& parent, const ForkArguments& arguments) {
         "a directory cannot share a cluster's records, so it recomputes the ticks up to {}; without --output "
         "the fork runs on the cluster",
         arguments.tick);
-    create_run_directory(arguments.output_directory, {generate_run_id(), definition}, *world);
+    create_run_directory(arguments.output_directory,
+                         {.run = generate_run_id(),
+                          .definition = definition,
+                          .retained_tick_count = parent.get_progress().retained_tick_count},
+                         *world);
     return complete_local_run(arguments.output_directory, arguments.options);
   }
   const RunRequest request{.run = generate_run_id(),

@@ -28,7 +28,11 @@ void create_run(const RunArguments& arguments) {
   ThreadPool pool(get_core_count());
   const PreparedRun run = prepare_run(arguments.scenario, pool);
   check_disk_space(arguments.output_directory, *run.world, run.definition, arguments.options.run);
-  create_run_directory(arguments.output_directory, {generate_run_id(), run.definition}, *run.world);
+  create_run_directory(arguments.output_directory,
+                       {.run = generate_run_id(),
+                        .definition = run.definition,
+                        .retained_tick_count = arguments.options.run.retained_tick_count},
+                       *run.world);
 }
 
 void execute_run(const RunArguments& arguments) {

@@ -71,8 +71,12 @@ class HistoryRunReader final : public RunReader {
   RunProgress get_progress() override {
     RunProgress progress;
     access_history_([&](const HistoryType& history) {
-      progress = {history.get_committed_tick_count(), history.is_finished(), history.get_counters(),
-                  history.get_max_region_depth(), history.get_retention().interval_ticks};
+      progress = {history.get_committed_tick_count(),
+                  history.is_finished(),
+                  history.get_counters(),
+                  history.get_max_region_depth(),
+                  history.get_retention().interval_ticks,
+                  history.get_retention().recent_tick_count};
     });
     return progress;
   }

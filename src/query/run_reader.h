@@ -21,6 +21,8 @@ struct RunProgress {
   uint32_t max_region_depth = 0;
   /// Retention::interval_ticks.
   Tick retention_interval_ticks = 0;
+  /// Retention::recent_tick_count.
+  Tick retained_tick_count = 0;
 };
 
 /// Everything stored about one run, in a directory or on a live cluster. Thread-safe. A method that takes a

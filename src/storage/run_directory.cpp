@@ -138,6 +138,7 @@ void create_run_directory(const fs::path& directory, const RunManifest& manifest
     document["ancestors"].push_back(
         {{"run", format_run_id(ancestor.run)}, {"last_shared_tick", ancestor.last_shared_tick}});
   }
+  if (manifest.retained_tick_count != 0) document["retained_tick_count"] = manifest.retained_tick_count;
   document["checksum"] = format_checksum(view_as_bytes(document.dump()));
   file_system.replace_file(get_manifest_path(directory), view_as_bytes(document.dump(2) + "\n"));
 }
@@ -158,6 +159,7 @@ RunManifest read_run_manifest(const fs::path& directory) {
       manifest.ancestors.push_back({read_run_id(ancestor), ancestor.at("last_shared_tick")});
     }
     manifest.is_reference = document.at("is_reference");
+    manifest.retained_tick_count = document.value("retained_tick_count", Tick{0});
     return manifest;
   } catch (const nlohmann::json::exception& error) {
     throw CorruptDataError("{} is damaged: {}", path.string(), error.what());

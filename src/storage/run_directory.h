@@ -28,6 +28,8 @@ struct RunManifest {
   std::vector<Ancestor> ancestors;
   /// Whether the single-machine engine wrote it, whose regions a cluster cannot continue.
   bool is_reference = false;
+  /// RunOptions::retained_tick_count, for a start that finds no history.
+  Tick retained_tick_count = 0;
 };
 
 /// 16 hexadecimal digits.

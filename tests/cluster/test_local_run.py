@@ -165,6 +165,16 @@ def test_a_crash_is_logged_although_the_run_survives_it(scenario, output, find_c
     assert [crash.rpartition(": ")[2] for crash in find_crashes()] == ["[critical] ended by SIGABRT"]
 
 
+def test_the_cluster_of_a_run_refuses_runs_that_it_would_lose(scenario, output, tmp_path):
+    with start_run(scenario, "--output", output, rate=1) as run:
+        run.wait_for_digests(1)
+        fork = ("fork", run.url, "--tick", 0, "--close", "north")
+        for command in (fork, ("submit", scenario, "--cluster", run.url.partition("/runs/")[0])):
+            result = call_throng(*command)
+            assert (result.returncode, "--output DIR" in result.stderr) == (EXIT_BAD_INPUT, True)
+        run_throng(*fork, "--output", tmp_path / "fork")
+
+
 def test_nodes_load_no_gis_library(scenario, output):
     with start_run(scenario, "--output", output) as run:
         run.wait_for_digests(1)

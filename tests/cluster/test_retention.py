@@ -1,5 +1,6 @@
 import json
 import re
+import shutil
 
 import pytest
 from throng_cli import EXIT_BAD_INPUT, call_throng, run_throng
@@ -48,3 +49,20 @@ def test_the_disk_estimate_bounds_the_stored_bytes(scenario, tmp_path, command):
     assert result.returncode == 0
     estimated_bytes = 1e6 * float(re.search(r"disk: up to ([0-9.]+) MB for 280 ticks", result.stderr)[1])
     assert estimated_bytes / 10 < measure_stored_bytes(tmp_path / "run") < estimated_bytes
+
+
+def test_every_kind_of_fork_and_an_early_resume_keep_the_retention(cluster, scenario, tmp_path):
+    parent = cluster.submit_run(scenario, "--retain-ticks", 20, "--wait")
+    fork_options = ("--tick", 100, "--close", "north")
+    run_throng("fork", parent, *fork_options, "--output", tmp_path / "fork")
+    run_throng("run", scenario, "--retain-ticks", 20, "--output", tmp_path / "resumed")
+    run_throng("fork", tmp_path / "resumed", *fork_options, "--output", tmp_path / "resumed-fork")
+    for name in ("resumed", "resumed-fork"):
+        # As if it had been stopped before its first commit.
+        shutil.rmtree(tmp_path / name / "nodes")
+        for file_name in ("finished", "options.json"):
+            (tmp_path / name / file_name).unlink()
+    run_throng("run", "--resume", tmp_path / "resumed")
+    run_throng("run", "--resume", tmp_path / "resumed-fork")
+    for name in ("fork", "resumed", "resumed-fork"):
+        assert "only multiples of 50 remain" in call_throng("read", tmp_path / name, "--tick", 151).stderr

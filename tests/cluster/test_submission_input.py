@@ -43,6 +43,13 @@ def test_numbers_out_of_range_are_refused(small_cluster, scenario):
     assert send_request(f"{small_cluster.find_leader()['url']}/runs", request)[0] == 200
 
 
+def test_no_option_skips_the_checks_of_a_fork(small_cluster, scenario):
+    definition = send_request(f"{small_cluster.submit_run(scenario, '--ticks', 9, '--wait')}/definition")[1]
+    fork = {"tick": 1, "ancestors": ["00000000000000aa"]}
+    request = {"definition": definition, "fork": fork, "options": {"has_run_directory": True}}
+    assert send_request(f"{small_cluster.find_leader()['url']}/runs", request)[0] == 400
+
+
 def test_a_large_body_gets_its_status(small_cluster):
     url = small_cluster.find_leader()["url"]
     assert send_request(f"{url}/runs", {"name": "x" * (30 << 20)})[0] == 413

@@ -140,7 +140,12 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     ),
     "submission_confirmed_before_its_copies": (
         "protocol/coordinator/term/run_submission.cpp",
-        [("if (is_listed() && is_replicated()) return finish_submission", "return finish_submission")],
+        [
+            (
+                "if (is_listed() && is_replicated()) return await_announcement(",
+                "return finish_submission(nullptr); (void)(",
+            )
+        ],
     ),
     "deletion_removes_a_shared_world": (
         "protocol/node/store/run_files.cpp",

@@ -1,6 +1,7 @@
 // Only what the metadata store holds removes data or reaches a client.
 
-#include "simulation/cluster_fixture.h"
+#include "protocol/common/messenger.h"
+#include "simulation/run_list_fixture.h"
 
 namespace throng {
 namespace {
@@ -81,6 +82,52 @@ SIMULATION_TEST(StoredStateTest, ADeposedLeaderServesNoRunThatItsSuccessorHasDel
   cluster.run_until("the old leader answers", [&] { return answer->has_value(); });
   ASSERT_TRUE(**answer);
   EXPECT_THROW(std::rethrow_exception(**answer), UnavailableError);
+}
+
+SIMULATION_TEST(StoredStateTest, ACancelledRunGainsNoTicksAfterItsCountWasFinal) {
+  int unmarked_case_count = 0;
+  for (Duration delay = 0ms; delay < 100ms; delay += 10ms) {
+    TestCluster cluster({3, 3, 2});
+    cluster.start_run();
+    cluster.run_for(delay);
+    Server& leader = *cluster.find_leader();
+    const auto read_entry = [&] {
+      return parse_message<wire::ClusterState>(view_as_bytes(cluster.get_system().metadata.at("state")))
+          .runs(0);
+    };
+    leader.get_coordinator().cancel_run(kRun, ignore_answer);
+    while (static_cast<RunState>(read_entry().state()) != RunState::kCancelled) cluster.run_for(100us);
+    cluster.stop_server(leader, true);
+    unmarked_case_count += read_entry().watermark_tick_count() > read_entry().marked_tick_count() ? 1 : 0;
+    cluster.run_for(3s);
+    cluster.run_until_replicated();
+    EXPECT_EQ(cluster.find_run_status(kRun)->committed_tick_count, read_entry().watermark_tick_count());
+  }
+  EXPECT_GT(unmarked_case_count, 0);
+}
+
+SIMULATION_TEST(StoredStateTest, AForkThatLosesEveryHistoryKeepsItsParentsRetention) {
+  constexpr RunId kFork = 2;
+  TestCluster cluster({3, 3, 1});
+  cluster.options.retained_tick_count = 25;
+  cluster.start_run();
+  cluster.finish_run();
+  const auto fork = make_closure_run(cluster.reference, 100);
+  cluster.submit_run(*fork, fork->make_fork_request(kFork, cluster.options, kRun, 100));
+  cluster.finish_run(kFork);
+  cluster.has_damaged_disks = true;
+  restart_cluster(cluster, [&] {
+    for (Server& node : cluster.get_nodes())
+      std::erase_if(node.disk.files, [](const auto& file) { return file.first.ends_with(".segment"); });
+  });
+  cluster.finish_run(kFork);
+  cluster.find_leader()->get_coordinator().open_run(
+      kFork, [](const std::exception_ptr& error, const RunView& view) {
+        ASSERT_FALSE(error);
+        view.access_history(
+            [](const History& history) { EXPECT_EQ(history.get_retention().recent_tick_count, 25); });
+      });
+  cluster.run_for(1s);
 }
 
 }  // namespace

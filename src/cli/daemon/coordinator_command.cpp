@@ -18,6 +18,7 @@ struct CoordinatorArguments {
   std::vector<std::string> etcd_urls;
   std::string http_address = "127.0.0.1:7401";
   std::string shared_http_address;
+  RunId only_run = 0;
   uint32_t scrub_interval_seconds = CoordinatorConfig().scrub_interval / std::chrono::seconds(1);
 };
 
@@ -39,8 +40,9 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   EtcdMetadataStore metadata_store(environment.get_loop(), etcd_client);
   const std::unique_ptr<Coordinator> coordinator = make_coordinator(config, environment, metadata_store);
   HttpServer server(credentials);
-  add_coordinator_routes(server, {environment.get_loop(), *coordinator, environment.get_file_system(),
-                                  config.world_directory, [&] { return etcd_client.is_available(); }});
+  add_coordinator_routes(
+      server, {environment.get_loop(), *coordinator, environment.get_file_system(), config.world_directory,
+               [&] { return etcd_client.is_available(); }, arguments.only_run});
   server.start_listener(http_endpoint);
   if (!arguments.shared_http_address.empty())
     server.start_listener(parse_endpoint(arguments.shared_http_address), true);
@@ -65,6 +67,8 @@ void add_coordinator_command(CLI::App& app) {
                      "Seconds between two verifications of each stored copy")
       ->capture_default_str()
       ->check(CLI::PositiveNumber);
+  // For `throng run`. An empty group hides an option from --help.
+  add_integer_option(command, "--only-run", arguments->only_run, "")->group("");
   command.callback([arguments] { run_coordinator(*arguments); });
 }
 

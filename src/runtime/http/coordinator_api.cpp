@@ -173,8 +173,15 @@ EntityDifference compare_on_nodes(const CoordinatorProxy& proxy, ReaderCache& re
   return difference;
 }
 
-RunId submit_run(const CoordinatorProxy& proxy, const HttpRequest& request) {
+RunId submit_run(const CoordinatorProxy& proxy, const HttpRequest& request, RunId only_run) {
   const RunRequest run = request.parse_json_body();
+  if (only_run != 0 && run.run != only_run) {
+    throw InputError(
+        "this cluster ends with its `throng run` command, so it would lose another run; use `throng fork RUN "
+        "--output DIR`, or a cluster of `throng cluster up`");
+  }
+  if (only_run == 0 && run.options.has_run_directory)
+    throw InputError("has_run_directory is true, but this cluster stores its runs on its nodes");
   return std::get<0>(proxy.await_result<RunId>(
       [&run](Coordinator& coordinator, const auto& callback) { coordinator.submit_run(run, callback); }));
 }
@@ -303,8 +310,8 @@ void add_submission_routes(HttpServer& server, const CoordinatorProxy& proxy,
     store_uploaded_world(process.file_system, process.world_directory, request.wildcards.at(0), request);
     return HttpResponse();
   });
-  server.add_route("POST", "/runs", Workload::kSubmission, [proxy](const HttpRequest& request) {
-    return make_json_response({{"run", format_run_id(submit_run(proxy, request))}});
+  server.add_route("POST", "/runs", Workload::kSubmission, [proxy, process](const HttpRequest& request) {
+    return make_json_response({{"run", format_run_id(submit_run(proxy, request, process.only_run))}});
   });
   server.add_route("POST", "/runs/recover", Workload::kSubmission, [proxy](const HttpRequest& request) {
     return make_json_response(recover_runs(proxy, request));

@@ -16,6 +16,8 @@ struct CoordinatorProcess {
   std::filesystem::path world_directory;
   /// Thread-safe.
   std::function<bool()> is_etcd_available;
+  /// Unless zero, the cluster lies in the directory of this run, and ends with it.
+  RunId only_run = 0;
 };
 
 /// Adds the cluster's HTTP API (docs/http-api.md).

@@ -119,6 +119,7 @@ RunProgress read_resumable_progress(const fs::path& directory) {
 RunRequest make_run_request(const RunManifest& manifest, const RunOptions& options) {
   RunRequest request{.run = manifest.run, .definition = manifest.definition, .options = options};
   request.options.has_run_directory = true;
+  request.options.retained_tick_count = manifest.retained_tick_count;
   for (const Ancestor& ancestor : manifest.ancestors) {
     if (!request.fork) request.fork = ForkOrigin{.tick = ancestor.last_shared_tick};
     request.fork->ancestors.push_back(ancestor.run);
@@ -178,7 +179,11 @@ bool run_until_disk_is_full(const fs::path& directory, const LocalClusterConfig&
     fs::create_directories(get_world_directory(directory));
     fs::create_symlink(get_world_path(".."),
                        get_cached_world_path(get_world_directory(directory), request.definition.world_hash));
-    Supervisor supervisor(list_local_processes(directory, config));
+    std::vector<LocalProcess> processes = list_local_processes(directory, config);
+    for (LocalProcess& process : processes) {
+      if (process.role == "coordinator") process.command.push_back(fmt::format("--only-run={}", request.run));
+    }
+    Supervisor supervisor(processes);
     ClusterClient client(get_cluster_url(config), Clock::duration::zero());
     spdlog::info(
         "{} node processes with {} compute threads each, labelled as {} hosts but all on this machine; live "

@@ -82,6 +82,13 @@ void RunArchive::scan_history(RunId run, void (RunArchive::*step)(),
              });
 }
 
+bool RunArchive::has_history_timed_out(Duration timeout) {
+  const Time now = scheduler_.get_time();
+  if (!history_deadline_ || node_client_.get_membership().list_placement_nodes().empty())
+    history_deadline_ = now + timeout;
+  return now >= *history_deadline_;
+}
+
 void RunArchive::load_history() {
   const bool has_started = get_entry().watermark_tick_count() > 0;
   if (!node_client_.get_membership().is_settled(has_started ? 0 : get_spec().initial_node_count())) {
@@ -90,16 +97,15 @@ void RunArchive::load_history() {
   }
   scan_history(get_run(), &RunArchive::load_history, [this](InventoryScan& scan) {
     const bool is_unfinished = get_run_state(get_entry()) == RunState::kRunning;
+    // An earlier leader may have failed between the last watermark of a stopped run and its mark.
+    const bool is_stopped = get_run_state(get_entry()) >= RunState::kCancelled;
     const Tick expected_count =
-        is_unfinished ? get_entry().watermark_tick_count() : get_entry().marked_tick_count();
-    const Tick found_count = is_unfinished ? scan.assembled->history.get_known_tick_count()
-                                           : scan.assembled->history.get_committed_tick_count();
+        is_unfinished || is_stopped ? get_entry().watermark_tick_count() : get_entry().marked_tick_count();
+    const Tick found_count = is_unfinished || is_stopped ? scan.assembled->history.get_known_tick_count()
+                                                         : scan.assembled->history.get_committed_tick_count();
     if (found_count < expected_count) {
-      const Time now = scheduler_.get_time();
-      if (!history_deadline_ || node_client_.get_membership().list_placement_nodes().empty()) {
-        history_deadline_ = now + (is_unfinished ? kRunningHistoryTimeout : kStoppedHistoryTimeout);
-      }
-      if (now < *history_deadline_) return false;
+      if (!has_history_timed_out(is_unfinished ? kRunningHistoryTimeout : kStoppedHistoryTimeout))
+        return false;
       spdlog::warn("the nodes hold the history of {} of the {} ticks of run {:016x}; recomputing the rest",
                    found_count, expected_count, get_run());
     }
@@ -121,6 +127,10 @@ void RunArchive::load_history() {
         committer_->repeat_last_mark();
         finish_loading();
       });
+    } else if (is_stopped &&
+               committer_->get_durable_tick_count() > get_history().get_committed_tick_count()) {
+      // A generation marks the durable ticks, so the count is final before a client is told so.
+      write_history([this] { finish_loading(); });
     } else {
       finish_loading();
     }
@@ -131,8 +141,7 @@ void RunArchive::load_history() {
 void RunArchive::copy_parent_history() {
   scan_history(get_lineage()[1], &RunArchive::copy_parent_history, [this](InventoryScan& scan) {
     if (scan.assembled->history.get_committed_tick_count() < get_spec().shared_tick_count()) {
-      history_deadline_ = history_deadline_.value_or(scheduler_.get_time() + kStoppedHistoryTimeout);
-      if (scheduler_.get_time() < *history_deadline_) return false;
+      if (!has_history_timed_out(kStoppedHistoryTimeout)) return false;
       spdlog::warn("the parent of run {:016x} is not found; computing the run from tick 0", get_run());
       finish_loading();
       return true;

@@ -72,6 +72,8 @@ class RunArchive {
   /// A request for the history of `run`, which is this one or its parent; without a lineage.
   wire::InventoryRequest make_history_request(RunId run) const;
   void handle_spec_load();
+  /// Whether `timeout` has passed since the first call; time without working nodes of two hosts restarts it.
+  bool has_history_timed_out(Duration timeout);
   void load_history();
   /// Calls `accept` with a scan of the history of `run`, or retries `step` if it returns false.
   void scan_history(RunId run, void (RunArchive::*step)(), std::function<bool(InventoryScan&)> accept);

@@ -36,7 +36,7 @@ void validate_request(const RunRequest& request) {
     if (text->size() > kMaxLabelSize)
       throw InputError("{} has {} bytes, expected at most {}", key, text->size(), kMaxLabelSize);
   }
-  if (request.fork && options.retained_tick_count != 0) {
+  if (request.fork && !options.has_run_directory && options.retained_tick_count != 0) {
     throw InputError("retained_tick_count is {}, but a fork has its parent's retention",
                      options.retained_tick_count);
   }
@@ -197,6 +197,7 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
       validate_fork(parent, request.definition, request.fork->tick);
       *spec.mutable_ancestors() = parent.get_lineage();
       spec.set_parent_history_tag(parent.get_spec().history_tag());
+      spec.set_retained_tick_count(parent.get_history().get_retention().recent_tick_count);
     }
     if (spec.ByteSizeLong() > kMaxSpecSize) {
       throw InputError("the run's definition and ancestors have {} bytes, expected at most {}",
