@@ -122,6 +122,28 @@ SIMULATION_TEST(DiskFaultTest, ANodeWithAFullOrFailedDiskCanBeDrained) {
   }
 }
 
+SIMULATION_TEST(DiskFaultTest, ARunThatOneNodeCannotRemoveBlocksNoOtherRemoval) {
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  auto& nodes = cluster.get_nodes();
+  const std::string name = fmt::format("{:016x}", kRun);
+  const auto is_removed = [&](const Server& node) {
+    return std::ranges::none_of(
+        node.disk.files, [&](const auto& entry) { return entry.first.find(name) != std::string::npos; });
+  };
+  nodes[0].disk.unremovable_name = name;
+  cluster.stop_server(nodes[1]);
+  EXPECT_EQ(cluster.delete_run(kRun), "");
+  cluster.stop_server(nodes[0]);
+  for (const size_t index : {0, 1}) cluster.start_server(nodes[index]);
+  cluster.run_until("node 1 has removed the run", [&] { return is_removed(nodes[1]); });
+  drain_node(cluster, nodes[1].id);
+  EXPECT_FALSE(is_removed(nodes[0]));
+  nodes[0].disk.unremovable_name.reset();
+  cluster.run_until("node 0 has removed the run", [&] { return is_removed(nodes[0]); });
+}
+
 SIMULATION_TEST(DiskFaultTest, ARestartedNodeVerifiesItsPayloads) {
   TestCluster cluster({2, 2, 1});
   cluster.start_run();

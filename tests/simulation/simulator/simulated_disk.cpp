@@ -118,6 +118,8 @@ std::vector<std::string> SimulatedDisk::list_directory(const std::filesystem::pa
 
 void SimulatedDisk::remove_path(const std::filesystem::path& path) {
   check_writable(path);
+  if (unremovable_name && path.string().find(*unremovable_name) != std::string::npos)
+    throw_disk_error(std::errc::permission_denied, path);
   std::erase_if(files,
                 [&](const auto& entry) { return (entry.first + "/").starts_with(path.string() + "/"); });
 }

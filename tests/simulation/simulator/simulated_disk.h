@@ -44,6 +44,8 @@ class SimulatedDisk final : public FileSystem {
   bool is_full = false;
   /// If present, every change of the disk fails with it, as EIO or EROFS do.
   std::optional<std::errc> write_error;
+  /// If present, no path that contains it can be removed.
+  std::optional<std::string> unremovable_name;
   /// Files cannot be opened or listed, although their sizes are known.
   bool has_read_errors = false;
   /// The process is about to die, so that a sync does not happen.

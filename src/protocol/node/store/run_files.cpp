@@ -32,8 +32,8 @@ Bytes encode_file(const google::protobuf::MessageLite& message) {
 /// Absent if the file is missing or damaged.
 template <typename Proto>
 std::optional<Proto> read_message_file(FileSystem& file_system, const fs::path& path) {
-  if (!file_system.has_path(path)) return std::nullopt;
   try {
+    if (!file_system.has_path(path)) return std::nullopt;
     const Bytes bytes = file_system.read_file(path);
     ByteReader reader(bytes);
     const auto checksum = reader.read_value<uint64_t>();

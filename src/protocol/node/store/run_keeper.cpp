@@ -18,6 +18,47 @@ struct RunKeeper::Keep {
   wire::Kept answer;
 };
 
+/// Removes deleted runs so that one that fails delays no other, and no sweep. For the disk executor.
+class RunKeeper::Remover {
+ public:
+  Remover(std::shared_ptr<RunFiles> files, std::shared_ptr<RecordStores> stores)
+      : files_(std::move(files)), stores_(std::move(stores)) {}
+
+  void remove_runs(const wire::SweepRequest& request) {
+    const std::vector<RunId> deleted_runs(request.deleted_runs().begin(), request.deleted_runs().end());
+    if (!try_removal([&] { files_->delete_runs(deleted_runs); }, spdlog::level::warn))
+      undeleted_runs_.insert(deleted_runs.begin(), deleted_runs.end());
+    for (const RunId run : request.purged_runs()) {
+      if (!try_removal([&] { stores_->remove_run(run); }, spdlog::level::warn)) unpurged_runs_.insert(run);
+    }
+  }
+
+  void repeat_failed_removals() {
+    std::erase_if(undeleted_runs_, [&](RunId run) {
+      return try_removal([&] { files_->delete_runs({&run, 1}); }, spdlog::level::debug);
+    });
+    std::erase_if(unpurged_runs_, [&](RunId run) {
+      return try_removal([&] { stores_->remove_run(run); }, spdlog::level::debug);
+    });
+  }
+
+ private:
+  static bool try_removal(const std::function<void()>& remove_files, spdlog::level::level_enum error_level) {
+    try {
+      remove_files();
+      return true;
+    } catch (const std::system_error& error) {
+      spdlog::log(error_level, "cannot remove the files of a deleted run: {}", error.what());
+      return false;
+    }
+  }
+
+  const std::shared_ptr<RunFiles> files_;
+  const std::shared_ptr<RecordStores> stores_;
+  std::set<RunId> undeleted_runs_;
+  std::set<RunId> unpurged_runs_;
+};
+
 RunKeeper::RunKeeper(const NodeConfig& config, Environment& environment, FileCache& cache,
                      std::shared_ptr<RecordStores> stores)
     : file_system_(environment.get_file_system()),
@@ -25,6 +66,7 @@ RunKeeper::RunKeeper(const NodeConfig& config, Environment& environment, FileCac
       cache_(cache),
       stores_(std::move(stores)),
       files_(std::make_shared<RunFiles>(file_system_, list_data_directories(config))),
+      remover_(std::make_shared<Remover>(files_, stores_)),
       scheduler_(environment) {}
 
 void RunKeeper::keep_run(const wire::KeepRequest& request, const Messenger::Responder& responder) {
@@ -78,12 +120,11 @@ void RunKeeper::sweep_runs(const wire::SweepRequest& request, const Messenger::R
   for (const std::string& hash : request.evicted_hashes()) cache_.evict_file(parse_hash(hash));
   scheduler_.run_task(
       Executor::kDisk,
-      [&file_system = file_system_, cache_directory = cache_directory_, files = files_, stores = stores_,
+      [&file_system = file_system_, cache_directory = cache_directory_, files = files_, remover = remover_,
        request] {
         files->announce_runs(
             {request.announced_runs().data(), static_cast<size_t>(request.announced_runs_size())});
-        files->delete_runs({request.deleted_runs().data(), static_cast<size_t>(request.deleted_runs_size())});
-        for (const RunId run : request.purged_runs()) stores->remove_run(run);
+        remover->remove_runs(request);
         wire::Holdings holdings = files->list_holdings(request);
         if (request.is_detailed()) {
           for (const Hash128& hash : list_cached_files(file_system, cache_directory))
@@ -110,7 +151,8 @@ void RunKeeper::thin_run(const wire::ThinRequest& request) {
 }
 
 std::function<bool()> RunKeeper::make_loss_check() const {
-  return [files = files_, stores = stores_] {
+  return [files = files_, stores = stores_, remover = remover_] {
+    remover->repeat_failed_removals();
     // Only the first may throw, which would discard the other's result.
     const bool has_lost_files = files->detect_loss();
     return stores->detect_loss() || has_lost_files;

@@ -20,11 +20,12 @@ class RunKeeper {
   void thin_run(const wire::ThinRequest& request);
 
   /// A task for the disk executor, which returns whether the node has lost a file that it has acknowledged or
-  /// listed.
+  /// listed. It also repeats the removals that have failed.
   std::function<bool()> make_loss_check() const;
 
  private:
   struct Keep;
+  class Remover;
   void keep_next_file(const std::shared_ptr<Keep>& keep);
   void fetch_file(const std::shared_ptr<Keep>& keep, const Hash128& hash);
 
@@ -33,6 +34,7 @@ class RunKeeper {
   FileCache& cache_;
   const std::shared_ptr<RecordStores> stores_;
   const std::shared_ptr<RunFiles> files_;
+  const std::shared_ptr<Remover> remover_;
   Scheduler scheduler_;
 };
 
