@@ -126,6 +126,18 @@ Area buffer_geometry(const Geometry& geometry, double distance_mm, int cap_style
                                                         cap_style, GEOSBUF_JOIN_MITRE, kMitreLimit)));
 }
 
+/// The strip of `distance_mm` on both sides of the rings of `area`, as one polygon for each corner.
+Area buffer_corners(const Area& area, double distance_mm) {
+  Area strips;
+  visit_rings(area, [&](std::span<const Point2> ring) {
+    for (size_t i = 0; i < ring.size(); ++i) {
+      const Point2 corner[] = {ring[i], ring[(i + 1) % ring.size()], ring[(i + 2) % ring.size()]};
+      std::ranges::move(buffer_line(corner, distance_mm, false), std::back_inserter(strips));
+    }
+  });
+  return strips;
+}
+
 enum class RingSide : uint8_t { kInside, kBoundary, kOutside };
 
 RingSide locate_point(std::span<const Point2> ring, const Point2& point) {
@@ -146,7 +158,15 @@ RingSide locate_point(std::span<const Point2> ring, const Point2& point) {
 }  // namespace
 
 Area buffer_area(const Area& area, double distance_mm) {
-  return buffer_geometry(make_multipolygon(area), distance_mm, GEOSBUF_CAP_FLAT);
+  try {
+    return buffer_geometry(make_multipolygon(area), distance_mm, GEOSBUF_CAP_FLAT);
+  } catch (const Error&) {
+    // The floating-point noding of GEOS fails on some valid polygons; the integer overlay does not.
+    Area strips = buffer_corners(area, std::abs(distance_mm));
+    if (distance_mm < 0) return subtract_areas(area, strips);
+    strips.insert(strips.end(), area.begin(), area.end());
+    return unite_polygons(strips);
+  }
 }
 
 Area buffer_line(std::span<const Point2> line, double distance_mm, bool has_caps) {
