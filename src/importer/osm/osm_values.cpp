@@ -1,6 +1,7 @@
 #include "importer/osm/osm_values.h"
 
 #include <algorithm>
+#include <cctype>
 #include <charconv>
 #include <cmath>
 #include <span>
@@ -111,6 +112,27 @@ std::optional<double> parse_osm_length(std::string_view text) {
     length = inches ? std::optional(*length + *inches) : std::nullopt;
   }
   return length > 0 && text.empty() ? length : std::nullopt;
+}
+
+std::optional<double> parse_osm_width(std::string_view text) {
+  const std::vector<std::string_view> ends = split_tag_value(text, '-');
+  if (ends.size() != 2) return parse_osm_length(text);
+  constexpr const char* kNumberCharacters = "0123456789.,~";
+  std::string first(ends[0]);
+  if (first.find_first_not_of(kNumberCharacters) == std::string::npos) {
+    // The unit after the second end applies to both.
+    const std::string_view unit =
+        ends[1].substr(std::min(ends[1].find_first_not_of(kNumberCharacters), ends[1].size()));
+    first += unit.substr(0, unit.find_first_of(kNumberCharacters));
+  }
+  const std::optional<double> first_m = parse_osm_length(first);
+  const std::optional<double> second_m = parse_osm_length(ends[1]);
+  // 6'-10" is no range, but feet and inches.
+  if (const std::optional<double> sum_m = parse_osm_length(first + std::string(ends[1]));
+      sum_m && first_m > second_m && second_m < kFootM && first == ends[0] &&
+      !std::isdigit(static_cast<unsigned char>(first.back())))
+    return sum_m;
+  return std::min(first_m, second_m);
 }
 
 std::optional<double> parse_osm_speed(std::string_view text) {

@@ -27,16 +27,14 @@ int read_direction(const TagReader& tags) {
     tags.add_note("ignored: conditional restrictions", "oneway:conditional");
   if (tags.has_value(key, {"yes", "true", "1"})) return 1;
   if (tags.has_value(key, {"-1", "reverse"})) return -1;
-  if (tags.has_value(key, {"no", "false", "0", "alternating"})) return 0;
-  if (!key.empty()) {
+  if (!key.empty() && !tags.has_value(key, {"no", "false", "0", "alternating"}))
     tags.add_note("assumed: both directions for a 'oneway' that varies or is not understood", key);
-    return 0;
-  }
   for (const int direction : {0, 1}) {
     const std::string suffix = kDirectionSuffixes[direction];
     if (tags.read_access({"motorcar" + suffix, "motor_vehicle" + suffix, "vehicle" + suffix}) == false)
       return direction == 0 ? -1 : 1;
   }
+  if (!key.empty()) return 0;
   return tags.has_value("highway", {"motorway"}) || tags.has_value("junction", {"roundabout", "circular"})
              ? 1
              : 0;
@@ -60,13 +58,26 @@ uint32_t count_reserved_lanes(const TagReader& tags, const std::string& suffix) 
   return count;
 }
 
-/// Whether `busway` tags reserve a lane in the direction of kDirectionSuffixes[index].
-bool has_busway(const TagReader& tags, int direction, int index) {
-  const auto has_lane = [&](const char* side) {
-    return tags.has_value(tags.find_key({std::string("busway:") + side, "busway:both", "busway"}), {"lane"});
-  };
-  if (direction == 0) return has_lane(index == 0 ? "right" : "left");
-  return (direction > 0) == (index == 0) && (has_lane("right") || has_lane("left"));
+/// The lanes that `busway` tags reserve in the direction of kDirectionSuffixes[index].
+uint32_t count_busways(const TagReader& tags, int direction, int index) {
+  const int main_index = direction < 0 ? 1 : 0;
+  uint32_t count = 0;
+  for (const std::string side : {"right", "left"}) {
+    const std::string key = tags.find_key({"busway:" + side, "busway:both", "busway"});
+    const bool is_contraflow = tags.has_value(key, {"opposite_lane"});
+    if (!is_contraflow && !tags.has_value(key, {"lane"})) {
+      if (tags.is_set(key)) tags.add_note("ignored: values that are not understood", key);
+      continue;
+    }
+    // Without a side, the tag means one lane, except for the two of `lane` on a two-way road.
+    if (key == "busway" && (direction != 0 || is_contraflow) && side == (is_contraflow ? "right" : "left"))
+      continue;
+    const int lane_index = direction == 0  ? (side == "right" ? 0 : 1)
+                           : is_contraflow ? 1 - main_index
+                                           : main_index;
+    count += lane_index == index ? 1 : 0;
+  }
+  return count;
 }
 
 uint32_t subtract_lanes(uint32_t count, uint32_t subtrahend) {
@@ -81,7 +92,7 @@ uint32_t read_lanes(const TagReader& tags, std::optional<double> carriageway_wid
   std::optional<uint32_t> counts[] = {tags.read_count("lanes:forward"), tags.read_count("lanes:backward")};
   const uint32_t default_count = tags.has_value("highway", {"motorway"}) ? 2 : 1;
   const bool is_untagged = !total && !counts[0] && !counts[1];
-  const bool is_narrow = is_untagged && carriageway_width_m.value_or(INFINITY) < kMinTwoLaneWidthM;
+  const bool is_narrow = carriageway_width_m.value_or(INFINITY) < kMinTwoLaneWidthM;
   if (direction == 0 &&
       (total == 1 || is_narrow || (is_untagged && tags.has_value("oneway", {"alternating"})))) {
     if (is_narrow)
@@ -96,7 +107,7 @@ uint32_t read_lanes(const TagReader& tags, std::optional<double> carriageway_wid
   uint32_t reserved[2];
   for (const int index : {0, 1}) {
     reserved[index] = std::max(count_reserved_lanes(tags, kDirectionSuffixes[index]),
-                               !is_untagged && has_busway(tags, direction, index) ? 1U : 0U);
+                               is_untagged ? 0 : count_busways(tags, direction, index));
   }
   const uint32_t undirected_reserved =
       subtract_lanes(count_reserved_lanes(tags, ""), reserved[0] + reserved[1]);

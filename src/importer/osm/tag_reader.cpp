@@ -58,9 +58,10 @@ std::optional<double> TagReader::read_minimum(const std::string& key, char separ
 
 std::optional<double> TagReader::read_width(TagKeys keys) const {
   for (const std::string& key : keys) {
-    const char separator = get_value(key).find('-') == std::string_view::npos ? ';' : '-';
-    const std::optional<double> width = read_minimum(key, separator, parse_osm_length);
+    const std::optional<double> width = read_minimum(key, ';', parse_osm_width);
     if (!width) continue;
+    if (get_value(key).find('-') != std::string_view::npos)
+      add_note("assumed: the least of several values", key);
     if (*width < kMinPassageWidthM)
       add_note(fmt::format("changed: widths under {0} m to {0} m", kMinPassageWidthM), key);
     if (*width <= kMaxWidthM) return std::max(*width, kMinPassageWidthM);
