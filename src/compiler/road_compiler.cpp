@@ -67,6 +67,10 @@ void add_routes(ThreadPool& pool, RoadArrays& arrays) {
   for (size_t link = 0; link < components.size(); ++link) arrays.links[link].component = components[link];
 }
 
+bool has_route(const RoadNetwork& network, const VehicleFlow& flow) {
+  return network.find_open_route(flow.destination, flow.origin_link)->turn_mask != 0;
+}
+
 void check_routes(const Scenario& scenario, const RoadLayout& layout, const RoadNetwork& network) {
   CompileErrors errors(scenario);
   for (size_t index = 0; index < network.flows.size(); ++index) {
@@ -76,7 +80,7 @@ void check_routes(const Scenario& scenario, const RoadLayout& layout, const Road
                        scenario.exits[exit].name.id);
     }
     const VehicleFlow& flow = network.flows[index];
-    if (network.find_open_route(flow.destination, flow.origin_link)->turn_mask != 0) continue;
+    if (has_route(network, flow)) continue;
     const std::string start = describe_point(scenario, {flow.position.x, flow.position.y});
     const std::vector<uint32_t>& targets = layout.endpoints.destinations[flow.destination].targets;
     std::string ends = start + ", the road point nearest to 'from', into one of its exits";
@@ -97,6 +101,16 @@ void check_routes(const Scenario& scenario, const RoadLayout& layout, const Road
 }
 
 }  // namespace
+
+std::vector<bool> find_flows_with_route(const Scenario& scenario, ThreadPool& pool) {
+  if (scenario.vehicles.empty()) return {};
+  RoadLayout layout = make_road_layout(scenario);
+  RoadArrays arrays = make_road_arrays(layout, make_road_graph(layout, pool), pool);
+  add_routes(pool, arrays);
+  std::vector<bool> results;
+  for (const VehicleFlow& flow : arrays.flows) results.push_back(has_route(arrays.get_view(), flow));
+  return results;
+}
 
 void add_road_sections(const Scenario& scenario, ThreadPool& pool, WorldFileWriter& writer) {
   RoadLayout layout;

@@ -9,4 +9,7 @@ namespace throng {
 /// Adds the sections of RoadNetwork and RoadFootprint. Throws InputError for a vehicle flow without a route.
 void add_road_sections(const Scenario& scenario, ThreadPool& pool, WorldFileWriter& writer);
 
+/// By vehicle flow of `scenario`: whether add_road_sections finds a route for it.
+std::vector<bool> find_flows_with_route(const Scenario& scenario, ThreadPool& pool);
+
 }  // namespace throng

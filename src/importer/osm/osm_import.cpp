@@ -19,7 +19,6 @@ namespace {
 
 /// In persons per square metre of walkable area.
 constexpr double kDefaultDensity = 0.02;
-constexpr double kMaxDensity = 3;
 constexpr uint32_t kMinDefaultAgentCount = 20;
 /// One agent in this many is a vehicle.
 constexpr uint32_t kVehicleDivisor = 100;
@@ -190,6 +189,7 @@ class MapImporter {
     }
     summary_.add_note("assumed: an even population, without --population", fmt::format("{} agents", total));
     scenario_.vehicles = plan_vehicle_flows(roads_, exits_, total / kVehicleDivisor);
+    assign_vehicle_routes(scenario_, exits_);
     for (VehicleFlowSpec& flow : scenario_.vehicles) flow.name.id = ids_.allocate_id("cars");
     return spread_population(site, total - (scenario_.vehicles.empty() ? 0 : total / kVehicleDivisor),
                              summary_);

@@ -2,20 +2,21 @@
 
 #include <osmium/area/assembler.hpp>
 #include <osmium/index/map/flex_mem.hpp>
-#include <osmium/io/bzip2_compression.hpp>
 #include <osmium/io/gzip_compression.hpp>
 #include <osmium/io/pbf_input.hpp>
 #include <osmium/io/xml_input.hpp>
-#include <osmium/visitor.hpp>
 #include <set>
 #include <unordered_set>
 
 #include "base/error.h"
+#include "importer/osm/bzip2_input.h"
+#include "importer/osm/object_versions.h"
 #include "importer/osm/osm_bounds.h"
 #include "importer/osm/osm_tags.h"
 #include "importer/osm/overpass_xml.h"
 #include "scenario/coordinate_converter.h"
 #include "scenario/scenario_limits.h"
+#include "scenario/text.h"
 #include "spatial/plane_geometry.h"
 
 namespace throng {
@@ -34,7 +35,10 @@ class MapReader {
  public:
   // With an absolute path, libosmium cannot take the name for a URL or for standard input.
   MapReader(const std::filesystem::path& path, ImportSummary& summary)
-      : file_(std::filesystem::absolute(path).string()), summary_(summary) {
+      : file_(convert_to_lower_case(std::filesystem::absolute(path).string())), summary_(summary) {
+    // The format comes from the suffix in lower case.
+    file_.filename(std::filesystem::absolute(path).string());
+    register_bzip2_input();
     if (file_.format() == osmium::io::file_format::json || file_.format() == osmium::io::file_format::unknown)
       throw InputError("expected .osm.pbf, .osm, .osm.gz or .osm.bz2; from Overpass, request [out:xml]");
     if (file_.format() == osmium::io::file_format::xml) xml_ = normalize_overpass_xml(file_);
@@ -42,11 +46,12 @@ class MapReader {
   }
 
   OsmMap read_map() {
-    read_objects(osmium::osm_entity_bits::relation,
-                 [&](const osmium::Relation& relation) { keep_relation(relation); });
-    read_objects(osmium::osm_entity_bits::node, [&](const osmium::Node& node) { keep_node(node); });
+    const ObjectVersions versions(file_);
+    read_objects<osmium::Relation>(versions,
+                                   [&](const osmium::Relation& relation) { keep_relation(relation); });
+    read_objects<osmium::Node>(versions, [&](const osmium::Node& node) { keep_node(node); });
     for (LocationIndex& index : locations_) index.sort();
-    read_objects(osmium::osm_entity_bits::way, [&](osmium::Way& way) { keep_way(way); });
+    read_objects<osmium::Way>(versions, [&](osmium::Way& way) { keep_way(way); });
     if (!bounds_.valid()) throw InputError("the extract has no street, path or square with coordinates");
     const auto compute_middle = [](double min, double max) { return std::round((min + max) * 500) / 1000; };
     map_.frame.is_geographic = 1;
@@ -57,16 +62,27 @@ class MapReader {
     for (const osmium::Way& way : objects_.select<osmium::Way>()) add_way(way);
     for (const osmium::Relation& relation : objects_.select<osmium::Relation>()) add_multipolygon(relation);
     add_nodes();
-    add_bounds();
+    map_.bounds = project_bounds(declared_bounds_, map_.frame);
     return std::move(map_);
   }
 
  private:
-  template <typename Handler>
-  void read_objects(osmium::osm_entity_bits::type kinds, Handler handler) {
-    osmium::io::Reader reader(file_, kinds, osmium::io::read_meta::no);
-    declared_bounds_ = reader.header().joined_boxes();
-    osmium::apply(reader, handler);
+  /// Calls `handler` for each object of the type `Object` that is neither superseded nor deleted.
+  template <typename Object, typename Handler>
+  void read_objects(const ObjectVersions& versions, const Handler& handler) {
+    osmium::io::Reader reader(file_, osmium::osm_entity_bits::from_item_type(Object::itemtype));
+    declared_bounds_ = reader.header().boxes();
+    while (osmium::memory::Buffer buffer = reader.read()) {
+      for (Object& object : buffer.select<Object>()) {
+        if (versions.is_superseded(object)) {
+          read_tags(object).add_note("ignored: all but the newest version of an object");
+        } else if (!object.visible()) {
+          read_tags(object).add_note("left out: deleted objects");
+        } else {
+          handler(object);
+        }
+      }
+    }
     reader.close();
   }
 
@@ -89,7 +105,7 @@ class MapReader {
   }
 
   void keep_node(const osmium::Node& node) {
-    locations_[node.id() < 0].set(node.positive_id(), node.location());
+    if (node.location().valid()) locations_[node.id() < 0].set(node.positive_id(), node.location());
     if (node.tags().empty()) return;
     const TagReader tags = read_tags(node);
     if (!tags.find_key({"barrier", "entrance", "door", "highway", "level", "repeat_on", "noexit"}).empty() ||
@@ -104,8 +120,12 @@ class MapReader {
     if (tags.has_value("man_made", {"pier"}) && !is_route(tags) && !get_area_kind(tags))
       tags.add_note("left out: piers without 'highway'");
     const bool is_walkable = member_ids_.contains(way.id()) || is_route(tags) || get_area_kind(tags);
-    if (!(is_walkable || is_fence(tags) || get_terminal_kind(tags)) || !way.visible() ||
-        way_offsets_.contains(way.id()))
+    if (!(is_walkable || is_fence(tags) || get_terminal_kind(tags))) return;
+    if (way.nodes().empty()) return tags.add_note("left out: ways without a list of nodes");
+    // Overpass may print a way without its tags, and again with them.
+    if (const auto kept = way_offsets_.find(way.id());
+        kept != way_offsets_.end() &&
+        (way.tags().empty() || !objects_.get<osmium::Way>(kept->second).tags().empty()))
       return;
     for (osmium::NodeRef& node : way.nodes()) {
       // Overpass's "out geom" gives the locations inline, and no IDs for the nodes of a relation's members.
@@ -138,22 +158,23 @@ class MapReader {
 
   void add_way(const osmium::Way& way) {
     const TagReader tags = read_tags(way);
-    if (way.nodes().empty()) return;
     add_terminal(tags, way.nodes()[0].location());
     const bool is_ring = way.nodes().size() > 3 && way.is_closed();
     if (is_fence(tags)) {
       for (OsmWay& run : split_way(way))
-        map_.fences.push_back({tags.read_floors().min, std::move(run.points)});
+        map_.fences.push_back({tags.read_floors().min, std::move(run.points), std::move(run.node_ids)});
     }
     if ((is_ring && get_area_kind(tags) && add_area(tags, way)) || !is_route(tags)) return;
     const std::optional<WayProperties> properties = parse_way_tags(tags);
     if (!properties) return;
-    if (!std::ranges::all_of(way.nodes(),
-                             [](const osmium::NodeRef& node) { return node.location().valid(); }))
+    const bool is_open = properties->is_walkable || properties->road;
+    if (is_open && !std::ranges::all_of(way.nodes(),
+                                        [](const osmium::NodeRef& node) { return node.location().valid(); }))
       tags.add_note("assumed: a way leaves the extract where its nodes are missing");
     for (OsmWay& run : split_way(way)) {
       run.properties = *properties;
-      map_.ways.push_back(std::move(run));
+      if (!properties->is_walkable) map_.closed_ways.push_back(run);
+      if (is_open) map_.ways.push_back(std::move(run));
     }
   }
 
@@ -184,6 +205,7 @@ class MapReader {
   void add_nodes() {
     std::unordered_set<int64_t> used_ids;
     for (const OsmWay& way : map_.ways) used_ids.insert(way.node_ids.begin(), way.node_ids.end());
+    for (const OsmFence& fence : map_.fences) used_ids.insert(fence.node_ids.begin(), fence.node_ids.end());
     for (const OsmArea& stadium : map_.stadiums) {
       for (const auto& [id, point] : stadium.nodes) used_ids.insert(id);
     }
@@ -192,22 +214,16 @@ class MapReader {
       if (used_ids.contains(node.id())) map_.nodes[node.id()] = parse_node_tags(read_tags(node));
     }
     for (const osmium::Way& way : objects_.select<osmium::Way>()) {
-      if (!way.tags().has_tag("highway", "elevator") || way.nodes().empty() || !way.is_closed()) continue;
+      if (!way.tags().has_tag("highway", "elevator") || !way.is_closed()) continue;
       for (const osmium::NodeRef& node : way.nodes()) map_.nodes[node.ref()].is_elevator = true;
     }
-  }
-
-  void add_bounds() {
-    const osmium::Box& box = declared_bounds_;
-    if (!box.valid()) return;
-    for (const ScenarioPoint& corner : {ScenarioPoint{box.left(), box.bottom()},
-                                        {box.right(), box.bottom()},
-                                        {box.right(), box.top()},
-                                        {box.left(), box.top()}}) {
-      if (const std::optional<Point2> point = converter_->convert_to_world(corner))
-        map_.bounds.push_back(*point);
+    for (const OsmWay& way : map_.closed_ways) {
+      if (way.properties.road) continue;
+      for (const int64_t id : way.node_ids) {
+        std::optional<int>& rank = map_.nodes[id].closed_way_rank;
+        rank = std::max(rank.value_or(0), way.properties.rank);
+      }
     }
-    if (map_.bounds.size() < 4 || measure_ring(map_.bounds) <= 0) map_.bounds.clear();
   }
 
   /// Returns false when a node is missing or the rings do not close.
@@ -261,7 +277,7 @@ class MapReader {
   ImportSummary& summary_;
   /// For positive and negative IDs; editors give negative IDs to objects that have not been uploaded.
   LocationIndex locations_[2];
-  osmium::Box declared_bounds_;
+  std::vector<osmium::Box> declared_bounds_;
   osmium::memory::Buffer objects_{kInitialBufferSize};
   std::set<int64_t> member_ids_;
   std::unordered_map<int64_t, size_t> way_offsets_;
@@ -297,6 +313,8 @@ void OsmMap::replace_floor(Floor old_floor, Floor new_floor) {
     replace_value(range.max);
     if (range.min > range.max) std::swap(range.min, range.max);
   };
+  for (auto& [tagged_floor, floor] : moved_floors) replace_value(floor);
+  moved_floors.emplace(old_floor, new_floor);
   for (OsmWay& way : ways) replace_range(way.properties.floors);
   for (OsmArea& area : areas) replace_range(area.floors);
   for (OsmFence& fence : fences) replace_value(fence.floor);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <unordered_map>
@@ -73,6 +74,10 @@ struct NodeProperties {
   bool is_entrance = false;
   /// Mapped as the true end of a street.
   bool is_dead_end = false;
+  /// A gate, door or other barrier that pedestrians pass.
+  bool is_opening = false;
+  /// The highest rank of the ways at the node that are closed to pedestrians and cars.
+  std::optional<int> closed_way_rank;
   /// The clear width of a gate or a door.
   std::optional<double> opening_width_m;
   std::optional<Floor> floor;
@@ -109,6 +114,7 @@ struct OsmArea {
 struct OsmFence {
   Floor floor = 0;
   std::vector<Point2> points;
+  std::vector<int64_t> node_ids;
 };
 
 struct OsmTerminal {
@@ -121,18 +127,22 @@ struct OsmTerminal {
 /// The parts of an extract that concern an evacuation, in world millimetres.
 struct OsmMap {
   CoordinateFrame frame;
-  /// The bounds that the file declares, unless its ways contradict them; counter-clockwise.
-  std::vector<Point2> bounds;
+  /// The bounds that the file declares, unless its ways contradict them.
+  Area bounds;
   /// Whether ways run beyond `bounds`, so that a dead end inside them is a true one.
   bool has_complete_ways = false;
   std::vector<OsmWay> ways;
+  /// The ways on which nobody walks; those for cars are also in `ways`.
+  std::vector<OsmWay> closed_ways;
   /// Squares, corridors and platforms; they may overlap.
   std::vector<OsmArea> areas;
   std::vector<OsmArea> stadiums;
   std::vector<OsmFence> fences;
   std::vector<OsmTerminal> terminals;
-  /// The tagged nodes of the ways and the stadiums.
+  /// The tagged nodes of the ways, the fences and the stadiums.
   std::unordered_map<int64_t, NodeProperties> nodes;
+  /// The new floor for each that replace_floor has moved.
+  std::map<Floor, Floor> moved_floors;
 
   NodeProperties get_node_properties(int64_t id) const;
 

@@ -1,6 +1,7 @@
 #include "importer/osm/osm_population.h"
 
 #include "base/error.h"
+#include "importer/osm/tiled_area.h"
 #include "importer/planar.h"
 #include "scenario/text.h"
 #include "spatial/plane_geometry.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr double kStadiumDensity = 0.75;
 constexpr double kPlatformDensity = 0.25;
 constexpr double kMaxGroupDensity = 2;
+/// About half of what the compiler packs into open space.
+constexpr double kMaxPackingDensity = 6;
 /// At most one pedestrian in this many is a spectator, and as many are passengers.
 constexpr uint32_t kVenueDivisor = 4;
 constexpr Distribution kResidentDelay = {Distribution::Kind::kUniform, 30, 0, 0, 60};
@@ -20,17 +23,9 @@ constexpr Distribution kVenueDelay = {Distribution::Kind::kUniform, 10, 0, 0, 20
 constexpr double kMinGroupSize = 10;
 /// The margins by which a population area without a way grows, until it has one.
 constexpr double kSearchMarginsMm[] = {0, 25'000, 50'000, 100'000, 200'000};
-
-/// `ring` without its parts outside `box`.
-std::vector<Point2> clip_to_box(std::span<const Point2> ring, const Box2& box) {
-  VectorRing points;
-  for (const Point2& point : ring) points.push_back(convert_to_vector(point));
-  for (const Vector2& axis : {Vector2{1, 0}, Vector2{0, 1}}) {
-    points = clip_ring(points, axis, convert_to_vector(box.max).dot(axis));
-    points = clip_ring(points, axis * -1, -convert_to_vector(box.min).dot(axis));
-  }
-  return round_to_millimetres(points);
-}
+/// A strip along a wall holds nobody, so an area counts with at most this multiple of its part that is clear
+/// of walls.
+constexpr double kMaxClearSizeFactor = 4;
 
 /// The walkable part of `area` on `floor`, in square metres.
 double measure_walkable(const PopulationSite& site, const Area& area, Floor floor) {
@@ -38,20 +33,7 @@ double measure_walkable(const PopulationSite& site, const Area& area, Floor floo
   if (entry == site.floors.end() || area.empty()) return 0;
   // Clipping is linear in the size of the floor, and leaves little for the overlay.
   const Box2 box = compute_area_box(area).get_grown(kMillimetresPerMetre);
-  const auto meets_box = [&](const std::vector<Point2>& ring) {
-    Box2 ring_box;
-    for (const Point2& point : ring) ring_box.add_point(point);
-    return ring_box.intersects(box);
-  };
-  Area nearby;
-  for (const Polygon& polygon : entry->second) {
-    if (!meets_box(polygon.shell)) continue;
-    nearby.push_back({clip_to_box(polygon.shell, box)});
-    for (const std::vector<Point2>& hole : polygon.holes) {
-      if (meets_box(hole)) nearby.back().holes.push_back(clip_to_box(hole, box));
-    }
-  }
-  return measure_area(intersect_areas(nearby, area));
+  return measure_area(intersect_areas(clip_area(entry->second, box), area));
 }
 
 Area subtract_excluded_areas(const PopulationSite& site, const Area& area, Floor floor) {
@@ -79,15 +61,14 @@ class GroupSet {
 
   double get_capacity() const { return capacity_; }
 
-  /// Appends the groups with `count` pedestrians in all, and returns `count`.
-  uint32_t fill_groups(uint32_t count, std::vector<OsmCohort>& output) {
-    if (count == 0) return 0;
+  /// Appends the groups with `count` pedestrians in all.
+  void fill_groups(uint32_t count, std::vector<OsmCohort>& output) {
+    if (count == 0) return;
     for (size_t index = 0; const uint32_t share : apportion_count(count, capacities_)) {
       OsmCohort& cohort = cohorts_[index++];
       cohort.spec.count = share;
       if (share > 0) output.push_back(cohort);
     }
-    return count;
   }
 
  private:
@@ -98,31 +79,113 @@ class GroupSet {
   double capacity_ = 0;
 };
 
-/// The cohort for `population` without its count, and its walkable size. It is on the ground if a way there
-/// is near, and otherwise on the floor with the most room.
-std::optional<std::pair<OsmCohort, double>> find_room(const PopulationSite& site,
-                                                      const PopulationArea& population, const Area& area,
-                                                      ImportSummary& summary) {
-  for (const double margin_mm : kSearchMarginsMm) {
-    const Area grown = margin_mm == 0 ? area : buffer_area(area, margin_mm);
-    std::optional<std::pair<OsmCohort, double>> best;
-    const auto try_floor = [&](Floor floor) {
-      Area free_area = subtract_excluded_areas(site, grown, floor);
-      const double size = measure_walkable(site, free_area, floor);
-      if (size >= (best ? best->second : kMinGroupSize))
-        best = {{{.name = {"residents " + population.name}, .area = std::move(free_area)}, floor}, size};
-    };
-    try_floor(population.floor.value_or(0));
-    if (!best && !population.floor) {
-      for (const auto& [floor, walkable] : site.floors) try_floor(floor);
+/// A cohort, with the walkable part of its area.
+struct CohortRoom {
+  OsmCohort cohort;
+  Area walkable;
+  /// In square metres.
+  double size = 0;
+
+  double get_density() const { return cohort.spec.count / size; }
+};
+
+/// Finds the ways on which the people of population areas start.
+class RoomFinder {
+ public:
+  explicit RoomFinder(const PopulationSite& site) : site_(site) {}
+
+  /// The cohort for `population` without its count. Without a `level`, it is on the ground if a way there is
+  /// near, and otherwise on the floor with the most room.
+  std::optional<CohortRoom> find_room(const PopulationArea& population, const Area& area,
+                                      ImportSummary& summary) {
+    Floor floor = population.floor.value_or(0);
+    if (site_.map.moved_floors.contains(floor)) floor = site_.map.moved_floors.at(floor);
+    for (const bool is_other_floor : {false, true}) {
+      if (is_other_floor && population.floor) break;
+      for (const double margin_mm : kSearchMarginsMm) {
+        const Area grown = margin_mm == 0 ? area : buffer_area(area, margin_mm);
+        CohortRoom best;
+        for (const auto& [candidate, walkable] : site_.floors) {
+          if ((candidate != floor) != is_other_floor) continue;
+          if (CohortRoom room = measure_room(grown, candidate); room.size > best.size) best = std::move(room);
+        }
+        if (best.size < kMinGroupSize) continue;
+        if (margin_mm > 0)
+          summary.add_note("assumed: the people of an area without a way start on the nearest ways",
+                           quote_text(population.name));
+        if (is_other_floor) {
+          summary.add_note(
+              "assumed: the people of an area without a way on the ground nearby start on another floor",
+              fmt::format("{} on {}", quote_text(population.name), get_floor_name(best.cohort.floor)));
+        }
+        best.cohort.spec.name.id = "residents " + population.name;
+        return best;
+      }
     }
-    if (!best) continue;
-    if (margin_mm > 0)
-      summary.add_note("assumed: the people of an area without a way start on the nearest ways",
-                       quote_text(population.name));
-    return best;
+    return std::nullopt;
   }
-  return std::nullopt;
+
+ private:
+  struct FloorIndex {
+    TiledArea walkable;
+    /// Where the centre of any body can be.
+    TiledArea clear;
+    TiledArea excluded;
+  };
+
+  CohortRoom measure_room(const Area& area, Floor floor) {
+    if (!indices_.contains(floor)) {
+      const Area& walkable = site_.floors.at(floor);
+      indices_.emplace(
+          floor, FloorIndex{TiledArea(walkable),
+                            TiledArea(walkable, make_default_profile().radius.max * kMillimetresPerMetre),
+                            TiledArea(site_.excluded_areas.contains(floor) ? site_.excluded_areas.at(floor)
+                                                                           : Area())});
+    }
+    const FloorIndex& index = indices_.at(floor);
+    const Box2 box = compute_area_box(area);
+    CohortRoom room = {{{.area = subtract_areas(area, index.excluded.list_polygons(box))}, floor}};
+    room.walkable = intersect_areas(index.walkable.list_polygons(box), room.cohort.spec.area);
+    room.size = std::min(measure_area(room.walkable),
+                         kMaxClearSizeFactor * measure_area(intersect_areas(index.clear.list_polygons(box),
+                                                                            room.cohort.spec.area)));
+    return room;
+  }
+
+  const PopulationSite& site_;
+  std::map<Floor, FloorIndex> indices_;
+};
+
+/// For each of `rooms`, whether its mean density exceeds kMaxGroupDensity, with the people of the others that
+/// share its ways.
+std::vector<bool> find_crowded_rooms(std::span<const CohortRoom> rooms) {
+  std::vector<Box2> boxes;
+  for (const CohortRoom& room : rooms) boxes.push_back(compute_area_box(room.walkable));
+  ThreadPool pool(1);
+  const BoxIndex index(boxes, pool);
+  std::vector<bool> is_crowded;
+  for (size_t i = 0; i < rooms.size(); ++i) {
+    const CohortRoom& room = rooms[i];
+    double min_density = room.get_density();
+    double max_density = min_density;
+    std::vector<const CohortRoom*> neighbors;
+    index.visit_boxes(boxes[i], [&](uint32_t other) {
+      // A room that is crowded by itself is a source, which occupies nothing at the start.
+      if (other == i || rooms[other].cohort.floor != room.cohort.floor ||
+          rooms[other].get_density() > kMaxGroupDensity)
+        return;
+      max_density += neighbors.emplace_back(&rooms[other])->get_density();
+    });
+    for (const CohortRoom* other : neighbors) {
+      if (min_density > kMaxGroupDensity || max_density <= kMaxGroupDensity) break;
+      const double share =
+          measure_area(intersect_areas(room.walkable, other->cohort.spec.area)) / measure_area(room.walkable);
+      min_density += other->get_density() * share;
+      max_density -= other->get_density() * (1 - share);
+    }
+    is_crowded.push_back(min_density > kMaxGroupDensity);
+  }
+  return is_crowded;
 }
 
 }  // namespace
@@ -152,27 +215,41 @@ std::vector<OsmCohort> spread_population(const PopulationSite& site, uint32_t co
   for (const auto& [floor, walkable] : site.floors) {
     // The floors between storeys are the landings of stairs.
     if (floor % kStoreyHeightMm != 0 && site.floors.size() > 1) continue;
-    residents.add_group(floor == 0 ? "residents" : "residents " + get_floor_name(floor),
-                        make_box_area(compute_area_box(walkable)), floor, 1);
+    Area area = make_box_area(compute_area_box(walkable));
+    for (const WalledStadium& stadium : site.stadiums) {
+      if (floor == 0 && stadium.area->capacity) area = subtract_areas(area, stadium.inside);
+    }
+    residents.add_group(floor == 0 ? "residents" : "residents " + get_floor_name(floor), area, floor, 1);
   }
-  if (residents.get_capacity() == 0)
+  if (residents.get_capacity() + spectators.get_capacity() == 0)
     throw InputError(
         "the extract has less than {} m2 of walkable area with a route to an exit, outside the exits",
         kMinGroupSize);
 
   std::vector<OsmCohort> cohorts;
-  uint32_t remaining_count = count;
-  for (GroupSet* venues : {&spectators, &passengers}) {
-    remaining_count -= venues->fill_groups(
-        std::min(static_cast<uint32_t>(venues->get_capacity()), count / kVenueDivisor), cohorts);
+  const uint32_t passenger_count =
+      std::min(static_cast<uint32_t>(passengers.get_capacity()), count / kVenueDivisor);
+  // Those who do not fit on the ways are spectators too.
+  const double excess_count = count - passenger_count - std::floor(residents.get_capacity() * kMaxDensity);
+  const auto spectator_count = static_cast<uint32_t>(
+      std::min(spectators.get_capacity(), std::max<double>(count / kVenueDivisor, excess_count)));
+  const uint32_t resident_count = count - spectator_count - passenger_count;
+  if (resident_count > residents.get_capacity() * kMaxPackingDensity) {
+    throw InputError(
+        "--agents gives {} pedestrians outside stadiums and platforms, but the extract has room for {:.0f}",
+        resident_count, std::floor(residents.get_capacity() * kMaxPackingDensity));
   }
-  residents.fill_groups(remaining_count, cohorts);
+  spectators.fill_groups(spectator_count, cohorts);
+  passengers.fill_groups(passenger_count, cohorts);
+  residents.fill_groups(resident_count, cohorts);
   return cohorts;
 }
 
 std::vector<OsmCohort> place_population(const PopulationSite& site, std::span<const PopulationArea> areas,
                                         ImportSummary& summary) {
-  std::vector<OsmCohort> cohorts;
+  RoomFinder finder(site);
+  std::vector<CohortRoom> rooms;
+  std::vector<std::string_view> names;
   // Rounding the running total keeps the sum of fractional counts, as population grids have them.
   double total = 0;
   for (const PopulationArea& population : areas) {
@@ -180,12 +257,14 @@ std::vector<OsmCohort> place_population(const PopulationSite& site, std::span<co
     Area area = population.area;
     double count = population.count;
     if (!site.map.bounds.empty() && !area.empty()) {
-      area = intersect_areas(area, {{site.map.bounds}});
-      count *= measure_area(area) / measure_area(population.area);
+      area = intersect_areas(area, site.map.bounds);
+      count *= population.area_share * measure_area(area) / measure_area(population.area);
     }
-    auto room = area.empty() ? std::nullopt : find_room(site, population, area, summary);
+    auto room = area.empty() ? std::nullopt : finder.find_room(population, area, summary);
     if (!room) {
-      summary.add_note("left out: population areas outside the extract or far from its ways",
+      summary.add_note(population.floor && !area.empty()
+                           ? "left out: population areas far from any way on their 'level'"
+                           : "left out: population areas outside the extract or far from its ways",
                        fmt::format("{} with {} people", quote_text(population.name), population.count));
       continue;
     }
@@ -194,17 +273,23 @@ std::vector<OsmCohort> place_population(const PopulationSite& site, std::span<co
           "changed: head counts to the share of their area that is inside the file's bounds",
           fmt::format("{} from {} to {:.0f}", quote_text(population.name), population.count, count));
     }
-    auto& [cohort, size] = *room;
-    cohort.spec.count = std::llround(total + count) - std::llround(total);
+    room->cohort.spec.count = std::llround(total + count) - std::llround(total);
     total += count;
-    if (cohort.spec.count > size * kMaxGroupDensity) {
+    if (room->cohort.spec.count == 0) continue;
+    rooms.push_back(std::move(*room));
+    names.push_back(population.name);
+  }
+  const std::vector<bool> is_crowded = find_crowded_rooms(rooms);
+  std::vector<OsmCohort> cohorts;
+  for (size_t i = 0; i < rooms.size(); ++i) {
+    CohortSpec& spec = cohorts.emplace_back(std::move(rooms[i].cohort)).spec;
+    if (is_crowded[i]) {
       summary.add_note("assumed: people who do not fit on the ways of their area come out as room frees up",
-                       quote_text(population.name));
-      cohort.spec.end = static_cast<Tick>(kResidentDelay.max * kTicksPerSecond);
+                       quote_text(names[i]));
+      spec.end = static_cast<Tick>(kResidentDelay.max * kTicksPerSecond);
     } else {
-      cohort.spec.start_delay = kResidentDelay;
+      spec.start_delay = kResidentDelay;
     }
-    if (cohort.spec.count > 0) cohorts.push_back(std::move(cohort));
   }
   if (cohorts.empty())
     throw InputError(

@@ -12,6 +12,9 @@ struct OsmCohort {
   Floor floor = 0;
 };
 
+/// The limit for an even population, in persons per square metre of walkable area.
+inline constexpr double kMaxDensity = 3;
+
 /// Where pedestrians can start.
 struct PopulationSite {
   const OsmMap& map;
@@ -21,7 +24,8 @@ struct PopulationSite {
   std::span<const WalledStadium> stadiums;
 };
 
-/// Spreads `count` pedestrians over the stadiums, the railway platforms and all walkable area.
+/// Spreads `count` pedestrians over the stadiums, the railway platforms and all walkable area. Throws
+/// InputError when they do not fit.
 std::vector<OsmCohort> spread_population(const PopulationSite& site, uint32_t count, ImportSummary& summary);
 
 /// Puts the head count of each of `areas` on the ways in it. Throws InputError when none has any.

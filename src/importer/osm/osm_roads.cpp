@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <unordered_set>
 
+#include "compiler/road_compiler.h"
+#include "compiler/road_endpoints.h"
 #include "importer/planar.h"
 #include "spatial/plane_geometry.h"
 
@@ -13,6 +16,7 @@ namespace {
 /// A road ends this far from a barrier, so that a car can turn without reaching the other side.
 constexpr double kBarrierGapMm = 6000;
 constexpr double kStubLengthMm = 1000;
+constexpr double kStubLengthFactor = 0.8;
 /// The IDs of the points at which roads are cut count up from here.
 constexpr int64_t kFirstCutId = int64_t{1} << 62;
 
@@ -115,6 +119,7 @@ std::vector<OsmWay> list_roads(const OsmMap& map, ImportSummary& summary) {
 
   const std::unordered_map<int64_t, Floor> unjoined_nodes = find_unjoined_nodes(open_roads);
   std::vector<OsmWay> roads;
+  std::set<Point2> stub_ends;
   for (const OsmWay& road : open_roads) {
     const auto needs_stub = [&](int64_t id) {
       return unjoined_nodes.contains(id) && unjoined_nodes.at(id) != road.properties.floors.min;
@@ -128,6 +133,11 @@ std::vector<OsmWay> list_roads(const OsmMap& map, ImportSummary& summary) {
         const int64_t id = end == 0 ? roads[index].node_ids.front() : roads[index].node_ids.back();
         if (!needs_stub(id)) continue;
         OsmWay stub = shorten_road(roads[index], end, kStubLengthMm, next_id++);
+        // Stubs on a segment that is mapped twice differ in length, so that each has a dead end.
+        std::vector<Point2>& points = roads[index].points;
+        for (Point2& tip = end == 0 ? points.front() : points.back();
+             !stub_ends.insert(tip).second && compute_distance(tip, stub.points[end]) > kStubLengthMm / 100;)
+          stub.points[1 - end] = tip = interpolate_point(stub.points[end], tip, kStubLengthFactor);
         stub.properties.floors.min = unjoined_nodes.at(id);
         if (stub.points[0] != stub.points[1]) roads.push_back(std::move(stub));
       }
@@ -176,6 +186,33 @@ std::vector<VehicleFlowSpec> plan_vehicle_flows(std::span<const OsmWay> roads,
     flows.push_back({.count = count, .from = origin, .end = kDepartureEnd});
   }
   return flows;
+}
+
+void assign_vehicle_routes(Scenario& scenario, std::span<const ExitSite> exits) {
+  if (scenario.vehicles.empty()) return;
+  const std::vector<bool> is_on_road = find_road_exits(scenario);
+  std::vector<uint32_t> road_exits;
+  for (uint32_t exit = 0; exit < exits.size(); ++exit) {
+    if (is_on_road[exit] && !exits[exit].road_node_ids.empty()) road_exits.push_back(exit);
+  }
+  if (road_exits.empty()) return scenario.vehicles.clear();
+  uint32_t vehicle_count = 0;
+  for (VehicleFlowSpec& flow : scenario.vehicles) {
+    vehicle_count += flow.count;
+    if (std::ssize(road_exits) < std::ranges::count(is_on_road, true)) flow.exits = road_exits;
+  }
+  // The origins are part of the compiler's road graph, so it is checked again after each removal.
+  ThreadPool pool(get_core_count());
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    const std::vector<bool> has_route = find_flows_with_route(scenario, pool);
+    for (size_t index = 0; VehicleFlowSpec & flow : std::exchange(scenario.vehicles, {})) {
+      has_changed |= !has_route[index];
+      if (has_route[index++]) scenario.vehicles.push_back(std::move(flow));
+    }
+  }
+  for (size_t index = 0; const uint32_t count :
+                         apportion_count(vehicle_count, std::vector<double>(scenario.vehicles.size(), 1)))
+    scenario.vehicles[index++].count = count;
 }
 
 }  // namespace throng

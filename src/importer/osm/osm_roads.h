@@ -16,4 +16,8 @@ RoadSpec make_road_spec(const OsmWay& road);
 std::vector<VehicleFlowSpec> plan_vehicle_flows(std::span<const OsmWay> roads,
                                                 std::span<const ExitSite> exits, uint32_t vehicle_count);
 
+/// Keeps the vehicle flows of `scenario` out of the exits for pedestrians that lie on a road, and moves the
+/// vehicles of flows for which the compiler finds no route to the others. `exits` are those of `scenario`.
+void assign_vehicle_routes(Scenario& scenario, std::span<const ExitSite> exits);
+
 }  // namespace throng

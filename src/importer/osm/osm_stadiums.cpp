@@ -63,9 +63,16 @@ class StadiumBuilder {
 
   void build_stadium(ImportSummary& summary) {
     const std::string name = quote_text(stadium_.area->name);
+    std::vector<Point2> closed_entrances;
     for (const auto& [id, point] : stadium_.area->nodes) {
       const NodeProperties node = map_.get_node_properties(id);
-      if (!node.is_entrance || node.blocks_pedestrians) continue;
+      if (!node.is_entrance) continue;
+      if (node.blocks_pedestrians) {
+        summary.add_note("left out: a stadium's entrances that are locked or private",
+                         fmt::format("node {}", id));
+        closed_entrances.push_back(point);
+        continue;
+      }
       if (!node.opening_width_m)
         summary.add_note(fmt::format("assumed: {} m for a stadium's entrance without 'width'", kGateWidthM),
                          fmt::format("node {}", id));
@@ -73,7 +80,12 @@ class StadiumBuilder {
         summary.add_note("left out: a stadium's entrances that overlap another or have no way nearby",
                          fmt::format("node {}", id));
     }
-    if (const size_t mapped_count = stadium_.gates.size(); mapped_count < kMinMappedGateCount) {
+    if (const size_t mapped_count = stadium_.gates.size();
+        mapped_count + closed_entrances.size() < kMinMappedGateCount) {
+      // No assumed gate replaces a closed entrance.
+      for (const Point2& point : closed_entrances)
+        append_area(approaches_,
+                    make_box_area(Box2{point, point}.get_grown(kGateWidthM * kMillimetresPerMetre)));
       add_assumed_gates();
       summary.add_note(
           fmt::format("assumed: gates of {} m for a stadium whose entrances are not mapped", kGateWidthM),

@@ -108,7 +108,7 @@ std::optional<WayProperties> parse_way_tags(const TagReader& tags) {
   } else if (way.is_walkable) {
     parse_path_tags(tags, *highway, way);
   }
-  if (!way.is_walkable && !way.road) return std::nullopt;
+  if (!way.is_walkable && !way.road) return way;
   if (tags.is_set("oneway:foot") || (tags.is_set("oneway") && !tags.is_set("conveying") &&
                                      tags.has_value("highway", {"footway", "steps", "corridor"})))
     tags.add_note("ignored: one-way rules for pedestrians");
@@ -147,6 +147,7 @@ NodeProperties parse_node_tags(const TagReader& tags) {
   // Fire exits are closed to the public until there is an evacuation.
   if (!is_locked && (tags.has_value("entrance", {"emergency"}) || tags.has_value("exit", {"emergency"})))
     node.blocks_pedestrians = false;
+  node.is_opening = !node.blocks_pedestrians && !tags.has_value("barrier", {"kerb"});
   node.opening_width_m = tags.read_width({"maxwidth:physical", "width"});
   if (is_boom && node.opening_width_m) {
     tags.add_note("ignored: the widths of bollards and booms, which pedestrians pass on either side");

@@ -4,7 +4,7 @@
 
 namespace throng {
 
-/// Absent for a way on which nobody walks or drives.
+/// Absent for an unsupported value of `highway`.
 std::optional<WayProperties> parse_way_tags(const TagReader& tags);
 
 NodeProperties parse_node_tags(const TagReader& tags);

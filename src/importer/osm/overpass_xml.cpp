@@ -3,7 +3,6 @@
 #include <expat.h>
 
 #include <memory>
-#include <osmium/io/bzip2_compression.hpp>
 #include <osmium/io/gzip_compression.hpp>
 
 #include "base/error.h"
@@ -48,9 +47,20 @@ class XmlScanner {
   std::string output;
 
  private:
+  /// Editors mark a deleted object with action="delete", which libosmium ignores.
+  static bool has_delete_action(const char** attributes) {
+    for (; *attributes != nullptr; attributes += 2) {
+      if (std::string_view(attributes[0]) == "action") return std::string_view(attributes[1]) == "delete";
+    }
+    return false;
+  }
+
   static std::string format_start_tag(std::string_view name, const char** attributes) {
     std::string text = fmt::format("<{}", name);
+    const bool is_deleted = has_delete_action(attributes);
+    if (is_deleted) text += R"( visible="false")";
     for (; *attributes != nullptr; attributes += 2) {
+      if (is_deleted && std::string_view(attributes[0]) == "visible") continue;
       text += fmt::format(" {}=\"", attributes[0]);
       for (const char character : std::string_view(attributes[1])) {
         text += character == '<' || character == '&' || character == '"'
@@ -64,7 +74,8 @@ class XmlScanner {
 
   void start_element(std::string_view name, const char** attributes) {
     is_in_remark_ = name == "remark";
-    has_refused_elements |= name == "center" || (is_in_member_ && name == "nd");
+    has_refused_elements |=
+        name == "center" || (is_in_member_ && name == "nd") || has_delete_action(attributes);
     if (name == "member") is_in_member_ = true;
     if (!is_rewriting_ || name == "center") return;
     (is_in_member_ && name == "nd" ? member_nodes_ : output) += format_start_tag(name, attributes);

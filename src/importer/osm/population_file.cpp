@@ -5,6 +5,7 @@
 #include <cmath>
 #include <set>
 
+#include "importer/osm/geographic_rings.h"
 #include "scenario/geometry_formats.h"
 #include "scenario/geometry_text.h"
 #include "scenario/input_file.h"
@@ -17,6 +18,8 @@ namespace {
 constexpr std::string_view kCountNames[] = {"population", "pop",        "count",     "people",     "persons",
                                             "headcount",  "head_count", "residents", "inhabitants"};
 constexpr std::string_view kLabelNames[] = {"name", "id", "geoid", "fid", "level"};
+/// Areas are cut off about 100 km from the map's centre, which is beyond any of its ways.
+constexpr double kMaxLatitudeOffset = 0.9;
 
 void append_features(const YamlNode& node, std::vector<const YamlNode*>& features) {
   const YamlNode* list = node.kind == YamlNode::Kind::kSequence ? &node : node.find_value("features");
@@ -58,28 +61,68 @@ std::string choose_property(std::span<const YamlNode* const> features, const std
                   fmt::join(numeric_names, ", "));
 }
 
-Area read_feature_area(const YamlNode& feature, const CoordinateConverter& converter) {
+VectorRing read_ring(const YamlNode& feature, const PointList& points) {
+  VectorRing ring;
+  for (const ScenarioPoint& point : points) {
+    if (std::abs(point.x) > 360 || std::abs(point.y) > 90) {
+      throw LineError(feature.line,
+                      "({}, {}) is not in degrees; convert the file with 'ogr2ogr -t_srs EPSG:4326'", point.x,
+                      point.y);
+    }
+    ring.push_back({point.x, point.y});
+  }
+  return ring;
+}
+
+/// `ring`, in degrees, without its parts far from the origin of `frame`.
+VectorRing clip_to_frame(VectorRing ring, const CoordinateFrame& frame) {
+  if (ring.empty()) return ring;
+  const auto [west, east] = std::ranges::minmax(ring, {}, &Vector2::x);
+  // Longitudes may run from 0 to 360.
+  const Vector2 center = {
+      frame.origin_longitude + 360 * std::round(((west.x + east.x) / 2 - frame.origin_longitude) / 360),
+      frame.origin_latitude};
+  const Vector2 reach = {kMaxLatitudeOffset / make_direction(center.y / 360).x, kMaxLatitudeOffset};
+  for (const Vector2& normal : {Vector2{1, 0}, Vector2{-1, 0}, Vector2{0, 1}, Vector2{0, -1}})
+    ring = clip_ring(ring, normal, center.dot(normal) + std::abs(reach.dot(normal)));
+  return ring;
+}
+
+/// Sets `area` and `area_share` of `population`.
+void read_feature_area(const YamlNode& feature, const CoordinateFrame& frame,
+                       const CoordinateConverter& converter, PopulationArea& population) {
   const RawGeometry geometry = parse_geojson(feature);
   if (geometry.polygons.empty()) throw LineError(feature.line, "expected a feature with polygons");
   Area polygons;
+  double size = 0;
+  double clipped_size = 0;
   for (const std::vector<PointList>& rings : geometry.polygons) {
     Polygon& polygon = polygons.emplace_back();
-    for (const PointList& ring : rings) {
-      std::vector<Point2>& points = &ring == rings.data() ? polygon.shell : polygon.holes.emplace_back();
-      for (const ScenarioPoint& point : ring) {
-        if (std::abs(point.x) > 360 || std::abs(point.y) > 90) {
-          throw LineError(feature.line,
-                          "({}, {}) is not in degrees; convert the file with 'ogr2ogr -t_srs EPSG:4326'",
-                          point.x, point.y);
-        }
-        const std::optional<Point2> converted = converter.convert_to_world(point);
-        if (!converted || std::max(std::abs(converted->x), std::abs(converted->y)) > kMaxOriginDistanceMm)
-          return {};
-        points.push_back(*converted);
-      }
+    for (const PointList& points : rings) {
+      const bool is_shell = &points == rings.data();
+      const VectorRing ring = read_ring(feature, points);
+      const VectorRing clipped = clip_to_frame(ring, frame);
+      size += (is_shell ? 1 : -1) * measure_spherical_ring(ring);
+      clipped_size += (is_shell ? 1 : -1) * measure_spherical_ring(clipped);
+      (is_shell ? polygon.shell : polygon.holes.emplace_back()) =
+          project_ring(clipped, converter).value_or(std::vector<Point2>());
     }
   }
-  return unite_polygons(polygons);
+  population.area = unite_polygons(polygons);
+  if (clipped_size >= 0 && clipped_size < size) population.area_share = clipped_size / size;
+}
+
+/// From a value of OpenStreetMap's `level`, or the ID of an imported level, such as "level-minus-1".
+std::optional<Floor> parse_floor(std::string_view text) {
+  std::string number = convert_to_lower_case(text);
+  if (number == "ground") return 0;
+  for (const auto& [prefix, sign] :
+       {std::pair<std::string_view, const char*>("level-minus-", "-"), {"level-", ""}}) {
+    if (number.starts_with(prefix)) number.replace(0, prefix.size(), sign);
+  }
+  const std::optional<double> level = try_parse_number(number);
+  return level && std::abs(*level) < kElevationRange.max ? std::optional(convert_level_to_floor(*level))
+                                                         : std::nullopt;
 }
 
 std::vector<PopulationArea> parse_population(const YamlNode& root, const std::string& requested_property,
@@ -105,10 +148,14 @@ std::vector<PopulationArea> parse_population(const YamlNode& root, const std::st
     }
     area.count = parse_number(*properties[property], {0, kMaxScenarioAgentCount, " persons"});
     if (properties.contains("level")) {
-      const std::optional<double> level = try_parse_number(properties["level"]->text);
-      if (level && std::abs(*level) < kElevationRange.max) area.floor = convert_level_to_floor(*level);
+      area.floor = parse_floor(properties["level"]->text);
+      if (!area.floor) {
+        summary.add_note(
+            "ignored: values of a population area's 'level' that name no floor",
+            fmt::format("{} in {}", quote_text(properties["level"]->text), quote_text(area.name)));
+      }
     }
-    area.area = read_feature_area(*feature, converter);
+    read_feature_area(*feature, frame, converter, area);
     areas.push_back(std::move(area));
   }
   return areas;

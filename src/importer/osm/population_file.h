@@ -8,8 +8,10 @@ namespace throng {
 struct PopulationArea {
   /// From its properties, or else its number in the file.
   std::string name;
-  /// Empty when it lies far from the map.
+  /// Without the parts that lie far from the map.
   Area area;
+  /// The share of the feature's size that `area` has.
+  double area_share = 1;
   double count = 0;
   /// From the property `level`.
   std::optional<Floor> floor;

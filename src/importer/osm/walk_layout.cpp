@@ -24,8 +24,7 @@ constexpr double kMinFlightLengthM = 1;
 constexpr double kRampDistanceWeight = 0.3;
 constexpr double kBarrierThicknessM = 0.3;
 constexpr double kMaxBarrierShiftM = 30;
-/// The joint at a dead end or an area reaches this far beyond it at most.
-constexpr double kMaxCapLengthM = 2;
+constexpr double kFenceGateWidthM = 1.5;
 
 /// The searches for a connector's stretch, from the best to the last resort, with the least length of each.
 struct StretchSearch {
@@ -93,6 +92,7 @@ class LayoutBuilder {
     for (const uint32_t edge : order) add_floor_changes(edge);
     for (const uint32_t edge : order) add_strips(edge);
     for (const WalkNode& node : network_.nodes) add_joint(node);
+    add_fence_gates();
     return std::move(layout_);
   }
 
@@ -229,11 +229,12 @@ class LayoutBuilder {
 
   void add_barrier(const WalkNode& node) {
     const NodeProperties properties = map_.get_node_properties(node.id);
-    if (!properties.blocks_pedestrians && !properties.opening_width_m) return;
+    const bool is_closed = properties.blocks_pedestrians || node.is_closed_end;
+    if (!is_closed && !properties.opening_width_m) return;
     const std::string name = fmt::format("node {}", node.id);
     if (properties.blocks_pedestrians)
       summary_.add_note("assumed: locked or private barriers stay closed to pedestrians", name);
-    const double opening_m = properties.blocks_pedestrians ? 0 : *properties.opening_width_m;
+    const double opening_m = is_closed ? 0 : *properties.opening_width_m;
     // A barrier between two edges is on one of them; a barrier in a junction is on each.
     const size_t group_size = node.ends.size() == 2 ? 2 : 1;
     for (size_t first = 0; first < node.ends.size(); first += group_size) {
@@ -248,9 +249,10 @@ class LayoutBuilder {
       const auto& [end, stretch] = *barrier;
       const double reach_m = network_.edges[end.edge].width_m / 2 + kSideWallM;
       if (opening_m >= network_.edges[end.edge].width_m) continue;
-      Area& cuts = layout_.floors[node.floor].cuts;
-      cuts.push_back(make_rectangle(stretch, reach_m, opening_m > 0 ? opening_m / 2 : -reach_m));
+      Area cuts = {make_rectangle(stretch, reach_m, opening_m > 0 ? opening_m / 2 : -reach_m)};
       if (opening_m > 0) cuts.push_back(make_rectangle(stretch, -opening_m / 2, -reach_m));
+      append_area(layout_.floors[node.floor].cuts, cuts);
+      append_area(layout_.floors[node.floor].barriers, cuts);
       finder_.add_obstacle(stretch, node.floor);
       if (end.end == 0) states_[end.edge].start_m = stretch.end_m;
       if (end.end == 1) states_[end.edge].end_m = stretch.start_m;
@@ -398,7 +400,8 @@ class LayoutBuilder {
           (convert_to_vector(edge.points[end == 0 ? 1 : edge.points.size() - 2]) - center).get_unit();
       const double half_width_m = edge.width_m / 2;
       for (const double side_m : {-half_width_m, half_width_m}) corners.push_back(axis.get_left() * side_m);
-      if ((node.ends.size() > 1 && !node.is_on_area) || map_.get_node_properties(node.id).is_elevator)
+      if ((node.ends.size() > 1 && !node.is_on_area) || node.is_closed_end ||
+          map_.get_node_properties(node.id).is_elevator)
         continue;
       const double depth_m = std::min(half_width_m, kMaxCapLengthM);
       strips.push_back({round_to_millimetres(
@@ -410,6 +413,34 @@ class LayoutBuilder {
     });
     for (Vector2& corner : corners) corner = corner + center;
     if (node.ends.size() > 1) strips.push_back({round_to_millimetres(corners)});
+  }
+
+  /// Opens the fences at those of their gates through which no way is mapped.
+  void add_fence_gates() {
+    std::set<int64_t> way_node_ids;
+    for (const std::vector<OsmWay>* ways : {&map_.ways, &map_.closed_ways}) {
+      for (const OsmWay& way : *ways)
+        std::ranges::copy_if(way.node_ids, std::inserter(way_node_ids, way_node_ids.end()),
+                             [&](int64_t id) { return map_.get_node_properties(id).is_opening; });
+    }
+    for (const OsmFence& fence : map_.fences) {
+      const std::vector<double> distances = measure_line(fence.points);
+      for (size_t i = 0; i < fence.points.size(); ++i) {
+        const NodeProperties gate = map_.get_node_properties(fence.node_ids[i]);
+        if (!gate.is_opening || way_node_ids.contains(fence.node_ids[i])) continue;
+        if (!gate.opening_width_m && map_.is_in_area(fence.points[i], fence.floor)) {
+          summary_.add_note(
+              fmt::format("assumed: {} m for a gate in a fence without 'width'", kFenceGateWidthM),
+              fmt::format("node {}", fence.node_ids[i]));
+        }
+        const double half_width_m = gate.opening_width_m.value_or(kFenceGateWidthM) / 2;
+        const std::vector<Point2> line =
+            extract_line(fence.points, distances[i] - half_width_m, distances[i] + half_width_m);
+        if (line.size() > 1)
+          append_area(layout_.floors[fence.floor].fence_gaps,
+                      buffer_line(line, kBarrierThicknessM * kMillimetresPerMetre, false));
+      }
+    }
   }
 
   const OsmMap& map_;

@@ -15,10 +15,12 @@ inline constexpr Floor kMinHeadroomMm = 2000;
 struct FloorPieces {
   /// The ways, and their joints.
   Area strips;
-  /// Those parts of `strips` that pass through fences.
+  /// The gates of fences, and those parts of `strips` that pass through fences.
   Area fence_gaps;
   /// Connectors, barriers and walls.
   Area cuts;
+  /// Those of `cuts` that close or narrow a way.
+  Area barriers;
   /// In front of connectors; walkable whatever `cuts` covers.
   Area landings;
 };

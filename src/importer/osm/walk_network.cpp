@@ -8,16 +8,20 @@
 
 #include "compiler/disjoint_sets.h"
 #include "importer/planar.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {
 
 /// Untagged ways of at most this length in all lie on the level of the ways and areas that they join.
 constexpr double kMaxInheritingLengthM = 50;
+/// Closed ways are followed this far from a node.
+constexpr double kMaxClosedLinkLengthM = 30;
 
 /// The walkable ways at one map node.
 struct NodeUse {
   int way_count = 0;
+  double max_width_m = 0;
   /// The floors of the level ways; of those with `level`; and of those that pass through it with `level`.
   std::set<Floor> floors;
   std::set<Floor> levels;
@@ -51,6 +55,7 @@ class NetworkBuilder {
     infer_floors(floors);
     for (size_t i = 0; i < floors.size(); ++i) network_.nodes[i].floor = floors[i].value_or(0);
     separate_flights();
+    mark_closed_ends();
     return std::move(network_);
   }
 
@@ -59,6 +64,7 @@ class NetworkBuilder {
     const FloorRange& floors = way.properties.floors;
     NodeUse& use = uses_[way.node_ids[index]];
     ++use.way_count;
+    use.max_width_m = std::max(use.max_width_m, way.properties.width_m);
     if (floors.min != floors.max) ++use.flight_count;
     if (!is_level(way.properties)) return;
     use.floors.insert(floors.min);
@@ -248,6 +254,60 @@ class NetworkBuilder {
       if (way.kind == WayProperties::Kind::kSteps && way.floors.source == FloorRange::Source::kLayer &&
           floor == network_.nodes[edge.nodes[1]].floor && floor != way.floors.min) {
         edge.floor = way.floors.min;
+      }
+    }
+  }
+
+  /// By node ID: the closed ways at the node, each with the index of a neighbouring point.
+  using ClosedLinks = std::unordered_map<int64_t, std::vector<std::pair<const OsmWay*, size_t>>>;
+
+  /// A node of a way or an area that the joint at `start` would reach, and to which closed ways lead from
+  /// there.
+  std::optional<int64_t> find_closed_neighbor(int64_t start_id, const Point2& start,
+                                              const ClosedLinks& links) const {
+    std::set<int64_t> visited_ids = {start_id};
+    for (std::vector<int64_t> pending = {start_id}; !pending.empty();) {
+      const int64_t id = pending.back();
+      pending.pop_back();
+      for (const auto& [way, index] : links.at(id)) {
+        const int64_t other_id = way->node_ids[index];
+        const double distance_m = compute_distance(start, way->points[index]) / kMillimetresPerMetre;
+        if (distance_m > kMaxClosedLinkLengthM || !visited_ids.insert(other_id).second) continue;
+        const auto use = uses_.find(other_id);
+        if (use == uses_.end() && !node_areas_.contains(other_id)) {
+          pending.push_back(other_id);
+        } else if (distance_m <= std::min(uses_.at(start_id).max_width_m / 2, kMaxCapLengthM) +
+                                     kMinPassageWidthM +
+                                     (use == uses_.end() ? 0 : use->second.max_width_m / 2)) {
+          return other_id;
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
+  void mark_closed_ends() {
+    ClosedLinks links;
+    for (const OsmWay& way : map_.closed_ways) {
+      for (size_t i = 1; i < way.points.size(); ++i) {
+        links[way.node_ids[i - 1]].emplace_back(&way, i);
+        links[way.node_ids[i]].emplace_back(&way, i - 1);
+      }
+    }
+    std::set<int64_t> closed_end_ids;
+    for (WalkNode& node : network_.nodes) {
+      node.is_closed_end = node.ends.size() == 1 && !node.is_on_area && links.contains(node.id) &&
+                           find_closed_neighbor(node.id, node.point, links);
+      if (node.is_closed_end) closed_end_ids.insert(node.id);
+    }
+    for (const OsmWay& way : map_.closed_ways) {
+      for (size_t i = 0; i < way.points.size(); ++i) {
+        const int64_t id = way.node_ids[i];
+        if (!uses_.contains(id) || closed_end_ids.contains(id)) continue;
+        const std::optional<int64_t> other_id = find_closed_neighbor(id, way.points[i], links);
+        if (other_id && !closed_end_ids.contains(*other_id))
+          summary_.add_note("ignored: closed ways where they can be passed on an overlapping way",
+                            describe_way(way));
       }
     }
   }

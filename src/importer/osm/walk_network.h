@@ -4,6 +4,9 @@
 
 namespace throng {
 
+/// The joint at a dead end or an area reaches this far beyond it at most.
+inline constexpr double kMaxCapLengthM = 2;
+
 struct WalkEdgeEnd {
   uint32_t edge = 0;
   /// 0 for the edge's first point, 1 for its last.
@@ -18,6 +21,8 @@ struct WalkNode {
   /// Whether it is a vertex of a square, corridor or platform, which then fixes its floor.
   bool is_on_area = false;
   std::vector<WalkEdgeEnd> ends;
+  /// A dead end from which a closed way leads to a way or an area so near that they would merge.
+  bool is_closed_end = false;
 };
 
 /// The part of a walkable way between two nodes.

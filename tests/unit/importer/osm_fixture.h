@@ -50,6 +50,23 @@ inline std::string format_way(int id, std::initializer_list<int> nodes, std::str
   return text + format_tags(tags) + "</way>";
 }
 
+inline std::string format_bounds(double x0, double y0, double x1, double y1) {
+  const ScenarioPoint min = convert_to_degrees(x0, y0);
+  const ScenarioPoint max = convert_to_degrees(x1, y1);
+  return fmt::format(R"(<bounds minlon="{:.7f}" minlat="{:.7f}" maxlon="{:.7f}" maxlat="{:.7f}"/>)", min.x,
+                     min.y, max.x, max.y);
+}
+
+/// A line of GeoJSONL with a rectangle.
+inline std::string format_feature(double x0, double y0, double x1, double y1, const std::string& properties) {
+  const ScenarioPoint min = convert_to_degrees(x0, y0);
+  const ScenarioPoint max = convert_to_degrees(x1, y1);
+  return fmt::format(
+      R"({{"type": "Feature", "properties": {{{0}}}, "geometry": {{"type": "Polygon", "coordinates": [[[{1}, {2}], [{3}, {2}], [{3}, {4}], [{1}, {4}]]]}}}})"
+      "\n",
+      properties, min.x, min.y, max.x, max.y);
+}
+
 template <typename Spec>
 std::vector<std::string> list_ids(const std::vector<Spec>& specs) {
   std::vector<std::string> ids;

@@ -117,12 +117,9 @@ TEST_F(OsmImportTest, InteriorDeadEndIsNoExit) {
 }
 
 TEST_F(OsmImportTest, WaysEndInExitsOnTheDeclaredBounds) {
-  const ScenarioPoint min = convert_to_degrees(-100, -100);
-  const ScenarioPoint max = convert_to_degrees(100, 100);
-  const Scenario scenario = import_objects(
-      fmt::format(R"(<bounds minlon="{:.7f}" minlat="{:.7f}" maxlon="{:.7f}" maxlat="{:.7f}"/>)", min.x,
-                  min.y, max.x, max.y) +
-      format_crossing("") + format_node(7, 98, -40) + format_way(5, {4, 7}, "highway=residential"));
+  const Scenario scenario =
+      import_objects(format_bounds(-100, -100, 100, 100) + format_crossing("") + format_node(7, 98, -40) +
+                     format_way(5, {4, 7}, "highway=residential"));
   ASSERT_EQ(scenario.exits.size(), 4);
   for (const AreaSpec& exit : scenario.exits)
     EXPECT_NEAR(compute_distance(find_interior_point(exit.area), convert_to_world(scenario, 0, 0)), 100'000,
@@ -243,15 +240,6 @@ TEST_F(OsmImportTest, StadiumIsLeftOnlyThroughItsGates) {
   for (const DoorSpec& gate : scenario.doors)
     open_area = subtract_areas(open_area, buffer_line(gate.line, 10, false));
   EXPECT_EQ(open_area.size(), 2);
-}
-
-std::string format_feature(double x0, double y0, double x1, double y1, const std::string& properties) {
-  const ScenarioPoint min = convert_to_degrees(x0, y0);
-  const ScenarioPoint max = convert_to_degrees(x1, y1);
-  return fmt::format(
-      R"({{"type": "Feature", "properties": {{{0}}}, "geometry": {{"type": "Polygon", "coordinates": [[[{1}, {2}], [{3}, {2}], [{3}, {4}], [{1}, {4}]]]}}}})"
-      "\n",
-      properties, min.x, min.y, max.x, max.y);
 }
 
 TEST_F(OsmImportTest, PopulationFilePlacesEveryHeadCount) {

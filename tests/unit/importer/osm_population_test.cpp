@@ -1,0 +1,83 @@
+#include "osm_fixture.h"
+#include "support/evacuation.h"
+
+namespace throng {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class OsmPopulationTest : public OsmImportTest {
+ protected:
+  /// A street of 10 m width along the x axis, and steps from it to a tunnel that runs north.
+  Scenario import_population(const std::string& features) {
+    return import_objects(format_bounds(-200, -200, 200, 500) +
+                              format_nodes(1, {{-250, 0}, {0, 0}, {250, 0}, {0, 15}, {0, 450}}) +
+                              format_way(1, {1, 2, 3}, "highway=residential") +
+                              format_way(2, {2, 4}, "highway=steps") +
+                              format_way(3, {4, 5}, "highway=footway#level=-1"),
+                          {.population_path = write_file("census.geojsonl", features)});
+  }
+
+  std::string find_start_level(const std::string& feature) {
+    const Scenario scenario = import_population(feature);
+    return scenario.levels[scenario.groups.at(0).level].name.id;
+  }
+};
+
+TEST_F(OsmPopulationTest, AreaOfAnySizeKeepsItsShare) {
+  // One person for 1,000 m2, of which 200 x 700 m lie in the bounds.
+  for (const double width_m : {50e3, 130e3, 900e3}) {
+    const Scenario scenario = import_population(
+        format_feature(-width_m, -5000, 0, 5000, fmt::format(R"("pop": {})", width_m * 10)));
+    EXPECT_NEAR(scenario.groups.at(0).count, 140, 1) << width_m;
+  }
+}
+
+TEST_F(OsmPopulationTest, LevelIsANumberOrTheIdOfALevel) {
+  const auto format_area = [](const char* level) {
+    return format_feature(-30, -10, 30, 100, fmt::format(R"("name": "Mall", "pop": 9, "level": {})", level));
+  };
+  EXPECT_EQ(find_start_level(format_area("-1")), "level-minus-1");
+  EXPECT_EQ(find_start_level(format_area(R"("level-minus-1")")), "level-minus-1");
+  EXPECT_EQ(find_start_level(format_area(R"("basement")")), "ground");
+  EXPECT_THAT(summary_, HasSubstr("name no floor: 'basement' in 'Mall'"));
+}
+
+TEST_F(OsmPopulationTest, AreaAboveATunnelStartsOnTheGroundIfThatIsNear) {
+  EXPECT_EQ(find_start_level(format_feature(-30, 25, 30, 100, R"("pop": 9)")), "ground");
+  EXPECT_EQ(find_start_level(format_feature(-30, 350, 30, 400, R"("name": "Hill", "pop": 9)")),
+            "level-minus-1");
+  EXPECT_THAT(summary_, HasSubstr("start on another floor: 'Hill' on level minus 1"));
+}
+
+TEST_F(OsmPopulationTest, AreasThatShareAWayCompile) {
+  std::string features =
+      format_feature(100, -5, 110, 5, R"("pop": 190)") + format_feature(110, -5, 120, 5, R"("pop": 190)");
+  for (int index = 0; index < 30; ++index)
+    features += format_feature(-100, 10 + 0.1 * index, -90, 15, R"("pop": 900)");
+  const Scenario scenario = import_population(features);
+  // The two that are merely adjacent remain groups.
+  EXPECT_EQ(scenario.groups.size(), 2);
+  EXPECT_EQ(scenario.sources.size(), 30);
+  EXPECT_NO_THROW(compile_test_world(scenario));
+}
+
+TEST_F(OsmPopulationTest, StripAlongAWallIsNoRoom) {
+  expect_complete_evacuation(import_population(format_feature(20, -50, 180, -4.9, R"("pop": 5)")), 5);
+}
+
+TEST_F(OsmPopulationTest, OnlySpectatorsStartInAStadiumWithACapacity) {
+  const std::string map = format_nodes(1, {{0, 0}, {100, 0}, {100, 80}, {0, 80}, {-20, -10}, {120, -10}}) +
+                          format_way(1, {1, 2, 3, 4, 1}, "leisure=stadium#capacity=100") +
+                          format_way(2, {5, 6}, "highway=footway");
+  const Scenario scenario = import_objects(map, {600});
+  ASSERT_EQ(scenario.groups.size(), 2);
+  EXPECT_EQ(scenario.groups[0].count, 100);
+  EXPECT_EQ(scenario.groups[1].count, 500);
+  EXPECT_LT(measure_area(intersect_areas(scenario.groups[0].area, scenario.groups[1].area)), 1);
+  EXPECT_THAT([&] { import_objects(map, {15'000}); }, ThrowsMessage<InputError>(HasSubstr("has room for")));
+}
+
+}  // namespace
+}  // namespace throng
