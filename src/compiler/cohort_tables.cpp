@@ -7,10 +7,13 @@ namespace throng {
 namespace {
 
 constexpr uint32_t kQuantileIntervalCount = 1024;
+/// In standard deviations. Equal intervals meet it for bounds within about 3 standard deviations.
+constexpr double kMaxInterpolationError = 0.02;
 
-/// The quantiles of the standard normal distribution, truncated to [low, high], by integrating its density.
+/// The quantiles of the standard normal distribution, truncated to [low, high], at the ascending
+/// `probabilities`, by integrating its density.
 /// The density is relative to its maximum, so an interval far in a tail does not underflow.
-std::vector<double> compute_normal_quantiles(double low, double high) {
+std::vector<double> compute_normal_quantiles(double low, double high, std::span<const double> probabilities) {
   constexpr int kStepCount = 8192;
   constexpr double kNegligibleExponent = 16;
   const double mode = std::clamp(0.0, low, high);
@@ -23,11 +26,32 @@ std::vector<double> compute_normal_quantiles(double low, double high) {
     sums.push_back(sums.back() + std::exp((mode * mode - value * value) / 2));
   }
   std::vector<double> quantiles;
-  for (uint32_t rank = 0, index = 0; rank <= kQuantileIntervalCount; ++rank) {
-    const double sum = sums.back() * rank / kQuantileIntervalCount;
+  for (uint32_t index = 0; const double probability : probabilities) {
+    const double sum = sums.back() * probability;
     while (index + 1 < kStepCount && sums[index + 1] < sum) ++index;
     quantiles.push_back(low + step * (index + (sum - sums[index]) / (sums[index + 1] - sums[index])));
   }
+  return quantiles;
+}
+
+/// The probabilities of a table's quantiles up to the median.
+std::vector<double> list_lower_probabilities(bool is_graded) {
+  std::vector<double> probabilities;
+  for (uint32_t probability = 0; probability <= 1U << 31;) {
+    probabilities.push_back(probability * 0x1p-32);
+    probability += is_graded ? 1U << QuantileTable::compute_graded_shift(probability)
+                             : static_cast<uint32_t>(0x1p32 / kQuantileIntervalCount);
+  }
+  return probabilities;
+}
+
+/// The quantiles at `probabilities`, which end with 0.5, and at their complements. Each tail is integrated
+/// from its own end, which keeps its precision.
+std::vector<double> compute_symmetric_quantiles(double low, double high,
+                                                std::span<const double> probabilities) {
+  std::vector<double> quantiles = compute_normal_quantiles(low, high, probabilities);
+  const std::vector<double> mirrored = compute_normal_quantiles(-high, -low, probabilities);
+  std::transform(mirrored.rbegin() + 1, mirrored.rend(), std::back_inserter(quantiles), std::negate());
   return quantiles;
 }
 
@@ -41,11 +65,23 @@ std::vector<double> compute_quantiles(const Distribution& distribution) {
     return (is_normal ? value - distribution.center : std::log(value / distribution.center)) /
            distribution.spread;
   };
-  std::vector<double> quantiles = compute_normal_quantiles(standardize(min), standardize(max));
-  for (double& value : quantiles) {
-    value = std::clamp(is_normal ? center + spread * value : center * std::exp(spread * value), min, max);
-  }
-  return quantiles;
+  const auto compute_values = [&](const std::vector<double>& probabilities) {
+    std::vector<double> values =
+        compute_symmetric_quantiles(standardize(min), standardize(max), probabilities);
+    for (double& value : values) {
+      value = std::clamp(is_normal ? center + spread * value : center * std::exp(spread * value), min, max);
+    }
+    return values;
+  };
+  // Linear interpolation is worst in the first and the last interval; these are their ends and midpoints.
+  const std::vector<double> probes =
+      compute_values({0, 0.5 / kQuantileIntervalCount, 1.0 / kQuantileIntervalCount, 0.5});
+  const auto measure_error = [&](size_t index) {
+    return std::abs(standardize((probes[index - 1] + probes[index + 1]) / 2) - standardize(probes[index]));
+  };
+  const bool is_graded =
+      std::max(measure_error(1), measure_error(probes.size() - 2)) > kMaxInterpolationError;
+  return compute_values(list_lower_probabilities(is_graded));
 }
 
 class QuantileTableBuilder {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <span>
 
@@ -14,10 +16,20 @@ namespace throng {
 
 inline constexpr EntityId kFirstVehicleSpawnPointId = 0xF0000000;
 
-/// A distribution as `interval_count` + 1 equally spaced quantiles, from Population::quantiles[first].
+/// A distribution as `interval_count` + 1 quantiles, from Population::quantiles[first]. Their probabilities
+/// are equally spaced, unless `interval_count` is kGradedIntervalCount.
 struct QuantileTable {
+  /// A graded table is symmetric. Its intervals have the probability 2^-10 in the middle; in each tail,
+  /// beyond 2^-7, their size halves after every 8, down to 2^-32.
+  static constexpr uint32_t kGradedIntervalCount = 2 * (512 + 22 * 8);
+
   uint32_t first = 0;
   uint32_t interval_count = 0;
+
+  /// The binary logarithm of the size of a graded table's interval at `tail_probability`, both times 2^32.
+  static int compute_graded_shift(uint32_t tail_probability) {
+    return std::clamp(28 - std::countl_zero(tail_probability), 0, 22);
+  }
 };
 
 /// An intermediate target.
@@ -106,11 +118,28 @@ struct Population {
 
   /// The value of `table` at the probability that the high 32 of `random_bits` give, rounded to nearest.
   int32_t sample_table(const QuantileTable& table, uint64_t random_bits) const {
+    if (table.interval_count == QuantileTable::kGradedIntervalCount)
+      return sample_graded_table(table, static_cast<uint32_t>(random_bits >> 32));
+    if (table.interval_count == 0) return quantiles[table.first];
     const uint64_t scaled = (random_bits >> 32) * table.interval_count;
-    const int32_t* values = &quantiles[table.first + (scaled >> 32)];
-    if (table.interval_count == 0) return values[0];
-    const uint64_t step = static_cast<uint32_t>(values[1] - values[0]);
-    return values[0] + static_cast<int32_t>((step * (scaled & 0xFFFFFFFF) + 0x80000000) >> 32);
+    return interpolate_quantiles(table.first + (scaled >> 32), static_cast<uint32_t>(scaled));
+  }
+
+  /// `probability` is in units of 2^-32.
+  int32_t sample_graded_table(const QuantileTable& table, uint32_t probability) const {
+    const uint32_t tail_probability = std::min(probability, ~probability);
+    const int shift = QuantileTable::compute_graded_shift(tail_probability);
+    const uint32_t tail_index = 8 * shift + (tail_probability >> shift);
+    const uint32_t index =
+        probability == tail_probability ? tail_index : table.interval_count - 1 - tail_index;
+    return interpolate_quantiles(table.first + index,
+                                 static_cast<uint32_t>(uint64_t{probability} << (32 - shift)));
+  }
+
+  /// The value at `fraction` times 2^-32 of the way from quantiles[index] to the next.
+  int32_t interpolate_quantiles(size_t index, uint32_t fraction) const {
+    const uint64_t step = static_cast<uint32_t>(quantiles[index + 1] - quantiles[index]);
+    return quantiles[index] + static_cast<int32_t>((step * fraction + 0x80000000) >> 32);
   }
 
   int32_t draw_speed_mm_per_s(const Cohort& cohort, uint64_t seed, EntityId id) const {

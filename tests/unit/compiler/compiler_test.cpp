@@ -64,6 +64,27 @@ TEST(Compiler, QuantileTablesFollowTheirDistributions) {
   EXPECT_NEAR(sum / 100000, 1300, 3);
 }
 
+TEST(Compiler, DistantBoundsDoNotStretchTheTails) {
+  const auto world = compile_test_world(
+      fmt::format("levels: [{{id: a, walkable: {0}}}]\nexits: [{{id: b, area: {0}}}]\n"
+                  "profiles: [{{id: p, speed: {{normal: [1.3, 0.2], min: 0.05, max: 5}}}}]\n"
+                  "groups: [{{id: c, area: {0}, count: 1, profile: p, start_delay: "
+                  "{{lognormal: [600, 0.5], min: 0, max: 100000}}}}]",
+                  format_rectangle(0, 0, 9, 9)));
+  const Population& population = world->get_population();
+  const Cohort& cohort = population.cohorts[0];
+  for (int step = -500; step <= 500; ++step) {
+    const double deviation = step / 100.0;
+    const auto bits = static_cast<uint64_t>(std::erfc(-deviation / std::sqrt(2)) * 0x1p63);
+    ASSERT_NEAR((population.sample_table(cohort.speed_mm_per_s, bits) - 1300) / 200.0, deviation, 0.011);
+    ASSERT_NEAR(std::log(population.sample_table(cohort.start_delay_ticks, bits) / 6000.0) / 0.5, deviation,
+                0.011);
+  }
+  EXPECT_GE(population.sample_table(cohort.speed_mm_per_s, 0), 50);
+  EXPECT_LE(population.sample_table(cohort.speed_mm_per_s, UINT64_MAX),
+            world->get_header().max_speed_mm_per_s);
+}
+
 TEST(WorldFile, MapsFromDiskAndRejectsTruncation) {
   const auto world = compile_test_world(load_example());
   const ByteSpan bytes = world->get_file().get_bytes();
