@@ -24,6 +24,8 @@ constexpr double kMaxSpreadPointCount = 256;
 /// The limit is lower, down to the minimum, where all sources together would exceed the total.
 constexpr double kMinSpreadPointCount = 16;
 constexpr double kTotalSpreadPointCount = 65536;
+/// The search for overlaps ends after this many, because each can take time linear in the number of bodies.
+constexpr uint32_t kMaxOverlapCount = 1000;
 constexpr uint32_t kMaxBlockItemCount = 64;
 constexpr uint32_t kMaxBlockEntityCount = 1024;
 
@@ -168,6 +170,7 @@ class LevelPlacer {
 
   /// `bodies` are the current runs.
   void check_overlaps(const FixedBodies& bodies) {
+    uint32_t overlap_count = 0;
     for (uint32_t body = 0; body < runs.size();) {
       const CohortSpec& spec = get_cohort_spec(scenario_, runs[body].cohort);
       FaultSummary faults;
@@ -182,7 +185,12 @@ class LevelPlacer {
                 first_overlap = other;
               }
             });
-        if (first_overlap < body++ && faults.count_fault()) {
+        if (first_overlap == body++) continue;
+        if (++overlap_count > kMaxOverlapCount) {
+          return errors_.add_error(spec.name, "more than {} bodies on level '{}' overlap others",
+                                   kMaxOverlapCount, scenario_.levels[level_].name.id);
+        }
+        if (faults.count_fault()) {
           errors_.add_error(spec.name,
                             "the body at {} overlaps the one of '{}' at {}; their centres must be {} m apart",
                             describe_point(scenario_, center),

@@ -1,6 +1,8 @@
 #include "compiler/row_packing.h"
 
+#include <map>
 #include <optional>
+
 #include "base/parallel.h"
 #include "compiler/disjoint_sets.h"
 #include "scenario/area.h"
@@ -16,6 +18,9 @@ constexpr double kMaxReducedFill = 0.5;
 /// have packed kMaxInfeasibleBodyCount bodies in total.
 constexpr double kInfeasibleShare = 0.4;
 constexpr double kMaxInfeasibleBodyCount = 1e7;
+/// Reduced counts are taken to be infeasible if the first three attempts each leave more requests without a
+/// position.
+constexpr ptrdiff_t kMaxShortRequestCount = 256;
 
 /// Rounding the ends of a run shifts its positions along the row, which matters only on a lattice.
 constexpr int32_t kLatticeMarginMm = 2;
@@ -133,9 +138,19 @@ class RowPacker {
     sort_in_parallel(pool, boundaries);
     slices_.clear();
     std::vector<uint32_t> active_requests;
+    // For each request, its index in `active_requests`.
+    std::vector<uint32_t> active_indices(states_.size(), kNoIndex);
     for (size_t rank = 0; rank + 1 < boundaries.size(); ++rank) {
       const Boundary& boundary = boundaries[rank];
-      if (std::erase(active_requests, boundary.request) == 0) active_requests.push_back(boundary.request);
+      if (uint32_t& index = active_indices[boundary.request]; index == kNoIndex) {
+        index = active_requests.size();
+        active_requests.push_back(boundary.request);
+      } else {
+        active_requests[index] = active_requests.back();
+        active_indices[active_requests.back()] = index;
+        active_requests.pop_back();
+        index = kNoIndex;
+      }
       const double end = boundaries[rank + 1].along;
       if (active_requests.empty() || end == boundary.along) continue;
       add_slices({boundary.row, boundary.along, end}, active_requests);
@@ -282,17 +297,24 @@ std::pair<double, size_t> find_worst_request(std::span<const PackingRequest> req
 
 std::vector<std::vector<PackingRequest>> separate_requests(std::span<const PackingRequest> requests,
                                                            ThreadPool& pool) {
+  // Equal boxes are indexed once, so that the pairs of requests that share an area are not enumerated.
+  std::map<std::pair<Point2, Point2>, uint32_t> box_indices;
   std::vector<Box2> boxes;
-  for (const PackingRequest& request : requests)
-    boxes.push_back(request.box.get_grown(request.get_radius_mm()));
+  std::vector<uint32_t> request_boxes;
+  for (const PackingRequest& request : requests) {
+    const Box2 box = request.box.get_grown(request.get_radius_mm());
+    const auto [entry, is_new] = box_indices.try_emplace({box.min, box.max}, boxes.size());
+    if (is_new) boxes.push_back(box);
+    request_boxes.push_back(entry->second);
+  }
   const BoxIndex box_index(boxes, pool);
-  DisjointSets sets(requests.size());
-  for (uint32_t index = 0; index < requests.size(); ++index) {
+  DisjointSets sets(boxes.size());
+  for (uint32_t index = 0; index < boxes.size(); ++index) {
     box_index.visit_boxes(boxes[index], [&](uint32_t other) { sets.unite_sets(index, other); });
   }
   std::vector<std::vector<PackingRequest>> result(requests.size());
   for (uint32_t index = 0; index < requests.size(); ++index)
-    result[sets.find_root(index)].push_back(requests[index]);
+    result[sets.find_root(request_boxes[index])].push_back(requests[index]);
   std::erase_if(result, [](const auto& set) { return set.empty(); });
   return result;
 }
@@ -306,6 +328,7 @@ Packing pack_requests(const FreeSpace& space, std::span<const PackingRequest> re
   Packing best;
   double best_share = -1;
   double body_count = 0;
+  ptrdiff_t min_short_count = std::ssize(requests);
   // The hexagonal lattice is denser in open space, but regular and worse in aisles, so it is the last resort.
   for (size_t attempt = 0; attempt < 2 * std::size(kRowDirections); ++attempt) {
     if (attempt == std::size(kRowDirections)) {
@@ -317,6 +340,8 @@ Packing pack_requests(const FreeSpace& space, std::span<const PackingRequest> re
     grid.direction_y = direction.y / compute_distance({}, direction);
     Packing packing = RowPacker(space, requests, grid, may_reduce_counts).pack_rows(pool);
     if (packing.is_complete()) return packing;
+    min_short_count =
+        std::min(min_short_count, std::ranges::count_if(packing.outcomes, &Packing::Outcome::is_short));
     const auto [share, worst] = find_worst_request(requests, packing);
     if (share > best_share) {
       best = std::move(packing);
@@ -324,6 +349,7 @@ Packing pack_requests(const FreeSpace& space, std::span<const PackingRequest> re
     }
     for (const PackingRequest& request : requests) body_count += request.count;
     if (best_share < kInfeasibleShare && body_count > kMaxInfeasibleBodyCount && attempt > 0) break;
+    if (may_reduce_counts && min_short_count > kMaxShortRequestCount && attempt >= 2) break;
     grid.origin = find_interior_point(*requests[worst].area);
   }
   return best;

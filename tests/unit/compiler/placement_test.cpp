@@ -184,6 +184,13 @@ size_t expect_all_births_assigned(const World& world) {
   return population.spawn_points.size();
 }
 
+TEST(Placement, SearchForOverlapsIsBounded) {
+  std::string group = "groups: [{id: crowd, positions: [[5, 5]";
+  for (int index = 0; index < 2000; ++index) group += ", [5, 5]";
+  EXPECT_THAT(get_compile_error(make_hall(20, 20, group + "]}]")),
+              HasSubstr("more than 1000 bodies on level 'hall' overlap others"));
+}
+
 TEST(SpawnPoints, FollowTheBirthRateAndSpreadEarlyBirths) {
   const auto world = compile_test_world(make_hall(
       200, 100,

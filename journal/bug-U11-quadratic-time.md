@@ -1,0 +1,12 @@
+# Inputs within the limits appeared to hang
+
+- **Found by:** the input tester (a model).
+- **Symptom:** `check` of 10,000 sources on one platform, or of 100,000 coincident positions, was stopped after 22 s. `import --population`
+  took time in areas times map size.
+- **Cause:** The packer searched a list of active sources at each span, enumerated all pairs of their boxes, and tried 24 grids for each
+  infeasible period. The overlap check visited every overlapping pair. The import overlaid the whole floor for each area.
+- **Fix:** The list has an index, equal boxes count once, and a period is abandoned after three grids that each leave over 256 sources out.
+  The overlap check ends after 1,000 faults. The import overlays only the tiles near an area. The 10,000 sources take 4.4 CPU seconds, and
+  200,000 positions 0.9 s; 160 and 1,600 blocks take 0.5 and 6.8 s.
+- **Cost:** Overlaps beyond the first 1,000 of a level are not counted.
+- **Test:** `Placement.SearchForOverlapsIsBounded`. The times have no test, because it would depend on the machine.
