@@ -9,5 +9,5 @@
   at any barrier, takes no cars from behind one, and is not made where a closed way of the same rank continues. Closed entrances count as mapped, and no
   assumed gate replaces one. Gates open their fence. Flows list the road exits when another exit lies on a road.
 - **Cost:** A station on a street still has its queue there, which delays cars. The tester's script stops after 450 s and takes a car that waits in that queue
-  for a removed one (4 of 20); run to the end, it counts 0 of 20. When all listed exits are closed, cars fall back to any open exit on a road.
+  for a removed one; run to the end, it counts 0 of 20. When all listed exits are closed, cars fall back to any open exit on a road.
 - **Test:** `OsmClosuresTest`, `OsmValidityTest.CarsDoNotLeaveThroughAStation`.

@@ -18,6 +18,7 @@ constexpr double kStreetMarginShare = 0.01;
 constexpr double kPathMarginShare = 0.002;
 constexpr double kHullMarginShare = 0.02;
 constexpr double kExitDepthM = 3;
+constexpr double kMinExitDepthM = 0.05;
 constexpr double kLaneWidthM = 3.5;
 constexpr double kTerminalSideM = 2;
 constexpr double kMaxTerminalDistanceMm = 200'000;
@@ -68,8 +69,12 @@ struct WayPoint {
 
 class ExitChooser {
  public:
-  ExitChooser(const OsmMap& map, const WalkNetwork& network, const PartGraph& parts)
+  ExitChooser(const OsmMap& map, const WalkNetwork& network, const WalkLayout& layout, const PartGraph& parts)
       : map_(map), parts_(parts) {
+    for (const auto& [floor, pieces] : layout.floors) {
+      for (const Polygon& barrier : pieces.barriers)
+        barriers_.push_back({find_interior_point({barrier}), floor});
+    }
     std::unordered_map<int64_t, Floor> node_floors;
     for (const WalkNode& node : network.nodes) node_floors[node.id] = node.floor;
     for (const OsmArea& area : map.areas) {
@@ -84,6 +89,8 @@ class ExitChooser {
         const bool has_floor = way.properties.is_walkable && floor != node_floors.end();
         way_points_.push_back({&way, i, has_floor ? floor->second : way.properties.floors.min});
         box_.add_point(way.points[i]);
+        if (way.properties.road && map.get_node_properties(way.node_ids[i]).blocks_vehicles)
+          barriers_.push_back({way.points[i], way.properties.floors.min});
         const int degree = i == 0 || i + 1 == way.points.size() ? 1 : 2;
         degrees_[way.node_ids[i]] += degree;
         if (is_street) street_degrees_[way.node_ids[i]] += degree;
@@ -113,8 +120,8 @@ class ExitChooser {
     const NodeProperties node = map_.get_node_properties(entry.get_node_id());
     const auto& degrees = entry.way->properties.rank >= 2 ? street_degrees_ : degrees_;
     return degrees.at(entry.get_node_id()) == 1 && !node.is_dead_end && !node.blocks_pedestrians &&
-           !node.is_elevator && !entry.way->properties.is_railway_platform &&
-           !map_.is_in_area(entry.get_point(), entry.floor);
+           node.closed_way_rank < entry.way->properties.rank && !node.is_elevator &&
+           !entry.way->properties.is_railway_platform && !map_.is_in_area(entry.get_point(), entry.floor);
   }
 
   bool is_near_hull(const ConvexExtent& hull, const WayPoint& entry) const {
@@ -166,6 +173,17 @@ class ExitChooser {
     }
   }
 
+  /// A rectangle of `reach_m` to each side of `pose`, which points inwards. It ends at the first barrier.
+  Polygon make_exit_area(const Pose& pose, double reach_m, Floor floor) const {
+    double depth_m = kExitDepthM;
+    for (const FloorPoint& barrier : barriers_) {
+      const Vector2 offset = pose.convert_to_local(convert_to_vector(barrier.point));
+      if (barrier.floor == floor && offset.x >= 0 && std::abs(offset.y) <= reach_m)
+        depth_m = std::clamp(offset.x, kMinExitDepthM, depth_m);
+    }
+    return {round_to_millimetres(pose.make_rectangle(-kExitDepthM, -reach_m, depth_m, reach_m))};
+  }
+
   /// Adds an exit across the way, unless nobody can leave there or another exit covers the point.
   void add_site(const WayPoint& entry) {
     const WayProperties& way = entry.way->properties;
@@ -184,10 +202,9 @@ class ExitChooser {
           kCompassNames, {}, [&](auto& name) { return offset.dot(get_compass_direction(name)); });
       const Vector2 neighbor = convert_to_vector(entry.way->points[entry.index == 0 ? 1 : entry.index - 1]);
       const double reach_m = std::max(way.width_m, way.road ? kLaneWidthM : 0) / 2 + kMinPassageWidthM;
-      const VectorRing ring = Pose{center, (neighbor - center).get_unit()}.make_rectangle(
-          -kExitDepthM, -reach_m, kExitDepthM, reach_m);
-      site =
-          sites_.insert(site, {side + " " + way.name, entry.get_floor_point(), {round_to_millimetres(ring)}});
+      site = sites_.insert(site,
+                           {side + " " + way.name, entry.get_floor_point(),
+                            make_exit_area({center, (neighbor - center).get_unit()}, reach_m, entry.floor)});
     }
     if (is_drivable) site->road_node_ids.push_back(entry.get_node_id());
   }
@@ -196,6 +213,8 @@ class ExitChooser {
   const PartGraph& parts_;
   /// Those of higher ranks first.
   std::vector<WayPoint> way_points_;
+  /// The centres of what closes or narrows a way, for pedestrians or for cars.
+  std::vector<FloorPoint> barriers_;
   std::unordered_map<int64_t, int> degrees_;
   std::unordered_map<int64_t, int> street_degrees_;
   ConvexExtent hull_;
@@ -219,8 +238,9 @@ double fit_terminal_side(const WalkNetwork& network, const WalkNode& node) {
 }  // namespace
 
 std::vector<ExitSite> choose_boundary_exits(const OsmMap& map, const WalkNetwork& network,
-                                            const PartGraph& parts, ImportSummary& summary) {
-  return ExitChooser(map, network, parts).choose_sites(summary);
+                                            const WalkLayout& layout, const PartGraph& parts,
+                                            ImportSummary& summary) {
+  return ExitChooser(map, network, layout, parts).choose_sites(summary);
 }
 
 std::vector<ExitSite> choose_terminal_exits(const OsmMap& map, const WalkNetwork& network,

@@ -17,7 +17,8 @@ struct ExitSite {
 /// The exits where ways leave the extract. If the largest walkable network has none, it gets its outermost
 /// points.
 std::vector<ExitSite> choose_boundary_exits(const OsmMap& map, const WalkNetwork& network,
-                                            const PartGraph& parts, ImportSummary& summary);
+                                            const WalkLayout& layout, const PartGraph& parts,
+                                            ImportSummary& summary);
 
 /// An exit for each terminal of `kind`, on the nearest way, that admits `flow_per_s` persons per second.
 std::vector<ExitSite> choose_terminal_exits(const OsmMap& map, const WalkNetwork& network,

@@ -104,7 +104,7 @@ class MapImporter {
     if (floors.empty())
       throw InputError("the extract has no street, path or square on which pedestrians may walk");
     PartGraph parts(floors, std::move(layout.connectors));
-    exits_ = choose_boundary_exits(map_, network, parts, summary_);
+    exits_ = choose_boundary_exits(map_, network, layout, parts, summary_);
     for (const auto& [kind, flow, option] :
          {std::tuple(OsmTerminal::Kind::kStation, options_.station_flow, "--station-exits"),
           std::tuple(OsmTerminal::Kind::kFerry, options_.ferry_flow, "--ferry-exits")}) {

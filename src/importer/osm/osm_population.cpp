@@ -231,8 +231,9 @@ std::vector<OsmCohort> spread_population(const PopulationSite& site, uint32_t co
       std::min(static_cast<uint32_t>(passengers.get_capacity()), count / kVenueDivisor);
   // Those who do not fit on the ways are spectators too.
   const double excess_count = count - passenger_count - std::floor(residents.get_capacity() * kMaxDensity);
-  const auto spectator_count = static_cast<uint32_t>(
-      std::min(spectators.get_capacity(), std::max<double>(count / kVenueDivisor, excess_count)));
+  const uint32_t venue_count = count / kVenueDivisor;
+  const auto spectator_count =
+      static_cast<uint32_t>(std::min(spectators.get_capacity(), std::max<double>(venue_count, excess_count)));
   const uint32_t resident_count = count - spectator_count - passenger_count;
   if (resident_count > residents.get_capacity() * kMaxPackingDensity) {
     throw InputError(

@@ -66,6 +66,26 @@ TEST_F(OsmClosuresTest, GateOpensAFenceWithoutAWay) {
   EXPECT_FALSE(is_connected(import_square("barrier=gate#locked=yes"), {5, 10}, {35, 10}));
 }
 
+TEST_F(OsmClosuresTest, ExitEndsAtABarrierNearTheBounds) {
+  for (const char* tags : {"barrier=gate#locked=yes", "barrier=turnstile", "barrier=bollard"}) {
+    for (const double x : {87.5, 89.0, 89.8}) {
+      const Scenario scenario =
+          import_objects(format_bounds(-90, -90, 90, 90) + format_nodes(1, {{-100, 0}, {100, 0}}) +
+                         format_node(3, x, 0, tags) + format_way(1, {1, 3, 2}, "highway=residential"));
+      for (const auto& exit : scenario.exits)
+        EXPECT_FALSE(contains_point(exit.area, convert_to_world(scenario, x - 0.3, 0)))
+            << tags << " at " << x;
+    }
+  }
+}
+
+TEST_F(OsmClosuresTest, StreetThatContinuesAsAClosedOneHasNoExit) {
+  const Scenario scenario = import_objects(format_nodes(1, {{-100, 0}, {100, 0}, {200, 0}}) +
+                                           format_way(1, {1, 2}, "highway=residential") +
+                                           format_way(2, {2, 3}, "highway=residential#access=no"));
+  EXPECT_THAT(list_ids(scenario.exits), testing::ElementsAre("exit-west"));
+}
+
 TEST_F(OsmClosuresTest, LockedEntranceOfAStadiumIsNoGate) {
   const auto import_stadium = [&](const char* east_tags) {
     return import_objects(
