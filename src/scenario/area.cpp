@@ -15,6 +15,8 @@ namespace throng {
 namespace {
 
 constexpr double kMitreLimit = 2;
+/// Rounding can move a ring of up to twice this width to the other side of another.
+constexpr double kRingToleranceMm = 2;
 
 /// The GEOS context of one thread, with its last error message.
 struct GeosContext {
@@ -35,8 +37,12 @@ thread_local GeosContext context;
 
 struct GeometryDeleter {
   void operator()(GEOSGeometry* geometry) const { GEOSGeom_destroy_r(context.handle, geometry); }
+  void operator()(const GEOSPreparedGeometry* index) const {
+    GEOSPreparedGeom_destroy_r(context.handle, index);
+  }
 };
 using Geometry = std::unique_ptr<GEOSGeometry, GeometryDeleter>;
+using PreparedGeometry = std::unique_ptr<const GEOSPreparedGeometry, GeometryDeleter>;
 
 /// Takes ownership of the result of a GEOS call.
 Geometry adopt_geometry(GEOSGeometry* geometry) {
@@ -201,11 +207,7 @@ bool contains_point(const Area& area, const Point2& point) {
 
 std::vector<bool> locate_points(const Area& area, std::span<const Point2> points) {
   const Geometry geometry = make_multipolygon(area);
-  const auto destroy = [](const GEOSPreparedGeometry* index) {
-    GEOSPreparedGeom_destroy_r(context.handle, index);
-  };
-  const std::unique_ptr<const GEOSPreparedGeometry, decltype(destroy)> index(
-      GEOSPrepare_r(context.handle, geometry.get()));
+  const PreparedGeometry index(GEOSPrepare_r(context.handle, geometry.get()));
   std::vector<bool> is_inside;
   for (const Point2& point : points) {
     const Geometry probe = adopt_geometry(GEOSGeom_createPointFromXY_r(context.handle, point.x, point.y));
@@ -242,6 +244,26 @@ std::optional<Point2> find_covered_polygon(std::span<const Polygon> polygons) {
     });
   }
   return vertex;
+}
+
+std::optional<Point2> find_misplaced_hole(const Polygon& polygon) {
+  if (polygon.holes.empty()) return std::nullopt;
+  const Geometry shell = make_polygon(polygon.shell, {});
+  const PreparedGeometry index(GEOSPrepare_r(context.handle, shell.get()));
+  const auto meets_shell = [&](const Geometry& geometry) {
+    return GEOSPreparedIntersects_r(context.handle, index.get(), geometry.get()) != 0;
+  };
+  const double shell_size = std::abs(measure_ring(polygon.shell));
+  for (const std::vector<Point2>& hole : polygon.holes) {
+    if (hole.size() < 3) continue;
+    if (std::abs(measure_ring(hole)) > shell_size && subtract_areas({{polygon.shell}}, {{hole}}).empty())
+      return hole[0];
+    if (meets_shell(adopt_geometry(GEOSPointOnSurface_r(context.handle, make_polygon(hole, {}).get()))))
+      continue;
+    const Area core = buffer_area(unite_polygons(Area{{hole}}), -kRingToleranceMm);
+    if (!core.empty() && !meets_shell(make_multipolygon(core))) return hole[0];
+  }
+  return std::nullopt;
 }
 
 double measure_ring(std::span<const Point2> ring) {

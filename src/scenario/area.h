@@ -45,6 +45,9 @@ std::vector<bool> locate_points(const Area& area, std::span<const Point2> points
 /// can miss one among many large polygons.
 std::optional<Point2> find_covered_polygon(std::span<const Polygon> polygons);
 
+/// The first vertex of a hole of `polygon` that lies outside its shell or encloses it.
+std::optional<Point2> find_misplaced_hole(const Polygon& polygon);
+
 /// The signed size of `ring` in square metres; positive when it is counter-clockwise.
 double measure_ring(std::span<const Point2> ring);
 

@@ -201,6 +201,9 @@ void append_geojson(RawGeometry& result, const YamlNode& node, int depth) {
   if (type == "geometrycollection") return append_all(get_member(node, "geometries"));
   if (type == "feature") return append_geojson(result, get_member(node, "geometry"), depth + 1);
   const auto get_coordinates = [&]() -> const YamlNode& { return get_member(node, "coordinates"); };
+  if (type == "point" && get_coordinates().kind == YamlNode::Kind::kSequence &&
+      get_coordinates().children.empty())
+    return;
   if (type == "point") return result.points.push_back(parse_position(get_coordinates()));
   if (type == "multipoint") return append_positions(result.points, get_coordinates());
   if (type == "linestring") return append_positions(result.lines.emplace_back(), get_coordinates());

@@ -69,6 +69,16 @@ void check_vertex_limit(size_t vertex_count, uint32_t line) {
   throw LineError(line, "the scenario's geometry exceeds the limit of {} vertices", kMaxScenarioVertexCount);
 }
 
+void check_holes(const Polygon& polygon, const CoordinateConverter& converter, uint32_t line) {
+  const std::optional<Point2> vertex = find_misplaced_hole(polygon);
+  if (!vertex) return;
+  throw LineError(
+      line,
+      "the ring at {} is outside the first ring of its polygon, so it is no hole; put the outline "
+      "first, and write separate areas as a MULTIPOLYGON",
+      converter.describe_point(*vertex));
+}
+
 void GeometryReader::read_crs(const YamlNode& node) {
   crs_ = parse_crs(parse_text(node), node.line);
   is_geographic_ = crs_ == kGeographicCrs;
@@ -243,12 +253,13 @@ Area GeometryReader::read_area(const YamlNode& node, std::optional<Point2>* cove
   if (!converter_) return {};
   std::vector<Polygon> polygons;
   for (const auto& rings : raw_polygons) {
-    if (rings.empty() || rings[0].empty()) continue;
-    Polygon& polygon = polygons.emplace_back();
+    Polygon polygon;
     for (const PointList& ring : rings) {
       (&ring == rings.data() ? polygon.shell : polygon.holes.emplace_back()) =
           convert_points(ring, node.line);
     }
+    check_holes(polygon, *converter_, node.line);
+    if (!polygon.shell.empty()) polygons.push_back(std::move(polygon));
   }
   if (polygons.empty()) throw LineError(node.line, "the geometry is empty");
   Area area = unite_polygons(polygons);

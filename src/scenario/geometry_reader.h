@@ -14,6 +14,9 @@ namespace throng {
 /// Throws LineError with `line` if `vertex_count` exceeds kMaxScenarioVertexCount.
 void check_vertex_limit(size_t vertex_count, uint32_t line);
 
+/// Throws LineError if a hole of `polygon` lies outside its shell or encloses it.
+void check_holes(const Polygon& polygon, const CoordinateConverter& converter, uint32_t line);
+
 /// Turns the GEOMETRY values of one scenario into repaired geometry in world millimetres. Methods throw
 /// LineError. Until choose_frame succeeds, the read methods only check the syntax, and return placeholders.
 class GeometryReader {

@@ -7,6 +7,7 @@
 #include <regex>
 #include <vector>
 
+#include "scenario/text.h"
 #include "scenario/yaml_document.h"
 
 namespace throng {
@@ -50,12 +51,41 @@ std::string convert_utf16_to_utf8(std::string_view contents) {
   return text;
 }
 
+/// `suffix` is a pattern for what follows the name of a geometry type; its "{0}" stands for such a name.
+std::regex make_wkt_pattern(const std::string& suffix) {
+  constexpr std::string_view kType =
+      "((multi)?(point|linestring|polygon)|multi(curve|surface)|linearring|geometrycollection|circularstring|"
+      R"(compoundcurve|curvepolygon|polyhedralsurface|triangle|tin)\s*z?m?\s*)";
+  return std::regex(fmt::format(fmt::runtime(R"([\s"]*(srid=|{0})" + suffix + ")"), kType),
+                    std::regex::icase);
+}
+
+bool matches_prefix(std::string_view field, const std::regex& pattern) {
+  const std::string_view start = field.substr(0, 100);
+  return std::regex_search(start.begin(), start.end(), pattern, std::regex_constants::match_continuous);
+}
+
+/// Also true for text such as "Point (north)".
 bool starts_with_wkt(std::string_view field) {
-  static const std::regex kPattern(
-      R"([\s"]*(srid=|[a-z]*(point|string|polygon|collection|surface|curve|ring|triangle|tin) ?z?m?\s*(\(|empty)))",
-      std::regex::icase);
-  const std::string_view start = field.substr(0, 60);
-  return std::regex_search(start.begin(), start.end(), kPattern, std::regex_constants::match_continuous);
+  static const std::regex kPattern = make_wkt_pattern(R"((\(|empty))");
+  return matches_prefix(field, kPattern);
+}
+
+/// Whether `field` starts with WKT that has parts or coordinates.
+bool starts_with_geometry(std::string_view field) {
+  static const std::regex kPattern =
+      make_wkt_pattern(R"(\(\s*(\(|{0}(\(|empty)|empty\s*,|[-+.\d][-+.\de]*\s+[-+]?\.?\d))");
+  return matches_prefix(field, kPattern);
+}
+
+/// Whether `field` starts with a quote, and has another before its end that is not doubled, or no closing
+/// one.
+bool has_stray_quote(std::string_view field) {
+  if (!field.starts_with('"')) return false;
+  size_t offset = field.find('"', 1);
+  while (offset != std::string_view::npos && field.substr(offset, 2) == "\"\"")
+    offset = field.find('"', offset + 2);
+  return offset != field.find_last_not_of(" \r");
 }
 
 /// Calls `visit(column, field)` for each field. A delimiter in quotes or parentheses belongs to its field.
@@ -129,27 +159,45 @@ std::string join_json_sequence(std::string text) {
 std::string extract_wkt_column(std::string text) {
   // A table has a header or another field beside its WKT, and no coordinates in any other column.
   const std::string_view first_line = std::string_view(text).substr(0, text.find('\n'));
-  if (starts_with_wkt(first_line) || count_text_vertices(first_line.substr(0, first_line.find(')'))) > 0)
+  const bool has_delimiter = first_line.find_first_of(",;\t") != std::string_view::npos;
+  if ((has_delimiter ? starts_with_geometry : starts_with_wkt)(first_line) ||
+      count_text_vertices(first_line.substr(0, first_line.find(')'))) > 0)
     return text;
+  const auto find_line = [&](std::string_view field) {
+    return static_cast<uint32_t>(1 + std::count(text.c_str(), field.begin(), '\n'));
+  };
   std::string result = text;
   std::ranges::replace_if(result, [](char character) { return character != '\n'; }, ' ');
+  const auto keep_field = [&](std::string_view field) {
+    result.replace(field.data() - text.data(), field.size(), field);
+  };
   std::optional<size_t> wkt_column;
+  // The columns and fields that are text, or in the column of WKT an empty or misspelt geometry.
+  std::vector<std::pair<size_t, std::string_view>> ambiguous_fields;
   size_t row_wkt_count = 0;
   visit_fields(text, [&](size_t column, std::string_view field) {
     if (column == 0) row_wkt_count = 0;
-    const bool is_wkt = starts_with_wkt(field);
-    if (is_wkt && !wkt_column) wkt_column = column;
-    const size_t offset = field.data() - text.data();
-    if (is_wkt && ++row_wkt_count > 1) {
-      throw LineError(1 + std::count(text.data(), text.data() + offset, '\n'),
-                      "the CSV table has several columns of WKT; keep only one");
+    if (starts_with_geometry(field)) {
+      if (++row_wkt_count > 1)
+        throw LineError(find_line(field), "the CSV table has several columns of WKT; keep only one");
+      if (!wkt_column) wkt_column = column;
+      return keep_field(field);
     }
-    // A misspelt geometry is kept too, so that the parser reports it.
-    const bool is_misspelt = (!wkt_column || column == *wkt_column) && count_text_vertices(field) > 0;
-    if (is_wkt || is_misspelt) result.replace(offset, field.size(), field);
+    const bool has_vertices = count_text_vertices(field) > 0;
+    if (has_stray_quote(field) && (has_vertices || field.find("((") != std::string_view::npos)) {
+      throw LineError(
+          find_line(field),
+          R"(the CSV cell {} has an unmatched quote; write a quote within a cell as "", not as \")",
+          quote_text(field));
+    }
+    if (has_vertices || starts_with_wkt(field)) ambiguous_fields.emplace_back(column, field);
   });
+  for (const auto& [column, field] : ambiguous_fields) {
+    if (!wkt_column && starts_with_wkt(field)) wkt_column = column;
+    if (column == wkt_column) keep_field(field);
+  }
   if (wkt_column) return result;
-  if (std::ranges::count(text, '\n') > 1 && first_line.find_first_of(",;\t") != std::string_view::npos) {
+  if (std::ranges::count(text, '\n') > 1 && has_delimiter) {
     throw LineError(1, "the CSV table has no column of WKT; in QGIS, export it with GEOMETRY=AS_WKT");
   }
   return text;

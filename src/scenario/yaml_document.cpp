@@ -8,16 +8,16 @@
 #include <unordered_set>
 
 #include "base/bytes.h"
+#include "scenario/json_tree.h"
 #include "scenario/text.h"
 
 namespace throng {
 namespace {
 
-constexpr int kMaxDepth = 40;
 /// Bound on the nodes and scalar bytes that aliases stand for.
 constexpr size_t kMaxAliasedSize = 200'000'000;
 
-/// Rewrites the surrogate pairs of a JSON text as \U escapes: libyaml accepts all other JSON.
+/// Rewrites JSON's surrogate pairs, which libyaml refuses, as \U escapes.
 std::string join_surrogate_pairs(std::string_view text) {
   const auto read_escape = [&](size_t offset) {
     uint32_t unit = 0;
@@ -164,7 +164,7 @@ class TreeBuilder {
   const YamlNode* build_node(int depth) {
     const auto line = static_cast<uint32_t>(event_.start_mark.line + 1);
     if (event_.type == YAML_ALIAS_EVENT) return resolve_alias(line);
-    if (depth > kMaxDepth) throw LineError(line, "nesting is deeper than the limit of {}", kMaxDepth);
+    check_nesting_depth(depth, line);
     // Scalar, sequence and mapping events all start with their anchor.
     const yaml_char_t* anchor = event_.data.scalar.anchor;
     const std::string anchor_name = anchor == nullptr ? "" : view_as_string(anchor);
@@ -197,6 +197,11 @@ class TreeBuilder {
 
 }  // namespace
 
+void check_nesting_depth(size_t depth, uint32_t line) {
+  constexpr size_t kMaxDepth = 40;
+  if (depth > kMaxDepth) throw LineError(line, "nesting is deeper than the limit of {}", kMaxDepth);
+}
+
 const YamlNode* YamlNode::find_value(std::string_view key) const {
   for (size_t i = 0; kind == Kind::kMapping && i < children.size(); i += 2) {
     if (children[i]->text == key) return children[i + 1];
@@ -211,6 +216,10 @@ std::string YamlNode::describe_value() const {
 }
 
 YamlDocument::YamlDocument(std::string_view text) {
+  // libyaml refuses some valid JSON, such as a key of over 1,024 bytes or a string with U+007F.
+  root_ = build_json_tree(text, nodes_);
+  if (root_ != nullptr) return;
+  nodes_.clear();
   const std::string converted = join_surrogate_pairs(text);
   root_ = TreeBuilder(converted, nodes_).build_root();
 }

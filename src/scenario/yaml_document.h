@@ -40,6 +40,9 @@ struct YamlNode {
   std::string describe_value() const;
 };
 
+/// Throws LineError if a node at `line` with `depth` ancestors is nested too deeply.
+void check_nesting_depth(size_t depth, uint32_t line);
+
 /// A YAML or JSON document as a tree with line numbers. Aliases and merge keys are resolved; the depth and
 /// the size with aliases expanded are bounded.
 class YamlDocument {

@@ -7,6 +7,7 @@
 
 #include "importer/osm/geographic_rings.h"
 #include "scenario/geometry_formats.h"
+#include "scenario/geometry_reader.h"
 #include "scenario/geometry_text.h"
 #include "scenario/input_file.h"
 #include "scenario/text.h"
@@ -107,6 +108,7 @@ void read_feature_area(const YamlNode& feature, const CoordinateFrame& frame,
       (is_shell ? polygon.shell : polygon.holes.emplace_back()) =
           project_ring(clipped, converter).value_or(std::vector<Point2>());
     }
+    check_holes(polygon, converter, feature.line);
   }
   population.area = unite_polygons(polygons);
   if (clipped_size >= 0 && clipped_size < size) population.area_share = clipped_size / size;
@@ -147,6 +149,12 @@ std::vector<PopulationArea> parse_population(const YamlNode& root, const std::st
       continue;
     }
     area.count = parse_number(*properties[property], {0, kMaxScenarioAgentCount, " persons"});
+    if (const YamlNode* geometry = feature->find_value("geometry");
+        geometry != nullptr && geometry->kind == YamlNode::Kind::kNull) {
+      summary.add_note("left out: population features without a geometry",
+                       fmt::format("{} with {} persons", quote_text(area.name), area.count));
+      continue;
+    }
     if (properties.contains("level")) {
       area.floor = parse_floor(properties["level"]->text);
       if (!area.floor) {

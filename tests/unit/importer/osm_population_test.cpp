@@ -25,6 +25,14 @@ class OsmPopulationTest : public OsmImportTest {
   }
 };
 
+TEST_F(OsmPopulationTest, SummaryNamesAFeatureWithoutAGeometry) {
+  const Scenario scenario = import_population(
+      format_feature(-50, -9, 50, 9, R"("pop": 30, "<<": "")") +
+      R"({"type": "Feature", "properties": {"name": "abroad", "pop": 7}, "geometry": null})");
+  EXPECT_EQ(scenario.groups.at(0).count, 30);
+  EXPECT_THAT(summary_, HasSubstr("without a geometry: 'abroad' with 7 persons"));
+}
+
 TEST_F(OsmPopulationTest, AreaOfAnySizeKeepsItsShare) {
   // One person for 1,000 m2, of which 200 x 700 m lie in the bounds.
   for (const double width_m : {50e3, 130e3, 900e3}) {

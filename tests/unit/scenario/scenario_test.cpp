@@ -129,6 +129,73 @@ TEST(ScenarioTest, RepairsSelfTouchingRingsAndTouchingPillars) {
             196);
 }
 
+TEST(ScenarioTest, RefusesARingOutsideItsShell) {
+  for (const char* contents : {
+           "POLYGON ((0 0, 20 0, 20 10, 0 10), (30 0, 40 0, 40 10, 30 10))",
+           "POLYGON ((0 0, 30 0, 30 10, 0 10), (30 0, 40 0, 40 10, 30 10))",
+           "POLYGON ((0 0, 30 0, 35 5, 40 0, 40 10, 0 10), (30 0, 40 0, 35 5))",
+           "MULTIPOLYGON (((0 0, 20 0, 20 10, 0 10)), (EMPTY, (30 0, 40 0, 40 10)))",
+           "MULTIPOLYGON (((0 0, 20 0, 20 10, 0 10)), ((38 1, 39 1, 39 2), (30 0, 40 0, 40 10)))",
+       }) {
+    EXPECT_THAT(
+        [&] { parse_with_file(contents); },
+        testing::ThrowsMessage<InputError>(HasSubstr("the ring at (30, 0) is outside the first ring")))
+        << contents;
+  }
+}
+
+TEST(ScenarioTest, SubtractsAHoleThatIsMostlyOutsideItsShell) {
+  const Scenario scenario = parse_with_file("POLYGON ((0 0, 20 0, 20 10, 0 10), (5 9, 6 9, 6 900, 5 900))");
+  EXPECT_EQ(measure_area(scenario.levels[0].walkable), 199);
+}
+
+TEST(ScenarioTest, ReadsCsvWithTextThatResemblesWkt) {
+  for (const char* name :
+       {"Catering (staff)", "Catering (10 - 20 staff)", "Engineering empty room", "Point (north)",
+        "Triangle (2)", "Point empty", "Surface (m2)", R"("a ""b"" c")", R"("a \"b\" c")", R"("C:\")"}) {
+    for (const char* format : {"WKT,name\n{1},{0}\n{2},{0}\n", "Point (name),WKT\n{0},{1}\n{0},{2}\n"}) {
+      const std::string contents = fmt::format(fmt::runtime(format), name, "\"POLYGON ((0 0, 20 0, 20 10))\"",
+                                               "POLYGON ((0 0, 20 10, 0 10))");
+      EXPECT_EQ(measure_area(parse_with_file(contents).levels[0].walkable), 200) << contents;
+    }
+  }
+}
+
+TEST(ScenarioTest, RefusesACsvQuoteThatHidesGeometry) {
+  for (const char* name : {R"("5\" pipe")", R"("pipe 5\"")", R"("5" pipe")", R"("pipe)"}) {
+    for (const char* quote : {"", "\""}) {
+      const std::string contents = fmt::format(
+          "WKT,name\n{1}POLYGON ((0 0, 20 0, 20 10)){1},{0}\n{1}POLYGON ((0 0, 20 10, 0 10)){1},{0}\n", name,
+          quote);
+      EXPECT_THAT(
+          [&] { parse_with_file(contents); },
+          testing::ThrowsMessage<InputError>(AllOf(HasSubstr("geometry:2: "), HasSubstr("unmatched quote"))))
+          << contents;
+    }
+  }
+}
+
+TEST(ScenarioTest, ReadsJsonThatIsNotYaml) {
+  for (const std::string& member : std::vector<std::string>{
+           "\"a\"\n: 1", "\"a\": \"\x7F\xC2\x9F\uFFFF\"", "\"a\u2028b\": 1", R"("<<": 1)",
+           R"("a": 123456789012345678901234567890)", '"' + std::string(1100, 'k') + "\": 1"}) {
+    const std::string contents =
+        "\t"
+        R"({"type": "FeatureCollection", "features": [{"type": "Feature", "properties": {)" +
+        member +
+        R"(}, "geometry": {"type": "Polygon", "coordinates": [[[0,0],[2e1,0],[20.0,10],[-0,10]]]}},
+        {"type": "Feature", "geometry": {"type": "Point", "coordinates": []}}]})"
+        "\n\t\n";
+    EXPECT_EQ(measure_area(parse_with_file(contents).levels[0].walkable), 200) << member;
+  }
+}
+
+TEST(ScenarioTest, ErrorsInJsonHaveTheirLines) {
+  EXPECT_THAT(get_error("\n{\"seed\":\n-1\n,\n\"sead\"\n: 1}"),
+              AllOf(HasSubstr(":3: seed"), HasSubstr(":5: unknown key")));
+  EXPECT_THAT(get_error(std::string(1000, '[') + std::string(1000, ']')), HasSubstr("nesting is deeper"));
+}
+
 TEST(ScenarioTest, ErrorInFileNamesBothFiles) {
   EXPECT_THAT([] { parse_with_file("POLYGON ((0 0,\n 20 0 20 10, 0 10))"); },
               testing::ThrowsMessage<InputError>(AllOf(HasSubstr("scenario.yaml:2: 'ground': walkable: "),
