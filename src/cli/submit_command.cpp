@@ -59,7 +59,7 @@ void add_submit_command(CLI::App& app) {
                   "The cluster's URL: http(s)://HOST:PORT[,HOST:PORT...]")
       ->required();
   command.add_flag("--wait", arguments->is_waiting, "Show progress until the run is finished");
-  add_integer_option(command, "--min-nodes", arguments->options.initial_node_count,
+  add_integer_option(command, "--min-nodes", arguments->options.min_node_count,
                      "Start once this many nodes have registered");
   add_cluster_run_options(command, arguments->options);
   add_label_options(command, arguments->labels);

@@ -46,7 +46,7 @@ struct RunOptions {
   /// Agents per region; zero selects the default.
   uint32_t split_threshold = 0;
   uint32_t merge_threshold = 0;
-  /// The run does not start before this many nodes have registered.
+  /// The run is loaded once this many nodes have registered, or no new one has for 30 s.
   uint32_t initial_node_count = 0;
   /// For tests: every tick has another region map.
   bool changes_epoch_every_tick = false;
@@ -56,6 +56,8 @@ struct RunOptions {
   /// The nodes' data directories lie in the run's own directory, which stores its definition, world file and
   /// catalog, and the records of its ancestors.
   bool has_run_directory = false;
+  /// The run does not start before this many nodes have registered.
+  uint32_t min_node_count = 0;
 };
 
 /// A fork shares the ticks up to `tick` with its parent.

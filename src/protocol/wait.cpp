@@ -28,6 +28,8 @@ const char* get_format_string(WaitReason reason) {
       return "the model to load";
     case WaitReason::kAudit:
       return "the audit of the stored records";
+    case WaitReason::kCrashPause:
+      return "the end of a pause after repeated crashes of its nodes";
     case WaitReason::kPreparation:
       return "a node to load the world and list its records";
     case WaitReason::kSecondHost:

@@ -20,6 +20,7 @@ enum class WaitReason : uint8_t {
   kAllocation,
   kModel,
   kAudit,
+  kCrashPause,
   // While a generation starts.
   kPreparation,
   kSecondHost,

@@ -88,7 +88,6 @@ void ProcessEnvironment::post_task(Executor executor, std::function<void()> task
                                    std::function<void(Duration)> completion) {
   const auto index = static_cast<size_t>(executor);
   ExecutorProgress& progress = progress_.at(index);
-  ++progress.posted_task_count;
   task = [&progress, task = std::move(task)] {
     progress.thread = ::pthread_self();
     task();
@@ -102,6 +101,8 @@ void ProcessEnvironment::post_task(Executor executor, std::function<void()> task
       if (executor == Executor::kRead || executor == Executor::kTables) lower_thread_priority();
     });
   }
+  // Not earlier, because starting the thread may throw.
+  ++progress.posted_task_count;
   asio::post(*thread, [this, task = std::move(task), completion = std::move(completion)]() mutable {
     const Time start_time = get_time();
     task();

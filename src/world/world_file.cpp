@@ -36,19 +36,22 @@ WorldFile WorldFileWriter::get_view() const {
 Bytes WorldFileWriter::serialize() const {
   Bytes output(kMagic.begin(), kMagic.end());
   output.reserve(kSectionAlignment);
-  append_value(output, uint64_t{sections_.size()});
-  size_t end = output.size() + sections_.size() * sizeof(DirectoryEntry);
+  append_value(output, uint64_t{sections_.size() + 1});
+  size_t end = output.size() + (sections_.size() + 1) * sizeof(DirectoryEntry);
   for (const auto& [name, bytes] : sections_) {
     DirectoryEntry entry{.offset = align_offset(end), .size = bytes.size()};
     name.copy(entry.name, name.size());
     append_value(output, entry);
     end = entry.offset + entry.size;
   }
-  output.reserve(end + sizeof(Hash128));
+  const DirectoryEntry checksum{"checksum", align_offset(end), sizeof(Hash128)};
+  append_value(output, checksum);
+  output.reserve(checksum.offset + checksum.size);
   for (const auto& [name, bytes] : sections_) {
     output.resize(align_offset(output.size()));
     append_bytes(output, bytes);
   }
+  output.resize(checksum.offset);
   append_value(output, hash_bytes(output));
   return output;
 }

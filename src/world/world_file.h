@@ -10,7 +10,7 @@
 #include "base/bytes.h"
 
 // A world file is a directory of named sections, each a 64-byte-aligned array of a trivially copyable type
-// without padding bytes. It ends with the hash of all earlier bytes.
+// without padding bytes. The last section is the hash of all earlier bytes.
 
 namespace throng {
 

@@ -51,6 +51,13 @@ class TestCluster : public SimulatedCluster {
     }
   }
 
+  /// Stops `node` 0.5 s after each start, and starts it 1 s later.
+  void start_crash_loop(Server& node) {
+    node.process ? stop_server(node) : start_server(node);
+    get_system().events.schedule_event(std::chrono::milliseconds(node.process ? 500 : 1000),
+                                       [this, &node] { start_crash_loop(node); });
+  }
+
   /// Finishes the run, and checks that it is whole and on two hosts.
   RunStatus finish_run(RunId run = kRun) {
     const RunStatus status = run_until_finished(run);

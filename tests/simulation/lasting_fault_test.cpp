@@ -1,5 +1,7 @@
 // Faults that never end. Times in these tests are simulated, so they are the same on every machine.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
 
@@ -24,13 +26,6 @@ std::array<std::vector<Address>, 2> partition_by_holders(TestCluster& cluster) {
   for (const Server& node : cluster.get_nodes())
     sides.at(std::ranges::count(holders, node.id) != 0 ? 0 : 1).push_back(node.address);
   return sides;
-}
-
-/// Stops `node` 0.5 s after each start, and starts it 1 s later.
-void start_crash_loop(TestCluster& cluster, Server& node) {
-  node.process ? cluster.stop_server(node) : cluster.start_server(node);
-  cluster.get_system().events.schedule_event(node.process ? 500ms : 1s,
-                                             [&cluster, &node] { start_crash_loop(cluster, node); });
 }
 
 SIMULATION_TEST(LastingFaultTest, AnUnreachableCheckpointTargetIsQuarantined) {
@@ -106,6 +101,16 @@ SIMULATION_TEST(LastingFaultTest, ReplacesALeaderWhoseHostsCannotReachEachOther)
   EXPECT_LT(cluster.get_longest_commit_gap(), 30s);
 }
 
+SIMULATION_TEST(LastingFaultTest, ReplacesAHaltedLeaderByAStandbyThatReachesOtherNodes) {
+  TestCluster cluster({3, 3, 2});
+  cluster.start_run();
+  for (const Server& coordinator : cluster.get_coordinators())
+    cluster.block_links({coordinator.address}, {&coordinator == cluster.find_leader() ? "node-0" : "node-2"});
+  cluster.block_links({"node-1"}, {"node-2"});
+  cluster.run_until_finished(kRun);
+  EXPECT_LT(cluster.get_longest_commit_gap(), 30s);
+}
+
 SIMULATION_TEST(LastingFaultTest, NodesThatAcceptNoConnectionsCauseNoTakeover) {
   TestCluster cluster({4, 4, 3});
   cluster.start_run();
@@ -141,9 +146,8 @@ SIMULATION_TEST(LastingFaultTest, ANodeInACrashLoopDoesNotPreventARollback) {
   TestCluster cluster({6, 6, 1});
   cluster.start_run(100);
   const std::vector<NodeId> holders = cluster.list_holders(kRun);
-  start_crash_loop(cluster, *std::ranges::find_if(cluster.get_nodes(), [&](const Server& node) {
-                     return std::ranges::count(holders, node.id) == 0;
-                   }));
+  cluster.start_crash_loop(*std::ranges::find_if(
+      cluster.get_nodes(), [&](const Server& node) { return std::ranges::count(holders, node.id) == 0; }));
   cluster.destroy_nodes(kRun, holders);
   cluster.run_until_finished(kRun);
   EXPECT_LT(cluster.get_longest_commit_gap(), 40s);
@@ -153,7 +157,7 @@ SIMULATION_TEST(LastingFaultTest, ANodeInACrashLoopStopsCausingRecoveries) {
   TestCluster cluster({4, 4, 1});
   cluster.options.ticks_per_second = 10;
   cluster.start_run();
-  start_crash_loop(cluster, cluster.find_busiest_node());
+  cluster.start_crash_loop(cluster.find_busiest_node());
   EXPECT_LE(cluster.run_until_finished(kRun).counters.recovery_count, 5);
 }
 
@@ -174,6 +178,30 @@ SIMULATION_TEST(LastingFaultTest, ANodeWithAHungExecutorIsQuarantined) {
     cluster.run_for(5s);
     EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kLive);
   }
+}
+
+SIMULATION_TEST(LastingFaultTest, ALocalErrorOfOneNodeDoesNotFailTheRun) {
+  TestCluster cluster({4, 4, 1});
+  cluster.start_run();
+  // The error is logged, which fails every other test.
+  cluster.disable_checks();
+  Server& node = cluster.find_busiest_node();
+  node.process->failing_executor = Executor::kTables;
+  cluster.run_until("the run ends",
+                    [&] { return cluster.find_run_status(kRun)->state > RunState::kRunning; });
+  EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kFinished);
+  EXPECT_EQ(cluster.find_run_status(kRun)->committed_tick_count, cluster.reference.get_tick_count());
+}
+
+SIMULATION_TEST(LastingFaultTest, AnErrorOfEveryNodeFailsTheRun) {
+  TestCluster cluster({4, 4, 1});
+  cluster.start_run();
+  cluster.disable_checks();
+  for (Server& node : cluster.get_nodes()) node.process->failing_executor = Executor::kTables;
+  cluster.run_until("the run ends",
+                    [&] { return cluster.find_run_status(kRun)->state > RunState::kRunning; });
+  EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kFailed);
+  EXPECT_THAT(cluster.find_run_status(kRun)->error, testing::HasSubstr("temporarily unavailable"));
 }
 
 SIMULATION_TEST(LastingFaultTest, AnIdleNodeWithAHungDiskIsQuarantined) {
@@ -197,6 +225,24 @@ SIMULATION_TEST(LastingFaultTest, ALeaderWithAHungExecutorIsReplaced) {
     EXPECT_NE(cluster.find_leader(), &leader);
     cluster.finish_run();
   }
+}
+
+// Terms and generations have 32 bits, and each takes about 1,000 numbers.
+SIMULATION_TEST(KnownIssueTest, GenerationNumbersNeverWrapAround) {
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  cluster.disable_checks();
+  Server& coordinator = cluster.get_coordinators()[0];
+  cluster.stop_server(coordinator);
+  cluster.run_for(1s);
+  wire::ClusterState state = read_cluster_state(cluster);
+  state.set_last_generation(UINT32_MAX);
+  cluster.get_system().metadata["state"] = state.SerializeAsString();
+  cluster.start_server(coordinator);
+  cluster.run_for(50ms);
+  const uint64_t next_generation = read_cluster_state(cluster).last_generation();
+  ASSERT_NE(next_generation, state.last_generation());
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(next_generation, state.last_generation()), "next_generation");
 }
 
 }  // namespace

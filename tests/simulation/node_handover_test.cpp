@@ -54,5 +54,23 @@ SIMULATION_TEST(NodeHandoverTest, ASlowlyPacedRunReleasesNodesWithoutWaitingForI
   EXPECT_EQ(cluster.find_run_status(kRun)->counters.recovery_count, 0);
 }
 
+SIMULATION_TEST(NodeHandoverTest, ARunWaitsForItsMinimumNodeCountAndStaysReadable) {
+  TestCluster cluster({2, 2, 1});
+  cluster.run_for(3s);
+  cluster.options.min_node_count = 3;
+  cluster.submit_run(cluster.reference, cluster.reference.make_request(kRun, cluster.options));
+  ASSERT_TRUE(cluster.run_until_answered(kRun));
+  const Time start_time = cluster.get_time();
+  cluster.call_leader([](Coordinator& leader, const Callback<>& callback) {
+    leader.open_run(kRun, [callback](const std::exception_ptr& error, const RunView&) { callback(error); });
+  });
+  EXPECT_LT(cluster.get_time() - start_time, 2s);
+  cluster.run_for(2min);
+  EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kQueued);
+  EXPECT_EQ(cluster.find_run_status(kRun)->waiting_kind, WaitReason::kRegistration);
+  cluster.add_node("host-2");
+  cluster.finish_run();
+}
+
 }  // namespace
 }  // namespace throng

@@ -48,6 +48,18 @@ SIMULATION_TEST(SlowNodeTest, ANodeWithASlowDiskLeavesUntilItIsFastAgain) {
   check_slow_node(&SimulatedProcess::disk_delay, 1100ms);
 }
 
+SIMULATION_TEST(SlowNodeTest, TheSlowOwnerOfASingleRegionLeaves) {
+  TestCluster cluster({6, 6, 1});
+  cluster.options.split_threshold = 0;
+  cluster.options.ticks_per_second = 10;
+  cluster.start_run();
+  Server& node = cluster.find_busiest_node();
+  node.process->send_delay = 300ms;
+  cluster.run_for(6s);
+  EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kQuarantined);
+  EXPECT_EQ(cluster.run_until_finished(TestCluster::kRun).counters.recovery_count, 1);
+}
+
 SIMULATION_TEST(SlowNodeTest, ShortDelaysAndDelaysOfAllNodesEvictNobody) {
   LongRunCluster cluster;
   for (Server& node : cluster.get_nodes()) {

@@ -254,7 +254,8 @@ class CoordinatorMachine final : public Coordinator {
     auto running = run_table_.get_entries() | std::views::filter(is_running);
     const bool is_working = !watchdog_.is_hung() && !is_disk_full_ &&
                             scheduler_.get_time() - cache_check_time_ < kCacheCheckTimeout;
-    return {is_working ? membership_.count_hosts() : 0, membership_.list_placement_nodes().empty(),
+    return {is_working ? membership_.count_hosts() : 0, membership_.list_reached_nodes(),
+            membership_.list_placement_nodes().empty(),
             !running.empty() && std::ranges::none_of(running, has_own_model)};
   }
 

@@ -62,9 +62,15 @@ class NodeMachine final : public Machine {
       dispatch_message(*envelope, message.payload);
     } catch (const std::exception& error) {
       spdlog::error("ignoring a message from {}: {}", envelope->sender(), error.what());
-      // The leader sends neither message again, and would wait for the stepper for ever.
-      if (stepper_ && (envelope->has_start_generation() || envelope->has_grant_generation()))
+      if (envelope->call_id() != 0)
+        messenger_.make_responder(*envelope, Channel::kControl).send_status(error.what());
+      // The leader would wait for the stepper for ever.
+      if (stepper_ && (envelope->has_start_generation() || envelope->has_grant_generation() ||
+                       envelope->has_table_delivery() || envelope->has_peer_entities())) {
         stepper_->report_failure(error.what(), false);
+        // It may list a table that is not being loaded.
+        tables_.reset();
+      }
     }
   }
 
@@ -138,7 +144,6 @@ class NodeMachine final : public Machine {
     switch (envelope.body_case()) {
       case wire::Envelope::kPing:
         if (!is_in_generation(Generation(envelope.ping().generation()))) stepper_.reset();
-
         return send_heartbeat(envelope.sender());
       case wire::Envelope::kPrepare:
         return prepare_generation(envelope);

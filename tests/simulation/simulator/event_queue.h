@@ -75,7 +75,10 @@ class EventQueue {
     return true;
   }
 
-  void clear_events() { events_.clear(); }
+  /// The destructor of an action may schedule another.
+  void clear_events() {
+    while (!events_.empty()) std::exchange(events_, {});
+  }
 
  private:
   struct Event {

@@ -110,6 +110,8 @@ class SimulatedProcess final : public Environment,
   ComputeState compute_state = ComputeState::kWorking;
   /// The tasks of these executors use no processor time, and do not end.
   std::set<Executor> blocked_executors;
+  /// Posting a task to this executor throws, as when its thread cannot start.
+  std::optional<Executor> failing_executor;
 
  private:
   struct Stream {

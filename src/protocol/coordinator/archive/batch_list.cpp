@@ -22,7 +22,8 @@ void move_to_files(Environment& environment, const std::filesystem::path& direct
     const auto path = directory / fmt::format("history-{:016x}.tmp", environment.generate_random());
     Scheduler(environment)
         .run_task(
-            Executor::kRead,
+            // Audits and scans do not wait for a hung disk.
+            Executor::kDisk,
             [chunk, path, &file_system = environment.get_file_system()] {
               chunk->move_to_file(file_system, path);
               return true;

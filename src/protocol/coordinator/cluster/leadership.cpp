@@ -22,16 +22,20 @@ constexpr int kTakeoverPollCount = 10;
 constexpr size_t kNodesPerTakeoverPoll = 40;
 constexpr int kDisconnectedTakeoverPollCount = 3;
 constexpr int kOutnumberedTakeoverPollCount = 50;
+/// A leader without a working pair of hosts first tries all pairs, and its successor may have none either.
+constexpr int kHaltedTakeoverPollCount = 200;
 /// The last digits of a generation are random, so that two leaders choose different ones even when the
 /// metadata store has lost the first one's write.
 constexpr uint32_t kGenerationStride = 1000;
 
-/// Whether a standby with `fitness` should replace the working leader of `state`. It never holds both ways.
+/// Whether a standby with `fitness` should replace the working leader of `state`. It holds both ways only
+/// while neither can compute.
 bool is_fitter_than_leader(const Leadership::Fitness& fitness, const wire::ClusterState& state) {
   if (fitness.host_count < 2) return false;
   if (state.host_count() < 2) return true;
   if (fitness.lacks_running_model != state.lacks_running_model()) return state.lacks_running_model();
-  return fitness.host_count >= (state.lacks_working_pair() ? state.host_count() + 1 : 2 * state.host_count());
+  if (state.halted_nodes().empty()) return fitness.host_count >= 2 * state.host_count();
+  return !std::ranges::includes(state.halted_nodes(), fitness.reached_nodes, std::less());
 }
 
 }  // namespace
@@ -120,7 +124,8 @@ bool Leadership::should_take_over(bool is_changed) {
   const int poll_count =
       std::max(kTakeoverPollCount, static_cast<int>(listener_.count_nodes() / kNodesPerTakeoverPoll));
   return unchanged_poll_count_ >= (is_leader_disconnected_ ? kDisconnectedTakeoverPollCount : poll_count) ||
-         outnumbered_poll_count_ >= kOutnumberedTakeoverPollCount;
+         outnumbered_poll_count_ >=
+             (state_.halted_nodes().empty() ? kOutnumberedTakeoverPollCount : kHaltedTakeoverPollCount);
 }
 
 void Leadership::store_state(std::function<void()> callback) {
@@ -141,7 +146,9 @@ void Leadership::start_write() {
   state_.set_sequence(state_.sequence() + 1);
   const Fitness fitness = listener_.get_fitness();
   state_.set_host_count(fitness.host_count);
-  state_.set_lacks_working_pair(fitness.lacks_working_pair);
+  state_.clear_halted_nodes();
+  if (fitness.lacks_working_pair && fitness.host_count >= 2)
+    state_.mutable_halted_nodes()->Add(fitness.reached_nodes.begin(), fitness.reached_nodes.end());
   state_.set_lacks_running_model(fitness.lacks_running_model);
   written_value_ = state_.SerializeAsString();
   written_callbacks_ = std::exchange(queued_callbacks_, {});

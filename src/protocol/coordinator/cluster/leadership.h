@@ -16,6 +16,8 @@ class Leadership {
   /// How well a coordinator can lead; as in wire::ClusterState.
   struct Fitness {
     uint32_t host_count = 0;
+    /// In ascending order.
+    std::vector<NodeId> reached_nodes;
     bool lacks_working_pair = false;
     bool lacks_running_model = false;
   };

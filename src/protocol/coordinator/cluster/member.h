@@ -74,6 +74,8 @@ struct Member {
   std::optional<Time> slowness_expiry;
   /// Why it was last unreachable or quarantined.
   std::string fault;
+  /// How often its connection broke or its process restarted while it was reachable.
+  uint32_t crash_count = 0;
 
   /// These are from its last heartbeat.
   Time heartbeat_time{};

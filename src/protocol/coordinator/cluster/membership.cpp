@@ -82,7 +82,7 @@ Member* Membership::register_member(const Address& address, const wire::Heartbea
   if (heartbeat.incarnation() < member.incarnation && member.is_reachable) return nullptr;
   if (is_new) registration_time_ = environment_.get_time();
   // Streams that were opened to an earlier process at either address are of no use.
-  if (!is_new) mark_unreachable(member.address, "its process restarted");
+  if (!is_new) mark_unreachable(member.address, "its process restarted", true);
   if (address != member.address) mark_unreachable(address, "another node has its address");
   member.id = entry->first;
   member.host = heartbeat.host();
@@ -169,10 +169,10 @@ void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat)
 }
 
 void Membership::handle_connection_loss(const Address& address) {
-  mark_unreachable(address, "the connection to it was lost");
+  mark_unreachable(address, "the connection to it was lost", true);
 }
 
-void Membership::mark_unreachable(const Address& address, const std::string& reason) {
+void Membership::mark_unreachable(const Address& address, const std::string& reason, bool is_crash) {
   for (auto& [id, member] : members_) {
     if (member.address != address) continue;
     messenger_.close_streams(address);
@@ -181,6 +181,7 @@ void Membership::mark_unreachable(const Address& address, const std::string& rea
     if (!std::exchange(member.is_reachable, false)) continue;
     spdlog::info("node {} is unreachable: {}", id, reason);
     member.fault = reason;
+    member.crash_count += is_crash ? 1 : 0;
     start_session(member);
   }
 }
@@ -318,14 +319,18 @@ std::vector<PlannerNode> Membership::list_placement_nodes(const std::function<bo
   return {};
 }
 
-uint32_t Membership::count_hosts() const {
-  const Time now = environment_.get_time();
-  std::set<std::string_view> hosts;
+std::vector<NodeId> Membership::list_reached_nodes() const {
+  const Time min_answer_time = environment_.get_time() - 2 * kRegistrationTimeout;
+  std::vector<NodeId> nodes;
   for (const auto& [id, member] : members_) {
-    if (term_ != 0 ? member.is_reachable : member.probe_answer_time > now - 2 * kRegistrationTimeout) {
-      hosts.insert(member.host);
-    }
+    if (term_ != 0 ? member.is_reachable : member.probe_answer_time > min_answer_time) nodes.push_back(id);
   }
+  return nodes;
+}
+
+uint32_t Membership::count_hosts() const {
+  std::set<std::string_view> hosts;
+  for (const NodeId node : list_reached_nodes()) hosts.insert(members_.at(node).host);
   return hosts.size();
 }
 

@@ -74,7 +74,9 @@ class Membership {
     }
     return added;
   }
-  /// The hosts that answer the leader's pings, or a standby's probes.
+  /// The nodes that answer the leader's pings, or a standby's probes.
+  std::vector<NodeId> list_reached_nodes() const;
+  /// The hosts of those.
   uint32_t count_hosts() const;
   /// Whether most nodes have answered this leader recently.
   bool has_majority() const { return detector_.has_majority(environment_.get_time()); }
@@ -92,7 +94,7 @@ class Membership {
   void update_member(Member& member, const wire::Heartbeat& heartbeat);
   void send_ping(Member& member);
   void start_session(Member& member);
-  void mark_unreachable(const Address& address, const std::string& reason);
+  void mark_unreachable(const Address& address, const std::string& reason, bool is_crash = false);
   void record_change();
   void handle_timeout(Member& member);
   /// Ends the quarantine, whose time is up, if its cause is gone.

@@ -115,12 +115,13 @@ void GenerationController::check_slow_nodes() {
   if (!first_commit_time_ || scheduler_.get_time() < *first_commit_time_ + DelayHistory::kDuration / 2)
     return;
   std::vector<const Member*> members;
+  std::vector<const Member*> idle_members;
   for (const auto& [id, participant] : participants_.get_participants()) {
-    if (participant.needed_tick_count == kNoTick) members.push_back(participant.member);
+    (participant.needed_tick_count == kNoTick ? members : idle_members).push_back(participant.member);
   }
   const Duration tick_duration = window_.get_tick_duration();
-  if (const auto quarantine =
-          find_slow_node(members, {tick_duration, tick_duration * window_.get_size()}, scheduler_.get_time()))
+  if (const auto quarantine = find_slow_node(
+          members, idle_members, {tick_duration, tick_duration * window_.get_size()}, scheduler_.get_time()))
     node_client_.edit_membership().quarantine_node(*quarantine);
 }
 
@@ -296,8 +297,14 @@ void GenerationController::handle_progress(NodeId node, wire::Progress& progress
     }
     progress.clear_reports();
     assemble_ticks();
-    if (!progress.error().empty()) throw Error("node {}: {}", node, progress.error());
-  } catch (const Error& error) {
+    if (!progress.error().empty()) {
+      // The cause may be local, such as a lack of memory, so the next attempt uses other nodes if it can.
+      Membership& membership = node_client_.edit_membership();
+      if (!membership.list_placement_nodes([node](NodeId other) { return other != node; }).empty())
+        membership.quarantine_node({node, progress.error()});
+      throw Error("node {}: {}", node, progress.error());
+    }
+  } catch (const std::exception& error) {
     return end_generation(GenerationEnd::Kind::kFailed, error.what());
   }
   for (const NodeId holder : list_node_ids(progress.unreachable_holders())) {
@@ -354,7 +361,7 @@ void GenerationController::encode_table(AssembledTick tick) {
                           commit_tick(std::move(tick));
                           tables_.add_table(index, std::move(table.value));
                           assemble_ticks();
-                        } catch (const Error& error) {
+                        } catch (const std::exception& error) {
                           end_generation(GenerationEnd::Kind::kFailed, error.what());
                         }
                       });

@@ -69,6 +69,13 @@ void RunDriver::handle_commit(const CommitEvent& event) {
 
 void RunDriver::advance_run() {
   if (is_busy_) return;
+  check_crashes();
+  if (!crash_guard_.get_error().empty() || crash_guard_.is_paused(scheduler_.get_time())) {
+    if (controller_)
+      return handle_generation_end({GenerationEnd::Kind::kInterrupted, "its nodes keep crashing"});
+    if (!crash_guard_.get_error().empty()) end_run(crash_guard_.get_error());
+    return;
+  }
   if (!controller_) return choose_goal();
   const Tick tick_count = committer_.get_durable_tick_count();
   const Repairer& repairer = archive_.get_repairer();
@@ -83,6 +90,16 @@ void RunDriver::advance_run() {
   if (is_extending_ && controller_->has_committed_tick())
     refills_->start_round(controller_->get_first_tick(), false);
   controller_->advance_window();
+}
+
+Tick RunDriver::count_computed_ticks() const {
+  return earlier_computed_tick_count_ +
+         (controller_ ? controller_->get_uncommitted_tick() - controller_->get_first_tick() : 0);
+}
+
+void RunDriver::check_crashes() {
+  crash_guard_.check_nodes(controller_ ? controller_->get_generation() : Generation{}, count_computed_ticks(),
+                           scheduler_.get_time());
 }
 
 void RunDriver::choose_goal() {
@@ -143,6 +160,8 @@ void RunDriver::handle_generation_end(const GenerationEnd& end) {
     uncommitted_generation_count_ = 0;
   }
   needs_inventory_ |= end.kind == GenerationEnd::Kind::kMissingRecords;
+  check_crashes();
+  earlier_computed_tick_count_ = count_computed_ticks();
   controller_.reset();
   is_completed_ = end.kind == GenerationEnd::Kind::kCompleted;
   final_audit_number_.reset();
@@ -162,6 +181,7 @@ void RunDriver::handle_generation_end(const GenerationEnd& end) {
 void RunDriver::describe_run(RunStatus& status) const {
   if (controller_) return controller_->describe_run(status);
   status.is_recovering = has_started_generation_ && !is_completed_;
+  if (crash_guard_.is_paused(scheduler_.get_time())) return status.set_wait({WaitReason::kCrashPause});
   status.set_wait(committer_.describe_wait().value_or(Wait{!planner_  ? WaitReason::kModel
                                                            : is_busy_ ? WaitReason::kMetadataStore
                                                                       : WaitReason::kAudit}));

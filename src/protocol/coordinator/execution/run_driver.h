@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coordinator/execution/crash_guard.h"
 #include "protocol/coordinator/execution/generation_controller.h"
 #include "protocol/coordinator/execution/refill_scheduler.h"
 
@@ -30,6 +31,9 @@ class RunDriver {
  private:
   bool is_cancelled_or_failed() const;
   void handle_commit(const CommitEvent& event);
+  /// The ticks that the driver's generations have committed, recomputed ones too.
+  Tick count_computed_ticks() const;
+  void check_crashes();
   void choose_goal();
   void start_generation(Tick start_tick_count, Tick last_tick);
   void handle_generation_end(const GenerationEnd& end);
@@ -61,6 +65,8 @@ class RunDriver {
   int consecutive_failure_count_ = 0;
   /// The generations that have ended since the last commit.
   int uncommitted_generation_count_ = 0;
+  Tick earlier_computed_tick_count_ = 0;
+  CrashGuard crash_guard_{node_client_.get_membership()};
   Scheduler scheduler_;
 };
 

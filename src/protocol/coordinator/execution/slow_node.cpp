@@ -14,6 +14,9 @@ constexpr int kRoundTripOutlierRatio = 3;
 constexpr int kWriteOutlierRatio = 10;
 /// Lost packets raise the mean round trip to a tenth of the tick that they delay.
 constexpr int kRoundTripsPerTick = 20;
+/// Idle nodes answer sooner than busy ones on a loaded machine, so a comparison with them needs a longer
+/// delay.
+constexpr Duration kSlowRoundTripTimeBesideIdleNodes = std::chrono::milliseconds(200);
 
 /// The member with the largest `history`, if that exceeds both `min_delay` and `min_ratio` times the typical
 /// one.
@@ -44,7 +47,8 @@ std::optional<Quarantine> find_outlier(std::span<const Member* const> members, D
 
 }  // namespace
 
-std::optional<Quarantine> find_slow_node(std::span<const Member* const> members, const RunPace& pace,
+std::optional<Quarantine> find_slow_node(std::span<const Member* const> members,
+                                         std::span<const Member* const> idle_members, const RunPace& pace,
                                          Time now) {
   std::optional<Quarantine> slow_disk =
       find_outlier(members, &Member::write_delays, std::max(timing::kSlowWriteTime, pace.window_duration / 4),
@@ -54,6 +58,15 @@ std::optional<Quarantine> find_slow_node(std::span<const Member* const> members,
       find_outlier(members, &Member::round_trip_delays,
                    std::max(timing::kSlowRoundTripTime, pace.tick_duration / kRoundTripsPerTick),
                    kRoundTripOutlierRatio, now, "round trips");
+  if (!slow_link && !idle_members.empty()) {
+    std::vector<const Member*> all_members(members.begin(), members.end());
+    all_members.insert(all_members.end(), idle_members.begin(), idle_members.end());
+    slow_link =
+        find_outlier(all_members, &Member::round_trip_delays,
+                     std::max(kSlowRoundTripTimeBesideIdleNodes, pace.tick_duration / kRoundTripsPerTick),
+                     kRoundTripOutlierRatio, now, "round trips");
+    if (slow_link && std::ranges::count(members, slow_link->node, &Member::id) == 0) return std::nullopt;
+  }
   if (!slow_link) return std::nullopt;
   // A saturated link delays its node's own reports too, so a peer may show the sustained delay first.
   const auto get_peak = [](const Member* member) {

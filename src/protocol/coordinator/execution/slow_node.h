@@ -15,8 +15,9 @@ struct RunPace {
 
 /// The node among a run's `members` whose link or disk is so much slower than the others' that the run is
 /// faster without it, if there is one (docs/protocol.md#slow-links-and-disks). A slow processor is no reason:
-/// placement gives it less work.
-std::optional<Quarantine> find_slow_node(std::span<const Member* const> members, const RunPace& pace,
+/// placement gives it less work. The run's `idle_members` serve for comparison if `members` are too few.
+std::optional<Quarantine> find_slow_node(std::span<const Member* const> members,
+                                         std::span<const Member* const> idle_members, const RunPace& pace,
                                          Time now);
 
 }  // namespace throng

@@ -47,7 +47,7 @@ void RunScheduler::schedule_runs(std::span<RunArchive* const> archives) {
     if (const GenerationController* const controller = scheduled.get_controller();
         controller != nullptr && controller->has_committed_tick())
       scheduled.demand.agent_count = controller->get_agent_count();
-    if (scheduled.driver && !scheduled.driver->needs_nodes()) continue;
+    if (scheduled.driver ? !scheduled.driver->needs_nodes() : awaits_registrations(*archive)) continue;
     demands.push_back(scheduled.demand);
     if (GenerationController* const controller = scheduled.get_controller())
       demands.back().held_nodes = controller->list_needed_nodes();
@@ -58,6 +58,12 @@ void RunScheduler::schedule_runs(std::span<RunArchive* const> archives) {
   const Time now = environment_.get_time();
   allocator_.update_allocation(demands, placement_nodes_, now - std::exchange(update_time_, now));
   for (auto& [run, scheduled] : runs_) apply_allocation(run, scheduled, have_members_changed);
+}
+
+bool RunScheduler::awaits_registrations(const RunArchive& archive) const {
+  return get_run_state(archive.get_entry()) == RunState::kQueued &&
+         archive.get_history().get_known_tick_count() <= archive.get_spec().shared_tick_count() &&
+         node_client_.get_membership().get_members().size() < archive.get_spec().min_node_count();
 }
 
 void RunScheduler::apply_allocation(RunId run, ScheduledRun& scheduled, bool have_members_changed) {
@@ -143,6 +149,8 @@ void RunScheduler::describe_run(RunStatus& status) const {
     entry->second.driver->describe_run(status);
   } else if (is_admitted(status.run)) {
     status.set_wait({WaitReason::kWorldFile});
+  } else if (awaits_registrations(*entry->second.archive)) {
+    status.set_wait({WaitReason::kRegistration});
   } else if (status.state == RunState::kRunning) {
     status.set_wait({WaitReason::kAllocation});
   }
