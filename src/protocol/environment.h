@@ -74,6 +74,8 @@ class Environment {
   /// Closes the streams to `address` and drops their queued messages, without a connection loss event. As on
   /// a broken stream, messages that have left the queue may still arrive, even after those of a later stream.
   virtual void close_streams(const Address& address) = 0;
+  /// Within Machine::handle_message: breaks the stream on which the message has arrived.
+  virtual void reset_incoming_stream() = 0;
 
   /// Runs `task`, which does not throw, on `executor`; then calls `completion` with its wall time.
   virtual void post_task(Executor executor, std::function<void()> task,

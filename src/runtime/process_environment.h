@@ -32,6 +32,7 @@ class ProcessEnvironment final : public Environment {
   void send_message(const Address& address, Channel channel, Message message) override;
   void open_stream(const Address& address, Channel channel) override;
   void close_streams(const Address& address) override;
+  void reset_incoming_stream() override { transport_.reset_incoming_stream(); }
   void post_task(Executor executor, std::function<void()> task,
                  std::function<void(Duration)> completion) override;
   std::optional<ComputeTask> get_compute_task(Executor executor = Executor::kCompute) override;

@@ -53,6 +53,7 @@ SIMULATION_TEST(LateMessageTest, TheLeaderNoticesANodeThatHasLostItsGeneration) 
   Server& node = cluster.find_busiest_node();
   wire::Envelope ping;
   ping.set_wire_version(kWireVersion);
+  ping.set_receiver(node.address);
   ping.mutable_ping();
   node.process->machine->handle_message({serialize_message(ping)});
   cluster.run_for(1s);

@@ -217,6 +217,7 @@ SIMULATION_TEST(OperationsTest, ANodeRefusesAnotherModelVersionAndIgnoresAnother
     ++definition.model_version;
     wire::Envelope envelope;
     envelope.set_sender("other");
+    envelope.set_receiver(cluster.get_nodes()[0].address);
     envelope.mutable_prepare()->add_lineage(kRun);
     envelope.mutable_prepare()->set_definition(serialize_run_definition(definition));
     envelope.set_wire_version(kWireVersion + (has_same_wire_version ? 0 : 1));

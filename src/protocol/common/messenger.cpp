@@ -37,9 +37,10 @@ void Messenger::Responder::send_payload(TaskResult<Bytes>& result) const {
   send_response({}, share_bytes(std::move(result.value)));
 }
 
-Messenger::Messenger(Environment& environment, Address address)
+Messenger::Messenger(Environment& environment, Address address, std::optional<NodeId> node)
     : environment_(environment),
       address_(std::move(address)),
+      node_(node),
       // Random, so that a response to the previous process at this address matches no call.
       next_call_id_(environment.generate_random() >> 16),
       expiry_(environment, kExpiryInterval, [this] { expire_calls(); }),
@@ -48,6 +49,7 @@ Messenger::Messenger(Environment& environment, Address address)
 void Messenger::send_envelope(const Address& address, Channel channel, wire::Envelope envelope,
                               SharedBytes payload) {
   envelope.set_sender(address_);
+  envelope.set_receiver(address);
   envelope.set_wire_version(kWireVersion);
   envelope.set_sender_process(process_id_);
   envelope.set_connection_number(connection_number_);
@@ -96,11 +98,34 @@ void Messenger::fail_calls_if(const std::function<bool(const Call&)>& predicate,
 }
 
 bool Messenger::accept_connection(const wire::Envelope& envelope) {
-  IncomingConnection& latest = incoming_connections_[{envelope.sender(), envelope.is_bulk()}];
+  IncomingConnection& latest =
+      incoming_connections_[{envelope.sender(), envelope.receiver(), envelope.is_bulk()}];
   if (envelope.sender_process() == latest.sender_process && envelope.connection_number() < latest.number)
     return false;
   latest = {envelope.sender_process(), envelope.connection_number()};
   return true;
+}
+
+bool Messenger::accept_receiver(const wire::Envelope& envelope) {
+  if (node_ && envelope.receiver() != address_) {
+    log_refusal(envelope,
+                fmt::format("it resolves {} to this node, which is {}", envelope.receiver(), address_));
+    // Its next connection resolves the name again.
+    environment_.reset_incoming_stream();
+    return false;
+  }
+  if (!envelope.has_receiver_node() || NodeId(envelope.receiver_node()) == node_) return true;
+  make_responder(envelope, Channel::kControl)
+      .send_status(
+          fmt::format("the process at {} is not node {}", envelope.receiver(), envelope.receiver_node()));
+  return false;
+}
+
+void Messenger::log_refusal(const wire::Envelope& envelope, std::string_view reason) {
+  const Time now = environment_.get_time();
+  if (now < next_warning_time_) return;
+  next_warning_time_ = now + kMinWarningInterval;
+  spdlog::warn("ignoring {}: {}", envelope.sender(), reason);
 }
 
 std::optional<wire::Envelope> Messenger::receive_message(Message& message) {
@@ -110,14 +135,11 @@ std::optional<wire::Envelope> Messenger::receive_message(Message& message) {
     return std::nullopt;
   }
   if (envelope.wire_version() != kWireVersion) {
-    if (const Time now = environment_.get_time(); now >= next_warning_time_) {
-      next_warning_time_ = now + kMinWarningInterval;
-      spdlog::warn("ignoring {}: its build has wire version {}, and this one {}", envelope.sender(),
-                   envelope.wire_version(), kWireVersion);
-    }
+    log_refusal(envelope, fmt::format("its build has wire version {}, and this one {}",
+                                      envelope.wire_version(), kWireVersion));
     return std::nullopt;
   }
-  if (!accept_connection(envelope)) return std::nullopt;
+  if (!accept_receiver(envelope) || !accept_connection(envelope)) return std::nullopt;
   round_trips_.record_envelope(envelope, environment_.get_time());
   if (!message.payload) message.payload = get_empty_payload();
   if (!envelope.has_response()) return envelope;

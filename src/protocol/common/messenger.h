@@ -58,7 +58,8 @@ class Messenger {
     void send_payload(TaskResult<Bytes>& result) const;
   };
 
-  Messenger(Environment& environment, Address address);
+  /// `node` is absent on a coordinator, which may have several addresses.
+  Messenger(Environment& environment, Address address, std::optional<NodeId> node = std::nullopt);
 
   const Address& get_address() const { return address_; }
 
@@ -80,8 +81,9 @@ class Messenger {
   /// As in Environment. The receiver ignores their remaining messages once it has one of a later stream.
   void close_streams(const Address& address);
 
-  /// Returns the envelope of `message`, unless it is malformed, of another wire version, from a superseded
-  /// connection, or a response, which goes to its handler. Afterwards the message's payload is not null.
+  /// Returns the envelope of `message`, unless it is malformed, of another wire version, meant for another
+  /// node, from a superseded connection, or a response, which goes to its handler. Afterwards the message's
+  /// payload is not null.
   std::optional<wire::Envelope> receive_message(Message& message);
 
   Responder make_responder(const wire::Envelope& request, Channel channel) {
@@ -104,17 +106,23 @@ class Messenger {
   /// Returns false for an envelope of a connection that a later one has replaced. TCP still delivers the data
   /// of a closed socket, possibly after that of its successor.
   bool accept_connection(const wire::Envelope& envelope);
+  /// Refuses an envelope that is meant for another node, and returns false. A host name may resolve to a
+  /// stale IP address, and a node may take over the address of another.
+  bool accept_receiver(const wire::Envelope& envelope);
+  /// At a bounded rate.
+  void log_refusal(const wire::Envelope& envelope, std::string_view reason);
   void fail_calls_if(const std::function<bool(const Call&)>& predicate, std::string_view reason);
   void expire_calls();
 
   Environment& environment_;
   Address address_;
+  const std::optional<NodeId> node_;
   Term term_{};
   uint64_t next_call_id_;
   const uint64_t process_id_ = next_call_id_;
   uint64_t connection_number_ = 0;
-  /// By sender, and whether the channel is kBulk.
-  std::map<std::pair<Address, bool>, IncomingConnection> incoming_connections_;
+  /// By sender, receiver, and whether the channel is kBulk.
+  std::map<std::tuple<Address, Address, bool>, IncomingConnection> incoming_connections_;
   std::map<uint64_t, Call> calls_;
   Time next_warning_time_{};
   RoundTripMeter round_trips_;

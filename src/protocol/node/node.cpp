@@ -38,7 +38,7 @@ class NodeMachine final : public Machine {
       : config_(std::move(config)),
         environment_(environment),
         incarnation_(environment.get_unix_time_us()),
-        messenger_(environment, config_.address),
+        messenger_(environment, config_.address, config_.id),
         files_(environment, messenger_, list_file_directories(config_), config_.host),
         stores_(
             std::make_shared<RecordStores>(environment.get_file_system(), list_data_directories(config_))),

@@ -142,6 +142,8 @@ class Transport::Implementation {
     if (const auto entry = streams_.extract(key)) entry.mapped()->connection->close_socket();
   }
 
+  void reset_incoming_stream() { is_reset_requested_ = true; }
+
  private:
   /// An exception of the machine ends the event loop.
   static void rethrow_error(const std::exception_ptr& error) {
@@ -202,6 +204,7 @@ class Transport::Implementation {
         co_return;
       }
       machine_->handle_message(std::move(message));
+      if (std::exchange(is_reset_requested_, false)) co_return;
     }
   }
 
@@ -226,6 +229,7 @@ class Transport::Implementation {
   std::unique_ptr<asio::ssl::context> tls_context_;
   tcp::acceptor acceptor_;
   Machine* machine_ = nullptr;
+  bool is_reset_requested_ = false;
   std::map<StreamKey, StreamPointer> streams_;
   Clock::time_point next_warning_time_;
 };
@@ -250,6 +254,10 @@ void Transport::send_message(const Address& address, Channel channel, Message me
 
 void Transport::open_stream(const Address& address, Channel channel) {
   implementation_->open_stream({address, channel});
+}
+
+void Transport::reset_incoming_stream() {
+  implementation_->reset_incoming_stream();
 }
 
 void Transport::close_streams(const Address& address) {

@@ -31,6 +31,7 @@ class Transport {
   void send_message(const Address& address, Channel channel, Message message);
   void open_stream(const Address& address, Channel channel);
   void close_streams(const Address& address);
+  void reset_incoming_stream();
 
  private:
   class Implementation;

@@ -82,7 +82,9 @@ std::shared_ptr<SimulatedProcess::Stream> SimulatedProcess::get_stream(const Add
                                                                        Channel channel) {
   std::shared_ptr<Stream>& stream = streams_[{address, channel}];
   if (!stream) {
-    stream = std::make_shared<Stream>(Stream{address, channel});
+    const auto stale = system_.stale_addresses.find({address_, address});
+    stream = std::make_shared<Stream>(
+        Stream{address, channel, stale == system_.stale_addresses.end() ? address : stale->second});
     schedule_delivery(stream, draw_latency());
   }
   return stream;
@@ -131,7 +133,7 @@ void SimulatedProcess::schedule_delivery(const std::shared_ptr<Stream>& stream, 
 void SimulatedProcess::deliver_messages(const std::shared_ptr<Stream>& stream) {
   stream->is_scheduled = false;
   const bool is_reply_blocked = system_.is_link_blocked(stream->target, address_);
-  const auto entry = system_.processes.find(stream->target);
+  const auto entry = system_.processes.find(stream->resolved_target);
   const std::shared_ptr<SimulatedProcess> target = entry == system_.processes.end() ? nullptr : entry->second;
   const bool is_connected = target && stream->acceptor && stream->acceptor->lock() == target;
   // Without acknowledgements nothing connects or is refused, but an open stream may go on for a while.
@@ -151,8 +153,14 @@ void SimulatedProcess::deliver_messages(const std::shared_ptr<Stream>& stream) {
   Message message = std::move(stream->messages.front().second);
   stream->messages.pop_front();
   if (!stream->messages.empty()) schedule_delivery(stream, 0s);
-  target->run_callback([&target = *target, message = std::move(message)]() mutable {
+  target->run_callback([self = shared_from_this(), weak_stream = std::weak_ptr(stream), &target = *target,
+                        message = std::move(message)]() mutable {
+    target.is_reset_requested_ = false;
     target.machine->handle_message(std::move(message));
+    if (const auto open = weak_stream.lock(); open && target.is_reset_requested_) {
+      open->acceptor = std::weak_ptr<SimulatedProcess>();
+      self->schedule_delivery(open, self->draw_latency());
+    }
   });
 }
 

@@ -45,6 +45,8 @@ struct SimulatedSystem {
   std::set<Address> silent_addresses;
   /// Directed links that drop all packets, once for each fault that blocks them.
   std::multiset<std::pair<Address, Address>> blocked_links;
+  /// By a process and an address: the process that its new streams to that address reach instead.
+  std::map<std::pair<Address, Address>, Address> stale_addresses;
   std::map<std::string, std::string> metadata;
   int metadata_outage_count = 0;
   /// Of the messages that were delivered after their stream had been closed.
@@ -75,6 +77,7 @@ class SimulatedProcess final : public Environment,
   void send_message(const Address& address, Channel channel, Message message) override;
   void open_stream(const Address& address, Channel channel) override;
   void close_streams(const Address& address) override;
+  void reset_incoming_stream() override { is_reset_requested_ = true; }
   void post_task(Executor executor, std::function<void()> task,
                  std::function<void(Duration)> completion) override;
   ThreadPool& get_executor_pool(Executor) override { return system_.pool; }
@@ -117,6 +120,7 @@ class SimulatedProcess final : public Environment,
   struct Stream {
     Address target;
     Channel channel = Channel::kControl;
+    Address resolved_target;
     /// The process that accepted the connection.
     std::optional<std::weak_ptr<SimulatedProcess>> acceptor;
     /// Each with its earliest time of delivery.
@@ -149,6 +153,7 @@ class SimulatedProcess final : public Environment,
   const Address address_;
   SimulatedDisk& disk_;
   bool has_ended_ = false;
+  bool is_reset_requested_ = false;
   int pause_count_ = 0;
   std::deque<std::function<void()>> paused_callbacks_;
   std::map<std::pair<Address, Channel>, std::shared_ptr<Stream>> streams_;

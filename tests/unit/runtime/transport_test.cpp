@@ -19,7 +19,10 @@ struct Peer final : Machine {
         address(format_endpoint({"127.0.0.1", transport.get_port()})) {
     transport.start_delivery(*this);
   }
-  void handle_message(Message message) override { messages.push_back(std::move(message)); }
+  void handle_message(Message message) override {
+    messages.push_back(std::move(message));
+    if (resets_streams) transport.reset_incoming_stream();
+  }
   void handle_connection_loss(const Address& lost_address) override {
     lost_addresses.push_back(lost_address);
   }
@@ -28,6 +31,7 @@ struct Peer final : Machine {
   Address address;
   std::vector<Message> messages;
   std::vector<Address> lost_addresses;
+  bool resets_streams = false;
 };
 
 bool run_until(asio::io_context& loop, const std::function<bool()>& condition) {
@@ -98,6 +102,17 @@ TEST(TransportTest, ReportsTheLossOfAnIdleStream) {
   sender.transport.open_stream(format_endpoint({"127.0.0.1", acceptor.local_endpoint().port()}),
                                Channel::kControl);
   EXPECT_TRUE(run_until(loop, [&] { return !sender.lost_addresses.empty(); }));
+}
+
+TEST(TransportTest, ReportsAStreamThatItsReceiverResets) {
+  asio::io_context loop;
+  Peer sender(loop, std::nullopt);
+  Peer receiver(loop, std::nullopt);
+  receiver.resets_streams = true;
+  for (int count = 0; count < 2; ++count)
+    sender.transport.send_message(receiver.address, Channel::kControl, {{1}});
+  EXPECT_TRUE(run_until(loop, [&] { return !sender.lost_addresses.empty(); }));
+  EXPECT_EQ(receiver.messages.size(), 1);
 }
 
 TEST(TransportTest, SenderStaysInTheAcceptQueueOfABusyReceiver) {

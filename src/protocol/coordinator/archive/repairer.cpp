@@ -110,6 +110,7 @@ void Repairer::start_transfers() {
     wire::CopyRequest& request = *envelope.mutable_copy_request();
     *request.mutable_lineage() = request_.lineage();
     request.set_target(node_client_.get_address(link.second));
+    request.set_target_node(link.second);
     for (const RecordSpan& span : spans) append_span(*request.mutable_spans(), span);
     const Member& source = *node_client_.get_membership().find_member(link.first);
     if (!source.is_reachable) continue;

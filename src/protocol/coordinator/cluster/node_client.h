@@ -30,6 +30,7 @@ class NodeClient {
   /// As in Messenger; `node` is a member.
   void start_call(NodeId node, Channel channel, wire::Envelope envelope, SharedBytes payload,
                   Duration timeout, Messenger::ReplyHandler handler) const {
+    envelope.set_receiver_node(node);
     messenger_.start_call(get_address(node), channel, std::move(envelope), std::move(payload), timeout,
                           std::move(handler));
   }

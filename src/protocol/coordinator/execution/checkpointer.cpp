@@ -170,6 +170,7 @@ void Checkpointer::request_copies(const Holders& holders, NodeId source, std::sp
   for (const NodeId target : targets) {
     if (is_late) node_client_.edit_membership().verify_link({source, target});
     request.set_target(node_client_.get_address(target));
+    request.set_target_node(target);
     barrier->add_operation();
     node_client_.start_call(source, Channel::kBulk, envelope, nullptr, kCopyTimeout,
                             scheduler_->guard_callback([this, barrier](const Reply& reply) {

@@ -56,6 +56,7 @@ void TickReplicator::send_group() {
                                  }));
     wire::Envelope request;
     request.set_store_frames_run(run_);
+    request.set_receiver_node(replica);
     context_.messenger.start_call(
         addresses_.at(replica), Channel::kBulk, std::move(request), bytes, kReplicaTimeout,
         scheduler_.guard_callback([this, &group, node = replica](const Reply& reply) {

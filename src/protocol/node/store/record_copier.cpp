@@ -32,6 +32,7 @@ Hash128 sum_digests(RecordStores& stores, const Lineage& lineage, std::vector<Re
 struct RecordCopier::Copy {
   Lineage lineage;
   Address target;
+  NodeId target_node;
   Messenger::Responder responder;
   /// Until the first chunk.
   std::vector<RecordSpan> spans;
@@ -68,7 +69,7 @@ struct RecordCopier::Copy {
 void RecordCopier::start_copy(const wire::Envelope& request) {
   const wire::CopyRequest& body = request.copy_request();
   if (body.lineage().empty()) throw CorruptDataError("the copy request names no run");
-  copy_chunk(std::make_shared<Copy>(Copy{body.lineage(), body.target(),
+  copy_chunk(std::make_shared<Copy>(Copy{body.lineage(), body.target(), NodeId(body.target_node()),
                                          messenger_.make_responder(request, Channel::kControl),
                                          parse_spans(body.spans())}));
 }
@@ -79,7 +80,7 @@ void RecordCopier::send_frames(const wire::Envelope& request) {
   const Messenger::Responder responder = messenger_.make_responder(request, Channel::kBulk);
   scheduler_.run_task(
       Executor::kRead,
-      [copy = Copy{body.lineage(), {}, responder, parse_spans(body.spans())},
+      [copy = Copy{body.lineage(), {}, {}, responder, parse_spans(body.spans())},
        summed_spans = parse_spans(body.summed_spans()), stores = stores_]() mutable {
         wire::FetchedFrames answer;
         for (Bytes chunk; !(chunk = copy.read_chunk(*stores)).empty();)
@@ -99,6 +100,7 @@ void RecordCopier::copy_chunk(const std::shared_ptr<Copy>& copy) {
         if (chunk.value.empty()) return copy->send_result(chunk.error);
         wire::Envelope request;
         request.set_store_frames_run(copy->lineage[0]);
+        request.set_receiver_node(copy->target_node);
         messenger_.start_call(
             copy->target, Channel::kBulk, std::move(request), share_bytes(std::move(chunk.value)),
             kStoreTimeout, scheduler_.guard_callback([this, copy](const Reply& reply) {
