@@ -230,6 +230,15 @@ SIMULATION_TEST(OperationsTest, ANodeRefusesAnotherModelVersionAndIgnoresAnother
   }
 }
 
+SIMULATION_TEST(OperationsTest, AnAnsweredCallLeavesNoTimer) {
+  TestCluster cluster;
+  cluster.start_run();
+  cluster.finish_run();
+  const size_t event_count = cluster.get_system().events.count_pending_events();
+  for (int count = 0; count < 300; ++count) cluster.read_tick(kRun, 20);
+  EXPECT_LT(cluster.get_system().events.count_pending_events(), event_count + 100);
+}
+
 SIMULATION_TEST(OperationsTest, RefusesInvalidRequests) {
   TestCluster cluster;
   cluster.start_run();

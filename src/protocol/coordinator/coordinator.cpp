@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <list>
 #include <ranges>
 
 #include "protocol/common/compute_watchdog.h"
@@ -214,11 +215,14 @@ class CoordinatorMachine final : public Coordinator {
   void serve_call(Callback<Result...> callback, Duration timeout, const Serve& serve) {
     const auto call = std::make_shared<ClientCall<Result...>>(std::move(callback));
     if (!term_) return call->fail_call("this coordinator is not the leader");
-    scheduler_.start_timer(timeout, [weak_call = std::weak_ptr(call), timeout] {
-      if (const auto pending = weak_call.lock())
-        pending->fail_call(
-            fmt::format("the cluster did not answer within {} s", convert_to_seconds(timeout)));
-    });
+    call_checks_.emplace_back(
+        [weak_call = std::weak_ptr(call), timeout, start_time = scheduler_.get_time()](Time now) {
+          if (now < start_time + timeout) return weak_call.expired();
+          if (const auto pending = weak_call.lock())
+            pending->fail_call(
+                fmt::format("the cluster did not answer within {} s", convert_to_seconds(timeout)));
+          return true;
+        });
     const Callback<Result...> answer = [call](std::exception_ptr error, Result... result) {
       call->complete_call(std::move(error), std::move(result)...);
     };
@@ -332,6 +336,7 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   void check_members() {
+    call_checks_.remove_if([now = scheduler_.get_time()](const auto& check) { return check(now); });
     membership_.check_members();
     update_runs();
     scheduler_.start_timer(timing::kCheckInterval, [this] { check_members(); });
@@ -368,6 +373,9 @@ class CoordinatorMachine final : public Coordinator {
   RunTable run_table_;
   HistoryFollower follower_;
   std::unique_ptr<TermState> term_;
+  /// Each applies the timeout of a client's call, and returns whether the call has ended. A timer would hold
+  /// its memory until the timeout.
+  std::list<std::function<bool(Time)>> call_checks_;
   Throttle updates_;
   Scheduler scheduler_;
 };

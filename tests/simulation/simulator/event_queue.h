@@ -75,6 +75,8 @@ class EventQueue {
     return true;
   }
 
+  size_t count_pending_events() const { return events_.size(); }
+
   /// The destructor of an action may schedule another.
   void clear_events() {
     while (!events_.empty()) std::exchange(events_, {});
