@@ -28,5 +28,24 @@ SIMULATION_TEST(HistoryHolderTest, ARestartedHolderReceivesOnlyTheBatchesThatItL
   }
 }
 
+SIMULATION_TEST(HistoryHolderTest, TheHistoryAndTheInputsOutlastTenConsecutiveNodes) {
+  for (const auto& [node_count, host_count] : {std::pair(11U, 11U), {12, 3}, {13, 13}, {20, 20}}) {
+    TestCluster cluster({node_count, host_count, 1});
+    cluster.start_run();
+    cluster.finish_run();
+    for (uint32_t first = 0; first + 10 <= node_count; ++first) {
+      std::vector<std::pair<std::string, SimulatedDisk*>> disks;
+      size_t byte_count = 0;
+      for (Server& node : cluster.get_nodes()) {
+        if (node.id >= first && node.id < first + 10) continue;
+        disks.emplace_back(node.host, &node.disk);
+        byte_count += count_history_bytes(node);
+      }
+      EXPECT_GT(byte_count, 0) << node_count << " nodes without ten from " << first;
+      cluster.get_checker().check_inputs(TestCluster::kRun, disks, 1);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace throng

@@ -5,7 +5,6 @@
 namespace throng {
 namespace {
 
-constexpr size_t kHolderCount = 3;
 constexpr size_t kDurableHostCount = 2;
 constexpr size_t kMaxMessageSize = 1 << 20;
 /// After it, a new holder gets all batches.
@@ -41,8 +40,7 @@ void HistoryLog::update_holders() {
   const auto get_rank = [this](NodeId node) {
     return std::pair(!copies_.contains(node), mix_bits(run_ + node));
   };
-  for (const Member* const member :
-       node_client_.get_membership().replace_holders(holders_, kHolderCount, get_rank))
+  for (const Member* const member : node_client_.get_membership().replace_holders(holders_, get_rank))
     add_holder(*member);
 }
 
@@ -119,8 +117,11 @@ void HistoryLog::acknowledge_batches(NodeId node, const BatchSet& keys) {
 }
 
 uint64_t HistoryLog::count_under_replicated_batches() const {
+  std::map<std::string_view, std::set<size_t>> counts_by_host;
+  for (const auto& [node, holder] : holders_)
+    counts_by_host[holder.host].insert(boost::icl::length(get_backlog(node)));
   std::vector<size_t> missing_counts(kDurableHostCount, batches_.get_size());
-  for (const auto& [node, holder] : holders_) missing_counts.push_back(boost::icl::length(get_backlog(node)));
+  for (const auto& [host, counts] : counts_by_host) missing_counts.push_back(*counts.begin());
   std::ranges::sort(missing_counts);
   const size_t count = missing_counts[kDurableHostCount - 1];
   return count > 0 && is_appending() ? count - 1 : count;

@@ -7,8 +7,9 @@
 
 namespace throng {
 
-/// Keeps all history batches of a run on up to three nodes of different hosts. A batch is durable on two, so
-/// one slow or failed holder does not delay commits. A new holder receives the newest batches first.
+/// Keeps all history batches of a run on nodes of up to three hosts, or more to spread their IDs. A batch is
+/// durable on two, so one slow or failed holder does not delay commits. A new holder receives the newest
+/// batches first.
 class HistoryLog {
  public:
   /// The batches on one node's disk.

@@ -7,7 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kHolderCount = 3;
 constexpr Duration kKeepTimeout = 2min;
 constexpr Duration kRetryDelay = 2s;
 /// Each search for a file asks all nodes.
@@ -39,8 +38,7 @@ void ManifestReplicator::set_manifest(wire::Manifest manifest) {
 
 void ManifestReplicator::update_holders() {
   const auto get_rank = [this](NodeId node) { return mix_bits(seed_ + node); };
-  for (const Member* const member :
-       node_client_.get_membership().replace_holders(holders_, kHolderCount, get_rank))
+  for (const Member* const member : node_client_.get_membership().replace_holders(holders_, get_rank))
     send_request(member->id);
 }
 
@@ -91,7 +89,11 @@ bool ManifestReplicator::is_updating() const {
 }
 
 bool ManifestReplicator::is_replicated() const {
-  return std::ranges::count_if(holders_, [](const auto& entry) { return entry.second.is_confirmed; }) >= 2;
+  std::set<std::string_view> hosts;
+  for (const auto& [node, holder] : holders_) {
+    if (holder.is_confirmed) hosts.insert(holder.host);
+  }
+  return hosts.size() >= 2;
 }
 
 }  // namespace throng

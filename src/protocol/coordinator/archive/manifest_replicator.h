@@ -23,7 +23,7 @@ class ManifestReplicator {
   /// Repeats the requests of the holders that lack a file, without the usual delay.
   void repeat_requests();
 
-  /// Whether two holders have confirmed their copies.
+  /// Whether holders of two hosts have confirmed their copies.
   bool is_replicated() const;
   /// Whether a holder has yet to answer since set_manifest.
   bool is_updating() const;

@@ -11,6 +11,7 @@
 #include "protocol/coordinator/cluster/failure_detector.h"
 #include "protocol/coordinator/cluster/link_monitor.h"
 #include "protocol/coordinator/cluster/quarantine_policy.h"
+#include "protocol/coordinator/cluster/target_chooser.h"
 
 namespace throng {
 
@@ -53,24 +54,25 @@ class Membership {
   /// The members that satisfy `filter` and should receive new records: those that can store, and are not
   /// draining unless fewer than two hosts would remain. Empty with fewer than two hosts.
   std::vector<PlannerNode> list_placement_nodes(const std::function<bool(NodeId)>& filter = nullptr) const;
-  /// Keeps `holders`, whose values start with a session and a host, at up to `count` placement nodes of
-  /// distinct hosts. Adds nodes in the order of `get_rank`, and returns those.
+  /// Keeps `holders`, whose values start with a session and a host, on placement nodes that are spread as
+  /// TargetChooser requires; two may share a host. Prefers nodes with a low `get_rank`, and returns those
+  /// that it adds.
   template <typename Holder, typename GetRank>
-  std::vector<const Member*> replace_holders(std::map<NodeId, Holder>& holders, size_t count,
-                                             GetRank get_rank) const {
-    std::vector<PlannerNode> candidates = list_placement_nodes();
+  std::vector<const Member*> replace_holders(std::map<NodeId, Holder>& holders, GetRank get_rank) const {
+    const std::vector<PlannerNode> candidates = list_placement_nodes();
     std::erase_if(holders, [&](const auto& entry) {
       return members_.at(entry.first).session != entry.second.session ||
              std::ranges::find(candidates, entry.first, &PlannerNode::id) == candidates.end();
     });
     std::vector<const Member*> added;
-    if (holders.size() == count) return added;
-    std::ranges::sort(candidates, {}, [&](const PlannerNode& node) { return get_rank(node.id); });
-    for (const PlannerNode& node : candidates) {
-      const auto is_on_same_host = [&](const auto& entry) { return entry.second.host == node.host; };
-      if (holders.size() == count || std::ranges::any_of(holders, is_on_same_host)) continue;
-      added.push_back(&members_.at(node.id));
-      holders[node.id] = {added.back()->session, node.host};
+    std::vector<NodeId> nodes;
+    for (const auto& [node, holder] : holders) nodes.push_back(node);
+    TargetChooser chooser(candidates);
+    if (chooser.choose_targets(nodes, 0).empty()) return added;
+    chooser.rank_nodes(get_rank);
+    for (const NodeId node : chooser.choose_targets(nodes, 0)) {
+      added.push_back(&members_.at(node));
+      holders[node] = {added.back()->session, added.back()->host};
     }
     return added;
   }
