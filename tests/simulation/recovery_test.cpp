@@ -381,8 +381,7 @@ SIMULATION_TEST(RecoveryTest, ResumesFromTheLastCommittedTickOnFewerNodesWithANe
     if (restored_tick || !parse_message<wire::Envelope>(message.envelope).has_start_generation()) return;
     restored_tick = parse_message<wire::Start>(*message.payload).tick();
   };
-  cluster.get_system().metadata.clear();
-  cluster.get_checker().allow_lower_tick_counts();
+  cluster.restore_metadata({});
   for (Server& node : cluster.get_nodes()) {
     if (node.id < 2) continue;
     Server& heir = cluster.get_nodes().at(node.id % 2);

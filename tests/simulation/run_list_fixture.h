@@ -31,8 +31,7 @@ inline void restart_cluster(TestCluster& cluster, const std::function<void()>& c
 }
 
 inline void lose_metadata_store(TestCluster& cluster) {
-  cluster.get_checker().allow_lower_tick_counts();
-  restart_cluster(cluster, [&] { cluster.get_system().metadata.clear(); });
+  restart_cluster(cluster, [&] { cluster.restore_metadata({}); });
 }
 
 /// Opens `run` on the leader, and throws its error.

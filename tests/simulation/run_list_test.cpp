@@ -336,8 +336,7 @@ void expect_shared_ticks_to_survive(TestCluster& cluster, const std::function<vo
   cluster.run_until_finished(kFork);
   change();
   cluster.forget_run(kFork);
-  cluster.get_checker().allow_lower_tick_counts();
-  restart_cluster(cluster, [&] { cluster.get_system().metadata = metadata; });
+  restart_cluster(cluster, [&] { cluster.restore_metadata(metadata); });
   EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(kFork));
   cluster.check_disks(kFork, 2);
 }
@@ -357,10 +356,9 @@ SIMULATION_TEST(RunListTest, ARunThatTheNodesHoldIsUnavailableAndNotUnknown) {
   TestCluster cluster({3, 3, 1});
   cluster.start_run();
   cluster.forget_run(kRun);
-  cluster.get_checker().allow_lower_tick_counts();
   visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
   cluster.run_for(2s);
-  cluster.get_system().metadata.clear();
+  cluster.restore_metadata({});
   cluster.start_server(cluster.get_coordinators()[0]);
   cluster.run_until("a coordinator leads", [&] { return cluster.get_status().is_leader; });
   std::exception_ptr answer;

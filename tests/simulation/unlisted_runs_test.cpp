@@ -26,10 +26,9 @@ std::vector<Server*> list_manifest_holders(TestCluster& cluster, RunId run) {
 /// Restarts the cluster with `metadata`, and without `absent_nodes`.
 void restore_metadata(TestCluster& cluster, const std::map<std::string, std::string>& metadata,
                       const std::vector<Server*>& absent_nodes = {}) {
-  cluster.get_checker().allow_lower_tick_counts();
   visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
   cluster.run_for(2s);
-  cluster.get_system().metadata = metadata;
+  cluster.restore_metadata(metadata);
   visit_servers(cluster, [&](Server& server) {
     if (std::ranges::count(absent_nodes, &server) == 0) cluster.start_server(server);
   });

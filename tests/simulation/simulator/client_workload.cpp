@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -71,7 +73,7 @@ void ClientWorkload::check_stored_ticks() {
 
 void ClientWorkload::check_runs() {
   // The submission of a fork of an unlisted run is answered only after this step of the runbook.
-  if (!live_runs_.empty() && cluster_.get_checker().has_lost_metadata()) cluster_.recover_runs();
+  if (!live_runs_.empty() && cluster_.has_lost_metadata()) cluster_.recover_runs();
   for (const RunId run : live_runs_) {
     if (!cluster_.run_until_answered(run)) continue;
     cluster_.run_until_finished(run);
@@ -83,11 +85,9 @@ void ClientWorkload::check_runs() {
   if (references_.empty()) return;
   // A rollback of the metadata store leaves runs that only the nodes know.
   cluster_.recover_runs();
-  std::vector<RunId> deleted_runs;
-  for (const auto& [run, reference] : references_) {
-    if (cluster_.delete_run(run).empty()) deleted_runs.push_back(run);
-  }
-  for (const RunId run : deleted_runs)
+  // A refusal means that the run was deleted earlier, or never accepted.
+  for (const RunId run : std::views::keys(references_)) cluster_.delete_run(run);
+  for (const RunId run : std::views::keys(references_))
     cluster_.run_until(fmt::format("the files of run {} are removed", run),
                        [&] { return !cluster_.has_files(run); });
 }

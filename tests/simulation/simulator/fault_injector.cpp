@@ -47,6 +47,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, RunId run)
       {"isolate_node", &FaultInjector::isolate_node},
       {"partition_network", &FaultInjector::partition_network},
       {"block_one_link", &FaultInjector::block_one_link},
+      {"resolve_stale_address", &FaultInjector::resolve_stale_address},
       {"reset_connection", &FaultInjector::reset_connection},
       {"kill_coordinator", &FaultInjector::kill_coordinator},
       {"pause_coordinator", &FaultInjector::pause_coordinator},
@@ -392,6 +393,17 @@ void FaultInjector::block_one_link() {
   block_links({source}, {target}, random_.draw_percent(50));
 }
 
+void FaultInjector::resolve_stale_address() {
+  const Address address = draw_node().address;
+  const Address resolved_address = draw_node().address;
+  for (const auto& [source, process] : system_.processes) {
+    if (random_.draw_percent(30)) continue;
+    system_.stale_addresses[{source, address}] = resolved_address;
+    process->reset_streams(address);
+  }
+  schedule_undo(30s, [this] { system_.stale_addresses.clear(); });
+}
+
 void FaultInjector::reset_connection() {
   const Server& source = random_.draw_percent(70) ? draw_node() : draw_coordinator();
   const Server& target = random_.draw_percent(70) ? draw_node() : draw_coordinator();
@@ -428,14 +440,12 @@ void FaultInjector::stop_metadata_store() {
 void FaultInjector::lose_metadata_writes() {
   schedule_undo(5s, [this, metadata = system_.metadata] {
     spdlog::info("the metadata store returns to an earlier state");
-    system_.metadata = metadata;
-    cluster_.get_checker().allow_lower_tick_counts();
+    cluster_.restore_metadata(metadata);
   });
 }
 
 void FaultInjector::lose_metadata_store() {
-  system_.metadata.clear();
-  cluster_.get_checker().allow_lower_tick_counts();
+  cluster_.restore_metadata({});
   // The recovery races with the clients' repeated submissions.
   system_.events.schedule_event(random_.draw_log_duration(50ms, 3s), [&cluster = cluster_] {
     if (Server* const leader = cluster.find_leader())

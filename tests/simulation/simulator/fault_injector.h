@@ -69,6 +69,7 @@ class FaultInjector {
   void isolate_node();
   void partition_network();
   void block_one_link();
+  void resolve_stale_address();
   void reset_connection();
   void kill_coordinator();
   void pause_coordinator();

@@ -99,7 +99,7 @@ void PromiseChecker::check_commits(RunId run_id, const History& history, Tick fi
 }
 
 void PromiseChecker::check_reported_tick_count(RunId run, Tick tick_count, Tick earlier_count) {
-  require_condition(tick_count >= earlier_count || !are_counts_monotonic_,
+  require_condition(tick_count >= earlier_count,
                     "P1: a client is told of {} committed ticks, after {} were reported", tick_count,
                     earlier_count);
   runs_.at(run).reported_tick_count = std::max(runs_.at(run).reported_tick_count, tick_count);

@@ -32,9 +32,10 @@ class PromiseChecker {
   /// P1: `tick_count`, which a client is told now, is at least the `earlier_count` that was reported before
   /// its request.
   void check_reported_tick_count(RunId run, Tick tick_count, Tick earlier_count);
-  /// Turns that check off, after the metadata store has lost acknowledged writes.
-  void allow_lower_tick_counts() { are_counts_monotonic_ = false; }
-  bool has_lost_metadata() const { return !are_counts_monotonic_; }
+  /// After the metadata store has lost acknowledged writes, the counts may fall once.
+  void reset_reported_tick_counts() {
+    for (auto& [id, run] : runs_) run.reported_tick_count = 0;
+  }
 
   /// P4: `results` are the reference's entities, or densities, at the query's tick.
   void check_read(const RecordQuery& query, const std::vector<Bytes>& results) const;
@@ -67,7 +68,6 @@ class PromiseChecker {
   void check_history_record(Run& run, const std::string& host, const HistoryBatch& batch);
 
   std::map<RunId, Run> runs_;
-  bool are_counts_monotonic_ = true;
   /// The hosts on which each state record has ever been durable.
   std::map<RecordId, Hosts> record_hosts_;
 };

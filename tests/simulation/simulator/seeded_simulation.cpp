@@ -159,7 +159,7 @@ class SeededSimulation {
   /// Once, near the end of the main run: its thinning has spared the ticks of its queued fork.
   void check_shared_ticks() {
     const PromiseChecker& checker = cluster_.get_checker();
-    if (!fork_reference_ || cluster_.has_damaged_disks || checker.has_lost_metadata() ||
+    if (!fork_reference_ || cluster_.has_damaged_disks ||
         checker.get_committed_tick_count(kRun) < reference_.get_tick_count() * 3 / 4 ||
         std::exchange(has_checked_shared_ticks_, true))
       return;

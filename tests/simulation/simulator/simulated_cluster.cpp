@@ -13,6 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kClientPollInterval = 100ms;
+/// Longer than a leader's lease.
+constexpr Duration kMetadataLossNoticeDelay = 1s;
 
 }  // namespace
 
@@ -134,6 +136,12 @@ std::vector<NodeId> SimulatedCluster::list_holders(RunId run) {
   return {region.owner, region.replica};
 }
 
+void SimulatedCluster::restore_metadata(std::map<std::string, std::string> metadata) {
+  system_.metadata = std::move(metadata);
+  metadata_loss_notice_time_ = get_time() + kMetadataLossNoticeDelay;
+  checker_.reset_reported_tick_counts();
+}
+
 void SimulatedCluster::check_metadata() {
   if (!system_.metadata.contains("state")) return;
   const auto state = parse_message<wire::ClusterState>(view_as_bytes(system_.metadata.at("state")));
@@ -251,7 +259,7 @@ void SimulatedCluster::poll_coordinators() {
   for (const auto& [run, request] : std::map(requests_)) {
     for (Server& coordinator : coordinators_) observe_run(coordinator, run);
     if (confirmed_submissions_.contains(run) && get_status().is_confirmed && !find_run_status(run)) {
-      require_condition(checker_.has_lost_metadata() || !are_checks_enabled_,
+      require_condition(has_lost_metadata(submission_times_.at(run)) || !are_checks_enabled_,
                         "P1: the confirmed run {} is not listed", run);
       confirmed_submissions_.erase(run);
     }
@@ -264,6 +272,7 @@ void SimulatedCluster::send_submission(Server& leader, const RunRequest& request
   if (pending_submissions_.contains(request.run)) return;
   if (!request.fork && !upload_world(leader, checker_.get_reference(request.run))) return;
   pending_submissions_.insert(request.run);
+  submission_times_[request.run] = get_time();
   leader.get_coordinator().submit_run(
       request, [this, run = request.run](const std::exception_ptr& error, RunId) {
         // The coordinator may be in its destructor, which a Violation must not leave.
@@ -279,9 +288,12 @@ void SimulatedCluster::accept_answer(RunId run, const std::exception_ptr& error)
     confirmed_submissions_.insert(run);
     if (are_checks_enabled_ && !has_damaged_disks) checker_.check_inputs(run, list_disks(true), 2);
   } catch (const InputError& refusal) {
-    // The parent of a fork may be thinned or deleted meanwhile.
-    require_condition(requests_.at(run).fork || !are_checks_enabled_, "run {} is refused: {}", run,
-                      refusal.what());
+    // The parent of a fork may be lost with all its copies, deleted or thinned meanwhile.
+    const auto& fork = requests_.at(run).fork;
+    const bool is_expected =
+        fork && ((has_lost_metadata() && has_damaged_disks) || !requests_.contains(fork->ancestors.front()) ||
+                 std::string_view(refusal.what()).starts_with("the parent has thinned"));
+    require_condition(is_expected || !are_checks_enabled_, "run {} is refused: {}", run, refusal.what());
     spdlog::info("run {} is refused: {}", run, refusal.what());
     forget_run(run);
   } catch (const Error& failure) {
@@ -293,16 +305,19 @@ void SimulatedCluster::observe_run(Server& coordinator, RunId run) {
   if (!coordinator.process || coordinator.process->is_paused()) return;
   const Tick earlier_count = checker_.get_reported_tick_count(run);
   const ClusterStatus status = coordinator.get_coordinator().get_status();
+  // A leader without a lease may not have noticed a loss of metadata, however long ago.
+  const bool may_predate_loss = has_lost_metadata(status.is_confirmed ? get_time() : Time());
   for (const RunStatus& run_status : status.runs) {
-    if (run_status.run == run && are_checks_enabled_)
+    if (run_status.run == run && are_checks_enabled_ && !may_predate_loss)
       checker_.check_reported_tick_count(run, run_status.committed_tick_count,
                                          status.is_confirmed ? earlier_count : 0);
   }
   coordinator.get_coordinator().open_run(
-      run, [this, &coordinator, run, earlier_count](const std::exception_ptr& error, RunView view) {
+      run, [this, &coordinator, run, earlier_count, start_time = get_time()](const std::exception_ptr& error,
+                                                                             RunView view) {
         if (error) return;
         view.access_history([&](const History& history) {
-          if (are_checks_enabled_)
+          if (are_checks_enabled_ && !has_lost_metadata(start_time))
             checker_.check_reported_tick_count(run, history.get_committed_tick_count(), earlier_count);
         });
         // A history that was loaded anew is checked from its start.

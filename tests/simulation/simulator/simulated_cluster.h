@@ -88,6 +88,11 @@ class SimulatedCluster {
   bool has_files(RunId run);
   size_t count_refill_segments() const;
 
+  /// Makes the metadata store lose acknowledged writes.
+  void restore_metadata(std::map<std::string, std::string> metadata);
+  /// Whether it has since `time`, or so shortly before that a leader with a lease had not noticed.
+  bool has_lost_metadata(Time time = {}) const { return time < metadata_loss_notice_time_; }
+
   /// Whether stored data was destroyed, so that a committed tick may be absent until it is recomputed.
   bool has_damaged_disks = false;
 
@@ -147,6 +152,9 @@ class SimulatedCluster {
   std::set<RunId> submitted_runs_;
   std::set<RunId> pending_submissions_;
   std::set<RunId> confirmed_submissions_;
+  /// When each run was last submitted.
+  std::map<RunId, Time> submission_times_;
+  Time metadata_loss_notice_time_{};
   std::map<std::pair<Address, RunId>, Observer> observers_;
   Address leader_address_;
   bool are_checks_enabled_ = true;
