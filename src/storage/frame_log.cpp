@@ -73,6 +73,17 @@ bool FrameLog::has_segment(uint32_t segment, uint64_t min_size) const {
   return file_system_.has_readable_file(get_segment_path(segment), min_size);
 }
 
+bool FrameLog::has_readable_frame(uint32_t segment, uint64_t first_offset) {
+  bool has_frame = false;
+  try {
+    scan_segment(segment, *file_system_.open_file(get_segment_path(segment)), first_offset, kSegmentSize - 1,
+                 [&](const Location&) { has_frame = true; });
+  } catch (const std::system_error& error) {
+    spdlog::debug("a segment is still unreadable: {}", error.what());
+  }
+  return has_frame;
+}
+
 std::unique_lock<std::mutex> FrameLog::lock_index() {
   std::unique_lock lock(mutex_);
   if (is_indexed_) return lock;
@@ -90,6 +101,7 @@ std::unique_lock<std::mutex> FrameLog::lock_index() {
                    });
     } catch (const std::system_error& error) {
       spdlog::warn("ignoring the rest of a segment: {}", error.what());
+      unreadable_segments_.insert(segment);
     }
   }
   is_indexed_ = true;
@@ -216,7 +228,11 @@ bool FrameLog::has_all_segments() {
   std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return true;
   const auto sizes = segment_sizes_;
+  const auto unreadable_segments = unreadable_segments_;
   lock.unlock();
+  for (const uint32_t segment : unreadable_segments) {
+    if (has_readable_frame(segment, sizes.contains(segment) ? sizes.at(segment) : 0)) return false;
+  }
   return std::ranges::all_of(sizes,
                              [this](const auto& entry) { return has_segment(entry.first, entry.second); });
 }

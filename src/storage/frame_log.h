@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "storage/file_system.h"
@@ -42,8 +43,8 @@ class FrameLog {
   /// appending thread.
   void remove_segments(Tick tick_count, std::span<const TickRange> kept_ranges);
 
-  /// Whether no indexed segment has been removed or truncated from outside, or is unreadable. For the
-  /// appending thread.
+  /// Whether no indexed segment has been removed or truncated from outside, or is unreadable, and no frame
+  /// that could not be indexed has become readable. For the appending thread.
   bool has_all_segments();
 
   void append_index(Bytes& output);
@@ -89,6 +90,7 @@ class FrameLog {
   std::vector<Location> locate_frames(const Extent& extent, Tick tick, ReadFile& file);
   std::filesystem::path get_segment_path(uint32_t segment) const;
   bool has_segment(uint32_t segment, uint64_t min_size) const;
+  bool has_readable_frame(uint32_t segment, uint64_t first_offset);
   /// Runs a write; after a failure the segment's unsynced contents are unknown, so it is never written again.
   void run_write(const std::function<void()>& write);
 
@@ -107,6 +109,8 @@ class FrameLog {
   std::map<Extent, std::vector<Location>> scanned_extents_;
   /// The end of the last frame that was found in or synced to each segment.
   std::map<uint32_t, uint64_t> segment_sizes_;
+  /// The segments whose indexing ended at an error.
+  std::set<uint32_t> unreadable_segments_;
   uint32_t last_segment_ = 0;
   std::atomic<uint64_t> removal_count_ = 0;
 

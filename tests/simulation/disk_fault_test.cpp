@@ -82,6 +82,19 @@ SIMULATION_TEST(DiskFaultTest, CopiesOnAFailedDiskCountAgainWhenItWorks) {
   cluster.check_disks(kRun, 2);
 }
 
+SIMULATION_TEST(DiskFaultTest, SegmentsThatCouldNotBeOpenedAreIndexedLater) {
+  TestCluster cluster({2, 2, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  for (const bool has_errors : {true, false}) {
+    for (Server& node : cluster.get_nodes()) node.disk.has_open_errors = has_errors;
+    cluster.run_for(5s);
+  }
+  cluster.read_tick(kRun, 21);
+  EXPECT_EQ(cluster.get_status().under_replicated_record_count, 0);
+  EXPECT_EQ(cluster.find_run_status(kRun)->counters.recovery_count, 0);
+}
+
 SIMULATION_TEST(DiskFaultTest, AnOpenSegmentThatLosesOneByteIsRepaired) {
   TestCluster cluster({2, 2, 1});
   cluster.has_damaged_disks = true;

@@ -48,6 +48,8 @@ class SimulatedDisk final : public FileSystem {
   std::optional<std::string> unremovable_name;
   /// Files cannot be opened or listed, although their sizes are known.
   bool has_read_errors = false;
+  /// Files can be listed, but not opened.
+  bool has_open_errors = false;
   /// The process is about to die, so that a sync does not happen.
   bool drops_syncs = false;
   /// Receives the appended bytes that each sync makes durable.
