@@ -10,7 +10,7 @@ records commits late, so a new leader could replace an entry that a member had a
 - A database that is ahead of its log does not vote. A sole member, and `--recover`, extend the log with empty entries instead.
 - Applied entries are marked as committed in the log, so Raft never replaces them.
 - A member that is ahead of a running quorum is replaced. The first version lacked this, and such a member won an election after which nothing committed.
-- The monitor stops a member that stores none of the others' writes for 8 s after its start.
+- The monitor stops a member that stores none of the others' writes after its start.
 - `cluster up` sees all directories, and recovers from the most recent one if they conflict.
 
 On real machines, members from backups of different terms that start at the same moment may get no quorum. They then log the step to take. A member with

@@ -153,7 +153,7 @@ bool is_data_rejected(const EtcdMemberConfig& config, const std::optional<EtcdDa
     return true;
   }
   if (data) commit_applied_entries(*data);
-  EtcdMonitor monitor(config);
+  EtcdMonitor monitor(config, data);
   auto health = EtcdMonitor::Health::kStarting;
   const auto is_decided = [&](EtcdClient& member) {
     if (!has_quorum) return member.probe_read();

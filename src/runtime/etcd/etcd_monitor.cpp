@@ -19,7 +19,9 @@ namespace fs = std::filesystem;
 
 constexpr auto kScanTimeout = std::chrono::seconds(5);
 /// Longer than the 6 s after which a starting member repeats its first proposal.
-constexpr auto kStallTimeout = std::chrono::seconds(8);
+constexpr auto kConflictStallTimeout = std::chrono::seconds(8);
+/// Without evidence of a conflict. etcd may need 10 s to reconnect after a link has returned.
+constexpr auto kStallTimeout = std::chrono::seconds(60);
 /// A pause of the machine makes time pass without a check.
 constexpr int kMinStalledCheckCount = 5;
 constexpr auto kWarningInterval = std::chrono::seconds(30);
@@ -41,12 +43,24 @@ std::optional<bool> compare_members(EtcdClient& first, EtcdClient& second) {
   return first_scan ? std::optional(are_scans_equal(*first_scan, *second_scan)) : std::nullopt;
 }
 
-void wait_for_rejection(const EtcdMemberConfig& config) {
+/// When the member last wrote to its log, or to a snapshot that it is receiving.
+fs::file_time_type get_last_write_time(const fs::path& data_directory) {
+  fs::file_time_type time = fs::file_time_type::min();
+  // etcd may remove a file meanwhile, which then has the minimum time.
+  std::error_code error;
+  for (const char* name : {"member/wal", "member/snap"}) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(data_directory / name, error))
+      time = std::max(time, entry.last_write_time(error));
+  }
+  return time;
+}
+
+void wait_for_rejection(const EtcdMemberConfig& config, const std::optional<EtcdData>& data) {
   std::optional<EtcdMonitor> monitor;
   Clock::time_point warning_time = Clock::now() + kWarningInterval;
   for (Clock::duration interval = kMinCheckInterval;; std::this_thread::sleep_for(interval)) {
     try {
-      const EtcdMonitor::Health health = (monitor ? *monitor : monitor.emplace(config)).check_member();
+      const EtcdMonitor::Health health = (monitor ? *monitor : monitor.emplace(config, data)).check_member();
       if (health == EtcdMonitor::Health::kRejected) return;
       if (health == EtcdMonitor::Health::kServing) {
         interval = std::min(2 * interval, kMaxCheckInterval);
@@ -76,7 +90,8 @@ void end_with_pipe(const FileDescriptor& read_end) {
 
 }  // namespace
 
-EtcdMonitor::EtcdMonitor(const EtcdMemberConfig& config) : config_(config), peers_(config) {
+EtcdMonitor::EtcdMonitor(const EtcdMemberConfig& config, std::optional<EtcdData> data)
+    : config_(config), data_(std::move(data)), peers_(config) {
   for (const std::string& url : config.member_urls)
     clients_.push_back(std::make_unique<EtcdClient>(std::vector{url}, config.credentials));
 }
@@ -94,18 +109,20 @@ EtcdMonitor::Health EtcdMonitor::check_member() {
 }
 
 bool EtcdMonitor::is_log_stalled() {
-  const std::vector<fs::path> paths = list_etcd_log_files(config_.data_directory);
-  const bool is_expected_to_write =
-      !paths.empty() && peers_.is_own_member_running() && peers_.commit_barrier();
-  const fs::file_time_type write_time =
-      paths.empty() ? fs::file_time_type() : fs::last_write_time(paths.back());
+  const bool is_expected_to_write = !list_etcd_log_files(config_.data_directory).empty() &&
+                                    peers_.is_own_member_running() && peers_.commit_barrier() &&
+                                    peers_.is_leader_reachable();
+  if (is_expected_to_write && data_ && !has_conflict_)
+    has_conflict_ = peers_.is_data_foreign(*data_) || peers_.is_data_ahead(*data_);
+  const fs::file_time_type write_time = get_last_write_time(config_.data_directory);
   if (std::exchange(log_write_time_, write_time) != write_time || !is_expected_to_write) {
     stall_start_time_.reset();
     stalled_check_count_ = 0;
     return false;
   }
   if (!stall_start_time_) stall_start_time_ = Clock::now();
-  return ++stalled_check_count_ >= kMinStalledCheckCount && Clock::now() - *stall_start_time_ > kStallTimeout;
+  return ++stalled_check_count_ >= kMinStalledCheckCount &&
+         Clock::now() - *stall_start_time_ > (has_conflict_ ? kConflictStallTimeout : kStallTimeout);
 }
 
 bool EtcdMonitor::is_outvoted() {
@@ -124,6 +141,7 @@ bool EtcdMonitor::is_outvoted() {
 
 void fork_etcd_monitor(const EtcdMemberConfig& config) {
   const pid_t member = ::getpid();
+  const std::optional<EtcdData> data = read_etcd_data(config.data_directory);
   std::array<int, 2> pipe{};
   if (::pipe(pipe.data()) != 0) throw_system_error("cannot create a pipe");
   const FileDescriptor read_end(pipe[0], "cannot create a pipe");
@@ -140,7 +158,7 @@ void fork_etcd_monitor(const EtcdMemberConfig& config) {
     end_with_pipe(read_end);
     // The coordinators warn of members that do not answer.
     spdlog::set_level(spdlog::level::err);
-    wait_for_rejection(config);
+    wait_for_rejection(config, data);
     mark_etcd_data_rejected(config.data_directory);
     spdlog::error("stopping etcd member {}; start it again, and it copies the data of the others",
                   config.index);

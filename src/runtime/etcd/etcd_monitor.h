@@ -15,8 +15,8 @@ class EtcdMonitor {
     kRejected,
   };
 
-  /// `config` has several members, and outlives this object.
-  explicit EtcdMonitor(const EtcdMemberConfig& config);
+  /// `config` has several members, and outlives this object. `data` was read before the member's start.
+  EtcdMonitor(const EtcdMemberConfig& config, std::optional<EtcdData> data);
 
   /// Blocks for some requests. A member that is paused, cut off or without a quorum is not rejected.
   Health check_member();
@@ -26,10 +26,13 @@ class EtcdMonitor {
   bool is_outvoted();
 
   const EtcdMemberConfig& config_;
+  const std::optional<EtcdData> data_;
   EtcdPeers peers_;
   /// By member index.
   std::vector<std::unique_ptr<EtcdClient>> clients_;
   bool has_served_ = false;
+  /// A quorum was of another cluster than `data_`, or lacked its entries.
+  bool has_conflict_ = false;
   std::filesystem::file_time_type log_write_time_;
   /// Since then the others have committed writes, and the log has not changed.
   std::optional<Clock::time_point> stall_start_time_;

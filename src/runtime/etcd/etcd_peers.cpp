@@ -56,6 +56,15 @@ bool EtcdPeers::is_own_member_running() const {
   return fetch_member_list(config_, config_.index).has_value();
 }
 
+bool EtcdPeers::is_leader_reachable() {
+  const std::optional<json> status = fetch_status();
+  const std::optional<json> list = status ? call_membership("list", json::object()) : std::nullopt;
+  return list && std::ranges::any_of(list->at("members"), [&](const json& member) {
+           return member.at("ID") == status->value("leader", "") &&
+                  fetch_member_list(config_, get_member_index(member));
+         });
+}
+
 std::optional<InitialCluster> EtcdPeers::fetch_current_cluster() const {
   for (const size_t index : list_running_members()) {
     InitialCluster cluster =
@@ -78,13 +87,18 @@ bool EtcdPeers::commit_barrier() {
 }
 
 bool EtcdPeers::is_data_ahead(const EtcdData& data) {
-  const std::optional<json> status =
-      client_.call_method("maintenance/status", json::object(), Clock::now() + kMembershipTimeout);
+  const std::optional<json> status = fetch_status();
   if (!status) return false;
   const uint64_t term = std::stoull(status->value("raftTerm", "0"));
   // The barrier follows every committed entry, and every entry of its own term that this member can have.
   const uint64_t index = data.log.last_term == term ? data.log.last_index : data.database.applied_index;
   return data.log.last_term > term || index >= std::stoull(status->value("raftIndex", "0"));
+}
+
+bool EtcdPeers::is_data_foreign(const EtcdData& data) {
+  const std::optional<json> status = fetch_status();
+  return status &&
+         status->at("header").value("cluster_id", "") != std::to_string(data.log.metadata.cluster_id());
 }
 
 std::optional<InitialCluster> EtcdPeers::find_unused_registration() {
@@ -122,6 +136,10 @@ std::optional<InitialCluster> EtcdPeers::replace_member(const std::function<void
   if (!wait_until([&] { return is_member_listed_by_all(config_, id); }, kMembershipTimeout))
     spdlog::warn("a running etcd member does not list the new ID of member {} yet", config_.index);
   return make_initial_cluster(added->at("members"), true);
+}
+
+std::optional<json> EtcdPeers::fetch_status() {
+  return client_.call_method("maintenance/status", json::object(), Clock::now() + kMembershipTimeout);
 }
 
 std::optional<json> EtcdPeers::call_membership(const std::string& method, const json& request) {

@@ -18,6 +18,9 @@ class EtcdPeers {
   /// Whether this member's own etcd answers, with or without a quorum.
   bool is_own_member_running() const;
 
+  /// Whether the peer port of the others' leader answers. A member receives its entries from that port.
+  bool is_leader_reachable();
+
   /// The current members, for a start that another member's addition has outdated.
   std::optional<InitialCluster> fetch_current_cluster() const;
 
@@ -29,6 +32,9 @@ class EtcdPeers {
   /// older. Such a member could depose their leader, and no write would commit any more.
   bool is_data_ahead(const EtcdData& data);
 
+  /// Whether `data` has another cluster ID than the others.
+  bool is_data_foreign(const EtcdData& data);
+
   /// How this member starts if its ID is registered and has never been used, so that it has forgotten
   /// nothing.
   std::optional<InitialCluster> find_unused_registration();
@@ -38,6 +44,7 @@ class EtcdPeers {
   std::optional<InitialCluster> replace_member(const std::function<void()>& discard_data);
 
  private:
+  std::optional<nlohmann::json> fetch_status();
   std::optional<nlohmann::json> call_membership(const std::string& method, const nlohmann::json& request);
   /// The index in --members of an entry of etcd's member list.
   size_t get_member_index(const nlohmann::json& member) const;

@@ -26,6 +26,8 @@ using Value = MetadataStore::Value;
 
 constexpr size_t kMemberCount = 3;
 constexpr auto kTimeout = std::chrono::seconds(30);
+/// Longer than the monitor takes to reject a member that stores nothing.
+constexpr auto kRejectionDelay = std::chrono::seconds(14);
 
 /// Three real etcd members.
 class EtcdTest : public testing::Test {
@@ -69,8 +71,12 @@ class EtcdTest : public testing::Test {
     return {urls_, index, "", get_data_directory(index), std::nullopt, is_bootstrap};
   }
 
+  void start_member(const EtcdMemberConfig& config) {
+    pids_[config.index] = fork_process([&] { execute_etcd_member(config); });
+  }
+
   void start_member(size_t index, bool is_bootstrap = false) {
-    pids_[index] = fork_process([&] { execute_etcd_member(make_config(index, is_bootstrap)); });
+    start_member(make_config(index, is_bootstrap));
   }
 
   bool recover_member(size_t index) {
@@ -448,6 +454,12 @@ TEST_F(EtcdTest, MemberThatMissedARecoveryRejoins) {
   ASSERT_EQ(get_value(1).first, Outcome::kSucceeded);
   ASSERT_TRUE(write_value(std::nullopt, "new"));
   start_member(2);
+  // It is not rejected while a snapshot arrives.
+  for (const auto end_time = Clock::now() + kRejectionDelay; Clock::now() < end_time;) {
+    std::ofstream(get_data_directory(2) / "member/snap/tmp1", std::ios::app) << 'x';
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  EXPECT_FALSE(fs::exists(get_data_directory(2) / "member.replaced"));
   wait_for_replacement(2);
   expect_value_on_all_members("new");
 }
@@ -482,6 +494,38 @@ TEST_F(EtcdTest, MemberWhoseJoinWasInterruptedCompletesAQuorum) {
   kill_member(1);
   start_member(0);
   EXPECT_EQ(get_value(0).second, "value");
+}
+
+TEST_F(EtcdTest, MemberThatStartsWithoutALinkToTheLeaderKeepsItsData) {
+  const std::set<std::string> ids = list_member_ids();
+  kill_member(0);
+  ASSERT_TRUE(write_value(std::nullopt, "value"));
+  const nlohmann::json leader_id =
+      call_method("maintenance/status", nlohmann::json::object()).value("leader", "");
+  const nlohmann::json members = call_method("cluster/member/list", nlohmann::json::object()).at("members");
+  // In another directory, the member reaches only the sockets that are linked there.
+  EtcdMemberConfig config = make_config(0);
+  const fs::path directory = get_data_directory(0).parent_path() / "a/c";
+  for (std::string& url : config.member_urls)
+    url = "unix://" + (directory / fs::path(url).filename()).string();
+  create_private_directory(directory);
+  const auto link_sockets = [&](bool is_leader) {
+    for (const nlohmann::json& member : members) {
+      const std::string name = member.at("name");
+      if (name == "etcd-0" || (member.at("ID") == leader_id) != is_leader) continue;
+      for (const char* port : {":0", ":1"})
+        fs::create_symlink("../b/" + name + port, directory / (name + port));
+    }
+  };
+  link_sockets(false);
+  start_member(config);
+  std::this_thread::sleep_for(kRejectionDelay);
+  link_sockets(true);
+  fs::remove(directory / "../b/etcd-0:1");
+  fs::create_symlink(directory / "etcd-0:1", directory / "../b/etcd-0:1");
+  EtcdClient client({config.member_urls[0]}, std::nullopt);
+  EXPECT_TRUE(wait_until([&] { return client.probe_read(); }, 2 * kTimeout));
+  EXPECT_EQ(list_member_ids(), ids);
 }
 
 TEST_F(EtcdTest, RemovesALogFileSoonAfterItIsFull) {
