@@ -8,6 +8,10 @@ interrupted joins of five members lose the quorum for good.
 **Fix.** A member that stores none of the quorum's writes is replaced. A join is repeated with the current member list until etcd starts. A file in the data directory records
 that the member's next ID is unused, so that an interrupted join continues without a quorum.
 
-**Cost.** A joining member starts etcd twice.
+The operator tester then found that a second survivor exits with status 0 if it starts before the recovered member. With more than three members, the trial start
+now lasts until there is a quorum. Of three, a member whose ID was removed and that starts before both others still exits, and joins at its next start.
 
-**Tests.** `EtcdTest.MemberThatMissedARecoveryRejoins`, `MemberWhoseJoinWasInterruptedCompletesAQuorum`, `test_members_that_join_at_once_keep_running`.
+**Cost.** A joining member starts etcd twice. After a loss of the quorum of more than three members, each restarts etcd once when the quorum returns.
+
+**Tests.** `EtcdTest.MemberThatMissedARecoveryRejoins`, `MemberWhoseJoinWasInterruptedCompletesAQuorum`, `test_members_that_join_at_once_keep_running`,
+`test_a_second_survivor_of_a_recovery_joins_although_it_starts_first`.

@@ -103,6 +103,24 @@ def test_members_that_join_at_once_keep_running(tmp_path):
         assert [member.poll() for member in members] == [None] * 5
 
 
+def test_a_second_survivor_of_a_recovery_joins_although_it_starts_first(tmp_path):
+    with contextlib.ExitStack() as stack:
+        machines = EtcdMachines(stack, tmp_path, 5)
+        members = [machines.start_member(machine, machine, "--bootstrap") for machine in range(5)]
+        for machine in range(5):
+            machines.list_member_ids(machine)
+        for member in members:
+            member.kill()
+            member.wait()
+        assert machines.start_member(1, 1, "--recover").wait(120) == 0
+        survivor = machines.start_member(0, 0)
+        with pytest.raises(subprocess.TimeoutExpired):
+            survivor.wait(3)
+        machines.start_member(1, 1)
+        assert len(machines.list_member_ids(0)) == 2
+        assert survivor.poll() is None
+
+
 def test_a_coordinator_outlasts_missing_credential_files(tmp_path):
     with contextlib.ExitStack() as stack:
         machines = EtcdMachines(stack, tmp_path, 1)

@@ -23,6 +23,7 @@ constexpr auto kRetryDelay = std::chrono::milliseconds(200);
 constexpr auto kTrialTimeout = std::chrono::seconds(20);
 constexpr auto kJoinTimeout = std::chrono::seconds(60);
 constexpr auto kLoadTimeout = std::chrono::milliseconds(500);
+constexpr auto kSurvivorTimeout = std::chrono::hours(24);
 constexpr auto kQuorumTimeout = std::chrono::seconds(15);
 constexpr auto kRecoveryTimeout = std::chrono::seconds(60);
 /// The log may not record the most recent ones yet.
@@ -155,14 +156,18 @@ bool is_data_rejected(const EtcdMemberConfig& config, const std::optional<EtcdDa
   if (data) commit_applied_entries(*data);
   EtcdMonitor monitor(config, data);
   auto health = EtcdMonitor::Health::kStarting;
+  // Of over three members, several may have survived a recovery that removed their IDs. etcd then exits when
+  // it first reaches the quorum, so the trial lasts until then.
+  const bool waits_for_quorum = !has_quorum && config.member_urls.size() > 3;
+  Clock::duration timeout = waits_for_quorum ? Clock::duration(kSurvivorTimeout) : kLoadTimeout;
+  if (has_quorum) timeout = kTrialTimeout;
   const auto is_decided = [&](EtcdClient& member) {
-    if (!has_quorum) return member.probe_read();
+    if (!has_quorum && !waits_for_quorum) return member.probe_read();
     health = monitor.check_member();
     return health != EtcdMonitor::Health::kStarting;
   };
   const TrialOutcome outcome =
-      run_etcd_trial(config, make_etcd_command(config, make_bootstrap_cluster(config)),
-                     has_quorum ? Clock::duration(kTrialTimeout) : kLoadTimeout, is_decided);
+      run_etcd_trial(config, make_etcd_command(config, make_bootstrap_cluster(config)), timeout, is_decided);
   return health == EtcdMonitor::Health::kRejected || has_exited_on_data(config, outcome);
 }
 

@@ -57,21 +57,11 @@ fs::file_time_type get_last_write_time(const fs::path& data_directory) {
 
 void wait_for_rejection(const EtcdMemberConfig& config, const std::optional<EtcdData>& data) {
   std::optional<EtcdMonitor> monitor;
-  Clock::time_point warning_time = Clock::now() + kWarningInterval;
   for (Clock::duration interval = kMinCheckInterval;; std::this_thread::sleep_for(interval)) {
     try {
       const EtcdMonitor::Health health = (monitor ? *monitor : monitor.emplace(config, data)).check_member();
       if (health == EtcdMonitor::Health::kRejected) return;
-      if (health == EtcdMonitor::Health::kServing) {
-        interval = std::min(2 * interval, kMaxCheckInterval);
-      } else if (Clock::now() > warning_time) {
-        warning_time = Clock::now() + kWarningInterval;
-        spdlog::error(
-            "etcd member {} has no quorum yet; if most members run and were restored from backups, stop "
-            "them, run `throng etcd --recover` on the one with the latest backup, and delete the data of the "
-            "others",
-            config.index);
-      }
+      if (health == EtcdMonitor::Health::kServing) interval = std::min(2 * interval, kMaxCheckInterval);
     } catch (const std::exception& error) {
       // As while the credential files are replaced.
       spdlog::error("cannot compare etcd member {} with the others: {}", config.index, error.what());
@@ -91,7 +81,10 @@ void end_with_pipe(const FileDescriptor& read_end) {
 }  // namespace
 
 EtcdMonitor::EtcdMonitor(const EtcdMemberConfig& config, std::optional<EtcdData> data)
-    : config_(config), data_(std::move(data)), peers_(config) {
+    : config_(config),
+      data_(std::move(data)),
+      peers_(config),
+      warning_time_(Clock::now() + kWarningInterval) {
   for (const std::string& url : config.member_urls)
     clients_.push_back(std::make_unique<EtcdClient>(std::vector{url}, config.credentials));
 }
@@ -99,6 +92,14 @@ EtcdMonitor::EtcdMonitor(const EtcdMemberConfig& config, std::optional<EtcdData>
 EtcdMonitor::Health EtcdMonitor::check_member() {
   // etcd serves clients only once it has applied a write of its own.
   has_served_ = has_served_ || clients_[config_.index]->probe_read();
+  if (!has_served_ && Clock::now() > warning_time_) {
+    warning_time_ = Clock::now() + kWarningInterval;
+    spdlog::error(
+        "etcd member {} has no quorum yet; if most members run and were restored from backups, stop "
+        "them, run `throng etcd --recover` on the one with the latest backup, and delete the data of the "
+        "others",
+        config_.index);
+  }
   if (has_served_ ? !is_outvoted() : !is_log_stalled())
     return has_served_ ? Health::kServing : Health::kStarting;
   spdlog::error("etcd member {} {}", config_.index,

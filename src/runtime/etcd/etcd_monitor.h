@@ -30,6 +30,7 @@ class EtcdMonitor {
   EtcdPeers peers_;
   /// By member index.
   std::vector<std::unique_ptr<EtcdClient>> clients_;
+  Clock::time_point warning_time_;
   bool has_served_ = false;
   /// A quorum was of another cluster than `data_`, or lacked its entries.
   bool has_conflict_ = false;
