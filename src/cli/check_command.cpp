@@ -1,3 +1,4 @@
+#include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "cli/run_options.h"
 #include "compiler/compiler.h"
@@ -16,7 +17,7 @@ void run_check(const std::string& path) {
   const Scenario scenario = load_scenario(path);
   ThreadPool pool(get_core_count());
   std::vector<std::string> warnings;
-  compile_world(scenario, pool, warnings);
+  check_definition_size(make_run_definition(*make_world(compile_world(scenario, pool, warnings))));
   log_warnings(warnings);
 
   double walkable_size = 0;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "cli/number_options.h"
+#include "protocol/coordinator/term/run_submission.h"
 #include "runtime/local/local_cluster.h"
 
 namespace throng {
@@ -60,6 +61,17 @@ void check_local_run_options(const LocalRunOptions& options) {
   check_run_options(options.run);
   if (options.node_count != 0 && options.host_count != 0)
     check_host_count({options.node_count, options.host_count});
+}
+
+void check_definition_size(const RunDefinition& definition) {
+  // The rest is for the run's labels, options and ancestors.
+  constexpr size_t kMaxDefinitionSize = kMaxSpecSize - (4 << 10);
+  const size_t size = serialize_run_definition(definition).size();
+  if (size <= kMaxDefinitionSize) return;
+  throw InputError(
+      "the run has {} events, which take {} bytes; a cluster stores at most {} bytes, or about {} events",
+      definition.events.size(), size, kMaxDefinitionSize,
+      definition.events.size() * kMaxDefinitionSize / size / 100 * 100);
 }
 
 }  // namespace throng

@@ -80,6 +80,7 @@ void fork_directory(RunReader& parent, const ForkArguments& arguments) {
                                make_progress_observer(arguments.output_directory),
                                read_reference_fork(parent, arguments, manifest.ancestors));
   }
+  check_definition_size(manifest.definition);
   create_run_directory(arguments.output_directory, manifest, *world, arguments.run);
   complete_local_run(arguments.output_directory, arguments.options);
 }
@@ -90,6 +91,7 @@ void fork_live_run(RunReader& parent, const ForkArguments& arguments) {
   const std::string world_file = client.send_request("GET", fmt::format("/runs/{}/world.bin", url.run_id));
   const std::shared_ptr<const World> world = make_world({world_file.begin(), world_file.end()});
   const RunDefinition definition = make_fork_definition(parent.get_definition(), *world, arguments);
+  check_definition_size(definition);
   if (!arguments.output_directory.empty()) {
     spdlog::info(
         "a directory cannot share a cluster's records, so it recomputes the ticks up to {}; without --output "

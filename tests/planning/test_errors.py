@@ -1,4 +1,4 @@
-from throng_cli import EXIT_BAD_INPUT, call_throng
+from throng_cli import EXIT_BAD_INPUT, call_throng, run_throng
 
 
 def read_input_error(*arguments):
@@ -28,3 +28,24 @@ def test_leading_zero_is_not_octal(rooms, tmp_path):
     assert "--merge-threshold 12 must be below --split-threshold 10" in read_input_error(
         "run", rooms, *options
     )
+
+
+def write_events(rooms, path, event_count):
+    events = [
+        f"- {{time: {index}, {'open' if index % 2 else 'close'}: near}}\n" for index in range(event_count)
+    ]
+    path.write_text(rooms.read_text() + "\nevents:\n" + "".join(events))
+    return path
+
+
+def test_check_and_run_refuse_too_many_events(rooms, tmp_path):
+    scenario = write_events(rooms, tmp_path / "events.yaml", 7000)
+    assert "7000 events" in read_input_error("check", scenario)
+    assert "7000 events" in read_input_error("run", scenario, "--output", tmp_path / "run")
+    assert not (tmp_path / "run").exists()
+
+
+def test_documented_event_count_runs(rooms, tmp_path):
+    scenario = write_events(rooms, tmp_path / "events.yaml", 5000)
+    run_throng("check", scenario)
+    run_throng("run", scenario, "--ticks", 2, "--nodes", 2, "--threads", 1, "--output", tmp_path / "run")

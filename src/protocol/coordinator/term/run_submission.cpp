@@ -10,8 +10,6 @@ using namespace std::chrono_literals;
 using Outcome = MetadataStore::Outcome;
 
 constexpr size_t kMaxActiveSubmissionCount = 4;
-/// Bounds what the metadata store and the leader hold of a run.
-constexpr size_t kMaxSpecSize = 256 << 10;
 constexpr size_t kMaxLabelSize = 256;
 constexpr Duration kPollInterval = 5ms;
 /// For nodes of two hosts to register, and for the parent of a fork to load.

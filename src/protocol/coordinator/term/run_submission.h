@@ -8,6 +8,8 @@ namespace throng {
 
 /// The list is part of every write to the metadata store.
 inline constexpr int kMaxListedRunCount = 1000;
+/// Bounds what the metadata store and the leader hold of a run.
+inline constexpr size_t kMaxSpecSize = 256 << 10;
 
 /// The entry of a queued run of `definition`, without its catalog's hash.
 wire::RunEntry make_run_entry(RunId run, const RunDefinition& definition);
