@@ -193,7 +193,8 @@ class ExitChooser {
                              !map_.get_node_properties(entry.get_node_id()).blocks_vehicles;
     if (!is_walkable && !is_drivable) return;
     auto site = std::ranges::find_if(sites_, [&](const ExitSite& other) {
-      return other.center.floor == entry.floor && contains_point({other.area}, entry.get_point());
+      return other.center.floor == entry.floor && contains_point({other.area}, entry.get_point()) &&
+             (!is_walkable || parts_.is_same_part(other.center, entry.get_floor_point()));
     });
     if (site == sites_.end()) {
       const Vector2 center = convert_to_vector(entry.get_point());

@@ -25,6 +25,9 @@ class PartGraph {
   void remove_unreachable_parts(std::span<const FloorPoint> exits, ImportSummary& summary);
 
   bool contains_point(const FloorPoint& point) const { return find_part(point).has_value(); }
+  bool is_same_part(const FloorPoint& first, const FloorPoint& second) const {
+    return find_part(first) == find_part(second);
+  }
   FloorAreas list_floors() const;
   const std::vector<OsmConnector>& get_connectors() const { return connectors_; }
 

@@ -95,10 +95,21 @@ class StadiumBuilder {
     Area walls = subtract_areas(outside, stadium_.inside);
     append_area(walls, frames_);
     append_area(ground_.cuts, subtract_areas(walls, openings_));
-    append_area(ground_.strips, stadium_.inside);
+    add_assumed_surface(stadium_.inside);
   }
 
  private:
+  /// Fences divide `surface` only within mapped areas.
+  void add_assumed_surface(const Area& surface) {
+    append_area(ground_.strips, surface);
+    const Box2 box = compute_area_box(surface);
+    Area mapped;
+    for (const OsmArea& area : map_.areas) {
+      if (area.floors.min == 0 && area.box.intersects(box)) append_area(mapped, area.outline);
+    }
+    append_area(ground_.fence_gaps, subtract_areas(surface, mapped));
+  }
+
   void add_assumed_gates() {
     const Vector2 center = convert_to_vector(find_interior_point(stadium_.inside));
     for (int gate = 0; gate < kAssumedGateCount; ++gate) {
@@ -137,7 +148,7 @@ class StadiumBuilder {
     Area corridor = buffer_line(std::array{front, target},
                                 std::max(width_m, kGateWidthM) / 2 * kMillimetresPerMetre, true);
     corridor.push_back(approach);
-    append_area(ground_.strips, corridor);
+    add_assumed_surface(corridor);
     DoorSpec& gate = stadium_.gates.emplace_back();
     for (const int side : {0, 1})
       gate.line[side] = round_to_millimetres(

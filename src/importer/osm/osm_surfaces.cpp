@@ -56,12 +56,7 @@ Area merge_tile(const FloorTile& tile, const Box2& box) {
                        kSimplificationToleranceMm);
   append_area(area, tile.landings);
   Area cuts = tile.cuts;
-  // The width of most ways is a guess, so a fence beside one does not narrow it.
-  if (!tile.fences.empty() && !tile.areas.empty()) {
-    const Area fences =
-        intersect_areas(tile.fences, buffer_area(unite_polygons(tile.areas), kClosingRadiusMm));
-    append_area(cuts, subtract_areas(fences, tile.fence_gaps));
-  }
+  if (!tile.fences.empty()) append_area(cuts, subtract_areas(tile.fences, tile.fence_gaps));
   area = buffer_area(buffer_area(subtract_areas(area, cuts), -kOpeningRadiusMm), kOpeningRadiusMm);
   // A mitre may have grown back into a cut.
   area = subtract_areas(area, cuts);

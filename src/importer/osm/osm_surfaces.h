@@ -7,8 +7,7 @@ namespace throng {
 /// The walkable area of each floor that has one.
 using FloorAreas = std::map<Floor, Area>;
 
-/// Merges the pieces of `layout` with the areas of `map`. Fences divide areas, except where a way passes
-/// them.
+/// Merges the pieces of `layout` with the areas of `map`. Fences divide both, except at their gaps.
 FloorAreas merge_floors(const OsmMap& map, const WalkLayout& layout, ThreadPool& pool);
 
 }  // namespace throng

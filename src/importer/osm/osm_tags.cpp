@@ -138,7 +138,9 @@ NodeProperties parse_node_tags(const TagReader& tags) {
   const bool is_locked = tags.has_value("locked", {"yes"});
   const std::optional<bool> has_pedestrian_access =
       is_boom ? tags.read_access({"foot"}) : read_pedestrian_access(tags);
-  node.blocks_pedestrians = !has_pedestrian_access.value_or(!is_fence(tags)) ||
+  // A node marks a cliff beside its way.
+  const bool is_wall = is_fence(tags) && !tags.has_value("natural", {"cliff"});
+  node.blocks_pedestrians = !has_pedestrian_access.value_or(!is_wall) ||
                             (is_locked && !is_boom && tags.read_access({"foot"}) != true);
   // The general `access` of a bollard opens it only to those who fit through.
   const std::optional<bool> has_vehicle_access =
@@ -197,7 +199,7 @@ std::optional<OsmArea> parse_area_tags(const TagReader& tags, OsmArea::Kind kind
 bool is_fence(const TagReader& tags) {
   return tags.has_value("barrier", {"fence", "wall", "retaining_wall", "city_wall", "hedge", "ditch",
                                     "guard_rail", "handrail"}) ||
-         tags.has_value("indoor", {"wall"});
+         tags.has_value("indoor", {"wall"}) || tags.has_value("natural", {"cliff"});
 }
 
 bool is_route(const TagReader& tags) {

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "importer/osm/fence_index.h"
 #include "importer/osm/stretch_finder.h"
 
 namespace throng {
@@ -25,6 +26,8 @@ constexpr double kRampDistanceWeight = 0.3;
 constexpr double kBarrierThicknessM = 0.3;
 constexpr double kMaxBarrierShiftM = 30;
 constexpr double kFenceGateWidthM = 1.5;
+/// No fence comes closer to the centre line of a way.
+constexpr double kMinFenceClearanceM = 0.5;
 
 /// The searches for a connector's stretch, from the best to the last resort, with the least length of each.
 struct StretchSearch {
@@ -63,14 +66,18 @@ struct EdgeState {
   /// The part that lies between the barriers and areas at its ends.
   double start_m = 0;
   double end_m = 0;
-  /// The width of the gap that it needs in a fence.
-  double gap_width_m = 0;
+  /// The clear width of the barrier at each end; absent without one.
+  std::optional<double> openings_m[2];
 };
 
 class LayoutBuilder {
  public:
   LayoutBuilder(const OsmMap& map, WalkNetwork& network, ImportSummary& summary, ThreadPool& pool)
-      : map_(map), network_(network), summary_(summary), finder_(map, network, pool) {}
+      : map_(map),
+        network_(network),
+        summary_(summary),
+        finder_(map, network, pool),
+        fences_(map.fences, pool) {}
 
   WalkLayout build_layout() {
     for (WalkNode& node : network_.nodes) choose_floor(node);
@@ -80,7 +87,7 @@ class LayoutBuilder {
       const auto get_margin = [&](int end) {
         return network_.nodes[edge.nodes[end]].is_on_area ? std::min(edge.width_m / 2, edge.length_m / 4) : 0;
       };
-      states_.push_back({{}, get_margin(0), edge.length_m - get_margin(1), edge.width_m});
+      states_.push_back({{}, get_margin(0), edge.length_m - get_margin(1)});
     }
     for (const WalkNode& node : network_.nodes) add_barrier(node);
     // Steps have the least choice, and a wide way can carry those of a narrow one beside it.
@@ -239,8 +246,7 @@ class LayoutBuilder {
     const size_t group_size = node.ends.size() == 2 ? 2 : 1;
     for (size_t first = 0; first < node.ends.size(); first += group_size) {
       const std::span ends = std::span(node.ends).subspan(first, group_size);
-      for (const WalkEdgeEnd& end : ends)
-        states_[end.edge].gap_width_m = std::min(states_[end.edge].gap_width_m, opening_m);
+      for (const WalkEdgeEnd& end : ends) states_[end.edge].openings_m[end.end] = opening_m;
       auto barrier = find_barrier(node, ends, Clearance::kAll);
       if (!barrier) {
         summary_.add_note("ignored: barriers that can be passed on an overlapping way", name);
@@ -361,10 +367,7 @@ class LayoutBuilder {
       if (points.size() > 1) {
         append_area(layout_.floors[floor].strips,
                     buffer_line(points, edge.width_m / 2 * kMillimetresPerMetre, false));
-        if (!map_.fences.empty() && states_[index].gap_width_m > 0) {
-          append_area(layout_.floors[floor].fence_gaps,
-                      buffer_line(points, states_[index].gap_width_m / 2 * kMillimetresPerMetre, true));
-        }
+        add_fence_gaps(index, previous.end_m, change.start_m, floor);
       }
       if (get_kind(index) != Kind::kPath) add_flat_flights(index, previous.end_m, change.start_m, floor);
       previous = change;
@@ -374,6 +377,39 @@ class LayoutBuilder {
                  ? "assumed: steps that do not change the floor are walked at descending speed"
                  : "assumed: steps that are short or overlap other ways are level ground",
              index);
+  }
+
+  /// Opens the fences for a part of an edge: along its centre line, and in its full width where it crosses
+  /// one.
+  void add_fence_gaps(uint32_t index, double start_m, double end_m, Floor floor) {
+    const WalkEdge& edge = network_.edges[index];
+    const auto& openings_m = states_[index].openings_m;
+    constexpr double kReachM = 2 * kMinFenceClearanceM;
+    const FenceIndex::Contacts contacts =
+        fences_.find_contacts(extract_line(edge.points, start_m, end_m), floor, kReachM);
+    if (contacts.clearance_m >= kReachM) return;
+    const auto add_gap = [&](double from_m, double to_m, double width_m) {
+      const std::vector<Point2> line =
+          extract_line(edge.points, std::max(from_m, start_m), std::min(to_m, end_m));
+      if (line.size() > 1 && width_m > 0)
+        append_area(layout_.floors[floor].fence_gaps,
+                    buffer_line(line, width_m / 2 * kMillimetresPerMetre, true));
+    };
+    // A fence near a barrier has only the barrier's opening.
+    const double first_m = openings_m[0] ? kReachM : 0;
+    const double last_m = edge.length_m - (openings_m[1] ? kReachM : 0);
+    if (std::max(first_m, start_m) < std::min(last_m, end_m))
+      add_gap(first_m, last_m, 2 * kMinFenceClearanceM);
+    for (const double offset_m : contacts.crossings_m) {
+      const double crossing_m = start_m + offset_m;
+      double width_m = edge.width_m;
+      if (openings_m[0] && crossing_m < first_m) width_m = std::min(width_m, *openings_m[0]);
+      if (openings_m[1] && crossing_m > last_m) width_m = std::min(width_m, *openings_m[1]);
+      add_gap(crossing_m - width_m / 2, crossing_m + width_m / 2, width_m);
+    }
+    if (contacts.crossings_m.empty() && contacts.clearance_m < kMinFenceClearanceM)
+      add_note(fmt::format("ignored: fences within {} m of the centre line of a way", kMinFenceClearanceM),
+               index);
   }
 
   void add_flat_flights(uint32_t edge, double start_m, double end_m, Floor floor) {
@@ -447,6 +483,7 @@ class LayoutBuilder {
   WalkNetwork& network_;
   ImportSummary& summary_;
   StretchFinder finder_;
+  FenceIndex fences_;
   std::vector<EdgeState> states_;
   std::vector<uint32_t> interrupted_edges_;
   WalkLayout layout_;

@@ -66,6 +66,34 @@ TEST_F(OsmClosuresTest, GateOpensAFenceWithoutAWay) {
   EXPECT_FALSE(is_connected(import_square("barrier=gate#locked=yes"), {5, 10}, {35, 10}));
 }
 
+TEST_F(OsmClosuresTest, FenceSeparatesWaysWhoseWidthsOverlap) {
+  for (const double y : {0.8, 2.0, 5.0}) {
+    SCOPED_TRACE(y);
+    const std::string objects =
+        format_bounds(-90, -90, 90, 90) +
+        format_nodes(
+            1, {{-100, 0}, {100, 0}, {-100, y}, {100, y}, {-100, y + 0.8}, {100, y + 0.8}, {0, -9}, {0, 9}}) +
+        format_way(1, {1, 2}, "highway=residential") +
+        format_way(2, {3, 4}, y < 5 ? "barrier=fence" : "natural=cliff") +
+        format_way(3, {5, 6}, "highway=footway");
+    const Scenario scenario = import_objects(objects);
+    EXPECT_TRUE(is_connected(scenario, {-80, 0}, {80, 0}));
+    EXPECT_TRUE(is_connected(scenario, {-80, y + 0.8}, {80, y + 0.8}));
+    EXPECT_FALSE(is_connected(scenario, {0, 0}, {0, y + 0.8}));
+    const Scenario crossed = import_objects(objects + format_way(4, {7, 8}, "highway=footway#width=3"));
+    EXPECT_TRUE(is_connected(crossed, {0, 0}, {1.4, y}));
+    EXPECT_FALSE(is_connected(crossed, {0, 0}, {1.6, y}));
+  }
+}
+
+TEST_F(OsmClosuresTest, FenceAlongTheCentreLineLeavesTheWayOpen) {
+  const Scenario scenario = import_objects(
+      format_bounds(-90, -90, 90, 90) + format_nodes(1, {{-100, 0}, {100, 0}, {-50, 0.15}, {50, 0.15}}) +
+      format_way(1, {1, 2}, "highway=footway#width=0.7") + format_way(2, {3, 4}, "barrier=fence"));
+  EXPECT_TRUE(is_connected(scenario, {-80, 0}, {80, 0}));
+  EXPECT_THAT(summary_, HasSubstr("fences within 0.5 m of the centre line of a way: way 1"));
+}
+
 TEST_F(OsmClosuresTest, ExitEndsAtABarrierNearTheBounds) {
   for (const char* tags : {"barrier=gate#locked=yes", "barrier=turnstile", "barrier=bollard"}) {
     for (const double x : {87.5, 89.0, 89.8}) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/hash.h"
 #include "compiler/compiler.h"
 #include "osm_fixture.h"
@@ -78,6 +80,38 @@ double measure_walk_time(Scenario scenario, const std::string& level_id, double 
        .positions = {convert_to_world(scenario, x, y)},
        .count = 1}};
   return 1.0 * expect_complete_evacuation(scenario, 1) / kTicksPerSecond;
+}
+
+using KnownIssueTest = OsmImportTest;
+
+TEST_F(KnownIssueTest, ImportedStepsOnOneFloorAreSlowerUpwards) {
+  const auto measure_steps = [&](const std::string& incline) {
+    return measure_walk_time(import_objects(format_bounds(-90, -90, 50, 90) +
+                                            format_nodes(1, {{-9, 0}, {0, 0}, {30, 0}, {60, 0}}) +
+                                            format_way(1, {1, 2}, "highway=footway") +
+                                            format_way(2, {2, 3}, "highway=steps#incline=" + incline) +
+                                            format_way(3, {3, 4}, "highway=footway")),
+                             "ground", -5, 0);
+  };
+  const double ascent_s = measure_steps("up");
+  const double descent_s = measure_steps("down");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(ascent_s, descent_s), "ascent_s");
+}
+
+TEST_F(KnownIssueTest, APasserByDoesNotCrossAnImportedStadium) {
+  Scenario scenario = import_objects(
+      format_bounds(-90, -90, 100, 150) +
+      format_nodes(
+          1, {{0, 0}, {60, 0}, {60, 40}, {0, 40}, {-20, 20}, {-20, 70}, {80, 70}, {80, 20}, {120, 20}}) +
+      format_node(10, 0, 20, "entrance=yes") + format_node(11, 60, 20, "entrance=yes") +
+      format_way(1, {1, 2, 11, 3, 4, 10, 1}, "leisure=stadium") +
+      format_way(2, {5, 6, 7, 8, 9}, "highway=footway"));
+  const double open_gate_s = measure_walk_time(scenario, "ground", -20, 20);
+  EventSpec& closure = scenario.events.emplace_back();
+  closure.target_id = scenario.doors.at(0).name.id;
+  closure.is_close = true;
+  const double closed_gate_s = measure_walk_time(scenario, "ground", -20, 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(open_gate_s, closed_gate_s, 5), "open_gate_s");
 }
 
 TEST_F(OsmImportTest, ImportsEachKindOfObject) {
