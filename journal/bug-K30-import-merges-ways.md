@@ -1,6 +1,6 @@
 # The import merged ways that a fence separates
 
-- **Found by:** the developers, in the Monaco study.
+- **Found by:** the developers, as limits of the import.
 - **Symptom:** People crossed a fence between a street and a footway. Steps on one floor are walked at descending speed, and passers-by cut
   through a stadium.
 - **Cause:** Fences divided only squares, and were open wherever the assumed width of a way overlapped them. A scenario has neither terrain

@@ -120,8 +120,8 @@ class ExitChooser {
     const NodeProperties node = map_.get_node_properties(entry.get_node_id());
     const auto& degrees = entry.way->properties.rank >= 2 ? street_degrees_ : degrees_;
     return degrees.at(entry.get_node_id()) == 1 && !node.is_dead_end && !node.blocks_pedestrians &&
-           node.closed_way_rank < entry.way->properties.rank && !node.is_elevator &&
-           !entry.way->properties.is_railway_platform && !map_.is_in_area(entry.get_point(), entry.floor);
+           !node.is_elevator && !entry.way->properties.is_railway_platform &&
+           !map_.is_in_area(entry.get_point(), entry.floor);
   }
 
   bool is_near_hull(const ConvexExtent& hull, const WayPoint& entry) const {
@@ -134,7 +134,9 @@ class ExitChooser {
     if ((entry.index == 0 && way.is_clipped[0]) ||
         (entry.index + 1 == way.points.size() && way.is_clipped[1]))
       return !way.properties.is_railway_platform;
-    if (!is_dead_end(entry)) return false;
+    // A street that continues as a closed one was not cut off by the extract.
+    if (!is_dead_end(entry) || map_.get_node_properties(entry.get_node_id()).closed_way_rank >= rank)
+      return false;
     if (map_.bounds.empty())
       return (rank >= 2 && is_near_hull(hull_, entry)) || (rank == 3 && is_near_hull(street_hull_, entry));
     const double margin_m = map_.has_complete_ways
