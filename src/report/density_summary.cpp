@@ -1,5 +1,6 @@
 #include "report/density_summary.h"
 
+#include <array>
 #include <tuple>
 
 #include "base/thread_pool.h"
@@ -10,6 +11,8 @@ namespace throng {
 namespace {
 
 constexpr double kMinWalkableFraction = 0.5;
+/// A smaller overlap of two surfaces holds nobody.
+constexpr double kMinOverlapFraction = 0.05;
 /// Bounds both the memory and the concurrent requests to a live cluster.
 constexpr size_t kConcurrentSampleCount = 8;
 /// A task reads consecutive samples of about this many cells, because a small sample costs less than a
@@ -18,6 +21,27 @@ constexpr size_t kCellsPerTask = 1 << 16;
 
 auto get_key(const CellHistory& history) {
   return get_cell_key(history.cell);
+}
+
+float measure_area(const WalkableCoverage& coverage, const DensityGrid& grid, const DensityCell& cell) {
+  const double side_m = convert_mm_to_metres(grid.cell_size_mm);
+  return static_cast<float>(side_m * side_m *
+                            std::max(coverage.measure_fraction(cell), kMinWalkableFraction));
+}
+
+/// The count and the area of the floor and of the connector in `cell`, if one lies above the other; otherwise
+/// those of the whole cell, and a count of zero.
+std::array<std::pair<uint32_t, float>, 2> split_by_surface(const WalkableCoverage& coverage,
+                                                           const DensityGrid& grid, const DensityCell& cell,
+                                                           float area_m2,
+                                                           std::span<const DensityCell> connector_cells) {
+  const auto matches = std::ranges::equal_range(
+      connector_cells, std::tuple(cell.layer | kConnectorLayerFlag, cell.row, cell.column), {}, get_cell_key);
+  if (matches.empty() || coverage.measure_overlap_fraction(cell) < kMinOverlapFraction)
+    return {{{cell.count, area_m2}, {0, area_m2}}};
+  const DensityCell& connector_cell = matches.front();
+  return {{{cell.count - connector_cell.count, area_m2},
+           {connector_cell.count, measure_area(coverage, grid, connector_cell)}}};
 }
 
 void add_samples(RunReader& reader, const WalkableCoverage& coverage, Tick last_tick,
@@ -47,26 +71,27 @@ void add_samples(RunReader& reader, const WalkableCoverage& coverage, Tick last_
 
 void DensitySummary::add_sample(const WalkableCoverage& coverage, Tick tick,
                                 const std::vector<DensityCell>& sample) {
-  const double side_m = convert_mm_to_metres(grid.cell_size_mm);
   const size_t known_count = cells.size();
   size_t known_index = 0;
   uint64_t congested_count = 0;
-  for (const DensityCell& cell : sample) {
+  const auto connector_cells =
+      std::span(std::ranges::lower_bound(sample, kConnectorLayerFlag, {}, &DensityCell::layer), sample.end());
+  for (const DensityCell& cell : merge_connector_cells(sample)) {
     while (known_index < known_count && get_key(cells[known_index]) < get_cell_key(cell)) ++known_index;
     const bool is_known = known_index < known_count && get_key(cells[known_index]) == get_cell_key(cell);
-    if (!is_known) {
-      cells.push_back({cell, tick,
-                       static_cast<float>(side_m * side_m *
-                                          std::max(coverage.measure_fraction(cell), kMinWalkableFraction))});
-    }
+    if (!is_known) cells.push_back({cell, tick, measure_area(coverage, grid, cell)});
     CellHistory& history = is_known ? cells[known_index] : cells.back();
-    if (cell.count > history.cell.count) std::tie(history.cell, history.peak_tick) = std::tuple(cell, tick);
-    if (cell.count > kCrowdedDensity * history.area_m2)
-      history.crowded_person_ticks += uint64_t{cell.count} * grid.interval_ticks;
-    if (cell.count > kCongestionDensity * history.area_m2) {
-      history.congested_ticks += grid.interval_ticks;
-      congested_count += cell.count;
+    const uint64_t previous_congested_count = congested_count;
+    for (const auto& [count, area_m2] :
+         split_by_surface(coverage, grid, cell, history.area_m2, connector_cells)) {
+      if (history.peak_area_m2 == 0 || count / area_m2 > history.get_peak_density())
+        std::tie(history.cell.count, history.peak_area_m2, history.peak_tick) =
+            std::tuple(count, area_m2, tick);
+      if (count > kCrowdedDensity * area_m2)
+        history.crowded_person_ticks += uint64_t{count} * grid.interval_ticks;
+      if (count > kCongestionDensity * area_m2) congested_count += count;
     }
+    if (congested_count > previous_congested_count) history.congested_ticks += grid.interval_ticks;
   }
   std::ranges::inplace_merge(cells, cells.begin() + known_count, {}, get_key);
   congested_ticks += congested_count > 0 ? grid.interval_ticks : 0;

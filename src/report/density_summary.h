@@ -14,17 +14,19 @@ inline constexpr double kCongestionDensity = 4;
 inline constexpr double kCrowdedDensity = 2.15;
 
 struct CellHistory {
-  /// With the highest count of any sample.
+  /// With the count at its highest density.
   DensityCell cell;
   Tick peak_tick = 0;
   /// The walkable area, but at least half the cell, so that one person at a wall is not a crowd.
   float area_m2 = 0;
+  /// The area on which `cell.count` persons stood.
+  float peak_area_m2 = 0;
   /// The time above kCongestionDensity.
   Tick congested_ticks = 0;
   /// The time above kCrowdedDensity, summed over the persons.
   uint64_t crowded_person_ticks = 0;
 
-  double get_peak_density() const { return cell.count / area_m2; }
+  double get_peak_density() const { return cell.count / peak_area_m2; }
 };
 
 /// A run's sampled densities, reduced over time.

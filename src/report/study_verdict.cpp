@@ -116,8 +116,14 @@ std::string describe_harmed_groups(const Json& variant) {
   std::vector<std::string> groups;
   for (const std::string& id : rank_groups(variant)) {
     const auto [count, seconds] = measure_harm(variant["groups"][id]);
-    if (count > 0) groups.push_back(fmt::format("{} ({} more not evacuated)", id, count));
-    if (count == 0 && seconds >= 1) groups.push_back(fmt::format("{} (+{:.0f} s)", id, seconds));
+    const auto describe_chance = [&](const Measure& measure) {
+      return variant["groups"][id][measure.key]["is_beyond_chance"] == true ? "" : ", may be chance";
+    };
+    if (count > 0)
+      groups.push_back(
+          fmt::format("{} ({} more not evacuated{})", id, count, describe_chance(kNotEvacuatedCount)));
+    if (count == 0 && seconds >= 1)
+      groups.push_back(fmt::format("{} (+{:.0f} s{})", id, seconds, describe_chance(kMeanEvacuationTime)));
   }
   return join_first_groups(groups);
 }

@@ -44,13 +44,17 @@ std::pair<uint32_t, uint32_t> find_layer_range(const DensityGrid& grid, const Ca
 
 WalkableCoverage::WalkableCoverage(const Catalog& catalog, const DensityGrid& grid)
     : cell_size_mm_(grid.cell_size_mm) {
+  const double spacing_mm = static_cast<double>(cell_size_mm_) / kScanlinesPerRow;
   std::vector<Crossing> crossings;
   for (const Catalog::Shape& shape : catalog.shapes) {
     if (shape.kind != Catalog::Shape::Kind::kLevel && shape.kind != Catalog::Shape::Kind::kConnector)
       continue;
     for (auto [layer, last_layer] = find_layer_range(grid, shape); layer <= last_layer; ++layer) {
-      for (const auto& ring : shape.rings)
-        add_crossings(ring, layer, static_cast<double>(cell_size_mm_) / kScanlinesPerRow, crossings);
+      for (const auto& ring : shape.rings) {
+        add_crossings(ring, layer, spacing_mm, crossings);
+        if (shape.kind == Catalog::Shape::Kind::kConnector)
+          add_crossings(ring, layer | kConnectorLayerFlag, spacing_mm, crossings);
+      }
     }
   }
   std::ranges::sort(crossings);
@@ -59,18 +63,20 @@ WalkableCoverage::WalkableCoverage(const Catalog& catalog, const DensityGrid& gr
     const Crossing& crossing = crossings[index];
     if (winding_number > 0)
       intervals_.push_back({crossing.layer, crossing.scanline, crossing.x, crossings[index - 1].x});
+    if (winding_number > 1) overlap_intervals_.push_back(intervals_.back());
     winding_number += crossing.direction;
   }
 }
 
-double WalkableCoverage::measure_fraction(const DensityCell& cell) const {
+double WalkableCoverage::measure_intervals(const std::vector<Interval>& intervals,
+                                           const DensityCell& cell) const {
   const int32_t start_x = cell.column * cell_size_mm_;
   const int32_t end_x = start_x + cell_size_mm_;
   int32_t length_mm = 0;
   for (int32_t scanline = cell.row * kScanlinesPerRow; scanline < (cell.row + 1) * kScanlinesPerRow;
        ++scanline) {
-    auto interval = std::ranges::lower_bound(intervals_, Interval{cell.layer, scanline, start_x, INT32_MIN});
-    for (; interval != intervals_.end() && interval->layer == cell.layer && interval->scanline == scanline &&
+    auto interval = std::ranges::lower_bound(intervals, Interval{cell.layer, scanline, start_x, INT32_MIN});
+    for (; interval != intervals.end() && interval->layer == cell.layer && interval->scanline == scanline &&
            interval->start_x < end_x;
          ++interval) {
       length_mm += std::min(interval->end_x, end_x) - std::max(interval->start_x, start_x);

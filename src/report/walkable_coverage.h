@@ -19,8 +19,13 @@ class WalkableCoverage {
  public:
   WalkableCoverage(const Catalog& catalog, const DensityGrid& grid);
 
-  /// From 0 to 1.
-  double measure_fraction(const DensityCell& cell) const;
+  /// From 0 to 1. With kConnectorLayerFlag, only connectors count.
+  double measure_fraction(const DensityCell& cell) const { return measure_intervals(intervals_, cell); }
+
+  /// The fraction in which one surface of the cell's layer lies above another.
+  double measure_overlap_fraction(const DensityCell& cell) const {
+    return measure_intervals(overlap_intervals_, cell);
+  }
 
  private:
   /// A walkable part of a scanline.
@@ -33,9 +38,12 @@ class WalkableCoverage {
     auto operator<=>(const Interval&) const = default;
   };
 
+  double measure_intervals(const std::vector<Interval>& intervals, const DensityCell& cell) const;
+
   int32_t cell_size_mm_;
   /// Sorted and disjoint.
   std::vector<Interval> intervals_;
+  std::vector<Interval> overlap_intervals_;
 };
 
 }  // namespace throng

@@ -53,7 +53,8 @@ class HttpRunReader final : public RunReader {
   }
 
   std::vector<DensityCell> read_density(Tick tick) override {
-    return copy_array<DensityCell>(view_as_bytes(fetch_resource(fmt::format("/ticks/{}/density.bin", tick))));
+    return copy_array<DensityCell>(
+        view_as_bytes(fetch_resource(fmt::format("/ticks/{}/density.bin?connectors=1", tick))));
   }
 
   EntityDifference find_difference(RunReader& other, Tick tick) override {

@@ -53,9 +53,11 @@ std::vector<DensityCell> count_density(const DensityGrid& grid, std::span<const 
   std::array<uint32_t, kCacheSide * kCacheSide> cache{};
   for (const Entity& entity : entities) {
     if (entity.get_kind() != EntityKind::kPedestrian) continue;
-    const DensityCell cell{grid.find_layer(entity.position.z),
-                           divide_rounding_down(entity.position.y, grid.cell_size_mm),
-                           divide_rounding_down(entity.position.x, grid.cell_size_mm)};
+    const uint32_t layer = grid.find_layer(entity.position.z);
+    const DensityCell cell{
+        entity.position.z == grid.layer_elevations_mm[layer] ? layer : layer | kConnectorLayerFlag,
+        divide_rounding_down(entity.position.y, grid.cell_size_mm),
+        divide_rounding_down(entity.position.x, grid.cell_size_mm)};
     uint32_t& index = cache[((cell.row + 11 * cell.layer) * kCacheSide + cell.column) % cache.size()];
     if (cells.empty() || get_cell_key(cells[index]) != get_cell_key(cell)) {
       index = cells.size();
@@ -71,7 +73,10 @@ Bytes encode_density_cells(std::span<const DensityCell> cells) {
   Bytes positions;
   Bytes counts;
   DensityCell previous;
-  for (const DensityCell& cell : cells) {
+  size_t connector_cell_count = 0;
+  for (DensityCell cell : cells) {
+    connector_cell_count += cell.layer >= kConnectorLayerFlag ? 1 : 0;
+    cell.layer &= ~kConnectorLayerFlag;
     // A zero stands for the cell that follows the previous one in its row.
     const bool is_adjacent =
         get_cell_key(cell) == std::tuple(previous.layer, previous.row, previous.column + 1);
@@ -86,6 +91,7 @@ Bytes encode_density_cells(std::span<const DensityCell> cells) {
   Bytes payload;
   append_block(positions, payload);
   append_block(counts, payload);
+  if (connector_cell_count > 0) append_varint(payload, connector_cell_count);
   return payload;
 }
 
@@ -100,6 +106,7 @@ void decode_density(ByteSpan payload, std::vector<DensityCell>& cells) {
   Bytes count_buffer;
   ByteReader positions(read_block(reader, kMaxColumnSize, position_buffer));
   ByteReader counts(read_block(reader, kMaxColumnSize, count_buffer));
+  const size_t first_index = cells.size();
   DensityCell cell;
   while (!counts.get_remaining().empty()) {
     const uint64_t step = positions.read_varint();
@@ -111,6 +118,13 @@ void decode_density(ByteSpan payload, std::vector<DensityCell>& cells) {
     cell.count = counts.read_varint();
     cells.push_back(cell);
   }
+  const uint64_t connector_cell_count = reader.get_remaining().empty() ? 0 : reader.read_varint();
+  if (connector_cell_count > cells.size() - first_index) {
+    throw CorruptDataError("a density record has {} cells, but {} on connectors", cells.size() - first_index,
+                           connector_cell_count);
+  }
+  for (DensityCell& connector_cell : std::span(cells).last(connector_cell_count))
+    connector_cell.layer |= kConnectorLayerFlag;
 }
 
 void merge_density_cells(std::vector<DensityCell>& cells) {
@@ -124,6 +138,12 @@ void merge_density_cells(std::vector<DensityCell>& cells) {
     }
   }
   cells.resize(size);
+}
+
+std::vector<DensityCell> merge_connector_cells(std::vector<DensityCell> cells) {
+  for (DensityCell& cell : cells) cell.layer &= ~kConnectorLayerFlag;
+  merge_density_cells(cells);
+  return cells;
 }
 
 }  // namespace throng

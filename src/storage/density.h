@@ -22,6 +22,9 @@ struct DensityGrid {
   bool operator==(const DensityGrid&) const = default;
 };
 
+/// Set in the layer of a cell that counts the pedestrians between two level elevations: on connectors.
+inline constexpr uint32_t kConnectorLayerFlag = 1U << 31;
+
 /// The pedestrians in the square from (column, row) * cell_size_mm.
 struct DensityCell {
   uint32_t layer = 0;
@@ -54,5 +57,8 @@ void decode_density(ByteSpan payload, std::vector<DensityCell>& cells);
 
 /// Sorts `cells`, and adds up those that several regions share.
 void merge_density_cells(std::vector<DensityCell>& cells);
+
+/// Adds each cell with kConnectorLayerFlag to the same cell without it. The result is merged.
+std::vector<DensityCell> merge_connector_cells(std::vector<DensityCell> cells);
 
 }  // namespace throng

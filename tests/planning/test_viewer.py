@@ -120,7 +120,6 @@ def test_tilted_view_of_a_large_scenario_shows_the_distant_crowd(page, write_sce
         expect(page.locator("#legend")).to_contain_text("m/s")
         expect(page.locator("#legend")).not_to_contain_text("/m²")
         page.goto(url + "#x=30&y=100&distance=100&tilt=69")
-        page.reload()
         expect(page.locator("#legend")).to_contain_text("/m²")
         page.add_style_tag(content=".caption { display: none }")
         panel = page.locator(".panel")
@@ -272,3 +271,55 @@ def test_floor_counts_its_own_agents_and_the_whole_of_its_stairs(page, baseline,
         expect(page.locator(".frame")).to_contain_text(
             re.compile(f"\n{sum(z < 5 for z in elevations)} on this floor")
         )
+
+
+def test_caption_counts_all_closures_and_lists_the_latest_first(page, write_scenario, tmp_path):
+    scenario = write_scenario(
+        levels=[{"id": "hall", "walkable": "POLYGON ((0 0, 40 0, 40 20, 0 20, 0 0))"}],
+        exits=[
+            {
+                "id": f"an-exit-with-a-long-name-{x}",
+                "area": f"POLYGON (({x} 0, {x + 1} 0, {x + 1} 1, {x} 1, {x} 0))",
+            }
+            for x in range(0, 16, 2)
+        ],
+        groups=[{"id": "guest", "positions": [[30, 15]]}],
+    )
+    events = [f"--close=an-exit-with-a-long-name-{x}@{x // 12}" for x in range(0, 14, 2)]
+    run_throng("reference", scenario, *events, "--threads", 1, "--output", tmp_path / "run")
+    with serve_runs(tmp_path / "run") as url:
+        page.goto(url + "#tick=20&regions=1")
+        expect(page.locator(".frame")).to_contain_text(re.compile("closed now: [-a-z]+12, .* and 2 more"))
+        expect(page.locator(".frame")).to_contain_text(re.compile("1 region on 1 node\\b"))
+        page.locator("#location").select_option(label="an-exit-with-a-long-name-14 (exit)")
+        expect(page.locator("#floor")).to_have_value("0")
+        expect(page.locator(".labels span").first).to_have_text("an-exit-with-a-long-name-14")
+
+
+def test_playback_waits_for_a_live_run_beside_a_finished_one(page, baseline, stairs_closed):
+    state = {"state": "live", "end_reason": None, "committed_tick_count": 31, "description": "live"}
+    page.route("**/runs/b/state", lambda route: route.fulfill(response=route.fetch(), json=state))
+    with serve_runs(baseline, stairs_closed) as url:
+        page.goto(url)
+        expect(page.locator("#clock")).to_contain_text("(tick 0)")
+        page.locator("#speed").select_option("100")
+        page.locator("#play").click()
+        page.wait_for_timeout(1000)
+        expect(page.locator(".frame")).to_contain_text(["tick 30:"] * 2)
+        page.unroute_all(behavior="ignoreErrors")
+
+
+def test_pasted_address_changes_the_view(page, baseline):
+    with serve_runs(baseline) as url:
+        for tick in (5, 40):
+            page.goto(url + f"#tick={tick}")
+            expect(page.locator("#clock")).to_contain_text(f"(tick {tick})")
+
+
+def test_error_is_not_clipped(page, rooms, tmp_path):
+    run_throng("reference", rooms, "--digests-only", "--threads", 1, "--output", tmp_path / "run")
+    with serve_runs(tmp_path / "run") as url:
+        page.goto(url)
+        message = page.locator("#message")
+        expect(message).not_to_be_empty()
+        assert message.evaluate("element => element.scrollWidth <= element.clientWidth")

@@ -17,7 +17,9 @@ const LABEL_HEIGHT_PX = 17;
 
 export class Labels {
   readonly element = Object.assign(document.createElement("div"), { className: "labels" });
-  private labels: { text: string; color: number; isClosed: boolean; minRadius: number; sphere: THREE.Sphere }[] = [];
+  /** The target of "Go to", whose label has the highest priority. */
+  target: Shape | null = null;
+  private labels: { shape: Shape; text: string; color: number; isClosed: boolean; minRadius: number; sphere: THREE.Sphere }[] = [];
 
   /** `closedShapes` maps to the word for their state. */
   selectShapes(shapes: Shape[], closedShapes: Map<Shape, string>, floor: Floor): void {
@@ -25,6 +27,7 @@ export class Labels {
       candidates
         .filter((shape) => floor.hasShape(shape))
         .map((shape, _, { length }) => ({
+          shape,
           text: isClosed ? `✕ ${shape.id} (${closedShapes.get(shape)})` : shape.id,
           color: isClosed ? CLOSED_COLOR : OUTLINE_COLORS[shape.kind],
           isClosed,
@@ -40,8 +43,10 @@ export class Labels {
     const boxes: THREE.Box2[] = [];
     const elements: HTMLElement[] = [];
     const point = new THREE.Vector3();
-    for (const { text, color, isClosed, minRadius, sphere } of this.labels) {
-      if (sphere.radius < minRadius * sphere.center.distanceTo(camera.position)) continue;
+    const isTarget = ({ shape }: { shape: Shape }): boolean => shape.id === this.target?.id && shape.kind === this.target.kind;
+    for (const label of [...this.labels.filter(isTarget), ...this.labels.filter((other) => !isTarget(other))]) {
+      const { text, color, isClosed, minRadius, sphere } = label;
+      if (!isTarget(label) && sphere.radius < minRadius * sphere.center.distanceTo(camera.position)) continue;
       point.copy(sphere.center).project(camera);
       if (Math.max(Math.abs(point.x), Math.abs(point.y), Math.abs(point.z)) > 1) continue;
       const size = new THREE.Vector2(CHARACTER_WIDTH_PX * (text.length + 1), LABEL_HEIGHT_PX);

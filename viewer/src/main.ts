@@ -96,7 +96,13 @@ class Viewer {
     getElement("play").onclick = () => this.setPlaying(!this.isPlaying);
     this.view.controls.addEventListener("change", () => (this.needsRender = true));
     new ResizeObserver(() => (this.needsRender = true)).observe(getElement("panels"));
-    setInterval(() => this.writeAddress(), POLL_INTERVAL_MS);
+    const addressTimer = setInterval(() => this.writeAddress(), POLL_INTERVAL_MS);
+    // history.replaceState does not fire this event.
+    addEventListener("hashchange", ({ newURL }) => {
+      clearInterval(addressTimer);
+      history.replaceState(null, "", newURL);
+      location.reload();
+    });
   }
 
   /** Keeps the last frame on the screen until every panel has the next one, so ticks are never mixed. */
@@ -127,7 +133,11 @@ class Viewer {
     for (let previousTime = performance.now(); ; ) {
       const time = await new Promise(requestAnimationFrame);
       const lastTick = Math.max(1, ...this.panels.map(({ runState }) => runState.committed_tick_count)) - 1;
-      if (this.isPlaying) this.tick += (Math.max(0, time - previousTime) / 1000) * TICKS_PER_SECOND * Number(getElement("speed").value);
+      if (this.isPlaying) {
+        const lastLiveTick = Math.min(...this.panels.map(({ runState }) => (runState.state === "live" ? runState.committed_tick_count - 1 : Infinity)));
+        const elapsedTicks = ((time - previousTime) / 1000) * TICKS_PER_SECOND * Number(getElement("speed").value);
+        this.tick = Math.max(this.tick, Math.min(this.tick + elapsedTicks, lastLiveTick));
+      }
       if (this.tick >= lastTick && this.panels.every(({ runState }) => runState.state === "finished")) this.setPlaying(false);
       this.tick = Math.min(this.tick, lastTick);
       this.slider.max = String(lastTick);
@@ -154,7 +164,9 @@ class Viewer {
 
   private moveToShape(shape: Shape): void {
     const elevations = listElevations(shape).map(String);
-    if (this.floorPicker.value !== "" && !elevations.includes(this.floorPicker.value)) this.floorPicker.value = elevations[0];
+    if (!elevations.includes(this.floorPicker.value)) this.floorPicker.value = elevations[0];
+    for (const { labels } of this.panels) labels.target = shape;
+    this.needsRender = true;
     const { center, radius } = measureShapes([shape]).getBoundingSphere(new THREE.Sphere());
     this.view.moveToTarget(center, Math.max(MIN_LOCATION_DISTANCE, 4 * radius));
   }

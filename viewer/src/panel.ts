@@ -36,6 +36,10 @@ function formatCount(count: number): string {
   return count.toLocaleString("en");
 }
 
+function formatQuantity(count: number, noun: string): string {
+  return `${count} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 function describeCounts({ tick, agent_count, trapped_count, removal_count, unborn_count }: Counts): string {
   const trapped = trapped_count > 0 ? ` (${formatCount(trapped_count)} trapped)` : "";
   const unborn = unborn_count > 0 ? `, ${formatCount(unborn_count)} yet to appear` : "";
@@ -52,7 +56,7 @@ export class Panel {
   closures: Closure[] = [];
   private readonly stateLine = makeElement("state");
   private readonly frameLines = makeElement("frame");
-  private readonly labels = new Labels();
+  readonly labels = new Labels();
   private readonly renderer = new THREE.WebGLRenderer({ antialias: true });
   private readonly scene = new THREE.Scene();
   private floor: Floor;
@@ -101,9 +105,10 @@ export class Panel {
     const interval = request.hasDensity && !(isPastEnd && endReason === "evacuated") ? this.catalog.density_grid.interval_ticks : 1;
     const counts = await this.fetchCounts(lastTick - (lastTick % interval));
     frame.closures = this.closures.filter(({ first_tick, end_tick }) => first_tick <= counts.tick && counts.tick < (end_tick ?? Infinity));
-    const closedIds = frame.closures.map(({ shape, is_full }) => this.catalog.shapes[shape].id + (is_full ? " (full)" : ""));
+    // The latest come first, since those tell a fork from its parent.
+    const closedIds = [...frame.closures].sort((a, b) => b.first_tick - a.first_tick).map(({ shape, is_full }) => this.catalog.shapes[shape].id + (is_full ? " (full)" : ""));
     const lines = [describeCounts(counts) + (await this.addContent(frame, request, counts))];
-    if (closedIds.length > MAX_LISTED_CLOSURE_COUNT) closedIds.splice(MAX_LISTED_CLOSURE_COUNT, Infinity, "…");
+    if (closedIds.length > MAX_LISTED_CLOSURE_COUNT) closedIds.splice(MAX_LISTED_CLOSURE_COUNT, Infinity, `and ${closedIds.length - MAX_LISTED_CLOSURE_COUNT} more`);
     if (closedIds.length > 0) lines.push(`closed now: ${closedIds.join(", ")}`);
     if (isCutOff) lines.push(`nothing is known of later ticks: this is the state at ${counts.tick / TICKS_PER_SECOND} s`);
     return { ...frame, caption: lines.join("\n") };
@@ -162,7 +167,7 @@ export class Panel {
       floorText = `\n${formatCount(pedestrianCount)} pedestrians on or nearest to this floor`;
     }
     if (layout) content.add(buildRegions(layout, this.catalog.bounds, floor.range, floor.elevation ?? 0));
-    const regionText = layout ? `, ${layout.regions.length} regions on ${new Set(layout.regions.map(({ owner }) => owner)).size} nodes` : "";
+    const regionText = layout ? `, ${formatQuantity(layout.regions.length, "region")} on ${formatQuantity(new Set(layout.regions.map(({ owner }) => owner)).size, "node")}` : "";
     return regionText + (floor.elevation === null ? "" : floorText);
   }
 

@@ -101,7 +101,9 @@ void add_run_routes(HttpServer& server, const RunLookup& find_run) {
     return make_array_response(reader.read_entities(get_path_tick(request), box));
   });
   add_route("/ticks/*/density.bin", Workload::kSmallRead, [](RunReader& reader, const HttpRequest& request) {
-    return make_array_response(reader.read_density(get_path_tick(request)));
+    const std::vector<DensityCell> cells = reader.read_density(get_path_tick(request));
+    return make_array_response(request.parameters.contains("connectors") ? cells
+                                                                         : merge_connector_cells(cells));
   });
 }
 
