@@ -3,6 +3,7 @@
 import io
 import json
 import os
+import threading
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -42,9 +43,22 @@ START_TIMEOUT_SECONDS = 2
 # As for `throng submit --wait`.
 UNAVAILABLE_TIMEOUT_SECONDS = 120
 
+_server_lock = threading.Lock()
+os.register_at_fork(
+    before=_server_lock.acquire, after_in_parent=_server_lock.release, after_in_child=_server_lock.release
+)
+
 
 def format_box(box: Sequence[float] | None) -> str | None:
     return None if box is None else ",".join(repr(float(value)) for value in box)
+
+
+def fetch_agents(
+    server: RunServer, tick: int, box: Sequence[float] | None, level: str | None
+) -> npt.NDArray[np.void]:
+    return np.frombuffer(
+        server.fetch_route(f"/ticks/{tick}/agents.bin", box=format_box(box), level=level), AGENT_DTYPE
+    )
 
 
 class Run:
@@ -60,6 +74,9 @@ class Run:
     def __repr__(self) -> str:
         return f"Run({self.location!r})"
 
+    def __getstate__(self) -> dict[str, Any]:
+        return self.__dict__ | {"_started_server": None}
+
     def __enter__(self) -> Self:
         return self
 
@@ -73,22 +90,24 @@ class Run:
 
     @property
     def _server(self) -> RunServer:
-        if not self._started_server or not self._started_server.is_running():
-            self._started_server = RunServer(self.location)
-        return self._started_server
+        with _server_lock:
+            if not self._started_server or not self._started_server.is_running():
+                self._started_server = RunServer(self.location)
+            return self._started_server
 
     @property
     def group_ids(self) -> list[str]:
         """The IDs of the groups, sources and vehicle flows."""
-        self._server.fetch_route("")
-        return self._get_group_ids()
+        server = self._server
+        server.fetch_route("")
+        return self._get_group_ids(server)
 
-    def _get_group_ids(self) -> list[str]:
+    def _get_group_ids(self, server: RunServer) -> list[str]:
         """Of the run that gave the last response, which may have replaced an earlier one."""
-        identity = self._server.run_identity
+        identity = server.run_identity
         if identity not in self._group_ids:
-            cohorts = json.loads(self._server.fetch_route("/catalog"))["cohorts"]
-            if self._server.run_identity != identity:
+            cohorts = json.loads(server.fetch_route("/catalog"))["cohorts"]
+            if server.run_identity != identity:
                 raise UnavailableError(f"{self.location} was replaced during the read")
             self._group_ids = {identity: [cohort["id"] for cohort in cohorts]}
         return self._group_ids[identity]
@@ -174,17 +193,15 @@ class Run:
 
         `box` is the half-open (x0, y0, z0, x1, y1, z1), in scenario coordinates.
         """
-        return np.frombuffer(
-            self._server.fetch_route(f"/ticks/{tick}/agents.bin", box=format_box(box), level=level),
-            AGENT_DTYPE,
-        )
+        return fetch_agents(self._server, tick, box, level)
 
     def read_frame(
         self, tick: int, box: Sequence[float] | None = None, level: str | None = None
     ) -> pd.DataFrame:
         """As read_array, indexed by ID and with `kind` and `group` as categories."""
-        frame = pd.DataFrame(self.read_array(tick, box, level)).set_index("id")
-        for column, categories in (("kind", KIND_NAMES), ("group", self._get_group_ids())):
+        server = self._server
+        frame = pd.DataFrame(fetch_agents(server, tick, box, level)).set_index("id")
+        for column, categories in (("kind", KIND_NAMES), ("group", self._get_group_ids(server))):
             frame[column] = pd.Categorical.from_codes(frame[column], pd.Index(categories))
         return frame
 

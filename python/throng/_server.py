@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import os
 import subprocess
 import tempfile
 import urllib.error
@@ -12,9 +13,10 @@ import weakref
 from throng._command import InputError, ThrongError, UnavailableError, make_command, make_error
 
 
-def _stop_process(process: subprocess.Popen[str]) -> None:
-    process.terminate()
-    process.communicate()
+def _stop_process(process: subprocess.Popen[str], owner_pid: int) -> None:
+    if os.getpid() == owner_pid:
+        process.terminate()
+        process.communicate()
 
 
 class RunServer:
@@ -35,13 +37,15 @@ class RunServer:
                 process.communicate()
                 log.seek(0)
                 raise make_error(process.returncode, log.read())
-        self.close = weakref.finalize(self, _stop_process, process)
+        # A forked process inherits this object, but cannot wait for the child.
+        self._owner_pid = os.getpid()
+        self.close = weakref.finalize(self, _stop_process, process, self._owner_pid)
         self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         # Of the last response; it changes when another run replaces the directory.
         self.run_identity = ""
 
     def is_running(self) -> bool:
-        return self._process.poll() is None
+        return os.getpid() == self._owner_pid and self._process.poll() is None
 
     def fetch_route(self, route: str, **parameters: str | None) -> bytes:
         query = urllib.parse.urlencode(

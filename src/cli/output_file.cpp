@@ -33,12 +33,14 @@ bool is_managed_file(const fs::path& file) {
 /// Whether `text`, the start of a file, has the head that `export`, `report` or `compare` writes. Inputs may
 /// contain any word, and share the extensions .json, .geojson and .csv.
 bool is_earlier_output(std::string_view text) {
+  // Only a new study could write its page again.
+  if (text.starts_with(fmt::format("{}<title>Study: ", kPageHead))) return false;
   const std::string heads[] = {std::string(kPageHead),
                                fmt::format("tick,time,{}\n", AgentTableWriter::kHeader),
                                "section,id,measure,value\nrun,",
                                "section,id,measure,a,b,difference\nrun,",
                                "{\n  \"first_different_tick\": ",
-                               "{\"type\":\"FeatureCollection\",\"features\":[\n]}\n"};
+                               "{\"type\":\"FeatureCollection\",\"features\":[\n]"};
   if (std::ranges::any_of(heads, [&](const std::string& head) { return text.starts_with(head); }))
     return true;
   // The first page of a database holds its schema.

@@ -121,7 +121,8 @@ void compute_study(PairedStudy& study, const StudyArguments& arguments) {
 void check_study_directory(const std::filesystem::path& directory,
                            const std::filesystem::path& own_marker = {}) {
   if (!std::filesystem::is_directory(directory)) return check_output_directory(directory);
-  for (const std::filesystem::path path : std::filesystem::directory_iterator(directory)) {
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(directory)) {
+    const std::filesystem::path& path = entry.path();
     if (path == own_marker) continue;
     if (!is_temporary_file(path)) check_output_directory(directory);
     if (is_file_locked(path))

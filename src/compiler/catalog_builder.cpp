@@ -57,7 +57,10 @@ void add_traversed_shape(Catalog::Shape shape, int32_t margin_mm, Catalog& catal
 }  // namespace
 
 Catalog build_catalog(const Scenario& scenario) {
-  Catalog catalog{.name = scenario.name, .frame = scenario.frame, .bounds = kEmptyBox};
+  Catalog catalog{.name = scenario.name,
+                  .frame = scenario.frame,
+                  .bounds = kEmptyBox,
+                  .projected_crs = scenario.projected_crs};
   for (uint32_t index = 0; index < scenario.levels.size(); ++index) {
     const LevelSpec& level = scenario.levels[index];
     catalog.levels.push_back({level.name.id, level.elevation_mm});

@@ -49,7 +49,13 @@ class GeoJsonWriter final : public TrajectoryWriter {
 
   void finish_file() override {
     write_ended_trajectories(kNoTick);
-    file_.print("\n]}}\n");
+    file_.print("\n]");
+    // Without it, a GIS takes the coordinates for degrees.
+    if (catalog_.projected_crs != 0) {
+      file_.print(R"(,"crs":{{"type":"name","properties":{{"name":"urn:ogc:def:crs:EPSG::{}"}}}})",
+                  catalog_.projected_crs);
+    }
+    file_.print("}}\n");
     file_.close();
   }
 

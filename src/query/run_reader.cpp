@@ -44,8 +44,9 @@ std::vector<Entity> merge_by_id(std::span<const std::vector<Entity>> parts) {
 }
 
 Catalog copy_header(const Catalog& catalog) {
-  const auto& [name, frame, bounds, levels, exit_ids, exit_capacities, door_ids, cohorts, shapes] = catalog;
-  return {name, frame, bounds, levels, exit_ids, exit_capacities, door_ids, cohorts};
+  const auto& [name, frame, bounds, levels, exit_ids, exit_capacities, door_ids, cohorts, shapes,
+               projected_crs] = catalog;
+  return {name, frame, bounds, levels, exit_ids, exit_capacities, door_ids, cohorts, {}, projected_crs};
 }
 
 /// `HistoryType` is History or IndexedHistory.

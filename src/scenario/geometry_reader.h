@@ -27,6 +27,9 @@ class GeometryReader {
   /// Reads the scenario's `crs`, which all geometry must then be in.
   void read_crs(const YamlNode& node);
 
+  /// What the scenario and the geometry read so far declare.
+  uint32_t get_crs() const { return crs_; }
+
   /// Counts the vertices of all GEOMETRY values below `root` without parsing them, so that a scenario past
   /// kMaxScenarioVertexCount is refused at once.
   void check_vertex_count(const YamlNode& root);

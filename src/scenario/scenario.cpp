@@ -125,6 +125,7 @@ class ScenarioParser {
     read_section(root, kRoads, scenario_.roads, &ScenarioParser::read_road);
     read_section(root, kVehicles, scenario_.vehicles, &ScenarioParser::read_vehicle_flow);
     root.read_optional("events", [&](auto& list) { read_events(list); });
+    if (geometry_.get_crs() != kGeographicCrs) scenario_.projected_crs = geometry_.get_crs();
     if (errors_.get_error_count() == 0 && agent_count_ == 0) {
       root.add_error(
           "the scenario has no agents; add 'groups', 'sources' or 'vehicles' with a count above 0");

@@ -154,6 +154,8 @@ struct Scenario {
   uint64_t seed = 0;
   Tick duration = 0;
   CoordinateFrame frame;
+  /// The EPSG code of the declared projection, or 0.
+  uint32_t projected_crs = 0;
   std::vector<LevelSpec> levels;
   std::vector<ConnectorSpec> connectors;
   std::vector<DoorSpec> doors;

@@ -6,6 +6,8 @@ namespace {
 constexpr uint64_t kFirstVersion = 1;
 /// Adds Catalog::exit_capacities, and is written only with them.
 constexpr uint64_t kCapacityVersion = 2;
+/// Adds Catalog::projected_crs, and is written only with it.
+constexpr uint64_t kCrsVersion = 3;
 
 class CatalogWriter {
  public:
@@ -63,6 +65,7 @@ void transfer_header(auto& stream, auto& catalog, uint64_t version) {
   });
   if (version >= kCapacityVersion)
     stream.transfer_list(catalog.exit_capacities, [&](auto& capacity) { stream.transfer_value(capacity); });
+  if (version >= kCrsVersion) stream.transfer_value(catalog.projected_crs);
 }
 
 void transfer_shapes(auto& stream, auto& catalog) {
@@ -78,13 +81,14 @@ void transfer_shapes(auto& stream, auto& catalog) {
 
 Catalog read_header(CatalogReader& reader) {
   const uint64_t version = reader.read_varint();
-  if (version != kFirstVersion && version != kCapacityVersion) {
-    throw CorruptDataError("unsupported catalog version {}; expected {} or {}", version, kFirstVersion,
-                           kCapacityVersion);
+  if (version < kFirstVersion || version > kCrsVersion) {
+    throw CorruptDataError("unsupported catalog version {}; expected {} to {}", version, kFirstVersion,
+                           kCrsVersion);
   }
   Catalog catalog;
   transfer_header(reader, catalog, version);
-  if (version >= kCapacityVersion && catalog.exit_capacities.size() != catalog.exit_ids.size()) {
+  if ((version == kCapacityVersion || !catalog.exit_capacities.empty()) &&
+      catalog.exit_capacities.size() != catalog.exit_ids.size()) {
     throw CorruptDataError("the catalog has {} capacities for {} exits", catalog.exit_capacities.size(),
                            catalog.exit_ids.size());
   }
@@ -101,7 +105,9 @@ uint64_t Catalog::count_agents() const {
 
 Bytes serialize_catalog(const Catalog& catalog) {
   CatalogWriter writer;
-  const uint64_t version = catalog.exit_capacities.empty() ? kFirstVersion : kCapacityVersion;
+  const uint64_t version = catalog.projected_crs != 0        ? kCrsVersion
+                           : catalog.exit_capacities.empty() ? kFirstVersion
+                                                             : kCapacityVersion;
   append_varint(writer.bytes, version);
   transfer_header(writer, catalog, version);
   transfer_shapes(writer, catalog);

@@ -43,6 +43,8 @@ struct Catalog {
   /// Groups, then sources, then vehicle flows; indexed by Entity::cohort.
   std::vector<Cohort> cohorts;
   std::vector<Shape> shapes;
+  /// The EPSG code of the scenario's projection, or 0 if it declares none.
+  uint32_t projected_crs = 0;
 
   /// Zero for an exit without a capacity.
   uint32_t get_exit_capacity(uint32_t exit) const {

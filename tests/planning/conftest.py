@@ -3,7 +3,7 @@ import shutil
 
 import pytest
 from playwright.sync_api import sync_playwright
-from throng_cli import run_throng
+from throng_cli import THRONG_BINARY, run_throng
 
 BROWSER_OPTIONS = [
     "--use-angle=swiftshader",
@@ -85,3 +85,8 @@ def stairs_closed(rooms):
 def cut_off(rooms):
     run_throng("reference", rooms, "--output", rooms.with_name("cut-off"), "--threads", 1, "--ticks", 80)
     return rooms.with_name("cut-off")
+
+
+@pytest.fixture(autouse=True)
+def select_binary(monkeypatch):
+    monkeypatch.setenv("THRONG_BINARY", str(THRONG_BINARY))

@@ -257,3 +257,12 @@ def test_each_geojson_feature_has_its_own_id(baseline, tmp_path):
     run_throng("export", baseline, "--format", "geojson", "--to", 1, "--output", tmp_path / "agents.geojson")
     features = json.loads((tmp_path / "agents.geojson").read_text())["features"]
     assert [feature["id"] for feature in features] == list(range(163))
+
+
+def test_geojson_names_the_projection_of_the_scenario(rooms, tmp_path):
+    (tmp_path / "rooms.yaml").write_text(rooms.read_text() + "crs: EPSG:25832\n")
+    run_throng("reference", tmp_path / "rooms.yaml", "--ticks", 1, "--output", tmp_path / "run")
+    for _ in range(2):
+        run_throng("export", tmp_path / "run", "--format", "geojson", "--output", tmp_path / "agents.geojson")
+    crs = json.loads((tmp_path / "agents.geojson").read_text())["crs"]
+    assert crs == {"type": "name", "properties": {"name": "urn:ogc:def:crs:EPSG::25832"}}

@@ -12,7 +12,6 @@ import pandas as pd
 import pytest
 import throng
 from throng_cli import (
-    THRONG_BINARY,
     is_running,
     list_children,
     make_command,
@@ -20,11 +19,6 @@ from throng_cli import (
     start_cluster,
     wait_until,
 )
-
-
-@pytest.fixture(autouse=True)
-def select_binary(monkeypatch):
-    monkeypatch.setenv("THRONG_BINARY", str(THRONG_BINARY))
 
 
 def test_frames_equal_the_output_of_read(baseline):

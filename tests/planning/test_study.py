@@ -202,3 +202,24 @@ def test_no_figure_or_rank_favours_a_variant_that_traps_people(write_scenario, t
         assert ranks == {"office,near": 1, "office": 2}
         assert study["baseline"]["statistics"]["mean_evacuation_time"]["mean"] > 0
         assert [variant["statistics"]["mean_evacuation_time"] for variant in study["variants"]] == [None] * 2
+
+
+@pytest.mark.parametrize(("seed_count", "is_marked"), [(1, True), (5, False)])
+def test_groups_that_suffer_by_chance_are_marked(write_scenario, tmp_path, seed_count, is_marked):
+    run_study(
+        write_scenario(**HALL),
+        tmp_path / "study",
+        "--seeds",
+        seed_count,
+        "--close",
+        "wide",
+        "--variant",
+        "unused",
+    )
+    cell = (tmp_path / "study/study.html").read_text().partition("crowd (+")[2].partition(")")[0]
+    assert cell.endswith(" s, may be chance" if is_marked else " s")
+
+
+def test_a_report_does_not_replace_the_page_of_a_study(rooms, baseline, tmp_path):
+    run_study(rooms, tmp_path, "--seeds", 1, "--close", "near")
+    assert call_throng("report", baseline, "--output", tmp_path / "study.html").returncode == EXIT_BAD_INPUT
