@@ -8,4 +8,5 @@
 - **Test:** `test_inputs_are_not_replaced`, `test_every_kind_of_output_can_be_replaced`, `test_a_text_report_can_be_replaced_whatever_its_ids`.
 - **Cost:** A script that reuses the name of some other file must remove it first. Two tests wrote the word "earlier" as their earlier output, and now
   write a real one.
-- **Tester's check:** The first fix let a report replace `study.html`. `test_a_report_does_not_replace_the_page_of_a_study` covers it.
+- **Tester's check:** The first fix let a report replace `study.html`, and refused a text report without densities or with over 100
+  closures. Both have tests. A text report whose scenario name has a line break inside is still not replaced.

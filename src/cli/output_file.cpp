@@ -15,7 +15,10 @@ namespace {
 namespace fs = std::filesystem;
 
 /// std::regex needs stack space for each character.
-constexpr uint64_t kHeadBytes = 4096;
+/// A comparison names every closure before its first table.
+constexpr uint64_t kHeadBytes = 4 << 20;
+/// std::regex recurses for each character.
+constexpr size_t kMatchedBytes = 4096;
 
 /// Whether `file` is in what a run's or a cluster's processes keep beside its manifest.
 bool is_managed_file(const fs::path& file) {
@@ -28,6 +31,11 @@ bool is_managed_file(const fs::path& file) {
       return true;
   }
   return is_run_file(file);
+}
+
+bool starts_with_pattern(std::string_view text, const std::regex& pattern) {
+  text = text.substr(0, kMatchedBytes);
+  return std::regex_search(text.begin(), text.end(), pattern, std::regex_constants::match_continuous);
 }
 
 /// Whether `text`, the start of a file, has the head that `export`, `report` or `compare` writes. Inputs may
@@ -45,13 +53,17 @@ bool is_earlier_output(std::string_view text) {
     return true;
   // The first page of a database holds its schema.
   if (text.starts_with("SQLite format 3")) return text.find(kTrajectoryTableSchema) != std::string_view::npos;
-  // A JSON report, a GeoJSON export, and a report or comparison as text.
+  // A report or comparison as text. Its first line names the seed, unlike that of notes that quote one.
+  static const std::regex kTablePattern(R"(\n\nMeasure +(Value|A +B +B - A)\nEvacuation time \(s\) )");
+  if (const size_t table = text.find("\n\nMeasure "); table != std::string_view::npos)
+    return text.find(", seed ") <= text.find('\n') + 1 &&
+           starts_with_pattern(text.substr(table), kTablePattern);
+  // A JSON report, and a GeoJSON export.
   static const std::regex kHeadPattern(
       R"(\{\n  "name": ".*",\n  "seed": \d+,\n  "closures": \[|)"
       R"(\{"type":"FeatureCollection","features":\[\n\{"type":"Feature","properties":\{"id":\d+,"kind":"\w+",)"
-      R"("group":".*","start_time":[\d.]+,"end_time":[\d.]+\},"geometry":|)"
-      R"(.*, seed \d+[;,].*\n(.+\n)*\nMeasure +(Value|A +B +B - A)\nEvacuation time \(s\) )");
-  return std::regex_search(text.begin(), text.end(), kHeadPattern, std::regex_constants::match_continuous);
+      R"("group":".*","start_time":[\d.]+,"end_time":[\d.]+\},"geometry":)");
+  return starts_with_pattern(text, kHeadPattern);
 }
 
 }  // namespace

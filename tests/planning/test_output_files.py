@@ -100,3 +100,11 @@ def test_interrupted_export_leaves_only_the_earlier_file(baseline, tmp_path, sto
 
     wait_until(interrupt_export)
     assert list(tmp_path.iterdir()) == [path]
+
+
+def test_a_text_report_without_densities_or_with_many_closures_can_be_replaced(rooms, tmp_path):
+    events = [f"--{'open' if time % 2 else 'close'}=near@{time}" for time in range(600)]
+    run_throng("reference", rooms, *events, "--digests-only", "--ticks", 9, "--output", tmp_path / "run")
+    for command in [("report", tmp_path / "run"), ("compare", tmp_path / "run", tmp_path / "run")] * 2:
+        run_throng(*command, "--output", tmp_path / "result.txt")
+    assert (tmp_path / "result.txt").read_text().index("Measure") > 4096

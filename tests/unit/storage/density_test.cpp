@@ -17,7 +17,12 @@ TEST(Density, PartsOfACellAddUpAcrossRecords) {
                                                           {.position = {5, -1001, 2001}}}),
                  cells);
   merge_density_cells(cells);
-  EXPECT_EQ(cells, (std::vector<DensityCell>{{0, 0, -1, 2}, {0, 0, 0, 1}, {1, -2, 0, 1}}));
+  EXPECT_EQ(cells, (std::vector<DensityCell>{{0, 0, -1, 1},
+                                             {0, 0, 0, 1},
+                                             {kConnectorLayerFlag, 0, -1, 1},
+                                             {kConnectorLayerFlag | 1, -2, 0, 1}}));
+  EXPECT_EQ(merge_connector_cells(cells),
+            (std::vector<DensityCell>{{0, 0, -1, 2}, {0, 0, 0, 1}, {1, -2, 0, 1}}));
 }
 
 TEST(Density, CountsEachCellOfALargeAreaOnce) {
