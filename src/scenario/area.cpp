@@ -17,6 +17,7 @@ namespace {
 constexpr double kMitreLimit = 2;
 /// Rounding can move a ring of up to twice this width to the other side of another.
 constexpr double kRingToleranceMm = 2;
+constexpr double kMaxWallThicknessMm = 1000;
 
 /// The GEOS context of one thread, with its last error message.
 struct GeosContext {
@@ -260,8 +261,12 @@ std::optional<Point2> find_misplaced_hole(const Polygon& polygon) {
       return hole[0];
     if (meets_shell(adopt_geometry(GEOSPointOnSurface_r(context.handle, make_polygon(hole, {}).get()))))
       continue;
-    const Area core = buffer_area(unite_polygons(Area{{hole}}), -kRingToleranceMm);
-    if (!core.empty() && !meets_shell(make_multipolygon(core))) return hole[0];
+    const Area area = unite_polygons(Area{{hole}});
+    const Area core = buffer_area(area, -kRingToleranceMm);
+    if (core.empty() || meets_shell(make_multipolygon(core))) continue;
+    const bool is_outer_wall = buffer_area(area, -kMaxWallThicknessMm / 2).empty() &&
+                               meets_shell(make_multipolygon(buffer_area(area, kRingToleranceMm)));
+    if (!is_outer_wall) return hole[0];
   }
   return std::nullopt;
 }

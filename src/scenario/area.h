@@ -45,7 +45,8 @@ std::vector<bool> locate_points(const Area& area, std::span<const Point2> points
 /// can miss one among many large polygons.
 std::optional<Point2> find_covered_polygon(std::span<const Polygon> polygons);
 
-/// The first vertex of a hole of `polygon` that lies outside its shell or encloses it.
+/// The first vertex of a hole of `polygon` that lies outside its shell or encloses it, except a wall that
+/// touches the shell.
 std::optional<Point2> find_misplaced_hole(const Polygon& polygon);
 
 /// The signed size of `ring` in square metres; positive when it is counter-clockwise.

@@ -14,7 +14,7 @@ namespace throng {
 /// Throws LineError with `line` if `vertex_count` exceeds kMaxScenarioVertexCount.
 void check_vertex_limit(size_t vertex_count, uint32_t line);
 
-/// Throws LineError if a hole of `polygon` lies outside its shell or encloses it.
+/// Throws LineError if find_misplaced_hole finds a hole in `polygon`.
 void check_holes(const Polygon& polygon, const CoordinateConverter& converter, uint32_t line);
 
 /// Turns the GEOMETRY values of one scenario into repaired geometry in world millimetres. Methods throw

@@ -78,6 +78,11 @@ bool starts_with_geometry(std::string_view field) {
   return matches_prefix(field, kPattern);
 }
 
+bool starts_with_wkb(std::string_view field) {
+  static const std::regex kPattern(R"([\s"]*(\\x|0x)?0[01][\da-f]{40})", std::regex::icase);
+  return matches_prefix(field, kPattern);
+}
+
 /// Whether `field` starts with a quote, and has another before its end that is not doubled, or no closing
 /// one.
 bool has_stray_quote(std::string_view field) {
@@ -190,7 +195,8 @@ std::string extract_wkt_column(std::string text) {
           R"(the CSV cell {} has an unmatched quote; write a quote within a cell as "", not as \")",
           quote_text(field));
     }
-    if (has_vertices || starts_with_wkt(field)) ambiguous_fields.emplace_back(column, field);
+    if (has_vertices || starts_with_wkt(field) || starts_with_wkb(field))
+      ambiguous_fields.emplace_back(column, field);
   });
   for (const auto& [column, field] : ambiguous_fields) {
     if (!wkt_column && starts_with_wkt(field)) wkt_column = column;

@@ -190,6 +190,11 @@ class MapImporter {
     summary_.add_note("assumed: an even population, without --population", fmt::format("{} agents", total));
     scenario_.vehicles = plan_vehicle_flows(roads_, exits_, total / kVehicleDivisor);
     assign_vehicle_routes(scenario_, exits_);
+    if (scenario_.vehicles.empty() && total >= kVehicleDivisor && !roads_.empty()) {
+      summary_.add_note(
+          "changed: pedestrians replace the cars, which have no road to start on that leads to an exit",
+          fmt::format("{} agents", total / kVehicleDivisor));
+    }
     for (VehicleFlowSpec& flow : scenario_.vehicles) flow.name.id = ids_.allocate_id("cars");
     return spread_population(site, total - (scenario_.vehicles.empty() ? 0 : total / kVehicleDivisor),
                              summary_);

@@ -173,7 +173,9 @@ class MapReader {
       tags.add_note("assumed: a way leaves the extract where its nodes are missing");
     for (OsmWay& run : split_way(way)) {
       run.properties = *properties;
-      if (!properties->is_walkable) map_.closed_ways.push_back(run);
+      // Pedestrians may cross a road that they must not follow.
+      if (!properties->is_walkable && !tags.has_value("foot", {"use_sidepath"}))
+        map_.closed_ways.push_back(run);
       if (is_open) map_.ways.push_back(std::move(run));
     }
   }

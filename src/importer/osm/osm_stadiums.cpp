@@ -81,7 +81,7 @@ class StadiumBuilder {
                          fmt::format("node {}", id));
     }
     if (const size_t mapped_count = stadium_.gates.size();
-        mapped_count + closed_entrances.size() < kMinMappedGateCount) {
+        mapped_count == 0 || mapped_count + closed_entrances.size() < kMinMappedGateCount) {
       // No assumed gate replaces a closed entrance.
       for (const Point2& point : closed_entrances)
         append_area(approaches_,

@@ -95,7 +95,8 @@ std::optional<WayProperties> parse_way_tags(const TagReader& tags) {
   const HighwayClass* highway = std::ranges::find(kHighwayClasses, name, &HighwayClass::name);
   if (highway == std::end(kHighwayClasses)) {
     tags.add_note("left out: other kinds of way", "highway");
-    return std::nullopt;
+    // These are closed ways: they keep the ways at their ends apart.
+    return name == "construction" || name == "proposed" ? std::optional(WayProperties()) : std::nullopt;
   }
   WayProperties way;
   way.name = read_name(tags);
@@ -149,7 +150,11 @@ NodeProperties parse_node_tags(const TagReader& tags) {
   // Fire exits are closed to the public until there is an evacuation.
   if (!is_locked && (tags.has_value("entrance", {"emergency"}) || tags.has_value("exit", {"emergency"})))
     node.blocks_pedestrians = false;
-  node.is_opening = !node.blocks_pedestrians && !tags.has_value("barrier", {"kerb"});
+  node.is_opening =
+      !node.blocks_pedestrians && !tags.has_value("barrier", {"kerb"}) &&
+      (is_gate || is_turnstile || is_boom || node.is_entrance || has_pedestrian_access == true ||
+       tags.has_value("barrier",
+                      {"wicket_gate", "door", "cycle_barrier", "motorcycle_barrier", "horse_stile"}));
   node.opening_width_m = tags.read_width({"maxwidth:physical", "width"});
   if (is_boom && node.opening_width_m) {
     tags.add_note("ignored: the widths of bollards and booms, which pedestrians pass on either side");

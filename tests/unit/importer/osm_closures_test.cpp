@@ -34,6 +34,19 @@ TEST_F(OsmClosuresTest, ShortClosedWaySeparatesItsEnds) {
   }
 }
 
+TEST_F(OsmClosuresTest, ConstructionSeparatesWaysButAStaggeredCrossingDoesNot) {
+  const auto is_passable = [&](const char* tags) {
+    return is_connected(
+        import_objects(format_bounds(-90, -90, 90, 90) +
+                       format_nodes(1, {{-100, 0}, {0, 0}, {0, 1}, {100, 1}}) +
+                       format_way(1, {1, 2}, "highway=footway") + format_way(2, {2, 3}, tags) +
+                       format_way(3, {3, 4}, "highway=footway")),
+        {-80, 0}, {80, 1});
+  };
+  EXPECT_FALSE(is_passable("highway=construction"));
+  EXPECT_TRUE(is_passable("highway=primary#foot=use_sidepath"));
+}
+
 TEST_F(OsmClosuresTest, ClosedLinkWithinTheWidthOfAStreetStaysClosed) {
   const Scenario scenario = import_objects(
       format_bounds(-90, -90, 90, 90) + format_nodes(1, {{-100, 0}, {0, 0}, {100, 0}, {0, 3}, {0, 100}}) +
@@ -63,6 +76,7 @@ TEST_F(OsmClosuresTest, GateOpensAFenceWithoutAWay) {
   EXPECT_FALSE(is_connected(scenario, {5, 10}, {20, 12.1}));
   EXPECT_TRUE(is_connected(import_square("barrier=gate"), {5, 10}, {35, 10}));
   EXPECT_THAT(summary_, HasSubstr("1.5 m for a gate in a fence without 'width': node 8"));
+  EXPECT_FALSE(is_connected(import_square("barrier=fence_post"), {5, 10}, {35, 10}));
   EXPECT_FALSE(is_connected(import_square("barrier=gate#locked=yes"), {5, 10}, {35, 10}));
 }
 
@@ -125,6 +139,7 @@ TEST_F(OsmClosuresTest, LockedEntranceOfAStadiumIsNoGate) {
   };
   EXPECT_EQ(import_stadium("entrance=yes").doors.size(), 1);
   EXPECT_THAT(summary_, HasSubstr("entrances that are locked or private: node 10"));
+  EXPECT_GT(import_stadium("entrance=service#access=private").doors.size(), 1);
   const Scenario scenario = import_stadium("");
   EXPECT_GT(scenario.doors.size(), 1);
   for (const DoorSpec& gate : scenario.doors)

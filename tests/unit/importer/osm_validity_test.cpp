@@ -48,6 +48,13 @@ TEST_F(OsmValidityTest, CarsDoNotLeaveThroughAStation) {
   expect_complete_evacuation(scenario, 10);
 }
 
+TEST_F(OsmValidityTest, SummaryNamesCarsWithoutARoute) {
+  import_objects(format_bounds(-90, -90, 90, 90) + format_nodes(1, {{-100, 0}, {0, 0}, {50, 0}}) +
+                     format_way(1, {1, 2}, "highway=footway") + format_way(2, {2, 3}, "highway=residential"),
+                 {200});
+  EXPECT_THAT(summary_, testing::HasSubstr("pedestrians replace the cars"));
+}
+
 TEST_F(OsmValidityTest, RoadThatIsMappedTwiceJoinsAnotherFloor) {
   const Scenario scenario = import_objects(format_bounds(-40, -40, 120, 120) +
                                                format_nodes(1, {{-60, 0}, {60, 0}, {140, 0}, {20, 80}}) +

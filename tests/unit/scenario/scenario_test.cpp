@@ -149,6 +149,12 @@ TEST(ScenarioTest, SubtractsAHoleThatIsMostlyOutsideItsShell) {
   EXPECT_EQ(measure_area(scenario.levels[0].walkable), 199);
 }
 
+TEST(ScenarioTest, AcceptsAWallAlongTheOutsideOfTheShell) {
+  const Scenario scenario =
+      parse_with_file("POLYGON ((0 0, 20 0, 20 10, 0 10), (0 0, 0 -0.2, 20 -0.2, 20 0))");
+  EXPECT_EQ(measure_area(scenario.levels[0].walkable), 200);
+}
+
 TEST(ScenarioTest, ReadsCsvWithTextThatResemblesWkt) {
   for (const char* name :
        {"Catering (staff)", "Catering (10 - 20 staff)", "Engineering empty room", "Point (north)",
@@ -244,6 +250,7 @@ TEST(ScenarioTest, RefusesGeometryThatWouldBeMisread) {
             "in EPSG:25833, but"},
            {"WKT,id\n\"POLYGN ((0 0, 9 0, 9 9))\",1\n\"POLYGON ((0 0, 9 0, 9 9))\",2", ":2: invalid WKT"},
            {"a,b\n\"POLYGON ((0 0, 9 0, 9 9))\",POINT (1 1)", "several columns of WKT"},
+           {"WKT,id\nPOLYGON ((0 0, 9 0, 9 9)),1\n0103" + std::string(150, '0') + ",2", ":3: invalid WKT"},
            {"X,Y\n0,0\n9,0\n9,9\n", "the CSV table has no column of WKT"},
            {"<?xml version=\"1.0\"?><kml/>", "the file is XML"},
        }) {
