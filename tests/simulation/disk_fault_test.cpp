@@ -1,9 +1,12 @@
 // A copy that is damaged, or on a failed disk, stops counting. Each test keeps its fault, waits until the
 // leader reports nothing as under-replicated, and then examines the disks.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
 #include "storage/frame_layout.h"
+#include "storage/segment_store.h"
 
 namespace throng {
 namespace {
@@ -32,6 +35,29 @@ void damage_frames(Server& node, RunId run, Tick tick, bool is_in_prefix) {
       offset += prefix.get_frame_size();
     }
   }
+}
+
+/// Gives the fork its own copies of its parent's first `tick_count` ticks, as its repair does when the
+/// parent's fails.
+void copy_frames_to_fork(Server& node, Tick tick_count) {
+  const auto file = std::ranges::find_if(node.disk.files, [](const auto& entry) {
+    return entry.first.find(fmt::format("{:016x}/state-", kRun)) != std::string::npos;
+  });
+  require_condition(file != node.disk.files.end(), "node {} has no records of the parent", node.id);
+  const std::filesystem::path directory = std::filesystem::path(file->first).parent_path();
+  SegmentStore parent(node.disk, directory, kRun);
+  SegmentStore fork(node.disk, directory.parent_path() / fmt::format("{:016x}", kFork), kFork);
+  std::set<Generation> generations;
+  for (const RecordSpan& span : parent.list_spans()) generations.insert(span.generation);
+  for (const Generation generation : generations) {
+    for (Tick tick = 0; tick < tick_count; ++tick) {
+      for (Frame& frame : parent.read_frames(generation, tick, [](const RecordHeader&) { return true; })) {
+        frame.header.run = kFork;
+        fork.append_frame(encode_frame(frame.header, frame.records));
+      }
+    }
+  }
+  fork.sync_frames();
 }
 
 void wait_for_repair(TestCluster& cluster) {
@@ -186,6 +212,7 @@ SIMULATION_TEST(DiskFaultTest, RepairCopiesAForksOwnRecordsAndItsParentsRefilled
   erase_disk(cluster, nodes[1]);
 
   for (Server& node : nodes) cluster.stop_server(node);
+  copy_frames_to_fork(nodes[1], 91);
   damage_frames(nodes[0], kRun, 21, true);
   for (const RunId run : {kRun, kFork}) damage_frames(nodes[1], run, 21, true);
   for (Server& node : nodes) cluster.start_server(node);
@@ -195,6 +222,45 @@ SIMULATION_TEST(DiskFaultTest, RepairCopiesAForksOwnRecordsAndItsParentsRefilled
   EXPECT_EQ(cluster.delete_run(kRun), "");
   erase_disk(cluster, nodes[0]);
   cluster.check_disks(kFork, 2);
+}
+
+/// The factor by which a drain grows the records of a run with ten forks.
+double measure_drain_growth(bool is_parent_deleted) {
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  const Tick tick = cluster.finish_run().committed_tick_count - 2;
+  for (RunId fork = kFork; fork < kFork + 10; ++fork) {
+    cluster.submit_run(cluster.reference,
+                       cluster.reference.make_fork_request(fork, cluster.options, kRun, tick));
+    cluster.finish_run(fork);
+  }
+  const auto count_state_bytes = [&] {
+    size_t byte_count = 0;
+    for (Server& node : cluster.get_nodes()) {
+      for (const SimulatedDisk::File* const file : find_files(node, "/state-"))
+        byte_count += file->bytes.size();
+    }
+    return byte_count;
+  };
+  const size_t initial_byte_count = count_state_bytes();
+  const auto delete_parent = [&] { EXPECT_EQ(cluster.delete_run(kRun), ""); };
+  if (is_parent_deleted) delete_parent();
+  drain_node(cluster, NodeId{0});
+  const double growth = static_cast<double>(count_state_bytes()) / static_cast<double>(initial_byte_count);
+  if (!is_parent_deleted) delete_parent();
+  cluster.run_for(1s);
+  cluster.stop_server(cluster.get_nodes()[0]);
+  cluster.check_disks(kFork, 2);
+  return growth;
+}
+
+SIMULATION_TEST(DiskFaultTest, RepairCopiesSharedTicksOnceForAllForks) {
+  EXPECT_LT(measure_drain_growth(false), 2);
+}
+
+SIMULATION_TEST(KnownIssueTest, RepairCopiesSharedTicksOnceAfterTheParentIsDeleted) {
+  const double growth = measure_drain_growth(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(growth, 2), "growth");
 }
 
 SIMULATION_TEST(DiskFaultTest, ADrainKeepsTheThirdCopyOfTheLastCheckpoint) {

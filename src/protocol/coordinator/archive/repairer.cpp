@@ -9,17 +9,20 @@ using namespace std::chrono_literals;
 
 constexpr Duration kAuditDelay = 3s;
 constexpr Duration kNextRoundDelay = 500ms;
+constexpr Duration kAncestorPollInterval = 100ms;
 constexpr Duration kTransferTimeout = 10min;
 
 }  // namespace
 
 Repairer::Repairer(Environment& environment, const NodeClient& node_client, wire::InventoryRequest request,
-                   const Committer& committer, std::shared_ptr<const RecordCatalog> catalog)
+                   const Committer& committer, std::shared_ptr<const RecordCatalog> catalog,
+                   SharedTicks shared_ticks)
     : environment_(environment),
       node_client_(node_client),
       request_(std::move(request)),
       committer_(committer),
       catalog_(std::move(catalog)),
+      shared_ticks_(std::move(shared_ticks)),
       checkpoint_membership_version_(node_client.get_membership().get_version()),
       scheduler_(environment) {
   if (committer.get_durable_tick_count() > 0) request_audit();
@@ -56,6 +59,7 @@ void Repairer::start_round_if_due() {
   }
   round_time_.reset();
   is_auditing_ = true;
+  if (ancestor_repair_ == AncestorRepair::kEnded) ancestor_repair_ = AncestorRepair::kScanned;
   recomputed_batch_count_ = committer_.get_recomputed_batch_count();
   // The records of these ticks were durable before any node lists its inventory.
   const Tick tick_count = committer_.get_durable_tick_count();
@@ -104,16 +108,39 @@ void Repairer::watch_recomputation(uint64_t audit_number) {
   });
 }
 
+void Repairer::await_ancestor_repair(uint64_t audit_number) {
+  ancestor_repair_ = AncestorRepair::kPending;
+  scheduler_.start_timer(kAncestorPollInterval, [this, audit_number] {
+    // One that was loaded again, or has replaced a deleted one, may never reach `audit_number`.
+    const Repairer* const ancestor = shared_ticks_.find_ancestor();
+    if (ancestor != nullptr &&
+        ((ancestor->audit_number_ < audit_number && !ancestor->is_current()) ||
+         ancestor->transfer_count_ > 0 || ancestor->ancestor_repair_ != AncestorRepair::kNotRequested))
+      return await_ancestor_repair(audit_number);
+    ancestor_repair_ = AncestorRepair::kEnded;
+    schedule_round(0s);
+  });
+}
+
 void Repairer::start_transfers() {
+  Repairer* const ancestor =
+      ancestor_repair_ == AncestorRepair::kScanned ? nullptr : shared_ticks_.find_ancestor();
+  if (ancestor_repair_ == AncestorRepair::kScanned) ancestor_repair_ = AncestorRepair::kNotRequested;
   for (const auto& [link, spans] : audit_.transfers) {
     wire::Envelope envelope;
     wire::CopyRequest& request = *envelope.mutable_copy_request();
     *request.mutable_lineage() = request_.lineage();
     request.set_target(node_client_.get_address(link.second));
     request.set_target_node(link.second);
-    for (const RecordSpan& span : spans) append_span(*request.mutable_spans(), span);
+    for (const RecordSpan& span : spans) {
+      if (ancestor == nullptr || span.last_tick >= shared_ticks_.count) {
+        append_span(*request.mutable_spans(), span);
+      } else if (ancestor_repair_ == AncestorRepair::kNotRequested) {
+        await_ancestor_repair(ancestor->request_prompt_audit());
+      }
+    }
     const Member& source = *node_client_.get_membership().find_member(link.first);
-    if (!source.is_reachable) continue;
+    if (!source.is_reachable || !request.has_spans()) continue;
     ++transfer_count_;
     node_client_.start_call(source.id, Channel::kBulk, std::move(envelope), nullptr, kTransferTimeout,
                             scheduler_.guard_callback([this](const Reply& reply) {

@@ -10,8 +10,16 @@ namespace throng {
 /// nothing to do.
 class Repairer {
  public:
+  /// What a fork shares with its ancestors.
+  struct SharedTicks {
+    Tick count = 0;
+    /// Returns the repairer of the nearest loaded ancestor, or null.
+    std::function<Repairer*()> find_ancestor;
+  };
+
   Repairer(Environment& environment, const NodeClient& node_client, wire::InventoryRequest request,
-           const Committer& committer, std::shared_ptr<const RecordCatalog> catalog);
+           const Committer& committer, std::shared_ptr<const RecordCatalog> catalog,
+           SharedTicks shared_ticks);
 
   /// Schedules a round, after a delay in which a recovery or a restart can finish.
   void request_audit();
@@ -35,18 +43,25 @@ class Repairer {
   const std::shared_ptr<const RecordCatalog>& get_shared_catalog() const { return catalog_; }
 
  private:
+  /// An ancestor's copies count for all its forks, but a fork's only for itself. So a fork copies shared
+  /// ticks only if a scan after the ancestor's repair still lacks them.
+  enum class AncestorRepair : uint8_t { kNotRequested, kPending, kEnded, kScanned };
+
   void schedule_round(Duration delay);
   void start_round_if_due();
   void audit_catalog(Tick tick_count, Tick checkpoint_tick, const std::set<NodeId>& failed_disk_nodes);
   /// Schedules a round once ticks are recomputed, unless another audit than `audit_number` has completed.
   void watch_recomputation(uint64_t audit_number);
   void start_transfers();
+  void await_ancestor_repair(uint64_t audit_number);
 
   Environment& environment_;
   const NodeClient& node_client_;
   const wire::InventoryRequest request_;
   const Committer& committer_;
   std::shared_ptr<const RecordCatalog> catalog_;
+  const SharedTicks shared_ticks_;
+  AncestorRepair ancestor_repair_ = AncestorRepair::kNotRequested;
   Tick checkpoint_tick_ = kNoTick;
   uint64_t checkpoint_membership_version_;
   bool has_checkpoint_damage_ = false;

@@ -189,8 +189,9 @@ void RunArchive::finish_loading() {
     return scheduler_.start_timer(kPollInterval, [this] { finish_loading(); });
   }
   spdlog::info("run {:016x} is loaded", get_run());
-  repairer_ = std::make_unique<Repairer>(environment_, node_client_, inventory_request_, *committer_,
-                                         std::move(catalog_));
+  repairer_ = std::make_unique<Repairer>(
+      environment_, node_client_, inventory_request_, *committer_, std::move(catalog_),
+      Repairer::SharedTicks{get_spec().shared_tick_count(), [this] { return find_ancestor_repairer(); }});
   wire::ScrubRequest scrub;
   *scrub.mutable_runs() = get_lineage();
   scrub.set_history_tag(get_spec().history_tag());
@@ -204,6 +205,13 @@ void RunArchive::finish_loading() {
   start_initial_scrubs();
   search_for_unknown_batches();
   for (const auto& callback : std::exchange(load_callbacks_, {})) callback();
+}
+
+Repairer* RunArchive::find_ancestor_repairer() const {
+  for (int index = 1; index < get_lineage().size(); ++index) {
+    if (RunArchive* const ancestor = find_archive_(get_lineage()[index])) return &ancestor->get_repairer();
+  }
+  return nullptr;
 }
 
 bool RunArchive::may_have_unreported_marks() const {

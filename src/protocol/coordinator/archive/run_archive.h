@@ -18,6 +18,12 @@ class RunArchive {
   const google::protobuf::RepeatedField<uint64_t>& get_lineage() const { return source_.get_lineage(); }
   const wire::RunEntry& get_entry() const { return run_table_.get_entry(get_run()); }
 
+  /// `find_archive` returns another run's archive if it is loaded, and otherwise null. Call it before loading
+  /// ends.
+  void set_archive_finder(std::function<RunArchive*(RunId)> find_archive) {
+    find_archive_ = std::move(find_archive);
+  }
+
   RunSource& get_source() { return source_; }
   const RunSource& get_source() const { return source_; }
 
@@ -85,6 +91,7 @@ class RunArchive {
   void append_shared_ticks(const std::shared_ptr<const History>& parent, Tick first_tick);
   /// Loading ends only when the batches of write_history are committed.
   void finish_loading();
+  Repairer* find_ancestor_repairer() const;
   void start_initial_scrubs();
   void search_for_unknown_batches();
 
@@ -94,6 +101,7 @@ class RunArchive {
   const std::filesystem::path cache_directory_;
   const Duration scrub_interval_;
   RunSource source_;
+  std::function<RunArchive*(RunId)> find_archive_;
   /// Empty until the spec has loaded.
   wire::InventoryRequest inventory_request_;
   /// What the next scan need not fetch.

@@ -79,6 +79,7 @@ void RunQueue::update_archives() {
 void RunQueue::reload_run(RunId run) {
   stop_run(run);
   archives_[run] = make_archive_(run);
+  archives_[run]->set_archive_finder([this](RunId other) { return find_loaded_archive(other); });
 }
 
 void RunQueue::update_state(const wire::RunEntry& entry, RunArchive& archive) {
