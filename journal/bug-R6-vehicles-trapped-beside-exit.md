@@ -8,6 +8,8 @@
 - **Fix.** Every destination in exits has a fallback, which `Traffic::find_destination` uses wherever the vehicle has no route. A vehicle
   without a route stops before a closed exit on a link that is on no cycle. A birth without a route takes only turns from which one can open.
 - **Cost.** A flow with `exits` now keeps the streets to all other exits, so its junctions and trajectories can change without any
-  closure. A vehicle that waits before a closed exit on a one-way road holds up those whose `to` is beyond it, as at a one-way fork.
-- **Tests.** `OpenRoutes.*` in `vehicles_test`; two of them are seeded, and passed 1,500 seeds each.
+  closure.
+- **The first fix blocked junctions,** as the model tester (a model) found: the queue before a closed exit stood in the junction behind it, and held up
+  vehicles whose `to` was further on. A waiting vehicle now makes way for those, and so gives up that exit for good.
+- **Tests.** `OpenRoutes.*` in `vehicles_test`; three of them are seeded, and passed 1,500 seeds each.
   `VehicleExits.VehiclesWithoutAnOpenExitAreTrappedUntilOneOpens` asserted the bug, since one exit was open. It now closes both.

@@ -51,5 +51,5 @@ In 200 random plans, an exit that is off by up to 12 cm changes the time by at m
 
 - An exit that is 1 m deep is an area, so the time must fall somewhere between the two: it does so from 0.5 to 0.9 m, by up to 16%
   per 5 cm. A longer ramp would limit every box of 1 m against a wall.
-- A doorway needs a corner of over 45 degrees, so one between rounded jambs gets no limit.
+- A jamb must turn by over 45 degrees within 0.5 m, so a funnel gets no limit.
 - RiMEA 12 (a) expects a near goal to shorten the time, which is this very effect. The case now runs both ways.

@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "compiler/exit_openings.h"
 #include "routing/gait.h"
+#include "routing/route_graph.h"
 #include "spatial/noding.h"
 #include "world/opening_flow.h"
 
@@ -61,17 +62,14 @@ double measure_outer_length(std::span<const DoorSegment> segments) {
   return length_mm;
 }
 
-/// The rectangle between the door `line`, which agents approach from its left, and its `segments` on a
-/// border.
-std::array<Point2, 4> compute_front_corners(const Line& line, std::span<const DoorSegment> segments) {
+/// The rectangle along the door `line` that contains it and `points`.
+std::array<Point2, 4> compute_front_corners(const Line& line, std::span<const Point2> points) {
   const LineFrame frame(line);
   Range along = {0, frame.get_length()};
   Range across = {0, 0};
-  for (const DoorSegment& segment : segments) {
-    for (const Point2& point : {segment.start, segment.end}) {
-      along.add_value(frame.measure_along(point));
-      across.add_value(frame.measure_across(point));
-    }
+  for (const Point2& point : points) {
+    along.add_value(frame.measure_along(point));
+    across.add_value(frame.measure_across(point));
   }
   return {frame.make_point(along.begin - kRoundingMm, across.begin - kRoundingMm),
           frame.make_point(along.end + kRoundingMm, across.begin - kRoundingMm),
@@ -89,8 +87,8 @@ struct DoorPart {
 };
 
 /// The range along `part` in which it acts on `border`, with `overhang_mm` at each end on a wall. Where the
-/// door leaves the exit near a corner, it includes that corner: a narrow remainder would attract routes to a
-/// gap that no body passes.
+/// door ends or leaves the exit near a corner, it includes that corner: a narrow remainder would attract
+/// routes to a gap that no body passes.
 Range compute_border_span(const DoorPart& part, const ExitBorder& border, double overhang_mm) {
   const LineFrame frame(part.line.line);
   Range extent = {0, frame.get_length()};
@@ -99,7 +97,8 @@ Range compute_border_span(const DoorPart& part, const ExitBorder& border, double
   }
   const auto get_overhang = [&](int end, double remainder_mm) {
     if (part.line.is_on_wall[end]) return overhang_mm;
-    return part.is_cut[end] && remainder_mm < kMaxBorderOverhangMm ? remainder_mm : 0;
+    const double max_remainder_mm = part.is_cut[end] ? kMaxBorderOverhangMm : kAlongBorderMm;
+    return remainder_mm < max_remainder_mm ? remainder_mm + kRoundingMm : 0;
   };
   return {-get_overhang(0, -extent.begin),
           frame.get_length() + get_overhang(1, extent.end - frame.get_length())};
@@ -123,7 +122,7 @@ class GroupBuilder {
       for (const DoorPart& part : split_at_exits(line)) {
         // A line that its ends have turned is no wider for that.
         const double width_mm = drawn.measure_extent(part.line.line);
-        std::vector<DoorGroup> borders = list_door_borders(part, measure_line(line.line));
+        std::vector<DoorGroup> borders = list_door_borders(part, line);
         DoorGroup segments = split_line(spec.level, part.line);
         for (DoorSegment& segment : segments) {
           if (borders.empty() || part.exit_cell == kNoIndex) continue;
@@ -133,7 +132,12 @@ class GroupBuilder {
         spread_flow(segments, line.flow_limit, width_mm);
         for (DoorGroup& border : borders) {
           pool_flow(border, line.flow_limit, width_mm);
-          for (DoorSegment& segment : border) segment.has_free_end = line.has_free_end;
+          for (DoorSegment& segment : border) {
+            // No body can enter the exit within its radius of a closed door, so routes must not end there.
+            segment.has_free_end =
+                line.has_free_end && std::abs(LineFrame(line.line).measure_across(segment.get_midpoint())) >
+                                         header_.max_radius_mm + kArrivalMarginMm;
+          }
         }
         if (!borders.empty()) segments.insert(segments.end(), borders[0].begin(), borders[0].end());
         groups[first_group].insert(groups[first_group].end(), segments.begin(), segments.end());
@@ -357,7 +361,45 @@ class GroupBuilder {
   /// A border in front of a door, and the door's line with that border on its left.
   struct BorderHit : ExitBorders::Hit {
     Line line;
+    /// Whether the door also acts on the sides of the exit behind `line`. It does not where it is in a wall,
+    /// and those sides are in another room.
+    bool includes_sides = false;
   };
+
+  static double measure_depth_behind(const BorderHit& hit) {
+    const LineFrame frame(hit.line);
+    double depth_mm = 0;
+    for (const BorderPortal& portal : hit.border->portals) {
+      for (const Point2& point : portal.line) depth_mm = std::max(depth_mm, -frame.measure_across(point));
+    }
+    return depth_mm;
+  }
+
+  bool is_approached(const ExitBorder& border) {
+    return std::ranges::any_of(border.portals, [&](const BorderPortal& portal) {
+      if (portal.line[0] == portal.line[1]) return false;
+      const LineFrame frame(portal.line);
+      const uint32_t cell = mesh_.find_cell(mesh_.cells[portal.exit_cell].surface,
+                                            frame.make_point(frame.get_length() / 2, kRoundingMm));
+      return cell != kNoIndex && borders_.is_approached(cell);
+    });
+  }
+
+  /// The points that the DoorFront of `segments` contains. Where agents can walk round the door on the only
+  /// border that they come to, it is the whole exit.
+  std::vector<Point2> list_front_points(const BorderHit& hit, std::span<const DoorSegment> segments) {
+    std::vector<Point2> points;
+    for (const DoorSegment& segment : segments) points.insert(points.end(), {segment.start, segment.end});
+    const auto is_other_entry = [&](const ExitBorder& border) {
+      return &border != hit.border && is_approached(border);
+    };
+    if (hit.includes_sides && measure_depth_behind(hit) > kOnBorderMm &&
+        std::ranges::none_of(borders_.get_borders(hit.border->exit), is_other_entry)) {
+      for (const Polygon& polygon : scenario_.exits[hit.border->exit].area)
+        points.insert(points.end(), polygon.shell.begin(), polygon.shell.end());
+    }
+    return points;
+  }
 
   /// The borders on either side of `part` at which agents leave on their way to it, nearest first.
   std::vector<BorderHit> find_border_hits(const DoorPart& part) {
@@ -388,8 +430,7 @@ class GroupBuilder {
     return hits;
   }
 
-  /// The segments of the border of `hit` whose coordinate along `frame` is in `span`. Those who enter the
-  /// exit behind the door are not on their way to it.
+  /// The segments of the border of `hit` whose coordinate along `frame` is in `span`.
   DoorGroup clip_border(const BorderHit& hit, const LineFrame& frame, const Range& span) const {
     const LineFrame door(hit.line);
     const auto clip_line = [&](const Line& line) {
@@ -398,8 +439,10 @@ class GroupBuilder {
       Range fractions;
       fractions.keep_nonnegative(start - span.begin, end - span.begin);
       fractions.keep_nonnegative(span.end - start, span.end - end);
-      fractions.keep_nonnegative(door.measure_across(line[0]) + 2 * kRoundingMm,
-                                 door.measure_across(line[1]) + 2 * kRoundingMm);
+      if (!hit.includes_sides) {
+        fractions.keep_nonnegative(door.measure_across(line[0]) + 2 * kRoundingMm,
+                                   door.measure_across(line[1]) + 2 * kRoundingMm);
+      }
       return fractions.get_length() > 0 ? slice_line(line, fractions) : Line{};
     };
     DoorGroup segments;
@@ -412,19 +455,25 @@ class GroupBuilder {
   }
 
   /// The segments that `part` gets on the borders of an exit, for each side from which agents come.
-  /// `opening_mm` is the length of the line that it is part of.
-  std::vector<DoorGroup> list_door_borders(const DoorPart& part, double opening_mm) {
+  /// It is a part of `line`.
+  std::vector<DoorGroup> list_door_borders(const DoorPart& part, const DoorLine& line) {
     const LineFrame frame(part.line.line);
     std::vector<BorderHit> hits = find_border_hits(part);
-    if (2 * frame.get_length() < opening_mm) {
+    if (2 * frame.get_length() < measure_line(line.line)) {
       // A line that only passes through an exit is not its door, unless it runs along the border.
       std::erase_if(hits, [](const ExitBorders::Hit& hit) { return hit.distance_mm > kAlongBorderMm; });
       if (hits.empty()) return {};
     }
+    // A border on both sides of the door is divided between them.
+    if (hits.size() < 2 || hits[0].border != hits[1].border) {
+      for (BorderHit& hit : hits)
+        hit.includes_sides = line.has_free_end || measure_depth_behind(hit) <= kMaxBorderOverhangMm;
+    }
     std::vector<DoorGroup> borders;
     const auto add_border = [&](const BorderHit& hit, DoorGroup segments) {
       border_covers_[{hit.border->exit, hit.border}].push_back(
-          {part.line.door, measure_outer_length(segments), compute_front_corners(hit.line, segments)});
+          {part.line.door, measure_outer_length(segments),
+           compute_front_corners(hit.line, list_front_points(hit, segments))});
       borders.push_back(std::move(segments));
     };
     for (const BorderHit& hit : hits) {

@@ -26,6 +26,8 @@ constexpr double kMaxExcessWidthMm = 1250;
 constexpr double kSameOpeningMm = 1500;
 /// The distance in front of a doorway at which the floor must be wider than it.
 constexpr double kProbeMm = 300;
+/// A rounded or chamfered jamb turns by over 45 degrees within this distance.
+constexpr double kJambRangeMm = 500;
 constexpr double kRoundingMm = 3;
 
 double compute_flow_factor(double depth_mm) {
@@ -131,12 +133,42 @@ class OpeningFinder {
     });
   }
 
+  /// Whether the start of `wall` is a sharp corner, or one of several within kJambRangeMm that add up to one.
+  bool is_jamb(CellEdge wall) const {
+    constexpr Angle kStraightAngle = 2 * kQuarterTurn;
+    // Rounding to millimetres bends a straight wall by less.
+    constexpr Angle kMinTurn = kQuarterTurn / 45;
+    const WallCorner corner = measure_wall_corner(mesh_, wall);
+    if (corner.is_sharp() || corner.angle < kStraightAngle + kMinTurn) return corner.is_sharp();
+    const Point2 start = mesh_.edges[wall.edge].start;
+    std::map<Point2, CellEdge> walls_by_start;
+    std::map<Point2, CellEdge> walls_by_end;
+    visit_walls(Box2{start, start}.get_grown(kJambRangeMm), [&](CellEdge other) {
+      const Edge& edge = mesh_.edges[other.edge];
+      if (edge.start == start || compute_distance(edge.start, start) > kJambRangeMm) return;
+      walls_by_start.emplace(edge.start, other);
+      walls_by_end.emplace(edge.end, other);
+    });
+    WallCorner sum = corner;
+    for (const auto& [walls, joint] :
+         {std::pair(&walls_by_start, &Edge::end), {&walls_by_end, &Edge::start}}) {
+      CellEdge side = wall;
+      while (const auto next = walls->extract(mesh_.edges[side.edge].*joint)) {
+        side = next.mapped();
+        sum.angle += measure_wall_corner(mesh_, side).angle - kStraightAngle;
+      }
+      // A small round pillar.
+      if (mesh_.edges[side.edge].*joint == start) return false;
+    }
+    return sum.is_sharp();
+  }
+
   /// The line from the start of `wall`, if that is a protruding corner, to the nearest opposite wall.
   std::optional<Line> find_gap(CellEdge wall) const {
     // The sine of the angle by which a jamb may be askew.
     constexpr float kMaxSkew = 0.2F;
     const WallCorner corner = measure_wall_corner(mesh_, wall);
-    if (!corner.is_sharp()) return std::nullopt;
+    if (!is_jamb(wall)) return std::nullopt;
     const Point2 start = mesh_.edges[wall.edge].start;
     std::optional<Line> gap;
     visit_walls(Box2{start, start}.get_grown(kMaxWidthMm), [&](CellEdge other) {

@@ -1,6 +1,7 @@
 #include "compiler/road_chains.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -20,10 +21,12 @@ class StreetJoiner {
       : scenario_(scenario),
         streets_(graph.streets),
         has_endpoint_(streets_.size()),
-        node_streets_(graph.node_count) {
+        node_streets_(graph.node_count),
+        road_street_counts_(scenario.roads.size()) {
     for (const StreetPosition& endpoint : endpoints) has_endpoint_[endpoint.street] = true;
     for (uint32_t street = 0; street < streets_.size(); ++street) {
       for (const uint32_t node : streets_[street].nodes) node_streets_[node].push_back(street);
+      ++road_street_counts_[streets_[street].road];
     }
   }
 
@@ -33,15 +36,31 @@ class StreetJoiner {
       if (!is_joinable(index)) continue;
       const int32_t min_length_mm =
           compute_street_length_mm(scenario_.roads[streets_[index].road], 3 * kVehicleSpacingMm);
+      saved_streets_ = {{index, streets_[index]}};
+      saved_node_streets_.clear();
       for (const size_t end : {1, 0}) {
         while (get_path_length_mm(streets_[index].center) < min_length_mm &&
                extend_street(index, end, requires_equal_speed)) {
         }
       }
+      // A link with room for one or two vehicles has less capacity than the junction that it replaces.
+      if (get_path_length_mm(streets_[index].center) < min_length_mm) undo_extensions();
     }
   }
 
  private:
+  void undo_extensions() {
+    for (auto& [index, street] : saved_streets_) streets_[index] = std::move(street);
+    for (auto& [node, streets] : saved_node_streets_) node_streets_[node] = std::move(streets);
+  }
+
+  /// A turn into a joined street enters all of its roads, so a vehicle could not go on along a closed road
+  /// that is only partly in it.
+  bool can_share_closures(const Street& first, const Street& second) const {
+    return first.road == second.road ||
+           (road_street_counts_[first.road] == 1 && road_street_counts_[second.road] == 1);
+  }
+
   bool is_joinable(uint32_t index) const {
     const Street& street = streets_[index];
     return !street.center.empty() && !has_endpoint_[index] &&
@@ -62,12 +81,14 @@ class StreetJoiner {
     const RoadSpec& road = scenario_.roads[street.road];
     const RoadSpec& other_road = scenario_.roads[other.road];
     if (far_node == street.nodes[1 - end] || road.level != other_road.level ||
-        road.is_single_track != other_road.is_single_track ||
+        !can_share_closures(street, other) || road.is_single_track != other_road.is_single_track ||
         count_lanes(road, 0) != count_lanes(other_road, is_reversed ? 1 : 0) ||
         count_lanes(road, 1) != count_lanes(other_road, is_reversed ? 0 : 1) ||
         (requires_equal_speed && get_speed_limit(scenario_, street) != get_speed_limit(scenario_, other))) {
       return false;
     }
+    saved_streets_.try_emplace(other_index, other);
+    saved_node_streets_.try_emplace(far_node, node_streets_[far_node]);
     std::vector<LaneSegment> tail = std::exchange(other.center, {});
     if (is_reversed) tail = make_reversed_path(tail);
     if (end == 0) std::swap(street.center, tail);
@@ -86,6 +107,10 @@ class StreetJoiner {
   std::vector<Street>& streets_;
   std::vector<bool> has_endpoint_;
   std::vector<std::vector<uint32_t>> node_streets_;
+  std::vector<uint32_t> road_street_counts_;
+  /// The entries that the extensions of the current street have changed, as they were before.
+  std::map<uint32_t, Street> saved_streets_;
+  std::map<uint32_t, std::vector<uint32_t>> saved_node_streets_;
 };
 
 }  // namespace

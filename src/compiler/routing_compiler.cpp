@@ -56,7 +56,8 @@ void restrict_arrival(const Mesh& mesh, CellEdge side, uint32_t max_radius_mm, G
   // Steering keeps a body's width from the ends, so a gate that meets its walls steeply stays whole.
   const int slack = 1 + static_cast<int>(2 * limit_mm / compute_length(compute_offset(edge.start, edge.end)) *
                                          kPortFractionScale);
-  const auto is_usable = [&](float distance_mm) { return distance_mm >= best_mm - kArrivalMarginMm; };
+  // A centre cannot cross a border that is exactly its radius from a wall.
+  const auto is_usable = [&](float distance_mm) { return distance_mm >= best_mm - kArrivalMarginMm / 2.0F; };
   const int first = static_cast<int>(std::ranges::find_if(distances_mm, is_usable) - distances_mm.begin());
   const int from_end = static_cast<int>(std::find_if(distances_mm.rbegin(), distances_mm.rend(), is_usable) -
                                         distances_mm.rbegin());

@@ -21,6 +21,8 @@ constexpr float kStraightShare = 0.5F;
 /// The same in a crowd, below kSteadySpeedPercent of its free speed, after a revision that kept the heading.
 constexpr float kSteadyStraightShare = 1;
 constexpr int32_t kSteadySpeedPercent = 70;
+/// Below this share of its free speed, a pedestrian in a crowd stands in a queue.
+constexpr int32_t kQueuedSpeedPercent = 10;
 
 /// By crowding: the share of a passage's spare width over which lanes are distributed.
 constexpr std::array<float, 4> kLaneShares = {0, 0.45F, 0.75F, 1};
@@ -78,6 +80,12 @@ RouteDecision::RouteDecision(RouteView& view, uint64_t seed, Tick tick, Entity& 
 void RouteDecision::revise_route() {
   const std::span<const Via> vias = world_.get_population().get_vias(cohort_);
   std::optional<uint8_t> first_unreachable_stage;
+  const bool was_dispersing = agent_.is_trapped() && state_.is_in_zone != 0;
+  const uint32_t zone_candidate = was_dispersing ? state_.get_option() : kNoIndex;
+  if (was_dispersing) {
+    state_.is_in_zone = 0;
+    drop_passage();
+  }
   state_.is_fallback = 0;
   while (agent_.stage < vias.size() && !pursue_zone(vias[agent_.stage])) {
     if (!first_unreachable_stage && tick_ < vias[agent_.stage].until &&
@@ -94,13 +102,14 @@ void RouteDecision::revise_route() {
     state_.is_fallback = is_fallback ? 1 : 0;
     has_route = pursue_exits(get_destination(is_fallback, is_squeezing));
   }
-  if (!has_route) wait_for_route();
   // A trapped pedestrian skips no zone, since the opening that frees it may lead there too.
   if (!has_route && first_unreachable_stage) {
     agent_.stage = *first_unreachable_stage;
     state_.has_zone = 1;
   }
-  agent_.flags = has_route ? agent_.flags & ~Entity::kTrappedFlag : agent_.flags | Entity::kTrappedFlag;
+  if (!has_route) wait_for_route(zone_candidate);
+  const bool is_trapped = !has_route || is_queued_without_exit();
+  agent_.flags = is_trapped ? agent_.flags | Entity::kTrappedFlag : agent_.flags & ~Entity::kTrappedFlag;
   set_route_state(agent_, state_);
 }
 
@@ -120,7 +129,7 @@ bool RouteDecision::restore_skipped_zone(RouteView& previous) {
 }
 
 bool RouteDecision::is_route_changed(RouteView& previous) {
-  if (state_.is_in_zone != 0) return false;
+  if (state_.is_in_zone != 0) return agent_.is_trapped();
   // Any later destination can free it, and a revision that finds none changes nothing.
   if (agent_.is_trapped() && state_.has_zone != 0) return true;
   const auto is_different = [](uint32_t first_cost, uint32_t second_cost) {
@@ -172,8 +181,7 @@ void RouteDecision::sample_queue(uint32_t weight, KeyedSums& sums) const {
   // Those who stop in a zone slow its border down whatever its capacity, and no other border is better.
   if (passage == kNoIndex || (state_.has_zone != 0 && !view_.get_graph().is_barrier(passage))) return;
   float speed_share = 1;
-  if (state_.crowding >= kMinSampledCrowding && tick_ >= kAccelerationTicks &&
-      has_started(agent_, tick_ - kAccelerationTicks)) {
+  if (state_.crowding >= kMinSampledCrowding && is_accelerated()) {
     const Mesh& mesh = world_.get_mesh();
     const FloatVector heading = get_heading_vector(agent_.heading);
     const Gait gait = compute_gait(mesh.surfaces[mesh.cells[walker_.cell].surface]);
@@ -288,9 +296,13 @@ void RouteDecision::set_passage(uint32_t passage, const FreeRoute& free_route) {
   state_.is_diverted = passage != free_route.passage ? 1 : 0;
 }
 
-bool RouteDecision::is_slowed_by_crowd(int32_t speed_percent) const {
+bool RouteDecision::is_slower_than(int32_t speed_percent) const {
   const int32_t step_mm = agent_.speed * speed_percent / (100 * kTicksPerSecond);
-  return state_.crowding == RouteState::kMaxCrowding && compute_squared_speed(agent_) <= step_mm * step_mm;
+  return compute_squared_speed(agent_) <= step_mm * step_mm;
+}
+
+bool RouteDecision::is_slowed_by_crowd(int32_t speed_percent) const {
+  return state_.crowding == RouteState::kMaxCrowding && is_slower_than(speed_percent);
 }
 
 void RouteDecision::wait_in_zone(uint32_t zone) {
@@ -319,9 +331,32 @@ void RouteDecision::wait_in_zone(uint32_t zone) {
   apply_steering({compute_angle(offset), distance_mm + 2 * kZoneArrivalMm});
 }
 
-void RouteDecision::wait_for_route() {
-  stop_walking();
+bool RouteDecision::is_queued_without_exit() const {
+  if (state_.has_zone == 0 || state_.is_in_zone != 0 || view_.get_state() == ClosureState{}) return false;
+  const bool is_queued = agent_.stall >= kLaneStall ||
+                         (state_.crowding > 0 && is_accelerated() && is_slower_than(kQueuedSpeedPercent));
+  return (is_queued || agent_.is_trapped()) &&
+         compute_cost(view_, make_destination(RouteTarget::Kind::kExitSet, 0, false)) == kInfiniteCost &&
+         compute_cost(view_, make_destination(RouteTarget::Kind::kExitSet, 0, true)) == kInfiniteCost;
+}
+
+bool RouteDecision::is_accelerated() const {
+  return tick_ >= kAccelerationTicks && has_started(agent_, tick_ - kAccelerationTicks);
+}
+
+void RouteDecision::wait_for_route(uint32_t zone_candidate) {
   const Mesh& mesh = world_.get_mesh();
+  if (agent_.stage > 0 && state_.is_walking != 0) {
+    const uint32_t zone = world_.get_population().get_vias(cohort_)[agent_.stage - 1].zone;
+    if (is_inside(view_, make_destination(RouteTarget::Kind::kZone, zone, false))) {
+      state_.is_in_zone = 1;
+      state_.set_option(zone_candidate);
+      wait_in_zone(zone);
+      state_.is_in_zone = state_.is_walking;
+      return;
+    }
+  }
+  stop_walking();
   const Surface& surface = mesh.surfaces[mesh.cells[walker_.cell].surface];
   if (surface.kind == Surface::Kind::kEscalator) apply_steering({compute_angle(compute_axis(surface))});
 }

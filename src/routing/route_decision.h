@@ -70,7 +70,15 @@ class RouteDecision {
 
   void wait_in_zone(uint32_t zone);
   /// A trapped pedestrian stands, once its escalator has carried it to the end.
-  void wait_for_route();
+  /// In the zone that it has just reached, it first walks to a position, so that it does not block the
+  /// border. `zone_candidate` is that of the last revision, or kNoIndex.
+  void wait_for_route(uint32_t zone_candidate);
+  /// Whether it has had to queue on its way to a zone, and can reach no open exit. It walks on but counts as
+  /// trapped, since trapped pedestrians may fill that zone for good.
+  bool is_queued_without_exit() const;
+  /// Whether its pre-movement ended long enough ago for it to have its speed.
+  bool is_accelerated() const;
+  bool is_slower_than(int32_t speed_percent) const;
   void stop_walking();
   void apply_steering(const Steering& steering);
 

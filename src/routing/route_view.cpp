@@ -74,13 +74,26 @@ std::pair<const CellRoutes*, CellRoutes::Start> RouteView::find_start_beside_doo
     const RouteTarget& destination, uint32_t cell, const Point2& position) {
   constexpr int32_t kOffsetMm = 3 * kOnDoorMm;
   const DoorScreen doors = get_cell_routes(destination, cell).get_patch_routes().get_layout().closed_doors;
-  if (!is_near_door(doors, position, kOnDoorMm)) return {};
+  const bool is_on_door = is_near_door(doors, position, kOnDoorMm);
+  const Mesh& mesh = get_mesh();
+  const auto is_at_border = [&](const Edge& edge) {
+    return !edge.is_wall() && enters_area(mesh, edge) &&
+           compute_distance(position, find_nearest_point(edge.start, edge.end, position)) < kOffsetMm;
+  };
+  if (!is_on_door && std::ranges::none_of(mesh.get_edges(cell), is_at_border)) return {};
+  const auto measure_clearance = [&](uint32_t point_cell, const Point2& point) {
+    return measure_wall_distance(
+        mesh, point_cell, point,
+        static_cast<float>(get_world().get_header().max_radius_mm + 2 * kArrivalMarginMm));
+  };
   for (const int32_t offset_x : {0, -kOffsetMm, kOffsetMm}) {
     for (const int32_t offset_y : {0, -kOffsetMm, kOffsetMm}) {
       const Point2 point = {position.x + offset_x, position.y + offset_y};
       if (is_near_door(doors, point, kOnDoorMm) || crosses_closed_door(cell, position, point)) continue;
       const uint32_t point_cell = find_adjacent_cell(get_mesh(), *state_, cell, point);
-      if (point_cell == kNoIndex) continue;
+      if (point_cell == kNoIndex || (!is_on_door && measure_clearance(point_cell, point) <=
+                                                        measure_clearance(cell, position) + kOnDoorMm))
+        continue;
       const CellRoutes& routes = get_cell_routes(destination, point_cell);
       if (const CellRoutes::Start start = routes.find_start(point); start.window != kNoIndex)
         return {&routes, start};

@@ -87,7 +87,8 @@ class RouteView {
 
   const PatchRoutes& load_routes(const RouteTarget& destination, uint32_t patch);
   /// A walker on the line of a closed door can be in a cell on the door's other side. Its route then starts a
-  /// few millimetres from the line, on its own side. The start is empty for any other walker.
+  /// few millimetres from the line, on its own side. Likewise, that of a walker in the strip between a wall
+  /// and an exit or a zone starts in that area. The start is empty for any other walker.
   std::pair<const CellRoutes*, CellRoutes::Start> find_start_beside_door(const RouteTarget& destination,
                                                                          uint32_t cell,
                                                                          const Point2& position);

@@ -51,7 +51,7 @@ class StepInspector {
     for (uint32_t index = 0; index < before.size(); ++index) {
       if (before[index].get_kind() != EntityKind::kPedestrian) continue;
       const bool is_removed = std::ranges::binary_search(output.removed_indices, index);
-      const std::string cause = is_removed ? find_removal_violation(before[index])
+      const std::string cause = is_removed ? find_removal_violation(before[index], output.next[index])
                                            : find_move_violation(before[index], output.next[index]);
       if (!cause.empty()) return describe_agent(before[index]) + " " + cause;
     }
@@ -97,7 +97,7 @@ class StepInspector {
   template <typename Predicate>
   bool has_edge(uint32_t surface, const Point3& point, int32_t range_mm, Predicate predicate) const {
     bool is_found = std::ranges::any_of(doors_.segments, [&](const DoorSegment& door) {
-      return doors_.is_wall(mesh_, schedule_.get_state(simulation_.get_tick() - 1), door) &&
+      return is_closed(door.closable) && door.scope != DoorSegment::Scope::kLeaving &&
              std::ranges::count(doors_.get_surfaces(door), surface) > 0 &&
              (predicate(Edge{door.start, door.end, kNoIndex, kLeftDoorSide}) ||
               predicate(Edge{door.end, door.start}));
@@ -140,7 +140,13 @@ class StepInspector {
            !crosses_solid_edge(get_surface(other), viewer.position, other.position);
   }
 
-  std::string find_removal_violation(const Entity& agent) const {
+  std::string find_removal_violation(const Entity& agent, const Entity& after) const {
+    const bool passes_closed_border = std::ranges::any_of(doors_.segments, [&](const DoorSegment& door) {
+      return is_closed(door.closable) && !door.has_free_end && door.level == get_surface(after) &&
+             compute_orientation(door.start, door.end, {agent.position.x, agent.position.y}) > 0 &&
+             is_leaving_through(agent.position, after.position, {door.start, door.end});
+    });
+    if (passes_closed_border) return "was removed through a closed door";
     bool is_near_exit = false;
     const Point2 position = {agent.position.x, agent.position.y};
     for (uint32_t surface = 0; surface < world_.get_header().level_count; ++surface) {

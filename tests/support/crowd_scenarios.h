@@ -32,6 +32,19 @@ class ScenarioSketch {
     return {{min_x, min_y}, {max_x, min_y}, {max_x, max_y}, {min_x, max_y}};
   }
 
+  /// Each corner is an arc of `radius` in three segments.
+  static Ring make_rounded_box(double min_x, double min_y, double max_x, double max_y, double radius) {
+    Ring arc = {{-1, 0}, {-0.866, -0.5}, {-0.5, -0.866}, {0, -1}};
+    Ring ring;
+    for (const Point& center : make_box(min_x + radius, min_y + radius, max_x - radius, max_y - radius)) {
+      for (Point& direction : arc) {
+        ring.push_back({center.x + radius * direction.x, center.y + radius * direction.y});
+        direction = {-direction.y, direction.x};
+      }
+    }
+    return ring;
+  }
+
   /// `rings` is a shell and its holes.
   void add_level(const std::string& id, double elevation, const std::vector<Ring>& rings) {
     add_item("levels",

@@ -22,6 +22,15 @@ def test_case_meets_its_criteria(case):
     assert [check for check in misses if (case.get_name(), check.quantity) not in KNOWN_MISSES] == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/verification.md lists this miss")
+@pytest.mark.parametrize(("case_name", "quantity"), sorted(KNOWN_MISSES))
+def test_known_miss_meets_its_criterion(case_name, quantity):
+    (case,) = (case for case in CASES if case.get_name() == case_name)
+    checks = case.compute_results(Runner(range(1, 11), job_count=2)).checks
+    (check,) = (check for check in checks if check.quantity == quantity)
+    assert check.is_passed
+
+
 # MATSim 1148.
 def test_ten_fresh_processes_give_identical_output():
     document = (ROOT / "tests/golden/scenario.yaml").read_bytes()

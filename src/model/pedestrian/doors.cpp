@@ -112,16 +112,23 @@ uint32_t DoorStep::find_permit_winner(const DoorSegment& segment, const Point2& 
   // could otherwise hold all unused permits of each, and nobody both.
   Rank second_winner = winner;
   int unused_count = 0;
+  // Among those round a corner of a pooled border. They get a permit that would lapse, one at a time.
+  Rank corner_winner = winner;
+  bool has_corner_permit = false;
   const auto visit_rival = [&](uint32_t slot, const Point2& position) {
     const Entity& rival = context_.grid.get_entity(slot);
     const int64_t squared_distance = compute_squared_distance(position, point);
     if (squared_distance >= kPermitRangeMm * kPermitRangeMm ||
         std::abs(rival.position.z - elevation_mm) > kPermitRangeMm || !is_under_way(rival, context_.tick) ||
-        (segment.scope == DoorSegment::Scope::kLeaving && !segment.is_on_left(position)) ||
         !is_in_scope(segment, rival)) {
       return false;
     }
     const DoorMemory memory = get_door_memory(rival);
+    if (segment.scope == DoorSegment::Scope::kLeaving && !segment.is_on_left(position)) {
+      has_corner_permit |= (memory.permits & get_color_bit(segment)) != 0;
+      corner_winner = std::min(corner_winner, {false, squared_distance, rival.id, slot});
+      return false;
+    }
     const bool is_advancing = is_approaching(rival, segment) && !is_retreating(rival);
     const int unused_permits = memory.permits & ~memory.crossings;
     if ((memory.permits & get_color_bit(segment)) == 0) {
@@ -137,6 +144,8 @@ uint32_t DoorStep::find_permit_winner(const DoorSegment& segment, const Point2& 
   };
   for (const uint32_t surface : terrain.get_doors().get_surfaces(segment))
     context_.grid.find_slot(surface, Box2{point, point}.get_grown(kPermitRangeMm), visit_rival);
+  if (std::get<3>(winner) == kNoIndex && segment.pool != kNoIndex && !has_corner_permit)
+    winner = corner_winner;
   return std::get<3>(unused_count < kMaxUnusedPermitCount ? winner : second_winner);
 }
 

@@ -14,19 +14,29 @@ constexpr double kPermitSpacingMm = 1000;
 /// Each waiting pedestrian but the first draws this many of a pool's permits per second to the queues. The
 /// rest stays spread along the border, for those who arrive elsewhere.
 constexpr double kFlowPerWaitingAgent = 0.5;
+/// In persons per millimetre and second. Permits beyond the capacity of a doorway would lapse.
+constexpr double kMaxFlowPerMm = 0.0019;
 
 /// `pool` with its flow moved towards its points in proportion to their `waiting_counts`.
 PermitPool redistribute_flow(PermitPool pool, std::span<const double> waiting_counts) {
   const double total_count = std::accumulate(waiting_counts.begin(), waiting_counts.end(), 0.0);
   if (total_count <= 1 || pool.get_flow() <= 0) return pool;
   const double moved_flow = std::min(pool.get_flow(), kFlowPerWaitingAgent * (total_count - 1));
-  const double kept_share = 1 - moved_flow / pool.get_flow();
-  double cumulative_count = 0;
+  std::vector<double> cumulative_gains;
+  double total_gain = 0;
+  double previous_flow = 0;
+  for (size_t index = 0; index < pool.points.size(); ++index) {
+    const PermitPool::Point& point = pool.points[index];
+    const double flow = point.cumulative_flow - std::exchange(previous_flow, point.cumulative_flow);
+    total_gain +=
+        std::min(moved_flow * waiting_counts[index] / total_count, std::max(point.max_flow - flow, 0.0));
+    cumulative_gains.push_back(total_gain);
+  }
+  const double kept_share = std::max(1 - total_gain / pool.get_flow(), 0.0);
   // The last point keeps the exact flow of the pool, which determines the ticks of its permits.
   for (size_t index = 0; index + 1 < pool.points.size(); ++index) {
-    cumulative_count += waiting_counts[index];
     double& flow = pool.points[index].cumulative_flow;
-    flow = std::min(flow * kept_share + moved_flow * cumulative_count / total_count, pool.get_flow());
+    flow = std::min(flow * kept_share + cumulative_gains[index], pool.get_flow());
   }
   return pool;
 }
@@ -64,7 +74,9 @@ PermitPools::PermitPools(const Doors& doors) {
     for (uint64_t point = 0; point < point_count; ++point) {
       const double previous_flow = points.empty() ? 0 : points.back().cumulative_flow;
       points.push_back({index, compute_permit_point(segment, point),
-                        previous_flow + segment.max_flow / static_cast<double>(point_count)});
+                        previous_flow + segment.max_flow / static_cast<double>(point_count),
+                        kMaxFlowPerMm * compute_distance(segment.permit_line[0], segment.permit_line[1]) /
+                            static_cast<double>(point_count)});
     }
   }
 }

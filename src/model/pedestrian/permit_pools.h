@@ -25,6 +25,8 @@ struct PermitPool {
     Point2 position;
     /// The permits per second of this point and of all before it.
     double cumulative_flow = 0;
+    /// The permits per second that pedestrians can use on its part of the border.
+    double max_flow = 0;
   };
 
   double get_flow() const { return points.back().cumulative_flow; }

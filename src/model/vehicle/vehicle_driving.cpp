@@ -30,6 +30,9 @@ class VehicleUpdate {
 
   const Vehicle& get_next() const { return next_; }
 
+  /// Whether it stands in the part of a closed exit's queue that is admitted to the junction before it.
+  bool is_queued_in_junction() const { return next_.step_mm == 0 && is_bound_for_closed_exit(next_); }
+
   /// Returns the vehicle's arrival, if it reaches one.
   std::optional<Arrival> update_vehicle(const PedestrianSighting& sighting) {
     if (traffic_.has_closure_change()) revise_route();
@@ -45,8 +48,7 @@ class VehicleUpdate {
     next_.stall =
         is_queued ? 0 : compute_next_stall(vehicle_, sighting, traffic_.get_tick(), free_step_mm, step_mm);
     next_.deadlock_count = compute_next_deadlock_count(next_, sighting, traffic_.get_tick());
-    next_.set_flag(kObstructingFlag,
-                   next_.has_flag(kNoRouteFlag) && (sighting.is_lane_occupied || is_obstructing()));
+    next_.set_flag(kObstructingFlag, next_.has_flag(kNoRouteFlag) && must_make_way(sighting));
     if (!next_.is_admitted()) request_admission();
     next_.set_flag(kImmobileFlag, free_step_mm == 0 && !traffic_.has_closure_change() && is_immobile());
     return advance_vehicle();
@@ -148,11 +150,49 @@ class VehicleUpdate {
     }
   }
 
+  /// Whether the admitted `vehicle` will wait before a closed exit on the link after its turn.
+  bool is_bound_for_closed_exit(Vehicle vehicle) const {
+    if (!vehicle.is_admitted() || vehicle.turn == kNoIndex ||
+        network_.turns[vehicle.turn].to_link == kNoIndex)
+      return false;
+    vehicle.link = network_.turns[vehicle.turn].to_link;
+    if (network_.links[vehicle.link].component != kNoIndex) return false;
+    vehicle.offset_mm = 0;
+    vehicle.stage = VehicleStage::kIdle;
+    choose_route(traffic_, vehicle, 0);
+    return traffic_.find_closed_arrival(vehicle, 0) != nullptr;
+  }
+
+  /// For a vehicle without a route. It gives up its exit for good only for a vehicle that gains by that.
+  bool must_make_way(const PedestrianSighting& sighting) const {
+    Vehicle waiting = next_;
+    waiting.set_flag(kObstructingFlag, false);
+    if (link_.component != kNoIndex || traffic_.find_closed_arrival(waiting, waiting.offset_mm) == nullptr)
+      return sighting.is_lane_occupied || is_obstructing();
+    // In the step of a closure, the flags of the others are out of date.
+    return !traffic_.has_closure_change() && (is_obstructing() || is_blocking_junction());
+  }
+
+  bool needs_way(const Vehicle& other) const {
+    return other.has_flag(kObstructingFlag) ||
+           (!other.has_flag(kNoRouteFlag) && !is_bound_for_closed_exit(other));
+  }
+
+  /// Whether the queue behind the vehicle stands in the junction before its link, which others need.
+  bool is_blocking_junction() const {
+    if (vehicle_.offset_mm >= kVehicleSpacingMm || vehicle_.step_mm > 0) return false;
+    const auto members = traffic_.find_members(link_.start_junction);
+    const auto is_queued = [&](const Traffic::Member& member) {
+      return member.to_link == vehicle_.link && member.vehicle->is_admitted();
+    };
+    const auto is_delayed = [&](const Traffic::Member& member) {
+      return member.vehicle->step_mm == 0 && needs_way(*member.vehicle);
+    };
+    return std::ranges::any_of(members, is_queued) && std::ranges::any_of(members, is_delayed);
+  }
+
   bool is_obstructing() const {
     if (traffic_.is_in_junction(vehicle_)) return false;
-    const auto needs_way = [](const Vehicle& other) {
-      return !other.has_flag(kNoRouteFlag) || other.has_flag(kObstructingFlag);
-    };
     for (const Vehicle& birth :
          std::ranges::equal_range(traffic_.get_pending_births(), vehicle_.link, {}, &Vehicle::link)) {
       if (std::abs(birth.offset_mm - vehicle_.offset_mm) <= link_.window_mm && needs_way(birth)) return true;
@@ -257,6 +297,7 @@ std::optional<Arrival> step_vehicle(const Traffic& traffic, const Vehicle& vehic
   if (const std::optional<Arrival> arrival = update.update_vehicle(sighting)) return arrival;
   const Point3 previous = entity.position;
   encode_vehicle(traffic, update.get_next(), entity);
+  if (update.is_queued_in_junction()) entity.flags |= Entity::kTrappedFlag;
   entity.vx = static_cast<int16_t>(entity.position.x - previous.x);
   entity.vy = static_cast<int16_t>(entity.position.y - previous.y);
   return std::nullopt;

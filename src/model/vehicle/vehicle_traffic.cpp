@@ -124,11 +124,9 @@ uint32_t Traffic::find_destination(const Vehicle& vehicle, int32_t from_offset_m
 }
 
 const Arrival* Traffic::find_closed_arrival(const Vehicle& vehicle, int32_t from_offset_mm) const {
-  if (!vehicle.has_flag(kNoRouteFlag) || vehicle.is_admitted()) return nullptr;
-  // To make way, it also relies on roads that are closed now.
-  const uint32_t component = vehicle.has_flag(kObstructingFlag) ? get_network().links[vehicle.link].component
-                                                                : get_component(vehicle.link);
-  if (component != kNoIndex) return nullptr;
+  if (!vehicle.has_flag(kNoRouteFlag) || vehicle.has_flag(kObstructingFlag) || vehicle.is_admitted() ||
+      get_component(vehicle.link) != kNoIndex)
+    return nullptr;
   return find_link_arrival(get_network(), find_destination(vehicle, from_offset_mm), vehicle.link,
                            from_offset_mm, {});
 }

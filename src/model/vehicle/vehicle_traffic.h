@@ -62,7 +62,7 @@ class Traffic {
   }
 
   /// For a vehicle without a route, on a link to which it could not return: the first closed exit at or after
-  /// `from_offset_mm`, before which it waits. Otherwise null.
+  /// `from_offset_mm`, before which it waits unless it makes way. Otherwise null.
   const Arrival* find_closed_arrival(const Vehicle& vehicle, int32_t from_offset_mm) const;
 
   /// Where `vehicle` reaches its destination on its link, at or after `from_offset_mm`, or null.

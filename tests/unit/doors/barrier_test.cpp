@@ -161,5 +161,38 @@ TEST(Barriers, DoorBesideAnExitActsOnlyOnThoseWhoCrossIt) {
   }
 }
 
+TEST(Barriers, AgentWalksRoundAClosedDoorJustInsideAnExit) {
+  for (const uint32_t seed : list_test_seeds(24)) {
+    RandomSketch sketch(seed);
+    const double x = -2 + sketch.draw_length(0.02, 0.25);
+    sketch.add_level("floor", 0, {make_box(-10, -6, 0, 6)});
+    sketch.add_area("exits", "out", "floor", make_box(-2, -1, 0, 1));
+    sketch.add_door("door", "floor", {{x, -2.5}, {x, 0.5}}, seed % 2 == 0 ? "flow_limit: 0.5" : "");
+    sketch.add_closure("door");
+    sketch.add_individuals("visitor", "floor", {{-8, sketch.draw_length(-1.5, 0.5)}});
+    const SketchOutcome outcome = run_sketch(sketch, true);
+    ASSERT_EQ(outcome.removal_ticks.size(), 1) << sketch.format_scenario(600);
+    EXPECT_LT(outcome.get_time_s(), 20) << sketch.format_scenario(600);
+  }
+}
+
+TEST(Barriers, ZoneOneRadiusFromAWallHoldsNobody) {
+  for (const uint32_t seed : list_test_seeds(24)) {
+    RandomSketch sketch(seed);
+    add_two_rooms(sketch);
+    const bool is_inset = seed % 2 == 0;
+    const double y = sketch.draw_length(2, 4);
+    sketch.add_area("zones", "room", "floor",
+                    is_inset ? make_box(-10, -5, -0.155, 5) : make_box(-0.15, -5, 10, 5));
+    sketch.add_door("door", "floor", {{0, -1}, {0, 1}});
+    if (is_inset) sketch.add_closure("door");
+    sketch.add_area("exits", "west", "floor", make_box(-10, -5, -9, 5));
+    sketch.add_individuals("visitor", "floor", {{is_inset ? -0.153 : -2, y}}, "via: [room]");
+    const SketchOutcome outcome = run_sketch(sketch);
+    ASSERT_EQ(outcome.removal_ticks.size(), 1) << sketch.format_scenario(600);
+    EXPECT_LT(outcome.get_time_s(), 30) << sketch.format_scenario(600);
+  }
+}
+
 }  // namespace
 }  // namespace throng

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "random_sketch.h"
 #include "support/new_model_check.h"
 
@@ -25,10 +27,13 @@ TEST(ExitFlow, SmallPillarChangesTheTimeLittle) {
     RandomSketch obstructed = plain;
     const double x = -plain.draw_length(0.5, 2);
     const double y = half - plain.draw_length(0, seed % 2 == 0 ? 0.6 : half);
+    RandomSketch rounded = obstructed;
     add_hall(plain);
     add_hall(obstructed, {make_box(x, y, x + 0.3, y + 0.3)});
-    EXPECT_LT(run_sketch(obstructed).get_time_s() / run_sketch(plain).get_time_s(), 1.3)
-        << obstructed.format_scenario(600);
+    add_hall(rounded, {ScenarioSketch::make_rounded_box(x, y, x + 0.3, y + 0.3, 0.15)});
+    const double plain_s = run_sketch(plain).get_time_s();
+    for (const RandomSketch& sketch : {obstructed, rounded})
+      EXPECT_LT(run_sketch(sketch).get_time_s() / plain_s, 1.3) << sketch.format_scenario(600);
   }
 }
 
@@ -131,6 +136,54 @@ TEST(ExitFlow, LimitActsOnlyOnThoseWhomItsExitRemoves) {
     if (is_closed) sketch.add_closure("slow");
     EXPECT_NEAR(run_sketch(sketch).get_flow(), 1.52, 0.12) << sketch.format_scenario(600);
   }
+}
+
+TEST(ExitFlow, DoorInAProtrudingExitCountsLimitsAndClosesIt) {
+  for (const uint32_t seed : list_test_seeds(12)) {
+    RandomSketch sketch(seed);
+    const double depth = sketch.draw_length(0.3, 1);
+    const double x = -sketch.draw_length(0.2, depth);
+    sketch.add_level("floor", 0, {seed % 2 == 0 ? make_two_rooms(8, 1, 1) : make_box(-8, -4, 0, 4)});
+    sketch.add_area("exits", "out", "floor", make_box(-depth, -0.5, 1, 0.5));
+    sketch.add_door("door", "floor", {{x, -0.5}, {x, 0.5}}, "flow_limit: 0.5");
+    sketch.add_area("groups", "crowd", "floor", make_box(-8, -4, -1.5, 4), "count: 40");
+    SCOPED_TRACE(sketch.format_scenario(600));
+    const SketchOutcome outcome = run_sketch(sketch);
+    EXPECT_EQ(outcome.count_door_crossings(), 40);
+    EXPECT_NEAR(outcome.get_flow(), 0.48, 0.04);
+    sketch.add_closure("door");
+    EXPECT_EQ(run_sketch(sketch).trapped_count, 40);
+  }
+}
+
+TEST(ExitFlow, ShallowExitInACornerReachesItsLimit) {
+  for (const uint32_t seed : list_test_seeds(4)) {
+    RandomSketch sketch(seed);
+    sketch.add_level("floor", 0, {make_box(0, 0, 20, 10)});
+    sketch.add_area("exits", "out", "floor", make_box(0, 0, 1, 0.2), "flow_limit: 1.33");
+    sketch.add_area("groups", "crowd", "floor", make_box(0, 1, 20, 10), "count: 200");
+    EXPECT_NEAR(run_sketch(sketch).get_flow(), 1.29, 0.06) << sketch.format_scenario(600);
+  }
+}
+
+TEST(ExitFlow, LoneWalkerAtTheSideOfALimitedExitWaitsBriefly) {
+  for (const uint32_t seed : list_test_seeds(24)) {
+    RandomSketch sketch(seed);
+    sketch.add_level("floor", 0, {make_box(-8, -4, 0, 4)});
+    sketch.add_area("exits", "out", "floor", make_box(-0.25, -0.5, 0, 0.5), "flow_limit: 0.5");
+    sketch.add_individuals("visitor", "floor", {{-0.16, 1.5}}, fmt::format("start_delay: {}", seed % 24));
+    EXPECT_LT(run_sketch(sketch).get_time_s() - seed % 24, 8) << sketch.format_scenario(600);
+  }
+}
+
+TEST(KnownIssueTest, TwoLimitedExitsSideBySidePassTheirSumToACrowdFromOneSide) {
+  ScenarioSketch sketch;
+  sketch.add_level("floor", 0, {make_box(0, -2, 20, 10), make_box(-1, -3, 8, 0), make_box(12, -3, 21, 0)});
+  sketch.add_area("exits", "west", "floor", make_box(8, -2, 10, 0), "flow_limit: 1.33");
+  sketch.add_area("exits", "east", "floor", make_box(10, -2, 12, 0), "flow_limit: 1.33");
+  sketch.add_area("groups", "crowd", "floor", make_box(13, 1, 20, 10), "count: 100");
+  const double ratio = run_sketch(sketch).get_flow() / (4 * 1.33);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(ratio, 0.9), "ratio");
 }
 
 TEST(ExitSliver, GivesASealedRoomNoRoute) {

@@ -66,6 +66,30 @@ TEST(OpenRoutes, VehiclesOnAOneWayRoadLeaveWhenTheirExitReopens) {
   }
 }
 
+TEST(OpenRoutes, AQueueBeforeAClosedExitMakesWayForVehiclesWithARoute) {
+  for (const uint32_t seed : list_test_seeds(24)) {
+    SeededValues values(seed);
+    const double exit_x = values.draw_uniform(10, 50);
+    const double close_time = values.draw_uniform(20, 30);
+    const std::string yaml =
+        format_exits({{"exit", format_rectangle(exit_x, -4, exit_x + 8, 4)}}) +
+        fmt::format(
+            "roads: [{{id: main, line: [[-100, 0], [0, 0], [400, 0]], oneway: true, speed_limit: {}}},"
+            " {{id: cross, line: [[0, -200], [0, 0], [0, 100]]}}]\n"
+            "vehicles: [{{id: queue, count: 30, from: [-100, 0]}},"
+            " {{id: others, count: 5, from: [0, -200], to: [{}], start: 60}}]\n"
+            "events: [{{time: {:.1f}, close: exit}}]\n",
+            seed % 2 == 0 ? 8.3 : 13.9, std::array{"0, 100", "80, 0", "0, -100"}[seed % 3], close_time);
+    TrafficRun run(yaml);
+    run.enable_isolation_check(13);
+    run.run_to_end();
+    uint64_t exit_count = 0;
+    for (const Count& entry : run.get_total_tally().exit_counts.get_entries()) exit_count += entry.count;
+    EXPECT_EQ(run.get_total_tally().removal_count - exit_count, 5) << yaml << run.describe_entities();
+    EXPECT_EQ(run.get_tally().active_count, 0) << yaml << run.describe_entities();
+  }
+}
+
 /// A random tree of two-way roads with further roads between its nodes, exits at some nodes, one flow from
 /// node 0, and closures from the start.
 struct RandomRoadGraph {

@@ -39,7 +39,7 @@ void run_seeds(std::string (*make_scenario)(uint32_t), uint32_t default_seed_cou
       ADD_FAILURE() << error.what() << " in\n" << yaml;
     }
   });
-  EXPECT_LE(deadlock_count, end_ticks.size() / 100);
+  EXPECT_LE(deadlock_count, end_ticks.size() / 500);
   const size_t slowest_seed = first_seed + (std::ranges::max_element(end_ticks) - end_ticks.begin());
   std::ranges::sort(end_ticks);
   fmt::print("{} seeds; last tick: median {}, 99th percentile {}, maximum {} (seed {})\n", end_ticks.size(),

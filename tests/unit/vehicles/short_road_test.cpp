@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <numeric>
 #include <random>
+#include <utility>
 
 #include "support/seed_range.h"
 #include "traffic_run.h"
@@ -66,6 +67,45 @@ TEST(ShortRoads, EachRoadOfAStreetClosesIt) {
     run.run_to_end();
     EXPECT_EQ(run.get_tally().trapped_count, 2) << x;
   }
+}
+
+/// Two one-way streets merge into a third, whose roads end at `ends`.
+double measure_merge(const std::vector<int>& ends) {
+  std::string roads =
+      "{id: north, line: [[0, 100], [0, 0]], oneway: true}, {id: south, line: [[0, -100], [0, 0]], oneway: "
+      "true}";
+  for (int start = 0; const int end : ends)
+    roads += fmt::format(", {{id: road{1}, line: [[{0}, 0], [{1}, 0]], oneway: true}}",
+                         std::exchange(start, end), end);
+  return measure_last_tick(kRemoteLevel + fmt::format("roads: [{}]\n", roads) +
+                           "vehicles: [{id: first, count: 30, from: [0, 100], to: [150, 0]},"
+                           " {id: second, count: 30, from: [0, -100], to: [150, 0]}]\n");
+}
+
+TEST(ShortRoads, TwoShortRoadsBehindAMergeKeepItsCapacity) {
+  EXPECT_NEAR(measure_merge({10, 20, 150}) / measure_merge({150}), 1, 0.15);
+}
+
+TEST(KnownIssueTest, OneRoadOfTwentyMetresBehindAMergeKeepsItsCapacity) {
+  const double ratio = measure_merge({20, 150}) / measure_merge({150});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 1, 0.15), "ratio");
+}
+
+TEST(ShortRoads, VehiclesOnAClosedRoadPassItsShortLastStreet) {
+  TrafficRun run(kRemoteLevel + std::string(R"yaml(
+roads:
+  - {id: main, line: [[0, 0], [180, 0], [190, 0]], oneway: true}
+  - {id: side, line: [[180, 100], [180, 0]], oneway: true}
+  - {id: first, line: [[190, 0], [200, 0]], oneway: true}
+  - {id: second, line: [[200, 0], [212, 0]], oneway: true}
+  - {id: last, line: [[212, 0], [300, 0]], oneway: true}
+vehicles:
+  - {id: cars, count: 3, from: [0, 0], to: [300, 0], start: 8}
+  - {id: van, count: 1, from: [180, 100], to: [300, 0]}
+events: [{time: 16, close: main}]
+)yaml"));
+  run.run_to_end();
+  EXPECT_EQ(run.count_unfinished(), 0);
 }
 
 /// Whether a vehicle crosses a grid of `size` by `size` nodes 8 m apart, which is one junction. Only the

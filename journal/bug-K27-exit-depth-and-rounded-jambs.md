@@ -1,0 +1,10 @@
+# K27: rounded jambs got no limit, and an exit's depth matters (partly fixed)
+
+- **Found by** the developers ([exit-openings.md](exit-openings.md)).
+- **Symptom.** With jambs rounded by 3 to 25 cm, 150 people left by an exit at the front of a 1 m doorway in 40 to 56 s, for 80 s.
+- **Cause.** A doorway needed one corner of over 45 degrees.
+- **Fix.** `is_jamb` adds up the corners within 0.5 m. The times are now 78 to 81 s. At first that also made small round pillars
+  jambs, and 43 of 1,500 lengthened the time by over 30%; without them it is 7, against 6 for square ones.
+- **Test.** The last case of `ExitOpenings.*`.
+- **Open.** An exit 0.5 m deep has a doorway's flow, and one 1 m deep is an area with several times that. Any rule between the two is steep, and a longer
+  ramp would limit every box of 1 m against a wall. `KnownIssueTest.FiveCentimetresOfAnExitsDepthChangeTheTimeByUnderEightPercent`.

@@ -1,0 +1,10 @@
+# R16, pedestrians: overlap where a connector passes through a third level (partly fixed)
+
+- **Found by** the planner tester (a model), in imported maps.
+- **Symptom.** People on an escalator from level -1 to 1 and people on the ground walked through each other, without a warning.
+- **Cause.** A connector was cut only out of its own two levels.
+- **Fix.** It is cut out of each level between them too.
+- **Tests.** `PassingConnector.*`.
+- **Open.** Where the opening would block a way or cover another object, the plan contradicts itself. Cutting it would close a way that the plan has,
+  which falsifies an evacuation more than the overlap does. The level stays whole there, with a warning, and so it does in the tester's case:
+  `KnownIssueTest.BodiesDoNotOverlapWhereAConnectorSpansAWay`.

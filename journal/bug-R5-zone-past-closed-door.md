@@ -1,0 +1,10 @@
+# R5: a zone that reached past a closed door or a wall stalled people
+
+- **Found by** the planner tester (a model); the two cases with walls by `RandomBuildings.*`, in 3 of 6,000 seeds.
+- **Symptoms.** People pushed at a closed door, or at a wall, towards a strip of their zone that no centre can enter. One between a wall and a
+  zone counted as trapped.
+- **Causes.** The clearance of a border was measured against walls only. A part exactly one radius from a wall counted as usable. A border that
+  is too near a wall to enter had no route even for somebody who stood on it.
+- **Fix.** `CutGateGraph` narrows borders by closed doors too, the usable part needs a margin, and a route from such a strip starts in the area.
+- **Tests.** `Barriers.AreaThatReachesPastAClosedDoorStallsNobody`, `Barriers.ZoneOneRadiusFromAWallHoldsNobody` and
+  `RandomBuildings.OnlyPedestriansWithoutAnOpenRouteRemain`, of which 9,000 seeds passed.

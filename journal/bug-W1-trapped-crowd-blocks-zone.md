@@ -1,0 +1,10 @@
+# W1: trapped people blocked the border of their zone
+
+- **Found by** `RandomBuildings.*`, in 2 of 1,000 seeds; the planner tester (a model) had it as a lead.
+- **Symptom.** With a `via` zone behind a passage and the exit closed, 40 of 48 runs ended as `stalled`, and the queue did not count as trapped. When the
+  exit opened later, the last person left up to 76 s later than now.
+- **Cause.** A pedestrian found that it had no exit on entering its zone, and stopped on the border. Those who gave way packed the others into a wall.
+- **Fix.** It walks on to a position in the zone. One that has had to queue for a zone, and has no route to an open exit, walks on but counts as trapped.
+- **Failed.** Letting compressed trapped people step apart every 2 s took over 20 minutes for 300 people, and still stalled in 6 of 48 runs.
+- **Cost.** A run in which everybody is trapped can end before the queue has reached its zone.
+- **Tests.** `TrappedCrowd.*`.

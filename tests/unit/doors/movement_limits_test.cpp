@@ -1,0 +1,48 @@
+#include <gtest/gtest-spi.h>
+
+#include "random_sketch.h"
+
+// The limits of the movement rules that docs/model.md lists.
+
+namespace throng {
+namespace {
+
+constexpr auto make_box = ScenarioSketch::make_box;
+
+/// Six people visit the end of a dead end of 6 x 0.4 m. The exit is at its mouth, or in a room there.
+uint64_t count_dead_end_removals(bool has_room) {
+  ScenarioSketch sketch;
+  const double start = has_room ? -4 : 0;
+  sketch.add_level("floor", 0, {make_box(start, -2, 6, 2), make_box(0, -3, 7, 0), make_box(0, 0.4, 7, 3)});
+  sketch.add_area("zones", "end", "floor", make_box(5.5, 0, 6, 0.4));
+  sketch.add_area("exits", "out", "floor", make_box(start, -2, start + 0.5, 2));
+  sketch.add_individuals("visitors", "floor",
+                         {{1, 0.2}, {1.7, 0.2}, {2.4, 0.2}, {3.1, 0.2}, {3.8, 0.2}, {4.5, 0.2}},
+                         "via: [end]");
+  CrowdSimulation simulation(sketch.format_scenario(600));
+  simulation.advance_to_end();
+  return simulation.get_total().removal_count;
+}
+
+TEST(SingleFile, OpposedStreamsPassInARoomAtTheMouth) {
+  EXPECT_EQ(count_dead_end_removals(true), 6);
+}
+
+TEST(KnownIssueTest, OpposedStreamsPassWhereNoTwoBodiesFit) {
+  const uint64_t removal_count = count_dead_end_removals(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(removal_count, 6), "removal_count");
+}
+
+TEST(KnownIssueTest, OneStepPassesAtMostTheFlowOfStairs) {
+  ScenarioSketch sketch;
+  sketch.add_level("upper", 0.17, {make_box(-8, -4, 0, 4)});
+  sketch.add_level("lower", 0, {make_box(0.3, -4, 4, 4)});
+  sketch.add_connector("step", "stairs", "upper", 0, "lower", 0.3, -0.5, 0.5);
+  sketch.add_area("exits", "out", "lower", make_box(3, -4, 4, 4));
+  sketch.add_area("groups", "crowd", "upper", make_box(-7, -4, -1, 4), "count: 100");
+  const double flow = run_sketch(sketch).get_flow();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(flow, 1.33), "flow");
+}
+
+}  // namespace
+}  // namespace throng
