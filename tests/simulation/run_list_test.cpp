@@ -134,7 +134,8 @@ SIMULATION_TEST(RunListTest, ARunWithoutItsWorldFileYieldsFailsAndContinuesAfter
   cluster.read_tick(kRun, 20);
   cluster.stop_server(*cluster.find_leader());
   cluster.run_for(5s);
-  cluster.upload_worlds(true);
+  for (Server& coordinator : cluster.get_coordinators())
+    TestCluster::upload_world(coordinator, cluster.reference);
   cluster.finish_run();
 }
 

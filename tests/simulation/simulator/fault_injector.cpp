@@ -121,7 +121,7 @@ void FaultInjector::heal_faults() {
   is_active_ = is_armed_ = kills_copy_target_ = false;
   for (const auto& [number, undo] : std::exchange(undo_actions_, {})) undo();
   // Only a client can replace a world file that was never stored, or of which every copy was destroyed.
-  cluster_.upload_worlds(cluster_.has_damaged_disks);
+  cluster_.upload_worlds();
   if (!fault_counts_.contains("drain_node")) return;
   // A rollback of the metadata store may restore a drain that the current leader does not know of yet.
   cluster_.run_for(2s);

@@ -5,6 +5,7 @@
 
 #include "protocol/common/messenger.h"
 #include "protocol/node.h"
+#include "protocol/node/store/run_files.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -186,9 +187,15 @@ bool SimulatedCluster::upload_world(Server& coordinator, const ReferenceRun& ref
   return true;
 }
 
-void SimulatedCluster::upload_worlds(bool includes_confirmed) {
+void SimulatedCluster::upload_worlds() {
   for (const RunId run : submitted_runs_) {
-    if (confirmed_submissions_.contains(run) && !includes_confirmed) continue;
+    const Hash128 hash = checker_.get_reference(run).get_definition().world_hash;
+    const auto has_copy = [&](Server& node) {
+      const auto path = get_cached_world_path(get_kept_directory(fmt::format("/nodes/{}", node.id)), hash);
+      return node.disk.has_path(path) && hash_bytes(node.disk.read_file(path)) == hash;
+    };
+    if (confirmed_submissions_.contains(run) && (!has_damaged_disks || std::ranges::any_of(nodes_, has_copy)))
+      continue;
     for (Server& coordinator : coordinators_) upload_world(coordinator, checker_.get_reference(run));
   }
 }

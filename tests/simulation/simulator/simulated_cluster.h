@@ -70,8 +70,8 @@ class SimulatedCluster {
   /// As PUT /worlds does. Returns false if the disk of `coordinator` is full.
   static bool upload_world(Server& coordinator, const ReferenceRun& reference);
   /// Uploads the world of each submitted run to every coordinator; those of confirmed runs only if
-  /// `includes_confirmed`.
-  void upload_worlds(bool includes_confirmed);
+  /// no node has an intact copy after disks were damaged.
+  void upload_worlds();
   /// Uploads the world and submits `request`, as an HTTP client does, until a leader confirms or refuses it.
   /// After the metadata store has lost writes, it does so again whenever the leader does not list the run.
   void submit_run(const ReferenceRun& reference, const RunRequest& request);
