@@ -27,6 +27,10 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
             ("acknowledge_write(group, node, reply.response.error());", ""),
         ],
     ),
+    "any_node_acknowledges_a_copy": (
+        "protocol/common/messenger.cpp",
+        [("!accept_receiver(envelope) ||", "")],
+    ),
     "history_on_one_host": (
         "protocol/coordinator/archive/history_log.cpp",
         [("kDurableHostCount = 2;", "kDurableHostCount = 1;")],
@@ -169,7 +173,7 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     ),
     "checkpoint_without_a_third_host": (
         "protocol/coordinator/execution/checkpointer.cpp",
-        [("kHostCount = 3;", "kHostCount = 2;")],
+        [("chooser.choose_targets(holders, environment_.generate_random())", "{}")],
     ),
     "slow_link_is_tolerated": (
         "protocol/coordinator/execution/slow_node.cpp",
