@@ -4,6 +4,7 @@
 - **Symptom.** Pedestrians with an open exit stayed behind a trapped vehicle in a passage of 2.2 m, and the run ended as `stalled`.
 - **Cause.** Only a vehicle that pedestrians hold up counted towards the last resort against deadlocks, and a trapped one is not held up.
 - **Fix.** A trapped vehicle in a narrow section counts too, while pedestrians use the section and none is beside it.
+  The model tester (a model) showed that this missed a vehicle in the mouth of the passage. It now counts wherever its body reaches the section.
 - **Test.** `SealedPassages.*`: widths of 1.2 to 3 m with one and four vehicles, and no overlap at 3.2 m.
 - **Open.** The last resort lets pedestrians walk through standing vehicles, here after 160 s: `KnownIssueTest.NoPedestrianWalksThroughAVehicle`.
   Removing it needs vehicles that reverse, which was not attempted.

@@ -34,6 +34,8 @@ constexpr float kRetreatEndMm = kVehicleHalfLengthMm + kClaimMm;
 constexpr int32_t kHalfLaneMm = kLaneWidthMm / 2;
 /// A pedestrian this near the middle of a vehicle, along its lane, has found a way past it.
 constexpr float kPassingRangeMm = 1000;
+/// In the mouth of a narrow section, it must be beside this part of the inner end.
+constexpr float kBodyEndMm = 200;
 
 /// How far ahead a vehicle at `step_mm` looks for pedestrians.
 int32_t compute_path_length_mm(int32_t step_mm) {
@@ -98,6 +100,8 @@ void Crossings::add_claim(const Vehicle& vehicle) {
     claim.braking_mm = std::max(claim.max_step_mm, compute_stopping_distance_mm(vehicle.step_mm, 0));
   }
   if (!traffic_->get_tables().narrow_sections.spans.empty()) add_narrow_entries(path);
+  if (!vehicle.is_birth() && vehicle.step_mm == 0 && vehicle.has_flag(Entity::kTrappedFlag))
+    mark_blocked_section(path);
   // A crowd that waits for a narrow section cannot pass in a pause, and would only fill the lane.
   const bool has_priority = claim.priority_section != kNoIndex;
   const bool is_pressing = vehicle.step_mm > 0 || vehicle.stall > 0;
@@ -135,6 +139,26 @@ void Crossings::add_narrow_entries(uint32_t path) {
   }
 }
 
+void Crossings::mark_blocked_section(uint32_t path) {
+  const Sweep& sweep = paths_.get_sweeps(path).front();
+  const auto segment = static_cast<uint32_t>(sweep.segment - traffic_->get_network().segments.data());
+  const int32_t reach_mm = kVehicleHalfLengthMm + traffic_->get_tables().pedestrian_clearance_mm;
+  Claim& claim = claims_[path];
+  for (const NarrowSpan& span : std::ranges::equal_range(traffic_->get_tables().narrow_sections.spans,
+                                                         segment, {}, &NarrowSpan::segment)) {
+    if (span.begin_mm <= sweep.begin_mm + reach_mm && span.end_mm >= sweep.begin_mm - reach_mm)
+      claim.blocked_section = span.section;
+  }
+  if (!claim.is_trapped_in_section()) return;
+  narrow_states_.ensure_state(claim.blocked_section);
+  constexpr auto kProbeMm = kVehicleHalfLengthMm + static_cast<int32_t>(kPassingRangeMm);
+  const bool is_front_inside = is_body_in_section(path, claim.blocked_section, kProbeMm);
+  const bool is_rear_inside = is_body_in_section(path, claim.blocked_section, -kProbeMm);
+  const float begin_mm = is_front_inside ? kVehicleHalfLengthMm - kBodyEndMm : -kVehicleHalfLengthMm;
+  claim.passing_range_mm = is_front_inside == is_rear_inside ? std::array{-kPassingRangeMm, kPassingRangeMm}
+                                                             : std::array{begin_mm, begin_mm + kBodyEndMm};
+}
+
 bool Crossings::is_body_in_section(uint32_t path, uint32_t section, int32_t along_mm) const {
   return narrow_states_.contains(section, paths_.get_sweeps(path).front().compute_point(along_mm));
 }
@@ -159,9 +183,11 @@ void Crossings::add_pedestrian(const Point3& position) {
     if (lane_contact_mm == VehiclePaths::kNoContactMm) continue;
     claim.is_lane_occupied |= lane_contact_mm <= kClaimMm;
     if (lane_contact_mm <= kClaimMm) ++claim.lane_pedestrian_count;
-    claim.is_being_passed |=
-        lane_contact_mm == 0 && claim.is_trapped_in_section() &&
-        std::abs(paths_.get_sweeps(candidate.path).front().compute_ahead_mm(position)) <= kPassingRangeMm;
+    if (lane_contact_mm == 0 && claim.is_trapped_in_section()) {
+      claim.is_section_in_use = true;
+      const float ahead_mm = paths_.get_sweeps(candidate.path).front().compute_ahead_mm(position);
+      claim.is_being_passed |= ahead_mm >= claim.passing_range_mm[0] && ahead_mm <= claim.passing_range_mm[1];
+    }
     // It also yields to a pedestrian at the edge of the lane, if it can stop in time.
     if (!claim.is_claiming() && lane_contact_mm > claim.barrier_mm)
       claim.stop_mm = std::min(claim.stop_mm, lane_contact_mm);
@@ -182,10 +208,14 @@ void Crossings::add_pedestrians(std::span<const Entity* const> pedestrians) {
     claim.is_lane_occupied |= distance_mm <= kClaimMm;
     const bool is_inside =
         distance_mm == 0 && !claim.vehicle->is_birth() && is_body_in_section(path, section, 0);
-    claim.is_section_in_use |= is_inside && claim.is_trapped_in_section();
     const bool can_yield = distance_mm > claim.braking_mm && !claim.is_claiming() &&
                            !narrow_states_.is_vehicle_phase(section, traffic_->get_tick());
     if (state.has_pedestrian ? !is_inside : can_yield) claim.stop_before_contact(distance_mm);
+  }
+  for (Claim& claim : claims_) {
+    if (!claim.is_trapped_in_section()) continue;
+    const NarrowSectionStates::State& state = narrow_states_.ensure_state(claim.blocked_section);
+    claim.is_section_in_use |= state.has_pedestrian || state.has_waiting_pedestrian;
   }
 }
 
@@ -396,7 +426,12 @@ uint8_t compute_next_deadlock_count(const Vehicle& vehicle, const PedestrianSigh
   // A trapped vehicle is not held up, but it seals its section if nobody gets past it.
   const bool is_sealing = sighting.is_section_in_use &&
                           (!sighting.is_being_passed || vehicle.deadlock_count == kMaxDeadlockCount);
-  if (vehicle.stall != kRetreatStallCount && !is_sealing) return 0;
+  if (vehicle.stall != kRetreatStallCount && !is_sealing) {
+    // A pedestrian that looks for a way round it leaves the section now and then.
+    const bool is_paused =
+        vehicle.has_flag(Entity::kTrappedFlag) && vehicle.step_mm == 0 && !sighting.is_being_passed;
+    return is_paused ? std::max(vehicle.deadlock_count - (tick % kSlowCountTicks == 1 ? 1 : 0), 0) : 0;
+  }
   const bool is_counted =
       (is_sealing || sighting.lane_pedestrian_count <= kMaxEnclosedCount) && tick % kSlowCountTicks == 1;
   return std::min<int>(vehicle.deadlock_count + (is_counted ? 1 : 0), kMaxDeadlockCount);

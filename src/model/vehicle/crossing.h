@@ -90,11 +90,13 @@ class Crossings {
     bool is_in_section = false;
     /// The narrow section that it is at in the vehicles' phase, or kNoIndex.
     uint32_t priority_section = kNoIndex;
+    /// For a trapped vehicle that stands: the narrow section that its body is in or at, or kNoIndex.
+    uint32_t blocked_section = kNoIndex;
+    /// A pedestrian in its lane, between these distances ahead of its centre, has found a way past it.
+    std::array<float, 2> passing_range_mm = {};
 
     bool is_claiming() const { return evasion_mm >= 0; }
-    bool is_trapped_in_section() const {
-      return is_in_section && vehicle->step_mm == 0 && vehicle->has_flag(Entity::kTrappedFlag);
-    }
+    bool is_trapped_in_section() const { return blocked_section != kNoIndex; }
     /// Lowers `stop_mm`; to zero if the next step could reach `contact_mm`.
     void stop_before_contact(int32_t contact_mm);
   };
@@ -115,6 +117,8 @@ class Crossings {
 
   void add_claim(const Vehicle& vehicle);
   void add_narrow_entries(uint32_t path);
+  /// Sets Claim::blocked_section and Claim::passing_range_mm.
+  void mark_blocked_section(uint32_t path);
   /// Whether the point of the body `along_mm` ahead of its centre is in the narrow `section`.
   bool is_body_in_section(uint32_t path, uint32_t section, int32_t along_mm) const;
   /// Whether a vehicle at or on a span of the narrow `section` keeps pedestrians out of it.
