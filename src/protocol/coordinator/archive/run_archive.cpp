@@ -173,7 +173,12 @@ void RunArchive::append_shared_ticks(const std::shared_ptr<const History>& paren
     for (size_t size = 0; tick < tick_count && size < kMaxSharedBatchSize; ++tick) {
       TickSummary summary = parent->get_summary(tick);
       std::optional<Layout> layout;
-      if (parent->is_layout_start(tick)) layout.emplace(parent->get_layout(tick)).first_tick = tick;
+      // The parent may have recomputed the previous tick since an earlier leader copied it.
+      const bool has_generation_changed =
+          tick > 0 && tick == get_history().get_known_tick_count() &&
+          get_history().get_summary(tick - 1).generation != summary.generation;
+      if (has_generation_changed || parent->is_layout_start(tick))
+        layout.emplace(parent->get_layout(tick)).first_tick = tick;
       size += estimate_size(summary, layout);
       committer_->add_tick(std::move(summary), std::move(layout));
     }
