@@ -13,6 +13,6 @@
 
 etcd's own corruption checks were not used: the initial one needs running peers, and the periodic one raises an alarm that stops all members' writes.
 
-**Cost.** One more key per write; one more process per member; a scan of all keys at least every 15 s. A local cluster's stopped member stays down until the next `cluster up`.
+**Cost.** One more key per write; one more process per member; a scan of all keys about every 15 s. A local cluster's stopped member stays down until the next `cluster up`.
 
 **Tests.** `EtcdTest.DamagedValueIsNotReadAndItsMemberExitsAndRejoins`, `DamagedValueWithoutAChecksumIsNotRead`, `DamagedMemberIsReplacedAtItsStart`, `RecoveryDeletesADamagedValue`.

@@ -17,6 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// A value may have 256 KiB.
+constexpr int kPageKeyCount = 32;
 constexpr auto kScanTimeout = std::chrono::seconds(5);
 /// Longer than the 6 s after which a starting member repeats its first proposal.
 constexpr auto kConflictStallTimeout = std::chrono::seconds(8);
@@ -27,20 +29,32 @@ constexpr int kMinStalledCheckCount = 5;
 constexpr auto kWarningInterval = std::chrono::seconds(30);
 constexpr Clock::duration kMinCheckInterval = std::chrono::milliseconds(250);
 constexpr Clock::duration kMaxCheckInterval = std::chrono::seconds(15);
+/// Bounds the share of the time in which a large store is being compared.
+constexpr int kIntervalPerCheckDuration = 10;
 
-/// Whether two members have the same values at one revision; absent if a request fails.
+/// Whether two members have the same values, each page at one revision; absent if a request fails.
 std::optional<bool> compare_members(EtcdClient& first, EtcdClient& second) {
-  const std::optional<int64_t> earlier_revision = first.read_revision();
-  if (!earlier_revision) return std::nullopt;
-  const auto second_scan = second.call_method("kv/range", make_scan_request(), Clock::now() + kScanTimeout);
-  const std::optional<int64_t> later_revision = first.read_revision();
-  if (!second_scan || !later_revision) return std::nullopt;
-  // All three reads are linearizable.
-  const int64_t revision = get_etcd_revision(*second_scan);
-  if (revision < *earlier_revision || revision > *later_revision) return false;
-  const auto first_scan =
-      first.call_method("kv/range", make_scan_request(revision), Clock::now() + kScanTimeout);
-  return first_scan ? std::optional(are_scans_equal(*first_scan, *second_scan)) : std::nullopt;
+  nlohmann::json request = make_scan_request();
+  request["limit"] = kPageKeyCount;
+  for (std::optional<int64_t> earlier_revision = first.read_revision(); earlier_revision;) {
+    request.erase("revision");
+    const auto second_page = second.call_method("kv/range", request, Clock::now() + kScanTimeout);
+    const std::optional<int64_t> later_revision = first.read_revision();
+    if (!second_page || !later_revision) break;
+    // All three reads are linearizable.
+    const int64_t revision = get_etcd_revision(*second_page);
+    if (revision < *earlier_revision || revision > *later_revision) return false;
+    request["revision"] = std::to_string(revision);
+    const auto first_page = first.call_method("kv/range", request, Clock::now() + kScanTimeout);
+    if (!first_page) break;
+    const bool has_more = first_page->value("more", false);
+    if (!are_scans_equal(*first_page, *second_page) || has_more != second_page->value("more", false))
+      return false;
+    if (!has_more) return true;
+    request = make_next_page_request(request, *first_page);
+    earlier_revision = later_revision;
+  }
+  return std::nullopt;
 }
 
 /// When the member last wrote to its log, or to a snapshot that it is receiving.
@@ -59,9 +73,13 @@ void wait_for_rejection(const EtcdMemberConfig& config, const std::optional<Etcd
   std::optional<EtcdMonitor> monitor;
   for (Clock::duration interval = kMinCheckInterval;; std::this_thread::sleep_for(interval)) {
     try {
+      const Clock::time_point start_time = Clock::now();
       const EtcdMonitor::Health health = (monitor ? *monitor : monitor.emplace(config, data)).check_member();
       if (health == EtcdMonitor::Health::kRejected) return;
-      if (health == EtcdMonitor::Health::kServing) interval = std::min(2 * interval, kMaxCheckInterval);
+      if (health == EtcdMonitor::Health::kServing) {
+        const Clock::duration duration = std::min(Clock::now() - start_time, kMaxCheckInterval);
+        interval = std::max(std::min(2 * interval, kMaxCheckInterval), kIntervalPerCheckDuration * duration);
+      }
     } catch (const std::exception& error) {
       // As while the credential files are replaced.
       spdlog::error("cannot compare etcd member {} with the others: {}", config.index, error.what());
@@ -129,10 +147,12 @@ bool EtcdMonitor::is_log_stalled() {
 bool EtcdMonitor::is_outvoted() {
   // The members that differ from this one, and equal the first of them.
   std::vector<EtcdClient*> majority;
+  size_t equal_count = 1;
   for (size_t index = 0; index < clients_.size(); ++index) {
     if (index == config_.index) continue;
     const std::optional<bool> is_equal = compare_members(*clients_[config_.index], *clients_[index]);
     if (!is_equal.has_value()) continue;
+    if (*is_equal && 2 * ++equal_count >= clients_.size()) return false;
     if (!*is_equal &&
         (majority.empty() || compare_members(*majority.front(), *clients_[index]).value_or(false)))
       majority.push_back(clients_[index].get());

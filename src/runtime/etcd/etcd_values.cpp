@@ -126,9 +126,14 @@ json make_delete_request(const std::string& key) {
   return make_transaction("request_delete_range", key);
 }
 
-json make_scan_request(int64_t revision) {
+json make_scan_request() {
   const std::string unbounded = encode_base64(std::string(1, '\0'));
-  return {{"key", unbounded}, {"range_end", unbounded}, {"revision", std::to_string(revision)}};
+  return {{"key", unbounded}, {"range_end", unbounded}};
+}
+
+json make_next_page_request(json request, const json& response) {
+  request["key"] = encode_base64(decode_base64(response.at("kvs").back().value("key", "")) + '\0');
+  return request;
 }
 
 std::vector<std::string> list_damaged_keys(const json& response) {

@@ -38,8 +38,10 @@ nlohmann::json make_checksum_request(const std::string& key, const std::string& 
 /// For kv/txn: deletes `key`, whatever its value.
 nlohmann::json make_delete_request(const std::string& key);
 
-/// For kv/range: all keys at `revision`, or the current ones for 0.
-nlohmann::json make_scan_request(int64_t revision = 0);
+/// For kv/range: all keys.
+nlohmann::json make_scan_request();
+/// The range `request` for the keys after those of its `response`, which has "more".
+nlohmann::json make_next_page_request(nlohmann::json request, const nlohmann::json& response);
 
 /// The keys in the response to a scan whose values are damaged.
 std::vector<std::string> list_damaged_keys(const nlohmann::json& response);

@@ -12,7 +12,7 @@
 #include "runtime/etcd/etcd_client.h"
 #include "runtime/etcd/etcd_data.h"
 #include "runtime/etcd/etcd_member.h"
-#include "runtime/etcd/etcd_peers.h"
+#include "runtime/etcd/etcd_monitor.h"
 #include "runtime/etcd/etcd_values.h"
 #include "storage/file_system.h"
 #include "support/temporary_directory.h"
@@ -381,6 +381,9 @@ TEST_F(EtcdTest, DamagedValueWithoutAChecksumIsNotRead) {
 }
 
 TEST_F(EtcdTest, DamagedMemberIsReplacedAtItsStart) {
+  // The damaged value is not on the first page of a scan.
+  for (int index = 0; index < 70; ++index)
+    call_method("kv/put", {{"key", encode_etcd_key(std::to_string(index))}});
   ASSERT_TRUE(write_value(std::nullopt, "seed 4242"));
   wait_for_database(0);
   kill_member(0);
@@ -564,6 +567,27 @@ TEST_F(EtcdTest, DataOfAnotherMemberAndASingleUrlAreRefused) {
   for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
   expect_value_on_all_members("value");
   EXPECT_FALSE(fs::exists(get_data_directory(0) / "member.replaced"));
+}
+
+TEST(EtcdMonitorTest, LimitsTheKeysOfEachScanRequest) {
+  httplib::Server server;
+  std::atomic<int> limit = 0;
+  server.Post("/v3/kv/range", [&](const httplib::Request& request, httplib::Response& response) {
+    if (const auto body = nlohmann::json::parse(request.body); body.contains("range_end"))
+      limit = body.value("limit", INT_MAX);
+    response.set_content(R"({"header": {}})", "application/json");
+  });
+  const std::string url = fmt::format("http://127.0.0.1:{}", server.bind_to_any_port("127.0.0.1"));
+  const std::jthread thread([&] { server.listen_after_bind(); });
+  ASSERT_TRUE(wait_until([&] { return server.is_running(); }, kTimeout));
+  const TemporaryDirectory directory;
+  const EtcdMemberConfig config{.member_urls = {url, url}, .data_directory = directory.get_path()};
+  const auto has_scanned = [&] {
+    return EtcdMonitor(config, std::nullopt).check_member() == EtcdMonitor::Health::kServing && limit > 0;
+  };
+  EXPECT_TRUE(wait_until(has_scanned, kTimeout));
+  EXPECT_LE(limit, 32);
+  server.stop();
 }
 
 TEST(EtcdMetadataStoreTest, CompletesAWriteThatTakesSeconds) {
