@@ -6,4 +6,6 @@
 - **Fix:** `CrashGuard` pauses a run after five attempts that ended in crashes without progress. The run fails if crashes follow each of three pauses,
   and none occurs during them.
 - **Limit:** Up to eight attempts still end processes, and only a supervisor restarts those. A new leader counts from zero.
+- **Second fix:** The core tester (a model) showed that three faulty nodes of seven made the first version fail a healthy run. Crashes of idle nodes
+  now count only if no two hosts survive, progress counts from the first crash, and from the third attempt on the nodes that crashed are quarantined.
 - **Test:** `CrashGuardTest`.

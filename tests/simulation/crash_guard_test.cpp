@@ -32,6 +32,39 @@ SIMULATION_TEST(CrashGuardTest, ARunThatCrashesEveryNodeFails) {
                     [&] { return get_state(cluster, kRun + 1) == RunState::kFinished; });
 }
 
+SIMULATION_TEST(CrashGuardTest, ARunFinishesOnTheNodesThatDoNotCrash) {
+  for (const uint32_t min_region_count : {0, 1}) {
+    TestCluster cluster({9, 9, 1});
+    cluster.options.ticks_per_second = 1;
+    cluster.start_run(3);
+    while (get_state(cluster) == RunState::kRunning && cluster.get_time() < 10min) {
+      for (const NodeStatus& status : cluster.get_status().nodes) {
+        Server& node = cluster.get_nodes().at(status.id);
+        if (node.id < 4 || !node.process || status.run != kRun || status.region_count < min_region_count)
+          continue;
+        cluster.stop_server(node);
+        cluster.get_system().events.schedule_event(cluster.get_system().random.draw_duration(10ms, 2s),
+                                                   [&cluster, &node] { cluster.start_server(node); });
+      }
+      cluster.run_for(30ms);
+    }
+    EXPECT_EQ(get_state(cluster), RunState::kFinished) << min_region_count;
+  }
+}
+
+SIMULATION_TEST(CrashGuardTest, ARollingRestartDoesNotPauseASlowRun) {
+  TestCluster cluster({10, 10, 1});
+  cluster.options.ticks_per_second = 1;
+  cluster.options.split_threshold = 3;
+  cluster.start_run();
+  for (Server& node : cluster.get_nodes()) {
+    cluster.stop_server(node);
+    cluster.start_server(node);
+    cluster.run_until_committed(kRun, cluster.get_checker().get_committed_tick_count(kRun) + 1);
+  }
+  EXPECT_LT(cluster.get_longest_commit_gap(), 3s);
+}
+
 SIMULATION_TEST(CrashGuardTest, KillsThatAreIndependentOfASlowRunDoNotFailIt) {
   for (const Duration interval : {100ms, 2000ms, 30'000ms}) {
     TestCluster cluster;

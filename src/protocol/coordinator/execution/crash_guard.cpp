@@ -7,6 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// From this round on, the next attempt avoids the nodes that have crashed, because the fault may be theirs.
+constexpr int kFirstExcludingRound = 3;
 /// From this round on the run pauses for the total duration of its attempts, times a factor that doubles. So
 /// crashes at any rate that is independent of the run also occur during a pause.
 constexpr int kFirstPausedRound = 5;
@@ -19,8 +21,9 @@ constexpr Duration kSettleTime = 1s;
 
 }  // namespace
 
-void CrashGuard::check_nodes(Generation generation, Tick tick_count, Time now) {
-  if (const Time previous_time = std::exchange(check_time_, now); rounds_.count > 0 && !crash_counts_.empty())
+void CrashGuard::check_nodes(Generation generation, std::span<const NodeId> needed_nodes, Tick tick_count,
+                             Time now) {
+  if (const Time previous_time = std::exchange(check_time_, now); rounds_.count > 0 && !participants_.empty())
     rounds_.attempt_duration += now - previous_time;
   if (now < settle_time_) {
     settled_crash_count_ = count_crashes();
@@ -28,22 +31,49 @@ void CrashGuard::check_nodes(Generation generation, Tick tick_count, Time now) {
     rounds_ = {};
     pause_end_ = now;
   }
-  if (generation == 0) return crash_counts_.clear();
-  std::erase_if(crash_counts_, [&](const auto& entry) {
-    const Member& member = *membership_.find_member(entry.first);
-    const bool has_crashed = member.crash_count != entry.second;
-    if (has_crashed) record_crash(member.id, generation, tick_count, now);
-    return has_crashed || member.generation != generation;
-  });
+  if (tick_count >= rounds_.first_tick_count + kMinProgressTickCount) rounds_ = {};
+  if (std::exchange(generation_, generation) != generation) {
+    participants_.clear();
+    crashed_nodes_.clear();
+  }
+  if (generation == 0) return;
+  for (const NodeId node : take_halting_crashes()) record_crash(node, generation, tick_count, now);
+  if (rounds_.count >= kFirstExcludingRound && tick_count == rounds_.last_tick_count) exclude_crashed_nodes();
   for (const auto& [id, member] : membership_.get_members()) {
     if (member.generation == generation && member.can_compute())
-      crash_counts_.try_emplace(id, member.crash_count);
+      participants_[id] = {member.crash_count, std::ranges::binary_search(needed_nodes, id)};
+  }
+}
+
+std::vector<NodeId> CrashGuard::take_halting_crashes() {
+  std::vector<NodeId> nodes;
+  std::vector<NodeId> needed_nodes;
+  std::set<std::string_view> surviving_hosts;
+  for (const auto& [id, participant] : std::exchange(participants_, {})) {
+    const Member& member = *membership_.find_member(id);
+    if (member.crash_count != participant.crash_count) {
+      crashed_nodes_.insert(id);
+      nodes.push_back(id);
+      if (participant.is_needed) needed_nodes.push_back(id);
+    }
+    if (!crashed_nodes_.contains(id)) surviving_hosts.insert(member.host);
+  }
+  return surviving_hosts.size() < 2 ? nodes : needed_nodes;
+}
+
+void CrashGuard::exclude_crashed_nodes() {
+  if (membership_.list_placement_nodes([this](NodeId node) { return !rounds_.nodes.contains(node); }).empty())
+    return;
+  for (const NodeId node : rounds_.nodes) {
+    const Member& member = *membership_.find_member(node);
+    if (member.generation == generation_ && member.can_compute())
+      membership_.quarantine_node({node, "its process ended in an attempt to compute the same tick"});
   }
 }
 
 void CrashGuard::record_crash(NodeId node, Generation generation, Tick tick_count, Time now) {
-  if (tick_count >= rounds_.tick_count + kMinProgressTickCount) rounds_ = {};
-  rounds_.tick_count = tick_count;
+  if (rounds_.count == 0) rounds_.first_tick_count = tick_count;
+  rounds_.last_tick_count = tick_count;
   if (std::exchange(rounds_.generation, generation) != generation || rounds_.round_nodes.contains(node)) {
     ++rounds_.count;
     rounds_.round_nodes.clear();

@@ -98,8 +98,9 @@ Tick RunDriver::count_computed_ticks() const {
 }
 
 void RunDriver::check_crashes() {
-  crash_guard_.check_nodes(controller_ ? controller_->get_generation() : Generation{}, count_computed_ticks(),
-                           scheduler_.get_time());
+  crash_guard_.check_nodes(controller_ ? controller_->get_generation() : Generation{},
+                           controller_ ? controller_->list_needed_nodes() : std::vector<NodeId>(),
+                           count_computed_ticks(), scheduler_.get_time());
 }
 
 void RunDriver::choose_goal() {

@@ -66,7 +66,7 @@ class RunDriver {
   /// The generations that have ended since the last commit.
   int uncommitted_generation_count_ = 0;
   Tick earlier_computed_tick_count_ = 0;
-  CrashGuard crash_guard_{node_client_.get_membership()};
+  CrashGuard crash_guard_{node_client_.edit_membership()};
   Scheduler scheduler_;
 };
 
