@@ -40,6 +40,17 @@ SIMULATION_TEST(LastingFaultTest, AnUnreachableCheckpointTargetIsQuarantined) {
   EXPECT_LT(cluster.get_longest_commit_gap(), 30s);
 }
 
+SIMULATION_TEST(LastingFaultTest, ACheckpointTargetThatReceivesOnlySmallPacketsIsQuarantined) {
+  TestCluster cluster({.node_count = 3, .host_count = 3, .max_rollback_tick_count = 60});
+  cluster.options.split_threshold = 0;
+  cluster.start_run(5);
+  const auto [holders, others] = partition_by_holders(cluster);
+  for (const Address& holder : holders) cluster.get_system().small_packet_links.emplace(holder, others.at(0));
+  cluster.run_until_finished(kRun);
+  EXPECT_EQ(std::ranges::count(cluster.get_status().nodes, NodeState::kQuarantined, &NodeStatus::state), 1);
+  EXPECT_LT(cluster.get_longest_commit_gap(), 40s);
+}
+
 SIMULATION_TEST(LastingFaultTest, ARecoveryRecomputesTheRecordsBehindDeadLinks) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     TestCluster cluster({4, 4, 1}, seed);

@@ -22,6 +22,8 @@ using namespace std::chrono_literals;
 constexpr Duration kMinRegistrationInterval = 20ms;
 constexpr Duration kMinReportInterval = 2ms;
 constexpr Duration kProbeTimeout = 10s;
+/// More than a jumbo frame, because a link with a wrong MTU passes small packets.
+constexpr size_t kLinkProbeBytes = 16 << 10;
 constexpr uint32_t kMaxProbeBytes = 16 << 20;
 /// How long a model is kept for a next generation, such as a new leader's.
 constexpr Duration kModelRetention = 30s;
@@ -178,7 +180,7 @@ class NodeMachine final : public Machine {
       case wire::Envelope::kSpeedProbeBytes:
         return probe_speed(envelope, payload);
       case wire::Envelope::kProbeAddress:
-        return probe_link(envelope);
+        return probe_link(envelope, payload);
       case wire::Envelope::kChunkRequest:
         return files_.serve_chunk(envelope);
       case wire::Envelope::kKeepRequest:
@@ -299,13 +301,13 @@ class NodeMachine final : public Machine {
         });
   }
 
-  void probe_link(const wire::Envelope& envelope) {
+  void probe_link(const wire::Envelope& envelope, const SharedBytes& payload) {
     const Messenger::Responder responder = messenger_.make_responder(envelope, Channel::kControl);
-    if (envelope.probe_address().empty()) return responder.send_response();
+    if (envelope.probe_address().empty()) return responder.send_response({}, payload);
     wire::Envelope probe;
     probe.set_probe_address("");
-    messenger_.start_call(envelope.probe_address(), Channel::kControl, std::move(probe), nullptr,
-                          kProbeTimeout,
+    messenger_.start_call(envelope.probe_address(), Channel::kControl, std::move(probe),
+                          share_bytes(Bytes(kLinkProbeBytes)), kProbeTimeout,
                           [responder](const Reply& reply) { responder.send_status(reply.response.error()); });
   }
 

@@ -9,6 +9,8 @@ constexpr Duration kRetransmissionInterval = 200ms;
 constexpr Duration kUserTimeout = 10s;
 constexpr Duration kMetadataTimeout = 1s;
 constexpr Duration kMaxLateDelay = 7s;
+/// As small as the records of the test scenarios.
+constexpr size_t kPacketBytes = 100;
 
 }  // namespace
 
@@ -136,8 +138,12 @@ void SimulatedProcess::deliver_messages(const std::shared_ptr<Stream>& stream) {
   const auto entry = system_.processes.find(stream->resolved_target);
   const std::shared_ptr<SimulatedProcess> target = entry == system_.processes.end() ? nullptr : entry->second;
   const bool is_connected = target && stream->acceptor && stream->acceptor->lock() == target;
+  const Bytes* const payload =
+      stream->messages.empty() ? nullptr : stream->messages.front().second.payload.get();
+  const bool is_too_large = payload != nullptr && payload->size() > kPacketBytes &&
+                            system_.small_packet_links.contains({address_, stream->target});
   // Without acknowledgements nothing connects or is refused, but an open stream may go on for a while.
-  if (system_.is_link_blocked(address_, stream->target) ||
+  if (is_too_large || system_.is_link_blocked(address_, stream->target) ||
       system_.silent_addresses.contains(stream->target) || (is_reply_blocked && !is_connected)) {
     stream->stall_time = stream->stall_time.value_or(get_time());
     if (get_time() - *stream->stall_time >= kUserTimeout) return break_stream(*stream);

@@ -45,6 +45,8 @@ struct SimulatedSystem {
   std::set<Address> silent_addresses;
   /// Directed links that drop all packets, once for each fault that blocks them.
   std::multiset<std::pair<Address, Address>> blocked_links;
+  /// Directed links on which a stream stalls at a message of more than one packet, as with a wrong MTU.
+  std::set<std::pair<Address, Address>> small_packet_links;
   /// By a process and an address: the process that its new streams to that address reach instead.
   std::map<std::pair<Address, Address>, Address> stale_addresses;
   std::map<std::string, std::string> metadata;
