@@ -6,5 +6,8 @@
 - **Causes.** The clearance of a border was measured against walls only. A part exactly one radius from a wall counted as usable. A border that
   is too near a wall to enter had no route even for somebody who stood on it.
 - **Fix.** `CutGateGraph` narrows borders by closed doors too, the usable part needs a margin, and a route from such a strip starts in the area.
+- **The first fix missed rotated and oblique doors,** as the model tester (a model) found: rounding put a door behind a border, and steering aimed at the covered
+  part of one that was partly free. Steering now uses only the free part. Where that is a corner of a few centimetres, a walker can need a minute to hit it:
+  3 of 4,000 seeds of `Barriers.AreaThatAnObliqueClosedDoorCutsStallsNobody`.
 - **Tests.** `Barriers.AreaThatReachesPastAClosedDoorStallsNobody`, `Barriers.ZoneOneRadiusFromAWallHoldsNobody` and
   `RandomBuildings.OnlyPedestriansWithoutAnOpenRouteRemain`, of which 9,000 seeds passed.

@@ -36,7 +36,7 @@ ClosedDoors::ClosedDoors(const World& world, const RouteGraph& graph, const Clos
     for (const DoorSegment& segment : screen) ends.insert(ends.end(), {segment.start, segment.end});
     std::shared_ptr<const ClosedPatch>& closed = store[{patch, ends}];
     if (closed == nullptr) {
-      auto layout = std::make_shared<const PatchLayout>(mesh, graph, patch, screen);
+      auto layout = std::make_shared<const PatchLayout>(mesh, get_graph(), patch, screen);
       PatchCosts costs = compute_patch_costs(layout->legs, get_graph(), get_graph().patches[patch]);
       closed = std::make_shared<const ClosedPatch>(ClosedPatch{std::move(layout), std::move(costs)});
     }

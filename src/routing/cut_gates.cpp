@@ -25,25 +25,56 @@ std::vector<uint32_t> list_cut_edges(const RouteGraph& graph, const Mesh& mesh, 
   return edges;
 }
 
-/// A centre cannot enter an exit or a zone within its radius of a closed door. Narrows `anchor`, which is at
-/// `fraction` of the border `gate`, to the best point on its own side of `doors`.
-void restrict_arrival(const Mesh& mesh, const Edge& gate, int32_t fraction, DoorScreen doors, float limit_mm,
-                      Anchor& anchor) {
-  const auto wall_distances_mm = measure_edge_clearances(mesh, gate, limit_mm);
-  float best_mm = 0;
+/// measure_edge_clearances with `doors` as further walls. It is 0 beyond a door, seen from `fraction`.
+EdgeClearances measure_door_clearances(const Mesh& mesh, const Edge& gate, int32_t fraction, DoorScreen doors,
+                                       float limit_mm) {
+  // A body moves away from a door that is behind it, within 45 degrees of the normal.
+  constexpr double kMinBehindCosine = 0.7;
+  EdgeClearances clearances_mm = measure_edge_clearances(mesh, gate, limit_mm);
   for (int32_t index = 0; index <= kPortFractionScale; ++index) {
     const Point2 point = interpolate_edge(gate, index);
-    float clearance_mm = wall_distances_mm[index];
+    float& clearance_mm = clearances_mm[index];
     for (const DoorSegment& door : doors) {
       const Point2 nearest = find_nearest_point(door.start, door.end, point);
-      // A seal is no obstacle, and a body moves away from a door that is behind it.
-      if (door.door != kNoIndex && compute_orientation(gate.start, gate.end, nearest) <= 0)
-        clearance_mm = std::min(clearance_mm, static_cast<float>(compute_distance(point, nearest)));
+      const double distance_mm = compute_distance(point, nearest);
+      const double behind_mm = static_cast<double>(compute_orientation(gate.start, gate.end, nearest)) /
+                               compute_distance(gate.start, gate.end);
+      // A seal is no obstacle.
+      if (door.door != kNoIndex && behind_mm <= std::max<double>(kMinBehindCosine * distance_mm, 2))
+        clearance_mm = std::min(clearance_mm, static_cast<float>(distance_mm));
       if (door.is_crossed(interpolate_edge(gate, fraction), point)) clearance_mm = 0;
     }
-    best_mm = std::max(best_mm, clearance_mm);
   }
-  if (best_mm == std::ranges::max(wall_distances_mm)) return;
+  return clearances_mm;
+}
+
+/// The range of fractions with about the greatest of `clearances_mm` that is nearest to `fraction`.
+std::array<uint8_t, 2> find_usable_fractions(const EdgeClearances& clearances_mm, int32_t fraction) {
+  const float min_clearance_mm = std::ranges::max(clearances_mm) - kArrivalMarginMm / 2.0F;
+  const auto is_usable = [&](int32_t index) {
+    return index >= 0 && index <= kPortFractionScale && clearances_mm[index] >= min_clearance_mm;
+  };
+  int32_t distance = 0;
+  while (!is_usable(fraction - distance) && !is_usable(fraction + distance)) ++distance;
+  int32_t first = is_usable(fraction - distance) ? fraction - distance : fraction + distance;
+  int32_t last = first;
+  while (is_usable(first - 1)) --first;
+  while (is_usable(last + 1)) ++last;
+  first = std::min(first, kPortFractionScale - 1);
+  return {static_cast<uint8_t>(first), static_cast<uint8_t>(std::max(last, first + 1))};
+}
+
+/// A centre cannot enter an exit or a zone within its radius of a closed door. Narrows `port`, which is at
+/// `fraction` of a border, and its `anchor` to the best part on its own side of `doors`.
+void restrict_arrival(const Mesh& mesh, int32_t fraction, DoorScreen doors, float limit_mm, Port& port,
+                      Anchor& anchor) {
+  const Edge& gate = mesh.edges[port.edge];
+  const EdgeClearances wall_clearances_mm = measure_edge_clearances(mesh, gate, limit_mm);
+  const EdgeClearances clearances_mm = measure_door_clearances(mesh, gate, fraction, doors, limit_mm);
+  if (clearances_mm == wall_clearances_mm) return;
+  port.usable_fractions = find_usable_fractions(clearances_mm, fraction);
+  const float best_mm = std::ranges::max(clearances_mm);
+  if (port.is_anchor == 0 || best_mm == std::ranges::max(wall_clearances_mm)) return;
   Anchor restricted;
   restricted.restrict_gaps(best_mm);
   for (uint16_t Anchor::* gap : {&Anchor::gap_mm, &Anchor::squeeze_gap_mm})
@@ -82,14 +113,13 @@ CutGateGraph::CutGateGraph(const RouteGraph& graph, const Mesh& mesh, uint32_t m
     }
   }
   for (const auto& [patch, screen] : screens) {
-    for (const Port& port : graph_.get_ports(patches_[patch])) {
-      if (port.is_anchor == 0) continue;
+    for (Port& port : std::span(ports_).subspan(patches_[patch].first_port, patches_[patch].port_count)) {
       const Edge& gate = mesh.edges[port.edge];
       const int32_t fraction = find_open_fraction(gate, port.fraction, screen);
       Anchor& anchor = anchors_[port.anchor];
-      anchor.position = interpolate_edge(gate, fraction);
+      if (port.is_anchor != 0) anchor.position = interpolate_edge(gate, fraction);
       if (enters_area(mesh, gate))
-        restrict_arrival(mesh, gate, fraction, screen, static_cast<float>(max_radius_mm + kArrivalMarginMm),
+        restrict_arrival(mesh, fraction, screen, static_cast<float>(max_radius_mm + kArrivalMarginMm), port,
                          anchor);
     }
   }

@@ -35,10 +35,9 @@ Point2 interpolate_edge(const Edge& edge, int64_t fraction) {
   return {interpolate(edge.start.x, edge.end.x), interpolate(edge.start.y, edge.end.y)};
 }
 
-std::array<float, kPortFractionScale + 1> measure_edge_clearances(const Mesh& mesh, const Edge& edge,
-                                                                  float limit_mm) {
+EdgeClearances measure_edge_clearances(const Mesh& mesh, const Edge& edge, float limit_mm) {
   const uint32_t cell = mesh.edges[edge.twin_edge].neighbor_cell;
-  std::array<float, kPortFractionScale + 1> distances_mm{};
+  EdgeClearances distances_mm{};
   for (int fraction = 0; fraction <= kPortFractionScale; ++fraction)
     distances_mm[fraction] = measure_wall_distance(mesh, cell, interpolate_edge(edge, fraction), limit_mm);
   return distances_mm;

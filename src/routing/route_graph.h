@@ -191,9 +191,10 @@ struct RouteGraph {
 /// The point at `fraction` / kPortFractionScale of `edge`; the same point for its twin.
 Point2 interpolate_edge(const Edge& edge, int64_t fraction);
 
+using EdgeClearances = std::array<float, kPortFractionScale + 1>;
+
 /// By fraction of the portal `edge`: the distance to the nearest wall, up to `limit_mm`.
-std::array<float, kPortFractionScale + 1> measure_edge_clearances(const Mesh& mesh, const Edge& edge,
-                                                                  float limit_mm);
+EdgeClearances measure_edge_clearances(const Mesh& mesh, const Edge& edge, float limit_mm);
 
 /// The exit sets and zones.
 size_t count_destinations(const World& world);

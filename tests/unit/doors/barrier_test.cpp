@@ -106,6 +106,28 @@ TEST(Barriers, AreaThatReachesPastAClosedDoorStallsNobody) {
   }
 }
 
+TEST(Barriers, AreaThatAnObliqueClosedDoorCutsStallsNobody) {
+  for (const uint32_t seed : list_test_seeds(120)) {
+    RandomSketch sketch(seed);
+    sketch.add_level("floor", 0, {make_box(-8, -4, 8, 4)});
+    const double skew = std::array{0.0, 0.05, 0.1, 0.3, 2.0}[seed % 5];
+    sketch.add_door("door", "floor", {{-skew, -4}, {skew, 4}}, seed % 2 == 0 ? "flow_limit: 1" : "");
+    sketch.add_closure("door");
+    sketch.add_area("exits", "west", "floor", make_box(-8, -1, -7.5, 1));
+    const bool is_zone = seed % 7 > 1;
+    const double x = -sketch.draw_length(0, 0.3);
+    const double y = sketch.draw_length(-4, 0);
+    sketch.add_area(is_zone ? "zones" : "exits", "area", "floor",
+                    make_box(x, y, 3, y + sketch.draw_length(1, 5)));
+    sketch.add_individuals("visitor", "floor", {{-4, sketch.draw_length(-3.5, 3.5)}},
+                           is_zone ? "via: [area]" : "exits: [area]");
+    const SketchOutcome outcome = run_sketch(sketch, true);
+    EXPECT_TRUE(outcome.removal_ticks.size() == 1 && outcome.get_time_s() < 30)
+        << "seed " << seed << "\n"
+        << sketch.format_scenario(600);
+  }
+}
+
 TEST(Barriers, ClosedDoorOfAFullShelterTrapsNobodyInTheHall) {
   for (const uint32_t seed : list_test_seeds(6)) {
     RandomSketch sketch(seed);
