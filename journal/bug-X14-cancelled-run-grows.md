@@ -5,3 +5,4 @@
 - **Cause:** The watermark was above the marked count, and only the next generation marked those ticks.
 - **Fix:** A leader that loads a stopped run marks its durable ticks before it answers.
 - **Test:** `StoredStateTest.ACancelledRunGainsNoTicksAfterItsCountWasFinal`.
+- **Cost:** A run that 6e5e9a0 left in that state gains its unmarked ticks once, at the upgrade.

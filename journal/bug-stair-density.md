@@ -7,3 +7,5 @@
   its own area. Earlier releases ignore the mark, and their runs keep their figures.
 - **Test:** `test_people_on_a_stair_do_not_congest_the_floor_under_it`.
 - **Rejected:** Counting the overlap's area twice needs no new data, but halves the density of a crowded stair over an empty floor.
+- **Tester's check:** The first fix also split the cell at a stair's foot, where the catalog's level is uncut, and so hid queues. Only the part of a
+  connector over 2 m from the floor overlaps it (`test_people_beside_each_other_at_the_foot_of_a_stair_count_together`).

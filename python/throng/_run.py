@@ -43,11 +43,6 @@ START_TIMEOUT_SECONDS = 2
 # As for `throng submit --wait`.
 UNAVAILABLE_TIMEOUT_SECONDS = 120
 
-_server_lock = threading.Lock()
-os.register_at_fork(
-    before=_server_lock.acquire, after_in_parent=_server_lock.release, after_in_child=_server_lock.release
-)
-
 
 def format_box(box: Sequence[float] | None) -> str | None:
     return None if box is None else ",".join(repr(float(value)) for value in box)
@@ -69,13 +64,15 @@ class Run:
         if not self._is_url():
             self.location = os.fspath(Path(location).absolute())
         self._started_server: RunServer | None = None
+        # By process ID, since a forked process may inherit a lock that is held.
+        self._server_locks: dict[int, threading.Lock] = {}
         self._group_ids: dict[str, list[str]] = {}
 
     def __repr__(self) -> str:
         return f"Run({self.location!r})"
 
     def __getstate__(self) -> dict[str, Any]:
-        return self.__dict__ | {"_started_server": None}
+        return self.__dict__ | {"_started_server": None, "_server_locks": {}}
 
     def __enter__(self) -> Self:
         return self
@@ -90,7 +87,7 @@ class Run:
 
     @property
     def _server(self) -> RunServer:
-        with _server_lock:
+        with self._server_locks.setdefault(os.getpid(), threading.Lock()):
             if not self._started_server or not self._started_server.is_running():
                 self._started_server = RunServer(self.location)
             return self._started_server

@@ -6,14 +6,13 @@
 #include "compiler/convex_cells.h"
 #include "spatial/box_index.h"
 #include "spatial/plane_geometry.h"
+#include "world/catalog.h"
 
 namespace throng {
 namespace {
 
 using Kind = SegmentTag::Kind;
 
-/// A level is cut away where a connector is at most this far above or below it.
-constexpr double kHeadroomMm = 2000;
 /// The walkable strip in front of a connector's edge, which bridges the gap of up to 1 cm to its level.
 constexpr double kLandingDepthMm = 13;
 constexpr double kMinConnectorLengthMm = 20;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace throng {
 namespace {
@@ -34,6 +35,34 @@ void add_crossings(const std::vector<Point3>& ring, uint32_t layer, double spaci
   }
 }
 
+/// The part of the convex `ring` above `elevation_mm` if `side` is 1, or below it if `side` is -1.
+std::vector<Point3> clip_at_elevation(const std::vector<Point3>& ring, int32_t elevation_mm, int32_t side) {
+  std::vector<Point3> clipped;
+  const auto is_kept = [&](const Point3& point) { return side * (point.z - elevation_mm) > 0; };
+  for (size_t index = 0; index < ring.size(); ++index) {
+    const Point3& from = ring[index];
+    const Point3& to = ring[(index + 1) % ring.size()];
+    if (is_kept(from)) clipped.push_back(from);
+    if (is_kept(from) == is_kept(to)) continue;
+    const double fraction = static_cast<double>(elevation_mm - from.z) / (to.z - from.z);
+    clipped.push_back({from.x + static_cast<int32_t>(fraction * (to.x - from.x)),
+                       from.y + static_cast<int32_t>(fraction * (to.y - from.y)), elevation_mm});
+  }
+  return clipped;
+}
+
+/// The part of a connector's `ring` on one `side` of `layer` that counts in it, and is too far away to cut
+/// its levels.
+std::vector<Point3> clip_to_overlap(const std::vector<Point3>& ring, const DensityGrid& grid, uint32_t layer,
+                                    int32_t side) {
+  const std::vector<int32_t>& elevations = grid.layer_elevations_mm;
+  std::vector<Point3> clipped =
+      clip_at_elevation(ring, elevations[layer] + side * static_cast<int32_t>(kHeadroomMm), side);
+  const uint32_t next_layer = layer + side;
+  if (next_layer >= elevations.size()) return clipped;
+  return clip_at_elevation(clipped, std::midpoint(elevations[layer], elevations[next_layer]), -side);
+}
+
 }  // namespace
 
 std::pair<uint32_t, uint32_t> find_layer_range(const DensityGrid& grid, const Catalog::Shape& shape) {
@@ -46,26 +75,37 @@ WalkableCoverage::WalkableCoverage(const Catalog& catalog, const DensityGrid& gr
     : cell_size_mm_(grid.cell_size_mm) {
   const double spacing_mm = static_cast<double>(cell_size_mm_) / kScanlinesPerRow;
   std::vector<Crossing> crossings;
+  std::vector<Crossing> overlap_crossings;
   for (const Catalog::Shape& shape : catalog.shapes) {
     if (shape.kind != Catalog::Shape::Kind::kLevel && shape.kind != Catalog::Shape::Kind::kConnector)
       continue;
     for (auto [layer, last_layer] = find_layer_range(grid, shape); layer <= last_layer; ++layer) {
       for (const auto& ring : shape.rings) {
         add_crossings(ring, layer, spacing_mm, crossings);
-        if (shape.kind == Catalog::Shape::Kind::kConnector)
-          add_crossings(ring, layer | kConnectorLayerFlag, spacing_mm, crossings);
+        if (shape.kind == Catalog::Shape::Kind::kLevel) {
+          add_crossings(ring, layer, spacing_mm, overlap_crossings);
+          continue;
+        }
+        add_crossings(ring, layer | kConnectorLayerFlag, spacing_mm, crossings);
+        for (const int32_t side : {-1, 1})
+          add_crossings(clip_to_overlap(ring, grid, layer, side), layer, spacing_mm, overlap_crossings);
       }
     }
   }
-  std::ranges::sort(crossings);
-  int32_t winding_number = 0;
-  for (size_t index = 0; index < crossings.size(); ++index) {
-    const Crossing& crossing = crossings[index];
-    if (winding_number > 0)
-      intervals_.push_back({crossing.layer, crossing.scanline, crossing.x, crossings[index - 1].x});
-    if (winding_number > 1) overlap_intervals_.push_back(intervals_.back());
-    winding_number += crossing.direction;
-  }
+  const auto list_intervals = [](std::vector<Crossing> edges, int32_t min_winding_number) {
+    std::ranges::sort(edges);
+    std::vector<Interval> intervals;
+    int32_t winding_number = 0;
+    for (size_t index = 0; index < edges.size(); ++index) {
+      const Crossing& crossing = edges[index];
+      if (winding_number >= min_winding_number)
+        intervals.push_back({crossing.layer, crossing.scanline, crossing.x, edges[index - 1].x});
+      winding_number += crossing.direction;
+    }
+    return intervals;
+  };
+  intervals_ = list_intervals(std::move(crossings), 1);
+  overlap_intervals_ = list_intervals(std::move(overlap_crossings), 2);
 }
 
 double WalkableCoverage::measure_intervals(const std::vector<Interval>& intervals,

@@ -10,6 +10,9 @@
 
 namespace throng {
 
+/// A connector cuts a level where it is less than this above or below it. A catalog's shapes are uncut.
+inline constexpr double kHeadroomMm = 2000;
+
 /// What readers of a run need to know of its world. Its serialized form is a stored format, and is
 /// independent of the world file's other sections, which only the same model version reads.
 struct Catalog {
