@@ -90,3 +90,18 @@ def test_the_run_list_is_recovered_without_etcd(stored, was_upgraded):
             check_cluster(cluster, stored)
     finally:
         run_throng("cluster", "down", "--dir", stored / "cluster")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the first release stored closures only in etcd"
+)
+def test_a_fork_keeps_its_closures_if_etcd_is_lost_before_the_upgrade(stored):
+    shutil.rmtree(stored / "cluster/etcd")
+    try:
+        run_throng("cluster", "recover", "--dir", stored / "cluster")
+        with start_cluster(stored / "cluster") as cluster:
+            assert json.loads(run_throng("report", get_run_url(cluster, stored, "fork"), "--json"))[
+                "closures"
+            ]
+    finally:
+        run_throng("cluster", "down", "--dir", stored / "cluster")
