@@ -8,6 +8,8 @@
 - **Fix:** A cell is WKT if it has an exact type and coordinates, or lies in the column that has them. nlohmann/json parses JSON, and
   libyaml all other text, so files with `NaN` or trailing commas still work. Empty points are skipped, and the summary names features
   without a geometry.
+- **Review:** The outputs tester (a model) found that the first version dropped a row after an unquoted cell such as `Polygon (id=7)`. Cells
+  are now split by the same test that recognises WKT.
 - **Cost:** `<<` is no merge key in a JSON scenario.
 - **Test:** `ScenarioTest.ReadsCsvWithTextThatResemblesWkt`, `ReadsJsonThatIsNotYaml` and `ErrorsInJsonHaveTheirLines`;
   `OsmPopulationTest.SummaryNamesAFeatureWithoutAGeometry`.

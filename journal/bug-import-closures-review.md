@@ -7,8 +7,7 @@
 - **Cause:** Closed entrances counted as mapped gates. Every passable barrier counted as a gate. Only known kinds of way could be closed,
   and every road without pedestrians was. Every ring outside its shell was an error. Only cells that resemble WKT reached the parser.
 - **Fix:** A stadium without an open entrance gets assumed gates. Only gates, stiles and the like open a fence. Ways under construction or
-  proposed are closed, and roads with a side path may be crossed. The summary names the cars. A ring of up to 1 m that touches the shell is
-  a wall. WKB in the column of WKT is an error.
+  proposed are closed, and roads with a side path may be crossed. The summary names the cars. In a level, a ring of up to 1 m gets a warning. WKB in the column of WKT is an error.
 - **Cost:** Nothing.
 - **Test:** `OsmClosuresTest.LockedEntranceOfAStadiumIsNoGate`, `GateOpensAFenceWithoutAWay` and
   `ConstructionSeparatesWaysButAStaggeredCrossingDoesNot`; `OsmValidityTest.SummaryNamesCarsWithoutARoute`;

@@ -46,6 +46,12 @@ void check_levels(const Scenario& scenario, const Mesh& mesh, CompileErrors& err
           "wall as a hole, that is, as a further ring of the outer polygon",
           describe_point(scenario, *spec.covered_polygon));
     }
+    if (spec.outer_obstacle) {
+      errors.add_warning(spec.name,
+                         "the ring at {} is outside the first ring of its polygon, so it changes nothing; "
+                         "write separate areas as a MULTIPOLYGON",
+                         describe_point(scenario, *spec.outer_obstacle));
+    }
     bool is_reported = false;
     index.visit_boxes(boxes[level], [&](uint32_t other) {
       const int32_t height_mm = std::abs(spec.elevation_mm - scenario.levels[other].elevation_mm);

@@ -17,7 +17,6 @@ namespace {
 constexpr double kMitreLimit = 2;
 /// Rounding can move a ring of up to twice this width to the other side of another.
 constexpr double kRingToleranceMm = 2;
-constexpr double kMaxWallThicknessMm = 1000;
 
 /// The GEOS context of one thread, with its last error message.
 struct GeosContext {
@@ -247,7 +246,7 @@ std::optional<Point2> find_covered_polygon(std::span<const Polygon> polygons) {
   return vertex;
 }
 
-std::optional<Point2> find_misplaced_hole(const Polygon& polygon) {
+std::optional<Point2> find_misplaced_hole(const Polygon& polygon, double ignored_width_mm) {
   if (polygon.holes.empty()) return std::nullopt;
   const Geometry shell = make_polygon(polygon.shell, {});
   const PreparedGeometry index(GEOSPrepare_r(context.handle, shell.get()));
@@ -264,9 +263,11 @@ std::optional<Point2> find_misplaced_hole(const Polygon& polygon) {
     const Area area = unite_polygons(Area{{hole}});
     const Area core = buffer_area(area, -kRingToleranceMm);
     if (core.empty() || meets_shell(make_multipolygon(core))) continue;
-    const bool is_outer_wall = buffer_area(area, -kMaxWallThicknessMm / 2).empty() &&
-                               meets_shell(make_multipolygon(buffer_area(area, kRingToleranceMm)));
-    if (!is_outer_wall) return hole[0];
+    double perimeter_mm = 0;
+    visit_area_edges(
+        area, [&](const Point2& start, const Point2& end) { perimeter_mm += compute_distance(start, end); });
+    const double mean_width_mm = 2e6 * measure_area(area) / perimeter_mm;
+    if (mean_width_mm > ignored_width_mm + kRingToleranceMm) return hole[0];
   }
   return std::nullopt;
 }

@@ -45,9 +45,9 @@ std::vector<bool> locate_points(const Area& area, std::span<const Point2> points
 /// can miss one among many large polygons.
 std::optional<Point2> find_covered_polygon(std::span<const Polygon> polygons);
 
-/// The first vertex of a hole of `polygon` that lies outside its shell or encloses it, except a wall that
-/// touches the shell.
-std::optional<Point2> find_misplaced_hole(const Polygon& polygon);
+/// The first vertex of a hole of `polygon` that encloses its shell, or lies outside it and is wider than
+/// `ignored_width_mm`.
+std::optional<Point2> find_misplaced_hole(const Polygon& polygon, double ignored_width_mm = 0);
 
 /// The signed size of `ring` in square metres; positive when it is counter-clockwise.
 double measure_ring(std::span<const Point2> ring);

@@ -16,6 +16,9 @@ constexpr double kMaxExtentM = 200'000;
 /// An extent below both is too small to be metres, and is what a city measures in degrees.
 constexpr double kMaxWidthOfDegrees = 1.5;
 constexpr double kMaxHeightOfDegrees = 0.6;
+/// A ring outside a level's outline is a wall or a pillar up to this width; a wider one may be meant as a
+/// room.
+constexpr double kMaxObstacleWidthMm = 1000;
 
 bool is_valid_in_degrees(const ScenarioPoint& point) {
   return std::abs(point.x) <= 360 && std::abs(point.y) <= 90;
@@ -69,8 +72,9 @@ void check_vertex_limit(size_t vertex_count, uint32_t line) {
   throw LineError(line, "the scenario's geometry exceeds the limit of {} vertices", kMaxScenarioVertexCount);
 }
 
-void check_holes(const Polygon& polygon, const CoordinateConverter& converter, uint32_t line) {
-  const std::optional<Point2> vertex = find_misplaced_hole(polygon);
+void check_holes(const Polygon& polygon, const CoordinateConverter& converter, uint32_t line,
+                 double ignored_width_mm) {
+  const std::optional<Point2> vertex = find_misplaced_hole(polygon, ignored_width_mm);
   if (!vertex) return;
   throw LineError(
       line,
@@ -247,7 +251,7 @@ std::vector<Point2> GeometryReader::convert_points(const PointList& points, uint
   return result;
 }
 
-Area GeometryReader::read_area(const YamlNode& node, std::optional<Point2>* covered_polygon) {
+Area GeometryReader::read_area(const YamlNode& node, LevelSpec* level) {
   const std::shared_ptr<const RawGeometry> geometry = load_geometry(node);
   const auto raw_polygons = get_polygons(*geometry, node.line);
   if (!converter_) return {};
@@ -258,7 +262,10 @@ Area GeometryReader::read_area(const YamlNode& node, std::optional<Point2>* cove
       (&ring == rings.data() ? polygon.shell : polygon.holes.emplace_back()) =
           convert_points(ring, node.line);
     }
-    check_holes(polygon, *converter_, node.line);
+    if (const std::optional<Point2> vertex = find_misplaced_hole(polygon)) {
+      check_holes(polygon, *converter_, node.line, level == nullptr ? 0 : kMaxObstacleWidthMm);
+      if (level != nullptr) level->outer_obstacle = vertex;
+    }
     if (!polygon.shell.empty()) polygons.push_back(std::move(polygon));
   }
   if (polygons.empty()) throw LineError(node.line, "the geometry is empty");
@@ -267,7 +274,7 @@ Area GeometryReader::read_area(const YamlNode& node, std::optional<Point2>* cove
     throw LineError(node.line, "the polygon at {} encloses no area at the resolution of 1 mm",
                     converter_->describe_point(polygons[0].shell[0]));
   }
-  if (covered_polygon != nullptr) *covered_polygon = find_covered_polygon(polygons);
+  if (level != nullptr) level->covered_polygon = find_covered_polygon(polygons);
   return area;
 }
 

@@ -8,6 +8,7 @@
 
 #include "scenario/area.h"
 #include "scenario/geometry_formats.h"
+#include "scenario/scenario.h"
 
 namespace throng {
 
@@ -15,7 +16,8 @@ namespace throng {
 void check_vertex_limit(size_t vertex_count, uint32_t line);
 
 /// Throws LineError if find_misplaced_hole finds a hole in `polygon`.
-void check_holes(const Polygon& polygon, const CoordinateConverter& converter, uint32_t line);
+void check_holes(const Polygon& polygon, const CoordinateConverter& converter, uint32_t line,
+                 double ignored_width_mm = 0);
 
 /// Turns the GEOMETRY values of one scenario into repaired geometry in world millimetres. Methods throw
 /// LineError. Until choose_frame succeeds, the read methods only check the syntax, and return placeholders.
@@ -41,8 +43,8 @@ class GeometryReader {
   CoordinateFrame choose_frame(uint32_t line);
 
   /// The union of the polygons of `node`; not empty.
-  /// Sets `covered_polygon`, unless it is null, to the result of find_covered_polygon.
-  Area read_area(const YamlNode& node, std::optional<Point2>* covered_polygon = nullptr);
+  /// For the walkable area of `level`, it sets the members that locate likely mistakes.
+  Area read_area(const YamlNode& node, LevelSpec* level = nullptr);
 
   /// Polylines, each with two or more vertices of which consecutive ones differ.
   std::vector<std::vector<Point2>> read_lines(const YamlNode& node);

@@ -99,7 +99,7 @@ void visit_fields(std::string_view text, const Visitor& visit) {
   size_t column = 0;
   for (size_t start = 0; start < text.size();) {
     const bool has_quotes = text[start] == '"';
-    const bool is_wkt = !has_quotes && starts_with_wkt(text.substr(start));
+    const bool is_wkt = !has_quotes && starts_with_geometry(text.substr(start));
     bool is_in_quotes = false;
     int depth = 0;
     size_t end = start;
@@ -164,7 +164,8 @@ std::string join_json_sequence(std::string text) {
 std::string extract_wkt_column(std::string text) {
   // A table has a header or another field beside its WKT, and no coordinates in any other column.
   const std::string_view first_line = std::string_view(text).substr(0, text.find('\n'));
-  const bool has_delimiter = first_line.find_first_of(",;\t") != std::string_view::npos;
+  const bool has_delimiter = first_line.find_first_of(",;\t", first_line.find_first_not_of(" \t")) <
+                             first_line.find_last_not_of(" \t\r") + 1;
   if ((has_delimiter ? starts_with_geometry : starts_with_wkt)(first_line) ||
       count_text_vertices(first_line.substr(0, first_line.find(')'))) > 0)
     return text;

@@ -212,8 +212,7 @@ class ScenarioParser {
     for (size_t index = 0; const auto& [node, prefix] : walkables) {
       try {
         if (index == 0) scenario_.frame = geometry_.choose_frame(node->line);
-        scenario_.levels[index].walkable =
-            geometry_.read_area(*node, &scenario_.levels[index].covered_polygon);
+        scenario_.levels[index].walkable = geometry_.read_area(*node, &scenario_.levels[index]);
       } catch (const LineError& error) {
         errors_.add_error(error.get_line(), prefix + error.what());
       }

@@ -40,6 +40,8 @@ struct LevelSpec {
   Area walkable;
   /// A vertex of a polygon of the file that lies inside another, and so is no part of the outline.
   std::optional<Point2> covered_polygon;
+  /// A vertex of a narrow hole of the file that lies outside its shell.
+  std::optional<Point2> outer_obstacle;
 };
 
 struct ConnectorSpec {

@@ -40,6 +40,15 @@ std::string make_two_levels(const std::string& walkable, double elevation) {
 const std::string kSeparateRooms =
     make_level("MULTIPOLYGON (((0 0, 20 0, 20 10, 0 10)), ((20.01 0, 40 0, 40 10, 20.01 10)))");
 
+TEST(Warnings, NarrowRingOutsideItsShell) {
+  EXPECT_THAT(
+      list_warnings({{"levels", make_level("POLYGON ((0 0, 20 0, 20 10, 0 10), (30 0, 31 0, 31 9, 30 9))")}}),
+      ElementsAre(HasSubstr("the ring at (30, 0) is outside the first ring")));
+  EXPECT_THROW(
+      list_warnings({{"exits", "[{id: both, area: 'POLYGON ((19 4, 20 4, 20 6), (0 4, 1 4, 1 6))'}]"}}),
+      InputError);
+}
+
 TEST(Warnings, DoorThatAgentsCanWalkRound) {
   EXPECT_THAT(list_warnings({{"doors", "[{id: d, line: [[15, 0.5], [15, 9.8]]}]"}}),
               ElementsAre(HasSubstr("scenario.yaml:1: 'd': the line ends at (15, 0.5), more than 0.39 m")));

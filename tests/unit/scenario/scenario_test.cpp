@@ -101,6 +101,7 @@ TEST(ScenarioTest, AcceptsGeometryAsToolsWriteIt) {
           "GEOMETRYCOLLECTION(POINT(1 1),GEOMETRYCOLLECTION(POLYGON((0 0,20 0,20 10,0 10))),POINT EMPTY)",
           "\"POLYGON ((0 0, 12 0, 12 10, 0 10))\"\n\"POLYGON ((8 0, 20 0, 20 10, 8 10))\"\n",
           "LINESTRING (0 0, 20 0, 20 10, 0 10, 0 0)",
+          "\tGEOMETRYCOLLECTION (\t\nPOLYGON ((0 0, 20 0, 20 10, 0 10)))\n",
           "WKT,id\r\n\"POLYGON ((0 0, 20 0, 20 10, 0 10, 0 0))\",1\r\n",
           "n;g\n\"a;\n(b\";SRID=2056;POLYGON((0 0,20 0,20 10))\n;\nc;POLYGON((0 0,20 10,0 10))",
           "WKT,id\r\"POLYGON ((0 0, 20 0, 20 10, 0 10, 0 0))\",1\r",
@@ -158,7 +159,8 @@ TEST(ScenarioTest, AcceptsAWallAlongTheOutsideOfTheShell) {
 TEST(ScenarioTest, ReadsCsvWithTextThatResemblesWkt) {
   for (const char* name :
        {"Catering (staff)", "Catering (10 - 20 staff)", "Engineering empty room", "Point (north)",
-        "Triangle (2)", "Point empty", "Surface (m2)", R"("a ""b"" c")", R"("a \"b\" c")", R"("C:\")"}) {
+        "Triangle (2)", "Point empty", "Polygon (id=7)", "Triangle (north wi", "Surface (m2)",
+        R"("a ""b"" c")", R"("a \"b\" c")", R"("C:\")"}) {
     for (const char* format : {"WKT,name\n{1},{0}\n{2},{0}\n", "Point (name),WKT\n{0},{1}\n{0},{2}\n"}) {
       const std::string contents = fmt::format(fmt::runtime(format), name, "\"POLYGON ((0 0, 20 0, 20 10))\"",
                                                "POLYGON ((0 0, 20 10, 0 10))");
