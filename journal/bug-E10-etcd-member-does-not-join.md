@@ -9,9 +9,11 @@ interrupted joins of five members lose the quorum for good.
 that the member's next ID is unused, so that an interrupted join continues without a quorum.
 
 The operator tester then found that a second survivor exits with status 0 if it starts before the recovered member. With more than three members, the trial start
-now lasts until there is a quorum. Of three, a member whose ID was removed and that starts before both others still exits, and joins at its next start.
+now lasts until there is a quorum. With three, it lasts until another member lists the ID. A member with an empty log, which knows no peer, is replaced if the quorum lacks its ID.
+
+Open: a majority of removed members that starts at the same moment as the recovered one may exit, and joins at its next start. No test shows that race reliably.
 
 **Cost.** A joining member starts etcd twice. After a loss of the quorum of more than three members, each restarts etcd once when the quorum returns.
 
 **Tests.** `EtcdTest.MemberThatMissedARecoveryRejoins`, `MemberWhoseJoinWasInterruptedCompletesAQuorum`, `test_members_that_join_at_once_keep_running`,
-`test_a_second_survivor_of_a_recovery_joins_although_it_starts_first`.
+`test_a_second_survivor_of_a_recovery_joins_although_it_starts_first`, `EtcdTest.RemovedMemberWithAnEmptyLogRejoins`.

@@ -9,4 +9,4 @@ to reconnect. The timeout is now 60 s, unless the quorum has another cluster ID 
 
 **Cost.** Up to five more requests per check of a member that does not serve yet.
 
-**Tests.** `EtcdTest.MemberThatStartsWithoutALinkToTheLeaderKeepsItsData`, `MemberThatMissedARecoveryRejoins`.
+**Tests.** `EtcdTest.MemberThatStartsWithoutALinkToTheLeaderKeepsItsData`, `MemberIsNotRejectedWhileASnapshotArrives`.

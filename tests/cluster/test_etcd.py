@@ -103,11 +103,12 @@ def test_members_that_join_at_once_keep_running(tmp_path):
         assert [member.poll() for member in members] == [None] * 5
 
 
-def test_a_second_survivor_of_a_recovery_joins_although_it_starts_first(tmp_path):
+@pytest.mark.parametrize("machine_count", [3, 5])
+def test_a_second_survivor_of_a_recovery_joins_although_it_starts_first(tmp_path, machine_count):
     with contextlib.ExitStack() as stack:
-        machines = EtcdMachines(stack, tmp_path, 5)
-        members = [machines.start_member(machine, machine, "--bootstrap") for machine in range(5)]
-        for machine in range(5):
+        machines = EtcdMachines(stack, tmp_path, machine_count)
+        members = [machines.start_member(machine, machine, "--bootstrap") for machine in range(machine_count)]
+        for machine in range(machine_count):
             machines.list_member_ids(machine)
         for member in members:
             member.kill()

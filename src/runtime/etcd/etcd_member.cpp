@@ -141,28 +141,37 @@ bool is_data_rejected(const EtcdMemberConfig& config, const std::optional<EtcdDa
   }
   const bool has_quorum = peers.commit_barrier();
   if (has_quorum && is_etcd_data_marked_rejected(config.data_directory)) return true;
+  // Its etcd would tell the others that they are removed, and they would discard acknowledged writes.
+  if (has_quorum && data && data->database.peer_urls.size() == 1 &&
+      data->database.peer_urls.contains(data->log.metadata.member_id())) {
+    throw InputError(
+        "this member was recovered, but the others have formed a quorum without it; stop them, and start "
+        "them "
+        "after this one to keep its data, or delete {} to keep theirs",
+        (config.data_directory / "member").string());
+  }
   if (has_quorum && data && peers.is_data_ahead(*data)) {
-    if (data->database.peer_urls.size() == 1) {
-      throw InputError(
-          "this member was recovered, but the others have formed a quorum from older data; stop them and "
-          "delete "
-          "their data directories, or delete {} to keep their data",
-          (config.data_directory / "member").string());
-    }
     spdlog::warn("etcd member {} has entries up to {} that the others lack", config.index,
                  data->log.last_index);
     return true;
   }
+  // A member whose join was interrupted knows no peer that could tell it of its removal.
+  if (has_quorum && data && data->database.peer_urls.empty() && peers.is_id_removed(*data)) return true;
   if (data) commit_applied_entries(*data);
   EtcdMonitor monitor(config, data);
   auto health = EtcdMonitor::Health::kStarting;
-  // Of over three members, several may have survived a recovery that removed their IDs. etcd then exits when
-  // it first reaches the quorum, so the trial lasts until then.
-  const bool waits_for_quorum = !has_quorum && config.member_urls.size() > 3;
-  Clock::duration timeout = waits_for_quorum ? Clock::duration(kSurvivorTimeout) : kLoadTimeout;
-  if (has_quorum) timeout = kTrialTimeout;
+  const Clock::duration timeout = has_quorum ? Clock::duration(kTrialTimeout) : kSurvivorTimeout;
+  const Clock::time_point load_end_time = Clock::now() + kLoadTimeout;
   const auto is_decided = [&](EtcdClient& member) {
-    if (!has_quorum && !waits_for_quorum) return member.probe_read();
+    // If a recovery has removed this ID, etcd exits when it reaches the recovered member. So the trial lasts
+    // until another member lists the ID, or, since several of over three may have been removed, until it
+    // serves.
+    if (!has_quorum && config.member_urls.size() <= 3) {
+      if (member.probe_read()) return true;
+      if (Clock::now() < load_end_time || !peers.is_own_member_running()) return false;
+      if (!data || peers.is_listed_by_any_member(*data)) return true;
+      if (peers.list_running_members().empty()) return false;
+    }
     health = monitor.check_member();
     return health != EtcdMonitor::Health::kStarting;
   };

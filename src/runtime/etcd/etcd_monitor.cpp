@@ -132,7 +132,8 @@ bool EtcdMonitor::is_log_stalled() {
                                     peers_.is_own_member_running() && peers_.commit_barrier() &&
                                     peers_.is_leader_reachable();
   if (is_expected_to_write && data_ && !has_conflict_)
-    has_conflict_ = peers_.is_data_foreign(*data_) || peers_.is_data_ahead(*data_);
+    has_conflict_ =
+        peers_.is_data_foreign(*data_) || peers_.is_id_removed(*data_) || peers_.is_data_ahead(*data_);
   const fs::file_time_type write_time = get_last_write_time(config_.data_directory);
   if (std::exchange(log_write_time_, write_time) != write_time || !is_expected_to_write) {
     stall_start_time_.reset();

@@ -32,7 +32,7 @@ class EtcdMonitor {
   std::vector<std::unique_ptr<EtcdClient>> clients_;
   Clock::time_point warning_time_;
   bool has_served_ = false;
-  /// A quorum was of another cluster than `data_`, or lacked its entries.
+  /// A quorum was of another cluster than `data_`, or lacked its ID or entries.
   bool has_conflict_ = false;
   std::filesystem::file_time_type log_write_time_;
   /// Since then the others have committed writes, and the log has not changed.

@@ -19,11 +19,15 @@ std::vector<std::string> list_other_urls(const EtcdMemberConfig& config) {
   return urls;
 }
 
-/// The member list of member `index`, which its peer port serves even without a quorum.
-std::optional<json> fetch_member_list(const EtcdMemberConfig& config, size_t index) {
+httplib::Result request_member_list(const EtcdMemberConfig& config, size_t index) {
   const auto client = make_http_client(get_peer_http_url(config, index), config.credentials);
   set_http_timeout(*client, kProbeTimeout);
-  const httplib::Result result = client->Get("/members");
+  return client->Get("/members");
+}
+
+/// The member list of member `index`, which its peer port serves even without a quorum.
+std::optional<json> fetch_member_list(const EtcdMemberConfig& config, size_t index) {
+  const httplib::Result result = request_member_list(config, index);
   json members = json::parse(result ? result->body : "", nullptr, false);
   return members.is_array() ? std::optional(std::move(members)) : std::nullopt;
 }
@@ -53,7 +57,7 @@ std::vector<size_t> EtcdPeers::list_running_members() const {
 }
 
 bool EtcdPeers::is_own_member_running() const {
-  return fetch_member_list(config_, config_.index).has_value();
+  return static_cast<bool>(request_member_list(config_, config_.index));
 }
 
 bool EtcdPeers::is_leader_reachable() {
@@ -93,6 +97,23 @@ bool EtcdPeers::is_data_ahead(const EtcdData& data) {
   // The barrier follows every committed entry, and every entry of its own term that this member can have.
   const uint64_t index = data.log.last_term == term ? data.log.last_index : data.database.applied_index;
   return data.log.last_term > term || index >= std::stoull(status->value("raftIndex", "0"));
+}
+
+bool EtcdPeers::is_listed_by_any_member(const EtcdData& data) const {
+  for (size_t index = 0; index < config_.member_urls.size(); ++index) {
+    if (index == config_.index) continue;
+    for (const json& member : fetch_member_list(config_, index).value_or(json::array())) {
+      if (member.at("id").get<uint64_t>() == data.log.metadata.member_id()) return true;
+    }
+  }
+  return false;
+}
+
+bool EtcdPeers::is_id_removed(const EtcdData& data) {
+  const std::optional<json> list = call_membership("list", json::object());
+  return list && std::ranges::none_of(list->at("members"), [&](const json& member) {
+           return member.at("ID") == std::to_string(data.log.metadata.member_id());
+         });
 }
 
 bool EtcdPeers::is_data_foreign(const EtcdData& data) {

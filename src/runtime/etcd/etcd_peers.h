@@ -32,6 +32,12 @@ class EtcdPeers {
   /// older. Such a member could depose their leader, and no write would commit any more.
   bool is_data_ahead(const EtcdData& data);
 
+  /// Whether a running member, with or without a quorum, lists the ID of `data`.
+  bool is_listed_by_any_member(const EtcdData& data) const;
+
+  /// After commit_barrier: whether the cluster has no member with the ID of `data`.
+  bool is_id_removed(const EtcdData& data);
+
   /// Whether `data` has another cluster ID than the others.
   bool is_data_foreign(const EtcdData& data);
 

@@ -67,6 +67,24 @@ class EtcdTest : public testing::Test {
     return ::waitpid(pid, &wait_status, 0) == pid && wait_status == 0;
   }
 
+  static bool is_start_refused(const EtcdMemberConfig& config) {
+    return has_process_succeeded(fork_process([&] {
+      try {
+        // It ends a member that starts.
+        ::alarm(kTimeout.count());
+        execute_etcd_member(config);
+      } catch (const InputError& error) {
+        fmt::print(stderr, "{}\n", error.what());
+      }
+    }));
+  }
+
+  bool is_process_etcd(size_t index) const {
+    std::string name;
+    std::ifstream(fmt::format("/proc/{}/comm", pids_[index])) >> name;
+    return name == "etcd";
+  }
+
   EtcdMemberConfig make_config(size_t index, bool is_bootstrap = false) const {
     return {urls_, index, "", get_data_directory(index), std::nullopt, is_bootstrap};
   }
@@ -443,9 +461,31 @@ TEST_F(EtcdTest, MemberWhoseLogIsOlderThanItsDatabaseDoesNotVoteButCanBeRecovere
   EXPECT_EQ(get_value(std::nullopt, std::chrono::seconds(3)).first, Outcome::kUnavailable);
   kill_all_members();
   ASSERT_TRUE(recover_member(0));
-  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  start_member(0);
+  ASSERT_EQ(get_value(0).second, "only in the database");
+  for (const size_t index : {1, 2}) {
+    start_member(index);
+    ASSERT_EQ(get_value(index).second, "only in the database");
+  }
   ASSERT_TRUE(write_value("only in the database", "new"));
   expect_value_on_all_members("new");
+}
+
+TEST_F(EtcdTest, RecoveredMemberDoesNotRemoveARunningQuorum) {
+  ASSERT_TRUE(write_value(std::nullopt, "old"));
+  kill_all_members();
+  ASSERT_TRUE(recover_member(0));
+  for (const size_t index : {1, 2}) start_member(index);
+  // More entries than the recovery has written.
+  for (int count = 0; count < 100; ++count) call_method("kv/put", {{"key", encode_etcd_key("other")}});
+  ASSERT_TRUE(write_value("old", "new"));
+  // Their trial starts have ended, so they keep the quorum.
+  for (const size_t index : {1, 2}) {
+    ASSERT_TRUE(wait_until([&] { return is_process_etcd(index); }, kTimeout));
+  }
+  for (const size_t index : {1, 2}) ASSERT_EQ(get_value(index).second, "new");
+  EXPECT_TRUE(is_start_refused(make_config(0)));
+  for (const size_t index : {1, 2}) EXPECT_EQ(get_value(index).second, "new");
 }
 
 TEST_F(EtcdTest, MemberThatMissedARecoveryRejoins) {
@@ -457,14 +497,26 @@ TEST_F(EtcdTest, MemberThatMissedARecoveryRejoins) {
   ASSERT_EQ(get_value(1).first, Outcome::kSucceeded);
   ASSERT_TRUE(write_value(std::nullopt, "new"));
   start_member(2);
-  // It is not rejected while a snapshot arrives.
+  wait_for_replacement(2);
+  expect_value_on_all_members("new");
+}
+
+TEST_F(EtcdTest, MemberIsNotRejectedWhileASnapshotArrives) {
+  // As a member of another cluster, member 2 appends nothing to its log.
+  kill_all_members();
+  fs::remove_all(get_data_directory(0));
+  ASSERT_TRUE(recover_member(0));
+  const EtcdMemberConfig config = make_config(2);
+  start_member(config);
+  ASSERT_TRUE(wait_until([&] { return EtcdPeers(config).is_own_member_running(); }, kTimeout));
+  start_member(0);
+  ASSERT_TRUE(write_value(std::nullopt, "new"));
   for (const auto end_time = Clock::now() + kRejectionDelay; Clock::now() < end_time;) {
     std::ofstream(get_data_directory(2) / "member/snap/tmp1", std::ios::app) << 'x';
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   }
   EXPECT_FALSE(fs::exists(get_data_directory(2) / "member.replaced"));
   wait_for_replacement(2);
-  expect_value_on_all_members("new");
 }
 
 TEST_F(EtcdTest, RecoveryKeepsAWriteWhoseCommitTheLogDoesNotRecord) {
@@ -496,6 +548,25 @@ TEST_F(EtcdTest, MemberWhoseJoinWasInterruptedCompletesAQuorum) {
   }
   kill_member(1);
   start_member(0);
+  EXPECT_EQ(get_value(0).second, "value");
+}
+
+TEST_F(EtcdTest, RemovedMemberWithAnEmptyLogRejoins) {
+  ASSERT_TRUE(write_value(std::nullopt, "value"));
+  ASSERT_EQ(get_value(1).second, "value");
+  kill_all_members();
+  // As after a join that ended before the first entry: the records of the checksum, the IDs and a snapshot.
+  const fs::path path = list_etcd_log_files(get_data_directory(0)).at(0);
+  const Bytes start = get_system_file_system().open_file(path)->read_range(0, 256);
+  size_t size = 0;
+  for (int record = 0; record < 3; ++record) size += 8 + (start.at(size) + 7) / 8 * 8;
+  fs::resize_file(path, size);
+  fs::remove(get_data_directory(0) / "member/snap/db");
+  ASSERT_TRUE(recover_member(1));
+  start_member(1);
+  ASSERT_EQ(get_value(1).second, "value");
+  start_member(0);
+  wait_for_replacement(0);
   EXPECT_EQ(get_value(0).second, "value");
 }
 
@@ -547,23 +618,12 @@ TEST_F(EtcdTest, DataOfAnotherMemberAndASingleUrlAreRefused) {
   kill_all_members();
   EtcdMemberConfig config = make_config(1);
   config.data_directory = get_data_directory(0);
-  const auto is_refused = [&] {
-    return has_process_succeeded(fork_process([&] {
-      try {
-        // It ends a member that starts.
-        ::alarm(kTimeout.count());
-        execute_etcd_member(config);
-      } catch (const InputError& error) {
-        fmt::print(stderr, "{}\n", error.what());
-      }
-    }));
-  };
-  EXPECT_TRUE(is_refused());
+  EXPECT_TRUE(is_start_refused(config));
   config = make_config(0);
   config.member_urls.resize(1);
-  EXPECT_TRUE(is_refused());
+  EXPECT_TRUE(is_start_refused(config));
   config.data_directory = get_data_directory(kMemberCount);
-  EXPECT_TRUE(is_refused());
+  EXPECT_TRUE(is_start_refused(config));
   for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
   expect_value_on_all_members("value");
   EXPECT_FALSE(fs::exists(get_data_directory(0) / "member.replaced"));
