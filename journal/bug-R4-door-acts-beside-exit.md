@@ -7,7 +7,7 @@
   of them (`DoorFront`) is plain floor.
 - **The first fix broke two drawings,** which the model tester (a model) found. A door in an exit that protrudes into the room lost the
   exit's sides, and so counted 11 of 60. A walker stood for good before a closed door 10 cm inside an open exit. Such a door now keeps
-  the sides, and a border within a radius of a closed door stays a wall.
-- **Tests.** `Barriers.ClosedDoorOfAFullShelterTrapsNobodyInTheHall` and the three tests after it, and
+  the sides, and a border within a radius of a closed door stays a wall. Making that whole exit plain floor was tried first, and trapped those who waited in it.
+- **Tests.** `Barriers.ClosedDoorOfAFullShelterTrapsNobodyInTheHall` and the four tests after it, and
   `ExitFlow.DoorInAProtrudingExitCountsLimitsAndClosesIt`. `StepInspector` took every closed border for a wall, which is this bug. It now checks
   that nobody leaves through one.

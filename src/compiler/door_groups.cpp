@@ -62,14 +62,17 @@ double measure_outer_length(std::span<const DoorSegment> segments) {
   return length_mm;
 }
 
-/// The rectangle along the door `line` that contains it and `points`.
-std::array<Point2, 4> compute_front_corners(const Line& line, std::span<const Point2> points) {
+/// The rectangle between the door `line`, which agents approach from its left, and those of its `segments` on
+/// a border that are in front of it.
+std::array<Point2, 4> compute_front_corners(const Line& line, std::span<const DoorSegment> segments) {
   const LineFrame frame(line);
   Range along = {0, frame.get_length()};
   Range across = {0, 0};
-  for (const Point2& point : points) {
-    along.add_value(frame.measure_along(point));
-    across.add_value(frame.measure_across(point));
+  for (const DoorSegment& segment : segments) {
+    for (const Point2& point : {segment.start, segment.end}) {
+      along.add_value(frame.measure_along(point));
+      across.add_value(std::max(frame.measure_across(point), -2 * kRoundingMm));
+    }
   }
   return {frame.make_point(along.begin - kRoundingMm, across.begin - kRoundingMm),
           frame.make_point(along.end + kRoundingMm, across.begin - kRoundingMm),
@@ -130,15 +133,7 @@ class GroupBuilder {
           segment.exit_cell = part.exit_cell;
         }
         spread_flow(segments, line.flow_limit, width_mm);
-        for (DoorGroup& border : borders) {
-          pool_flow(border, line.flow_limit, width_mm);
-          for (DoorSegment& segment : border) {
-            // No body can enter the exit within its radius of a closed door, so routes must not end there.
-            segment.has_free_end =
-                line.has_free_end && std::abs(LineFrame(line.line).measure_across(segment.get_midpoint())) >
-                                         header_.max_radius_mm + kArrivalMarginMm;
-          }
-        }
+        for (DoorGroup& border : borders) pool_flow(border, line.flow_limit, width_mm);
         if (!borders.empty()) segments.insert(segments.end(), borders[0].begin(), borders[0].end());
         groups[first_group].insert(groups[first_group].end(), segments.begin(), segments.end());
         // Its permits must not admit those who come from the other side.
@@ -364,6 +359,8 @@ class GroupBuilder {
     /// Whether the door also acts on the sides of the exit behind `line`. It does not where it is in a wall,
     /// and those sides are in another room.
     bool includes_sides = false;
+    /// That of the whole DoorLine.
+    bool has_free_end = false;
   };
 
   static double measure_depth_behind(const BorderHit& hit) {
@@ -373,32 +370,6 @@ class GroupBuilder {
       for (const Point2& point : portal.line) depth_mm = std::max(depth_mm, -frame.measure_across(point));
     }
     return depth_mm;
-  }
-
-  bool is_approached(const ExitBorder& border) {
-    return std::ranges::any_of(border.portals, [&](const BorderPortal& portal) {
-      if (portal.line[0] == portal.line[1]) return false;
-      const LineFrame frame(portal.line);
-      const uint32_t cell = mesh_.find_cell(mesh_.cells[portal.exit_cell].surface,
-                                            frame.make_point(frame.get_length() / 2, kRoundingMm));
-      return cell != kNoIndex && borders_.is_approached(cell);
-    });
-  }
-
-  /// The points that the DoorFront of `segments` contains. Where agents can walk round the door on the only
-  /// border that they come to, it is the whole exit.
-  std::vector<Point2> list_front_points(const BorderHit& hit, std::span<const DoorSegment> segments) {
-    std::vector<Point2> points;
-    for (const DoorSegment& segment : segments) points.insert(points.end(), {segment.start, segment.end});
-    const auto is_other_entry = [&](const ExitBorder& border) {
-      return &border != hit.border && is_approached(border);
-    };
-    if (hit.includes_sides && measure_depth_behind(hit) > kOnBorderMm &&
-        std::ranges::none_of(borders_.get_borders(hit.border->exit), is_other_entry)) {
-      for (const Polygon& polygon : scenario_.exits[hit.border->exit].area)
-        points.insert(points.end(), polygon.shell.begin(), polygon.shell.end());
-    }
-    return points;
   }
 
   /// The borders on either side of `part` at which agents leave on their way to it, nearest first.
@@ -433,23 +404,28 @@ class GroupBuilder {
   /// The segments of the border of `hit` whose coordinate along `frame` is in `span`.
   DoorGroup clip_border(const BorderHit& hit, const LineFrame& frame, const Range& span) const {
     const LineFrame door(hit.line);
-    const auto clip_line = [&](const Line& line) {
+    // `sign` is 1 for the part in front of the door, and -1 for that behind it.
+    const auto clip_line = [&](const Line& line, double sign) {
       const double start = frame.measure_along(line[0]);
       const double end = frame.measure_along(line[1]);
       Range fractions;
       fractions.keep_nonnegative(start - span.begin, end - span.begin);
       fractions.keep_nonnegative(span.end - start, span.end - end);
-      if (!hit.includes_sides) {
-        fractions.keep_nonnegative(door.measure_across(line[0]) + 2 * kRoundingMm,
-                                   door.measure_across(line[1]) + 2 * kRoundingMm);
-      }
+      fractions.keep_nonnegative(sign * (door.measure_across(line[0]) + 2 * kRoundingMm),
+                                 sign * (door.measure_across(line[1]) + 2 * kRoundingMm));
       return fractions.get_length() > 0 ? slice_line(line, fractions) : Line{};
     };
     DoorGroup segments;
     for (const auto& [line, usable_line, exit_cell, source_cell, is_shared] : hit.border->portals) {
-      const BorderPortal clipped = {clip_line(line), clip_line(usable_line), exit_cell, source_cell,
-                                    is_shared};
-      if (clipped.line[0] != clipped.line[1]) segments.push_back(make_border_segment(clipped));
+      for (const double sign : {1.0, -1.0}) {
+        const BorderPortal clipped = {clip_line(line, sign), clip_line(usable_line, sign), exit_cell,
+                                      source_cell, is_shared};
+        if (clipped.line[0] == clipped.line[1] || (sign < 0 && !hit.includes_sides)) continue;
+        DoorSegment& segment = segments.emplace_back(make_border_segment(clipped));
+        // No body can enter the exit within its radius of a closed door, so routes must not end there.
+        segment.has_free_end = hit.has_free_end && door.measure_across(segment.get_midpoint()) >
+                                                       header_.max_radius_mm + kArrivalMarginMm;
+      }
     }
     return segments;
   }
@@ -465,15 +441,16 @@ class GroupBuilder {
       if (hits.empty()) return {};
     }
     // A border on both sides of the door is divided between them.
-    if (hits.size() < 2 || hits[0].border != hits[1].border) {
-      for (BorderHit& hit : hits)
-        hit.includes_sides = line.has_free_end || measure_depth_behind(hit) <= kMaxBorderOverhangMm;
+    const bool is_divided = hits.size() == 2 && hits[0].border == hits[1].border;
+    for (BorderHit& hit : hits) {
+      hit.has_free_end = line.has_free_end;
+      hit.includes_sides =
+          !is_divided && (line.has_free_end || measure_depth_behind(hit) <= kMaxBorderOverhangMm);
     }
     std::vector<DoorGroup> borders;
     const auto add_border = [&](const BorderHit& hit, DoorGroup segments) {
       border_covers_[{hit.border->exit, hit.border}].push_back(
-          {part.line.door, measure_outer_length(segments),
-           compute_front_corners(hit.line, list_front_points(hit, segments))});
+          {part.line.door, measure_outer_length(segments), compute_front_corners(hit.line, segments)});
       borders.push_back(std::move(segments));
     };
     for (const BorderHit& hit : hits) {

@@ -60,7 +60,7 @@ struct DoorSegment {
   bool is_limited = false;
   /// Whether both ends are on walls.
   bool is_between_walls = false;
-  /// Whether agents can walk round its door, and a body on the segment does not touch that door.
+  /// Whether agents can walk round its door, and the segment is more than a radius in front of that door.
   bool has_free_end = false;
   /// BorderPortal::is_shared, for a segment on the border of an exit.
   bool is_shared = false;

@@ -198,6 +198,21 @@ TEST(Barriers, AgentWalksRoundAClosedDoorJustInsideAnExit) {
   }
 }
 
+TEST(Barriers, AgentsWhoWaitInAnExitLeaveAfterItsDoorClosesBehindThem) {
+  for (const uint32_t seed : list_test_seeds(9)) {
+    RandomSketch sketch(seed);
+    const double x = -sketch.draw_length(1, 4);
+    sketch.add_level("floor", 0, {make_box(-10, -6, 0, 6)});
+    sketch.add_area("exits", "out", "floor", make_box(x, -2, 0, 2));
+    sketch.add_area("zones", "lobby", "floor", make_box(x + 0.3, -1.7, 0, 1.7));
+    sketch.add_door("door", "floor", {{x, -2}, {x, 2}});
+    sketch.add_closure("door", 30);
+    sketch.add_area("groups", "visitors", "floor", make_box(-10, -6, -6, 6),
+                    "count: 6, via: [{zone: lobby, until: 40}]");
+    expect_nobody_trapped(sketch);
+  }
+}
+
 TEST(Barriers, ZoneOneRadiusFromAWallHoldsNobody) {
   for (const uint32_t seed : list_test_seeds(24)) {
     RandomSketch sketch(seed);
