@@ -13,3 +13,5 @@
 - **Tests.** `ExitFlow.*` and `TerminalFlowTest.*`.
 - **Remains.** Two limited doors or exits side by side do not share their permits, so a crowd from one side, or leaves of 0.5 m, pass less than their
   sum: 33 to 87% in 10 of 300 random drawings. `KnownIssueTest.TwoLimitedExitsSideBySidePassTheirSumToACrowdFromOneSide`.
+  An exit whose front 10 cm are a second exit takes 1.7 times as long, for a cause that is not known:
+  `KnownIssueTest.ThinExitInFrontOfAnotherKeepsTheFlowOfTheDoorway`.

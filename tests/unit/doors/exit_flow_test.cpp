@@ -186,6 +186,18 @@ TEST(KnownIssueTest, TwoLimitedExitsSideBySidePassTheirSumToACrowdFromOneSide) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(ratio, 0.9), "ratio");
 }
 
+TEST(KnownIssueTest, ThinExitInFrontOfAnotherKeepsTheFlowOfTheDoorway) {
+  ScenarioSketch whole;
+  whole.add_level("floor", 0, {make_box(0, -0.3, 20, 10), make_box(-1, -1, 8, 0), make_box(10, -1, 21, 0)});
+  whole.add_area("groups", "crowd", "floor", make_box(0, 3, 20, 10), "count: 120");
+  ScenarioSketch split = whole;
+  whole.add_area("exits", "out", "floor", make_box(8, -0.3, 10, 0.25));
+  split.add_area("exits", "front", "floor", make_box(8, 0.15, 10, 0.25));
+  split.add_area("exits", "rear", "floor", make_box(8, -0.3, 10, 0.15));
+  const double ratio = run_sketch(split).get_flow() / run_sketch(whole).get_flow();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 1, 0.1), "ratio");
+}
+
 TEST(ExitSliver, GivesASealedRoomNoRoute) {
   for (const uint32_t seed : list_test_seeds(6)) {
     RandomSketch sketch(seed);
