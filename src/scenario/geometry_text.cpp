@@ -201,7 +201,9 @@ std::string extract_wkt_column(std::string text) {
   });
   for (const auto& [column, field] : ambiguous_fields) {
     if (!wkt_column && starts_with_wkt(field)) wkt_column = column;
-    if (column == wkt_column) keep_field(field);
+    // An unquoted delimiter can shift a polygon to another column.
+    const bool has_ring = field.find("((") != std::string_view::npos && count_text_vertices(field) > 0;
+    if (column == wkt_column || has_ring) keep_field(field);
   }
   if (wkt_column) return result;
   if (std::ranges::count(text, '\n') > 1 && has_delimiter) {

@@ -253,6 +253,7 @@ TEST(ScenarioTest, RefusesGeometryThatWouldBeMisread) {
            {"WKT,id\n\"POLYGN ((0 0, 9 0, 9 9))\",1\n\"POLYGON ((0 0, 9 0, 9 9))\",2", ":2: invalid WKT"},
            {"a,b\n\"POLYGON ((0 0, 9 0, 9 9))\",POINT (1 1)", "several columns of WKT"},
            {"WKT,id\nPOLYGON ((0 0, 9 0, 9 9)),1\n0103" + std::string(150, '0') + ",2", ":3: invalid WKT"},
+           {"n,WKT\na;b,POLYGON ((0 0, 9 0, 9 9))\nc,POLYGN ((0 0, 9 0, 9 9))", "found 'POLYGN"},
            {"X,Y\n0,0\n9,0\n9,9\n", "the CSV table has no column of WKT"},
            {"<?xml version=\"1.0\"?><kml/>", "the file is XML"},
        }) {
