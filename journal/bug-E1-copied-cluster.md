@@ -12,8 +12,9 @@ which the original's nodes registered. A stored ID would have been copied too.
 - `cluster.json` records the ID for which its ports were chosen; with another one, all ports are new. A file without an ID keeps its ports if all are free.
 - `cluster list --dir` and `drain --dir` require a running coordinator of that directory.
 
-Not covered: a directory of an earlier release that is copied before its first start under this one, while the original is stopped, keeps the original's URL.
+Earlier releases stored nothing that identifies their directory. A copy that preserves times shows in the file's creation time, and gets new ports.
+Open: a plain `cp -r` of such a directory keeps the URL of its stopped original. New ports at every upgrade would break all saved run URLs.
 
 **Cost.** A standby that has just started names the leader up to 0.3 s later. A moved directory gets a new URL.
 
-**Tests.** `tests/cluster/test_copied_cluster.py`.
+**Tests.** `tests/cluster/test_copied_cluster.py`, with an expected failure for the open case.

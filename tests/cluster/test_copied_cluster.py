@@ -2,10 +2,12 @@
 
 import contextlib
 import json
+import os
 import shutil
 import subprocess
 import urllib.request
 
+import pytest
 from daemons import reserve_ports, start_daemon
 from throng_cli import EXIT_UNAVAILABLE, call_throng, run_throng, start_cluster, wait_until
 
@@ -43,6 +45,27 @@ def test_a_copy_takes_no_port_of_a_stopped_original(tmp_path):
     with start_cluster(tmp_path / "original", *SIZE_OPTIONS):
         pass
     copy_directory(tmp_path / "original", tmp_path / "copy")
+    with start_cluster(tmp_path / "copy"):
+        assert not read_ports(tmp_path / "copy") & read_ports(tmp_path / "original")
+
+
+@pytest.mark.parametrize(
+    "preserves_times",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(raises=AssertionError, reason="nothing shows the copy")),
+    ],
+)
+def test_a_copy_of_an_earlier_release_takes_no_port_of_the_original(tmp_path, preserves_times):
+    with start_cluster(tmp_path / "original", *SIZE_OPTIONS):
+        pass
+    copy_directory(tmp_path / "original", tmp_path / "copy")
+    path = tmp_path / "copy/cluster.json"
+    config = json.loads(path.read_text())
+    del config["cluster_id"]
+    path.write_text(json.dumps(config))
+    if preserves_times:
+        os.utime(path, (0, path.stat().st_mtime - 60))
     with start_cluster(tmp_path / "copy"):
         assert not read_ports(tmp_path / "copy") & read_ports(tmp_path / "original")
 

@@ -113,7 +113,8 @@ EtcdMonitor::Health EtcdMonitor::check_member() {
   if (!has_served_ && Clock::now() > warning_time_) {
     warning_time_ = Clock::now() + kWarningInterval;
     spdlog::error(
-        "etcd member {} has no quorum yet; if most members run and were restored from backups, stop "
+        "etcd member {} has no quorum yet; check its links to the others. If none has a quorum, although "
+        "most run and were restored from backups, stop "
         "them, run `throng etcd --recover` on the one with the latest backup, and delete the data of the "
         "others",
         config_.index);

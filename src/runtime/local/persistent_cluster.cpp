@@ -1,6 +1,8 @@
 #include "runtime/local/persistent_cluster.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -53,14 +55,26 @@ void write_cluster_config(const fs::path& directory, const LocalClusterConfig& c
   file_system.replace_file(path, view_as_bytes(text));
 }
 
+/// Whether `path` was created after its last modification, as by `cp -a`, `rsync -a` or `tar`.
+bool is_restored_file(const fs::path& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &status) != 0)
+    throw_system_error("cannot read the times of " + path.string());
+  return std::pair(status.stx_btime.tv_sec, status.stx_btime.tv_nsec) >
+         std::pair(status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec);
+}
+
 /// Keeps the ports only if they were chosen for this directory, because those of a copy are in the URLs of
-/// the original. Earlier releases stored no cluster ID; their ports are kept if all are free.
+/// the original. Earlier releases stored no cluster ID; their ports are kept if all are free and the file is
+/// no evident copy.
 std::vector<BoundSocket> reserve_own_ports(const fs::path& directory, LocalClusterConfig& config) {
   const std::string id = get_cluster_id(directory);
   const auto stored = nlohmann::json::parse(get_system_file_system().read_file(get_config_path(directory)));
   const std::vector<uint16_t> stored_ports = config.ports;
   std::vector<BoundSocket> sockets = reserve_cluster_ports(config);
-  if (stored.contains("cluster_id") ? stored["cluster_id"] == id : config.ports == stored_ports)
+  if (stored.contains("cluster_id")
+          ? stored["cluster_id"] == id
+          : config.ports == stored_ports && !is_restored_file(get_config_path(directory)))
     return sockets;
   // The stored ports that are free stay reserved meanwhile, so that none is chosen again.
   config.ports.clear();
