@@ -4,8 +4,9 @@
 
 **Cause.** The store was indexed again during the error. The index skipped the segments, and nothing looked at them later.
 
-**Fix.** The node's check of its files retries such a segment from its last indexed frame, and indexes the store again once it finds a further one.
+**Fix.** The node's check of its files retries such a segment from its last indexed frame, and indexes the store again once the rest is readable.
+The first version did so for any further frame; the cluster tester (a model) found that a lasting bad sector then repeated it each second.
 
 **Cost.** One failing read per unreadable segment and second.
 
-**Tests.** `DiskFaultTest.SegmentsThatCouldNotBeOpenedAreIndexedLater`.
+**Tests.** `DiskFaultTest.SegmentsThatCouldNotBeOpenedAreIndexedLater`, `ALastingBadSectorDoesNotOutdateTheIndex`.

@@ -80,6 +80,8 @@ bool FrameLog::has_readable_frame(uint32_t segment, uint64_t first_offset) {
                  [&](const Location&) { has_frame = true; });
   } catch (const std::system_error& error) {
     spdlog::debug("a segment is still unreadable: {}", error.what());
+    // Indexing reads ahead, so it would fail again before the frames that this scan has found.
+    return false;
   }
   return has_frame;
 }

@@ -33,6 +33,11 @@ constexpr uint64_t kStartBytes = 160'000'000;
 /// A member with data needs about this much to start and to store a deletion.
 constexpr uint64_t kBallastBytes = 16'000'000;
 
+/// Exists once a recovered member has found a quorum of the others, which may be down at its next start.
+fs::path get_refusal_path(const EtcdMemberConfig& config) {
+  return config.data_directory / "member" / "superseded";
+}
+
 InitialCluster make_bootstrap_cluster(const EtcdMemberConfig& config) {
   InitialCluster cluster{std::vector<size_t>(config.member_urls.size())};
   std::iota(cluster.members.begin(), cluster.members.end(), 0);
@@ -144,10 +149,12 @@ bool is_data_rejected(const EtcdMemberConfig& config, const std::optional<EtcdDa
   // Its etcd would tell the others that they are removed, and they would discard acknowledged writes.
   if (has_quorum && data && data->database.peer_urls.size() == 1 &&
       data->database.peer_urls.contains(data->log.metadata.member_id())) {
+    get_system_file_system().replace_file(get_refusal_path(config), {});
+  }
+  if (fs::exists(get_refusal_path(config))) {
     throw InputError(
-        "this member was recovered, but the others have formed a quorum without it; stop them, and start "
-        "them "
-        "after this one to keep its data, or delete {} to keep theirs",
+        "this member was recovered, but the others have formed a quorum without it; stop them and repeat "
+        "--recover to keep its data, or delete {} to keep theirs",
         (config.data_directory / "member").string());
   }
   if (has_quorum && data && peers.is_data_ahead(*data)) {
@@ -332,6 +339,7 @@ void recover_etcd_member(const EtcdMemberConfig& config) {
                 (config.data_directory / "member").string());
   }
   clear_etcd_data_rejection(config.data_directory);
+  fs::remove(get_refusal_path(config));
 }
 
 }  // namespace throng

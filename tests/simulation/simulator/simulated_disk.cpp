@@ -45,6 +45,8 @@ class SimulatedDisk::Reader final : public ReadFile {
   explicit Reader(const File& file) : file_(file) {}
 
   Bytes read_range(uint64_t offset, uint64_t size) override {
+    if (file_.bad_offset && offset <= *file_.bad_offset && *file_.bad_offset < offset + size)
+      throw_disk_error(std::errc::io_error, "a bad sector");
     const ByteSpan rest = ByteSpan(file_.bytes).subspan(std::min(offset, file_.bytes.size()));
     return {rest.begin(), rest.begin() + std::min(size, rest.size())};
   }

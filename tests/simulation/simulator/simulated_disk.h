@@ -13,6 +13,8 @@ class SimulatedDisk final : public FileSystem {
   struct File {
     Bytes bytes;
     size_t synced_size = 0;
+    /// If present, a read that includes it fails.
+    std::optional<uint64_t> bad_offset = std::nullopt;
   };
   using Files = std::map<std::string, File>;
 

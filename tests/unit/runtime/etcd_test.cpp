@@ -473,6 +473,7 @@ TEST_F(EtcdTest, MemberWhoseLogIsOlderThanItsDatabaseDoesNotVoteButCanBeRecovere
 
 TEST_F(EtcdTest, RecoveredMemberDoesNotRemoveARunningQuorum) {
   ASSERT_TRUE(write_value(std::nullopt, "old"));
+  wait_for_database(0);
   kill_all_members();
   ASSERT_TRUE(recover_member(0));
   for (const size_t index : {1, 2}) start_member(index);
@@ -486,6 +487,11 @@ TEST_F(EtcdTest, RecoveredMemberDoesNotRemoveARunningQuorum) {
   for (const size_t index : {1, 2}) ASSERT_EQ(get_value(index).second, "new");
   EXPECT_TRUE(is_start_refused(make_config(0)));
   for (const size_t index : {1, 2}) EXPECT_EQ(get_value(index).second, "new");
+  kill_all_members();
+  EXPECT_TRUE(is_start_refused(make_config(0)));
+  ASSERT_TRUE(recover_member(0));
+  start_member(0);
+  EXPECT_EQ(get_value(0).second, "old");
 }
 
 TEST_F(EtcdTest, MemberThatMissedARecoveryRejoins) {
