@@ -1,5 +1,8 @@
+#include <ranges>
+
 #include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
+#include "storage/history_codec.h"
 
 namespace throng {
 namespace {
@@ -55,6 +58,48 @@ SIMULATION_TEST(MessageFuzzTest, MutatedMessagesCrashNoProcess) {
     EXPECT_NO_THROW(message_count += inject_mutated_messages(cluster, seed, 1 + seed % 20));
   }
   EXPECT_GT(message_count, 5000);
+}
+
+/// Changes a bit of the first digest in the last of `batches` that has a tick, and returns whether one has.
+bool corrupt_digest(google::protobuf::RepeatedPtrField<std::string>& batches) {
+  for (std::string& bytes : std::views::reverse(batches)) {
+    if (stored::HistoryBatch message; !message.ParseFromString(bytes) || message.ticks().empty()) continue;
+    HistoryBatch batch = decode_history_batch(view_as_bytes(bytes));
+    batch.ticks.front().state.digest.low ^= 1;
+    bytes = view_as_text(encode_history_batch(batch));
+    return true;
+  }
+  return false;
+}
+
+SIMULATION_TEST(MessageFuzzTest, HistoryBatchesThatAreCorruptedInTransitAreRefused) {
+  for (const bool has_standby : {true, false}) {
+    TestCluster cluster({5, 5, has_standby ? 2U : 1U});
+    cluster.start_run();
+    SimulatedSystem& system = cluster.get_system();
+    int corrupted_count = 0;
+    system.send_listener = [&](const Address&, const Address& target, Message message) {
+      // FollowedBatches has its batches under the same field number.
+      wire::Inventory inventory;
+      if (corrupted_count > 0 || !message.payload ||
+          !parse_message<wire::Envelope>(message.envelope).has_response() ||
+          !inventory.ParseFromString(std::string(view_as_text(*message.payload))) ||
+          !corrupt_digest(*inventory.mutable_history_batches()))
+        return;
+      ++corrupted_count;
+      message.payload = share_bytes(serialize_message(inventory));
+      SimulatedProcess& process = *system.processes.at(target);
+      process.start_timer(0s, [&process, message] { process.machine->handle_message(message); });
+    };
+    cluster.run_for(1s);
+    Server& leader = *cluster.find_leader();
+    cluster.stop_server(leader);
+    cluster.run_for(2s);
+    cluster.start_server(leader);
+    cluster.finish_run();
+    system.send_listener = nullptr;
+    EXPECT_EQ(corrupted_count, 1);
+  }
 }
 
 SIMULATION_TEST(MessageFuzzTest, MalformedEnvelopesDoNotDisturbARun) {

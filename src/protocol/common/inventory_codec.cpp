@@ -39,4 +39,10 @@ BatchSet parse_batch_set(const wire::BatchKeys& keys) {
   return set;
 }
 
+uint64_t sum_checksums(const google::protobuf::RepeatedPtrField<std::string>& batches) {
+  uint64_t sum = 0;
+  for (const std::string& batch : batches) sum += compute_checksum(view_as_bytes(batch));
+  return sum;
+}
+
 }  // namespace throng

@@ -17,4 +17,7 @@ wire::BatchKeys encode_batch_set(const BatchSet& keys);
 
 BatchSet parse_batch_set(const wire::BatchKeys& keys);
 
+/// Verifies history batches in transit, since their receiver does not decode the summaries.
+uint64_t sum_checksums(const google::protobuf::RepeatedPtrField<std::string>& batches);
+
 }  // namespace throng

@@ -32,13 +32,16 @@ struct InventoryScanCall : std::enable_shared_from_this<InventoryScanCall> {
                     std::function<void(wire::Inventory*)> handler) {
     wire::Envelope envelope;
     *envelope.mutable_inventory_request() = request;
-    node_client.start_call(member.id, Channel::kControl, std::move(envelope), nullptr, kInventoryTimeout,
-                           scheduler.guard_callback([self = shared_from_this(),
-                                                     handler = std::move(handler)](const Reply& reply) {
-                             std::optional<wire::Inventory> inventory = parse_reply<wire::Inventory>(reply);
-                             self->scan.is_complete &= inventory.has_value();
-                             handler(inventory ? &*inventory : nullptr);
-                           }));
+    node_client.start_call(
+        member.id, Channel::kControl, std::move(envelope), nullptr, kInventoryTimeout,
+        scheduler.guard_callback(
+            [self = shared_from_this(), handler = std::move(handler)](const Reply& reply) {
+              std::optional<wire::Inventory> inventory = parse_reply<wire::Inventory>(reply);
+              if (inventory && inventory->history_checksum() != sum_checksums(inventory->history_batches()))
+                inventory.reset();
+              self->scan.is_complete &= inventory.has_value();
+              handler(inventory ? &*inventory : nullptr);
+            }));
   }
 
   void list_inventories(const wire::InventoryRequest& request) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/common/inventory_codec.h"
+
 namespace throng {
 namespace {
 
@@ -58,6 +60,7 @@ bool HistoryFollower::accept_batches(const Reply& reply) {
   if (reply.is_failed() || !history_) return false;
   try {
     const auto answer = parse_message<wire::FollowedBatches>(*reply.payload);
+    if (answer.checksum() != sum_checksums(answer.batches())) return false;
     if (answer.is_from_start()) *history_ = {};
     for (const std::string& batch : answer.batches()) history_->add_batch(view_as_bytes(batch));
   } catch (const CorruptDataError&) {
@@ -81,6 +84,7 @@ void send_batches(const BatchList& batches, size_t durable_count, const wire::Fo
     answer.add_batches(payload.bytes.data(), payload.bytes.size());
     size += payload.bytes.size();
   }
+  answer.set_checksum(sum_checksums(answer.batches()));
   responder.send_response({}, share_bytes(serialize_message(answer)));
 }
 

@@ -147,6 +147,7 @@ wire::Inventory RecordStores::build_inventory(const wire::InventoryRequest& requ
          store->read_history_batches(parse_batch_set(request.history_keys()), request.history_tag()))
       inventory.add_history_batches(batch.data(), batch.size());
   }
+  inventory.set_history_checksum(sum_checksums(inventory.history_batches()));
   *inventory.mutable_history_keys() = encode_batch_set(keys);
   return inventory;
 }
