@@ -81,5 +81,90 @@ SIMULATION_TEST(CrashGuardTest, KillsThatAreIndependentOfASlowRunDoNotFailIt) {
   }
 }
 
+/// Kills and restarts one of `nodes` in turn after each `interval`, 12 times, and expects kRun not to fail.
+void kill_periodically(TestCluster& cluster, const std::vector<Server*>& nodes, Duration interval) {
+  for (size_t index = 0; index < 12; ++index) {
+    Server& node = *nodes[index % nodes.size()];
+    cluster.run_for(interval);
+    cluster.stop_server(node);
+    cluster.run_for(200ms);
+    cluster.start_server(node);
+    ASSERT_NE(get_state(cluster), RunState::kFailed);
+  }
+}
+
+SIMULATION_TEST(CrashGuardTest, CrashesThatGoOnWhileARunPausesDoNotFailIt) {
+  TestCluster cluster;
+  cluster.start_run();
+  for (size_t index = 0; index < 100; ++index) {
+    Server& node = cluster.get_nodes()[index % cluster.get_nodes().size()];
+    cluster.stop_server(node);
+    cluster.run_for(10ms);
+    cluster.start_server(node);
+    cluster.run_for(20ms);
+  }
+  cluster.finish_run();
+}
+
+SIMULATION_TEST(CrashGuardTest, KillsAtLongIntervalsDoNotFailASlowRun) {
+  TestCluster cluster;
+  cluster.options.ticks_per_second = 0.01;
+  cluster.start_run(1);
+  kill_periodically(cluster, {&cluster.get_nodes()[0], &cluster.get_nodes()[1]}, 30s);
+}
+
+SIMULATION_TEST(CrashGuardTest, ManyKillsOfOneNodeAndThenOfAnotherDoNotFailARun) {
+  TestCluster cluster({2, 2, 1});
+  cluster.options.ticks_per_second = 0.01;
+  cluster.start_run(1);
+  for (Server& node : cluster.get_nodes()) kill_periodically(cluster, {&node}, 2s);
+}
+
+SIMULATION_TEST(CrashGuardTest, KillsDoNotFailARunThatWaitsForASecondHost) {
+  TestCluster cluster({4, 2, 1});
+  cluster.start_run();
+  const std::string host = cluster.get_node_status(NodeId(0)).host;
+  std::vector<Server*> live_nodes;
+  for (const NodeStatus& status : cluster.get_status().nodes) {
+    Server& node = cluster.get_nodes().at(status.id);
+    status.host == host ? live_nodes.push_back(&node) : cluster.stop_server(node);
+  }
+  kill_periodically(cluster, live_nodes, 30s);
+  EXPECT_THAT(cluster.find_run_status(kRun)->waiting_reason, testing::Not(testing::HasSubstr("pause")));
+  for (Server& node : cluster.get_nodes()) cluster.start_server(node);
+  cluster.finish_run();
+}
+
+SIMULATION_TEST(CrashGuardTest, RecomputedTicksCountAsProgress) {
+  TestCluster cluster;
+  cluster.start_run(200);
+  cluster.has_damaged_disks = true;
+  cluster.get_system().timing.compute = 1s;
+  for (Server& node : cluster.get_nodes()) {
+    cluster.stop_server(node, true);
+    std::erase_if(node.disk.files,
+                  [](const auto& file) { return file.first.find("/state-") != std::string::npos; });
+    cluster.start_server(node);
+  }
+  for (uint32_t index = 0; index < 8; ++index) {
+    cluster.run_for(12s);
+    Server& node = cluster.get_nodes()[index % 5];
+    cluster.stop_server(node);
+    cluster.start_server(node);
+    cluster.run_for(1s);
+    EXPECT_THAT(cluster.find_run_status(kRun)->waiting_reason, testing::Not(testing::HasSubstr("pause")));
+  }
+  cluster.get_system().timing.compute = 20ms;
+  cluster.finish_run();
+}
+
+SIMULATION_TEST(CrashGuardTest, KillsOfTwoNodesInTurnDoNotFailARunThatAdvances) {
+  TestCluster cluster;
+  cluster.options.ticks_per_second = 5;
+  cluster.start_run(3);
+  kill_periodically(cluster, {&cluster.get_nodes()[0], &cluster.get_nodes()[1]}, 4s);
+  cluster.finish_run();
+}
+
 }  // namespace
 }  // namespace throng

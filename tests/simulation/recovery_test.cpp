@@ -396,5 +396,19 @@ SIMULATION_TEST(RecoveryTest, ResumesFromTheLastCommittedTickOnFewerNodesWithANe
   EXPECT_GE(restored_tick, committed_count - 1);
 }
 
+SIMULATION_TEST(RecoveryTest, AReplicaThatHasFailedOneWriteHoldsNoCopyOfTheLaterDeltas) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    TestCluster cluster({6, 6, 2}, seed);
+    cluster.start_run(60);
+    Server& replica = cluster.get_nodes().at(cluster.list_holders(kRun)[1]);
+    replica.disk.is_full = true;
+    while (cluster.find_run_status(kRun)->counters.recovery_count == 0 &&
+           cluster.get_node_status(replica.id).state == NodeState::kLive)
+      cluster.run_for(1ms);
+    replica.disk.is_full = false;
+    cluster.finish_run();
+  }
+}
+
 }  // namespace
 }  // namespace throng

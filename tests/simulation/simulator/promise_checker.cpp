@@ -35,7 +35,8 @@ void PromiseChecker::check_synced_frames(const std::string& host, ByteSpan frame
       require_condition(tick < run.watermark_tick_count + kMaxUncommittedTickCount,
                         "P5: {} stored tick {} with only {} ticks committed", host, tick,
                         run.watermark_tick_count);
-      record_hosts_[{frame.header.generation, tick, header.region}].insert(host);
+      record_hosts_[{frame.header.generation, tick, header.region}][host] |=
+          header.kind == RecordKind::kSnapshot;
       if (!run.reference->has_entities() || tick >= run.reference->get_tick_count()) continue;
       const StateSummary expected = run.reference->summarize_cell(tick, header.region);
       require_condition(header.entity_count == expected.entity_count && header.digest == expected.digest,
@@ -65,6 +66,19 @@ void PromiseChecker::check_watermark(RunId run_id, Tick tick_count) {
   }
 }
 
+bool PromiseChecker::has_chain(const RecordId& id, const std::string& host) {
+  auto& hosts = record_hosts_[id];
+  const auto entry = hosts.find(host);
+  if (entry == hosts.end()) return false;
+  entry->second = entry->second || has_chain({id.generation, id.tick - 1, id.region}, host);
+  return entry->second;
+}
+
+size_t PromiseChecker::count_copies(const RecordId& id) {
+  return std::ranges::count_if(record_hosts_[id],
+                               [&](const auto& entry) { return has_chain(id, entry.first); });
+}
+
 void PromiseChecker::check_commits(RunId run_id, const History& history, Tick first_tick) {
   Run& run = runs_.at(run_id);
   const Tick tick_count = history.get_committed_tick_count();
@@ -91,7 +105,7 @@ void PromiseChecker::check_commits(RunId run_id, const History& history, Tick fi
     require_condition(run.tick_hosts[tick].size() >= 2,
                       "P1: the summary of tick {} is not durable on two hosts", tick);
     for (const RegionPlacement& region : history.get_layout(tick).regions) {
-      require_condition(record_hosts_[{summary.generation, tick, region.key}].size() >= 2,
+      require_condition(count_copies({summary.generation, tick, region.key}) >= 2,
                         "P1: region {:x} of committed tick {} is not durable on two hosts", region.key, tick);
     }
   }

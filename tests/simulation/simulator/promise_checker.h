@@ -66,10 +66,13 @@ class PromiseChecker {
   };
 
   void check_history_record(Run& run, const std::string& host, const HistoryBatch& batch);
+  /// Whether `host` has synced the record `id` and those since the previous snapshot.
+  bool has_chain(const RecordId& id, const std::string& host);
+  size_t count_copies(const RecordId& id);
 
   std::map<RunId, Run> runs_;
-  /// The hosts on which each state record has ever been durable.
-  std::map<RecordId, Hosts> record_hosts_;
+  /// The hosts on which each state record has ever been durable, and whether its chain is known to be too.
+  std::map<RecordId, std::map<std::string, bool>> record_hosts_;
 };
 
 }  // namespace throng

@@ -258,6 +258,24 @@ TEST_P(OpenTicksTest, EqualTheReferenceWithANewMapOnEveryTick) {
   check_states();
 }
 
+TEST_P(OpenTicksTest, KeepAMessageThatOvertakesThatOfThePreviousTick) {
+  open_ticks({10});
+  // Node 0 gets no message until the others can compute nothing more, and then gets the last one first.
+  std::vector<PeerMessage> delayed_messages;
+  while (std::ranges::any_of(shards_, &Shard::is_active)) {
+    for (NodeId node{}; node < kNodeCount; ++node) compute_node(node);
+    for (const auto& [receiver, message] : std::exchange(undelivered_, {}))
+      receiver == 0 ? delayed_messages.push_back(message) : shards_[receiver].add_message(message);
+  }
+  std::ranges::sort(delayed_messages, std::greater(), &PeerMessage::tick);
+  ASSERT_GT(delayed_messages.at(0).tick, 0);
+  for (const PeerMessage& message : delayed_messages) {
+    shards_[0].add_message(message);
+    while (shards_[0].is_active()) compute_node(NodeId{0});
+  }
+  check_states();
+}
+
 TEST_P(OpenTicksTest, FinishNoTickWithoutItsMessages) {
   open_ticks({10});
   while (shards_[0].is_active()) compute_node(NodeId{0});
