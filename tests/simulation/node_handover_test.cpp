@@ -72,5 +72,38 @@ SIMULATION_TEST(NodeHandoverTest, ARunWaitsForItsMinimumNodeCountAndStaysReadabl
   cluster.finish_run();
 }
 
+void restart_leader(TestCluster& cluster) {
+  Server& leader = *cluster.find_leader();
+  cluster.stop_server(leader);
+  cluster.start_server(leader);
+  cluster.run_until("a coordinator leads", [&] { return cluster.find_leader() != nullptr; });
+}
+
+SIMULATION_TEST(NodeHandoverTest, ANewLeaderDoesNotAwaitTheMinimumNodeCountAgain) {
+  TestCluster cluster({3, 3, 1});
+  cluster.options.min_node_count = 3;
+  cluster.options.ticks_per_second = 20;
+  cluster.start_run();
+  cluster.submit_run(cluster.reference, cluster.reference.make_request(kRun + 1, cluster.options));
+  ASSERT_TRUE(cluster.run_until_answered(kRun + 1));
+  ASSERT_EQ(cluster.find_run_status(kRun + 1)->state, RunState::kQueued);
+  cluster.stop_server(cluster.get_nodes().back());
+  restart_leader(cluster);
+  cluster.run_until_finished(kRun + 1);
+}
+
+SIMULATION_TEST(NodeHandoverTest, ANewLeaderDrainsADeadNodeButNoUnknownOne) {
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  cluster.stop_server(cluster.get_nodes()[2]);
+  restart_leader(cluster);
+  const auto request_drain = [&](NodeId node) {
+    return cluster.call_leader(
+        [&](Coordinator& leader, const Callback<>& callback) { leader.set_draining(node, true, callback); });
+  };
+  EXPECT_EQ(request_drain(NodeId{2}), "");
+  EXPECT_THAT(request_drain(NodeId{3}), testing::HasSubstr("no node 3"));
+}
+
 }  // namespace
 }  // namespace throng

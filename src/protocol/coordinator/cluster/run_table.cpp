@@ -49,6 +49,10 @@ std::vector<NodeId> RunTable::list_draining_nodes() const {
   return list_node_ids(leadership_.get_state().draining_nodes());
 }
 
+bool RunTable::is_node_known(NodeId node) const {
+  return std::ranges::binary_search(leadership_.get_state().known_nodes(), uint32_t{node});
+}
+
 wire::RunEntry& RunTable::edit_entry(RunId run) {
   wire::RunEntry* const entry = find_run(*leadership_.edit_state().mutable_runs(), run);
   THRONG_CHECK(entry != nullptr);
@@ -125,6 +129,13 @@ void RunTable::raise_marked_tick_count(RunId run, Tick tick_count) {
 
 void RunTable::set_catalog_hash(RunId run, const Hash128& hash) {
   edit_entry(run).set_catalog_hash(format_hash(hash));
+}
+
+void RunTable::add_known_node(NodeId node) {
+  if (is_node_known(node)) return;
+  auto& nodes = *leadership_.edit_state().mutable_known_nodes();
+  nodes.Add(node);
+  std::inplace_merge(nodes.begin(), nodes.end() - 1, nodes.end());
 }
 
 void RunTable::set_draining(NodeId node, bool is_draining) {

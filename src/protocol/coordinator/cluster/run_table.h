@@ -16,8 +16,8 @@ inline bool is_running(const wire::RunEntry& entry) {
   return get_run_state(entry) == RunState::kRunning && !entry.is_deleted();
 }
 
-/// The only editor of what the metadata store holds besides the leader's identity: the run list, the draining
-/// nodes, and each run's key. Only the leader may edit (docs/protocol.md#the-run-table).
+/// The only editor of what the metadata store holds besides the leader's identity: the run list, the known
+/// and draining nodes, and each run's key. Only the leader may edit (docs/protocol.md#the-run-table).
 class RunTable {
  public:
   /// In the order of submission.
@@ -38,6 +38,8 @@ class RunTable {
   /// entries that it has read.
   bool is_deletion_stored(const wire::RunEntry& entry) const;
   std::vector<NodeId> list_draining_nodes() const;
+  /// Whether `node` has registered with any leader.
+  bool is_node_known(NodeId node) const;
 
   // The transitions take effect in get_entries at once, and the leader's next write stores them. Except for
   // add_run and delete_run, `run` has an entry.
@@ -67,6 +69,8 @@ class RunTable {
   void raise_watermark(RunId run, Tick tick_count);
   void raise_marked_tick_count(RunId run, Tick tick_count);
   void set_catalog_hash(RunId run, const Hash128& hash);
+  void set_min_node_count_reached(RunId run) { edit_entry(run).set_is_min_node_count_reached(true); }
+  void add_known_node(NodeId node);
   void set_draining(NodeId node, bool is_draining);
 
   /// Calls `callback` once the transitions so far are stored; never, if this leader is deposed first.

@@ -48,6 +48,8 @@ void RunQueue::update_runs() {
   update_archives();
   const uint64_t version = node_client_.get_membership().get_version();
   if (std::exchange(membership_version_, version) != version) {
+    for (const auto& [id, member] : node_client_.get_membership().get_members())
+      run_table_.add_known_node(id);
     for (const auto& [run, archive] : archives_) archive->handle_membership_change();
   }
   schedule_runs();
@@ -96,6 +98,12 @@ void RunQueue::update_state(const wire::RunEntry& entry, RunArchive& archive) {
   const Duration blocked_duration = source.get_blocked_duration();
   if (get_run_state(entry) > RunState::kRunning) return;
   if (!has_own_model(entry) && archive.is_finished()) return run_table_.finish_run(run);
+  if (const uint32_t min_node_count = source.has_spec() ? archive.get_spec().min_node_count() : 0;
+      min_node_count > 0 && !entry.is_min_node_count_reached() &&
+      node_client_.get_membership().get_members().size() >= min_node_count) {
+    run_table_.set_min_node_count_reached(run);
+    run_table_.store_edits([] {});
+  }
   if (blocked_duration >= kYieldTimeout) run_table_.requeue_run(run);
   if (blocked_duration < kBlockTimeout) return;
   run_table_.block_run(run, "the run lacks " + format_wait(source.get_blocker().value()));

@@ -60,10 +60,10 @@ void RunScheduler::schedule_runs(std::span<RunArchive* const> archives) {
   for (auto& [run, scheduled] : runs_) apply_allocation(run, scheduled, have_members_changed);
 }
 
-bool RunScheduler::awaits_registrations(const RunArchive& archive) const {
+bool RunScheduler::awaits_registrations(const RunArchive& archive) {
   return get_run_state(archive.get_entry()) == RunState::kQueued &&
          archive.get_history().get_known_tick_count() <= archive.get_spec().shared_tick_count() &&
-         node_client_.get_membership().get_members().size() < archive.get_spec().min_node_count();
+         archive.get_spec().min_node_count() > 0 && !archive.get_entry().is_min_node_count_reached();
 }
 
 void RunScheduler::apply_allocation(RunId run, ScheduledRun& scheduled, bool have_members_changed) {

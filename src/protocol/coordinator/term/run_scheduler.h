@@ -42,7 +42,7 @@ class RunScheduler {
   /// The run in whose generation `node` takes part, or null.
   const ScheduledRun* find_node_run(NodeId node) const;
   /// Whether the run has not started, and fewer nodes have registered than its options require.
-  bool awaits_registrations(const RunArchive& archive) const;
+  static bool awaits_registrations(const RunArchive& archive);
   void apply_allocation(RunId run, ScheduledRun& scheduled, bool have_members_changed);
   /// Adds the processor time since the previous call to the counters of the runs.
   void distribute_cpu_time();
