@@ -165,7 +165,13 @@ RingSide locate_point(std::span<const Point2> ring, const Point2& point) {
 
 Area buffer_area(const Area& area, double distance_mm) {
   try {
-    return buffer_geometry(make_multipolygon(area), distance_mm, GEOSBUF_CAP_FLAT);
+    if (distance_mm >= 0 || area.size() <= 1)
+      return buffer_geometry(make_multipolygon(area), distance_mm, GEOSBUF_CAP_FLAT);
+    // Within a multipolygon, GEOS can take the inverted ring of a polygon that vanishes for a hole, and fail.
+    Area parts;
+    for (const Polygon& polygon : area)
+      std::ranges::move(buffer_area({polygon}, distance_mm), std::back_inserter(parts));
+    return unite_polygons(parts);
   } catch (const Error&) {
     // The floating-point noding of GEOS fails on some valid polygons; the integer overlay does not.
     Area strips = buffer_corners(area, std::abs(distance_mm));
