@@ -6,5 +6,7 @@
 - **Fix:** An announced run is not inferred. An inferred manifest never overwrites a stored one, and a later recovery replaces it. Deleted runs count
   as ancestors.
 - **Test:** `UnlistedRunsTest.ARecoveryReplacesAnInferredDefinitionByTheStoredOne`, `SharedRecordsStayWhileTheManifestHoldersAreSilent`.
-- **Open:** If etcd is lost before a later release has ever led the cluster, the seed, the closures and the deletion are stored nowhere: e060ed5 kept
-  them only in etcd. No fix is possible, so the script `k14_first_release_run_loses_seed.py` cannot hold. The recovery warns of each such run.
+- **Open:** If etcd is lost before a later release has ever led the cluster, `--seed`, added closures and deletions are stored nowhere: e060ed5 kept
+  them only in etcd. So the script `k14_first_release_run_loses_seed.py` cannot hold, as a second reader (a model) confirmed. The recovery warns of
+  each such run, but reports still print seed 0. The world file has the scenario's own seed, which would be a guess too. Printing the seed as unknown
+  has not been tried.

@@ -12,3 +12,4 @@
 - **Test:** `OsmClosuresTest.LockedEntranceOfAStadiumIsNoGate`, `GateOpensAFenceWithoutAWay` and
   `ConstructionSeparatesWaysButAStaggeredCrossingDoesNot`; `OsmValidityTest.SummaryNamesCarsWithoutARoute`;
   `ScenarioTest.AcceptsAWallAlongTheOutsideOfTheShell` and `RefusesGeometryThatWouldBeMisread`.
+- **Second tester's check:** A proposed way through a gate kept it shut. Proposed ways do not exist yet, so they are ignored again.

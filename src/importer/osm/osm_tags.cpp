@@ -95,8 +95,8 @@ std::optional<WayProperties> parse_way_tags(const TagReader& tags) {
   const HighwayClass* highway = std::ranges::find(kHighwayClasses, name, &HighwayClass::name);
   if (highway == std::end(kHighwayClasses)) {
     tags.add_note("left out: other kinds of way", "highway");
-    // These are closed ways: they keep the ways at their ends apart.
-    return name == "construction" || name == "proposed" ? std::optional(WayProperties()) : std::nullopt;
+    // This is a closed way: it keeps the ways at its ends apart.
+    return name == "construction" ? std::optional(WayProperties()) : std::nullopt;
   }
   WayProperties way;
   way.name = read_name(tags);

@@ -65,17 +65,19 @@ TEST_F(OsmClosuresTest, SummaryNamesAClosedWayBetweenOverlappingWays) {
 }
 
 TEST_F(OsmClosuresTest, GateOpensAFenceWithoutAWay) {
-  const auto import_square = [&](const char* gate_tags) {
+  const auto import_square = [&](const char* gate_tags, const std::string& other_way = "") {
     return import_objects(format_nodes(1, {{0, 0}, {40, 0}, {40, 20}, {0, 20}, {20, -5}, {20, 25}, {90, 0}}) +
                           format_node(8, 20, 10, gate_tags) + format_way(1, {1, 2, 3, 4, 1}, "place=square") +
                           format_way(2, {5, 8, 6}, "barrier=fence") +
-                          format_way(3, {2, 7}, "highway=residential"));
+                          format_way(3, {2, 7}, "highway=residential") + other_way);
   };
   const Scenario scenario = import_square("barrier=gate#width=4");
   EXPECT_TRUE(is_connected(scenario, {5, 10}, {20, 11.9}));
   EXPECT_FALSE(is_connected(scenario, {5, 10}, {20, 12.1}));
   EXPECT_TRUE(is_connected(import_square("barrier=gate"), {5, 10}, {35, 10}));
   EXPECT_THAT(summary_, HasSubstr("1.5 m for a gate in a fence without 'width': node 8"));
+  EXPECT_TRUE(is_connected(import_square("barrier=gate", format_way(4, {1, 8, 3}, "highway=proposed")),
+                           {5, 10}, {35, 10}));
   EXPECT_FALSE(is_connected(import_square("barrier=fence_post"), {5, 10}, {35, 10}));
   EXPECT_FALSE(is_connected(import_square("barrier=gate#locked=yes"), {5, 10}, {35, 10}));
 }
