@@ -1,6 +1,7 @@
 // Messages that reach another node than the one they are meant for.
 
 #include "protocol/common/messenger.h"
+#include "protocol/node.h"
 #include "simulation/cluster_fixture.h"
 
 namespace throng {
@@ -51,6 +52,28 @@ SIMULATION_TEST(StaleAddressTest, ANodeAtTheAddressOfAnotherStoresNoneOfItsCopie
   for (const Message& request : requests) successor.process->machine->handle_message(request);
   cluster.run_for(2s);
   EXPECT_FALSE(cluster.has_files(TestCluster::kRun));
+}
+
+SIMULATION_TEST(StaleAddressTest, RegistrationsAtAnAliasOfTheLeaderCauseNoRecovery) {
+  TestCluster cluster({3, 3, 1});
+  Server& coordinator = cluster.get_coordinators().front();
+  for (Server& node : cluster.get_nodes()) {
+    cluster.get_system().stale_addresses[{node.address, "alias"}] = coordinator.address;
+    node.process->machine = make_node(
+        {node.id, node.host, node.address, {"alias"}, fmt::format("/nodes/{}", node.id), {}, "/worlds"},
+        *node.process);
+  }
+  cluster.options.ticks_per_second = 5;
+  cluster.start_run(5);
+  cluster.stop_server(coordinator);
+  cluster.run_for(1s);
+  cluster.start_server(coordinator);
+  cluster.run_for(5s);
+  const RunStatus earlier_status = cluster.find_run_status(TestCluster::kRun).value();
+  cluster.run_for(10s);
+  const RunStatus status = cluster.find_run_status(TestCluster::kRun).value();
+  EXPECT_EQ(status.generation, earlier_status.generation);
+  EXPECT_GT(status.committed_tick_count, earlier_status.committed_tick_count);
 }
 
 }  // namespace

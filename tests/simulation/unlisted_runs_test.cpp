@@ -1,5 +1,7 @@
 // What the nodes know and the metadata store has lost, while some nodes are silent.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/common/messenger.h"
 #include "simulation/run_list_fixture.h"
 
@@ -97,6 +99,37 @@ SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownBeforeANodeHasAnswered) {
   cluster.stop_server(*cluster.find_leader());
   cluster.run_for(10s);
   EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
+}
+
+/// Loses the metadata store, and elects a coordinator that as a standby has found only a new, empty node. The
+/// other nodes stay down.
+void elect_leader_of_empty_node(TestCluster& cluster) {
+  cluster.start_run();
+  cluster.forget_run(kRun);
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  cluster.run_for(2s);
+  cluster.restore_metadata({});
+  Server& coordinator = cluster.get_coordinators().front();
+  cluster.block_links({coordinator.address}, {SimulatedSystem::kMetadataAddress});
+  cluster.start_server(coordinator);
+  cluster.add_node("new-0");
+  cluster.run_for(3s);
+  cluster.get_system().blocked_links.clear();
+  cluster.run_until("the coordinator leads", [&] { return cluster.get_status().is_leader; });
+}
+
+SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownBeforeTheNodesCouldRegisterWithANewLeader) {
+  TestCluster cluster({3, 3, 1});
+  elect_leader_of_empty_node(cluster);
+  cluster.get_system().events.schedule_event(
+      800ms, [&] { visit_servers(cluster, [&](Server& server) { cluster.start_server(server); }); });
+  EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
+}
+
+SIMULATION_TEST(KnownIssueTest, NoRunIsUnknownWhileAllNodesThatKnowItAreDown) {
+  TestCluster cluster({3, 3, 1});
+  elect_leader_of_empty_node(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(open_run(cluster, kRun), UnavailableError), "has no run");
 }
 
 SIMULATION_TEST(UnlistedRunsTest, NoNodeIsDrainedWhileARunIsUnlisted) {

@@ -353,6 +353,9 @@ class CoordinatorMachine final : public Coordinator {
 
   void handle_heartbeat(const Address& address, wire::Heartbeat& heartbeat) {
     leadership_.observe_term(Term(heartbeat.term()));
+    // Only a heartbeat to the leader's advertised address has an echo and the node's health. One to an alias
+    // of that address is only a registration, as is one without a term.
+    if (heartbeat.echoed_stamp_us() == 0) heartbeat.clear_term();
     if (membership_.handle_heartbeat(address, heartbeat)) {
       term_->queue.handle_progress(NodeId(heartbeat.node()), *heartbeat.mutable_progress());
     }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/common/timing.h"
+
 namespace throng {
 namespace {
 
@@ -35,6 +37,7 @@ RunSweeper::RunSweeper(Environment& environment, const NodeClient& node_client, 
     : node_client_(node_client),
       run_table_(run_table),
       archives_(archives),
+      term_start_time_(environment.get_time()),
       sweeps_(environment, kSweepInterval, [this] { sweep_runs(); }),
       scheduler_(environment) {}
 
@@ -50,6 +53,11 @@ std::optional<std::set<RunId>> RunSweeper::list_used_runs() const {
   for (const auto& [run, archive] : archives_)
     runs.insert(archive->get_lineage().begin(), archive->get_lineage().end());
   return runs;
+}
+
+bool RunSweeper::have_nodes_registered() const {
+  return scheduler_.get_time() - term_start_time_ >= timing::kRegistrationTimeout &&
+         node_client_.get_membership().is_settled(0);
 }
 
 bool RunSweeper::are_all_forks_listed() const {
@@ -68,7 +76,7 @@ void RunSweeper::sweep_runs() {
   thin_runs();
   wire::SweepRequest request;
   const Membership& membership = node_client_.get_membership();
-  uint64_t checksum = 2 * membership.get_version() + (membership.is_settled(0) ? 1 : 0);
+  uint64_t checksum = 2 * membership.get_version() + (have_nodes_registered() ? 1 : 0);
   for (const wire::RunEntry& entry : run_table_.get_stored_entries()) {
     (entry.is_deleted() ? request.mutable_deleted_runs() : request.mutable_listed_runs())
         ->Add(get_run_id(entry));
@@ -231,7 +239,7 @@ bool RunSweeper::is_pending() const {
     const auto sweep = nodes_.find(entry.first);
     return entry.second.can_store() && (sweep == nodes_.end() || !sweep->second.has_answered);
   };
-  return !input_checksum_ || !node_client_.get_membership().is_settled(0) ||
+  return !input_checksum_ || !have_nodes_registered() ||
          std::ranges::any_of(node_client_.get_membership().get_members(), is_unanswered) ||
          std::ranges::none_of(nodes_, [](const auto& entry) { return entry.second.holdings.has_value(); }) ||
          std::ranges::any_of(keys_, [](const auto& entry) { return entry.second == KeyState::kPending; });

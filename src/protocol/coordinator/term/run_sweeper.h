@@ -54,6 +54,9 @@ class RunSweeper {
   void sweep_runs();
   /// Whether `run` is in the set `runs` of every working node.
   bool is_applied(std::set<RunId> NodeSweep::* runs, RunId run) const;
+  /// Whether the running nodes have had time to register in this term. Before it, the coordinator may have
+  /// been partitioned from them.
+  bool have_nodes_registered() const;
   /// False while the nodes may hold an unlisted fork, which shares the records of any run.
   bool are_all_forks_listed() const;
   /// Absent unless the ancestors of every run that may still be listed after a change of leader are known.
@@ -70,6 +73,7 @@ class RunSweeper {
   const NodeClient& node_client_;
   RunTable& run_table_;
   const RunArchives& archives_;
+  const Time term_start_time_;
   std::map<NodeId, NodeSweep> nodes_;
   std::map<RunId, KeyState> keys_;
   std::map<RunId, uint64_t> unlisted_runs_;

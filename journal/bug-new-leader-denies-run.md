@@ -1,0 +1,11 @@
+# A new leader denied a run before its nodes could register
+
+- **Found by:** the simulator, with seed 1505.
+- **How it showed:** After the loss of the metadata store, a fork was refused with "the cluster has no run 1" instead of status 503.
+- **Cause:** The coordinator was partitioned from etcd and all nodes but a new, empty one. The 1.2 s that it allows for registrations passed during
+  the partition. It answered 0.1 s after its election, from that node's holdings alone.
+- **Fix:** The sweeper counts that time from the start of the term too. This also covers removals and the state `drained`.
+- **Test:** `UnlistedRunsTest.NoRunIsUnknownBeforeTheNodesCouldRegisterWithANewLeader`. The simulator's checks are unchanged.
+- **Cost:** For 1.2 s after an election, `is_audit_pending` is true, and removals and the answer for an unknown run wait.
+- **Open:** If etcd has lost a run and every node that knows of it stays absent for longer, the run gets 400 until one returns:
+  `KnownIssueTest.NoRunIsUnknownWhileAllNodesThatKnowItAreDown`. An empty store with empty nodes is also the state of a new cluster, where 400 is right.
