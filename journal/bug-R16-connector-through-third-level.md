@@ -4,6 +4,8 @@
 - **Symptom.** People on an escalator from level -1 to 1 and people on the ground walked through each other, without a warning.
 - **Cause.** A connector was cut only out of its own two levels.
 - **Fix.** It is cut out of each level between them too.
+- **Regression.** The second model tester (a model) showed that two connectors, each of which left a way, together cut a gallery in two.
+  An opening is now tested against the floor without the earlier openings.
 - **Tests.** `PassingConnector.*`.
 - **Open.** Where the opening would block a way or cover another object, the plan contradicts itself. Cutting it would close a way that the plan has,
   which falsifies an evacuation more than the overlap does. The level stays whole there, with a warning, and so it does in the tester's case:

@@ -154,6 +154,20 @@ bool divides_floor(const Area& near_floor, const Area& cutout) {
          buffer_area(cut_floor, -kCutoutMarginMm).size() != buffer_area(near_floor, -kCutoutMarginMm).size();
 }
 
+/// `floor` without the cutouts among `segments`, in which each is four consecutive segments.
+Area subtract_cutouts(Area floor, std::span<const Segment> segments) {
+  const Box2 box = compute_area_box(floor);
+  Area cutout(1);
+  for (const Segment& segment : segments) {
+    if (segment.tag.kind != Kind::kCutout) continue;
+    cutout[0].shell.push_back(segment.start);
+    if (cutout[0].shell.size() < 4) continue;
+    if (compute_area_box(cutout).intersects(box)) floor = subtract_areas(floor, cutout);
+    cutout[0].shell.clear();
+  }
+  return floor;
+}
+
 /// Adds the cutouts of the `connectors` that pass through `level` on their way between two others.
 void add_passing_connectors(const Scenario& scenario, uint32_t level, const LevelContents& contents,
                             std::span<const Surface> connectors, std::vector<Segment>& segments,
@@ -176,8 +190,9 @@ void add_passing_connectors(const Scenario& scenario, uint32_t level, const Leve
     const Area overlap = intersect_areas(select_near_rings(spec.walkable, compute_area_box(cutout)), cutout);
     if (overlap.empty()) continue;
     const Area surroundings = buffer_area(cutout, kMaxDetourMm);
-    const Area near_floor =
-        intersect_areas(select_near_rings(spec.walkable, compute_area_box(surroundings)), surroundings);
+    const Area near_floor = subtract_cutouts(
+        intersect_areas(select_near_rings(spec.walkable, compute_area_box(surroundings)), surroundings),
+        segments);
     if (divides_floor(near_floor, cutout) || covers_object(scenario, level, contents, cutout)) {
       errors.add_warning(
           scenario.connectors[index].name,

@@ -44,6 +44,21 @@ TEST(PassingConnector, BlocksNoWayAndCoversNoObject) {
   }
 }
 
+TEST(PassingConnector, BlocksNoWayTogetherWithAnotherConnector) {
+  for (const bool is_other_passing : {true, false}) {
+    ScenarioSketch sketch;
+    sketch.add_level("lower", -4, {make_box(-14, -3, -8, 3)});
+    sketch.add_level("upper", 4, {make_box(8, -3, 14, 3)});
+    sketch.add_level("gallery", 0, {make_box(-20, -1.2, 20, 1.2)});
+    sketch.add_connector("other", "stairs", is_other_passing ? "lower" : "gallery", is_other_passing ? -8 : 0,
+                         "upper", 8, -1.1, -0.1);
+    sketch.add_connector("escalator", "escalator", "lower", -8, "upper", 8, 0.1, 1.1);
+    sketch.add_area("exits", "east", "gallery", make_box(19, -2, 20, 2));
+    sketch.add_area("groups", "walkers", "gallery", make_box(-20, -1, -15, 1), "count: 5");
+    EXPECT_EQ(run_sketch(sketch).removal_ticks.size(), 5) << "is_other_passing " << is_other_passing;
+  }
+}
+
 TEST(KnownIssueTest, BodiesDoNotOverlapWhereAConnectorSpansAWay) {
   const std::string violation = find_crossing_violation(1, 1.2);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "overlaps");
