@@ -140,15 +140,28 @@ void Crossings::add_narrow_entries(uint32_t path) {
 }
 
 void Crossings::mark_blocked_section(uint32_t path) {
-  const Sweep& sweep = paths_.get_sweeps(path).front();
-  const auto segment = static_cast<uint32_t>(sweep.segment - traffic_->get_network().segments.data());
+  const RoadNetwork& network = traffic_->get_network();
   const int32_t reach_mm = kVehicleHalfLengthMm + traffic_->get_tables().pedestrian_clearance_mm;
+  const auto spans = traffic_->get_tables().narrow_sections.spans;
   Claim& claim = claims_[path];
-  for (const NarrowSpan& span : std::ranges::equal_range(traffic_->get_tables().narrow_sections.spans,
-                                                         segment, {}, &NarrowSpan::segment)) {
-    if (span.begin_mm <= sweep.begin_mm + reach_mm && span.end_mm >= sweep.begin_mm - reach_mm)
-      claim.blocked_section = span.section;
+  // `offset_mm` is that of the vehicle's centre along `lane`, and may be beyond either end.
+  const auto search_lane = [&](const Lane& lane, int32_t offset_mm) {
+    for (auto span = std::ranges::lower_bound(spans, lane.first_segment, {}, &NarrowSpan::segment);
+         span != spans.end() && span->segment < lane.first_segment + lane.segment_count; ++span) {
+      const int32_t center_mm = offset_mm - network.segments[span->segment].offset_mm;
+      if (span->begin_mm <= center_mm + reach_mm && span->end_mm >= center_mm - reach_mm)
+        claim.blocked_section = span->section;
+    }
+  };
+  const Vehicle& vehicle = *claim.vehicle;
+  const Lane& link_lane = network.links[vehicle.link].lane;
+  for (const IncomingTurn& incoming : network.get_incoming_turns(vehicle.link)) {
+    const Lane& lane = network.turns[incoming.turn].lane;
+    search_lane(lane, vehicle.offset_mm + lane.length_mm);
   }
+  search_lane(link_lane, vehicle.offset_mm);
+  if (traffic_->is_in_junction(vehicle))
+    search_lane(network.turns[vehicle.turn].lane, vehicle.offset_mm - link_lane.length_mm);
   if (!claim.is_trapped_in_section()) return;
   narrow_states_.ensure_state(claim.blocked_section);
   constexpr auto kProbeMm = kVehicleHalfLengthMm + static_cast<int32_t>(kPassingRangeMm);

@@ -36,19 +36,25 @@ TEST(SealedPassages, PedestriansGetPastTrappedVehicles) {
 }
 
 TEST(SealedPassages, PedestriansGetPastATrappedVehicleInTheMouth) {
-  for (const auto& [x, walker_count] :
-       {std::pair(8.0, 12), {8, 1}, {9.5, 12}, {10.5, 1}, {29.5, 12}, {32, 1}}) {
-    TrafficRun run(
-        fmt::format("duration: 600\nlevels: [{{id: ground, walkable: 'POLYGON ((0 -9, 10 -9, 10 -1, 30 -1, "
-                    "30 -9, 40 -9, 40 9, "
-                    "30 9, 30 1, 10 1, 10 9, 0 9, 0 -9))'}}]\n"
-                    "exits: [{{id: out, area: {0}}}]\n"
-                    "roads: [{{id: near, line: [[-40, 0], [{1}, 0]], oneway: true, speed_limit: 5}},"
-                    " {{id: far, line: [[{1}, 0], [100, 0]], oneway: true}}]\n"
-                    "vehicles: [{{id: car, count: 1, from: [-40, 0], to: [100, 0]}}]\n"
-                    "groups: [{{id: walkers, area: {2}, count: {3}, start_delay: 40}}]\n"
-                    "events: [{{time: 0, close: far}}]\n",
-                    format_rectangle(35, 7, 37, 9), x + 3.75, format_rectangle(0, -9, 10, -4), walker_count));
+  for (const auto& [x, walker_count, vertices] : {std::tuple(8.0, 12, ""),
+                                                  {8, 1, ""},
+                                                  {9.5, 12, ""},
+                                                  {10.5, 1, ""},
+                                                  {29.5, 12, ""},
+                                                  {32, 1, ""},
+                                                  {31.25, 12, "[10, 0], [30, 0], "},
+                                                  {32.25, 12, "[10, 0], [30, 0], "}}) {
+    TrafficRun run(fmt::format(
+        "duration: 600\nlevels: [{{id: ground, walkable: 'POLYGON ((0 -9, 10 -9, 10 -1, 30 -1, "
+        "30 -9, 40 -9, 40 9, "
+        "30 9, 30 1, 10 1, 10 9, 0 9, 0 -9))'}}]\n"
+        "exits: [{{id: out, area: {0}}}]\n"
+        "roads: [{{id: near, line: [[-40, 0], {4}[{1}, 0]], oneway: true, speed_limit: 5}},"
+        " {{id: far, line: [[{1}, 0], [100, 0]], oneway: true}}]\n"
+        "vehicles: [{{id: car, count: 1, from: [-40, 0], to: [100, 0]}}]\n"
+        "groups: [{{id: walkers, area: {2}, count: {3}, start_delay: 40}}]\n"
+        "events: [{{time: 0, close: far}}]\n",
+        format_rectangle(35, 7, 37, 9), x + 3.75, format_rectangle(0, -9, 10, -4), walker_count, vertices));
     run.enable_isolation_check(23);
     run.run_to_end();
     EXPECT_EQ(run.get_total_tally().removal_count, walker_count) << "vehicle at " << x;
