@@ -6,5 +6,7 @@
 - **Cause.** A pedestrian found that it had no exit on entering its zone, and stopped on the border. Those who gave way packed the others into a wall.
 - **Fix.** It walks on to a position in the zone. One that has had to queue for a zone, and has no route to an open exit, walks on but counts as trapped.
 - **Failed.** Letting compressed trapped people step apart every 2 s took over 20 minutes for 300 people, and still stalled in 6 of 48 runs.
-- **Cost.** A run in which everybody is trapped can end before the queue has reached its zone.
+- **Regression.** The second model tester (a model) showed that the run then ended once everybody had queued, with 114 of 150 through a door. A trapped
+  pedestrian that walks to a zone now counts as active, and for the stall rule.
+- **Cost.** A run whose zone cannot hold its trapped crowd ends only after the stall timeout, as it did before.
 - **Tests.** `TrappedCrowd.*`.

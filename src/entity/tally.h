@@ -46,7 +46,8 @@ struct StepTally {
   uint64_t removal_count = 0;
   /// Wrapping sum of hash_entity_id over entities that appeared, minus those that were removed.
   uint64_t id_hash_change = 0;
-  /// After the step: agents that are not trapped, plus spawn points that can still produce a birth.
+  /// After the step: agents that are not trapped or still walk to a zone, plus spawn points that can still
+  /// produce a birth.
   uint64_t active_count = 0;
   uint64_t trapped_count = 0;
   /// Sum over the stepped pedestrians of those that they see within 3 m; zero unless is_neighbor_count_due.
@@ -57,7 +58,7 @@ struct StepTally {
   /// Vehicles that move, and pedestrians that wait for their start time or have walked unimpeded through a
   /// window of time that ends at this tick.
   uint64_t advancing_count = 0;
-  /// Over the agents that are not trapped.
+  /// Over the agents of `active_count`.
   PositionSum position_sum{};
   /// Spawn points of vehicles that cannot produce a birth until something opens.
   uint64_t trapped_spawn_point_count = 0;

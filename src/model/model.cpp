@@ -114,7 +114,9 @@ void StepCall::remove_entity(uint32_t index) const {
 void StepCall::remove_pedestrian(uint32_t index, uint32_t exit) const {
   output.tally.exit_counts.add_count(exit);
   remove_entity(index);
-  --(output.next[index].is_trapped() ? output.tally.trapped_count : output.tally.active_count);
+  const Entity& pedestrian = output.next[index];
+  if (pedestrian.is_trapped()) --output.tally.trapped_count;
+  if (!pedestrian.is_trapped() || is_walking_to_zone(pedestrian)) --output.tally.active_count;
 }
 
 uint32_t StepCall::find_reached_exit(Entity pedestrian, const MeshWalk& walk) const {

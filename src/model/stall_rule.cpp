@@ -24,6 +24,11 @@ constexpr float kMinWalkingFraction = 0.1F;
 constexpr uint8_t kImpededFlag = 0x20;
 static_assert((kImpededFlag & (kDoorMemoryFlag | kRetreatingFlag | kPassingFlag)) == 0);
 
+/// Whether `agent` counts for StepTally::active_count.
+bool is_active(const Entity& agent) {
+  return !agent.is_trapped() || (agent.get_kind() == EntityKind::kPedestrian && is_walking_to_zone(agent));
+}
+
 /// Updates kImpededFlag, and returns whether `agent` counts for StepTally::advancing_count.
 bool update_advance(const Mesh& mesh, Entity& agent, Tick tick) {
   if (agent.get_kind() == EntityKind::kVehicle) return agent.vx != 0 || agent.vy != 0;
@@ -52,7 +57,7 @@ void sample_progress(const Mesh& mesh, Tick tick, StepOutput& output) {
     Entity& entity = output.next[index];
     if (next_removed != output.removed_indices.end() && *next_removed == index) {
       ++next_removed;
-    } else if (entity.is_agent() && !entity.is_trapped()) {
+    } else if (entity.is_agent() && is_active(entity)) {
       output.tally.advancing_count += update_advance(mesh, entity, tick) ? 1 : 0;
       sum = {sum[0] + entity.position.x, sum[1] + entity.position.y, sum[2] + entity.position.z};
     }

@@ -45,13 +45,19 @@ struct RouteState {
   void set_option(uint32_t index) { option = index == kNoIndex ? 0 : index % kOptionCount + 1; }
 };
 
-/// RouteState::is_walking, as a mask of Entity::progress.
+/// RouteState::is_walking and RouteState::has_zone, as masks of Entity::progress.
 inline constexpr uint32_t kWalkingBit = 1;
+inline constexpr uint32_t kZoneBit = 2;
 
 /// Whether `agent` walks along get_heading_vector(agent.heading). False while it is trapped, and while it
 /// waits at its position in a zone.
 inline bool is_walking(const Entity& agent) {
   return (agent.progress & kWalkingBit) != 0;
+}
+
+/// Such a pedestrian keeps its run going even if it is trapped.
+inline bool is_walking_to_zone(const Entity& pedestrian) {
+  return is_walking(pedestrian) && (pedestrian.progress & kZoneBit) != 0;
 }
 
 /// Set in Entity::flags while Entity::timer is not the tick at which pre-movement ends, which is then over.

@@ -407,7 +407,7 @@ void step_pedestrians(const StepCall& call) {
   PedestrianStepper stepper(call);
   call.output.tally.trapped_count += context.grid.get_trapped_count();
   call.output.tally.active_count +=
-      call.owned.size() - context.grid.get_other_indices().size() - context.grid.get_trapped_count();
+      call.owned.size() - context.grid.get_other_indices().size() - context.grid.get_inactive_count();
   wake_idle_pedestrians(call);
   for (std::span<const NeighborGrid::Row> rows = context.grid.get_rows(); !rows.empty();)
     rows = stepper.step_band(rows);

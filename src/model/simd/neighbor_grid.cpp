@@ -203,8 +203,11 @@ class EntityReader {
         const StatusLanes steered =
             load_status_lanes([first = chunk.steered + index](size_t lane) { return first + lane; });
         bodies = hn::Or(bodies, compute_activities(status, steered, motion.last_step, classes, tick));
-        data_.trapped_count +=
-            hn::CountTrue(kI32, hn::And(is_pedestrian, steered.test_flags(Entity::kTrappedFlag)));
+        const Mask32 is_trapped = hn::And(is_pedestrian, steered.test_flags(Entity::kTrappedFlag));
+        data_.trapped_count += hn::CountTrue(kI32, is_trapped);
+        const Mask32 is_heading_for_zone = hn::And(hn::TestBit(steered.progress, set_i32(kWalkingBit)),
+                                                   hn::TestBit(steered.progress, set_i32(kZoneBit)));
+        data_.inactive_count += hn::CountTrue(kI32, hn::AndNot(is_heading_for_zone, is_trapped));
       } else {
         const I32 margins =
             hn::Or(hn::Or(motion.x - min_x, max_x - motion.x), hn::Or(motion.y - min_y, max_y - motion.y));
@@ -403,6 +406,7 @@ void NeighborGrid::load_entities(const GridInput& input) {
   data.spawn_points.clear();
   data.wide_sources.clear();
   data.trapped_count = 0;
+  data.inactive_count = 0;
   if (const size_t capacity = owned_.size() + halo_.size() + kPaddingCount; data.x.size() < capacity) {
     const auto resize_arrays = [&](auto&... arrays) { (arrays.resize(capacity), ...); };
     resize_arrays(data.digits, data.sources, data.next_sources, data.x, data.y, data.wrapped_positions,

@@ -77,6 +77,7 @@ struct GridData {
   std::vector<uint32_t> other_indices;
   std::vector<const Entity*> spawn_points;
   uint32_t trapped_count = 0;
+  uint32_t inactive_count = 0;
   std::vector<uint32_t> wide_sources;
 
   // The arrays below only grow. By source: four words per entity, and a digit of a sort key.
@@ -151,6 +152,8 @@ class NeighborGrid {
   std::span<const uint32_t> get_wide_sources() const { return data_.wide_sources; }
   /// Of the steered pedestrians.
   uint32_t get_trapped_count() const { return data_.trapped_count; }
+  /// Of the trapped pedestrians for which is_walking_to_zone is false.
+  uint32_t get_inactive_count() const { return data_.inactive_count; }
 
   /// The pedestrian spawn points of both spans that may be in range of an owned pedestrian or spawn point.
   std::span<const Entity* const> get_spawn_points() const { return data_.spawn_points; }

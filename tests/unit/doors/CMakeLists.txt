@@ -1,1 +1,1 @@
-throng_add_test(doors throng_model throng_compiler)
+throng_add_test(doors throng_model throng_compiler throng_reference)

@@ -1,4 +1,5 @@
 #include "random_sketch.h"
+#include "reference/reference_simulation.h"
 #include "support/new_model_check.h"
 
 // A crowd that visits a zone while its only exit is closed.
@@ -21,10 +22,43 @@ RandomSketch make_closed_building(uint32_t seed, double zone_depth) {
   return sketch;
 }
 
+/// Runs `sketch` with the stall rule, and expects that it ends before its duration with everybody trapped.
+SketchOutcome run_until_trapped(const ScenarioSketch& sketch) {
+  constexpr int kDurationS = 1800;
+  const auto world = compile_test_world(sketch.format_scenario(kDurationS));
+  const Model model(world, make_run_definition(*world));
+  ThreadPool pool(1);
+  ReferenceSimulation simulation(model, pool);
+  SketchOutcome outcome;
+  while (!simulation.is_finished()) {
+    simulation.advance_tick();
+    outcome.total += simulation.get_summary().tally;
+  }
+  EXPECT_LT(simulation.get_summary().tick, kDurationS * kTicksPerSecond);
+  EXPECT_EQ(simulation.get_summary().tally.trapped_count, kAgentCount);
+  return outcome;
+}
+
 TEST(TrappedCrowd, CountsThoseWhoCannotEnterTheirZone) {
-  for (const uint32_t seed : list_test_seeds(6))
-    EXPECT_EQ(run_sketch(make_closed_building(seed, seed % 2 == 0 ? 0.5 : 12)).trapped_count, kAgentCount)
-        << "seed " << seed;
+  for (const uint32_t seed : list_test_seeds(6)) {
+    SCOPED_TRACE(seed);
+    run_until_trapped(make_closed_building(seed, seed % 2 == 0 ? 0.5 : 12));
+  }
+}
+
+TEST(TrappedCrowd, RunContinuesUntilTheQueueHasPassedItsDoor) {
+  // At the lower limit, the queue outlasts the stall timeout.
+  for (const double flow_limit : {1.0, 0.05}) {
+    ScenarioSketch sketch;
+    sketch.add_level("floor", 0, {make_two_rooms(14, 1, 1)});
+    sketch.add_door("door", "floor", {{0.5, -0.5}, {0.5, 0.5}}, fmt::format("flow_limit: {}", flow_limit));
+    sketch.add_area("zones", "zone", "floor", make_box(5, -7, 13, 7));
+    sketch.add_area("exits", "out", "floor", make_box(14, -7, 15, 7));
+    sketch.add_area("groups", "crowd", "floor", make_box(-5, -5, 0, 5),
+                    fmt::format("count: {}, via: [zone]", kAgentCount));
+    sketch.add_item("events", "time: 0, close: out");
+    EXPECT_EQ(run_until_trapped(sketch).count_door_crossings(), kAgentCount) << "flow_limit " << flow_limit;
+  }
 }
 
 TEST(TrappedCrowd, ClearsTheBorderOfItsZoneAndLeavesWhenTheExitOpens) {
