@@ -7,7 +7,9 @@
   is too near a wall to enter had no route even for somebody who stood on it.
 - **Fix.** `CutGateGraph` narrows borders by closed doors too, the usable part needs a margin, and a route from such a strip starts in the area.
 - **The first fix missed rotated and oblique doors,** as the model tester (a model) found: rounding put a door behind a border, and steering aimed at the covered
-  part of one that was partly free. Steering now uses only the free part. Where that is a corner of a few centimetres, a walker can need a minute to hit it:
-  3 of 4,000 seeds of `Barriers.AreaThatAnObliqueClosedDoorCutsStallsNobody`.
+  part of one that was partly free. Steering now uses only the free part.
+- **Regression.** Six people needed up to ten minutes to hit a free corner of a few centimetres, as the second model tester (a model) found. The part is now extended to
+  12 cm: at most 54 s (`Barriers.GroupVisitsACornerOfAZonePastAClosedDoorWithoutLongDelay`), and 4,000 seeds of `Barriers.AreaThatAnObliqueClosedDoorCutsStallsNobody` pass.
+  Accepting 6 cm less clearance failed about 90 of them, and closing such corners skipped zones that can be reached.
 - **Tests.** `Barriers.AreaThatReachesPastAClosedDoorStallsNobody`, `Barriers.ZoneOneRadiusFromAWallHoldsNobody` and
   `RandomBuildings.OnlyPedestriansWithoutAnOpenRouteRemain`, of which 9,000 seeds passed.

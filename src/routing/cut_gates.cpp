@@ -48,8 +48,11 @@ EdgeClearances measure_door_clearances(const Mesh& mesh, const Edge& gate, int32
   return clearances_mm;
 }
 
-/// The range of fractions with about the greatest of `clearances_mm` that is nearest to `fraction`.
-std::array<uint8_t, 2> find_usable_fractions(const EdgeClearances& clearances_mm, int32_t fraction) {
+/// The range of fractions with about the greatest of `clearances_mm` that is nearest to `fraction`. Walkers
+/// miss a range of a few centimetres, so it is extended; `length_mm` is that of the whole gate.
+std::array<uint8_t, 2> find_usable_fractions(const EdgeClearances& clearances_mm, int32_t fraction,
+                                             double length_mm) {
+  constexpr double kMinLengthMm = 120;
   const float min_clearance_mm = std::ranges::max(clearances_mm) - kArrivalMarginMm / 2.0F;
   const auto is_usable = [&](int32_t index) {
     return index >= 0 && index <= kPortFractionScale && clearances_mm[index] >= min_clearance_mm;
@@ -60,6 +63,17 @@ std::array<uint8_t, 2> find_usable_fractions(const EdgeClearances& clearances_mm
   int32_t last = first;
   while (is_usable(first - 1)) --first;
   while (is_usable(last + 1)) ++last;
+  const auto get_clearance = [&](int32_t index) {
+    return index >= 0 && index <= kPortFractionScale ? clearances_mm[index] : 0;
+  };
+  while ((last - first) * length_mm < kMinLengthMm * kPortFractionScale &&
+         std::max(get_clearance(first - 1), get_clearance(last + 1)) > 0) {
+    if (get_clearance(first - 1) > get_clearance(last + 1)) {
+      --first;
+    } else {
+      ++last;
+    }
+  }
   first = std::min(first, kPortFractionScale - 1);
   return {static_cast<uint8_t>(first), static_cast<uint8_t>(std::max(last, first + 1))};
 }
@@ -72,7 +86,8 @@ void restrict_arrival(const Mesh& mesh, int32_t fraction, DoorScreen doors, floa
   const EdgeClearances wall_clearances_mm = measure_edge_clearances(mesh, gate, limit_mm);
   const EdgeClearances clearances_mm = measure_door_clearances(mesh, gate, fraction, doors, limit_mm);
   if (clearances_mm == wall_clearances_mm) return;
-  port.usable_fractions = find_usable_fractions(clearances_mm, fraction);
+  port.usable_fractions =
+      find_usable_fractions(clearances_mm, fraction, compute_distance(gate.start, gate.end));
   const float best_mm = std::ranges::max(clearances_mm);
   if (port.is_anchor == 0 || best_mm == std::ranges::max(wall_clearances_mm)) return;
   Anchor restricted;

@@ -128,6 +128,19 @@ TEST(Barriers, AreaThatAnObliqueClosedDoorCutsStallsNobody) {
   }
 }
 
+TEST(Barriers, GroupVisitsACornerOfAZonePastAClosedDoorWithoutLongDelay) {
+  for (const double depth : {0.17, 0.18, 0.19, 0.2}) {
+    ScenarioSketch sketch(0);
+    sketch.add_level("floor", 0, {make_box(-8, -4, 8, 4)});
+    sketch.add_door("door", "floor", {{-2, -4}, {2, 4}});
+    sketch.add_item("events", "time: 0, close: door");
+    sketch.add_area("exits", "west", "floor", make_box(-8, -1, -7.5, 1));
+    sketch.add_area("zones", "zone", "floor", make_box(-depth * std::hypot(1, 0.5), -2.2, 2.6, 0));
+    sketch.add_area("groups", "visitors", "floor", make_box(-7, -4, -2, 4), "count: 6, via: [zone]");
+    EXPECT_LT(run_sketch(sketch).get_time_s(), 90) << "depth " << depth;
+  }
+}
+
 TEST(Barriers, ClosedDoorOfAFullShelterTrapsNobodyInTheHall) {
   for (const uint32_t seed : list_test_seeds(6)) {
     RandomSketch sketch(seed);
