@@ -6,6 +6,8 @@
 - **Fix.** A trapped vehicle in a narrow section counts too, while pedestrians use the section and none is beside it.
   The model tester (a model) showed that this missed a vehicle in the mouth of the passage. It now counts wherever its body reaches the section.
   The second model tester (a model) showed that only the segment under its centre was searched; now its link and the turns into it are.
+- **Regression.** That tester also showed that a crowd inside a queue, whose road then opened, needed one last resort per vehicle: 907 to 1,594 s for 354 to 405 s.
+  The last resort now spreads to each vehicle that is entered, and lasts through the section: 353 to 373 s.
 - **Test.** `SealedPassages.*`: widths of 1.2 to 3 m with one and four vehicles, and no overlap at 3.2 m.
 - **Open.** The last resort lets pedestrians walk through standing vehicles, here after 160 s: `KnownIssueTest.NoPedestrianWalksThroughAVehicle`.
   Removing it needs vehicles that reverse, which was not attempted.

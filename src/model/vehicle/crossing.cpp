@@ -190,7 +190,8 @@ void Crossings::add_pedestrian(const Point3& position) {
     Claim& claim = claims_[candidate.path];
     // A vehicle reads lane_pedestrian_count from the step in which it reaches kRetreatStallCount.
     const bool is_settled = claim.stop_mm == 0 && claim.is_lane_occupied && !claim.vehicle->is_birth() &&
-                            claim.vehicle->stall < kRetreatStallCount - 1 && !claim.is_trapped_in_section();
+                            claim.vehicle->stall < kRetreatStallCount - 1 && !claim.is_trapped_in_section() &&
+                            !claim.is_in_section;
     if (is_settled || claim.vehicle->owned_index == kNoIndex) continue;
     const int32_t lane_contact_mm = paths_.find_contact(candidate.sweeps, position, kHalfLaneMm).distance_mm;
     if (lane_contact_mm == VehiclePaths::kNoContactMm) continue;
@@ -240,7 +241,8 @@ PedestrianSighting Crossings::get_sighting(const Vehicle& vehicle) const {
                                  .is_lane_occupied = claim.is_lane_occupied,
                                  .lane_pedestrian_count = claim.lane_pedestrian_count,
                                  .is_section_in_use = claim.is_section_in_use,
-                                 .is_being_passed = claim.is_being_passed};
+                                 .is_being_passed = claim.is_being_passed,
+                                 .is_in_section = claim.is_in_section};
   if (claim.stop_mm != VehiclePaths::kNoContactMm)
     sighting.max_step_mm = compute_stop_step_mm(std::max(claim.stop_mm - kStopMarginMm, 0));
   return sighting;
@@ -436,6 +438,10 @@ uint8_t compute_next_stall(const Vehicle& vehicle, const PedestrianSighting& sig
 uint8_t compute_next_deadlock_count(const Vehicle& vehicle, const PedestrianSighting& sighting, Tick tick) {
   // More pedestrians are a crowd that waits for something else.
   constexpr uint32_t kMaxEnclosedCount = 64;
+  // Those who walk through a queue in a narrow section cannot retreat, so the last resort spreads to each
+  // vehicle that they enter, and lasts until it has left the section.
+  if (sighting.is_in_section && (sighting.is_body_occupied || vehicle.deadlock_count == kMaxDeadlockCount))
+    return kMaxDeadlockCount;
   // A trapped vehicle is not held up, but it seals its section if nobody gets past it.
   const bool is_sealing = sighting.is_section_in_use &&
                           (!sighting.is_being_passed || vehicle.deadlock_count == kMaxDeadlockCount);

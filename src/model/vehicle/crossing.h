@@ -31,7 +31,7 @@ inline constexpr int32_t kHeldUpStepMm = 200;
 struct PedestrianSighting {
   /// The longest step that the pedestrians allow.
   int32_t max_step_mm = kMaxVehicleStepMm;
-  /// For a birth: a pedestrian is where its body would be.
+  /// A pedestrian is where its body is, or would be; complete only for a birth and with `is_in_section`.
   bool is_body_occupied = false;
   /// A pedestrian is in the lane beside the body, or in the part ahead that the vehicle would claim.
   bool is_lane_occupied = false;
@@ -41,6 +41,8 @@ struct PedestrianSighting {
   /// it, and one is beside the middle of the body.
   bool is_section_in_use = false;
   bool is_being_passed = false;
+  /// The centre of the vehicle is in a narrow section.
+  bool is_in_section = false;
 };
 
 class Crossings {

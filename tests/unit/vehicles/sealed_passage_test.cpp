@@ -61,6 +61,22 @@ TEST(SealedPassages, PedestriansGetPastATrappedVehicleInTheMouth) {
   }
 }
 
+TEST(SealedPassages, QueueNeedsNoFurtherLastResortAfterItsRoadOpens) {
+  TrafficRun run(fmt::format(
+      "duration: 500\nlevels: [{{id: ground, walkable: 'POLYGON ((0 -9, 10 -9, 10 -1, 70 -1, 70 -9, "
+      "80 -9, 80 9, 70 9, 70 1, 10 1, 10 9, 0 9, 0 -9))'}}]\n"
+      "exits: [{{id: out, area: {}}}]\n"
+      "roads: [{{id: near, line: [[-40, 0], [77, 0]], oneway: true, speed_limit: 5}},"
+      " {{id: far, line: [[77, 0], [140, 0]], oneway: true}}]\n"
+      "vehicles: [{{id: cars, count: 6, from: [-40, 0], to: [140, 0]}}]\n"
+      "groups: [{{id: walkers, area: {}, count: 40, start_delay: {{uniform: [0, 300]}}}}]\n"
+      "events: [{{time: 7, close: far}}, {{time: 220, open: far}}]\n",
+      format_rectangle(3, 7, 5, 9), format_rectangle(70, -9, 80, -4)));
+  run.enable_isolation_check(23);
+  run.run_to_end();
+  EXPECT_EQ(run.get_total_tally().removal_count, 46);
+}
+
 bool has_overlap(double width) {
   TrafficRun run(make_passage(width, 1));
   run.run_to_end();
