@@ -8,7 +8,8 @@
 #include "support/crowd_simulation.h"
 #include "world/doors.h"
 
-// Brute-force checks of what the pedestrian rules promise; they share no code with the rules.
+// Brute-force checks of what the pedestrian rules promise. They share no code with the rules, except
+// that Doors::is_wall adds the blocked borders of exits to the lines of closed doors.
 
 namespace throng {
 
@@ -97,7 +98,9 @@ class StepInspector {
   template <typename Predicate>
   bool has_edge(uint32_t surface, const Point3& point, int32_t range_mm, Predicate predicate) const {
     bool is_found = std::ranges::any_of(doors_.segments, [&](const DoorSegment& door) {
-      return is_closed(door.closable) && door.scope != DoorSegment::Scope::kLeaving &&
+      return is_closed(door.closable) &&
+             (door.scope != DoorSegment::Scope::kLeaving ||
+              doors_.is_wall(mesh_, schedule_.get_state(simulation_.get_tick() - 1), door)) &&
              std::ranges::count(doors_.get_surfaces(door), surface) > 0 &&
              (predicate(Edge{door.start, door.end, kNoIndex, kLeftDoorSide}) ||
               predicate(Edge{door.end, door.start}));
