@@ -8,3 +8,5 @@
 - **Test.** The last case of `ExitOpenings.*`.
 - **Open.** An exit 0.5 m deep has a doorway's flow, and one 1 m deep is an area with several times that. Any rule between the two is steep, and a longer
   ramp would limit every box of 1 m against a wall. `KnownIssueTest.FiveCentimetresOfAnExitsDepthChangeTheTimeByUnderEightPercent`.
+- **Attempt.** The factor (1 + excess depth / 6 m)⁴, up to a depth of 2.9 m, passes that test, but moves the step to the gap between exit and wall. 150 people then
+  leave by a box of 1 m in 66 s if it is 0.1 m from the wall, and in 28 s at 0.2 m; both take 28 s now. It was not kept: free-standing exits would need limits too.
