@@ -3,6 +3,7 @@
 - **Found** before this round; the list of known bugs does not say by whom.
 - **Symptom.** With every exit closed, 500 births on 4 m² end as `trapped` after 2,818 s. 169 are born in the first 300 s, and 16 later.
 - **Cause.** Trapped people step aside for an overdue birth. Now and then that frees a spawn point, and each birth restarts the stall timeout.
-- **Considered.** Not counting such births as progress would end a run while people still appear, and not stepping aside would delay births
-  behind a temporary closure. Both change counts that are right in order to save computing time, so neither was built.
+- **Considered.** Not counting such births as progress would end a run while people still appear, so it was not built.
+- **Attempt.** If trapped people do not step aside, such a run ends after 960 s instead of 2,658 s. But only 16 of 500 are born instead of 185, and with an exit
+  that opens at 120 s the evacuation takes 239 s instead of 226 s. That changes right results to save computing time, so it was not kept.
 - **Test.** `KnownIssueTest.ARunWhoseSourceTrappedPedestriansBlockEndsSoonAfterTheStallTimeout`.

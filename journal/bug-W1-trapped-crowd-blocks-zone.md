@@ -8,5 +8,5 @@
 - **Failed.** Letting compressed trapped people step apart every 2 s took over 20 minutes for 300 people, and still stalled in 6 of 48 runs.
 - **Regression.** The second model tester (a model) showed that the run then ended once everybody had queued, with 114 of 150 through a door. A trapped
   pedestrian that walks to a zone now counts as active, and for the stall rule.
-- **Cost.** A run whose zone cannot hold its trapped crowd ends only after the stall timeout, as it did before.
+- **Cost.** A run whose zone cannot hold its trapped crowd ends only after the stall timeout, as it did before. 3 of 150 seeds need over 30 minutes, and none of 300 two hours.
 - **Tests.** `TrappedCrowd.*`.
