@@ -118,7 +118,7 @@ wire::Kept RunFiles::store_manifest(const wire::Manifest& manifest) {
   const bool is_kept =
       answer.is_cancelled() || (stored && is_inferred(manifest.entry()) && !is_inferred(stored->entry()));
   const Bytes bytes = encode_file(is_kept ? *stored : manifest);
-  if (!file_system_.has_path(path) || file_system_.read_file(path) != bytes) {
+  if (!stored || file_system_.read_file(path) != bytes) {
     file_system_.replace_file(path, bytes);
   } else if (!verified_paths_.contains(path)) {
     file_system_.sync_file(path);
