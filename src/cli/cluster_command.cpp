@@ -94,6 +94,8 @@ void print_leader_status(const ClusterStatus& status) {
     if (run.state == RunState::kRunning) {
       fmt::print(", {} agents, {} regions, {} recoveries; {}{}", run.agent_count, run.region_count,
                  run.counters.recovery_count, run.is_recovering ? "recovering, " : "", describe_wait(run));
+    } else if (run.state == RunState::kQueued && !run.waiting_reason.empty()) {
+      fmt::print("; {}", describe_wait(run));
     }
     fmt::print("{}{}\n", run.error.empty() ? "" : ": ", run.error);
   }
