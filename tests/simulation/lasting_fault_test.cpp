@@ -51,6 +51,35 @@ SIMULATION_TEST(LastingFaultTest, ACheckpointTargetThatReceivesOnlySmallPacketsI
   EXPECT_LT(cluster.get_longest_commit_gap(), 40s);
 }
 
+SIMULATION_TEST(LastingFaultTest, ALeaderThatSendsOnlySmallPacketsIsReplaced) {
+  TestCluster cluster({4, 4, 2});
+  cluster.options.changes_epoch_every_tick = true;
+  cluster.start_run();
+  const Address leader = cluster.find_leader()->address;
+  for (const Server& node : cluster.get_nodes())
+    cluster.get_system().small_packet_links.emplace(leader, node.address);
+  cluster.run_until_finished(kRun);
+  EXPECT_NE(cluster.find_leader()->address, leader);
+  EXPECT_LT(cluster.get_longest_commit_gap(), 30s);
+}
+
+SIMULATION_TEST(LastingFaultTest, NodesThatReceiveOnlySmallPacketsDoNotMakeLeadersAlternate) {
+  TestCluster cluster({4, 4, 2});
+  cluster.options.ticks_per_second = 1;
+  cluster.start_run(3);
+  for (const Server& coordinator : cluster.get_coordinators()) {
+    for (const char* node : {"node-0", "node-1"})
+      cluster.get_system().small_packet_links.emplace(coordinator.address, node);
+  }
+  cluster.stop_server(cluster.get_nodes()[2]);
+  cluster.start_server(cluster.get_nodes()[2]);
+  cluster.run_for(90s);
+  const Generation generation = cluster.find_run_status(kRun)->generation;
+  ASSERT_NE(generation, 0);
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.find_run_status(kRun)->generation, generation);
+}
+
 SIMULATION_TEST(LastingFaultTest, ARecoveryRecomputesTheRecordsBehindDeadLinks) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     TestCluster cluster({4, 4, 1}, seed);

@@ -15,6 +15,10 @@ namespace throng {
 /// those of another version.
 extern const uint32_t kWireVersion;
 
+/// More than a jumbo frame, because a link with a wrong MTU passes small packets; and less than TCP's initial
+/// window, so that it takes no further round trip.
+inline constexpr size_t kLinkProbeBytes = 10 << 10;
+
 /// The outcome of a call.
 struct Reply {
   wire::Response response;

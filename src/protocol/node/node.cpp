@@ -22,8 +22,6 @@ using namespace std::chrono_literals;
 constexpr Duration kMinRegistrationInterval = 20ms;
 constexpr Duration kMinReportInterval = 2ms;
 constexpr Duration kProbeTimeout = 10s;
-/// More than a jumbo frame, because a link with a wrong MTU passes small packets.
-constexpr size_t kLinkProbeBytes = 16 << 10;
 constexpr uint32_t kMaxProbeBytes = 16 << 20;
 /// How long a model is kept for a next generation, such as a new leader's.
 constexpr Duration kModelRetention = 30s;

@@ -24,6 +24,10 @@ constexpr Duration kMaxProbeTransferTime = 200ms;
 /// Or after this long, because the whole cluster may be slower than that.
 constexpr Duration kMaxSlownessDuration = 2min;
 
+bool has_answered_probe(const Member& member, Time now) {
+  return member.probe_answer_time > now - 2 * kRegistrationTimeout;
+}
+
 }  // namespace
 
 Membership::Membership(Environment& environment, Messenger& messenger)
@@ -72,7 +76,10 @@ void Membership::send_ping(Member& member) {
   FailureDetector::record_ping(member, environment_.get_time());
   wire::Envelope envelope;
   envelope.mutable_ping()->set_generation(member.generation);
-  messenger_.send_envelope(member.address, Channel::kControl, std::move(envelope));
+  // The connection may have broken because the link drops large packets.
+  const bool is_lost = !member.is_reachable && !member.is_unprobed;
+  messenger_.send_envelope(member.address, Channel::kControl, std::move(envelope),
+                           is_lost ? share_bytes(Bytes(kLinkProbeBytes)) : nullptr);
 }
 
 Member* Membership::register_member(const Address& address, const wire::Heartbeat& heartbeat) {
@@ -115,8 +122,10 @@ void Membership::probe_from_standby(Member& member) {
   if (std::exchange(member.has_pending_probe, true)) return;
   wire::Envelope probe;
   probe.set_probe_address("");
+  const SharedBytes payload =
+      has_answered_probe(member, environment_.get_time()) ? nullptr : share_bytes(Bytes(kLinkProbeBytes));
   // The node measures no round trips on the bulk channel, so a slow standby does not make it look slow.
-  messenger_.start_call(member.address, Channel::kBulk, std::move(probe), nullptr, 2 * kRegistrationTimeout,
+  messenger_.start_call(member.address, Channel::kBulk, std::move(probe), payload, 2 * kRegistrationTimeout,
                         [this, &member](const Reply& reply) {
                           member.has_pending_probe = false;
                           if (!reply.is_failed()) member.probe_answer_time = environment_.get_time();
@@ -320,10 +329,10 @@ std::vector<PlannerNode> Membership::list_placement_nodes(const std::function<bo
 }
 
 std::vector<NodeId> Membership::list_reached_nodes() const {
-  const Time min_answer_time = environment_.get_time() - 2 * kRegistrationTimeout;
+  const Time now = environment_.get_time();
   std::vector<NodeId> nodes;
   for (const auto& [id, member] : members_) {
-    if (term_ != 0 ? member.is_reachable : member.probe_answer_time > min_answer_time) nodes.push_back(id);
+    if (term_ != 0 ? member.is_reachable : has_answered_probe(member, now)) nodes.push_back(id);
   }
   return nodes;
 }
