@@ -6,3 +6,5 @@
 - **Fix.** Commit ad82ead, which had no test.
 - **Test.** `VehicleRanges.AVehicleCountsAllPedestriansInTheStepInWhichItsStallCountSaturates` puts 64 and 65 pedestrians before such
   a vehicle. It fails with ad82ead reverted.
+
+At commit 7735fa4, `generate city --agents 5000000 --surge 2000000` with `run --nodes 64 --threads 1 --ticks 1900` had the reference's digests.
