@@ -7,3 +7,4 @@
 - **Fix:** The test cluster reserves those ports. The runs of `test_local_run.py` are paced at 15 ticks/s, with the same faults and assertions. Each
   Python test has a timeout of 15 minutes.
 - **Test:** The tests themselves.
+- **Disk use:** Each run of the cluster tests left 17 GB, mostly etcd's preallocated logs, and CI has three. The files of a test that passes are now removed.

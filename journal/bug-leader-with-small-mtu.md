@@ -8,3 +8,5 @@
   as reached; otherwise two coordinators with the same fault would alternate.
 - **Test:** `LastingFaultTest.ALeaderThatSendsOnlySmallPacketsIsReplaced` and `NodesThatReceiveOnlySmallPacketsDoNotMakeLeadersAlternate`.
 - **Cost:** A lost node returns only if its link carries 10 KiB within the ping timeout.
+- **Open:** A tester (a model) showed that a leader that loses only incoming large packets stays, because heartbeats are small. Padding the answer to
+  a padded ping has not been tried (`KnownIssueTest.ALeaderThatReceivesOnlySmallPacketsIsReplaced`).

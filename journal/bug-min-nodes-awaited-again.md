@@ -6,3 +6,5 @@
 - **Cause:** [The wait](bug-H15-min-nodes-ignored.md) counted only the registrations with the current leader.
 - **Fix:** The run's entry records that the count was reached.
 - **Test:** `NodeHandoverTest.ANewLeaderDoesNotAwaitTheMinimumNodeCountAgain`.
+- **Tester's check:** The manifests lacked that record, so the wait returned after `cluster recover`. They now have it
+  (`UnlistedRunsTest.ARecoveredRunDoesNotAwaitTheMinimumNodeCountAgain`).

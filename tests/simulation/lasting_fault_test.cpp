@@ -63,6 +63,19 @@ SIMULATION_TEST(LastingFaultTest, ALeaderThatSendsOnlySmallPacketsIsReplaced) {
   EXPECT_LT(cluster.get_longest_commit_gap(), 30s);
 }
 
+SIMULATION_TEST(KnownIssueTest, ALeaderThatReceivesOnlySmallPacketsIsReplaced) {
+  TestCluster cluster({4, 4, 2});
+  cluster.options.changes_epoch_every_tick = true;
+  cluster.start_run(100);
+  const Address leader = cluster.find_leader()->address;
+  for (const Server& node : cluster.get_nodes())
+    cluster.get_system().small_packet_links.emplace(node.address, leader);
+  cluster.stop_server(cluster.find_busiest_node());
+  cluster.run_for(300s);
+  const bool is_finished = cluster.find_run_status(kRun)->state == RunState::kFinished;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_finished), "is_finished");
+}
+
 SIMULATION_TEST(LastingFaultTest, NodesThatReceiveOnlySmallPacketsDoNotMakeLeadersAlternate) {
   TestCluster cluster({4, 4, 2});
   cluster.options.ticks_per_second = 1;

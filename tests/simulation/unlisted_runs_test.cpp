@@ -186,6 +186,21 @@ SIMULATION_TEST(UnlistedRunsTest, ACancellationSurvivesTheRestoreOfAnOlderMetada
   EXPECT_GE(cluster.find_run_status(kRun)->committed_tick_count, 50);
 }
 
+SIMULATION_TEST(UnlistedRunsTest, ARecoveredRunDoesNotAwaitTheMinimumNodeCountAgain) {
+  TestCluster cluster({3, 3, 1});
+  cluster.options.min_node_count = 3;
+  cluster.options.ticks_per_second = 20;
+  cluster.start_run();
+  submit_and_wait(cluster, cluster.reference, kRun + 1);
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.find_run_status(kRun + 1)->state, RunState::kQueued);
+  for (const RunId run : {kRun, kRun + 1}) cluster.forget_run(run);
+  restore_metadata(cluster, {}, {&cluster.get_nodes().back()});
+  cluster.recover_runs();
+  cluster.run_for(300s);
+  EXPECT_EQ(cluster.find_run_status(kRun + 1)->state, RunState::kFinished);
+}
+
 SIMULATION_TEST(UnlistedRunsTest, RecoveredRunsPrecedeLaterSubmissions) {
   TestCluster cluster({3, 3, 1});
   const auto reference = make_short_run(0);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "random_sketch.h"
 #include "reference/reference_simulation.h"
 #include "support/new_model_check.h"
@@ -59,6 +61,21 @@ TEST(TrappedCrowd, RunContinuesUntilTheQueueHasPassedItsDoor) {
     sketch.add_item("events", "time: 0, close: out");
     EXPECT_EQ(run_until_trapped(sketch).count_door_crossings(), kAgentCount) << "flow_limit " << flow_limit;
   }
+}
+
+TEST(KnownIssueTest, ATrappedCrowdReachesItsPositionsInItsZoneBeforeTheRunEnds) {
+  ScenarioSketch sketch;
+  sketch.add_level("floor", 0, {make_box(-10, -3, 60, 3)});
+  sketch.add_door("door", "floor", {{30, -3}, {30, 3}}, "flow_limit: 10");
+  sketch.add_area("zones", "zone", "floor", make_box(5, -3, 55, 3));
+  sketch.add_area("exits", "out", "floor", make_box(59, -3, 60, 3));
+  sketch.add_area("groups", "crowd", "floor", make_box(-9, -3, 0, 3),
+                  fmt::format("count: {}, via: [zone]", kAgentCount));
+  sketch.add_item("events", "time: 0, close: out");
+  const auto crossing_count = run_until_trapped(sketch).count_door_crossings();
+  sketch.add_item("events", "time: 300, close: out");
+  const auto expected_count = run_until_trapped(sketch).count_door_crossings();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(crossing_count, expected_count), "crossing_count");
 }
 
 TEST(TrappedCrowd, ClearsTheBorderOfItsZoneAndLeavesWhenTheExitOpens) {

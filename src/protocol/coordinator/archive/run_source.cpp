@@ -129,7 +129,8 @@ void RunSource::update_manifest(const wire::RunEntry& stored_entry, uint32_t lis
     const wire::RunEntry& sent = replicator_->get_manifest().entry();
     if (sent.catalog_hash().empty() && stored_entry.catalog_hash().empty()) restore_catalog();
     if (sent.state() == state && sent.marked_tick_count() == tick_count &&
-        sent.catalog_hash() == stored_entry.catalog_hash())
+        sent.catalog_hash() == stored_entry.catalog_hash() &&
+        sent.is_min_node_count_reached() == stored_entry.is_min_node_count_reached())
       return;
   }
   wire::Manifest manifest;
