@@ -11,3 +11,5 @@
 - **Cost:** A submission takes one more sweep (at most 50 ms and an fsync on each node; 2 s if a node hangs). The tombstones file has a new field,
   which 6e5e9a0 ignores.
 - **Rejected:** Remembering only the manifests seen in this term. A leader that starts while the holders are down has seen none.
+- **Tester's check:** The repeated request of an unlisted fork got 400 if its parent was deleted. It now gets 503
+  (`UnlistedRunsTest.ARepeatedForkOfADeletedParentIsUnavailableUntilTheRecovery`).

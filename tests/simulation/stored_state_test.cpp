@@ -84,6 +84,20 @@ SIMULATION_TEST(StoredStateTest, ADeposedLeaderServesNoRunThatItsSuccessorHasDel
   EXPECT_THROW(std::rethrow_exception(**answer), UnavailableError);
 }
 
+SIMULATION_TEST(StoredStateTest, ADeposedLeaderConfirmsNoListAfterItsSuccessorHasAcceptedARun) {
+  TestCluster cluster({5, 5, 2});
+  cluster.start_run();
+  Server& old_leader = *cluster.find_leader();
+  const Server& standby = cluster.get_coordinators()[1 - old_leader.id];
+  cluster.block_links({old_leader.address}, {"node-0", "node-1", "node-2", "node-3", "node-4"});
+  for (int step = 0; step < 600'000 && cluster.find_leader() != &standby; ++step) cluster.run_for(100us);
+  cluster.block_links({old_leader.address}, {SimulatedSystem::kMetadataAddress});
+  const RunRequest request = cluster.reference.make_request(kRun + 1, cluster.options);
+  cluster.submit_run(cluster.reference, request);
+  ASSERT_EQ(cluster.submit_request(request), "");
+  for (const RunStatus& run : old_leader.get_coordinator().get_status().runs) EXPECT_FALSE(run.is_confirmed);
+}
+
 SIMULATION_TEST(StoredStateTest, ACancelledRunGainsNoTicksAfterItsCountWasFinal) {
   int unmarked_case_count = 0;
   for (Duration delay = 0ms; delay < 100ms; delay += 10ms) {

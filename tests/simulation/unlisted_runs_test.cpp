@@ -53,6 +53,17 @@ struct OrphanCluster : TestCluster {
   std::map<std::string, std::string> metadata_before_fork;
 };
 
+SIMULATION_TEST(UnlistedRunsTest, ARepeatedForkOfADeletedParentIsUnavailableUntilTheRecovery) {
+  OrphanCluster cluster;
+  restore_metadata(cluster, {});
+  const auto answer = std::make_shared<std::exception_ptr>();
+  cluster.find_leader()->get_coordinator().submit_run(
+      cluster.fork->make_fork_request(kFork, cluster.options, kRun, 100),
+      [answer](const std::exception_ptr& error, RunId) { *answer = error; });
+  cluster.run_until("the leader refuses", [&] { return *answer != nullptr; });
+  EXPECT_THROW(std::rethrow_exception(*answer), UnavailableError);
+}
+
 SIMULATION_TEST(UnlistedRunsTest, SharedRecordsStayWhileTheManifestHoldersAreSilent) {
   for (const bool is_rolled_back : {false, true}) {
     for (const bool were_holders_seen : {false, true}) {

@@ -108,13 +108,14 @@ class CoordinatorMachine final : public Coordinator {
 
   void submit_run(RunRequest request, Callback<RunId> callback) override {
     serve_call(std::move(callback), kTransferTimeout, [&](const auto& answer) {
-      term_->submitter.submit_run(std::move(request), confirm_refusal(answer));
+      term_->submitter.submit_run(std::move(request), confirm_refusal(confirm_success(answer)));
     });
   }
 
   void recover_runs(std::map<RunId, Hash128> world_hashes, Callback<RunRecovery> callback) override {
-    serve_call(std::move(callback), kTransferTimeout,
-               [&](const auto& answer) { term_->restorer.start_recovery(std::move(world_hashes), answer); });
+    serve_call(std::move(callback), kTransferTimeout, [&](const auto& answer) {
+      term_->restorer.start_recovery(std::move(world_hashes), confirm_success(answer));
+    });
   }
 
   void cancel_run(RunId run, Callback<> callback) override {
@@ -231,6 +232,15 @@ class CoordinatorMachine final : public Coordinator {
     } catch (const std::exception&) {
       confirm_refusal(answer)(std::current_exception(), Result()...);
     }
+  }
+
+  /// Delays a result until the previous leader can answer no client.
+  template <typename Result>
+  Callback<Result> confirm_success(const Callback<Result>& answer) {
+    return [this, answer](const std::exception_ptr& error, const Result& result) {
+      if (error) return answer(error, result);
+      leadership_.confirm_leadership([answer, result] { answer(nullptr, result); });
+    };
   }
 
   /// Delays an InputError until a write has confirmed this leader, because a deposed one may not know a run

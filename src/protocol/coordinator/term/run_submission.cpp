@@ -191,6 +191,10 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
     if (std::ranges::count(runs, false, &wire::RunEntry::is_deleted) >= kMaxListedRunCount)
       throw InputError("the cluster already lists {} runs; delete some", kMaxListedRunCount);
     if (request.fork && !spec.has_run_directory()) {
+      // The nodes already hold this fork, so the absence of its parent is no reason to refuse it for good.
+      if (queue.get_sweeper().get_unlisted_runs().contains(request.run) &&
+          run_table.find_entry(request.fork->ancestors.front()) == nullptr)
+        throw UnknownRunError(request.run);
       RunArchive& parent = queue.get_archive(request.fork->ancestors.front());
       if (!parent.is_loaded()) return false;
       validate_fork(parent, request.definition, request.fork->tick);
