@@ -17,3 +17,6 @@ Open: a majority of removed members that starts at the same moment as the recove
 
 **Tests.** `EtcdTest.MemberThatMissedARecoveryRejoins`, `MemberWhoseJoinWasInterruptedCompletesAQuorum`, `test_members_that_join_at_once_keep_running`,
 `test_a_second_survivor_of_a_recovery_joins_although_it_starts_first`, `EtcdTest.RemovedMemberWithAnEmptyLogRejoins`.
+
+The script `five_etcd_members_exit_while_joining.py` still failed in 2 of 5 runs: no member exited, but one that had served a read missed the next.
+The likely cause is that restart.

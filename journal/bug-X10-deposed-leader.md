@@ -11,4 +11,4 @@
 - **Cost:** Without an etcd majority, finished runs cannot be read through the cluster either.
 - **Rejected:** Serving finished runs while all nodes answer the leader. A standby that reaches etcd and no node can still acknowledge a deletion.
 - **Tester's check:** A successor acknowledged submissions and recoveries during its predecessor's lease. They now wait for its end
-  (`StoredStateTest.ADeposedLeaderConfirmsNoListAfterItsSuccessorHasAcceptedARun`).
+  (`StoredStateTest.ASuccessorAcknowledgesNoRunDuringThePreviousLease`).

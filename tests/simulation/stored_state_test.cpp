@@ -84,18 +84,23 @@ SIMULATION_TEST(StoredStateTest, ADeposedLeaderServesNoRunThatItsSuccessorHasDel
   EXPECT_THROW(std::rethrow_exception(**answer), UnavailableError);
 }
 
-SIMULATION_TEST(StoredStateTest, ADeposedLeaderConfirmsNoListAfterItsSuccessorHasAcceptedARun) {
+SIMULATION_TEST(StoredStateTest, ASuccessorAcknowledgesNoRunDuringThePreviousLease) {
   TestCluster cluster({5, 5, 2});
   cluster.start_run();
-  Server& old_leader = *cluster.find_leader();
-  const Server& standby = cluster.get_coordinators()[1 - old_leader.id];
-  cluster.block_links({old_leader.address}, {"node-0", "node-1", "node-2", "node-3", "node-4"});
-  for (int step = 0; step < 600'000 && cluster.find_leader() != &standby; ++step) cluster.run_for(100us);
-  cluster.block_links({old_leader.address}, {SimulatedSystem::kMetadataAddress});
+  Server& standby = cluster.get_coordinators()[1 - cluster.find_leader()->id];
+  cluster.stop_server(*cluster.find_leader());
+  for (int step = 0; step < 5000 && cluster.find_leader() != &standby; ++step) cluster.run_for(1ms);
+  cluster.run_for(50ms);
+  // A successor has no status until that lease has ended.
+  ASSERT_FALSE(standby.get_coordinator().get_status().is_leader);
   const RunRequest request = cluster.reference.make_request(kRun + 1, cluster.options);
   cluster.submit_run(cluster.reference, request);
-  ASSERT_EQ(cluster.submit_request(request), "");
-  for (const RunStatus& run : old_leader.get_coordinator().get_status().runs) EXPECT_FALSE(run.is_confirmed);
+  bool is_acknowledged = false;
+  standby.get_coordinator().submit_run(request, [&](const std::exception_ptr& error, RunId) {
+    is_acknowledged = !error;
+    EXPECT_TRUE(standby.get_coordinator().get_status().is_leader);
+  });
+  cluster.run_until("the run is acknowledged", [&] { return is_acknowledged; });
 }
 
 SIMULATION_TEST(StoredStateTest, ACancelledRunGainsNoTicksAfterItsCountWasFinal) {
