@@ -64,15 +64,19 @@ SIMULATION_TEST(LastingFaultTest, ALeaderThatSendsOnlySmallPacketsIsReplaced) {
 }
 
 SIMULATION_TEST(KnownIssueTest, ALeaderThatReceivesOnlySmallPacketsIsReplaced) {
-  TestCluster cluster({4, 4, 2});
-  cluster.options.changes_epoch_every_tick = true;
-  cluster.start_run(100);
-  const Address leader = cluster.find_leader()->address;
-  for (const Server& node : cluster.get_nodes())
-    cluster.get_system().small_packet_links.emplace(node.address, leader);
-  cluster.stop_server(cluster.find_busiest_node());
-  cluster.run_for(300s);
-  const bool is_finished = cluster.find_run_status(kRun)->state == RunState::kFinished;
+  // Under some schedules the run finishes.
+  bool is_finished = true;
+  for (uint64_t seed = 0; seed < 20 && is_finished; ++seed) {
+    TestCluster cluster({4, 4, 2}, seed);
+    cluster.options.changes_epoch_every_tick = true;
+    cluster.start_run(100);
+    const Address leader = cluster.find_leader()->address;
+    for (const Server& node : cluster.get_nodes())
+      cluster.get_system().small_packet_links.emplace(node.address, leader);
+    cluster.stop_server(cluster.find_busiest_node());
+    cluster.run_for(300s);
+    is_finished = cluster.find_run_status(kRun)->state == RunState::kFinished;
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_finished), "is_finished");
 }
 
