@@ -56,14 +56,36 @@ class BackgroundRun:
 
 
 @contextlib.contextmanager
-def start_run(*arguments, rate=15):
-    """The run must not finish before the test has acted on it, which takes seconds on a loaded machine."""
+def start_run(*arguments, rate=60):
     command = make_command("run", *arguments, "--rate", rate, *SMALL_REGIONS)
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         try:
             yield BackgroundRun(process)
         finally:
             process.kill()
+
+
+@pytest.fixture(scope="session")
+def long_scenario(scenario, tmp_path_factory):
+    """Busy for 1,200 ticks, so that it still runs when a test acts on it, on a loaded machine too."""
+    path = tmp_path_factory.mktemp("long") / "scenario.yaml"
+    text = scenario.read_text().replace("duration: 30", "duration: 120")
+    path.write_text(text.replace("count: 300, start: 2, end: 20", "count: 1800, start: 2, end: 110"))
+    return path
+
+
+@pytest.fixture(scope="session")
+def long_reference_run(long_scenario):
+    directory = long_scenario.with_name("reference")
+    run_throng("reference", long_scenario, "--output", directory, "--threads", 2)
+    return directory
+
+
+@pytest.fixture(scope="session")
+def long_digests(long_reference_run):
+    digests = run_throng("digest", long_reference_run)
+    assert digests.splitlines()[-1].startswith("1200,")
+    return digests
 
 
 @pytest.fixture
@@ -111,12 +133,12 @@ def test_either_host_alone_has_every_tick(scenario, reference_run, reference_dig
 
 
 @pytest.mark.parametrize(("role", "node_count"), [("node", 2), ("node", 5), ("coordinator", 3), ("etcd", 3)])
-def test_run_survives_a_killed_process(scenario, reference_digests, output, role, node_count):
-    with start_run(scenario, "--output", output, "--nodes", node_count) as run:
+def test_run_survives_a_killed_process(long_scenario, long_digests, output, role, node_count):
+    with start_run(long_scenario, "--output", output, "--nodes", node_count) as run:
         run.wait_for_digests(60)
         os.kill(run.find_children(role)[0], signal.SIGKILL)
         assert run.wait_for_exit() == 0, run.errors
-    assert run_throng("digest", output) == reference_digests
+    assert run_throng("digest", output) == long_digests
     assert role != "node" or read_stats(output)["recovery_count"] > 0
 
 
@@ -124,9 +146,9 @@ def test_run_survives_a_killed_process(scenario, reference_digests, output, role
     ("stop_signal", "node_count"), [(signal.SIGKILL, 2), (signal.SIGKILL, 7), (signal.SIGINT, None)]
 )
 def test_stopped_run_resumes_after_a_move(
-    scenario, reference_run, reference_digests, output, stop_signal, node_count
+    long_scenario, long_reference_run, long_digests, output, stop_signal, node_count
 ):
-    with start_run(scenario, "--output", output, "--nodes", 5) as run:
+    with start_run(long_scenario, "--output", output, "--nodes", 5) as run:
         reported_digests = run.wait_for_digests(100)
         children = list_children(run.process.pid)
         run.process.send_signal(stop_signal)
@@ -136,28 +158,30 @@ def test_stopped_run_resumes_after_a_move(
     moved = output.rename(output.with_name("moved"))
     stored_digests = run_throng("digest", moved)
     assert stored_digests.startswith(reported_digests)
-    assert stored_digests != reference_digests
+    assert stored_digests != long_digests
 
     run_throng("run", "--resume", moved, *(["--nodes", node_count] if node_count else []))
-    assert run_throng("digest", moved) == reference_digests
-    for tick in [50, 300]:
-        assert run_throng("read", moved, "--tick", tick) == run_throng("read", reference_run, "--tick", tick)
+    assert run_throng("digest", moved) == long_digests
+    for tick in [50, 300, 1200]:
+        assert run_throng("read", moved, "--tick", tick) == run_throng(
+            "read", long_reference_run, "--tick", tick
+        )
 
 
-def test_running_or_finished_run_is_never_overwritten(scenario, reference_digests, output):
-    with start_run(scenario, "--output", output) as run:
+def test_running_or_finished_run_is_never_overwritten(long_scenario, long_digests, output):
+    with start_run(long_scenario, "--output", output) as run:
         run.wait_for_digests(1)
         run.process.send_signal(signal.SIGSTOP)
         assert call_throng("run", "--resume", output).returncode == EXIT_BAD_INPUT
         run.process.send_signal(signal.SIGCONT)
         assert run.wait_for_exit() == 0, run.errors
-    assert call_throng("run", scenario, "--output", output, "--seed", 1).returncode == EXIT_BAD_INPUT
+    assert call_throng("run", long_scenario, "--output", output, "--seed", 1).returncode == EXIT_BAD_INPUT
     run_throng("run", "--resume", output)
-    assert run_throng("digest", output) == reference_digests
+    assert run_throng("digest", output) == long_digests
 
 
-def test_a_crash_is_logged_although_the_run_survives_it(scenario, output, find_crashes):
-    with start_run(scenario, "--output", output) as run:
+def test_a_crash_is_logged_although_the_run_survives_it(long_scenario, output, find_crashes):
+    with start_run(long_scenario, "--output", output) as run:
         run.wait_for_digests(1)
         os.kill(run.find_children("coordinator")[0], signal.SIGABRT)
         run.wait_for_log_line("restarting: coordinator")
@@ -175,8 +199,8 @@ def test_the_cluster_of_a_run_refuses_runs_that_it_would_lose(scenario, output, 
         run_throng(*fork, "--output", tmp_path / "fork")
 
 
-def test_nodes_load_no_gis_library(scenario, output):
-    with start_run(scenario, "--output", output) as run:
+def test_nodes_load_no_gis_library(long_scenario, output):
+    with start_run(long_scenario, "--output", output) as run:
         run.wait_for_digests(1)
         maps = Path(f"/proc/{run.find_children('node')[0]}/maps").read_text()
     assert "libc.so" in maps
@@ -202,17 +226,17 @@ def test_bad_options_leave_no_directory(scenario, output, options):
     assert not output.exists()
 
 
-def test_run_halts_on_a_full_disk_and_continues(scenario, reference_digests, tmp_path):
+def test_run_halts_on_a_full_disk_and_continues(long_scenario, long_digests, tmp_path):
     if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300M", "tmpfs", tmp_path]).returncode != 0:
         pytest.skip("mounting a small file system requires root")
     try:
-        with start_run(scenario, "--output", tmp_path / "run") as run:
+        with start_run(long_scenario, "--output", tmp_path / "run") as run:
             run.wait_for_digests(30)
             with pytest.raises(OSError, match="No space"):
                 (tmp_path / "filler").write_bytes(bytes(300 << 20))
             run.wait_for_log_line("disk .* is full|No space left")
             (tmp_path / "filler").unlink()
             assert run.wait_for_exit() == 0, run.errors
-        assert run_throng("digest", tmp_path / "run") == reference_digests
+        assert run_throng("digest", tmp_path / "run") == long_digests
     finally:
         subprocess.run(["umount", "--lazy", tmp_path], check=True)

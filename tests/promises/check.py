@@ -116,9 +116,9 @@ def accumulate_tick_counts(requests: list[dict]) -> dict[str, list[tuple[float, 
     }
 
 
-def is_audit(request: dict) -> bool:
-    """Whether `request` read a run directory of its own, made of the disks of all hosts but one."""
-    return "removed_host" in request["parameters"]
+def get_removed_host(request: dict) -> str | None:
+    """For an audit, which reads a run directory made of the disks of all hosts but one, that host."""
+    return request["parameters"].get("removed_host")
 
 
 class Checker:
@@ -140,14 +140,18 @@ class Checker:
                 self.request_times.setdefault(key, request["start"])
                 if request["status"] == 0:
                     self.acknowledgement_times.setdefault(key, request["end"])
-        self.reported_counts = accumulate_tick_counts(self.entries["request"])
-        self.client_counts = accumulate_tick_counts(
-            [request for request in self.entries["request"] if not is_audit(request)]
-        )
+        # Audits without different hosts are not compared: only one of them may see a commit mark in flight.
+        requests = self.entries["request"]
+        self.reported_counts = {
+            host: accumulate_tick_counts(
+                [request for request in requests if host is None or get_removed_host(request) in (None, host)]
+            )
+            for host in {None, *map(get_removed_host, requests)}
+        }
 
-    def get_reported_tick_count(self, run, time, includes_audits=True):
+    def get_reported_tick_count(self, run, time, removed_host=None):
         """The highest committed tick count that any client had been told before `time`."""
-        pairs = (self.reported_counts if includes_audits else self.client_counts).get(run, [(0, 0)])
+        pairs = self.reported_counts[removed_host].get(run, [(0, 0)])
         return pairs[bisect.bisect_left(pairs, (time, 0)) - 1][1]
 
     def was_requested(self, operation, run, time):
@@ -195,8 +199,7 @@ class Checker:
         if "tick" in request["parameters"] or request["operation"] == "http_summaries":
             return
         for run, tick_count in list_tick_counts(request):
-            # Two audits read different directories, of which only one may have a mark in flight.
-            reported_count = self.get_reported_tick_count(run, request["start"], not is_audit(request))
+            reported_count = self.get_reported_tick_count(run, request["start"], get_removed_host(request))
             if tick_count < reported_count and not self.may_lag(request):
                 yield f"P1: run {run} has {tick_count} ticks after {reported_count} were reported"
 
