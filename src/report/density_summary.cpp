@@ -11,8 +11,6 @@ namespace throng {
 namespace {
 
 constexpr double kMinWalkableFraction = 0.5;
-/// A smaller overlap of two surfaces holds nobody.
-constexpr double kMinOverlapFraction = 0.05;
 /// Bounds both the memory and the concurrent requests to a live cluster.
 constexpr size_t kConcurrentSampleCount = 8;
 /// A task reads consecutive samples of about this many cells, because a small sample costs less than a
@@ -37,11 +35,28 @@ std::array<std::pair<uint32_t, float>, 2> split_by_surface(const WalkableCoverag
                                                            std::span<const DensityCell> connector_cells) {
   const auto matches = std::ranges::equal_range(
       connector_cells, std::tuple(cell.layer | kConnectorLayerFlag, cell.row, cell.column), {}, get_cell_key);
-  if (matches.empty() || coverage.measure_overlap_fraction(cell) < kMinOverlapFraction)
-    return {{{cell.count, area_m2}, {0, area_m2}}};
+  if (matches.empty() || !coverage.has_overlap(cell)) return {{{cell.count, area_m2}, {0, area_m2}}};
   const DensityCell& connector_cell = matches.front();
   return {{{cell.count - connector_cell.count, area_m2},
            {connector_cell.count, measure_area(coverage, grid, connector_cell)}}};
+}
+
+/// The merged cells of `sample` in their measured layers. The cells of `histories` are in theirs.
+std::vector<DensityCell> move_to_measured_layers(const WalkableCoverage& coverage,
+                                                 std::span<const CellHistory> histories,
+                                                 std::vector<DensityCell> sample) {
+  auto history = histories.begin();
+  for (DensityCell& cell : sample) {
+    while (history != histories.end() && get_key(*history) < get_cell_key(cell)) ++history;
+    if (history == histories.end() || get_key(*history) != get_cell_key(cell))
+      cell.layer = coverage.find_measured_layer(cell);
+  }
+  const auto moved_cells = std::ranges::stable_partition(
+      sample, [](const DensityCell& cell) { return cell.layer < kConnectorLayerFlag; });
+  std::vector<DensityCell> connector_cells(moved_cells.begin(), moved_cells.end());
+  merge_density_cells(connector_cells);
+  sample.erase(std::ranges::copy(connector_cells, moved_cells.begin()).out, sample.end());
+  return sample;
 }
 
 void add_samples(RunReader& reader, const WalkableCoverage& coverage, Tick last_tick,
@@ -70,7 +85,8 @@ void add_samples(RunReader& reader, const WalkableCoverage& coverage, Tick last_
 }  // namespace
 
 void DensitySummary::add_sample(const WalkableCoverage& coverage, Tick tick,
-                                const std::vector<DensityCell>& sample) {
+                                const std::vector<DensityCell>& stored_cells) {
+  const std::vector<DensityCell> sample = move_to_measured_layers(coverage, cells, stored_cells);
   const size_t known_count = cells.size();
   size_t known_index = 0;
   uint64_t congested_count = 0;

@@ -64,13 +64,24 @@ void judge_variants(Json& variants) {
   judge_family(group_differences);
 }
 
+/// The agents of all runs of `variant` who cannot leave. The others of a run that is cut off may still do so.
+int64_t count_stranded_agents(const Json& variant) {
+  int64_t count = 0;
+  for (const Json& run : variant["runs"]) {
+    const bool is_cut_off = run["end_reason"] == "ticks" || run["end_reason"] == "duration";
+    count += run[is_cut_off ? "trapped_count" : "not_evacuated_count"].get<int64_t>();
+  }
+  return count;
+}
+
 /// `mean_times` has the mean time of those who leave, for each variant. It compares variants that leave
 /// equally many agents behind, which have no paired difference if the baseline leaves another number.
 void rank_variants(Json& variants, const std::vector<double>& mean_times) {
   std::vector<size_t> ranking(variants.size());
   std::iota(ranking.begin(), ranking.end(), 0);
   std::ranges::stable_sort(ranking, {}, [&](size_t index) {
-    return std::tuple(-measure_harm(variants[index]["difference"]).first, -mean_times[index],
+    return std::tuple(-count_stranded_agents(variants[index]),
+                      -measure_harm(variants[index]["difference"]).first, -mean_times[index],
                       describe_case(variants[index]));
   });
   for (size_t index = 0; index < ranking.size(); ++index) variants[ranking[index]]["rank"] = index + 1;

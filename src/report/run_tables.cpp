@@ -173,6 +173,10 @@ std::vector<std::string> list_findings(const RunComparison& comparison) {
                     fmt::join(cut_off_sides, " and "), cut_off_sides.size() == 1 ? "was" : "were",
                     convert_ticks_to_seconds(last_tick)));
   }
+  if (const int64_t change = document["trapped_count"]["difference"]; change != 0 && !cut_off_sides.empty()) {
+    sentences.push_back(fmt::format("By then, {} has {} more agents who are trapped.", change > 0 ? "B" : "A",
+                                    format_value(std::abs(change))));
+  }
   sentences.push_back(describe_outcome_change(document, !cut_off_sides.empty()));
   sentences.push_back(describe_worst_congestion("The worst congestion of A", comparison.runs[0]));
   sentences.push_back(describe_worst_congestion("The worst congestion of B", comparison.runs[1]));

@@ -45,17 +45,25 @@ std::string join_first_groups(std::vector<std::string> groups) {
   return fmt::to_string(fmt::join(groups, "; "));
 }
 
+double compute_mean_trapped_count(const Json& study_case) {
+  double sum = 0;
+  for (const Json& run : study_case["runs"]) sum += run["trapped_count"].get<double>();
+  return std::round(100 * sum / static_cast<double>(study_case["runs"].size())) / 100;
+}
+
 std::string describe_outcomes(const Json& study, const Json& study_case) {
   if (study_case["incomplete_count"] == 0)
     return fmt::format("all {} agents are evacuated in every run.", format_value(study["agent_count"]));
+  const double trapped_count = compute_mean_trapped_count(study_case);
   return fmt::format(
-      "{} of {} runs end with agents remaining ({}); on average {} of {} agents are not evacuated.",
+      "{} of {} runs end with agents remaining ({}); on average {} of {} agents are not evacuated.{}",
       study_case["incomplete_count"].dump(), study["seed_count"].dump(), describe_end_reasons(study_case),
       study_case["statistics"][kNotEvacuatedCount.key]["mean"].get<double>(),
-      format_value(study["agent_count"]));
+      format_value(study["agent_count"]),
+      trapped_count > 0 ? fmt::format(" Of those, {} are trapped.", trapped_count) : "");
 }
 
-std::string describe_effects(const Json& variant, bool has_several_seeds) {
+std::string describe_effects(const Json& variant, bool has_several_seeds, bool has_same_trapped_count) {
   const std::string unclear = describe_changes(variant["difference"], false);
   if (!has_several_seeds)
     return fmt::format("One seed cannot separate a change from chance{}{}.", unclear.empty() ? "" : ": ",
@@ -67,8 +75,8 @@ std::string describe_effects(const Json& variant, bool has_several_seeds) {
   }
   const std::string clear = describe_changes(variant["difference"], true);
   if (clear.empty() && groups.empty())
-    return fmt::format("Every change, of each group too, is within chance{}{}.", unclear.empty() ? "" : ": ",
-                       unclear);
+    return fmt::format("Every {}change, of each group too, is within chance{}{}.",
+                       has_same_trapped_count ? "" : "other ", unclear.empty() ? "" : ": ", unclear);
   std::vector<std::string> sentences;
   if (!clear.empty()) sentences.push_back(fmt::format("Changes beyond chance: {}.", clear));
   if (!groups.empty())
@@ -99,7 +107,10 @@ std::string describe_end_reasons(const Json& study_case) {
 std::string describe_verdict(const Json& study, const Json& study_case) {
   const std::string text = describe_case(study_case) + ": " + describe_outcomes(study, study_case);
   return study_case.contains("difference")
-             ? text + " " + describe_effects(study_case, study["seed_count"] > 1)
+             ? text + " " +
+                   describe_effects(study_case, study["seed_count"] > 1,
+                                    compute_mean_trapped_count(study_case) ==
+                                        compute_mean_trapped_count(study["baseline"]))
              : text;
 }
 

@@ -4,63 +4,41 @@
 #include <cmath>
 #include <numeric>
 
+#include "spatial/box_tree.h"
+
 namespace throng {
 namespace {
 
-constexpr int32_t kScanlinesPerRow = 4;
+/// A smaller overlap of two surfaces holds nobody.
+constexpr double kMinOverlapFraction = 0.05;
 
-struct Crossing {
-  uint32_t layer;
-  int32_t scanline;
-  int32_t x;
-  /// The change of the winding number.
-  int32_t direction;
-
-  auto operator<=>(const Crossing&) const = default;
-};
-
-/// Scanline i is at y = (i + 0.5) * spacing_mm.
-void add_crossings(const std::vector<Point3>& ring, uint32_t layer, double spacing_mm,
-                   std::vector<Crossing>& crossings) {
-  const auto find_scanline = [&](int32_t y) { return static_cast<int32_t>(std::ceil(y / spacing_mm - 0.5)); };
-  for (size_t index = 0; index < ring.size(); ++index) {
-    const Point3& from = ring[index];
-    const Point3& to = ring[(index + 1) % ring.size()];
-    const int32_t end = find_scanline(std::max(from.y, to.y));
-    for (int32_t scanline = find_scanline(std::min(from.y, to.y)); scanline < end; ++scanline) {
-      const double fraction = ((scanline + 0.5) * spacing_mm - from.y) / (to.y - from.y);
-      crossings.push_back({layer, scanline, from.x + static_cast<int32_t>(fraction * (to.x - from.x)),
-                           to.y < from.y ? 1 : -1});
-    }
-  }
-}
-
-/// The part of the convex `ring` above `elevation_mm` if `side` is 1, or below it if `side` is -1.
-std::vector<Point3> clip_at_elevation(const std::vector<Point3>& ring, int32_t elevation_mm, int32_t side) {
+/// The part of `ring` whose coordinate `axis` is above `limit_mm` if `side` is 1, or below it if `side` is
+/// -1.
+std::vector<Point3> clip_ring(const std::vector<Point3>& ring, int32_t Point3::* axis, int32_t limit_mm,
+                              int32_t side) {
   std::vector<Point3> clipped;
-  const auto is_kept = [&](const Point3& point) { return side * (point.z - elevation_mm) > 0; };
+  const auto is_kept = [&](const Point3& point) { return side * (point.*axis - limit_mm) > 0; };
   for (size_t index = 0; index < ring.size(); ++index) {
     const Point3& from = ring[index];
     const Point3& to = ring[(index + 1) % ring.size()];
     if (is_kept(from)) clipped.push_back(from);
     if (is_kept(from) == is_kept(to)) continue;
-    const double fraction = static_cast<double>(elevation_mm - from.z) / (to.z - from.z);
-    clipped.push_back({from.x + static_cast<int32_t>(fraction * (to.x - from.x)),
-                       from.y + static_cast<int32_t>(fraction * (to.y - from.y)), elevation_mm});
+    const double fraction = static_cast<double>(limit_mm - from.*axis) / (to.*axis - from.*axis);
+    Point3& point = clipped.emplace_back(from);
+    for (const auto coordinate : {&Point3::x, &Point3::y, &Point3::z})
+      point.*coordinate += static_cast<int32_t>(std::lround(fraction * (to.*coordinate - from.*coordinate)));
   }
   return clipped;
 }
 
-/// The part of a connector's `ring` on one `side` of `layer` that counts in it, and is too far away to cut
-/// its levels.
-std::vector<Point3> clip_to_overlap(const std::vector<Point3>& ring, const DensityGrid& grid, uint32_t layer,
-                                    int32_t side) {
+/// The part of a connector's `ring` that is nearer to the elevation of `layer` than to any other.
+std::vector<Point3> clip_to_layer(std::vector<Point3> ring, const DensityGrid& grid, uint32_t layer) {
   const std::vector<int32_t>& elevations = grid.layer_elevations_mm;
-  std::vector<Point3> clipped =
-      clip_at_elevation(ring, elevations[layer] + side * static_cast<int32_t>(kHeadroomMm), side);
-  const uint32_t next_layer = layer + side;
-  if (next_layer >= elevations.size()) return clipped;
-  return clip_at_elevation(clipped, std::midpoint(elevations[layer], elevations[next_layer]), -side);
+  for (const int32_t side : {-1, 1}) {
+    if (const uint32_t next_layer = layer + side; next_layer < elevations.size())
+      ring = clip_ring(ring, &Point3::z, std::midpoint(elevations[layer], elevations[next_layer]), -side);
+  }
+  return ring;
 }
 
 }  // namespace
@@ -72,57 +50,119 @@ std::pair<uint32_t, uint32_t> find_layer_range(const DensityGrid& grid, const Ca
 }
 
 WalkableCoverage::WalkableCoverage(const Catalog& catalog, const DensityGrid& grid)
-    : cell_size_mm_(grid.cell_size_mm) {
-  const double spacing_mm = static_cast<double>(cell_size_mm_) / kScanlinesPerRow;
-  std::vector<Crossing> crossings;
-  std::vector<Crossing> overlap_crossings;
+    : grid_(grid), floor_area_(catalog, grid) {
+  std::vector<Box2> connector_boxes;
   for (const Catalog::Shape& shape : catalog.shapes) {
-    if (shape.kind != Catalog::Shape::Kind::kLevel && shape.kind != Catalog::Shape::Kind::kConnector)
-      continue;
-    for (auto [layer, last_layer] = find_layer_range(grid, shape); layer <= last_layer; ++layer) {
-      for (const auto& ring : shape.rings) {
-        add_crossings(ring, layer, spacing_mm, crossings);
-        if (shape.kind == Catalog::Shape::Kind::kLevel) {
-          add_crossings(ring, layer, spacing_mm, overlap_crossings);
-          continue;
-        }
-        add_crossings(ring, layer | kConnectorLayerFlag, spacing_mm, crossings);
-        for (const int32_t side : {-1, 1})
-          add_crossings(clip_to_overlap(ring, grid, layer, side), layer, spacing_mm, overlap_crossings);
-      }
+    for (const auto& ring : shape.rings) {
+      if (shape.kind != Catalog::Shape::Kind::kConnector || ring.empty()) continue;
+      const auto [west, east] = std::ranges::minmax(ring, {}, &Point3::x);
+      const auto [south, north] = std::ranges::minmax(ring, {}, &Point3::y);
+      connector_boxes.push_back({{west.x, south.y}, {east.x, north.y}});
+      connector_rings_.push_back(ring);
     }
   }
-  const auto list_intervals = [](std::vector<Crossing> edges, int32_t min_winding_number) {
-    std::ranges::sort(edges);
-    std::vector<Interval> intervals;
-    int32_t winding_number = 0;
-    for (size_t index = 0; index < edges.size(); ++index) {
-      const Crossing& crossing = edges[index];
-      if (winding_number >= min_winding_number)
-        intervals.push_back({crossing.layer, crossing.scanline, crossing.x, edges[index - 1].x});
-      winding_number += crossing.direction;
-    }
-    return intervals;
-  };
-  intervals_ = list_intervals(std::move(crossings), 1);
-  overlap_intervals_ = list_intervals(std::move(overlap_crossings), 2);
+  connector_nodes_ = BoxTree::build_nodes(std::move(connector_boxes));
 }
 
-double WalkableCoverage::measure_intervals(const std::vector<Interval>& intervals,
-                                           const DensityCell& cell) const {
-  const int32_t start_x = cell.column * cell_size_mm_;
-  const int32_t end_x = start_x + cell_size_mm_;
-  int32_t length_mm = 0;
-  for (int32_t scanline = cell.row * kScanlinesPerRow; scanline < (cell.row + 1) * kScanlinesPerRow;
-       ++scanline) {
-    auto interval = std::ranges::lower_bound(intervals, Interval{cell.layer, scanline, start_x, INT32_MIN});
-    for (; interval != intervals.end() && interval->layer == cell.layer && interval->scanline == scanline &&
-           interval->start_x < end_x;
-         ++interval) {
-      length_mm += std::min(interval->end_x, end_x) - std::max(interval->start_x, start_x);
+uint32_t WalkableCoverage::find_measured_layer(const DensityCell& cell) const {
+  const std::vector<ConnectorPart> parts = list_connector_parts(cell);
+  if (parts.empty()) return cell.layer;
+  const int64_t layer = cell.layer & ~kConnectorLayerFlag;
+  const auto get_distance = [&](const ConnectorPart& part) {
+    return std::max({part.first_layer - layer, layer - part.last_layer, int64_t{0}});
+  };
+  const ConnectorPart& part = *std::ranges::min_element(parts, {}, get_distance);
+  // A pedestrian on a connector has no flag at exactly the elevation of a layer.
+  const bool is_on_connector =
+      cell.layer != layer || (get_distance(part) == 0 && floor_area_.measure_fraction(cell) == 0);
+  return is_on_connector ? part.layer | kConnectorLayerFlag : cell.layer;
+}
+
+double WalkableCoverage::measure_fraction(const DensityCell& cell) const {
+  return floor_area_.measure_fraction(cell, list_connector_rings(cell));
+}
+
+bool WalkableCoverage::has_overlap(const DensityCell& cell) const {
+  // Within kHeadroomMm of a level, a connector replaces it.
+  std::vector<std::vector<Point3>> rings;
+  for (const std::vector<Point3>& ring : list_connector_rings(cell)) {
+    for (const int32_t side : {-1, 1}) {
+      const int32_t limit_mm =
+          grid_.layer_elevations_mm[cell.layer] + side * static_cast<int32_t>(kHeadroomMm);
+      if (auto clipped = clip_ring(ring, &Point3::z, limit_mm, side); !clipped.empty())
+        rings.push_back(std::move(clipped));
     }
   }
-  return static_cast<double>(length_mm) / (kScanlinesPerRow * cell_size_mm_);
+  return !rings.empty() &&
+         floor_area_.measure_fraction(cell) +
+                 floor_area_.measure_fraction({kConnectorLayerFlag, cell.row, cell.column}, rings) -
+                 floor_area_.measure_fraction(cell, rings) >=
+             kMinOverlapFraction;
+}
+
+std::vector<std::vector<Point3>> WalkableCoverage::list_connector_rings(const DensityCell& cell) const {
+  std::vector<std::vector<Point3>> rings;
+  for (ConnectorPart& part : list_connector_parts(cell)) {
+    if (part.layer == (cell.layer & ~kConnectorLayerFlag)) rings.push_back(std::move(part.ring));
+  }
+  return rings;
+}
+
+std::vector<WalkableCoverage::ConnectorPart> WalkableCoverage::clip_connectors(
+    const DensityCell& cell) const {
+  const int32_t size_mm = grid_.cell_size_mm;
+  const Box2 box{{cell.column * size_mm, cell.row * size_mm},
+                 {(cell.column + 1) * size_mm, (cell.row + 1) * size_mm}};
+  std::vector<ConnectorPart> parts;
+  const size_t connector_count = connector_rings_.size();
+  BoxTree(connector_nodes_, connector_count).visit_items(box, 0, connector_count, [&](uint32_t index) {
+    std::vector<Point3> ring = connector_rings_[index];
+    const auto [foot, head] = std::ranges::minmax(ring, {}, &Point3::z);
+    ring = clip_ring(clip_ring(ring, &Point3::x, box.min.x, 1), &Point3::x, box.max.x, -1);
+    ring = clip_ring(clip_ring(ring, &Point3::y, box.min.y, 1), &Point3::y, box.max.y, -1);
+    if (ring.empty()) return;
+    const auto [lowest, highest] = std::ranges::minmax(ring, {}, &Point3::z);
+    ConnectorPart part{std::move(ring), grid_.find_layer(lowest.z), grid_.find_layer(highest.z),
+                       grid_.find_layer(lowest.z - foot.z <= head.z - highest.z ? foot.z : head.z)};
+    // The layer of the nearer end, unless only another layer of the part has a floor in the cell.
+    const auto has_floor = [&](uint32_t layer) {
+      return floor_area_.measure_fraction({layer, cell.row, cell.column}) > 0;
+    };
+    for (uint32_t layer = part.first_layer; layer <= part.last_layer; ++layer) {
+      if (layer != part.layer && has_floor(layer) && !has_floor(part.layer)) part.layer = layer;
+    }
+    part.first_layer = std::min(part.first_layer, part.layer);
+    part.last_layer = std::max(part.last_layer, part.layer);
+    parts.push_back(std::move(part));
+  });
+  return parts;
+}
+
+std::vector<WalkableCoverage::ConnectorPart> WalkableCoverage::list_connector_parts(
+    const DensityCell& cell) const {
+  std::vector<ConnectorPart> clipped_parts = clip_connectors(cell);
+  if (clipped_parts.size() < 2) return clipped_parts;
+  std::ranges::stable_sort(clipped_parts, {}, &ConnectorPart::first_layer);
+  const DensityCell connector_cell{kConnectorLayerFlag, cell.row, cell.column};
+  std::vector<ConnectorPart> parts;
+  // The stored counts do not distinguish parts that share a layer, so those are measured as a group.
+  for (auto first = clipped_parts.begin(), end = first; first != clipped_parts.end(); first = end) {
+    std::vector<std::vector<Point3>> rings;
+    double fraction_sum = 0;
+    for (uint32_t last_layer = first->last_layer;
+         end != clipped_parts.end() && end->first_layer <= last_layer; ++end) {
+      last_layer = std::max(last_layer, end->last_layer);
+      fraction_sum += floor_area_.measure_fraction(connector_cell, {&rings.emplace_back(end->ring), 1});
+    }
+    const bool is_stacked =
+        fraction_sum - floor_area_.measure_fraction(connector_cell, rings) >= kMinOverlapFraction;
+    for (const ConnectorPart& part : std::span(first, end)) {
+      if (!is_stacked) parts.push_back({part.ring, part.first_layer, part.last_layer, first->layer});
+      for (uint32_t layer = part.first_layer; is_stacked && layer <= part.last_layer; ++layer)
+        parts.push_back({clip_to_layer(part.ring, grid_, layer), layer, layer, layer});
+    }
+  }
+  return parts;
 }
 
 }  // namespace throng

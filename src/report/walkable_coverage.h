@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "report/floor_area.h"
 #include "storage/density.h"
 
 namespace throng {
@@ -14,36 +15,42 @@ inline bool is_in_layer(const DensityGrid& grid, const Catalog::Shape& shape, ui
   return layer >= first_layer && layer <= last_layer;
 }
 
-/// Measures how much of each density cell is walkable, along a few scanlines per row of cells.
+/// Measures how much of each density cell is walkable.
 class WalkableCoverage {
  public:
   WalkableCoverage(const Catalog& catalog, const DensityGrid& grid);
 
-  /// From 0 to 1. With kConnectorLayerFlag, only connectors count.
-  double measure_fraction(const DensityCell& cell) const { return measure_intervals(intervals_, cell); }
+  /// The layer in which the pedestrians of the stored `cell` are measured. A connector's part of a cell can
+  /// span several layers, and is measured in one.
+  uint32_t find_measured_layer(const DensityCell& cell) const;
 
-  /// The fraction in which one surface of the cell's layer lies above another.
-  double measure_overlap_fraction(const DensityCell& cell) const {
-    return measure_intervals(overlap_intervals_, cell);
-  }
+  /// From 0 to 1. With kConnectorLayerFlag, only connectors count.
+  double measure_fraction(const DensityCell& cell) const;
+
+  /// Whether a connector of the cell's layer lies above or below its floor.
+  bool has_overlap(const DensityCell& cell) const;
 
  private:
-  /// A walkable part of a scanline.
-  struct Interval {
-    uint32_t layer;
-    int32_t scanline;
-    int32_t end_x;
-    int32_t start_x;
-
-    auto operator<=>(const Interval&) const = default;
+  /// What a cell contains of one connector.
+  struct ConnectorPart {
+    std::vector<Point3> ring;
+    /// The range of stored layers whose pedestrians are measured in `layer`.
+    uint32_t first_layer = 0;
+    uint32_t last_layer = 0;
+    uint32_t layer = 0;
   };
 
-  double measure_intervals(const std::vector<Interval>& intervals, const DensityCell& cell) const;
+  /// These two ignore the layer of `cell`.
+  std::vector<ConnectorPart> clip_connectors(const DensityCell& cell) const;
+  std::vector<ConnectorPart> list_connector_parts(const DensityCell& cell) const;
+  /// Of the parts that are measured in the layer of `cell`.
+  std::vector<std::vector<Point3>> list_connector_rings(const DensityCell& cell) const;
 
-  int32_t cell_size_mm_;
-  /// Sorted and disjoint.
-  std::vector<Interval> intervals_;
-  std::vector<Interval> overlap_intervals_;
+  DensityGrid grid_;
+  FloorArea floor_area_;
+  std::vector<std::vector<Point3>> connector_rings_;
+  /// The BoxTree of `connector_rings_`.
+  std::vector<Box2> connector_nodes_;
 };
 
 }  // namespace throng

@@ -73,3 +73,63 @@ def test_people_beside_each_other_at_the_foot_of_a_stair_count_together(write_sc
     assert [spot["peak_density"] for spot in spots if (spot["x"], spot["y"]) == (13, 5)] == [
         max(counts.values()) / 4
     ]
+
+
+def make_box(west, south, east, north):
+    return f"POLYGON (({west} {south}, {east} {south}, {east} {north}, {west} {north}))"
+
+
+def make_queues(elevations, head_x):
+    """For each (foot, head) of `elevations`, a stair of the same footprint on which a crowd queues."""
+    sections = collections.defaultdict(list)
+    foot_edge = [[head_x + 8, 4], [head_x + 8, 8]]
+    for index, (foot_z, head_z) in enumerate(elevations):
+        foot, head = f"foot-{index}", f"head-{index}"
+        sections["levels"] += [
+            {"id": foot, "elevation": foot_z, "walkable": make_box(head_x + 8, 0, 30, 10)},
+            {"id": head, "elevation": head_z, "walkable": make_box(-20, 0, head_x, 10)},
+        ]
+        head_end = {"level": head, "edge": [[head_x, 4], [head_x, 8]]}
+        for section, entry in {
+            "connectors": {"from": head_end, "to": {"level": foot, "edge": foot_edge}},
+            "doors": {"level": foot, "line": foot_edge, "flow_limit": 0.3},
+            "exits": {"level": foot, "area": make_box(29, 0, 30, 10)},
+            "groups": {"level": head, "area": make_box(-19, 1, -1, 9), "count": 190},
+        }.items():
+            sections[section].append({"id": f"{section}-{index}", **entry})
+    return sections
+
+
+def assert_congestion_matches_positions(scenario, directory, get_surface=lambda row: 0):
+    """All congested cells of `scenario` are wholly walkable."""
+    run_throng("reference", scenario, "--threads", 1, "--output", directory / "run")
+    run_throng("export", directory / "run", "--format", "csv", "--every", 10, "--output", directory / "a.csv")
+    counts = collections.Counter(
+        (row["tick"], float(row["x"]) // 2, float(row["y"]) // 2, get_surface(row))
+        for row in csv.DictReader((directory / "a.csv").read_text().splitlines())
+    )
+    report = json.loads(run_throng("report", directory / "run", "--json"))
+    assert report["peak_density"] == max(counts.values()) / 4
+    assert report["congested_person_seconds"] == sum(count for count in counts.values() if count > 16) > 0
+
+
+@pytest.mark.parametrize(("remote_elevations", "head_x"), [([], 1), ([2], 1), ([0.5, 1, 2, 3, 3.5], 0)])
+def test_a_queue_on_a_stair_is_not_divided_among_layers(write_scenario, tmp_path, remote_elevations, head_x):
+    sections = make_queues([(0, 4)], head_x)
+    sections["levels"] += [
+        {"id": f"remote-{index}", "elevation": z, "walkable": make_box(100, 10 * index, 105, 10 * index + 5)}
+        for index, z in enumerate(remote_elevations)
+    ]
+    assert_congestion_matches_positions(write_scenario(duration=90, **sections), tmp_path)
+
+
+def test_the_flights_of_different_storeys_are_not_added(write_scenario, tmp_path):
+    scenario = write_scenario(duration=90, **make_queues([(0, 4), (7, 11), (14, 18)], 1))
+    assert_congestion_matches_positions(scenario, tmp_path, lambda row: row["group"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README, known issue stacked-flights")
+def test_stacked_flights_of_one_layer_are_not_added(write_scenario, tmp_path):
+    # The upper flight passes 2.5 m above the lower one, and both are nearest to the elevation of 2.5 m.
+    scenario = write_scenario(duration=90, **make_queues([(0, 8), (2.5, 10.5)], 0))
+    assert_congestion_matches_positions(scenario, tmp_path, lambda row: row["group"])

@@ -223,3 +223,24 @@ def test_groups_that_suffer_by_chance_are_marked(write_scenario, tmp_path, seed_
 def test_a_report_does_not_replace_the_page_of_a_study(rooms, baseline, tmp_path):
     run_study(rooms, tmp_path, "--seeds", 1, "--close", "near")
     assert call_throng("report", baseline, "--output", tmp_path / "study.html").returncode == EXIT_BAD_INPUT
+
+
+def test_runs_that_are_cut_off_show_their_trapped_agents(write_scenario, tmp_path):
+    scenario = write_scenario(
+        duration=15,
+        levels=[{"id": "ground", "walkable": make_box(0, 60)}],
+        doors=[{"id": "office", "line": [[55, 0], [55, 4]]}],
+        exits=[{"id": "far", "area": make_box(0, 1)}, {"id": "near", "area": make_box(49, 50)}],
+        groups=[
+            {"id": "visitors", "area": make_box(42, 48), "count": 10},
+            {"id": "staff", "area": make_box(56, 60), "count": 3, "start_delay": 13},
+        ],
+    )
+    _, study = run_study(scenario, tmp_path / "study", "--variant", "near", "--variant", "office")
+    assert [variant["rank"] for variant in study["variants"]] == [2, 1]
+    assert "Of those, 3 are trapped." in (tmp_path / "study/study.html").read_text()
+    for name in ("near", "office"):
+        run_throng("reference", scenario, "--close", name, "--output", tmp_path / name)
+    assert "B has 3 more agents who are trapped" in run_throng(
+        "compare", tmp_path / "near", tmp_path / "office"
+    )
