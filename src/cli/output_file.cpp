@@ -14,7 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// std::regex needs stack space for each character.
 /// A comparison names every closure before its first table.
 constexpr uint64_t kHeadBytes = 4 << 20;
 /// std::regex recurses for each character.

@@ -94,8 +94,13 @@ bool has_stray_quote(std::string_view field) {
 }
 
 /// Calls `visit(column, field)` for each field. A delimiter in quotes or parentheses belongs to its field.
+/// One that the header does not use ends the field, but starts no column.
 template <typename Visitor>
 void visit_fields(std::string_view text, const Visitor& visit) {
+  constexpr std::string_view kDelimiters = ",;\t|";
+  std::string column_delimiters(kDelimiters);
+  std::erase_if(column_delimiters, [&](char delimiter) { return text.find(delimiter) >= text.find('\n'); });
+  if (column_delimiters.empty()) column_delimiters = kDelimiters;
   size_t column = 0;
   for (size_t start = 0; start < text.size();) {
     const bool has_quotes = text[start] == '"';
@@ -111,10 +116,11 @@ void visit_fields(std::string_view text, const Visitor& visit) {
       if (is_wkt && character == '(') depth = std::max(depth, 0) + 1;
       if (is_wkt && character == '=') depth = -1;
       if (is_wkt && character == ')') --depth;
-      if (character == '\n' || (depth == 0 && ",;\t|"sv.find(character) != std::string_view::npos)) break;
+      if (character == '\n' || (depth == 0 && kDelimiters.find(character) != std::string_view::npos)) break;
     }
     visit(column, text.substr(start, end - start));
-    column = end < text.size() && text[end] == '\n' ? 0 : column + 1;
+    if (end < text.size() && column_delimiters.find(text[end]) != std::string::npos) ++column;
+    if (end < text.size() && text[end] == '\n') column = 0;
     start = end + 1;
   }
 }
@@ -182,7 +188,7 @@ std::string extract_wkt_column(std::string text) {
   std::vector<std::pair<size_t, std::string_view>> ambiguous_fields;
   size_t row_wkt_count = 0;
   visit_fields(text, [&](size_t column, std::string_view field) {
-    if (column == 0) row_wkt_count = 0;
+    if (field.data() != text.data() && field.data()[-1] == '\n') row_wkt_count = 0;
     if (starts_with_geometry(field)) {
       if (++row_wkt_count > 1)
         throw LineError(find_line(field), "the CSV table has several columns of WKT; keep only one");

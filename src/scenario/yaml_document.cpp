@@ -17,21 +17,36 @@ namespace {
 /// Bound on the nodes and scalar bytes that aliases stand for.
 constexpr size_t kMaxAliasedSize = 200'000'000;
 
+/// The code unit of the \u escape at `offset`, or 0.
+uint32_t read_escape(std::string_view text, size_t offset) {
+  uint32_t unit = 0;
+  if (offset + 6 <= text.size() && text.substr(offset, 2) == "\\u") {
+    std::from_chars(text.data() + offset + 2, text.data() + offset + 6, unit, 16);
+  }
+  return unit;
+}
+
+/// Replaces each escape of a lone surrogate, which JSON's grammar allows and its parser refuses, by U+FFFD.
+std::string replace_lone_surrogates(std::string text) {
+  for (size_t offset = text.find('\\'); offset != std::string::npos; offset = text.find('\\', offset + 2)) {
+    const uint32_t index = read_escape(text, offset) - 0xD800;
+    if (index < 0x400 && read_escape(text, offset + 6) - 0xDC00 < 0x400) {
+      offset += 6;
+    } else if (index < 0x800) {
+      text.replace(offset + 2, 4, "FFFD");
+    }
+  }
+  return text;
+}
+
 /// Rewrites JSON's surrogate pairs, which libyaml refuses, as \U escapes.
 std::string join_surrogate_pairs(std::string_view text) {
-  const auto read_escape = [&](size_t offset) {
-    uint32_t unit = 0;
-    if (offset + 6 <= text.size() && text.substr(offset, 2) == "\\u") {
-      std::from_chars(text.data() + offset + 2, text.data() + offset + 6, unit, 16);
-    }
-    return unit;
-  };
   std::string result;
   size_t copied_size = 0;
   for (size_t offset = text.find('\\'); offset != std::string_view::npos;
        offset = text.find('\\', offset + 2)) {
-    const uint32_t high = read_escape(offset) - 0xD800;
-    const uint32_t low = read_escape(offset + 6) - 0xDC00;
+    const uint32_t high = read_escape(text, offset) - 0xD800;
+    const uint32_t low = read_escape(text, offset + 6) - 0xDC00;
     if (high >= 0x400 || low >= 0x400) continue;
     result += text.substr(copied_size, offset - copied_size);
     result += fmt::format("\\U{:08X}", 0x10000 + (high << 10) + low);
@@ -217,7 +232,7 @@ std::string YamlNode::describe_value() const {
 
 YamlDocument::YamlDocument(std::string_view text) {
   // libyaml refuses some valid JSON, such as a key of over 1,024 bytes or a string with U+007F.
-  root_ = build_json_tree(text, nodes_);
+  root_ = build_json_tree(replace_lone_surrogates(std::string(text)), nodes_);
   if (root_ != nullptr) return;
   nodes_.clear();
   const std::string converted = join_surrogate_pairs(text);

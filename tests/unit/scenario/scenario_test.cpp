@@ -169,6 +169,14 @@ TEST(ScenarioTest, ReadsCsvWithTextThatResemblesWkt) {
   }
 }
 
+TEST(ScenarioTest, RefusesAMisspeltCsvGeometryAfterADecimalComma) {
+  EXPECT_THAT(
+      [] {
+        parse_with_file("width;WKT\n2,5;POLYGON ((0 0, 20 0, 20 10))\n3;POLYGN ( (0 0, 20 10, 0 10) )\n");
+      },
+      testing::ThrowsMessage<InputError>(HasSubstr("geometry:3: ")));
+}
+
 TEST(ScenarioTest, RefusesACsvQuoteThatHidesGeometry) {
   for (const char* name : {R"("5\" pipe")", R"("pipe 5\"")", R"("5" pipe")", R"("pipe)"}) {
     for (const char* quote : {"", "\""}) {
@@ -186,7 +194,8 @@ TEST(ScenarioTest, RefusesACsvQuoteThatHidesGeometry) {
 TEST(ScenarioTest, ReadsJsonThatIsNotYaml) {
   for (const std::string& member : std::vector<std::string>{
            "\"a\"\n: 1", "\"a\": \"\x7F\xC2\x9F\uFFFF\"", "\"a\u2028b\": 1", R"("<<": 1)",
-           R"("a": 123456789012345678901234567890)", '"' + std::string(1100, 'k') + "\": 1"}) {
+           R"("a": "\ud83d", "b": "\ude00\ud83d\ud83d\ude00")", R"("a": 123456789012345678901234567890)",
+           '"' + std::string(1100, 'k') + "\": 1"}) {
     const std::string contents =
         "\t"
         R"({"type": "FeatureCollection", "features": [{"type": "Feature", "properties": {)" +
