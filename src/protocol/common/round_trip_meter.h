@@ -10,23 +10,29 @@
 namespace throng {
 
 /// Measures round-trip times with the messages that processes exchange anyway. An envelope carries its
-/// sender's clock, and the last clock of its receiver, advanced by the time since that arrived.
+/// sender's clock, and the last clock of its receiver, advanced by the time since that arrived. A clock is
+/// echoed only once, so that one late message is one sample.
 class RoundTripMeter {
  public:
-  void stamp_envelope(const Address& receiver, Time now, wire::Envelope& envelope) const {
+  void stamp_envelope(const Address& receiver, Time now, wire::Envelope& envelope) {
     envelope.set_sender_clock_us(now.count());
-    if (const auto offset = clock_offsets_.find(receiver); offset != clock_offsets_.end())
-      envelope.set_receiver_clock_us((now + offset->second).count());
+    if (const auto offset = clock_offsets_.extract(receiver))
+      envelope.set_receiver_clock_us((now + offset.mapped()).count());
   }
 
   void record_envelope(const wire::Envelope& envelope, Time now) {
     if (!envelope.has_sender_clock_us()) return;
     clock_offsets_[envelope.sender()] = parse_clock(envelope.sender_clock_us()) - now;
-    if (!envelope.has_receiver_clock_us()) return;
-    const Duration round_trip_time =
-        std::clamp(now - parse_clock(envelope.receiver_clock_us()), Duration(), kMaxSample);
-    sum_ += round_trip_time;
-    ++sample_count_;
+    if (const std::optional<Duration> round_trip_time = measure_round_trip(envelope, now)) {
+      sum_ += *round_trip_time;
+      ++sample_count_;
+    }
+  }
+
+  /// Absent unless `envelope` echoes a clock.
+  static std::optional<Duration> measure_round_trip(const wire::Envelope& envelope, Time now) {
+    if (!envelope.has_receiver_clock_us()) return std::nullopt;
+    return std::clamp(now - parse_clock(envelope.receiver_clock_us()), Duration(), kMaxSample);
   }
 
   /// Moves the samples since the previous call to `heartbeat`.
