@@ -105,5 +105,21 @@ SIMULATION_TEST(ConcurrencyTest, BothRunsContinueUnderANewLeader) {
   cluster.finish_run();
 }
 
+SIMULATION_TEST(ConcurrencyTest, NoQueuedRunOvertakesARunningOneUnderANewLeader) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    TestCluster cluster({3, 3, 1 + static_cast<uint32_t>(seed % 2)}, seed);
+    cluster.options.ticks_per_second = 5;
+    cluster.start_run(10);
+    cluster.submit_run(cluster.reference, cluster.reference.make_request(kSecondRun, cluster.options));
+    cluster.run_until_answered(kSecondRun);
+    Server& leader = *cluster.find_leader();
+    cluster.stop_server(leader);
+    cluster.run_for(2s);
+    cluster.start_server(leader);
+    cluster.run_until_committed(kRun, 50);
+    EXPECT_EQ(cluster.find_run_status(kSecondRun)->state, RunState::kQueued) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace throng

@@ -110,7 +110,22 @@ void RunQueue::update_state(const wire::RunEntry& entry, RunArchive& archive) {
   spdlog::warn("run {:016x} failed: {}", run, entry.error());
 }
 
+bool RunQueue::have_initial_runs_loaded() {
+  const Time now = scheduler_.get_time();
+  if (now >= initial_load_deadline_) return true;
+  bool is_any_loading = false;
+  for (const wire::RunEntry& entry : run_table_.get_entries()) {
+    if (entry.is_deleted() || !has_own_model(entry) || get_run_state(entry) > RunState::kRunning) continue;
+    const bool is_loaded = archives_.at(get_run_id(entry))->is_loaded();
+    if (is_loaded) initial_load_deadline_ = std::min(initial_load_deadline_, now + kYieldTimeout);
+    is_any_loading |= !is_loaded;
+  }
+  if (!is_any_loading) initial_load_deadline_ = now;
+  return !is_any_loading;
+}
+
 void RunQueue::schedule_runs() {
+  const bool can_start_runs = have_initial_runs_loaded();
   const RunTable::Entries& entries = run_table_.get_entries();
   std::vector<RunArchive*> archives;
   for (const wire::RunEntry& entry : entries) {
@@ -120,6 +135,7 @@ void RunQueue::schedule_runs() {
     if (state <= RunState::kRunning && !archive.get_error().empty()) {
       finish_run(archive.get_run(), archive.get_error());
     } else if (archive.is_loaded() && archive.get_source().has_spec() && !entry.is_blocked() &&
+               (can_start_runs || state != RunState::kQueued) &&
                (!retry_times_.contains(archive.get_run()) ||
                 scheduler_.get_time() >= retry_times_.at(archive.get_run())) &&
                archive.get_source().get_blocked_duration() < kYieldTimeout &&

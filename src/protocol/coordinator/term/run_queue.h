@@ -53,6 +53,9 @@ class RunQueue {
   void update_archives();
   /// Applies what the archive of `entry` has found to its state.
   void update_state(const wire::RunEntry& entry, RunArchive& archive);
+  /// Whether the unfinished runs of the previous term have loaded, or kYieldTimeout has passed since the
+  /// first did. They load in any order, so no queued run starts before that.
+  bool have_initial_runs_loaded();
   /// Passes the runs that have ticks to compute to the scheduler, and starts those that it admits.
   void schedule_runs();
   void finish_run(RunId run, const std::string& error);
@@ -72,6 +75,7 @@ class RunQueue {
   std::set<NodeId> needed_draining_nodes_;
   /// For each ended run whose recomputation has failed, when the next may start.
   std::map<RunId, Time> retry_times_;
+  Time initial_load_deadline_ = Time::max();
   Scheduler scheduler_;
 };
 
