@@ -8,5 +8,6 @@
   as reached; otherwise two coordinators with the same fault would alternate.
 - **Test:** `LastingFaultTest.ALeaderThatSendsOnlySmallPacketsIsReplaced` and `NodesThatReceiveOnlySmallPacketsDoNotMakeLeadersAlternate`.
 - **Cost:** A lost node returns only if its link carries 10 KiB within the ping timeout.
-- **Open:** A tester (a model) showed that a leader that loses only incoming large packets stays, because heartbeats are small. Padding the answer to
-  a padded ping has not been tried (`KnownIssueTest.ALeaderThatReceivesOnlySmallPacketsIsReplaced`).
+- **Second fix:** A tester (a model) showed that a leader that lost only incoming large packets stayed, because heartbeats are small. A node now echoes
+  a ping's padding, and the first ping after a node has reported a broken connection is padded too
+  (`LastingFaultTest.ALeaderThatReceivesOnlySmallPacketsIsReplaced`). With real packet loss for 60 s, the run committed about 470 of 600 ticks.

@@ -6,8 +6,9 @@
 
 **Fix.** A fork first has its nearest listed ancestor repaired, and scans again. The same drain now ends at 3.7 MB.
 
-Open: forks whose ancestors are all deleted still copy the shared ticks one by one. That costs only space.
+The forks of a deleted parent still copied them one by one, which grew the records of ten forks 4.1 times. They now copy into the parent's directory,
+which stays while any of them is listed, and the fork that shares the most ticks stands for the parent.
 
 **Cost.** Up to two more audits of a run with forks per repair.
 
-**Tests.** `DiskFaultTest.RepairCopiesSharedTicksOnceForAllForks`; open: `KnownIssueTest.RepairCopiesSharedTicksOnceAfterTheParentIsDeleted`. The test of X9 relied on the extra copies, and now writes them itself.
+**Tests.** `DiskFaultTest.RepairCopiesSharedTicksOnceForAllForks` and `RepairCopiesSharedTicksOnceAfterTheParentIsDeleted`. The test of X9 relied on the extra copies, and now writes them itself.

@@ -21,6 +21,7 @@ enum class WaitReason : uint8_t {
   kModel,
   kAudit,
   kCrashPause,
+  kGenerationNumber,
   // While a generation starts.
   kPreparation,
   kSecondHost,

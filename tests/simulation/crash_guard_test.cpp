@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster_fixture.h"
 
 namespace throng {
@@ -164,6 +166,74 @@ SIMULATION_TEST(CrashGuardTest, KillsOfTwoNodesInTurnDoNotFailARunThatAdvances) 
   cluster.start_run(3);
   kill_periodically(cluster, {&cluster.get_nodes()[0], &cluster.get_nodes()[1]}, 4s);
   cluster.finish_run();
+}
+
+/// Submits `run_count` runs, and kills each node that takes part in one until all have failed. A killed node
+/// restarts within 2 s. Returns the number of kills.
+size_t crash_until_failed(TestCluster& cluster, RunId run_count) {
+  cluster.options.ticks_per_second = 1;
+  for (RunId run = kRun; run < kRun + run_count; ++run) {
+    cluster.submit_run(cluster.reference, cluster.reference.make_request(run, cluster.options));
+    cluster.run_until_answered(run);
+  }
+  // The runs' failures are logged as errors.
+  cluster.disable_checks();
+  // No tick is computed before its node is killed.
+  cluster.get_system().timing.compute = 500ms;
+  size_t kill_count = 0;
+  const auto kill_participants = [&] {
+    const ClusterStatus status = cluster.get_status();
+    for (const NodeStatus& node_status : status.nodes) {
+      Server& node = cluster.get_nodes().at(node_status.id);
+      if (!node.process || !node_status.run) continue;
+      cluster.stop_server(node);
+      ++kill_count;
+      cluster.get_system().events.schedule_event(cluster.get_system().random.draw_duration(200ms, 2s),
+                                                 [&cluster, &node] { cluster.start_server(node); });
+    }
+    return std::cmp_equal(std::ranges::count(status.runs, RunState::kFailed, &RunStatus::state), run_count);
+  };
+  cluster.run_until("all runs fail", kill_participants, 30min);
+  return kill_count;
+}
+
+SIMULATION_TEST(CrashGuardTest, ConcurrentRunsThatCrashEveryNodeAllFail) {
+  for (const uint32_t node_count : {4, 6}) {
+    TestCluster cluster({node_count, node_count, 1});
+    EXPECT_LT(crash_until_failed(cluster, 3), 3 * 12 * node_count);
+  }
+}
+
+SIMULATION_TEST(KnownIssueTest, ARunThatCrashesEveryNodeEndsEachProcessAtMostTwice) {
+  TestCluster cluster({4, 4, 1});
+  const size_t kill_count = crash_until_failed(cluster, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(kill_count, 2 * 4), "kill_count");
+}
+
+/// Applies `inject_fault` to the participants of a slow run 20 times, and expects the run never to pause.
+void check_fault_is_no_crash(const std::function<void(TestCluster&, Server&)>& inject_fault) {
+  TestCluster cluster({3, 3, 1});
+  cluster.options.ticks_per_second = 0.001;
+  cluster.start_run(1);
+  for (int index = 0; index < 20; ++index) {
+    for (Server& node : cluster.get_nodes()) inject_fault(cluster, node);
+    cluster.run_for(6s);
+    ASSERT_EQ(get_state(cluster), RunState::kRunning);
+    ASSERT_THAT(cluster.find_run_status(kRun)->waiting_reason, testing::Not(testing::HasSubstr("pause")));
+  }
+}
+
+SIMULATION_TEST(CrashGuardTest, ABrokenConnectionIsNoCrash) {
+  check_fault_is_no_crash([](TestCluster& cluster, Server& node) {
+    cluster.find_leader()->process->reset_streams(node.address);
+  });
+}
+
+SIMULATION_TEST(CrashGuardTest, ALostFileIsNoCrash) {
+  check_fault_is_no_crash([](TestCluster& cluster, Server& node) {
+    cluster.has_damaged_disks = true;
+    std::erase_if(node.disk.files, [](const auto& file) { return file.first.ends_with("/manifest"); });
+  });
 }
 
 }  // namespace

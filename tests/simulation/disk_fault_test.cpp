@@ -1,8 +1,6 @@
 // A copy that is damaged, or on a failed disk, stops counting. Each test keeps its fault, waits until the
 // leader reports nothing as under-replicated, and then examines the disks.
 
-#include <gtest/gtest-spi.h>
-
 #include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
 #include "storage/frame_layout.h"
@@ -231,7 +229,7 @@ double measure_drain_growth(bool is_parent_deleted) {
   const Tick tick = cluster.finish_run().committed_tick_count - 2;
   for (RunId fork = kFork; fork < kFork + 10; ++fork) {
     cluster.submit_run(cluster.reference,
-                       cluster.reference.make_fork_request(fork, cluster.options, kRun, tick));
+                       cluster.reference.make_fork_request(fork, cluster.options, kRun, tick - fork % 3));
     cluster.finish_run(fork);
   }
   const auto count_state_bytes = [&] {
@@ -250,7 +248,13 @@ double measure_drain_growth(bool is_parent_deleted) {
   if (!is_parent_deleted) delete_parent();
   cluster.run_for(1s);
   cluster.stop_server(cluster.get_nodes()[0]);
-  cluster.check_disks(kFork, 2);
+  for (RunId fork = kFork + 9; fork >= kFork; --fork) {
+    cluster.check_disks(fork, 2);
+    EXPECT_EQ(cluster.delete_run(fork), "");
+    cluster.run_for(1s);
+  }
+  EXPECT_FALSE(cluster.has_files(kRun));
+  EXPECT_EQ(cluster.get_status().unlisted_run_count, 0);
   return growth;
 }
 
@@ -258,9 +262,8 @@ SIMULATION_TEST(DiskFaultTest, RepairCopiesSharedTicksOnceForAllForks) {
   EXPECT_LT(measure_drain_growth(false), 2);
 }
 
-SIMULATION_TEST(KnownIssueTest, RepairCopiesSharedTicksOnceAfterTheParentIsDeleted) {
-  const double growth = measure_drain_growth(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(growth, 2), "growth");
+SIMULATION_TEST(DiskFaultTest, RepairCopiesSharedTicksOnceAfterTheParentIsDeleted) {
+  EXPECT_LT(measure_drain_growth(true), 2);
 }
 
 SIMULATION_TEST(DiskFaultTest, ADrainKeepsTheThirdCopyOfTheLastCheckpoint) {

@@ -1,7 +1,5 @@
 // Faults that never end. Times in these tests are simulated, so they are the same on every machine.
 
-#include <gtest/gtest-spi.h>
-
 #include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
 
@@ -63,10 +61,9 @@ SIMULATION_TEST(LastingFaultTest, ALeaderThatSendsOnlySmallPacketsIsReplaced) {
   EXPECT_LT(cluster.get_longest_commit_gap(), 30s);
 }
 
-SIMULATION_TEST(KnownIssueTest, ALeaderThatReceivesOnlySmallPacketsIsReplaced) {
-  // Under some schedules the run finishes.
-  bool is_finished = true;
-  for (uint64_t seed = 0; seed < 20 && is_finished; ++seed) {
+SIMULATION_TEST(LastingFaultTest, ALeaderThatReceivesOnlySmallPacketsIsReplaced) {
+  // Under some schedules no large message goes to the leader.
+  for (uint64_t seed = 0; seed < 20; ++seed) {
     TestCluster cluster({4, 4, 2}, seed);
     cluster.options.changes_epoch_every_tick = true;
     cluster.start_run(100);
@@ -74,10 +71,9 @@ SIMULATION_TEST(KnownIssueTest, ALeaderThatReceivesOnlySmallPacketsIsReplaced) {
     for (const Server& node : cluster.get_nodes())
       cluster.get_system().small_packet_links.emplace(node.address, leader);
     cluster.stop_server(cluster.find_busiest_node());
-    cluster.run_for(300s);
-    is_finished = cluster.find_run_status(kRun)->state == RunState::kFinished;
+    cluster.run_until_finished(kRun);
+    EXPECT_LT(cluster.get_longest_commit_gap(), 60s) << "seed " << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_finished), "is_finished");
 }
 
 SIMULATION_TEST(LastingFaultTest, NodesThatReceiveOnlySmallPacketsDoNotMakeLeadersAlternate) {
@@ -282,24 +278,6 @@ SIMULATION_TEST(LastingFaultTest, ALeaderWithAHungExecutorIsReplaced) {
     EXPECT_NE(cluster.find_leader(), &leader);
     cluster.finish_run();
   }
-}
-
-// Terms and generations have 32 bits, and each takes about 1,000 numbers.
-SIMULATION_TEST(KnownIssueTest, GenerationNumbersNeverWrapAround) {
-  TestCluster cluster({3, 3, 1});
-  cluster.start_run();
-  cluster.disable_checks();
-  Server& coordinator = cluster.get_coordinators()[0];
-  cluster.stop_server(coordinator);
-  cluster.run_for(1s);
-  wire::ClusterState state = read_cluster_state(cluster);
-  state.set_last_generation(UINT32_MAX);
-  cluster.get_system().metadata["state"] = state.SerializeAsString();
-  cluster.start_server(coordinator);
-  cluster.run_for(50ms);
-  const uint64_t next_generation = read_cluster_state(cluster).last_generation();
-  ASSERT_NE(next_generation, state.last_generation());
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(next_generation, state.last_generation()), "next_generation");
 }
 
 }  // namespace

@@ -75,5 +75,19 @@ SIMULATION_TEST(SlowNodeTest, ShortDelaysAndDelaysOfAllNodesEvictNobody) {
   EXPECT_EQ(cluster.find_run_status(TestCluster::kRun)->counters.recovery_count, 0);
 }
 
+SIMULATION_TEST(SlowNodeTest, ALateLeaderEvictsNobody) {
+  // With few regions per node, some nodes exchange few messages with peers.
+  for (const uint32_t split_threshold : {60, 120}) {
+    const std::unique_ptr<ReferenceRun> run = make_square_run(400, 300, 400);
+    TestCluster cluster({16, 16, 1});
+    cluster.get_system().timing.compute = 10ms;
+    cluster.options.split_threshold = split_threshold;
+    cluster.submit_run(*run, run->make_request(TestCluster::kRun, cluster.options));
+    cluster.run_until_committed(TestCluster::kRun, 50);
+    cluster.find_leader()->process->send_delay = 100ms;
+    EXPECT_EQ(cluster.run_until_finished(TestCluster::kRun).counters.recovery_count, 0) << split_threshold;
+  }
+}
+
 }  // namespace
 }  // namespace throng

@@ -81,8 +81,7 @@ class CoordinatorMachine final : public Coordinator {
     const uint64_t version = membership_.get_version();
     std::optional<wire::Envelope> envelope = messenger_.receive_message(message);
     try {
-      if (envelope && envelope->has_heartbeat())
-        handle_heartbeat(envelope->sender(), *envelope->mutable_heartbeat());
+      if (envelope && envelope->has_heartbeat()) handle_heartbeat(*envelope);
       if (envelope && envelope->has_chunk_request()) files_.serve_chunk(*envelope);
       if (envelope && envelope->has_follow_request()) serve_follower(*envelope);
     } catch (const std::exception& error) {
@@ -361,12 +360,13 @@ class CoordinatorMachine final : public Coordinator {
     send_batches(log.get_batches(), log.get_durable_batch_count(), envelope.follow_request(), responder);
   }
 
-  void handle_heartbeat(const Address& address, wire::Heartbeat& heartbeat) {
+  void handle_heartbeat(wire::Envelope& envelope) {
+    wire::Heartbeat& heartbeat = *envelope.mutable_heartbeat();
     leadership_.observe_term(Term(heartbeat.term()));
     // Only a heartbeat to the leader's advertised address has an echo and the node's health. One to an alias
     // of that address is only a registration, as is one without a term.
     if (heartbeat.echoed_stamp_us() == 0) heartbeat.clear_term();
-    if (membership_.handle_heartbeat(address, heartbeat)) {
+    if (membership_.handle_heartbeat(envelope)) {
       term_->queue.handle_progress(NodeId(heartbeat.node()), *heartbeat.mutable_progress());
     }
   }

@@ -96,7 +96,7 @@ class NodeMachine final : public Machine {
         interval, [this, interval] { register_node(std::min(2 * interval, timing::kRegistrationInterval)); });
   }
 
-  void send_heartbeat(const Address& coordinator) {
+  void send_heartbeat(const Address& coordinator, SharedBytes padding = nullptr) {
     wire::Envelope envelope;
     wire::Heartbeat& heartbeat = *envelope.mutable_heartbeat();
     heartbeat.set_node(config_.id);
@@ -114,7 +114,7 @@ class NodeMachine final : public Machine {
       messenger_.get_round_trips().report_samples(heartbeat);
       if (stepper_) stepper_->take_progress(*heartbeat.mutable_progress());
     }
-    messenger_.send_envelope(coordinator, Channel::kControl, std::move(envelope));
+    messenger_.send_envelope(coordinator, Channel::kControl, std::move(envelope), std::move(padding));
   }
 
   /// Follows the leader of the highest term, and returns false for a message of an earlier one.
@@ -144,7 +144,7 @@ class NodeMachine final : public Machine {
     switch (envelope.body_case()) {
       case wire::Envelope::kPing:
         if (!is_in_generation(Generation(envelope.ping().generation()))) stepper_.reset();
-        return send_heartbeat(envelope.sender());
+        return send_heartbeat(envelope.sender(), payload);
       case wire::Envelope::kPrepare:
         return prepare_generation(envelope);
       case wire::Envelope::kStartGeneration:

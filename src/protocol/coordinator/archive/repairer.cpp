@@ -126,29 +126,37 @@ void Repairer::start_transfers() {
   Repairer* const ancestor =
       ancestor_repair_ == AncestorRepair::kScanned ? nullptr : shared_ticks_.find_ancestor();
   if (ancestor_repair_ == AncestorRepair::kScanned) ancestor_repair_ = AncestorRepair::kNotRequested;
+  const bool is_parent_deleted = shared_ticks_.is_parent_deleted();
   for (const auto& [link, spans] : audit_.transfers) {
-    wire::Envelope envelope;
-    wire::CopyRequest& request = *envelope.mutable_copy_request();
+    wire::CopyRequest request;
     *request.mutable_lineage() = request_.lineage();
-    request.set_target(node_client_.get_address(link.second));
-    request.set_target_node(link.second);
+    wire::CopyRequest parent_request = request;
+    if (is_parent_deleted) parent_request.mutable_lineage()->SwapElements(0, 1);
     for (const RecordSpan& span : spans) {
-      if (ancestor == nullptr || span.last_tick >= shared_ticks_.count) {
-        append_span(*request.mutable_spans(), span);
+      const bool is_shared = span.last_tick < shared_ticks_.count;
+      if (ancestor == nullptr || !is_shared) {
+        append_span(*(is_shared && is_parent_deleted ? parent_request : request).mutable_spans(), span);
       } else if (ancestor_repair_ == AncestorRepair::kNotRequested) {
         await_ancestor_repair(ancestor->request_prompt_audit());
       }
     }
-    const Member& source = *node_client_.get_membership().find_member(link.first);
-    if (!source.is_reachable || !request.has_spans()) continue;
-    ++transfer_count_;
-    node_client_.start_call(source.id, Channel::kBulk, std::move(envelope), nullptr, kTransferTimeout,
-                            scheduler_.guard_callback([this](const Reply& reply) {
-                              if (reply.is_failed())
-                                spdlog::info("repair failed: {}", reply.response.error());
-                              if (--transfer_count_ == 0) schedule_round(kNextRoundDelay);
-                            }));
+    start_transfer(link.first, link.second, std::move(request));
+    start_transfer(link.first, link.second, std::move(parent_request));
   }
+}
+
+void Repairer::start_transfer(NodeId source, NodeId target, wire::CopyRequest request) {
+  if (!node_client_.get_membership().find_member(source)->is_reachable || !request.has_spans()) return;
+  request.set_target(node_client_.get_address(target));
+  request.set_target_node(target);
+  wire::Envelope envelope;
+  *envelope.mutable_copy_request() = std::move(request);
+  ++transfer_count_;
+  node_client_.start_call(source, Channel::kBulk, std::move(envelope), nullptr, kTransferTimeout,
+                          scheduler_.guard_callback([this](const Reply& reply) {
+                            if (reply.is_failed()) spdlog::info("repair failed: {}", reply.response.error());
+                            if (--transfer_count_ == 0) schedule_round(kNextRoundDelay);
+                          }));
 }
 
 }  // namespace throng

@@ -13,8 +13,11 @@ class Repairer {
   /// What a fork shares with its ancestors.
   struct SharedTicks {
     Tick count = 0;
-    /// Returns the repairer of the nearest loaded ancestor, or null.
+    /// Returns the repairer of the nearest loaded ancestor, or null. The fork that shares the most ticks of a
+    /// deleted parent stands for that parent.
     std::function<Repairer*()> find_ancestor;
+    /// If so, shared ticks are copied into the parent's directory, where they count for all of its forks.
+    std::function<bool()> is_parent_deleted;
   };
 
   Repairer(Environment& environment, const NodeClient& node_client, wire::InventoryRequest request,
@@ -53,6 +56,8 @@ class Repairer {
   /// Schedules a round once ticks are recomputed, unless another audit than `audit_number` has completed.
   void watch_recomputation(uint64_t audit_number);
   void start_transfers();
+  /// The target stores the copies with the first run of the lineage of `request`.
+  void start_transfer(NodeId source, NodeId target, wire::CopyRequest request);
   void await_ancestor_repair(uint64_t audit_number);
 
   Environment& environment_;

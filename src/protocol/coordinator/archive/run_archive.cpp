@@ -196,7 +196,8 @@ void RunArchive::finish_loading() {
   spdlog::info("run {:016x} is loaded", get_run());
   repairer_ = std::make_unique<Repairer>(
       environment_, node_client_, inventory_request_, *committer_, std::move(catalog_),
-      Repairer::SharedTicks{get_spec().shared_tick_count(), [this] { return find_ancestor_repairer(); }});
+      Repairer::SharedTicks{get_spec().shared_tick_count(), [this] { return find_ancestor_repairer(); },
+                            [this] { return is_parent_deleted(); }});
   wire::ScrubRequest scrub;
   *scrub.mutable_runs() = get_lineage();
   scrub.set_history_tag(get_spec().history_tag());
@@ -212,7 +213,30 @@ void RunArchive::finish_loading() {
   for (const auto& callback : std::exchange(load_callbacks_, {})) callback();
 }
 
+bool RunArchive::is_parent_deleted() const {
+  if (get_lineage().size() < 2 || get_spec().has_run_directory()) return false;
+  const wire::RunEntry* const parent = run_table_.find_entry(get_lineage()[1]);
+  return parent == nullptr || parent->is_deleted();
+}
+
+RunArchive* RunArchive::find_longest_sibling() const {
+  RunArchive* longest = nullptr;
+  std::pair max_rank(get_spec().shared_tick_count(), get_run());
+  for (const wire::RunEntry& entry : run_table_.get_entries()) {
+    RunArchive* const other = find_archive_(get_run_id(entry));
+    if (other == nullptr || other->get_lineage().size() < 2 || other->get_lineage()[1] != get_lineage()[1])
+      continue;
+    if (const std::pair rank(other->get_spec().shared_tick_count(), other->get_run()); rank > max_rank) {
+      max_rank = rank;
+      longest = other;
+    }
+  }
+  return longest;
+}
+
 Repairer* RunArchive::find_ancestor_repairer() const {
+  if (RunArchive* const sibling = is_parent_deleted() ? find_longest_sibling() : nullptr)
+    return &sibling->get_repairer();
   for (int index = 1; index < get_lineage().size(); ++index) {
     if (RunArchive* const ancestor = find_archive_(get_lineage()[index])) return &ancestor->get_repairer();
   }

@@ -52,6 +52,7 @@ class RunArchive {
   void allocate_generation(std::function<void(Generation)> callback) {
     run_table_.allocate_generation(std::move(callback));
   }
+  bool has_spare_generations() const { return run_table_.has_spare_generations(); }
   void observe_generation(Generation generation) { run_table_.observe_generation(generation); }
 
   /// Whether the run was cancelled or has failed, and will commit no more ticks.
@@ -91,6 +92,9 @@ class RunArchive {
   void append_shared_ticks(const std::shared_ptr<const History>& parent, Tick first_tick);
   /// Loading ends only when the batches of write_history are committed.
   void finish_loading();
+  bool is_parent_deleted() const;
+  /// Of the loaded forks of this run's parent, the one that shares the most ticks; null if that is this run.
+  RunArchive* find_longest_sibling() const;
   Repairer* find_ancestor_repairer() const;
   void start_initial_scrubs();
   void search_for_unknown_batches();

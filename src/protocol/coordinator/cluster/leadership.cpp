@@ -68,6 +68,12 @@ void Leadership::observe_term(Term term) {
   if (is_leader_ && term > state_.term()) step_down();
 }
 
+uint32_t Leadership::count_remaining_generations() const {
+  constexpr uint32_t kMaxIndex = UINT32_MAX / kGenerationStride - 1;
+  const Generation previous = std::max(observed_generation_, Generation(state_.last_generation()));
+  return kMaxIndex - std::min(previous / kGenerationStride, kMaxIndex);
+}
+
 Generation Leadership::increment_generation() {
   const Generation previous = std::max(observed_generation_, Generation(state_.last_generation()));
   observed_generation_ = Generation((previous / kGenerationStride + 1) * kGenerationStride +
@@ -104,6 +110,11 @@ void Leadership::examine_state(const MetadataStore::Value& value) {
   if (!has_seen_write_) state_.clear_leader_url();
   if (is_changed) lease_start_ = scheduler_.get_time() + kLeaseDuration + kLeaseMargin;
   if (!should_take_over(is_changed)) return;
+  if (count_remaining_generations() == 0) {
+    if (!std::exchange(has_logged_exhaustion_, true))
+      spdlog::error("cannot lead: the cluster has exhausted its term and generation numbers");
+    return;
+  }
   state_.set_leader_address(config_.address);
   state_.set_leader_url(config_.client_url);
   state_.set_term(increment_generation());

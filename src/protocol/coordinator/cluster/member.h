@@ -47,6 +47,8 @@ struct Member {
   std::string host;
   Address address;
   int64_t incarnation = 0;
+  /// Envelope::sender_process, which unlike the incarnation stays the same after a loss of files.
+  uint64_t process_id = 0;
   uint32_t thread_count = 1;
   /// When this incarnation registered, and how many directly before it ended soon after they had.
   Time incarnation_time{};
@@ -61,6 +63,8 @@ struct Member {
   bool is_reachable = false;
   /// This leader has yet to learn whether it does.
   bool is_unprobed = true;
+  /// It has reported a broken connection to the leader since the last ping.
+  bool needs_padded_ping = false;
   bool is_draining = false;
   /// On a standby: when the node last answered a probe, and whether one is pending.
   std::optional<Time> probe_answer_time;
@@ -89,6 +93,8 @@ struct Member {
   double total_cpu_seconds = 0;
   DelayHistory round_trip_delays;
   DelayHistory write_delays;
+  /// Of its link to the leader alone.
+  DelayHistory leader_round_trip_delays;
 
   PingState ping;
   FailureRecord failures;

@@ -14,6 +14,8 @@ constexpr Duration kMaxDiskStall = 1h;
 constexpr Duration kExpectedNodeTimeout = 30s;
 /// A node is in a crash loop after this many processes in a row that each lasted less than kMinQuarantine.
 constexpr int kCrashLoopRestartCount = 3;
+/// A generation may still cause a crash for this long after the node has left it.
+constexpr Duration kSettleTime = 1s;
 
 /// A node that was slow returns once it writes 8 MB/s, and its link carries 30 Mbit/s without delay.
 constexpr Duration kSpeedProbeInterval = 3s;
@@ -77,19 +79,26 @@ void Membership::send_ping(Member& member) {
   wire::Envelope envelope;
   envelope.mutable_ping()->set_generation(member.generation);
   // The connection may have broken because the link drops large packets.
-  const bool is_lost = !member.is_reachable && !member.is_unprobed;
+  const bool is_lost =
+      std::exchange(member.needs_padded_ping, false) || (!member.is_reachable && !member.is_unprobed);
   messenger_.send_envelope(member.address, Channel::kControl, std::move(envelope),
                            is_lost ? share_bytes(Bytes(kLinkProbeBytes)) : nullptr);
 }
 
-Member* Membership::register_member(const Address& address, const wire::Heartbeat& heartbeat) {
+Member* Membership::register_member(const wire::Envelope& envelope) {
+  const Address& address = envelope.sender();
+  const wire::Heartbeat& heartbeat = envelope.heartbeat();
   const auto [entry, is_new] = members_.try_emplace(NodeId(heartbeat.node()));
   Member& member = entry->second;
   if (!is_new && heartbeat.incarnation() == member.incarnation) return &member;
   if (heartbeat.incarnation() < member.incarnation && member.is_reachable) return nullptr;
   if (is_new) registration_time_ = environment_.get_time();
+  const bool is_new_process =
+      std::exchange(member.process_id, envelope.sender_process()) != envelope.sender_process();
   // Streams that were opened to an earlier process at either address are of no use.
-  if (!is_new) mark_unreachable(member.address, "its process restarted", true);
+  if (!is_new)
+    mark_unreachable(member.address, is_new_process ? "its process restarted" : "it has lost files",
+                     is_new_process);
   if (address != member.address) mark_unreachable(address, "another node has its address");
   member.id = entry->first;
   member.host = heartbeat.host();
@@ -132,18 +141,21 @@ void Membership::probe_from_standby(Member& member) {
                         });
 }
 
-bool Membership::handle_heartbeat(const Address& address, const wire::Heartbeat& heartbeat) {
-  Member* const member = register_member(address, heartbeat);
+bool Membership::handle_heartbeat(const wire::Envelope& envelope) {
+  const wire::Heartbeat& heartbeat = envelope.heartbeat();
+  Member* const member = register_member(envelope);
   if (member == nullptr) return false;
   member->heartbeat_time = environment_.get_time();
   member->total_cpu_seconds +=
       heartbeat.cpu_seconds() - std::exchange(member->cpu_seconds, heartbeat.cpu_seconds());
   if (term_ == 0) {
     // So that a takeover does not wait for a handshake with every node.
-    environment_.open_stream(address, Channel::kControl);
+    environment_.open_stream(envelope.sender(), Channel::kControl);
     probe_from_standby(*member);
     return false;
   }
+  if (const auto delay = RoundTripMeter::measure_round_trip(envelope, member->heartbeat_time))
+    member->leader_round_trip_delays.add_samples(member->heartbeat_time, *delay, 1);
   if (heartbeat.term() == term_) update_member(*member, heartbeat);
   if (!member->is_reachable && !member->ping.silence) send_ping(*member);
   return member->is_reachable && heartbeat.term() == term_;
@@ -157,6 +169,7 @@ void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat)
   const bool has_lost_messages = heartbeat.connection_loss_count() != member.connection_loss_count;
   const bool has_disk_changed = heartbeat.disk_error().empty() != member.disk_error.empty();
   member.connection_loss_count = heartbeat.connection_loss_count();
+  member.needs_padded_ping |= has_lost_messages;
   member.disk_error = heartbeat.disk_error();
   member.disk_stall = std::clamp(Duration(heartbeat.disk_stall_us()), Duration(), kMaxDiskStall);
   member.is_compute_hung = heartbeat.is_compute_hung();
@@ -191,6 +204,8 @@ void Membership::mark_unreachable(const Address& address, const std::string& rea
     spdlog::info("node {} is unreachable: {}", id, reason);
     member.fault = reason;
     member.crash_count += is_crash ? 1 : 0;
+    if (is_crash && member.generation == 0 && environment_.get_time() >= member.generation_time + kSettleTime)
+      ++idle_crash_count_;
     start_session(member);
   }
 }

@@ -27,7 +27,7 @@ class Membership {
   void set_generation(NodeId node, Generation generation);
 
   /// Returns whether the heartbeat is from a reachable member.
-  bool handle_heartbeat(const Address& address, const wire::Heartbeat& heartbeat);
+  bool handle_heartbeat(const wire::Envelope& envelope);
   void handle_connection_loss(const Address& address);
   /// Sends pings and applies timeouts; call it every timing::kCheckInterval.
   void check_members();
@@ -49,6 +49,8 @@ class Membership {
   const Member* find_member(NodeId node) const;
   /// Changes whenever a member's session or its ability to work does.
   uint64_t get_version() const { return version_; }
+  /// The crashes, as in Member::crash_count, of nodes that took part in no generation.
+  uint64_t get_idle_crash_count() const { return idle_crash_count_; }
   Duration get_time_since_change() const { return environment_.get_time() - change_time_; }
 
   /// The members that satisfy `filter` and should receive new records: those that can store, and are not
@@ -92,7 +94,7 @@ class Membership {
   Duration get_link_timeout() const { return quarantines_.get_link_timeout(detector_.get_timeout()); }
 
  private:
-  Member* register_member(const Address& address, const wire::Heartbeat& heartbeat);
+  Member* register_member(const wire::Envelope& envelope);
   void update_member(Member& member, const wire::Heartbeat& heartbeat);
   void send_ping(Member& member);
   void start_session(Member& member);
@@ -118,6 +120,7 @@ class Membership {
   LinkMonitor links_{messenger_, members_};
   std::vector<NodeId> draining_nodes_;
   uint64_t version_ = 0;
+  uint64_t idle_crash_count_ = 0;
   Time change_time_;
   Time registration_time_;
   Time check_time_;

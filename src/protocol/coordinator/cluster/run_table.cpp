@@ -1,5 +1,7 @@
 #include "protocol/coordinator/cluster/run_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace throng {
@@ -144,7 +146,14 @@ void RunTable::set_draining(NodeId node, bool is_draining) {
   if (is_draining) nodes.Add(node);
 }
 
+bool RunTable::has_spare_generations() const {
+  constexpr uint32_t kReservedGenerationCount = 100'000;
+  return leadership_.count_remaining_generations() > kReservedGenerationCount;
+}
+
 void RunTable::allocate_generation(std::function<void(Generation)> callback) {
+  if (leadership_.count_remaining_generations() == 0)
+    return spdlog::error("cannot load a run: the cluster has exhausted its generation numbers");
   store_edits([callback = std::move(callback), generation = leadership_.increment_generation()] {
     callback(generation);
   });

@@ -8,7 +8,8 @@ namespace throng {
 
 /// Keeps one run from ending the processes of node after node, as by exhausting their memory. A crash may
 /// have any cause, so the run first tries other nodes, then pauses between attempts, and fails only if nodes
-/// crash whenever it computes and never while it pauses.
+/// crash whenever it computes, and no idle node does while it pauses. A broken connection counts as a crash
+/// until the same process answers again.
 class CrashGuard {
  public:
   explicit CrashGuard(Membership& membership) : membership_(membership) {}
@@ -20,34 +21,43 @@ class CrashGuard {
   /// Why the run must fail, or empty.
   const std::string& get_error() const { return error_; }
   /// Whether the run must have no generation.
-  bool is_paused(Time now) const { return now < pause_end_; }
+  bool is_paused() const { return rounds_.remaining_pause > Duration(); }
+  /// The `tick_count` of the last check.
+  Tick get_tick_count() const { return tick_count_; }
 
  private:
-  /// The crashes since the run last made progress. Those of different nodes in one generation are one round,
-  /// because they may have one cause.
+  /// Crashes of different nodes in one generation, which may have one cause.
+  struct CrashRound {
+    Generation generation{};
+    std::map<NodeId, uint64_t> process_ids;
+  };
+
+  /// The crashes since the run last made progress.
   struct CrashRounds {
-    int count = 0;
+    std::vector<CrashRound> entries;
     /// At the first crash and at the last.
     Tick first_tick_count = 0;
     Tick last_tick_count = 0;
-    Generation generation{};
-    std::set<NodeId> round_nodes;
-    std::set<NodeId> nodes;
     /// The time since the first round in which nodes worked on the run.
     Duration attempt_duration{};
     int pause_count = 0;
+    Duration remaining_pause{};
   };
 
   struct ParticipantState {
     uint32_t crash_count = 0;
+    uint64_t process_id = 0;
     bool is_needed = false;
   };
 
-  /// The participants that have crashed since the previous check, except idle ones while two hosts survive.
-  std::vector<NodeId> take_halting_crashes();
+  /// The processes of the participants that have crashed since the previous check, except idle ones while two
+  /// hosts survive.
+  std::map<NodeId, uint64_t> take_halting_crashes();
+  void record_crash(NodeId node, uint64_t process_id);
+  void remove_surviving_processes();
+  std::set<NodeId> list_crashed_nodes() const;
   void exclude_crashed_nodes();
-  void record_crash(NodeId node, Generation generation, Tick tick_count, Time now);
-  uint64_t count_crashes() const;
+  void pause_or_fail_run();
 
   Membership& membership_;
   /// The generation of the previous check, its nodes at that time, and those that have ever crashed in it.
@@ -56,11 +66,8 @@ class CrashGuard {
   std::set<NodeId> crashed_nodes_;
   CrashRounds rounds_;
   Time check_time_{};
-  Time pause_end_{};
-  /// Until then, crashes still count as those of the generation before the pause.
-  Time settle_time_{};
-  /// Of all members, at that time.
-  uint64_t settled_crash_count_ = 0;
+  Tick tick_count_ = 0;
+  uint64_t idle_crash_count_ = 0;
   std::string error_;
 };
 

@@ -19,13 +19,14 @@ constexpr Duration kGenerationDelay = std::chrono::seconds(1);
 }  // namespace
 
 RunDriver::RunDriver(Environment& environment, NodeClient& node_client, RunArchive& archive,
-                     const std::set<NodeId>& allocated_nodes, Tick max_rollback_tick_count,
-                     std::function<void(const std::string&)> handle_end)
+                     const std::set<NodeId>& allocated_nodes, CrashGuard& crash_guard,
+                     Tick max_rollback_tick_count, std::function<void(const std::string&)> handle_end)
     : environment_(environment),
       node_client_(node_client),
       archive_(archive),
       committer_(archive.get_committer()),
       allocated_nodes_(allocated_nodes),
+      crash_guard_(crash_guard),
       max_rollback_tick_count_(max_rollback_tick_count),
       handle_end_(std::move(handle_end)),
       has_started_generation_(committer_.get_durable_tick_count() > archive.get_spec().shared_tick_count()),
@@ -70,7 +71,7 @@ void RunDriver::handle_commit(const CommitEvent& event) {
 void RunDriver::advance_run() {
   if (is_busy_) return;
   check_crashes();
-  if (!crash_guard_.get_error().empty() || crash_guard_.is_paused(scheduler_.get_time())) {
+  if (!crash_guard_.get_error().empty() || crash_guard_.is_paused()) {
     if (controller_)
       return handle_generation_end({GenerationEnd::Kind::kInterrupted, "its nodes keep crashing"});
     if (!crash_guard_.get_error().empty()) end_run(crash_guard_.get_error());
@@ -131,6 +132,7 @@ void RunDriver::choose_goal() {
 }
 
 void RunDriver::start_generation(Tick start_tick_count, Tick last_tick) {
+  if (!archive_.has_spare_generations()) return;
   is_busy_ = true;
   archive_.allocate_generation(scheduler_.guard_callback([=, this](Generation generation) {
     is_busy_ = false;
@@ -182,7 +184,8 @@ void RunDriver::handle_generation_end(const GenerationEnd& end) {
 void RunDriver::describe_run(RunStatus& status) const {
   if (controller_) return controller_->describe_run(status);
   status.is_recovering = has_started_generation_ && !is_completed_;
-  if (crash_guard_.is_paused(scheduler_.get_time())) return status.set_wait({WaitReason::kCrashPause});
+  if (crash_guard_.is_paused()) return status.set_wait({WaitReason::kCrashPause});
+  if (!archive_.has_spare_generations()) return status.set_wait({WaitReason::kGenerationNumber});
   status.set_wait(committer_.describe_wait().value_or(Wait{!planner_  ? WaitReason::kModel
                                                            : is_busy_ ? WaitReason::kMetadataStore
                                                                       : WaitReason::kAudit}));

@@ -12,9 +12,9 @@ namespace throng {
 class RunDriver {
  public:
   /// `archive` is loaded. `handle_end` is called once, with an empty string unless the run cannot continue.
-  /// `allocated_nodes` may change, and must outlive the driver.
+  /// `allocated_nodes` may change. It and `crash_guard` must outlive the driver.
   RunDriver(Environment& environment, NodeClient& node_client, RunArchive& archive,
-            const std::set<NodeId>& allocated_nodes, Tick max_rollback_tick_count,
+            const std::set<NodeId>& allocated_nodes, CrashGuard& crash_guard, Tick max_rollback_tick_count,
             std::function<void(const std::string&)> handle_end);
 
   /// Null between generations.
@@ -25,15 +25,16 @@ class RunDriver {
 
   /// Call it periodically, to act on audits and timeouts.
   void advance_run();
+  /// Call it before the run is suspended, which a crash may have caused.
+  void check_crashes();
 
   void describe_run(RunStatus& status) const;
 
  private:
   bool is_cancelled_or_failed() const;
   void handle_commit(const CommitEvent& event);
-  /// The ticks that the driver's generations have committed, recomputed ones too.
+  /// The ticks that the generations under the crash guard have committed, recomputed ones too.
   Tick count_computed_ticks() const;
-  void check_crashes();
   void choose_goal();
   void start_generation(Tick start_tick_count, Tick last_tick);
   void handle_generation_end(const GenerationEnd& end);
@@ -44,6 +45,7 @@ class RunDriver {
   RunArchive& archive_;
   Committer& committer_;
   const std::set<NodeId>& allocated_nodes_;
+  CrashGuard& crash_guard_;
   const Tick max_rollback_tick_count_;
   const std::function<void(const std::string&)> handle_end_;
   std::shared_ptr<RunPlanner> planner_;
@@ -65,8 +67,7 @@ class RunDriver {
   int consecutive_failure_count_ = 0;
   /// The generations that have ended since the last commit.
   int uncommitted_generation_count_ = 0;
-  Tick earlier_computed_tick_count_ = 0;
-  CrashGuard crash_guard_{node_client_.edit_membership()};
+  Tick earlier_computed_tick_count_ = crash_guard_.get_tick_count();
   Scheduler scheduler_;
 };
 

@@ -45,6 +45,25 @@ std::optional<Quarantine> find_outlier(std::span<const Member* const> members, D
                     .is_slow = true};
 }
 
+/// The worst recent round trip between the leader and the median member.
+Duration compute_leader_delay(std::span<const Member* const> members) {
+  if (members.empty()) return {};
+  std::vector<Duration> delays;
+  for (const Member* const member : members)
+    delays.push_back(member->leader_round_trip_delays.get_peak_delay());
+  std::ranges::sort(delays);
+  return delays[(delays.size() - 1) / 2];
+}
+
+std::optional<Quarantine> find_slow_link(std::span<const Member* const> members, Duration min_delay,
+                                         const RunPace& pace, Time now) {
+  // A node with few peers measures mostly its link to the leader, so a late leader makes it an outlier.
+  return find_outlier(members, &Member::round_trip_delays,
+                      std::max({min_delay, pace.tick_duration / kRoundTripsPerTick,
+                                kRoundTripOutlierRatio * compute_leader_delay(members)}),
+                      kRoundTripOutlierRatio, now, "round trips");
+}
+
 }  // namespace
 
 std::optional<Quarantine> find_slow_node(std::span<const Member* const> members,
@@ -54,17 +73,11 @@ std::optional<Quarantine> find_slow_node(std::span<const Member* const> members,
       find_outlier(members, &Member::write_delays, std::max(timing::kSlowWriteTime, pace.window_duration / 4),
                    kWriteOutlierRatio, now, "writes");
   if (slow_disk) return slow_disk;
-  std::optional<Quarantine> slow_link =
-      find_outlier(members, &Member::round_trip_delays,
-                   std::max(timing::kSlowRoundTripTime, pace.tick_duration / kRoundTripsPerTick),
-                   kRoundTripOutlierRatio, now, "round trips");
+  std::optional<Quarantine> slow_link = find_slow_link(members, timing::kSlowRoundTripTime, pace, now);
   if (!slow_link && !idle_members.empty()) {
     std::vector<const Member*> all_members(members.begin(), members.end());
     all_members.insert(all_members.end(), idle_members.begin(), idle_members.end());
-    slow_link =
-        find_outlier(all_members, &Member::round_trip_delays,
-                     std::max(kSlowRoundTripTimeBesideIdleNodes, pace.tick_duration / kRoundTripsPerTick),
-                     kRoundTripOutlierRatio, now, "round trips");
+    slow_link = find_slow_link(all_members, kSlowRoundTripTimeBesideIdleNodes, pace, now);
     if (slow_link && std::ranges::count(members, slow_link->node, &Member::id) == 0) return std::nullopt;
   }
   if (!slow_link) return std::nullopt;

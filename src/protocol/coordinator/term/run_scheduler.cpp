@@ -38,8 +38,9 @@ void RunScheduler::schedule_runs(std::span<RunArchive* const> archives) {
   std::vector<RunDemand> demands;
   for (RunArchive* const archive : archives) {
     const RunId run = archive->get_run();
-    const auto [entry, is_new] = runs_.try_emplace(run, ScheduledRun{archive, {run}});
-    ScheduledRun& scheduled = entry->second;
+    const bool is_new = !runs_.contains(run);
+    if (is_new) runs_.emplace(run, ScheduledRun{archive, {run}, CrashGuard(node_client_.edit_membership())});
+    ScheduledRun& scheduled = runs_.at(run);
     if (is_new) {
       scheduled.demand.group = make_group_key(*archive);
       update_demand(*archive, scheduled.demand);
@@ -72,6 +73,7 @@ void RunScheduler::apply_allocation(RunId run, ScheduledRun& scheduled, bool hav
   const bool is_admitted = allocation != allocator_.get_allocation().end();
   if (!is_admitted && scheduled.driver && scheduled.driver->needs_nodes()) {
     spdlog::info("run {:016x} waits for nodes", run);
+    scheduled.driver->check_crashes();
     scheduled.driver.reset();
     update_demand(archive, scheduled.demand);
   }
@@ -89,7 +91,7 @@ void RunScheduler::apply_allocation(RunId run, ScheduledRun& scheduled, bool hav
       scheduled.demand.agent_count =
           parse_catalog_header(archive.get_world()->get_catalog_bytes()).count_agents();
     scheduled.driver = std::make_unique<RunDriver>(
-        environment_, node_client_, archive, scheduled.nodes, max_rollback_tick_count_,
+        environment_, node_client_, archive, scheduled.nodes, scheduled.crash_guard, max_rollback_tick_count_,
         [this, run](const std::string& error) { handle_end_(run, error); });
   }
   if (GenerationController* const controller = scheduled.get_controller())

@@ -33,6 +33,8 @@ class RunScheduler {
   struct ScheduledRun {
     RunArchive* archive = nullptr;
     RunDemand demand;
+    /// Outlasts the driver, which a suspension destroys.
+    CrashGuard crash_guard;
     std::set<NodeId> nodes;
     std::unique_ptr<RunDriver> driver;
 
