@@ -10,10 +10,22 @@
 namespace throng {
 namespace {
 
+/// A link with room for one or two vehicles has less capacity than the junction that it replaces.
+constexpr int32_t kMinJoinedLinkMm = 3 * kVehicleSpacingMm;
+
 /// The length that a street of `road` needs for a link of `link_length_mm`.
 int32_t compute_street_length_mm(const RoadSpec& road, int32_t link_length_mm) {
   return 2 * (get_half_width_mm(road) + kNodeMarginMm) + link_length_mm;
 }
+
+/// The lengths are those of the link that a street has room for.
+struct JoinPass {
+  bool requires_equal_speed = true;
+  /// A street below `start_mm` is extended by streets below `part_mm`, until it reaches `target_mm`.
+  int32_t start_mm = kVehicleSpacingMm;
+  int32_t part_mm = kVehicleSpacingMm;
+  int32_t target_mm = kMinJoinedLinkMm;
+};
 
 class StreetJoiner {
  public:
@@ -31,20 +43,16 @@ class StreetJoiner {
   }
 
   /// A street that becomes a part of another is left without a centre line.
-  void join_streets(bool requires_equal_speed) {
+  void join_streets(const JoinPass& pass) {
     for (uint32_t index = 0; index < streets_.size(); ++index) {
-      if (!is_joinable(index)) continue;
-      const int32_t min_length_mm =
-          compute_street_length_mm(scenario_.roads[streets_[index].road], 3 * kVehicleSpacingMm);
+      if (!is_joinable(index, pass.start_mm)) continue;
       saved_streets_ = {{index, streets_[index]}};
       saved_node_streets_.clear();
       for (const size_t end : {1, 0}) {
-        while (get_path_length_mm(streets_[index].center) < min_length_mm &&
-               extend_street(index, end, requires_equal_speed)) {
+        while (is_shorter(index, pass.target_mm) && extend_street(index, end, pass)) {
         }
       }
-      // A link with room for one or two vehicles has less capacity than the junction that it replaces.
-      if (get_path_length_mm(streets_[index].center) < min_length_mm) undo_extensions();
+      if (is_shorter(index, kMinJoinedLinkMm)) undo_extensions();
     }
   }
 
@@ -61,20 +69,24 @@ class StreetJoiner {
            (road_street_counts_[first.road] == 1 && road_street_counts_[second.road] == 1);
   }
 
-  bool is_joinable(uint32_t index) const {
+  /// Whether street `index` has no room for a link of `link_length_mm`.
+  bool is_shorter(uint32_t index, int32_t link_length_mm) const {
     const Street& street = streets_[index];
-    return !street.center.empty() && !has_endpoint_[index] &&
-           get_path_length_mm(street.center) <
-               compute_street_length_mm(scenario_.roads[street.road], kVehicleSpacingMm);
+    return get_path_length_mm(street.center) <
+           compute_street_length_mm(scenario_.roads[street.road], link_length_mm);
+  }
+
+  bool is_joinable(uint32_t index, int32_t link_length_mm) const {
+    return !streets_[index].center.empty() && !has_endpoint_[index] && is_shorter(index, link_length_mm);
   }
 
   /// Joins the street beyond `end` of street `index` to it. Returns false if there is none that fits.
-  bool extend_street(uint32_t index, size_t end, bool requires_equal_speed) {
+  bool extend_street(uint32_t index, size_t end, const JoinPass& pass) {
     Street& street = streets_[index];
     const std::vector<uint32_t>& neighbors = node_streets_[street.nodes[end]];
     if (neighbors.size() != 2) return false;
     const uint32_t other_index = neighbors[neighbors[0] == index ? 1 : 0];
-    if (other_index == index || !is_joinable(other_index)) return false;
+    if (other_index == index || !is_joinable(other_index, pass.part_mm)) return false;
     Street& other = streets_[other_index];
     const bool is_reversed = other.nodes[end] == street.nodes[end];
     const uint32_t far_node = other.nodes[is_reversed ? 1 - end : end];
@@ -84,7 +96,8 @@ class StreetJoiner {
         !can_share_closures(street, other) || road.is_single_track != other_road.is_single_track ||
         count_lanes(road, 0) != count_lanes(other_road, is_reversed ? 1 : 0) ||
         count_lanes(road, 1) != count_lanes(other_road, is_reversed ? 0 : 1) ||
-        (requires_equal_speed && get_speed_limit(scenario_, street) != get_speed_limit(scenario_, other))) {
+        (pass.requires_equal_speed &&
+         get_speed_limit(scenario_, street) != get_speed_limit(scenario_, other))) {
       return false;
     }
     saved_streets_.try_emplace(other_index, other);
@@ -118,8 +131,11 @@ class StreetJoiner {
 void join_short_streets(const Scenario& scenario, std::span<const StreetPosition> endpoints,
                         StreetGraph& graph) {
   StreetJoiner joiner(scenario, endpoints, graph);
-  joiner.join_streets(true);
-  joiner.join_streets(false);
+  joiner.join_streets({});
+  joiner.join_streets({.requires_equal_speed = false});
+  joiner.join_streets({.start_mm = kMinJoinedLinkMm, .part_mm = kMinJoinedLinkMm});
+  // The remaining streets without a link would lengthen a junction.
+  joiner.join_streets({.start_mm = 2 * kMinJoinedLinkMm, .target_mm = 2 * kMinJoinedLinkMm});
   std::erase_if(graph.streets, [](const Street& street) { return street.center.empty(); });
 }
 

@@ -7,6 +7,7 @@
 #include "compiler/compile_errors.h"
 #include "compiler/road_cycles.h"
 #include "compiler/road_paths.h"
+#include "compiler/road_short_links.h"
 #include "compiler/road_turns.h"
 #include "world/road_footprint.h"
 #include "world/road_ranges.h"
@@ -47,6 +48,17 @@ std::vector<RoadFootprint::Capsule> list_capsules(const RoadLayout& layout) {
   }
   for (const RoadEndpoint& origin : layout.origins) capsules.push_back({{origin.point}, 1});
   return capsules;
+}
+
+RoadArrays compile_layout(const RoadLayout& layout, ThreadPool& pool) {
+  const RoadGraph graph = make_road_graph(layout, {}, pool);
+  RoadArrays arrays = make_road_arrays(layout, graph, pool);
+  const std::vector<uint32_t> limiting_links = list_limiting_links(arrays.get_view());
+  if (limiting_links.empty()) return arrays;
+  std::vector<Arc> junction_arcs;
+  std::ranges::copy_if(graph.arcs, std::back_inserter(junction_arcs),
+                       [&](const Arc& arc) { return std::ranges::binary_search(limiting_links, arc.link); });
+  return make_road_arrays(layout, make_road_graph(layout, junction_arcs, pool), pool);
 }
 
 void add_routes(ThreadPool& pool, RoadArrays& arrays) {
@@ -105,7 +117,7 @@ void check_routes(const Scenario& scenario, const RoadLayout& layout, const Road
 std::vector<bool> find_flows_with_route(const Scenario& scenario, ThreadPool& pool) {
   if (scenario.vehicles.empty()) return {};
   RoadLayout layout = make_road_layout(scenario);
-  RoadArrays arrays = make_road_arrays(layout, make_road_graph(layout, pool), pool);
+  RoadArrays arrays = compile_layout(layout, pool);
   add_routes(pool, arrays);
   std::vector<bool> results;
   for (const VehicleFlow& flow : arrays.flows) results.push_back(has_route(arrays.get_view(), flow));
@@ -117,7 +129,7 @@ void add_road_sections(const Scenario& scenario, ThreadPool& pool, WorldFileWrit
   RoadArrays arrays;
   if (!scenario.vehicles.empty()) {
     layout = make_road_layout(scenario);
-    arrays = make_road_arrays(layout, make_road_graph(layout, pool), pool);
+    arrays = compile_layout(layout, pool);
     add_routes(pool, arrays);
     mark_cycle_entries(pool, arrays);
     check_routes(scenario, layout, arrays.get_view());

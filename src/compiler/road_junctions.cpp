@@ -215,10 +215,12 @@ const Arc& RoadGraph::find_arc(const TrackPosition& position) const {
            1);
 }
 
-RoadGraph make_road_graph(const RoadLayout& layout, ThreadPool& pool) {
+RoadGraph make_road_graph(const RoadLayout& layout, std::span<const Arc> junction_arcs, ThreadPool& pool) {
   const std::vector<Conflict> conflicts = find_conflicts(layout, pool);
+  std::vector<std::vector<Interval>> intervals = list_junction_intervals(layout, conflicts);
+  for (const Arc& arc : junction_arcs) intervals[arc.track].push_back({arc.begin_mm, arc.end_mm});
   RoadGraph graph;
-  add_arcs(layout, list_junction_intervals(layout, conflicts), graph);
+  add_arcs(layout, std::move(intervals), graph);
   assign_junctions(layout, conflicts, graph);
   return graph;
 }

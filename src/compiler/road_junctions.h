@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/thread_pool.h"
@@ -34,6 +35,7 @@ struct RoadGraph {
   const Arc& find_arc(const TrackPosition& position) const;
 };
 
-RoadGraph make_road_graph(const RoadLayout& layout, ThreadPool& pool);
+/// `junction_arcs` become parts of junctions although no bodies can overlap on them.
+RoadGraph make_road_graph(const RoadLayout& layout, std::span<const Arc> junction_arcs, ThreadPool& pool);
 
 }  // namespace throng

@@ -249,11 +249,15 @@ class ArrayBuilder {
  private:
   Lane add_lane(std::span<const uint32_t> arcs) {
     std::vector<LaneSegment> path;
-    int32_t max_step_mm = kMaxVehicleStepMm;
+    int32_t max_step_mm = 1;
     for (const uint32_t arc_index : arcs) {
       const Arc& arc = graph_.arcs[arc_index];
-      append_path(layout_.tracks[arc.track].path, arc.begin_mm, arc.end_mm, path);
-      max_step_mm = std::min(max_step_mm, layout_.tracks[arc.track].max_step_mm);
+      const Track& track = layout_.tracks[arc.track];
+      const size_t first_segment = path.size();
+      append_path(track.path, arc.begin_mm, arc.end_mm, path);
+      for (LaneSegment& segment : std::span(path).subspan(first_segment))
+        segment.max_step_mm = track.max_step_mm;
+      max_step_mm = std::max(max_step_mm, track.max_step_mm);
     }
     const Lane lane = {static_cast<uint32_t>(arrays_.segments.size()), static_cast<uint32_t>(path.size()),
                        path.empty() ? 0 : get_path_length_mm(path), max_step_mm};
@@ -361,10 +365,11 @@ class ArrayBuilder {
       Link& to_link = arrays_.links[turn.to_link];
       turn.cost_ms += to_link.lane.compute_travel_ms(to_link.lane.length_mm - turn.entry_offset_mm);
       ++to_link.incoming_count;
-      // Each vehicle on the turn reserves room within the window, at about half of its spacing when it
-      // drives.
+      // Each vehicle on the turn and on two approaches reserves room within the window, at about half of its
+      // spacing when it drives.
       to_link.window_mm =
-          std::max(to_link.window_mm, std::min(turn.lane.length_mm / 2, to_link.lane.length_mm));
+          std::max(to_link.window_mm,
+                   std::min(turn.lane.length_mm / 2 + to_link.get_approach_mm(), to_link.lane.length_mm));
     }
     arrays_.turns.push_back(turn);
     is_from_wrong_lane_.push_back(draft.is_from_wrong_lane);

@@ -35,6 +35,8 @@ struct LaneSegment {
   /// The distance of `start` along the lane.
   int32_t offset_mm = 0;
   int32_t length_mm = 0;
+  /// The speed limit per tick. It is set only in a RoadNetwork.
+  int32_t max_step_mm = 0;
 
   int32_t get_end_offset_mm() const { return offset_mm + length_mm; }
 

@@ -28,7 +28,7 @@ constexpr int32_t compute_stopping_distance_mm(int32_t step_mm, int32_t delay_ti
   return step_mm * step_mm / (2 * kDecelerationMm) + step_mm * delay_ticks;
 }
 
-/// A path with its speed limit.
+/// A path with the highest speed limit of its segments.
 struct Lane {
   uint32_t first_segment = 0;
   uint32_t segment_count = 0;

@@ -48,8 +48,11 @@ std::map<uint64_t, Queue> decode_queues(const RoadNetwork& network, ByteSpan byt
 uint64_t compute_term(const RoadNetwork& network, const Vehicle& vehicle) {
   const Lane& lane = network.links[vehicle.link].lane;
   const int32_t remaining_mm = lane.length_mm - vehicle.offset_mm;
-  const int32_t max_step_mm =
-      remaining_mm < 0 ? network.turns[vehicle.turn].lane.max_step_mm : lane.max_step_mm;
+  int32_t max_step_mm = lane.max_step_mm;
+  if (remaining_mm < 0) {
+    const LanePath path = network.get_path(network.turns[vehicle.turn].lane);
+    max_step_mm = path[find_segment(path, -remaining_mm)].max_step_mm;
+  }
   const uint64_t size = kQueueUnitsPerVehicle * std::max(max_step_mm - vehicle.step_mm, 0) / max_step_mm;
   const bool is_leaving = remaining_mm >= 0 && remaining_mm < kFlowLengthMm;
   const uint64_t millimetres_per_hour = uint64_t{3600} * kTicksPerSecond * vehicle.step_mm;

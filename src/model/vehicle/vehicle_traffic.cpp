@@ -29,6 +29,19 @@ int32_t compute_stop_line_step_mm(const Link& link, int32_t distance_mm) {
                   compute_stop_step_mm(static_cast<int32_t>(distance_mm * scaled_length_mm / length_mm)));
 }
 
+/// The longest step at `offset_mm`, which is negative before `path`, that keeps the speed limits ahead.
+int32_t compute_speed_limit_step_mm(LanePath path, int32_t offset_mm) {
+  int32_t step_mm = kMaxVehicleStepMm;
+  int32_t min_limit_mm = kMaxVehicleStepMm;
+  for (const LaneSegment& segment : path.subspan(find_segment(path, std::max(offset_mm, 0)))) {
+    if (segment.max_step_mm >= min_limit_mm) continue;
+    min_limit_mm = segment.max_step_mm;
+    step_mm = std::min(step_mm, std::max(min_limit_mm, compute_safe_step_mm(segment.offset_mm - offset_mm,
+                                                                            min_limit_mm, 1)));
+  }
+  return step_mm;
+}
+
 uint64_t make_sort_key(uint32_t link, int32_t offset_mm) {
   return uint64_t{link} << 32 | static_cast<uint32_t>(offset_mm);
 }
@@ -207,8 +220,7 @@ int32_t Traffic::compute_max_step_mm(const Vehicle& vehicle, const Vehicle* lead
 
 int32_t Traffic::compute_junction_step_mm(const Vehicle& vehicle, int32_t turn_offset_mm) const {
   const Turn& turn = get_network().turns[vehicle.turn];
-  int32_t step_mm = turn.lane.max_step_mm;
-  if (turn_offset_mm < 0) step_mm = std::max(step_mm, compute_safe_step_mm(-turn_offset_mm, step_mm, 1));
+  int32_t step_mm = compute_speed_limit_step_mm(get_network().get_path(turn.lane), turn_offset_mm);
   for (const Member& member : find_members(turn.junction)) {
     const Vehicle& leader = *member.vehicle;
     if (!leader.is_admitted() || !leader.precedes(vehicle)) continue;

@@ -53,12 +53,16 @@ TEST(ShortRoads, AStreetKeepsItsSpeedLimitsAndItsCapacity) {
   }
 }
 
-TEST(KnownIssueTest, AStreetWhoseLanesChangeEveryTenMetresKeepsItsSpeedLimits) {
+TEST(ShortRoads, AStreetWhoseLanesChangeEveryTenMetresKeepsItsSpeedLimits) {
   std::string yaml = make_street(10, 2.8, 1);
   for (int x = 0; x < 600; x += 20)
     yaml.insert(yaml.find(fmt::format("id: road{},", x)), "lanes_backward: 2, ");
-  const double ratio = measure_last_tick(yaml) / measure_last_tick(make_street(50, 2.8, 1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 1, 0.15), "ratio");
+  EXPECT_NEAR(measure_last_tick(yaml) / measure_last_tick(make_street(50, 2.8, 1)), 1, 0.15);
+  TrafficRun run(yaml);
+  run.run_to_end([&](const Entity& vehicle) {
+    const double x = run.locate_entity(vehicle).x;
+    EXPECT_LE(vehicle.speed, x >= 300 && x <= 350 ? 2800 : 13900) << "x = " << x;
+  });
 }
 
 TEST(ShortRoads, EachRoadOfAStreetClosesIt) {
@@ -69,14 +73,15 @@ TEST(ShortRoads, EachRoadOfAStreetClosesIt) {
   }
 }
 
-/// Two one-way streets merge into a third, whose roads end at `ends`.
-double measure_merge(const std::vector<int>& ends) {
-  std::string roads =
-      "{id: north, line: [[0, 100], [0, 0]], oneway: true}, {id: south, line: [[0, -100], [0, 0]], oneway: "
-      "true}";
+/// Two streets merge into a third, whose roads end at `ends`.
+double measure_merge(const std::vector<int>& ends, bool is_oneway = true) {
+  std::string roads = fmt::format(
+      "{{id: north, line: [[0, 100], [0, 0]], oneway: {0}}}, "
+      "{{id: south, line: [[0, -100], [0, 0]], oneway: {0}}}",
+      is_oneway);
   for (int start = 0; const int end : ends)
-    roads += fmt::format(", {{id: road{1}, line: [[{0}, 0], [{1}, 0]], oneway: true}}",
-                         std::exchange(start, end), end);
+    roads += fmt::format(", {{id: road{1}, line: [[{0}, 0], [{1}, 0]], oneway: {2}}}",
+                         std::exchange(start, end), end, is_oneway);
   return measure_last_tick(kRemoteLevel + fmt::format("roads: [{}]\n", roads) +
                            "vehicles: [{id: first, count: 30, from: [0, 100], to: [150, 0]},"
                            " {id: second, count: 30, from: [0, -100], to: [150, 0]}]\n");
@@ -86,9 +91,25 @@ TEST(ShortRoads, TwoShortRoadsBehindAMergeKeepItsCapacity) {
   EXPECT_NEAR(measure_merge({10, 20, 150}) / measure_merge({150}), 1, 0.15);
 }
 
-TEST(KnownIssueTest, OneRoadOfTwentyMetresBehindAMergeKeepsItsCapacity) {
-  const double ratio = measure_merge({20, 150}) / measure_merge({150});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 1, 0.15), "ratio");
+TEST(ShortRoads, OneRoadOfTwentyMetresBehindAMergeKeepsItsCapacity) {
+  EXPECT_NEAR(measure_merge({20, 150}) / measure_merge({150}), 1, 0.15);
+  EXPECT_NEAR(measure_merge({25, 150}, false) / measure_merge({150}, false), 1, 0.15);
+}
+
+TEST(ShortRoads, AStreetOfTwentyMetreRoadsBehindAMergeKeepsItsCapacity) {
+  for (const bool is_oneway : {true, false})
+    EXPECT_NEAR(measure_merge({20, 40, 60, 80, 100, 120, 150}, is_oneway) / measure_merge({150}, is_oneway),
+                1, 0.15)
+        << is_oneway;
+}
+
+TEST(ShortRoads, TheRemainderOfAChainDoesNotLengthenAJunction) {
+  std::string roads = "{id: approach, line: [[-100, 0], [0, 0]]}, {id: departure, line: [[60, 0], [160, 0]]}";
+  for (int x = 0; x < 60; x += 10)
+    roads += fmt::format(", {{id: road{0}, line: [[{0}, 0], [{1}, 0]]}}", x, x + 10);
+  const TrafficRun run(kRemoteLevel + fmt::format("roads: [{}]\n", roads) +
+                       "vehicles: [{id: car, count: 1, from: [-80, 0], to: [140, 0]}]\n");
+  for (const Turn& turn : run.get_network().turns) EXPECT_LT(turn.lane.length_mm, 30000);
 }
 
 TEST(ShortRoads, VehiclesOnAClosedRoadPassItsShortLastStreet) {

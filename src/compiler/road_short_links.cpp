@@ -1,0 +1,82 @@
+#include "compiler/road_short_links.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace throng {
+namespace {
+
+/// Bounds the growth of a turn. Admitted vehicles ignore closures, and the ghost range covers a junction.
+constexpr int32_t kMaxExtensionMm = 100'000;
+/// A link with a lower result of estimate_flow_share is limiting.
+constexpr double kMinFlowShare = 0.83;
+
+bool is_u_turn(const RoadNetwork& network, const Turn& turn) {
+  return turn.to_link != kNoIndex && (turn.carriageway ^ network.links[turn.from_link].carriageway) == 1;
+}
+
+/// The distance over which vehicles hold a slot of `link` before they reach it. Merging vehicles do so on
+/// both approaches.
+int32_t compute_reservation_distance_mm(const RoadNetwork& network, uint32_t link) {
+  std::map<uint32_t, int32_t> carriageway_lengths_mm;
+  for (const IncomingTurn& incoming : network.get_incoming_turns(link)) {
+    const Turn& turn = network.turns[incoming.turn];
+    if (turn.junction == kNoIndex || is_u_turn(network, turn)) continue;
+    int32_t& length_mm =
+        carriageway_lengths_mm.try_emplace(network.links[turn.from_link].carriageway, turn.lane.length_mm)
+            .first->second;
+    length_mm = std::min(length_mm, turn.lane.length_mm);
+  }
+  if (carriageway_lengths_mm.empty()) return 0;
+  return std::ranges::max(carriageway_lengths_mm | std::views::values) +
+         (carriageway_lengths_mm.size() > 1 ? 2 : 1) * network.links[link].get_approach_mm();
+}
+
+/// The share of a lane's capacity that the slots of `link` allow when each is held over `distance_mm`.
+double estimate_flow_share(const Link& link, int32_t distance_mm) {
+  const int32_t slot_count = link.lane.length_mm / kVehicleSpacingMm + 1;
+  const double headway_mm = kVehicleSpacingMm + link.lane.max_step_mm * kReactionTicks;
+  return slot_count * headway_mm / (distance_mm + kVehicleSpacingMm);
+}
+
+/// The shortest turn from `link` that is no U-turn; null unless all of those lead to one street.
+const Turn* find_only_continuation(const RoadNetwork& network, const Link& link) {
+  const Turn* shortest = nullptr;
+  for (const Turn& turn : network.turns.subspan(link.first_turn, link.turn_count)) {
+    if (is_u_turn(network, turn)) continue;
+    if (turn.to_link == kNoIndex || (shortest != nullptr && turn.carriageway != shortest->carriageway))
+      return nullptr;
+    if (shortest == nullptr || turn.lane.length_mm < shortest->lane.length_mm) shortest = &turn;
+  }
+  return shortest;
+}
+
+}  // namespace
+
+std::vector<uint32_t> list_limiting_links(const RoadNetwork& network) {
+  // A vehicle in a junction could not wait before a closed exit.
+  std::set<uint32_t> arrival_links;
+  for (const Arrival& arrival : network.arrivals) arrival_links.insert(arrival.link);
+  std::set<uint32_t> limiting_links;
+  for (uint32_t first = 0; first < network.links.size(); ++first) {
+    int32_t distance_mm = compute_reservation_distance_mm(network, first);
+    const int32_t max_distance_mm = distance_mm + kMaxExtensionMm;
+    if (estimate_flow_share(network.links[first], distance_mm) >= kMinFlowShare) continue;
+    for (std::vector<uint32_t> chain = {first};;) {
+      const Link& link = network.links[chain.back()];
+      const Turn* turn = find_only_continuation(network, link);
+      if (turn == nullptr || !link.is_short() || arrival_links.contains(chain.back())) break;
+      distance_mm += link.lane.length_mm + turn->lane.length_mm;
+      if (distance_mm > max_distance_mm) break;
+      if (estimate_flow_share(network.links[turn->to_link], distance_mm) >= 1) {
+        limiting_links.insert(chain.begin(), chain.end());
+        break;
+      }
+      chain.push_back(turn->to_link);
+    }
+  }
+  return {limiting_links.begin(), limiting_links.end()};
+}
+
+}  // namespace throng
