@@ -35,9 +35,10 @@ struct DraftTurn {
   std::vector<uint32_t> arcs;
   /// Ascending.
   std::vector<uint32_t> entered_roads;
-  /// kNoIndex for a turn to a link.
-  uint32_t target = kNoIndex;
+  TurnEnds ends = {};
   bool is_from_wrong_lane = false;
+  /// Some combination of closed roads may leave a path between `ends`, but no compiled turn.
+  bool has_unknown_detours = false;
 
   /// `road` may be kNoIndex.
   void add_entered_road(uint32_t road) {
@@ -45,6 +46,12 @@ struct DraftTurn {
       entered_roads.insert(std::ranges::lower_bound(entered_roads, road), road);
   }
 };
+
+uint32_t compute_arc_cost_ms(const RoadLayout& layout, const Arc& arc) {
+  const Track& track = layout.tracks[arc.track];
+  return Lane{.max_step_mm = track.max_step_mm}.compute_travel_ms(arc.end_mm - arc.begin_mm) +
+         track.penalty_ms + 1;
+}
 
 /// Lists the fastest path from one vertex to each exit of its junction, and those that avoid closed roads.
 class TurnSearch {
@@ -55,6 +62,7 @@ class TurnSearch {
       : layout_(layout), graph_(graph), exits_(exits), start_vertex_(start_vertex), start_road_(start_road) {}
 
   void append_turns(std::vector<DraftTurn>& turns) {
+    const size_t first_turn = turns.size();
     std::vector<std::vector<uint32_t>> closures = {{}};
     size_t arc_count = 0;
     size_t multiple_closure_count = 0;
@@ -83,8 +91,10 @@ class TurnSearch {
       }
     }
     if (index == closures.size() && multiple_closure_count < kMaxMultipleClosureSearchCount) return;
-    for (const DraftTurn& draft : enumerate_detours()) {
-      const uint32_t vertex = graph_.arcs[draft.arcs.back()].to_vertex;
+    const std::vector<DraftTurn> detours = enumerate_detours();
+    for (DraftTurn& draft : std::span(turns).subspan(first_turn)) draft.has_unknown_detours = detours.empty();
+    for (const DraftTurn& draft : detours) {
+      const uint32_t vertex = draft.ends.end_vertex;
       if (known_paths_.emplace(vertex, draft.entered_roads).second)
         append_targets(draft, exits_[vertex], turns);
     }
@@ -107,10 +117,7 @@ class TurnSearch {
 
   Label extend_label(const Label& label, uint32_t arc_index) const {
     const Arc& arc = graph_.arcs[arc_index];
-    const Track& track = layout_.tracks[arc.track];
-    const uint32_t travel_ms =
-        Lane{.max_step_mm = track.max_step_mm}.compute_travel_ms(arc.end_mm - arc.begin_mm);
-    return {label.cost_ms + travel_ms + track.penalty_ms + 1, arc_index, track.road};
+    return {label.cost_ms + compute_arc_cost_ms(layout_, arc), arc_index, layout_.tracks[arc.track].road};
   }
 
   /// A path for each minimal set of roads that leads to an end, and so an open one under any closures that
@@ -176,7 +183,10 @@ class TurnSearch {
   /// The path that ends in `label`, which has an arc. `get_previous(label)` is the label before that arc.
   DraftTurn trace_path(Label label, const auto& get_previous) const {
     DraftTurn draft;
-    draft.turn.junction = graph_.vertex_junctions[graph_.arcs[label.arc].to_vertex];
+    draft.ends = {.start_vertex = start_vertex_,
+                  .start_road = start_road_,
+                  .end_vertex = graph_.arcs[label.arc].to_vertex};
+    draft.turn.junction = graph_.vertex_junctions[draft.ends.end_vertex];
     draft.turn.cost_ms = label.cost_ms;
     std::set<uint32_t> entered_roads;
     while (label.arc != kNoIndex) {
@@ -199,10 +209,12 @@ class TurnSearch {
     }
     for (const uint32_t target : exits.targets) {
       DraftTurn& arrival = turns.emplace_back(draft);
-      arrival.target = target;
+      arrival.ends.target = target;
       arrival.turn.exit = layout_.endpoints.targets[target].exit;
       arrival.turn.carriageway = kNoIndex;
-      if (layout_.targets[target].road != start_road_) arrival.add_entered_road(layout_.targets[target].road);
+      if (layout_.targets[target].road == start_road_) continue;
+      arrival.ends.endpoint_roads[1] = layout_.targets[target].road;
+      arrival.add_entered_road(arrival.ends.endpoint_roads[1]);
     }
   }
 
@@ -234,6 +246,7 @@ class ArrayBuilder {
       for (const DraftTurn& draft : drafts[link]) add_turn(link, draft);
       arrays_.links[link].turn_count = arrays_.turns.size() - arrays_.links[link].first_turn;
     }
+    add_junction_arcs();
     add_incoming_turns();
     find_bypassed_links();
     const StreetEndpoints& endpoints = layout_.endpoints;
@@ -328,7 +341,10 @@ class ArrayBuilder {
           turns.push_back({turn, {}, {track.road}});
         }
       }
-      for (DraftTurn& turn : turns) turn.add_entered_road(layout_.origins[link - graph_.link_count].road);
+      for (DraftTurn& turn : turns) {
+        turn.ends.endpoint_roads[0] = layout_.origins[link - graph_.link_count].road;
+        turn.add_entered_road(turn.ends.endpoint_roads[0]);
+      }
     }
     std::ranges::stable_sort(turns, {}, [](const DraftTurn& draft) { return draft.turn.carriageway; });
     return turns;
@@ -341,26 +357,47 @@ class ArrayBuilder {
            length_mm <= kMaxExitDistanceMm;
   }
 
+  /// `road` is a Track::road.
+  void add_entered_roads(uint32_t road) {
+    if (const auto joined = layout_.joined_roads.find(road); joined != layout_.joined_roads.end()) {
+      std::ranges::copy(joined->second, std::back_inserter(arrays_.entered_roads));
+    } else {
+      arrays_.entered_roads.push_back(road);
+    }
+  }
+
+  void add_junction_arcs() {
+    std::set<uint32_t> junctions;
+    for (const TurnEnds& ends : arrays_.turn_ends) junctions.insert(arrays_.turns[ends.turn].junction);
+    for (uint32_t vertex = 0; vertex < exits_.size(); ++vertex) {
+      if (!junctions.contains(graph_.vertex_junctions[vertex])) continue;
+      for (const uint32_t index : exits_[vertex].junction_arcs) {
+        const Arc& arc = graph_.arcs[index];
+        const uint32_t road = layout_.tracks[arc.track].road;
+        const auto first_road = static_cast<uint32_t>(arrays_.entered_roads.size());
+        add_entered_roads(road);
+        arrays_.junction_arcs.push_back({add_lane({&index, 1}), graph_.vertex_junctions[vertex], vertex,
+                                         arc.to_vertex, compute_arc_cost_ms(layout_, arc), road, first_road,
+                                         static_cast<uint32_t>(arrays_.entered_roads.size()) - first_road});
+      }
+    }
+  }
+
   void add_turn(uint32_t link, const DraftTurn& draft) {
     Turn turn = draft.turn;
     if (is_exit_near_link(link, draft)) {
-      arrivals_[draft.target].push_back({link, kNoIndex, arrays_.links[link].lane.length_mm, turn.exit});
+      arrivals_[draft.ends.target].push_back({link, kNoIndex, arrays_.links[link].lane.length_mm, turn.exit});
       return;
     }
     turn.lane = add_lane(draft.arcs);
     turn.from_link = link;
     if (turn.junction != kNoIndex) turn.index_in_junction = arrays_.junction_turn_counts[turn.junction]++;
     turn.first_road = arrays_.entered_roads.size();
-    for (const uint32_t road : draft.entered_roads) {
-      if (const auto joined = layout_.joined_roads.find(road); joined != layout_.joined_roads.end()) {
-        std::ranges::copy(joined->second, std::back_inserter(arrays_.entered_roads));
-      } else {
-        arrays_.entered_roads.push_back(road);
-      }
-    }
+    for (const uint32_t road : draft.entered_roads) add_entered_roads(road);
     turn.road_count = arrays_.entered_roads.size() - turn.first_road;
     if (turn.to_link == kNoIndex) {
-      arrivals_[draft.target].push_back({link, static_cast<uint32_t>(arrays_.turns.size()), 0, turn.exit});
+      arrivals_[draft.ends.target].push_back(
+          {link, static_cast<uint32_t>(arrays_.turns.size()), 0, turn.exit});
     } else {
       Link& to_link = arrays_.links[turn.to_link];
       turn.cost_ms += to_link.lane.compute_travel_ms(to_link.lane.length_mm - turn.entry_offset_mm);
@@ -371,6 +408,7 @@ class ArrayBuilder {
           std::max(to_link.window_mm,
                    std::min(turn.lane.length_mm / 2 + to_link.get_approach_mm(), to_link.lane.length_mm));
     }
+    if (draft.has_unknown_detours) arrays_.turn_ends.emplace_back(draft.ends).turn = arrays_.turns.size();
     arrays_.turns.push_back(turn);
     is_from_wrong_lane_.push_back(draft.is_from_wrong_lane);
   }

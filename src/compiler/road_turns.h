@@ -22,11 +22,13 @@ struct RoadArrays {
   std::vector<Destination> destinations;
   std::vector<RouteChoice> route_choices;
   std::vector<VehicleFlow> flows;
+  std::vector<JunctionArc> junction_arcs;
+  std::vector<TurnEnds> turn_ends;
 
   /// Valid until an array is resized.
   RoadNetwork get_view() const {
     return {{},       segments,     links,         turns, incoming_turns, entered_roads, junction_turn_counts,
-            arrivals, destinations, route_choices, flows};
+            arrivals, destinations, route_choices, flows, junction_arcs,  turn_ends};
   }
 };
 

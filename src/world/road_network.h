@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <ranges>
@@ -102,6 +103,32 @@ struct IncomingTurn {
   uint32_t cost_ms = 0;
 };
 
+/// An edge of the graph of a junction that has too many detours to compile (RoadDetours).
+struct JunctionArc {
+  Lane lane;
+  uint32_t junction = 0;
+  uint32_t from_vertex = 0;
+  uint32_t to_vertex = 0;
+  uint32_t cost_ms = 0;
+  /// Track::road. A path that comes from another one enters these roads of RoadNetwork::entered_roads.
+  uint32_t road = 0;
+  uint32_t first_road = 0;
+  uint32_t road_count = 0;
+};
+
+/// What a detour in such a junction has in common with the compiled `turn`.
+struct TurnEnds {
+  uint32_t turn = 0;
+  uint32_t start_vertex = 0;
+  /// Track::road of its link; kNoIndex for an origin.
+  uint32_t start_road = kNoIndex;
+  uint32_t end_vertex = 0;
+  /// Distinguishes the arrivals at `end_vertex`; kNoIndex for a turn to a link.
+  uint32_t target = kNoIndex;
+  /// RoadEndpoint::road of its origin and of its target, or kNoIndex.
+  std::array<uint32_t, 2> endpoint_roads = {kNoIndex, kNoIndex};
+};
+
 /// One way to reach a destination: at an offset of `link` or, unless it is kNoIndex, at the end of `turn`,
 /// which leaves `link`.
 struct Arrival {
@@ -183,6 +210,9 @@ struct RoadNetwork {
   std::span<const Destination> destinations;
   std::span<const RouteChoice> route_choices;
   std::span<const VehicleFlow> flows;
+  /// Sorted by `from_vertex`.
+  std::span<const JunctionArc> junction_arcs;
+  std::span<const TurnEnds> turn_ends;
 
   LanePath get_path(const Lane& lane) const {
     return segments.subspan(lane.first_segment, lane.segment_count);
@@ -228,6 +258,8 @@ void visit_road_sections(Network& network, Visitor&& visit) {
   visit("road.destinations", network.destinations);
   visit("road.route_choices", network.route_choices);
   visit("road.flows", network.flows);
+  visit("road.junction_arcs", network.junction_arcs);
+  visit("road.turn_ends", network.turn_ends);
 }
 
 inline constexpr std::string_view kRoadHeaderSection = "road.header";

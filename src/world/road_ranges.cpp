@@ -21,6 +21,15 @@ Box3 compute_lane_box(const RoadNetwork& network, const Lane& lane, int32_t begi
   return box;
 }
 
+/// By junction: a box that contains every detour that a run may add.
+std::vector<Box3> compute_arc_boxes(const RoadNetwork& network) {
+  std::vector boxes(network.junction_turn_counts.size(), kEmptyBox);
+  for (const JunctionArc& arc : network.junction_arcs)
+    boxes[arc.junction] =
+        boxes[arc.junction].get_union(compute_lane_box(network, arc.lane, 0, arc.lane.length_mm));
+  return boxes;
+}
+
 int32_t get_longest_side_mm(const Box3& box) {
   return std::max({box.max.x - box.min.x, box.max.y - box.min.y, box.max.z - box.min.z});
 }
@@ -40,11 +49,12 @@ int32_t compute_birth_distance_mm(const RoadNetwork& network) {
 
 /// A vehicle remains a leader on its link for the first kVehicleSpacingMm of `turn`. VehicleRanges::margin_mm
 /// covers that distance, but not a change of level within it.
-void add_leader_elevations(const RoadNetwork& network, const Turn& turn, VehicleRanges& ranges) {
+/// `turn_box` contains that part of the turn.
+void add_leader_elevations(const RoadNetwork& network, const Turn& turn, const Box3& turn_box,
+                           VehicleRanges& ranges) {
   const Link& link = network.links[turn.from_link];
   if (link.is_origin()) return;
-  const Box3 box = compute_lane_box(network, turn.lane, 0, kVehicleSpacingMm)
-                       .get_union(make_point_box(network.get_path(link.lane).back().start));
+  const Box3 box = turn_box.get_union(make_point_box(network.get_path(link.lane).back().start));
   ranges.link_range_mm = std::max(ranges.link_range_mm, box.max.z - box.min.z);
   if (link.start_junction == kNoIndex || link.lane.length_mm > link.window_mm) return;
   Box3& start_box = ranges.junction_boxes[link.start_junction];
@@ -69,7 +79,14 @@ VehicleRanges compute_vehicle_ranges(const RoadNetwork& network) {
     ranges.link_range_mm = std::max(ranges.link_range_mm, link.window_mm + ranges.margin_mm);
   }
   for (const Turn& turn : network.turns) add_box(turn.junction, turn.lane, 0, turn.lane.length_mm);
-  for (const Turn& turn : network.turns) add_leader_elevations(network, turn, ranges);
+  for (const JunctionArc& arc : network.junction_arcs) add_box(arc.junction, arc.lane, 0, arc.lane.length_mm);
+  for (const Turn& turn : network.turns)
+    add_leader_elevations(network, turn, compute_lane_box(network, turn.lane, 0, kVehicleSpacingMm), ranges);
+  const std::vector<Box3> arc_boxes = compute_arc_boxes(network);
+  for (const TurnEnds& ends : network.turn_ends) {
+    const Turn& turn = network.turns[ends.turn];
+    add_leader_elevations(network, turn, arc_boxes[turn.junction], ranges);
+  }
   return ranges;
 }
 
@@ -87,6 +104,12 @@ RoadHeader compute_road_header(const RoadNetwork& network) {
       box = box.get_union(compute_lane_box(network, network.links[turn.to_link].lane, 0, 1));
     header.max_displacement_mm = std::max(header.max_displacement_mm, box.max.z - box.min.z);
     header.max_step_mm = std::max(header.max_step_mm, turn.lane.max_step_mm);
+  }
+  const std::vector<Box3> arc_boxes = compute_arc_boxes(network);
+  for (const JunctionArc& arc : network.junction_arcs) {
+    const Box3& box = arc_boxes[arc.junction];
+    header.max_displacement_mm = std::max(header.max_displacement_mm, box.max.z - box.min.z);
+    header.max_step_mm = std::max(header.max_step_mm, arc.lane.max_step_mm);
   }
   // Consecutive segments may be apart by the distance at which their points are merged.
   header.max_displacement_mm = std::max(header.max_displacement_mm, header.max_step_mm + 1000);

@@ -20,7 +20,7 @@ constexpr uint64_t kPresolvedSizePerTable = uint64_t{1} << 22;
 
 VehicleRouter::VehicleRouter(const RoadNetwork& network, const ClosableLayout& closables,
                              const RunDefinition& definition)
-    : network_(network), schedule_(definition), use_end_ticks_(network.destinations.size()) {
+    : schedule_(definition), use_end_ticks_(network.destinations.size()) {
   std::vector<bool> is_road_exit(closables.exit_count);
   for (const Arrival& arrival : network.arrivals) {
     if (arrival.exit != kNoIndex) is_road_exit[arrival.exit] = true;
@@ -37,6 +37,9 @@ VehicleRouter::VehicleRouter(const RoadNetwork& network, const ClosableLayout& c
     if (is_new) states_.push_back(std::move(closed));
     phase_states_.push_back(entry->second);
   }
+  std::vector<RoadClosures> closures;
+  for (uint32_t state = 0; state < states_.size(); ++state) closures.push_back(get_closures(state));
+  detours_ = std::make_unique<const RoadDetours>(network, closures);
 }
 
 std::shared_ptr<const std::vector<uint32_t>> VehicleRouter::find_components(uint32_t state) const {
@@ -45,7 +48,7 @@ std::shared_ptr<const std::vector<uint32_t>> VehicleRouter::find_components(uint
   if (const auto entry = components_.find(state); entry != components_.end()) return entry->second;
   if (components_.size() == kMaxCachedComponentStateCount) components_.clear();
   return components_[state] = std::make_shared<const std::vector<uint32_t>>(
-             find_link_components(network_, get_closures(state)));
+             find_link_components(get_network(state), get_closures(state)));
 }
 
 void VehicleRouter::record_use(uint32_t destination, Tick tick) const {
@@ -55,7 +58,7 @@ void VehicleRouter::record_use(uint32_t destination, Tick tick) const {
 }
 
 std::vector<uint32_t> VehicleRouter::list_presolved_destinations(Tick tick, uint32_t table_count) const {
-  const uint64_t link_count = network_.links.size();
+  const uint64_t link_count = get_network(0).links.size();
   const uint64_t presolved_size = link_count * use_end_ticks_.size() <= kMaxPresolvedSearchSize
                                       ? table_count * kPresolvedSizePerTable
                                       : 0;
@@ -88,12 +91,13 @@ VehicleRoutes::VehicleRoutes(const VehicleRouter& router, uint32_t first_state, 
     : router_(router),
       first_state_(first_state),
       bytes_(bytes.begin(), bytes.end()),
-      turn_delays_ms_(compute_turn_delays_ms(router.get_network(), bytes)),
+      turn_delays_ms_(compute_turn_delays_ms(router.get_network(0), bytes)),
       routes_(router.get_state_count()) {}
 
 // Queues and closures only add time, so routes that have none are still the fastest.
 bool VehicleRoutes::are_compiled_routes_valid(uint32_t state, uint32_t destination) const {
-  const RoadNetwork& network = router_.get_network();
+  if (router_.get_detours().has_detours(state)) return false;
+  const RoadNetwork& network = router_.get_network(state);
   const RoadClosures closures = router_.get_closures(state);
   const auto is_arrival_open = [&](const Arrival& arrival) { return closures.is_exit_open(arrival.exit); };
   const auto is_turn_free = [&](uint32_t turn) {
@@ -108,7 +112,7 @@ bool VehicleRoutes::are_compiled_routes_valid(uint32_t state, uint32_t destinati
 const VehicleRoutes::DestinationRoutes& VehicleRoutes::ensure_routes(uint32_t state,
                                                                      uint32_t destination) const {
   const auto* state_routes = routes_[state].ensure_value([&] {
-    return std::make_unique<LazyPointer<DestinationRoutes>[]>(router_.get_network().destinations.size());
+    return std::make_unique<LazyPointer<DestinationRoutes>[]>(router_.get_network(state).destinations.size());
   });
   return *state_routes[destination].ensure_value([&] {
     auto routes = std::make_unique<DestinationRoutes>();
@@ -119,7 +123,7 @@ const VehicleRoutes::DestinationRoutes& VehicleRoutes::ensure_routes(uint32_t st
 
 const RouteCosts& VehicleRoutes::ensure_costs(uint32_t state, uint32_t destination) const {
   return *ensure_routes(state, destination).costs.ensure_value([&] {
-    return std::make_unique<RouteCosts>(router_.get_network(), destination, router_.get_closures(state),
+    return std::make_unique<RouteCosts>(router_.get_network(state), destination, router_.get_closures(state),
                                         turn_delays_ms_);
   });
 }
@@ -127,7 +131,8 @@ const RouteCosts& VehicleRoutes::ensure_costs(uint32_t state, uint32_t destinati
 RouteChoice VehicleRoutes::find_choice(uint32_t state, uint32_t destination, uint32_t link,
                                        uint64_t driver_bits) const {
   if (ensure_routes(state, destination).are_compiled_routes_valid) {
-    if (const RouteChoice* choice = router_.get_network().find_open_route(destination, link)) return *choice;
+    if (const RouteChoice* choice = router_.get_network(state).find_open_route(destination, link))
+      return *choice;
   }
   return ensure_costs(state, destination).choose_turns(link, driver_bits);
 }

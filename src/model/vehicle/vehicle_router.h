@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/thread_pool.h"
+#include "model/vehicle/road_detours.h"
 #include "routing/lazy_pointer.h"
 #include "world/closures.h"
 #include "world/road_routes.h"
@@ -18,10 +19,12 @@ namespace throng {
 /// The closures of roads and exits in one run. Thread-safe.
 class VehicleRouter {
  public:
-  /// `network` must outlive the router.
+  /// The arrays of `network` must outlive the router.
   VehicleRouter(const RoadNetwork& network, const ClosableLayout& closables, const RunDefinition& definition);
 
-  const RoadNetwork& get_network() const { return network_; }
+  /// See RoadDetours::get_network.
+  const RoadNetwork& get_network(uint32_t state) const { return detours_->get_network(state); }
+  const RoadDetours& get_detours() const { return *detours_; }
   size_t get_state_count() const { return states_.size(); }
 
   /// Identifies what is closed to vehicles in the step from `tick`; zero is nothing.
@@ -47,11 +50,11 @@ class VehicleRouter {
     auto operator<=>(const ClosedObjects&) const = default;
   };
 
-  const RoadNetwork& network_;
   ClosureSchedule schedule_;
   /// By state of `schedule_`.
   std::vector<uint32_t> phase_states_;
   std::vector<ClosedObjects> states_;
+  std::unique_ptr<const RoadDetours> detours_;
   /// By destination: the tick up to which it counts as used.
   mutable std::vector<std::atomic<Tick>> use_end_ticks_;
 

@@ -59,6 +59,7 @@ void Traffic::reset_index(const VehicleRules::Tables& tables, const VehicleRoute
   closure_state_ = tables.router.find_state(tick);
   has_closure_change_ = tick > 0 && tables.router.find_state(tick - 1) != closure_state_;
   closures_ = tables.router.get_closures(closure_state_);
+  network_ = &tables.router.get_network(closure_state_);
   vehicles_.clear();
   pending_births_.clear();
   members_.clear();

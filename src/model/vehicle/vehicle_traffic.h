@@ -31,7 +31,8 @@ class Traffic {
   void sort_entities();
 
   const VehicleRules::Tables& get_tables() const { return *tables_; }
-  const RoadNetwork& get_network() const { return tables_->network; }
+  /// Its links list the turns of the current closure state.
+  const RoadNetwork& get_network() const { return *network_; }
   Tick get_tick() const { return tick_; }
 
   /// Sorted by link and offset.
@@ -137,6 +138,7 @@ class Traffic {
   int32_t compute_junction_step_mm(const Vehicle& vehicle, int32_t turn_offset_mm) const;
 
   const VehicleRules::Tables* tables_ = nullptr;
+  const RoadNetwork* network_ = nullptr;
   const VehicleRoutes* routes_ = nullptr;
   Tick tick_ = 0;
   uint32_t closure_state_ = 0;

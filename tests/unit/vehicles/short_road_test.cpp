@@ -6,11 +6,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <numeric>
 #include <random>
 #include <utility>
 
-#include "support/seed_range.h"
 #include "traffic_run.h"
 
 namespace throng {
@@ -127,45 +125,6 @@ events: [{time: 16, close: main}]
 )yaml"));
   run.run_to_end();
   EXPECT_EQ(run.count_unfinished(), 0);
-}
-
-/// Whether a vehicle crosses a grid of `size` by `size` nodes 8 m apart, which is one junction. Only the
-/// roads of a random spanning tree are open.
-bool can_cross_grid(int size, uint32_t seed) {
-  std::vector<std::pair<int, int>> edges;
-  for (int node = 0; node < size * size; ++node) {
-    if (node % size > 0) edges.emplace_back(node - 1, node);
-    if (node >= size) edges.emplace_back(node - size, node);
-  }
-  std::mt19937 random(seed);
-  std::ranges::shuffle(edges, random);
-  std::vector<int> components(static_cast<size_t>(size) * size);
-  std::iota(components.begin(), components.end(), 0);
-  std::string roads;
-  std::string events;
-  for (const auto& [first, second] : edges) {
-    roads += fmt::format(", {{id: road{}-{}, line: [[{}, {}], [{}, {}]]}}", first, second, first % size * 8,
-                         first / size * 8, second % size * 8, second / size * 8);
-    if (components[first] == components[second])
-      events += fmt::format("{{time: 0, close: road{}-{}}}, ", first, second);
-    std::ranges::replace(components, int{components[first]}, int{components[second]});
-  }
-  TrafficRun run(
-      kRemoteLevel +
-      fmt::format(
-          "roads: [{{id: west, line: [[-100, 0], [0, 0]]}}, {{id: east, line: [[{}, 0], [200, 0]]}}{}]\n"
-          "vehicles: [{{id: cars, count: 2, from: [-100, 0], to: [200, 0]}}]\nevents: [{}]\n",
-          (size - 1) * 8, roads, events));
-  run.run_to_end();
-  return run.count_unfinished() == 0;
-}
-
-TEST(ShortRoads, AVehicleFindsTheOnlyWayThroughAJunction) {
-  for (const uint32_t seed : list_test_seeds(12)) EXPECT_TRUE(can_cross_grid(4, seed)) << "seed " << seed;
-}
-
-TEST(KnownIssueTest, AVehicleFindsTheOnlyWayThroughAVeryLargeJunction) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_cross_grid(6, 1)), "can_cross_grid");
 }
 
 }  // namespace

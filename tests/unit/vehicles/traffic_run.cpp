@@ -99,7 +99,8 @@ Model make_model(const std::string& yaml) {
 
 TrafficRun::TrafficRun(const std::string& yaml)
     : model_(make_model(yaml)),
-      network_(view_road_network(model_.get_world().get_file())),
+      router_(view_road_network(model_.get_world().get_file()), model_.get_world().get_closables(),
+              model_.get_definition()),
       frame_(parse_catalog(model_.get_world().get_catalog_bytes()).frame),
       entities_(model_.create_initial_entities(kEverywhere)) {
   tally_ = tally_initial_entities(entities_);

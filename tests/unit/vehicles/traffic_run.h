@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "model/congestion_feedback.h"
-#include "world/road_network.h"
+#include "model/vehicle/vehicle_router.h"
 
 namespace throng {
 
@@ -82,7 +82,8 @@ class TrafficRun {
 
   Model model_;
   CongestionFeedback feedback_{model_};
-  RoadNetwork network_;
+  VehicleRouter router_;
+  RoadNetwork network_ = router_.get_network(0);
   CoordinateFrame frame_;
   StepWorkspace workspace_;
   Tick tick_ = 0;

@@ -1,0 +1,111 @@
+// Detours within a grid of nodes 8 m apart, which is one junction.
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+#include <utility>
+
+#include "support/compiled_world.h"
+#include "support/seed_range.h"
+#include "traffic_run.h"
+
+namespace throng {
+namespace {
+
+constexpr std::string_view kThroughFlow = "{id: cars, count: 2, from: [-100, 0], to: [200, 0]}";
+
+std::vector<std::pair<int, int>> list_edges(int size) {
+  std::vector<std::pair<int, int>> edges;
+  for (int node = 0; node < size * size; ++node) {
+    if (node % size > 0) edges.emplace_back(node - 1, node);
+    if (node >= size) edges.emplace_back(node - size, node);
+  }
+  return edges;
+}
+
+/// The events after which only the roads of a random spanning tree are open.
+std::string make_tree_events(int size, uint32_t seed, int time) {
+  std::vector<std::pair<int, int>> edges = list_edges(size);
+  std::ranges::shuffle(edges, std::mt19937(seed));
+  std::vector<int> components(static_cast<size_t>(size) * size);
+  std::iota(components.begin(), components.end(), 0);
+  std::string events;
+  for (const auto& [first, second] : edges) {
+    const bool is_closed = components[first] == components[second];
+    if (is_closed || time > 0)
+      events +=
+          fmt::format("{{time: {}, {}: road{}-{}}}, ", time, is_closed ? "close" : "open", first, second);
+    std::ranges::replace(components, int{components[first]}, int{components[second]});
+  }
+  return events;
+}
+
+std::string make_grid(int size, std::string_view flows, std::string_view events) {
+  std::string roads;
+  for (const auto& [first, second] : list_edges(size)) {
+    roads += fmt::format(", {{id: road{}-{}, line: [[{}, {}], [{}, {}]]}}", first, second, first % size * 8,
+                         first / size * 8, second % size * 8, second / size * 8);
+  }
+  return fmt::format(
+      "roads: [{{id: west, line: [[-100, 0], [0, 0]]}}, {{id: east, line: [[{}, 0], [200, 0]]}}{}]\n"
+      "vehicles: [{}]\nevents: [{}]\n",
+      (size - 1) * 8, roads, flows, events);
+}
+
+TEST(LargeJunctions, AVehicleFindsTheOnlyWayThroughAJunction) {
+  for (const int size : {4, 6}) {
+    for (const uint32_t seed : list_test_seeds(size == 4 ? 12 : 3)) {
+      TrafficRun run(kRemoteLevel + make_grid(size, kThroughFlow, make_tree_events(size, seed, 0)));
+      run.run_to_end();
+      EXPECT_EQ(run.count_unfinished(), 0) << "size " << size << ", seed " << seed;
+    }
+  }
+}
+
+TEST(LargeJunctions, AllFlowsFinishWhileTheOnlyWayChanges) {
+  for (const uint32_t seed : list_test_seeds(2)) {
+    TrafficRun run(kRemoteLevel +
+                   make_grid(6,
+                             "{id: through, count: 5, from: [-100, 0], to: [200, 0], end: 50},"
+                             " {id: inbound, count: 5, from: [200, 0], to: [16, 32], end: 50},"
+                             " {id: outbound, count: 5, from: [32, 40], to: [-100, 0], end: 50}",
+                             make_tree_events(6, seed, 0) + make_tree_events(6, seed + 1000, 15) +
+                                 make_tree_events(6, seed + 2000, 30)));
+    run.enable_isolation_check(29);
+    run.run_to_end();
+    EXPECT_EQ(run.count_unfinished(), 0) << "seed " << seed;
+  }
+}
+
+TEST(LargeJunctions, LaterClosuresDoNotChangeEarlierStates) {
+  const std::string events = make_tree_events(6, 1, 0);
+  TrafficRun parent(kRemoteLevel + make_grid(6, kThroughFlow, events));
+  TrafficRun fork(kRemoteLevel + make_grid(6, kThroughFlow,
+                                           events + make_tree_events(6, 2, 10) + make_tree_events(6, 3, 11)));
+  ASSERT_GT(fork.get_network().turns.size(), parent.get_network().turns.size());
+  parent.advance_to(100);
+  fork.advance_to(100);
+  EXPECT_TRUE(parent.is_past_stop_line(parent.list_vehicles().front()));
+  EXPECT_EQ(fork.get_entities(), parent.get_entities());
+}
+
+TEST(LargeJunctions, ADetourHasTheNarrowSectionsOnItsPath) {
+  const auto world = compile_test_world(
+      fmt::format("levels: [{{id: ground, walkable: {0}}}]\nexits: [{{id: exit, area: {1}}}]\n"
+                  "groups: [{{id: walkers, area: {0}, count: 1}}]\n",
+                  format_rectangle(41, -3, 60, -1), format_rectangle(59, -3, 60, -1)) +
+      make_grid(6, kThroughFlow, make_tree_events(6, 1, 0)));
+  const RoadNetwork compiled = view_road_network(world->get_file());
+  const VehicleRouter router(compiled, world->get_closables(), make_run_definition(*world));
+  const std::vector<NarrowSpan> spans =
+      router.get_detours().extend_narrow_spans(NarrowSections(world->get_file()).spans);
+  ASSERT_FALSE(spans.empty());
+  EXPECT_TRUE(std::ranges::is_sorted(spans, {}, &NarrowSpan::segment));
+  EXPECT_GE(spans.back().segment, compiled.segments.size());
+}
+
+}  // namespace
+}  // namespace throng
