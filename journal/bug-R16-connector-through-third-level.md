@@ -6,7 +6,9 @@
 - **Fix.** It is cut out of each level between them too.
 - **Regression.** The second model tester (a model) showed that two connectors, each of which left a way, together cut a gallery in two.
   An opening is now tested against the floor without the earlier openings.
-- **Tests.** `PassingConnector.*`.
+- **Fix in the import.** It shortens a change of floor until that clears the ways on the floors in between. The warnings in 120 random crops fell
+  from 46 to 0. Two remain in a motorway extract, on ramps that have no room.
+- **Tests.** `PassingConnector.*` and `OsmImportTest.AnEscalatorClearsAWayOnAFloorInBetween`.
 - **Open.** Where the opening would block a way or cover another object, the plan contradicts itself. Cutting it would close a way that the plan has,
-  which falsifies an evacuation more than the overlap does. The level stays whole there, with a warning, and so it does in the tester's case:
+  which falsifies an evacuation more than the overlap does. The level stays whole there, with a warning:
   `KnownIssueTest.BodiesDoNotOverlapWhereAConnectorSpansAWay`.

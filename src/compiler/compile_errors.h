@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <mutex>
 #include <set>
 #include <string>
@@ -31,6 +32,12 @@ class CompileErrors {
   }
 
   bool has_errors() const { return !errors_.empty(); }
+
+  bool has_warning(const ObjectName& name) const {
+    const std::string prefix = describe_object(scenario_, name) + ": ";
+    return std::ranges::any_of(warnings_,
+                               [&](const auto& entry) { return entry.second.starts_with(prefix); });
+  }
 
   /// Throws an InputError with a line for each error, in file order, if there is any.
   void throw_if_any() const {

@@ -5,6 +5,7 @@
 #include "compiler/area_checks.h"
 #include "compiler/catalog_builder.h"
 #include "compiler/cohort_tables.h"
+#include "compiler/connector_checks.h"
 #include "compiler/exit_tiles.h"
 #include "compiler/mistake_checks.h"
 #include "compiler/placement.h"
@@ -71,6 +72,7 @@ void add_core_sections(const Scenario& scenario, WorldFileWriter& writer, Compil
   const WorldHeader header = make_header(scenario, catalog.bounds, tables.get_view());
   add_space_sections(scenario, header, writer, errors, pool);
   const Mesh mesh = view_mesh(writer.get_view());
+  check_connector_slopes(scenario, mesh, header, errors);
   check_exits_and_zones(scenario, mesh, header.min_radius_mm, errors);
   add_placement_sections(scenario, mesh, tables.get_view(), writer, errors, pool);
   writer.add_section(kExitCountersSection, build_exit_counters(scenario, header, mesh, errors));
@@ -120,6 +122,20 @@ std::vector<Area> find_unreachable_areas(const Scenario& scenario, ThreadPool& p
       areas[mesh.cells[cell].surface].push_back(make_cell_polygon(mesh, cell));
   }
   return areas;
+}
+
+std::vector<uint32_t> list_protruding_exits(const Scenario& scenario, ThreadPool& pool) {
+  WorldFileWriter writer;
+  CompileErrors errors(scenario);
+  add_space_sections(
+      scenario,
+      make_header(scenario, build_catalog(scenario).bounds, build_cohort_tables(scenario).get_view()), writer,
+      errors, pool);
+  std::vector<uint32_t> exits;
+  for (uint32_t exit = 0; exit < scenario.exits.size(); ++exit) {
+    if (errors.has_warning(scenario.exits[exit].name)) exits.push_back(exit);
+  }
+  return exits;
 }
 
 }  // namespace throng

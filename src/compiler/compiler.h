@@ -20,4 +20,7 @@ Bytes compile_world(const Scenario& scenario, ThreadPool& pool);
 /// For each level, the convex pieces from which the first group of `scenario` has no route to an exit.
 std::vector<Area> find_unreachable_areas(const Scenario& scenario, ThreadPool& pool);
 
+/// The indices of the exits that get a warning because they reach too far in front of a doorway.
+std::vector<uint32_t> list_protruding_exits(const Scenario& scenario, ThreadPool& pool);
+
 }  // namespace throng

@@ -37,6 +37,8 @@ std::vector<Surface> list_surfaces(const Scenario& scenario, const ClosableLayou
     const ConnectorSpec& spec = scenario.connectors[index];
     const Surface::Kind kind = get_connector_kind(scenario, spec);
     const bool is_escalator = kind == Surface::Kind::kEscalator;
+    const int32_t rise_mm =
+        scenario.levels[spec.to.level].elevation_mm - scenario.levels[spec.from.level].elevation_mm;
     surfaces.push_back(
         {.kind = kind,
          .from_level = spec.from.level,
@@ -45,6 +47,7 @@ std::vector<Surface> list_surfaces(const Scenario& scenario, const ClosableLayou
          .to_elevation_mm = scenario.levels[spec.to.level].elevation_mm,
          .from_edge = {spec.from.edge[0], spec.from.edge[1]},
          .to_edge = {spec.to.edge[0], spec.to.edge[1]},
+         .incline = rise_mm == 0 ? spec.incline : std::clamp(rise_mm, -1, 1),
          .belt_speed_mm_per_s = static_cast<uint32_t>(is_escalator ? std::lround(spec.speed * 1000) : 0),
          .closable = closables.get_connector_closable(index)});
   }

@@ -31,8 +31,7 @@ constexpr int32_t kMaxCellExtentMm = (1 << 30) / kPortFractionScale;
 float compute_cost_factor(const Surface& connector, const Edge& edge) {
   constexpr float kMinStepMm = 5;
   const Gait gait = compute_gait(connector);
-  const bool is_up =
-      (connector.to_elevation_mm > connector.from_elevation_mm) == is_at_to_end(connector, edge);
+  const bool is_up = (connector.incline > 0) == is_at_to_end(connector, edge);
   const float step_mm = gait.compute_free_step(kTypicalSpeedMmPerS, is_up ? gait.uphill : FloatVector{});
   return Gait().compute_free_step(kTypicalSpeedMmPerS, {}) / std::max(step_mm, kMinStepMm);
 }
@@ -208,6 +207,7 @@ class RouteGraphBuilder {
     const Surface& own = mesh_.surfaces[mesh_.cells[side.cell].surface];
     const Surface& other = mesh_.surfaces[mesh_.cells[edge.neighbor_cell].surface];
     anchor.connector_closable = other.closable;
+    anchor.penalty_cost = edge.opposes_door != 0 ? kOpposedDoorCost : 0;
     if (own.kind != Surface::Kind::kLevel) gate.port.cost_factor = compute_cost_factor(own, edge);
     restrict_arrival(mesh_, side, world_.get_header().max_radius_mm, gate);
     if (opposes_escalator(own, other, edge)) anchor.gap_mm = 0;

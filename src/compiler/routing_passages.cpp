@@ -53,7 +53,7 @@ float compute_specific_flow(const Mesh& mesh, const Edge& edge) {
   if (connector.kind == Surface::Kind::kEscalator) flow = kEscalatorFlow;
   if (connector.kind == Surface::Kind::kStairs) {
     const bool is_towards_to_end = is_at_to_end(connector, edge) == (&connector == &source);
-    const bool is_up = (connector.to_elevation_mm > connector.from_elevation_mm) == is_towards_to_end;
+    const bool is_up = connector.incline == (is_towards_to_end ? 1 : -1);
     flow = is_up ? kStairsUpFlow : kStairsDownFlow;
   }
   return edge.flow_limit_milli == 0 ? flow : std::min(flow, static_cast<float>(edge.flow_limit_milli) / 1000);

@@ -60,7 +60,8 @@ void classify_portal(const World& world, CellEdge side, Resolution resolution, M
   const uint32_t surface = mesh.cells[side.cell].surface;
   const bool is_surface_change = surface != mesh.cells[edge.neighbor_cell].surface;
   if (!is_surface_change && mesh.surfaces[surface].kind != Surface::Kind::kLevel) return;
-  bool is_barrier = is_surface_change || edge.flow_limit_milli != 0;
+  bool is_barrier = is_surface_change || edge.flow_limit_milli != 0 || edge.opposes_door != 0 ||
+                    mesh.edges[edge.twin_edge].opposes_door != 0;
   const float length_mm = compute_length(compute_offset(edge.start, edge.end));
   if (length_mm <= resolution.max_cross_section_mm) {
     const CellEdge twin = get_twin_edge(mesh, side);

@@ -38,14 +38,14 @@ void visit_portals_along(const Mesh& mesh, uint32_t level, const Line& line, con
   });
 }
 
-/// Route choice compares the capacities of portals, so a door with a flow limit must consist of whole ones.
+/// Route choice compares the capacities of portals, so a limited or one-way door must consist of whole ones.
 /// Returns the lines of those that do not, by level, or nothing when there is none.
 std::vector<std::vector<Segment>> list_missing_portals(const Scenario& scenario, const Mesh& mesh,
                                                        std::span<const DoorLine> lines) {
   std::vector<std::vector<Segment>> constraints;
   for (const auto& [door, line, is_on_wall, flow_limit, has_free_end] : lines) {
     const DoorSpec& spec = scenario.doors[door];
-    if (!flow_limit) continue;
+    if (!flow_limit && !spec.is_oneway) continue;
     double covered_mm = 0;
     visit_portals_along(mesh, spec.level, line, [&](uint32_t edge, double length_mm) {
       const bool is_whole =
@@ -144,6 +144,17 @@ void limit_portals(const DoorSegment& segment, const Mesh& mesh, std::span<Edge>
   });
 }
 
+/// Sets Edge::opposes_door of the portals under `line`, which is a fitted part of the one-way `door`.
+void mark_opposed_portals(const DoorSpec& door, const Line& line, const Mesh& mesh, std::span<Edge> edges) {
+  const LineFrame frame({door.line[0], door.line[1]});
+  visit_portals_along(mesh, door.level, line, [&](uint32_t index, double length_mm) {
+    Edge& edge = edges[index];
+    if (2 * length_mm >= compute_distance(edge.start, edge.end) &&
+        frame.measure_along(edge.end) < frame.measure_along(edge.start))
+      edge.opposes_door = 1;
+  });
+}
+
 /// Joins `groups`, and gives each the first color that no earlier one in range has.
 std::vector<DoorSegment> color_groups(const Scenario& scenario, std::vector<DoorGroup> groups,
                                       ThreadPool& pool) {
@@ -232,6 +243,10 @@ void add_space_sections(const Scenario& scenario, const WorldHeader& header, Wor
   std::vector<DoorSegment> segments = color_groups(scenario, std::move(groups), pool);
   for (const DoorSegment& segment : segments) {
     if (segment.is_limited) limit_portals(segment, mesh, arrays.edges);
+  }
+  for (const DoorLine& line : lines) {
+    const DoorSpec& door = scenario.doors[line.door];
+    if (door.is_oneway) mark_opposed_portals(door, line.line, mesh, arrays.edges);
   }
   writer.add_section(Doors::kSurfaceSection, list_segment_surfaces(scenario, segments, pool));
   writer.add_section(Doors::kSegmentSection, std::move(segments));

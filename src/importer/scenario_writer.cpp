@@ -125,15 +125,17 @@ class ScenarioWriter {
       return fmt::format("{{level: {}, edge: {}}}", format_id(scenario_.levels[end.level]),
                          format_pairs(end.edge));
     };
+    constexpr const char* kInclines[] = {", incline: down", "", ", incline: up"};
     const std::string kinds[] = {"stairs", "ramp", fmt::format("escalator, speed: {}", connector.speed)};
-    return fmt::format("id: {}, kind: {}, from: {}, to: {}{}", format_id(connector),
+    return fmt::format("id: {}, kind: {}, from: {}, to: {}{}{}", format_id(connector),
                        kinds[static_cast<int>(connector.kind)], format_end(connector.from),
-                       format_end(connector.to), format_flow_limit(connector.flow_limit));
+                       format_end(connector.to), kInclines[connector.incline + 1],
+                       format_flow_limit(connector.flow_limit));
   }
 
   std::string format_fields(const DoorSpec& door) const {
-    return fmt::format("{}, line: {}{}", format_id_and_level(door), format_pairs(door.line),
-                       format_flow_limit(door.flow_limit));
+    return fmt::format("{}, line: {}{}{}", format_id_and_level(door), format_pairs(door.line),
+                       format_flow_limit(door.flow_limit), door.is_oneway ? ", oneway: true" : "");
   }
 
   std::string format_fields(const AreaSpec& spec) const {

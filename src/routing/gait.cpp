@@ -16,8 +16,10 @@ Gait compute_gait(const Surface& surface) {
   const auto rise = static_cast<float>(surface.to_elevation_mm - surface.from_elevation_mm);
   const FloatVector axis = compute_axis(surface);
   const float squared_run = std::max(compute_dot(axis, axis), 1.0F);
-  const float slope_cosine = std::sqrt(squared_run / (squared_run + rise * rise));
-  gait.uphill = axis * rise;
+  // With less, the step at the minimum speed would round to 0 mm.
+  constexpr float kMinSlopeCosine = 0.2F;
+  const float slope_cosine = std::max(std::sqrt(squared_run / (squared_run + rise * rise)), kMinSlopeCosine);
+  gait.uphill = axis * (static_cast<float>(surface.incline) * std::max(std::abs(rise), 1.0F));
   if (surface.kind == Surface::Kind::kStairs) {
     gait.uphill_factor *= kStairsUpFactor;
     gait.downhill_factor *= kStairsDownFactor;

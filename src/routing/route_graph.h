@@ -22,6 +22,8 @@ class World;
 inline constexpr uint32_t kInfiniteCost = 0x7FFFFFFF;
 /// The cost of passing a gate, so that the cost falls strictly along a route.
 inline constexpr uint32_t kGateCost = 4;
+/// The cost of passing a one-way door against its direction. It is finite, so that the door traps nobody.
+inline constexpr uint32_t kOpposedDoorCost = 5'000'000;
 /// The free speed that converts a time to a cost.
 inline constexpr uint16_t kTypicalSpeedMmPerS = 1340;
 /// Ports divide their edge in multiples of 1 / kPortFractionScale.
@@ -72,6 +74,8 @@ struct Anchor {
   uint32_t connector_closable = kNoIndex;
   /// The passage that the gate is part of, or kNoIndex.
   uint32_t passage = kNoIndex;
+  /// Added to the cost of a route that leaves the patch here and continues.
+  uint32_t penalty_cost = 0;
   /// The distance between the walls at the ends of the gate; 0 against the direction of an escalator. Into an
   /// exit or a zone it is less where walls keep a body's centre from crossing.
   uint16_t gap_mm = kUnlimitedGap;

@@ -38,12 +38,17 @@ inline bool is_passable(const RouteQuery& query, const Anchor& anchor, uint32_t 
          !query.state.is_closed(anchor.connector_closable);
 }
 
+/// `entry_cost` is that beyond the gate of `anchor`; 0 stands for an arrival, and is kept.
+inline uint32_t add_penalty(const Anchor& anchor, uint32_t entry_cost) {
+  return entry_cost == 0 ? 0 : add_costs(entry_cost, anchor.penalty_cost);
+}
+
 /// The cost on leaving through `anchor`, given the `entry_cost` of its twin.
 inline uint32_t compute_exit_cost(const RouteQuery& query, const Anchor& anchor, uint32_t entry_cost) {
   if (!is_passable(query, anchor, entry_cost)) return kInfiniteCost;
   const bool has_toll = !query.tolls.empty() && anchor.passage != kNoIndex &&
                         (entry_cost == 0 || query.graph.is_barrier(anchor.passage));
-  return add_costs(entry_cost, kGateCost + (has_toll ? query.tolls[anchor.passage] : 0));
+  return add_costs(add_penalty(anchor, entry_cost), kGateCost + (has_toll ? query.tolls[anchor.passage] : 0));
 }
 
 /// The costs between the anchors of `patch`, in the layout of RouteGraph::anchor_costs.
@@ -356,7 +361,7 @@ std::vector<PortRoute> find_routes_to_passage(const RouteQuery& query, uint32_t 
 uint32_t RouteField::get_onward_cost(uint32_t anchor) const {
   const Anchor& record = query_.graph.anchors[anchor];
   const uint32_t entry_cost = entry_costs_[record.twin] & ~kPassedBit;
-  return is_passable(query_, record, entry_cost) ? entry_cost : kInfiniteCost;
+  return is_passable(query_, record, entry_cost) ? add_penalty(record, entry_cost) : kInfiniteCost;
 }
 
 bool RouteField::is_crossing(uint32_t anchor) const {
@@ -415,7 +420,10 @@ std::vector<PortRoute> RouteField::list_port_routes(uint32_t patch) const {
     const Port& port = ports[index];
     BestExit exit = {get_onward_cost(port.anchor), port.anchor};
     if (exit.cost == kInfiniteCost) continue;
-    if (port.is_anchor == 0 && exit.cost != 0) exit = find_next_exit(port);
+    if (port.is_anchor == 0 && exit.cost != 0) {
+      exit = find_next_exit(port);
+      exit.cost = add_penalty(query_.graph.anchors[port.anchor], exit.cost);
+    }
     PortRoute& route = routes[index];
     route.cost = add_costs(exit.cost, kGateCost);
     if (query_.destination.kind == RouteTarget::Kind::kPassage) continue;

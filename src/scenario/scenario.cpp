@@ -243,12 +243,17 @@ class ScenarioParser {
       }
       connector.speed = parse_number(value, kBeltSpeedRange);
     });
+    reader.read_optional("incline", [&](auto& value) {
+      static constexpr std::string_view kInclines[] = {"up", "down"};
+      connector.incline = parse_choice(value, kInclines) == 0 ? 1 : -1;
+    });
     read_flow_limit(reader, connector.flow_limit);
   }
 
   void read_door(MappingReader& reader, DoorSpec& door) {
     read_level_reference(reader, door.level);
     reader.read_required("line", [&](auto& value) { geometry_.read_segment(value, door.line); });
+    reader.read_optional("oneway", [&](auto& value) { door.is_oneway = parse_boolean(value); });
     read_flow_limit(reader, door.flow_limit);
   }
 

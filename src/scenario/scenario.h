@@ -56,6 +56,8 @@ struct ConnectorSpec {
   End to;
   /// Belt speed of an escalator, in m/s.
   double speed = 0.5;
+  /// For stairs whose ends have equal elevations: 1 if they rise from `from` to `to`, -1 if they fall, or 0.
+  int32_t incline = 0;
   /// As DoorSpec::flow_limit, at each end.
   std::optional<double> flow_limit;
 };
@@ -66,6 +68,8 @@ struct DoorSpec {
   Point2 line[2];
   /// Upper bound on the flow, in persons per metre of width and second.
   std::optional<double> flow_limit;
+  /// Routes cross `line` from its right to its left only as a last resort.
+  bool is_oneway = false;
 };
 
 /// An exit or a zone.

@@ -23,6 +23,9 @@ struct Surface {
   /// Connectors only.
   Point2 from_edge[2];
   Point2 to_edge[2];
+  /// 1 if pedestrians climb from `from_edge` to `to_edge`, -1 if they descend, otherwise 0. Stairs can have
+  /// one between equal elevations.
+  int32_t incline = 0;
   /// Escalators only; along the slope.
   uint32_t belt_speed_mm_per_s = 0;
   /// The connector's index among the closables, or kNoIndex for a level.
@@ -52,6 +55,8 @@ struct Edge {
   /// The least flow limit of a door, connector or exit on this portal, in persons per metre of the portal and
   /// 1,000 seconds; 0 when there is none.
   uint32_t flow_limit_milli = 0;
+  /// 1 if leaving the cell through this portal is against the direction of a one-way door.
+  uint32_t opposes_door = 0;
 
   bool is_wall() const { return neighbor_cell == kNoIndex; }
 };

@@ -209,6 +209,7 @@ class ExitChooser {
                            {side + " " + way.name, entry.get_floor_point(),
                             make_exit_area({center, (neighbor - center).get_unit()}, reach_m, entry.floor)});
     }
+    site->way_ends.push_back(entry.get_point());
     if (is_drivable) site->road_node_ids.push_back(entry.get_node_id());
   }
 
@@ -239,6 +240,21 @@ double fit_terminal_side(const WalkNetwork& network, const WalkNode& node) {
 }
 
 }  // namespace
+
+bool shorten_boundary_exit(ExitSite& site) {
+  constexpr double kStepMm = 700;
+  Polygon area = site.area;
+  for (const auto& [inner, outer] : {std::pair(1, 0), {2, 3}}) {
+    Point2& corner = area.shell[inner];
+    corner =
+        interpolate_point(corner, area.shell[outer], kStepMm / compute_distance(corner, area.shell[outer]));
+  }
+  const Area interior = buffer_area({area}, -kMinExitDepthM * kMillimetresPerMetre);
+  const auto is_covered = [&](const Point2& point) { return contains_point(interior, point); };
+  if (site.way_ends.empty() || !std::ranges::all_of(site.way_ends, is_covered)) return false;
+  site.area = std::move(area);
+  return true;
+}
 
 std::vector<ExitSite> choose_boundary_exits(const OsmMap& map, const WalkNetwork& network,
                                             const WalkLayout& layout, const PartGraph& parts,

@@ -12,7 +12,13 @@ struct ExitSite {
   /// The map nodes at which cars leave through it.
   std::vector<int64_t> road_node_ids;
   std::optional<double> flow_limit;
+  /// The ends of the ways that it serves.
+  std::vector<Point2> way_ends;
 };
+
+/// Moves the inner side of a boundary exit outwards by a fixed distance. Returns false, without a change, if
+/// that would uncover one of `site.way_ends`.
+bool shorten_boundary_exit(ExitSite& site);
 
 /// The exits where ways leave the extract. If the largest walkable network has none, it gets its outermost
 /// points.

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/error.h"
 #include "compiler/compiler.h"
@@ -83,6 +84,7 @@ class MapImporter {
     double size = 0;
     for (const auto& [floor, area] : floors_) size += measure_area(area);
     const uint64_t agent_count = add_agents(size);
+    shorten_protruding_exits();
 
     std::vector<std::string> lines = summary_.format_lines();
     lines.insert(lines.begin(), fmt::format("imported {:.0f} m2 of walkable area on {} levels, {} "
@@ -175,6 +177,23 @@ class MapImporter {
     for (const ExitSite& site : exits_)
       add_object(scenario_.exits, {.area = {site.area}, .flow_limit = site.flow_limit}, "exit " + site.name,
                  site.center.floor);
+  }
+
+  /// An exit that reaches into a junction or a bend would pass more people than the way that it ends.
+  void shorten_protruding_exits() {
+    ThreadPool pool(get_core_count());
+    for (bool has_changed = true; std::exchange(has_changed, false);) {
+      // Overlapping exits share one border, which the compiler attributes to one of them.
+      FloorAreas protruding_areas;
+      for (const uint32_t exit : list_protruding_exits(scenario_, pool))
+        protruding_areas[exits_[exit].center.floor].push_back(exits_[exit].area);
+      for (size_t exit = 0; exit < exits_.size(); ++exit) {
+        if (intersect_areas({exits_[exit].area}, protruding_areas[exits_[exit].center.floor]).empty())
+          continue;
+        has_changed |= shorten_boundary_exit(exits_[exit]);
+        scenario_.exits[exit].area = {exits_[exit].area};
+      }
+    }
   }
 
   /// Adds the default agents for a walkable area of `size` square metres, except the pedestrians, which it

@@ -150,6 +150,8 @@ class StadiumBuilder {
     corridor.push_back(approach);
     add_assumed_surface(corridor);
     DoorSpec& gate = stadium_.gates.emplace_back();
+    // The stadium is on the left of the line.
+    gate.is_oneway = true;
     for (const int side : {0, 1})
       gate.line[side] = round_to_millimetres(
           pose.transform_point(kWallThicknessM / 2, (side - 0.5) * (width_m + kGateWallM)));

@@ -1,6 +1,7 @@
 #include "importer/osm/osm_surfaces.h"
 
 #include "base/parallel.h"
+#include "importer/osm/stretch_finder.h"
 #include "importer/planar.h"
 #include "spatial/plane_geometry.h"
 

@@ -76,19 +76,26 @@ bool StretchFinder::is_obstructed(const EdgeSegment& segment, const EdgeSegment&
   return floor_count == 1 && overhang_m < kMinRemainingWidthM;
 }
 
+std::optional<std::pair<double, double>> StretchFinder::find_overlap(const EdgeSegment& segment,
+                                                                     const EdgeSegment& other, double start_m,
+                                                                     double end_m) const {
+  const double reach_m = network_.edges[segment.edge].width_m / 2 + kSideWallM / 2;
+  const double half_width_m = network_.edges[other.edge].width_m / 2;
+  VectorRing ring = other.pose.make_rectangle(start_m, -half_width_m, end_m, half_width_m);
+  for (Vector2& point : ring) point = segment.pose.convert_to_local(point);
+  ring = clip_ring(clip_ring(ring, {0, 1}, reach_m), {0, -1}, reach_m);
+  if (ring.empty()) return std::nullopt;
+  const auto [min, max] = std::ranges::minmax(ring, {}, &Vector2::x);
+  return std::pair(min.x, max.x);
+}
+
 std::vector<std::pair<double, double>> StretchFinder::list_blocked_ranges(const EdgeSegment& segment,
                                                                           std::array<Floor, 2> floors,
                                                                           Clearance clearance) const {
   std::vector<std::pair<double, double>> ranges;
-  const double reach_m = network_.edges[segment.edge].width_m / 2 + kSideWallM / 2;
   const auto add_range = [&](const EdgeSegment& other, double start_m, double end_m, double margin_m) {
-    const double half_width_m = network_.edges[other.edge].width_m / 2;
-    VectorRing ring = other.pose.make_rectangle(start_m, -half_width_m, end_m, half_width_m);
-    for (Vector2& point : ring) point = segment.pose.convert_to_local(point);
-    ring = clip_ring(clip_ring(ring, {0, 1}, reach_m), {0, -1}, reach_m);
-    if (ring.empty()) return;
-    const auto [min, max] = std::ranges::minmax(ring, {}, &Vector2::x);
-    ranges.emplace_back(min.x - margin_m, max.x + margin_m);
+    if (const auto overlap = find_overlap(segment, other, start_m, end_m))
+      ranges.emplace_back(overlap->first - margin_m, overlap->second + margin_m);
   };
   index_.visit_boxes(segment.box, [&](uint32_t index) {
     const EdgeSegment& other = segments_[index];
@@ -133,6 +140,37 @@ std::vector<Stretch> StretchFinder::find_stretches(uint32_t edge, double start_m
     add_stretch(last);
   }
   return stretches;
+}
+
+Stretch StretchFinder::avoid_intermediate_ways(const Stretch& stretch, std::array<Floor, 2> floors,
+                                               double min_length_m) const {
+  constexpr double kLengthStepM = 0.1;
+  const EdgeSegment& segment = segments_[stretch.segment];
+  const double rise_mm = std::abs(floors[1] - floors[0]);
+  const auto has_headroom = [&](const Stretch& part) {
+    bool is_clear = true;
+    index_.visit_boxes(segment.box, [&](uint32_t index) {
+      const EdgeSegment& other = segments_[index];
+      const Floor floor = network_.edges[other.edge].floor.value_or(floors[0]);
+      if (other.is_in_area || floor <= std::ranges::min(floors) || floor >= std::ranges::max(floors)) return;
+      const auto compute_distance_m = [&](Floor offset_mm) {
+        return part.start_m +
+               part.get_length() * std::clamp((std::abs(floor - floors[0]) + offset_mm) / rise_mm, 0.0, 1.0);
+      };
+      const auto overlap = find_overlap(segment, other, other.start_m, other.end_m);
+      is_clear &= !overlap || overlap->second + kLandingDepthM < compute_distance_m(-kMinHeadroomMm) ||
+                  overlap->first - kLandingDepthM > compute_distance_m(kMinHeadroomMm);
+    });
+    return is_clear;
+  };
+  for (int step = 0; stretch.get_length() - step * kLengthStepM >= min_length_m; ++step) {
+    const double cut_m = step * kLengthStepM;
+    for (const Stretch& part : {Stretch{stretch.segment, stretch.start_m, stretch.end_m - cut_m},
+                                Stretch{stretch.segment, stretch.start_m + cut_m, stretch.end_m}}) {
+      if (has_headroom(part)) return part;
+    }
+  }
+  return stretch;
 }
 
 double StretchFinder::find_first_crossing(const WalkEdgeEnd& end, Floor floor) const {

@@ -12,6 +12,8 @@ namespace throng {
 inline constexpr double kLandingDepthM = 0.3;
 /// The wall beside a connector.
 inline constexpr double kSideWallM = 0.05;
+/// The compiler cuts a level where a connector is at most this far above or below it.
+inline constexpr Floor kMinHeadroomMm = 2000;
 
 /// A straight part of an edge, between two distances from the edge's first point.
 struct Stretch {
@@ -40,6 +42,11 @@ class StretchFinder {
   /// ends and are clear of the obstacles, the stadiums and the ways on `floors`.
   std::vector<Stretch> find_stretches(uint32_t edge, double start_m, double end_m,
                                       std::array<Floor, 2> floors, Clearance clearance) const;
+
+  /// The longest start or end of `stretch` on which a connector has headroom at the ways on the floors
+  /// between `floors`. It is all of `stretch` if no such part has `min_length_m`.
+  Stretch avoid_intermediate_ways(const Stretch& stretch, std::array<Floor, 2> floors,
+                                  double min_length_m) const;
 
   /// The distance from an end of an edge to the first way on `floor` that crosses it, or else its length.
   double find_first_crossing(const WalkEdgeEnd& end, Floor floor) const;
@@ -71,6 +78,9 @@ class StretchFinder {
   bool is_on_floor(const EdgeSegment& segment, Floor floor) const;
   bool is_obstructed(const EdgeSegment& segment, const EdgeSegment& other, std::array<Floor, 2> floors,
                      Clearance clearance) const;
+  /// The range of distances along `segment` that `other` overlaps between its `start_m` and `end_m`.
+  std::optional<std::pair<double, double>> find_overlap(const EdgeSegment& segment, const EdgeSegment& other,
+                                                        double start_m, double end_m) const;
   std::vector<std::pair<double, double>> list_blocked_ranges(const EdgeSegment& segment,
                                                              std::array<Floor, 2> floors,
                                                              Clearance clearance) const;

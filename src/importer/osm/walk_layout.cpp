@@ -277,8 +277,10 @@ class LayoutBuilder {
     OsmConnector& connector = layout_.connectors.emplace_back();
     connector.spec.name.id = fmt::format("{} {}", kNouns[static_cast<int>(kind)], edge.way->id);
     connector.spec.kind = kKinds[static_cast<int>(kind)];
+    const bool is_reversed = kind == Kind::kEscalator && edge.way->properties.belt_direction < 0;
+    if (rise_mm == 0) connector.spec.incline = edge.way->properties.incline * (is_reversed ? -1 : 1);
     for (const int end : {0, 1}) {
-      const int side = kind == Kind::kEscalator && edge.way->properties.belt_direction < 0 ? 1 - end : end;
+      const int side = is_reversed ? 1 - end : end;
       const double edge_m = end == 0 ? stretch.start_m : stretch.end_m;
       const double front_m = edge_m + (end == 0 ? -kLandingDepthM : kLandingDepthM);
       // GCC 12 evaluates a braced initializer in only one branch if it is assigned to a conditional
@@ -304,9 +306,14 @@ class LayoutBuilder {
   }
 
   /// Without a stretch, the edge is interrupted at `fallback_m`.
-  void add_floor_change(uint32_t edge, const std::optional<Stretch>& stretch, std::array<Floor, 2> floors,
+  void add_floor_change(uint32_t edge, std::optional<Stretch> stretch, std::array<Floor, 2> floors,
                         double fallback_m) {
     if (stretch) {
+      const double length_m = stretch->get_length();
+      stretch = finder_.avoid_intermediate_ways(
+          *stretch, floors, convert_mm_to_metres(std::abs(floors[1] - floors[0])) / kMaxRampSlope);
+      if (stretch->get_length() < length_m)
+        add_note("changed: a change of floor is shortened to clear a way on a floor in between", edge);
       add_connector(edge, *stretch, floors, get_kind(edge));
     } else {
       add_note("left out: changes of floor that have no room, or lie in a stadium", edge);
@@ -373,10 +380,12 @@ class LayoutBuilder {
       previous = change;
     }
     if (get_kind(index) == Kind::kPath || changes.size() > 1) return;
-    add_note(layout_.connectors.size() > connector_count
-                 ? "assumed: steps that do not change the floor are walked at descending speed"
-                 : "assumed: steps that are short or overlap other ways are level ground",
-             index);
+    if (layout_.connectors.size() == connector_count) {
+      add_note("assumed: steps that are short or overlap other ways are level ground", index);
+    } else if (edge.way->properties.incline == 0) {
+      add_note("assumed: steps without 'incline' that do not change the floor are walked at descending speed",
+               index);
+    }
   }
 
   /// Opens the fences for a part of an edge: along its centre line, and in its full width where it crosses

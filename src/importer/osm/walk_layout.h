@@ -8,9 +8,6 @@
 
 namespace throng {
 
-/// The compiler cuts a level where a connector is at most this far above or below it.
-inline constexpr Floor kMinHeadroomMm = 2000;
-
 /// The polygons that make up one floor. They may overlap.
 struct FloorPieces {
   /// The ways, and their joints.

@@ -10,8 +10,6 @@ namespace throng {
 /// The bounds that the 16-bit arithmetic of the step supports.
 inline constexpr int32_t kMaxStepMm = 500;
 inline constexpr int32_t kMaxRadiusMm = 500;
-/// A step that changes the elevation by more is not taken.
-inline constexpr int32_t kMaxClimbMm = 500;
 
 /// The fraction of the difference between the target step and the last step that one tick removes.
 inline constexpr float kRelaxation = 0.3F;

@@ -26,6 +26,9 @@ constexpr int32_t kThinSpacingMm = 250;
 /// Up to this many pedestrians, a query of the road footprint for each costs less than one for the block.
 constexpr size_t kMaxSmallBlockCount = 3;
 
+static_assert(kRelaxation * kMaxStepMm + kStepRoundingMm <=
+              compute_max_first_step(kMaxStepMm * kTicksPerSecond));
+
 /// Steps the owned pedestrians block by block.
 class PedestrianStepper {
  public:

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "base/hash.h"
 #include "compiler/compiler.h"
 #include "osm_fixture.h"
@@ -82,23 +80,56 @@ double measure_walk_time(Scenario scenario, const std::string& level_id, double 
   return 1.0 * expect_complete_evacuation(scenario, 1) / kTicksPerSecond;
 }
 
-using KnownIssueTest = OsmImportTest;
+std::vector<std::string> list_warnings(const Scenario& scenario) {
+  ThreadPool pool(1);
+  std::vector<std::string> warnings;
+  compile_world(scenario, pool, warnings);
+  return warnings;
+}
 
-TEST_F(KnownIssueTest, ImportedStepsOnOneFloorAreSlowerUpwards) {
-  const auto measure_steps = [&](const std::string& incline) {
+TEST_F(OsmImportTest, ImportedStepsOnOneFloorAreSlowerUpwards) {
+  const auto measure_steps = [&](std::initializer_list<int> nodes, const std::string& incline) {
     return measure_walk_time(import_objects(format_bounds(-90, -90, 50, 90) +
                                             format_nodes(1, {{-9, 0}, {0, 0}, {30, 0}, {60, 0}}) +
                                             format_way(1, {1, 2}, "highway=footway") +
-                                            format_way(2, {2, 3}, "highway=steps#incline=" + incline) +
+                                            format_way(2, nodes, "highway=steps#incline=" + incline) +
                                             format_way(3, {3, 4}, "highway=footway")),
                              "ground", -5, 0);
   };
-  const double ascent_s = measure_steps("up");
-  const double descent_s = measure_steps("down");
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(ascent_s, descent_s), "ascent_s");
+  const double expected_difference_s = 30 / 0.42 - 30 / 0.54;
+  EXPECT_NEAR(measure_steps({2, 3}, "up") - measure_steps({2, 3}, "down"), expected_difference_s, 1);
+  EXPECT_NEAR(measure_steps({3, 2}, "-40%") - measure_steps({3, 2}, "40%"), expected_difference_s, 1);
+  EXPECT_THAT(summary_, Not(HasSubstr("descending speed")));
+  EXPECT_NEAR(measure_steps({2, 3}, "yes"), measure_steps({3, 2}, "yes"), 0.2);
+  EXPECT_THAT(summary_, HasSubstr("descending speed"));
 }
 
-TEST_F(KnownIssueTest, APasserByDoesNotCrossAnImportedStadium) {
+TEST_F(OsmImportTest, AnEscalatorClearsAWayOnAFloorInBetween) {
+  for (const double x : {4.0, 8.0, 11.0}) {
+    const Scenario scenario = import_objects(
+        format_bounds(-50, -50, 50, 50) +
+        format_nodes(1, {{-40, 0}, {0, 0}, {16, 0}, {90, 0}, {x, -40}, {x, 90}}) +
+        format_way(1, {1, 2}, "highway=footway#level=-1") +
+        format_way(2, {2, 3}, "highway=steps#conveying=forward#level=-1;1") +
+        format_way(3, {3, 4}, "highway=footway#level=1") + format_way(4, {5, 6}, "highway=footway"));
+    EXPECT_THAT(list_warnings(scenario), ElementsAre()) << x;
+    EXPECT_THAT(list_ids(scenario.connectors), ElementsAre("escalator-2", "escalator-2-2"));
+    EXPECT_THAT(summary_, HasSubstr("shortened to clear a way"));
+    EXPECT_GT(measure_walk_time(scenario, "level-minus-1", -5, 0), 50);
+  }
+}
+
+TEST_F(OsmImportTest, AnExitDoesNotReachIntoAJunctionAtTheBounds) {
+  for (const double x : {46.7, 46.8, 46.9}) {
+    const Scenario scenario = import_objects(
+        format_bounds(-50, -50, 50, 50) + format_nodes(1, {{x, -30}, {x, 0}, {x, 30}, {60, 0}}) +
+        format_way(1, {1, 2, 3}, "highway=footway#width=4") + format_way(2, {2, 4}, "highway=footway"));
+    EXPECT_THAT(list_warnings(scenario), ElementsAre()) << x;
+    EXPECT_LT(measure_walk_time(scenario, "ground", x, 10), 13);
+  }
+}
+
+TEST_F(OsmImportTest, APasserByDoesNotCrossAnImportedStadium) {
   Scenario scenario = import_objects(
       format_bounds(-90, -90, 100, 150) +
       format_nodes(
@@ -111,7 +142,9 @@ TEST_F(KnownIssueTest, APasserByDoesNotCrossAnImportedStadium) {
   closure.target_id = scenario.doors.at(0).name.id;
   closure.is_close = true;
   const double closed_gate_s = measure_walk_time(scenario, "ground", -20, 20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(open_gate_s, closed_gate_s, 5), "open_gate_s");
+  EXPECT_NEAR(open_gate_s, closed_gate_s, 5);
+  scenario.events.clear();
+  EXPECT_LT(measure_walk_time(scenario, "ground", 30, 20), 75);
 }
 
 TEST_F(OsmImportTest, ImportsEachKindOfObject) {

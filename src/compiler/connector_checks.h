@@ -1,0 +1,13 @@
+#pragma once
+
+#include "compiler/compile_errors.h"
+#include "world/world.h"
+
+namespace throng {
+
+/// Reports the connectors that are too steep for the pedestrians of `header`, or whose `incline` contradicts
+/// the elevations of their levels.
+void check_connector_slopes(const Scenario& scenario, const Mesh& mesh, const WorldHeader& header,
+                            CompileErrors& errors);
+
+}  // namespace throng

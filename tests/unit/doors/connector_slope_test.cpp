@@ -1,0 +1,62 @@
+#include <gmock/gmock.h>
+
+#include "random_sketch.h"
+
+namespace throng {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr auto make_box = ScenarioSketch::make_box;
+
+/// Three pedestrians of `speed` in front of a connector.
+RandomSketch make_flight(uint32_t seed, const std::string& kind, double rise, double run, double speed) {
+  RandomSketch sketch(seed);
+  sketch.add_item("profiles", fmt::format("id: adult, speed: {}", speed));
+  sketch.add_level("start", 0, {make_box(-2, -1, 0, 1)});
+  sketch.add_level("end", rise, {make_box(run, -1, run + 2, 1)});
+  sketch.add_connector("flight", kind, "start", 0, "end", run, -0.6, 0.6);
+  sketch.add_area("exits", "out", "end", make_box(run + 1, -1, run + 2, 1));
+  sketch.add_area("groups", "crowd", "start", make_box(-2, -1, 0, 1), "count: 3");
+  return sketch;
+}
+
+TEST(ConnectorSlope, ASteepConnectorIsRefusedOrPassed) {
+  for (const uint32_t seed : list_test_seeds(2)) {
+    for (const char* kind : {"stairs", "ramp", "escalator, speed: 0.05", "escalator, speed: 2"}) {
+      for (const auto& [rise, run] : {std::pair(0.5, 0.025), {3, 0.03}, {3, 0.2}, {3, 0.43}, {3, 1}}) {
+        for (const double speed : {0.05, 2.12, 5.0}) {
+          SCOPED_TRACE(fmt::format("seed {}, {}, rise {}, run {}, speed {}", seed, kind, rise, run, speed));
+          try {
+            const RandomSketch sketch = make_flight(seed, kind, seed % 2 == 0 ? rise : -rise, run, speed);
+            EXPECT_EQ(run_sketch(sketch).removal_ticks.size(), 3);
+          } catch (const InputError& error) {
+            EXPECT_THAT(error.what(), HasSubstr("'flight': the connector is nearly vertical"));
+            EXPECT_LT(run, speed == 5 ? 1 : 0.43);
+          }
+        }
+      }
+    }
+  }
+}
+
+TEST(ConnectorSlope, TheInnerCornerOfAWinderIsNoError) {
+  ScenarioSketch sketch;
+  sketch.add_level("start", 0, {make_box(0.05, -3, 2, 0)});
+  sketch.add_level("end", 0.8, {make_box(-3, 0.05, 0, 2)});
+  sketch.add_item("connectors",
+                  "id: winder, from: {level: start, edge: [[0.05, 0], [2, 0]]}, to: {level: end, edge: [[0, "
+                  "0.05], [0, 2]]}");
+  sketch.add_area("exits", "out", "end", make_box(-3, 0, -2, 2));
+  sketch.add_area("groups", "crowd", "start", make_box(0, -3, 2, 0), "count: 10");
+  EXPECT_EQ(run_sketch(sketch).removal_ticks.size(), 10);
+}
+
+TEST(ConnectorSlope, AnInclineAgainstTheElevationsIsRefused) {
+  EXPECT_THAT([] { run_sketch(make_flight(0, "stairs, incline: down", 3, 6, 1)); },
+              ThrowsMessage<InputError>(HasSubstr("'incline' contradicts")));
+}
+
+}  // namespace
+}  // namespace throng
