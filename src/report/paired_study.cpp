@@ -64,23 +64,33 @@ void judge_variants(Json& variants) {
   judge_family(group_differences);
 }
 
-/// The agents of all runs of `variant` who cannot leave. The others of a run that is cut off may still do so.
-int64_t count_stranded_agents(const Json& variant) {
+/// The agents whom `variant` adds to those not evacuated, summed over the seeds. If a run is cut off, they
+/// are at least the added trapped agents, who may still be walking in the baseline.
+int64_t count_harmed_agents(const Json& variant, const Json& baseline) {
+  const auto is_cut_off = [](const Json& run) {
+    return run["end_reason"] == "ticks" || run["end_reason"] == "duration";
+  };
   int64_t count = 0;
-  for (const Json& run : variant["runs"]) {
-    const bool is_cut_off = run["end_reason"] == "ticks" || run["end_reason"] == "duration";
-    count += run[is_cut_off ? "trapped_count" : "not_evacuated_count"].get<int64_t>();
+  for (size_t index = 0; index < variant["runs"].size(); ++index) {
+    const Json& run = variant["runs"][index];
+    const Json& baseline_run = baseline["runs"][index];
+    const auto get_change = [&](const char* key) {
+      return run[key].get<int64_t>() - baseline_run[key].get<int64_t>();
+    };
+    const int64_t change = get_change("not_evacuated_count");
+    count +=
+        is_cut_off(run) || is_cut_off(baseline_run) ? std::max(change, get_change("trapped_count")) : change;
   }
   return count;
 }
 
 /// `mean_times` has the mean time of those who leave, for each variant. It compares variants that leave
 /// equally many agents behind, which have no paired difference if the baseline leaves another number.
-void rank_variants(Json& variants, const std::vector<double>& mean_times) {
+void rank_variants(Json& variants, const Json& baseline, const std::vector<double>& mean_times) {
   std::vector<size_t> ranking(variants.size());
   std::iota(ranking.begin(), ranking.end(), 0);
   std::ranges::stable_sort(ranking, {}, [&](size_t index) {
-    return std::tuple(-count_stranded_agents(variants[index]),
+    return std::tuple(-count_harmed_agents(variants[index], baseline),
                       -measure_harm(variants[index]["difference"]).first, -mean_times[index],
                       describe_case(variants[index]));
   });
@@ -260,7 +270,7 @@ Json PairedStudy::convert_to_json() const {
     if (const size_t case_index = run % plan_.cases.size(); case_index > 0 && !std::isnan(time))
       mean_times[case_index - 1] += time / plan_.seed_count;
   }
-  rank_variants(study["variants"], mean_times);
+  rank_variants(study["variants"], study["baseline"], mean_times);
   return study;
 }
 

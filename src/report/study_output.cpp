@@ -97,10 +97,8 @@ Table tabulate_ranking(std::span<const Json* const> variants, bool has_causes) {
 
 std::string explain_ranking(const Json& study) {
   return std::string(
-             "Mean changes from the baseline, ranked by the agents who cannot leave, then by those who are "
-             "not "
-             "evacuated, and then by the "
-             "mean time to leave.") +
+             "Mean changes from the baseline, ranked by the added agents who are trapped or not evacuated, "
+             "and then by the mean time to leave.") +
          (study["seed_count"] == 1 ? "" : " * marks a significant change, at 5% for the whole study.");
 }
 

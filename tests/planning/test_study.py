@@ -236,8 +236,10 @@ def test_runs_that_are_cut_off_show_their_trapped_agents(write_scenario, tmp_pat
             {"id": "staff", "area": make_box(56, 60), "count": 3, "start_delay": 13},
         ],
     )
-    _, study = run_study(scenario, tmp_path / "study", "--variant", "near", "--variant", "office")
-    assert [variant["rank"] for variant in study["variants"]] == [2, 1]
+    # They delay nobody, trap 3 agents, and delay 10 beyond the end.
+    variants = ("--variant=near@14", "--variant=office", "--variant=near")
+    _, study = run_study(scenario, tmp_path / "study", *variants)
+    assert [variant["rank"] for variant in study["variants"]] == [3, 2, 1]
     assert "Of those, 3 are trapped." in (tmp_path / "study/study.html").read_text()
     for name in ("near", "office"):
         run_throng("reference", scenario, "--close", name, "--output", tmp_path / name)
