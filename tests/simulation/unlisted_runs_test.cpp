@@ -27,14 +27,32 @@ std::vector<Server*> list_manifest_holders(TestCluster& cluster, RunId run) {
 
 /// Restarts the cluster with `metadata`, and without `absent_nodes`.
 void restore_metadata(TestCluster& cluster, const std::map<std::string, std::string>& metadata,
-                      const std::vector<Server*>& absent_nodes = {}) {
+                      const std::vector<Server*>& absent_nodes = {}, Duration duration = 10s) {
   visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
   cluster.run_for(2s);
   cluster.restore_metadata(metadata);
   visit_servers(cluster, [&](Server& server) {
     if (std::ranges::count(absent_nodes, &server) == 0) cluster.start_server(server);
   });
-  cluster.run_for(10s);
+  cluster.run_for(duration);
+  cluster.run_until("a coordinator leads", [&] { return cluster.get_status().is_leader; });
+}
+
+std::string request_drain(TestCluster& cluster, NodeId node) {
+  return cluster.call_leader(
+      [node](Coordinator& leader, const Callback<>& callback) { leader.set_draining(node, true, callback); });
+}
+
+/// Submits `request` once, and throws the refusal. The run must never be listed meanwhile.
+void submit_refused_request(TestCluster& cluster, const RunRequest& request) {
+  const auto answer = std::make_shared<std::exception_ptr>();
+  cluster.find_leader()->get_coordinator().submit_run(
+      request, [answer](const std::exception_ptr& error, RunId) { *answer = error; });
+  cluster.run_until("the leader refuses", [&] { return *answer != nullptr; });
+  const auto state =
+      parse_message<wire::ClusterState>(view_as_bytes(cluster.get_system().metadata.at("state")));
+  for (const wire::RunEntry& entry : state.runs()) EXPECT_NE(entry.lineage(0), request.run);
+  std::rethrow_exception(*answer);
 }
 
 /// Six nodes with a fork whose parent is deleted.
@@ -55,13 +73,23 @@ struct OrphanCluster : TestCluster {
 
 SIMULATION_TEST(UnlistedRunsTest, ARepeatedForkOfADeletedParentIsUnavailableUntilTheRecovery) {
   OrphanCluster cluster;
-  restore_metadata(cluster, {});
-  const auto answer = std::make_shared<std::exception_ptr>();
-  cluster.find_leader()->get_coordinator().submit_run(
-      cluster.fork->make_fork_request(kFork, cluster.options, kRun, 100),
-      [answer](const std::exception_ptr& error, RunId) { *answer = error; });
-  cluster.run_until("the leader refuses", [&] { return *answer != nullptr; });
-  EXPECT_THROW(std::rethrow_exception(*answer), UnavailableError);
+  const RunRequest request = cluster.fork->make_fork_request(kFork, cluster.options, kRun, 100);
+  // The older store lists the parent, which the nodes' tombstones then delete.
+  for (const auto& metadata : {{}, cluster.metadata_before_fork}) {
+    for (const Duration duration : {0s, 10s}) {
+      restore_metadata(cluster, metadata, {}, duration);
+      EXPECT_THROW(submit_refused_request(cluster, request), UnavailableError);
+    }
+  }
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ARepeatedSubmissionDoesNotListADeletedRun) {
+  OrphanCluster cluster;
+  for (const Duration duration : {0s, 10s}) {
+    restore_metadata(cluster, {}, {}, duration);
+    EXPECT_THROW(submit_refused_request(cluster, cluster.reference.make_request(kRun, cluster.options)),
+                 InputError);
+  }
 }
 
 SIMULATION_TEST(UnlistedRunsTest, SharedRecordsStayWhileTheManifestHoldersAreSilent) {
@@ -143,6 +171,50 @@ SIMULATION_TEST(KnownIssueTest, NoRunIsUnknownWhileAllNodesThatKnowItAreDown) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(open_run(cluster, kRun), UnavailableError), "has no run");
 }
 
+SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownUntilTheNodesThatOthersRememberReturnOrAreDrained) {
+  TestCluster cluster({4, 4, 1});
+  const auto reference = make_short_run(0);
+  auto& nodes = cluster.get_nodes();
+  submit_and_wait(cluster, *reference, 5);
+  cluster.delete_run(5);
+  cluster.run_for(5s);
+  for (const size_t index : {0, 1}) cluster.stop_server(nodes[index]);
+  submit_and_wait(cluster, *reference, 6);
+  cluster.forget_run(6);
+  restore_metadata(cluster, {}, {&nodes[2], &nodes[3]});
+  EXPECT_THROW(open_run(cluster, 5), InputError);
+  EXPECT_THROW(open_run(cluster, 6), UnavailableError);
+  for (const NodeId node : {NodeId{2}, NodeId{3}}) EXPECT_EQ(request_drain(cluster, node), "");
+  EXPECT_THROW(open_run(cluster, 7), InputError);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ANodeThatDiedBeforeTheLossOfTheMetadataStoreCanBeDrained) {
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  cluster.forget_run(kRun);
+  restore_metadata(cluster, {}, {&cluster.get_nodes()[2]}, 0s);
+  EXPECT_EQ(request_drain(cluster, NodeId{2}), "");
+  EXPECT_THAT(request_drain(cluster, NodeId{3}), HasSubstr("no node 3"));
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ANodeThatOnlyALayoutNamesCanBeDrained) {
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  // As an earlier release left the cluster.
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  for (Server& node : cluster.get_nodes())
+    node.disk.remove_path(fmt::format("/nodes/{}/tombstones", node.id));
+  auto metadata = cluster.get_system().metadata;
+  auto state = parse_message<wire::ClusterState>(view_as_bytes(metadata.at("state")));
+  state.clear_known_nodes();
+  metadata["state"] = state.SerializeAsString();
+  restore_metadata(cluster, metadata, {&cluster.get_nodes()[2]}, 0s);
+  EXPECT_EQ(request_drain(cluster, NodeId{2}), "");
+  EXPECT_THAT(request_drain(cluster, NodeId{3}), HasSubstr("no node 3"));
+}
+
 SIMULATION_TEST(UnlistedRunsTest, NoNodeIsDrainedWhileARunIsUnlisted) {
   TestCluster cluster({4, 4, 1});
   cluster.start_run();
@@ -210,6 +282,35 @@ SIMULATION_TEST(UnlistedRunsTest, ARecoveredRunDoesNotAwaitTheMinimumNodeCountAg
   cluster.recover_runs();
   cluster.run_for(300s);
   EXPECT_EQ(cluster.find_run_status(kRun + 1)->state, RunState::kFinished);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, AStaleManifestDoesNotRestoreTheWaitForTheMinimumNodeCount) {
+  for (const size_t stale_index : {0, 1, 2}) {
+    for (const bool is_stale_holder_first : {false, true}) {
+      TestCluster cluster({3, 3, 1});
+      auto& nodes = cluster.get_nodes();
+      cluster.options.min_node_count = 4;
+      cluster.options.ticks_per_second = 0.1;
+      const auto reference = make_short_run(0);
+      // The last run stays queued behind the others.
+      for (const RunId run : {5, 6, 7}) submit_and_wait(cluster, *reference, run);
+      cluster.run_for(1s);
+      cluster.stop_server(nodes[stale_index]);
+      for (const char* host : {"new-0", "new-1"}) cluster.add_node(host);
+      cluster.run_for(3s);
+      ASSERT_EQ(cluster.find_run_status(7)->state, RunState::kQueued);
+      for (const RunId run : {5, 6, 7}) cluster.forget_run(run);
+      std::vector absent_nodes = {&nodes[3], &nodes[4], &nodes[(stale_index + 1) % 3],
+                                  &nodes[(stale_index + 2) % 3]};
+      if (!is_stale_holder_first) absent_nodes.resize(2);
+      restore_metadata(cluster, {}, absent_nodes);
+      cluster.recover_runs();
+      for (const size_t index : {0, 1, 2}) cluster.start_server(nodes[index]);
+      for (const RunId run : {5, 6}) cluster.delete_run(run);
+      cluster.run_for(20s);
+      EXPECT_GT(cluster.find_run_status(7)->committed_tick_count, 0) << stale_index << is_stale_holder_first;
+    }
+  }
 }
 
 SIMULATION_TEST(UnlistedRunsTest, RecoveredRunsPrecedeLaterSubmissions) {

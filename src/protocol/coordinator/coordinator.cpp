@@ -144,9 +144,7 @@ class CoordinatorMachine final : public Coordinator {
 
   void set_draining(NodeId node, bool is_draining, Callback<> callback) override {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
-      if (std::ranges::count(run_table_.list_draining_nodes(), node) == 0 &&
-          membership_.find_member(node) == nullptr && !run_table_.is_node_known(node))
-        throw InputError("the cluster has no node {}", node);
+      term_->queue.check_known_node(node);
       run_table_.set_draining(node, is_draining);
       membership_.set_draining(run_table_.list_draining_nodes());
       store_edits(answer);

@@ -128,9 +128,12 @@ void visit_layout_ranges(const SharedHistory& history, Tick tick_count,
 
 Audit audit_records(const SharedHistory& history, Tick tick_count, const Retention& retention,
                     const RecordCatalog& catalog, const AuditNodes& nodes) {
+  Audit audit{retention};
   std::vector<RecordSpan> needed_spans;
   visit_layout_ranges(history, tick_count,
                       [&](const TickRange& range, Generation generation, Layout& layout) {
+                        for (const RegionPlacement& region : layout.regions)
+                          audit.layout_nodes.insert({region.owner, region.replica});
                         for (Tick tick = range.first_tick; tick <= range.last_tick; ++tick) {
                           if (!retention.has_state(tick)) continue;
                           const Tick last_tick = tick < retention.thinned_tick_count ? tick : range.last_tick;
@@ -140,7 +143,6 @@ Audit audit_records(const SharedHistory& history, Tick tick_count, const Retenti
                         }
                       });
   merge_ranges(needed_spans, get_chain_key);
-  Audit audit{retention};
   for (const RecordSpan& needed : needed_spans) {
     for (RecordSpan part = needed; part.first_tick <= needed.last_tick;
          part.first_tick = part.last_tick + 1) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -67,6 +68,8 @@ struct Audit {
   uint64_t under_replicated_count = 0;
   /// What each source should copy to each target.
   std::map<std::pair<NodeId, NodeId>, std::vector<RecordSpan>> transfers;
+  /// The owners and replicas in the layouts of the audited ticks.
+  std::set<NodeId> layout_nodes;
 };
 
 /// Compares the records that the ticks below `tick_count` need under `retention` with the catalog.

@@ -51,6 +51,10 @@ std::vector<NodeId> RunTable::list_draining_nodes() const {
   return list_node_ids(leadership_.get_state().draining_nodes());
 }
 
+std::vector<NodeId> RunTable::list_known_nodes() const {
+  return list_node_ids(leadership_.get_state().known_nodes());
+}
+
 bool RunTable::is_node_known(NodeId node) const {
   return std::ranges::binary_search(leadership_.get_state().known_nodes(), uint32_t{node});
 }

@@ -40,6 +40,8 @@ class RunTable {
   std::vector<NodeId> list_draining_nodes() const;
   /// Whether `node` has registered with any leader.
   bool is_node_known(NodeId node) const;
+  /// Those nodes, in ascending order.
+  std::vector<NodeId> list_known_nodes() const;
 
   // The transitions take effect in get_entries at once, and the leader's next write stores them. Except for
   // add_run and delete_run, `run` has an entry.

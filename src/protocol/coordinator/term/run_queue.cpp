@@ -1,5 +1,6 @@
 #include "protocol/coordinator/term/run_queue.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -187,7 +188,34 @@ void RunQueue::await_holdings(RunId run, Time deadline, const Callback<>& callba
   if (entry == nullptr && sweeper_.get_unlisted_runs().contains(run))
     return refuse(
         "no reachable node has its manifest; start all nodes and run `throng cluster recover`, or delete it");
+  // An acknowledged run is on at least two nodes.
+  if (const std::vector<NodeId> nodes = sweeper_.list_missing_nodes();
+      entry == nullptr && nodes.size() >= 2 && !sweeper_.has_tombstone(run)) {
+    return refuse(
+        fmt::format("nodes {} may hold it, and have been down since etcd lost its data; start them, or "
+                    "retire them with `throng cluster drain`",
+                    fmt::join(nodes, ", ")));
+  }
   callback(std::make_exception_ptr(UnknownRunError(run)));
+}
+
+void RunQueue::check_known_node(NodeId node) const {
+  if (node_client_.get_membership().find_member(node) != nullptr || run_table_.is_node_known(node) ||
+      std::ranges::count(run_table_.list_draining_nodes(), node) > 0 ||
+      std::ranges::count(sweeper_.list_missing_nodes(), node) > 0)
+    return;
+  bool is_pending = !sweeper_.have_nodes_reported();
+  // Earlier releases stored node IDs only in the layouts.
+  for (const auto& [run, archive] : archives_) {
+    if (!archive->is_loaded() || archive->get_repairer().get_audit_number() == 0) {
+      is_pending |= archive->is_audit_pending();
+    } else if (archive->get_repairer().get_audit().layout_nodes.contains(node)) {
+      return;
+    }
+  }
+  if (is_pending)
+    throw UnavailableError("node {} is not known yet: the leader is still reading the nodes' data", node);
+  throw InputError("the cluster has no node {}", node);
 }
 
 RunArchive* RunQueue::find_loaded_archive(RunId run) {

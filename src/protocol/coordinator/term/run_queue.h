@@ -36,6 +36,9 @@ class RunQueue {
   RunArchive& get_archive(RunId run);
   /// Answers with UnknownRunError if `run` is deleted or no node knows of it, and else with UnavailableError.
   void confirm_absence(RunId run, const Callback<>& callback);
+  /// Throws InputError if nothing shows that `node` has been in the cluster, and UnavailableError while
+  /// something still may.
+  void check_known_node(NodeId node) const;
   RunArchive* find_loaded_archive(RunId run);
   bool is_manifest_updating(RunId run) const {
     return archives_.contains(run) && archives_.at(run)->get_source().is_updating();

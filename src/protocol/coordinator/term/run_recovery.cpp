@@ -13,7 +13,7 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 auto get_manifest_rank(const wire::Manifest& manifest) {
   const wire::RunEntry& entry = manifest.entry();
   return std::tuple(!is_inferred(entry), entry.marked_tick_count(), entry.state(),
-                    !entry.catalog_hash().empty());
+                    !entry.catalog_hash().empty(), entry.is_min_node_count_reached());
 }
 
 auto get_submission_order(const wire::Manifest& manifest) {
@@ -62,6 +62,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
       return scheduler.start_timer(kPollInterval, make_step([this] { list_holdings(); }));
     wire::Envelope envelope;
     envelope.mutable_sweep_request()->set_is_detailed(true);
+    envelope.mutable_sweep_request()->set_lists_all_tombstones(true);
     const auto barrier =
         std::make_shared<CompletionBarrier>(make_step([this] { infer_missing_manifests(); }));
     for (const auto& [id, member] : node_client.get_membership().get_members()) {
@@ -172,6 +173,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     const RunId run = get_run_id(entry);
     if (run_table.find_entry(run) != nullptr) {
       if (get_run_state(entry) == RunState::kCancelled && run_table.cancel_run(run)) queue.stop_run(run);
+      if (entry.is_min_node_count_reached()) run_table.set_min_node_count_reached(run);
       return;
     }
     run_table.add_run(entry, find_next_run(manifest));

@@ -175,7 +175,8 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
   /// Whether the run is listed. Throws InputError if it is deleted, or has another definition.
   bool is_listed() const {
     const wire::RunEntry* const listed = run_table.find_entry(request.run);
-    if (listed != nullptr && listed->is_deleted()) throw InputError("run {:016x} was deleted", request.run);
+    if (listed != nullptr ? listed->is_deleted() : queue.get_sweeper().has_tombstone(request.run))
+      throw InputError("run {:016x} was deleted", request.run);
     const auto& unlisted_runs = queue.get_sweeper().get_unlisted_runs();
     const uint64_t checksum = listed != nullptr                     ? listed->definition_checksum()
                               : unlisted_runs.contains(request.run) ? unlisted_runs.at(request.run)
@@ -191,10 +192,12 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
     if (std::ranges::count(runs, false, &wire::RunEntry::is_deleted) >= kMaxListedRunCount)
       throw InputError("the cluster already lists {} runs; delete some", kMaxListedRunCount);
     if (request.fork && !spec.has_run_directory()) {
-      // The nodes already hold this fork, so the absence of its parent is no reason to refuse it for good.
-      if (queue.get_sweeper().get_unlisted_runs().contains(request.run) &&
-          run_table.find_entry(request.fork->ancestors.front()) == nullptr)
-        throw UnknownRunError(request.run);
+      // If the nodes already hold this fork, the absence of its parent is no reason to refuse it for good.
+      if (const wire::RunEntry* const listed = run_table.find_entry(request.fork->ancestors.front());
+          listed == nullptr || listed->is_deleted()) {
+        if (queue.get_sweeper().get_unlisted_runs().contains(request.run)) throw UnknownRunError(request.run);
+        if (queue.get_sweeper().is_pending()) return false;
+      }
       RunArchive& parent = queue.get_archive(request.fork->ancestors.front());
       if (!parent.is_loaded()) return false;
       validate_fork(parent, request.definition, request.fork->tick);
@@ -214,6 +217,16 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
       return retry_step(&Submission::start_submission, "the fork's parent is loading");
     if (!spec.has_run_directory() && node_client.get_membership().list_placement_nodes().empty())
       return retry_step(&Submission::start_submission, "storing a run needs working nodes on two hosts");
+    await_tombstones(environment.get_time() + kAnnouncementTimeout);
+  }
+
+  /// The metadata store may have lost the ID's deletion, and a deleted run must not be listed again.
+  void await_tombstones(Time answer_deadline) {
+    if (!is_listed() && !spec.has_run_directory() && !queue.get_sweeper().have_nodes_answered() &&
+        environment.get_time() < answer_deadline) {
+      return submitter.scheduler_.start_timer(
+          kPollInterval, make_step([this, answer_deadline] { await_tombstones(answer_deadline); }));
+    }
     if (is_listed() && is_replicated()) return list_run();
     submitter.files_.load_file(request.definition.world_hash, node_client.list_file_sources(), false,
                                make_step([this](const FileCache::FileResult& file) { accept_world(file); }));

@@ -72,6 +72,26 @@ bool RunSweeper::is_recoverable(RunId run) const {
          });
 }
 
+bool RunSweeper::have_nodes_answered() const {
+  return std::ranges::all_of(node_client_.get_membership().get_members(), [this](const auto& entry) {
+    const auto sweep = nodes_.find(entry.first);
+    return !entry.second.can_store() || (sweep != nodes_.end() && sweep->second.has_answered);
+  });
+}
+
+bool RunSweeper::has_tombstone(RunId run) const {
+  return node_tombstones_.contains(run) || (keys_.contains(run) && keys_.at(run) == KeyState::kTombstone);
+}
+
+std::vector<NodeId> RunSweeper::list_missing_nodes() const {
+  const std::vector<NodeId> draining_nodes = run_table_.list_draining_nodes();
+  std::vector<NodeId> nodes;
+  std::ranges::copy_if(remembered_nodes_, std::back_inserter(nodes), [&](NodeId node) {
+    return !run_table_.is_node_known(node) && std::ranges::count(draining_nodes, node) == 0;
+  });
+  return nodes;
+}
+
 void RunSweeper::sweep_runs() {
   thin_runs();
   wire::SweepRequest request;
@@ -90,6 +110,12 @@ void RunSweeper::sweep_runs() {
   }
   if (std::exchange(input_checksum_, checksum) == checksum) return;
   for (const std::string& hash : list_unused_files(run_table_)) request.add_evicted_hashes(hash);
+  // The nodes of a run directory get no announcements.
+  if (!request.announced_runs().empty() || !request.deleted_runs().empty()) {
+    std::vector<NodeId> nodes;
+    std::ranges::set_union(run_table_.list_known_nodes(), remembered_nodes_, std::back_inserter(nodes));
+    for (const NodeId node : nodes) request.add_known_nodes(node);
+  }
   for (const RunId run : request.deleted_runs()) {
     if (!keys_.contains(run) || keys_.at(run) == KeyState::kOther) resolve_key(run, true);
   }
@@ -150,9 +176,12 @@ void RunSweeper::sweep_node(const Member& member, const wire::SweepRequest& comm
   for (const RunId run : common_request.announced_runs()) {
     if (!sweep.announced_runs.contains(run)) request.add_announced_runs(run);
   }
+  if (common_request.known_nodes_size() > sweep.known_node_count)
+    *request.mutable_known_nodes() = common_request.known_nodes();
   if (sweep.has_answered && request.deleted_runs().empty() && request.purged_runs().empty() &&
-      request.announced_runs().empty())
+      request.announced_runs().empty() && (request.known_nodes().empty() || !have_nodes_registered()))
     return;
+  request.set_lists_all_tombstones(!sweep.has_answered);
   *request.mutable_listed_runs() = common_request.listed_runs();
   *request.mutable_evicted_hashes() = common_request.evicted_hashes();
   sweep.is_calling = true;
@@ -175,8 +204,14 @@ void RunSweeper::accept_holdings(NodeSweep& sweep, const wire::SweepRequest& req
   for (const RunId run : request.deleted_runs()) sweep.announced_runs.erase(run);
   sweep.deleted_runs.insert(request.deleted_runs().begin(), request.deleted_runs().end());
   sweep.purged_runs.insert(request.purged_runs().begin(), request.purged_runs().end());
+  sweep.known_node_count = std::max(sweep.known_node_count, request.known_nodes_size());
+  for (const uint32_t node : holdings->known_nodes()) remembered_nodes_.insert(NodeId(node));
+  for (const RunId run : std::exchange(*holdings->mutable_tombstones(), {})) node_tombstones_.insert(run);
   // The metadata store has lost these deletions.
-  for (const RunId run : holdings->tombstones()) run_table_.delete_run(run);
+  for (const wire::RunEntry& entry : run_table_.get_entries()) {
+    if (!entry.is_deleted() && node_tombstones_.contains(get_run_id(entry)))
+      run_table_.delete_run(get_run_id(entry));
+  }
   sweep.holdings = std::move(holdings);
   input_checksum_.reset();
 }
@@ -235,12 +270,7 @@ bool RunSweeper::is_applied(std::set<RunId> NodeSweep::* runs, RunId run) const 
 }
 
 bool RunSweeper::is_pending() const {
-  const auto is_unanswered = [this](const auto& entry) {
-    const auto sweep = nodes_.find(entry.first);
-    return entry.second.can_store() && (sweep == nodes_.end() || !sweep->second.has_answered);
-  };
-  return !input_checksum_ || !have_nodes_registered() ||
-         std::ranges::any_of(node_client_.get_membership().get_members(), is_unanswered) ||
+  return !input_checksum_ || !have_nodes_reported() ||
          std::ranges::none_of(nodes_, [](const auto& entry) { return entry.second.holdings.has_value(); }) ||
          std::ranges::any_of(keys_, [](const auto& entry) { return entry.second == KeyState::kPending; });
 }

@@ -26,6 +26,15 @@ class RunSweeper {
   bool has_spread_tombstone(RunId run) const;
   /// Whether every working node knows that `run` exists, and has said whether it has a tombstone of it.
   bool has_announced_run(RunId run) const;
+  /// Whether every working node has reported its tombstones in this session.
+  bool have_nodes_answered() const;
+  /// The same, once the running nodes have had time to register.
+  bool have_nodes_reported() const { return have_nodes_registered() && have_nodes_answered(); }
+  /// Whether a node has reported a tombstone of `run`, or this leader has seen one in the metadata store.
+  bool has_tombstone(RunId run) const;
+  /// The nodes that other nodes remember, that have not registered since the metadata store lost them, and
+  /// that are not draining.
+  std::vector<NodeId> list_missing_nodes() const;
   /// For a run that has just got its tombstone in the metadata store.
   void add_tombstone(RunId run);
   /// The runs that nodes hold or know of, reachable or not, and that are neither listed, nor shared by a
@@ -48,6 +57,7 @@ class RunSweeper {
     std::set<RunId> announced_runs;
     std::set<RunId> deleted_runs;
     std::set<RunId> purged_runs;
+    int known_node_count = 0;
   };
   enum class KeyState : uint8_t { kPending, kTombstone, kOther };
 
@@ -77,6 +87,9 @@ class RunSweeper {
   std::map<NodeId, NodeSweep> nodes_;
   std::map<RunId, KeyState> keys_;
   std::map<RunId, uint64_t> unlisted_runs_;
+  /// The unions of the nodes' answers.
+  std::set<RunId> node_tombstones_;
+  std::set<NodeId> remembered_nodes_;
   /// The last ThinRequest of each run, the version of the membership that received it, and the run's audit
   /// number then. An audit follows each recomputation, which may have stored thinned ticks again.
   std::map<RunId, std::tuple<Bytes, uint64_t, uint64_t>> thin_requests_;

@@ -84,6 +84,7 @@ std::set<RunId>& RunFiles::get_tombstones() {
             read_message_file<wire::Tombstones>(file_system_, get_tombstones_path(directory))) {
       tombstones_->insert(stored->runs().begin(), stored->runs().end());
       announced_runs_.insert(stored->announced_runs().begin(), stored->announced_runs().end());
+      known_nodes_.insert(stored->known_nodes().begin(), stored->known_nodes().end());
       if (directory == directories_.front()) tombstones_size_ = encode_file(*stored).size();
     }
   }
@@ -96,6 +97,7 @@ void RunFiles::write_tombstones() {
   wire::Tombstones message;
   message.mutable_runs()->Add(tombstones_->begin(), tombstones_->end());
   message.mutable_announced_runs()->Add(announced_runs_.begin(), announced_runs_.end());
+  message.mutable_known_nodes()->Add(known_nodes_.begin(), known_nodes_.end());
   try {
     const Bytes bytes = encode_file(message);
     file_system_.replace_file(get_tombstones_path(directories_.front()), bytes);
@@ -115,6 +117,7 @@ wire::Kept RunFiles::store_manifest(const wire::Manifest& manifest) {
   const fs::path path = get_manifest_path(directories_.front(), run);
   const auto stored = read_message_file<wire::Manifest>(file_system_, path);
   answer.set_is_cancelled(stored && has_lost_cancellation(stored->entry(), manifest.entry()));
+  answer.set_is_min_node_count_reached(stored && stored->entry().is_min_node_count_reached());
   const bool is_kept =
       answer.is_cancelled() || (stored && is_inferred(manifest.entry()) && !is_inferred(stored->entry()));
   const Bytes bytes = encode_file(is_kept ? *stored : manifest);
@@ -150,10 +153,13 @@ void RunFiles::store_file(RunId run, const Hash128& hash, ByteSpan bytes) {
   verified_paths_[path] = bytes.size();
 }
 
-void RunFiles::announce_runs(std::span<const RunId> runs) {
+void RunFiles::store_announcements(const wire::SweepRequest& request) {
   const std::lock_guard lock(mutex_);
-  for (const RunId run : runs)
-    has_unwritten_tombstones_ |= !get_tombstones().contains(run) && announced_runs_.insert(run).second;
+  const std::set<RunId>& tombstones = get_tombstones();
+  for (const RunId run : request.announced_runs())
+    has_unwritten_tombstones_ |= !tombstones.contains(run) && announced_runs_.insert(run).second;
+  for (const uint32_t node : request.known_nodes())
+    has_unwritten_tombstones_ |= known_nodes_.insert(node).second;
   write_tombstones();
 }
 
@@ -202,8 +208,10 @@ wire::Holdings RunFiles::list_holdings(const wire::SweepRequest& request) {
   const std::set<RunId>& tombstones = get_tombstones();
   const std::set<RunId> listed_runs(request.listed_runs().begin(), request.listed_runs().end());
   wire::Holdings holdings;
+  if (request.lists_all_tombstones())
+    holdings.mutable_known_nodes()->Add(known_nodes_.begin(), known_nodes_.end());
   for (const RunId run : tombstones) {
-    if (request.is_detailed() || listed_runs.contains(run)) holdings.add_tombstones(run);
+    if (request.lists_all_tombstones() || listed_runs.contains(run)) holdings.add_tombstones(run);
   }
   for (const RunId run : announced_runs_) {
     (*holdings.mutable_runs())[run] = 0;

@@ -13,7 +13,7 @@ namespace throng {
 std::filesystem::path get_kept_directory(const std::filesystem::path& data_directory);
 
 /// What a node stores of runs besides their records: manifests, the world files and catalogs that these name,
-/// tombstones, and the IDs of all other runs of the cluster. A file is removed only with the node's last
+/// tombstones, and the IDs of all other runs and nodes. A file is removed only with the node's last
 /// manifest that names it, and a deleted run never gets a manifest again, so the order of requests does not
 /// matter. Thread-safe; methods block on the disk.
 class RunFiles {
@@ -31,8 +31,8 @@ class RunFiles {
   /// For a file that the manifest of `run` names.
   void store_file(RunId run, const Hash128& hash, ByteSpan bytes);
 
-  /// Remembers that `runs` exist, until they are deleted.
-  void announce_runs(std::span<const RunId> runs);
+  /// Remembers the known nodes of `request`, and its announced runs until they are deleted.
+  void store_announcements(const wire::SweepRequest& request);
   /// Adds tombstones, and removes the runs' manifests and files. It works on a full disk.
   void delete_runs(std::span<const RunId> runs);
 
@@ -56,6 +56,7 @@ class RunFiles {
   std::optional<std::set<RunId>> tombstones_;
   /// Loaded and written with the tombstones.
   std::set<RunId> announced_runs_;
+  std::set<uint32_t> known_nodes_;
   bool has_unwritten_tombstones_ = false;
   /// Of their file in the own directory; zero without an intact one.
   uint64_t tombstones_size_ = 0;

@@ -122,8 +122,7 @@ void RunKeeper::sweep_runs(const wire::SweepRequest& request, const Messenger::R
       Executor::kDisk,
       [&file_system = file_system_, cache_directory = cache_directory_, files = files_, remover = remover_,
        request] {
-        files->announce_runs(
-            {request.announced_runs().data(), static_cast<size_t>(request.announced_runs_size())});
+        files->store_announcements(request);
         remover->remove_runs(request);
         wire::Holdings holdings = files->list_holdings(request);
         if (request.is_detailed()) {
