@@ -23,6 +23,8 @@ constexpr auto kRetryDelay = std::chrono::milliseconds(200);
 constexpr auto kTrialTimeout = std::chrono::seconds(20);
 constexpr auto kJoinTimeout = std::chrono::seconds(60);
 constexpr auto kLoadTimeout = std::chrono::milliseconds(500);
+/// etcd exits within this time once a member that has removed its ID runs.
+constexpr auto kRemovalTimeout = std::chrono::seconds(5);
 constexpr auto kSurvivorTimeout = std::chrono::hours(24);
 constexpr auto kQuorumTimeout = std::chrono::seconds(15);
 constexpr auto kRecoveryTimeout = std::chrono::seconds(60);
@@ -146,11 +148,10 @@ bool is_data_rejected(const EtcdMemberConfig& config, const std::optional<EtcdDa
   }
   const bool has_quorum = peers.commit_barrier();
   if (has_quorum && is_etcd_data_marked_rejected(config.data_directory)) return true;
+  const bool is_recovered = data && data->database.peer_urls.size() == 1 &&
+                            data->database.peer_urls.contains(data->log.metadata.member_id());
   // Its etcd would tell the others that they are removed, and they would discard acknowledged writes.
-  if (has_quorum && data && data->database.peer_urls.size() == 1 &&
-      data->database.peer_urls.contains(data->log.metadata.member_id())) {
-    get_system_file_system().replace_file(get_refusal_path(config), {});
-  }
+  if (has_quorum && is_recovered) get_system_file_system().replace_file(get_refusal_path(config), {});
   if (fs::exists(get_refusal_path(config))) {
     throw InputError(
         "this member was recovered, but the others have formed a quorum without it; stop them and repeat "
@@ -165,22 +166,37 @@ bool is_data_rejected(const EtcdMemberConfig& config, const std::optional<EtcdDa
   // A member whose join was interrupted knows no peer that could tell it of its removal.
   if (has_quorum && data && data->database.peer_urls.empty() && peers.is_id_removed(*data)) return true;
   if (data) commit_applied_entries(*data);
+  // No other member could replace its data. Between a trial and the real start, the others would not see that
+  // they are removed.
+  if (is_recovered) return false;
   EtcdMonitor monitor(config, data);
   auto health = EtcdMonitor::Health::kStarting;
   const Clock::duration timeout = has_quorum ? Clock::duration(kTrialTimeout) : kSurvivorTimeout;
   const Clock::time_point load_end_time = Clock::now() + kLoadTimeout;
-  const auto is_decided = [&](EtcdClient& member) {
+  const auto has_started = [&](EtcdClient& member) {
     // If a recovery has removed this ID, etcd exits when it reaches the recovered member. So the trial lasts
     // until another member lists the ID, or, since several of over three may have been removed, until it
     // serves.
     if (!has_quorum && config.member_urls.size() <= 3) {
-      if (member.probe_read()) return true;
+      if (member.probe_read())
+        return Clock::now() >= load_end_time ||
+               peers.list_running_members().size() + 1 == config.member_urls.size();
       if (Clock::now() < load_end_time || !peers.is_own_member_running()) return false;
       if (!data || peers.is_listed_by_any_member(*data)) return true;
       if (peers.list_running_members().empty()) return false;
     }
     health = monitor.check_member();
     return health != EtcdMonitor::Health::kStarting;
+  };
+  std::optional<Clock::time_point> removal_deadline;
+  const auto is_decided = [&](EtcdClient& member) {
+    if (removal_deadline) return Clock::now() >= *removal_deadline || peers.is_listed_by_all_members(*data);
+    if (!has_started(member)) return false;
+    if (!data || health == EtcdMonitor::Health::kRejected || peers.is_listed_by_all_members(*data))
+      return true;
+    // Removed members still list each other. The one that lacks the ID may also just be lagging or foreign.
+    removal_deadline = Clock::now() + kRemovalTimeout;
+    return false;
   };
   const TrialOutcome outcome =
       run_etcd_trial(config, make_etcd_command(config, make_bootstrap_cluster(config)), timeout, is_decided);
@@ -241,9 +257,17 @@ InitialCluster prepare_membership(const EtcdMemberConfig& config) {
 /// etcd exits unless it starts with the current members, which change while others join too.
 void join_cluster(const EtcdMemberConfig& config, InitialCluster& cluster) {
   const EtcdPeers peers(config);
+  // etcd answers on its client URL only once it has applied a write of its own.
+  const auto has_joined = [&](EtcdClient&) {
+    const auto client = make_http_client(config.member_urls[config.index], config.credentials);
+    set_http_timeout(*client, kLoadTimeout);
+    return static_cast<bool>(client->Get("/version"));
+  };
   const auto has_started = [&] {
-    if (run_etcd_trial(config, make_etcd_command(config, cluster), kTrialTimeout, &EtcdClient::probe_read) !=
-            TrialOutcome::kExited ||
+    CommandLine command = make_etcd_command(config, cluster);
+    // The trial is killed, so no client may take the member for joined yet.
+    command.emplace_back("--enable-grpc-gateway=false");
+    if (run_etcd_trial(config, command, kTrialTimeout, has_joined) != TrialOutcome::kExited ||
         has_etcd_data(config.data_directory))
       return true;
     std::this_thread::sleep_for(kRetryDelay);

@@ -109,6 +109,10 @@ bool EtcdPeers::is_listed_by_any_member(const EtcdData& data) const {
   return false;
 }
 
+bool EtcdPeers::is_listed_by_all_members(const EtcdData& data) const {
+  return is_member_listed_by_all(config_, std::to_string(data.log.metadata.member_id()));
+}
+
 bool EtcdPeers::is_id_removed(const EtcdData& data) {
   const std::optional<json> list = call_membership("list", json::object());
   return list && std::ranges::none_of(list->at("members"), [&](const json& member) {

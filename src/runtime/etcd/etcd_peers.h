@@ -35,6 +35,9 @@ class EtcdPeers {
   /// Whether a running member, with or without a quorum, lists the ID of `data`.
   bool is_listed_by_any_member(const EtcdData& data) const;
 
+  /// Whether every running member does.
+  bool is_listed_by_all_members(const EtcdData& data) const;
+
   /// After commit_barrier: whether the cluster has no member with the ID of `data`.
   bool is_id_removed(const EtcdData& data);
 

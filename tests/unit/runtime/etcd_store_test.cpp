@@ -1,0 +1,70 @@
+// Reads and writes through the metadata store.
+
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "unit/runtime/etcd_fixture.h"
+
+namespace throng {
+namespace {
+
+using Outcome = MetadataStore::Outcome;
+
+TEST_F(EtcdTest, ComparesAndSwapsBinaryValues) {
+  Value current;
+  for (const std::string& value :
+       {std::string(1, '\0'), std::string("\xff\0", 2), std::string("abc"), std::string(99'999, '\xfe')}) {
+    ASSERT_TRUE(write_value(current, value));
+    EXPECT_EQ(get_value().second, value);
+    EXPECT_EQ(swap_value(current, "stale"), Outcome::kConflict);
+    current = value;
+  }
+  EXPECT_EQ(swap_value(current, std::nullopt), Outcome::kSucceeded);
+  EXPECT_EQ(get_value(), std::pair(Outcome::kSucceeded, Value()));
+  EXPECT_EQ(swap_value(current, "stale"), Outcome::kConflict);
+}
+
+TEST_F(EtcdTest, LogsTheCauseOfARefusedWrite) {
+  const nlohmann::json alarm = {
+      {"action", "ACTIVATE"}, {"memberID", *list_member_ids().begin()}, {"alarm", "NOSPACE"}};
+  ASSERT_TRUE(make_http_client(make_config(0).member_urls[0], std::nullopt)
+                  ->Post("/v3/maintenance/alarm", alarm.dump(), "application/json"));
+  std::ostringstream log;
+  const auto previous_logger = spdlog::default_logger();
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("test", std::make_shared<spdlog::sinks::ostream_sink_mt>(log)));
+  EtcdClient client(make_config(0).member_urls, std::nullopt);
+  const auto is_cause_logged = [&] {
+    client.call_method("kv/put", {{"key", "AA=="}}, Clock::now() + kTimeout);
+    return log.str().find("database space exceeded") != std::string::npos;
+  };
+  EXPECT_TRUE(wait_until(is_cause_logged, kTimeout)) << log.str();
+  spdlog::set_default_logger(previous_logger);
+}
+
+TEST(EtcdMetadataStoreTest, CompletesAWriteThatTakesSeconds) {
+  httplib::Server server;
+  server.new_task_queue = [] { return new httplib::ThreadPool(32); };
+  server.Post("/v3/kv/txn", [](const httplib::Request&, httplib::Response& response) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(2100));
+    response.set_content(R"({"header": {}, "succeeded": true})", "application/json");
+  });
+  const int port = server.bind_to_any_port("127.0.0.1");
+  const std::jthread thread([&] { server.listen_after_bind(); });
+  ASSERT_TRUE(wait_until([&] { return server.is_running(); }, std::chrono::seconds(30)));
+  asio::io_context loop;
+  const auto work = asio::make_work_guard(loop);
+  EtcdClient client({fmt::format("http://127.0.0.1:{}", port)}, std::nullopt);
+  EtcdMetadataStore store(loop, client);
+  Outcome result = Outcome::kUnavailable;
+  const auto has_succeeded = [&] {
+    store.compare_and_swap("key", std::nullopt, "value", [&](Outcome outcome) { result = outcome; });
+    loop.run_one();
+    return result == Outcome::kSucceeded;
+  };
+  EXPECT_TRUE(wait_until(has_succeeded, std::chrono::seconds(60)));
+  server.stop();
+}
+
+}  // namespace
+}  // namespace throng
