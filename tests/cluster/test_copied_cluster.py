@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import shutil
 import subprocess
 import urllib.request
@@ -14,9 +13,9 @@ from throng_cli import EXIT_UNAVAILABLE, call_throng, run_throng, start_cluster,
 SIZE_OPTIONS = ["--nodes", 2, "--threads", 1]
 
 
-def copy_directory(source, target):
+def copy_directory(source, target, option="-a"):
     """Keeps etcd's preallocated files sparse."""
-    subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
+    subprocess.run(["cp", option, "--sparse=always", source, target], check=True)
 
 
 def read_ports(directory):
@@ -49,25 +48,21 @@ def test_a_copy_takes_no_port_of_a_stopped_original(tmp_path):
         assert not read_ports(tmp_path / "copy") & read_ports(tmp_path / "original")
 
 
-@pytest.mark.parametrize(
-    "preserves_times",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(raises=AssertionError, reason="nothing shows the copy")),
-    ],
-)
-def test_a_copy_of_an_earlier_release_takes_no_port_of_the_original(tmp_path, preserves_times):
+@pytest.mark.parametrize("copy_option", ["-a", "-r"])
+def test_only_the_original_of_an_earlier_release_keeps_its_ports(tmp_path, copy_option):
     with start_cluster(tmp_path / "original", *SIZE_OPTIONS):
         pass
-    copy_directory(tmp_path / "original", tmp_path / "copy")
-    path = tmp_path / "copy/cluster.json"
-    config = json.loads(path.read_text())
-    del config["cluster_id"]
-    path.write_text(json.dumps(config))
-    if preserves_times:
-        os.utime(path, (0, path.stat().st_mtime - 60))
-    with start_cluster(tmp_path / "copy"):
-        assert not read_ports(tmp_path / "copy") & read_ports(tmp_path / "original")
+    with contextlib.ExitStack() as stack:
+        path = tmp_path / "original/cluster.json"
+        config = json.loads(path.read_text())
+        del config["cluster_id"]
+        config["ports"] = [reserve_ports(stack, 1) for _ in config["ports"]]
+        path.write_text(json.dumps(config))
+        copy_directory(tmp_path / "original", tmp_path / "copy", copy_option)
+        with start_cluster(tmp_path / "copy"):
+            assert not read_ports(tmp_path / "copy") & set(config["ports"])
+        with start_cluster(tmp_path / "original"):
+            assert read_ports(tmp_path / "original") == set(config["ports"])
 
 
 def test_a_node_of_another_local_cluster_is_refused(tmp_path):

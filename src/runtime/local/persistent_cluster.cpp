@@ -55,26 +55,43 @@ void write_cluster_config(const fs::path& directory, const LocalClusterConfig& c
   file_system.replace_file(path, view_as_bytes(text));
 }
 
-/// Whether `path` was created after its last modification, as by `cp -a`, `rsync -a` or `tar`.
-bool is_restored_file(const fs::path& path) {
+/// The times of a file's creation and last modification. The first is zero if the file system lacks it.
+std::pair<std::chrono::nanoseconds, std::chrono::nanoseconds> read_file_times(const fs::path& path) {
   struct statx status{};
   if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &status) != 0)
     throw_system_error("cannot read the times of " + path.string());
-  return std::pair(status.stx_btime.tv_sec, status.stx_btime.tv_nsec) >
-         std::pair(status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec);
+  const auto convert_time = [](const statx_timestamp& time) {
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  };
+  return {convert_time(status.stx_btime), convert_time(status.stx_mtime)};
+}
+
+/// `cp -a`, `rsync -a` and `tar` create a file after its modification time. `cp -r` writes one file after the
+/// other, whereas a cluster's processes write theirs concurrently.
+bool is_copied_directory(const fs::path& directory, const LocalClusterConfig& config) {
+  if (const auto [creation_time, write_time] = read_file_times(get_config_path(directory));
+      creation_time > write_time)
+    return true;
+  std::multiset<std::pair<std::chrono::nanoseconds, std::chrono::nanoseconds>> intervals;
+  for (const LocalProcess& process : list_local_processes(directory, config)) {
+    for (const fs::path& path : {process.log_path, process.data_directory / "member/snap/db"}) {
+      if (fs::exists(path)) intervals.insert(read_file_times(path));
+    }
+  }
+  const auto is_overlap = [](const auto& earlier, const auto& later) { return later.first < earlier.second; };
+  return intervals.size() > 1 && std::ranges::adjacent_find(intervals, is_overlap) == intervals.end();
 }
 
 /// Keeps the ports only if they were chosen for this directory, because those of a copy are in the URLs of
-/// the original. Earlier releases stored no cluster ID; their ports are kept if all are free and the file is
-/// no evident copy.
+/// the original. Earlier releases stored no cluster ID; their ports are kept if all are free and the
+/// directory is no evident copy.
 std::vector<BoundSocket> reserve_own_ports(const fs::path& directory, LocalClusterConfig& config) {
   const std::string id = get_cluster_id(directory);
   const auto stored = nlohmann::json::parse(get_system_file_system().read_file(get_config_path(directory)));
   const std::vector<uint16_t> stored_ports = config.ports;
   std::vector<BoundSocket> sockets = reserve_cluster_ports(config);
-  if (stored.contains("cluster_id")
-          ? stored["cluster_id"] == id
-          : config.ports == stored_ports && !is_restored_file(get_config_path(directory)))
+  if (stored.contains("cluster_id") ? stored["cluster_id"] == id
+                                    : config.ports == stored_ports && !is_copied_directory(directory, config))
     return sockets;
   // The stored ports that are free stay reserved meanwhile, so that none is chosen again.
   config.ports.clear();
