@@ -10,7 +10,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kCapacityPerReserve = 8;
+/// Each etcd member holds two log files of 64 MB, and allocates a third before it removes one. So on any disk
+/// with space beyond the reserve, the reserve holds the third files, whatever the number of members.
+constexpr uint64_t kCapacityPerReserve = 3;
 constexpr uint64_t kMaxSmallFileBytes = 64 << 10;
 
 fs::path find_existing_ancestor(const fs::path& path) {

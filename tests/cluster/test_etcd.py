@@ -170,7 +170,7 @@ def test_etcd_variables_of_the_user_are_ignored(tmp_path, scenario, monkeypatch)
 def small_disk(tmp_path):
     directory = tmp_path / "disk"
     directory.mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=640M", "tmpfs", directory]).returncode != 0:
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=704M", "tmpfs", directory]).returncode != 0:
         pytest.skip("mounting a small file system requires root")
     yield directory
     subprocess.run(["umount", "--lazy", directory], check=True)
@@ -185,7 +185,7 @@ def fill_disk(directory, remaining_bytes):
 def test_run_that_fills_the_disk_can_be_deleted(small_disk, tmp_path, scenario, reference_digests):
     run_throng("generate", "city", "--agents", 20_000, "--output", tmp_path / "city")
     with start_cluster(small_disk / "cluster", "--nodes", 2, "--threads", 1) as cluster:
-        reserved_bytes = shutil.disk_usage(small_disk).total // 8
+        reserved_bytes = shutil.disk_usage(small_disk).total // 3
         fill_disk(small_disk, reserved_bytes + 30_000_000)
         run = cluster.submit_run(tmp_path / "city/scenario.yaml")
         wait_until(

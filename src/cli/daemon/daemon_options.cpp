@@ -41,7 +41,7 @@ void add_member_options(CLI::App& command, MemberOptions& options) {
   // An empty group hides an option from --help.
   command.add_option("--cluster-id", options.cluster_id)->group("");
   add_integer_option(command, "--reserve-disk", options.reserved_disk_mb,
-                     "Megabytes of the disk to leave free for etcd; at most an eighth of the disk")
+                     "Megabytes of the disk to leave free for etcd; at most a third of the disk")
       ->capture_default_str();
 }
 

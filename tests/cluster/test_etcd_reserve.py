@@ -8,7 +8,6 @@ import os
 import shutil
 import socket
 import subprocess
-import time
 
 import pytest
 from throng_cli import start_cluster, wait_until
@@ -29,9 +28,8 @@ def append_to_etcd_log(url):
         connection.getresponse().read()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd preallocates log files of 64 MB")
 def test_every_member_can_preallocate_a_log_file_within_the_reserve(tmp_path):
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=480M", "tmpfs", tmp_path]).returncode != 0:
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=704M", "tmpfs", tmp_path]).returncode != 0:
         pytest.skip("mounting a small file system requires root")
     try:
         with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
@@ -45,17 +43,19 @@ def test_every_member_can_preallocate_a_log_file_within_the_reserve(tmp_path):
                 )
 
             wait_until(lambda: are_files_preallocated("0.tmp"))
-            usage = shutil.disk_usage(tmp_path)
             with (tmp_path / "filler").open("wb") as filler:
-                os.posix_fallocate(filler.fileno(), 0, usage.free - usage.total // 8)
+                usage = shutil.disk_usage(tmp_path)
+                os.posix_fallocate(filler.fileno(), 0, usage.free - usage.total // 3)
+            wait_until(
+                lambda: [node["state"] for node in cluster.get_status().get("nodes", [])] == ["disk_full"] * 2
+            )
 
             def fill_first_log_file():
                 append_to_etcd_log(url)
                 return all((path / "1.tmp").exists() for path in directories)
 
             wait_until(fill_first_log_file)
-            time.sleep(1)
             # A member that has failed here exits when its current file is full.
-            assert are_files_preallocated("1.tmp")
+            wait_until(lambda: are_files_preallocated("1.tmp"))
     finally:
         subprocess.run(["umount", "--lazy", tmp_path], check=True)
