@@ -232,6 +232,9 @@ def list_runs(cluster: str) -> pd.DataFrame:
     """The output of `throng cluster list`, indexed by the runs' URLs."""
     runs = json.loads(run_command("cluster list", cluster=cluster, json=True))
     frame = pd.DataFrame(runs, columns=RUN_LIST_COLUMNS).set_index("url")
+    if frame["seed"].isna().any():
+        # pandas would convert the known seeds to floats.
+        frame["seed"] = pd.Series([run["seed"] for run in runs], index=frame.index, dtype=object)
     frame["submitted"] = pd.to_datetime(frame["submitted"], utc=True)
     return frame
 

@@ -141,16 +141,18 @@ std::string format_unix_time(int64_t unix_time_us) {
 }
 
 ordered_json make_list_row(const std::string& url, const RunStatus& run, const RunDefinition& definition) {
-  return {{"url", url},
-          {"state", json(run.state).get<std::string>()},
-          {"committed_tick_count", run.committed_tick_count},
-          {"world", format_hash(definition.world_hash).substr(0, kWorldDigitCount)},
-          {"seed", definition.seed},
-          {"closures", fmt::to_string(fmt::join(definition.added_closures, " "))},
-          {"openings", fmt::to_string(fmt::join(definition.added_openings, " "))},
-          {"name", run.labels.name},
-          {"owner", run.labels.owner},
-          {"submitted", format_unix_time(run.submit_unix_time_us)}};
+  ordered_json row = {{"url", url},
+                      {"state", json(run.state).get<std::string>()},
+                      {"committed_tick_count", run.committed_tick_count},
+                      {"world", format_hash(definition.world_hash).substr(0, kWorldDigitCount)},
+                      {"seed", definition.seed},
+                      {"closures", fmt::to_string(fmt::join(definition.added_closures, " "))},
+                      {"openings", fmt::to_string(fmt::join(definition.added_openings, " "))},
+                      {"name", run.labels.name},
+                      {"owner", run.labels.owner},
+                      {"submitted", format_unix_time(run.submit_unix_time_us)}};
+  if (definition.is_inferred()) row["seed"] = row["closures"] = row["openings"] = nullptr;
+  return row;
 }
 
 ordered_json list_runs(ClusterClient& client) {
@@ -184,7 +186,10 @@ void execute_list(const ClusterArguments& arguments) {
   for (const auto& column : empty_row.items()) fields.push_back(column.key());
   fmt::print("{}\n", fmt::join(fields, ","));
   for (const ordered_json& row : rows) {
-    std::transform(row.begin(), row.end(), fields.begin(), format_csv_value);
+    // An empty field would mean no closures.
+    std::transform(row.begin(), row.end(), fields.begin(), [](const ordered_json& value) {
+      return value.is_null() ? "unknown" : format_csv_value(value);
+    });
     fmt::print("{}\n", fmt::join(fields, ","));
   }
 }

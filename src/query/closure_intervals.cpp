@@ -35,6 +35,7 @@ std::vector<ClosureInterval> list_closure_intervals(const Catalog& catalog, cons
 }
 
 std::string describe_added_events(const RunDefinition& definition) {
+  if (definition.is_inferred()) return "closures unknown";
   std::vector<std::string> parts;
   for (const auto& [label, events] :
        {std::pair("closed", &definition.added_closures), {"opened", &definition.added_openings}}) {

@@ -119,6 +119,7 @@ Json convert_report_to_json(const EvacuationReport& report, const Catalog& catal
                    {"seed", definition.seed},
                    {"closures", definition.added_closures},
                    {"openings", definition.added_openings}};
+  if (definition.is_inferred()) document["seed"] = document["closures"] = document["openings"] = nullptr;
   document.update(convert_outcome_to_json(report, definition));
   document.update(convert_evacuation_times(report.removals, report.scheduled_count));
   document["exits"] = convert_named_series(catalog.exit_ids, report.exits);

@@ -17,11 +17,12 @@ struct EndWording {
 };
 
 /// Indexed by EndReason.
-constexpr std::array<EndWording, 5> kEndWordings = {{{"evacuated", "everybody had left at"},
+constexpr std::array<EndWording, 6> kEndWordings = {{{"evacuated", "everybody had left at"},
                                                      {"trapped", "the rest had no way out at"},
                                                      {"stalled", "it was ended for lack of progress at"},
                                                      {"duration", "cut off by the scenario's duration at"},
-                                                     {"ticks", "cut off by its tick limit at"}}};
+                                                     {"ticks", "cut off by its tick limit at"},
+                                                     {"unknown", "it ended at"}}};
 
 EndWording get_wording(const EvacuationReport& report, const RunDefinition& definition) {
   if (const std::optional<EndReason> reason = find_end_reason(report, definition))
@@ -41,6 +42,7 @@ std::optional<EndReason> find_end_reason(const EvacuationReport& report, const R
     // Trapped agents may block a source, whose other agents then never appear.
     return report.trapped_count == report.remaining_count ? EndReason::kTrapped : EndReason::kStalled;
   }
+  if (definition.is_inferred()) return EndReason::kUnknown;
   const Tick duration_ticks =
       definition.duration_ticks != 0 ? definition.duration_ticks : kDefaultDurationTicks;
   return report.last_tick == duration_ticks ? EndReason::kDuration : EndReason::kTicks;
@@ -48,7 +50,8 @@ std::optional<EndReason> find_end_reason(const EvacuationReport& report, const R
 
 bool is_cut_off(const EvacuationReport& report, const RunDefinition& definition) {
   const std::optional<EndReason> reason = find_end_reason(report, definition);
-  return !reason || reason == EndReason::kDuration || reason == EndReason::kTicks;
+  return !reason || reason == EndReason::kDuration || reason == EndReason::kTicks ||
+         reason == EndReason::kUnknown;
 }
 
 nlohmann::ordered_json convert_outcome_to_json(const EvacuationReport& report,

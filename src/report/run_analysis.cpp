@@ -144,7 +144,7 @@ RunComparison compare_runs(const std::array<RunReader*, 2>& readers,
   document["compared_ticks"] = last_tick;
   for (const auto& [side, key] : {std::pair(0, "a"), {1, "b"}}) {
     const RunDefinition& definition = readers[side]->get_definition();
-    document["model_version"][key] = definition.model_version;
+    document["model_version"][key] = definition.is_inferred() ? Json() : Json(definition.model_version);
     document["world_hash"][key] = format_hash(definition.world_hash);
   }
   const bool can_locate =
@@ -162,8 +162,9 @@ bool have_comparable_densities(const RunAnalysis& a, const RunAnalysis& b) {
 std::string describe_run(const Catalog& catalog, const RunDefinition& definition,
                          const EvacuationReport& report) {
   const std::string events = describe_added_events(definition);
-  return fmt::format("{}, seed {}{}{}; {}", catalog.name, definition.seed, events.empty() ? "" : ", ", events,
-                     describe_outcome(report, definition));
+  return fmt::format("{}, seed {}{}{}; {}", catalog.name,
+                     definition.is_inferred() ? "unknown" : std::to_string(definition.seed),
+                     events.empty() ? "" : ", ", events, describe_outcome(report, definition));
 }
 
 std::string convert_to_csv(const Json& document, bool is_comparison) {

@@ -157,7 +157,11 @@ std::vector<std::string> list_findings(const RunComparison& comparison) {
   std::vector<std::string> sentences;
   const RunDefinition& a = comparison.runs[0].definition;
   const RunDefinition& b = comparison.runs[1].definition;
-  if (a.model_version != b.model_version) {
+  if (a.is_inferred() || b.is_inferred()) {
+    sentences.emplace_back(
+        "A run's seed, closures and model version are unknown, so a difference need not come from a "
+        "closure.");
+  } else if (a.model_version != b.model_version) {
     sentences.emplace_back(
         "A and B were computed with different model versions, which changes results without any closure; "
         "compute both with one build.");

@@ -40,10 +40,21 @@ std::string serialize_run_definition(const RunDefinition& definition) {
   return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
 
+std::string serialize_known_definition(const RunDefinition& definition) {
+  if (!definition.is_inferred()) return serialize_run_definition(definition);
+  auto document = nlohmann::ordered_json::parse(serialize_run_definition(definition));
+  for (const char* key : {"model_version", "seed", "events", "added_closures", "added_openings"})
+    document[key] = nullptr;
+  return document.dump() + "\n";
+}
+
 RunDefinition parse_run_definition(std::string_view text) {
   try {
     const auto document = nlohmann::json::parse(text);
-    RunDefinition definition{.world_hash = parse_hash(document.at("world_hash").get<std::string>()),
+    const Hash128 world_hash = parse_hash(document.at("world_hash").get<std::string>());
+    if (document.at("model_version").is_null() && document.at("seed").is_null())
+      return {.world_hash = world_hash, .last_tick = read_unsigned<Tick>(document, "last_tick")};
+    RunDefinition definition{.world_hash = world_hash,
                              .model_version = read_unsigned<uint32_t>(document, "model_version"),
                              .seed = read_unsigned<uint64_t>(document, "seed"),
                              .last_tick = read_unsigned<Tick>(document, "last_tick"),

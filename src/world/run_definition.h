@@ -34,6 +34,10 @@ struct RunDefinition {
   /// The scenario's `duration`, for reports; zero if it was not recorded.
   Tick duration_ticks = 0;
 
+  /// Whether a recovery has inferred this from a run's records. The seed, the events and the model version
+  /// are then unknown, and no output may state them.
+  bool is_inferred() const { return model_version == 0; }
+
   /// Inserts `added`, and drops the opposite events of its closable from its tick on. Returns those.
   std::vector<Event> override_events(const Event& added);
 
@@ -45,7 +49,10 @@ struct RunDefinition {
 /// JSON; a stored format.
 std::string serialize_run_definition(const RunDefinition& definition);
 
-/// Throws CorruptDataError.
+/// The same for clients, with null for what is unknown.
+std::string serialize_known_definition(const RunDefinition& definition);
+
+/// Reads both. Throws CorruptDataError.
 RunDefinition parse_run_definition(std::string_view text);
 
 }  // namespace throng

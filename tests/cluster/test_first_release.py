@@ -5,6 +5,7 @@ an orphan, which is a fork of a deleted run of another scenario. `fork` is the o
 `expected` has what that release printed for each run.
 """
 
+import contextlib
 import json
 import shutil
 import tarfile
@@ -92,16 +93,26 @@ def test_the_run_list_is_recovered_without_etcd(stored, was_upgraded):
         run_throng("cluster", "down", "--dir", stored / "cluster")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the first release stored closures only in etcd"
-)
-def test_a_fork_keeps_its_closures_if_etcd_is_lost_before_the_upgrade(stored):
-    shutil.rmtree(stored / "cluster/etcd")
+@contextlib.contextmanager
+def recover_cluster(stored):
     try:
         run_throng("cluster", "recover", "--dir", stored / "cluster")
         with start_cluster(stored / "cluster") as cluster:
-            assert json.loads(run_throng("report", get_run_url(cluster, stored, "fork"), "--json"))[
-                "closures"
-            ]
+            yield cluster
     finally:
         run_throng("cluster", "down", "--dir", stored / "cluster")
+
+
+def test_no_output_states_the_seed_and_closures_that_were_lost_with_etcd(stored):
+    shutil.rmtree(stored / "cluster/etcd")
+    with recover_cluster(stored) as cluster:
+        run, fork = (get_run_url(cluster, stored, name) for name in ("run", "fork"))
+        report = json.loads(run_throng("report", fork, "--json"))
+        for row in [report, *json.loads(run_throng("cluster", "list", "--cluster", cluster.url, "--json"))]:
+            assert [row[key] for key in ("seed", "closures", "openings")] == [None] * 3
+        assert run_throng("cluster", "list", "--cluster", cluster.url).count(",unknown,unknown,unknown,") == 4
+        assert ", seed unknown, closures unknown;" in run_throng("report", fork)
+        assert "seed, closures and model version are unknown" in run_throng("compare", run, fork)
+        comparison = json.loads(run_throng("compare", run, fork, "--json"))
+        for key in ("seed", "closures", "model_version"):
+            assert comparison[key] == {"a": None, "b": None}

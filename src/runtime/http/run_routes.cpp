@@ -69,7 +69,7 @@ void add_run_routes(HttpServer& server, const RunLookup& find_run) {
     return make_json_response(progress);
   });
   add_route("/definition", Workload::kMetadata, [](RunReader& reader, const HttpRequest&) {
-    return make_text_response(serialize_run_definition(reader.get_definition()), "application/json");
+    return make_text_response(serialize_known_definition(reader.get_definition()), "application/json");
   });
   add_route("/catalog", Workload::kLargeRead, [](RunReader& reader, const HttpRequest&) {
     nlohmann::json catalog = reader.get_catalog();

@@ -19,7 +19,9 @@ EvacuationReport make_report(uint64_t trapped_count) {
 }
 
 TEST(RunOutcome, AnEarlyEndWithAgentsWhoHaveARouteIsAStall) {
-  const RunDefinition definition{.last_tick = 9000};
+  const RunDefinition definition{.model_version = 1, .last_tick = 9000};
+  EXPECT_EQ(find_end_reason(make_report(10), {.last_tick = 5000, .events = {{6000, 0, 0}}}),
+            EndReason::kUnknown);
   EXPECT_EQ(
       describe_outcome(make_report(3), definition),
       "stalled: it was ended for lack of progress at 500 s; 10 of 10 agents not evacuated (3 trapped, 7 "
@@ -28,9 +30,10 @@ TEST(RunOutcome, AnEarlyEndWithAgentsWhoHaveARouteIsAStall) {
 }
 
 TEST(RunOutcome, AgentsWhoAwaitAnEventAreCutOff) {
-  EXPECT_EQ(
-      find_end_reason(make_report(10), {.last_tick = 5000, .events = {{6000, 0, 0}}, .duration_ticks = 5000}),
-      EndReason::kDuration);
+  EXPECT_EQ(find_end_reason(
+                make_report(10),
+                {.model_version = 1, .last_tick = 5000, .events = {{6000, 0, 0}}, .duration_ticks = 5000}),
+            EndReason::kDuration);
 }
 
 TEST(RunOutcome, AnUnfinishedRunHasNoEndReason) {
