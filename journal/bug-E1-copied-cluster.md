@@ -13,8 +13,10 @@ which the original's nodes registered. A stored ID would have been copied too.
 - `cluster list --dir` and `drain --dir` require a running coordinator of that directory.
 
 Earlier releases stored nothing that identifies their directory. A copy that preserves times shows in the file's creation time, and gets new ports.
-Open: a plain `cp -r` of such a directory keeps the URL of its stopped original. New ports at every upgrade would break all saved run URLs.
+`cp -r` shows too: it writes one file after the other, whereas in the original the times from creation to last write overlap among the logs and etcd's
+databases. New ports at every upgrade would break all saved run URLs. A plain copy that an earlier release has started since, or that is on a file
+system without creation times, equals an original, and keeps its ports if they are free.
 
 **Cost.** A standby that has just started names the leader up to 0.3 s later. A moved directory gets a new URL.
 
-**Tests.** `tests/cluster/test_copied_cluster.py`, with an expected failure for the open case.
+**Tests.** `tests/cluster/test_copied_cluster.py`.

@@ -11,12 +11,18 @@ that the member's next ID is unused, so that an interrupted join continues witho
 The operator tester then found that a second survivor exits with status 0 if it starts before the recovered member. With more than three members, the trial start
 now lasts until there is a quorum. With three, it lasts until another member lists the ID. A member with an empty log, which knows no peer, is replaced if the quorum lacks its ID.
 
-Open: a majority of removed members that starts at the same moment as the recovered one may exit, and joins at its next start. No test shows that race reliably.
+Two removed members that started with the recovered one passed their trials on each other's word, and exited later. A trial now continues for up to 5 s
+while any running member lacks the ID. The recovered member has no trial of its own, after which it was invisible for a moment.
+
+A joining member served reads in its trial, and then missed the next ones during its restart. That trial now has no JSON gateway.
+
+A recovered member cannot know of a quorum that formed and stopped again before its first start, and it must not wait for machines that may be lost for
+good. Refusing on the survivors' side was rejected: nearly every survivor has lease renewals that the recovered member lacks. Their data moves aside,
+and `cluster recover` restores their runs, deletions and cancellations from the nodes. Survivors that finish their start before the recovered member
+answers, against the runbook's order, exit when it reaches them, and join at their next start.
 
 **Cost.** A joining member starts etcd twice. After a loss of the quorum of more than three members, each restarts etcd once when the quorum returns.
 
-**Tests.** `EtcdTest.MemberThatMissedARecoveryRejoins`, `MemberWhoseJoinWasInterruptedCompletesAQuorum`, `test_members_that_join_at_once_keep_running`,
-`test_a_second_survivor_of_a_recovery_joins_although_it_starts_first`, `EtcdTest.RemovedMemberWithAnEmptyLogRejoins`.
-
-The script `five_etcd_members_exit_while_joining.py` still failed in 2 of 5 runs: no member exited, but one that had served a read missed the next.
-The likely cause is that restart.
+**Tests.** `EtcdTest.MemberThatMissedARecoveryRejoins`, `MemberWhoseJoinWasInterruptedCompletesAQuorum`, `RemovedMemberWithAnEmptyLogRejoins`,
+`IntactMembersThatStartWithARecoveredOneJoinIt`, `JoiningMemberServesOnlyAfterItsLastRestart`, `test_members_that_join_at_once_keep_running`,
+`test_a_second_survivor_of_a_recovery_joins_although_it_starts_first`.

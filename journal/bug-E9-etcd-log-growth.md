@@ -1,4 +1,4 @@
-# etcd's log outgrew the disk reserve (partly fixed)
+# etcd's log outgrew the disk reserve
 
 **Found by** the operator tester (a model). With 990 listed runs, an idle cluster's members filled the reserve and exited.
 
@@ -6,10 +6,10 @@
 
 **Fix.** etcd takes a snapshot every 100 entries and keeps one log file, so the log no longer grows with the list.
 
-Open: etcd 3.4 preallocates each log file of 64 MB before it removes the previous one, and that size is fixed. The three members of a local cluster need 192 MB
-at once, and their databases may grow meanwhile. An eighth of a disk below about 2 GB does not cover that, so one member still exits in some runs of the tester's script on its disk of 1.6 GB.
-A larger ballast would not help, because the nodes would use the space that it frees. etcd also keeps 5,000 entries in memory.
+etcd 3.4 holds two log files of 64 MB, and preallocates a third before it removes one. The three members of a local cluster need 192 MB for that at once,
+which an eighth of a disk below 2 GB did not cover. A larger ballast would not help, because the nodes would use the space that it frees. The reserve
+of a small disk is now a third, which holds the third files whenever the disk has space for records at all.
 
-**Cost.** A snapshot per 100 writes.
+**Cost.** A snapshot per 100 writes. A disk below 4 GB stores up to 320 MB less, and a local cluster needs 700 MB.
 
-**Tests.** `EtcdTest.RemovesALogFileSoonAfterItIsFull`; open: `tests/known_issues/test_etcd_reserve.py`.
+**Tests.** `EtcdTest.RemovesALogFileSoonAfterItIsFull`, `test_every_member_can_preallocate_a_log_file_within_the_reserve`.

@@ -6,4 +6,7 @@
 - **Fix:** The state in etcd lists every node that has registered with a leader. Accepting any ID was rejected, because a mistyped one would be
   reported as drained.
 - **Test:** `NodeHandoverTest.ANewLeaderDrainsADeadNodeButNoUnknownOne`.
-- **Cost:** About 2 bytes per node ID in each write of the state. A node that died before the upgrade, or before a loss of etcd, stays unknown.
+- **Second fix:** A node that died before a loss of etcd, or before the upgrade, stayed unknown. The nodes now store each other's IDs, and the audit
+  collects those in the runs' layouts: `UnlistedRunsTest.ANodeThatDiedBeforeTheLossOfTheMetadataStoreCanBeDrained`, `ANodeThatOnlyALayoutNamesCanBeDrained`.
+- **Cost:** About 2 bytes per node ID in each write of the state. A mistyped ID is refused only after a new leader's first audits.
+- **Limit:** A node that died under e060ed5 or 6e5e9a0, and is in no listed run's layout, has left no trace, so it cannot be told from a mistyped ID.

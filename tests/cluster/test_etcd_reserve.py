@@ -1,4 +1,4 @@
-"""The disk reserve of a local cluster on a very small disk."""
+"""A local cluster whose etcd lacks space."""
 
 import base64
 import contextlib
@@ -13,19 +13,32 @@ import pytest
 from throng_cli import start_cluster, wait_until
 
 
-def append_to_etcd_log(url):
-    """Sends a transaction of 1 MB that changes nothing, in place of many lease renewals."""
-    body = json.dumps(
-        {"success": [{"request_delete_range": {"key": base64.b64encode(bytes(10**6)).decode()}}]}
-    )
+def call_etcd(cluster, method, request):
+    """Returns whether the first member has executed the request."""
+    command = cluster.list_processes("etcd")[0]["command"]
     connection = http.client.HTTPConnection("localhost")
     with (
         socket.socket(socket.AF_UNIX) as connection.sock,
         contextlib.suppress(OSError, http.client.HTTPException),
     ):
-        connection.sock.connect(url.removeprefix("unix://"))
-        connection.request("POST", "/v3/kv/txn", body)
-        connection.getresponse().read()
+        connection.sock.connect(command[command.index("--members") + 1].split(",")[0].removeprefix("unix://"))
+        connection.request("POST", f"/v3/{method}", json.dumps(request))
+        return "header" in json.load(connection.getresponse())
+    return False
+
+
+def append_to_etcd_log(cluster):
+    """Sends a transaction of 1 MB that changes nothing, in place of many lease renewals."""
+    key = base64.b64encode(bytes(10**6)).decode()
+    call_etcd(cluster, "kv/txn", {"success": [{"request_delete_range": {"key": key}}]})
+
+
+def test_a_cluster_that_was_stopped_during_a_space_alarm_starts(tmp_path, scenario):
+    with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
+        alarm = {"action": "ACTIVATE", "memberID": "1", "alarm": "NOSPACE"}
+        wait_until(lambda: call_etcd(cluster, "maintenance/alarm", alarm))
+    with start_cluster(tmp_path / "cluster") as cluster:
+        cluster.submit_run(scenario, "--ticks", 5, "--wait")
 
 
 def test_every_member_can_preallocate_a_log_file_within_the_reserve(tmp_path):
@@ -33,8 +46,6 @@ def test_every_member_can_preallocate_a_log_file_within_the_reserve(tmp_path):
         pytest.skip("mounting a small file system requires root")
     try:
         with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
-            command = cluster.list_processes("etcd")[0]["command"]
-            url = command[command.index("--members") + 1].split(",")[0]
             directories = [cluster.directory / f"etcd/{member}/member/wal" for member in range(3)]
 
             def are_files_preallocated(name):
@@ -51,7 +62,7 @@ def test_every_member_can_preallocate_a_log_file_within_the_reserve(tmp_path):
             )
 
             def fill_first_log_file():
-                append_to_etcd_log(url)
+                append_to_etcd_log(cluster)
                 return all((path / "1.tmp").exists() for path in directories)
 
             wait_until(fill_first_log_file)

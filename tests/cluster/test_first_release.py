@@ -116,3 +116,19 @@ def test_no_output_states_the_seed_and_closures_that_were_lost_with_etcd(stored)
         comparison = json.loads(run_throng("compare", run, fork, "--json"))
         for key in ("seed", "closures", "model_version"):
             assert comparison[key] == {"a": None, "b": None}
+
+
+@pytest.mark.parametrize("late_name", ["run", "fork"])
+def test_a_second_recovery_finds_the_records_that_a_fork_shares(stored, late_name):
+    shutil.rmtree(stored / "cluster/etcd")
+    run_id = json.loads((stored / "expected/ids.json").read_text())[late_name]
+    # As if the nodes that hold them were down.
+    paths = list((stored / "cluster").glob(f"nodes/*/runs/{run_id}"))
+    for index, path in enumerate(paths):
+        path.rename(stored / f"late-{index}")
+    with recover_cluster(stored) as cluster:
+        wait_until(lambda: len(list(cluster.directory.glob("nodes/*/runs/*/manifest"))) == 9)
+    for index, path in enumerate(paths):
+        (stored / f"late-{index}").rename(path)
+    with recover_cluster(stored) as cluster:
+        check_cluster(cluster, stored)

@@ -269,6 +269,40 @@ SIMULATION_TEST(UnlistedRunsTest, ACancellationSurvivesTheRestoreOfAnOlderMetada
   EXPECT_GE(cluster.find_run_status(kRun)->committed_tick_count, 50);
 }
 
+SIMULATION_TEST(UnlistedRunsTest, ACancellationSurvivesWhileItsManifestHoldersAreDown) {
+  TestCluster cluster({6, 6, 1});
+  cluster.options.ticks_per_second = 5;
+  cluster.start_run();
+  const auto metadata = cluster.get_system().metadata;
+  cluster.run_until_committed(kRun, 50);
+  cluster.call_leader(
+      [](Coordinator& leader, const Callback<>& callback) { leader.cancel_run(kRun, callback); });
+  cluster.forget_run(kRun);
+  restore_metadata(cluster, metadata, list_manifest_holders(cluster, kRun));
+  EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kCancelled);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, AParentIsUnlistedAlthoughItsForkIsListed) {
+  TestCluster cluster({6, 6, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  const auto fork = make_closure_run(cluster.reference, 100);
+  cluster.submit_run(*fork, fork->make_fork_request(kFork, cluster.options, kRun, 100));
+  cluster.finish_run(kFork);
+  for (const RunId run : {kRun, kFork}) cluster.forget_run(run);
+  // As after a recovery during which the parent's manifest holders were down.
+  auto metadata = cluster.get_system().metadata;
+  auto state = parse_message<wire::ClusterState>(view_as_bytes(metadata.at("state")));
+  state.mutable_runs()->DeleteSubrange(0, 1);
+  metadata["state"] = state.SerializeAsString();
+  for (const auto& absent_nodes : {list_manifest_holders(cluster, kRun), {}}) {
+    restore_metadata(cluster, metadata, absent_nodes);
+    EXPECT_EQ(cluster.get_status().unlisted_run_count, 1);
+    EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
+  }
+  EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(kRun));
+}
+
 SIMULATION_TEST(UnlistedRunsTest, ARecoveredRunDoesNotAwaitTheMinimumNodeCountAgain) {
   TestCluster cluster({3, 3, 1});
   cluster.options.min_node_count = 3;

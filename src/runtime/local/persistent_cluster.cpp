@@ -28,6 +28,8 @@ constexpr uint32_t kCoordinatorCount = 3;
 constexpr uint32_t kDefaultNodeCount = 3;
 constexpr auto kStartTimeout = std::chrono::seconds(120);
 constexpr auto kQuorumTimeout = std::chrono::seconds(10);
+constexpr auto kAlarmInterval = std::chrono::seconds(3);
+constexpr auto kAlarmTimeout = std::chrono::milliseconds(500);
 constexpr auto kStopTimeout = std::chrono::seconds(60);
 
 /// The cluster did not start because of an etcd member.
@@ -163,6 +165,23 @@ bool has_stored_runs(const fs::path& directory) {
   });
 }
 
+/// etcd refuses puts from a NOSPACE alarm on, also after a restart, and raises it again if the cause remains.
+void clear_space_alarms(const std::vector<std::string>& urls) {
+  EtcdClient etcd(urls, std::nullopt);
+  const auto list = etcd.call_method("maintenance/alarm", {{"action", "GET"}, {"alarm", "NOSPACE"}},
+                                     Clock::now() + kAlarmTimeout);
+  if (!list || !list->contains("alarms")) return;
+  spdlog::warn("etcd has raised its NOSPACE alarm; defragmenting its members");
+  for (const std::string& url : urls) {
+    if (EtcdClient member({url}, std::nullopt); member.probe_read())
+      member.call_method("maintenance/defragment", nlohmann::json::object(), Clock::now() + kQuorumTimeout);
+  }
+  for (nlohmann::json alarm : list->at("alarms")) {
+    alarm["action"] = "DEACTIVATE";
+    etcd.call_method("maintenance/alarm", alarm, Clock::now() + kQuorumTimeout);
+  }
+}
+
 /// Starts the processes that are not running, and ends them again if the cluster does not become ready.
 void start_missing_processes(const fs::path& directory, const LocalClusterConfig& config, bool is_bootstrap) {
   const std::vector<LocalProcess> processes = list_local_processes(directory, config);
@@ -174,7 +193,12 @@ void start_missing_processes(const fs::path& directory, const LocalClusterConfig
       children[start_local_process(process, true, extra_arguments)] = &process;
     }
     ClusterClient client(get_cluster_url(config), Clock::duration::zero());
+    Clock::time_point alarm_check_time = Clock::now() + kAlarmInterval;
     const auto is_ready = [&] {
+      if (Clock::now() > alarm_check_time) {
+        clear_space_alarms(list_etcd_urls(directory, config));
+        alarm_check_time = Clock::now() + kAlarmInterval;
+      }
       int wait_status = 0;
       if (const auto child = children.extract(::waitpid(-1, &wait_status, WNOHANG))) {
         const std::string description = describe_process_exit(*child.mapped(), wait_status);
@@ -193,6 +217,7 @@ void start_missing_processes(const fs::path& directory, const LocalClusterConfig
       throw Error("the cluster was not ready within {} s; see {}", kStartTimeout.count(),
                   (directory / "logs").string());
     }
+    clear_space_alarms(list_etcd_urls(directory, config));
   } catch (...) {
     for (const auto& [pid, process] : children) ::kill(pid, SIGKILL);
     throw;

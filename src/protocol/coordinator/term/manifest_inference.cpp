@@ -94,6 +94,20 @@ std::set<RunId> find_ancestors(RunId run, const std::map<RunId, FoundRun>& found
   return ancestors;
 }
 
+/// Without ancestors.
+wire::Manifest make_manifest(RunId run, const History& history, const Hash128& world_hash) {
+  const Tick tick_count = history.get_committed_tick_count();
+  const RunDefinition definition{.world_hash = world_hash, .last_tick = tick_count - 1};
+  wire::Manifest manifest;
+  wire::RunEntry& entry = *manifest.mutable_entry() = make_run_entry(run, definition);
+  entry.set_state(static_cast<uint32_t>(history.is_finished() ? RunState::kFinished : RunState::kCancelled));
+  entry.set_watermark_tick_count(tick_count);
+  entry.set_marked_tick_count(tick_count);
+  manifest.mutable_spec()->set_definition(serialize_run_definition(definition));
+  manifest.mutable_spec()->set_submit_unix_time_us(history.list_commits().front().unix_time_us);
+  return manifest;
+}
+
 /// Throws InputError.
 wire::Manifest infer_manifest(RunId run, const std::map<RunId, FoundRun>& found_runs,
                               const std::vector<Candidate>& candidates, std::optional<Hash128> named_hash) {
@@ -106,16 +120,23 @@ wire::Manifest infer_manifest(RunId run, const std::map<RunId, FoundRun>& found_
         "only one node holds its history, so it was probably deleted; name its world to list it, or delete "
         "it");
   const Candidate& world = choose_world(history, candidates, named_hash);
-  const RunDefinition definition{.world_hash = world.world_hash, .last_tick = tick_count - 1};
-  wire::Manifest manifest;
-  wire::RunEntry& entry = *manifest.mutable_entry() = make_run_entry(run, definition);
-  entry.set_state(static_cast<uint32_t>(history.is_finished() ? RunState::kFinished : RunState::kCancelled));
-  entry.set_watermark_tick_count(tick_count);
-  entry.set_marked_tick_count(tick_count);
-  manifest.mutable_spec()->set_definition(serialize_run_definition(definition));
-  manifest.mutable_spec()->set_submit_unix_time_us(history.list_commits().front().unix_time_us);
+  wire::Manifest manifest = make_manifest(run, history, world.world_hash);
   for (const RunId ancestor : find_ancestors(run, found_runs))
     manifest.mutable_spec()->add_ancestors(ancestor);
+  return manifest;
+}
+
+/// Adds the ticks and the ancestors that `earlier` lacks.
+wire::Manifest extend_manifest(RunId run, const std::map<RunId, FoundRun>& found_runs,
+                               const wire::Manifest& earlier) {
+  const History& history = found_runs.at(run).history->get_history();
+  wire::Manifest manifest =
+      history.get_committed_tick_count() > parse_run_definition(earlier.spec().definition()).last_tick + 1
+          ? make_manifest(run, history, parse_hash(earlier.entry().world_hash()))
+          : earlier;
+  std::set<RunId> ancestors = find_ancestors(run, found_runs);
+  ancestors.insert(earlier.spec().ancestors().begin(), earlier.spec().ancestors().end());
+  manifest.mutable_spec()->mutable_ancestors()->Assign(ancestors.begin(), ancestors.end());
   return manifest;
 }
 
@@ -202,10 +223,14 @@ struct InferenceCall : std::enable_shared_from_this<InferenceCall> {
     for (const auto& [run, found] : found_runs) {
       if (request.deleted_runs.contains(run)) continue;
       const auto named = request.world_hashes.find(run);
+      const auto earlier = request.earlier_manifests.find(run);
       try {
-        result.manifests.push_back(infer_manifest(
-            run, found_runs, candidates,
-            named == request.world_hashes.end() ? std::nullopt : std::optional(named->second)));
+        result.manifests.push_back(earlier != request.earlier_manifests.end()
+                                       ? extend_manifest(run, found_runs, earlier->second)
+                                       : infer_manifest(run, found_runs, candidates,
+                                                        named == request.world_hashes.end()
+                                                            ? std::nullopt
+                                                            : std::optional(named->second)));
         result.warnings.push_back(fmt::format(
             "run {:016x} has no stored definition: it is readable, but its seed and its closures are unknown",
             run));

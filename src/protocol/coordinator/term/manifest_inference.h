@@ -8,8 +8,10 @@
 namespace throng {
 
 struct InferenceRequest {
-  /// The runs with records and without a manifest.
+  /// The runs with records and without a stored definition.
   std::vector<RunId> runs;
+  /// What earlier recoveries have inferred for them, perhaps from other nodes. The result extends these.
+  std::map<RunId, wire::Manifest> earlier_manifests;
   /// Those with records and a tombstone, which may be their ancestors.
   std::set<RunId> deleted_runs;
   /// The hashes of the files in the nodes' caches.

@@ -88,7 +88,8 @@ void RunQueue::reload_run(RunId run) {
 void RunQueue::update_state(const wire::RunEntry& entry, RunArchive& archive) {
   const RunId run = get_run_id(entry);
   RunSource& source = archive.get_source();
-  if (source.has_cancelled_manifest() && run_table_.cancel_run(run)) stop_run(run);
+  if ((source.has_cancelled_manifest() || sweeper_.has_cancellation(run)) && run_table_.cancel_run(run))
+    stop_run(run);
   if (entry.is_blocked()) {
     // After a change of leader, only an attempt to load the world tells whether the run is still blocked.
     if (source.has_spec() && has_own_model(entry)) source.request_world();

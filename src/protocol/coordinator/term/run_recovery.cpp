@@ -12,8 +12,8 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 /// higher rank.
 auto get_manifest_rank(const wire::Manifest& manifest) {
   const wire::RunEntry& entry = manifest.entry();
-  return std::tuple(!is_inferred(entry), entry.marked_tick_count(), entry.state(),
-                    !entry.catalog_hash().empty(), entry.is_min_node_count_reached());
+  return std::tuple(!is_inferred(entry), entry.marked_tick_count(), manifest.spec().ancestors_size(),
+                    entry.state(), !entry.catalog_hash().empty(), entry.is_min_node_count_reached());
 }
 
 auto get_submission_order(const wire::Manifest& manifest) {
@@ -89,18 +89,34 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     tombstones.insert(holdings.tombstones().begin(), holdings.tombstones().end());
     inference.cached_hashes.insert(holdings.cached_hashes().begin(), holdings.cached_hashes().end());
     for (const wire::Manifest& manifest : holdings.manifests()) {
-      if (manifest.entry().lineage().empty()) continue;
-      wire::Manifest& known = manifests.try_emplace(manifest.entry().lineage(0), manifest).first->second;
-      if (get_manifest_rank(manifest) > get_manifest_rank(known)) known = manifest;
+      if (!manifest.entry().lineage().empty()) add_manifest(manifest);
     }
+  }
+
+  void add_manifest(const wire::Manifest& manifest) {
+    wire::Manifest& known = manifests.try_emplace(manifest.entry().lineage(0), manifest).first->second;
+    if (get_manifest_rank(manifest) > get_manifest_rank(known)) known = manifest;
   }
 
   void infer_missing_manifests() {
     for (const RunId run : held_runs) {
       const wire::RunEntry* const entry = run_table.find_entry(run);
+      // The reachable manifests may be older than the listed inference.
+      if (const RunArchive* const archive = queue.find_loaded_archive(run);
+          archive != nullptr && entry != nullptr && is_inferred(*entry) &&
+          !archive->get_spec().definition().empty()) {
+        wire::Manifest manifest;
+        *manifest.mutable_entry() = *entry;
+        *manifest.mutable_spec() = archive->get_spec();
+        add_manifest(manifest);
+      }
       if (tombstones.contains(run) || (entry != nullptr && (entry->is_deleted() || !manifests.contains(run))))
         continue;
-      if (manifests.contains(run)) {
+      if (manifests.contains(run) && is_inferred(manifests.at(run).entry())) {
+        if (entry != nullptr && !is_inferred(*entry)) continue;
+        inference.runs.push_back(run);
+        inference.earlier_manifests[run] = manifests.at(run);
+      } else if (manifests.contains(run)) {
         pending_manifests.push_back(manifests.at(run));
       } else if (announced_runs.contains(run) && !inference.world_hashes.contains(run)) {
         result.warnings.push_back(fmt::format(
@@ -126,7 +142,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
       return run_table.store_edits(make_step([this] { write_next_tombstone(); }));
     const wire::Manifest& manifest = pending_manifests.back();
     if (const wire::RunEntry* const entry = run_table.find_entry(get_run_id(manifest.entry()));
-        entry != nullptr && is_inferred(*entry) && !is_inferred(manifest.entry()))
+        entry != nullptr && is_inferred(*entry))
       return replace_inferred_run(manifest);
     run_table.store_spec(manifest.entry().lineage(0), manifest.spec(),
                          make_step([this](const std::exception_ptr& error) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/common/inferred_entry.h"
 #include "protocol/common/timing.h"
 
 namespace throng {
@@ -105,8 +106,11 @@ void RunSweeper::sweep_runs() {
                               !archive->second->get_spec().has_run_directory() &&
                               archive->second->get_source().is_replicated();
     if (is_announced) request.add_announced_runs(get_run_id(entry));
+    const bool is_cancelled =
+        !entry.is_deleted() && !is_inferred(entry) && get_run_state(entry) == RunState::kCancelled;
+    if (is_cancelled) request.add_cancelled_runs(get_run_id(entry));
     checksum = mix_bits(mix_bits(checksum + get_run_id(entry)) + (entry.is_deleted() ? 1 : 0) +
-                        (is_announced ? 2 : 0));
+                        (is_announced ? 2 : 0) + (is_cancelled ? 4 : 0));
   }
   if (std::exchange(input_checksum_, checksum) == checksum) return;
   for (const std::string& hash : list_unused_files(run_table_)) request.add_evicted_hashes(hash);
@@ -120,7 +124,7 @@ void RunSweeper::sweep_runs() {
     if (!keys_.contains(run) || keys_.at(run) == KeyState::kOther) resolve_key(run, true);
   }
   std::optional<std::set<RunId>> used_runs = list_used_runs();
-  used_runs ? classify_runs(*used_runs) : input_checksum_.reset();
+  used_runs ? classify_runs() : input_checksum_.reset();
   if (!are_all_forks_listed()) used_runs.reset();
   for (const auto& [id, member] : membership.get_members()) {
     if (member.is_reachable) sweep_node(member, request, used_runs);
@@ -128,7 +132,14 @@ void RunSweeper::sweep_runs() {
   forget_deleted_entries();
 }
 
-void RunSweeper::classify_runs(const std::set<RunId>& used_runs) {
+void RunSweeper::classify_runs() {
+  // The first release left no tombstone of a deleted ancestor. Any other has a manifest or an announcement,
+  // unless the fork's own definition was lost too.
+  std::set<RunId> deleted_ancestors;
+  for (const auto& [run, archive] : archives_) {
+    if (!is_inferred(archive->get_entry()))
+      deleted_ancestors.insert(archive->get_lineage().begin() + 1, archive->get_lineage().end());
+  }
   std::map<RunId, uint64_t> unlisted_runs;
   std::set<RunId> deleted_runs;
   for (const auto& [node, sweep] : nodes_) {
@@ -136,13 +147,15 @@ void RunSweeper::classify_runs(const std::set<RunId>& used_runs) {
     deleted_runs.insert(sweep.holdings->deleted_runs().begin(), sweep.holdings->deleted_runs().end());
     for (const auto& [run, checksum] : sweep.holdings->runs()) {
       if (!archives_.contains(run)) unlisted_runs[run] |= checksum;
+      if (checksum != 0) deleted_ancestors.erase(run);
     }
+    for (const RunId run : sweep.holdings->announced_runs()) deleted_ancestors.erase(run);
   }
   for (const RunId run : deleted_runs) unlisted_runs.try_emplace(run);
   std::erase_if(unlisted_runs, [&](const auto& entry) {
     const RunId run = entry.first;
     if (!keys_.contains(run)) resolve_key(run, false);
-    return keys_.at(run) != KeyState::kOther || used_runs.contains(run) || deleted_runs.contains(run);
+    return keys_.at(run) != KeyState::kOther || deleted_ancestors.contains(run) || deleted_runs.contains(run);
   });
   if (unlisted_runs.size() > unlisted_runs_.size()) {
     spdlog::warn(
@@ -176,10 +189,14 @@ void RunSweeper::sweep_node(const Member& member, const wire::SweepRequest& comm
   for (const RunId run : common_request.announced_runs()) {
     if (!sweep.announced_runs.contains(run)) request.add_announced_runs(run);
   }
+  for (const RunId run : common_request.cancelled_runs()) {
+    if (!sweep.cancelled_runs.contains(run)) request.add_cancelled_runs(run);
+  }
   if (common_request.known_nodes_size() > sweep.known_node_count)
     *request.mutable_known_nodes() = common_request.known_nodes();
   if (sweep.has_answered && request.deleted_runs().empty() && request.purged_runs().empty() &&
-      request.announced_runs().empty() && (request.known_nodes().empty() || !have_nodes_registered()))
+      request.announced_runs().empty() && request.cancelled_runs().empty() &&
+      (request.known_nodes().empty() || !have_nodes_registered()))
     return;
   request.set_lists_all_tombstones(!sweep.has_answered);
   *request.mutable_listed_runs() = common_request.listed_runs();
@@ -204,6 +221,8 @@ void RunSweeper::accept_holdings(NodeSweep& sweep, const wire::SweepRequest& req
   for (const RunId run : request.deleted_runs()) sweep.announced_runs.erase(run);
   sweep.deleted_runs.insert(request.deleted_runs().begin(), request.deleted_runs().end());
   sweep.purged_runs.insert(request.purged_runs().begin(), request.purged_runs().end());
+  sweep.cancelled_runs.insert(request.cancelled_runs().begin(), request.cancelled_runs().end());
+  node_cancellations_.insert(holdings->cancelled_runs().begin(), holdings->cancelled_runs().end());
   sweep.known_node_count = std::max(sweep.known_node_count, request.known_nodes_size());
   for (const uint32_t node : holdings->known_nodes()) remembered_nodes_.insert(NodeId(node));
   for (const RunId run : std::exchange(*holdings->mutable_tombstones(), {})) node_tombstones_.insert(run);

@@ -26,6 +26,10 @@ class RunSweeper {
   bool has_spread_tombstone(RunId run) const;
   /// Whether every working node knows that `run` exists, and has said whether it has a tombstone of it.
   bool has_announced_run(RunId run) const;
+  /// Whether every working node has stored the cancellation of `run`.
+  bool has_spread_cancellation(RunId run) const { return is_applied(&NodeSweep::cancelled_runs, run); }
+  /// Whether a node has reported one.
+  bool has_cancellation(RunId run) const { return node_cancellations_.contains(run); }
   /// Whether every working node has reported its tombstones in this session.
   bool have_nodes_answered() const;
   /// The same, once the running nodes have had time to register.
@@ -37,8 +41,8 @@ class RunSweeper {
   std::vector<NodeId> list_missing_nodes() const;
   /// For a run that has just got its tombstone in the metadata store.
   void add_tombstone(RunId run);
-  /// The runs that nodes hold or know of, reachable or not, and that are neither listed, nor shared by a
-  /// fork, nor deleted; each with the checksum of its definition, or zero.
+  /// The runs that nodes hold or know of, reachable or not, and that are neither listed nor deleted; each
+  /// with the checksum of its definition, or zero.
   const std::map<RunId, uint64_t>& get_unlisted_runs() const { return unlisted_runs_; }
   /// Whether `run` is one of those and a reachable node has its manifest, so that a recovery will list it.
   bool is_recoverable(RunId run) const;
@@ -55,6 +59,7 @@ class RunSweeper {
     /// Whether that is of this session, and what the node has applied in this session.
     bool has_answered = false;
     std::set<RunId> announced_runs;
+    std::set<RunId> cancelled_runs;
     std::set<RunId> deleted_runs;
     std::set<RunId> purged_runs;
     int known_node_count = 0;
@@ -71,7 +76,7 @@ class RunSweeper {
   bool are_all_forks_listed() const;
   /// Absent unless the ancestors of every run that may still be listed after a change of leader are known.
   std::optional<std::set<RunId>> list_used_runs() const;
-  void classify_runs(const std::set<RunId>& used_runs);
+  void classify_runs();
   void sweep_node(const Member& member, const wire::SweepRequest& common_request,
                   const std::optional<std::set<RunId>>& used_runs);
   void accept_holdings(NodeSweep& sweep, const wire::SweepRequest& request, const Reply& reply);
@@ -89,6 +94,7 @@ class RunSweeper {
   std::map<RunId, uint64_t> unlisted_runs_;
   /// The unions of the nodes' answers.
   std::set<RunId> node_tombstones_;
+  std::set<RunId> node_cancellations_;
   std::set<NodeId> remembered_nodes_;
   /// The last ThinRequest of each run, the version of the membership that received it, and the run's audit
   /// number then. An audit follows each recomputation, which may have stored thinned ticks again.

@@ -84,6 +84,7 @@ std::set<RunId>& RunFiles::get_tombstones() {
             read_message_file<wire::Tombstones>(file_system_, get_tombstones_path(directory))) {
       tombstones_->insert(stored->runs().begin(), stored->runs().end());
       announced_runs_.insert(stored->announced_runs().begin(), stored->announced_runs().end());
+      cancelled_runs_.insert(stored->cancelled_runs().begin(), stored->cancelled_runs().end());
       known_nodes_.insert(stored->known_nodes().begin(), stored->known_nodes().end());
       if (directory == directories_.front()) tombstones_size_ = encode_file(*stored).size();
     }
@@ -97,6 +98,7 @@ void RunFiles::write_tombstones() {
   wire::Tombstones message;
   message.mutable_runs()->Add(tombstones_->begin(), tombstones_->end());
   message.mutable_announced_runs()->Add(announced_runs_.begin(), announced_runs_.end());
+  message.mutable_cancelled_runs()->Add(cancelled_runs_.begin(), cancelled_runs_.end());
   message.mutable_known_nodes()->Add(known_nodes_.begin(), known_nodes_.end());
   try {
     const Bytes bytes = encode_file(message);
@@ -158,6 +160,8 @@ void RunFiles::store_announcements(const wire::SweepRequest& request) {
   const std::set<RunId>& tombstones = get_tombstones();
   for (const RunId run : request.announced_runs())
     has_unwritten_tombstones_ |= !tombstones.contains(run) && announced_runs_.insert(run).second;
+  for (const RunId run : request.cancelled_runs())
+    has_unwritten_tombstones_ |= !tombstones.contains(run) && cancelled_runs_.insert(run).second;
   for (const uint32_t node : request.known_nodes())
     has_unwritten_tombstones_ |= known_nodes_.insert(node).second;
   write_tombstones();
@@ -169,6 +173,7 @@ void RunFiles::delete_runs(std::span<const RunId> runs) {
   for (const RunId run : runs) {
     has_unwritten_tombstones_ |= get_tombstones().insert(run).second;
     announced_runs_.erase(run);
+    cancelled_runs_.erase(run);
   }
   write_tombstones();
   for (const fs::path& directory : directories_) {
@@ -208,14 +213,16 @@ wire::Holdings RunFiles::list_holdings(const wire::SweepRequest& request) {
   const std::set<RunId>& tombstones = get_tombstones();
   const std::set<RunId> listed_runs(request.listed_runs().begin(), request.listed_runs().end());
   wire::Holdings holdings;
-  if (request.lists_all_tombstones())
+  if (request.lists_all_tombstones()) {
     holdings.mutable_known_nodes()->Add(known_nodes_.begin(), known_nodes_.end());
+    holdings.mutable_cancelled_runs()->Add(cancelled_runs_.begin(), cancelled_runs_.end());
+  }
   for (const RunId run : tombstones) {
     if (request.lists_all_tombstones() || listed_runs.contains(run)) holdings.add_tombstones(run);
   }
   for (const RunId run : announced_runs_) {
     (*holdings.mutable_runs())[run] = 0;
-    if (request.is_detailed()) holdings.add_announced_runs(run);
+    if (!listed_runs.contains(run)) holdings.add_announced_runs(run);
   }
   for (const fs::path& directory : directories_) {
     for (const RunId run : list_runs(file_system_, directory)) {
@@ -224,10 +231,14 @@ wire::Holdings RunFiles::list_holdings(const wire::SweepRequest& request) {
         continue;
       }
       uint64_t& checksum = (*holdings.mutable_runs())[run];
-      if (listed_runs.contains(run)) continue;
+      if (listed_runs.contains(run) && !request.lists_all_tombstones()) continue;
       const auto manifest =
           read_message_file<wire::Manifest>(file_system_, get_manifest_path(directory, run));
       if (manifest) checksum = manifest->entry().definition_checksum();
+      // Earlier releases stored a cancellation only here.
+      if (manifest && !is_inferred(manifest->entry()) &&
+          static_cast<RunState>(manifest->entry().state()) == RunState::kCancelled)
+        holdings.add_cancelled_runs(run);
       if (manifest && request.is_detailed()) *holdings.add_manifests() = *manifest;
     }
   }

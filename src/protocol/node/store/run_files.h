@@ -31,7 +31,7 @@ class RunFiles {
   /// For a file that the manifest of `run` names.
   void store_file(RunId run, const Hash128& hash, ByteSpan bytes);
 
-  /// Remembers the known nodes of `request`, and its announced runs until they are deleted.
+  /// Remembers the known nodes of `request`, and its announced and cancelled runs until they are deleted.
   void store_announcements(const wire::SweepRequest& request);
   /// Adds tombstones, and removes the runs' manifests and files. It works on a full disk.
   void delete_runs(std::span<const RunId> runs);
@@ -56,6 +56,7 @@ class RunFiles {
   std::optional<std::set<RunId>> tombstones_;
   /// Loaded and written with the tombstones.
   std::set<RunId> announced_runs_;
+  std::set<RunId> cancelled_runs_;
   std::set<uint32_t> known_nodes_;
   bool has_unwritten_tombstones_ = false;
   /// Of their file in the own directory; zero without an intact one.
