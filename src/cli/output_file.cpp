@@ -59,7 +59,7 @@ bool is_earlier_output(std::string_view text) {
            starts_with_pattern(text.substr(table), kTablePattern);
   // A JSON report, and a GeoJSON export.
   static const std::regex kHeadPattern(
-      R"(\{\n  "name": ".*",\n  "seed": \d+,\n  "closures": \[|)"
+      R"(\{\n  "name": ".*",\n  "seed": (\d+|null),\n  "closures": (\[|null)|)"
       R"(\{"type":"FeatureCollection","features":\[\n\{"type":"Feature","properties":\{"id":\d+,"kind":"\w+",)"
       R"("group":".*","start_time":[\d.]+,"end_time":[\d.]+\},"geometry":)");
   return starts_with_pattern(text, kHeadPattern);

@@ -23,7 +23,7 @@ def call_etcd(cluster, method, request):
     ):
         connection.sock.connect(command[command.index("--members") + 1].split(",")[0].removeprefix("unix://"))
         connection.request("POST", f"/v3/{method}", json.dumps(request))
-        return "header" in json.load(connection.getresponse())
+        return connection.getresponse().status == 200
     return False
 
 

@@ -167,18 +167,28 @@ bool has_stored_runs(const fs::path& directory) {
 
 /// etcd refuses puts from a NOSPACE alarm on, also after a restart, and raises it again if the cause remains.
 void clear_space_alarms(const std::vector<std::string>& urls) {
-  EtcdClient etcd(urls, std::nullopt);
-  const auto list = etcd.call_method("maintenance/alarm", {{"action", "GET"}, {"alarm", "NOSPACE"}},
-                                     Clock::now() + kAlarmTimeout);
-  if (!list || !list->contains("alarms")) return;
-  spdlog::warn("etcd has raised its NOSPACE alarm; defragmenting its members");
+  // These responses lack the header that EtcdClient requires.
+  const auto call_maintenance = [](const std::string& url, const std::string& method,
+                                   const nlohmann::json& request, Clock::duration timeout) {
+    const auto client = make_http_client(url, std::nullopt);
+    set_http_timeout(*client, timeout);
+    const httplib::Result result =
+        client->Post("/v3/maintenance/" + method, request.dump(), "application/json");
+    return nlohmann::json::parse(result && result->status == 200 ? result->body : "", nullptr, false);
+  };
   for (const std::string& url : urls) {
-    if (EtcdClient member({url}, std::nullopt); member.probe_read())
-      member.call_method("maintenance/defragment", nlohmann::json::object(), Clock::now() + kQuorumTimeout);
-  }
-  for (nlohmann::json alarm : list->at("alarms")) {
-    alarm["action"] = "DEACTIVATE";
-    etcd.call_method("maintenance/alarm", alarm, Clock::now() + kQuorumTimeout);
+    const nlohmann::json list =
+        call_maintenance(url, "alarm", {{"action", "GET"}, {"alarm", "NOSPACE"}}, kAlarmTimeout);
+    if (list.is_discarded()) continue;
+    if (!list.contains("alarms")) return;
+    spdlog::warn("etcd has raised its NOSPACE alarm; defragmenting its members");
+    for (const std::string& member_url : urls)
+      call_maintenance(member_url, "defragment", nlohmann::json::object(), kQuorumTimeout);
+    for (nlohmann::json alarm : list.at("alarms")) {
+      alarm["action"] = "DEACTIVATE";
+      call_maintenance(url, "alarm", alarm, kQuorumTimeout);
+    }
+    return;
   }
 }
 
