@@ -1,5 +1,6 @@
 #pragma once
 
+#include "model/vehicle/road_bottlenecks.h"
 #include "model/vehicle/vehicle_conflicts.h"
 #include "model/vehicle/vehicle_narrow_sections.h"
 #include "model/vehicle/vehicle_router.h"
@@ -23,7 +24,8 @@ struct VehicleRules::Tables {
         narrow_sections(world.get_file()),
         narrow_extent_mm(compute_narrow_extent_mm(narrow_sections)),
         narrow_spans(router.get_detours().extend_narrow_spans(narrow_sections.spans)),
-        conflicts(network) {
+        conflicts(network),
+        bottlenecks(network) {
     narrow_sections.spans = narrow_spans;
   }
 
@@ -44,6 +46,7 @@ struct VehicleRules::Tables {
   /// The storage of `narrow_sections.spans`.
   std::vector<NarrowSpan> narrow_spans;
   TurnConflicts conflicts;
+  RoadBottlenecks bottlenecks;
 };
 
 }  // namespace throng

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "traffic_run.h"
@@ -175,7 +174,7 @@ TEST(VehicleRouteChoice, TwoDistantBottlenecksAreNearlyAsFastAsTheBestSplit) {
   EXPECT_LE(run.get_tick(), 1.15 * (500 * 3600.0 / 2500 + 110) * kTicksPerSecond);
 }
 
-TEST(KnownIssueTest, TwoEqualDistantBottlenecksEachGetAFifthOfTheVehiclesOfEveryMinute) {
+TEST(VehicleRouteChoice, TwoEqualDistantBottlenecksEachGetAFifthOfTheVehiclesOfEveryMinute) {
   TrafficRun run(make_distant_bottlenecks());
   std::map<EntityId, bool> is_north_by_id;
   run.run_to_end([&](const Entity& vehicle) {
@@ -189,7 +188,7 @@ TEST(KnownIssueTest, TwoEqualDistantBottlenecksEachGetAFifthOfTheVehiclesOfEvery
     for (EntityId id = first_id; id < first_id + 45; ++id) north_count += is_north_by_id.at(id) ? 1 : 0;
     min_route_count = std::min({min_route_count, north_count, 45 - north_count});
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_route_count, 9), "min_route_count");
+  EXPECT_GE(min_route_count, 9);
 }
 
 TEST(VehicleRouteChoice, VehiclesThatWaitToBeBornUseBothDirections) {
