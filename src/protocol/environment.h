@@ -91,6 +91,9 @@ class Environment {
   virtual FileSystem& get_file_system() = 0;
 };
 
+/// The key of the lease and the run list.
+inline constexpr const char* kStateKey = "state";
+
 /// A linearizable key-value store (etcd). Keys are short text, and values are binary and not empty. Every
 /// call completes, with kUnavailable if it has no answer within about a second.
 class MetadataStore {

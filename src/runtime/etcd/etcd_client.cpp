@@ -24,6 +24,7 @@ constexpr auto kProbeTimeout = std::chrono::milliseconds(500);
 constexpr auto kRetryDelay = std::chrono::milliseconds(5);
 constexpr auto kMinWarningInterval = std::chrono::seconds(5);
 constexpr size_t kConcurrentCallCount = 4;
+constexpr size_t kConcurrentReadCount = kConcurrentCallCount / 2;
 
 struct Answer {
   httplib::Error error = httplib::Error::Success;
@@ -227,6 +228,28 @@ void EtcdMetadataStore::start_call(Call call, Callback callback) {
 }
 
 void EtcdMetadataStore::get_value(const std::string& key, std::function<void(Outcome, Value)> callback) {
+  if (key == kStateKey) return start_read(key, std::move(callback));
+  queued_reads_.emplace_back(key, std::move(callback));
+  start_queued_reads();
+}
+
+void EtcdMetadataStore::start_queued_reads() {
+  for (; started_read_count_ < kConcurrentReadCount && !queued_reads_.empty(); queued_reads_.pop_front()) {
+    ++started_read_count_;
+    start_read(queued_reads_.front().first,
+               [this, callback = std::move(queued_reads_.front().second)](Outcome outcome, Value value) {
+                 --started_read_count_;
+                 // Otherwise each would wait for its own timeout in turn.
+                 if (outcome != Outcome::kSucceeded && !client_.is_available()) {
+                   for (const auto& read : std::exchange(queued_reads_, {})) read.second(outcome, {});
+                 }
+                 start_queued_reads();
+                 callback(outcome, std::move(value));
+               });
+  }
+}
+
+void EtcdMetadataStore::start_read(const std::string& key, std::function<void(Outcome, Value)> callback) {
   start_call([this, key](Clock::time_point deadline) { return client_.read_value(key, deadline); },
              [callback = std::move(callback)](const std::optional<Value>& value) {
                callback(value ? Outcome::kSucceeded : Outcome::kUnavailable, value.value_or(Value()));

@@ -3,6 +3,7 @@
 #include <asio/io_context.hpp>
 #include <asio/thread_pool.hpp>
 #include <atomic>
+#include <deque>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
@@ -82,10 +83,15 @@ class EtcdMetadataStore final : public MetadataStore {
   /// Runs `call` with a deadline on another thread, and passes its optional result to `callback`.
   template <typename Call, typename Callback>
   void start_call(Call call, Callback callback);
+  void start_read(const std::string& key, std::function<void(Outcome, Value)> callback);
+  void start_queued_reads();
 
   asio::io_context& loop_;
   EtcdClient& client_;
   Clock::duration call_timeout_;
+  /// Of keys other than kStateKey. A new leader reads one for each run, which must not delay its lease.
+  std::deque<std::pair<std::string, std::function<void(Outcome, Value)>>> queued_reads_;
+  size_t started_read_count_ = 0;
   asio::thread_pool threads_;
 };
 

@@ -66,5 +66,38 @@ TEST(EtcdMetadataStoreTest, CompletesAWriteThatTakesSeconds) {
   server.stop();
 }
 
+TEST(EtcdMetadataStoreTest, ReadsTheLeaseBeforeQueuedReadsOfRuns) {
+  constexpr int kRunCount = 100;
+  std::atomic<int> run_request_count = 0;
+  std::atomic<bool> has_lease_request = false;
+  httplib::Server server;
+  server.Post("/v3/kv/txn", [&](const httplib::Request& request, httplib::Response& response) {
+    const bool is_lease_request = request.body == make_read_request(kStateKey).dump();
+    run_request_count += is_lease_request ? 0 : 1;
+    if (is_lease_request) has_lease_request = true;
+    response.status = 503;
+  });
+  const int port = server.bind_to_any_port("127.0.0.1");
+  const std::jthread thread([&] { server.listen_after_bind(); });
+  ASSERT_TRUE(wait_until([&] { return server.is_running(); }, std::chrono::seconds(30)));
+  asio::io_context loop;
+  const auto work = asio::make_work_guard(loop);
+  EtcdClient client({fmt::format("http://127.0.0.1:{}", port)}, std::nullopt);
+  EtcdMetadataStore store(loop, client);
+  int completed_count = 0;
+  for (int run = 0; run < kRunCount; ++run)
+    store.get_value(std::to_string(run), [&](Outcome, const MetadataStore::Value&) { ++completed_count; });
+  // While the loop does not run, no read completes.
+  const auto is_lease_read = [&] {
+    store.get_value(kStateKey, [](Outcome, const MetadataStore::Value&) {});
+    return has_lease_request.load();
+  };
+  EXPECT_TRUE(wait_until(is_lease_read, std::chrono::seconds(30)));
+  EXPECT_LE(run_request_count, 2);
+  while (completed_count < kRunCount) loop.run_one();
+  EXPECT_LE(run_request_count, 2);
+  server.stop();
+}
+
 }  // namespace
 }  // namespace throng

@@ -8,7 +8,6 @@ namespace {
 using namespace std::chrono_literals;
 using Outcome = MetadataStore::Outcome;
 
-constexpr const char* kStateKey = "state";
 constexpr Duration kRenewalInterval = 200ms;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRetryDelay = 50ms;
