@@ -118,6 +118,43 @@ SIMULATION_TEST(UnlistedRunsTest, SharedRecordsStayWhileTheManifestHoldersAreSil
   }
 }
 
+SIMULATION_TEST(UnlistedRunsTest, SharedRecordsOfAnEarlierReleaseStayUntilTheirForkIsRecovered) {
+  OrphanCluster cluster;
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  // As 6e5e9a0 stored it, without announcements. Only the manifest holders have files of the fork.
+  wire::Tombstones tombstones;
+  tombstones.add_runs(kRun);
+  Bytes bytes;
+  append_value(bytes, compute_checksum(serialize_message(tombstones)));
+  append_bytes(bytes, serialize_message(tombstones));
+  const std::vector<Server*> holders = list_manifest_holders(cluster, kFork);
+  for (Server& node : cluster.get_nodes()) {
+    node.disk.replace_file(fmt::format("/nodes/{}/tombstones", node.id), bytes);
+    if (std::ranges::count(holders, &node) == 0)
+      node.disk.remove_path(fmt::format("/nodes/{}/runs/{:016x}", node.id, kFork));
+  }
+  const auto count_parent_files = [&] {
+    size_t count = 0;
+    for (Server& node : cluster.get_nodes())
+      count += node.disk.list_directory(fmt::format("/nodes/{}/runs/{:016x}", node.id, kRun)).size();
+    return count;
+  };
+  const size_t file_count = count_parent_files();
+  for (int round = 0; round < 2; ++round) {
+    restore_metadata(cluster, {}, holders);
+    submit_and_wait(cluster, cluster.reference, 5);
+    cluster.forget_run(5);
+    EXPECT_THAT(cluster.recover_runs().warnings, testing::Contains(HasSubstr("kept for a fork")));
+    cluster.run_for(5s);
+    ASSERT_EQ(count_parent_files(), file_count);
+  }
+  for (Server* const node : holders) cluster.start_server(*node);
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(kFork));
+  cluster.delete_run(kFork);
+  cluster.run_until("the records are removed", [&] { return !cluster.has_files(kRun); });
+}
+
 SIMULATION_TEST(UnlistedRunsTest, DeletingARunWhoseManifestsAreLostLetsRemovalsContinue) {
   OrphanCluster cluster;
   restore_metadata(cluster, {}, list_manifest_holders(cluster, kFork));

@@ -123,10 +123,14 @@ void check_data_owner(const EtcdMemberConfig& config, const EtcdData& data, bool
   }
   const std::string url = get_advertised_urls(config, config.index).peer;
   if (stored == urls.end() || stored->second == url) return;
+  const auto has_stored_url = [&](size_t index) {
+    return get_advertised_urls(config, index).peer == stored->second;
+  };
+  // A recovery gives the member its new URL.
+  if (is_recovery && std::ranges::none_of(make_bootstrap_cluster(config).members, has_stored_url)) return;
   throw InputError(
-      "--index {} has peer URL {}, but the data is of the member at {}; correct --index and --members, or, "
-      "if "
-      "it is a copy of that member's disk, delete {}",
+      "--index {} has peer URL {}, but the data is of the member at {}; correct --index and --members, use "
+      "--recover if the member has a new name, or, if it is a copy of that member's disk, delete {}",
       config.index, url, stored->second, (config.data_directory / "member").string());
 }
 
@@ -287,6 +291,17 @@ bool delete_damaged_values(EtcdClient& member) {
          });
 }
 
+/// Gives the sole member the peer URL of `config`. False if a request fails.
+bool update_peer_url(const EtcdMemberConfig& config, EtcdClient& member) {
+  const Clock::time_point deadline = Clock::now() + kTrialTimeout;
+  const auto list = member.call_method("cluster/member/list", nlohmann::json::object(), deadline);
+  if (!list) return false;
+  const nlohmann::json& own = list->at("members").at(0);
+  const auto urls = nlohmann::json::array({get_advertised_urls(config, config.index).peer});
+  return own.at("peerURLs") == urls ||
+         member.call_method("cluster/member/update", {{"ID", own.at("ID")}, {"peerURLs", urls}}, deadline);
+}
+
 }  // namespace
 
 bool has_etcd_data(const fs::path& data_directory) {
@@ -349,7 +364,7 @@ void recover_etcd_member(const EtcdMemberConfig& config) {
   std::optional<std::string> previous_snapshot;
   const auto has_snapshot = [&](EtcdClient& member) {
     if (!member.probe_write()) return false;
-    if (!previous_snapshot && delete_damaged_values(member))
+    if (!previous_snapshot && update_peer_url(config, member) && delete_damaged_values(member))
       previous_snapshot = list_snapshots(config.data_directory).back();
     return previous_snapshot &&
            std::ranges::count_if(list_snapshots(config.data_directory), [&](const std::string& name) {

@@ -176,7 +176,10 @@ size_t EtcdPeers::get_member_index(const json& member) const {
   for (size_t index = 0; index < config_.member_urls.size(); ++index) {
     if (get_advertised_urls(config_, index).peer == url) return index;
   }
-  throw InputError("the etcd cluster has a member with peer URL {}, which --members lacks", url);
+  throw InputError(
+      "the etcd cluster has a member with peer URL {}, which --members lacks; correct --members, or use "
+      "--recover to give members new names",
+      url);
 }
 
 InitialCluster EtcdPeers::make_initial_cluster(const json& members, bool is_existing) const {

@@ -103,6 +103,11 @@ class EtcdTest : public testing::Test {
     for (const size_t index : {1, 2}) start_member(index);
   }
 
+  /// For members that are stopped.
+  void rename_members() {
+    for (std::string& url : urls_) url.insert(url.size() - 2, "-renamed");
+  }
+
   bool recover_member(size_t index) {
     return has_process_succeeded(fork_process([&] { recover_etcd_member(make_config(index)); }));
   }

@@ -27,6 +27,18 @@ TEST_F(EtcdTest, RecoversFromOneMemberOnlyWhenNoOtherRuns) {
   EXPECT_EQ(list_member_ids().size(), kMemberCount);
 }
 
+TEST_F(EtcdTest, RecoveryGivesTheMembersNewNames) {
+  ASSERT_TRUE(write_value(std::nullopt, "value"));
+  wait_for_database(0);
+  kill_all_members();
+  rename_members();
+  EXPECT_TRUE(is_start_refused(make_config(0)));
+  for (const size_t index : {1, 2}) fs::remove_all(get_data_directory(index));
+  ASSERT_TRUE(recover_member(0));
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  expect_value_on_all_members("value");
+}
+
 TEST_F(EtcdTest, RecoveryDeletesADamagedValue) {
   ASSERT_TRUE(write_value(std::nullopt, "seed 4242"));
   wait_for_database(0);

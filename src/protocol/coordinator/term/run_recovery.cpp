@@ -41,6 +41,8 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   std::set<RunId> held_runs;
   std::set<RunId> announced_runs;
   std::set<RunId> tombstones;
+  /// Deleted runs whose records an earlier release kept for a fork that this recovery has not found.
+  std::set<RunId> parents_of_missing_forks;
   std::map<RunId, wire::Manifest> manifests;
   /// The last is next.
   std::vector<wire::Manifest> pending_manifests;
@@ -87,6 +89,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     announced_runs.insert(holdings.announced_runs().begin(), holdings.announced_runs().end());
     inference.deleted_runs.insert(holdings.deleted_runs().begin(), holdings.deleted_runs().end());
     tombstones.insert(holdings.tombstones().begin(), holdings.tombstones().end());
+    parents_of_missing_forks.insert(holdings.inherited_runs().begin(), holdings.inherited_runs().end());
     inference.cached_hashes.insert(holdings.cached_hashes().begin(), holdings.cached_hashes().end());
     for (const wire::Manifest& manifest : holdings.manifests()) {
       if (!manifest.entry().lineage().empty()) add_manifest(manifest);
@@ -141,6 +144,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     if (pending_manifests.empty())
       return run_table.store_edits(make_step([this] { write_next_tombstone(); }));
     const wire::Manifest& manifest = pending_manifests.back();
+    for (const RunId ancestor : manifest.spec().ancestors()) parents_of_missing_forks.erase(ancestor);
     if (const wire::RunEntry* const entry = run_table.find_entry(get_run_id(manifest.entry()));
         entry != nullptr && is_inferred(*entry))
       return replace_inferred_run(manifest);
@@ -204,6 +208,13 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     const RunId run = tombstones.extract(tombstones.begin()).value();
     if (run_table.find_entry(run) != nullptr) {
       run_table.delete_run(run);
+      return write_next_tombstone();
+    }
+    if (parents_of_missing_forks.contains(run)) {
+      result.warnings.push_back(
+          fmt::format("the records of the deleted run {:016x} are kept for a fork that no reachable node "
+                      "has; repeat the recovery when all nodes are up",
+                      run));
       return write_next_tombstone();
     }
     run_table.write_tombstone(run, make_step([this, run](bool is_written) {

@@ -85,6 +85,9 @@ std::set<RunId>& RunFiles::get_tombstones() {
       tombstones_->insert(stored->runs().begin(), stored->runs().end());
       announced_runs_.insert(stored->announced_runs().begin(), stored->announced_runs().end());
       cancelled_runs_.insert(stored->cancelled_runs().begin(), stored->cancelled_runs().end());
+      const bool has_announcements = !stored->announced_runs().empty() || !stored->known_nodes().empty();
+      const auto& inherited_runs = has_announcements ? stored->inherited_runs() : stored->runs();
+      inherited_runs_.insert(inherited_runs.begin(), inherited_runs.end());
       known_nodes_.insert(stored->known_nodes().begin(), stored->known_nodes().end());
       if (directory == directories_.front()) tombstones_size_ = encode_file(*stored).size();
     }
@@ -99,6 +102,7 @@ void RunFiles::write_tombstones() {
   message.mutable_runs()->Add(tombstones_->begin(), tombstones_->end());
   message.mutable_announced_runs()->Add(announced_runs_.begin(), announced_runs_.end());
   message.mutable_cancelled_runs()->Add(cancelled_runs_.begin(), cancelled_runs_.end());
+  message.mutable_inherited_runs()->Add(inherited_runs_.begin(), inherited_runs_.end());
   message.mutable_known_nodes()->Add(known_nodes_.begin(), known_nodes_.end());
   try {
     const Bytes bytes = encode_file(message);
@@ -174,6 +178,7 @@ void RunFiles::delete_runs(std::span<const RunId> runs) {
     has_unwritten_tombstones_ |= get_tombstones().insert(run).second;
     announced_runs_.erase(run);
     cancelled_runs_.erase(run);
+    has_unwritten_tombstones_ |= inherited_runs_.erase(run) > 0;
   }
   write_tombstones();
   for (const fs::path& directory : directories_) {
@@ -228,6 +233,7 @@ wire::Holdings RunFiles::list_holdings(const wire::SweepRequest& request) {
     for (const RunId run : list_runs(file_system_, directory)) {
       if (tombstones.contains(run)) {
         holdings.add_deleted_runs(run);
+        if (inherited_runs_.contains(run)) holdings.add_inherited_runs(run);
         continue;
       }
       uint64_t& checksum = (*holdings.mutable_runs())[run];

@@ -57,6 +57,7 @@ class RunFiles {
   /// Loaded and written with the tombstones.
   std::set<RunId> announced_runs_;
   std::set<RunId> cancelled_runs_;
+  std::set<RunId> inherited_runs_;
   std::set<uint32_t> known_nodes_;
   bool has_unwritten_tombstones_ = false;
   /// Of their file in the own directory; zero without an intact one.

@@ -1,0 +1,10 @@
+# An early recovery of 6e5e9a0's data removed a fork's shared ticks
+
+- **Found by:** an operator tester (a model).
+- **How it showed:** etcd was lost before the upgrade, and `cluster recover` ran while all nodes with the fork's files were down. The other nodes
+  removed the records of its deleted parent.
+- **Cause:** 6e5e9a0 announced no runs, so no run counted as unlisted, and the recovered tombstone released the records.
+- **Fix:** A node marks the tombstones of that release until a leader repeats them. If such a run still has records, its tombstone is written to etcd
+  only by a recovery that finds a fork of it.
+- **Test:** `UnlistedRunsTest.SharedRecordsOfAnEarlierReleaseStayUntilTheirForkIsRecovered`.
+- **Cost:** If that fork is lost for good, the records stay.

@@ -1,0 +1,7 @@
+# A backup could not be restored on machines with other names
+
+- **Found by:** an operator tester (a model).
+- **How it showed:** `throng etcd --recover` exited with 2, and advised deleting the only data.
+- **Cause:** The check for another member's data refused any other peer URL, and `--force-new-cluster` keeps the stored one.
+- **Fix:** A recovery accepts a stored URL that is none of `--members`, and updates it.
+- **Test:** `EtcdTest.RecoveryGivesTheMembersNewNames`.
