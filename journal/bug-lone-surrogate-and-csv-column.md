@@ -6,3 +6,4 @@
 - **Cause:** The JSON library refuses lone surrogates. Every possible delimiter started a column, so the column of the geometry was misjudged.
 - **Fix:** Lone surrogates are read as U+FFFD. Only the delimiters of the header start a column.
 - **Test:** `ScenarioTest.ReadsJsonThatIsNotYaml` and `ScenarioTest.RefusesAMisspeltCsvGeometryAfterADecimalComma`.
+- **Regression:** Taking the first row for the header refused tables whose title has a comma. The header now ends before the first coordinates.

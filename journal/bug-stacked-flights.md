@@ -6,3 +6,5 @@
 - **Fix:** None. The stored counts cannot be separated; a fix needs the elevation in each record. Dividing by the sum of the areas would hide a full
   flight beside an empty one.
 - **Test:** `test_stacked_flights_of_one_layer_are_not_added`, which is expected to fail.
+- **Related:** Where flights of a switchback stairwell share cells and layers, or a cell of 4 m holds both the foot of a stair and a part of it
+  above the floor, the clients tester (a model) found the congested person-seconds up to 18% too low. The peaks were right.

@@ -61,7 +61,9 @@ double measure_covered_area(const Box2& box, std::span<const std::pair<Point2, P
 
 }  // namespace
 
-FloorArea::FloorArea(const Catalog& catalog, const DensityGrid& grid) : cell_size_mm_(grid.cell_size_mm) {
+FloorArea::FloorArea(const Catalog& catalog, const DensityGrid& grid)
+    : cell_size_mm_(grid.cell_size_mm),
+      has_shared_layer_(catalog.levels.size() > grid.layer_elevations_mm.size()) {
   for (const Catalog::Shape& shape : catalog.shapes) {
     if (shape.kind != Catalog::Shape::Kind::kLevel) continue;
     for (const auto& ring : shape.rings) {
@@ -132,8 +134,8 @@ double FloorArea::measure_fraction(const DensityCell& cell,
   }
   // Only the slabs in which two outlines intersect are inexact.
   constexpr int32_t kIntersectingSlabCount = 8;
-  return measure_covered_area(box, edges, rings.empty() ? 1 : kIntersectingSlabCount) / cell_size_mm_ /
-         cell_size_mm_;
+  return measure_covered_area(box, edges, rings.empty() && !has_shared_layer_ ? 1 : kIntersectingSlabCount) /
+         cell_size_mm_ / cell_size_mm_;
 }
 
 }  // namespace throng

@@ -38,6 +38,8 @@ class FloorArea {
   int32_t find_winding_number(const DensityCell& cell) const;
 
   int32_t cell_size_mm_;
+  /// Whether some levels have the same elevation, and so may overlap.
+  bool has_shared_layer_;
   /// Sorted by layer.
   std::vector<Edge> edges_;
   /// The BoxTree of `edges_`.

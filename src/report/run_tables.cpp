@@ -55,7 +55,7 @@ Columns get_columns(ItemKind kind) {
                            {"z", "z"},
                            {"peak_density", "Peak density (1/m²)"},
                            {"peak_time", "At (s)"},
-                           {"congested_time", "Time above 4/m² (s)"}};
+                           {"congested_time", "Time above 4/m² in its cell (s)"}};
       if (kind == ItemKind::kWorsenedLocation)
         measures.push_back({"added_person_seconds", "Added person-seconds above 2.15/m²"});
       return {nullptr, measures};

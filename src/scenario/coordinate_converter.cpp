@@ -121,8 +121,10 @@ Box3 CoordinateConverter::convert_box(const ScenarioBox& box) const {
   const auto clamp_to_edge = [](double value, double low, double high) {
     return std::max(low, std::min(value, high));
   };
-  const double longitude = clamp_to_edge(frame_.origin_longitude, box[0], box[3]);
-  for (const double x : {box[0], longitude, box[3]}) {
+  const auto clamp_meridian = [&](double offset) {
+    return clamp_to_edge(frame_.origin_longitude + offset, box[0], box[3]);
+  };
+  for (const double x : {box[0], clamp_meridian(-360), clamp_meridian(0), clamp_meridian(360), box[3]}) {
     for (const double y : {box[1], clamp_to_edge(0, box[1], box[4]), box[4]}) {
       const std::optional<Point2> point = convert_to_world({x, y});
       const bool is_usable = point && box[3] - box[0] < 90;
@@ -136,7 +138,10 @@ Box3 CoordinateConverter::convert_box(const ScenarioBox& box) const {
 bool CoordinateConverter::is_in_box(const ScenarioBox& box, const Point3& point) const {
   const auto [x, y] = convert_to_scenario({point.x, point.y});
   const double z = convert_mm_to_metres(point.z);
-  return x >= box[0] && y >= box[1] && z >= box[2] && x < box[3] && y < box[4] && z < box[5];
+  const auto contains_x = [&](double value) { return value >= box[0] && value < box[3]; };
+  // A scenario's longitudes may lie beyond 180 degrees.
+  const bool has_x = contains_x(x) || (projection_ && (contains_x(x - 360) || contains_x(x + 360)));
+  return has_x && y >= box[1] && z >= box[2] && y < box[4] && z < box[5];
 }
 
 }  // namespace throng

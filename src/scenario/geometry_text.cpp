@@ -99,7 +99,14 @@ template <typename Visitor>
 void visit_fields(std::string_view text, const Visitor& visit) {
   constexpr std::string_view kDelimiters = ",;\t|";
   std::string column_delimiters(kDelimiters);
-  std::erase_if(column_delimiters, [&](char delimiter) { return text.find(delimiter) >= text.find('\n'); });
+  // The header, with any title rows, ends before the first row that has coordinates.
+  size_t header_size = text.find('\n');
+  while (header_size != std::string_view::npos) {
+    const size_t row_end = text.find('\n', header_size + 1);
+    if (count_text_vertices(text.substr(header_size, row_end - header_size)) > 0) break;
+    header_size = row_end;
+  }
+  std::erase_if(column_delimiters, [&](char delimiter) { return text.find(delimiter) >= header_size; });
   if (column_delimiters.empty()) column_delimiters = kDelimiters;
   size_t column = 0;
   for (size_t start = 0; start < text.size();) {

@@ -59,5 +59,20 @@ TEST(CoordinateConverterTest, PrintedDegreesIdentifyTheMillimetre) {
   EXPECT_GT(inside_count, 1000);
 }
 
+TEST(CoordinateConverterTest, ABoxMayCrossTheAntimeridian) {
+  CoordinateFrame frame;
+  frame.is_geographic = true;
+  frame.origin_longitude = 180;
+  const CoordinateConverter converter(frame);
+  for (const double longitude : {-180, 180}) {
+    const ScenarioBox box = {longitude - 0.001, -1, -1, longitude + 0.001, 1, 1};
+    for (const int32_t x : {-50'000, 50'000}) {
+      EXPECT_TRUE(converter.is_in_box(box, {x, 0, 0}));
+      EXPECT_TRUE(converter.convert_box(box).contains(Point3{x, 0, 0}));
+      EXPECT_FALSE(converter.is_in_box(box, {3 * x, 0, 0}));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace throng

@@ -177,6 +177,12 @@ TEST(ScenarioTest, RefusesAMisspeltCsvGeometryAfterADecimalComma) {
       testing::ThrowsMessage<InputError>(HasSubstr("geometry:3: ")));
 }
 
+TEST(ScenarioTest, ReadsCsvWhoseTitleHasAnotherDelimiter) {
+  const Scenario scenario =
+      parse_with_file("Town hall, floor 1\nname;WKT\nHall [1];POLYGON ((0 0, 20 0, 20 10, 0 10))\n");
+  EXPECT_EQ(measure_area(scenario.levels[0].walkable), 200);
+}
+
 TEST(ScenarioTest, RefusesACsvQuoteThatHidesGeometry) {
   for (const char* name : {R"("5\" pipe")", R"("pipe 5\"")", R"("5" pipe")", R"("pipe)"}) {
     for (const char* quote : {"", "\""}) {
