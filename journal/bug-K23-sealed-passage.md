@@ -10,4 +10,8 @@
   The last resort now spreads to each vehicle that is entered, and lasts through the section: 353 to 373 s.
 - **Test.** `SealedPassages.*`: widths of 1.2 to 3 m with one and four vehicles, and no overlap at 3.2 m.
 - **Open.** The last resort lets pedestrians walk through standing vehicles, here after 160 s: `KnownIssueTest.NoPedestrianWalksThroughAVehicle`.
-  Removing it needs vehicles that reverse, which was not attempted.
+  In that test, the car and the pedestrians are in one strip that is nowhere wide enough for both, so they can only overlap or stay.
+- **Attempts.** Ten of 8,000 random strips use the last resort. Without it, five of them never end. With a clearance of 5 mm for 100 mm beside
+  vehicles, three never end. All ten end when standing vehicles back up by up to 10 m and then wait for 40 s. That prototype moved all vehicles
+  at once and ignored pedestrians and crossing turns behind them. It also gives up room that admitted vehicles have reserved, on which the
+  proof that a junction empties rests. A safe form of it is the next thing to try. Nothing was kept.

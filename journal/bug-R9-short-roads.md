@@ -9,8 +9,15 @@
 - **Cost.** A speed limit or a closure can act up to about 35 m beyond its road, and the joined vertices offer no U-turn.
 - **The first fix had two faults,** which the model tester (a model) found. Two joined roads of 10 m made a link for one car, and 100 cars took 279 s
   for 182 s. Joining the last piece of a long road trapped the vehicles on it when it closed. Only whole roads are joined now, and only to the full length.
-  One road of 20 m still makes such a link: `KnownIssueTest.OneRoadOfTwentyMetresBehindAMergeKeepsItsCapacity`. Joining it to a long
-  neighbour would let vehicles drive through it after it has closed.
+- **Links for one or two vehicles.** An admitted vehicle reserves a slot from its approach to the end of its turn, so such a link throttles a merge or a
+  long turn. 100 cars took 301 s for 189 s with one road of 20 m behind a merge, and 1,285 s on a two-way street of such roads. Now 200 s and 190 s:
+  `list_limiting_links` makes such a link a part of the junction, and roads of up to 34 m with equal limits are joined. Absorbing a link for any
+  estimated gain made one of 387 networks 1.76 times as slow, so the link after it must pass the full flow.
+- **A regression of the first fix,** which the second model tester (a model) found: 187 s for 107 s. Joining made a short link in what had been
+  a turn to an exit, which needs no slot, and left the remaining roads in a junction of 170 m before it. Those now join the neighbouring street: 89 s.
+- **Speed limits.** Each segment of a turn has its own.
+- **Result.** Of 246 random networks in short roads, 65 took over 15% longer than in whole roads, and 24 do now. Of 387 with closures, 71 became over 10% faster
+  and 6 over 10% slower, by 26% at most.
+- **Cost.** A closure can act up to 70 m beyond a short road, and a junction can be up to 100 m longer.
 - **Tests.** `ShortRoads.*`.
-- **Remains.** A chain whose nodes have side streets in use, or whose lanes differ, is still one junction:
-  `KnownIssueTest.AStreetWhoseLanesChangeEveryTenMetresKeepsItsSpeedLimits`. That needs a speed limit for each segment of a turn.
+- **Open.** Those 24, and short roads of several lanes: `KnownIssueTest.AShortRoadBehindAMergeOfTwoLanesKeepsItsCapacity`.

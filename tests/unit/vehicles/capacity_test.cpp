@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "traffic_run.h"
@@ -174,8 +175,9 @@ TEST(VehicleRouteChoice, TwoDistantBottlenecksAreNearlyAsFastAsTheBestSplit) {
   EXPECT_LE(run.get_tick(), 1.15 * (500 * 3600.0 / 2500 + 110) * kTicksPerSecond);
 }
 
-TEST(VehicleRouteChoice, TwoEqualDistantBottlenecksEachGetAFifthOfTheVehiclesOfEveryMinute) {
-  TrafficRun run(make_distant_bottlenecks());
+/// The least number of the first flow's vehicles of one minute that take either route.
+int measure_min_route_count(const std::string& yaml) {
+  TrafficRun run(yaml);
   std::map<EntityId, bool> is_north_by_id;
   run.run_to_end([&](const Entity& vehicle) {
     const auto [x, y] = run.locate_entity(vehicle);
@@ -188,7 +190,20 @@ TEST(VehicleRouteChoice, TwoEqualDistantBottlenecksEachGetAFifthOfTheVehiclesOfE
     for (EntityId id = first_id; id < first_id + 45; ++id) north_count += is_north_by_id.at(id) ? 1 : 0;
     min_route_count = std::min({min_route_count, north_count, 45 - north_count});
   }
-  EXPECT_GE(min_route_count, 9);
+  return min_route_count;
+}
+
+TEST(VehicleRouteChoice, TwoEqualDistantBottlenecksEachGetAFifthOfTheVehiclesOfEveryMinute) {
+  EXPECT_GE(measure_min_route_count(make_distant_bottlenecks()), 9);
+}
+
+TEST(KnownIssueTest, RoutesDoNotAlternateBeforeBottlenecksWithAnOrigin) {
+  std::string yaml = make_distant_bottlenecks();
+  yaml.insert(yaml.rfind(']'),
+              ", {id: north-van, count: 1, from: [700, 30], to: [1000, 0]},"
+              " {id: south-van, count: 1, from: [700, -130], to: [1000, 0]}");
+  const int min_route_count = measure_min_route_count(yaml);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_route_count, 9), "min_route_count");
 }
 
 TEST(VehicleRouteChoice, VehiclesThatWaitToBeBornUseBothDirections) {

@@ -72,14 +72,14 @@ TEST(ShortRoads, EachRoadOfAStreetClosesIt) {
 }
 
 /// Two streets merge into a third, whose roads end at `ends`.
-double measure_merge(const std::vector<int>& ends, bool is_oneway = true) {
+double measure_merge(const std::vector<int>& ends, std::string_view keys = "oneway: true") {
   std::string roads = fmt::format(
-      "{{id: north, line: [[0, 100], [0, 0]], oneway: {0}}}, "
-      "{{id: south, line: [[0, -100], [0, 0]], oneway: {0}}}",
-      is_oneway);
+      "{{id: north, line: [[0, 100], [0, 0]], {0}}}, "
+      "{{id: south, line: [[0, -100], [0, 0]], {0}}}",
+      keys);
   for (int start = 0; const int end : ends)
-    roads += fmt::format(", {{id: road{1}, line: [[{0}, 0], [{1}, 0]], oneway: {2}}}",
-                         std::exchange(start, end), end, is_oneway);
+    roads += fmt::format(", {{id: road{1}, line: [[{0}, 0], [{1}, 0]], {2}}}", std::exchange(start, end), end,
+                         keys);
   return measure_last_tick(kRemoteLevel + fmt::format("roads: [{}]\n", roads) +
                            "vehicles: [{id: first, count: 30, from: [0, 100], to: [150, 0]},"
                            " {id: second, count: 30, from: [0, -100], to: [150, 0]}]\n");
@@ -91,14 +91,18 @@ TEST(ShortRoads, TwoShortRoadsBehindAMergeKeepItsCapacity) {
 
 TEST(ShortRoads, OneRoadOfTwentyMetresBehindAMergeKeepsItsCapacity) {
   EXPECT_NEAR(measure_merge({20, 150}) / measure_merge({150}), 1, 0.15);
-  EXPECT_NEAR(measure_merge({25, 150}, false) / measure_merge({150}, false), 1, 0.15);
+  EXPECT_NEAR(measure_merge({25, 150}, "oneway: false") / measure_merge({150}, "oneway: false"), 1, 0.15);
 }
 
 TEST(ShortRoads, AStreetOfTwentyMetreRoadsBehindAMergeKeepsItsCapacity) {
-  for (const bool is_oneway : {true, false})
-    EXPECT_NEAR(measure_merge({20, 40, 60, 80, 100, 120, 150}, is_oneway) / measure_merge({150}, is_oneway),
-                1, 0.15)
-        << is_oneway;
+  for (const std::string_view keys : {"oneway: true", "oneway: false"})
+    EXPECT_NEAR(measure_merge({20, 40, 60, 80, 100, 120, 150}, keys) / measure_merge({150}, keys), 1, 0.15)
+        << keys;
+}
+
+TEST(KnownIssueTest, AShortRoadBehindAMergeOfTwoLanesKeepsItsCapacity) {
+  const double ratio = measure_merge({16, 150}, "lanes: 2") / measure_merge({150}, "lanes: 2");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 1, 0.15), "ratio");
 }
 
 TEST(ShortRoads, TheRemainderOfAChainDoesNotLengthenAJunction) {
