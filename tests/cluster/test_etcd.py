@@ -243,6 +243,23 @@ def test_cluster_starts_with_damaged_etcd_data(tmp_path, scenario, damaged_membe
         )
 
 
+def test_recovery_restores_a_definition_that_is_damaged_on_all_members(tmp_path, scenario):
+    with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
+        run = cluster.submit_run(scenario, "--ticks", 5, "--name", "intact-name", "--wait")
+        digests = run_throng("digest", run)
+        databases = list(cluster.directory.glob("etcd/*/member/snap/db"))
+        # The pages of a write may precede its transaction's commit, but not that of the previous write.
+        for name in (b"first-marker", b"second-marker"):
+            cluster.submit_run(scenario, "--ticks", 1, "--name", name.decode())
+            wait_until(lambda name=name: all(name in path.read_bytes() for path in databases))
+        run_throng("cluster", "down", "--dir", cluster.directory)
+        for path in databases:
+            path.write_bytes(path.read_bytes().replace(b"intact-name", b"broken-name"))
+        url = run_throng("cluster", "recover", "--dir", cluster.directory).strip()
+        assert run_throng("digest", run.replace(cluster.url, url)) == digests
+        assert "intact-name" in run_throng("cluster", "list", "--cluster", url)
+
+
 def test_metrics_report_the_loss_of_two_control_machines(tmp_path):
     with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

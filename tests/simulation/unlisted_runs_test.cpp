@@ -384,6 +384,18 @@ SIMULATION_TEST(UnlistedRunsTest, AStaleManifestDoesNotRestoreTheWaitForTheMinim
   }
 }
 
+SIMULATION_TEST(UnlistedRunsTest, ARecoveryAwaitsTheFirstRegistration) {
+  TestCluster cluster({3, 3, 1});
+  auto& nodes = cluster.get_nodes();
+  restore_metadata(cluster, {}, {&nodes[0], &nodes[1], &nodes[2]});
+  const auto answer = std::make_shared<std::optional<std::exception_ptr>>();
+  cluster.find_leader()->get_coordinator().recover_runs(
+      {}, [answer](const std::exception_ptr& error, const RunRecovery&) { *answer = error; });
+  for (Server& node : nodes) cluster.start_server(node);
+  cluster.run_until("the leader answers", [&] { return answer->has_value(); });
+  EXPECT_TRUE(*answer == std::exception_ptr());
+}
+
 SIMULATION_TEST(UnlistedRunsTest, RecoveredRunsPrecedeLaterSubmissions) {
   TestCluster cluster({3, 3, 1});
   const auto reference = make_short_run(0);

@@ -41,7 +41,9 @@ void add_etcd_command(CLI::App& app) {
     arguments->config.listen_host = parse_host(arguments->config.listen_host);
     if (!arguments->is_recovery) execute_etcd_member(arguments->config);
     recover_etcd_member(arguments->config);
-    spdlog::info("recovered; start all members without --recover, and then run `throng cluster recover`");
+    spdlog::info(
+        "recovered; start this member without --recover, then the others, and then run `throng cluster "
+        "recover`");
   });
 }
 

@@ -107,6 +107,29 @@ void from_json(const json& input, RunStatus& status) {
   if (const json& node = input.at("waiting_node"); !node.is_null()) status.waiting_node = node.get<NodeId>();
 }
 
+void to_json(json& output, const ClusterStatus& status) {
+  output = {{"is_leader", status.is_leader},
+            {"leader_url", status.leader_url},
+            {"nodes", status.nodes},
+            {"runs", status.runs},
+            {"under_replicated_record_count", status.under_replicated_record_count},
+            {"is_audit_pending", status.is_audit_pending},
+            {"is_confirmed", status.is_confirmed},
+            {"unlisted_run_count", status.unlisted_run_count}};
+}
+
+void from_json(const json& input, ClusterStatus& status) {
+  input.at("is_leader").get_to(status.is_leader);
+  input.at("leader_url").get_to(status.leader_url);
+  input.at("nodes").get_to(status.nodes);
+  input.at("runs").get_to(status.runs);
+  input.at("under_replicated_record_count").get_to(status.under_replicated_record_count);
+  input.at("is_audit_pending").get_to(status.is_audit_pending);
+  input.at("is_confirmed").get_to(status.is_confirmed);
+  // The first release lacks it.
+  status.unlisted_run_count = input.value("unlisted_run_count", uint64_t{0});
+}
+
 void to_json(json& output, const RunRequest& request) {
   output = {{"run", format_run_id(request.run)},
             {"definition", json::parse(serialize_run_definition(request.definition))},

@@ -40,9 +40,8 @@ void from_json(const nlohmann::json& input, NodeStatus& status);
 void to_json(nlohmann::json& output, const RunStatus& status);
 void from_json(const nlohmann::json& input, RunStatus& status);
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, is_leader, leader_url, nodes, runs,
-                                   under_replicated_record_count, is_audit_pending, is_confirmed,
-                                   unlisted_run_count)
+void to_json(nlohmann::json& output, const ClusterStatus& status);
+void from_json(const nlohmann::json& input, ClusterStatus& status);
 
 void to_json(nlohmann::json& output, const RunRequest& request);
 void from_json(const nlohmann::json& input, RunRequest& request);

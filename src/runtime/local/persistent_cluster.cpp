@@ -10,6 +10,7 @@
 
 #include "runtime/etcd/etcd_client.h"
 #include "runtime/etcd/etcd_data.h"
+#include "runtime/etcd/etcd_maintenance.h"
 #include "runtime/etcd/etcd_member.h"
 #include "runtime/http/api_json.h"
 #include "runtime/http/cluster_client.h"
@@ -28,8 +29,7 @@ constexpr uint32_t kCoordinatorCount = 3;
 constexpr uint32_t kDefaultNodeCount = 3;
 constexpr auto kStartTimeout = std::chrono::seconds(120);
 constexpr auto kQuorumTimeout = std::chrono::seconds(10);
-constexpr auto kAlarmInterval = std::chrono::seconds(3);
-constexpr auto kAlarmTimeout = std::chrono::milliseconds(500);
+constexpr auto kEtcdCheckInterval = std::chrono::seconds(3);
 constexpr auto kStopTimeout = std::chrono::seconds(60);
 
 /// The cluster did not start because of an etcd member.
@@ -165,35 +165,9 @@ bool has_stored_runs(const fs::path& directory) {
   });
 }
 
-/// etcd refuses puts from a NOSPACE alarm on, also after a restart, and raises it again if the cause remains.
-void clear_space_alarms(const std::vector<std::string>& urls) {
-  // These responses lack the header that EtcdClient requires.
-  const auto call_maintenance = [](const std::string& url, const std::string& method,
-                                   const nlohmann::json& request, Clock::duration timeout) {
-    const auto client = make_http_client(url, std::nullopt);
-    set_http_timeout(*client, timeout);
-    const httplib::Result result =
-        client->Post("/v3/maintenance/" + method, request.dump(), "application/json");
-    return nlohmann::json::parse(result && result->status == 200 ? result->body : "", nullptr, false);
-  };
-  for (const std::string& url : urls) {
-    const nlohmann::json list =
-        call_maintenance(url, "alarm", {{"action", "GET"}, {"alarm", "NOSPACE"}}, kAlarmTimeout);
-    if (list.is_discarded()) continue;
-    if (!list.contains("alarms")) return;
-    spdlog::warn("etcd has raised its NOSPACE alarm; defragmenting its members");
-    for (const std::string& member_url : urls)
-      call_maintenance(member_url, "defragment", nlohmann::json::object(), kQuorumTimeout);
-    for (nlohmann::json alarm : list.at("alarms")) {
-      alarm["action"] = "DEACTIVATE";
-      call_maintenance(url, "alarm", alarm, kQuorumTimeout);
-    }
-    return;
-  }
-}
-
 /// Starts the processes that are not running, and ends them again if the cluster does not become ready.
-void start_missing_processes(const fs::path& directory, const LocalClusterConfig& config, bool is_bootstrap) {
+void start_missing_processes(const fs::path& directory, const LocalClusterConfig& config, bool is_bootstrap,
+                             bool checks_values = false) {
   const std::vector<LocalProcess> processes = list_local_processes(directory, config);
   std::map<pid_t, const LocalProcess*> children;
   try {
@@ -203,11 +177,17 @@ void start_missing_processes(const fs::path& directory, const LocalClusterConfig
       children[start_local_process(process, true, extra_arguments)] = &process;
     }
     ClusterClient client(get_cluster_url(config), Clock::duration::zero());
-    Clock::time_point alarm_check_time = Clock::now() + kAlarmInterval;
+    const std::vector<std::string> etcd_urls = list_etcd_urls(directory, config);
+    const auto check_etcd = [&] {
+      clear_space_alarms(etcd_urls);
+      if (checks_values && is_value_damaged_on_all_members(etcd_urls))
+        throw EtcdStartError("a value fails its checksum on all etcd members");
+    };
+    Clock::time_point etcd_check_time = Clock::now() + kEtcdCheckInterval;
     const auto is_ready = [&] {
-      if (Clock::now() > alarm_check_time) {
-        clear_space_alarms(list_etcd_urls(directory, config));
-        alarm_check_time = Clock::now() + kAlarmInterval;
+      if (Clock::now() > etcd_check_time) {
+        if (EtcdClient(etcd_urls, std::nullopt).probe_read()) check_etcd();
+        etcd_check_time = Clock::now() + kEtcdCheckInterval;
       }
       int wait_status = 0;
       if (const auto child = children.extract(::waitpid(-1, &wait_status, WNOHANG))) {
@@ -221,13 +201,13 @@ void start_missing_processes(const fs::path& directory, const LocalClusterConfig
              });
     };
     if (!wait_until(is_ready, kStartTimeout)) {
-      EtcdClient etcd(list_etcd_urls(directory, config), std::nullopt);
+      EtcdClient etcd(etcd_urls, std::nullopt);
       if (!wait_until([&] { return etcd.probe_write(); }, kQuorumTimeout))
         throw EtcdStartError("etcd has no quorum; see {}", (directory / "logs").string());
       throw Error("the cluster was not ready within {} s; see {}", kStartTimeout.count(),
                   (directory / "logs").string());
     }
-    clear_space_alarms(list_etcd_urls(directory, config));
+    check_etcd();
   } catch (...) {
     for (const auto& [pid, process] : children) ::kill(pid, SIGKILL);
     throw;
@@ -292,7 +272,7 @@ void start_with_newest_etcd_data(const fs::path& directory, const LocalClusterCo
 void start_with_recovered_etcd(const fs::path& directory, const LocalClusterConfig& config) {
   try {
     if (2 * list_etcd_members_with_data(directory, config).size() > config.coordinator_count)
-      return start_missing_processes(directory, config, false);
+      return start_missing_processes(directory, config, false, true);
   } catch (const EtcdStartError& error) {
     spdlog::warn("{}", error.what());
   }

@@ -7,6 +7,7 @@ namespace throng {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kFirstRegistrationTimeout = std::chrono::seconds(5);
 
 /// Of two manifests of a run, the one that was not inferred, and then the one that was written later, has the
 /// higher rank.
@@ -36,6 +37,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   RunTable& run_table;
   const Scheduler& scheduler;
   RunQueue& queue;
+  const Time registration_deadline = scheduler.get_time() + kFirstRegistrationTimeout;
   Callback<RunRecovery> callback;
   InferenceRequest inference;
   std::set<RunId> held_runs;
@@ -59,7 +61,8 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   }
 
   void list_holdings() {
-    if (node_client.get_membership().get_members().empty()) return fail_recovery("no node has registered");
+    if (node_client.get_membership().get_members().empty() && scheduler.get_time() >= registration_deadline)
+      return fail_recovery("no node has registered");
     if (!node_client.get_membership().is_settled(0))
       return scheduler.start_timer(kPollInterval, make_step([this] { list_holdings(); }));
     wire::Envelope envelope;

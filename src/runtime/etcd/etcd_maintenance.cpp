@@ -1,0 +1,57 @@
+#include "runtime/etcd/etcd_maintenance.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/etcd/etcd_client.h"
+#include "runtime/etcd/etcd_values.h"
+
+namespace throng {
+namespace {
+
+constexpr auto kAlarmTimeout = std::chrono::milliseconds(500);
+constexpr auto kRequestTimeout = std::chrono::seconds(10);
+
+}  // namespace
+
+void clear_space_alarms(const std::vector<std::string>& urls) {
+  // These responses lack the header that EtcdClient requires.
+  const auto call_maintenance = [](const std::string& url, const std::string& method,
+                                   const nlohmann::json& request, Clock::duration timeout) {
+    const auto client = make_http_client(url, std::nullopt);
+    set_http_timeout(*client, timeout);
+    const httplib::Result result =
+        client->Post("/v3/maintenance/" + method, request.dump(), "application/json");
+    return nlohmann::json::parse(result && result->status == 200 ? result->body : "", nullptr, false);
+  };
+  for (const std::string& url : urls) {
+    const nlohmann::json list =
+        call_maintenance(url, "alarm", {{"action", "GET"}, {"alarm", "NOSPACE"}}, kAlarmTimeout);
+    if (list.is_discarded()) continue;
+    if (!list.contains("alarms")) return;
+    spdlog::warn("etcd has raised its NOSPACE alarm; defragmenting its members");
+    for (const std::string& member_url : urls)
+      call_maintenance(member_url, "defragment", nlohmann::json::object(), kRequestTimeout);
+    for (nlohmann::json alarm : list.at("alarms")) {
+      alarm["action"] = "DEACTIVATE";
+      call_maintenance(url, "alarm", alarm, kRequestTimeout);
+    }
+    return;
+  }
+}
+
+bool is_value_damaged_on_all_members(const std::vector<std::string>& urls) {
+  std::map<std::string, size_t> damage_counts;
+  for (size_t index = 0; index < urls.size(); ++index) {
+    const std::optional<nlohmann::json> scan =
+        EtcdClient({urls[index]}, std::nullopt)
+            .call_method("kv/range", make_scan_request(), Clock::now() + kRequestTimeout);
+    if (!scan) return false;
+    size_t max_count = 0;
+    for (const std::string& key : list_damaged_keys(*scan))
+      max_count = std::max(max_count, ++damage_counts[key]);
+    if (max_count <= index) return false;
+  }
+  return true;
+}
+
+}  // namespace throng
