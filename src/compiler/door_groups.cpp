@@ -253,24 +253,36 @@ class GroupBuilder {
   DoorGroup list_inner_segments(const ExitBorder* border, const ExitBorders& merged_borders) {
     DoorGroup segments;
     if (border == nullptr) return segments;
-    std::set<uint32_t> exits;
-    for (const BorderPortal& portal : border->portals) {
-      for (const uint32_t area : mesh_.get_areas(portal.exit_cell)) {
-        if (area < scenario_.exits.size() && merged_borders.get_merged_exit(area) == border->exit)
-          exits.insert(area);
+    std::vector<uint32_t> exits;
+    const auto add_exits = [&](uint32_t cell, bool is_on_border) {
+      for (const uint32_t area : mesh_.get_areas(cell)) {
+        if (area < scenario_.exits.size() && merged_borders.get_merged_exit(area) == border->exit &&
+            std::ranges::count(exits, area) == 0 && (is_on_border || is_behind_exits(area)))
+          exits.push_back(area);
       }
-    }
+    };
     std::set<Line> lines;
-    for (const BorderPortal& portal : border->portals) lines.insert(portal.line);
-    for (const uint32_t exit : exits) {
-      for (const ExitBorder& own_border : borders_.get_borders(exit)) {
+    for (const BorderPortal& portal : border->portals) {
+      add_exits(portal.exit_cell, true);
+      lines.insert(portal.line);
+    }
+    for (size_t next = 0; next < exits.size();) {
+      for (const ExitBorder& own_border : borders_.get_borders(exits[next++])) {
         for (const BorderPortal& portal : own_border.portals) {
-          if (portal.source_cell != kNoIndex && lines.insert(portal.line).second)
-            segments.push_back(make_border_segment(portal));
+          if (portal.source_cell == kNoIndex || !lines.insert(portal.line).second) continue;
+          segments.push_back(make_border_segment(portal));
+          add_exits(portal.source_cell, false);
         }
       }
     }
     return segments;
+  }
+
+  /// Whether agents reach `exit` only through other exits.
+  bool is_behind_exits(uint32_t exit) {
+    return std::ranges::all_of(borders_.get_borders(exit), [](const ExitBorder& border) {
+      return std::ranges::count(border.portals, kNoIndex, &BorderPortal::source_cell) == 0;
+    });
   }
 
   static DoorSegment make_segment(uint32_t level, const Line& line) {

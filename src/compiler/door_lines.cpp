@@ -13,6 +13,8 @@ namespace {
 constexpr double kRoundingMm = 2;
 /// The part of a door that runs at most this far in front of a wall spans no opening.
 constexpr double kMaxWallOffsetMm = 300;
+/// Exceeds kMaxWallOffsetMm, so that a back wall at about that distance removes no part of a door.
+constexpr double kMaxRecessDepthMm = 380;
 /// Smaller distances are drawing errors.
 constexpr double kToleranceMm = 50;
 
@@ -67,12 +69,18 @@ class WallFitter {
     for (const Line& piece : list_open_parts(source.line, kRoundingMm)) {
       std::vector<Line> openings = list_open_parts(piece, kMaxWallOffsetMm);
       // As in a shallow recess, whose back wall is behind the whole door.
-      if (openings.empty()) openings.push_back(piece);
+      if (list_open_parts(piece, kMaxRecessDepthMm).empty()) openings = {piece};
       for (Line opening : openings) {
         if (!move_onto_level(opening)) continue;
         DoorLine line = {source.door, opening};
+        const std::array posts = {find_post(opening[0], opening[1]), find_post(opening[1], opening[0])};
         for (const int end : {0, 1}) {
-          const std::optional<Point2> post = find_post(opening[end], opening[1 - end]);
+          std::optional<Point2> post = posts[end];
+          // A line along a wall at about `max_gap_mm_` would turn, if only one of its ends moved there.
+          if (post && !posts[1 - end] &&
+              std::abs(LineFrame(opening).measure_across(*post)) > kMaxWallOffsetMm &&
+              list_open_parts(opening, max_gap_mm_ + kToleranceMm).empty())
+            post.reset();
           line.line[end] = post.value_or(opening[end]);
           line.is_on_wall[end] = post.has_value();
         }

@@ -2,12 +2,88 @@
 
 #include <map>
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include "compiler/disjoint_sets.h"
 #include "routing/mesh_walk.h"
 
 namespace throng {
+namespace {
+
+/// Whether only a small pillar keeps a body from moving from `portal` to `next`.
+bool is_divided_by_pillar(const Mesh& mesh, const BorderPortal& portal, const BorderPortal& next) {
+  constexpr double kMaxPillarWidthMm = 750;
+  const Line gap = {portal.usable_line[1], next.usable_line[0]};
+  return measure_line(gap) <= kMaxPillarWidthMm &&
+         is_at_small_pillar(mesh, mesh.cells[portal.exit_cell].surface, get_midpoint(gap));
+}
+
+/// All `borders` of an exit as one, if only small pillars divide them and they protrude from a wall. A
+/// straight row of them is one of doorways.
+std::optional<ExitBorder> join_across_pillars(const Mesh& mesh, std::span<const ExitBorder> borders,
+                                              int32_t radius_mm) {
+  constexpr size_t kMaxBorderCount = 4;
+  if (borders.size() < 2 || borders.size() > kMaxBorderCount) return std::nullopt;
+  ExitBorder joined = {borders[0].exit};
+  // By border: its first and its last portal.
+  std::vector<std::array<BorderPortal, 2>> ends;
+  for (const ExitBorder& border : borders) {
+    const std::optional<Line> chord = find_chord(border);
+    if (!chord) return std::nullopt;
+    const auto find_end = [&, line = *chord](int end) {
+      return *std::ranges::find(border.portals, line[end],
+                                [&](const BorderPortal& portal) { return portal.line[end]; });
+    };
+    ends.push_back({find_end(0), find_end(1)});
+    joined.portals.insert(joined.portals.end(), border.portals.begin(), border.portals.end());
+  }
+  size_t joint_count = 0;
+  for (const auto& from : ends) {
+    for (const auto& to : ends) {
+      if (&from == &to || !is_divided_by_pillar(mesh, from[1], to[0])) continue;
+      ++joint_count;
+      const Line bridge = {from[1].line[1], to[0].line[0]};
+      if (bridge[0] != bridge[1])
+        joined.portals.push_back({bridge, {to[0].usable_line[0], to[0].usable_line[0]}, to[0].exit_cell});
+    }
+  }
+  const std::optional<Line> chord = find_chord(joined);
+  if (!chord || joint_count + 1 != borders.size()) return std::nullopt;
+  const LineFrame frame(*chord);
+  const bool protrudes = std::ranges::any_of(joined.portals, [&](const BorderPortal& portal) {
+    return frame.measure_across(portal.line[0]) > radius_mm;
+  });
+  return protrudes ? std::optional(joined) : std::nullopt;
+}
+
+}  // namespace
+
+bool is_at_small_pillar(const Mesh& mesh, uint32_t level, const Point2& point) {
+  constexpr int32_t kRangeMm = 500;
+  constexpr float kMaxPerimeterMm = 2500;
+  std::tuple<double, uint32_t, uint32_t> nearest = {kRangeMm, kNoIndex, kNoIndex};
+  mesh.visit_cells(level, Box2{point, point}.get_grown(kRangeMm), [&](uint32_t cell) {
+    for (const Edge& edge : mesh.get_edges(cell)) {
+      if (!edge.is_wall()) continue;
+      nearest = std::min(nearest, {compute_distance(point, find_nearest_point(edge.start, edge.end, point)),
+                                   cell, &edge - mesh.edges.data()});
+    }
+  });
+  const auto [distance_mm, cell, edge] = nearest;
+  return cell != kNoIndex && measure_perimeter(mesh, {cell, edge}, kMaxPerimeterMm) < kMaxPerimeterMm;
+}
+
+std::optional<Line> find_chord(const ExitBorder& border) {
+  std::set<Point2> starts;
+  std::set<Point2> ends;
+  for (const BorderPortal& portal : border.portals) starts.insert(portal.line[0]);
+  for (const BorderPortal& portal : border.portals) {
+    if (starts.erase(portal.line[1]) == 0) ends.insert(portal.line[1]);
+  }
+  if (starts.size() != 1 || ends.size() != 1) return std::nullopt;
+  return Line{*starts.begin(), *ends.begin()};
+}
 
 ExitBorders::ExitBorders(const Scenario& scenario, const Mesh& mesh, uint32_t radius_mm)
     : scenario_(scenario),
@@ -25,6 +101,7 @@ ExitBorders::ExitBorders(const Scenario& scenario, const Mesh& mesh, uint32_t ra
 }
 
 void ExitBorders::merge_unlimited_exits() {
+  joins_across_pillars_ = true;
   const auto is_unlimited = [&](uint32_t area) {
     return area < scenario_.exits.size() && !scenario_.exits[area].flow_limit;
   };
@@ -125,6 +202,9 @@ std::span<const ExitBorder> ExitBorders::get_borders(uint32_t exit) {
     if (border == borders.size()) borders.push_back({exit});
     borders[border].portals.push_back(portals[index++]);
   }
+  if (!joins_across_pillars_) return borders;
+  if (const auto joined = join_across_pillars(mesh_, borders, static_cast<int32_t>(radius_mm_)))
+    borders = {*joined};
   return borders;
 }
 

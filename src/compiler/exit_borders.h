@@ -27,6 +27,12 @@ struct ExitBorder {
   std::vector<BorderPortal> portals;
 };
 
+/// The line between the two ends of `border`, with the exit on its right; nothing if it runs all round.
+std::optional<Line> find_chord(const ExitBorder& border);
+
+/// Whether the wall nearest to `point` is within 0.5 m, and belongs to a pillar of up to about 0.6 m.
+bool is_at_small_pillar(const Mesh& mesh, uint32_t level, const Point2& point);
+
 /// Finds the borders through which agents enter the exits.
 class ExitBorders {
  public:
@@ -39,7 +45,8 @@ class ExitBorders {
   ExitBorders(const Scenario& scenario, const Mesh& mesh, uint32_t radius_mm);
 
   /// Treats exits without a `flow_limit` that touch or overlap as one, which has the least of their indices.
-  /// The others then have no borders. It must precede all other calls.
+  /// The others then have no borders, and small pillars do not divide the border of an exit along a wall. It
+  /// must precede all other calls.
   void merge_unlimited_exits();
 
   /// The exit that `exit` is merged into, or itself.
@@ -67,6 +74,7 @@ class ExitBorders {
   const Scenario& scenario_;
   const Mesh& mesh_;
   float radius_mm_;
+  bool joins_across_pillars_ = false;
   /// By exit; the borders are computed on first use.
   std::vector<uint32_t> merged_exits_;
   std::vector<std::vector<uint32_t>> exit_cells_;

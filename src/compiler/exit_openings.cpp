@@ -1,7 +1,7 @@
 #include "compiler/exit_openings.h"
 
+#include <cmath>
 #include <map>
-#include <set>
 
 #include "base/units.h"
 #include "routing/mesh_walk.h"
@@ -13,10 +13,10 @@ namespace {
 constexpr double kMaxWidthMm = 6000;
 /// From this far behind a doorway on, an exit leaves enough bodies in it.
 constexpr double kMaxSetbackMm = 490;
-/// An exit that reaches into the room by up to kFullLimitDepthMm is an opening. The time per person then
-/// falls linearly, to 0 at kNoLimitDepthMm; from kMaxDepthMm on no crowd reaches the limit.
+/// An exit that reaches into the room by up to kFullLimitDepthMm is an opening. One of kNoLimitDepthMm,
+/// or of over kMaxDepthMm after rounding, is an area.
 constexpr double kFullLimitDepthMm = 500;
-constexpr double kMaxDepthMm = 900;
+constexpr double kMaxDepthMm = 990;
 constexpr double kNoLimitDepthMm = 1000;
 /// A flatter border spans a corridor or a doorway.
 constexpr double kMinDepthMm = 100;
@@ -30,26 +30,28 @@ constexpr double kProbeMm = 300;
 constexpr double kJambRangeMm = 500;
 constexpr double kRoundingMm = 3;
 
-double compute_flow_factor(double depth_mm) {
-  return std::max(1.0, (kNoLimitDepthMm - kFullLimitDepthMm) / (kNoLimitDepthMm - depth_mm));
+/// Rises about geometrically from an opening to an area, which minimizes the greatest relative change per
+/// millimetre.
+double compute_flow_factor(double depth_mm, double width_mm) {
+  // Through its sides, an area needs the permits of an opening that is this much wider.
+  constexpr double kAreaExtraWidthMm = 4500;
+  const double share = std::max(depth_mm - kFullLimitDepthMm, 0.0) / (kNoLimitDepthMm - kFullLimitDepthMm);
+  // More of the permits lapse at a deeper exit.
+  const double exponent = share * (0.7 + 0.3 * share);
+  // Square roots are equal on all platforms, which std::pow is not.
+  double root = 1 + kAreaExtraWidthMm / std::max(width_mm, 1.0);
+  double factor = 1;
+  for (auto bits = static_cast<uint8_t>(exponent * UINT8_MAX); bits != 0; bits <<= 1) {
+    root = std::sqrt(root);
+    if (bits > UINT8_MAX / 2) factor *= root;
+  }
+  return factor;
 }
 
 bool is_same_opening(const Line& line, const Line& other) {
   const LineFrame frame(line);
   return frame.project_near_part(other, kSameOpeningMm).get_length() >
          std::min(frame.get_length(), measure_line(other)) / 2;
-}
-
-/// The line between the two ends of `border`, with the exit on its right; nothing if it runs all round.
-std::optional<Line> find_chord(const ExitBorder& border) {
-  std::set<Point2> starts;
-  std::set<Point2> ends;
-  for (const BorderPortal& portal : border.portals) starts.insert(portal.line[0]);
-  for (const BorderPortal& portal : border.portals) {
-    if (starts.erase(portal.line[1]) == 0) ends.insert(portal.line[1]);
-  }
-  if (starts.size() != 1 || ends.size() != 1) return std::nullopt;
-  return Line{*starts.begin(), *ends.begin()};
 }
 
 /// The size of the usable part of `border` along `line`, and its greatest distance to the left of it.
@@ -106,7 +108,8 @@ class OpeningFinder {
       if (doorway.depth_mm >= -kRoundingMm ||
           (find_chord(*doorway.border) &&
            measure_border(*doorway.border, doorway.line).first < measure_line(doorway.line) + kProbeMm)) {
-        if (is_enclosed(doorway.line, *doorway.border)) covered_doorways[doorway.border].push_back(doorway);
+        if (is_enclosed(doorway.line, *doorway.border) && !ends_at_free_pillar(doorway))
+          covered_doorways[doorway.border].push_back(doorway);
       } else {
         add_opening({level_, nullptr, doorway.line, measure_line(doorway.line)});
       }
@@ -255,6 +258,16 @@ class OpeningFinder {
     return doorways;
   }
 
+  /// Whether `doorway` is only the space beside a small pillar in front of the exit's wall.
+  bool ends_at_free_pillar(const Doorway& doorway) const {
+    const std::optional<Line> chord = find_chord(*doorway.border);
+    if (!chord || measure_border(*doorway.border, *chord).second < kMinDepthMm) return false;
+    const LineFrame frame(*chord);
+    return std::ranges::any_of(doorway.line, [&](const Point2& end) {
+      return frame.measure_across(end) > kMinDepthMm && is_at_small_pillar(mesh_, level_, end);
+    });
+  }
+
   /// The opening of a border that stands for `doorways`.
   std::optional<ExitOpening> make_doorway_opening(const ExitBorder& border,
                                                   std::span<const Doorway> doorways) const {
@@ -274,7 +287,8 @@ class OpeningFinder {
           front_mm / kMillimetresPerMetre, width_mm / kMillimetresPerMetre);
     }
     if (is_too_wide || doorway.depth_mm > kMaxDepthMm) return std::nullopt;
-    return ExitOpening{level_, &border, doorway.line, width_mm, compute_flow_factor(doorway.depth_mm)};
+    return ExitOpening{level_, &border, doorway.line, width_mm,
+                       compute_flow_factor(doorway.depth_mm, width_mm)};
   }
 
   /// The opening of a border that leaves a wall and returns to it.
@@ -289,7 +303,7 @@ class OpeningFinder {
           depth_mm, measure_wall_distance(mesh_, portal.exit_cell, portal.line[0], kNoLimitDepthMm));
     }
     if (depth_mm > kMaxDepthMm) return std::nullopt;
-    return ExitOpening{level_, &border, *chord, width_mm, compute_flow_factor(depth_mm)};
+    return ExitOpening{level_, &border, *chord, width_mm, compute_flow_factor(depth_mm, width_mm)};
   }
 
   const Scenario& scenario_;

@@ -33,25 +33,15 @@ constexpr Resolution kCoarseResolution = {2000000, kMaxDoorwayMm};
 constexpr size_t kMaxGateSideCount = 2000000;
 constexpr size_t kMaxSolvedCostCount = size_t{512} << 20;
 
-/// Whether the ring of walls that contains `first_wall` is at least `min_length_mm` long.
-bool has_perimeter(const Mesh& mesh, CellEdge first_wall, float min_length_mm) {
-  float length_mm = 0;
-  CellEdge wall = first_wall;
-  do {
-    length_mm += compute_length(compute_offset(mesh.edges[wall.edge].start, mesh.edges[wall.edge].end));
-    wall = find_outgoing_wall(mesh, get_next_edge(mesh, wall));
-  } while (length_mm < min_length_mm && wall.edge != first_wall.edge);
-  return length_mm >= min_length_mm;
-}
-
 /// Whether the portal `side` meets `wall`, which starts where it starts, as a cross-section does.
 bool is_cross_section_end(const Mesh& mesh, CellEdge side, CellEdge wall) {
   const FloatVector offset = compute_offset(mesh.edges[side.edge].start, mesh.edges[side.edge].end);
   const float length_mm = compute_length(offset);
   const WallCorner corner = measure_wall_corner(mesh, wall);
+  const float min_perimeter_mm = std::min(kMinPerimeterRatio * length_mm, kLargePerimeterMm);
   return std::max(compute_dot(offset, corner.outgoing), -compute_dot(offset, corner.incoming)) <
              kMaxCrossSectionCosine * length_mm &&
-         has_perimeter(mesh, wall, std::min(kMinPerimeterRatio * length_mm, kLargePerimeterMm));
+         measure_perimeter(mesh, wall, min_perimeter_mm) >= min_perimeter_mm;
 }
 
 void classify_portal(const World& world, CellEdge side, Resolution resolution, MeshPartition& partition) {

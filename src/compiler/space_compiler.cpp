@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/units.h"
+#include "compiler/adjacent_limits.h"
 #include "compiler/door_groups.h"
 #include "compiler/exit_borders.h"
 #include "compiler/mesh_builder.h"
@@ -241,6 +242,7 @@ void add_space_sections(const Scenario& scenario, const WorldHeader& header, Wor
   const Mesh mesh = arrays.get_view();
   auto [groups, fronts] = list_door_groups(scenario, header, mesh, lines, errors);
   std::vector<DoorSegment> segments = color_groups(scenario, std::move(groups), pool);
+  mark_adjacent_limits(mesh, segments, pool);
   for (const DoorSegment& segment : segments) {
     if (segment.is_limited) limit_portals(segment, mesh, arrays.edges);
   }

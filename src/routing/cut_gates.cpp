@@ -133,7 +133,7 @@ CutGateGraph::CutGateGraph(const RouteGraph& graph, const Mesh& mesh, uint32_t m
       const int32_t fraction = find_open_fraction(gate, port.fraction, screen);
       Anchor& anchor = anchors_[port.anchor];
       if (port.is_anchor != 0) anchor.position = interpolate_edge(gate, fraction);
-      if (enters_area(mesh, gate))
+      if (enters_area(mesh, gate) || enters_area(mesh, mesh.edges[gate.twin_edge]))
         restrict_arrival(mesh, fraction, screen, static_cast<float>(max_radius_mm + kArrivalMarginMm), port,
                          anchor);
     }

@@ -57,6 +57,9 @@ class Funnel {
 
   Funnel(const Walker& walker, Angle reference) : walker_(walker), reference_(reference) {}
 
+  /// The least distance at which the walker's centre passes the corner of a wall.
+  float get_min_wall_inset_mm() const { return walker_.radius_mm + kMinCornerGapMm; }
+
   /// Adds a vertex at `offset` from the walker, beside a passage of `clearance_mm`. `street_gradient` is
   /// SteeringVertex::street_gradients[side]. Returns false when the cone closes, which determines the
   /// direction.
@@ -71,6 +74,14 @@ class Funnel {
     }
     ++vertex_count_;
     return bounds_[kLeft] + bounds_[kRight] >= 0 && vertex_count_ < kMaxVertexCount;
+  }
+
+  /// Whether keeping the usual distance from a vertex at `offset` would leave only a narrow cone beside the
+  /// vertices on the other side.
+  bool is_cone_narrow(Side side, FloatVector offset) const {
+    const Angle inset =
+        compute_arcsine((walker_.radius_mm + kCornerGapMm) / std::max(compute_length(offset), 1.0F));
+    return unwrap_angle(side, offset) - inset + bounds_[get_opposite_side(side)] < kNarrowConeAngle;
   }
 
   /// Notes a vertex that is no obstacle, for leaves_route.
@@ -129,6 +140,7 @@ class Funnel {
   static constexpr float kMinCornerGapMm = 20;
   /// The first vertex can be behind the walker on its own side, but not on the other.
   static constexpr Angle kFirstAngle = kQuarterTurn / 2;
+  static constexpr Angle kNarrowConeAngle = kQuarterTurn * 30 / 90;
   /// The most that a walker turns away from a corner to reach its lane.
   static constexpr Angle kMaxOpeningLaneAngle = kQuarterTurn * 30 / 90;
   static constexpr Angle kMaxStreetLaneAngle = kQuarterTurn * 50 / 90;
@@ -180,12 +192,12 @@ class Funnel {
   Vertex make_vertex(Side side, Angle angle, FloatVector offset, float clearance_mm, Obstacle obstacle,
                      FloatVector street_gradient) const {
     const float distance_mm = std::max(compute_length(offset), 1.0F);
+    const bool is_wall = obstacle == Obstacle::kWall;
     const float inset_mm = obstacle == Obstacle::kPoint
                                ? 0
-                               : std::clamp(0.5F * clearance_mm, walker_.radius_mm + kMinCornerGapMm,
+                               : std::clamp(0.5F * clearance_mm, is_wall ? get_min_wall_inset_mm() : 0,
                                             walker_.radius_mm + kCornerGapMm);
     const Angle bound = angle - compute_arcsine(inset_mm / distance_mm);
-    const bool is_wall = obstacle == Obstacle::kWall;
     const float own_lane = side == kLeft ? walker_.lane : 1 - walker_.lane;
     // In a street a walker mostly keeps the lane that it is in, so that the crowd does not cross over.
     const bool is_abeam = compute_cross(street_gradient, offset) * (side == kLeft ? 1.0F : -1.0F) < 0;

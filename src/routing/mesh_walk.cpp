@@ -151,6 +151,16 @@ bool is_enterable(const Mesh& mesh, const ClosureState& state, const Edge& edge)
          (!state.is_closed(target.closable) && !opposes_escalator(source, target, edge));
 }
 
+float measure_perimeter(const Mesh& mesh, CellEdge first_wall, float limit_mm) {
+  float length_mm = 0;
+  CellEdge wall = first_wall;
+  do {
+    length_mm += compute_length(compute_offset(mesh.edges[wall.edge].start, mesh.edges[wall.edge].end));
+    wall = find_outgoing_wall(mesh, get_next_edge(mesh, wall));
+  } while (length_mm < limit_mm && wall.edge != first_wall.edge);
+  return length_mm;
+}
+
 SteeringVertex describe_vertex(const Mesh& mesh, CellEdge side, const Point2& origin) {
   const Point2 position = mesh.edges[side.edge].start;
   SteeringVertex vertex = {.position = compute_offset(origin, position)};

@@ -62,6 +62,9 @@ struct WallCorner {
 /// The corner at the start of the wall `outgoing`.
 WallCorner measure_wall_corner(const Mesh& mesh, CellEdge outgoing);
 
+/// The length of the ring of walls that contains `first_wall`, or at least `limit_mm` if it is longer.
+float measure_perimeter(const Mesh& mesh, CellEdge first_wall, float limit_mm);
+
 /// A mesh vertex, as an obstacle to steer around.
 struct SteeringVertex {
   enum class Kind : uint8_t {

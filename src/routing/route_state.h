@@ -45,9 +45,10 @@ struct RouteState {
   void set_option(uint32_t index) { option = index == kNoIndex ? 0 : index % kOptionCount + 1; }
 };
 
-/// RouteState::is_walking and RouteState::has_zone, as masks of Entity::progress.
+/// RouteState::is_walking, and RouteState::has_zone with is_in_zone, as masks of Entity::progress. A trapped
+/// pedestrian in its last zone has only `is_in_zone`.
 inline constexpr uint32_t kWalkingBit = 1;
-inline constexpr uint32_t kZoneBit = 2;
+inline constexpr uint32_t kZoneBits = 6;
 
 /// Whether `agent` walks along get_heading_vector(agent.heading). False while it is trapped, and while it
 /// waits at its position in a zone.
@@ -57,7 +58,7 @@ inline bool is_walking(const Entity& agent) {
 
 /// Such a pedestrian keeps its run going even if it is trapped.
 inline bool is_walking_to_zone(const Entity& pedestrian) {
-  return is_walking(pedestrian) && (pedestrian.progress & kZoneBit) != 0;
+  return is_walking(pedestrian) && (pedestrian.progress & kZoneBits) != 0;
 }
 
 /// Set in Entity::flags while Entity::timer is not the tick at which pre-movement ends, which is then over.

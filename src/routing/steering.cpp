@@ -15,6 +15,8 @@ constexpr float kOffRouteProbeMm = 5000;
 constexpr float kLaneProbeMm = 700;
 /// A passage that has room for only one lane.
 constexpr float kLanelessWidthMm = 700;
+/// Twice the distance that a walker keeps from the open end of a gate where it has no room for more.
+constexpr float kMinOpenClearanceMm = 60;
 /// A walker aims this far beyond a gate, so that it has a direction while it stands on the gate.
 constexpr float kAimDepthMm = 150;
 
@@ -53,13 +55,25 @@ Steering steer_to_arrival(Funnel& funnel, const SteeringVertex& left_end, const 
     const FloatVector centre = (left + right) * 0.5F + normal * kAimDepthMm;
     return funnel.aim_at(centre, 0, compute_length(centre));
   }
+  const bool has_wall =
+      left_end.kind != SteeringVertex::Kind::kOpen || right_end.kind != SteeringVertex::Kind::kOpen;
+  // A walker keeps half of this from an open end, which leaves its centre a way through a short gate.
+  const float open_clearance_mm =
+      has_wall ? std::clamp(2 * (width_mm - funnel.get_min_wall_inset_mm()), 0.0F, width_mm) : width_mm;
+  // An open end must not form a bottleneck with an earlier corner, such as that of a pillar.
+  std::array<bool, 2> is_touched = {};
+  is_touched[kLeft] = funnel.is_cone_narrow(kLeft, left);
+  is_touched[kRight] = funnel.is_cone_narrow(kRight, right);
   const auto add_end = [&](Side side, const SteeringVertex& end) {
-    const Obstacle obstacle = end.kind == SteeringVertex::Kind::kOpen ? Obstacle::kOpenEnd : Obstacle::kWall;
+    if (end.kind == SteeringVertex::Kind::kOpen)
+      return funnel.add_vertex(
+          side, origin + end.position,
+          is_touched[side] ? std::min(open_clearance_mm, kMinOpenClearanceMm) : open_clearance_mm,
+          Obstacle::kOpenEnd);
     // An edge that spans a street needs no lanes.
-    const bool is_corner =
-        end.kind == SteeringVertex::Kind::kOpen || end.kind == SteeringVertex::Kind::kSharp;
+    const bool is_corner = end.kind == SteeringVertex::Kind::kSharp;
     return funnel.add_vertex(side, origin + end.position,
-                             is_corner ? width_mm : std::min(width_mm, kLanelessWidthMm), obstacle);
+                             is_corner ? width_mm : std::min(width_mm, kLanelessWidthMm), Obstacle::kWall);
   };
   if (!add_end(kLeft, left_end) || !add_end(kRight, right_end)) {
     return funnel.get_closed_steering();

@@ -57,6 +57,10 @@ struct DoorSegment {
   uint32_t surface_count = 0;
   Scope scope = Scope::kEveryone;
   uint16_t color = 0;
+  /// A bit for the color of each limit that continues this one in the same opening. A pedestrian may take
+  /// either.
+  uint16_t adjacent_colors = 0;
+  uint16_t padding = 0;
   bool is_limited = false;
   /// Whether both ends are on walls.
   bool is_between_walls = false;
@@ -64,6 +68,8 @@ struct DoorSegment {
   bool has_free_end = false;
   /// BorderPortal::is_shared, for a segment on the border of an exit.
   bool is_shared = false;
+
+  uint16_t get_color_bit() const { return static_cast<uint16_t>(1U << color); }
 
   Point2 get_midpoint() const { return interpolate_point(start, end, 0.5); }
 

@@ -8,8 +8,8 @@
 #include "support/crowd_simulation.h"
 #include "world/doors.h"
 
-// Brute-force checks of what the pedestrian rules promise. They share no code with the rules, except
-// that Doors::is_wall adds the blocked borders of exits to the lines of closed doors.
+// Brute-force checks of what the pedestrian rules promise. They read the compiled world, and share no code
+// with the rules.
 
 namespace throng {
 
@@ -93,14 +93,38 @@ class StepInspector {
                        agent.position.x, agent.position.y, agent.position.z);
   }
 
+  /// Whether `point` is in front of doors of `exit` that span its border and are all closed.
+  bool is_plain_floor(uint32_t exit, const Point2& point) const {
+    return std::ranges::any_of(doors_.fronts, [&](const DoorFront& front) {
+      bool is_inside = front.exit == exit;
+      for (size_t index = 0; index < 4; ++index)
+        is_inside = is_inside &&
+                    compute_orientation(front.corners[(index + 3) % 4], front.corners[index], point) >= 0;
+      return is_inside && std::ranges::none_of(doors_.fronts, [&](const DoorFront& other) {
+               return other.group == front.group && !is_closed(other.closable);
+             });
+    });
+  }
+
+  /// Whether crossing `border`, on which a closed door acts, would let an agent leave in front of a door that
+  /// it cannot walk round.
+  bool is_way_round_door(const DoorSegment& border) const {
+    bool has_open_exit = false;
+    for (const uint32_t area : mesh_.get_areas(border.exit_cell)) {
+      if (area >= world_.get_closables().exit_count) continue;
+      if (is_plain_floor(area, border.get_midpoint())) return false;
+      has_open_exit |= !is_closed(world_.get_closables().get_exit_closable(area));
+    }
+    return has_open_exit && !border.has_free_end;
+  }
+
   /// Whether `predicate` holds for an edge of `surface` that may be within `range_mm` of `point`. Each
   /// side of a closed door is a wall; the `twin_edge` of its left side is kLeftDoorSide.
   template <typename Predicate>
   bool has_edge(uint32_t surface, const Point3& point, int32_t range_mm, Predicate predicate) const {
     bool is_found = std::ranges::any_of(doors_.segments, [&](const DoorSegment& door) {
       return is_closed(door.closable) &&
-             (door.scope != DoorSegment::Scope::kLeaving ||
-              doors_.is_wall(mesh_, schedule_.get_state(simulation_.get_tick() - 1), door)) &&
+             (door.scope != DoorSegment::Scope::kLeaving || is_way_round_door(door)) &&
              std::ranges::count(doors_.get_surfaces(door), surface) > 0 &&
              (predicate(Edge{door.start, door.end, kNoIndex, kLeftDoorSide}) ||
               predicate(Edge{door.end, door.start}));

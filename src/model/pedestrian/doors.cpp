@@ -1,10 +1,12 @@
 #include "model/pedestrian/doors.h"
 
 #include <cmath>
+#include <optional>
 #include <tuple>
 
 #include "entity/congestion_schedule.h"
 #include "model/pedestrian/pedestrian.h"
+#include "routing/plane.h"
 #include "world/opening_flow.h"
 
 namespace throng {
@@ -17,6 +19,8 @@ constexpr double kPermitRateFactor = 0.98;
 constexpr int kMaxUnusedPermitCount = 3;
 /// A pedestrian whose heading crosses a segment within this distance is about to pass it.
 constexpr float kArrivalMm = 600;
+/// Within this distance it blocks the segment for others.
+constexpr float kBlockingMm = 300;
 /// A pedestrian forgets a door at these distances from it.
 constexpr double kCrossedReleaseMm = 600;
 constexpr double kUnusedReleaseMm = 1500;
@@ -42,10 +46,6 @@ void set_door_memory(Entity& pedestrian, const DoorMemory& memory) {
   pedestrian.flags = bits == 0 ? pedestrian.flags & ~kDoorMemoryFlag : pedestrian.flags | kDoorMemoryFlag;
 }
 
-uint16_t get_color_bit(const DoorSegment& segment) {
-  return static_cast<uint16_t>(1U << segment.color);
-}
-
 bool is_approaching(const Entity& pedestrian, const DoorSegment& segment) {
   const FloatVector direction = get_heading_vector(pedestrian.heading);
   const float leftward = static_cast<float>(segment.end.x - segment.start.x) * direction.y -
@@ -59,6 +59,25 @@ bool is_heading_across(const Entity& pedestrian, const DoorSegment& segment, flo
   const Point2 position = get_plane_position(pedestrian);
   return segment.is_crossed(position, {position.x + static_cast<int32_t>(direction.x * distance_mm),
                                        position.y + static_cast<int32_t>(direction.y * distance_mm)});
+}
+
+/// Whether the point of `segment` that is nearest to `position` is one of its ends.
+bool is_beside(const DoorSegment& segment, const Point2& position) {
+  return compute_dot(segment.start, segment.end, position) < 0 ||
+         compute_dot(segment.end, segment.start, position) < 0;
+}
+
+/// The offset from `position` of a point just beyond the nearest part of the permit line of `segment`.
+FloatVector compute_crossing_aim(const DoorSegment& segment, const Point2& position) {
+  constexpr float kInsetMm = 200;
+  constexpr float kDepthMm = 50;
+  const auto& [start, end] = segment.permit_line;
+  const float length_mm = compute_length(compute_offset(start, end));
+  const FloatVector along = compute_offset(start, end) * (1 / length_mm);
+  const FloatVector offset = compute_offset(position, start);
+  const float inset_mm = std::min(kInsetMm, length_mm / 2);
+  return offset + along * std::clamp(-compute_dot(offset, along), inset_mm, length_mm - inset_mm) +
+         rotate_left(along) * (segment.is_on_left(position) ? -kDepthMm : kDepthMm);
 }
 
 /// At the opening of an exit, a slow or large pedestrian can use only a share of the permits, and the others
@@ -86,17 +105,21 @@ uint32_t DoorStep::find_removing_exit(const DoorSegment& segment, uint32_t cell,
   return std::ranges::all_of(vias, is_in_exit) ? exit : kNoIndex;
 }
 
+bool DoorStep::is_leaving(const DoorSegment& segment, const Entity& pedestrian) const {
+  const uint32_t exit = find_removing_exit(segment, segment.exit_cell, pedestrian);
+  return exit != kNoIndex && (segment.exit == kNoIndex || segment.exit == exit);
+}
+
 bool DoorStep::is_in_scope(const DoorSegment& segment, const Entity& pedestrian) const {
   if (segment.scope == DoorSegment::Scope::kEveryone) return true;
-  const uint32_t exit = find_removing_exit(segment, segment.exit_cell, pedestrian);
-  if (segment.scope == DoorSegment::Scope::kPassing) return exit == kNoIndex;
-  if (exit == kNoIndex || (segment.exit != kNoIndex && segment.exit != exit)) return false;
+  if (segment.scope == DoorSegment::Scope::kPassing) return !is_leaving(segment, pedestrian);
+  if (!is_leaving(segment, pedestrian)) return false;
   return segment.source_cell == kNoIndex ||
          find_removing_exit(segment, segment.source_cell, pedestrian) == kNoIndex;
 }
 
 bool DoorStep::is_held(const DoorSegment& segment, const Entity& pedestrian) const {
-  return (get_door_memory(pedestrian).permits & get_color_bit(segment)) == 0 &&
+  return (get_door_memory(pedestrian).permits & segment.get_color_bit()) == 0 &&
          (segment.scope != DoorSegment::Scope::kLeaving ||
           segment.is_on_left(get_plane_position(pedestrian))) &&
          is_in_scope(segment, pedestrian);
@@ -106,6 +129,7 @@ uint32_t DoorStep::find_permit_winner(const DoorSegment& segment, const Point2& 
   const Terrain& terrain = *context_.terrain;
   const int32_t elevation_mm = terrain.get_mesh().surfaces[segment.level].from_elevation_mm;
   // Those who face away from the segment or retreat come last, unless they make room in a narrow passage.
+  // So do those with the permit of an adjacent limit, unless they block this one.
   using Rank = std::tuple<bool, int64_t, EntityId, uint32_t>;
   Rank winner = {true, INT64_MAX, 0, kNoIndex};
   // Among those who stand before the segment with the permit of another one. Where limits are in series, they
@@ -119,25 +143,30 @@ uint32_t DoorStep::find_permit_winner(const DoorSegment& segment, const Point2& 
     const Entity& rival = context_.grid.get_entity(slot);
     const int64_t squared_distance = compute_squared_distance(position, point);
     if (squared_distance >= kPermitRangeMm * kPermitRangeMm ||
-        std::abs(rival.position.z - elevation_mm) > kPermitRangeMm || !is_under_way(rival, context_.tick) ||
-        !is_in_scope(segment, rival)) {
+        std::abs(rival.position.z - elevation_mm) > kPermitRangeMm || !is_under_way(rival, context_.tick)) {
       return false;
     }
+    const bool is_bound = is_in_scope(segment, rival);
+    // The permits of a side between two open exits go to those in front, since nobody crosses that side.
+    if (!is_bound && !(segment.is_shared && segment.pool != kNoIndex && is_leaving(segment, rival)))
+      return false;
     const DoorMemory memory = get_door_memory(rival);
-    if (segment.scope == DoorSegment::Scope::kLeaving && !segment.is_on_left(position)) {
-      has_corner_permit |= (memory.permits & get_color_bit(segment)) != 0;
+    if (is_bound && segment.scope == DoorSegment::Scope::kLeaving && !segment.is_on_left(position)) {
+      has_corner_permit |= (memory.permits & segment.get_color_bit()) != 0;
       corner_winner = std::min(corner_winner, {false, squared_distance, rival.id, slot});
       return false;
     }
     const bool is_advancing = is_approaching(rival, segment) && !is_retreating(rival);
     const int unused_permits = memory.permits & ~memory.crossings;
-    if ((memory.permits & get_color_bit(segment)) == 0) {
-      const Rank rank = {!is_advancing && (rival.flags & kPassingFlag) == 0, squared_distance, rival.id,
-                         slot};
+    if ((memory.permits & segment.get_color_bit()) == 0) {
+      const bool has_adjacent_permit =
+          (memory.permits & segment.adjacent_colors) != 0 && !is_heading_across(rival, segment, kBlockingMm);
+      const Rank rank = {has_adjacent_permit || (!is_advancing && (rival.flags & kPassingFlag) == 0),
+                         squared_distance, rival.id, slot};
       winner = std::min(winner, rank);
       if (unused_permits != 0 && is_heading_across(rival, segment, kArrivalMm))
         second_winner = std::min(second_winner, rank);
-    } else if ((unused_permits & get_color_bit(segment)) != 0 && is_advancing) {
+    } else if ((unused_permits & segment.get_color_bit()) != 0 && is_advancing) {
       ++unused_count;
     }
     return false;
@@ -177,8 +206,9 @@ void DoorStep::issue_permits(const DoorSegment& segment, Block& block) const {
     const auto lane = static_cast<size_t>(winner - block.slots.begin());
     if (!can_use_permit(segment, permit, block.agents[lane]->speed, block.radius_mm[lane])) continue;
     const DoorMemory memory = get_door_memory(*block.agents[lane]);
-    set_door_memory(*block.agents[lane], {static_cast<uint16_t>(memory.permits | get_color_bit(segment)),
-                                          static_cast<uint16_t>(memory.crossings & ~get_color_bit(segment))});
+    set_door_memory(*block.agents[lane],
+                    {static_cast<uint16_t>(memory.permits | segment.get_color_bit()),
+                     static_cast<uint16_t>(memory.crossings & ~segment.get_color_bit())});
     block.flagged_lanes |= LaneSet{1} << lane;
   }
 }
@@ -188,36 +218,94 @@ void DoorStep::sample_demand(const Entity& pedestrian) const {
   if (!is_under_way(pedestrian, context_.tick) ||
       compute_squared_speed(pedestrian) > half_step_mm * half_step_mm)
     return;
+  const uint16_t adjacent_colors = add_demand(pedestrian, UINT16_MAX);
+  if (adjacent_colors != 0) add_demand(pedestrian, adjacent_colors);
+}
+
+uint16_t DoorStep::add_demand(const Entity& pedestrian, uint16_t colors) const {
   constexpr uint64_t kNoKey = UINT64_MAX;
-  std::pair<int64_t, uint64_t> nearest = {kPermitRangeMm * kPermitRangeMm - 1, kNoKey};
+  std::tuple<int64_t, uint64_t, uint16_t> nearest = {kPermitRangeMm * kPermitRangeMm - 1, kNoKey, 0};
   for (const auto& [segment, passability] : context_.surroundings.get_doors()) {
-    if (passability != Passability::kLimited || segment->pool == kNoIndex || !is_held(*segment, pedestrian))
+    if (passability != Passability::kLimited || segment->pool == kNoIndex ||
+        (colors & segment->get_color_bit()) == 0 || !is_held(*segment, pedestrian))
       continue;
     const auto& points = call_.rules.permit_pools.get_pool(call_.table.permit_pools, segment->pool).points;
     const auto index = static_cast<uint32_t>(segment - call_.rules.doors.segments.data());
     for (const PermitPool::Point& point :
          std::ranges::equal_range(points, index, {}, &PermitPool::Point::segment)) {
-      nearest = std::min(nearest, {compute_squared_distance(get_plane_position(pedestrian), point.position),
-                                   PermitPools::make_key(segment->pool, &point - points.data())});
+      nearest = std::min(
+          nearest, {compute_squared_distance(get_plane_position(pedestrian), point.position),
+                    PermitPools::make_key(segment->pool, &point - points.data()), segment->adjacent_colors});
     }
   }
-  if (nearest.second != kNoKey)
-    call_.output.congestion_sums.add_term(make_congestion_key(CongestionSection::kPermits, nearest.second),
-                                          1);
+  const auto [squared_distance, key, adjacent_colors] = nearest;
+  if (key != kNoKey)
+    call_.output.congestion_sums.add_term(make_congestion_key(CongestionSection::kPermits, key), 1);
+  return adjacent_colors;
+}
+
+void DoorStep::steer_to_permitted_limit(Block& block, size_t lane) const {
+  const Entity& pedestrian = *block.agents[lane];
+  const DoorMemory memory = get_door_memory(pedestrian);
+  const int unused_permits = memory.permits & ~memory.crossings;
+  // One that stalls for long may be before a gap that only its line of sight passes.
+  if (unused_permits == 0 || !is_under_way(pedestrian, context_.tick) || pedestrian.stall >= kDominantStall)
+    return;
+  const Point2 position = get_plane_position(pedestrian);
+  int colors = 0;
+  for (const auto& [segment, passability] : context_.surroundings.get_doors()) {
+    // Any border serves one who leaves there, but a door only one who is about to cross its opening.
+    if (segment->scope == DoorSegment::Scope::kLeaving) continue;
+    if (passability == Passability::kLimited && (segment->adjacent_colors & unused_permits) != 0 &&
+        is_heading_across(pedestrian, *segment, kUnusedReleaseMm) && is_held(*segment, pedestrian))
+      colors |= segment->adjacent_colors & unused_permits;
+  }
+  // The coordinates break ties, since the order of the doors depends on the block.
+  std::optional<std::tuple<float, float, float>> nearest;
+  for (const auto& [segment, passability] : context_.surroundings.get_doors()) {
+    const bool is_border = segment->scope == DoorSegment::Scope::kLeaving;
+    if (((is_border ? unused_permits : colors) & segment->get_color_bit()) == 0 ||
+        segment->adjacent_colors == 0 || segment->max_flow == 0 ||
+        call_.rules.closures.get_state(context_.tick).is_closed(segment->closable) ||
+        (is_border && !segment->is_on_left(position)) || !is_in_scope(*segment, pedestrian))
+      continue;
+    const FloatVector aim = compute_crossing_aim(*segment, position);
+    const std::tuple candidate = {compute_length(aim), aim.x, aim.y};
+    nearest = std::min(nearest.value_or(candidate), candidate);
+  }
+  if (!nearest || std::get<0>(*nearest) > kUnusedReleaseMm) return;
+  const auto [distance_mm, x, y] = *nearest;
+  const Point2 target = {position.x + static_cast<int32_t>(x), position.y + static_cast<int32_t>(y)};
+  bool is_blocked = context_.terrain->walk_mesh(pedestrian, target).cell == kNoIndex;
+  context_.terrain->visit_closed_doors(block.surface, position, target,
+                                       [&](const DoorSegment&) { is_blocked = true; });
+  if (is_blocked) return;
+  block.direction_x[lane] = x / distance_mm;
+  block.direction_y[lane] = y / distance_mm;
+}
+
+bool DoorStep::is_obstacle(const DoorSegment& segment, const Entity& pedestrian) const {
+  const bool passes_beside = (get_door_memory(pedestrian).permits & segment.adjacent_colors) != 0 &&
+                             is_beside(segment, get_plane_position(pedestrian));
+  return !passes_beside && is_held(segment, pedestrian);
 }
 
 void DoorStep::grant_permits(Block& block) const {
   if (is_congestion_sample_due(context_.tick)) {
     for (size_t lane = 0; lane < block.agent_count; ++lane) sample_demand(*block.agents[lane]);
   }
+  bool has_adjacent_limits = false;
   for (const auto& [segment, passability] : context_.surroundings.get_doors()) {
     if (passability == Passability::kLimited) issue_permits(*segment, block);
+    has_adjacent_limits |= segment->adjacent_colors != 0;
   }
+  for (size_t lane = 0; has_adjacent_limits && lane < block.agent_count; ++lane)
+    steer_to_permitted_limit(block, lane);
   for (Surroundings::Obstacle& obstacle : context_.surroundings.get_obstacles()) {
     if (obstacle.limit == nullptr) continue;
     obstacle.permitted_lanes = 0;
     for (size_t lane = 0; lane < block.agent_count; ++lane)
-      obstacle.permitted_lanes |= LaneSet{!is_held(*obstacle.limit, *block.agents[lane])} << lane;
+      obstacle.permitted_lanes |= LaneSet{!is_obstacle(*obstacle.limit, *block.agents[lane])} << lane;
   }
 }
 
@@ -238,7 +326,7 @@ void DoorStep::record_step(Entity& pedestrian, const Point2& origin, bool is_rem
   uint16_t near_colors = 0;
   uint16_t adjacent_colors = 0;
   for (const auto& [segment, passability] : context_.surroundings.get_doors()) {
-    const uint16_t bit = get_color_bit(*segment);
+    const uint16_t bit = segment->get_color_bit();
     const bool is_crossed = segment->scope == DoorSegment::Scope::kLeaving
                                 ? segment->is_on_left(origin) && segment->is_crossed(origin, beyond)
                                 : segment->is_crossed(origin, position);

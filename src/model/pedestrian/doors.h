@@ -31,14 +31,25 @@ class DoorStep {
   /// The exit that removes `pedestrian` if it steps from `segment` into `cell`, at once or after it has
   /// visited zones that all overlap that exit; otherwise kNoIndex.
   uint32_t find_removing_exit(const DoorSegment& segment, uint32_t cell, const Entity& pedestrian) const;
+  /// Whether the exit of `segment` removes `pedestrian` in `segment.exit_cell`.
+  bool is_leaving(const DoorSegment& segment, const Entity& pedestrian) const;
   bool is_in_scope(const DoorSegment& segment, const Entity& pedestrian) const;
   /// Whether `pedestrian` needs a permit for `segment` and has none.
   bool is_held(const DoorSegment& segment, const Entity& pedestrian) const;
+  /// Whether `segment` holds the body of `pedestrian`, which may overlap its end on the way through an
+  /// adjacent limit.
+  bool is_obstacle(const DoorSegment& segment, const Entity& pedestrian) const;
+  /// Turns the pedestrian of `lane` from a limit that holds it to an adjacent one whose permit it has.
+  void steer_to_permitted_limit(Block& block, size_t lane) const;
   /// The slot of the winner of a permit at `point`, or kNoIndex.
   uint32_t find_permit_winner(const DoorSegment& segment, const Point2& point) const;
   void issue_permits(const DoorSegment& segment, Block& block) const;
-  /// Adds `pedestrian` to the demand of the nearest point of a pool, if it waits for a permit there.
+  /// Adds `pedestrian` to the demand of the nearest point of a pool, and of an adjacent pool, if it waits for
+  /// a permit there.
   void sample_demand(const Entity& pedestrian) const;
+  /// Adds `pedestrian` to the demand of the nearest point of the segments with one of `colors`. Returns the
+  /// `adjacent_colors` there.
+  uint16_t add_demand(const Entity& pedestrian, uint16_t colors) const;
 
   const StepCall& call_;
   BlockContext& context_;

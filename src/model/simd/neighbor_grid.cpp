@@ -205,8 +205,9 @@ class EntityReader {
         bodies = hn::Or(bodies, compute_activities(status, steered, motion.last_step, classes, tick));
         const Mask32 is_trapped = hn::And(is_pedestrian, steered.test_flags(Entity::kTrappedFlag));
         data_.trapped_count += hn::CountTrue(kI32, is_trapped);
-        const Mask32 is_heading_for_zone = hn::And(hn::TestBit(steered.progress, set_i32(kWalkingBit)),
-                                                   hn::TestBit(steered.progress, set_i32(kZoneBit)));
+        const Mask32 is_heading_for_zone =
+            hn::And(hn::TestBit(steered.progress, set_i32(kWalkingBit)),
+                    hn::And(steered.progress, set_i32(kZoneBits)) > hn::Zero(kI32));
         data_.inactive_count += hn::CountTrue(kI32, hn::AndNot(is_heading_for_zone, is_trapped));
       } else {
         const I32 margins =

@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <map>
 
 #include "random_sketch.h"
 #include "support/new_model_check.h"
@@ -35,6 +35,19 @@ TEST(ExitFlow, SmallPillarChangesTheTimeLittle) {
     for (const RandomSketch& sketch : {obstructed, rounded})
       EXPECT_LT(run_sketch(sketch).get_time_s() / plain_s, 1.3) << sketch.format_scenario(600);
   }
+}
+
+TEST(ExitFlow, PillarAndTheCornerOfAnExitFormNoBottleneck) {
+  double ratio_sum = 0;
+  for (const uint32_t seed : list_test_seeds(6)) {
+    RandomSketch plain(seed);
+    plain.add_area("exits", "out", "floor", make_box(-1, -2, 0, 2));
+    RandomSketch obstructed = plain;
+    add_hall(plain);
+    add_hall(obstructed, {make_box(-1.55, 1.5, -1.25, 1.8)});
+    ratio_sum += run_sketch(obstructed).get_time_s() / run_sketch(plain).get_time_s();
+  }
+  EXPECT_LT(ratio_sum / static_cast<double>(list_test_seeds(6).size()), 1.1);
 }
 
 TEST(ExitFlow, EmptySideRoomChangesTheTimeLittle) {
@@ -156,6 +169,17 @@ TEST(ExitFlow, DoorInAProtrudingExitCountsLimitsAndClosesIt) {
   }
 }
 
+TEST(ExitFlow, DoorAtTheSnappingDistanceFromAWallKeepsItsWidth) {
+  for (const uint32_t seed : list_test_seeds(10)) {
+    RandomSketch sketch(seed);
+    sketch.add_level("floor", 0, {make_box(-8, -4, 0, 4)});
+    sketch.add_area("exits", "out", "floor", make_box(-0.6, -0.5, 1, 0.5));
+    sketch.add_door("door", "floor", {{-0.39, -0.5}, {-0.39, 0.5}}, "flow_limit: 0.5");
+    sketch.add_area("groups", "crowd", "floor", make_box(-8, -4, -1.5, 4), "count: 40");
+    EXPECT_NEAR(run_sketch(sketch).get_flow(), 0.48, 0.04) << sketch.format_scenario(600);
+  }
+}
+
 TEST(ExitFlow, ShallowExitInACornerReachesItsLimit) {
   for (const uint32_t seed : list_test_seeds(4)) {
     RandomSketch sketch(seed);
@@ -176,17 +200,7 @@ TEST(ExitFlow, LoneWalkerAtTheSideOfALimitedExitWaitsBriefly) {
   }
 }
 
-TEST(KnownIssueTest, TwoLimitedExitsSideBySidePassTheirSumToACrowdFromOneSide) {
-  ScenarioSketch sketch;
-  sketch.add_level("floor", 0, {make_box(0, -2, 20, 10), make_box(-1, -3, 8, 0), make_box(12, -3, 21, 0)});
-  sketch.add_area("exits", "west", "floor", make_box(8, -2, 10, 0), "flow_limit: 1.33");
-  sketch.add_area("exits", "east", "floor", make_box(10, -2, 12, 0), "flow_limit: 1.33");
-  sketch.add_area("groups", "crowd", "floor", make_box(13, 1, 20, 10), "count: 100");
-  const double ratio = run_sketch(sketch).get_flow() / (4 * 1.33);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(ratio, 0.9), "ratio");
-}
-
-TEST(KnownIssueTest, ThinExitInFrontOfAnotherKeepsTheFlowOfTheDoorway) {
+TEST(ExitFlow, ThinExitInFrontOfAnotherKeepsTheFlowOfTheDoorway) {
   ScenarioSketch whole;
   whole.add_level("floor", 0, {make_box(0, -0.3, 20, 10), make_box(-1, -1, 8, 0), make_box(10, -1, 21, 0)});
   whole.add_area("groups", "crowd", "floor", make_box(0, 3, 20, 10), "count: 120");
@@ -194,8 +208,45 @@ TEST(KnownIssueTest, ThinExitInFrontOfAnotherKeepsTheFlowOfTheDoorway) {
   whole.add_area("exits", "out", "floor", make_box(8, -0.3, 10, 0.25));
   split.add_area("exits", "front", "floor", make_box(8, 0.15, 10, 0.25));
   split.add_area("exits", "rear", "floor", make_box(8, -0.3, 10, 0.15));
-  const double ratio = run_sketch(split).get_flow() / run_sketch(whole).get_flow();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 1, 0.1), "ratio");
+  const double expected_flow = run_sketch(whole).get_flow();
+  EXPECT_NEAR(run_sketch(split).get_flow() / expected_flow, 1, 0.1);
+  split.add_item("events", "time: 0, close: front");
+  EXPECT_NEAR(run_sketch(split).get_flow() / expected_flow, 1, 0.1);
+}
+
+TEST(ExitFlow, PillarOnTheBorderLeavesItOneOpening) {
+  for (const uint32_t seed : list_test_seeds(12)) {
+    RandomSketch sketch(seed);
+    sketch.add_area("exits", "out", "floor", make_box(-0.5, -2, 0, 2));
+    const double x = -sketch.draw_length(0.6, 0.9);
+    add_hall(sketch, {make_box(x, 1.4, x + 0.3, 1.7)});
+    const auto world = compile_test_world(sketch.format_scenario(600));
+    const Doors doors(world->get_file());
+    ASSERT_FALSE(doors.segments.empty());
+    for (const DoorSegment& segment : doors.segments)
+      EXPECT_NEAR(segment.opening_width_mm, 4000, 10) << "seed " << seed;
+  }
+}
+
+TEST(ExitFlow, LoneWalkerAvoidsTheStripBetweenAClosedDoorAndAnExit) {
+  for (const uint32_t seed : list_test_seeds(6)) {
+    RandomSketch sketch(seed);
+    sketch.add_level("floor", 0, {make_box(0, 0, 24, 6)});
+    sketch.add_area("exits", "west", "floor", make_box(11, 4, 12.5, 6), "flow_limit: 0.5");
+    sketch.add_area("exits", "east", "floor", make_box(12.5, 4, 14, 6), "flow_limit: 0.5");
+    sketch.add_door("door", "floor", {{11, 3.9}, {14, 3.9}}, "flow_limit: 1.33");
+    sketch.add_area("sources", "visitors", "floor", make_box(0, 0, 10, 6), "count: 20, end: 400");
+    sketch.add_closure("west");
+    sketch.add_closure("door");
+    CrowdSimulation simulation(sketch.format_scenario(600));
+    std::map<EntityId, Tick> tick_counts = {{0, 0}};
+    while (!simulation.is_finished()) {
+      simulation.advance_tick();
+      for (const Entity& entity : simulation.get_entities())
+        tick_counts[entity.id] += entity.is_agent() ? 1 : 0;
+    }
+    EXPECT_LT(std::ranges::max(std::views::values(tick_counts)), 45 * kTicksPerSecond) << "seed " << seed;
+  }
 }
 
 TEST(ExitSliver, GivesASealedRoomNoRoute) {

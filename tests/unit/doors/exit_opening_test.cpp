@@ -2,6 +2,7 @@
 
 #include "support/crowd_scenarios.h"
 #include "support/crowd_simulation.h"
+#include "world/doors.h"
 
 // A doorway keeps its capacity wherever its exit is drawn.
 
@@ -79,6 +80,22 @@ TEST(ExitOpening, DeeperExitAlongAWallTurnsIntoAnAreaGradually) {
     EXPECT_NEAR(time_s, last_time_s, max_change_s) << "depth_cm " << depth_cm;
     last_time_s = time_s;
   }
+}
+
+TEST(ExitOpening, FiveCentimetresOfDepthRaiseTheLimitByUnderAQuarter) {
+  const auto compute_limit = [](int depth_cm) {
+    ScenarioSketch sketch(0.4);
+    sketch.add_level("floor", 0, {ScenarioSketch::make_box(-8, -5, 0, 5)});
+    sketch.add_area("exits", "out", "floor", ScenarioSketch::make_box(-depth_cm / 100.0, -0.5, 0, 0.5));
+    sketch.add_individuals("visitor", "floor", {{-5, 0}});
+    const auto world = compile_test_world(sketch.format_scenario(600));
+    double flow = 0;
+    for (const DoorSegment& segment : Doors(world->get_file()).segments) flow += segment.max_flow;
+    return flow;
+  };
+  for (int depth_cm = 50; depth_cm < 95; depth_cm += 5)
+    EXPECT_NEAR(compute_limit(depth_cm + 5) / compute_limit(depth_cm), 1.175, 0.075)
+        << "depth_cm " << depth_cm;
 }
 
 TEST(KnownIssueTest, FiveCentimetresOfAnExitsDepthChangeTheTimeByUnderEightPercent) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "random_sketch.h"
 #include "reference/reference_simulation.h"
 #include "support/new_model_check.h"
@@ -24,10 +22,9 @@ RandomSketch make_closed_building(uint32_t seed, double zone_depth) {
   return sketch;
 }
 
-/// Runs `sketch` with the stall rule, and expects that it ends before its duration with everybody trapped.
-SketchOutcome run_until_trapped(const ScenarioSketch& sketch) {
-  constexpr int kDurationS = 1800;
-  const auto world = compile_test_world(sketch.format_scenario(kDurationS));
+/// Runs `sketch` with the stall rule, and expects that it ends before `duration_s` with everybody trapped.
+SketchOutcome run_until_trapped(const ScenarioSketch& sketch, int duration_s = 600) {
+  const auto world = compile_test_world(sketch.format_scenario(duration_s));
   const Model model(world, make_run_definition(*world));
   ThreadPool pool(1);
   ReferenceSimulation simulation(model, pool);
@@ -36,7 +33,7 @@ SketchOutcome run_until_trapped(const ScenarioSketch& sketch) {
     simulation.advance_tick();
     outcome.total += simulation.get_summary().tally;
   }
-  EXPECT_LT(simulation.get_summary().tick, kDurationS * kTicksPerSecond);
+  EXPECT_LT(simulation.get_summary().tick, duration_s * kTicksPerSecond);
   EXPECT_EQ(simulation.get_summary().tally.trapped_count, kAgentCount);
   return outcome;
 }
@@ -44,7 +41,11 @@ SketchOutcome run_until_trapped(const ScenarioSketch& sketch) {
 TEST(TrappedCrowd, CountsThoseWhoCannotEnterTheirZone) {
   for (const uint32_t seed : list_test_seeds(6)) {
     SCOPED_TRACE(seed);
-    run_until_trapped(make_closed_building(seed, seed % 2 == 0 ? 0.5 : 12));
+    const bool is_zone_too_small = seed % 2 == 0;
+    const RandomSketch sketch = make_closed_building(seed, is_zone_too_small ? 0.5 : 12);
+    EXPECT_EQ(run_sketch(sketch).trapped_count, kAgentCount);
+    // A queue that never arrives keeps the run going for the stall timeout.
+    run_until_trapped(sketch, is_zone_too_small ? 1800 : 600);
   }
 }
 
@@ -59,11 +60,12 @@ TEST(TrappedCrowd, RunContinuesUntilTheQueueHasPassedItsDoor) {
     sketch.add_area("groups", "crowd", "floor", make_box(-5, -5, 0, 5),
                     fmt::format("count: {}, via: [zone]", kAgentCount));
     sketch.add_item("events", "time: 0, close: out");
-    EXPECT_EQ(run_until_trapped(sketch).count_door_crossings(), kAgentCount) << "flow_limit " << flow_limit;
+    EXPECT_EQ(run_until_trapped(sketch, 1800).count_door_crossings(), kAgentCount)
+        << "flow_limit " << flow_limit;
   }
 }
 
-TEST(KnownIssueTest, ATrappedCrowdReachesItsPositionsInItsZoneBeforeTheRunEnds) {
+TEST(TrappedCrowd, ReachesItsPositionsInItsZoneBeforeTheRunEnds) {
   ScenarioSketch sketch;
   sketch.add_level("floor", 0, {make_box(-10, -3, 60, 3)});
   sketch.add_door("door", "floor", {{30, -3}, {30, 3}}, "flow_limit: 10");
@@ -75,7 +77,7 @@ TEST(KnownIssueTest, ATrappedCrowdReachesItsPositionsInItsZoneBeforeTheRunEnds) 
   const auto crossing_count = run_until_trapped(sketch).count_door_crossings();
   sketch.add_item("events", "time: 300, close: out");
   const auto expected_count = run_until_trapped(sketch).count_door_crossings();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(crossing_count, expected_count), "crossing_count");
+  EXPECT_EQ(crossing_count, expected_count);
 }
 
 TEST(TrappedCrowd, ClearsTheBorderOfItsZoneAndLeavesWhenTheExitOpens) {

@@ -1,0 +1,81 @@
+#include <gtest/gtest-spi.h>
+
+#include "random_sketch.h"
+#include "support/new_model_check.h"
+
+// Limited doors or exits side by side pass their sum, and each at most its own limit.
+
+namespace throng {
+namespace {
+
+constexpr auto make_box = ScenarioSketch::make_box;
+constexpr int kAgentCount = 80;
+
+/// A hall with a doorway of 1.2 m in a wall of 0.3 m. Each half has a door, or else an exit, for 0.48 persons
+/// per second.
+RandomSketch make_divided_doorway(uint32_t seed, bool has_doors, double exit_y) {
+  RandomSketch sketch(seed);
+  sketch.add_level("floor", 0,
+                   {{{0, 0}, {8, 0}, {8, -0.3}, {9.2, -0.3}, {9.2, 0}, {20, 0}, {20, 10}, {0, 10}}});
+  sketch.add_area("groups", "crowd", "floor", make_box(seed % 2 == 0 ? 0 : 12, 2, 20, 10),
+                  fmt::format("count: {}", kAgentCount));
+  if (has_doors) sketch.add_area("exits", "out", "floor", make_box(8, -0.3, 9.2, exit_y));
+  for (const auto& [id, x] : {std::pair("west", 8.0), {"east", 8.6}}) {
+    if (has_doors) {
+      sketch.add_door(id, "floor", {{x, 0}, {x + 0.6, 0}}, "flow_limit: 0.8");
+    } else {
+      sketch.add_area("exits", id, "floor", make_box(x, -0.3, x + 0.6, exit_y), "flow_limit: 0.8");
+    }
+  }
+  return sketch;
+}
+
+TEST(AdjacentLimits, ExitsPassTheirSumAndOneAloneItsOwnLimit) {
+  for (const uint32_t seed : list_test_seeds(4)) {
+    RandomSketch sketch = make_divided_doorway(seed, false, -0.1);
+    SCOPED_TRACE(sketch.format_scenario(600));
+    EXPECT_NEAR(run_sketch(sketch, seed == 1).get_flow(), 0.92, 0.06);
+    sketch.add_closure("west");
+    EXPECT_NEAR(run_sketch(sketch).get_flow(), 0.45, 0.05);
+  }
+}
+
+TEST(AdjacentLimits, DoorsPassTheirSumAndCountHalfEach) {
+  for (const uint32_t seed : list_test_seeds(8)) {
+    const RandomSketch sketch = make_divided_doorway(seed, true, seed % 4 < 2 ? 0 : 0.4);
+    SCOPED_TRACE(sketch.format_scenario(600));
+    const SketchOutcome outcome = run_sketch(sketch);
+    EXPECT_NEAR(outcome.get_flow(), 0.92, 0.06);
+    EXPECT_EQ(outcome.count_door_crossings(), kAgentCount);
+    for (const SparseCounts::Entry& entry : outcome.total.door_counts.get_entries())
+      EXPECT_NEAR(entry.count, kAgentCount / 2.0, 4);
+  }
+}
+
+TEST(AdjacentLimits, BackWallOfARecessRemovesNoPartOfADoor) {
+  for (const uint32_t seed : list_test_seeds(30)) {
+    const auto world = compile_test_world(make_divided_doorway(seed, true, 0.4).format_scenario(600));
+    double flow = 0;
+    for (const DoorSegment& segment : Doors(world->get_file()).segments)
+      flow += segment.scope == DoorSegment::Scope::kLeaving ? segment.max_flow : 0;
+    EXPECT_NEAR(flow, 0.96, 0.01) << "seed " << seed;
+  }
+}
+
+TEST(AdjacentLimits, DependOnlyOnCommittedState) {
+  const auto world = compile_test_world(make_divided_doorway(1, false, -0.1).format_scenario(600));
+  check_steps_with_new_models(world, make_run_definition(*world), 260);
+}
+
+TEST(KnownIssueTest, TwoLimitedExitsSideBySidePassTheirSumToACrowdFromOneSide) {
+  ScenarioSketch sketch;
+  sketch.add_level("floor", 0, {make_box(0, -2, 20, 10), make_box(-1, -3, 8, 0), make_box(12, -3, 21, 0)});
+  sketch.add_area("exits", "west", "floor", make_box(8, -2, 10, 0), "flow_limit: 1.33");
+  sketch.add_area("exits", "east", "floor", make_box(10, -2, 12, 0), "flow_limit: 1.33");
+  sketch.add_area("groups", "crowd", "floor", make_box(13, 1, 20, 10), "count: 100");
+  const double ratio = run_sketch(sketch).get_flow() / (4 * 1.33);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(ratio, 0.9), "ratio");
+}
+
+}  // namespace
+}  // namespace throng
