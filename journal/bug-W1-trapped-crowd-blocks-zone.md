@@ -10,5 +10,5 @@
   pedestrian that walks to a zone now counts as active, and for the stall rule.
 - **Cost.** A run whose zone cannot hold its trapped crowd ends only after the stall timeout, as it did before. 3 of 150 seeds need over 30 minutes, and none of 300 two hours.
 - **Tests.** `TrappedCrowd.*`.
-- **Open.** A tester (a model) showed that a run still ends while a trapped pedestrian walks to its position inside its last zone: `wait_for_route` sets
-  `is_in_zone` but not `has_zone`. No fix has been tried (`KnownIssueTest.ATrappedCrowdReachesItsPositionsInItsZoneBeforeTheRunEnds`).
+- **Inside the zone.** A tester (a model) showed that a run still ended while a trapped pedestrian walked to its position in its last zone, where it has
+  `is_in_zone` but not `has_zone`. Either now makes a walker active (`TrappedCrowd.ReachesItsPositionsInItsZoneBeforeTheRunEnds`).
