@@ -10,4 +10,4 @@
   the sides, and a border within a radius of a closed door stays a wall. Making that whole exit plain floor was tried first, and trapped those who waited in it.
 - **Tests.** `Barriers.ClosedDoorOfAFullShelterTrapsNobodyInTheHall` and the four tests after it, and
   `ExitFlow.DoorInAProtrudingExitCountsLimitsAndClosesIt`. `StepInspector` took every closed border for a wall, which is this bug. It now checks
-  that nobody leaves through one.
+  that nobody leaves through one, and decides by its own code which of them are walls.

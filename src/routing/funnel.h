@@ -79,9 +79,13 @@ class Funnel {
   /// Whether keeping the usual distance from a vertex at `offset` would leave only a narrow cone beside the
   /// vertices on the other side.
   bool is_cone_narrow(Side side, FloatVector offset) const {
+    const Side opposite = get_opposite_side(side);
+    if (bounds_[opposite] == kUnbounded ||
+        compute_length(offset) > vertices_[tightest_[opposite]].distance_mm + kNarrowConeRangeMm)
+      return false;
     const Angle inset =
         compute_arcsine((walker_.radius_mm + kCornerGapMm) / std::max(compute_length(offset), 1.0F));
-    return unwrap_angle(side, offset) - inset + bounds_[get_opposite_side(side)] < kNarrowConeAngle;
+    return unwrap_angle(side, offset) - inset + bounds_[opposite] < kNarrowConeAngle;
   }
 
   /// Notes a vertex that is no obstacle, for leaves_route.
@@ -140,6 +144,8 @@ class Funnel {
   static constexpr float kMinCornerGapMm = 20;
   /// The first vertex can be behind the walker on its own side, but not on the other.
   static constexpr Angle kFirstAngle = kQuarterTurn / 2;
+  /// A vertex that is farther behind a corner leaves room to turn.
+  static constexpr float kNarrowConeRangeMm = 2000;
   static constexpr Angle kNarrowConeAngle = kQuarterTurn * 30 / 90;
   /// The most that a walker turns away from a corner to reach its lane.
   static constexpr Angle kMaxOpeningLaneAngle = kQuarterTurn * 30 / 90;
