@@ -6,4 +6,6 @@
   intended. But 60 against 60 took 240 to 270 s for 100 to 145 s at 0.8 m, and a lone walker lost up to 0.6 s. It was not kept.
 - **Second attempt.** A limit of 1.25, with one permit for both edges. 100 people on a step of 1 m took 94 to 98 s for 66 to 73 s, as intended. But 60 against 60 at 0.8 m,
   who were already below that flow, took 170 to 200 s for 127 to 147 s (five seeds). It was not kept either.
+- **Third attempt.** A standing gap of up to 0.95 m on such a flight, or a slowdown by crowding, in place of a limit. Seven settings left the flow of a 1 m
+  step between 1.84 and 1.89. A centre is on the step for only about four ticks.
 - **Test.** `KnownIssueTest.OneStepPassesAtMostTheFlowOfStairs`.

@@ -15,7 +15,8 @@ constexpr uint64_t kMinTimeoutTicks = 900 * kTicksPerSecond;
 /// The timeout also covers this many passages through the slowest door.
 constexpr uint64_t kTimeoutPassageCount = 4;
 /// Longer than a direction keeps its priority (get_priority_heading), so that streams which push each other
-/// back and forth turn within every window.
+/// back and forth turn within every window. In single file the priority lasts longer, which can delay the
+/// end.
 constexpr Tick kWindowTicks = 210 * kTicksPerSecond;
 static_assert(is_progress_sampled(kWindowTicks) && 4 * uint64_t{kWindowTicks} < kMinTimeoutTicks);
 /// Of its free speed on its surface.

@@ -57,6 +57,14 @@ bool is_railway_platform(const TagReader& tags) {
          (is_platform(tags) && (tags.is_set("train") || tags.is_set("subway")));
 }
 
+/// "construction" or "proposed" for an object that is not built yet, otherwise empty.
+std::string_view get_unbuilt_state(const TagReader& tags) {
+  // A street stays open while a railway is planned along it.
+  const char* key =
+      tags.is_set("highway") && !tags.has_value("highway", {"platform"}) ? "highway" : "railway";
+  return tags.has_value(key, {"construction", "proposed"}) ? tags.get_value(key) : "";
+}
+
 /// A platform is known by its `ref`, and most other objects by their `name`.
 std::string read_name(const TagReader& tags) {
   return std::string(tags.get_value(is_platform(tags) ? tags.find_key({"local_ref", "ref", "name"})
@@ -93,10 +101,11 @@ std::optional<WayProperties> parse_way_tags(const TagReader& tags) {
   std::string_view name = tags.is_set("highway") ? tags.get_value("highway") : "platform";
   if (name.ends_with("_link")) name.remove_suffix(std::string_view("_link").size());
   const HighwayClass* highway = std::ranges::find(kHighwayClasses, name, &HighwayClass::name);
-  if (highway == std::end(kHighwayClasses)) {
-    tags.add_note("left out: other kinds of way", "highway");
+  const std::string_view state = get_unbuilt_state(tags);
+  if (highway == std::end(kHighwayClasses) || !state.empty()) {
+    tags.add_note("left out: other kinds of way", name == "platform" ? "railway" : "highway");
     // This is a closed way: it keeps the ways at its ends apart.
-    return name == "construction" ? std::optional(WayProperties()) : std::nullopt;
+    return state == "construction" ? std::optional(WayProperties()) : std::nullopt;
   }
   WayProperties way;
   way.name = read_name(tags);
@@ -190,6 +199,10 @@ std::optional<OsmArea> parse_area_tags(const TagReader& tags, OsmArea::Kind kind
   if (kind == OsmArea::Kind::kStadium) {
     area.capacity = tags.read_count("capacity");
     return area;
+  }
+  if (!get_unbuilt_state(tags).empty()) {
+    tags.add_note("left out: areas that are proposed or under construction");
+    return std::nullopt;
   }
   if (read_pedestrian_access(tags) == false) {
     tags.add_note(kClosedNote);

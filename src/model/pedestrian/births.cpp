@@ -11,6 +11,11 @@ namespace {
 
 /// Beyond the clearance that a birth needs, so that an evicted pedestrian is at rest there.
 constexpr int32_t kEvictionMarginMm = 60;
+/// The Entity::stall of a spawn point counts the intervals for which it has been blocked since its last
+/// birth. At the maximum it evicts no trapped pedestrian: their shuffling would free it now and then for
+/// hours, and each birth restarts the stall timeout.
+constexpr Tick kBlockedIntervalTicks = 10 * kTicksPerSecond;
+constexpr uint8_t kMaxBlockedIntervalCount = 3;
 
 /// Bounds the length of the next step of `pedestrian`, which inertia limits.
 float compute_step_bound(const Mesh& mesh, uint32_t surface, const Entity& pedestrian) {
@@ -103,6 +108,7 @@ void find_evictions(const StepCall& call) {
           const Point2 offset = {other_position.x - position.x, other_position.y - position.y};
           const int32_t other_radius_mm = grid.get_radius_mm(slot);
           const int32_t range_mm = clearance_mm + other_radius_mm;
+          if (entity->stall == kMaxBlockedIntervalCount && grid.get_entity(slot).is_trapped()) return false;
           if (offset.x * offset.x + offset.y * offset.y < range_mm * range_mm &&
               is_evictable(grid.get_entity(slot), call.tick) &&
               context.terrain->can_bodies_touch(*entity, radius_mm, grid.get_entity(slot), other_radius_mm)) {
@@ -139,6 +145,11 @@ void step_spawn_points(const StepCall& call) {
           continue;
         }
         schedule_birth(population, entity);
+        entity.stall = 0;
+      } else if (call.tick % kBlockedIntervalTicks == 0 &&
+                 call.tick >= entity.timer + kBlockedIntervalTicks &&
+                 entity.stall < kMaxBlockedIntervalCount) {
+        ++entity.stall;
       }
     }
     ++call.output.tally.active_count;

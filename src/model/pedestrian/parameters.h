@@ -103,6 +103,11 @@ inline constexpr float kRetreatNeighborCount = 73;
 inline constexpr int32_t kFollowGapMm = 500;
 /// A pedestrian without kPassingFlag retreats from one with it that is in its path within this range.
 inline constexpr int32_t kEntryRangeMm = 600;
+/// Two bodies pass each other where this much width is left.
+inline constexpr int32_t kPassingMarginMm = 20;
+/// Where they cannot, this replaces kEntryRangeMm, and the path is wider by the margin on each side.
+inline constexpr int32_t kSingleFileEntryRangeMm = 1000;
+inline constexpr int32_t kSingleFileEntryMarginMm = 150;
 /// A standing pedestrian gives way to a dominant one within this range.
 inline constexpr int32_t kGiveWayRangeMm = 750;
 

@@ -20,8 +20,9 @@ constexpr float kNarrowRadiusCount = 7;
 constexpr float kRearDistancesMm[] = {600, 1600};
 /// The walls of a passage up to this wide are within kInteractionRangeMm of a pedestrian inside it.
 constexpr float kMaxVisibleWidthMm = 2500;
-/// Two bodies pass each other where this much width is left.
-constexpr float kPassingMarginMm = 20;
+/// In single file the priority lasts this many times as long as elsewhere, so that a stream can back out of
+/// several hundred metres before it turns.
+constexpr Tick kPriorityPeriodFactor = 4;
 /// A pedestrian moves to the right until its body is this far from the middle, or at the wall.
 constexpr float kMiddleGapMm = 150;
 /// The target step of that move, and of a retreat.
@@ -101,8 +102,11 @@ bool has_right_of_way(const Entity& agent) {
 /// Exactly one of two pedestrians has priority over the other.
 bool has_priority(const Entity& agent, const Entity& other, Tick tick) {
   if (has_right_of_way(agent) != has_right_of_way(other)) return has_right_of_way(agent);
-  const float lead = compute_dot(get_direction(agent) - get_direction(other),
-                                 get_heading_vector(get_priority_heading(tick)));
+  // A pair in which neither advances gains nothing from a long period.
+  const bool is_wedged = std::min(agent.stall, other.stall) >= kDominantStall;
+  const float lead =
+      compute_dot(get_direction(agent) - get_direction(other),
+                  get_heading_vector(get_priority_heading(is_wedged ? tick : tick / kPriorityPeriodFactor)));
   return lead != 0 ? lead > 0 : agent.id < other.id;
 }
 
@@ -255,6 +259,12 @@ class PassingDecision {
 };
 
 }  // namespace
+
+int32_t measure_passage_width(const BlockContext& context, uint32_t slot) {
+  const PassageGauge gauge = {*context.terrain, kMaxVisibleWidthMm};
+  static_assert(4 * kMaxRadiusMm + kPassingMarginMm < kMaxVisibleWidthMm);
+  return static_cast<int32_t>(gauge.measure_rear_width(context.grid.get_entity(slot)));
+}
 
 void steer_passing_pedestrians(const BlockContext& context, Block& block) {
   thread_local std::vector<Neighbor> neighbors;

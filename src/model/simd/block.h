@@ -113,7 +113,6 @@ struct Candidates {
   /// As in NeighborGrid.
   AlignedVector<Int16Pair> motions;
   AlignedVector<Int16Pair> bodies;
-  /// Only valid with hidden lanes.
   AlignedVector<int32_t> slots;
   /// The lanes of the part that do not see the candidate.
   AlignedVector<int32_t> hidden_lanes;

@@ -10,6 +10,7 @@
 #include <bit>
 
 #include "model/pedestrian/parameters.h"
+#include "model/pedestrian/passing.h"
 #include "model/pedestrian/pedestrian.h"
 #include "model/simd/kernel_lanes-inl.h"
 #include "model/simd/kernel_sight-inl.h"
@@ -403,7 +404,8 @@ constexpr int kPushSquare = 127;
 /// No term of a ranked neighbour reaches further.
 constexpr int32_t kRankRangeMm = kRetreatRangeMm;
 static_assert(get_coarse_square(2 * kMaxRadiusMm) +
-                  std::max(get_coarse_square(kGiveWayRangeMm), kPushSquare) <
+                  std::max(get_coarse_square(std::max(kGiveWayRangeMm, kSingleFileEntryRangeMm)),
+                           kPushSquare) <
               get_coarse_square(kRankRangeMm));
 
 HWY_INLINE std::span<const int32_t> list_ranked_candidates(Candidates& candidates, const Part& part) {
@@ -420,6 +422,20 @@ HWY_INLINE std::span<const int32_t> list_ranked_candidates(Candidates& candidate
     first_index = first_index + set_i32(kPartLaneCount);
   }
   return ranked.complete_pairs(count);
+}
+
+/// Those of `halves` whose candidate of `pair` comes from a passage in which the two bodies cannot pass.
+HWY_INLINE Mask16 select_single_file_halves(const BlockContext& context, CandidatePair pair, I16 contact_mm,
+                                            Mask16 halves) {
+  constexpr LaneSet kFirstHalves = 0x55555555;
+  const LaneSet half_set = get_lane_set(kI16, halves);
+  const auto measure_width = [&](int32_t index, LaneSet own_halves) HWY_ATTR {
+    return set_i32(
+        (half_set & own_halves) == 0 ? 0 : measure_passage_width(context, context.candidates.slots[index]));
+  };
+  const I16 width_mm =
+      join_low_halves(measure_width(pair.first, kFirstHalves), measure_width(pair.second, ~kFirstHalves));
+  return hn::And(halves, width_mm < contact_mm + contact_mm + set_i16(kPassingMarginMm));
 }
 
 /// The terms of the visible ranked neighbours: they push lower ranks aside. Of two who block each
@@ -480,6 +496,12 @@ HWY_NOINLINE inline void sum_rank_terms(BlockContext& context, Block& block, con
     // One that moves on in the lane's own direction can be followed.
     const Mask16 is_inside = hn::And(is_passing, alignment < set_i16(kIntentMm * kAlignmentScale));
     is_entering = hn::Or(is_entering, hn::And(is_in_way, is_inside));
+    const Mask16 is_near_way =
+        hn::And(hn::And(forward > hn::Zero(kI16), lateral < contact_mm + set_i16(kSingleFileEntryMarginMm)),
+                excess < set_i16(get_coarse_square(kSingleFileEntryRangeMm)));
+    const Mask16 is_at_mouth =
+        hn::AndNot(hn::TestBit(rank, set_i16(kPassingRank)), hn::And(is_near_way, is_inside));
+    is_entering = hn::Or(is_entering, select_single_file_halves(context, pair, contact_mm, is_at_mouth));
     const Mask16 is_in_file =
         hn::And(hn::And(is_ahead, alignment > set_i16(kAlignedMotion)),
                 hn::And(lateral < contact_mm, forward < contact_mm + set_i16(kFollowGapMm)));

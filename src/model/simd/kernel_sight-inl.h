@@ -59,7 +59,6 @@ HWY_INLINE I32 set_squared_range(int32_t range_mm) {
 }
 
 /// Appends the pedestrians of `windows` that are in range of the part's box.
-template <bool kStoresSlots>
 HWY_INLINE void append_candidates(BlockContext& context, const Part& part,
                                   std::span<const SlotRange> windows) {
   Candidates& candidates = context.candidates;
@@ -89,7 +88,7 @@ HWY_INLINE void append_candidates(BlockContext& context, const Part& part,
       kept.store_packed(to_pairs(offsets), positions + count);
       kept.store_packed(hn::LoadU(kI32, grid_motions + slot), motions + count);
       kept.store_packed(hn::LoadU(kI32, grid_bodies + slot), bodies + count);
-      if constexpr (kStoresSlots) kept.store_indices(first_slot, slots + count);
+      kept.store_indices(first_slot, slots + count);
       count += kept.count_lanes();
       first_slot = first_slot + set_i32(kPartLaneCount);
       slot += kPartLaneCount;
@@ -231,7 +230,7 @@ HWY_NOINLINE inline void append_joined_candidates(BlockContext& context, const B
     windows[row] = {grid.find_first_slot(rows[row], sight_box.min.x),
                     grid.find_first_slot(rows[row], grid.get_column_max(sight_box.max.x) + 1)};
   }
-  append_candidates<true>(context, part, windows);
+  append_candidates(context, part, windows);
   if (candidates.count == first) return;
   enable_hidden_lanes(candidates, first);
   std::fill_n(candidates.hidden_lanes.data() + first, candidates.count - first, kPartLanes);
@@ -258,11 +257,9 @@ HWY_INLINE void find_candidates(BlockContext& context, const Block& block, const
     windows[row] = {begin, skip_columns(grid.get_x(), std::max(windows[row].end, begin), row_end, end_x)};
   }
   const Surroundings& surroundings = context.surroundings;
-  if (!block.is_steep && surroundings.get_other_surfaces().empty() &&
-      !part.has_any_lane(surroundings.get_occluded_lanes())) {
-    append_candidates<false>(context, part, windows);
-  } else {
-    append_candidates<true>(context, part, windows);
+  append_candidates(context, part, windows);
+  if (block.is_steep || !surroundings.get_other_surfaces().empty() ||
+      part.has_any_lane(surroundings.get_occluded_lanes())) {
     if (block.is_steep) apply_vertical_range(context, 0, block, part);
     for (const uint32_t surface : surroundings.get_other_surfaces()) {
       append_joined_candidates(context, block, part, surface);

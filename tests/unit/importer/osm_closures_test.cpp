@@ -82,6 +82,26 @@ TEST_F(OsmClosuresTest, GateOpensAFenceWithoutAWay) {
   EXPECT_FALSE(is_connected(import_square("barrier=gate#locked=yes"), {5, 10}, {35, 10}));
 }
 
+TEST_F(OsmClosuresTest, UnbuiltSquaresAndPlatformsAreLeftOut) {
+  const auto measure_ground = [&](std::initializer_list<int> nodes, const char* tags) {
+    return measure_area(import_objects(format_nodes(1, {{0, 0}, {90, 0}, {40, 0}, {40, 30}, {60, 30}}) +
+                                       format_way(1, {1, 2}, "highway=residential") +
+                                       format_way(2, nodes, tags))
+                            .levels.at(0)
+                            .walkable);
+  };
+  const double street_m2 = measure_ground({3, 4}, "");
+  for (const char* tags :
+       {"highway=construction#place=square", "highway=proposed#area:highway=pedestrian",
+        "railway=construction#public_transport=platform", "railway=proposed#public_transport=platform"}) {
+    EXPECT_NEAR(measure_ground({3, 4, 5, 3}, tags), street_m2, 1) << tags;
+    EXPECT_THAT(summary_, HasSubstr("proposed or under construction: way 2"));
+    EXPECT_NEAR(measure_ground({3, 4}, tags), street_m2, 1) << tags;
+    EXPECT_THAT(summary_, HasSubstr("left out: other kinds of way"));
+  }
+  EXPECT_GT(measure_ground({3, 4}, "highway=footway#railway=proposed"), street_m2 + 50);
+}
+
 TEST_F(OsmClosuresTest, FenceSeparatesWaysWhoseWidthsOverlap) {
   for (const double y : {0.8, 2.0, 5.0}) {
     SCOPED_TRACE(y);

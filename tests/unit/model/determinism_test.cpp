@@ -31,7 +31,9 @@ TEST(Determinism, PassingIsIndependentOfOrderGroupingAndHalo) {
   add_office(office, 1.1, 10);
   ScenarioSketch stairs(0.4);
   add_stairs(stairs, "stairs", 0.7, 30);
-  for (const ScenarioSketch& sketch : {office, stairs}) {
+  ScenarioSketch single_file(0.4);
+  add_rooms(single_file, 0.5, 3, 20, 20);
+  for (const ScenarioSketch& sketch : {office, stairs, single_file}) {
     CrowdSimulation simulation(sketch.format_scenario(60));
     while (!simulation.is_finished()) {
       simulation.advance_tick();

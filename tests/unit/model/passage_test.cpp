@@ -27,6 +27,22 @@ TEST(Passages, OpposedStreamsTakeTurnsInSingleFile) {
   expect_clearance(sketch, 300);
 }
 
+TEST(Passages, OneStreamBacksOutOfALongSingleFile) {
+  for (const int count : {1, 5}) {
+    ScenarioSketch sketch(0.4);
+    add_rooms(sketch, 0.5, 300, count, count);
+    expect_clearance(sketch, 2400);
+  }
+}
+
+TEST(Passages, AWaitingCrowdKeepsTheMouthOfASingleFileClear) {
+  ScenarioSketch sketch(0.4);
+  add_rooms(sketch, 0.5, 40, 100, 100);
+  CrowdSimulation simulation(sketch.format_scenario(400));
+  simulation.advance_to_end();
+  EXPECT_EQ(simulation.get_agent_count(), 0);
+}
+
 TEST(Passages, DeepCrowdsMakeRoomAtTheMouths) {
   ScenarioSketch sketch;
   add_rooms(sketch, 0.44, 10, 220, 220);

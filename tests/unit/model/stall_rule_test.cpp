@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/crowd_scenarios.h"
@@ -27,7 +26,7 @@ TEST(StallRule, RidersOfSlowOpposedBeltsMakeProgress) {
   expect_complete_evacuation(parse_scenario(sketch.format_scenario(3000)), 2);
 }
 
-TEST(KnownIssueTest, ARunWhoseSourceTrappedPedestriansBlockEndsSoonAfterTheStallTimeout) {
+TEST(StallRule, ARunWhoseSourceTrappedPedestriansBlockEndsSoonAfterTheStallTimeout) {
   const auto box = ScenarioSketch::make_box;
   ScenarioSketch sketch;
   sketch.add_level("hall", 0, {box(0, 0, 30, 30)});
@@ -40,7 +39,7 @@ TEST(KnownIssueTest, ARunWhoseSourceTrappedPedestriansBlockEndsSoonAfterTheStall
   ReferenceSimulation simulation(model, pool);
   while (!simulation.is_finished() && simulation.get_summary().tick < 1100 * kTicksPerSecond)
     simulation.advance_tick();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(simulation.is_finished()), "is_finished");
+  EXPECT_TRUE(simulation.is_finished());
 }
 
 }  // namespace
