@@ -4,6 +4,7 @@ install(TARGETS throng throng-daemon COMPONENT throng)
 install(PROGRAMS throng-demo TYPE BIN COMPONENT throng)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION share/throng COMPONENT throng)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/throng COMPONENT throng)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/throng COMPONENT throng)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system COMPONENT throng)
 install(FILES throng.env DESTINATION share/throng COMPONENT throng)
 

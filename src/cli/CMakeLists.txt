@@ -19,7 +19,8 @@ add_dependencies(throng throng-daemon)
 # A bundle (packaging/) has its libraries in ../lib. DT_RPATH applies to their dependencies too.
 foreach(executable throng throng-daemon)
   target_link_options(${executable} PRIVATE LINKER:--disable-new-dtags)
-  set_target_properties(${executable} PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
+  # CMake would otherwise pad the build's RPATH with empty entries, which name the current directory.
+  set_target_properties(${executable} PROPERTIES INSTALL_RPATH "$ORIGIN/../lib" BUILD_WITH_INSTALL_RPATH ON)
 endforeach()
 
 set_source_files_properties(main.cpp PROPERTIES COMPILE_DEFINITIONS THRONG_VERSION="${PROJECT_VERSION}")

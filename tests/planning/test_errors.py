@@ -49,3 +49,9 @@ def test_documented_event_count_runs(rooms, tmp_path):
     scenario = write_events(rooms, tmp_path / "events.yaml", 5000)
     run_throng("check", scenario)
     run_throng("run", scenario, "--ticks", 2, "--nodes", 2, "--threads", 1, "--output", tmp_path / "run")
+
+
+def test_no_library_is_loaded_from_the_current_directory(tmp_path, monkeypatch):
+    (tmp_path / "libstdc++.so.6").touch()
+    monkeypatch.chdir(tmp_path)
+    assert call_throng("--version").returncode == 0
