@@ -2,9 +2,9 @@
 
 - **Found by:** an operator tester (a model).
 - **How it showed:** etcd was lost before the upgrade, and `cluster recover` ran while all nodes with the fork's files were down. The other nodes
-  removed the records of its deleted parent.
+  removed the records of its deleted parent, or thinned those of a parent with retention.
 - **Cause:** 6e5e9a0 announced no runs, so no run counted as unlisted, and the recovered tombstone released the records.
 - **Fix:** A node marks the tombstones of that release until a leader repeats them. If such a run still has records, its tombstone is written to etcd
-  only by a recovery that finds a fork of it.
-- **Test:** `UnlistedRunsTest.SharedRecordsOfAnEarlierReleaseStayUntilTheirForkIsRecovered`.
-- **Cost:** If that fork is lost for good, the records stay.
+  only by a recovery that finds a fork of it. A run of another model version is not thinned.
+- **Test:** `UnlistedRunsTest.SharedRecordsOfAnEarlierReleaseStayUntilTheirForkIsRecovered`, `RecordsThatAnEarlierReleaseSparedForAForkAreNotThinned`.
+- **Cost:** If that fork is lost for good, the records stay. Ticks that an earlier release spared for a fork stay until their run is deleted.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "model/model.h"
 #include "protocol/common/messenger.h"
 #include "simulation/run_list_fixture.h"
 
@@ -36,6 +37,13 @@ void restore_metadata(TestCluster& cluster, const std::map<std::string, std::str
   });
   cluster.run_for(duration);
   cluster.run_until("a coordinator leads", [&] { return cluster.get_status().is_leader; });
+}
+
+size_t count_parent_files(TestCluster& cluster) {
+  size_t count = 0;
+  for (Server& node : cluster.get_nodes())
+    count += node.disk.list_directory(fmt::format("/nodes/{}/runs/{:016x}", node.id, kRun)).size();
+  return count;
 }
 
 std::string request_drain(TestCluster& cluster, NodeId node) {
@@ -133,26 +141,53 @@ SIMULATION_TEST(UnlistedRunsTest, SharedRecordsOfAnEarlierReleaseStayUntilTheirF
     if (std::ranges::count(holders, &node) == 0)
       node.disk.remove_path(fmt::format("/nodes/{}/runs/{:016x}", node.id, kFork));
   }
-  const auto count_parent_files = [&] {
-    size_t count = 0;
-    for (Server& node : cluster.get_nodes())
-      count += node.disk.list_directory(fmt::format("/nodes/{}/runs/{:016x}", node.id, kRun)).size();
-    return count;
-  };
-  const size_t file_count = count_parent_files();
+  const size_t file_count = count_parent_files(cluster);
   for (int round = 0; round < 2; ++round) {
     restore_metadata(cluster, {}, holders);
     submit_and_wait(cluster, cluster.reference, 5);
     cluster.forget_run(5);
     EXPECT_THAT(cluster.recover_runs().warnings, testing::Contains(HasSubstr("kept for a fork")));
     cluster.run_for(5s);
-    ASSERT_EQ(count_parent_files(), file_count);
+    ASSERT_EQ(count_parent_files(cluster), file_count);
   }
   for (Server* const node : holders) cluster.start_server(*node);
   cluster.run_for(5s);
   EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(kFork));
   cluster.delete_run(kFork);
   cluster.run_until("the records are removed", [&] { return !cluster.has_files(kRun); });
+}
+
+SIMULATION_TEST(UnlistedRunsTest, RecordsThatAnEarlierReleaseSparedForAForkAreNotThinned) {
+  TestCluster cluster({3, 3, 1});
+  cluster.options.retained_tick_count = 25;
+  cluster.options.ticks_per_second = 5;
+  cluster.start_run();
+  cluster.run_until_committed(kRun, 21);
+  const auto fork = make_closure_run(cluster.reference, 20);
+  RunOptions options;
+  options.ticks_per_second = 0.1;
+  cluster.submit_run(*fork, fork->make_fork_request(kFork, options, kRun, 20));
+  cluster.run_for(2s);
+  cluster.call_leader(
+      [](Coordinator& leader, const Callback<>& callback) { leader.cancel_run(kFork, callback); });
+  cluster.finish_run();
+  for (const RunId run : {kRun, kFork}) cluster.forget_run(run);
+  // As if all nodes that know the fork were down.
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  for (Server& node : cluster.get_nodes()) {
+    node.disk.remove_path(fmt::format("/nodes/{}/tombstones", node.id));
+    node.disk.remove_path(fmt::format("/nodes/{}/runs/{:016x}", node.id, kFork));
+  }
+  const size_t file_count = count_parent_files(cluster);
+  auto metadata = cluster.get_system().metadata;
+  auto state = parse_message<wire::ClusterState>(view_as_bytes(metadata.at("state")));
+  state.mutable_runs()->RemoveLast();
+  for (const uint32_t model_version : {kModelVersion - 1, kModelVersion}) {
+    state.mutable_runs(0)->set_model_version(model_version);
+    metadata["state"] = state.SerializeAsString();
+    restore_metadata(cluster, metadata);
+    EXPECT_EQ(count_parent_files(cluster) < file_count, model_version == kModelVersion);
+  }
 }
 
 SIMULATION_TEST(UnlistedRunsTest, DeletingARunWhoseManifestsAreLostLetsRemovalsContinue) {

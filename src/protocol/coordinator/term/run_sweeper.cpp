@@ -300,6 +300,8 @@ void RunSweeper::thin_runs() {
   for (const auto& [run, archive] : archives_) {
     // It may be a fork of any run.
     if (!archive->get_source().is_resolved()) return;
+    // It gains no ticks, and its release may have spared records for a fork that it never announced.
+    if (archive->get_entry().model_version() != kModelVersion) continue;
     if (archive->is_loaded() && archive->get_history().get_retention().thinned_tick_count > 0)
       requests[run].set_tick_count(archive->get_history().get_retention().thinned_tick_count);
   }
