@@ -23,6 +23,8 @@ constexpr uint64_t kMinFlowPerHour = 60;
 constexpr uint64_t kMinQueueSize = kQueueUnitsPerVehicle * 3 / 4;
 /// With a shorter queue, the flow through a bottleneck is its demand and not its capacity.
 constexpr uint64_t kMinSaturatedQueueSize = 4 * kQueueUnitsPerVehicle;
+/// Added to the size of a queue whose first vehicle cannot leave the stop line until a road or an exit opens.
+constexpr uint64_t kBlockedSize = uint64_t{1} << 30;
 constexpr uint64_t kMaxDelayMs = 10 * kMillisecondsPerHour;
 
 /// Each further this many links times destinations lengthen the sampling period by one table.
@@ -46,6 +48,10 @@ std::map<uint64_t, Queue> decode_queues(const RoadNetwork& network, ByteSpan byt
     queues[link] = {reader.read_varint(), reader.read_varint()};
   }
   return queues;
+}
+
+bool is_blocking_link(const RoadNetwork& network, const Vehicle& vehicle) {
+  return vehicle.has_flag(kImmobileFlag) && vehicle.offset_mm == network.links[vehicle.link].lane.length_mm;
 }
 
 uint64_t compute_term(const RoadNetwork& network, const Vehicle& vehicle) {
@@ -76,7 +82,7 @@ std::map<uint64_t, Queue> predict_queues(const RoadBottlenecks& bottlenecks,
       moving_sizes[key - link_count] = sum;
       continue;
     }
-    queues[key] = {sum >> 32, static_cast<uint32_t>(sum)};
+    queues[key] = {(sum >> 32) % kBlockedSize, static_cast<uint32_t>(sum)};
     if (bottlenecks.link_items[key] != kNoIndex) moving_sizes.try_emplace(bottlenecks.link_items[key]);
   }
   for (const auto& [item, moving_size] : moving_sizes) {
@@ -112,7 +118,7 @@ void add_queue_terms(const RoadNetwork& network, const RoadBottlenecks& bottlene
     const Vehicle& vehicle = vehicles[index];
     if (vehicle.owned_index != kNoIndex && !network.links[vehicle.link].is_origin()) {
       const uint64_t term = compute_term(network, vehicle);
-      sum += term;
+      sum += term + (is_blocking_link(network, vehicle) ? kBlockedSize << 32 : 0);
       if (const uint32_t item = bottlenecks.link_items[vehicle.link]; item != kNoIndex)
         sums.add_term(make_congestion_key(CongestionSection::kVehicles, network.links.size() + item),
                       kQueueUnitsPerVehicle - (term >> 32));
@@ -135,11 +141,19 @@ Bytes encode_road_queues(const RoadNetwork& network, const RoadBottlenecks& bott
     return {previous_bytes.begin(), previous_bytes.end()};
   // The size follows a sample by a half. The flow, which is that of a few vehicles, follows by a quarter.
   std::map<uint64_t, Queue> queues = decode_queues(network, previous_bytes);
-  for (auto& [link, queue] : queues) queue = {queue.size / 2, queue.flow_per_hour * 3 / 4};
+  for (auto& [link, queue] : queues) queue = {queue.size % kBlockedSize / 2, queue.flow_per_hour * 3 / 4};
   for (const auto& [link, sample] : predict_queues(bottlenecks, sums)) {
     Queue& queue = queues.try_emplace(link, Queue{0, kInitialFlowPerHour * 3 / 4}).first->second;
     queue.size += sample.size / 2;
     queue.flow_per_hour += sample.flow_per_hour / 4;
+  }
+  for (const auto& [key, sum] : sums) {
+    if (sum >> 32 >= kBlockedSize) queues[key].size += kBlockedSize;
+  }
+  // A destination on the link may still be reachable.
+  for (const Arrival& arrival : network.arrivals) {
+    if (const auto entry = queues.find(arrival.link); entry != queues.end() && arrival.turn == kNoIndex)
+      entry->second.size %= kBlockedSize;
   }
   Bytes bytes;
   uint64_t previous_link = 0;
@@ -155,7 +169,9 @@ Bytes encode_road_queues(const RoadNetwork& network, const RoadBottlenecks& bott
 std::vector<uint32_t> compute_turn_delays_ms(const RoadNetwork& network, ByteSpan bytes) {
   if (bytes.empty()) return {};
   std::vector<uint32_t> link_delays_ms(network.links.size());
+  std::vector<bool> is_blocked(network.links.size());
   for (const auto& [link, queue] : decode_queues(network, bytes)) {
+    is_blocked[link] = queue.size >= kBlockedSize;
     link_delays_ms[link] = std::min(kDelayWeight * queue.size * kMillisecondsPerHour / kQueueUnitsPerVehicle /
                                         std::max(queue.flow_per_hour, kMinFlowPerHour),
                                     kMaxDelayMs);
@@ -165,7 +181,8 @@ std::vector<uint32_t> compute_turn_delays_ms(const RoadNetwork& network, ByteSpa
   const auto get_delay_ms = [&](uint32_t link) { return link == kNoIndex ? 0 : link_delays_ms[link]; };
   for (uint32_t link = 0; link < network.links.size(); ++link) {
     const uint32_t junction = network.links[link].end_junction;
-    if (junction != kNoIndex && link_delays_ms[link] > get_delay_ms(slowest_links[junction]))
+    if (junction != kNoIndex && !is_blocked[link] &&
+        link_delays_ms[link] > get_delay_ms(slowest_links[junction]))
       slowest_links[junction] = link;
   }
   std::vector<uint32_t> turn_delays_ms;
@@ -173,8 +190,8 @@ std::vector<uint32_t> compute_turn_delays_ms(const RoadNetwork& network, ByteSpa
   for (const Turn& turn : network.turns) {
     const Link& link = network.links[turn.from_link];
     const uint32_t slowest_link = link.end_junction == kNoIndex ? kNoIndex : slowest_links[link.end_junction];
-    const bool is_competing =
-        slowest_link != kNoIndex && network.links[slowest_link].carriageway != link.carriageway;
+    const bool is_competing = !is_blocked[turn.from_link] && slowest_link != kNoIndex &&
+                              network.links[slowest_link].carriageway != link.carriageway;
     turn_delays_ms.push_back(
         get_delay_ms(turn.to_link) + get_delay_ms(turn.bypassed_link) +
         (is_competing ? link_delays_ms[slowest_link] - link_delays_ms[turn.from_link] : 0));
