@@ -96,5 +96,28 @@ SIMULATION_TEST(RefillTest, RecomputedTicksOfAFinishedRunAreThinnedAgain) {
   EXPECT_LT(count_state_bytes(), 3 * byte_count);
 }
 
+SIMULATION_TEST(RefillTest, RefillsTicksOfTheCurrentGeneration) {
+  const auto reference = make_long_run();
+  TestCluster cluster({4, 4, 1});
+  cluster.options.ticks_per_second = 5;
+  cluster.options.split_threshold = 0;
+  cluster.submit_run(*reference, reference->make_request(kRun, cluster.options));
+  cluster.run_until_committed(kRun, 130);
+  const Generation generation = cluster.find_run_status(kRun)->generation;
+  // The holders leave the run without a rollback, and lose their disks before they have copied anything.
+  const std::vector<NodeId> holders = cluster.list_holders(kRun);
+  for (const NodeId node : holders) {
+    cluster.get_nodes()[node].process->blocked_executors.insert(Executor::kRead);
+    cluster.call_leader(
+        [&](Coordinator& leader, const Callback<>& callback) { leader.set_draining(node, true, callback); });
+  }
+  cluster.run_for(5s);
+  cluster.destroy_nodes(kRun, holders);
+  cluster.run_until_replicated();
+  EXPECT_EQ(cluster.find_run_status(kRun)->generation, generation);
+  cluster.check_disks(kRun, 2);
+  cluster.read_tick(kRun, 100);
+}
+
 }  // namespace
 }  // namespace throng

@@ -36,6 +36,10 @@ class Repairer {
 
   /// Whether the audit reflects all requests so far.
   bool is_current() const { return !round_time_ && !is_auditing_; }
+  /// Whether no tick has been recomputed since the last round began.
+  bool covers_recomputed_ticks() const {
+    return recomputed_batch_count_ == committer_.get_recomputed_batch_count();
+  }
   const Audit& get_audit() const { return audit_; }
   /// Counts from 1; zero before the first audit.
   uint64_t get_audit_number() const { return audit_number_; }

@@ -88,8 +88,12 @@ void RunDriver::advance_run() {
       repairer.get_catalog().has_tick(archive_.get_history(), tick_count - 1)) {
     return handle_generation_end({GenerationEnd::Kind::kInterrupted, "the lost records are reachable again"});
   }
-  if (is_extending_ && controller_->has_committed_tick())
-    refills_->start_round(controller_->get_first_tick(), false);
+  if (is_extending_ && controller_->has_committed_tick()) {
+    // An earlier audit lists ticks as lost that the generation has recomputed since.
+    refills_->start_round(repairer.covers_recomputed_ticks() ? controller_->get_uncommitted_tick()
+                                                             : controller_->get_first_tick(),
+                          false);
+  }
   controller_->advance_window();
 }
 
