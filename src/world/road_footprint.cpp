@@ -69,11 +69,20 @@ void RoadFootprint::add_sections(const std::vector<Capsule>& capsules, WorldFile
 }
 
 RoadFootprint::RoadFootprint(const WorldFile& file)
-    : grid_(file.get_section<Grid>("road.footprint.grid")[0]),
+    : grid_(ByteReader(file.get_section_bytes("road.footprint.grid")).read_value<Grid>()),
       capsules_(file.get_section<Capsule>("road.footprint.capsules")),
       boxes_(file.get_section<Box3>("road.footprint.boxes")),
       offsets_(file.get_section<uint32_t>("road.footprint.offsets")),
       members_(file.get_section<uint32_t>("road.footprint.members")) {}
+
+bool RoadFootprint::has_valid_indices() const {
+  const auto is_extent = [](int64_t min, int64_t max) { return min <= max && max - min < INT32_MAX; };
+  const auto& [min, max] = grid_.bounds;
+  return is_extent(min.x, max.x) && is_extent(min.y, max.y) && grid_.cell_bits >= 0 && grid_.cell_bits < 32 &&
+         offsets_.size() == grid_.get_cell_count() + 1 && std::ranges::is_sorted(offsets_) &&
+         offsets_.back() == members_.size() && boxes_.size() == capsules_.size() &&
+         std::ranges::all_of(members_, [this](uint32_t index) { return index < capsules_.size(); });
+}
 
 std::span<const uint32_t> RoadFootprint::find_members(const Point3& point) const {
   if (!grid_.bounds.contains(point)) return {};

@@ -24,6 +24,9 @@ class RoadFootprint {
 
   explicit RoadFootprint(const WorldFile& file);
 
+  /// Whether the grid and the indices fit their sections.
+  bool has_valid_indices() const;
+
   const Capsule& get_capsule(uint32_t index) const { return capsules_[index]; }
 
   bool contains(const Point3& point) const;

@@ -266,7 +266,7 @@ inline constexpr std::string_view kRoadHeaderSection = "road.header";
 
 inline RoadNetwork view_road_network(const WorldFile& file) {
   RoadNetwork network;
-  network.header = file.get_section<RoadHeader>(kRoadHeaderSection)[0];
+  network.header = ByteReader(file.get_section_bytes(kRoadHeaderSection)).read_value<RoadHeader>();
   visit_road_sections(network, [&]<typename T>(std::string_view name, std::span<const T>& member) {
     member = file.get_section<T>(name);
   });

@@ -4,13 +4,16 @@
 #include <string>
 
 #include "compiler/compiler.h"
+#include "routing/world_validation.h"
 #include "world/world.h"
 
 namespace throng {
 
 inline std::shared_ptr<const World> compile_test_world(const Scenario& scenario, size_t thread_count = 1) {
   ThreadPool pool(thread_count);
-  return make_world(compile_world(scenario, pool));
+  std::shared_ptr<const World> world = make_world(compile_world(scenario, pool));
+  validate_world(*world);
+  return world;
 }
 
 /// The world of a scenario file with the contents `yaml`.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "routing/world_validation.h"
 #include "storage/disk_estimate.h"
 
 namespace throng {
@@ -42,7 +43,7 @@ RunDriver::RunDriver(Environment& environment, NodeClient& node_client, RunArchi
       // The planning of other runs does not wait for it.
       Executor::kSmallRead,
       [world = archive.get_world(), definition = archive.get_definition(), spec = archive.get_spec()] {
-        world->get_file().verify_checksum();
+        validate_world(*world);
         return std::make_shared<RunPlanner>(world, definition, spec);
       },
       [this](auto& planner) {
