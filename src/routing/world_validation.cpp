@@ -180,11 +180,14 @@ class WorldValidator {
                      is_range(run.first_rank, run.count, run.total_count));
       THRONG_REQUIRE(is_range(run.first_id, run.count, population_.agent_count));
     }
+    size_t item_count = 0;
     for (const PlacementBlock& block : file_.get_section<PlacementBlock>(kPlacementBlocksSection)) {
       const size_t size = block.has_spawn_points != 0 ? population_.spawn_points.size() : runs.size();
       THRONG_REQUIRE(is_range(block.first_item, block.item_count, size));
       THRONG_REQUIRE(block.entity_count <= uint64_t{block.item_count} * kMaxRunAgentCount);
+      item_count += block.item_count;
     }
+    THRONG_REQUIRE(item_count == runs.size() + population_.spawn_points.size());
   }
 
   void validate_patches() const {
@@ -238,6 +241,7 @@ class WorldValidator {
       THRONG_REQUIRE(port.anchor - patch.first_anchor < patch.anchor_count);
       THRONG_REQUIRE(!graph_.port_costs.empty() || port.anchor == index);
       THRONG_REQUIRE(port.twin < graph_.ports.size() && graph_.ports[port.twin].twin == index);
+      THRONG_REQUIRE(mesh_.edges[port.edge].twin_edge == graph_.ports[port.twin].edge);
     }
     const size_t room_count = graph_.room_offsets.size() - 1;
     for (const Passage& passage : graph_.passages) {
@@ -265,6 +269,8 @@ class WorldValidator {
 
   void validate_lanes() const {
     const size_t junction_count = roads_.junction_turn_counts.size();
+    for (const LaneSegment& segment : roads_.segments)
+      THRONG_REQUIRE(kEverywhere.contains(segment.start) && segment.length_mm < 4 * kMaxCoordinateMm);
     size_t turn_count = 0;
     for (const Link& link : roads_.links) {
       validate_lane(link.lane);
@@ -346,7 +352,6 @@ class WorldValidator {
 }  // namespace
 
 void validate_world(const World& world) {
-  world.get_file().verify_checksum();
   WorldValidator(world).validate_sections();
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "routing/world_validation.h"
+
 namespace throng {
 namespace {
 
@@ -240,6 +242,7 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
         Executor::kSmallRead,
         [file = world] {
           WorldFile(file->bytes, file).verify_checksum();
+          validate_world(*view_world(file));
           return true;
         },
         make_step([this](const TaskResult<bool>& result) {
