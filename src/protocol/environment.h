@@ -89,6 +89,7 @@ class Environment {
   virtual ThreadPool& get_executor_pool(Executor executor) = 0;
   /// For tasks on any executor.
   virtual FileSystem& get_file_system() = 0;
+  virtual ReadActivity get_read_activity() = 0;
 };
 
 /// The key of the lease and the run list.

@@ -39,6 +39,7 @@ class ProcessEnvironment final : public Environment {
   ThreadPool& get_compute_pool() override { return compute_pool_; }
   ThreadPool& get_executor_pool(Executor executor) override;
   FileSystem& get_file_system() override { return *file_system_; }
+  ReadActivity get_read_activity() override { return get_system_read_activity(); }
 
  private:
   /// What the event loop may read of an executor's thread.

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 
 #include "base/file_descriptor.h"
 #include "base/stop_signals.h"
@@ -76,6 +77,10 @@ class SystemAppendFile final : public AppendFile {
   bool is_name_durable_ = false;
 };
 
+std::atomic<uint64_t> pending_read_count;
+std::atomic<uint64_t> finished_read_count;
+std::atomic<uint64_t> read_byte_count;
+
 class SystemReadFile final : public ReadFile {
  public:
   explicit SystemReadFile(const fs::path& path) : file_(path, O_RDONLY) {}
@@ -84,8 +89,12 @@ class SystemReadFile final : public ReadFile {
     Bytes bytes(size);
     size_t filled = 0;
     while (filled < size) {
-      const size_t count =
-          file_.check_result(::pread(file_.get(), &bytes[filled], size - filled, offset + filled), "read");
+      ++pending_read_count;
+      const ssize_t result = ::pread(file_.get(), &bytes[filled], size - filled, offset + filled);
+      --pending_read_count;
+      ++finished_read_count;
+      const size_t count = file_.check_result(result, "read");
+      read_byte_count += count;
       if (count == 0) break;
       filled += count;
     }
@@ -184,6 +193,10 @@ void link_file(const fs::path& source, const fs::path& target) {
 FileSystem& get_system_file_system() {
   static SystemFileSystem file_system;
   return file_system;
+}
+
+ReadActivity get_system_read_activity() {
+  return {pending_read_count, finished_read_count, read_byte_count};
 }
 
 }  // namespace throng

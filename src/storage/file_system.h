@@ -73,4 +73,14 @@ void link_file(const std::filesystem::path& source, const std::filesystem::path&
 /// The operating system's file system.
 FileSystem& get_system_file_system();
 
+/// Counts of the calls of ReadFile::read_range.
+struct ReadActivity {
+  uint64_t pending_count = 0;
+  uint64_t finished_count = 0;
+  uint64_t byte_count = 0;
+};
+
+/// Of that file system, since the process started.
+ReadActivity get_system_read_activity();
+
 }  // namespace throng

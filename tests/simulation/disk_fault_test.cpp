@@ -319,5 +319,36 @@ SIMULATION_TEST(DiskFaultTest, LostTicksOfAFailedRunAreRecomputed) {
   EXPECT_LT(cluster.find_run_status(kRun)->committed_tick_count, 100);
 }
 
+SIMULATION_TEST(DiskFaultTest, ACopyEndsWithTheTermThatRequestedIt) {
+  const auto reference = make_square_run(26000, 250);
+  TestCluster cluster({2, 2, 2});
+  cluster.options.split_threshold = 0;
+  cluster.submit_run(*reference, reference->make_request(kRun, cluster.options));
+  cluster.run_until_finished(kRun);
+  const auto count_state_bytes = [](Server& node) {
+    size_t count = 0;
+    for (const SimulatedDisk::File* const file : find_files(node, "/state-")) count += file->bytes.size();
+    return count;
+  };
+  Server& source = cluster.get_nodes()[0];
+  // The copy needs three chunks of 1 MiB.
+  ASSERT_GT(count_state_bytes(source), 9 << 18);
+  source.process->read_delay = 3s;
+  cluster.stop_server(cluster.get_nodes()[1]);
+  Server& target = cluster.add_node("host-2");
+  cluster.run_until("the copy starts", [&] { return count_state_bytes(target) > 0; });
+  cluster.stop_server(*cluster.find_leader());
+  int chunk_count = 0;
+  bool is_requested_again = false;
+  cluster.get_system().send_listener = [&](const Address& sender, const Address&, const Message& message) {
+    const auto envelope = parse_message<wire::Envelope>(message.envelope);
+    is_requested_again |= envelope.has_copy_request();
+    chunk_count += !is_requested_again && sender == source.address && envelope.has_store_frames_run() ? 1 : 0;
+  };
+  cluster.run_until_replicated();
+  cluster.get_system().send_listener = nullptr;
+  EXPECT_LE(chunk_count, 1);
+}
+
 }  // namespace
 }  // namespace throng

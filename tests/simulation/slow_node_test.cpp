@@ -89,5 +89,31 @@ SIMULATION_TEST(SlowNodeTest, ALateLeaderEvictsNobody) {
   }
 }
 
+SIMULATION_TEST(SlowNodeTest, ANodeWithSlowReadsDoesNotHaltANewLeader) {
+  TestCluster cluster;
+  cluster.start_run();
+  Server& node = cluster.find_busiest_node();
+  node.process->read_delay = 100s;
+  cluster.stop_server(*cluster.find_leader());
+  cluster.run_until_finished(TestCluster::kRun);
+  EXPECT_LT(cluster.get_longest_commit_gap(), 20s);
+  EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kQuarantined);
+  cluster.run_until_replicated();
+  node.process->read_delay = {};
+  cluster.run_until("the node returns",
+                    [&] { return cluster.get_node_status(node.id).state == NodeState::kLive; });
+}
+
+SIMULATION_TEST(SlowNodeTest, SlowReadsOfAllNodesEvictOnlyOne) {
+  TestCluster cluster;
+  cluster.start_run();
+  for (Server& node : cluster.get_nodes()) {
+    node.process->read_delay = 20s;
+    node.process->post_task(Executor::kRead, [] {}, [](Duration) {});
+  }
+  cluster.run_for(30s);
+  EXPECT_EQ(std::ranges::count(cluster.get_status().nodes, NodeState::kQuarantined, &NodeStatus::state), 1);
+}
+
 }  // namespace
 }  // namespace throng

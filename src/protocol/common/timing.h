@@ -46,6 +46,10 @@ inline constexpr int kMaxQuarantineDoublingCount = 4;
 /// After this long without a failure, a node's next quarantine is the shortest again.
 inline constexpr Duration kFailureMemory = 3min;
 
+/// A source ends a copy of records when the leader's call times out, because the leader then requests the
+/// rest.
+inline constexpr Duration kCopyTimeout = 10min;
+
 /// Shorter delays never make a node count as slow.
 inline constexpr Duration kSlowRoundTripTime = 30ms;
 inline constexpr Duration kSlowWriteTime = 200ms;

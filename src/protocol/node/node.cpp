@@ -7,6 +7,7 @@
 #include "protocol/common/table_relay.h"
 #include "protocol/common/timing.h"
 #include "protocol/node/execution/stepper.h"
+#include "protocol/node/store/read_watchdog.h"
 #include "protocol/node/store/record_comparator.h"
 #include "protocol/node/store/record_copier.h"
 #include "protocol/node/store/record_refiller.h"
@@ -48,6 +49,7 @@ class NodeMachine final : public Machine {
         scrubber_(environment, stores_),
         keeper_(config_, environment, files_, stores_),
         watchdog_(environment),
+        read_watchdog_(environment),
         reports_(environment, kMinReportInterval, [this] { send_heartbeat(leader_); }),
         context_{config_.id, environment, messenger_, stores_,
                  writer_,    maps_,       addresses_, [this] { reports_.request_call(); }},
@@ -109,6 +111,7 @@ class NodeMachine final : public Machine {
       heartbeat.set_echoed_stamp_us(leader_stamp_us_);
       heartbeat.set_connection_loss_count(connection_loss_count_);
       heartbeat.set_is_compute_hung(watchdog_.is_compute_hung());
+      heartbeat.set_has_slow_reads(read_watchdog_.has_slow_reads());
       writer_.report_health(heartbeat);
       heartbeat.set_disk_stall_us(std::max(heartbeat.disk_stall_us(), watchdog_.get_disk_stall().count()));
       messenger_.get_round_trips().report_samples(heartbeat);
@@ -130,6 +133,7 @@ class NodeMachine final : public Machine {
       leader_stamp_us_ = 0;
       stepper_.reset();
       scrubber_.drop_queued_scrubs();
+      copier_.cancel_copies();
     }
     // Only the control channel's stamps are echoed, because the leader depends on that stream.
     if (envelope.has_ping() || envelope.has_grant_generation()) leader_stamp_us_ = envelope.stamp_us();
@@ -329,6 +333,7 @@ class NodeMachine final : public Machine {
   RecordScrubber scrubber_;
   RunKeeper keeper_;
   ProcessWatchdog watchdog_;
+  ReadWatchdog read_watchdog_;
   Throttle reports_;
   MapCache maps_;
   AddressBook addresses_;

@@ -205,11 +205,17 @@ std::optional<ComputeTask> SimulatedProcess::get_compute_task(Executor executor)
   return ComputeTask{task_counts_[index], is_blocked ? Duration() : get_time()};
 }
 
+ReadActivity SimulatedProcess::get_read_activity() {
+  if (read_delay == 0s || tasks_[static_cast<size_t>(Executor::kRead)].empty()) return {};
+  return {1, static_cast<uint64_t>(get_time() / 1s)};
+}
+
 void SimulatedProcess::start_task(Executor executor) {
   ++task_counts_[static_cast<size_t>(executor)];
   Duration max = executor == Executor::kCompute ? system_.timing.compute * slowdown : system_.timing.disk;
   if (executor == Executor::kTables) max = system_.timing.table.value_or(max);
-  start_timer(system_.random.draw_duration(max / 2, max) + (executor == Executor::kDisk ? disk_delay : 0s),
+  start_timer(system_.random.draw_duration(max / 2, max) + (executor == Executor::kDisk ? disk_delay : 0s) +
+                  (executor == Executor::kRead ? read_delay : 0s),
               [this, executor, start_time = get_time()] { finish_task(executor, start_time); });
 }
 

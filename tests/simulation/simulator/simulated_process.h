@@ -86,6 +86,7 @@ class SimulatedProcess final : public Environment,
   std::optional<ComputeTask> get_compute_task(Executor executor) override;
   ThreadPool& get_compute_pool() override { return system_.pool; }
   FileSystem& get_file_system() override { return disk_; }
+  ReadActivity get_read_activity() override;
   void get_value(const std::string& key, std::function<void(Outcome, Value)> callback) override;
   void compare_and_swap(const std::string& key, const Value& expected, const Value& desired,
                         std::function<void(Outcome)> callback) override;
@@ -108,6 +109,8 @@ class SimulatedProcess final : public Environment,
   /// Added to each message that it sends, and to each task of its disk.
   Duration send_delay{};
   Duration disk_delay{};
+  /// Added to each task of Executor::kRead, which meanwhile makes one read per second.
+  Duration read_delay{};
   /// Until then, no disk task ends.
   Time disk_hang_end{};
   enum class ComputeState : uint8_t { kWorking, kBlocked, kSpinning };

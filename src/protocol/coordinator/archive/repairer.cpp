@@ -10,7 +10,6 @@ using namespace std::chrono_literals;
 constexpr Duration kAuditDelay = 3s;
 constexpr Duration kNextRoundDelay = 500ms;
 constexpr Duration kAncestorPollInterval = 100ms;
-constexpr Duration kTransferTimeout = 10min;
 
 }  // namespace
 
@@ -152,7 +151,7 @@ void Repairer::start_transfer(NodeId source, NodeId target, wire::CopyRequest re
   wire::Envelope envelope;
   *envelope.mutable_copy_request() = std::move(request);
   ++transfer_count_;
-  node_client_.start_call(source, Channel::kBulk, std::move(envelope), nullptr, kTransferTimeout,
+  node_client_.start_call(source, Channel::kBulk, std::move(envelope), nullptr, timing::kCopyTimeout,
                           scheduler_.guard_callback([this](const Reply& reply) {
                             if (reply.is_failed()) spdlog::info("repair failed: {}", reply.response.error());
                             if (--transfer_count_ == 0) schedule_round(kNextRoundDelay);

@@ -76,6 +76,8 @@ struct Member {
   /// Present if it is quarantined for being slow or silent: it stays so until a probe finds it fast, or until
   /// this time.
   std::optional<Time> slowness_expiry;
+  /// It is quarantined for has_slow_reads.
+  bool are_reads_suspended = false;
   /// Why it was last unreachable or quarantined.
   std::string fault;
   /// How often its connection broke or its process restarted while it was reachable.
@@ -86,6 +88,7 @@ struct Member {
   std::string disk_error;
   Duration disk_stall{};
   bool is_compute_hung = false;
+  bool has_slow_reads = false;
   uint64_t available_disk_bytes = 0;
   uint32_t connection_loss_count = 0;
   double cpu_seconds = 0;
@@ -99,7 +102,7 @@ struct Member {
   PingState ping;
   FailureRecord failures;
 
-  bool is_disk_hung() const { return disk_stall > timing::kHungWriteTime; }
+  bool is_disk_hung() const { return disk_stall > timing::kHungWriteTime || are_reads_suspended; }
   bool can_serve_reads() const { return is_reachable && !(quarantine_end && is_disk_hung()); }
   bool can_compute() const { return is_reachable && !quarantine_end; }
   bool can_store() const { return can_compute() && disk_error.empty(); }

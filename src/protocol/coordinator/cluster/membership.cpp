@@ -111,6 +111,7 @@ Member* Membership::register_member(const wire::Envelope& envelope) {
   member.quarantine_end.reset();
   member.unreached_peer.reset();
   member.slowness_expiry.reset();
+  member.are_reads_suspended = false;
   detect_crash_loop(member, !is_new);
   return &member;
 }
@@ -173,6 +174,8 @@ void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat)
   member.disk_error = heartbeat.disk_error();
   member.disk_stall = std::clamp(Duration(heartbeat.disk_stall_us()), Duration(), kMaxDiskStall);
   member.is_compute_hung = heartbeat.is_compute_hung();
+  member.has_slow_reads = heartbeat.has_slow_reads();
+  member.are_reads_suspended &= member.has_slow_reads;
   member.available_disk_bytes = heartbeat.available_disk_bytes();
   const Time now = environment_.get_time();
   const auto parse_delay = [](int64_t delay_us) {
@@ -221,8 +224,21 @@ void Membership::check_members() {
     quarantine_link_ends(std::move(links));
   for (auto& [id, member] : members_) {
     if (detector_.is_ping_due(member, now)) send_ping(member);
+    if (member.has_slow_reads && member.is_reachable && !member.are_reads_suspended) suspend_reads(member);
     if (member.quarantine_end && now >= *member.quarantine_end) check_quarantine(member);
   }
+}
+
+void Membership::suspend_reads(Member& member) {
+  const auto is_other_slow_host = [&](const auto& entry) {
+    const Member& other = entry.second;
+    return other.is_reachable && other.are_reads_suspended && other.host != member.host;
+  };
+  if (std::ranges::any_of(members_, is_other_slow_host) ||
+      list_placement_nodes([&](NodeId node) { return node != member.id; }).empty())
+    return;
+  member.are_reads_suspended = true;
+  quarantine_node({member.id, "its disk reads too slowly"});
 }
 
 void Membership::handle_timeout(Member& member) {

@@ -15,7 +15,6 @@ constexpr Duration kFirstAttemptDuration = 1s;
 constexpr int kMaxDoublingCount = 5;
 /// From this attempt on, the links to the targets are probed, because no tick may use them.
 constexpr int kLateAttempt = 2;
-constexpr Duration kCopyTimeout = 10min;
 /// This fraction of the rollback limit is reserved for the ticks before a generation's first checkpoint,
 /// which rely on the previous generation's last.
 constexpr Tick kStartAllowanceDivisor = 15;
@@ -83,7 +82,7 @@ void Checkpointer::request_copies(const Holders& holders, NodeId source, std::sp
     request.set_target(node_client_.get_address(target));
     request.set_target_node(target);
     barrier->add_operation();
-    node_client_.start_call(source, Channel::kBulk, envelope, nullptr, kCopyTimeout,
+    node_client_.start_call(source, Channel::kBulk, envelope, nullptr, timing::kCopyTimeout,
                             scheduler_->guard_callback([this, barrier](const Reply& reply) {
                               // Repair then takes the omitted records from the other holder, or finds them
                               // lost.

@@ -50,6 +50,7 @@ class GenerationController {
                        Generation generation, const GenerationGoal& goal,
                        std::function<void(const GenerationEnd&)> handle_end);
 
+  const GenerationGoal& get_goal() const { return goal_; }
   Generation get_generation() const { return generation_; }
 
   /// Call it periodically, and with `have_nodes_changed` after each change of the members or of the allocated

@@ -16,6 +16,7 @@ constexpr Tick kMinSkippedTickCount = 200;
 /// does not exhaust the generation numbers.
 constexpr int kMaxUndelayedGenerationCount = 10;
 constexpr Duration kGenerationDelay = std::chrono::seconds(1);
+constexpr Duration kFailureRetryDelay = std::chrono::minutes(10);
 
 }  // namespace
 
@@ -43,6 +44,7 @@ RunDriver::RunDriver(Environment& environment, NodeClient& node_client, RunArchi
       // The planning of other runs does not wait for it.
       Executor::kSmallRead,
       [world = archive.get_world(), definition = archive.get_definition(), spec = archive.get_spec()] {
+        world->get_file().verify_checksum();
         validate_world(*world);
         return std::make_shared<RunPlanner>(world, definition, spec);
       },
@@ -78,15 +80,16 @@ void RunDriver::advance_run() {
     if (!crash_guard_.get_error().empty()) end_run(crash_guard_.get_error());
     return;
   }
+  if (delayed_retry_ && scheduler_.get_time() < delayed_retry_->time &&
+      node_client_.get_membership().get_members().size() == delayed_retry_->member_count)
+    return;
+  delayed_retry_.reset();
   if (!controller_) return choose_goal();
-  const Tick tick_count = committer_.get_durable_tick_count();
   const Repairer& repairer = archive_.get_repairer();
   // The audit also counts the copies behind failed links, which the nodes cannot fetch.
-  if (is_extending_ && controller_->has_committed_tick() &&
-      !node_client_.get_membership().get_links().has_suspected_links() &&
-      controller_->get_uncommitted_tick() + kMinSkippedTickCount < tick_count &&
+  if (controller_->has_committed_tick() && !node_client_.get_membership().get_links().has_suspected_links() &&
       std::exchange(examined_audit_number_, repairer.get_audit_number()) != repairer.get_audit_number() &&
-      repairer.get_catalog().has_tick(archive_.get_history(), tick_count - 1)) {
+      can_skip_ticks()) {
     return handle_generation_end({GenerationEnd::Kind::kInterrupted, "the lost records are reachable again"});
   }
   if (is_extending_ && controller_->has_committed_tick()) {
@@ -96,6 +99,31 @@ void RunDriver::advance_run() {
                           false);
   }
   controller_->advance_window();
+}
+
+bool RunDriver::can_skip_ticks() const {
+  const Repairer& repairer = archive_.get_repairer();
+  const Tick tick = controller_->get_uncommitted_tick();
+  if (is_extending_) {
+    const Tick tick_count = committer_.get_durable_tick_count();
+    return tick + kMinSkippedTickCount < tick_count &&
+           repairer.get_catalog().has_tick(archive_.get_history(), tick_count - 1);
+  }
+  const Tick last_tick = controller_->get_goal().last_tick;
+  return tick <= last_tick &&
+         std::ranges::none_of(repairer.get_audit().lost_ticks, [&](const TickRange& range) {
+           return range.last_tick >= tick && range.first_tick <= last_tick;
+         });
+}
+
+std::optional<NodeId> RunDriver::find_unregistered_node() const {
+  const Tick tick_count = committer_.get_durable_tick_count();
+  if (tick_count == 0 || archive_.get_spec().has_run_directory()) return std::nullopt;
+  const Layout layout = archive_.get_history().get_layout(tick_count - 1);
+  for (const auto& [node, host] : layout.hosts) {
+    if (node_client_.get_membership().find_member(node) == nullptr) return node;
+  }
+  return std::nullopt;
 }
 
 Tick RunDriver::count_computed_ticks() const {
@@ -176,7 +204,15 @@ void RunDriver::handle_generation_end(const GenerationEnd& end) {
   if (!is_completed_) archive_.get_repairer().request_audit();
   if (end.kind == GenerationEnd::Kind::kFailed) {
     spdlog::error("a generation of run {:016x} failed: {}", archive_.get_run(), end.reason);
-    if (++consecutive_failure_count_ >= kMaxConsecutiveFailureCount) return end_run(end.reason);
+    if (++consecutive_failure_count_ >= kMaxConsecutiveFailureCount) {
+      // The run may fit only in the memory of the nodes that have yet to start.
+      const std::optional<NodeId> node = find_unregistered_node();
+      if (!node) return end_run(end.reason);
+      consecutive_failure_count_ = 0;
+      delayed_retry_ = {{.reason = WaitReason::kRegistration, .node = node},
+                        node_client_.get_membership().get_members().size(),
+                        scheduler_.get_time() + kFailureRetryDelay};
+    }
   }
   if (!is_completed_)
     spdlog::warn("recovering after tick {}: {}", int64_t{committer_.get_durable_tick_count()} - 1,
@@ -190,6 +226,7 @@ void RunDriver::describe_run(RunStatus& status) const {
   if (controller_) return controller_->describe_run(status);
   status.is_recovering = has_started_generation_ && !is_completed_;
   if (crash_guard_.is_paused()) return status.set_wait({WaitReason::kCrashPause});
+  if (delayed_retry_) return status.set_wait(delayed_retry_->wait);
   if (!archive_.has_spare_generations()) return status.set_wait({WaitReason::kGenerationNumber});
   status.set_wait(committer_.describe_wait().value_or(Wait{!planner_  ? WaitReason::kModel
                                                            : is_busy_ ? WaitReason::kMetadataStore

@@ -31,6 +31,17 @@ class RunDriver {
   void describe_run(RunStatus& status) const;
 
  private:
+  /// The next attempt starts at `time`, or when more than `member_count` nodes have registered.
+  struct DelayedRetry {
+    Wait wait;
+    size_t member_count;
+    Time time;
+  };
+
+  /// Whether the last audit has found copies of many ticks that the generation has yet to recompute.
+  bool can_skip_ticks() const;
+  /// A node of the last durable tick that this coordinator has never seen.
+  std::optional<NodeId> find_unregistered_node() const;
   bool is_cancelled_or_failed() const;
   void handle_commit(const CommitEvent& event);
   /// The ticks that the generations under the crash guard have committed, recomputed ones too.
@@ -65,6 +76,7 @@ class RunDriver {
   /// Whether records were missing since the last commit.
   bool needs_inventory_ = false;
   int consecutive_failure_count_ = 0;
+  std::optional<DelayedRetry> delayed_retry_;
   /// The generations that have ended since the last commit.
   int uncommitted_generation_count_ = 0;
   Tick earlier_computed_tick_count_ = crash_guard_.get_tick_count();

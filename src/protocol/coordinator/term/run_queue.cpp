@@ -155,10 +155,15 @@ void RunQueue::schedule_runs() {
 }
 
 void RunQueue::finish_run(RunId run, const std::string& error) {
-  if (!error.empty()) spdlog::error("run {:016x} failed: {}", run, error);
-  if (!error.empty() && get_run_state(run_table_.get_entry(run)) > RunState::kRunning)
-    retry_times_[run] = scheduler_.get_time() + kRecomputationRetryDelay;
-  error.empty() ? run_table_.finish_run(run) : run_table_.fail_run(run, error);
+  if (error.empty()) {
+    run_table_.finish_run(run);
+  } else {
+    const bool has_ended = get_run_state(run_table_.get_entry(run)) > RunState::kRunning;
+    spdlog::error("{}run {:016x} failed: {}", has_ended ? "the recomputation of " : "", run, error);
+    if (has_ended) retry_times_[run] = scheduler_.get_time() + kRecomputationRetryDelay;
+    // `throng run` waits for the lost ticks, and no further node will bring them.
+    if (!has_ended || archives_.at(run)->get_spec().has_run_directory()) run_table_.fail_run(run, error);
+  }
   stop_run(run);
   run_table_.store_edits(scheduler_.guard_callback([this] { update_runs(); }));
 }

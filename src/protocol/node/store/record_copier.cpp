@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/common/timing.h"
+
 namespace throng {
 namespace {
 
@@ -39,6 +41,9 @@ struct RecordCopier::Copy {
   SpanSweep sweep;
   /// The spans and records that were omitted because they are unreadable.
   uint64_t damaged_count = 0;
+  /// The copier's, at the start.
+  uint64_t cancellation_count = 0;
+  Time deadline{};
 
   void send_result(const std::string& error) const {
     wire::Response response;
@@ -69,9 +74,12 @@ struct RecordCopier::Copy {
 void RecordCopier::start_copy(const wire::Envelope& request) {
   const wire::CopyRequest& body = request.copy_request();
   if (body.lineage().empty()) throw CorruptDataError("the copy request names no run");
-  copy_chunk(std::make_shared<Copy>(Copy{body.lineage(), body.target(), NodeId(body.target_node()),
-                                         messenger_.make_responder(request, Channel::kControl),
-                                         parse_spans(body.spans())}));
+  const auto copy = std::make_shared<Copy>(Copy{body.lineage(), body.target(), NodeId(body.target_node()),
+                                                messenger_.make_responder(request, Channel::kControl),
+                                                parse_spans(body.spans())});
+  copy->cancellation_count = cancellation_count_;
+  copy->deadline = scheduler_.get_time() + timing::kCopyTimeout;
+  copy_chunk(copy);
 }
 
 void RecordCopier::send_frames(const wire::Envelope& request) {
@@ -94,6 +102,8 @@ void RecordCopier::send_frames(const wire::Envelope& request) {
 }
 
 void RecordCopier::copy_chunk(const std::shared_ptr<Copy>& copy) {
+  if (copy->cancellation_count != cancellation_count_ || scheduler_.get_time() >= copy->deadline)
+    return copy->send_result("the copy has timed out, or its term has ended");
   scheduler_.run_task(
       Executor::kRead, [copy, stores = stores_] { return copy->read_chunk(*stores); },
       [this, copy](TaskResult<Bytes>& chunk) {

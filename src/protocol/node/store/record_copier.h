@@ -16,6 +16,8 @@ class RecordCopier {
 
   /// Throws CorruptDataError.
   void start_copy(const wire::Envelope& request);
+  /// Ends the copies in progress after their current chunk.
+  void cancel_copies() { ++cancellation_count_; }
   /// Serves wire::FramesRequest. Throws CorruptDataError.
   void send_frames(const wire::Envelope& request);
 
@@ -26,6 +28,7 @@ class RecordCopier {
   Environment& environment_;
   Messenger& messenger_;
   std::shared_ptr<RecordStores> stores_;
+  uint64_t cancellation_count_ = 0;
   Scheduler scheduler_;
 };
 

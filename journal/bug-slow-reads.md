@@ -1,0 +1,10 @@
+# One node with slow reads halted runs and drains
+
+- **Found by:** the core tester (a model).
+- **How it showed:** With 1 s per read on one node of six, each start of a run and each change of leader took 60 s, and no drain ended. All nodes were `live`.
+- **Cause:** The watchdog saw processor time between the reads, and inventories waited behind the clients' reads.
+- **Fix:** A node that is in a read throughout 10 s, and ends fewer than 40 per second with under 1 MiB, is quarantined and serves no reads. The same start now
+  takes 6 s, and the drain 1 s.
+- **Rejected:** The age of queued reads as the signal. The read threads have a low priority, so a loaded machine would lose healthy nodes.
+- **Cost:** The node is tried again after 1 to 16 minutes, and then delays reads for 10 s again. Only one host at a time is taken out.
+- **Test:** `SlowNodeTest.ANodeWithSlowReadsDoesNotHaltANewLeader` and `SlowReadsOfAllNodesEvictOnlyOne`.
