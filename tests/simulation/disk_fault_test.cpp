@@ -327,7 +327,8 @@ SIMULATION_TEST(DiskFaultTest, ACopyEndsWithTheTermThatRequestedIt) {
   cluster.run_until_finished(kRun);
   const auto count_state_bytes = [](Server& node) {
     size_t count = 0;
-    for (const SimulatedDisk::File* const file : find_files(node, "/state-")) count += file->bytes.size();
+    for (const auto& [path, file] : node.disk.files)
+      count += path.find("/state-") == std::string::npos ? 0 : file.bytes.size();
     return count;
   };
   Server& source = cluster.get_nodes()[0];

@@ -280,5 +280,25 @@ SIMULATION_TEST(LastingFaultTest, ALeaderWithAHungExecutorIsReplaced) {
   }
 }
 
+SIMULATION_TEST(LastingFaultTest, ACheckpointWhoseHoldersLeaveAndFailIsReplaced) {
+  TestCluster cluster({.node_count = 5, .host_count = 5, .max_rollback_tick_count = 200});
+  const auto square = make_square_run(40, 400, 1500);
+  const ReferenceRun reference(square->get_world(), square->get_definition());
+  cluster.has_damaged_disks = true;
+  cluster.options.split_threshold = 0;
+  cluster.options.ticks_per_second = 10;
+  cluster.submit_run(reference, reference.make_request(kRun, cluster.options));
+  cluster.run_until_committed(kRun, 60);
+  const std::vector<NodeId> holders = cluster.list_holders(kRun);
+  for (const NodeId node : holders) cluster.get_nodes()[node].process->blocked_executors = {Executor::kRead};
+  cluster.run_until_committed(kRun, 90);
+  for (const NodeId node : holders)
+    cluster.call_leader(
+        [&](Coordinator& leader, const Callback<>& callback) { leader.set_draining(node, true, callback); });
+  cluster.run_for(3s);
+  for (const NodeId node : holders) cluster.stop_server(cluster.get_nodes()[node]);
+  cluster.run_until_finished(kRun);
+}
+
 }  // namespace
 }  // namespace throng

@@ -1,5 +1,8 @@
 // After a power loss, some nodes start long before the others.
 
+#include <gtest/gtest-spi.h>
+
+#include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
 
 namespace throng {
@@ -82,6 +85,107 @@ SIMULATION_TEST(StaggeredStartTest, ARunThatTheFirstNodesCannotComputeDoesNotFai
     EXPECT_EQ(cluster.find_run_status(kRun)->error, "");
     EXPECT_EQ(cluster.get_status().under_replicated_record_count, 0);
   }
+}
+
+/// Computes 700 ticks of a longer run on seven nodes, and stops all servers.
+class StoppedCluster : public TestCluster {
+ public:
+  StoppedCluster() : TestCluster({7, 7, 1}) {
+    has_damaged_disks = true;
+    options.split_threshold = 0;
+    submit_run(run_, run_.make_request(kRun, options));
+    run_until_committed(kRun, 700);
+    holders = list_holders(kRun);
+    while (read_entry().watermark_tick_count() == read_entry().marked_tick_count()) run_for(1ms);
+    stop_server(get_coordinators()[0]);
+    for (Server& node : get_nodes()) stop_server(node);
+    run_for(1s);
+    start_server(get_coordinators()[0]);
+  }
+
+  wire::RunEntry read_entry() {
+    return parse_message<wire::ClusterState>(view_as_bytes(get_system().metadata.at("state"))).runs(0);
+  }
+
+  void start_empty_nodes() {
+    for (const char* const host : {"host-7", "host-8"}) add_node(host);
+  }
+
+  void run_until_computing() {
+    run_until("a generation starts",
+              [this] { return find_run_status(kRun).value_or(RunStatus()).region_count > 0; });
+  }
+
+  std::vector<NodeId> holders;
+
+ private:
+  const std::unique_ptr<ReferenceRun> square_ = make_square_run(40, 900, 1500);
+  const ReferenceRun run_{square_->get_world(), square_->get_definition()};
+};
+
+SIMULATION_TEST(StaggeredStartTest, ARecoverySkipsToACheckpointThatReturns) {
+  StoppedCluster cluster;
+  for (const NodeId id : cluster.holders) {
+    Server& node = cluster.get_nodes()[id];
+    std::erase_if(node.disk.files,
+                  [](const auto& file) { return file.first.find("/state-") != std::string::npos; });
+  }
+  for (Server& node : cluster.get_nodes()) {
+    if (count_file_bytes(node, "/state-") == 0) cluster.start_server(node);
+  }
+  cluster.get_system().timing.compute = 200ms;
+  cluster.run_until_computing();
+  start_all_nodes(cluster);
+  const Time start_time = cluster.get_time();
+  cluster.run_until_committed(kRun, 780);
+  const Duration recovery_time = cluster.get_time() - start_time;
+  cluster.run_until_committed(kRun, 880);
+  EXPECT_LT(recovery_time, 6 * (cluster.get_time() - start_time - recovery_time));
+}
+
+SIMULATION_TEST(StaggeredStartTest, ABusyRecomputationEndsWhenTheHistoryReturns) {
+  StoppedCluster cluster;
+  cluster.start_empty_nodes();
+  cluster.get_system().timing.disk = 100ms;
+  cluster.get_system().timing.compute = 50ms;
+  cluster.run_until_computing();
+  cluster.run_for(2s);
+  start_all_nodes(cluster);
+  const Time start_time = cluster.get_time();
+  cluster.read_tick(kRun, 690);
+  EXPECT_LT(cluster.get_time() - start_time, 12s);
+}
+
+SIMULATION_TEST(StaggeredStartTest, ACancelledRunGainsNoTicksWhenItsHistoryReturns) {
+  StoppedCluster cluster;
+  cluster.start_empty_nodes();
+  cluster.call_leader(
+      [](Coordinator& leader, const Callback<>& callback) { leader.cancel_run(kRun, callback); });
+  cluster.run_until_replicated();
+  cluster.run_for(5s);
+  const Tick tick_count = cluster.find_run_status(kRun)->committed_tick_count;
+  start_all_nodes(cluster);
+  cluster.run_for(40s);
+  EXPECT_EQ(cluster.find_run_status(kRun)->committed_tick_count, tick_count);
+}
+
+SIMULATION_TEST(KnownIssueTest, LostSharedTicksAreRecomputedOnceForAllForks) {
+  TestCluster cluster({2, 2, 1});
+  cluster.has_damaged_disks = true;
+  cluster.start_run();
+  const Tick tick = cluster.finish_run().committed_tick_count - 2;
+  for (RunId fork = kRun + 1; fork < kRun + 4; ++fork) {
+    cluster.submit_run(cluster.reference,
+                       cluster.reference.make_fork_request(fork, cluster.options, kRun, tick));
+    cluster.finish_run(fork);
+  }
+  const size_t byte_count = count_state_bytes(cluster);
+  for (Server& node : cluster.get_nodes())
+    std::erase_if(node.disk.files,
+                  [](const auto& file) { return file.first.find("/state-") != std::string::npos; });
+  cluster.run_for(5s);
+  cluster.run_until_replicated();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_state_bytes(cluster), 2 * byte_count), "byte_count");
 }
 
 }  // namespace

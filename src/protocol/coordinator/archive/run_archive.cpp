@@ -338,6 +338,10 @@ Tick RunArchive::count_lost_summaries() const {
   const Tick tick_count = get_history().get_committed_tick_count();
   if (tick_count < committer_->get_reported_tick_count())
     return committer_->get_reported_tick_count() - tick_count;
+  // A stopped run ends at its watermark, because a leader that finds those ticks marks them.
+  if (const Tick known_count = get_history().get_known_tick_count();
+      get_run_state(get_entry()) >= RunState::kCancelled && known_count < get_entry().watermark_tick_count())
+    return get_entry().watermark_tick_count() - known_count;
   return get_run_state(get_entry()) == RunState::kFinished && !get_history().is_finished() ? 1 : 0;
 }
 

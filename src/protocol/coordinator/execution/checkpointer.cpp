@@ -47,7 +47,9 @@ void Checkpointer::start_checkpoint_if_due(Tick tick) {
   const Tick retention_interval = archive_.get_committer().get_retention().interval_ticks;
   const Tick step = retention_interval != 0 ? retention_interval : kRefillBlockTickCount;
   pending_tick_ = completed_tick_ ? tick - tick % step : first_tick_;
-  if (completed_tick_) {
+  if (std::exchange(is_abandoned_, false)) {
+    pending_tick_ = tick;
+  } else if (completed_tick_) {
     const bool is_due = *completed_tick_ % step != 0 ||
                         pending_tick_ + step > *completed_tick_ + max_rollback_tick_count_ / 2;
     if (pending_tick_ <= *completed_tick_ || !is_due) return;
@@ -62,6 +64,16 @@ void Checkpointer::start_checkpoint_if_due(Tick tick) {
 }
 
 void Checkpointer::start_attempt(int attempt) {
+  // Holders that have left the run end no generation when they fail.
+  is_abandoned_ = attempt > 0 && std::ranges::any_of(pending_spans_, [this](const auto& entry) {
+                    return std::ranges::none_of(entry.first, [this](NodeId node) {
+                      return node_client_.get_membership().find_member(node)->can_serve_reads();
+                    });
+                  });
+  if (is_abandoned_) {
+    pending_spans_.clear();
+    return scheduler_.reset();
+  }
   scheduler_->start_timer(kFirstAttemptDuration * (1 << std::min(attempt, kMaxDoublingCount)),
                           [this, attempt] { start_attempt(attempt + 1); });
   const TargetChooser chooser(node_client_.get_membership().list_placement_nodes());

@@ -37,6 +37,8 @@ class Checkpointer {
   const std::function<void()> handle_completion_;
   /// The tick of the last complete checkpoint. Tick 0 needs none.
   std::optional<Tick> completed_tick_;
+  /// Whether the last checkpoint lost its sources, so that the next is due at once.
+  bool is_abandoned_ = false;
   Tick pending_tick_ = 0;
   std::map<Holders, wire::Spans> pending_spans_;
   /// Guards the calls of the checkpoint in progress; null without one.

@@ -105,9 +105,13 @@ bool RunDriver::can_skip_ticks() const {
   const Repairer& repairer = archive_.get_repairer();
   const Tick tick = controller_->get_uncommitted_tick();
   if (is_extending_) {
-    const Tick tick_count = committer_.get_durable_tick_count();
-    return tick + kMinSkippedTickCount < tick_count &&
-           repairer.get_catalog().has_tick(archive_.get_history(), tick_count - 1);
+    const auto is_restorable = [&](Tick tick_count) {
+      return tick + kMinSkippedTickCount < tick_count &&
+             repairer.get_catalog().has_tick(archive_.get_history(), tick_count - 1);
+    };
+    const std::vector<TickRange>& lost_ticks = repairer.get_audit().lost_ticks;
+    return is_restorable(committer_.get_durable_tick_count()) ||
+           (!lost_ticks.empty() && is_restorable(lost_ticks.back().first_tick));
   }
   const Tick last_tick = controller_->get_goal().last_tick;
   return tick <= last_tick &&
@@ -140,14 +144,15 @@ void RunDriver::check_crashes() {
 void RunDriver::choose_goal() {
   const History& history = archive_.get_history();
   const Tick tick_count = committer_.get_durable_tick_count();
-  const Tick marked_count = committer_.get_reported_tick_count();
+  const Tick final_count =
+      std::max(committer_.get_reported_tick_count(), archive_.get_entry().watermark_tick_count());
   is_extending_ =
-      is_cancelled_or_failed() ? history.get_committed_tick_count() < marked_count : !history.is_finished();
+      is_cancelled_or_failed() ? history.get_committed_tick_count() < final_count : !history.is_finished();
   if (is_extending_) {
     // After the last tick, only its commit mark may be missing.
     if (is_completed_ && committer_.describe_wait()) return;
-    return start_generation(
-        tick_count, is_cancelled_or_failed() ? marked_count - 1 : archive_.get_definition().last_tick);
+    return start_generation(tick_count,
+                            is_cancelled_or_failed() ? final_count - 1 : archive_.get_definition().last_tick);
   }
   Repairer& repairer = archive_.get_repairer();
   if (!final_audit_number_) {

@@ -25,6 +25,11 @@ bool needs_recomputation(RunArchive& archive) {
          (archive.count_lost_summaries() > 0 || archive.get_repairer().get_loss_duration() > kLossTimeout);
 }
 
+/// Such a run stops computing, because its committer must become idle before a reload.
+bool has_history_returned(const RunArchive& archive) {
+  return archive.has_unknown_batches() && archive.count_lost_summaries() > 0;
+}
+
 /// The loaded history is not given up while it is the only copy of some batch. The active run is interrupted
 /// only if that may spare it the recomputation of lost history.
 bool should_reload(RunArchive& archive, bool is_active) {
@@ -137,7 +142,7 @@ void RunQueue::schedule_runs() {
     if (state <= RunState::kRunning && !archive.get_error().empty()) {
       finish_run(archive.get_run(), archive.get_error());
     } else if (archive.is_loaded() && archive.get_source().has_spec() && !entry.is_blocked() &&
-               (can_start_runs || state != RunState::kQueued) &&
+               !has_history_returned(archive) && (can_start_runs || state != RunState::kQueued) &&
                (!retry_times_.contains(archive.get_run()) ||
                 scheduler_.get_time() >= retry_times_.at(archive.get_run())) &&
                archive.get_source().get_blocked_duration() < kYieldTimeout &&
