@@ -1,6 +1,7 @@
 #include <ranges>
 
 #include "protocol/common/messenger.h"
+#include "protocol/common/region_results.h"
 #include "simulation/cluster_fixture.h"
 #include "storage/history_codec.h"
 
@@ -111,6 +112,15 @@ SIMULATION_TEST(MessageFuzzTest, MalformedEnvelopesDoNotDisturbARun) {
       process->machine->handle_message({envelope});
   }
   EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
+}
+
+TEST(MessageFuzzTest, ARegionThatIsCorruptedInTransitIsAbsent) {
+  auto [response, payload] = join_region_results({Bytes{1, 2}, std::nullopt, Bytes{3, 4}});
+  payload.back() ^= 1;
+  const auto results = split_region_results(response, payload);
+  EXPECT_TRUE(results.at(0).has_value());
+  EXPECT_FALSE(results.at(1).has_value());
+  EXPECT_FALSE(results.at(2).has_value());
 }
 
 }  // namespace

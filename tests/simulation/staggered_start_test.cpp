@@ -146,8 +146,8 @@ SIMULATION_TEST(StaggeredStartTest, ARecoverySkipsToACheckpointThatReturns) {
 SIMULATION_TEST(StaggeredStartTest, ABusyRecomputationEndsWhenTheHistoryReturns) {
   StoppedCluster cluster;
   cluster.start_empty_nodes();
-  cluster.get_system().timing.disk = 100ms;
-  cluster.get_system().timing.compute = 50ms;
+  cluster.get_system().timing.metadata = 300ms;
+  cluster.get_system().timing.compute = 40ms;
   cluster.run_until_computing();
   cluster.run_for(2s);
   start_all_nodes(cluster);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/common/region_results.h"
 #include "storage/chain.h"
 #include "storage/entity_codec.h"
 
@@ -31,11 +32,11 @@ struct RegionLoader::Sources {
     std::vector<ByteReader> snapshots;
     for (const auto& [keys, reply] : replies) {
       if (reply.is_failed() || reply.response.sizes_size() != std::ssize(keys)) return std::nullopt;
-      ByteReader reader(*reply.payload);
-      for (int index = 0; index < reply.response.sizes_size(); ++index) {
-        if (reply.response.sizes(index) < 0) return std::nullopt;
-        regions.push_back({keys[index]});
-        snapshots.emplace_back(reader.read_bytes(reply.response.sizes(index)));
+      auto key = keys.begin();
+      for (const std::optional<ByteSpan>& result : split_region_results(reply.response, *reply.payload)) {
+        if (!result) return std::nullopt;
+        regions.push_back({*key++});
+        snapshots.emplace_back(*result);
       }
     }
     pool.run_loop(regions.size(), [&](size_t index, size_t) {
