@@ -146,11 +146,16 @@ SIMULATION_TEST(StaggeredStartTest, ARecoverySkipsToACheckpointThatReturns) {
 SIMULATION_TEST(StaggeredStartTest, ABusyRecomputationEndsWhenTheHistoryReturns) {
   StoppedCluster cluster;
   cluster.start_empty_nodes();
-  cluster.get_system().timing.metadata = 300ms;
-  cluster.get_system().timing.compute = 40ms;
+  cluster.get_system().timing.compute = 50ms;
   cluster.run_until_computing();
   cluster.run_for(2s);
+  // A commit is always pending from here on.
+  ++cluster.get_system().metadata_outage_count;
+  cluster.run_for(1s);
   start_all_nodes(cluster);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.find_run_status(kRun).value().generation, 0);
+  --cluster.get_system().metadata_outage_count;
   const Time start_time = cluster.get_time();
   cluster.read_tick(kRun, 690);
   EXPECT_LT(cluster.get_time() - start_time, 12s);
