@@ -431,6 +431,19 @@ SIMULATION_TEST(UnlistedRunsTest, ARecoveryAwaitsTheFirstRegistration) {
   EXPECT_TRUE(*answer == std::exception_ptr());
 }
 
+SIMULATION_TEST(UnlistedRunsTest, ARunThatIsResubmittedBeforeTheRecoveryKeepsItsPosition) {
+  TestCluster cluster({3, 3, 1});
+  const auto reference = make_short_run(0);
+  for (const RunId run : {7, 5}) {
+    submit_and_wait(cluster, *reference, run);
+    cluster.forget_run(run);
+  }
+  restore_metadata(cluster, {});
+  EXPECT_EQ(cluster.submit_request(reference->make_request(7, cluster.options)), "");
+  cluster.recover_runs();
+  EXPECT_EQ(cluster.get_status().runs.at(0).run, 7);
+}
+
 SIMULATION_TEST(UnlistedRunsTest, RecoveredRunsPrecedeLaterSubmissions) {
   TestCluster cluster({3, 3, 1});
   const auto reference = make_short_run(0);

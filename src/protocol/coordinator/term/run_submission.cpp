@@ -229,6 +229,9 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
       return submitter.scheduler_.start_timer(
           kPollInterval, make_step([this, answer_deadline] { await_tombstones(answer_deadline); }));
     }
+    // A recovery orders the runs by this time.
+    if (const std::optional<int64_t> time_us = queue.get_sweeper().find_submit_unix_time_us(request.run))
+      spec.set_submit_unix_time_us(*time_us);
     if (is_listed() && is_replicated()) return list_run();
     submitter.files_.load_file(request.definition.world_hash, node_client.list_file_sources(), false,
                                make_step([this](const FileCache::FileResult& file) { accept_world(file); }));

@@ -93,6 +93,14 @@ std::vector<NodeId> RunSweeper::list_missing_nodes() const {
   return nodes;
 }
 
+std::optional<int64_t> RunSweeper::find_submit_unix_time_us(RunId run) const {
+  for (const auto& [node, sweep] : nodes_) {
+    if (sweep.holdings && sweep.holdings->submit_unix_times_us().contains(run))
+      return sweep.holdings->submit_unix_times_us().at(run);
+  }
+  return std::nullopt;
+}
+
 void RunSweeper::sweep_runs() {
   thin_runs();
   wire::SweepRequest request;

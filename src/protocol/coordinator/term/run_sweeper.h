@@ -39,6 +39,8 @@ class RunSweeper {
   /// The nodes that other nodes remember, that have not registered since the metadata store lost them, and
   /// that are not draining.
   std::vector<NodeId> list_missing_nodes() const;
+  /// From a manifest of the unlisted `run`.
+  std::optional<int64_t> find_submit_unix_time_us(RunId run) const;
   /// For a run that has just got its tombstone in the metadata store.
   void add_tombstone(RunId run);
   /// The runs that nodes hold or know of, reachable or not, and that are neither listed nor deleted; each

@@ -245,6 +245,8 @@ wire::Holdings RunFiles::list_holdings(const wire::SweepRequest& request) {
       if (manifest && !is_inferred(manifest->entry()) &&
           static_cast<RunState>(manifest->entry().state()) == RunState::kCancelled)
         holdings.add_cancelled_runs(run);
+      if (manifest && !listed_runs.contains(run))
+        (*holdings.mutable_submit_unix_times_us())[run] = manifest->spec().submit_unix_time_us();
       if (manifest && request.is_detailed()) *holdings.add_manifests() = *manifest;
     }
   }
