@@ -18,15 +18,19 @@ constexpr size_t kWorsenedLocationCount = 5;
 /// The largest sums are sought around this many of the largest cells.
 constexpr size_t kCandidateCount = 30;
 
-double measure_distance(const Catalog::Shape& shape, const Point2& point) {
+double measure_distance(const Catalog::Shape& shape, const Point3& position) {
+  const Point2 point = {position.x, position.y};
   double distance_mm = INFINITY;
   for (const std::vector<Point3>& ring : shape.rings) {
     for (size_t index = 0; index < ring.size(); ++index) {
       const Point3& start = ring[index];
       const Point3& end = ring[(index + 1) % ring.size()];
-      distance_mm =
-          std::min(distance_mm,
-                   compute_distance(point, find_nearest_point({start.x, start.y}, {end.x, end.y}, point)));
+      const Point2 nearest = find_nearest_point({start.x, start.y}, {end.x, end.y}, point);
+      const double share = compute_distance({start.x, start.y}, nearest) /
+                           std::max(compute_distance({start.x, start.y}, {end.x, end.y}), 1.0);
+      // A connector can pass far above or below `position`.
+      const double height_mm = start.z + share * (end.z - start.z) - position.z;
+      distance_mm = std::min(distance_mm, std::hypot(compute_distance(point, nearest), height_mm));
     }
   }
   return distance_mm;
@@ -70,8 +74,7 @@ Json locate_cell(const Catalog& catalog, const DensityGrid& grid, const DensityC
   for (const Catalog::Shape& shape : catalog.shapes) {
     if (shape.kind != Kind::kExit && shape.kind != Kind::kDoor && shape.kind != Kind::kConnector) continue;
     if (!is_in_layer(grid, shape, cell.layer)) continue;
-    if (const double distance_mm = measure_distance(shape, {center.x, center.y});
-        distance_mm < min_distance_mm) {
+    if (const double distance_mm = measure_distance(shape, center); distance_mm < min_distance_mm) {
       min_distance_mm = distance_mm;
       location["near"] = shape.id;
     }

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from road_closure_sweep import MAX_RATIO, MEASURED_SEEDS, make_scenario, measure_evacuation_seconds
+from route_choice_sweep import compare_closures, write_layout
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="drivers minimize their own time")
@@ -17,3 +18,8 @@ def test_closing_a_road_does_not_shorten_an_evacuation(tmp_path: Path) -> None:
         for closed_id in (None, "road-3")
     )
     assert open_seconds <= MAX_RATIO * closed_seconds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no toll foresees a queue")
+def test_closing_a_door_does_not_shorten_an_evacuation(tmp_path: Path) -> None:
+    assert max(compare_closures(write_layout(1077, tmp_path), 3)["ratios"]) <= MAX_RATIO

@@ -141,6 +141,15 @@ def test_comparison_says_where_and_when_congestion_is_worst(rooms, baseline, tmp
     assert f"near {location['near']}, where it peaks at {location['peak_time']} s" in text
 
 
+def test_hot_spot_is_not_named_after_stairs_above_it(rooms, tmp_path):
+    scenario = tmp_path / "rooms.yaml"
+    text = rooms.read_text().replace("[[10, 0.5], [10, 2.5]]", "[[10, 2], [10, 6]]")
+    scenario.write_text(text.replace("((0 0, 10 0, 10 4, 0 4, 0 0))", "((0 0, 10 0, 10 6, 0 6, 0 0))"))
+    run_throng("reference", scenario, "--threads", 1, "--output", tmp_path / "run")
+    comparison = json.loads(run_throng("compare", tmp_path / "run", tmp_path / "run", "--json"))
+    assert comparison["hot_spots"]["a"][0]["near"] == "<b>door</b>"
+
+
 def test_printed_page_keeps_its_legends_and_headings(page, write_scenario, tmp_path):
     square = "POLYGON ((0 0, 20 0, 20 20, 0 20, 0 0))"
     corner = "POLYGON ((0 0, 2 0, 2 2, 0 2, 0 0))"

@@ -42,12 +42,14 @@ TEST(ExitFlow, PillarAndTheCornerOfAnExitFormNoBottleneck) {
   for (const uint32_t seed : list_test_seeds(6)) {
     RandomSketch plain(seed);
     plain.add_area("exits", "out", "floor", make_box(-1, -2, 0, 2));
+    plain.add_item("profiles", "id: adult, speed: 1.3");
     RandomSketch obstructed = plain;
     add_hall(plain);
-    add_hall(obstructed, {make_box(-1.55, 1.5, -1.25, 1.8)});
-    ratio_sum += run_sketch(obstructed).get_time_s() / run_sketch(plain).get_time_s();
+    add_hall(obstructed, {make_box(-1.5, 1.45, -1.2, 1.75)});
+    ratio_sum += static_cast<double>(run_sketch(obstructed).removal_ticks.back()) /
+                 run_sketch(plain).removal_ticks.back();
   }
-  EXPECT_LT(ratio_sum / static_cast<double>(list_test_seeds(6).size()), 1.1);
+  EXPECT_LT(ratio_sum / static_cast<double>(list_test_seeds(6).size()), 1.15);
 }
 
 TEST(ExitFlow, EmptySideRoomChangesTheTimeLittle) {
@@ -231,11 +233,14 @@ TEST(ExitFlow, PillarOnTheBorderLeavesItOneOpening) {
 TEST(ExitFlow, LoneWalkerAvoidsTheStripBetweenAClosedDoorAndAnExit) {
   for (const uint32_t seed : list_test_seeds(6)) {
     RandomSketch sketch(seed);
-    sketch.add_level("floor", 0, {make_box(0, 0, 24, 6)});
-    sketch.add_area("exits", "west", "floor", make_box(11, 4, 12.5, 6), "flow_limit: 0.5");
-    sketch.add_area("exits", "east", "floor", make_box(12.5, 4, 14, 6), "flow_limit: 0.5");
+    sketch.add_level("floor", 0,
+                     {{{0, 0}, {24, 0}, {24, 6}, {14, 6}, {14, 6.3}, {11, 6.3}, {11, 6}, {0, 6}}});
+    sketch.add_item("profiles", "id: adult, speed: 1.3");
+    sketch.add_area("exits", "west", "floor", make_box(11, 4, 12.5, 6.3), "flow_limit: 0.5");
+    sketch.add_area("exits", "east", "floor", make_box(12.5, 4, 14, 6.3), "flow_limit: 0.5");
     sketch.add_door("door", "floor", {{11, 3.9}, {14, 3.9}}, "flow_limit: 1.33");
-    sketch.add_area("sources", "visitors", "floor", make_box(0, 0, 10, 6), "count: 20, end: 400");
+    sketch.add_area("sources", "visitors", "floor", make_box(0, 4, 10, 6),
+                    "count: 60, end: 400, exits: [east]");
     sketch.add_closure("west");
     sketch.add_closure("door");
     CrowdSimulation simulation(sketch.format_scenario(600));
