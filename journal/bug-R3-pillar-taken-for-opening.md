@@ -10,3 +10,5 @@
     no doorway (`ExitFlow.PillarOnTheBorderLeavesItOneOpening`).
   - Walkers kept 32 cm from both the pillar and the exit's corner behind it, and queued in the open. They now give up the distance from that corner
     (`ExitFlow.PillarAndTheCornerOfAnExitFormNoBottleneck`). Ignoring the corner altogether was slower.
+- **Result.** None of those 3,000 pillars adds 30% to the time of 90%. One that nearly touches the border near its corner leaves a real gap of 0.5 m, at which the last
+  of 80 people can still lose 5 s.

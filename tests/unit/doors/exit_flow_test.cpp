@@ -239,8 +239,8 @@ TEST(ExitFlow, LoneWalkerAvoidsTheStripBetweenAClosedDoorAndAnExit) {
     sketch.add_area("exits", "west", "floor", make_box(11, 4, 12.5, 6.3), "flow_limit: 0.5");
     sketch.add_area("exits", "east", "floor", make_box(12.5, 4, 14, 6.3), "flow_limit: 0.5");
     sketch.add_door("door", "floor", {{11, 3.9}, {14, 3.9}}, "flow_limit: 1.33");
-    sketch.add_area("sources", "visitors", "floor", make_box(0, 4, 10, 6),
-                    "count: 60, end: 400, exits: [east]");
+    sketch.add_area("sources", "visitors", "floor", make_box(0, 0, 24, 6),
+                    "count: 40, end: 400, exits: [east]");
     sketch.add_closure("west");
     sketch.add_closure("door");
     CrowdSimulation simulation(sketch.format_scenario(600));
