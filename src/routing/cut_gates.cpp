@@ -78,8 +78,8 @@ std::array<uint8_t, 2> find_usable_fractions(const EdgeClearances& clearances_mm
   return {static_cast<uint8_t>(first), static_cast<uint8_t>(std::max(last, first + 1))};
 }
 
-/// A centre cannot enter an exit or a zone within its radius of a closed door. Narrows `port`, which is at
-/// `fraction` of a border, and its `anchor` to the best part on its own side of `doors`.
+/// A centre cannot cross the border of an exit, zone or connector within its radius of a closed door. Narrows
+/// `port`, which is at `fraction` of a border, and its `anchor` to the best part on its own side of `doors`.
 void restrict_arrival(const Mesh& mesh, int32_t fraction, DoorScreen doors, float limit_mm, Port& port,
                       Anchor& anchor) {
   const Edge& gate = mesh.edges[port.edge];
@@ -133,7 +133,8 @@ CutGateGraph::CutGateGraph(const RouteGraph& graph, const Mesh& mesh, uint32_t m
       const int32_t fraction = find_open_fraction(gate, port.fraction, screen);
       Anchor& anchor = anchors_[port.anchor];
       if (port.is_anchor != 0) anchor.position = interpolate_edge(gate, fraction);
-      if (enters_area(mesh, gate) || enters_area(mesh, mesh.edges[gate.twin_edge]))
+      const bool joins_surfaces = mesh.cells[port.cell].surface != mesh.cells[gate.neighbor_cell].surface;
+      if (joins_surfaces || enters_area(mesh, gate) || enters_area(mesh, mesh.edges[gate.twin_edge]))
         restrict_arrival(mesh, fraction, screen, static_cast<float>(max_radius_mm + kArrivalMarginMm), port,
                          anchor);
     }

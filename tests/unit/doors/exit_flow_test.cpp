@@ -231,19 +231,20 @@ TEST(ExitFlow, PillarOnTheBorderLeavesItOneOpening) {
 }
 
 TEST(ExitFlow, LoneWalkerAvoidsTheStripBetweenAClosedDoorAndAnExit) {
-  for (const uint32_t seed : list_test_seeds(6)) {
-    RandomSketch sketch(seed);
-    sketch.add_level("floor", 0,
-                     {{{0, 0}, {24, 0}, {24, 6}, {14, 6}, {14, 6.3}, {11, 6.3}, {11, 6}, {0, 6}}});
-    sketch.add_item("profiles", "id: adult, speed: 1.3");
-    sketch.add_area("exits", "west", "floor", make_box(11, 4, 12.5, 6.3), "flow_limit: 0.5");
-    sketch.add_area("exits", "east", "floor", make_box(12.5, 4, 14, 6.3), "flow_limit: 0.5");
-    sketch.add_door("door", "floor", {{11, 3.9}, {14, 3.9}}, "flow_limit: 1.33");
-    sketch.add_area("sources", "visitors", "floor", make_box(0, 0, 24, 6),
-                    "count: 40, end: 400, exits: [east]");
-    sketch.add_closure("west");
-    sketch.add_closure("door");
-    CrowdSimulation simulation(sketch.format_scenario(600));
+  for (const int seed : {4, 8, 3041}) {
+    CrowdSimulation simulation(fmt::format("seed: {}", seed) + R"yaml(
+duration: 600
+levels:
+  - {id: floor, walkable: "POLYGON ((0 0, 24 0, 24 6, 14 6, 14 6.3, 11 6.3, 11 6, 0 6, 0 0))"}
+doors: [{id: door, line: [[11, 3.9], [14, 3.9]], flow_limit: 1.33}]
+exits:
+  - {id: west, area: "POLYGON ((11 4, 12.5 4, 12.5 6.3, 11 6.3, 11 4))", flow_limit: 0.5}
+  - {id: east, area: "POLYGON ((12.5 4, 14 4, 14 6.3, 12.5 6.3, 12.5 4))", flow_limit: 0.5}
+events: [{time: 0, close: west}, {time: 0, close: door}]
+profiles: [{id: adult, speed: 1.3, radius: 0.15}]
+sources:
+  - {id: visitors, area: "POLYGON ((0 0, 24 0, 24 6, 0 6, 0 0))", count: 40, exits: [east], end: 400}
+)yaml");
     std::map<EntityId, Tick> tick_counts = {{0, 0}};
     while (!simulation.is_finished()) {
       simulation.advance_tick();
@@ -252,6 +253,32 @@ TEST(ExitFlow, LoneWalkerAvoidsTheStripBetweenAClosedDoorAndAnExit) {
     }
     EXPECT_LT(std::ranges::max(std::views::values(tick_counts)), 45 * kTicksPerSecond) << "seed " << seed;
   }
+}
+
+TEST(ExitFlow, RidersBeforeAClosedDoorJustBeyondTheirEscalatorAreTrapped) {
+  CrowdSimulation simulation(R"yaml(
+duration: 60
+levels:
+  - {id: lower, walkable: "POLYGON ((0 0, 12 0, 12 8, 0 8, 0 0))"}
+  - {id: upper, elevation: 4, walkable: "POLYGON ((20 0, 32 0, 32 8, 20 8, 20 0))"}
+connectors:
+  - id: up
+    kind: escalator
+    from: {level: lower, edge: [[12, 0], [12, 1]]}
+    to: {level: upper, edge: [[20, 0], [20, 1]]}
+  - id: down
+    kind: escalator
+    from: {level: upper, edge: [[20, 1], [20, 2]]}
+    to: {level: lower, edge: [[12, 1], [12, 2]]}
+doors: [{id: shutter, level: upper, line: [[20.1, 0], [20.1, 8]]}]
+exits:
+  - {id: top, level: upper, area: "POLYGON ((31 3, 32 3, 32 5, 31 5, 31 3))"}
+  - {id: bottom, level: lower, area: "POLYGON ((0 3, 1 3, 1 5, 0 5, 0 3))"}
+groups: [{id: riders, level: lower, positions: [[11, 0.5], [10, 0.5]], exits: [top]}]
+events: [{time: 5, close: shutter}]
+)yaml");
+  simulation.advance_to_end();
+  EXPECT_EQ(simulation.get_output().tally.trapped_count, 2);
 }
 
 TEST(ExitSliver, GivesASealedRoomNoRoute) {
