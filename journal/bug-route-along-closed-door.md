@@ -5,6 +5,8 @@
 - **Cause.** Closed doors restricted only the gates that enter an area. A route could leave the area through a gate that no centre can reach.
 - **Fix.** `CutGateGraph` restricts both directions.
 - **Test.** `ExitFlow.LoneWalkerAvoidsTheStripBetweenAClosedDoorAndAnExit`.
+- **The same elsewhere.** A closed door 10 cm beyond two escalators left a route from one to the other, and the run ended as `stalled`. The gates of connectors are
+  restricted too (`ExitFlow.RidersBeforeAClosedDoorJustBeyondTheirEscalatorAreTrapped`).
 
 The other two plans are right. In one, 6e5e9a0 skipped a reachable zone beside a closed door; without that zone both take 66 s. In the other it dropped the
 zones of people who were trapped for a while ([R7](bug-R7-zones-skipped-before-start.md)); without those zones both take 154 s.

@@ -231,8 +231,8 @@ TEST(ExitFlow, PillarOnTheBorderLeavesItOneOpening) {
 }
 
 TEST(ExitFlow, LoneWalkerAvoidsTheStripBetweenAClosedDoorAndAnExit) {
-  for (const int seed : {4, 8, 3041}) {
-    CrowdSimulation simulation(fmt::format("seed: {}", seed) + R"yaml(
+  for (const uint64_t seed : {4, 8, 3041}) {
+    CrowdSimulation simulation(R"yaml(
 duration: 600
 levels:
   - {id: floor, walkable: "POLYGON ((0 0, 24 0, 24 6, 14 6, 14 6.3, 11 6.3, 11 6, 0 6, 0 0))"}
@@ -244,7 +244,8 @@ events: [{time: 0, close: west}, {time: 0, close: door}]
 profiles: [{id: adult, speed: 1.3, radius: 0.15}]
 sources:
   - {id: visitors, area: "POLYGON ((0 0, 24 0, 24 6, 0 6, 0 0))", count: 40, exits: [east], end: 400}
-)yaml");
+)yaml",
+                               seed);
     std::map<EntityId, Tick> tick_counts = {{0, 0}};
     while (!simulation.is_finished()) {
       simulation.advance_tick();
