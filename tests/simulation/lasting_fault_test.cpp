@@ -1,5 +1,7 @@
 // Faults that never end. Times in these tests are simulated, so they are the same on every machine.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
 
@@ -298,6 +300,19 @@ SIMULATION_TEST(LastingFaultTest, ACheckpointWhoseHoldersLeaveAndFailIsReplaced)
   cluster.run_for(3s);
   for (const NodeId node : holders) cluster.stop_server(cluster.get_nodes()[node]);
   cluster.run_until_finished(kRun);
+}
+
+SIMULATION_TEST(KnownIssueTest, ALastCopyBehindDeadLinksIsRecomputed) {
+  TestCluster cluster({4, 4, 1});
+  cluster.options.split_threshold = 0;
+  cluster.start_run();
+  cluster.finish_run();
+  const auto [holders, others] = partition_by_holders(cluster);
+  cluster.block_links(holders, others);
+  cluster.stop_server(cluster.get_nodes()[cluster.list_holders(kRun)[0]]);
+  cluster.run_for(120s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_status().under_replicated_record_count, 0),
+                          "under_replicated");
 }
 
 }  // namespace
