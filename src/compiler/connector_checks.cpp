@@ -9,6 +9,10 @@
 namespace throng {
 namespace {
 
+constexpr double kMaxPlausibleSlope = 5;
+/// Beyond this, even the shortest diagonal step may climb more than kMaxClimbMm.
+constexpr double kMaxSlope = kMaxClimbMm / 4.0;
+
 /// The greatest gradient of the elevation of `connector`, sampled at least `radius_mm` from its sides.
 double compute_max_slope(const Surface& connector, double radius_mm) {
   constexpr int kSampleCount = 16;
@@ -35,7 +39,6 @@ double compute_max_slope(const Surface& connector, double radius_mm) {
 
 void check_connector_slopes(const Scenario& scenario, const Mesh& mesh, const WorldHeader& header,
                             CompileErrors& errors) {
-  const double max_slope = kMaxClimbMm / compute_max_first_step(header.max_speed_mm_per_s);
   for (size_t index = 0; index < scenario.connectors.size(); ++index) {
     const ConnectorSpec& spec = scenario.connectors[index];
     const Surface& connector = mesh.surfaces[scenario.levels.size() + index];
@@ -46,14 +49,16 @@ void check_connector_slopes(const Scenario& scenario, const Mesh& mesh, const Wo
                        convert_mm_to_metres(connector.to_elevation_mm));
     }
     if (std::abs(rise_mm) <= kMaxClimbMm || connector.cell_count == 0) continue;
-    if (const double slope = compute_max_slope(connector, header.min_radius_mm); slope > max_slope) {
-      errors.add_error(
-          spec.name,
-          "the connector is nearly vertical: it rises {} m with a slope of {:.1f} in 1, and the limit "
-          "for a 'speed' of {} m/s is {:.1f} in 1; move its edges further apart, or correct the "
-          "'elevation' of its levels",
-          convert_mm_to_metres(std::abs(rise_mm)), slope, convert_mm_to_metres(header.max_speed_mm_per_s),
-          max_slope);
+    const double slope = compute_max_slope(connector, header.min_radius_mm);
+    if (slope <= kMaxPlausibleSlope) continue;
+    const std::string message = fmt::format(
+        "the connector is nearly vertical: it rises {} m with a slope of {:.1f} in 1; move its edges further "
+        "apart, or correct the 'elevation' of its levels",
+        convert_mm_to_metres(std::abs(rise_mm)), slope);
+    if (slope > kMaxSlope) {
+      errors.add_error(spec.name, "{}", message);
+    } else {
+      errors.add_warning(spec.name, "{}", message);
     }
   }
 }

@@ -5,7 +5,7 @@
 
 namespace throng {
 
-/// Reports the connectors that are too steep for the pedestrians of `header`, or whose `incline` contradicts
+/// Reports the connectors that are nearly vertical, or whose `incline` contradicts
 /// the elevations of their levels.
 void check_connector_slopes(const Scenario& scenario, const Mesh& mesh, const WorldHeader& header,
                             CompileErrors& errors);

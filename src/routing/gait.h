@@ -11,13 +11,8 @@ namespace throng {
 inline constexpr float kStairsUpFactor = 0.42F;
 inline constexpr float kStairsDownFactor = 0.54F;
 
-/// A step that changes the elevation by more is not taken, and stops its pedestrian.
+/// A step that changes the elevation by more is shortened.
 inline constexpr int32_t kMaxClimbMm = 500;
-
-/// Bounds the first step from rest, in mm.
-constexpr float compute_max_first_step(uint32_t speed_mm_per_s) {
-  return 0.3F * static_cast<float>(speed_mm_per_s) / kTicksPerSecond + 5;
-}
 
 /// How a surface changes the free step of the pedestrians on it.
 struct Gait {

@@ -26,9 +26,6 @@ constexpr int32_t kThinSpacingMm = 250;
 /// Up to this many pedestrians, a query of the road footprint for each costs less than one for the block.
 constexpr size_t kMaxSmallBlockCount = 3;
 
-static_assert(kRelaxation * kMaxStepMm + kStepRoundingMm <=
-              compute_max_first_step(kMaxStepMm * kTicksPerSecond));
-
 /// Steps the owned pedestrians block by block.
 class PedestrianStepper {
  public:
@@ -330,13 +327,22 @@ class PedestrianStepper {
     MeshWalk walk;
     bool is_in_exit = has_lane(block_.exit_lanes, simd_lane);
     if (!is_plain) {
-      const Point2 target = {origin.x + agent.vx, origin.y + agent.vy};
       agent.position.x = origin.x;
       agent.position.y = origin.y;
       uint32_t cell = agent.location;
-      if (!has_lane(block_.staying_lanes, simd_lane)) {
-        walk = context_.terrain->walk_mesh(agent, target);
-        cell = walk.cell;
+      Point3 target;
+      // A step that would climb too much is halved.
+      for (;; agent.vx /= 2, agent.vy /= 2) {
+        target = {origin.x + agent.vx, origin.y + agent.vy, 0};
+        if (!has_lane(block_.staying_lanes, simd_lane)) {
+          walk = context_.terrain->walk_mesh(agent, {target.x, target.y});
+          cell = walk.cell;
+        }
+        if (cell == kNoIndex) break;
+        const Surface& surface = mesh_.surfaces[mesh_.cells[cell].surface];
+        target.z = surface.kind == Surface::Kind::kLevel ? surface.from_elevation_mm
+                                                         : compute_elevation(surface, {target.x, target.y});
+        if (std::abs(target.z - agent.position.z) <= kMaxClimbMm || (agent.vx == 0 && agent.vy == 0)) break;
       }
       if (cell == kNoIndex || !try_move(agent, target, cell, is_near_road)) {
         agent.vx = agent.vy = 0;
@@ -360,13 +366,9 @@ class PedestrianStepper {
       call_.remove_pedestrian(index, exit);
   }
 
-  /// Moves `agent` to `target` in `cell`, unless a door, a step in elevation or a vehicle is in the way.
-  bool try_move(Entity& agent, const Point2& target, uint32_t cell, bool is_near_road) const {
-    if (!doors_.is_step_allowed(agent, target)) return false;
-    const Surface& surface = mesh_.surfaces[mesh_.cells[cell].surface];
-    const bool is_level = surface.kind == Surface::Kind::kLevel;
-    const Point3 position = {target.x, target.y,
-                             is_level ? surface.from_elevation_mm : compute_elevation(surface, target)};
+  /// Moves `agent` to `position` in `cell`, unless a door, a step in elevation or a vehicle is in the way.
+  bool try_move(Entity& agent, const Point3& position, uint32_t cell, bool is_near_road) const {
+    if (!doors_.is_step_allowed(agent, {position.x, position.y})) return false;
     const bool is_wide = is_near_road && is_on_road(position);
     if (std::abs(position.z - agent.position.z) > kMaxClimbMm ||
         ((is_wide || agent.is_wide()) && !call_.buffers.vehicles.is_step_allowed(agent.position, position)))

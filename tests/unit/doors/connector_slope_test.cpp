@@ -25,7 +25,8 @@ RandomSketch make_flight(uint32_t seed, const std::string& kind, double rise, do
 TEST(ConnectorSlope, ASteepConnectorIsRefusedOrPassed) {
   for (const uint32_t seed : list_test_seeds(2)) {
     for (const char* kind : {"stairs", "ramp", "escalator, speed: 0.05", "escalator, speed: 2"}) {
-      for (const auto& [rise, run] : {std::pair(0.5, 0.025), {3, 0.03}, {3, 0.2}, {3, 0.43}, {3, 1}}) {
+      for (const auto& [rise, run] :
+           {std::pair(0.5, 0.025), {3, 0.022}, {3, 0.03}, {3, 0.2}, {3, 0.43}, {3, 1}}) {
         for (const double speed : {0.05, 2.12, 5.0}) {
           SCOPED_TRACE(fmt::format("seed {}, {}, rise {}, run {}, speed {}", seed, kind, rise, run, speed));
           try {
@@ -33,7 +34,7 @@ TEST(ConnectorSlope, ASteepConnectorIsRefusedOrPassed) {
             EXPECT_EQ(run_sketch(sketch).removal_ticks.size(), 3);
           } catch (const InputError& error) {
             EXPECT_THAT(error.what(), HasSubstr("'flight': the connector is nearly vertical"));
-            EXPECT_LT(run, speed == 5 ? 1 : 0.43);
+            EXPECT_GT(rise / run, 125);
           }
         }
       }
