@@ -122,12 +122,23 @@ void check_data_owner(const EtcdMemberConfig& config, const EtcdData& data, bool
                      config.data_directory.string(), urls.size());
   }
   const std::string url = get_advertised_urls(config, config.index).peer;
-  if (stored == urls.end() || stored->second == url) return;
-  const auto has_stored_url = [&](size_t index) {
-    return get_advertised_urls(config, index).peer == stored->second;
-  };
+  if (stored == urls.end()) return;
+  std::set<std::string> listed_urls;
+  for (size_t index = 0; index < config.member_urls.size(); ++index)
+    listed_urls.insert(get_advertised_urls(config, index).peer);
+  if (stored->second == url) {
+    // A member learns of its removal only from a stored URL, so it would form a second cluster.
+    for (const auto& [id, peer_url] : urls) {
+      if (is_recovery || listed_urls.contains(peer_url)) continue;
+      throw InputError(
+          "the data has a member with peer URL {}, which --members lacks; correct --members, or, if that "
+          "member has a new name, run --recover on one member and delete the data of all others, here {}",
+          peer_url, (config.data_directory / "member").string());
+    }
+    return;
+  }
   // A recovery gives the member its new URL.
-  if (is_recovery && std::ranges::none_of(make_bootstrap_cluster(config).members, has_stored_url)) return;
+  if (is_recovery && !listed_urls.contains(stored->second)) return;
   throw InputError(
       "--index {} has peer URL {}, but the data is of the member at {}; correct --index and --members, use "
       "--recover if the member has a new name, or, if it is a copy of that member's disk, delete {}",

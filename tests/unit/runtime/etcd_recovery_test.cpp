@@ -39,6 +39,17 @@ TEST_F(EtcdTest, RecoveryGivesTheMembersNewNames) {
   expect_value_on_all_members("value");
 }
 
+TEST_F(EtcdTest, MemberWhoseDataHasTheOldNameOfAnotherDoesNotStart) {
+  ASSERT_TRUE(write_value(std::nullopt, "value"));
+  wait_for_database(1);
+  kill_all_members();
+  EtcdMemberConfig config = make_config(1);
+  rename_members();
+  config.member_urls[0] = make_config(0).member_urls[0];
+  EXPECT_TRUE(is_start_refused(config));
+  EXPECT_TRUE(has_etcd_data(config.data_directory));
+}
+
 TEST_F(EtcdTest, RecoveryDeletesADamagedValue) {
   ASSERT_TRUE(write_value(std::nullopt, "seed 4242"));
   wait_for_database(0);
