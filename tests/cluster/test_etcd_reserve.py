@@ -10,7 +10,7 @@ import socket
 import subprocess
 
 import pytest
-from throng_cli import start_cluster, wait_until
+from throng_cli import EXIT_BAD_INPUT, call_throng, start_cluster, wait_until
 
 
 def call_etcd(cluster, method, request):
@@ -39,6 +39,18 @@ def test_a_cluster_that_was_stopped_during_a_space_alarm_starts(tmp_path, scenar
         wait_until(lambda: call_etcd(cluster, "maintenance/alarm", alarm))
     with start_cluster(tmp_path / "cluster") as cluster:
         cluster.submit_run(scenario, "--ticks", 5, "--wait")
+
+
+def test_no_cluster_is_created_on_a_disk_that_is_too_small_for_etcd(tmp_path):
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=480M", "tmpfs", tmp_path]).returncode != 0:
+        pytest.skip("mounting a small file system requires root")
+    try:
+        result = call_throng("cluster", "up", "--dir", tmp_path / "cluster")
+        assert result.returncode == EXIT_BAD_INPUT
+        assert "needs at least 700 MB" in result.stderr
+    finally:
+        call_throng("cluster", "down", "--dir", tmp_path / "cluster")
+        subprocess.run(["umount", "--lazy", tmp_path], check=True)
 
 
 def test_every_member_can_preallocate_a_log_file_within_the_reserve(tmp_path):

@@ -27,6 +27,8 @@ namespace fs = std::filesystem;
 
 constexpr uint32_t kCoordinatorCount = 3;
 constexpr uint32_t kDefaultNodeCount = 3;
+/// The etcd members occupy 432 MB, and preallocate further log files in the reserve, a third of the disk.
+constexpr uint64_t kMinDiskMegabytes = 700;
 constexpr auto kStartTimeout = std::chrono::seconds(120);
 constexpr auto kQuorumTimeout = std::chrono::seconds(10);
 constexpr auto kEtcdCheckInterval = std::chrono::seconds(3);
@@ -339,6 +341,11 @@ LocalClusterConfig start_cluster(const fs::path& cluster_directory, const LocalC
     const LocalClusterConfig config =
         merge_config({kDefaultNodeCount, kDefaultNodeCount, 0, kCoordinatorCount}, requested, false);
     fs::create_directories(cluster_directory);
+    if (const uint64_t megabytes = fs::space(cluster_directory).capacity / 1'000'000;
+        megabytes < kMinDiskMegabytes) {
+      throw InputError("the disk of --dir {} has {} MB, and a local cluster needs at least {} MB",
+                       cluster_directory.string(), megabytes, kMinDiskMegabytes);
+    }
     fs::permissions(cluster_directory, fs::perms::owner_all);
     write_cluster_config(cluster_directory, config);
   }
