@@ -8,3 +8,7 @@
   only by a recovery that finds a fork of it. A run of another model version is not thinned.
 - **Test:** `UnlistedRunsTest.SharedRecordsOfAnEarlierReleaseStayUntilTheirForkIsRecovered`, `RecordsThatAnEarlierReleaseSparedForAForkAreNotThinned`.
 - **Cost:** If that fork is lost for good, the records stay. Ticks that an earlier release spared for a fork stay until their run is deleted.
+- **Second fix:** The recovery tester (a model) lost the ticks again when the parent's holders were down too, and a restored etcd that listed the parent did the
+  same. Every node now reports its marked tombstones, whether or not it has records. A deletion that is restored from one sets
+  `may_have_unlisted_fork` in the entry, which the sweeper skips until a recovery finds a fork. `SharedRecordsOfAnEarlierReleaseStayWhileTheNodesReturnInStages`
+  and `SharedRecordsOfAnEarlierReleaseStayAfterTheRestoreOfAnOlderMetadataStore` test it.

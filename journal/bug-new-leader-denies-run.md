@@ -9,7 +9,7 @@
 - **Cost:** For 1.2 s after an election, `is_audit_pending` is true, and removals and the answer for an unknown run wait.
 - **Second fix:** Nodes that were down during the submission gave the same answer. From the first run on, each node now stores the IDs of the others.
   While two of those are unknown to etcd and not drained, an unknown run gets 503; so does a mistyped ID.
-  `NoRunIsUnknownUntilTheNodesThatOthersRememberReturnOrAreDrained` tests it.
+  `NoRunIsUnknownUntilTheNodesThatOthersRememberReturn` tests it.
 - **Open:** If nothing reachable shows that etcd has lost anything, the run gets 400 until a node that knows it returns:
   `KnownIssueTest.NoRunIsUnknownWhileAllNodesThatKnowItAreDown`. An empty store with empty nodes is also the state of a new cluster, and a restored
   store with nodes that were down since its backup is also the state before the submission. In both, 400 is right, so no rule can tell.

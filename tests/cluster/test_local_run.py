@@ -168,6 +168,17 @@ def test_stopped_run_resumes_after_a_move(
         )
 
 
+def test_cancelled_run_resumes(long_scenario, long_digests, output):
+    with start_run(long_scenario, "--output", output, "--nodes", 2) as run:
+        run.wait_for_digests(10)
+        call_throng("cluster", "cancel", run.url)
+        assert run.wait_for_exit() == 1
+        assert "cancelled" in run.errors
+    assert not list(output.rglob("tombstones"))
+    run_throng("run", "--resume", output)
+    assert run_throng("digest", output) == long_digests
+
+
 def test_running_or_finished_run_is_never_overwritten(long_scenario, long_digests, output):
     with start_run(long_scenario, "--output", output) as run:
         run.wait_for_digests(1)

@@ -126,8 +126,8 @@ SIMULATION_TEST(UnlistedRunsTest, SharedRecordsStayWhileTheManifestHoldersAreSil
   }
 }
 
-SIMULATION_TEST(UnlistedRunsTest, SharedRecordsOfAnEarlierReleaseStayUntilTheirForkIsRecovered) {
-  OrphanCluster cluster;
+/// Stops the cluster, and returns the holders of the fork's manifest.
+std::vector<Server*> remove_announcements(OrphanCluster& cluster) {
   visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
   // As 6e5e9a0 stored it, without announcements. Only the manifest holders have files of the fork.
   wire::Tombstones tombstones;
@@ -141,6 +141,54 @@ SIMULATION_TEST(UnlistedRunsTest, SharedRecordsOfAnEarlierReleaseStayUntilTheirF
     if (std::ranges::count(holders, &node) == 0)
       node.disk.remove_path(fmt::format("/nodes/{}/runs/{:016x}", node.id, kFork));
   }
+  return holders;
+}
+
+SIMULATION_TEST(UnlistedRunsTest, SharedRecordsOfAnEarlierReleaseStayWhileTheNodesReturnInStages) {
+  for (const bool is_rolled_back : {false, true}) {
+    OrphanCluster cluster;
+    cluster.add_node("new-0");
+    cluster.run_for(1s);
+    const std::vector<Server*> holders = remove_announcements(cluster);
+    // Only the last node starts at first, and it has just the tombstone.
+    Server& last_node = cluster.get_nodes().back();
+    for (const RunId run : {kRun, kFork})
+      last_node.disk.remove_path(fmt::format("/nodes/{}/runs/{:016x}", last_node.id, run));
+    std::vector<Server*> absent_nodes;
+    for (Server& node : cluster.get_nodes()) absent_nodes.push_back(&node);
+    absent_nodes.pop_back();
+    const size_t file_count = count_parent_files(cluster);
+    if (!is_rolled_back) cluster.metadata_before_fork.clear();
+    restore_metadata(cluster, cluster.metadata_before_fork, absent_nodes);
+    cluster.recover_runs();
+    for (Server* const node : absent_nodes) {
+      if (std::ranges::count(holders, node) == 0) cluster.start_server(*node);
+    }
+    cluster.run_for(10s);
+    EXPECT_EQ(count_parent_files(cluster), file_count) << is_rolled_back;
+    EXPECT_THAT(cluster.get_status().runs, IsEmpty());
+
+    for (Server* const node : holders) cluster.start_server(*node);
+    cluster.run_for(5s);
+    EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(kFork));
+    cluster.delete_run(kFork);
+    cluster.run_until("the records are removed", [&] { return !cluster.has_files(kRun); });
+  }
+}
+
+SIMULATION_TEST(UnlistedRunsTest, SharedRecordsOfAnEarlierReleaseStayAfterTheRestoreOfAnOlderMetadataStore) {
+  OrphanCluster cluster;
+  const std::vector<Server*> holders = remove_announcements(cluster);
+  const size_t file_count = count_parent_files(cluster);
+  restore_metadata(cluster, cluster.metadata_before_fork, holders);
+  EXPECT_THAT(cluster.recover_runs().warnings, testing::Contains(HasSubstr("kept for a fork")));
+  cluster.run_for(5s);
+  EXPECT_EQ(count_parent_files(cluster), file_count);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, SharedRecordsOfAnEarlierReleaseStayUntilTheirForkIsRecovered) {
+  OrphanCluster cluster;
+  const std::vector<Server*> holders = remove_announcements(cluster);
   const size_t file_count = count_parent_files(cluster);
   for (int round = 0; round < 2; ++round) {
     restore_metadata(cluster, {}, holders);
@@ -243,7 +291,7 @@ SIMULATION_TEST(KnownIssueTest, NoRunIsUnknownWhileAllNodesThatKnowItAreDown) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(open_run(cluster, kRun), UnavailableError), "has no run");
 }
 
-SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownUntilTheNodesThatOthersRememberReturnOrAreDrained) {
+SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownUntilTheNodesThatOthersRememberReturn) {
   TestCluster cluster({4, 4, 1});
   const auto reference = make_short_run(0);
   auto& nodes = cluster.get_nodes();
@@ -256,8 +304,35 @@ SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownUntilTheNodesThatOthersRememberR
   restore_metadata(cluster, {}, {&nodes[2], &nodes[3]});
   EXPECT_THROW(open_run(cluster, 5), InputError);
   EXPECT_THROW(open_run(cluster, 6), UnavailableError);
-  for (const NodeId node : {NodeId{2}, NodeId{3}}) EXPECT_EQ(request_drain(cluster, node), "");
+  for (const NodeId node : {NodeId{2}, NodeId{3}})
+    EXPECT_THAT(request_drain(cluster, node), HasSubstr("nodes 2, 3 have been down"));
+  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("nodes 2, 3 have been down")));
+  for (const size_t index : {2, 3}) cluster.start_server(nodes[index]);
+  cluster.run_for(5s);
   EXPECT_THROW(open_run(cluster, 7), InputError);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, DrainedAndRetiredNodesAreNotMissing) {
+  for (const bool is_drained : {false, true}) {
+    TestCluster cluster({4, 4, 1});
+    const auto reference = make_short_run(0);
+    auto& nodes = cluster.get_nodes();
+    submit_and_wait(cluster, *reference, 5);
+    cluster.delete_run(5);
+    cluster.run_for(5s);
+    for (const NodeId node : {NodeId{2}, NodeId{3}}) {
+      if (is_drained) {
+        EXPECT_EQ(request_drain(cluster, node), "");
+      } else {
+        const auto path =
+            nodes[0].retired_directories.emplace_back(fmt::format("/nodes/{}", node)) / "tombstones";
+        nodes[0].disk.replace_file(path, nodes[node].disk.read_file(path));
+      }
+    }
+    cluster.run_for(5s);
+    restore_metadata(cluster, {}, {&nodes[2], &nodes[3]});
+    EXPECT_THROW(open_run(cluster, 7), InputError) << is_drained;
+  }
 }
 
 SIMULATION_TEST(UnlistedRunsTest, ANodeThatDiedBeforeTheLossOfTheMetadataStoreCanBeDrained) {
@@ -352,6 +427,24 @@ SIMULATION_TEST(UnlistedRunsTest, ACancellationSurvivesWhileItsManifestHoldersAr
   cluster.forget_run(kRun);
   restore_metadata(cluster, metadata, list_manifest_holders(cluster, kRun));
   EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kCancelled);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ACancellationKeepsItsTickCountWhileItsHistoryIsUnreachable) {
+  TestCluster cluster({3, 3, 1});
+  cluster.options.ticks_per_second = 5;
+  cluster.start_run();
+  const auto metadata = cluster.get_system().metadata;
+  cluster.run_until_committed(kRun, 50);
+  cluster.call_leader(
+      [](Coordinator& leader, const Callback<>& callback) { leader.cancel_run(kRun, callback); });
+  cluster.add_node("new-0");
+  cluster.run_for(5s);
+  const Tick tick_count = cluster.find_run_status(kRun)->committed_tick_count;
+  cluster.forget_run(kRun);
+  auto& nodes = cluster.get_nodes();
+  restore_metadata(cluster, metadata, {&nodes[0], &nodes[1], &nodes[2]});
+  EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kCancelled);
+  EXPECT_EQ(cluster.find_run_status(kRun)->committed_tick_count, tick_count);
 }
 
 SIMULATION_TEST(UnlistedRunsTest, AParentIsUnlistedAlthoughItsForkIsListed) {

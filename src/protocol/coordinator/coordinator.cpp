@@ -121,10 +121,9 @@ class CoordinatorMachine final : public Coordinator {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
       check_listed_run(run);
       if (run_table_.cancel_run(run)) term_->queue.stop_run(run);
-      const bool is_cancelled = get_run_state(run_table_.get_entry(run)) == RunState::kCancelled;
-      const auto is_on_nodes = [this, run, is_cancelled] {
+      const auto is_on_nodes = [this, run] {
         return !term_->queue.is_manifest_updating(run) &&
-               (!is_cancelled || term_->queue.get_sweeper().has_spread_cancellation(run));
+               !term_->queue.get_sweeper().is_cancellation_pending(run);
       };
       store_edits_on_nodes(is_on_nodes, answer);
     });

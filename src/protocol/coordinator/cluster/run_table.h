@@ -44,7 +44,7 @@ class RunTable {
   std::vector<NodeId> list_known_nodes() const;
 
   // The transitions take effect in get_entries at once, and the leader's next write stores them. Except for
-  // add_run and delete_run, `run` has an entry.
+  // add_run and the deletions, `run` has an entry.
 
   /// Inserts `entry` before the entry of `next_run`, or at the end if there is none.
   void add_run(const wire::RunEntry& entry, RunId next_run = 0);
@@ -65,6 +65,8 @@ class RunTable {
   bool cancel_run(RunId run);
   /// Marks the entry of `run`, if there is one.
   void delete_run(RunId run);
+  /// The same, for a deletion that a node reports. A deleted entry does not change.
+  void restore_deletion(RunId run, bool may_have_unlisted_fork);
   /// Removes the entry of a deleted run whose key holds a tombstone.
   void forget_run(RunId run);
   /// Neither count ever falls.
@@ -72,6 +74,9 @@ class RunTable {
   void raise_marked_tick_count(RunId run, Tick tick_count);
   void set_catalog_hash(RunId run, const Hash128& hash);
   void set_min_node_count_reached(RunId run) { edit_entry(run).set_is_min_node_count_reached(true); }
+  void set_may_have_unlisted_fork(RunId run, bool value) {
+    edit_entry(run).set_may_have_unlisted_fork(value);
+  }
   void add_known_node(NodeId node);
   void set_draining(NodeId node, bool is_draining);
 

@@ -1,9 +1,10 @@
 #include "protocol/coordinator/term/run_queue.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+
+#include "protocol/common/inferred_entry.h"
 
 namespace throng {
 namespace {
@@ -72,7 +73,8 @@ void RunQueue::update_archives() {
       if (run_table_.is_deletion_stored(entry)) archives_.erase(run);
       continue;
     }
-    if (!archives_.contains(run) || should_reload(*archives_.at(run), run_scheduler_.is_admitted(run)))
+    if (restore_cancellation(entry) || !archives_.contains(run) ||
+        should_reload(*archives_.at(run), run_scheduler_.is_admitted(run)))
       reload_run(run);
     update_state(entry, *archives_.at(run));
   }
@@ -90,10 +92,21 @@ void RunQueue::reload_run(RunId run) {
   archives_[run]->set_archive_finder([this](RunId other) { return find_loaded_archive(other); });
 }
 
+bool RunQueue::restore_cancellation(const wire::RunEntry& entry) {
+  const RunId run = get_run_id(entry);
+  const std::optional<Tick> tick_count = sweeper_.find_cancellation(run);
+  if (!tick_count || is_inferred(entry)) return false;
+  if (run_table_.cancel_run(run)) stop_run(run);
+  if (get_run_state(entry) != RunState::kCancelled || entry.marked_tick_count() >= *tick_count) return false;
+  run_table_.raise_watermark(run, *tick_count);
+  run_table_.raise_marked_tick_count(run, *tick_count);
+  return true;
+}
+
 void RunQueue::update_state(const wire::RunEntry& entry, RunArchive& archive) {
   const RunId run = get_run_id(entry);
   RunSource& source = archive.get_source();
-  if ((source.has_cancelled_manifest() || sweeper_.has_cancellation(run)) && run_table_.cancel_run(run))
+  if (source.has_cancelled_manifest() && sweeper_.have_nodes_answered() && run_table_.cancel_run(run))
     stop_run(run);
   if (entry.is_blocked()) {
     // After a change of leader, only an attempt to load the world tells whether the run is still blocked.
@@ -199,22 +212,22 @@ void RunQueue::await_holdings(RunId run, Time deadline, const Callback<>& callba
   if (entry == nullptr && sweeper_.get_unlisted_runs().contains(run))
     return refuse(
         "no reachable node has its manifest; start all nodes and run `throng cluster recover`, or delete it");
-  // An acknowledged run is on at least two nodes.
-  if (const std::vector<NodeId> nodes = sweeper_.list_missing_nodes();
-      entry == nullptr && nodes.size() >= 2 && !sweeper_.has_tombstone(run)) {
-    return refuse(
-        fmt::format("nodes {} may hold it, and have been down since etcd lost its data; start them, or "
-                    "retire them with `throng cluster drain`",
-                    fmt::join(nodes, ", ")));
-  }
+  if (const std::optional<std::string> reason = sweeper_.describe_missing_holders();
+      entry == nullptr && reason && !sweeper_.has_tombstone(run))
+    return refuse(*reason);
   callback(std::make_exception_ptr(UnknownRunError(run)));
 }
 
 void RunQueue::check_known_node(NodeId node) const {
   if (node_client_.get_membership().find_member(node) != nullptr || run_table_.is_node_known(node) ||
-      std::ranges::count(run_table_.list_draining_nodes(), node) > 0 ||
-      std::ranges::count(sweeper_.list_missing_nodes(), node) > 0)
+      std::ranges::count(run_table_.list_draining_nodes(), node) > 0)
     return;
+  if (std::ranges::count(sweeper_.list_missing_nodes(), node) > 0) {
+    const std::optional<std::string> reason = sweeper_.describe_missing_holders();
+    if (!reason) return;
+    if (!sweeper_.have_nodes_reported()) throw UnavailableError("node {} has not registered yet", node);
+    throw InputError("cannot drain node {}: {}", node, *reason);
+  }
   bool is_pending = !sweeper_.have_nodes_reported();
   // Earlier releases stored node IDs only in the layouts.
   for (const auto& [run, archive] : archives_) {

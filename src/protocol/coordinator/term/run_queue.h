@@ -37,7 +37,7 @@ class RunQueue {
   /// Answers with UnknownRunError if `run` is deleted or no node knows of it, and else with UnavailableError.
   void confirm_absence(RunId run, const Callback<>& callback);
   /// Throws InputError if nothing shows that `node` has been in the cluster, and UnavailableError while
-  /// something still may.
+  /// something still may. Also throws InputError if `node` may hold the only copies of an unlisted run.
   void check_known_node(NodeId node) const;
   RunArchive* find_loaded_archive(RunId run);
   bool is_manifest_updating(RunId run) const {
@@ -54,6 +54,9 @@ class RunQueue {
  private:
   void await_holdings(RunId run, Time deadline, const Callback<>& callback);
   void update_archives();
+  /// Applies a cancellation that the nodes have reported. Returns whether that raised the tick counts of
+  /// `entry`.
+  bool restore_cancellation(const wire::RunEntry& entry);
   /// Applies what the archive of `entry` has found to its state.
   void update_state(const wire::RunEntry& entry, RunArchive& archive);
   /// Whether the unfinished runs of the previous term have loaded, or kYieldTimeout has passed since the

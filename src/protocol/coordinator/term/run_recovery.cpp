@@ -43,7 +43,9 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   std::set<RunId> held_runs;
   std::set<RunId> announced_runs;
   std::set<RunId> tombstones;
-  /// Deleted runs whose records an earlier release kept for a fork that this recovery has not found.
+  /// The runs of which a node has both a tombstone and a directory.
+  std::set<RunId> kept_runs;
+  /// The runs that an earlier release deleted, and of which this recovery has found no fork.
   std::set<RunId> parents_of_missing_forks;
   std::map<RunId, wire::Manifest> manifests;
   /// The last is next.
@@ -91,6 +93,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     for (const auto& [run, checksum] : holdings.runs()) held_runs.insert(run);
     announced_runs.insert(holdings.announced_runs().begin(), holdings.announced_runs().end());
     inference.deleted_runs.insert(holdings.deleted_runs().begin(), holdings.deleted_runs().end());
+    kept_runs.insert(holdings.deleted_runs().begin(), holdings.deleted_runs().end());
     tombstones.insert(holdings.tombstones().begin(), holdings.tombstones().end());
     parents_of_missing_forks.insert(holdings.inherited_runs().begin(), holdings.inherited_runs().end());
     inference.cached_hashes.insert(holdings.cached_hashes().begin(), holdings.cached_hashes().end());
@@ -206,25 +209,37 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
 
   /// These let the nodes remove the records of deleted runs, so they follow the forks that share some.
   void write_next_tombstone() {
-    if (tombstones.empty())
-      return run_table.store_edits(make_step([this] { callback(nullptr, std::move(result)); }));
+    if (tombstones.empty()) return run_table.store_edits(make_step([this] { report_result(); }));
     const RunId run = tombstones.extract(tombstones.begin()).value();
-    if (run_table.find_entry(run) != nullptr) {
-      run_table.delete_run(run);
+    const wire::RunEntry* const entry = run_table.find_entry(run);
+    if (entry != nullptr && entry->is_deleted() && !entry->may_have_unlisted_fork())
       return write_next_tombstone();
-    }
-    if (parents_of_missing_forks.contains(run)) {
+    // If no reachable node has files of the run, the nodes that kept them may be down too.
+    const bool may_have_fork =
+        parents_of_missing_forks.contains(run) && (kept_runs.contains(run) || !held_runs.contains(run));
+    if (may_have_fork && kept_runs.contains(run)) {
       result.warnings.push_back(
           fmt::format("the records of the deleted run {:016x} are kept for a fork that no reachable node "
                       "has; repeat the recovery when all nodes are up",
                       run));
-      return write_next_tombstone();
     }
+    if (entry != nullptr) {
+      run_table.delete_run(run);
+      run_table.set_may_have_unlisted_fork(run, may_have_fork);
+    }
+    if (entry != nullptr || may_have_fork)
+      return scheduler.defer_call(make_step([this] { write_next_tombstone(); }));
     run_table.write_tombstone(run, make_step([this, run](bool is_written) {
                                 if (!is_written) return fail_recovery("the metadata store does not answer");
                                 queue.get_sweeper().add_tombstone(run);
                                 write_next_tombstone();
                               }));
+  }
+
+  void report_result() {
+    if (std::optional<std::string> warning = queue.get_sweeper().describe_missing_holders())
+      result.warnings.push_back(*warning + ", and repeat the recovery");
+    callback(nullptr, std::move(result));
   }
 };
 

@@ -1,5 +1,6 @@
 #include "protocol/coordinator/term/run_sweeper.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "protocol/common/inferred_entry.h"
@@ -16,6 +17,10 @@ constexpr Duration kSweepTimeout = 5min;
 constexpr Duration kRetryDelay = 1s;
 /// Standbys and absent nodes learn from these which cached files to evict.
 constexpr int kMaxDeletedEntryCount = 32;
+
+bool has_cancellation(const std::map<RunId, Tick>& tick_counts, RunId run, Tick min_tick_count) {
+  return tick_counts.contains(run) && tick_counts.at(run) >= min_tick_count;
+}
 
 }  // namespace
 
@@ -88,9 +93,31 @@ std::vector<NodeId> RunSweeper::list_missing_nodes() const {
   const std::vector<NodeId> draining_nodes = run_table_.list_draining_nodes();
   std::vector<NodeId> nodes;
   std::ranges::copy_if(remembered_nodes_, std::back_inserter(nodes), [&](NodeId node) {
-    return !run_table_.is_node_known(node) && std::ranges::count(draining_nodes, node) == 0;
+    return !run_table_.is_node_known(node) && !retired_nodes_.contains(node) &&
+           std::ranges::count(draining_nodes, node) == 0;
   });
   return nodes;
+}
+
+std::optional<std::string> RunSweeper::describe_missing_holders() const {
+  const std::vector<NodeId> nodes = list_missing_nodes();
+  // An acknowledged run is on at least two nodes.
+  if (nodes.size() < 2) return std::nullopt;
+  return fmt::format(
+      "nodes {} have been down since etcd lost its data, and may hold the only copies of a run; start them, "
+      "with empty directories if their disks are lost",
+      fmt::join(nodes, ", "));
+}
+
+std::optional<Tick> RunSweeper::find_cancellation(RunId run) const {
+  const auto entry = node_cancellations_.find(run);
+  return entry == node_cancellations_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+bool RunSweeper::has_final_cancellation(const wire::RunEntry& entry) const {
+  const auto archive = archives_.find(get_run_id(entry));
+  return !entry.is_deleted() && !is_inferred(entry) && get_run_state(entry) == RunState::kCancelled &&
+         archive != archives_.end() && !archive->second->get_spec().has_run_directory();
 }
 
 std::optional<int64_t> RunSweeper::find_submit_unix_time_us(RunId run) const {
@@ -106,7 +133,12 @@ void RunSweeper::sweep_runs() {
   wire::SweepRequest request;
   const Membership& membership = node_client_.get_membership();
   uint64_t checksum = 2 * membership.get_version() + (have_nodes_registered() ? 1 : 0);
+  for (const NodeId node : run_table_.list_draining_nodes()) checksum = mix_bits(checksum + node + 1);
   for (const wire::RunEntry& entry : run_table_.get_stored_entries()) {
+    if (entry.may_have_unlisted_fork()) {
+      checksum = mix_bits(checksum + (archives_.contains(get_run_id(entry)) ? 1 : 2));
+      continue;
+    }
     (entry.is_deleted() ? request.mutable_deleted_runs() : request.mutable_listed_runs())
         ->Add(get_run_id(entry));
     const auto archive = archives_.find(get_run_id(entry));
@@ -114,11 +146,12 @@ void RunSweeper::sweep_runs() {
                               !archive->second->get_spec().has_run_directory() &&
                               archive->second->get_source().is_replicated();
     if (is_announced) request.add_announced_runs(get_run_id(entry));
-    const bool is_cancelled =
-        !entry.is_deleted() && !is_inferred(entry) && get_run_state(entry) == RunState::kCancelled;
-    if (is_cancelled) request.add_cancelled_runs(get_run_id(entry));
+    if (has_final_cancellation(entry)) {
+      (*request.mutable_cancelled_runs())[get_run_id(entry)] = entry.marked_tick_count();
+      checksum = mix_bits(checksum + entry.marked_tick_count() + 1);
+    }
     checksum = mix_bits(mix_bits(checksum + get_run_id(entry)) + (entry.is_deleted() ? 1 : 0) +
-                        (is_announced ? 2 : 0) + (is_cancelled ? 4 : 0));
+                        (is_announced ? 2 : 0));
   }
   if (std::exchange(input_checksum_, checksum) == checksum) return;
   for (const std::string& hash : list_unused_files(run_table_)) request.add_evicted_hashes(hash);
@@ -127,6 +160,7 @@ void RunSweeper::sweep_runs() {
     std::vector<NodeId> nodes;
     std::ranges::set_union(run_table_.list_known_nodes(), remembered_nodes_, std::back_inserter(nodes));
     for (const NodeId node : nodes) request.add_known_nodes(node);
+    for (const NodeId node : run_table_.list_draining_nodes()) request.add_draining_nodes(node);
   }
   for (const RunId run : request.deleted_runs()) {
     if (!keys_.contains(run) || keys_.at(run) == KeyState::kOther) resolve_key(run, true);
@@ -197,11 +231,17 @@ void RunSweeper::sweep_node(const Member& member, const wire::SweepRequest& comm
   for (const RunId run : common_request.announced_runs()) {
     if (!sweep.announced_runs.contains(run)) request.add_announced_runs(run);
   }
-  for (const RunId run : common_request.cancelled_runs()) {
-    if (!sweep.cancelled_runs.contains(run)) request.add_cancelled_runs(run);
+  for (const auto& [run, tick_count] : common_request.cancelled_runs()) {
+    if (!has_cancellation(sweep.cancelled_runs, run, tick_count))
+      (*request.mutable_cancelled_runs())[run] = tick_count;
   }
-  if (common_request.known_nodes_size() > sweep.known_node_count)
+  if (!common_request.known_nodes().empty() &&
+      (common_request.known_nodes_size() > sweep.known_node_count ||
+       list_node_ids(common_request.draining_nodes()) != sweep.draining_nodes)) {
     *request.mutable_known_nodes() = common_request.known_nodes();
+    *request.mutable_draining_nodes() = common_request.draining_nodes();
+    request.set_node(member.id);
+  }
   if (sweep.has_answered && request.deleted_runs().empty() && request.purged_runs().empty() &&
       request.announced_runs().empty() && request.cancelled_runs().empty() &&
       (request.known_nodes().empty() || !have_nodes_registered()))
@@ -229,15 +269,19 @@ void RunSweeper::accept_holdings(NodeSweep& sweep, const wire::SweepRequest& req
   for (const RunId run : request.deleted_runs()) sweep.announced_runs.erase(run);
   sweep.deleted_runs.insert(request.deleted_runs().begin(), request.deleted_runs().end());
   sweep.purged_runs.insert(request.purged_runs().begin(), request.purged_runs().end());
-  sweep.cancelled_runs.insert(request.cancelled_runs().begin(), request.cancelled_runs().end());
-  node_cancellations_.insert(holdings->cancelled_runs().begin(), holdings->cancelled_runs().end());
+  for (const auto& [run, tick_count] : request.cancelled_runs()) sweep.cancelled_runs[run] = tick_count;
+  for (const auto& [run, tick_count] : holdings->cancelled_runs())
+    node_cancellations_[run] = std::max(node_cancellations_[run], tick_count);
+  if (request.has_node()) sweep.draining_nodes = list_node_ids(request.draining_nodes());
+  for (const uint32_t node : holdings->retired_nodes()) retired_nodes_.insert(NodeId(node));
+  for (const RunId run : std::exchange(*holdings->mutable_inherited_runs(), {})) inherited_runs_.insert(run);
   sweep.known_node_count = std::max(sweep.known_node_count, request.known_nodes_size());
   for (const uint32_t node : holdings->known_nodes()) remembered_nodes_.insert(NodeId(node));
   for (const RunId run : std::exchange(*holdings->mutable_tombstones(), {})) node_tombstones_.insert(run);
   // The metadata store has lost these deletions.
   for (const wire::RunEntry& entry : run_table_.get_entries()) {
-    if (!entry.is_deleted() && node_tombstones_.contains(get_run_id(entry)))
-      run_table_.delete_run(get_run_id(entry));
+    const RunId run = get_run_id(entry);
+    if (node_tombstones_.contains(run)) run_table_.restore_deletion(run, inherited_runs_.contains(run));
   }
   sweep.holdings = std::move(holdings);
   input_checksum_.reset();
@@ -282,17 +326,24 @@ void RunSweeper::forget_deleted_entries() {
 }
 
 bool RunSweeper::has_spread_tombstone(RunId run) const {
-  return is_applied(&NodeSweep::deleted_runs, run);
+  return is_applied([run](const NodeSweep& sweep) { return sweep.deleted_runs.contains(run); });
 }
 
 bool RunSweeper::has_announced_run(RunId run) const {
-  return is_applied(&NodeSweep::announced_runs, run);
+  return is_applied([run](const NodeSweep& sweep) { return sweep.announced_runs.contains(run); });
 }
 
-bool RunSweeper::is_applied(std::set<RunId> NodeSweep::* runs, RunId run) const {
+bool RunSweeper::is_cancellation_pending(RunId run) const {
+  const wire::RunEntry* const entry = run_table_.find_entry(run);
+  return entry != nullptr && has_final_cancellation(*entry) && !is_applied([&](const NodeSweep& sweep) {
+           return has_cancellation(sweep.cancelled_runs, run, entry->marked_tick_count());
+         });
+}
+
+bool RunSweeper::is_applied(const std::function<bool(const NodeSweep&)>& predicate) const {
   return std::ranges::all_of(node_client_.get_membership().get_members(), [&](const auto& entry) {
     const auto sweep = nodes_.find(entry.first);
-    return !entry.second.can_compute() || (sweep != nodes_.end() && (sweep->second.*runs).contains(run));
+    return !entry.second.can_compute() || (sweep != nodes_.end() && predicate(sweep->second));
   });
 }
 

@@ -26,10 +26,10 @@ class RunSweeper {
   bool has_spread_tombstone(RunId run) const;
   /// Whether every working node knows that `run` exists, and has said whether it has a tombstone of it.
   bool has_announced_run(RunId run) const;
-  /// Whether every working node has stored the cancellation of `run`.
-  bool has_spread_cancellation(RunId run) const { return is_applied(&NodeSweep::cancelled_runs, run); }
-  /// Whether a node has reported one.
-  bool has_cancellation(RunId run) const { return node_cancellations_.contains(run); }
+  /// Whether a working node has yet to store the cancellation of `run`.
+  bool is_cancellation_pending(RunId run) const;
+  /// The highest marked tick count with which a node has reported a cancellation of `run`.
+  std::optional<Tick> find_cancellation(RunId run) const;
   /// Whether every working node has reported its tombstones in this session.
   bool have_nodes_answered() const;
   /// The same, once the running nodes have had time to register.
@@ -37,8 +37,10 @@ class RunSweeper {
   /// Whether a node has reported a tombstone of `run`, or this leader has seen one in the metadata store.
   bool has_tombstone(RunId run) const;
   /// The nodes that other nodes remember, that have not registered since the metadata store lost them, and
-  /// that are not draining.
+  /// that are neither draining nor retired.
   std::vector<NodeId> list_missing_nodes() const;
+  /// A message for the operator, if those may be the only holders of a run.
+  std::optional<std::string> describe_missing_holders() const;
   /// From a manifest of the unlisted `run`.
   std::optional<int64_t> find_submit_unix_time_us(RunId run) const;
   /// For a run that has just got its tombstone in the metadata store.
@@ -61,16 +63,19 @@ class RunSweeper {
     /// Whether that is of this session, and what the node has applied in this session.
     bool has_answered = false;
     std::set<RunId> announced_runs;
-    std::set<RunId> cancelled_runs;
+    std::map<RunId, Tick> cancelled_runs;
     std::set<RunId> deleted_runs;
     std::set<RunId> purged_runs;
     int known_node_count = 0;
+    std::vector<NodeId> draining_nodes;
   };
   enum class KeyState : uint8_t { kPending, kTombstone, kOther };
 
   void sweep_runs();
-  /// Whether `run` is in the set `runs` of every working node.
-  bool is_applied(std::set<RunId> NodeSweep::* runs, RunId run) const;
+  /// Whether `predicate` holds for every working node.
+  bool is_applied(const std::function<bool(const NodeSweep&)>& predicate) const;
+  /// False for the run of a run directory, which may be resumed.
+  bool has_final_cancellation(const wire::RunEntry& entry) const;
   /// Whether the running nodes have had time to register in this term. Before it, the coordinator may have
   /// been partitioned from them.
   bool have_nodes_registered() const;
@@ -96,8 +101,10 @@ class RunSweeper {
   std::map<RunId, uint64_t> unlisted_runs_;
   /// The unions of the nodes' answers.
   std::set<RunId> node_tombstones_;
-  std::set<RunId> node_cancellations_;
+  std::set<RunId> inherited_runs_;
+  std::map<RunId, Tick> node_cancellations_;
   std::set<NodeId> remembered_nodes_;
+  std::set<NodeId> retired_nodes_;
   /// The last ThinRequest of each run, the version of the membership that received it, and the run's audit
   /// number then. An audit follows each recomputation, which may have stored thinned ticks again.
   std::map<RunId, std::tuple<Bytes, uint64_t, uint64_t>> thin_requests_;

@@ -84,16 +84,27 @@ std::set<RunId>& RunFiles::get_tombstones() {
             read_message_file<wire::Tombstones>(file_system_, get_tombstones_path(directory))) {
       tombstones_->insert(stored->runs().begin(), stored->runs().end());
       announced_runs_.insert(stored->announced_runs().begin(), stored->announced_runs().end());
-      cancelled_runs_.insert(stored->cancelled_runs().begin(), stored->cancelled_runs().end());
-      const bool has_announcements = !stored->announced_runs().empty() || !stored->known_nodes().empty();
+      for (const auto& [run, tick_count] : stored->cancelled_runs()) add_cancellation(run, tick_count);
+      const bool has_announcements = !stored->announced_runs().empty() || stored->has_node();
       const auto& inherited_runs = has_announcements ? stored->inherited_runs() : stored->runs();
       inherited_runs_.insert(inherited_runs.begin(), inherited_runs.end());
       known_nodes_.insert(stored->known_nodes().begin(), stored->known_nodes().end());
-      if (directory == directories_.front()) tombstones_size_ = encode_file(*stored).size();
+      if (directory == directories_.front()) {
+        tombstones_size_ = encode_file(*stored).size();
+        if (stored->has_node()) own_node_ = stored->node();
+      } else if (stored->has_node()) {
+        retired_nodes_.insert(stored->node());
+      }
     }
   }
   for (const RunId run : *tombstones_) announced_runs_.erase(run);
   return *tombstones_;
+}
+
+bool RunFiles::add_cancellation(RunId run, Tick tick_count) {
+  if (cancelled_runs_.contains(run) && cancelled_runs_.at(run) >= tick_count) return false;
+  cancelled_runs_[run] = tick_count;
+  return true;
 }
 
 void RunFiles::write_tombstones() {
@@ -101,9 +112,10 @@ void RunFiles::write_tombstones() {
   wire::Tombstones message;
   message.mutable_runs()->Add(tombstones_->begin(), tombstones_->end());
   message.mutable_announced_runs()->Add(announced_runs_.begin(), announced_runs_.end());
-  message.mutable_cancelled_runs()->Add(cancelled_runs_.begin(), cancelled_runs_.end());
+  message.mutable_cancelled_runs()->insert(cancelled_runs_.begin(), cancelled_runs_.end());
   message.mutable_inherited_runs()->Add(inherited_runs_.begin(), inherited_runs_.end());
   message.mutable_known_nodes()->Add(known_nodes_.begin(), known_nodes_.end());
+  if (own_node_) message.set_node(*own_node_);
   try {
     const Bytes bytes = encode_file(message);
     file_system_.replace_file(get_tombstones_path(directories_.front()), bytes);
@@ -119,6 +131,7 @@ wire::Kept RunFiles::store_manifest(const wire::Manifest& manifest) {
   const RunId run = manifest.entry().lineage(0);
   wire::Kept answer;
   answer.set_is_deleted(get_tombstones().contains(run));
+  answer.set_is_deletion_inherited(inherited_runs_.contains(run));
   if (answer.is_deleted()) return answer;
   const fs::path path = get_manifest_path(directories_.front(), run);
   const auto stored = read_message_file<wire::Manifest>(file_system_, path);
@@ -164,10 +177,13 @@ void RunFiles::store_announcements(const wire::SweepRequest& request) {
   const std::set<RunId>& tombstones = get_tombstones();
   for (const RunId run : request.announced_runs())
     has_unwritten_tombstones_ |= !tombstones.contains(run) && announced_runs_.insert(run).second;
-  for (const RunId run : request.cancelled_runs())
-    has_unwritten_tombstones_ |= !tombstones.contains(run) && cancelled_runs_.insert(run).second;
-  for (const uint32_t node : request.known_nodes())
-    has_unwritten_tombstones_ |= known_nodes_.insert(node).second;
+  for (const auto& [run, tick_count] : request.cancelled_runs())
+    has_unwritten_tombstones_ |= !tombstones.contains(run) && add_cancellation(run, tick_count);
+  const auto previous_nodes = std::pair(known_nodes_, own_node_);
+  known_nodes_.insert(request.known_nodes().begin(), request.known_nodes().end());
+  for (const uint32_t node : request.draining_nodes()) known_nodes_.erase(node);
+  if (request.has_node()) own_node_ = request.node();
+  has_unwritten_tombstones_ |= previous_nodes != std::pair(known_nodes_, own_node_);
   write_tombstones();
 }
 
@@ -220,7 +236,9 @@ wire::Holdings RunFiles::list_holdings(const wire::SweepRequest& request) {
   wire::Holdings holdings;
   if (request.lists_all_tombstones()) {
     holdings.mutable_known_nodes()->Add(known_nodes_.begin(), known_nodes_.end());
-    holdings.mutable_cancelled_runs()->Add(cancelled_runs_.begin(), cancelled_runs_.end());
+    holdings.mutable_cancelled_runs()->insert(cancelled_runs_.begin(), cancelled_runs_.end());
+    holdings.mutable_inherited_runs()->Add(inherited_runs_.begin(), inherited_runs_.end());
+    holdings.mutable_retired_nodes()->Add(retired_nodes_.begin(), retired_nodes_.end());
   }
   for (const RunId run : tombstones) {
     if (request.lists_all_tombstones() || listed_runs.contains(run)) holdings.add_tombstones(run);
@@ -233,7 +251,6 @@ wire::Holdings RunFiles::list_holdings(const wire::SweepRequest& request) {
     for (const RunId run : list_runs(file_system_, directory)) {
       if (tombstones.contains(run)) {
         holdings.add_deleted_runs(run);
-        if (inherited_runs_.contains(run)) holdings.add_inherited_runs(run);
         continue;
       }
       uint64_t& checksum = (*holdings.mutable_runs())[run];
@@ -243,8 +260,10 @@ wire::Holdings RunFiles::list_holdings(const wire::SweepRequest& request) {
       if (manifest) checksum = manifest->entry().definition_checksum();
       // Earlier releases stored a cancellation only here.
       if (manifest && !is_inferred(manifest->entry()) &&
-          static_cast<RunState>(manifest->entry().state()) == RunState::kCancelled)
-        holdings.add_cancelled_runs(run);
+          static_cast<RunState>(manifest->entry().state()) == RunState::kCancelled) {
+        Tick& tick_count = (*holdings.mutable_cancelled_runs())[run];
+        tick_count = std::max(tick_count, manifest->entry().marked_tick_count());
+      }
       if (manifest && !listed_runs.contains(run))
         (*holdings.mutable_submit_unix_times_us())[run] = manifest->spec().submit_unix_time_us();
       if (manifest && request.is_detailed()) *holdings.add_manifests() = *manifest;

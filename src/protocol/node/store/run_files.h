@@ -47,6 +47,8 @@ class RunFiles {
   /// The mutex is locked in these.
   std::set<RunId>& get_tombstones();
   void write_tombstones();
+  /// Whether the cancellation is new, or `tick_count` is above the stored count.
+  bool add_cancellation(RunId run, Tick tick_count);
   void remove_unnamed_files(const std::filesystem::path& directory);
 
   FileSystem& file_system_;
@@ -56,9 +58,12 @@ class RunFiles {
   std::optional<std::set<RunId>> tombstones_;
   /// Loaded and written with the tombstones.
   std::set<RunId> announced_runs_;
-  std::set<RunId> cancelled_runs_;
+  std::map<RunId, Tick> cancelled_runs_;
   std::set<RunId> inherited_runs_;
   std::set<uint32_t> known_nodes_;
+  /// The writers of the own directory and of the retired ones.
+  std::optional<uint32_t> own_node_;
+  std::set<uint32_t> retired_nodes_;
   bool has_unwritten_tombstones_ = false;
   /// Of their file in the own directory; zero without an intact one.
   uint64_t tombstones_size_ = 0;
