@@ -100,6 +100,45 @@ TEST(ShortRoads, AStreetOfTwentyMetreRoadsBehindAMergeKeepsItsCapacity) {
         << keys;
 }
 
+TEST(ShortRoads, ParallelLinksOfUnequalLengthBehindAMergeKeepMostOfItsCapacity) {
+  for (const auto& [length, keys] : {std::pair(35, "lanes: 2, oneway: true"), std::pair(45, "lanes: 2")})
+    EXPECT_LT(measure_merge({length, 150}, keys) / measure_merge({150}, keys), 1.3) << keys;
+}
+
+TEST(ShortRoads, AShortRoadOfTwoLanesBehindAForkKeepsItsCapacity) {
+  const auto measure_fork = [](int length) {
+    return measure_last_tick(kRemoteLevel + fmt::format(R"yaml(
+roads:
+  - {{id: trunk, line: [[-200, 0], [0, 0]], lanes: 2, oneway: true}}
+  - {{id: first, line: [[0, 0], [0, {0}]], lanes: 2, oneway: true}}
+  - {{id: second, line: [[0, {0}], [0, 180]], lanes: 2, oneway: true}}
+  - {{id: other, line: [[0, 0], [0, -100]], lanes: 3, oneway: true}}
+vehicles:
+  - {{id: cars, count: 80, from: [-200, 0], to: [0, 180]}}
+  - {{id: van, count: 1, from: [-200, 0], to: [0, -100]}}
+)yaml",
+                                                        length));
+  };
+  for (const int length : {22, 30}) EXPECT_NEAR(measure_fork(length) / measure_fork(90), 1, 0.15) << length;
+}
+
+TEST(ShortRoads, AShortRoadBehindASlowOneKeepsItsCapacity) {
+  const auto measure_street = [](std::string_view last_roads) {
+    return measure_last_tick(kRemoteLevel + std::string(R"yaml(
+vehicles: [{id: cars, count: 60, from: [-100, 0], to: [160, 0]}]
+roads:
+  - {id: approach, line: [[-100, 0], [0, 0]], lanes: 2, oneway: true}
+  - {id: fast, line: [[0, 0], [8, 0]], lanes: 2, oneway: true}
+  - {id: slow, line: [[8, 0], [30, 0]], lanes: 2, oneway: true, speed_limit: 5.5}
+)yaml") + std::string(last_roads));
+  };
+  const double expected_tick = measure_street("  - {id: last, line: [[30, 0], [160, 0]], oneway: true}\n");
+  const double tick = measure_street(
+      "  - {id: short, line: [[30, 0], [60, 0]], oneway: true}\n"
+      "  - {id: last, line: [[60, 0], [160, 0]], oneway: true}\n");
+  EXPECT_NEAR(tick / expected_tick, 1, 0.15);
+}
+
 TEST(KnownIssueTest, AShortRoadBehindAMergeOfTwoLanesKeepsItsCapacity) {
   const double ratio = measure_merge({16, 150}, "lanes: 2") / measure_merge({150}, "lanes: 2");
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 1, 0.15), "ratio");
