@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster_fixture.h"
 
 namespace throng {
@@ -113,6 +115,34 @@ SIMULATION_TEST(SlowNodeTest, SlowReadsOfAllNodesEvictOnlyOne) {
   }
   cluster.run_for(30s);
   EXPECT_EQ(std::ranges::count(cluster.get_status().nodes, NodeState::kQuarantined, &NodeStatus::state), 1);
+}
+
+SIMULATION_TEST(SlowNodeTest, ANodeWithSlowReadsReturnsWhenAnotherHostFails) {
+  for (const uint32_t node_count : {3U, 5U}) {
+    TestCluster cluster({node_count, node_count, 1});
+    cluster.start_run();
+    cluster.finish_run();
+    Server& node = cluster.get_nodes()[0];
+    node.process->read_delay = 12s;
+    node.process->post_task(Executor::kRead, [] {}, [](Duration) {});
+    cluster.run_until("the node is quarantined",
+                      [&] { return cluster.get_node_status(node.id).state == NodeState::kQuarantined; });
+    node.process->read_delay = {};
+    cluster.stop_server(cluster.get_nodes()[1]);
+    cluster.run_for(3s);
+    EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kLive);
+  }
+}
+
+SIMULATION_TEST(KnownIssueTest, SlowReadsBesideADeadHostDoNotHaltARun) {
+  TestCluster cluster({5, 5, 1});
+  cluster.run_for(10s);
+  cluster.stop_server(cluster.get_nodes()[1]);
+  cluster.get_nodes()[0].process->read_delay = 100s;
+  cluster.submit_run(cluster.reference, cluster.reference.make_request(TestCluster::kRun, cluster.options));
+  cluster.run_for(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cluster.find_run_status(TestCluster::kRun)->committed_tick_count, 0),
+                          "committed_tick_count");
 }
 
 }  // namespace

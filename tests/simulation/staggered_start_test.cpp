@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "protocol/common/messenger.h"
+#include "protocol/coordinator/archive/record_catalog.h"
 #include "simulation/cluster_fixture.h"
 
 namespace throng {
@@ -141,6 +142,15 @@ SIMULATION_TEST(StaggeredStartTest, ARecoverySkipsToACheckpointThatReturns) {
   const Duration recovery_time = cluster.get_time() - start_time;
   cluster.run_until_committed(kRun, 880);
   EXPECT_LT(recovery_time, 6 * (cluster.get_time() - start_time - recovery_time));
+}
+
+TEST(StaggeredStartTest, TheTickToSkipToIsRetainedAndNotLost) {
+  const Retention retention{.recent_tick_count = 1, .interval_ticks = 100, .thinned_tick_count = 600};
+  EXPECT_EQ(count_ticks_before_loss({retention, {{100, 100}, {400, 400}, {500, 500}, {600, 650}}}), 301);
+  EXPECT_EQ(count_ticks_before_loss({retention, {{500, 500}, {601, 650}}}), 601);
+  EXPECT_EQ(count_ticks_before_loss({retention, {{0, 0}, {100, 100}}}), 0);
+  EXPECT_EQ(count_ticks_before_loss({retention, {}}), 0);
+  EXPECT_EQ(count_ticks_before_loss({{}, {{1, 39}, {41, 650}}}), 41);
 }
 
 SIMULATION_TEST(StaggeredStartTest, ABusyRecomputationEndsWhenTheHistoryReturns) {

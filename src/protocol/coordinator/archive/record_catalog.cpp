@@ -164,4 +164,15 @@ Audit audit_records(const SharedHistory& history, Tick tick_count, const Retenti
   return audit;
 }
 
+Tick count_ticks_before_loss(const Audit& audit) {
+  Tick tick_count = audit.lost_ticks.empty() ? 0 : audit.lost_ticks.back().first_tick;
+  for (auto range = audit.lost_ticks.rbegin();
+       range != audit.lost_ticks.rend() && range->last_tick + 1 >= tick_count; ++range) {
+    tick_count = range->first_tick;
+    if (tick_count > 0 && !audit.retention.has_state(tick_count - 1))
+      tick_count -= (tick_count - 1) % audit.retention.interval_ticks;
+  }
+  return tick_count;
+}
+
 }  // namespace throng

@@ -76,4 +76,7 @@ struct Audit {
 Audit audit_records(const SharedHistory& history, Tick tick_count, const Retention& retention,
                     const RecordCatalog& catalog, const AuditNodes& nodes);
 
+/// The number of ticks up to the last retained and complete one before the last lost range; zero without one.
+Tick count_ticks_before_loss(const Audit& audit);
+
 }  // namespace throng

@@ -224,21 +224,21 @@ void Membership::check_members() {
     quarantine_link_ends(std::move(links));
   for (auto& [id, member] : members_) {
     if (detector_.is_ping_due(member, now)) send_ping(member);
-    if (member.has_slow_reads && member.is_reachable && !member.are_reads_suspended) suspend_reads(member);
+    if (member.has_slow_reads && member.is_reachable) update_read_suspension(member);
     if (member.quarantine_end && now >= *member.quarantine_end) check_quarantine(member);
   }
 }
 
-void Membership::suspend_reads(Member& member) {
-  const auto is_other_slow_host = [&](const auto& entry) {
-    const Member& other = entry.second;
-    return other.is_reachable && other.are_reads_suspended && other.host != member.host;
+void Membership::update_read_suspension(Member& member) {
+  const auto is_other_failed_host = [&](const auto& entry) {
+    return entry.second.host != member.host && !entry.second.can_serve_reads();
   };
-  if (std::ranges::any_of(members_, is_other_slow_host) ||
-      list_placement_nodes([&](NodeId node) { return node != member.id; }).empty())
-    return;
-  member.are_reads_suspended = true;
-  quarantine_node({member.id, "its disk reads too slowly"});
+  const bool is_dispensable = std::ranges::none_of(members_, is_other_failed_host) &&
+                              !list_placement_nodes([&](NodeId node) { return node != member.id; }).empty();
+  if (std::exchange(member.are_reads_suspended, is_dispensable) == is_dispensable) return;
+  if (is_dispensable) return quarantine_node({member.id, "its disk reads too slowly"});
+  member.quarantine_end = environment_.get_time();
+  record_change();
 }
 
 void Membership::handle_timeout(Member& member) {

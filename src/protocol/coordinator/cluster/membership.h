@@ -100,8 +100,9 @@ class Membership {
   void start_session(Member& member);
   void mark_unreachable(const Address& address, const std::string& reason, bool is_crash = false);
   void record_change();
-  /// Does nothing unless two hosts remain, and all others serve reads, so that each record keeps a copy.
-  void suspend_reads(Member& member);
+  /// Suspends a node with slow reads only while two hosts remain and all other hosts serve reads, so that
+  /// each record keeps a copy.
+  void update_read_suspension(Member& member);
   void handle_timeout(Member& member);
   /// Ends the quarantine, whose time is up, if its cause is gone.
   void check_quarantine(Member& member);

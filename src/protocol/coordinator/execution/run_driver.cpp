@@ -109,9 +109,8 @@ bool RunDriver::can_skip_ticks() const {
       return tick + kMinSkippedTickCount < tick_count &&
              repairer.get_catalog().has_tick(archive_.get_history(), tick_count - 1);
     };
-    const std::vector<TickRange>& lost_ticks = repairer.get_audit().lost_ticks;
     return is_restorable(committer_.get_durable_tick_count()) ||
-           (!lost_ticks.empty() && is_restorable(lost_ticks.back().first_tick));
+           is_restorable(count_ticks_before_loss(repairer.get_audit()));
   }
   const Tick last_tick = controller_->get_goal().last_tick;
   return tick <= last_tick &&
