@@ -10,7 +10,7 @@ etcd 3.4 holds two log files of 64 MB, and preallocates a third before it remove
 which an eighth of a disk below 2 GB did not cover. A larger ballast would not help, because the nodes would use the space that it frees. The reserve
 of a small disk is now a third, which holds the third files whenever the disk has space for records at all.
 
-**Cost.** A snapshot per 100 writes. A disk below 4 GB stores up to 320 MB less, and a local cluster needs 700 MB. The recovery tester (a model) showed
+**Cost.** A snapshot per 100 writes. A disk below 4 GB stores up to 320 MB less, and a local cluster needs 670 MB. The recovery tester (a model) showed
 that a member still exited on a disk of 480 MB, so `cluster up` refuses to create a cluster on a smaller one.
 
 **Tests.** `EtcdTest.RemovesALogFileSoonAfterItIsFull`, `test_every_member_can_preallocate_a_log_file_within_the_reserve`,

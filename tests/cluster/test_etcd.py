@@ -170,7 +170,7 @@ def test_etcd_variables_of_the_user_are_ignored(tmp_path, scenario, monkeypatch)
 def small_disk(tmp_path):
     directory = tmp_path / "disk"
     directory.mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=704M", "tmpfs", directory]).returncode != 0:
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=640M", "tmpfs", directory]).returncode != 0:
         pytest.skip("mounting a small file system requires root")
     yield directory
     subprocess.run(["umount", "--lazy", directory], check=True)

@@ -47,14 +47,14 @@ def test_no_cluster_is_created_on_a_disk_that_is_too_small_for_etcd(tmp_path):
     try:
         result = call_throng("cluster", "up", "--dir", tmp_path / "cluster")
         assert result.returncode == EXIT_BAD_INPUT
-        assert "needs at least 700 MB" in result.stderr
+        assert "needs at least 670 MB" in result.stderr
     finally:
         call_throng("cluster", "down", "--dir", tmp_path / "cluster")
         subprocess.run(["umount", "--lazy", tmp_path], check=True)
 
 
 def test_every_member_can_preallocate_a_log_file_within_the_reserve(tmp_path):
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=704M", "tmpfs", tmp_path]).returncode != 0:
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=640M", "tmpfs", tmp_path]).returncode != 0:
         pytest.skip("mounting a small file system requires root")
     try:
         with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:

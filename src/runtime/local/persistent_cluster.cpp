@@ -28,7 +28,7 @@ namespace fs = std::filesystem;
 constexpr uint32_t kCoordinatorCount = 3;
 constexpr uint32_t kDefaultNodeCount = 3;
 /// The etcd members occupy 432 MB, and preallocate further log files in the reserve, a third of the disk.
-constexpr uint64_t kMinDiskMegabytes = 700;
+constexpr uint64_t kMinDiskMegabytes = 670;
 constexpr auto kStartTimeout = std::chrono::seconds(120);
 constexpr auto kQuorumTimeout = std::chrono::seconds(10);
 constexpr auto kEtcdCheckInterval = std::chrono::seconds(3);
