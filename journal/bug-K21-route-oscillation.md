@@ -9,6 +9,9 @@
   streets with an origin cost up to 38%, and before forks 0.6% more in the mean.
 - **Cost.** On 160 random sets of parallel routes the time is 2% shorter in the mean; the worst is 6% longer over five seeds. On 160 networks
   of `road_closure_sweep.py` the mean is unchanged.
+- **A regression, open.** On 585 forks into routes with several changes of lanes and limits, the mean is 0.2% longer: 19 are over 5% slower, by up to 40%, and 8
+  faster. Of 100 sets of parallel routes, 2 are slower and 18 faster, so the prediction stays. Predicting from an approach of 5 s, or always subtracting
+  the capacity, did not remove it: `KnownIssueTest.APredictedQueueDoesNotOverloadARouteWithoutAPrediction`.
 - **Test.** `VehicleRouteChoice.TwoEqualDistantBottlenecksEachGetAFifthOfTheVehiclesOfEveryMinute`.
 - **Open.** With an origin or a side street in use shortly before the bottleneck there is no prediction:
   `KnownIssueTest.RoutesDoNotAlternateBeforeBottlenecksWithAnOrigin`.

@@ -7,4 +7,4 @@
 - **Fix.** `list_limiting_links` takes all parallel links or none, and a link beside a turn is limiting: 239 s and 154 s. Keeping both links gave 307 s and 180 s.
 - **Tests.** `ShortRoads.AShortRoadOfTwoLanesBehindAForkKeepsItsCapacity` and `ShortRoads.ParallelLinksOfUnequalLengthBehindAMergeKeepMostOfItsCapacity`.
 - **Another cause, which stays.** One grid takes 144 s for 92 s because of the last pass of `join_short_streets`. With that pass, 45 of 270 random networks are over 10%
-  faster than before the fix of R9 and 5 slower; without it, 23 and 2.
+  faster than before the fix of R9 and 5 slower; without it, 23 and 2. Test: `KnownIssueTest.JoiningAShortRoadToItsNeighborDoesNotSlowAGrid`.

@@ -206,6 +206,29 @@ TEST(KnownIssueTest, RoutesDoNotAlternateBeforeBottlenecksWithAnOrigin) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_route_count, 9), "min_route_count");
 }
 
+// The queue before north-slow is not predicted. Without any prediction, the run takes 400 s.
+TEST(KnownIssueTest, APredictedQueueDoesNotOverloadARouteWithoutAPrediction) {
+  TrafficRun run(R"yaml(
+roads:
+  - {id: trunk, line: [[-200, 0], [0, 0]], lanes: 2, oneway: true}
+  - {id: east, line: [[0, 0], [330, 0]], lanes: 3, speed_limit: 8.3, oneway: true}
+  - {id: east-narrow, line: [[330, 0], [360, 0]], speed_limit: 8.3, oneway: true}
+  - {id: east-last, line: [[360, 0], [460, 0]], oneway: true}
+  - {id: north, line: [[0, 0], [0, 210]], lanes: 2, oneway: true}
+  - {id: north-narrow, line: [[0, 210], [0, 420]], speed_limit: 25, oneway: true}
+  - {id: north-slow, line: [[0, 420], [0, 445]], speed_limit: 2, oneway: true}
+  - {id: north-last, line: [[0, 445], [0, 545]], oneway: true}
+levels: [{id: ground, walkable: "POLYGON ((-90 -90, -80 -90, -80 -80, -90 -80, -90 -90))"}]
+exits:
+  - {id: east-exit, area: "POLYGON ((456 -4, 464 -4, 464 4, 456 4, 456 -4))"}
+  - {id: north-exit, area: "POLYGON ((-4 541, 4 541, 4 549, -4 549, -4 541))"}
+vehicles: [{id: cars, count: 200, from: [-200, 0]}]
+)yaml");
+  run.run_to_end();
+  const double time_s = static_cast<double>(run.get_tick()) / kTicksPerSecond;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(time_s, 1.1 * 400), "time_s");
+}
+
 TEST(VehicleRouteChoice, VehiclesThatWaitToBeBornUseBothDirections) {
   const std::string_view ring = "{id: ring, line: [[0, 0], [300, 0], [300, 200], [0, 200], [0, 0]]}";
   EXPECT_GE(measure_capacity(ring, {"from: [150, 0], to: [300, 100]"}), 4000);

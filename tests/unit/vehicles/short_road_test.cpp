@@ -144,6 +144,29 @@ TEST(KnownIssueTest, AShortRoadBehindAMergeOfTwoLanesKeepsItsCapacity) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 1, 0.15), "ratio");
 }
 
+// Without the last pass of join_short_streets, the run takes 115 s.
+TEST(KnownIssueTest, JoiningAShortRoadToItsNeighborDoesNotSlowAGrid) {
+  const double time_s = measure_last_tick(kRemoteLevel + std::string(R"yaml(
+roads:
+  - {id: south, line: [[0, 0], [100, 0], [105, 0]], lanes: 2}
+  - {id: south2, line: [[105, 0], [145, 0]], lanes: 2}
+  - {id: south3, line: [[145, 0], [190, 0]], lanes: 2}
+  - {id: south4, line: [[190, 0], [200, 0]], lanes: 2}
+  - {id: middle, line: [[0, 12], [100, 12], [200, 12]], lanes: 2}
+  - {id: north, line: [[0, 112], [100, 112], [145, 112]]}
+  - {id: north2, line: [[145, 112], [200, 112]]}
+  - {id: west, line: [[0, 0], [0, 12]], lanes: 2}
+  - {id: departure, line: [[0, 112], [0, 192]], lanes: 2}
+  - {id: center, line: [[100, 112], [100, 52]]}
+  - {id: center2, line: [[100, 52], [100, 12], [100, 0]]}
+  - {id: east, line: [[200, 112], [200, 102]]}
+  - {id: east2, line: [[200, 102], [200, 32]]}
+  - {id: east3, line: [[200, 32], [200, 12], [200, 0], [200, -80]]}
+vehicles: [{id: cars, count: 40, from: [200, -56], to: [0, 186]}]
+)yaml")) / kTicksPerSecond;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(time_s, 1.15 * 115), "time_s");
+}
+
 TEST(ShortRoads, TheRemainderOfAChainDoesNotLengthenAJunction) {
   std::string roads = "{id: approach, line: [[-100, 0], [0, 0]]}, {id: departure, line: [[60, 0], [160, 0]]}";
   for (int x = 0; x < 60; x += 10)
