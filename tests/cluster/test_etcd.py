@@ -243,7 +243,8 @@ def test_cluster_starts_with_damaged_etcd_data(tmp_path, scenario, damaged_membe
         )
 
 
-def test_recovery_restores_a_definition_that_is_damaged_on_all_members(tmp_path, scenario):
+@pytest.mark.parametrize("is_member_lost", [False, True])
+def test_recovery_restores_a_definition_that_is_damaged_on_all_members(tmp_path, scenario, is_member_lost):
     with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
         run = cluster.submit_run(scenario, "--ticks", 5, "--name", "intact-name", "--wait")
         digests = run_throng("digest", run)
@@ -255,6 +256,8 @@ def test_recovery_restores_a_definition_that_is_damaged_on_all_members(tmp_path,
         run_throng("cluster", "down", "--dir", cluster.directory)
         for path in databases:
             path.write_bytes(path.read_bytes().replace(b"intact-name", b"broken-name"))
+        if is_member_lost:
+            shutil.rmtree(cluster.directory / "etcd/0")
         url = run_throng("cluster", "recover", "--dir", cluster.directory).strip()
         assert run_throng("digest", run.replace(cluster.url, url)) == digests
         assert "intact-name" in run_throng("cluster", "list", "--cluster", url)

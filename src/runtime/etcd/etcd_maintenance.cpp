@@ -41,17 +41,21 @@ void clear_space_alarms(const std::vector<std::string>& urls) {
 
 bool is_value_damaged_on_all_members(const std::vector<std::string>& urls) {
   std::map<std::string, size_t> damage_counts;
-  for (size_t index = 0; index < urls.size(); ++index) {
+  std::map<std::pair<std::string, std::string>, size_t> value_counts;
+  for (const std::string& url : urls) {
     const std::optional<nlohmann::json> scan =
-        EtcdClient({urls[index]}, std::nullopt)
+        EtcdClient({url}, std::nullopt)
             .call_method("kv/range", make_scan_request(), Clock::now() + kRequestTimeout);
-    if (!scan) return false;
-    size_t max_count = 0;
-    for (const std::string& key : list_damaged_keys(*scan))
-      max_count = std::max(max_count, ++damage_counts[key]);
-    if (max_count <= index) return false;
+    if (!scan) continue;
+    for (const std::string& key : list_damaged_keys(*scan)) {
+      std::string value;
+      for (const nlohmann::json& entry : scan->at("kvs")) {
+        if (entry.at("key") == encode_etcd_key(key)) value = entry.value("value", "");
+      }
+      if (++damage_counts[key] == urls.size() || 2 * ++value_counts[{key, value}] > urls.size()) return true;
+    }
   }
-  return true;
+  return false;
 }
 
 }  // namespace throng

@@ -10,7 +10,8 @@ namespace throng {
 /// etcd refuses puts from a NOSPACE alarm on, also after a restart, and raises it again if the cause remains.
 void clear_space_alarms(const std::vector<std::string>& urls);
 
-/// Whether all members answer, and some value fails its checksum on each of them.
+/// Whether some value fails its checksum on all members, or will, because a majority has the same damaged
+/// value and the monitors replace the other members.
 bool is_value_damaged_on_all_members(const std::vector<std::string>& urls);
 
 }  // namespace throng

@@ -183,7 +183,7 @@ void start_missing_processes(const fs::path& directory, const LocalClusterConfig
     const auto check_etcd = [&] {
       clear_space_alarms(etcd_urls);
       if (checks_values && is_value_damaged_on_all_members(etcd_urls))
-        throw EtcdStartError("a value fails its checksum on all etcd members");
+        throw EtcdStartError("a value fails its checksum on most etcd members");
     };
     Clock::time_point etcd_check_time = Clock::now() + kEtcdCheckInterval;
     const auto is_ready = [&] {
