@@ -7,8 +7,7 @@
 #include "model/congestion_table.h"
 
 // The key of a sum is a link. Its high half is the queue, and its low half the flow, in the units of Queue.
-// The link count plus the index of a RoadBottleneck is the key of the vehicles before it that are in no
-// queue. The bytes are three varints for each queue: the increase of the link index, the size and the flow.
+// The bytes are three varints for each queue: the increase of the link index, the size and the flow.
 
 namespace throng {
 namespace {
@@ -21,8 +20,6 @@ constexpr int32_t kFlowLengthMm = 6 * kVehicleSpacingMm;
 constexpr uint64_t kInitialFlowPerHour = 1800;
 constexpr uint64_t kMinFlowPerHour = 60;
 constexpr uint64_t kMinQueueSize = kQueueUnitsPerVehicle * 3 / 4;
-/// With a shorter queue, the flow through a bottleneck is its demand and not its capacity.
-constexpr uint64_t kMinSaturatedQueueSize = 4 * kQueueUnitsPerVehicle;
 /// Added to the size of a queue whose first vehicle cannot leave the stop line until a road or an exit opens.
 constexpr uint64_t kBlockedSize = uint64_t{1} << 30;
 constexpr uint64_t kMaxDelayMs = 10 * kMillisecondsPerHour;
@@ -68,40 +65,6 @@ uint64_t compute_term(const RoadNetwork& network, const Vehicle& vehicle) {
   return size << 32 | (is_leaving ? millimetres_per_hour / std::min(kFlowLengthMm, lane.length_mm) : 0);
 }
 
-/// The queue of each link in `sums`. Before a bottleneck, it is the queue that a vehicle will meet that
-/// enters its streets now: those ahead, less those that leave while it drives there. The present queue would
-/// lag behind the choices by that time, and the routes' shares would oscillate.
-std::map<uint64_t, Queue> predict_queues(const RoadBottlenecks& bottlenecks,
-                                         std::span<const KeyedSums::Entry> sums) {
-  std::map<uint64_t, Queue> queues;
-  const size_t link_count = bottlenecks.link_items.size();
-  // By index of a bottleneck that has vehicles.
-  std::map<uint64_t, uint64_t> moving_sizes;
-  for (const auto& [key, sum] : sums) {
-    if (key >= link_count) {
-      moving_sizes[key - link_count] = sum;
-      continue;
-    }
-    queues[key] = {(sum >> 32) % kBlockedSize, static_cast<uint32_t>(sum)};
-    if (bottlenecks.link_items[key] != kNoIndex) moving_sizes.try_emplace(bottlenecks.link_items[key]);
-  }
-  for (const auto& [item, moving_size] : moving_sizes) {
-    const RoadBottleneck& bottleneck = bottlenecks.items.at(item);
-    const auto last_links = std::span(bottleneck.links).first(bottleneck.lane_count);
-    Queue total;
-    for (const uint32_t link : bottleneck.links) total.size += std::exchange(queues[link].size, 0);
-    for (const uint32_t link : last_links) total.flow_per_hour += queues[link].flow_per_hour;
-    if (total.size < kMinSaturatedQueueSize) total.flow_per_hour = bottleneck.capacity_per_hour;
-    const uint64_t leaving_size = kQueueUnitsPerVehicle *
-                                  std::min(total.flow_per_hour, bottleneck.capacity_per_hour) *
-                                  bottleneck.travel_ms / kMillisecondsPerHour;
-    total.size = std::max(total.size + moving_size, leaving_size) - leaving_size;
-    for (const uint32_t link : last_links)
-      queues[link] = {total.size / last_links.size(), total.flow_per_hour / last_links.size()};
-  }
-  return queues;
-}
-
 }  // namespace
 
 bool is_queue_sample_due(const RoadNetwork& network, Tick tick) {
@@ -111,18 +74,12 @@ bool is_queue_sample_due(const RoadNetwork& network, Tick tick) {
          0;
 }
 
-void add_queue_terms(const RoadNetwork& network, const RoadBottlenecks& bottlenecks,
-                     std::span<const Vehicle> vehicles, KeyedSums& sums) {
+void add_queue_terms(const RoadNetwork& network, std::span<const Vehicle> vehicles, KeyedSums& sums) {
   uint64_t sum = 0;
   for (size_t index = 0; index < vehicles.size(); ++index) {
     const Vehicle& vehicle = vehicles[index];
-    if (vehicle.owned_index != kNoIndex && !network.links[vehicle.link].is_origin()) {
-      const uint64_t term = compute_term(network, vehicle);
-      sum += term + (is_blocking_link(network, vehicle) ? kBlockedSize << 32 : 0);
-      if (const uint32_t item = bottlenecks.link_items[vehicle.link]; item != kNoIndex)
-        sums.add_term(make_congestion_key(CongestionSection::kVehicles, network.links.size() + item),
-                      kQueueUnitsPerVehicle - (term >> 32));
-    }
+    if (vehicle.owned_index != kNoIndex && !network.links[vehicle.link].is_origin())
+      sum += compute_term(network, vehicle) + (is_blocking_link(network, vehicle) ? kBlockedSize << 32 : 0);
     if (sum != 0 && (index + 1 == vehicles.size() || vehicles[index + 1].link != vehicle.link))
       sums.add_term(make_congestion_key(CongestionSection::kVehicles, vehicle.link), std::exchange(sum, 0));
   }
@@ -135,17 +92,17 @@ void add_birth_queue_term(const Turn& turn, uint32_t count, KeyedSums& sums) {
                 kQueueUnitsPerVehicle * std::min(count, kMaxCount) << 32);
 }
 
-Bytes encode_road_queues(const RoadNetwork& network, const RoadBottlenecks& bottlenecks, uint32_t index,
-                         std::span<const KeyedSums::Entry> sums, ByteSpan previous_bytes) {
+Bytes encode_road_queues(const RoadNetwork& network, uint32_t index, std::span<const KeyedSums::Entry> sums,
+                         ByteSpan previous_bytes) {
   if (!is_queue_sample_due(network, index * kCongestionIntervalTicks))
     return {previous_bytes.begin(), previous_bytes.end()};
   // The size follows a sample by a half. The flow, which is that of a few vehicles, follows by a quarter.
   std::map<uint64_t, Queue> queues = decode_queues(network, previous_bytes);
   for (auto& [link, queue] : queues) queue = {queue.size % kBlockedSize / 2, queue.flow_per_hour * 3 / 4};
-  for (const auto& [link, sample] : predict_queues(bottlenecks, sums)) {
+  for (const auto& [link, sum] : sums) {
     Queue& queue = queues.try_emplace(link, Queue{0, kInitialFlowPerHour * 3 / 4}).first->second;
-    queue.size += sample.size / 2;
-    queue.flow_per_hour += sample.flow_per_hour / 4;
+    queue.size += (sum >> 32) % kBlockedSize / 2;
+    queue.flow_per_hour += static_cast<uint32_t>(sum) / 4;
   }
   for (const auto& [key, sum] : sums) {
     if (sum >> 32 >= kBlockedSize) queues[key].size += kBlockedSize;

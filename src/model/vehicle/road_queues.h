@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "entity/keyed_sums.h"
-#include "model/vehicle/road_bottlenecks.h"
 #include "model/vehicle/vehicle.h"
 
 // The vehicles' section of the congestion table (docs/vehicles.md#route-choice): the queue on each link and
@@ -22,16 +21,15 @@ inline constexpr uint64_t kDelayWeight = 3;
 bool is_queue_sample_due(const RoadNetwork& network, Tick tick);
 
 /// Adds the terms of the owned ones of `vehicles`, which are sorted by link.
-void add_queue_terms(const RoadNetwork& network, const RoadBottlenecks& bottlenecks,
-                     std::span<const Vehicle> vehicles, KeyedSums& sums);
+void add_queue_terms(const RoadNetwork& network, std::span<const Vehicle> vehicles, KeyedSums& sums);
 
 /// Adds `count` vehicles that wait to be born on `turn` to the queue of the link that it leads to.
 void add_birth_queue_term(const Turn& turn, uint32_t count, KeyedSums& sums);
 
 /// The section of table `index`, from the sums of the whole world, sorted by key, and the section of the
 /// table before. It is empty without queues. Throws CorruptDataError.
-Bytes encode_road_queues(const RoadNetwork& network, const RoadBottlenecks& bottlenecks, uint32_t index,
-                         std::span<const KeyedSums::Entry> sums, ByteSpan previous_bytes);
+Bytes encode_road_queues(const RoadNetwork& network, uint32_t index, std::span<const KeyedSums::Entry> sums,
+                         ByteSpan previous_bytes);
 
 /// The argument of RouteCosts, from a section. Throws CorruptDataError.
 std::vector<uint32_t> compute_turn_delays_ms(const RoadNetwork& network, ByteSpan bytes);

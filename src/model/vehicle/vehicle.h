@@ -44,9 +44,6 @@ inline constexpr RandomPurpose kBirthOrderPurpose = offset_purpose(RandomPurpose
 inline constexpr RandomPurpose kEvasionPurpose = offset_purpose(RandomPurpose::kVehicleRules, 3);
 inline constexpr RandomPurpose kDriverPurpose = offset_purpose(RandomPurpose::kVehicleRules, 4);
 
-/// With the reaction time alone, a motorway lane would pass 2,800 vehicles per hour instead of 2,400.
-inline constexpr int32_t kMinHeadwayTicks = 15;
-
 /// The decoded state of a vehicle, or of the vehicle that a spawn point is about to create.
 struct Vehicle {
   uint32_t link = 0;
@@ -100,6 +97,8 @@ inline int32_t compute_safe_step_mm(int32_t gap_mm, int32_t leader_step_mm, int3
 /// The longest step towards an obstacle. It never exceeds the gap, and closes a gap in finite time.
 inline int32_t compute_approach_step_mm(int32_t gap_mm, int32_t leader_step_mm, int32_t delay_ticks) {
   constexpr int32_t kCreepStepMm = 20;
+  // With the reaction time alone, a motorway lane would pass 2,800 vehicles per hour instead of 2,400.
+  constexpr int32_t kMinHeadwayTicks = 15;
   const int32_t margin_mm =
       std::max(leader_step_mm * (kMinHeadwayTicks - kReactionTicks) - kVehicleSpacingMm, 0);
   return std::min(

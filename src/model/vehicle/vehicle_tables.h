@@ -1,6 +1,5 @@
 #pragma once
 
-#include "model/vehicle/road_bottlenecks.h"
 #include "model/vehicle/vehicle_conflicts.h"
 #include "model/vehicle/vehicle_narrow_sections.h"
 #include "model/vehicle/vehicle_router.h"
@@ -24,8 +23,7 @@ struct VehicleRules::Tables {
         narrow_sections(world.get_file()),
         narrow_extent_mm(compute_narrow_extent_mm(narrow_sections)),
         narrow_spans(router.get_detours().extend_narrow_spans(narrow_sections.spans)),
-        conflicts(network),
-        bottlenecks(network) {
+        conflicts(network) {
     narrow_sections.spans = narrow_spans;
   }
 
@@ -46,7 +44,6 @@ struct VehicleRules::Tables {
   /// The storage of `narrow_sections.spans`.
   std::vector<NarrowSpan> narrow_spans;
   TurnConflicts conflicts;
-  RoadBottlenecks bottlenecks;
 };
 
 }  // namespace throng
