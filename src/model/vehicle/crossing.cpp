@@ -36,6 +36,9 @@ constexpr int32_t kHalfLaneMm = kLaneWidthMm / 2;
 constexpr float kPassingRangeMm = 1000;
 /// In the mouth of a narrow section, it must be beside this part of the inner end.
 constexpr float kBodyEndMm = 200;
+/// Added to a pedestrian's diameter for the gap between a vehicle and the axis of a section, which ends up to
+/// 250 mm inside the mouth.
+constexpr int32_t kMouthMarginMm = 350;
 
 /// How far ahead a vehicle at `step_mm` looks for pedestrians.
 int32_t compute_path_length_mm(int32_t step_mm) {
@@ -141,7 +144,8 @@ void Crossings::add_narrow_entries(uint32_t path) {
 
 void Crossings::mark_blocked_section(uint32_t path) {
   const RoadNetwork& network = traffic_->get_network();
-  const int32_t reach_mm = kVehicleHalfLengthMm + traffic_->get_tables().pedestrian_clearance_mm;
+  const int32_t min_gap_mm = 2 * traffic_->get_tables().pedestrian_clearance_mm + kMouthMarginMm;
+  const int32_t reach_mm = kVehicleHalfLengthMm + min_gap_mm;
   const auto spans = traffic_->get_tables().narrow_sections.spans;
   Claim& claim = claims_[path];
   // `offset_mm` is that of the vehicle's centre along `lane`, and may be beyond either end.
@@ -170,6 +174,15 @@ void Crossings::mark_blocked_section(uint32_t path) {
   const float begin_mm = is_front_inside ? kVehicleHalfLengthMm - kBodyEndMm : -kVehicleHalfLengthMm;
   claim.passing_range_mm = is_front_inside == is_rear_inside ? std::array{-kPassingRangeMm, kPassingRangeMm}
                                                              : std::array{begin_mm, begin_mm + kBodyEndMm};
+  if (is_front_inside == is_rear_inside) return;
+  // If the inner end is within min_gap_mm outside the mouth, a pedestrian beside it may still be blocked, so
+  // the range is empty.
+  constexpr float kRoundingMm = 10;
+  const Point3 range_start = paths_.get_sweeps(path).front().compute_point(
+      static_cast<int32_t>(claim.passing_range_mm[is_front_inside ? 0 : 1]));
+  const float outside_mm = narrow_states_.measure_axis_distance(claim.blocked_section, range_start);
+  if (outside_mm > kRoundingMm && outside_mm < kBodyEndMm + static_cast<float>(min_gap_mm))
+    claim.passing_range_mm = {1, 0};
 }
 
 bool Crossings::is_body_in_section(uint32_t path, uint32_t section, int32_t along_mm) const {

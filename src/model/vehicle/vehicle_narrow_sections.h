@@ -38,6 +38,9 @@ class NarrowSectionStates {
   /// Adds the state if it is absent, which invalidates earlier results.
   State& ensure_state(uint32_t section);
 
+  float measure_axis_distance(uint32_t section, const Point3& position) const {
+    return project_position(section, position).distance_mm;
+  }
   bool contains(uint32_t section, const Point3& position) const {
     return project_position(section, position).distance_mm <= kNarrowRadiusMm;
   }

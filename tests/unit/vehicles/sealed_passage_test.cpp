@@ -61,6 +61,28 @@ TEST(SealedPassages, PedestriansGetPastATrappedVehicleInTheMouth) {
   }
 }
 
+TEST(SealedPassages, PedestriansGetPastATrappedVehicleJustOutsideTheMouth) {
+  // The vehicle's centre. Its front is 0 to 0.25 m before the alley, or its rear 0.1 to 0.25 m beyond it.
+  for (const double x : {7.25, 7.5, 32.6, 32.75}) {
+    for (const double start_x : {0, 30}) {
+      TrafficRun run(fmt::format(
+          "duration: 600\nlevels: [{{id: ground, walkable: 'POLYGON ((0 -9, 10 -9, 10 -1, 30 -1, 30 -9, "
+          "40 -9, 40 9, 30 9, 30 1, 10 1, 10 9, 0 9, 0 -9))'}}]\n"
+          "exits: [{{id: out, area: {0}}}]\n"
+          "roads: [{{id: near, line: [[-40, 0], [{1}, 0]], oneway: true, speed_limit: 5}},"
+          " {{id: far, line: [[{1}, 0], [100, 0]], oneway: true}}]\n"
+          "vehicles: [{{id: car, count: 1, from: [-40, 0], to: [100, 0]}}]\n"
+          "groups: [{{id: walkers, area: {2}, count: 5, start_delay: {{uniform: [40, 200]}}}}]\n"
+          "events: [{{time: 0, close: far}}]\n",
+          format_rectangle(35 - start_x, 7, 37 - start_x, 9), x + 3.75,
+          format_rectangle(start_x, -9, start_x + 10, -4)));
+      run.enable_isolation_check(23);
+      run.run_to_end();
+      EXPECT_EQ(run.get_total_tally().removal_count, 5) << "vehicle at " << x << ", start_x " << start_x;
+    }
+  }
+}
+
 TEST(SealedPassages, QueueNeedsNoFurtherLastResortAfterItsRoadOpens) {
   TrafficRun run(fmt::format(
       "duration: 500\nlevels: [{{id: ground, walkable: 'POLYGON ((0 -9, 10 -9, 10 -1, 70 -1, 70 -9, "
