@@ -231,6 +231,30 @@ TEST(ExitFlow, PillarOnTheBorderLeavesItOneOpening) {
 }
 
 TEST(ExitFlow, LoneWalkerAvoidsTheStripBetweenAClosedDoorAndAnExit) {
+  for (const uint32_t seed : list_test_seeds(6)) {
+    RandomSketch sketch(seed);
+    sketch.add_level("floor", 0,
+                     {{{0, 0}, {24, 0}, {24, 6}, {14, 6}, {14, 6.3}, {11, 6.3}, {11, 6}, {0, 6}}});
+    sketch.add_item("profiles", "id: adult, speed: 1.3");
+    sketch.add_area("exits", "west", "floor", make_box(11, 4, 12.5, 6.3), "flow_limit: 0.5");
+    sketch.add_area("exits", "east", "floor", make_box(12.5, 4, 14, 6.3), "flow_limit: 0.5");
+    sketch.add_door("door", "floor", {{11, 3.9}, {14, 3.9}}, "flow_limit: 1.33");
+    sketch.add_area("sources", "visitors", "floor", make_box(0, 0, 24, 6),
+                    "count: 40, end: 400, exits: [east]");
+    sketch.add_closure("west");
+    sketch.add_closure("door");
+    CrowdSimulation simulation(sketch.format_scenario(600));
+    std::map<EntityId, Tick> tick_counts = {{0, 0}};
+    while (!simulation.is_finished()) {
+      simulation.advance_tick();
+      for (const Entity& entity : simulation.get_entities())
+        tick_counts[entity.id] += entity.is_agent() ? 1 : 0;
+    }
+    EXPECT_LT(std::ranges::max(std::views::values(tick_counts)), 45 * kTicksPerSecond) << "seed " << seed;
+  }
+}
+
+TEST(ExitFlow, LoneWalkerAvoidsTheStripInAnAxisAlignedPlan) {
   for (const uint64_t seed : {4, 8, 3041}) {
     CrowdSimulation simulation(R"yaml(
 duration: 600
@@ -280,6 +304,22 @@ events: [{time: 5, close: shutter}]
 )yaml");
   simulation.advance_to_end();
   EXPECT_EQ(simulation.get_output().tally.trapped_count, 2);
+}
+
+TEST(ExitFlow, RidersBeforeAClosedDoorAreTrappedAtEveryAngle) {
+  for (const uint32_t seed : list_test_seeds(6)) {
+    RandomSketch sketch(seed);
+    sketch.add_level("lower", 0, {make_box(0, 0, 30, 8)});
+    sketch.add_level("upper", 4, {make_box(0, 0, 32, 8)});
+    sketch.add_connector("up", "escalator", "lower", 12, "upper", 20, 0, 1);
+    sketch.add_connector("down", "escalator", "upper", 20, "lower", 12, 1, 2);
+    sketch.add_door("shutter", "upper", {{20.1, 0}, {20.1, 8}}, "flow_limit: 0.3");
+    sketch.add_area("exits", "top", "upper", make_box(31, 3, 32, 5));
+    sketch.add_area("exits", "bottom", "lower", make_box(0, 3, 1, 5));
+    sketch.add_area("groups", "riders", "lower", make_box(2, 0, 11, 8), "count: 20, exits: [top]");
+    sketch.add_closure("shutter", 8);
+    EXPECT_GT(run_sketch(sketch).trapped_count, 0) << "seed " << seed;
+  }
 }
 
 TEST(ExitSliver, GivesASealedRoomNoRoute) {
