@@ -24,6 +24,8 @@ constexpr float kNoGapMm = 1000;
 /// Closer to a barrier, as when a door closes on a body, the rounding error of the nearest point would tilt
 /// the normal enough to admit a step towards the barrier. A second projection removes that error.
 constexpr float kReprojectionRangeMm = 20;
+/// Below this gap to a wall, the rounding of a step along the wall decides whether it fits.
+constexpr float kWedgedGapMm = 1;
 
 HWY_INLINE PartVector add_scaled(const PartVector& base, const PartVector& direction, F32 length) {
   return {base.x + direction.x * length, base.y + direction.y * length};
@@ -242,6 +244,13 @@ HWY_INLINE PartVector relax_step(const Block& block, const PairSums& sums, size_
                                       quanta * set_f32(kStepQuantumMm));
   };
   PartVector step = {relax_axis(last.x, target.x), relax_axis(last.y, target.y)};
+
+  // Between a wall and another body, only directions within a few degrees of the wall may be free. A step
+  // from rest is too short to have one of them in whole millimetres, so inertia does not apply.
+  const auto is_wedged = hn::And(
+      hn::And(load_part(block.rank, lane) >= set_f32(kDominantRank), wall.gap_mm < set_f32(kWedgedGapMm)),
+      compute_dot_product(last, last) == hn::Zero(kF32));
+  step = {hn::IfThenElse(is_wedged, target.x, step.x), hn::IfThenElse(is_wedged, target.y, step.y)};
 
   // Inertia does not carry the speed of a level onto stairs.
   step = limit_length(step, free_step + set_f32(kStepRoundingMm));

@@ -28,6 +28,23 @@ TEST(SingleFile, OpposedStreamsPassInARoomAtTheMouth) {
   EXPECT_EQ(count_dead_end_removals(true), 6);
 }
 
+TEST(SingleFile, RidersAbreastDoNotWedgeOnAnEscalatorOfTwoDiameters) {
+  for (const double half_angle_tangent : {0.01, -0.02, 0.968}) {
+    ScenarioSketch sketch(half_angle_tangent);
+    sketch.add_level("lower", 0, {make_box(0, 0, 12, 8)});
+    sketch.add_level("upper", 4, {make_box(20, 0, 32, 8)});
+    sketch.add_connector("up", "escalator", "lower", 12, "upper", 20, 3, 3.6);
+    sketch.add_door("gate", "upper", {{20.1, 3}, {20.1, 3.6}}, "flow_limit: 0.7");
+    sketch.add_area("exits", "out", "upper", make_box(31, 3, 32, 5));
+    sketch.add_area("groups", "riders", "lower", make_box(2, 0, 11, 8), "count: 50");
+    for (uint64_t seed = 0; seed < 2; ++seed) {
+      // The door's limit alone takes 121 s.
+      CrowdSimulation simulation(sketch.format_scenario(220), seed);
+      EXPECT_EQ(run_inspected(simulation), "") << "tangent " << half_angle_tangent << ", seed " << seed;
+    }
+  }
+}
+
 TEST(KnownIssueTest, OpposedStreamsPassWhereNoTwoBodiesFit) {
   const uint64_t removal_count = count_dead_end_removals(false);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(removal_count, 6), "removal_count");
