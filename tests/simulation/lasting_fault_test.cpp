@@ -1,7 +1,5 @@
 // Faults that never end. Times in these tests are simulated, so they are the same on every machine.
 
-#include <gtest/gtest-spi.h>
-
 #include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
 
@@ -302,7 +300,7 @@ SIMULATION_TEST(LastingFaultTest, ACheckpointWhoseHoldersLeaveAndFailIsReplaced)
   cluster.run_until_finished(kRun);
 }
 
-SIMULATION_TEST(KnownIssueTest, ALastCopyBehindDeadLinksIsRecomputed) {
+SIMULATION_TEST(LastingFaultTest, ALastCopyBehindDeadLinksIsRecomputed) {
   TestCluster cluster({4, 4, 1});
   cluster.options.split_threshold = 0;
   cluster.start_run();
@@ -311,8 +309,7 @@ SIMULATION_TEST(KnownIssueTest, ALastCopyBehindDeadLinksIsRecomputed) {
   cluster.block_links(holders, others);
   cluster.stop_server(cluster.get_nodes()[cluster.list_holders(kRun)[0]]);
   cluster.run_for(120s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_status().under_replicated_record_count, 0),
-                          "under_replicated");
+  EXPECT_EQ(cluster.get_status().under_replicated_record_count, 0);
 }
 
 }  // namespace

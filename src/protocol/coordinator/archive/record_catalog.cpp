@@ -66,8 +66,9 @@ void audit_span(const RecordSpan& span, std::span<const NodeId> holders, const A
     return;
   }
   audit.under_replicated_count += span.last_tick - span.first_tick + 1;
-  if (holders.empty()) return audit.lost_ticks.push_back({span.first_tick, span.last_tick});
-  add_transfer(span, holders, nodes, audit);
+  if (std::ranges::all_of(holders, [&](NodeId holder) { return nodes.isolated_nodes.contains(holder); }))
+    audit.lost_ticks.push_back({span.first_tick, span.last_tick});
+  if (!holders.empty()) add_transfer(span, holders, nodes, audit);
 }
 
 }  // namespace

@@ -57,6 +57,8 @@ struct AuditNodes {
   uint64_t seed = 0;
   /// The records of this tick need a third host, if a target is on one.
   Tick checkpoint_tick = kNoTick;
+  /// Records that only these nodes hold count as lost, although their transfers are still tried.
+  std::set<NodeId> isolated_nodes;
 };
 
 struct Audit {

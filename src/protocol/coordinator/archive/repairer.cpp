@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 constexpr Duration kAuditDelay = 3s;
 constexpr Duration kNextRoundDelay = 500ms;
 constexpr Duration kAncestorPollInterval = 100ms;
+constexpr Duration kIsolationTimeout = 30s;
 
 }  // namespace
 
@@ -75,6 +76,7 @@ void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick,
   AuditNodes nodes{{}, node_client_.get_membership().list_placement_nodes(), environment_.generate_random()};
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
     if (!member.is_draining && !failed_disk_nodes.contains(id)) nodes.hosts[id] = member.host;
+    if (is_isolated(id)) nodes.isolated_nodes.insert(id);
   }
   if (!committer_.get_history().is_finished()) nodes.checkpoint_tick = checkpoint_tick;
   scheduler_.run_task(
@@ -90,6 +92,7 @@ void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick,
         is_auditing_ = false;
         audit_ = std::move(result.value);
         ++audit_number_;
+        if (audit_.transfers.empty()) transfer_failures_.clear();
         loss_time_ = audit_.lost_ticks.empty() ? std::nullopt
                                                : std::optional(loss_time_.value_or(scheduler_.get_time()));
         if (loss_time_) watch_recomputation(audit_number_);
@@ -151,11 +154,34 @@ void Repairer::start_transfer(NodeId source, NodeId target, wire::CopyRequest re
   wire::Envelope envelope;
   *envelope.mutable_copy_request() = std::move(request);
   ++transfer_count_;
+  // A transfer that lasts longer has made progress, because each of its chunks has a shorter timeout.
+  const Time progress_time = scheduler_.get_time() + kIsolationTimeout;
   node_client_.start_call(source, Channel::kBulk, std::move(envelope), nullptr, timing::kCopyTimeout,
-                          scheduler_.guard_callback([this](const Reply& reply) {
+                          scheduler_.guard_callback([=, this](const Reply& reply) {
                             if (reply.is_failed()) spdlog::info("repair failed: {}", reply.response.error());
-                            if (--transfer_count_ == 0) schedule_round(kNextRoundDelay);
+                            finish_transfer(source, target,
+                                            reply.is_failed() && scheduler_.get_time() < progress_time);
                           }));
+}
+
+void Repairer::finish_transfer(NodeId source, NodeId target, bool has_failed) {
+  if (const Time now = scheduler_.get_time(); has_failed) {
+    TransferFailures& failures = transfer_failures_.try_emplace(source, TransferFailures{now}).first->second;
+    failures.last_time = now;
+    failures.target_hosts.insert(node_client_.get_membership().find_member(target)->host);
+  } else {
+    transfer_failures_.erase(source);
+  }
+  if (--transfer_count_ != 0) return;
+  if (!is_isolated(source)) return schedule_round(kNextRoundDelay);
+  // Refills start only while no round is scheduled.
+  scheduler_.start_timer(kAuditDelay, [this] { schedule_round(0s); });
+}
+
+bool Repairer::is_isolated(NodeId node) const {
+  const auto entry = transfer_failures_.find(node);
+  return entry != transfer_failures_.end() && entry->second.target_hosts.size() >= 2 &&
+         entry->second.last_time - entry->second.first_time >= kIsolationTimeout;
 }
 
 }  // namespace throng

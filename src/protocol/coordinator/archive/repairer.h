@@ -45,6 +45,8 @@ class Repairer {
   uint64_t get_audit_number() const { return audit_number_; }
   /// For how long audits have found lost ticks.
   Duration get_loss_duration() const { return loss_time_ ? scheduler_.get_time() - *loss_time_ : Duration(); }
+  /// Whether all transfers from `node` have failed for 30 s, to at least two hosts.
+  bool is_isolated(NodeId node) const;
   /// The catalog of the last scan, which lacks the ticks since.
   const RecordCatalog& get_catalog() const { return *catalog_; }
   const std::shared_ptr<const RecordCatalog>& get_shared_catalog() const { return catalog_; }
@@ -54,6 +56,13 @@ class Repairer {
   /// ticks only if a scan after the ancestor's repair still lacks them.
   enum class AncestorRepair : uint8_t { kNotRequested, kPending, kEnded, kScanned };
 
+  /// The failed transfers of one source since its last success.
+  struct TransferFailures {
+    Time first_time{};
+    Time last_time{};
+    std::set<std::string> target_hosts;
+  };
+
   void schedule_round(Duration delay);
   void start_round_if_due();
   void audit_catalog(Tick tick_count, Tick checkpoint_tick, const std::set<NodeId>& failed_disk_nodes);
@@ -62,6 +71,7 @@ class Repairer {
   void start_transfers();
   /// The target stores the copies with the first run of the lineage of `request`.
   void start_transfer(NodeId source, NodeId target, wire::CopyRequest request);
+  void finish_transfer(NodeId source, NodeId target, bool has_failed);
   void await_ancestor_repair(uint64_t audit_number);
 
   Environment& environment_;
@@ -82,6 +92,7 @@ class Repairer {
   std::optional<Time> round_time_;
   bool is_auditing_ = false;
   size_t transfer_count_ = 0;
+  std::map<NodeId, TransferFailures> transfer_failures_;
   Scheduler scheduler_;
 };
 

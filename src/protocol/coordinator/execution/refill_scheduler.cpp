@@ -46,6 +46,7 @@ void RefillScheduler::start_round(Tick tick_count, bool is_urgent) {
       repairer.get_audit_number() < min_audit_number_ || scheduler_.get_time() < retry_time_)
     return;
   std::vector<PlannerNode> nodes = node_client_.get_membership().list_placement_nodes();
+  std::erase_if(nodes, [&](const PlannerNode& node) { return repairer.is_isolated(node.id); });
   std::vector<RefillBlock> blocks = list_blocks();
   std::erase_if(blocks, [&](const RefillBlock& block) { return block.ticks.last_tick >= tick_count; });
   const size_t max_count = is_urgent ? nodes.size() : (nodes.size() + kNodesPerRefill - 1) / kNodesPerRefill;
@@ -61,7 +62,7 @@ void RefillScheduler::start_round(Tick tick_count, bool is_urgent) {
   RefillInputs inputs{archive_.get_committer().get_shared_history(), repairer.get_shared_catalog(), model_,
                       archive_.get_lineage(), repairer.get_audit().retention.interval_ticks};
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
-    if (member.can_serve_reads()) inputs.addresses[id] = member.address;
+    if (member.can_serve_reads() && !repairer.is_isolated(id)) inputs.addresses[id] = member.address;
   }
   is_in_round_ = true;
   scheduler_.run_task(
