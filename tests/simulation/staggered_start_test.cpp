@@ -184,12 +184,13 @@ SIMULATION_TEST(StaggeredStartTest, ACancelledRunGainsNoTicksWhenItsHistoryRetur
   EXPECT_EQ(cluster.find_run_status(kRun)->committed_tick_count, tick_count);
 }
 
-SIMULATION_TEST(KnownIssueTest, LostSharedTicksAreRecomputedOnceForAllForks) {
+/// Returns the factor by which the records of a run and its forks grow when all of them are lost.
+double measure_growth_after_loss(uint32_t fork_count) {
   TestCluster cluster({2, 2, 1});
   cluster.has_damaged_disks = true;
   cluster.start_run();
   const Tick tick = cluster.finish_run().committed_tick_count - 2;
-  for (RunId fork = kRun + 1; fork < kRun + 4; ++fork) {
+  for (RunId fork = kRun + 1; fork <= kRun + fork_count; ++fork) {
     cluster.submit_run(cluster.reference,
                        cluster.reference.make_fork_request(fork, cluster.options, kRun, tick));
     cluster.finish_run(fork);
@@ -200,7 +201,16 @@ SIMULATION_TEST(KnownIssueTest, LostSharedTicksAreRecomputedOnceForAllForks) {
                   [](const auto& file) { return file.first.find("/state-") != std::string::npos; });
   cluster.run_for(5s);
   cluster.run_until_replicated();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_state_bytes(cluster), 2 * byte_count), "byte_count");
+  return static_cast<double>(count_state_bytes(cluster)) / static_cast<double>(byte_count);
+}
+
+SIMULATION_TEST(DiskFaultTest, LostSharedTicksAreRefilledOnceForManyForks) {
+  EXPECT_LT(measure_growth_after_loss(8), 2);
+}
+
+SIMULATION_TEST(KnownIssueTest, LostSharedTicksAreRecomputedOnceForAllForks) {
+  const double growth = measure_growth_after_loss(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(growth, 2), "growth");
 }
 
 }  // namespace

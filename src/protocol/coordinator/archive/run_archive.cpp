@@ -234,6 +234,16 @@ RunArchive* RunArchive::find_longest_sibling() const {
   return longest;
 }
 
+size_t RunArchive::count_sharing_forks(Tick tick) const {
+  return std::ranges::count_if(run_table_.get_entries(), [&](const wire::RunEntry& entry) {
+    const RunArchive* const other = find_archive_(get_run_id(entry));
+    return other != nullptr && other != this && std::ranges::count(other->get_lineage(), get_run()) > 0 &&
+           tick <
+               std::min(other->get_spec().shared_tick_count(), other->get_history().get_known_tick_count()) &&
+           other->get_history().get_generation(tick) == get_history().get_generation(tick);
+  });
+}
+
 Repairer* RunArchive::find_ancestor_repairer() const {
   if (RunArchive* const sibling = is_parent_deleted() ? find_longest_sibling() : nullptr)
     return &sibling->get_repairer();

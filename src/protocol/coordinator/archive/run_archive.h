@@ -65,6 +65,8 @@ class RunArchive {
 
   /// The ticks that clients were told of and that the history lacks; the lost end of a run counts as one.
   Tick count_lost_summaries() const;
+  /// The loaded descendants that read the records of `tick` from this run.
+  size_t count_sharing_forks(Tick tick) const;
   /// Records, history batches and the inputs, if they lack a second copy.
   uint64_t count_under_replicated_items() const;
   /// Whether a node has returned with batches of an earlier leader that this archive was loaded without. They

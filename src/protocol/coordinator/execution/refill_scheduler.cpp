@@ -33,11 +33,14 @@ std::vector<RefillBlock> RefillScheduler::list_blocks() const {
 
 bool RefillScheduler::is_effective() const {
   const size_t node_count = node_client_.get_membership().list_placement_nodes().size();
-  const size_t refill_count = std::min({node_count, kMaxRefillCount, list_blocks().size()});
+  const std::vector<RefillBlock> blocks = list_blocks();
+  const size_t refill_count = std::min({node_count, kMaxRefillCount, blocks.size()});
+  // Refilled records count for the forks too, whereas each fork would need a generation of its own.
+  const size_t run_count = 1 + (blocks.empty() ? 0 : archive_.count_sharing_forks(blocks[0].ticks.last_tick));
   // Under retention, a refill computes all regions on one node.
   return archive_.get_committer().get_retention().interval_ticks == 0 && !has_failed_ &&
          kRefillCostFactor * lost_fraction_ * static_cast<double>(node_count) <
-             static_cast<double>(refill_count);
+             static_cast<double>(refill_count * run_count);
 }
 
 void RefillScheduler::start_round(Tick tick_count, bool is_urgent) {

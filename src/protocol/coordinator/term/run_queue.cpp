@@ -11,6 +11,8 @@ namespace {
 
 /// Lost ticks of a run that is not running are recomputed once their copies have been absent for this long.
 constexpr Duration kLossTimeout = std::chrono::seconds(30);
+/// Added for a fork, because its audit may end before that of its ancestor.
+constexpr Duration kForkDelay = std::chrono::seconds(2);
 
 /// After the recomputation of such ticks has failed.
 constexpr Duration kRecomputationRetryDelay = std::chrono::minutes(10);
@@ -21,9 +23,16 @@ constexpr Duration kBlockTimeout = std::chrono::seconds(30);
 constexpr Duration kHoldingsTimeout = std::chrono::seconds(8);
 constexpr Duration kPollInterval = std::chrono::milliseconds(10);
 
-bool needs_recomputation(RunArchive& archive) {
-  return archive.is_loaded() &&
-         (archive.count_lost_summaries() > 0 || archive.get_repairer().get_loss_duration() > kLossTimeout);
+/// A fork lets an ancestor among `scheduled_archives` go first, because that one's refills count for both.
+bool needs_recomputation(RunArchive& archive, std::span<RunArchive* const> scheduled_archives) {
+  if (archive.count_lost_summaries() > 0) return true;
+  const auto& lineage = archive.get_lineage();
+  return archive.get_repairer().get_loss_duration() >
+             kLossTimeout + (lineage.size() > 1 ? kForkDelay : Duration()) &&
+         std::ranges::none_of(scheduled_archives, [&](const RunArchive* other) {
+           return get_run_state(other->get_entry()) > RunState::kRunning &&
+                  std::ranges::count(lineage, other->get_run()) > 0;
+         });
 }
 
 /// Such a run stops computing, because its committer must become idle before a reload.
@@ -160,7 +169,7 @@ void RunQueue::schedule_runs() {
                 scheduler_.get_time() >= retry_times_.at(archive.get_run())) &&
                archive.get_source().get_blocked_duration() < kYieldTimeout &&
                (state <= RunState::kRunning || run_scheduler_.is_scheduled(archive.get_run()) ||
-                needs_recomputation(archive))) {
+                needs_recomputation(archive, archives))) {
       archives.push_back(&archive);
     } else {
       stop_run(archive.get_run());
