@@ -9,8 +9,12 @@
 The forks of a deleted parent still copied them one by one, which grew the records of ten forks 4.1 times. They now copy into the parent's directory,
 which stays while any of them is listed, and the fork that shares the most ticks stands for the parent.
 
-Open: if both copies of shared ticks are lost, each fork recomputes and stores them itself, because a recomputation has a new generation that the other
-histories do not name (`KnownIssueTest.LostSharedTicksAreRecomputedOnceForAllForks`). No fix was tried.
+If both copies of shared ticks were lost, each fork recomputed them itself, because a recomputation has a new generation that the other histories do not
+name. A refill keeps the generation. So the choice between the two now counts one recomputation per fork, and a fork that has ended waits for its
+ancestor. With ten forks, 8 MB become 11 MB instead of 54 to 57 MB (`DiskFaultTest.LostSharedTicksAreRefilledOnceForManyForks`).
+
+Open: each fork still stores the ticks itself if the parent is deleted or has retention, or if refills fail or would take longer than all of those
+recomputations (`KnownIssueTest.LostSharedTicksAreRecomputedOnceForAllForks`).
 
 **Cost.** Up to two more audits of a run with forks per repair.
 

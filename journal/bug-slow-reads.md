@@ -9,5 +9,7 @@
 - **Cost:** The node is tried again after 1 to 16 minutes, and then delays reads for 10 s again. Only one host at a time is taken out.
 - **Regression:** The tester of this fix (a model) killed another host during such a quarantine: a run rolled back to tick 0, and reads failed for 34 s.
   The quarantine now ends when another host serves no reads, or no pair of hosts remains (`SlowNodeTest.ANodeWithSlowReadsReturnsWhenAnotherHostFails`).
+- **Gap:** The same tester found that a node in a run of 10 ticks per second was never detected, because the one-byte check after each sync counted as a
+  read. It no longer does (`ReadActivityTest`).
 - **Open:** So slow reads delay runs as before while a node of another host is down (`KnownIssueTest.SlowReadsBesideADeadHostDoNotHaltARun`).
 - **Test:** `SlowNodeTest.ANodeWithSlowReadsDoesNotHaltANewLeader` and `SlowReadsOfAllNodesEvictOnlyOne`.

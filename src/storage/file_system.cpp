@@ -92,7 +92,8 @@ class SystemReadFile final : public ReadFile {
       ++pending_read_count;
       const ssize_t result = ::pread(file_.get(), &bytes[filled], size - filled, offset + filled);
       --pending_read_count;
-      ++finished_read_count;
+      // has_readable_file reads one cached byte after each sync, which says nothing about the disk's speed.
+      if (size > 1) ++finished_read_count;
       const size_t count = file_.check_result(result, "read");
       read_byte_count += count;
       if (count == 0) break;

@@ -21,5 +21,13 @@ TEST(FileSystemTest, AnAppendAfterATruncationDoesNotRestoreTheSize) {
   EXPECT_FALSE(file_system.has_readable_file(directory.get_path() / "absent", 1));
 }
 
+TEST(ReadActivityTest, AReadabilityCheckDoesNotCountAsAFinishedRead) {
+  const uint64_t read_count = get_system_read_activity().finished_count;
+  ASSERT_TRUE(get_system_file_system().has_readable_file("/proc/self/exe", 1));
+  EXPECT_EQ(get_system_read_activity().finished_count, read_count);
+  get_system_file_system().open_file("/proc/self/exe")->read_range(0, 16);
+  EXPECT_EQ(get_system_read_activity().finished_count, read_count + 1);
+}
+
 }  // namespace
 }  // namespace throng
