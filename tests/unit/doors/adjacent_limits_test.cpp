@@ -67,6 +67,26 @@ TEST(AdjacentLimits, DependOnlyOnCommittedState) {
   check_steps_with_new_models(world, make_run_definition(*world), 260);
 }
 
+TEST(KnownIssueTest, LimitedDoorPassesItsLimitToOneOfTwoNarrowExitsBehindIt) {
+  constexpr uint64_t kSeedCount = 8;
+  ScenarioSketch sketch(0.106);
+  sketch.add_level("floor", 0, {ScenarioSketch::make_box(0, 0, 24, 6)});
+  sketch.add_door("door", "floor", {{3, 5.7}, {3.8, 5.7}}, "flow_limit: 0.5");
+  sketch.add_area("exits", "west", "floor", ScenarioSketch::make_box(3, 5.7, 3.4, 6), "flow_limit: 1.33");
+  sketch.add_area("exits", "east", "floor", ScenarioSketch::make_box(3.4, 5.7, 3.8, 6), "flow_limit: 1.33");
+  sketch.add_area("groups", "crowd", "floor", ScenarioSketch::make_box(1, 2.2, 23, 3.8),
+                  "count: 40, exits: [west]");
+  double mean_time_s = 0;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    CrowdSimulation simulation(sketch.format_scenario(600), seed);
+    simulation.advance_to_end();
+    EXPECT_EQ(simulation.get_agent_count(), 0);
+    mean_time_s += static_cast<double>(simulation.get_tick()) / kTicksPerSecond / kSeedCount;
+  }
+  // The door's limit alone takes 100 s.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(mean_time_s, 115), "mean_time_s");
+}
+
 TEST(KnownIssueTest, TwoLimitedExitsSideBySidePassTheirSumToACrowdFromOneSide) {
   ScenarioSketch sketch;
   sketch.add_level("floor", 0, {make_box(0, -2, 20, 10), make_box(-1, -3, 8, 0), make_box(12, -3, 21, 0)});

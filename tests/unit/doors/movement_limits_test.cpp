@@ -50,6 +50,28 @@ TEST(KnownIssueTest, OpposedStreamsPassWhereNoTwoBodiesFit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(removal_count, 6), "removal_count");
 }
 
+TEST(KnownIssueTest, CounterflowOfMixedBodiesClearsABentPassageInAMeanOfEightMinutes) {
+  constexpr uint64_t kSeedCount = 24;
+  ScenarioSketch sketch(0.414);
+  sketch.add_item("profiles", "id: adult, radius: {uniform: [0.15, 0.25]}");
+  const ScenarioSketch::Ring outline = {{0, 0},    {8, 0},   {8, 2},  {28.9, 2}, {28.9, 5}, {48, 5},
+                                        {48, 0},   {56, 0},  {56, 8}, {48, 8},   {48, 5.9}, {28, 5.9},
+                                        {28, 2.9}, {8, 2.9}, {8, 8},  {0, 8}};
+  sketch.add_level("floor", 0, {outline});
+  sketch.add_area("exits", "east", "floor", make_box(55, 3, 56, 6));
+  sketch.add_area("exits", "west", "floor", make_box(0, 3, 1, 6));
+  sketch.add_area("groups", "eastbound", "floor", make_box(2, 0, 6, 8), "count: 20, exits: [east]");
+  sketch.add_area("groups", "westbound", "floor", make_box(50, 0, 54, 8), "count: 50, exits: [west]");
+  double mean_time_s = 0;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    CrowdSimulation simulation(sketch.format_scenario(2000), seed);
+    simulation.advance_to_end();
+    EXPECT_EQ(simulation.get_agent_count(), 0);
+    mean_time_s += static_cast<double>(simulation.get_tick()) / kTicksPerSecond / kSeedCount;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(mean_time_s, 480), "mean_time_s");
+}
+
 TEST(KnownIssueTest, OneStepPassesAtMostTheFlowOfStairs) {
   ScenarioSketch sketch;
   sketch.add_level("upper", 0.17, {make_box(-8, -4, 0, 4)});
