@@ -5,4 +5,5 @@
 - **Cause:** Since [every node stores a cancellation](bug-cancellation-with-other-holders.md), those of a run directory did too. The answer awaited that
   while `throng run` ended its processes.
 - **Fix:** The cancellation of a run directory's run is neither sent to the nodes nor awaited.
-- **Test:** `test_cancelled_run_resumes`.
+- **Test:** `UnlistedRunsTest.ACancelledRunOfARunDirectoryResumes`. `test_cancelled_run_resumes` runs the commands, but passes without the fix too
+  when the processes end first.

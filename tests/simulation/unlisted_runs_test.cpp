@@ -447,6 +447,24 @@ SIMULATION_TEST(UnlistedRunsTest, ACancellationKeepsItsTickCountWhileItsHistoryI
   EXPECT_EQ(cluster.find_run_status(kRun)->committed_tick_count, tick_count);
 }
 
+SIMULATION_TEST(UnlistedRunsTest, ACancelledRunOfARunDirectoryResumes) {
+  TestCluster cluster({3, 3, 1});
+  cluster.options.has_run_directory = true;
+  cluster.options.ticks_per_second = 5;
+  cluster.get_checker().add_run(kRun, cluster.reference);
+  // Each `throng run` starts with an empty metadata store.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    restore_metadata(cluster, {});
+    TestCluster::upload_world(*cluster.find_leader(), cluster.reference);
+    EXPECT_EQ(cluster.submit_request(cluster.reference.make_request(kRun, cluster.options)), "");
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kRunning) << attempt;
+    cluster.call_leader(
+        [](Coordinator& leader, const Callback<>& callback) { leader.cancel_run(kRun, callback); });
+    cluster.run_for(1s);
+  }
+}
+
 SIMULATION_TEST(UnlistedRunsTest, AParentIsUnlistedAlthoughItsForkIsListed) {
   TestCluster cluster({6, 6, 1});
   cluster.start_run();
