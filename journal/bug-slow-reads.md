@@ -12,4 +12,6 @@
 - **Gap:** The same tester found that a node in a run of 10 ticks per second was never detected, because the one-byte check after each sync counted as a
   read. It no longer does (`ReadActivityTest`).
 - **Open:** So slow reads delay runs as before while a node of another host is down (`KnownIssueTest.SlowReadsBesideADeadHostDoNotHaltARun`).
+- **Open:** A disk that is just above the threshold, with 20 ms per read and 16 readers, still delays a drain for over three minutes
+  (`KnownIssueTest.QueuedReadsAboveTheMinimumRateDoNotHaltARun`). Dropping the queued reads that have timed out did not help: 192 s, and over 200 s.
 - **Test:** `SlowNodeTest.ANodeWithSlowReadsDoesNotHaltANewLeader` and `SlowReadsOfAllNodesEvictOnlyOne`.

@@ -207,7 +207,7 @@ std::optional<ComputeTask> SimulatedProcess::get_compute_task(Executor executor)
 
 ReadActivity SimulatedProcess::get_read_activity() {
   if (read_delay == 0s || tasks_[static_cast<size_t>(Executor::kRead)].empty()) return {};
-  return {1, static_cast<uint64_t>(get_time() / 1s)};
+  return {1, static_cast<uint64_t>(get_time() * reads_per_second / 1s)};
 }
 
 void SimulatedProcess::start_task(Executor executor) {

@@ -109,8 +109,9 @@ class SimulatedProcess final : public Environment,
   /// Added to each message that it sends, and to each task of its disk.
   Duration send_delay{};
   Duration disk_delay{};
-  /// Added to each task of Executor::kRead, which meanwhile makes one read per second.
+  /// Added to each task of Executor::kRead, which meanwhile reads at the rate `reads_per_second`.
   Duration read_delay{};
+  int reads_per_second = 1;
   /// Until then, no disk task ends.
   Time disk_hang_end{};
   enum class ComputeState : uint8_t { kWorking, kBlocked, kSpinning };
