@@ -12,3 +12,6 @@
   same. Every node now reports its marked tombstones, whether or not it has records. A deletion that is restored from one sets
   `may_have_unlisted_fork` in the entry, which the sweeper skips until a recovery finds a fork. `SharedRecordsOfAnEarlierReleaseStayWhileTheNodesReturnInStages`
   and `SharedRecordsOfAnEarlierReleaseStayAfterTheRestoreOfAnOlderMetadataStore` test it.
+- **Open:** The guard ends once one fork is found. The final cluster tester (a model) deleted that fork while all nodes with files of a second fork were
+  down, and lost the shared ticks. 6e5e9a0 left no trace of the second fork on the other nodes. The guard could last until every node that the recovered
+  layouts name has answered; that was not tried.

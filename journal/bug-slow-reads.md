@@ -15,3 +15,6 @@
 - **Open:** A disk that is just above the threshold, with 20 ms per read and 16 readers, still delays a drain for over three minutes
   (`KnownIssueTest.QueuedReadsAboveTheMinimumRateDoNotHaltARun`). Dropping the queued reads that have timed out did not help: 192 s, and over 200 s.
 - **Test:** `SlowNodeTest.ANodeWithSlowReadsDoesNotHaltANewLeader` and `SlowReadsOfAllNodesEvictOnlyOne`.
+
+A drained node that is stopped also counts as a failed host until the leader changes (the final cluster tester, a model). `Membership` does not know whether
+its drain has ended.
