@@ -138,7 +138,14 @@ void check_data_owner(const EtcdMemberConfig& config, const EtcdData& data, bool
     return;
   }
   // A recovery gives the member its new URL.
-  if (is_recovery && !listed_urls.contains(stored->second)) return;
+  if (is_recovery && !listed_urls.contains(stored->second)) {
+    if (std::ranges::any_of(urls, [&](const auto& entry) { return listed_urls.contains(entry.second); }))
+      return;
+    throw InputError(
+        "the data is of the member at {}, and names no member of --members, so it may be another cluster's; "
+        "correct --data-dir, or, if the members have new names, run --recover with --members {} --index 0",
+        stored->second, config.member_urls[config.index]);
+  }
   throw InputError(
       "--index {} has peer URL {}, but the data is of the member at {}; correct --index and --members, use "
       "--recover if the member has a new name, or, if it is a copy of that member's disk, delete {}",

@@ -65,15 +65,18 @@ class EtcdTest : public testing::Test {
   }
 
   static bool is_start_refused(const EtcdMemberConfig& config) {
-    return has_process_succeeded(fork_process([&] {
+    const pid_t pid = fork_process([&] {
       try {
-        // It ends a member that starts.
-        ::alarm(kTimeout.count());
         execute_etcd_member(config);
       } catch (const InputError& error) {
         fmt::print(stderr, "{}\n", error.what());
       }
-    }));
+    });
+    int wait_status = 0;
+    if (wait_until([&] { return ::waitpid(pid, &wait_status, WNOHANG) == pid; }, kTimeout))
+      return wait_status == 0;
+    ::kill(pid, SIGKILL);
+    return has_process_succeeded(pid);
   }
 
   bool is_process_etcd(size_t index) const {
@@ -103,9 +106,9 @@ class EtcdTest : public testing::Test {
     for (const size_t index : {1, 2}) start_member(index);
   }
 
-  /// For members that are stopped.
-  void rename_members() {
-    for (std::string& url : urls_) url.insert(url.size() - 2, "-renamed");
+  /// Renames the first `member_count` members, which are stopped.
+  void rename_members(size_t member_count = kMemberCount) {
+    for (std::string& url : std::span(urls_).first(member_count)) url.insert(url.size() - 2, "-renamed");
   }
 
   bool recover_member(size_t index) {

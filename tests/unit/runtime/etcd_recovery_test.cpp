@@ -27,11 +27,28 @@ TEST_F(EtcdTest, RecoversFromOneMemberOnlyWhenNoOtherRuns) {
   EXPECT_EQ(list_member_ids().size(), kMemberCount);
 }
 
-TEST_F(EtcdTest, RecoveryGivesTheMembersNewNames) {
+TEST_F(EtcdTest, RecoveryTakesDataThatNamesNoListedMemberOnlyWithOneUrl) {
+  ASSERT_TRUE(write_value(std::nullopt, "value"));
+  wait_for_database(1);
+  kill_all_members();
+  rename_members();
+  // This is also what the data of another cluster looks like.
+  EXPECT_FALSE(recover_member(1));
+  EXPECT_TRUE(is_start_refused(make_config(1)));
+  EtcdMemberConfig config = make_config(1);
+  config.member_urls = {config.member_urls[1]};
+  config.index = 0;
+  ASSERT_TRUE(has_process_succeeded(fork_process([&] { recover_etcd_member(config); })));
+  for (const size_t index : {0, 2}) fs::remove_all(get_data_directory(index));
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  expect_value_on_all_members("value");
+}
+
+TEST_F(EtcdTest, RecoveryGivesMembersNewNames) {
   ASSERT_TRUE(write_value(std::nullopt, "value"));
   wait_for_database(0);
   kill_all_members();
-  rename_members();
+  rename_members(2);
   EXPECT_TRUE(is_start_refused(make_config(0)));
   for (const size_t index : {1, 2}) fs::remove_all(get_data_directory(index));
   ASSERT_TRUE(recover_member(0));
