@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <pwd.h>
 #include <spawn.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -16,6 +17,7 @@ namespace throng {
 namespace {
 
 constexpr auto kPollInterval = std::chrono::milliseconds(10);
+constexpr auto kWatchInterval = std::chrono::milliseconds(50);
 constexpr int kReadNiceIncrement = 10;
 constexpr mode_t kFileMode = 0666;
 
@@ -98,6 +100,24 @@ std::optional<pid_t> find_lock_holder(const std::filesystem::path& path) {
 
 bool is_file_locked(const std::filesystem::path& path) {
   return query_lock(path).has_value();
+}
+
+std::function<bool()> make_replacement_check(const std::filesystem::path& path) {
+  struct stat original{};
+  if (::stat(path.c_str(), &original) != 0) throw_system_error("cannot read the status of " + path.string());
+  return [path, original] {
+    struct stat current{};
+    if (::stat(path.c_str(), &current) != 0) return errno == ENOENT || errno == ENOTDIR;
+    return current.st_dev != original.st_dev || current.st_ino != original.st_ino;
+  };
+}
+
+void watch_lock_file(const std::filesystem::path& lock_path, pid_t pid) {
+  std::thread([lock_path, pid, is_replaced = make_replacement_check(lock_path)] {
+    while (!is_replaced()) std::this_thread::sleep_for(kWatchInterval);
+    spdlog::error("stopping, because {} was moved, removed or replaced", lock_path.string());
+    ::kill(pid, SIGKILL);
+  }).detach();
 }
 
 void replace_process(const std::string& executable, const CommandLine& command) {

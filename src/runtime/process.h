@@ -38,6 +38,13 @@ std::optional<pid_t> find_lock_holder(const std::filesystem::path& path);
 /// Whether another process, of any machine or container, holds that lock.
 bool is_file_locked(const std::filesystem::path& path);
 
+/// Returns a check of whether `path` no longer names its current file, which must stay open.
+std::function<bool()> make_replacement_check(const std::filesystem::path& path);
+
+/// Starts a thread that kills process `pid`, the holder of `lock_path`, once that file is moved, removed or
+/// replaced. The process opens files by path, so it would write to whatever directory has the path then.
+void watch_lock_file(const std::filesystem::path& lock_path, pid_t pid);
+
 /// Replaces this process with `executable`, which is looked up in PATH unless it has a slash.
 [[noreturn]] void replace_process(const std::string& executable, const CommandLine& command);
 

@@ -8,7 +8,15 @@ import urllib.request
 
 import pytest
 from daemons import reserve_ports, start_daemon
-from throng_cli import EXIT_UNAVAILABLE, call_throng, run_throng, start_cluster, wait_until
+from throng_cli import (
+    EXIT_UNAVAILABLE,
+    LocalCluster,
+    call_throng,
+    is_running,
+    run_throng,
+    start_cluster,
+    wait_until,
+)
 
 SIZE_OPTIONS = ["--nodes", 2, "--threads", 1]
 
@@ -38,6 +46,43 @@ def test_commands_for_a_copy_do_not_reach_the_original(tmp_path, scenario):
             run_throng("cluster", "delete", f"{copy.url}/runs/{run_id}")
             assert run_throng("digest", f"{original.url}/runs/{run_id}") == digests
             wait_until(lambda: not list(copy.directory.glob("nodes/*/runs/*/*.segment")))
+
+
+@contextlib.contextmanager
+def start_abandoned_cluster(directory):
+    """Starts a cluster without `cluster down`, and checks that its processes end."""
+    cluster = LocalCluster(directory, run_throng("cluster", "up", "--dir", directory, *SIZE_OPTIONS).strip())
+    processes = cluster.list_processes()
+    try:
+        yield cluster
+        wait_until(lambda: not any(is_running(process["pid"]) for process in processes), 60)
+    except BaseException:
+        cluster.kill_processes([process for process in processes if is_running(process["pid"])])
+        raise
+
+
+def test_a_directory_that_was_moved_while_running_stores_its_own_runs(tmp_path, scenario):
+    with start_abandoned_cluster(tmp_path / "original") as original:
+        original.directory.rename(tmp_path / "moved")
+        with start_cluster(tmp_path / "moved") as moved:
+            moved.submit_run(scenario, "--ticks", 5, "--wait")
+    assert list(moved.directory.glob("nodes/*/runs/*/*.segment"))
+    assert not list(original.directory.glob("nodes/*/runs/*"))
+
+
+def test_a_backup_that_replaces_a_running_cluster_keeps_its_runs(tmp_path, scenario):
+    with start_cluster(tmp_path / "cluster", *SIZE_OPTIONS) as cluster:
+        run = cluster.submit_run(scenario, "--ticks", 5, "--wait")
+        digests = run_throng("digest", run)
+    run_id = run.rpartition("/")[2]
+    copy_directory(tmp_path / "cluster", tmp_path / "backup")
+    with start_abandoned_cluster(tmp_path / "cluster") as cluster:
+        run_throng("cluster", "delete", f"{cluster.url}/runs/{run_id}")
+        wait_until(lambda: not list(cluster.directory.glob("nodes/*/runs/*/*.segment")))
+        cluster.directory.rename(tmp_path / "replaced")
+        (tmp_path / "backup").rename(cluster.directory)
+        with start_cluster(tmp_path / "cluster") as restored:
+            assert run_throng("digest", f"{restored.url}/runs/{run_id}") == digests
 
 
 def test_a_copy_takes_no_port_of_a_stopped_original(tmp_path):

@@ -142,6 +142,19 @@ def test_run_survives_a_killed_process(long_scenario, long_digests, output, role
     assert role != "node" or read_stats(output)["recovery_count"] > 0
 
 
+def test_run_ends_when_its_directory_is_moved(long_scenario, long_digests, output):
+    with start_run(long_scenario, "--output", output, rate=5) as run:
+        run.wait_for_digests(5)
+        moved = output.rename(output.with_name("moved"))
+        # As if another run had taken the path.
+        (output / "locks").mkdir(parents=True, exist_ok=True)
+        assert run.wait_for_exit() == 1
+    assert "was moved or removed" in run.errors
+    assert (output / "locks").exists()
+    run_throng("run", "--resume", moved)
+    assert run_throng("digest", moved) == long_digests
+
+
 @pytest.mark.parametrize(
     ("stop_signal", "node_count"), [(signal.SIGKILL, 2), (signal.SIGKILL, 7), (signal.SIGINT, None)]
 )

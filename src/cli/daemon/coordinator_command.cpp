@@ -23,7 +23,8 @@ struct CoordinatorArguments {
 };
 
 void run_coordinator(const CoordinatorArguments& arguments) {
-  const std::optional<Credentials> credentials = start_daemon(arguments.daemon);
+  const std::optional<Credentials> credentials =
+      start_daemon(arguments.daemon, !arguments.member.cluster_id.empty());
   const Endpoint http_endpoint = parse_endpoint(arguments.http_address);
   if (http_endpoint.port == 0)
     throw InputError("--http {} needs a port other than 0", arguments.http_address);

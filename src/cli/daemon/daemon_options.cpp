@@ -45,7 +45,7 @@ void add_member_options(CLI::App& command, MemberOptions& options) {
       ->capture_default_str();
 }
 
-std::optional<Credentials> start_daemon(const DaemonOptions& options) {
+std::optional<Credentials> start_daemon(const DaemonOptions& options, bool watches_lock) {
   if (options.parent_pid != 0) bind_lifetime_to_parent(options.parent_pid);
   ::prctl(PR_SET_NAME, "throng");
   std::signal(SIGPIPE, SIG_IGN);
@@ -60,9 +60,10 @@ std::optional<Credentials> start_daemon(const DaemonOptions& options) {
   }
   std::optional<Credentials> credentials = find_credentials(options.credentials_directory);
   std::filesystem::create_directories(options.data_directory);
-  acquire_lock_file(options.lock_path.empty() ? options.data_directory + "/lock" : options.lock_path,
-                    kLockTimeout)
-      .release();
+  const std::string lock_path =
+      options.lock_path.empty() ? options.data_directory + "/lock" : options.lock_path;
+  acquire_lock_file(lock_path, kLockTimeout).release();
+  if (watches_lock) watch_lock_file(lock_path, ::getpid());
   return credentials;
 }
 

@@ -37,8 +37,9 @@ void add_daemon_options(CLI::App& command, DaemonOptions& options);
 /// The value of `options.listen_address` is the default of --listen.
 void add_member_options(CLI::App& command, MemberOptions& options);
 
-/// Sets up the process and takes its lock for its whole life. Returns the credentials.
-std::optional<Credentials> start_daemon(const DaemonOptions& options);
+/// Sets up the process and takes its lock for its whole life. Returns the credentials. With `watches_lock`,
+/// as in a local cluster, the process ends when its lock file is moved or removed.
+std::optional<Credentials> start_daemon(const DaemonOptions& options, bool watches_lock = false);
 
 /// HOST:PORT under which other processes reach `port` of this one.
 std::string get_advertised_address(const MemberOptions& options, uint16_t port);

@@ -38,6 +38,7 @@ void add_etcd_command(CLI::App& app) {
   command.callback([arguments] {
     arguments->config.credentials = start_daemon(arguments->daemon);
     arguments->config.data_directory = arguments->daemon.data_directory;
+    arguments->config.lock_path = arguments->daemon.lock_path;
     arguments->config.listen_host = parse_host(arguments->config.listen_host);
     if (!arguments->is_recovery) execute_etcd_member(arguments->config);
     recover_etcd_member(arguments->config);

@@ -33,7 +33,8 @@ std::string get_default_host() {
 void run_node(const NodeArguments& arguments) {
   NodeConfig config = arguments.config;
   for (Address& address : config.coordinators) address = format_endpoint(parse_endpoint(address));
-  const std::optional<Credentials> credentials = start_daemon(arguments.daemon);
+  const std::optional<Credentials> credentials =
+      start_daemon(arguments.daemon, !arguments.member.cluster_id.empty());
   ProcessEnvironment environment(parse_endpoint(arguments.member.listen_address), credentials,
                                  arguments.thread_count, arguments.member.get_reserved_disk_bytes(),
                                  arguments.member.cluster_id);

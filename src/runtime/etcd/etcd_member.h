@@ -21,6 +21,8 @@ struct EtcdMemberConfig {
   std::optional<Credentials> credentials;
   /// The first start of the cluster, at which a member without data may form a quorum.
   bool is_bootstrap = false;
+  /// Optional. A member of a local cluster ends when this file is moved or removed.
+  std::filesystem::path lock_path;
 };
 
 /// Whether a member has started in `data_directory`.

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <thread>
 
+#include "runtime/etcd/etcd_address.h"
 #include "runtime/etcd/etcd_data.h"
 #include "runtime/etcd/etcd_values.h"
 
@@ -181,6 +182,8 @@ void fork_etcd_monitor(const EtcdMemberConfig& config) {
     end_with_pipe(read_end);
     // The coordinators warn of members that do not answer.
     spdlog::set_level(spdlog::level::err);
+    if (get_etcd_socket_directory(config) && !config.lock_path.empty())
+      watch_lock_file(config.lock_path, member);
     wait_for_rejection(config, data);
     mark_etcd_data_rejected(config.data_directory);
     spdlog::error("stopping etcd member {}; start it again, and it copies the data of the others",

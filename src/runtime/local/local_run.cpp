@@ -41,8 +41,24 @@ constexpr auto kSubmitTimeout = std::chrono::seconds(120);
 /// has a new etcd.
 class TransientFiles {
  public:
-  explicit TransientFiles(fs::path directory) : directory_(std::move(directory)) { remove_files(); }
-  ~TransientFiles() { remove_files(); }
+  /// The caller holds the lock of `directory`.
+  explicit TransientFiles(fs::path directory)
+      : directory_(std::move(directory)),
+        is_lock_replaced_(make_replacement_check(get_run_lock_path(directory_))) {
+    remove_files();
+  }
+  ~TransientFiles() {
+    if (!is_lock_replaced_()) remove_files();
+  }
+
+  /// Throws if the directory no longer has its path, which may now be another run's.
+  void check_directory() const {
+    if (is_lock_replaced_())
+      throw Error(
+          "{} was moved or removed during the run; if it was moved, continue with `throng run --resume` and "
+          "its new path",
+          directory_.string());
+  }
 
  private:
   void remove_files() const {
@@ -54,6 +70,7 @@ class TransientFiles {
   }
 
   fs::path directory_;
+  std::function<bool()> is_lock_replaced_;
 };
 
 /// Replaces the zeros in `options`, and saves the result for the next start.
@@ -138,13 +155,14 @@ bool needs_repair(const fs::path& directory, const RunManifest& manifest) {
 }
 
 /// Returns when the run is finished and has two copies of everything, or a stop signal has arrived.
-void supervise_run(Supervisor& supervisor, ClusterClient& client, const RunRequest& request,
-                   const std::function<void(const RunStatus&)>& report_status) {
+void supervise_run(Supervisor& supervisor, const TransientFiles& transient_files, ClusterClient& client,
+                   const RunRequest& request, const std::function<void(const RunStatus&)>& report_status) {
   const Clock::time_point start_time = Clock::now();
   bool is_submitted = false;
   RunStatus status;
   bool is_replicated = false;
   while (!DeferredSignals::has_received_signal()) {
+    transient_files.check_directory();
     supervisor.restart_ended_processes();
     try {
       if (!is_submitted) client.submit_run(request, {});
@@ -189,9 +207,11 @@ bool run_until_disk_is_full(const fs::path& directory, const LocalClusterConfig&
         "{} node processes with {} compute threads each, labelled as {} hosts but all on this machine; live "
         "at {}",
         config.node_count, config.thread_count, config.host_count, client.get_run_url(request.run));
-    supervise_run(supervisor, client, request, report_status);
+    supervise_run(supervisor, transient_files, client, request, report_status);
+    transient_files.check_directory();
     return true;
   } catch (const std::runtime_error& error) {
+    transient_files.check_directory();
     if (fs::space(directory).available >= kMetadataBytes / 2) throw;
     spdlog::warn("{}", error.what());
     return false;

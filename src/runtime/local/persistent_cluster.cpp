@@ -8,6 +8,7 @@
 #include <csignal>
 #include <set>
 
+#include "runtime/etcd/etcd_address.h"
 #include "runtime/etcd/etcd_client.h"
 #include "runtime/etcd/etcd_data.h"
 #include "runtime/etcd/etcd_maintenance.h"
@@ -32,6 +33,7 @@ constexpr uint64_t kMinDiskMegabytes = 670;
 constexpr auto kStartTimeout = std::chrono::seconds(120);
 constexpr auto kQuorumTimeout = std::chrono::seconds(10);
 constexpr auto kEtcdCheckInterval = std::chrono::seconds(3);
+constexpr auto kExitTimeout = std::chrono::seconds(10);
 constexpr auto kStopTimeout = std::chrono::seconds(60);
 
 /// The cluster did not start because of an etcd member.
@@ -86,16 +88,22 @@ bool is_copied_directory(const fs::path& directory, const LocalClusterConfig& co
   return intervals.size() > 1 && std::ranges::adjacent_find(intervals, is_overlap) == intervals.end();
 }
 
+/// Absent if an earlier release wrote the configuration.
+std::optional<std::string> read_stored_cluster_id(const fs::path& directory) {
+  const auto stored = nlohmann::json::parse(get_system_file_system().read_file(get_config_path(directory)));
+  if (!stored.contains("cluster_id")) return std::nullopt;
+  return stored["cluster_id"].get<std::string>();
+}
+
 /// Keeps the ports only if they were chosen for this directory, because those of a copy are in the URLs of
 /// the original. Earlier releases stored no cluster ID; their ports are kept if all are free and the
 /// directory is no evident copy.
 std::vector<BoundSocket> reserve_own_ports(const fs::path& directory, LocalClusterConfig& config) {
-  const std::string id = get_cluster_id(directory);
-  const auto stored = nlohmann::json::parse(get_system_file_system().read_file(get_config_path(directory)));
+  const std::optional<std::string> stored_id = read_stored_cluster_id(directory);
   const std::vector<uint16_t> stored_ports = config.ports;
   std::vector<BoundSocket> sockets = reserve_cluster_ports(config);
-  if (stored.contains("cluster_id") ? stored["cluster_id"] == id
-                                    : config.ports == stored_ports && !is_copied_directory(directory, config))
+  if (stored_id ? stored_id == get_cluster_id(directory)
+                : config.ports == stored_ports && !is_copied_directory(directory, config))
     return sockets;
   // The stored ports that are free stay reserved meanwhile, so that none is chosen again.
   config.ports.clear();
@@ -281,12 +289,34 @@ void start_with_recovered_etcd(const fs::path& directory, const LocalClusterConf
   start_with_newest_etcd_data(directory, config);
 }
 
+/// Throws InputError if etcd members of a directory that had this path before keep running.
+void claim_etcd_sockets(const fs::path& directory, const LocalClusterConfig& config) {
+  try {
+    for (size_t index = 0; index < config.coordinator_count; ++index)
+      claim_listen_addresses({list_etcd_urls(directory, config), index});
+  } catch (const InputError&) {
+    throw InputError(
+        "a cluster that was started in {0} still runs, although its directory was moved or removed; end the "
+        "processes that have {0} in their command line",
+        directory.string());
+  }
+}
+
 LocalClusterConfig start_existing_cluster(const fs::path& cluster_directory,
                                           const LocalClusterConfig& requested, bool is_recovery) {
   const fs::path directory = fs::canonical(cluster_directory);
   const FileDescriptor lock = lock_cluster(directory);
+  // The processes of a directory that was moved use its old path, until they notice that and end.
+  if (const auto id = read_stored_cluster_id(directory);
+      id && id != get_cluster_id(directory) &&
+      !wait_until([&] { return list_running_processes(directory).empty(); }, kExitTimeout)) {
+    throw InputError(
+        "the cluster in {0} is running under another path; stop it with: throng cluster down --dir {0}",
+        cluster_directory.string());
+  }
   const bool is_running = !list_running_processes(directory).empty();
   LocalClusterConfig config = merge_config(read_cluster_config(directory), requested, is_running);
+  if (!is_running) claim_etcd_sockets(directory, config);
   const std::vector<BoundSocket> reserved_ports =
       is_running ? std::vector<BoundSocket>() : reserve_own_ports(directory, config);
   const std::vector<LocalProcess> members = list_etcd_members_with_data(directory, config);
