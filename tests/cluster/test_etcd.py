@@ -53,13 +53,19 @@ class EtcdMachines:
         return {member["ID"] for member in wait_until(fetch_members)}
 
 
+def bootstrap_and_kill_second_member(machines):
+    """Returns the IDs of the three members."""
+    members = [machines.start_member(machine, machine, "--bootstrap") for machine in range(3)]
+    member_ids = [machines.list_member_ids(machine) for machine in range(3)][-1]
+    members[1].kill()
+    members[1].wait()
+    return member_ids
+
+
 def test_wrong_options_of_a_replacement_change_no_member(tmp_path):
     with contextlib.ExitStack() as stack:
         machines = EtcdMachines(stack, tmp_path)
-        members = [machines.start_member(machine, machine, "--bootstrap") for machine in range(3)]
-        member_ids = [machines.list_member_ids(machine) for machine in range(3)][-1]
-        members[1].kill()
-        members[1].wait()
+        member_ids = bootstrap_and_kill_second_member(machines)
         shutil.rmtree(tmp_path / "1")
 
         assert machines.start_member(1, 0).wait(60) == EXIT_BAD_INPUT
@@ -77,10 +83,7 @@ def test_wrong_options_of_a_replacement_change_no_member(tmp_path):
 def test_a_certificate_that_etcd_refuses_changes_no_member(tmp_path):
     with contextlib.ExitStack() as stack:
         machines = EtcdMachines(stack, tmp_path)
-        members = [machines.start_member(machine, machine, "--bootstrap") for machine in range(3)]
-        member_ids = [machines.list_member_ids(machine) for machine in range(3)][-1]
-        members[1].kill()
-        members[1].wait()
+        member_ids = bootstrap_and_kill_second_member(machines)
         credentials = machines.credentials
         machines.credentials = shutil.copytree(credentials, tmp_path / "edited")
         # OpenSSL skips a byte order mark, and Go does not.

@@ -8,10 +8,10 @@ an orphan, which is a fork of a deleted run of another scenario. `fork` is the o
 import contextlib
 import json
 import shutil
-import tarfile
 from pathlib import Path
 
 import pytest
+from stored_release import extract_release
 from throng_cli import EXIT_BAD_INPUT, call_throng, run_throng, start_cluster, wait_until
 
 ARCHIVE = Path(__file__).parents[1] / "data/first-release.tar.xz"
@@ -20,13 +20,8 @@ RUN_NAMES = ["run", "fork", "orphan"]
 
 @pytest.fixture
 def stored(tmp_path):
-    with tarfile.open(ARCHIVE) as archive:
-        archive.extractall(tmp_path)
-    # Copies that run at the same time must not share the stored ports.
-    config_path = tmp_path / "cluster/cluster.json"
-    config_path.write_text(json.dumps(json.loads(config_path.read_text()) | {"ports": [0] * 7}))
-    yield tmp_path
-    shutil.rmtree(tmp_path / "cluster/etcd", ignore_errors=True)
+    with extract_release(ARCHIVE, tmp_path):
+        yield tmp_path
 
 
 def get_run_url(cluster, stored, name):

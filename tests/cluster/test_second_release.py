@@ -6,10 +6,10 @@ has deleted another. `expected` has what that commit printed for each run.
 
 import json
 import shutil
-import tarfile
 from pathlib import Path
 
 import pytest
+from stored_release import extract_release
 from throng_cli import EXIT_BAD_INPUT, call_throng, run_throng, start_cluster
 
 ARCHIVE = Path(__file__).parents[1] / "data/second-release.tar.xz"
@@ -25,14 +25,8 @@ RUN_STATES = {
 
 @pytest.fixture
 def stored(tmp_path):
-    with tarfile.open(ARCHIVE) as archive:
-        archive.extractall(tmp_path)
-    # Copies that run at the same time must not share the stored ports.
-    config_path = tmp_path / "cluster/cluster.json"
-    config_path.write_text(json.dumps(json.loads(config_path.read_text()) | {"ports": [0] * 7}))
-    yield tmp_path
-    call_throng("cluster", "down", "--dir", tmp_path / "cluster")
-    shutil.rmtree(tmp_path / "cluster/etcd", ignore_errors=True)
+    with extract_release(ARCHIVE, tmp_path):
+        yield tmp_path
 
 
 def check_cluster(cluster, stored):

@@ -42,48 +42,63 @@ TEST_F(EtcdTest, LogsTheCauseOfARefusedWrite) {
   spdlog::set_default_logger(previous_logger);
 }
 
-TEST(EtcdMetadataStoreTest, CompletesAWriteThatTakesSeconds) {
-  httplib::Server server;
-  server.new_task_queue = [] { return new httplib::ThreadPool(32); };
-  server.Post("/v3/kv/txn", [](const httplib::Request&, httplib::Response& response) {
+/// A store whose only member is a mock.
+class EtcdMetadataStoreTest : public testing::Test {
+ protected:
+  EtcdMetadataStore& start_server() {
+    const int port = server_.bind_to_any_port("127.0.0.1");
+    thread_ = std::jthread([this] { server_.listen_after_bind(); });
+    EXPECT_TRUE(wait_until([&] { return server_.is_running(); }, std::chrono::seconds(30)));
+    return store_.emplace(
+        loop_, client_.emplace(std::vector{fmt::format("http://127.0.0.1:{}", port)}, std::nullopt));
+  }
+
+  /// Returns once no handler runs.
+  void stop_server() {
+    server_.stop();
+    store_.reset();
+    client_.reset();
+    thread_.join();
+  }
+
+  httplib::Server server_;
+  asio::io_context loop_;
+
+ private:
+  asio::executor_work_guard<asio::io_context::executor_type> work_ = asio::make_work_guard(loop_);
+  std::jthread thread_;
+  std::optional<EtcdClient> client_;
+  std::optional<EtcdMetadataStore> store_;
+};
+
+TEST_F(EtcdMetadataStoreTest, CompletesAWriteThatTakesSeconds) {
+  server_.new_task_queue = [] { return new httplib::ThreadPool(32); };
+  server_.Post("/v3/kv/txn", [](const httplib::Request&, httplib::Response& response) {
     std::this_thread::sleep_for(std::chrono::milliseconds(2100));
     response.set_content(R"({"header": {}, "succeeded": true})", "application/json");
   });
-  const int port = server.bind_to_any_port("127.0.0.1");
-  const std::jthread thread([&] { server.listen_after_bind(); });
-  ASSERT_TRUE(wait_until([&] { return server.is_running(); }, std::chrono::seconds(30)));
-  asio::io_context loop;
-  const auto work = asio::make_work_guard(loop);
-  EtcdClient client({fmt::format("http://127.0.0.1:{}", port)}, std::nullopt);
-  EtcdMetadataStore store(loop, client);
+  EtcdMetadataStore& store = start_server();
   Outcome result = Outcome::kUnavailable;
   const auto has_succeeded = [&] {
     store.compare_and_swap("key", std::nullopt, "value", [&](Outcome outcome) { result = outcome; });
-    loop.run_one();
+    loop_.run_one();
     return result == Outcome::kSucceeded;
   };
   EXPECT_TRUE(wait_until(has_succeeded, std::chrono::seconds(60)));
-  server.stop();
+  stop_server();
 }
 
-TEST(EtcdMetadataStoreTest, ReadsTheLeaseBeforeQueuedReadsOfRuns) {
+TEST_F(EtcdMetadataStoreTest, ReadsTheLeaseBeforeQueuedReadsOfRuns) {
   constexpr int kRunCount = 100;
   std::atomic<int> run_request_count = 0;
   std::atomic<bool> has_lease_request = false;
-  httplib::Server server;
-  server.Post("/v3/kv/txn", [&](const httplib::Request& request, httplib::Response& response) {
+  server_.Post("/v3/kv/txn", [&](const httplib::Request& request, httplib::Response& response) {
     const bool is_lease_request = request.body == make_read_request(kStateKey).dump();
     run_request_count += is_lease_request ? 0 : 1;
     if (is_lease_request) has_lease_request = true;
     response.status = 503;
   });
-  const int port = server.bind_to_any_port("127.0.0.1");
-  const std::jthread thread([&] { server.listen_after_bind(); });
-  ASSERT_TRUE(wait_until([&] { return server.is_running(); }, std::chrono::seconds(30)));
-  asio::io_context loop;
-  const auto work = asio::make_work_guard(loop);
-  EtcdClient client({fmt::format("http://127.0.0.1:{}", port)}, std::nullopt);
-  EtcdMetadataStore store(loop, client);
+  EtcdMetadataStore& store = start_server();
   int completed_count = 0;
   for (int run = 0; run < kRunCount; ++run)
     store.get_value(std::to_string(run), [&](Outcome, const MetadataStore::Value&) { ++completed_count; });
@@ -94,9 +109,9 @@ TEST(EtcdMetadataStoreTest, ReadsTheLeaseBeforeQueuedReadsOfRuns) {
   };
   EXPECT_TRUE(wait_until(is_lease_read, std::chrono::seconds(30)));
   EXPECT_LE(run_request_count, 2);
-  while (completed_count < kRunCount) loop.run_one();
+  while (completed_count < kRunCount) loop_.run_one();
   EXPECT_LE(run_request_count, 2);
-  server.stop();
+  stop_server();
 }
 
 }  // namespace
