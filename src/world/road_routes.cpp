@@ -44,6 +44,7 @@ std::vector<uint32_t> list_links_in_postorder(const RoadNetwork& network, const 
 }  // namespace
 
 bool is_turn_open(const RoadNetwork& network, uint32_t turn, const RoadClosures& closures) {
+  if (closures.is_blocked(network.turns[turn].from_link, INT32_MAX)) return false;
   if (closures.roads.empty()) return true;
   return std::ranges::none_of(
       network.entered_roads.subspan(network.turns[turn].first_road, network.turns[turn].road_count),
@@ -54,7 +55,7 @@ const Arrival* find_link_arrival(const RoadNetwork& network, uint32_t destinatio
                                  int32_t from_offset_mm, const RoadClosures& closures) {
   for (const Arrival& arrival : network.find_arrivals(destination, link)) {
     if (arrival.turn == kNoIndex && arrival.offset_mm >= from_offset_mm &&
-        closures.is_exit_open(arrival.exit))
+        closures.is_exit_open(arrival.exit) && !closures.is_blocked(link, arrival.offset_mm))
       return &arrival;
   }
   return nullptr;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -9,10 +10,22 @@
 
 namespace throng {
 
-/// Ascending indices of what is closed.
+/// For each link whose first vehicles cannot move until a closure ends: the greatest offset that a vehicle
+/// behind them can reach. It is negative for a full link.
+using BlockedLinks = std::map<uint32_t, int32_t>;
+
 struct RoadClosures {
+  /// Ascending indices of what is closed.
   std::span<const uint32_t> roads;
   std::span<const uint32_t> exits;
+  /// Unless null, the turns from these links and the arrivals beyond their offsets count as closed.
+  const BlockedLinks* blocked_links = nullptr;
+
+  bool is_blocked(uint32_t link, int32_t offset_mm) const {
+    if (blocked_links == nullptr) return false;
+    const auto entry = blocked_links->find(link);
+    return entry != blocked_links->end() && offset_mm > entry->second;
+  }
 
   bool is_exit_open(uint32_t exit) const { return !std::ranges::binary_search(exits, exit); }
 };
@@ -41,6 +54,12 @@ class RouteCosts {
   std::vector<uint32_t> list_alternatives(const RouteChoice& choice, uint64_t max_extra_ms) const;
 
   bool has_route(uint32_t turn) const { return compute_time_ms(turn) != kNoRouteMs; }
+
+  /// Whether the destination can be reached from the offset on `link`.
+  bool has_route_from(uint32_t link, int32_t offset_mm) const {
+    return costs_[link].time_ms != kNoRouteMs ||
+           find_link_arrival(network_, destination_, link, offset_mm, closures_) != nullptr;
+  }
 
   /// The choices on `start_links` and on every link that they lead to, sorted by link. There are no delays.
   std::vector<RouteChoice> list_choices(std::span<const uint32_t> start_links) const;

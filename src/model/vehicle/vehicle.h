@@ -33,10 +33,12 @@ enum class VehicleStage : uint8_t {
 
 /// No open route leads to the destination.
 inline constexpr uint8_t kNoRouteFlag = 0x10;
-/// It has no route, and is in the way of a pedestrian or of a vehicle that has one.
+/// It is trapped, and is in the way of a pedestrian or of a vehicle that can arrive.
 inline constexpr uint8_t kObstructingFlag = 0x20;
 /// It cannot move until a road or an exit opens.
 inline constexpr uint8_t kImmobileFlag = 0x40;
+/// Trapped vehicles block all routes to its destination, and it drives to Destination::fallback.
+inline constexpr uint8_t kUsesFallbackFlag = 0x80;
 
 inline constexpr RandomPurpose kDawdlePurpose = offset_purpose(RandomPurpose::kVehicleRules, 0);
 inline constexpr RandomPurpose kTurnPurpose = offset_purpose(RandomPurpose::kVehicleRules, 1);
@@ -65,6 +67,7 @@ struct Vehicle {
   void set_flag(uint8_t flag, bool value) { flags = value ? flags | flag : flags & ~flag; }
   /// Whether it is the next vehicle of a spawn point.
   bool is_birth() const { return id >= kFirstVehicleSpawnPointId; }
+  bool can_arrive() const { return !has_flag(kNoRouteFlag | Entity::kTrappedFlag); }
   bool is_admitted() const { return stage == VehicleStage::kAdmitted; }
   /// Whether its destination is ahead on its link.
   bool is_arriving() const { return turn == kNoIndex && !has_flag(kNoRouteFlag); }

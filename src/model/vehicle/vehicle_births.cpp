@@ -48,7 +48,8 @@ bool has_room_on_link(const Traffic& traffic, const Vehicle& birth, const Vehicl
   return behind_mm >= kVehicleSpacingMm && ahead_mm + behind_mm >= 3 * kVehicleSpacingMm;
 }
 
-/// Births into a queue would fill a cycle of routes until it hardly moves.
+/// Births into a queue would fill a cycle of routes until it hardly moves. A queue of trapped vehicles never
+/// ends, and does not count.
 bool is_cycle_congested(const Traffic& traffic, const Turn& turn) {
   constexpr int32_t kQueueStepMm = 100;
   if (turn.enters_cycle == 0) return false;
@@ -56,13 +57,14 @@ bool is_cycle_congested(const Traffic& traffic, const Turn& turn) {
   const int32_t begin_mm = std::max(turn.entry_offset_mm - link.window_mm, 0);
   for (const Vehicle* vehicle = traffic.find_position(turn.to_link, begin_mm);
        traffic.get_leader(vehicle, turn.to_link, turn.entry_offset_mm) != nullptr; ++vehicle) {
-    if (vehicle->step_mm < kQueueStepMm) return true;
+    if (vehicle->step_mm < kQueueStepMm && vehicle->can_arrive()) return true;
   }
   return turn.entry_offset_mm < link.window_mm && std::ranges::any_of(
                                                       traffic.find_members(link.start_junction),
                                                       [](const Traffic::Member& member) {
                                                         return !member.vehicle->is_admitted() &&
-                                                               member.vehicle->step_mm == 0;
+                                                               member.vehicle->step_mm == 0 &&
+                                                               member.vehicle->can_arrive();
                                                       });
 }
 
@@ -119,12 +121,15 @@ std::vector<uint32_t> list_birth_turns(const Traffic& traffic, uint16_t cohort, 
   return turns;
 }
 
-/// Whether a vehicle that will not move before a road opens is next to the start of `turn_index`.
+/// Whether a vehicle that will stand or circle until a road opens is next to the start of `turn_index`.
 bool is_blocked_by_trapped(const Traffic& traffic, uint32_t turn_index, bool has_route) {
   const Turn& turn = traffic.get_network().turns[turn_index];
   if (turn.to_link == kNoIndex) return false;
+  if (traffic.is_link_full(turn.to_link)) return true;
+  const bool is_in_cycle = traffic.get_component(turn.to_link) != kNoIndex;
   const auto is_trapped = [&](const Vehicle* vehicle) {
-    return vehicle != nullptr && vehicle->step_mm == 0 &&
+    return vehicle != nullptr &&
+           (vehicle->step_mm == 0 || (is_in_cycle && vehicle->has_flag(kObstructingFlag))) &&
            vehicle->has_flag(has_route ? kImmobileFlag : Entity::kTrappedFlag);
   };
   const Vehicle* position = traffic.find_position(turn.to_link, turn.entry_offset_mm);
@@ -170,9 +175,10 @@ uint32_t count_due_vehicles(const Traffic& traffic, const Entity& spawn_point) {
 void prepare_birth(const Traffic& traffic, Entity& entity) {
   const VehicleRules::Tables& tables = traffic.get_tables();
   if (traffic.get_tick() + 2 < tables.population.cohorts[entity.cohort].get_due_tick(entity.progress)) return;
-  const Vehicle unborn = {.link = tables.get_flow(entity.cohort).origin_link,
-                          .id = get_next_id(traffic, entity),
-                          .cohort = entity.cohort};
+  Vehicle unborn = {.link = tables.get_flow(entity.cohort).origin_link,
+                    .id = get_next_id(traffic, entity),
+                    .cohort = entity.cohort};
+  unborn.set_flag(kUsesFallbackFlag, traffic.needs_fallback(unborn, 0));
   const RouteChoice choice = traffic.find_choice(unborn);
   const bool has_route = choice.turn_mask != 0;
   entity.flags = (entity.flags & ~(kNoRouteFlag | Entity::kTrappedFlag)) | (has_route ? 0 : kNoRouteFlag);
@@ -193,8 +199,9 @@ void prepare_birth(const Traffic& traffic, Entity& entity) {
   if (wait_ms >= kMinDivertingWaitMs &&
       std::ranges::any_of(traffic.find_costs(unborn).list_alternatives(choice, wait_ms), try_turn))
     return;
+  const bool can_arrive = has_route && !traffic.are_all_routes_blocked(unborn);
   if (std::ranges::all_of(turns,
-                          [&](uint32_t turn) { return is_blocked_by_trapped(traffic, turn, has_route); })) {
+                          [&](uint32_t turn) { return is_blocked_by_trapped(traffic, turn, can_arrive); })) {
     entity.flags |= Entity::kTrappedFlag;
   }
 }

@@ -36,8 +36,12 @@ class VehicleUpdate {
   /// Returns the vehicle's arrival, if it reaches one.
   std::optional<Arrival> update_vehicle(const PedestrianSighting& sighting) {
     if (traffic_.has_closure_change()) revise_route();
+    if (!next_.is_admitted() &&
+        next_.has_flag(kUsesFallbackFlag) != traffic_.needs_fallback(next_, next_.offset_mm))
+      restart_route();
     const int32_t free_step_mm = std::max(traffic_.compute_max_step_mm(next_, leader_), 0);
-    int32_t step_mm = std::min({free_step_mm, sighting.max_step_mm, vehicle_.step_mm + kAccelerationMm});
+    int32_t step_mm = std::min({free_step_mm, sighting.max_step_mm, vehicle_.step_mm + kAccelerationMm,
+                                compute_birth_yield_step_mm()});
     if (step_mm > kAccelerationMm) {
       step_mm -= static_cast<int32_t>(
           reduce_random_bits(draw_bits(traffic_, vehicle_.id, kDawdlePurpose), kAccelerationMm / 2 + 1));
@@ -48,7 +52,7 @@ class VehicleUpdate {
     next_.stall =
         is_queued ? 0 : compute_next_stall(vehicle_, sighting, traffic_.get_tick(), free_step_mm, step_mm);
     next_.deadlock_count = compute_next_deadlock_count(next_, sighting, traffic_.get_tick());
-    next_.set_flag(kObstructingFlag, next_.has_flag(kNoRouteFlag) && must_make_way(sighting));
+    next_.set_flag(kObstructingFlag, !next_.can_arrive() && must_make_way(sighting));
     if (!next_.is_admitted()) request_admission();
     next_.set_flag(kImmobileFlag, free_step_mm == 0 && !traffic_.has_closure_change() && is_immobile());
     return advance_vehicle();
@@ -64,13 +68,35 @@ class VehicleUpdate {
            traffic_.find_choice(vehicle).contains(vehicle.turn);
   }
 
+  /// A trapped vehicle stops before a birth that can arrive, in the first half of each period, since the
+  /// birth may lack room in any case.
+  int32_t compute_birth_yield_step_mm() const {
+    constexpr Tick kPeriodTicks = 600;
+    int32_t step_mm = kMaxVehicleStepMm;
+    if (vehicle_.can_arrive() || vehicle_.is_admitted() ||
+        traffic_.get_tick() % kPeriodTicks >= kPeriodTicks / 2)
+      return step_mm;
+    for (const Vehicle& birth :
+         std::ranges::equal_range(traffic_.get_pending_births(), vehicle_.link, {}, &Vehicle::link)) {
+      const int32_t distance_mm = birth.offset_mm - vehicle_.offset_mm;
+      const int32_t gap_mm = distance_mm - kVehicleSpacingMm - kAccelerationMm;
+      if (birth.can_arrive() && gap_mm >= 0 && distance_mm <= link_.window_mm)
+        step_mm = std::min(step_mm, compute_stop_step_mm(gap_mm));
+    }
+    return step_mm;
+  }
+
+  void restart_route() {
+    choose_route(traffic_, next_, next_.offset_mm);
+    next_.stage = VehicleStage::kIdle;
+  }
+
   /// A vehicle before the junction loses its admission with its turn, and so do those behind it.
   void revise_route() {
-    next_.set_flag(kNoRouteFlag, false);
+    next_.set_flag(kNoRouteFlag | Entity::kTrappedFlag, false);
     if (traffic_.is_in_junction(vehicle_) || (vehicle_.is_admitted() && link_.is_short())) return;
     if (!has_valid_turn(vehicle_)) {
-      choose_route(traffic_, next_, next_.offset_mm);
-      next_.stage = VehicleStage::kIdle;
+      restart_route();
       return;
     }
     if (!vehicle_.is_admitted()) return;
@@ -116,9 +142,8 @@ class VehicleUpdate {
            });
   }
 
-  /// Whether the turn keeps the destination reachable or, for a vehicle without a route, keeps it reachable
-  /// once the roads have opened.
-  bool is_diversion(uint32_t turn) const {
+  /// For a vehicle without a route, the components are those while all roads are open.
+  bool is_within_component(uint32_t turn) const {
     const uint32_t to_link = network_.turns[turn].to_link;
     if (to_link == kNoIndex || !traffic_.is_open(turn)) return false;
     const auto get_component = [&](uint32_t link) {
@@ -129,6 +154,17 @@ class VehicleUpdate {
 
   auto list_turns() const { return std::views::iota(link_.first_turn, link_.first_turn + link_.turn_count); }
 
+  /// Whether the turn keeps the destination reachable or, for a vehicle without a route, keeps it reachable
+  /// once the roads have opened. That vehicle stays in its component if it can, where it never becomes
+  /// immobile.
+  bool is_diversion(uint32_t turn) const {
+    if (is_within_component(turn)) return true;
+    return vehicle_.has_flag(kNoRouteFlag) && network_.turns[turn].to_link != kNoIndex &&
+           traffic_.is_open(turn) &&
+           std::ranges::none_of(list_turns(), [&](uint32_t other) { return is_within_component(other); }) &&
+           traffic_.is_on_open_route(vehicle_.cohort, turn);
+  }
+
   void reconsider_turn() {
     if (vehicle_.turn != kNoIndex && has_room(vehicle_.turn)) return;
     for (const uint32_t turn : traffic_.find_choice(vehicle_).list_turns()) {
@@ -136,15 +172,21 @@ class VehicleUpdate {
       next_.turn = turn;
       return;
     }
-    const bool may_divert = vehicle_.has_flag(kNoRouteFlag)
-                                ? vehicle_.has_flag(kObstructingFlag)
-                                : count_waited_ticks(vehicle_) >= kDiversionTimeoutTicks;
+    const bool may_divert = vehicle_.can_arrive() ? count_waited_ticks(vehicle_) >= kDiversionTimeoutTicks
+                                                  : vehicle_.has_flag(kObstructingFlag);
     if (!may_divert) return;
     const uint64_t random_bits = draw_bits(traffic_, vehicle_.id, kTurnPurpose);
-    uint64_t best_score = 0;
+    const bool is_turn_blocked = !vehicle_.has_flag(kNoRouteFlag) && traffic_.is_blocked(vehicle_.turn);
+    const auto is_candidate = [&](uint32_t turn) {
+      return is_diversion(turn) || (is_turn_blocked && traffic_.get_component(vehicle_.link) == kNoIndex &&
+                                    traffic_.is_on_route(vehicle_.cohort, turn));
+    };
+    std::pair<bool, uint64_t> best_score;
     for (const uint32_t turn : list_turns()) {
-      const uint64_t score = mix_bits(random_bits + turn);
-      if (score < best_score || !is_diversion(turn) || !has_room(turn)) continue;
+      if (!is_candidate(turn)) continue;
+      // One that makes way also waits for a full link, whose trapped vehicles then make way for it.
+      const std::pair score(has_room(turn), mix_bits(random_bits + turn));
+      if (score < best_score || (!score.first && vehicle_.can_arrive())) continue;
       best_score = score;
       next_.turn = turn;
     }
@@ -174,8 +216,7 @@ class VehicleUpdate {
   }
 
   bool needs_way(const Vehicle& other) const {
-    return other.has_flag(kObstructingFlag) ||
-           (!other.has_flag(kNoRouteFlag) && !is_bound_for_closed_exit(other));
+    return other.has_flag(kObstructingFlag) || (other.can_arrive() && !is_bound_for_closed_exit(other));
   }
 
   /// Whether the queue behind the vehicle stands in the junction before its link, which others need.
@@ -212,21 +253,18 @@ class VehicleUpdate {
                                });
   }
 
-  /// The vehicle stands. The flag starts at a vehicle that has no turn to take, and spreads backwards.
+  /// The vehicle stands. The flag starts at a vehicle that has no turn to take, and spreads backwards. It
+  /// must last until the closures change, since a run may end on it.
   bool is_immobile() const {
     if (next_.is_admitted()) return false;
-    const Arrival* arrival = traffic_.find_closed_arrival(next_, vehicle_.offset_mm);
-    if (arrival != nullptr && arrival->offset_mm == vehicle_.offset_mm) return link_.component == kNoIndex;
-    if (leader_ != nullptr) return leader_->has_flag(kImmobileFlag);
-    if (vehicle_.stage != VehicleStage::kWaiting) return false;
-    const auto is_blocked = [&](uint32_t turn) {
-      const uint32_t to_link = network_.turns[turn].to_link;
-      const Vehicle* last = to_link == kNoIndex ? nullptr : traffic_.find_last_vehicle(to_link);
-      return last != nullptr && last->has_flag(kImmobileFlag) && !has_room(turn);
-    };
-    if (vehicle_.turn != kNoIndex && !is_blocked(vehicle_.turn)) return false;
-    return std::ranges::none_of(list_turns(), [&](uint32_t turn) { return is_diversion(turn); }) &&
-           std::ranges::all_of(traffic_.find_choice(vehicle_).list_turns(), is_blocked);
+    if (leader_ != nullptr)
+      return leader_->has_flag(kImmobileFlag) && leader_->offset_mm - vehicle_.offset_mm <= kVehicleSpacingMm;
+    if (vehicle_.stage != VehicleStage::kWaiting || vehicle_.offset_mm < link_.lane.length_mm) return false;
+    if (vehicle_.turn != kNoIndex && !traffic_.is_blocked(vehicle_.turn)) return false;
+    return std::ranges::none_of(list_turns(), [&](uint32_t turn) {
+      return !traffic_.is_blocked(turn) &&
+             (is_diversion(turn) || traffic_.is_on_route(vehicle_.cohort, turn));
+    });
   }
 
   std::optional<Arrival> advance_vehicle() {
@@ -262,6 +300,7 @@ class VehicleUpdate {
 void choose_route(const Traffic& traffic, Vehicle& vehicle, int32_t from_offset_mm) {
   vehicle.turn = kNoIndex;
   vehicle.set_flag(kNoRouteFlag, false);
+  vehicle.set_flag(kUsesFallbackFlag, traffic.needs_fallback(vehicle, from_offset_mm));
   if (traffic.find_arrival(vehicle, from_offset_mm) != nullptr) return;
   const RouteChoice choice = traffic.find_choice(vehicle);
   if (choice.turn_mask == 0) {
@@ -287,8 +326,9 @@ void encode_vehicle(const Traffic& traffic, const Vehicle& vehicle, Entity& enti
   entity.stall = vehicle.stall;
   entity.heading = vehicle.deadlock_count;
   entity.stage = static_cast<uint8_t>(vehicle.stage);
-  entity.flags = (vehicle.flags & ~Entity::kTrappedFlag) |
-                 (vehicle.has_flag(kNoRouteFlag | kImmobileFlag) ? Entity::kTrappedFlag : 0);
+  const bool is_trapped =
+      vehicle.has_flag(kNoRouteFlag | kImmobileFlag) || traffic.are_all_routes_blocked(vehicle);
+  entity.flags = (vehicle.flags & ~Entity::kTrappedFlag) | (is_trapped ? Entity::kTrappedFlag : 0);
 }
 
 std::optional<Arrival> step_vehicle(const Traffic& traffic, const Vehicle& vehicle,

@@ -42,6 +42,14 @@ VehicleRouter::VehicleRouter(const RoadNetwork& network, const ClosableLayout& c
   detours_ = std::make_unique<const RoadDetours>(network, closures);
 }
 
+bool VehicleRouter::is_state_constant(Tick first_tick, Tick last_tick) const {
+  const auto phases = std::span(schedule_.get_phases()).first(schedule_.find_phase(last_tick) + 1);
+  const uint32_t state = find_state(first_tick);
+  return std::ranges::all_of(
+      phases.subspan(schedule_.find_phase(first_tick)),
+      [&](const ClosureSchedule::Phase& phase) { return phase_states_[phase.state_index] == state; });
+}
+
 std::shared_ptr<const std::vector<uint32_t>> VehicleRouter::find_components(uint32_t state) const {
   if (states_[state].roads.empty()) return nullptr;
   const std::scoped_lock lock(mutex_);
@@ -83,6 +91,7 @@ std::shared_ptr<const VehicleRoutes> VehicleRoutes::load_routes(
   pool.run_loop(destinations.size(), [&](size_t index, size_t) {
     if (!routes->ensure_routes(state, destinations[index]).are_compiled_routes_valid)
       routes->ensure_costs(state, destinations[index]);
+    if (routes->has_blocked_links()) routes->ensure_unblocked_costs(state, destinations[index]);
   });
   return routes;
 }
@@ -92,11 +101,12 @@ VehicleRoutes::VehicleRoutes(const VehicleRouter& router, uint32_t first_state, 
       first_state_(first_state),
       bytes_(bytes.begin(), bytes.end()),
       turn_delays_ms_(compute_turn_delays_ms(router.get_network(0), bytes)),
+      blocked_links_(decode_blocked_links(router.get_network(0), bytes)),
       routes_(router.get_state_count()) {}
 
 // Queues and closures only add time, so routes that have none are still the fastest.
 bool VehicleRoutes::are_compiled_routes_valid(uint32_t state, uint32_t destination) const {
-  if (router_.get_detours().has_detours(state)) return false;
+  if (has_blocked_links() || router_.get_detours().has_detours(state)) return false;
   const RoadNetwork& network = router_.get_network(state);
   const RoadClosures closures = router_.get_closures(state);
   const auto is_arrival_open = [&](const Arrival& arrival) { return closures.is_exit_open(arrival.exit); };
@@ -128,13 +138,29 @@ const RouteCosts& VehicleRoutes::ensure_costs(uint32_t state, uint32_t destinati
   });
 }
 
+const RouteCosts& VehicleRoutes::ensure_unblocked_costs(uint32_t state, uint32_t destination) const {
+  return *ensure_routes(state, destination).unblocked_costs.ensure_value([&] {
+    RoadClosures closures = router_.get_closures(state);
+    closures.blocked_links = &blocked_links_;
+    return std::make_unique<RouteCosts>(router_.get_network(state), destination, closures, turn_delays_ms_);
+  });
+}
+
+const RouteCosts& VehicleRoutes::select_costs(uint32_t state, uint32_t destination, uint32_t link) const {
+  if (has_blocked_links()) {
+    const RouteCosts& costs = ensure_unblocked_costs(state, destination);
+    if (costs.has_route_from(link, INT32_MAX)) return costs;
+  }
+  return ensure_costs(state, destination);
+}
+
 RouteChoice VehicleRoutes::find_choice(uint32_t state, uint32_t destination, uint32_t link,
                                        uint64_t driver_bits) const {
   if (ensure_routes(state, destination).are_compiled_routes_valid) {
     if (const RouteChoice* choice = router_.get_network(state).find_open_route(destination, link))
       return *choice;
   }
-  return ensure_costs(state, destination).choose_turns(link, driver_bits);
+  return select_costs(state, destination, link).choose_turns(link, driver_bits);
 }
 
 }  // namespace throng

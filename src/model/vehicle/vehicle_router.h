@@ -32,6 +32,9 @@ class VehicleRouter {
     return phase_states_[schedule_.get_phases()[schedule_.find_phase(tick)].state_index];
   }
 
+  /// Whether the steps from `first_tick` to `last_tick` have one state.
+  bool is_state_constant(Tick first_tick, Tick last_tick) const;
+
   RoadClosures get_closures(uint32_t state) const { return {states_[state].roads, states_[state].exits}; }
 
   /// The result of find_link_components; null when no road is closed, and the components are in the links.
@@ -75,15 +78,27 @@ class VehicleRoutes {
 
   VehicleRoutes(const VehicleRouter& router, uint32_t first_state, ByteSpan bytes);
 
-  /// See RouteCosts::choose_turns.
+  /// RouteCosts::choose_turns of select_costs.
   RouteChoice find_choice(uint32_t state, uint32_t destination, uint32_t link, uint64_t driver_bits) const;
 
+  /// These routes pass blocked links.
   const RouteCosts& ensure_costs(uint32_t state, uint32_t destination) const;
+
+  bool has_blocked_links() const { return !blocked_links_.empty(); }
+  bool is_link_full(uint32_t link) const {
+    return RoadClosures{.blocked_links = &blocked_links_}.is_blocked(link, 0);
+  }
+  /// The routes that leave no blocked link.
+  const RouteCosts& ensure_unblocked_costs(uint32_t state, uint32_t destination) const;
+
+  /// The unblocked costs if they have a route from the end of `link`; otherwise those of ensure_costs.
+  const RouteCosts& select_costs(uint32_t state, uint32_t destination, uint32_t link) const;
 
  private:
   struct DestinationRoutes {
     bool are_compiled_routes_valid = false;
     LazyPointer<RouteCosts> costs;
+    LazyPointer<RouteCosts> unblocked_costs;
   };
 
   const DestinationRoutes& ensure_routes(uint32_t state, uint32_t destination) const;
@@ -95,6 +110,7 @@ class VehicleRoutes {
   /// The calls of load_routes that have returned these routes.
   mutable std::atomic<uint32_t> table_count_ = 0;
   std::vector<uint32_t> turn_delays_ms_;
+  BlockedLinks blocked_links_;
   /// By closure state and destination.
   std::vector<LazyPointer<LazyPointer<DestinationRoutes>[]>> routes_;
 };

@@ -58,7 +58,7 @@ void VehicleRules::create_spawn_points(const Box3& box, std::vector<Entity>& ent
 
 Bytes VehicleRules::encode_congestion(uint32_t index, std::span<const KeyedSums::Entry> sums,
                                       ByteSpan previous_bytes) const {
-  return encode_road_queues(tables_->network, index, sums, previous_bytes);
+  return encode_road_queues(tables_->router, index, sums, previous_bytes);
 }
 
 std::shared_ptr<const VehicleRoutes> VehicleRules::load_routes(
@@ -89,6 +89,12 @@ struct VehicleStep::State {
   void sample_queues(KeyedSums& sums) const {
     const RoadNetwork& network = traffic.get_network();
     add_queue_terms(network, traffic.get_vehicles(), sums);
+    for (const Vehicle& vehicle : traffic.get_vehicles()) {
+      if (vehicle.owned_index == kNoIndex || vehicle.can_arrive()) continue;
+      const uint32_t link = traffic.get_slot_link(vehicle);
+      if (link != kNoIndex && traffic.get_component(link) != kNoIndex)
+        add_trapped_term(traffic.get_component(link), sums);
+    }
     for (const Vehicle& pending : traffic.get_pending_births()) {
       if (pending.owned_index == kNoIndex) continue;
       const Entity& spawn_point = owned[pending.owned_index];

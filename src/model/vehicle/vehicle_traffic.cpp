@@ -4,6 +4,8 @@
 #include <limits>
 #include <utility>
 
+#include "model/vehicle/road_queues.h"
+
 namespace throng {
 namespace {
 
@@ -60,6 +62,10 @@ void Traffic::reset_index(const VehicleRules::Tables& tables, const VehicleRoute
   has_closure_change_ = tick > 0 && tables.router.find_state(tick - 1) != closure_state_;
   closures_ = tables.router.get_closures(closure_state_);
   network_ = &tables.router.get_network(closure_state_);
+  // The flags of a sample are results of the step before it.
+  has_current_blockage_ = routes.has_blocked_links() &&
+                          tables.router.is_state_constant(
+                              std::max<Tick>(compute_queue_sample_tick(*network_, tick), 1) - 1, tick);
   vehicles_.clear();
   pending_births_.clear();
   members_.clear();
@@ -130,11 +136,49 @@ uint32_t Traffic::find_destination(const Vehicle& vehicle, int32_t from_offset_m
   const uint32_t index = tables_->get_flow(vehicle.cohort).destination;
   const Destination& destination = get_network().destinations[index];
   if (destination.fallback == kNoIndex) return index;
+  if (vehicle.has_flag(kUsesFallbackFlag)) return destination.fallback;
   const bool has_route =
       closures_.is_exit_open(destination.exit) &&
       (find_link_arrival(get_network(), index, vehicle.link, from_offset_mm, closures_) != nullptr ||
        routes_->find_choice(closure_state_, index, vehicle.link, 0).turn_mask != 0);
   return has_route ? index : destination.fallback;
+}
+
+bool Traffic::is_on_route(uint16_t cohort, uint32_t turn) const {
+  const uint32_t destination = tables_->get_flow(cohort).destination;
+  const uint32_t fallback = get_network().destinations[destination].fallback;
+  return routes_->ensure_costs(closure_state_, destination).has_route(turn) ||
+         (fallback != kNoIndex && routes_->ensure_costs(closure_state_, fallback).has_route(turn));
+}
+
+bool Traffic::has_unblocked_route(uint32_t destination, uint32_t link, int32_t offset_mm) const {
+  return destination != kNoIndex &&
+         routes_->ensure_unblocked_costs(closure_state_, destination).has_route_from(link, offset_mm);
+}
+
+bool Traffic::is_blocked(uint32_t turn_index) const {
+  const Turn& turn = get_network().turns[turn_index];
+  if (turn.to_link == kNoIndex) return false;
+  const uint32_t component = get_component(turn.to_link);
+  if (component != kNoIndex) return component != get_component(turn.from_link) && is_link_full(turn.to_link);
+  const Vehicle* last = find_last_vehicle(turn.to_link);
+  return last != nullptr && last->has_flag(kImmobileFlag) && !has_room(turn_index, 0);
+}
+
+bool Traffic::needs_fallback(const Vehicle& vehicle, int32_t from_offset_mm) const {
+  if (!has_current_blockage_) return false;
+  const uint32_t destination = tables_->get_flow(vehicle.cohort).destination;
+  return !has_unblocked_route(destination, vehicle.link, from_offset_mm) &&
+         has_unblocked_route(get_network().destinations[destination].fallback, vehicle.link, from_offset_mm);
+}
+
+bool Traffic::are_all_routes_blocked(const Vehicle& vehicle) const {
+  if (!has_current_blockage_) return false;
+  const uint32_t link = get_slot_link(vehicle);
+  const int32_t offset_mm = vehicle.is_admitted() ? 0 : vehicle.offset_mm;
+  const uint32_t destination = tables_->get_flow(vehicle.cohort).destination;
+  return link != kNoIndex && !has_unblocked_route(destination, link, offset_mm) &&
+         !has_unblocked_route(get_network().destinations[destination].fallback, link, offset_mm);
 }
 
 const Arrival* Traffic::find_closed_arrival(const Vehicle& vehicle, int32_t from_offset_mm) const {
@@ -257,9 +301,30 @@ bool Traffic::has_crossing_vehicle(uint32_t turn) const {
   });
 }
 
+bool Traffic::has_untrapped_rival(uint32_t turn_index) const {
+  const Turn& turn = get_network().turns[turn_index];
+  const auto is_rival = [&](const Member& member) {
+    const Vehicle& rival = *member.vehicle;
+    if (member.to_link != turn.to_link || rival.is_admitted()) return false;
+    const uint32_t component = get_component(turn.to_link);
+    return rival.can_arrive() ||
+           (rival.has_flag(kObstructingFlag) && get_component(rival.link) != component &&
+            get_component(turn.from_link) == component);
+  };
+  const auto is_rival_birth = [&](const Vehicle& birth) {
+    if (!birth.can_arrive()) return false;
+    return birth.turn != kNoIndex
+               ? get_network().turns[birth.turn].to_link == turn.to_link
+               : birth.link == turn.to_link && birth.offset_mm < get_network().links[birth.link].window_mm;
+  };
+  return turn.to_link != kNoIndex && (std::ranges::any_of(find_members(turn.junction), is_rival) ||
+                                      std::ranges::any_of(pending_births_, is_rival_birth));
+}
+
 bool Traffic::is_yielding_to_stream(const Vehicle& vehicle) const {
   constexpr Tick kYieldTimeoutTicks = 150;
-  return tick_ - vehicle.timer < kYieldTimeoutTicks && has_crossing_vehicle(vehicle.turn);
+  return tick_ - vehicle.timer < kYieldTimeoutTicks &&
+         (has_crossing_vehicle(vehicle.turn) || (!vehicle.can_arrive() && has_untrapped_rival(vehicle.turn)));
 }
 
 int32_t Traffic::estimate_yield_ticks(const Vehicle& vehicle, uint32_t turn) const {

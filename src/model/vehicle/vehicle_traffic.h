@@ -54,8 +54,24 @@ class Traffic {
   RouteChoice find_choice(const Vehicle& vehicle) const;
 
   const RouteCosts& find_costs(const Vehicle& vehicle) const {
-    return routes_->ensure_costs(closure_state_, find_destination(vehicle, vehicle.offset_mm));
+    return routes_->select_costs(closure_state_, find_destination(vehicle, vehicle.offset_mm), vehicle.link);
   }
+
+  /// Whether `turn` leads to the destination of `cohort` or to its fallback, whichever links are blocked.
+  bool is_on_route(uint16_t cohort, uint32_t turn) const;
+
+  /// Whether the table shows that trapped vehicles fill `link` or its component.
+  bool is_link_full(uint32_t link) const { return has_current_blockage_ && routes_->is_link_full(link); }
+
+  /// Whether the link after `turn` has no room until the closures change: immobile vehicles fill it, or the
+  /// turn enters a component that trapped vehicles fill.
+  bool is_blocked(uint32_t turn) const;
+
+  /// The value of kUsesFallbackFlag for `vehicle`, which is not admitted.
+  bool needs_fallback(const Vehicle& vehicle, int32_t from_offset_mm) const;
+
+  /// Whether trapped vehicles block all routes of `vehicle`, those to its fallback included.
+  bool are_all_routes_blocked(const Vehicle& vehicle) const;
 
   /// Whether `turn` leads to the destination of `cohort` while everything is open.
   bool is_on_open_route(uint16_t cohort, uint32_t turn) const {
@@ -75,6 +91,11 @@ class Traffic {
   /// The strongly connected component of `link` over the open turns.
   uint32_t get_component(uint32_t link) const {
     return components_ ? (*components_)[link] : get_network().links[link].component;
+  }
+
+  /// The link of `vehicle` or, once it is admitted, Turn::to_link.
+  uint32_t get_slot_link(const Vehicle& vehicle) const {
+    return vehicle.is_admitted() ? get_network().turns[vehicle.turn].to_link : vehicle.link;
   }
 
   bool is_in_junction(const Vehicle& vehicle) const {
@@ -117,6 +138,7 @@ class Traffic {
 
   /// Whether the waiting `vehicle` lets a stream that crosses its turn go on. Streams that alternated vehicle
   /// by vehicle would each start from rest, and would use only one of their lanes at a time.
+  /// A trapped one also yields to the others, which could not enter a dense ring of those that make way.
   bool is_yielding_to_stream(const Vehicle& vehicle) const;
 
   /// The turn that `vehicle`, which has a route, takes when it arrives at the junction.
@@ -129,8 +151,13 @@ class Traffic {
   bool is_cutting_into_stream(const Vehicle& vehicle, uint32_t turn) const;
   /// The destination of `vehicle`, or its fallback if no route leads there from `from_offset_mm` of its link.
   uint32_t find_destination(const Vehicle& vehicle, int32_t from_offset_mm) const;
+  /// Requires `has_current_blockage_`.
+  bool has_unblocked_route(uint32_t destination, uint32_t link, int32_t offset_mm) const;
   /// Whether an admitted vehicle has yet to cross `turn` near its start.
   bool has_crossing_vehicle(uint32_t turn) const;
+  /// Whether a vehicle or a birth that is not trapped waits for room on the link after `turn`, or behind a
+  /// trapped vehicle that waits to enter its component there.
+  bool has_untrapped_rival(uint32_t turn) const;
   /// How long vehicles from other links would delay `vehicle` on `turn`.
   int32_t estimate_yield_ticks(const Vehicle& vehicle, uint32_t turn) const;
   /// The entities of a tick evict the road network from the caches. This overlaps the misses.
@@ -143,6 +170,8 @@ class Traffic {
   Tick tick_ = 0;
   uint32_t closure_state_ = 0;
   bool has_closure_change_ = false;
+  /// Whether the table has blocked links, and no closure has begun or ended since its sample.
+  bool has_current_blockage_ = false;
   RoadClosures closures_;
   std::shared_ptr<const std::vector<uint32_t>> components_;
   std::vector<Vehicle> vehicles_;

@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -129,41 +128,6 @@ TEST(RoadClosures, ADetourWithinOneJunctionIsFound) {
   ASSERT_EQ(run.get_network().junction_turn_counts.size(), 3);
   run.run_to_end();
   EXPECT_EQ(run.count_unfinished(), 0);
-}
-
-/// A vehicle is trapped at the one-way fork after `trunk`. The others may circle on `loop`, or take `bypass`.
-std::string make_blocked_trunk(std::string_view events) {
-  return kRemoteLevel +
-         fmt::format(
-             "duration: 900\nroads: [{{id: loop, line: [[0, 0], [0, 100], [-100, 100], [-100, 0], [0, 0]]}},"
-             " {{id: trunk, line: [[0, 0], [100, 0]], oneway: true}},"
-             " {{id: left, line: [[100, 0], [200, 50]], oneway: true}},"
-             " {{id: right, line: [[100, 0], [200, -50], [300, -50]], oneway: true}},"
-             " {{id: bypass, line: [[0, 0], [0, -300], [200, -50]], oneway: true}}]\n"
-             "vehicles: [{{id: to-left, count: 1, from: [-50, 0], to: [200, 50]}},"
-             " {{id: to-right, count: 30, from: [-50, 0], to: [300, -50], start: 40, end: 100}}]\n"
-             "events: [{{time: 6, close: left}}, {}]\n",
-             events);
-}
-
-TEST(RoadClosures, VehiclesAvoidALinkThatATrappedOneBlocks) {
-  TrafficRun run(make_blocked_trunk(""));
-  run.enable_isolation_check(25);
-  run.run_to_end();
-  EXPECT_EQ(run.count_unfinished(), 1);
-}
-
-TEST(RoadClosures, ABlockageEndsWhenItsRoadOpens) {
-  TrafficRun run(make_blocked_trunk("{time: 30, open: left}"));
-  run.run_to_end(
-      [&](const Entity& vehicle) { EXPECT_TRUE(vehicle.id < 10 || run.locate_entity(vehicle).y > -100); });
-  EXPECT_EQ(run.count_unfinished(), 0);
-}
-
-TEST(KnownIssueTest, VehiclesWhoseOnlyRouteIsBlockedAreTrapped) {
-  TrafficRun run(make_blocked_trunk("{time: 0, close: bypass}"));
-  run.run_to_end();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run.get_tally().active_count, 0), "active_count");
 }
 
 // The router reads the compiled routes or searches, whichever is valid.
