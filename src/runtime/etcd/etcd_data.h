@@ -14,6 +14,10 @@ struct EtcdData {
   /// Whether the database has applied entries that the log lacks, as in a copy of a running member. etcd
   /// would skip the next entries, and vote as if it had never stored those.
   bool is_log_behind() const { return database.applied_index > log.last_index; }
+  /// Whether the data names no other member, as after a recovery.
+  bool is_sole_member() const {
+    return database.peer_urls.size() == 1 && database.peer_urls.contains(log.metadata.member_id());
+  }
   /// The last entry that the log or the database has.
   uint64_t get_end_index() const { return std::max(database.applied_index, log.last_index); }
 };

@@ -35,11 +35,6 @@ constexpr uint64_t kStartBytes = 160'000'000;
 /// A member with data needs about this much to start and to store a deletion.
 constexpr uint64_t kBallastBytes = 16'000'000;
 
-/// Exists once a recovered member has found a quorum of the others, which may be down at its next start.
-fs::path get_refusal_path(const EtcdMemberConfig& config) {
-  return config.data_directory / "member" / "superseded";
-}
-
 InitialCluster make_bootstrap_cluster(const EtcdMemberConfig& config) {
   InitialCluster cluster{std::vector<size_t>(config.member_urls.size())};
   std::iota(cluster.members.begin(), cluster.members.end(), 0);
@@ -170,8 +165,7 @@ bool is_data_rejected(const EtcdMemberConfig& config, const std::optional<EtcdDa
   }
   const bool has_quorum = peers.commit_barrier();
   if (has_quorum && is_etcd_data_marked_rejected(config.data_directory)) return true;
-  const bool is_recovered = data && data->database.peer_urls.size() == 1 &&
-                            data->database.peer_urls.contains(data->log.metadata.member_id());
+  const bool is_recovered = data && data->is_sole_member();
   // Its etcd would tell the others that they are removed, and they would discard acknowledged writes.
   if (has_quorum && is_recovered) get_system_file_system().replace_file(get_refusal_path(config), {});
   if (fs::exists(get_refusal_path(config))) {
@@ -321,6 +315,10 @@ bool update_peer_url(const EtcdMemberConfig& config, EtcdClient& member) {
 }
 
 }  // namespace
+
+fs::path get_refusal_path(const EtcdMemberConfig& config) {
+  return config.data_directory / "member" / "superseded";
+}
 
 bool has_etcd_data(const fs::path& data_directory) {
   return !list_etcd_log_files(data_directory).empty();

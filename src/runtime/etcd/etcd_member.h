@@ -25,6 +25,9 @@ struct EtcdMemberConfig {
   std::filesystem::path lock_path;
 };
 
+/// Exists once a recovered member has found a quorum of the others, which may be down at its next start.
+std::filesystem::path get_refusal_path(const EtcdMemberConfig& config);
+
 /// Whether a member has started in `data_directory`.
 bool has_etcd_data(const std::filesystem::path& data_directory);
 

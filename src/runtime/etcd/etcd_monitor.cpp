@@ -7,6 +7,7 @@
 
 #include <array>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "runtime/etcd/etcd_address.h"
@@ -120,6 +121,14 @@ EtcdMonitor::Health EtcdMonitor::check_member() {
         "others",
         config_.index);
   }
+  if (has_served_ && data_ && data_->is_sole_member() && has_competing_store(*data_)) {
+    spdlog::error(
+        "etcd member {} was recovered, but another member serves without it; run --recover on one member "
+        "only",
+        config_.index);
+    const std::ofstream refusal(get_refusal_path(config_));
+    return Health::kRejected;
+  }
   if (has_served_ ? !is_outvoted() : !is_log_stalled())
     return has_served_ ? Health::kServing : Health::kStarting;
   spdlog::error("etcd member {} {}", config_.index,
@@ -145,6 +154,19 @@ bool EtcdMonitor::is_log_stalled() {
   if (!stall_start_time_) stall_start_time_ = Clock::now();
   return ++stalled_check_count_ >= kMinStalledCheckCount &&
          Clock::now() - *stall_start_time_ > (has_conflict_ ? kConflictStallTimeout : kStallTimeout);
+}
+
+bool EtcdMonitor::has_competing_store(const EtcdData& data) {
+  size_t own_store_member_count = 1;
+  bool has_other_store = false;
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    // After a read, the member has applied every change of its store's members.
+    if (index == config_.index || !clients_[index]->probe_read()) continue;
+    const std::optional<bool> is_listed = peers_.is_listed_by_member(index, data);
+    own_store_member_count += is_listed.value_or(false) ? 1 : 0;
+    has_other_store = has_other_store || !is_listed.value_or(true);
+  }
+  return has_other_store && 2 * own_store_member_count <= clients_.size();
 }
 
 bool EtcdMonitor::is_outvoted() {
@@ -185,9 +207,10 @@ void fork_etcd_monitor(const EtcdMemberConfig& config) {
     if (get_etcd_socket_directory(config) && !config.lock_path.empty())
       watch_lock_file(config.lock_path, member);
     wait_for_rejection(config, data);
-    mark_etcd_data_rejected(config.data_directory);
-    spdlog::error("stopping etcd member {}; start it again, and it copies the data of the others",
-                  config.index);
+    const bool is_refused = fs::exists(get_refusal_path(config));
+    if (!is_refused) mark_etcd_data_rejected(config.data_directory);
+    spdlog::error("stopping etcd member {}; start it again, and it {}", config.index,
+                  is_refused ? "names the next step" : "copies the data of the others");
     ::kill(member, SIGKILL);
   } catch (const std::exception& error) {
     spdlog::error("{}", error.what());

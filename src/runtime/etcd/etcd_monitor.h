@@ -22,6 +22,8 @@ class EtcdMonitor {
   Health check_member();
 
  private:
+  /// Whether a member serves a store without the ID of `data`, while no majority serves this member's.
+  bool has_competing_store(const EtcdData& data);
   bool is_log_stalled();
   bool is_outvoted();
 

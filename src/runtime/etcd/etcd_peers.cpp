@@ -99,12 +99,17 @@ bool EtcdPeers::is_data_ahead(const EtcdData& data) {
   return data.log.last_term > term || index >= std::stoull(status->value("raftIndex", "0"));
 }
 
+std::optional<bool> EtcdPeers::is_listed_by_member(size_t index, const EtcdData& data) const {
+  const std::optional<json> members = fetch_member_list(config_, index);
+  if (!members) return std::nullopt;
+  return std::ranges::any_of(*members, [&](const json& member) {
+    return member.at("id").get<uint64_t>() == data.log.metadata.member_id();
+  });
+}
+
 bool EtcdPeers::is_listed_by_any_member(const EtcdData& data) const {
   for (size_t index = 0; index < config_.member_urls.size(); ++index) {
-    if (index == config_.index) continue;
-    for (const json& member : fetch_member_list(config_, index).value_or(json::array())) {
-      if (member.at("id").get<uint64_t>() == data.log.metadata.member_id()) return true;
-    }
+    if (index != config_.index && is_listed_by_member(index, data).value_or(false)) return true;
   }
   return false;
 }

@@ -32,6 +32,9 @@ class EtcdPeers {
   /// older. Such a member could depose their leader, and no write would commit any more.
   bool is_data_ahead(const EtcdData& data);
 
+  /// Whether member `index` lists the ID of `data`; absent if it does not answer.
+  std::optional<bool> is_listed_by_member(size_t index, const EtcdData& data) const;
+
   /// Whether a running member, with or without a quorum, lists the ID of `data`.
   bool is_listed_by_any_member(const EtcdData& data) const;
 

@@ -134,6 +134,11 @@ class EtcdTest : public testing::Test {
     return ids;
   }
 
+  bool has_member_ended(size_t index) {
+    if (pids_[index] > 0 && ::waitpid(pids_[index], nullptr, WNOHANG) == pids_[index]) pids_[index] = 0;
+    return pids_[index] == 0;
+  }
+
   void kill_member(size_t index) {
     if (pids_[index] <= 0) return;
     ::kill(pids_[index], SIGKILL);
@@ -229,7 +234,7 @@ class EtcdTest : public testing::Test {
   /// Restarts the member when it exits, as a service manager does.
   void wait_for_replacement(size_t index) {
     const auto is_replaced = [&] {
-      if (::waitpid(pids_[index], nullptr, WNOHANG) == pids_[index]) start_member(index);
+      if (has_member_ended(index)) start_member(index);
       return std::filesystem::exists(get_data_directory(index) / "member.replaced");
     };
     ASSERT_TRUE(wait_until(is_replaced, 4 * kTimeout));

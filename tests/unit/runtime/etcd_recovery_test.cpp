@@ -138,6 +138,27 @@ TEST_F(EtcdTest, RecoveredMemberDoesNotRemoveARunningQuorum) {
   EXPECT_EQ(get_value(0).second, "old");
 }
 
+TEST_F(EtcdTest, RecoveredMembersThatStartAtOnceLeaveAtMostOneStore) {
+  ASSERT_TRUE(write_value(std::nullopt, "value"));
+  expect_value_on_all_members("value");
+  kill_all_members();
+  for (size_t index = 0; index < kMemberCount; ++index) ASSERT_TRUE(recover_member(index));
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  std::set<size_t> ended_members;
+  const auto have_members_ended = [&] {
+    for (size_t index = 0; index < kMemberCount; ++index) {
+      if (has_member_ended(index)) ended_members.insert(index);
+    }
+    return ended_members.size() + 1 >= kMemberCount;
+  };
+  ASSERT_TRUE(wait_until(have_members_ended, kTimeout));
+  kill_all_members();
+  for (const size_t index : ended_members) EXPECT_TRUE(is_start_refused(make_config(index))) << index;
+  ASSERT_TRUE(recover_member(*ended_members.begin()));
+  start_member(*ended_members.begin());
+  EXPECT_EQ(get_value().second, "value");
+}
+
 TEST_F(EtcdTest, MemberThatMissedARecoveryRejoins) {
   ASSERT_TRUE(write_value(std::nullopt, "old"));
   kill_all_members();
