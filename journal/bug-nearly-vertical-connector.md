@@ -8,5 +8,7 @@
   slope a radius from the sides, so the inner corner of a winder does not count. The cosine of a slope is at least 0.2.
 - **Test:** `ConnectorSlope.*`.
 - **Failed attempt:** Refusing every slope on which the fastest pedestrian could stall also refused plans that both releases evacuated.
-- **Open:** At a door with a `flow_limit`, a body waits one radius before the line. On a slope of over about 4 in 1 that is more than 1.2 m below it, beyond
-  the range of permits, which the ghost range bounds. `KnownIssueTest.ALimitedDoorAtTheEndOfANearlyVerticalConnectorIsPassed` shows it.
+- **Limited doors:** The second model tester (a model) showed that a `flow_limit` at the far end still stalled everybody. A body waited one radius before
+  the line. On a slope of over about 4 in 1 that is more than 1.2 m below it, beyond the range of permits, which the ghost range bounds. A limit now holds
+  only the centre of a body that is over 0.7 m below or above it, so the body walks into range.
+  `ConnectorSlope.ALimitedDoorAtTheEndOfANearlyVerticalConnectorIsPassed` shows it.

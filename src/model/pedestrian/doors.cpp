@@ -6,6 +6,7 @@
 
 #include "entity/congestion_schedule.h"
 #include "model/pedestrian/pedestrian.h"
+#include "routing/gait.h"
 #include "routing/plane.h"
 #include "world/opening_flow.h"
 
@@ -285,6 +286,9 @@ void DoorStep::steer_to_permitted_limit(Block& block, size_t lane) const {
 }
 
 bool DoorStep::is_obstacle(const DoorSegment& segment, const Entity& pedestrian) const {
+  // On a steep connector, a body that waited one radius before the line would be out of range of its permits.
+  const int32_t elevation_mm = context_.terrain->get_mesh().surfaces[segment.level].from_elevation_mm;
+  if (std::abs(pedestrian.position.z - elevation_mm) > kPermitRangeMm - kMaxClimbMm) return false;
   const bool passes_beside = (get_door_memory(pedestrian).permits & segment.adjacent_colors) != 0 &&
                              is_beside(segment, get_plane_position(pedestrian));
   return !passes_beside && is_held(segment, pedestrian);

@@ -37,7 +37,7 @@ class DoorStep {
   /// Whether `pedestrian` needs a permit for `segment` and has none.
   bool is_held(const DoorSegment& segment, const Entity& pedestrian) const;
   /// Whether `segment` holds the body of `pedestrian`, which may overlap its end on the way through an
-  /// adjacent limit.
+  /// adjacent limit, and its line from far below or above.
   bool is_obstacle(const DoorSegment& segment, const Entity& pedestrian) const;
   /// Turns the pedestrian of `lane` from a limit that holds it to an adjacent one whose permit it has.
   void steer_to_permitted_limit(Block& block, size_t lane) const;

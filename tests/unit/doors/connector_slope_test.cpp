@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "random_sketch.h"
 
@@ -44,10 +43,21 @@ TEST(ConnectorSlope, ASteepConnectorIsRefusedOrPassed) {
   }
 }
 
-TEST(KnownIssueTest, ALimitedDoorAtTheEndOfANearlyVerticalConnectorIsPassed) {
-  RandomSketch sketch = make_flight(0, "stairs", 4, 0.3, 1.3);
-  sketch.add_door("gate", "end", {{0.3, -0.6}, {0.3, 0.6}}, "flow_limit: 0.5");
-  EXPECT_NONFATAL_FAILURE(run_sketch(sketch), "simulation.get_agent_count()");
+TEST(ConnectorSlope, ALimitedDoorAtTheEndOfANearlyVerticalConnectorIsPassed) {
+  for (const uint32_t seed : list_test_seeds(2)) {
+    for (const char* kind : {"stairs", "ramp", "escalator"}) {
+      for (const double run : {0.05, 0.15, 0.3, 0.5}) {
+        SCOPED_TRACE(fmt::format("seed {}, {}, run {}", seed, kind, run));
+        RandomSketch sketch = make_flight(seed, kind, seed % 2 == 0 ? 4 : -4, run, 1.3);
+        sketch.add_door("gate", "end", {{run, -0.6}, {run, 0.6}}, "flow_limit: 0.1");
+        const SketchOutcome outcome = run_sketch(sketch);
+        ASSERT_EQ(outcome.removal_ticks.size(), 3);
+        EXPECT_EQ(outcome.count_door_crossings(), 3);
+        // Two intervals between permits are 17 s.
+        EXPECT_GT(outcome.removal_ticks.back() - outcome.removal_ticks.front(), 12 * kTicksPerSecond);
+      }
+    }
+  }
 }
 
 TEST(ConnectorSlope, TheInnerCornerOfAWinderIsNoError) {
