@@ -15,7 +15,8 @@ ClosedDoors::ClosedDoors(const World& world, const RouteGraph& graph, const Clos
   const auto min_gap_mm = static_cast<int32_t>(compute_min_gap_mm(world.get_header().min_radius_mm));
   std::vector<DoorSegment> sealed = segments_;
   for (const DoorSegment& door : segments_)
-    std::ranges::copy(list_seals(mesh, door, min_gap_mm), std::back_inserter(sealed));
+    std::ranges::copy(list_seals(mesh, door, min_gap_mm, free_ends_.emplace_back()),
+                      std::back_inserter(sealed));
   segments_ = std::move(sealed);
   index_segments();
 
@@ -52,7 +53,7 @@ void ClosedDoors::index_segments() {
 }
 
 std::vector<DoorSegment> ClosedDoors::list_seals(const Mesh& mesh, const DoorSegment& door,
-                                                 int32_t min_gap_mm) const {
+                                                 int32_t min_gap_mm, std::vector<Point2>& free_ends) const {
   const Box2 box = make_segment_box(door.start, door.end).get_grown(min_gap_mm);
   std::vector<DoorSegment> seals;
   const auto add_seal = [&](const Point2& from, const Point2& to) {
@@ -74,12 +75,16 @@ std::vector<DoorSegment> ClosedDoors::list_seals(const Mesh& mesh, const DoorSeg
     const auto find_post = [&](const Edge& wall) { return find_nearest_point(wall.start, wall.end, end); };
     const auto nearest = std::ranges::min_element(
         walls, {}, [&](const Edge& wall) { return compute_squared_distance(end, find_post(wall)); });
-    if (nearest != walls.end()) add_seal(end, find_post(*nearest));
+    bool is_free = nearest == walls.end() || compute_distance(end, find_post(*nearest)) >= min_gap_mm;
+    if (!is_free) add_seal(end, find_post(*nearest));
     tree_.visit_items(box, 0, segments_.size(), [&](uint32_t index) {
       const DoorSegment& other = segments_[index];
-      if (other.level == door.level && other.door != door.door)
-        add_seal(end, find_nearest_point(other.start, other.end, end));
+      if (other.level != door.level || &other == &door) return;
+      const Point2 joint = find_nearest_point(other.start, other.end, end);
+      if (other.door != door.door) add_seal(end, joint);
+      is_free &= compute_distance(end, joint) >= (other.door != door.door ? min_gap_mm : kOnDoorMm);
     });
+    if (is_free) free_ends.push_back(end);
   }
   return seals;
 }

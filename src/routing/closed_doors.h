@@ -43,18 +43,33 @@ class ClosedDoors {
   /// Whether a closed door of `surface` is between `from` and `to`.
   bool is_line_blocked(uint32_t surface, const Point2& from, const Point2& to) const;
 
+  /// Calls `visit` with each end in `box` of a closed door of `surface` that a body can walk round.
+  template <typename Visitor>
+  void visit_free_ends(uint32_t surface, const Box2& box, const Visitor& visit) const {
+    tree_.visit_items(box, 0, free_ends_.size(), [&](uint32_t item) {
+      if (std::ranges::count(doors_.get_surfaces(segments_[item]), surface) == 0) return;
+      for (const Point2& end : free_ends_[item]) {
+        if (box.intersects({end, end})) visit(end);
+      }
+    });
+  }
+
   /// Whether closed doors leave no way from `anchor` to another anchor of its patch.
   bool is_cut_off(uint32_t anchor) const;
 
  private:
   void index_segments();
-  /// Lines across the gaps under `min_gap_mm` between `door` and walls or other closed segments.
-  std::vector<DoorSegment> list_seals(const Mesh& mesh, const DoorSegment& door, int32_t min_gap_mm) const;
+  /// Lines across the gaps under `min_gap_mm` between `door` and walls or other closed segments. Appends the
+  /// ends of `door` that are at least that far from both to `free_ends`.
+  std::vector<DoorSegment> list_seals(const Mesh& mesh, const DoorSegment& door, int32_t min_gap_mm,
+                                      std::vector<Point2>& free_ends) const;
 
   Doors doors_;
   /// The closed segments, then lines across the gaps beside them that no body fits, and a tree of their
   /// boxes.
   std::vector<DoorSegment> segments_;
+  /// By index of a closed segment.
+  std::vector<std::vector<Point2>> free_ends_;
   std::vector<Box2> tree_nodes_;
   BoxTree tree_;
   std::unique_ptr<const CutGateGraph> graph_;

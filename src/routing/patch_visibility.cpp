@@ -27,13 +27,16 @@ int32_t find_open_fraction(const Edge& gate, int32_t fraction, DoorScreen doors)
     return interpolate_point(gate.start, gate.end, static_cast<double>(candidate) / kPortFractionScale);
   };
   if (!is_near_door(doors, get_point(fraction), 2 * kDoorCornerOffsetMm)) return fraction;
-  for (int32_t step = 1; step < kPortFractionScale; ++step) {
-    for (const int32_t candidate : {fraction - step, fraction + step}) {
-      const Point2 point = get_point(std::clamp(candidate, 0, kPortFractionScale));
-      if (std::min(compute_distance(point, gate.start), compute_distance(point, gate.end)) >=
-              kPortDoorClearanceMm &&
-          !is_near_door(doors, point, kPortDoorClearanceMm)) {
-        return candidate;
+  // The narrowest gap that routes use is less than twice the full clearance.
+  for (const int32_t clearance_mm : {kPortDoorClearanceMm, kPortDoorClearanceMm * 2 / 3}) {
+    for (int32_t step = 1; step < kPortFractionScale; ++step) {
+      for (const int32_t candidate : {fraction - step, fraction + step}) {
+        const Point2 point = get_point(std::clamp(candidate, 0, kPortFractionScale));
+        if (std::min(compute_distance(point, gate.start), compute_distance(point, gate.end)) >=
+                clearance_mm &&
+            !is_near_door(doors, point, clearance_mm)) {
+          return candidate;
+        }
       }
     }
   }

@@ -32,7 +32,8 @@ struct PatchLegs {
 
 /// Paths bend round a closed door at the corners of a rectangle that is this much larger on all sides.
 inline constexpr int32_t kDoorCornerOffsetMm = 30;
-/// A port that a closed door covers moves along its gate until it is this far from closed doors.
+/// A port that a closed door covers moves along its gate until it is this far from closed doors, or
+/// two thirds as far in a narrow gap.
 inline constexpr int32_t kPortDoorClearanceMm = 200;
 
 /// The position on `gate` of the port at `fraction`: where `doors` cover that, the nearest open one, since

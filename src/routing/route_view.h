@@ -28,6 +28,7 @@ class RouteView {
   const RouteGraph& get_graph() const { return *graph_; }
   const ClosureState& get_state() const { return *state_; }
   const Doors& get_doors() const { return closed_doors_->get_doors(); }
+  const ClosedDoors& get_closed_doors() const { return *closed_doors_; }
   const QueueTable& get_table() const { return *table_; }
 
   /// Without `has_tolls`, they ignore the tolls of get_table().

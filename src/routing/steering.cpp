@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 #include <utility>
 
 namespace throng {
@@ -19,6 +20,9 @@ constexpr float kLanelessWidthMm = 700;
 constexpr float kMinOpenClearanceMm = 60;
 /// A walker aims this far beyond a gate, so that it has a direction while it stands on the gate.
 constexpr float kAimDepthMm = 150;
+
+/// A walker avoids the free ends of closed doors within this distance along each axis.
+constexpr int32_t kDoorEndRangeMm = 1500;
 
 /// A walker in a crowd may miss a distant port by this share of its gate, so that no file forms per port.
 constexpr float kPortSlackShare = 0.1F;
@@ -149,6 +153,35 @@ bool is_way_free(const Mesh& mesh, const Walker& walker, Angle direction, float 
   });
 }
 
+/// Turns `steering` so that the body passes the nearest free end of a closed door on the same side as the
+/// first leg of `cursor`. The funnel has no vertex for an end at which the route does not bend.
+Steering avoid_door_end(const RouteView& view, const Walker& walker, const RouteCursor& cursor,
+                        float inset_mm, const Steering& steering) {
+  const PatchLayout::Node& node = cursor.get_layout_node();
+  const FloatVector leg = compute_offset(walker.position, cursor.get_layout().origin) + node.position;
+  // The coordinates break ties.
+  std::optional<std::tuple<float, float, float>> nearest;
+  const Box2 box = Box2{walker.position, walker.position}.get_grown(kDoorEndRangeMm);
+  view.get_closed_doors().visit_free_ends(
+      view.get_mesh().cells[walker.cell].surface, box, [&](const Point2& end) {
+        const FloatVector offset = compute_offset(walker.position, end);
+        // The leg does not determine the side of an end beyond its gate.
+        if (compute_dot(offset - leg, node.normal) > kOnDoorMm) return;
+        if (compute_dot(offset, leg) <= 0 ||
+            compute_length(find_nearest_point(offset, offset - leg)) > inset_mm)
+          return;
+        const std::tuple candidate = {compute_length(offset), offset.x, offset.y};
+        nearest = std::min(nearest.value_or(candidate), candidate);
+      });
+  if (!nearest) return steering;
+  const auto [distance_mm, x, y] = *nearest;
+  const Angle bearing = compute_angle({x, y});
+  const int turn_sign = compute_cross(leg, {x, y}) > 0 ? -1 : 1;
+  const Angle min_turn = compute_arcsine(inset_mm / distance_mm);
+  if (turn_sign * wrap_angle(steering.direction - bearing) >= min_turn) return steering;
+  return {bearing + turn_sign * min_turn, distance_mm};
+}
+
 }  // namespace
 
 RouteCursor::RouteCursor(RouteView& view, const RouteTarget& destination, const Walker& walker)
@@ -207,7 +240,8 @@ std::optional<Steering> compute_steering(RouteView& view, const RouteTarget& des
   // The funnel knows a closed door only where the route bends round it, but no leg crosses one.
   const Point2 end = compute_point_ahead(walker, steering.direction,
                                          std::min(steering.straight_distance_mm + kAimDepthMm, kLookaheadMm));
-  return view.crosses_closed_door(walker.cell, walker.position, end) ? steer_strictly(true) : steering;
+  if (view.crosses_closed_door(walker.cell, walker.position, end)) steering = steer_strictly(true);
+  return avoid_door_end(view, walker, cursor, funnel.get_min_wall_inset_mm(), steering);
 }
 
 }  // namespace throng
