@@ -83,6 +83,15 @@ bool starts_with_wkb(std::string_view field) {
   return matches_prefix(field, kPattern);
 }
 
+/// Unlike starts_with_wkb, false for a hash: the type must be Polygon, MultiPolygon or GeometryCollection,
+/// with the dimensions of ISO WKB or the flags of EWKB, in either byte order.
+bool starts_with_wkb_area(std::string_view field) {
+  static const std::regex kPattern(R"([\s"]*(\\x|0x)?(01(0[367]00|e[bef]03|d[367]07|b[bef]0b)00[02468ace]0|)"
+                                   R"(00[02468ace]000(000[367]|03e[bef]|07d[367]|0bb[bef]))[\da-f]{40})",
+                                   std::regex::icase);
+  return matches_prefix(field, kPattern);
+}
+
 /// Whether `field` starts with a quote, and has another before its end that is not doubled, or no closing
 /// one.
 bool has_stray_quote(std::string_view field) {
@@ -216,7 +225,7 @@ std::string extract_wkt_column(std::string text) {
     if (!wkt_column && starts_with_wkt(field)) wkt_column = column;
     // An unquoted delimiter can shift a polygon to another column.
     const bool has_ring = field.find("((") != std::string_view::npos && count_text_vertices(field) > 0;
-    if (column == wkt_column || has_ring) keep_field(field);
+    if (column == wkt_column || has_ring || starts_with_wkb_area(field)) keep_field(field);
   }
   if (wkt_column) return result;
   if (std::ranges::count(text, '\n') > 1 && has_delimiter) {

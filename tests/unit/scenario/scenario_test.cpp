@@ -177,6 +177,19 @@ TEST(ScenarioTest, RefusesAMisspeltCsvGeometryAfterADecimalComma) {
       testing::ThrowsMessage<InputError>(HasSubstr("geometry:3: ")));
 }
 
+TEST(ScenarioTest, RefusesWkbButNotAHashInAShiftedCsvRow) {
+  const auto parse_with_cell = [](const std::string& prefix) {
+    return parse_with_file("name,WKT\nHall,POLYGON ((0 0, 20 0, 20 10, 0 10))\nRoom, east," + prefix +
+                           std::string(54, '0') + "\n");
+  };
+  for (const char* prefix : {"0103000000", "0106000020", "01EB030000", "0000000003", "\\x01030000a0"}) {
+    EXPECT_THAT([&] { parse_with_cell(prefix); },
+                testing::ThrowsMessage<InputError>(HasSubstr("geometry:3: ")))
+        << prefix;
+  }
+  EXPECT_EQ(measure_area(parse_with_cell("01c4a9e27b").levels[0].walkable), 200);
+}
+
 TEST(ScenarioTest, ReadsCsvWhoseTitleHasAnotherDelimiter) {
   const Scenario scenario =
       parse_with_file("Town hall, floor 1\nname;WKT\nHall [1];POLYGON ((0 0, 20 0, 20 10, 0 10))\n");
