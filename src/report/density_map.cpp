@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 #include <set>
 
@@ -60,12 +61,19 @@ Box2 measure_shape(const Catalog::Shape& shape) {
   return box;
 }
 
-std::string describe_closure(const Catalog& catalog, const ClosureInterval& closure) {
-  const std::string text = catalog.shapes[closure.shape].id + (closure.is_full ? " full" : " closed");
+std::string describe_closure(const ClosureInterval& closure) {
+  const char* state = closure.is_full ? "full" : "closed";
   const double start = convert_ticks_to_seconds(closure.first_tick);
   if (closure.end_tick != kNoTick)
-    return fmt::format("{} {}-{} s", text, start, convert_ticks_to_seconds(closure.end_tick));
-  return closure.first_tick == 0 ? text : fmt::format("{} from {} s", text, start);
+    return fmt::format("{} {}-{} s", state, start, convert_ticks_to_seconds(closure.end_tick));
+  return closure.first_tick == 0 ? state : fmt::format("{} from {} s", state, start);
+}
+
+/// `descriptions` are those of one shape's closures. Of more than three, the middle ones are only counted.
+std::string join_closure_descriptions(const std::vector<std::string>& descriptions) {
+  if (descriptions.size() <= 3) return fmt::to_string(fmt::join(descriptions, ", "));
+  return fmt::format("{}, {} more times, {}", descriptions.front(), descriptions.size() - 2,
+                     descriptions.back());
 }
 
 }  // namespace
@@ -247,9 +255,13 @@ void LayerMap::add_labels(const MapOverlay& overlay, MapLabels& labels) const {
     const auto [x, y] = project_point(get_box_center(measure_shape(shape)));
     labels.add_label(x, y, text, color);
   };
+  std::map<uint32_t, std::vector<std::string>> descriptions;
   for (const ClosureInterval& closure : overlay.closures)
-    add_label(overlay.catalog.shapes[closure.shape], describe_closure(overlay.catalog, closure),
-              kClosedColor);
+    descriptions[closure.shape].push_back(describe_closure(closure));
+  for (const ClosureInterval& closure : overlay.closures) {
+    const Catalog::Shape& shape = overlay.catalog.shapes[closure.shape];
+    add_label(shape, shape.id + " " + join_closure_descriptions(descriptions[closure.shape]), kClosedColor);
+  }
   const double min_size_mm = kMinLabelledFraction * std::max(column_count_, row_count_) * pixel_size_mm_;
   for (const ShapeStyle& style : kLabelledStyles) {
     std::vector<const Catalog::Shape*> shapes = select_shapes(overlay.catalog, style.kind);

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import matplotlib.image
 import numpy as np
+import pytest
 from throng_cli import make_command, run_throng
 
 
@@ -113,6 +114,16 @@ def test_comparison_with_a_run_that_was_cut_off_covers_the_same_ticks(baseline, 
         assert comparison["worsened_locations"] == []
         for option in ("--text", "--html"):
             assert f"{side} was cut off at 8 s" in run_throng("compare", *runs, option)
+
+
+@pytest.mark.parametrize(
+    ("event_count", "label"),
+    [(3, "stairs closed 1-2 s, closed from 3 s"), (7, "stairs closed 1-2 s, 2 more times, closed from 7 s")],
+)
+def test_map_labels_later_closures_too(rooms, tmp_path, event_count, label):
+    events = [f"--{'close' if time % 2 else 'open'}=stairs@{time}" for time in range(1, event_count + 1)]
+    run_throng("reference", rooms, "--ticks", 80, "--threads", 1, "--output", tmp_path / "run", *events)
+    assert f">{label}</text>" in run_throng("report", tmp_path / "run", "--html")
 
 
 def test_comparison_calls_a_run_with_trapped_agents_worse(page, baseline, stairs_closed, tmp_path):
