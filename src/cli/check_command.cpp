@@ -17,7 +17,8 @@ void run_check(const std::string& path) {
   const Scenario scenario = load_scenario(path);
   ThreadPool pool(get_core_count());
   std::vector<std::string> warnings;
-  check_definition_size(make_run_definition(*make_world(compile_world(scenario, pool, warnings))));
+  check_definition_size(make_run_definition(*make_world(compile_world(scenario, pool, warnings))),
+                        locate_events(scenario));
   log_warnings(warnings);
 
   double walkable_size = 0;

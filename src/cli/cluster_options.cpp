@@ -63,14 +63,14 @@ void check_local_run_options(const LocalRunOptions& options) {
     check_host_count({options.node_count, options.host_count});
 }
 
-void check_definition_size(const RunDefinition& definition) {
+void check_definition_size(const RunDefinition& definition, std::string_view error_prefix) {
   // The rest is for the run's labels, options and ancestors.
   constexpr size_t kMaxDefinitionSize = kMaxSpecSize - (4 << 10);
   const size_t size = serialize_run_definition(definition).size();
   if (size <= kMaxDefinitionSize) return;
   throw InputError(
-      "the run has {} events, which take {} bytes; a cluster stores at most {} bytes, or about {} events",
-      definition.events.size(), size, kMaxDefinitionSize,
+      "{}the run has {} events, which take {} bytes; a cluster stores at most {} bytes, or about {} events",
+      error_prefix, definition.events.size(), size, kMaxDefinitionSize,
       definition.events.size() * kMaxDefinitionSize / size / 100 * 100);
 }
 

@@ -26,6 +26,6 @@ void check_run_options(const RunOptions& options);
 void check_local_run_options(const LocalRunOptions& options);
 
 /// Throws InputError if `definition` has more events than a cluster stores.
-void check_definition_size(const RunDefinition& definition);
+void check_definition_size(const RunDefinition& definition, std::string_view error_prefix = {});
 
 }  // namespace throng

@@ -27,7 +27,7 @@ void create_run(const RunArguments& arguments) {
   check_output_directory(arguments.output_directory);
   ThreadPool pool(get_core_count());
   const PreparedRun run = prepare_run(arguments.scenario, pool);
-  check_definition_size(run.definition);
+  check_definition_size(run.definition, run.events_location);
   check_disk_space(arguments.output_directory, *run.world, run.definition, arguments.options.run);
   create_run_directory(arguments.output_directory,
                        {.run = generate_run_id(),

@@ -118,9 +118,17 @@ void warn_of_late_events(const std::string& run) {
   if (progress.is_finished) warn_of_late_events(reader->get_definition(), progress.committed_tick_count - 1);
 }
 
+std::string locate_events(const Scenario& scenario) {
+  return scenario.events.empty()
+             ? ""
+             : fmt::format("{}:{}: ", scenario.path.string(), scenario.events.front().line);
+}
+
 PreparedRun prepare_run(const ScenarioOptions& options, ThreadPool& pool) {
   std::vector<std::string> warnings;
-  PreparedRun run{make_world(compile_world(load_scenario(options.scenario_path), pool, warnings))};
+  const Scenario scenario = load_scenario(options.scenario_path);
+  PreparedRun run{.world = make_world(compile_world(scenario, pool, warnings)),
+                  .events_location = locate_events(scenario)};
   log_warnings(warnings);
   run.definition = make_run_definition(*run.world);
   run.definition.model_version = kModelVersion;

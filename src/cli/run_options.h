@@ -28,7 +28,14 @@ struct ScenarioOptions {
 struct PreparedRun {
   std::shared_ptr<const World> world;
   RunDefinition definition;
+  /// The result of locate_events.
+  std::string events_location;
 };
+
+struct Scenario;
+
+/// "FILE:LINE: " of the first event of `scenario`, or empty if it has none.
+std::string locate_events(const Scenario& scenario);
 
 /// Adds the positional SCENARIO, --ticks, --seed, --close and --open. Returns SCENARIO, which is not marked
 /// required.

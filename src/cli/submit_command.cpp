@@ -34,7 +34,7 @@ std::optional<double> sum_available_bytes(const ClusterStatus& status) {
 RunId submit_scenario(ClusterClient& client, const SubmitArguments& arguments) {
   ThreadPool pool(get_core_count());
   const PreparedRun run = prepare_run(arguments.scenario, pool);
-  check_definition_size(run.definition);
+  check_definition_size(run.definition, run.events_location);
   DiskEstimate(parse_catalog_header(run.world->get_catalog_bytes()), arguments.options.retained_tick_count, 2)
       .log_estimate(run.definition.last_tick, sum_available_bytes(client.get_status()));
   const RunRequest request{.run = generate_run_id(),

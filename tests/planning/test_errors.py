@@ -40,8 +40,10 @@ def write_events(rooms, path, event_count):
 
 def test_check_and_run_refuse_too_many_events(rooms, tmp_path):
     scenario = write_events(rooms, tmp_path / "events.yaml", 7000)
-    assert "7000 events" in read_input_error("check", scenario)
-    assert "7000 events" in read_input_error("run", scenario, "--output", tmp_path / "run")
+    line = scenario.read_text().splitlines().index("events:") + 2
+    expected = f"events.yaml:{line}: the run has 7000 events"
+    assert expected in read_input_error("check", scenario)
+    assert expected in read_input_error("run", scenario, "--output", tmp_path / "run")
     assert not (tmp_path / "run").exists()
 
 
