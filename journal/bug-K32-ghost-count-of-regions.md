@@ -1,10 +1,13 @@
-# K32: the `ghost_count` of `throng regions` is an approximation (open)
+# K32: the `ghost_count` of `throng regions` was not what the nodes exchange
 
 - **Found by** the developers.
-- **Cause.** The command counts agents within 3 m of a region's box. The exchange uses ranges that come from the world's connectors and
-  lanes, but a stored tick is read without the world or the model, and its layout does not hold those ranges.
-- **Attempt.** Two designs were examined, and neither was built. Storing the ranges adds three boxes to each region of each layout, on the
-  commit path. Computing them makes `regions` need `world.bin` and the run's own model version, which formats.md says it does not. Neither
-  gives the pedestrians on lanes, who depend on the previous tick. Both releases document the column as the agents within 3 m, and that
-  count is exact. The `ghost_count` of `throng stats` comes from the exchange itself.
-- **Tests.** `KnownIssueTest.APedestrianOnAnUnconnectedFloorIsNoGhost` and `KnownIssueTest.AVehicleTenMetresAlongALaneIsAGhost`.
+- **How it showed.** Unconnected floors less than 3 m apart had ghosts of each other, and vehicles further along a lane were missing.
+- **Cause.** The command counted the agents within 3 m of a region's box. The exchange uses ranges that come from the world's connectors and lanes.
+- **Fix.** The command loads the run's world, and routes the tick's agents through the nodes' `EntityRouter`.
+- **Cost.** It builds the run's model, and downloads the world of a URL. With another model version, or without the world, it warns and prints the
+  earlier count, so that the run stays readable.
+- **Remainder.** Which pedestrians on lanes a node sends depends on the vehicles that each of its batches has read in the previous step. Batches are
+  not stored, so the command assumes one per node, and moves the tick's vehicles back by their velocity.
+- **Rejected.** Storing the ranges adds three boxes to each region of each layout, on the commit path.
+- **Tests.** The suite `RegionPopulation` compares the counts with the nodes' decoded messages.
+  `test_regions_counts_ghosts_with_the_world_and_lists_regions_without_it` runs the command.

@@ -62,10 +62,7 @@ void fork_directory(RunReader& parent, const ForkArguments& arguments) {
                      arguments.output_directory, arguments.run);
   }
   const RunManifest parent_manifest = read_run_manifest(arguments.run);
-  const std::shared_ptr<const World> world = open_world(get_world_path(arguments.run));
-  if (hash_bytes(world->get_file().get_bytes()) != parent_manifest.definition.world_hash) {
-    throw CorruptDataError("{} does not have the hash in run.json", get_world_path(arguments.run).string());
-  }
+  const std::shared_ptr<const World> world = open_run_world(arguments.run, parent_manifest.definition);
   RunManifest manifest{generate_run_id(),
                        make_fork_definition(parent_manifest.definition, *world, arguments),
                        {{parent_manifest.run, arguments.tick}}};
@@ -88,8 +85,7 @@ void fork_directory(RunReader& parent, const ForkArguments& arguments) {
 void fork_live_run(RunReader& parent, const ForkArguments& arguments) {
   const RunUrl url = parse_run_url(arguments.run);
   ClusterClient client(url.cluster_url);
-  const std::string world_file = client.send_request("GET", fmt::format("/runs/{}/world.bin", url.run_id));
-  const std::shared_ptr<const World> world = make_world({world_file.begin(), world_file.end()});
+  const std::shared_ptr<const World> world = open_run_world(arguments.run, parent.get_definition());
   const RunDefinition definition = make_fork_definition(parent.get_definition(), *world, arguments);
   check_definition_size(definition);
   if (!arguments.output_directory.empty()) {

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
@@ -7,6 +9,7 @@
 #include "query/csv.h"
 #include "query/run_statistics.h"
 #include "runtime/open_run.h"
+#include "shard/region_population.h"
 
 // The commands that print a run's stored data: digest, read, regions and stats.
 
@@ -38,10 +41,27 @@ void print_agents(RunReader& reader, const InspectArguments& arguments) {
   AgentTableWriter(reader.get_catalog_header()).write_rows(stdout, agents);
 }
 
+/// Null if this program cannot use the run's world: a stored run stays readable without it.
+std::unique_ptr<const Model> load_model(const std::string& run, const RunDefinition& definition) {
+  try {
+    check_model_version(definition);
+    return std::make_unique<const Model>(open_run_world(run, definition), definition);
+  } catch (const UnavailableError&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("ghost_count only counts the agents within 3 m, because the world cannot be loaded: {}",
+                 error.what());
+    return nullptr;
+  }
+}
+
 void print_regions(RunReader& reader, const InspectArguments& arguments) {
   Layout layout = reader.get_layout(arguments.tick);
-  const auto populations =
-      count_region_populations(layout, reader.read_entities(arguments.tick, kEverywhere));
+  std::vector<Entity> entities = reader.read_entities(arguments.tick, kEverywhere);
+  const bool has_exchange = std::ranges::adjacent_find(layout.regions, std::not_equal_to(),
+                                                       &RegionPlacement::owner) != layout.regions.end();
+  const auto model = has_exchange ? load_model(arguments.run, reader.get_definition()) : nullptr;
+  const auto populations = count_region_populations(layout, arguments.tick, std::move(entities), model.get());
   fmt::print("epoch,key,depth,node,host,replica_host,agent_count,ghost_count\n");
   for (size_t index = 0; index < layout.regions.size(); ++index) {
     const RegionPlacement& region = layout.regions[index];

@@ -2,36 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/thread_pool.h"
 #include "model/model.h"
-#include "spatial/box_tree.h"
 
 namespace throng {
-namespace {
-
-/// `tree` holds the box of each region, grown by the interaction range.
-void add_populations(std::span<const RegionPlacement> regions, const BoxTree& tree,
-                     std::span<const Entity> entities, std::span<RegionPopulation> populations) {
-  std::vector<uint32_t> readers;
-  for (const Entity& entity : entities) {
-    if (!entity.is_agent()) continue;
-    const Point2 point{entity.position.x, entity.position.y};
-    NodeId owner{};
-    readers.clear();
-    tree.visit_items({point, point}, 0, regions.size(), [&](uint32_t index) {
-      if (regions[index].box.contains(entity.position)) {
-        owner = regions[index].owner;
-        ++populations[index].agent_count;
-      } else if (regions[index].box.get_grown(kInteractionRangeMm).contains(entity.position)) {
-        readers.push_back(index);
-      }
-    });
-    for (const uint32_t index : readers)
-      populations[index].ghost_count += regions[index].owner != owner ? 1 : 0;
-  }
-}
-
-}  // namespace
 
 nlohmann::ordered_json collect_run_statistics(RunReader& reader) {
   const RunProgress progress = reader.get_progress();
@@ -72,33 +45,6 @@ nlohmann::ordered_json collect_run_statistics(RunReader& reader) {
           {"commit_seconds", commit_seconds},
           {"agent_counts", agent_counts},
           {"neighbor_counts", neighbor_counts}};
-}
-
-std::vector<RegionPopulation> count_region_populations(const Layout& layout,
-                                                       std::span<const Entity> entities) {
-  const std::vector<RegionPlacement>& regions = layout.regions;
-  std::vector<Box2> bands;
-  for (const RegionPlacement& region : regions) {
-    const Box3 band = region.box.get_grown(kInteractionRangeMm);
-    bands.push_back({{band.min.x, band.min.y}, {band.max.x, band.max.y}});
-  }
-  const std::vector<Box2> nodes = BoxTree::build_nodes(std::move(bands));
-  const BoxTree tree(nodes, regions.size());
-  ThreadPool pool(get_core_count());
-  std::vector counts(pool.get_thread_count(), std::vector<RegionPopulation>(regions.size()));
-  pool.run_loop(counts.size(), [&](size_t part, size_t) {
-    const size_t first = entities.size() * part / counts.size();
-    const size_t end = entities.size() * (part + 1) / counts.size();
-    add_populations(regions, tree, entities.subspan(first, end - first), counts[part]);
-  });
-  std::vector<RegionPopulation> populations(regions.size());
-  for (const std::vector<RegionPopulation>& part : counts) {
-    for (size_t index = 0; index < regions.size(); ++index) {
-      populations[index].agent_count += part[index].agent_count;
-      populations[index].ghost_count += part[index].ghost_count;
-    }
-  }
-  return populations;
 }
 
 }  // namespace throng

@@ -54,7 +54,7 @@ class HttpRunReader final : public RunReader {
 
   std::vector<DensityCell> read_density(Tick tick) override {
     return copy_array<DensityCell>(
-        view_as_bytes(fetch_resource(fmt::format("/ticks/{}/density.bin?connectors=1", tick))));
+        view_as_bytes(fetch_resource(fmt::format("/ticks/{}/density.bin?connectors=1&surfaces=1", tick))));
   }
 
   EntityDifference find_difference(RunReader& other, Tick tick) override {
@@ -103,6 +103,19 @@ bool is_run_url(const std::string& run) {
 std::unique_ptr<RunReader> open_run(const std::string& run) {
   if (is_run_url(run)) return std::make_unique<HttpRunReader>(parse_run_url(run));
   return open_run_directory(run);
+}
+
+std::shared_ptr<const World> open_run_world(const std::string& run, const RunDefinition& definition) {
+  if (is_run_url(run)) {
+    const RunUrl url = parse_run_url(run);
+    const std::string file =
+        ClusterClient(url.cluster_url).send_request("GET", fmt::format("/runs/{}/world.bin", url.run_id));
+    return make_world({file.begin(), file.end()});
+  }
+  std::shared_ptr<const World> world = open_world(get_world_path(run));
+  if (hash_bytes(world->get_file().get_bytes()) != definition.world_hash)
+    throw CorruptDataError("{} does not have the hash in run.json", get_world_path(run).string());
+  return world;
 }
 
 bool is_run_live(const std::string& run) {

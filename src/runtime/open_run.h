@@ -4,6 +4,7 @@
 #include <string>
 
 #include "query/run_reader.h"
+#include "world/world.h"
 
 namespace throng {
 
@@ -17,5 +18,8 @@ std::unique_ptr<RunReader> open_run(const std::string& run);
 /// Whether a process computes the run in a directory, or a cluster has it queued or running. Call it before
 /// reading the run's progress: a run that is neither live nor finished afterwards has stopped.
 bool is_run_live(const std::string& run);
+
+/// The world of `run`, whose `definition` has this program's model version.
+std::shared_ptr<const World> open_run_world(const std::string& run, const RunDefinition& definition);
 
 }  // namespace throng

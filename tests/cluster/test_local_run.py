@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import json
 import os
 import re
 import shutil
@@ -108,6 +109,44 @@ def test_digests_equal_the_reference(scenario, reference_digests, output, option
     assert run_throng("digest", output) == reference_digests
     assert read_stats(output)["recovery_count"] == 0
     assert not (output / "etcd").exists()
+
+
+def test_regions_counts_ghosts_with_the_world_and_lists_regions_without_it(tmp_path, output):
+    floor = "POLYGON ((0 0, 12 0, 12 12, 0 12, 0 0))"
+    corner = "POLYGON ((0 0, 1 0, 1 1, 0 1, 0 0))"
+    levels = [f"floor-{index}" for index in range(6)]
+    tower = {
+        "levels": [
+            {"id": level, "elevation": 2.5 * index, "walkable": floor} for index, level in enumerate(levels)
+        ],
+        "exits": [{"id": f"exit-{level}", "level": level, "area": corner} for level in levels],
+        "groups": [{"id": f"group-{level}", "level": level, "area": floor, "count": 40} for level in levels],
+    }
+    (tmp_path / "tower.json").write_text(json.dumps(tower))
+    run_throng(
+        "run",
+        tmp_path / "tower.json",
+        "--output",
+        output,
+        "--ticks",
+        2,
+        "--nodes",
+        3,
+        "--split-threshold",
+        50,
+    )
+
+    def sum_column(name):
+        return sum(
+            int(row[name]) for row in csv.DictReader(run_throng("regions", output, "--tick", 0).splitlines())
+        )
+
+    # No connector joins the floors, so they exchange nothing.
+    assert (sum_column("agent_count"), sum_column("ghost_count")) == (240, 0)
+    assert read_stats(output)["ghost_count"] == 0
+    (output / "world.bin").unlink()
+    assert sum_column("agent_count") == 240
+    assert "within 3 m" in call_throng("regions", output, "--tick", 0).stderr
 
 
 def test_reads_across_region_borders_equal_the_reference(scenario, reference_run, output):

@@ -73,19 +73,5 @@ TEST(RunStatistics, GivesEachTickItsCommitTime) {
   EXPECT_EQ(statistics["agent_steps"], 4 + 3 + 1);
 }
 
-TEST(RunStatistics, CountsGhostsOnlyAcrossNodes) {
-  const auto make_region = [](int32_t min_x, NodeId owner) {
-    return RegionPlacement{.box = {{min_x, 0, 0}, {min_x + 10'000, 10'000, 1}}, .owner = owner};
-  };
-  const Layout layout{
-      .regions = {make_region(0, NodeId{1}), make_region(10'000, NodeId{1}), make_region(20'000, NodeId{2})}};
-  const std::vector<Entity> entities = {
-      {.position = {9'000}}, {.position = {16'999}}, {.position = {17'000}}};
-  const std::vector<RegionPopulation> populations = count_region_populations(layout, entities);
-  EXPECT_EQ(populations[1].agent_count, 2);
-  EXPECT_EQ(populations[1].ghost_count, 0);
-  EXPECT_EQ(populations[2].ghost_count, 1);
-}
-
 }  // namespace
 }  // namespace throng

@@ -5,6 +5,9 @@
 
 #include "compiler/compiler.h"
 #include "reference/reference_simulation.h"
+#include "shard/layout.h"
+#include "shard/region_population.h"
+#include "storage/entity_codec.h"
 #include "support/box_domain.h"
 #include "support/shard_cluster.h"
 
@@ -140,6 +143,74 @@ TEST(GhostTraffic, PedestriansOnLanesAreFarGhostsOnlyNearVehicles) {
 
 TEST(GhostTraffic, SmallRegionsReadTheirJunctionsAndCrossings) {
   run_scenario(make_street_grid(200, 12), 40, 400, {.split_threshold = 4});
+}
+
+/// Compares count_region_populations with the messages to each node that owns one region.
+void check_ghost_counts(const std::string& scenario, uint32_t split_threshold, Tick tick_count) {
+  ThreadPool pool(2);
+  const auto world = make_world(compile_world(parse_scenario(scenario), pool));
+  const Model model(world, make_run_definition(*world));
+  ShardCluster cluster(model, pool, {{.split_threshold = split_threshold}, make_planner_nodes(64), 0, false});
+  ReferenceSimulation reference(model, pool);
+  std::map<std::pair<NodeId, NodeId>, std::vector<Entity>> streams;
+  std::vector<Entity> previous_entities;
+  size_t total_ghost_count = 0;
+  for (cluster.start_run(); cluster.get_tick() < tick_count;
+       cluster.advance_tick(), reference.advance_tick()) {
+    const Layout layout{.regions = list_placements(*cluster.get_map())};
+    const std::vector<Entity> entities = reference.collect_entities();
+    const auto populations = count_region_populations(layout, cluster.get_tick(), entities, &model);
+    for (size_t index = 0; index < layout.regions.size(); ++index) {
+      const RegionPlacement& region = layout.regions[index];
+      const ShardCluster::Node& node = cluster.get_nodes()[region.owner];
+      if (node.output.region_count != 1) continue;
+      const auto is_ghost = [&](const Entity& entity) {
+        return entity.is_agent() && !region.box.contains(entity.position);
+      };
+      size_t expected_count = 0;
+      for (const PeerMessage& message : node.inbox) {
+        ByteReader reader(*message.payload);
+        ASSERT_EQ(reader.read_varint(), 0) << "the message has snapshots";
+        std::vector<Entity>& stream = streams[{message.peer, region.owner}];
+        apply_delta(reader, stream);
+        expected_count += std::ranges::count_if(stream, is_ghost);
+      }
+      // An agent that has just left the region becomes its ghost without a message.
+      for (const Entity& previous : previous_entities) {
+        if (!region.box.contains(previous.position)) continue;
+        expected_count +=
+            std::ranges::count_if(std::ranges::equal_range(entities, previous.id, {}, &Entity::id), is_ghost);
+      }
+      EXPECT_EQ(populations[index].agent_count, node.output.state.agent_count);
+      EXPECT_EQ(populations[index].ghost_count, expected_count)
+          << "tick " << cluster.get_tick() << ", region " << region.key;
+      total_ghost_count += expected_count;
+    }
+    previous_entities = entities;
+  }
+  EXPECT_GT(total_ghost_count, 10 * tick_count);
+}
+
+TEST(RegionPopulation, CountsTheExchangedGhostsOfStackedFloors) {
+  check_ghost_counts(make_tower(24, 2.8, 100), 60, 40);
+}
+
+TEST(RegionPopulation, CountsTheExchangedGhostsOnLanes) {
+  check_ghost_counts(make_street_grid(600, 3), 100, 400);
+}
+
+TEST(RegionPopulation, CountsGhostsOnlyAcrossNodes) {
+  const auto make_region = [](int32_t min_x, NodeId owner) {
+    return RegionPlacement{.box = {{min_x, 0, 0}, {min_x + 10'000, 10'000, 1}}, .owner = owner};
+  };
+  const Layout layout{
+      .regions = {make_region(0, NodeId{1}), make_region(10'000, NodeId{1}), make_region(20'000, NodeId{2})}};
+  const std::vector<Entity> entities = {
+      {.position = {9'000}}, {.position = {16'999}}, {.position = {17'000}}};
+  const std::vector<RegionPopulation> populations = count_region_populations(layout, 1, entities, nullptr);
+  EXPECT_EQ(populations[1].agent_count, 2);
+  EXPECT_EQ(populations[1].ghost_count, 0);
+  EXPECT_EQ(populations[2].ghost_count, 1);
 }
 
 }  // namespace

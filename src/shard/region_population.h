@@ -1,0 +1,22 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "model/model.h"
+#include "storage/history.h"
+
+namespace throng {
+
+struct RegionPopulation {
+  uint64_t agent_count = 0;
+  /// The agents of other nodes that the exchange delivers for the region.
+  uint64_t ghost_count = 0;
+};
+
+/// One result for each region of `layout`; `entities` are all those of `tick`. If `model` is null, every
+/// region has the default RegionRanges, and so reads kInteractionRangeMm along every axis.
+std::vector<RegionPopulation> count_region_populations(const Layout& layout, Tick tick,
+                                                       std::vector<Entity> entities, const Model* model);
+
+}  // namespace throng
