@@ -1,10 +1,13 @@
-# Two flights above each other in one density layer are added (open)
+# Two flights above each other in one density layer were added
 
-- **Found by:** the outputs tester (a model), by reading.
-- **How it showed:** Two queues of 5 persons/m², 2.5 m above each other, are reported as 7.25.
-- **Cause:** A density record has one count for all connectors of a layer and cell. Flights between consecutive storeys are not affected.
-- **Fix:** None. The stored counts cannot be separated; a fix needs the elevation in each record. Dividing by the sum of the areas would hide a full
-  flight beside an empty one.
-- **Test:** `test_stacked_flights_of_one_layer_are_not_added`, which is expected to fail.
-- **Related:** Where flights of a switchback stairwell share cells and layers, or a cell of 4 m holds both the foot of a stair and a part of it
-  above the floor, the clients tester (a model) found the congested person-seconds up to 18% too low. The peaks were right.
+- **Found by:** the outputs tester (a model), by reading; the related cases by the clients tester (a model).
+- **How it showed:** Two queues of 5 persons/m², 2.5 m above each other, were reported as 7.25. In a switchback stairwell, the congested
+  person-seconds were up to 18% too low, and changed with the elevations of unrelated levels.
+- **Cause:** A density record had one count for all connectors of a layer and cell. Also, a floor under a stair was measured with the part that the
+  stair replaces, which matters where one cell holds both the foot and a part above the floor.
+- **Fix:** A record also counts the pedestrians of each connector. The report joins the surfaces of a cell that are within 2 m of each other and
+  do not overlap, and measures each group on its own area. In 24 random stairwells, unrelated levels change no figure; before, they changed 11.
+- **Cost:** Density records of worlds with connectors are larger. Stored runs keep their figures, because their counts cannot be separated.
+- **Tests:** `test_stacked_flights_of_one_layer_are_not_added`, `test_remote_levels_do_not_change_the_congestion_of_a_switchback_stairwell`
+  and the suite `DensitySummary`.
+- **Rejected:** Dividing by the sum of the areas hides a full flight beside an empty one. Elevation bands do not separate steep flights in large cells.

@@ -25,6 +25,7 @@ class ReferenceWriter {
         detail_(detail),
         pool_(pool),
         grid_(choose_density_grid(parse_catalog(model.get_world().get_catalog_bytes()))),
+        mesh_(model.get_world().get_mesh()),
         store_(get_system_file_system(), get_segment_directory(get_nodes_directory(directory) / "0", run_),
                run_),
         batch_{generation_} {
@@ -91,7 +92,8 @@ class ReferenceWriter {
         record.payload = tile.delta;
       }
       if (grid_.is_sampled(tick)) {
-        records[tiles.size() + index] = {{index, RecordKind::kDensity}, encode_density(grid_, tile.entities)};
+        records[tiles.size() + index] = {{index, RecordKind::kDensity},
+                                         encode_density(grid_, mesh_, tile.entities)};
       }
     };
     pool_.run_loop(tiles.size(), encode_tile);
@@ -117,6 +119,7 @@ class ReferenceWriter {
   StoredDetail detail_;
   ThreadPool& pool_;
   DensityGrid grid_;
+  const Mesh& mesh_;
   SegmentStore store_;
   Epoch epoch_{};
   HistoryBatch batch_;

@@ -1,7 +1,8 @@
 #include "report/density_summary.h"
 
-#include <array>
+#include <map>
 #include <tuple>
+#include <utility>
 
 #include "base/thread_pool.h"
 #include "base/units.h"
@@ -21,24 +22,79 @@ auto get_key(const CellHistory& history) {
   return get_cell_key(history.cell);
 }
 
-float measure_area(const WalkableCoverage& coverage, const DensityGrid& grid, const DensityCell& cell) {
+float convert_to_area(const DensityGrid& grid, double fraction) {
   const double side_m = convert_mm_to_metres(grid.cell_size_mm);
-  return static_cast<float>(side_m * side_m *
-                            std::max(coverage.measure_fraction(cell), kMinWalkableFraction));
+  return static_cast<float>(side_m * side_m * std::max(fraction, kMinWalkableFraction));
 }
 
-/// The count and the area of the floor and of the connector in `cell`, if one lies above the other; otherwise
-/// those of the whole cell, and a count of zero.
-std::array<std::pair<uint32_t, float>, 2> split_by_surface(const WalkableCoverage& coverage,
-                                                           const DensityGrid& grid, const DensityCell& cell,
-                                                           float area_m2,
-                                                           std::span<const DensityCell> connector_cells) {
-  const auto matches = std::ranges::equal_range(
-      connector_cells, std::tuple(cell.layer | kConnectorLayerFlag, cell.row, cell.column), {}, get_cell_key);
-  if (matches.empty() || !coverage.has_overlap(cell)) return {{{cell.count, area_m2}, {0, area_m2}}};
-  const DensityCell& connector_cell = matches.front();
-  return {{{cell.count - connector_cell.count, area_m2},
-           {connector_cell.count, measure_area(coverage, grid, connector_cell)}}};
+float measure_area(const WalkableCoverage& coverage, const DensityGrid& grid, const DensityCell& cell) {
+  return convert_to_area(grid, coverage.measure_fraction(cell));
+}
+
+/// Pedestrians who count together, in the layer in which they are shown.
+struct MeasuredCell {
+  DensityCell cell;
+  /// Zero stands for CellHistory::area_m2.
+  float area_m2 = 0;
+};
+
+/// The area of the SurfaceGroup that has the floor of `cell`.
+float measure_floor_group(const WalkableCoverage& coverage, const DensityGrid& grid,
+                          const DensityCell& cell) {
+  for (const SurfaceGroup& group : coverage.group_surfaces(cell)) {
+    if (group.has_floor && group.layer == cell.layer) return convert_to_area(grid, group.fraction);
+  }
+  return convert_to_area(grid, coverage.measure_floor_fraction(cell));
+}
+
+/// The occupied surface groups of a `sample` that has surface cells, sorted by cell.
+std::vector<MeasuredCell> measure_by_surface(const WalkableCoverage& coverage, const DensityGrid& grid,
+                                             std::span<const DensityCell> sample) {
+  std::vector<MeasuredCell> cells;
+  // By row and column, then by index of Catalog::shapes.
+  std::map<std::pair<int32_t, int32_t>, std::map<uint32_t, uint32_t>> connector_counts;
+  for (const DensityCell& cell : sample.first(sample.size() - 1)) {
+    if (cell.layer < kConnectorLayerFlag) cells.push_back({cell});
+    if (cell.layer >= kFirstSurfaceLayer)
+      connector_counts[{cell.row, cell.column}][cell.layer - kFirstSurfaceLayer] = cell.count;
+  }
+  const size_t floor_cell_count = cells.size();
+  const auto get_measured_key = [](const MeasuredCell& measured) { return get_cell_key(measured.cell); };
+  const auto find_floor_cell = [&](uint32_t layer, const DensityCell& cell) {
+    const auto matches =
+        std::ranges::equal_range(std::span(cells).first(floor_cell_count),
+                                 std::tuple(layer, cell.row, cell.column), {}, get_measured_key);
+    return matches.empty() ? nullptr : &matches.front().cell;
+  };
+  const auto add_group = [&](DensityCell cell, const SurfaceGroup& group) {
+    for (const uint32_t layer : group.edge_layers) {
+      if (DensityCell* edge_cell = find_floor_cell(layer, cell))
+        cell.count += std::exchange(edge_cell->count, 0);
+    }
+    if (DensityCell* floor_cell = group.has_floor ? find_floor_cell(cell.layer, cell) : nullptr) {
+      floor_cell->count += cell.count;
+    } else {
+      cells.push_back({cell, convert_to_area(grid, group.fraction)});
+    }
+  };
+  for (auto& [position, counts] : connector_counts) {
+    const auto [row, column] = position;
+    for (const SurfaceGroup& group : coverage.group_surfaces({0, row, column})) {
+      DensityCell cell{group.layer, row, column};
+      for (const uint32_t connector : group.connectors) {
+        if (const auto entry = counts.extract(connector)) cell.count += entry.mapped();
+      }
+      add_group(cell, group);
+    }
+    // These stand on the edge of a connector that has no area in the cell.
+    for (const auto& [connector, count] : counts)
+      add_group({coverage.find_end_layer(connector, {0, row, column}), row, column, count},
+                {.has_floor = true, .fraction = 1});
+  }
+  std::ranges::stable_sort(cells.begin() + floor_cell_count, cells.end(), {}, get_measured_key);
+  std::ranges::inplace_merge(cells, cells.begin() + floor_cell_count, {}, get_measured_key);
+  std::erase_if(cells, [](const MeasuredCell& measured) { return measured.cell.count == 0; });
+  return cells;
 }
 
 /// The merged cells of `sample` in their measured layers. The cells of `histories` are in theirs.
@@ -57,6 +113,28 @@ std::vector<DensityCell> move_to_measured_layers(const WalkableCoverage& coverag
   merge_density_cells(connector_cells);
   sample.erase(std::ranges::copy(connector_cells, moved_cells.begin()).out, sample.end());
   return sample;
+}
+
+/// The sorted cells of a sample without surface cells. The floor and the connectors of a cell are measured
+/// separately if one lies above the other.
+std::vector<MeasuredCell> measure_by_layer(const WalkableCoverage& coverage, const DensitySummary& summary,
+                                           const std::vector<DensityCell>& stored_cells) {
+  const std::vector<DensityCell> sample =
+      move_to_measured_layers(coverage, summary.cells, remove_surface_cells(stored_cells));
+  const auto connector_cells =
+      std::span(std::ranges::lower_bound(sample, kConnectorLayerFlag, {}, &DensityCell::layer), sample.end());
+  std::vector<MeasuredCell> cells;
+  for (const DensityCell& cell : merge_connector_cells(sample)) {
+    cells.push_back({cell});
+    const auto matches = std::ranges::equal_range(
+        connector_cells, std::tuple(cell.layer | kConnectorLayerFlag, cell.row, cell.column), {},
+        get_cell_key);
+    if (matches.empty() || !coverage.has_overlap(cell)) continue;
+    cells.back().cell.count -= matches.front().count;
+    cells.push_back({{cell.layer, cell.row, cell.column, matches.front().count},
+                     measure_area(coverage, summary.grid, matches.front())});
+  }
+  return cells;
 }
 
 void add_samples(RunReader& reader, const WalkableCoverage& coverage, Tick last_tick,
@@ -86,20 +164,24 @@ void add_samples(RunReader& reader, const WalkableCoverage& coverage, Tick last_
 
 void DensitySummary::add_sample(const WalkableCoverage& coverage, Tick tick,
                                 const std::vector<DensityCell>& stored_cells) {
-  const std::vector<DensityCell> sample = move_to_measured_layers(coverage, cells, stored_cells);
+  const bool has_surfaces = has_surface_cells(stored_cells);
+  const std::vector<MeasuredCell> sample = has_surfaces ? measure_by_surface(coverage, grid, stored_cells)
+                                                        : measure_by_layer(coverage, *this, stored_cells);
   const size_t known_count = cells.size();
   size_t known_index = 0;
   uint64_t congested_count = 0;
-  const auto connector_cells =
-      std::span(std::ranges::lower_bound(sample, kConnectorLayerFlag, {}, &DensityCell::layer), sample.end());
-  for (const DensityCell& cell : merge_connector_cells(sample)) {
+  for (auto measured = sample.begin(); measured != sample.end();) {
+    const DensityCell& cell = measured->cell;
     while (known_index < known_count && get_key(cells[known_index]) < get_cell_key(cell)) ++known_index;
     const bool is_known = known_index < known_count && get_key(cells[known_index]) == get_cell_key(cell);
-    if (!is_known) cells.push_back({cell, tick, measure_area(coverage, grid, cell)});
+    if (!is_known)
+      cells.push_back(
+          {cell, tick, (has_surfaces ? measure_floor_group : measure_area)(coverage, grid, cell)});
     CellHistory& history = is_known ? cells[known_index] : cells.back();
     const uint64_t previous_congested_count = congested_count;
-    for (const auto& [count, area_m2] :
-         split_by_surface(coverage, grid, cell, history.area_m2, connector_cells)) {
+    for (; measured != sample.end() && get_cell_key(measured->cell) == get_cell_key(cell); ++measured) {
+      const uint32_t count = measured->cell.count;
+      const float area_m2 = measured->area_m2 == 0 ? history.area_m2 : measured->area_m2;
       if (history.peak_area_m2 == 0 || count / area_m2 > history.get_peak_density())
         std::tie(history.cell.count, history.peak_area_m2, history.peak_tick) =
             std::tuple(count, area_m2, tick);

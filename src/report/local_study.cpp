@@ -8,10 +8,11 @@ namespace {
 /// Separate runs use cores best, but each holds all its agents in memory.
 constexpr uint64_t kMaxConcurrentAgentCount = 8'000'000;
 
-std::vector<DensityCell> sample_density(const DensityGrid& grid, const ReferenceSimulation& simulation) {
+std::vector<DensityCell> sample_density(const DensityGrid& grid, const Mesh& mesh,
+                                        const ReferenceSimulation& simulation) {
   std::vector<DensityCell> cells;
   for (const ReferenceSimulation::Tile& tile : simulation.get_tiles())
-    std::ranges::copy(count_density(grid, tile.entities), std::back_inserter(cells));
+    std::ranges::copy(count_density(grid, mesh, tile.entities), std::back_inserter(cells));
   merge_density_cells(cells);
   return cells;
 }
@@ -24,7 +25,8 @@ void compute_run(PairedStudy& study, size_t run, size_t thread_count) {
   for (ReferenceSimulation simulation(model, pool);; simulation.advance_tick()) {
     report.add_summary(simulation.get_summary());
     if (density.grid.is_sampled(report.last_tick))
-      density.add_sample(study.get_coverage(), report.last_tick, sample_density(density.grid, simulation));
+      density.add_sample(study.get_coverage(), report.last_tick,
+                         sample_density(density.grid, model.get_world().get_mesh(), simulation));
     study.add_computed_ticks(1);
     if (simulation.is_finished()) break;
   }

@@ -280,7 +280,9 @@ std::vector<Record> TickComputation::take_records(CellKey key, RegionState& stat
   records.push_back(state.take_record(key));
   if (is_retained()) records.push_back({{key, RecordKind::kRetained}});
   if (context_.density_grid.is_sampled(tick_) && !state.entities.empty())
-    records.push_back({{key, RecordKind::kDensity}, encode_density(context_.density_grid, state.entities)});
+    records.push_back(
+        {{key, RecordKind::kDensity},
+         encode_density(context_.density_grid, context_.model.get_world().get_mesh(), state.entities)});
   return records;
 }
 

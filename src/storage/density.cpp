@@ -24,6 +24,49 @@ int32_t divide_rounding_down(int32_t value, int32_t divisor) {
   return (value / divisor) - (value % divisor < 0 ? 1 : 0);
 }
 
+/// Appends the blocks of the merged `cells`, without the flags of their layers.
+void encode_density_cells(std::span<const DensityCell> cells, Bytes& payload) {
+  Bytes positions;
+  Bytes counts;
+  DensityCell previous;
+  for (DensityCell cell : cells) {
+    cell.layer &= ~kFirstSurfaceLayer;
+    // A zero stands for the cell that follows the previous one in its row.
+    const bool is_adjacent =
+        get_cell_key(cell) == std::tuple(previous.layer, previous.row, previous.column + 1);
+    append_varint(positions, is_adjacent ? 0 : uint64_t{encode_zigzag(cell.column - previous.column)} + 1);
+    if (!is_adjacent) {
+      append_varint(positions, encode_zigzag(cell.row - previous.row));
+      append_varint(positions, cell.layer - previous.layer);
+    }
+    append_varint(counts, cell.count);
+    previous = cell;
+  }
+  append_block(positions, payload);
+  append_block(counts, payload);
+}
+
+/// Returns the cells that it has appended to `cells`.
+std::span<DensityCell> decode_density_cells(ByteReader& reader, std::vector<DensityCell>& cells) {
+  Bytes position_buffer;
+  Bytes count_buffer;
+  ByteReader positions(read_block(reader, kMaxColumnSize, position_buffer));
+  ByteReader counts(read_block(reader, kMaxColumnSize, count_buffer));
+  const size_t first_index = cells.size();
+  DensityCell cell;
+  while (!counts.get_remaining().empty()) {
+    const uint64_t step = positions.read_varint();
+    cell.column = static_cast<int32_t>(int64_t{cell.column} + (step == 0 ? 1 : decode_zigzag(step - 1)));
+    if (step != 0) {
+      cell.row = static_cast<int32_t>(int64_t{cell.row} + decode_zigzag(positions.read_varint()));
+      cell.layer += positions.read_varint();
+    }
+    cell.count = counts.read_varint();
+    cells.push_back(cell);
+  }
+  return std::span(cells).subspan(first_index);
+}
+
 }  // namespace
 
 uint32_t DensityGrid::find_layer(int32_t elevation_mm) const {
@@ -46,85 +89,67 @@ DensityGrid choose_density_grid(const Catalog& catalog) {
   return grid;
 }
 
-std::vector<DensityCell> count_density(const DensityGrid& grid, std::span<const Entity> entities) {
+std::vector<DensityCell> count_density(const DensityGrid& grid, const Mesh& mesh,
+                                       std::span<const Entity> entities) {
   std::vector<DensityCell> cells;
   // A direct-mapped cache of indices into `cells` counts most pedestrians without a new cell to sort.
   constexpr uint32_t kCacheSide = 32;
   std::array<uint32_t, kCacheSide * kCacheSide> cache{};
-  for (const Entity& entity : entities) {
-    if (entity.get_kind() != EntityKind::kPedestrian) continue;
-    const uint32_t layer = grid.find_layer(entity.position.z);
-    const DensityCell cell{
-        entity.position.z == grid.layer_elevations_mm[layer] ? layer : layer | kConnectorLayerFlag,
-        divide_rounding_down(entity.position.y, grid.cell_size_mm),
-        divide_rounding_down(entity.position.x, grid.cell_size_mm)};
+  const auto add_pedestrian = [&](uint32_t layer, const Point3& position) {
+    const DensityCell cell{layer, divide_rounding_down(position.y, grid.cell_size_mm),
+                           divide_rounding_down(position.x, grid.cell_size_mm)};
     uint32_t& index = cache[((cell.row + 11 * cell.layer) * kCacheSide + cell.column) % cache.size()];
     if (cells.empty() || get_cell_key(cells[index]) != get_cell_key(cell)) {
       index = cells.size();
       cells.push_back(cell);
     }
     ++cells[index].count;
+  };
+  // Both Mesh::surfaces and Catalog::shapes start with the levels, followed by the connectors.
+  const bool has_connectors = !mesh.surfaces.empty() && mesh.surfaces.back().kind != Surface::Kind::kLevel;
+  DensityCell total{kSurfaceTotalLayer};
+  for (const Entity& entity : entities) {
+    if (entity.get_kind() != EntityKind::kPedestrian) continue;
+    const uint32_t layer = grid.find_layer(entity.position.z);
+    bool is_on_connector = entity.position.z != grid.layer_elevations_mm[layer];
+    if (has_connectors) {
+      const uint32_t surface = mesh.cells[entity.location].surface;
+      is_on_connector = mesh.surfaces[surface].kind != Surface::Kind::kLevel;
+      if (is_on_connector) add_pedestrian(kFirstSurfaceLayer + surface, entity.position);
+      ++total.count;
+    }
+    add_pedestrian(is_on_connector ? layer | kConnectorLayerFlag : layer, entity.position);
   }
+  if (total.count > 0) cells.push_back(total);
   merge_density_cells(cells);
   return cells;
 }
 
-Bytes encode_density_cells(std::span<const DensityCell> cells) {
-  Bytes positions;
-  Bytes counts;
-  DensityCell previous;
-  size_t connector_cell_count = 0;
-  for (DensityCell cell : cells) {
-    connector_cell_count += cell.layer >= kConnectorLayerFlag ? 1 : 0;
-    cell.layer &= ~kConnectorLayerFlag;
-    // A zero stands for the cell that follows the previous one in its row.
-    const bool is_adjacent =
-        get_cell_key(cell) == std::tuple(previous.layer, previous.row, previous.column + 1);
-    append_varint(positions, is_adjacent ? 0 : uint64_t{encode_zigzag(cell.column - previous.column)} + 1);
-    if (!is_adjacent) {
-      append_varint(positions, encode_zigzag(cell.row - previous.row));
-      append_varint(positions, cell.layer - previous.layer);
-    }
-    append_varint(counts, cell.count);
-    previous = cell;
-  }
+Bytes encode_density(const DensityGrid& grid, const Mesh& mesh, std::span<const Entity> entities) {
+  const std::vector<DensityCell> cells = count_density(grid, mesh, entities);
+  const auto first_connector_cell =
+      std::ranges::lower_bound(cells, kConnectorLayerFlag, {}, &DensityCell::layer);
+  const auto first_surface_cell =
+      std::ranges::lower_bound(cells, kFirstSurfaceLayer, {}, &DensityCell::layer);
   Bytes payload;
-  append_block(positions, payload);
-  append_block(counts, payload);
-  if (connector_cell_count > 0) append_varint(payload, connector_cell_count);
+  encode_density_cells({cells.begin(), first_surface_cell}, payload);
+  if (first_connector_cell != cells.end()) append_varint(payload, first_surface_cell - first_connector_cell);
+  if (first_surface_cell != cells.end()) encode_density_cells({first_surface_cell, cells.end()}, payload);
   return payload;
-}
-
-Bytes encode_density(const DensityGrid& grid, std::span<const Entity> entities) {
-  return encode_density_cells(count_density(grid, entities));
 }
 
 void decode_density(ByteSpan payload, std::vector<DensityCell>& cells) {
   if (payload.empty()) return;
   ByteReader reader(payload);
-  Bytes position_buffer;
-  Bytes count_buffer;
-  ByteReader positions(read_block(reader, kMaxColumnSize, position_buffer));
-  ByteReader counts(read_block(reader, kMaxColumnSize, count_buffer));
-  const size_t first_index = cells.size();
-  DensityCell cell;
-  while (!counts.get_remaining().empty()) {
-    const uint64_t step = positions.read_varint();
-    cell.column = static_cast<int32_t>(int64_t{cell.column} + (step == 0 ? 1 : decode_zigzag(step - 1)));
-    if (step != 0) {
-      cell.row = static_cast<int32_t>(int64_t{cell.row} + decode_zigzag(positions.read_varint()));
-      cell.layer += positions.read_varint();
-    }
-    cell.count = counts.read_varint();
-    cells.push_back(cell);
-  }
+  const std::span<DensityCell> layer_cells = decode_density_cells(reader, cells);
   const uint64_t connector_cell_count = reader.get_remaining().empty() ? 0 : reader.read_varint();
-  if (connector_cell_count > cells.size() - first_index) {
-    throw CorruptDataError("a density record has {} cells, but {} on connectors", cells.size() - first_index,
+  if (connector_cell_count > layer_cells.size()) {
+    throw CorruptDataError("a density record has {} cells, but {} on connectors", layer_cells.size(),
                            connector_cell_count);
   }
-  for (DensityCell& connector_cell : std::span(cells).last(connector_cell_count))
-    connector_cell.layer |= kConnectorLayerFlag;
+  for (DensityCell& cell : layer_cells.last(connector_cell_count)) cell.layer |= kConnectorLayerFlag;
+  if (reader.get_remaining().empty()) return;
+  for (DensityCell& cell : decode_density_cells(reader, cells)) cell.layer |= kFirstSurfaceLayer;
 }
 
 void merge_density_cells(std::vector<DensityCell>& cells) {
@@ -140,7 +165,20 @@ void merge_density_cells(std::vector<DensityCell>& cells) {
   cells.resize(size);
 }
 
+std::vector<DensityCell> remove_surface_cells(std::vector<DensityCell> cells) {
+  std::erase_if(cells, [](const DensityCell& cell) { return cell.layer >= kFirstSurfaceLayer; });
+  return cells;
+}
+
+bool has_surface_cells(std::span<const DensityCell> cells) {
+  if (cells.empty() || cells.back().layer != kSurfaceTotalLayer) return false;
+  uint64_t pedestrian_count = 0;
+  for (const DensityCell& cell : cells) pedestrian_count += cell.layer < kFirstSurfaceLayer ? cell.count : 0;
+  return pedestrian_count == cells.back().count;
+}
+
 std::vector<DensityCell> merge_connector_cells(std::vector<DensityCell> cells) {
+  cells = remove_surface_cells(std::move(cells));
   for (DensityCell& cell : cells) cell.layer &= ~kConnectorLayerFlag;
   merge_density_cells(cells);
   return cells;

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "world/catalog.h"
 #include "world/entity.h"
+#include "world/mesh.h"
 
 namespace throng {
 
@@ -24,6 +25,11 @@ struct DensityGrid {
 
 /// Set in the layer of a cell that counts the pedestrians between two level elevations: on connectors.
 inline constexpr uint32_t kConnectorLayerFlag = 1U << 31;
+/// Surface cells count the pedestrians on connectors a second time, by connector. Their layer is this plus
+/// the connector's index in Catalog::shapes.
+inline constexpr uint32_t kFirstSurfaceLayer = 3U << 30;
+/// The last surface cell, at (0, 0), counts all the pedestrians of the records that have surface cells.
+inline constexpr uint32_t kSurfaceTotalLayer = UINT32_MAX;
 
 /// The pedestrians in the square from (column, row) * cell_size_mm.
 struct DensityCell {
@@ -42,15 +48,13 @@ inline auto get_cell_key(const DensityCell& cell) {
 
 DensityGrid choose_density_grid(const Catalog& catalog);
 
-/// The merged cells of the pedestrians in `entities`.
-std::vector<DensityCell> count_density(const DensityGrid& grid, std::span<const Entity> entities);
-
-/// The payload that holds the merged `cells`.
-Bytes encode_density_cells(std::span<const DensityCell> cells);
+/// The merged cells of the pedestrians in `entities`; with surface cells if `mesh` has a connector.
+std::vector<DensityCell> count_density(const DensityGrid& grid, const Mesh& mesh,
+                                       std::span<const Entity> entities);
 
 /// The payload of the kDensity record of `entities`, which each non-empty region stores at every sampled
 /// tick.
-Bytes encode_density(const DensityGrid& grid, std::span<const Entity> entities);
+Bytes encode_density(const DensityGrid& grid, const Mesh& mesh, std::span<const Entity> entities);
 
 /// Appends the cells of a payload to `cells`. Throws CorruptDataError.
 void decode_density(ByteSpan payload, std::vector<DensityCell>& cells);
@@ -58,7 +62,14 @@ void decode_density(ByteSpan payload, std::vector<DensityCell>& cells);
 /// Sorts `cells`, and adds up those that several regions share.
 void merge_density_cells(std::vector<DensityCell>& cells);
 
-/// Adds each cell with kConnectorLayerFlag to the same cell without it. The result is merged.
+/// The merged `cells` without their surface cells.
+std::vector<DensityCell> remove_surface_cells(std::vector<DensityCell> cells);
+
+/// Whether every record that was merged into `cells` has surface cells. Those of earlier releases have none.
+bool has_surface_cells(std::span<const DensityCell> cells);
+
+/// Adds each cell with kConnectorLayerFlag to the same cell without it. The result is merged, and has no
+/// surface cells.
 std::vector<DensityCell> merge_connector_cells(std::vector<DensityCell> cells);
 
 }  // namespace throng

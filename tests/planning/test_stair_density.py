@@ -128,8 +128,40 @@ def test_the_flights_of_different_storeys_are_not_added(write_scenario, tmp_path
     assert_congestion_matches_positions(scenario, tmp_path, lambda row: row["group"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README, known issue stacked-flights")
 def test_stacked_flights_of_one_layer_are_not_added(write_scenario, tmp_path):
     # The upper flight passes 2.5 m above the lower one, and both are nearest to the elevation of 2.5 m.
     scenario = write_scenario(duration=90, **make_queues([(0, 8), (2.5, 10.5)], 0))
     assert_congestion_matches_positions(scenario, tmp_path, lambda row: row["group"])
+
+
+def test_remote_levels_do_not_change_the_congestion_of_a_switchback_stairwell(write_scenario, tmp_path):
+    def make_end(level, lane):
+        return {
+            "level": f"level-{level}",
+            "edge": [[6.5 if level % 2 else 0.5, y + 2.2 * lane] for y in (0.7, 2.7)],
+        }
+
+    def read_congestion(remote_elevations):
+        boxes = [make_box(west, 0.7, east, 4.9) for west, east in [(-5, 0.5), (6.5, 8.5), (-40, 0.5)]]
+        boxes += [
+            make_box(100 + 10 * index, 0, 105 + 10 * index, 5) for index in range(len(remote_elevations))
+        ]
+        scenario = write_scenario(
+            duration=120,
+            levels=[
+                {"id": f"level-{index}", "elevation": z, "walkable": boxes[index]}
+                for index, z in enumerate([0, 3, 6, *remote_elevations])
+            ],
+            connectors=[
+                {"id": f"flight-{index}", "from": make_end(index + 1, index), "to": make_end(index, index)}
+                for index in (0, 1)
+            ],
+            doors=[{"id": "foot", "level": "level-0", "line": make_end(0, 0)["edge"], "flow_limit": 0.1}],
+            exits=[{"id": "out", "level": "level-0", "area": make_box(-5, 0.7, -4, 4.9)}],
+            groups=[{"id": "crowd", "level": "level-2", "area": boxes[2], "count": 220}],
+        )
+        run = tmp_path / f"run-{len(remote_elevations)}"
+        run_throng("reference", scenario, "--threads", 1, "--output", run)
+        return json.loads(run_throng("report", run, "--json"))["congested_person_seconds"]
+
+    assert read_congestion([]) == read_congestion([0.41 * index for index in range(1, 15)]) > 0

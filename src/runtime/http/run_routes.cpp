@@ -102,7 +102,8 @@ void add_run_routes(HttpServer& server, const RunLookup& find_run) {
   });
   add_route("/ticks/*/density.bin", Workload::kSmallRead, [](RunReader& reader, const HttpRequest& request) {
     const std::vector<DensityCell> cells = reader.read_density(get_path_tick(request));
-    return make_array_response(request.parameters.contains("connectors") ? cells
+    if (request.parameters.contains("surfaces")) return make_array_response(cells);
+    return make_array_response(request.parameters.contains("connectors") ? remove_surface_cells(cells)
                                                                          : merge_connector_cells(cells));
   });
 }

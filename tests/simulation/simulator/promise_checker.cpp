@@ -140,7 +140,8 @@ void PromiseChecker::check_read(const RecordQuery& query, const std::vector<Byte
     return cells;
   };
   const DensityGrid grid = choose_density_grid(parse_catalog(reference.get_world()->get_catalog_bytes()));
-  require_condition(decode_cells(results) == decode_cells({encode_density(grid, expected)}),
+  require_condition(decode_cells(results) ==
+                        decode_cells({encode_density(grid, reference.get_world()->get_mesh(), expected)}),
                     "P4: the density of tick {} differs from the reference", query.tick);
 }
 

@@ -55,8 +55,9 @@ TEST(ReferenceRun, StoredTicksBoxesAndDensitiesEqualTheSimulation) {
   const TemporaryDirectory directory;
   ThreadPool pool(3);
   std::vector<std::vector<Entity>> states;
+  const Model model = make_model();
   write_reference_run(
-      make_model(), directory.get_path(), StoredDetail::kStates, pool,
+      model, directory.get_path(), StoredDetail::kStates, pool,
       [&](const ReferenceSimulation& simulation) { states.push_back(simulation.collect_entities()); });
   const auto reader = open_run_directory(directory.get_path());
   ASSERT_EQ(reader->get_progress().committed_tick_count, kLastTick + 1);
@@ -69,7 +70,7 @@ TEST(ReferenceRun, StoredTicksBoxesAndDensitiesEqualTheSimulation) {
     std::erase_if(expected, [&](const Entity& entity) { return !box.contains(entity.position); });
     EXPECT_EQ(reader->read_entities(tick, box), expected) << "tick " << tick;
     if (grid.is_sampled(tick)) {
-      EXPECT_EQ(reader->read_density(tick), count_density(grid, states[tick]));
+      EXPECT_EQ(reader->read_density(tick), count_density(grid, model.get_world().get_mesh(), states[tick]));
     }
   }
   EXPECT_THROW(reader->read_entities(kLastTick + 1, box), InputError);

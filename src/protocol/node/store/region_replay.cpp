@@ -138,7 +138,8 @@ std::vector<Record> RegionReplay::encode_records(uint64_t key, std::vector<Entit
     encode_snapshot(entities, payload);
   }
   if (density_grid_.is_sampled(tick_) && !entities.empty())
-    records.push_back({{key, RecordKind::kDensity}, encode_density(density_grid_, entities)});
+    records.push_back({{key, RecordKind::kDensity},
+                       encode_density(density_grid_, model_->get_world().get_mesh(), entities)});
   region.tick = tick_;
   region.entities = std::move(entities);
   return records;

@@ -1,0 +1,47 @@
+#include "report/density_summary.h"
+
+#include <gtest/gtest.h>
+
+namespace throng {
+namespace {
+
+constexpr uint32_t kStairLayer = kFirstSurfaceLayer + 1;
+
+/// The peak density of a cell of 4 m. A stair of 2 m by 3 m rises from its floor to 3 m, and so replaces 4 m2
+/// of it.
+double measure_peak_density(const std::vector<DensityCell>& sample) {
+  using Kind = Catalog::Shape::Kind;
+  const Catalog catalog{
+      .shapes = {{Kind::kLevel, "floor", 0, {{{0, 0, 0}, {8000, 0, 0}, {8000, 4000, 0}, {0, 4000, 0}}}},
+                 {Kind::kConnector,
+                  "stair",
+                  0,
+                  {{{1000, 2000, 0}, {1000, 0, 0}, {9000, 0, 8000}, {9000, 2000, 8000}}}}}};
+  DensitySummary summary{{4000, 10, {0, 8000}}};
+  summary.add_sample(WalkableCoverage(catalog, summary.grid), 0, sample);
+  return summary.cells.at(0).get_peak_density();
+}
+
+TEST(DensitySummary, AFloorUnderAStairExcludesThePartThatTheStairReplaces) {
+  EXPECT_EQ(measure_peak_density({{0, 0, 0, 60}, {kSurfaceTotalLayer, 0, 0, 60}}), 5);
+  EXPECT_EQ(measure_peak_density({{0, 0, 0, 60},
+                                  {kConnectorLayerFlag, 0, 0, 48},
+                                  {kStairLayer, 0, 0, 48},
+                                  {kSurfaceTotalLayer, 0, 0, 108}}),
+            6);
+}
+
+TEST(DensitySummary, ARecordOfAnEarlierReleaseKeepsItsDensity) {
+  EXPECT_EQ(measure_peak_density({{0, 0, 0, 80}}), 5);
+  EXPECT_EQ(measure_peak_density({{0, 0, 0, 16}, {kConnectorLayerFlag, 0, 0, 48}}), 6);
+}
+
+TEST(DensitySummary, RefusesASurfaceThatIsNoConnector) {
+  EXPECT_THROW(
+      measure_peak_density(
+          {{kConnectorLayerFlag, 0, 0, 1}, {kStairLayer + 1, 0, 0, 1}, {kSurfaceTotalLayer, 0, 0, 1}}),
+      CorruptDataError);
+}
+
+}  // namespace
+}  // namespace throng
