@@ -162,6 +162,40 @@ def test_deadlock_ends_at_the_same_tick_after_a_node_is_killed(write_scenario, t
         assert run_throng("digest", run_url) == run_throng("digest", tmp_path / "reference")
 
 
+def test_stalled_variant_has_no_evacuation_time_and_ranks_above_a_slower_one(write_scenario, tmp_path):
+    # The dead end only deadlocks without its back exit; without the west exit, the corridor takes longer.
+    corridor = make_corridor(100)
+    scenario = write_scenario(
+        levels=[{"id": "ground", "walkable": f"MULTIPOLYGON ({DEAD_END}, ((0 0, 100 0, 100 4, 0 4, 0 0)))"}],
+        exits=[*DEADLOCK["exits"], *corridor["exits"], DEADLOCK["zones"][0] | {"id": "back"}],
+        zones=DEADLOCK["zones"],
+        groups=[*DEADLOCK["groups"], GROUP],
+    )
+    run_throng(
+        "study",
+        scenario,
+        "--variant",
+        "west",
+        "--variant",
+        "back",
+        "--threads",
+        1,
+        "--output",
+        tmp_path / "study",
+    )
+    slower, stalled = json.loads((tmp_path / "study/study.json").read_text())["variants"]
+    assert (slower["end_reasons"], slower["rank"]) == ({"evacuated": 1}, 2)
+    assert (stalled["end_reasons"], stalled["rank"]) == ({"stalled": 1}, 1)
+    for key in ("evacuation_time", "mean_evacuation_time"):
+        assert slower["difference"][key]["mean"] > 0
+        assert (stalled["statistics"][key], stalled["difference"][key]) == (None, None)
+
+    report_reference_run(scenario, tmp_path / "baseline")
+    assert report_reference_run(scenario, tmp_path / "stalled", "--close", "back")["evacuation_time"] is None
+    for side, names in (("A", ("stalled", "baseline")), ("B", ("baseline", "stalled"))):
+        assert f"{side} is worse" in run_throng("compare", *(tmp_path / name for name in names), "--text")
+
+
 def test_slowest_door_is_no_stall(write_scenario, tmp_path):
     scenario = write_scenario(
         levels=[{"id": "ground", "walkable": "POLYGON ((0 0, 4 0, 4 2, 8 2, 8 2.3, 4 2.3, 4 4, 0 4, 0 0))"}],
