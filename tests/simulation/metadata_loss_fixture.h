@@ -1,0 +1,67 @@
+#pragma once
+
+#include "protocol/common/messenger.h"
+#include "simulation/run_list_fixture.h"
+
+namespace throng {
+
+inline constexpr RunId kRun = TestCluster::kRun;
+inline constexpr RunId kFork = 2;
+
+inline std::vector<Server*> list_manifest_holders(TestCluster& cluster, RunId run) {
+  std::vector<Server*> holders;
+  for (Server& node : cluster.get_nodes()) {
+    if (node.disk.has_path(fmt::format("/nodes/{}/runs/{:016x}/manifest", node.id, run)))
+      holders.push_back(&node);
+  }
+  return holders;
+}
+
+/// Restarts the cluster with `metadata`, and without `absent_nodes`.
+inline void restore_metadata(TestCluster& cluster, const std::map<std::string, std::string>& metadata,
+                      const std::vector<Server*>& absent_nodes = {}, Duration duration = std::chrono::seconds(10)) {
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  cluster.run_for(std::chrono::seconds(2));
+  cluster.restore_metadata(metadata);
+  visit_servers(cluster, [&](Server& server) {
+    if (std::ranges::count(absent_nodes, &server) == 0) cluster.start_server(server);
+  });
+  cluster.run_for(duration);
+  cluster.run_until("a coordinator leads", [&] { return cluster.get_status().is_leader; });
+}
+
+inline std::string request_drain(TestCluster& cluster, NodeId node, bool is_draining = true) {
+  return cluster.call_leader(
+      [=](Coordinator& leader, const Callback<>& callback) { leader.set_draining(node, is_draining, callback); });
+}
+
+inline void request_cancellation(TestCluster& cluster, RunId run) {
+  cluster.call_leader([run](Coordinator& leader, const Callback<>& callback) { leader.cancel_run(run, callback); });
+}
+
+/// A copy of the metadata store, with `edit` applied to its state.
+inline std::map<std::string, std::string> edit_metadata(TestCluster& cluster, const std::function<void(wire::ClusterState&)>& edit) {
+  auto metadata = cluster.get_system().metadata;
+  auto state = parse_message<wire::ClusterState>(view_as_bytes(metadata.at("state")));
+  edit(state);
+  metadata["state"] = state.SerializeAsString();
+  return metadata;
+}
+
+/// Six nodes with a fork whose parent is deleted.
+struct OrphanCluster : TestCluster {
+  OrphanCluster() : TestCluster({6, 6, 1}) {
+    start_run();
+    finish_run();
+    metadata_before_fork = get_system().metadata;
+    submit_run(*fork, fork->make_fork_request(kFork, options, kRun, 100));
+    finish_run(kFork);
+    delete_run(kRun);
+    forget_run(kFork);
+  }
+
+  const std::unique_ptr<ReferenceRun> fork = make_closure_run(reference, 100);
+  std::map<std::string, std::string> metadata_before_fork;
+};
+
+}  // namespace throng

@@ -1,0 +1,141 @@
+// Unknown runs and drains, while nodes that may know more than the metadata store are silent.
+
+#include <gtest/gtest-spi.h>
+
+#include "simulation/metadata_loss_fixture.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownBeforeANodeHasAnswered) {
+  TestCluster cluster({3, 3, 2});
+  cluster.start_run();
+  cluster.forget_run(kRun);
+  restore_metadata(cluster, {});
+  for (Server& node : cluster.get_nodes()) cluster.stop_server(node, true);
+  cluster.stop_server(*cluster.find_leader());
+  cluster.run_for(10s);
+  EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
+}
+
+/// Loses the metadata store, and elects a coordinator that as a standby has found only a new, empty node. The
+/// other nodes stay down.
+void elect_leader_of_empty_node(TestCluster& cluster) {
+  cluster.start_run();
+  cluster.forget_run(kRun);
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  cluster.run_for(2s);
+  cluster.restore_metadata({});
+  Server& coordinator = cluster.get_coordinators().front();
+  cluster.block_links({coordinator.address}, {SimulatedSystem::kMetadataAddress});
+  cluster.start_server(coordinator);
+  cluster.add_node("new-0");
+  cluster.run_for(3s);
+  cluster.get_system().blocked_links.clear();
+  cluster.run_until("the coordinator leads", [&] { return cluster.get_status().is_leader; });
+}
+
+SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownBeforeTheNodesCouldRegisterWithANewLeader) {
+  TestCluster cluster({3, 3, 1});
+  elect_leader_of_empty_node(cluster);
+  cluster.get_system().events.schedule_event(
+      800ms, [&] { visit_servers(cluster, [&](Server& server) { cluster.start_server(server); }); });
+  EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
+}
+
+SIMULATION_TEST(KnownIssueTest, NoRunIsUnknownWhileAllNodesThatKnowItAreDown) {
+  TestCluster cluster({3, 3, 1});
+  elect_leader_of_empty_node(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(open_run(cluster, kRun), UnavailableError), "has no run");
+}
+
+SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownUntilTheNodesThatOthersRememberReturn) {
+  TestCluster cluster({4, 4, 1});
+  const auto reference = make_short_run(0);
+  auto& nodes = cluster.get_nodes();
+  submit_and_wait(cluster, *reference, 5);
+  cluster.delete_run(5);
+  cluster.run_for(5s);
+  for (const size_t index : {0, 1}) cluster.stop_server(nodes[index]);
+  submit_and_wait(cluster, *reference, 6);
+  cluster.forget_run(6);
+  restore_metadata(cluster, {}, {&nodes[2], &nodes[3]});
+  EXPECT_THROW(open_run(cluster, 5), InputError);
+  EXPECT_THROW(open_run(cluster, 6), UnavailableError);
+  for (const NodeId node : {NodeId{2}, NodeId{3}})
+    EXPECT_THAT(request_drain(cluster, node), HasSubstr("nodes 2, 3 have been down"));
+  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("nodes 2, 3 have been down")));
+  for (const size_t index : {2, 3}) cluster.start_server(nodes[index]);
+  cluster.run_for(5s);
+  EXPECT_THROW(open_run(cluster, 7), InputError);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, DrainedAndRetiredNodesAreNotMissing) {
+  for (const bool is_drained : {false, true}) {
+    TestCluster cluster({4, 4, 1});
+    const auto reference = make_short_run(0);
+    auto& nodes = cluster.get_nodes();
+    submit_and_wait(cluster, *reference, 5);
+    cluster.delete_run(5);
+    cluster.run_for(5s);
+    for (const NodeId node : {NodeId{2}, NodeId{3}}) {
+      if (is_drained) {
+        EXPECT_EQ(request_drain(cluster, node), "");
+      } else {
+        const auto path =
+            nodes[0].retired_directories.emplace_back(fmt::format("/nodes/{}", node)) / "tombstones";
+        nodes[0].disk.replace_file(path, nodes[node].disk.read_file(path));
+      }
+    }
+    cluster.run_for(5s);
+    restore_metadata(cluster, {}, {&nodes[2], &nodes[3]});
+    EXPECT_THROW(open_run(cluster, 7), InputError) << is_drained;
+  }
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ANodeThatDiedBeforeTheLossOfTheMetadataStoreCanBeDrained) {
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  cluster.forget_run(kRun);
+  restore_metadata(cluster, {}, {&cluster.get_nodes()[2]}, 0s);
+  EXPECT_EQ(request_drain(cluster, NodeId{2}), "");
+  EXPECT_THAT(request_drain(cluster, NodeId{3}), HasSubstr("no node 3"));
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ANodeThatOnlyALayoutNamesCanBeDrained) {
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  // As an earlier release left the cluster.
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  for (Server& node : cluster.get_nodes())
+    node.disk.remove_path(fmt::format("/nodes/{}/tombstones", node.id));
+  auto metadata = edit_metadata(cluster, [](wire::ClusterState& state) { state.clear_known_nodes(); });
+  restore_metadata(cluster, metadata, {&cluster.get_nodes()[2]}, 0s);
+  EXPECT_EQ(request_drain(cluster, NodeId{2}), "");
+  EXPECT_THAT(request_drain(cluster, NodeId{3}), HasSubstr("no node 3"));
+}
+
+SIMULATION_TEST(UnlistedRunsTest, NoNodeIsDrainedWhileARunIsUnlisted) {
+  TestCluster cluster({4, 4, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  cluster.forget_run(kRun);
+  restore_metadata(cluster, {});
+  request_drain(cluster, NodeId{0});
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.get_node_status(NodeId{0}).state, NodeState::kDraining);
+  cluster.recover_runs();
+  cluster.run_until("the node is drained",
+                    [&] { return cluster.get_node_status(NodeId{0}).state == NodeState::kDrained; });
+  cluster.stop_server(cluster.get_nodes()[0]);
+  cluster.check_disks(kRun, 2);
+}
+
+}  // namespace
+}  // namespace throng

@@ -1,0 +1,172 @@
+// Records that a fork may share stay while the metadata store may have lost that fork.
+
+#include <gtest/gtest-spi.h>
+
+#include "model/model.h"
+#include "simulation/metadata_loss_fixture.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+size_t count_parent_files(TestCluster& cluster) {
+  size_t count = 0;
+  for (Server& node : cluster.get_nodes())
+    count += node.disk.list_directory(fmt::format("/nodes/{}/runs/{:016x}", node.id, kRun)).size();
+  return count;
+}
+
+SIMULATION_TEST(UnlistedRunsTest, SharedRecordsStayWhileTheManifestHoldersAreSilent) {
+  for (const bool is_rolled_back : {false, true}) {
+    for (const bool were_holders_seen : {false, true}) {
+      OrphanCluster cluster;
+      const std::vector<Server*> holders = list_manifest_holders(cluster, kFork);
+      ASSERT_EQ(holders.size(), 3);
+      if (!is_rolled_back) cluster.metadata_before_fork.clear();
+      restore_metadata(cluster, cluster.metadata_before_fork,
+                       were_holders_seen ? std::vector<Server*>() : holders);
+      for (Server* const node : holders) cluster.stop_server(*node);
+      cluster.run_for(10s);
+      EXPECT_THROW(open_run(cluster, kFork), UnavailableError);
+      const RunRecovery early_recovery = cluster.recover_runs();
+      EXPECT_THAT(early_recovery.added_runs, IsEmpty());
+      EXPECT_THAT(early_recovery.warnings,
+                  testing::Contains(HasSubstr("no reachable node has its manifest")));
+      cluster.run_for(10s);
+
+      for (Server* const node : holders) cluster.start_server(*node);
+      cluster.run_for(5s);
+      cluster.check_disks(kFork, 2);
+      EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(kFork));
+    }
+  }
+}
+
+/// Stops the cluster, and returns the holders of the fork's manifest.
+std::vector<Server*> remove_announcements(OrphanCluster& cluster) {
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  // As 6e5e9a0 stored it, without announcements. Only the manifest holders have files of the fork.
+  wire::Tombstones tombstones;
+  tombstones.add_runs(kRun);
+  Bytes bytes;
+  append_value(bytes, compute_checksum(serialize_message(tombstones)));
+  append_bytes(bytes, serialize_message(tombstones));
+  const std::vector<Server*> holders = list_manifest_holders(cluster, kFork);
+  for (Server& node : cluster.get_nodes()) {
+    node.disk.replace_file(fmt::format("/nodes/{}/tombstones", node.id), bytes);
+    if (std::ranges::count(holders, &node) == 0)
+      node.disk.remove_path(fmt::format("/nodes/{}/runs/{:016x}", node.id, kFork));
+  }
+  return holders;
+}
+
+SIMULATION_TEST(UnlistedRunsTest, SharedRecordsOfAnEarlierReleaseStayWhileTheNodesReturnInStages) {
+  for (const bool is_rolled_back : {false, true}) {
+    OrphanCluster cluster;
+    cluster.add_node("new-0");
+    cluster.run_for(1s);
+    const std::vector<Server*> holders = remove_announcements(cluster);
+    // Only the last node starts at first, and it has just the tombstone.
+    Server& last_node = cluster.get_nodes().back();
+    for (const RunId run : {kRun, kFork})
+      last_node.disk.remove_path(fmt::format("/nodes/{}/runs/{:016x}", last_node.id, run));
+    std::vector<Server*> absent_nodes;
+    for (Server& node : cluster.get_nodes()) absent_nodes.push_back(&node);
+    absent_nodes.pop_back();
+    const size_t file_count = count_parent_files(cluster);
+    if (!is_rolled_back) cluster.metadata_before_fork.clear();
+    restore_metadata(cluster, cluster.metadata_before_fork, absent_nodes);
+    cluster.recover_runs();
+    for (Server* const node : absent_nodes) {
+      if (std::ranges::count(holders, node) == 0) cluster.start_server(*node);
+    }
+    cluster.run_for(10s);
+    EXPECT_EQ(count_parent_files(cluster), file_count) << is_rolled_back;
+    EXPECT_THAT(cluster.get_status().runs, IsEmpty());
+
+    for (Server* const node : holders) cluster.start_server(*node);
+    cluster.run_for(5s);
+    EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(kFork));
+    cluster.delete_run(kFork);
+    cluster.run_until("the records are removed", [&] { return !cluster.has_files(kRun); });
+  }
+}
+
+SIMULATION_TEST(UnlistedRunsTest, SharedRecordsOfAnEarlierReleaseStayAfterTheRestoreOfAnOlderMetadataStore) {
+  OrphanCluster cluster;
+  const std::vector<Server*> holders = remove_announcements(cluster);
+  const size_t file_count = count_parent_files(cluster);
+  restore_metadata(cluster, cluster.metadata_before_fork, holders);
+  EXPECT_THAT(cluster.recover_runs().warnings, testing::Contains(HasSubstr("kept for a fork")));
+  cluster.run_for(5s);
+  EXPECT_EQ(count_parent_files(cluster), file_count);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, SharedRecordsOfAnEarlierReleaseStayUntilTheirForkIsRecovered) {
+  OrphanCluster cluster;
+  const std::vector<Server*> holders = remove_announcements(cluster);
+  const size_t file_count = count_parent_files(cluster);
+  for (int round = 0; round < 2; ++round) {
+    restore_metadata(cluster, {}, holders);
+    submit_and_wait(cluster, cluster.reference, 5);
+    cluster.forget_run(5);
+    EXPECT_THAT(cluster.recover_runs().warnings, testing::Contains(HasSubstr("kept for a fork")));
+    cluster.run_for(5s);
+    ASSERT_EQ(count_parent_files(cluster), file_count);
+  }
+  for (Server* const node : holders) cluster.start_server(*node);
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(kFork));
+  cluster.delete_run(kFork);
+  cluster.run_until("the records are removed", [&] { return !cluster.has_files(kRun); });
+}
+
+SIMULATION_TEST(UnlistedRunsTest, RecordsThatAnEarlierReleaseSparedForAForkAreNotThinned) {
+  TestCluster cluster({3, 3, 1});
+  cluster.options.retained_tick_count = 25;
+  cluster.options.ticks_per_second = 5;
+  cluster.start_run();
+  cluster.run_until_committed(kRun, 21);
+  const auto fork = make_closure_run(cluster.reference, 20);
+  RunOptions options;
+  options.ticks_per_second = 0.1;
+  cluster.submit_run(*fork, fork->make_fork_request(kFork, options, kRun, 20));
+  cluster.run_for(2s);
+  request_cancellation(cluster, kFork);
+  cluster.finish_run();
+  for (const RunId run : {kRun, kFork}) cluster.forget_run(run);
+  // As if all nodes that know the fork were down.
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  for (Server& node : cluster.get_nodes()) {
+    node.disk.remove_path(fmt::format("/nodes/{}/tombstones", node.id));
+    node.disk.remove_path(fmt::format("/nodes/{}/runs/{:016x}", node.id, kFork));
+  }
+  const size_t file_count = count_parent_files(cluster);
+  auto metadata = cluster.get_system().metadata;
+  auto state = parse_message<wire::ClusterState>(view_as_bytes(metadata.at("state")));
+  state.mutable_runs()->RemoveLast();
+  for (const uint32_t model_version : {kModelVersion - 1, kModelVersion}) {
+    state.mutable_runs(0)->set_model_version(model_version);
+    metadata["state"] = state.SerializeAsString();
+    restore_metadata(cluster, metadata);
+    EXPECT_EQ(count_parent_files(cluster) < file_count, model_version == kModelVersion);
+  }
+}
+
+SIMULATION_TEST(UnlistedRunsTest, DeletingARunWhoseManifestsAreLostLetsRemovalsContinue) {
+  OrphanCluster cluster;
+  restore_metadata(cluster, {}, list_manifest_holders(cluster, kFork));
+  cluster.recover_runs();
+  ASSERT_TRUE(cluster.has_files(kRun));
+  EXPECT_EQ(cluster.delete_run(kFork), "");
+  cluster.run_until("the records are removed",
+                    [&] { return !cluster.has_files(kRun) && !cluster.has_files(kFork); });
+  EXPECT_EQ(cluster.get_status().unlisted_run_count, 0);
+}
+
+}  // namespace
+}  // namespace throng
