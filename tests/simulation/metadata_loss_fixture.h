@@ -19,7 +19,8 @@ inline std::vector<Server*> list_manifest_holders(TestCluster& cluster, RunId ru
 
 /// Restarts the cluster with `metadata`, and without `absent_nodes`.
 inline void restore_metadata(TestCluster& cluster, const std::map<std::string, std::string>& metadata,
-                      const std::vector<Server*>& absent_nodes = {}, Duration duration = std::chrono::seconds(10)) {
+                             const std::vector<Server*>& absent_nodes = {},
+                             Duration duration = std::chrono::seconds(10)) {
   visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
   cluster.run_for(std::chrono::seconds(2));
   cluster.restore_metadata(metadata);
@@ -31,16 +32,26 @@ inline void restore_metadata(TestCluster& cluster, const std::map<std::string, s
 }
 
 inline std::string request_drain(TestCluster& cluster, NodeId node, bool is_draining = true) {
-  return cluster.call_leader(
-      [=](Coordinator& leader, const Callback<>& callback) { leader.set_draining(node, is_draining, callback); });
+  return cluster.call_leader([=](Coordinator& leader, const Callback<>& callback) {
+    leader.set_draining(node, is_draining, callback);
+  });
 }
 
 inline void request_cancellation(TestCluster& cluster, RunId run) {
-  cluster.call_leader([run](Coordinator& leader, const Callback<>& callback) { leader.cancel_run(run, callback); });
+  cluster.call_leader(
+      [run](Coordinator& leader, const Callback<>& callback) { leader.cancel_run(run, callback); });
+}
+
+/// Stops the cluster, and removes the nodes' tombstones, announcements and known nodes.
+inline void remove_tombstone_files(TestCluster& cluster) {
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  for (Server& node : cluster.get_nodes())
+    node.disk.remove_path(fmt::format("/nodes/{}/tombstones", node.id));
 }
 
 /// A copy of the metadata store, with `edit` applied to its state.
-inline std::map<std::string, std::string> edit_metadata(TestCluster& cluster, const std::function<void(wire::ClusterState&)>& edit) {
+inline std::map<std::string, std::string> edit_metadata(
+    TestCluster& cluster, const std::function<void(wire::ClusterState&)>& edit) {
   auto metadata = cluster.get_system().metadata;
   auto state = parse_message<wire::ClusterState>(view_as_bytes(metadata.at("state")));
   edit(state);

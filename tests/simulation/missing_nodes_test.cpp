@@ -53,16 +53,74 @@ SIMULATION_TEST(KnownIssueTest, NoRunIsUnknownWhileAllNodesThatKnowItAreDown) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(open_run(cluster, kRun), UnavailableError), "has no run");
 }
 
+/// Submits run 6 while nodes 0 and 1 are down, and returns the metadata store of before. Run 5 is deleted.
+std::map<std::string, std::string> submit_without_first_nodes(TestCluster& cluster,
+                                                              const ReferenceRun& reference) {
+  submit_and_wait(cluster, reference, 5);
+  cluster.delete_run(5);
+  cluster.run_for(5s);
+  auto metadata = cluster.get_system().metadata;
+  for (const size_t index : {0, 1}) cluster.stop_server(cluster.get_nodes()[index]);
+  submit_and_wait(cluster, reference, 6);
+  cluster.forget_run(6);
+  return metadata;
+}
+
+SIMULATION_TEST(UnlistedRunsTest, SilentHoldersAreNotDrainedAfterTheRestoreOfAnOlderMetadataStore) {
+  TestCluster cluster({4, 4, 1});
+  const auto reference = make_short_run(0);
+  auto& nodes = cluster.get_nodes();
+  restore_metadata(cluster, submit_without_first_nodes(cluster, *reference), {&nodes[2], &nodes[3]});
+  for (const NodeId node : {NodeId{2}, NodeId{3}})
+    EXPECT_THAT(request_drain(cluster, node), HasSubstr("nodes 2, 3 have been down"));
+  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("nodes 2, 3 have been down")));
+  EXPECT_THROW(open_run(cluster, 6), UnavailableError);
+
+  // An answer to an earlier leader does not count while its run is unlisted.
+  cluster.start_server(nodes[2]);
+  cluster.run_for(5s);
+  restore_metadata(cluster, std::map(cluster.get_system().metadata), {&nodes[2], &nodes[3]});
+  EXPECT_THROW(open_run(cluster, 6), UnavailableError);
+
+  cluster.start_server(nodes[2]);
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(6));
+  EXPECT_EQ(request_drain(cluster, NodeId{3}), "");
+  EXPECT_THROW(open_run(cluster, 7), InputError);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, TheNodesOfOneLostHostAreNotTheOnlyHoldersOfARun) {
+  TestCluster cluster({2, 2, 1});
+  for (int index = 0; index < 2; ++index) cluster.add_node("lost");
+  cluster.start_run();
+  cluster.finish_run();
+  cluster.forget_run(kRun);
+  restore_metadata(cluster, {}, {&cluster.get_nodes()[2], &cluster.get_nodes()[3]});
+  EXPECT_THAT(cluster.recover_runs().warnings, testing::IsEmpty());
+  EXPECT_THROW(open_run(cluster, 7), InputError);
+  for (const NodeId node : {NodeId{2}, NodeId{3}}) EXPECT_EQ(request_drain(cluster, node), "");
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ADrainAndItsUndoSurviveTheRestoreOfAnOlderMetadataStore) {
+  TestCluster cluster({4, 4, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  for (const bool is_draining : {true, false}) {
+    const auto metadata = cluster.get_system().metadata;
+    // This node returns with an outdated list.
+    cluster.stop_server(cluster.get_nodes()[0]);
+    EXPECT_EQ(request_drain(cluster, NodeId{3}, is_draining), "");
+    cluster.run_for(1s);
+    restore_metadata(cluster, metadata, {}, 30s);
+    EXPECT_EQ(cluster.get_node_status(NodeId{3}).state, is_draining ? NodeState::kDrained : NodeState::kLive);
+  }
+}
+
 SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownUntilTheNodesThatOthersRememberReturn) {
   TestCluster cluster({4, 4, 1});
   const auto reference = make_short_run(0);
   auto& nodes = cluster.get_nodes();
-  submit_and_wait(cluster, *reference, 5);
-  cluster.delete_run(5);
-  cluster.run_for(5s);
-  for (const size_t index : {0, 1}) cluster.stop_server(nodes[index]);
-  submit_and_wait(cluster, *reference, 6);
-  cluster.forget_run(6);
+  submit_without_first_nodes(cluster, *reference);
   restore_metadata(cluster, {}, {&nodes[2], &nodes[3]});
   EXPECT_THROW(open_run(cluster, 5), InputError);
   EXPECT_THROW(open_run(cluster, 6), UnavailableError);
@@ -107,18 +165,27 @@ SIMULATION_TEST(UnlistedRunsTest, ANodeThatDiedBeforeTheLossOfTheMetadataStoreCa
   EXPECT_THAT(request_drain(cluster, NodeId{3}), HasSubstr("no node 3"));
 }
 
+/// Restarts the cluster without node 2, and without the node IDs that 6e5e9a0 did not store.
+void upgrade_without_last_node(TestCluster& cluster) {
+  remove_tombstone_files(cluster);
+  const auto metadata = edit_metadata(cluster, [](wire::ClusterState& state) { state.clear_known_nodes(); });
+  restore_metadata(cluster, metadata, {&cluster.get_nodes()[2]}, 0s);
+}
+
 SIMULATION_TEST(UnlistedRunsTest, ANodeThatOnlyALayoutNamesCanBeDrained) {
   TestCluster cluster({3, 3, 1});
   cluster.start_run();
   cluster.finish_run();
-  // As an earlier release left the cluster.
-  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
-  for (Server& node : cluster.get_nodes())
-    node.disk.remove_path(fmt::format("/nodes/{}/tombstones", node.id));
-  auto metadata = edit_metadata(cluster, [](wire::ClusterState& state) { state.clear_known_nodes(); });
-  restore_metadata(cluster, metadata, {&cluster.get_nodes()[2]}, 0s);
+  upgrade_without_last_node(cluster);
   EXPECT_EQ(request_drain(cluster, NodeId{2}), "");
   EXPECT_THAT(request_drain(cluster, NodeId{3}), HasSubstr("no node 3"));
+}
+
+SIMULATION_TEST(KnownIssueTest, AnIdleNodeThatDiedBeforeTheUpgradeCanBeDrained) {
+  TestCluster cluster({3, 3, 1});
+  cluster.run_for(5s);
+  upgrade_without_last_node(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(request_drain(cluster, NodeId{2}), ""), "no node 2");
 }
 
 SIMULATION_TEST(UnlistedRunsTest, NoNodeIsDrainedWhileARunIsUnlisted) {

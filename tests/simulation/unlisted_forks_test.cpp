@@ -91,7 +91,7 @@ SIMULATION_TEST(UnlistedRunsTest, SharedRecordsOfAnEarlierReleaseStayWhileTheNod
     for (Server* const node : holders) cluster.start_server(*node);
     cluster.run_for(5s);
     EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(kFork));
-    cluster.delete_run(kFork);
+    for (const RunId run : {kFork, kRun}) EXPECT_EQ(cluster.delete_run(run), "");
     cluster.run_until("the records are removed", [&] { return !cluster.has_files(kRun); });
   }
 }
@@ -121,8 +121,67 @@ SIMULATION_TEST(UnlistedRunsTest, SharedRecordsOfAnEarlierReleaseStayUntilTheirF
   for (Server* const node : holders) cluster.start_server(*node);
   cluster.run_for(5s);
   EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(kFork));
+  EXPECT_EQ(cluster.delete_run(kRun), "");
+  cluster.run_for(10s);
+  EXPECT_GE(count_parent_files(cluster), file_count);
+  EXPECT_THAT(cluster.recover_runs().warnings, IsEmpty());
   cluster.delete_run(kFork);
   cluster.run_until("the records are removed", [&] { return !cluster.has_files(kRun); });
+}
+
+SIMULATION_TEST(UnlistedRunsTest, SharedRecordsOfAnEarlierReleaseStayForASecondFork) {
+  OrphanCluster cluster;
+  // The disks are the same if all nodes with files of a second fork are down.
+  remove_announcements(cluster);
+  const size_t file_count = count_parent_files(cluster);
+  restore_metadata(cluster, {});
+  EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(kFork));
+  cluster.delete_run(kFork);
+  cluster.run_for(10s);
+  restore_metadata(cluster, {});
+  EXPECT_THAT(request_drain(cluster, NodeId{0}), HasSubstr("kept for a fork"));
+  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("kept for a fork")));
+  cluster.run_for(10s);
+  EXPECT_EQ(count_parent_files(cluster), file_count);
+
+  EXPECT_EQ(cluster.delete_run(kRun), "");
+  cluster.run_until("the records are removed", [&] { return !cluster.has_files(kRun); });
+  EXPECT_EQ(request_drain(cluster, NodeId{0}), "");
+}
+
+SIMULATION_TEST(UnlistedRunsTest, NoRecordsAreRemovedUntilARecoveryIsComplete) {
+  for (const bool is_rolled_back : {false, true}) {
+    TestCluster cluster({4, 4, 1});
+    auto& nodes = cluster.get_nodes();
+    cluster.start_run();
+    cluster.finish_run();
+    cluster.forget_run(kRun);
+    auto metadata = cluster.get_system().metadata;
+    if (!is_rolled_back) metadata.clear();
+    // Nodes 2 and 3 may have stored a fork while the others were down.
+    restore_metadata(cluster, metadata, {&nodes[2], &nodes[3]});
+    cluster.recover_runs();
+    EXPECT_EQ(cluster.delete_run(kRun), "");
+    restore_metadata(cluster, std::map(cluster.get_system().metadata), {&nodes[2], &nodes[3]});
+    EXPECT_TRUE(nodes[0].disk.has_path(fmt::format("/nodes/0/runs/{:016x}", kRun))) << is_rolled_back;
+    EXPECT_THAT(request_drain(cluster, NodeId{0}), HasSubstr("nodes 2, 3 have been down"));
+    for (Server& node : nodes) cluster.start_server(node);
+    cluster.run_until("the records are removed", [&] { return !cluster.has_files(kRun); });
+  }
+}
+
+SIMULATION_TEST(KnownIssueTest, DeletingARecoveredRunOfAnEarlierReleaseSparesAnUnreachableFork) {
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  cluster.forget_run(kRun);
+  // As 6e5e9a0 left these nodes, if a fork has files only on others.
+  remove_tombstone_files(cluster);
+  restore_metadata(cluster, {});
+  cluster.recover_runs();
+  cluster.delete_run(kRun);
+  cluster.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.has_files(kRun)), "has_files");
 }
 
 SIMULATION_TEST(UnlistedRunsTest, RecordsThatAnEarlierReleaseSparedForAForkAreNotThinned) {
@@ -140,11 +199,9 @@ SIMULATION_TEST(UnlistedRunsTest, RecordsThatAnEarlierReleaseSparedForAForkAreNo
   cluster.finish_run();
   for (const RunId run : {kRun, kFork}) cluster.forget_run(run);
   // As if all nodes that know the fork were down.
-  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
-  for (Server& node : cluster.get_nodes()) {
-    node.disk.remove_path(fmt::format("/nodes/{}/tombstones", node.id));
+  remove_tombstone_files(cluster);
+  for (Server& node : cluster.get_nodes())
     node.disk.remove_path(fmt::format("/nodes/{}/runs/{:016x}", node.id, kFork));
-  }
   const size_t file_count = count_parent_files(cluster);
   auto metadata = cluster.get_system().metadata;
   auto state = parse_message<wire::ClusterState>(view_as_bytes(metadata.at("state")));
@@ -159,7 +216,10 @@ SIMULATION_TEST(UnlistedRunsTest, RecordsThatAnEarlierReleaseSparedForAForkAreNo
 
 SIMULATION_TEST(UnlistedRunsTest, DeletingARunWhoseManifestsAreLostLetsRemovalsContinue) {
   OrphanCluster cluster;
-  restore_metadata(cluster, {}, list_manifest_holders(cluster, kFork));
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  for (Server* const node : list_manifest_holders(cluster, kFork))
+    node->disk.remove_path(fmt::format("/nodes/{}", node->id));
+  restore_metadata(cluster, {});
   cluster.recover_runs();
   ASSERT_TRUE(cluster.has_files(kRun));
   EXPECT_EQ(cluster.delete_run(kFork), "");

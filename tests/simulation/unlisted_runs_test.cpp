@@ -1,7 +1,5 @@
 // Submissions and recoveries of runs that the nodes know and the metadata store has lost.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/metadata_loss_fixture.h"
 
 namespace throng {
@@ -74,7 +72,8 @@ SIMULATION_TEST(UnlistedRunsTest, AParentIsUnlistedAlthoughItsForkIsListed) {
   cluster.finish_run(kFork);
   for (const RunId run : {kRun, kFork}) cluster.forget_run(run);
   // As after a recovery during which the parent's manifest holders were down.
-  auto metadata = edit_metadata(cluster, [](wire::ClusterState& state) { state.mutable_runs()->DeleteSubrange(0, 1); });
+  auto metadata =
+      edit_metadata(cluster, [](wire::ClusterState& state) { state.mutable_runs()->DeleteSubrange(0, 1); });
   for (const auto& absent_nodes : {list_manifest_holders(cluster, kRun), {}}) {
     restore_metadata(cluster, metadata, absent_nodes);
     EXPECT_EQ(cluster.get_status().unlisted_run_count, 1);
@@ -129,7 +128,8 @@ SIMULATION_TEST(UnlistedRunsTest, ARecoveryReplacesAnInferredDefinitionByTheStor
   cluster.finish_run();
   cluster.forget_run(kRun);
   // As after a recovery during which the manifest holders were down.
-  auto metadata = edit_metadata(cluster, [](wire::ClusterState& state) { state.mutable_runs(0)->set_model_version(0); });
+  auto metadata =
+      edit_metadata(cluster, [](wire::ClusterState& state) { state.mutable_runs(0)->set_model_version(0); });
   std::string& key_value = metadata.at(fmt::format("runs/{:016x}", kRun));
   auto spec = parse_message<wire::RunSpec>(view_as_bytes(key_value));
   spec.set_definition(

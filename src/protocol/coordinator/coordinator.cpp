@@ -134,13 +134,13 @@ class CoordinatorMachine final : public Coordinator {
       // A run that no recovery can list would otherwise hold up all removals for good.
       if (const RunSweeper& sweeper = term_->queue.get_sweeper();
           run_table_.find_entry(run) == nullptr && sweeper.get_unlisted_runs().contains(run) &&
-          !sweeper.is_pending() && !sweeper.is_recoverable(run)) {
-        wire::RunEntry entry;
-        entry.add_lineage(run);
-        run_table_.add_run(entry);
-      }
-      check_listed_run(run);
+          !sweeper.is_pending() && !sweeper.is_recoverable(run))
+        run_table_.add_empty_entry(run);
+      if (const wire::RunEntry* const entry = run_table_.find_entry(run);
+          entry == nullptr || !entry->may_have_unlisted_fork())
+        check_listed_run(run);
       run_table_.delete_run(run);
+      run_table_.set_may_have_unlisted_fork(run, false);
       store_edits_on_nodes([this, run] { return term_->queue.get_sweeper().has_spread_tombstone(run); },
                            answer);
     });
@@ -149,8 +149,8 @@ class CoordinatorMachine final : public Coordinator {
   void set_draining(NodeId node, bool is_draining, Callback<> callback) override {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
       term_->queue.check_known_node(node);
-      run_table_.set_draining(node, is_draining);
-      membership_.set_draining(run_table_.list_draining_nodes());
+      if (is_draining) term_->queue.get_sweeper().check_drain(node);
+      run_table_.set_draining(node, is_draining, environment_.get_unix_time_us());
       store_edits(answer);
     });
   }
@@ -337,13 +337,17 @@ class CoordinatorMachine final : public Coordinator {
     term_.reset();
     membership_.set_term(leadership_.is_leader() ? Term(leadership_.get_state().term()) : Term{});
     if (!leadership_.is_leader()) return;
-    membership_.set_draining(run_table_.list_draining_nodes());
+    drain_version_.reset();
     term_ = std::make_unique<TermState>(*this);
     update_runs();
   }
 
   void update_runs() {
-    if (term_) term_->queue.update_runs();
+    if (!term_) return;
+    if (const int64_t version = leadership_.get_state().drain_version();
+        std::exchange(drain_version_, version) != version)
+      membership_.set_draining(run_table_.list_draining_nodes());
+    term_->queue.update_runs();
   }
 
   void check_members() {
@@ -382,6 +386,8 @@ class CoordinatorMachine final : public Coordinator {
   bool is_disk_full_ = false;
   /// When the last check of the disk began.
   Time cache_check_time_{};
+  /// Of the draining nodes that the membership has received in this term.
+  std::optional<int64_t> drain_version_;
   Membership membership_;
   Leadership leadership_;
   NodeClient node_client_;

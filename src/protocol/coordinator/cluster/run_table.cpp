@@ -51,6 +51,17 @@ std::vector<NodeId> RunTable::list_draining_nodes() const {
   return list_node_ids(leadership_.get_state().draining_nodes());
 }
 
+wire::DrainList RunTable::get_stored_drain_list() const {
+  wire::DrainList list;
+  *list.mutable_nodes() = leadership_.get_stored_state().draining_nodes();
+  list.set_version(leadership_.get_stored_state().drain_version());
+  return list;
+}
+
+std::vector<NodeId> RunTable::list_awaited_nodes() const {
+  return list_node_ids(leadership_.get_state().awaited_nodes());
+}
+
 std::vector<NodeId> RunTable::list_known_nodes() const {
   return list_node_ids(leadership_.get_state().known_nodes());
 }
@@ -75,6 +86,12 @@ void RunTable::add_run(const wire::RunEntry& entry, RunId next_run) {
   const auto index = std::ranges::find(entries, next_run, get_run_id) - entries.begin();
   *entries.Add() = entry;
   std::rotate(entries.pointer_begin() + index, entries.pointer_end() - 1, entries.pointer_end());
+}
+
+void RunTable::add_empty_entry(RunId run) {
+  wire::RunEntry entry;
+  entry.add_lineage(run);
+  add_run(entry);
 }
 
 void RunTable::start_run(RunId run) {
@@ -150,10 +167,23 @@ void RunTable::add_known_node(NodeId node) {
   std::inplace_merge(nodes.begin(), nodes.end() - 1, nodes.end());
 }
 
-void RunTable::set_draining(NodeId node, bool is_draining) {
-  auto& nodes = *leadership_.edit_state().mutable_draining_nodes();
+void RunTable::set_draining(NodeId node, bool is_draining, int64_t unix_time_us) {
+  wire::ClusterState& state = leadership_.edit_state();
+  state.set_drain_version(std::max(state.drain_version() + 1, unix_time_us));
+  auto& nodes = *state.mutable_draining_nodes();
   if (const auto position = std::ranges::find(nodes, node); position != nodes.end()) nodes.erase(position);
   if (is_draining) nodes.Add(node);
+}
+
+void RunTable::restore_drain_list(const wire::DrainList& list) {
+  wire::ClusterState& state = leadership_.edit_state();
+  if (list.version() <= state.drain_version()) return;
+  *state.mutable_draining_nodes() = list.nodes();
+  state.set_drain_version(list.version());
+}
+
+void RunTable::set_awaited_nodes(const std::set<NodeId>& nodes) {
+  leadership_.edit_state().mutable_awaited_nodes()->Assign(nodes.begin(), nodes.end());
 }
 
 bool RunTable::has_spare_generations() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/coordinator/cluster/leadership.h"
 
 namespace throng {
@@ -38,6 +40,8 @@ class RunTable {
   /// entries that it has read.
   bool is_deletion_stored(const wire::RunEntry& entry) const;
   std::vector<NodeId> list_draining_nodes() const;
+  wire::DrainList get_stored_drain_list() const;
+  std::vector<NodeId> list_awaited_nodes() const;
   /// Whether `node` has registered with any leader.
   bool is_node_known(NodeId node) const;
   /// Those nodes, in ascending order.
@@ -48,6 +52,8 @@ class RunTable {
 
   /// Inserts `entry` before the entry of `next_run`, or at the end if there is none.
   void add_run(const wire::RunEntry& entry, RunId next_run = 0);
+  /// For an unlisted run that the caller deletes at once.
+  void add_empty_entry(RunId run);
   /// For a run whose entry was inferred.
   void replace_entry(const wire::RunEntry& entry) { edit_entry(get_run_id(entry)) = entry; }
   /// From queued to running.
@@ -78,7 +84,10 @@ class RunTable {
     edit_entry(run).set_may_have_unlisted_fork(value);
   }
   void add_known_node(NodeId node);
-  void set_draining(NodeId node, bool is_draining);
+  void set_draining(NodeId node, bool is_draining, int64_t unix_time_us);
+  /// Ignores a `list` that is not later than the state's.
+  void restore_drain_list(const wire::DrainList& list);
+  void set_awaited_nodes(const std::set<NodeId>& nodes);
 
   /// Calls `callback` once the transitions so far are stored; never, if this leader is deposed first.
   void store_edits(std::function<void()> callback) { leadership_.store_state(std::move(callback)); }

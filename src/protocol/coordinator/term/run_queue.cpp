@@ -221,7 +221,7 @@ void RunQueue::await_holdings(RunId run, Time deadline, const Callback<>& callba
   if (entry == nullptr && sweeper_.get_unlisted_runs().contains(run))
     return refuse(
         "no reachable node has its manifest; start all nodes and run `throng cluster recover`, or delete it");
-  if (const std::optional<std::string> reason = sweeper_.describe_missing_holders();
+  if (const std::optional<std::string> reason = sweeper_.get_registry().describe_missing_holders();
       entry == nullptr && reason && !sweeper_.has_tombstone(run))
     return refuse(*reason);
   callback(std::make_exception_ptr(UnknownRunError(run)));
@@ -229,14 +229,9 @@ void RunQueue::await_holdings(RunId run, Time deadline, const Callback<>& callba
 
 void RunQueue::check_known_node(NodeId node) const {
   if (node_client_.get_membership().find_member(node) != nullptr || run_table_.is_node_known(node) ||
-      std::ranges::count(run_table_.list_draining_nodes(), node) > 0)
+      std::ranges::count(run_table_.list_draining_nodes(), node) > 0 ||
+      sweeper_.get_registry().is_remembered(node))
     return;
-  if (std::ranges::count(sweeper_.list_missing_nodes(), node) > 0) {
-    const std::optional<std::string> reason = sweeper_.describe_missing_holders();
-    if (!reason) return;
-    if (!sweeper_.have_nodes_reported()) throw UnavailableError("node {} has not registered yet", node);
-    throw InputError("cannot drain node {}: {}", node, *reason);
-  }
   bool is_pending = !sweeper_.have_nodes_reported();
   // Earlier releases stored node IDs only in the layouts.
   for (const auto& [run, archive] : archives_) {

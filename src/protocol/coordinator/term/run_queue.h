@@ -37,7 +37,7 @@ class RunQueue {
   /// Answers with UnknownRunError if `run` is deleted or no node knows of it, and else with UnavailableError.
   void confirm_absence(RunId run, const Callback<>& callback);
   /// Throws InputError if nothing shows that `node` has been in the cluster, and UnavailableError while
-  /// something still may. Also throws InputError if `node` may hold the only copies of an unlisted run.
+  /// something still may.
   void check_known_node(NodeId node) const;
   RunArchive* find_loaded_archive(RunId run);
   bool is_manifest_updating(RunId run) const {

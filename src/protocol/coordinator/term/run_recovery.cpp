@@ -43,10 +43,11 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   std::set<RunId> held_runs;
   std::set<RunId> announced_runs;
   std::set<RunId> tombstones;
-  /// The runs of which a node has both a tombstone and a directory.
+  /// The runs of which a node has both a tombstone and a directory, and the ancestors of the recovered runs.
   std::set<RunId> kept_runs;
-  /// The runs that an earlier release deleted, and of which this recovery has found no fork.
-  std::set<RunId> parents_of_missing_forks;
+  /// The runs that an earlier release deleted. It announced no forks, so nothing shows that all are found.
+  std::set<RunId> inherited_runs;
+  std::set<NodeId> answered_nodes;
   std::map<RunId, wire::Manifest> manifests;
   /// The last is next.
   std::vector<wire::Manifest> pending_manifests;
@@ -67,6 +68,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
       return fail_recovery("no node has registered");
     if (!node_client.get_membership().is_settled(0))
       return scheduler.start_timer(kPollInterval, make_step([this] { list_holdings(); }));
+    queue.get_sweeper().get_registry().start_recovery();
     wire::Envelope envelope;
     envelope.mutable_sweep_request()->set_is_detailed(true);
     envelope.mutable_sweep_request()->set_lists_all_tombstones(true);
@@ -76,6 +78,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
       barrier->add_operation();
       const auto accept_reply = make_step([this, barrier, node = id](const Reply& reply) {
         if (const auto holdings = parse_reply<wire::Holdings>(reply)) {
+          answered_nodes.insert(node);
           accept_holdings(*holdings);
         } else {
           result.warnings.push_back(
@@ -95,7 +98,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     inference.deleted_runs.insert(holdings.deleted_runs().begin(), holdings.deleted_runs().end());
     kept_runs.insert(holdings.deleted_runs().begin(), holdings.deleted_runs().end());
     tombstones.insert(holdings.tombstones().begin(), holdings.tombstones().end());
-    parents_of_missing_forks.insert(holdings.inherited_runs().begin(), holdings.inherited_runs().end());
+    inherited_runs.insert(holdings.inherited_runs().begin(), holdings.inherited_runs().end());
     inference.cached_hashes.insert(holdings.cached_hashes().begin(), holdings.cached_hashes().end());
     for (const wire::Manifest& manifest : holdings.manifests()) {
       if (!manifest.entry().lineage().empty()) add_manifest(manifest);
@@ -150,7 +153,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     if (pending_manifests.empty())
       return run_table.store_edits(make_step([this] { write_next_tombstone(); }));
     const wire::Manifest& manifest = pending_manifests.back();
-    for (const RunId ancestor : manifest.spec().ancestors()) parents_of_missing_forks.erase(ancestor);
+    kept_runs.insert(manifest.spec().ancestors().begin(), manifest.spec().ancestors().end());
     if (const wire::RunEntry* const entry = run_table.find_entry(get_run_id(manifest.entry()));
         entry != nullptr && is_inferred(*entry))
       return replace_inferred_run(manifest);
@@ -211,24 +214,11 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   void write_next_tombstone() {
     if (tombstones.empty()) return run_table.store_edits(make_step([this] { report_result(); }));
     const RunId run = tombstones.extract(tombstones.begin()).value();
-    const wire::RunEntry* const entry = run_table.find_entry(run);
-    if (entry != nullptr && entry->is_deleted() && !entry->may_have_unlisted_fork())
-      return write_next_tombstone();
-    // If no reachable node has files of the run, the nodes that kept them may be down too.
-    const bool may_have_fork =
-        parents_of_missing_forks.contains(run) && (kept_runs.contains(run) || !held_runs.contains(run));
-    if (may_have_fork && kept_runs.contains(run)) {
-      result.warnings.push_back(
-          fmt::format("the records of the deleted run {:016x} are kept for a fork that no reachable node "
-                      "has; repeat the recovery when all nodes are up",
-                      run));
-    }
-    if (entry != nullptr) {
+    if (inherited_runs.contains(run)) return restore_inherited_deletion(run);
+    if (run_table.find_entry(run) != nullptr) {
       run_table.delete_run(run);
-      run_table.set_may_have_unlisted_fork(run, may_have_fork);
-    }
-    if (entry != nullptr || may_have_fork)
       return scheduler.defer_call(make_step([this] { write_next_tombstone(); }));
+    }
     run_table.write_tombstone(run, make_step([this, run](bool is_written) {
                                 if (!is_written) return fail_recovery("the metadata store does not answer");
                                 queue.get_sweeper().add_tombstone(run);
@@ -236,8 +226,25 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
                               }));
   }
 
+  /// Deletes `run` without releasing its records, unless the metadata store still has its tombstone.
+  void restore_inherited_deletion(RunId run) {
+    run_table.read_key(
+        run, make_step([this, run](MetadataStore::Outcome outcome, const MetadataStore::Value& value) {
+          if (outcome != MetadataStore::Outcome::kSucceeded)
+            return fail_recovery("the metadata store does not answer");
+          const bool is_kept =
+              !RunTable::is_tombstone(value) && (kept_runs.contains(run) || held_runs.contains(run));
+          if (is_kept && run_table.find_entry(run) == nullptr) run_table.add_empty_entry(run);
+          run_table.restore_deletion(run, true);
+          if (is_kept && run_table.get_entry(run).may_have_unlisted_fork())
+            result.warnings.push_back(describe_kept_records(run));
+          write_next_tombstone();
+        }));
+  }
+
   void report_result() {
-    if (std::optional<std::string> warning = queue.get_sweeper().describe_missing_holders())
+    if (std::optional<std::string> warning =
+            queue.get_sweeper().get_registry().describe_missing_holders(answered_nodes))
       result.warnings.push_back(*warning + ", and repeat the recovery");
     callback(nullptr, std::move(result));
   }

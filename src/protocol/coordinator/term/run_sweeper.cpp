@@ -1,6 +1,5 @@
 #include "protocol/coordinator/term/run_sweeper.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "protocol/common/inferred_entry.h"
@@ -38,12 +37,21 @@ std::set<std::string> list_unused_files(const RunTable& run_table) {
   return hashes;
 }
 
+std::string describe_kept_records(RunId run) {
+  return fmt::format(
+      "the records of the deleted run {:016x} are kept for a fork that may be on nodes that are down; once "
+      "`throng cluster recover` has run with all nodes up, delete that run again, which removes only what no "
+      "listed fork shares",
+      run);
+}
+
 RunSweeper::RunSweeper(Environment& environment, const NodeClient& node_client, RunTable& run_table,
                        const RunArchives& archives)
     : node_client_(node_client),
       run_table_(run_table),
       archives_(archives),
       term_start_time_(environment.get_time()),
+      registry_(node_client.get_membership(), run_table),
       sweeps_(environment, kSweepInterval, [this] { sweep_runs(); }),
       scheduler_(environment) {}
 
@@ -67,7 +75,13 @@ bool RunSweeper::have_nodes_registered() const {
 }
 
 bool RunSweeper::are_all_forks_listed() const {
-  return !is_pending() && unlisted_runs_.empty();
+  return !is_pending() && unlisted_runs_.empty() && !registry_.describe_missing_holders();
+}
+
+bool RunSweeper::may_have_unlisted_fork(RunId run) const {
+  if (keys_.contains(run) && keys_.at(run) == KeyState::kTombstone) return false;
+  const wire::RunEntry* const entry = run_table_.find_stored_entry(run);
+  return entry != nullptr ? entry->may_have_unlisted_fork() : inherited_runs_.contains(run);
 }
 
 bool RunSweeper::is_recoverable(RunId run) const {
@@ -89,24 +103,25 @@ bool RunSweeper::has_tombstone(RunId run) const {
   return node_tombstones_.contains(run) || (keys_.contains(run) && keys_.at(run) == KeyState::kTombstone);
 }
 
-std::vector<NodeId> RunSweeper::list_missing_nodes() const {
-  const std::vector<NodeId> draining_nodes = run_table_.list_draining_nodes();
-  std::vector<NodeId> nodes;
-  std::ranges::copy_if(remembered_nodes_, std::back_inserter(nodes), [&](NodeId node) {
-    return !run_table_.is_node_known(node) && !retired_nodes_.contains(node) &&
-           std::ranges::count(draining_nodes, node) == 0;
-  });
-  return nodes;
-}
-
-std::optional<std::string> RunSweeper::describe_missing_holders() const {
-  const std::vector<NodeId> nodes = list_missing_nodes();
-  // An acknowledged run is on at least two nodes.
-  if (nodes.size() < 2) return std::nullopt;
-  return fmt::format(
-      "nodes {} have been down since etcd lost its data, and may hold the only copies of a run; start them, "
-      "with empty directories if their disks are lost",
-      fmt::join(nodes, ", "));
+void RunSweeper::check_drain(NodeId node) const {
+  std::optional<std::string> reason = registry_.describe_silent_holders(node);
+  bool is_decided = have_nodes_reported();
+  // A drain copies only the records that listed runs share.
+  if (const auto sweep = nodes_.find(node); sweep != nodes_.end() && sweep->second.holdings) {
+    is_decided = !is_pending();
+    const auto& runs = sweep->second.holdings->deleted_runs();
+    if (!runs.empty()) reason = registry_.describe_missing_holders();
+    for (const RunId run : runs) {
+      if (may_have_unlisted_fork(run)) reason = describe_kept_records(run);
+    }
+  } else if (const Member* const member = node_client_.get_membership().find_member(node);
+             member != nullptr && (member->can_store() || member->is_unprobed)) {
+    throw UnavailableError("cannot drain node {} yet: it has not reported its runs", node);
+  }
+  if (!reason) return;
+  if (!is_decided)
+    throw UnavailableError("cannot drain node {} yet: the nodes have not reported their runs", node);
+  throw InputError("cannot drain node {}: {}", node, *reason);
 }
 
 std::optional<Tick> RunSweeper::find_cancellation(RunId run) const {
@@ -133,10 +148,12 @@ void RunSweeper::sweep_runs() {
   wire::SweepRequest request;
   const Membership& membership = node_client_.get_membership();
   uint64_t checksum = 2 * membership.get_version() + (have_nodes_registered() ? 1 : 0);
-  for (const NodeId node : run_table_.list_draining_nodes()) checksum = mix_bits(checksum + node + 1);
+  checksum = mix_bits(mix_bits(checksum) + run_table_.get_stored_drain_list().version());
+  for (const NodeId node : run_table_.list_awaited_nodes()) checksum = mix_bits(checksum + node + 1);
   for (const wire::RunEntry& entry : run_table_.get_stored_entries()) {
     if (entry.may_have_unlisted_fork()) {
       checksum = mix_bits(checksum + (archives_.contains(get_run_id(entry)) ? 1 : 2));
+      request.add_inherited_runs(get_run_id(entry));
       continue;
     }
     (entry.is_deleted() ? request.mutable_deleted_runs() : request.mutable_listed_runs())
@@ -156,17 +173,14 @@ void RunSweeper::sweep_runs() {
   if (std::exchange(input_checksum_, checksum) == checksum) return;
   for (const std::string& hash : list_unused_files(run_table_)) request.add_evicted_hashes(hash);
   // The nodes of a run directory get no announcements.
-  if (!request.announced_runs().empty() || !request.deleted_runs().empty()) {
-    std::vector<NodeId> nodes;
-    std::ranges::set_union(run_table_.list_known_nodes(), remembered_nodes_, std::back_inserter(nodes));
-    for (const NodeId node : nodes) request.add_known_nodes(node);
-    for (const NodeId node : run_table_.list_draining_nodes()) request.add_draining_nodes(node);
-  }
+  if (!request.announced_runs().empty() || !request.deleted_runs().empty())
+    registry_checksum_ = registry_.describe_nodes(request);
   for (const RunId run : request.deleted_runs()) {
     if (!keys_.contains(run) || keys_.at(run) == KeyState::kOther) resolve_key(run, true);
   }
   std::optional<std::set<RunId>> used_runs = list_used_runs();
   used_runs ? classify_runs() : input_checksum_.reset();
+  if (!is_pending() && unlisted_runs_.empty()) registry_.update_recovery();
   if (!are_all_forks_listed()) used_runs.reset();
   for (const auto& [id, member] : membership.get_members()) {
     if (member.is_reachable) sweep_node(member, request, used_runs);
@@ -197,7 +211,9 @@ void RunSweeper::classify_runs() {
   std::erase_if(unlisted_runs, [&](const auto& entry) {
     const RunId run = entry.first;
     if (!keys_.contains(run)) resolve_key(run, false);
-    return keys_.at(run) != KeyState::kOther || deleted_ancestors.contains(run) || deleted_runs.contains(run);
+    return keys_.at(run) != KeyState::kOther || deleted_ancestors.contains(run) ||
+           deleted_runs.contains(run) ||
+           (run_table_.find_stored_entry(run) != nullptr && may_have_unlisted_fork(run));
   });
   if (unlisted_runs.size() > unlisted_runs_.size()) {
     spdlog::warn(
@@ -228,6 +244,9 @@ void RunSweeper::sweep_node(const Member& member, const wire::SweepRequest& comm
     if (used_runs && !used_runs->contains(run) && !sweep.purged_runs.contains(run))
       request.add_purged_runs(run);
   }
+  for (const RunId run : common_request.inherited_runs()) {
+    if (!sweep.inherited_runs.contains(run)) request.add_inherited_runs(run);
+  }
   for (const RunId run : common_request.announced_runs()) {
     if (!sweep.announced_runs.contains(run)) request.add_announced_runs(run);
   }
@@ -235,32 +254,34 @@ void RunSweeper::sweep_node(const Member& member, const wire::SweepRequest& comm
     if (!has_cancellation(sweep.cancelled_runs, run, tick_count))
       (*request.mutable_cancelled_runs())[run] = tick_count;
   }
-  if (!common_request.known_nodes().empty() &&
-      (common_request.known_nodes_size() > sweep.known_node_count ||
-       list_node_ids(common_request.draining_nodes()) != sweep.draining_nodes)) {
+  if (!common_request.known_nodes().empty() && sweep.registry_checksum != registry_checksum_) {
     *request.mutable_known_nodes() = common_request.known_nodes();
-    *request.mutable_draining_nodes() = common_request.draining_nodes();
+    *request.mutable_host_checksums() = common_request.host_checksums();
+    *request.mutable_drain_list() = common_request.drain_list();
     request.set_node(member.id);
   }
   if (sweep.has_answered && request.deleted_runs().empty() && request.purged_runs().empty() &&
       request.announced_runs().empty() && request.cancelled_runs().empty() &&
-      (request.known_nodes().empty() || !have_nodes_registered()))
+      request.inherited_runs().empty() && (request.known_nodes().empty() || !have_nodes_registered()))
     return;
   request.set_lists_all_tombstones(!sweep.has_answered);
   *request.mutable_listed_runs() = common_request.listed_runs();
   *request.mutable_evicted_hashes() = common_request.evicted_hashes();
   sweep.is_calling = true;
-  node_client_.start_call(
-      member.id, Channel::kControl, envelope, nullptr, kSweepTimeout,
-      scheduler_.guard_callback([this, &sweep, session = member.session, request](const Reply& reply) {
-        if (sweep.session == session) accept_holdings(sweep, request, reply);
-      }));
+  if (request.has_node()) sweep.registry_checksum = registry_checksum_;
+  node_client_.start_call(member.id, Channel::kControl, envelope, nullptr, kSweepTimeout,
+                          scheduler_.guard_callback([this, node = member.id, session = member.session,
+                                                     request](const Reply& reply) {
+                            if (nodes_.at(node).session == session) accept_holdings(node, request, reply);
+                          }));
 }
 
-void RunSweeper::accept_holdings(NodeSweep& sweep, const wire::SweepRequest& request, const Reply& reply) {
+void RunSweeper::accept_holdings(NodeId node, const wire::SweepRequest& request, const Reply& reply) {
+  NodeSweep& sweep = nodes_.at(node);
   sweep.is_calling = false;
   std::optional<wire::Holdings> holdings = parse_reply<wire::Holdings>(reply);
   if (!holdings) {
+    sweep.registry_checksum = 0;
     sweep.retry_time = scheduler_.get_time() + kRetryDelay;
     return scheduler_.start_timer(kRetryDelay, [this] { input_checksum_.reset(); });
   }
@@ -272,11 +293,10 @@ void RunSweeper::accept_holdings(NodeSweep& sweep, const wire::SweepRequest& req
   for (const auto& [run, tick_count] : request.cancelled_runs()) sweep.cancelled_runs[run] = tick_count;
   for (const auto& [run, tick_count] : holdings->cancelled_runs())
     node_cancellations_[run] = std::max(node_cancellations_[run], tick_count);
-  if (request.has_node()) sweep.draining_nodes = list_node_ids(request.draining_nodes());
-  for (const uint32_t node : holdings->retired_nodes()) retired_nodes_.insert(NodeId(node));
+  sweep.inherited_runs.insert(request.inherited_runs().begin(), request.inherited_runs().end());
+  registry_.accept_holdings(node, *holdings);
+  holdings->clear_host_checksums();
   for (const RunId run : std::exchange(*holdings->mutable_inherited_runs(), {})) inherited_runs_.insert(run);
-  sweep.known_node_count = std::max(sweep.known_node_count, request.known_nodes_size());
-  for (const uint32_t node : holdings->known_nodes()) remembered_nodes_.insert(NodeId(node));
   for (const RunId run : std::exchange(*holdings->mutable_tombstones(), {})) node_tombstones_.insert(run);
   // The metadata store has lost these deletions.
   for (const wire::RunEntry& entry : run_table_.get_entries()) {

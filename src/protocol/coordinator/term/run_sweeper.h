@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/coordinator/archive/run_archive.h"
+#include "protocol/coordinator/term/node_registry.h"
 
 namespace throng {
 
@@ -10,6 +11,9 @@ using RunArchives = std::map<RunId, std::unique_ptr<RunArchive>>;
 
 /// The hashes of the files that only entries whose deletion is stored name.
 std::set<std::string> list_unused_files(const RunTable& run_table);
+
+/// A message for the operator on a `run` with RunEntry.may_have_unlisted_fork.
+std::string describe_kept_records(RunId run);
 
 /// Compares the runs that the nodes hold with the run list. It has the nodes remove what deletions and
 /// retention have given up and no fork shares, and finds the runs that the list lacks. Only a tombstone in
@@ -36,11 +40,11 @@ class RunSweeper {
   bool have_nodes_reported() const { return have_nodes_registered() && have_nodes_answered(); }
   /// Whether a node has reported a tombstone of `run`, or this leader has seen one in the metadata store.
   bool has_tombstone(RunId run) const;
-  /// The nodes that other nodes remember, that have not registered since the metadata store lost them, and
-  /// that are neither draining nor retired.
-  std::vector<NodeId> list_missing_nodes() const;
-  /// A message for the operator, if those may be the only holders of a run.
-  std::optional<std::string> describe_missing_holders() const;
+  NodeRegistry& get_registry() { return registry_; }
+  const NodeRegistry& get_registry() const { return registry_; }
+  /// Throws InputError if `node` may hold records of a run that no reachable node knows, and UnavailableError
+  /// while that is undecided.
+  void check_drain(NodeId node) const;
   /// From a manifest of the unlisted `run`.
   std::optional<int64_t> find_submit_unix_time_us(RunId run) const;
   /// For a run that has just got its tombstone in the metadata store.
@@ -66,8 +70,9 @@ class RunSweeper {
     std::map<RunId, Tick> cancelled_runs;
     std::set<RunId> deleted_runs;
     std::set<RunId> purged_runs;
-    int known_node_count = 0;
-    std::vector<NodeId> draining_nodes;
+    std::set<RunId> inherited_runs;
+    /// Of NodeRegistry::describe_nodes.
+    uint64_t registry_checksum = 0;
   };
   enum class KeyState : uint8_t { kPending, kTombstone, kOther };
 
@@ -81,12 +86,14 @@ class RunSweeper {
   bool have_nodes_registered() const;
   /// False while the nodes may hold an unlisted fork, which shares the records of any run.
   bool are_all_forks_listed() const;
+  /// Whether an earlier release deleted `run`, and the metadata store has lost which forks share its records.
+  bool may_have_unlisted_fork(RunId run) const;
   /// Absent unless the ancestors of every run that may still be listed after a change of leader are known.
   std::optional<std::set<RunId>> list_used_runs() const;
   void classify_runs();
   void sweep_node(const Member& member, const wire::SweepRequest& common_request,
                   const std::optional<std::set<RunId>>& used_runs);
-  void accept_holdings(NodeSweep& sweep, const wire::SweepRequest& request, const Reply& reply);
+  void accept_holdings(NodeId node, const wire::SweepRequest& request, const Reply& reply);
   /// Finds out whether the key of `run` holds a tombstone; if `is_deleted`, it writes one.
   void resolve_key(RunId run, bool is_deleted);
   void forget_deleted_entries();
@@ -96,6 +103,8 @@ class RunSweeper {
   RunTable& run_table_;
   const RunArchives& archives_;
   const Time term_start_time_;
+  NodeRegistry registry_;
+  uint64_t registry_checksum_ = 0;
   std::map<NodeId, NodeSweep> nodes_;
   std::map<RunId, KeyState> keys_;
   std::map<RunId, uint64_t> unlisted_runs_;
@@ -103,8 +112,6 @@ class RunSweeper {
   std::set<RunId> node_tombstones_;
   std::set<RunId> inherited_runs_;
   std::map<RunId, Tick> node_cancellations_;
-  std::set<NodeId> remembered_nodes_;
-  std::set<NodeId> retired_nodes_;
   /// The last ThinRequest of each run, the version of the membership that received it, and the run's audit
   /// number then. An audit follows each recomputation, which may have stored thinned ticks again.
   std::map<RunId, std::tuple<Bytes, uint64_t, uint64_t>> thin_requests_;

@@ -89,6 +89,8 @@ std::set<RunId>& RunFiles::get_tombstones() {
       const auto& inherited_runs = has_announcements ? stored->inherited_runs() : stored->runs();
       inherited_runs_.insert(inherited_runs.begin(), inherited_runs.end());
       known_nodes_.insert(stored->known_nodes().begin(), stored->known_nodes().end());
+      host_checksums_.insert(stored->host_checksums().begin(), stored->host_checksums().end());
+      if (stored->drain_list().version() > drain_list_.version()) drain_list_ = stored->drain_list();
       if (directory == directories_.front()) {
         tombstones_size_ = encode_file(*stored).size();
         if (stored->has_node()) own_node_ = stored->node();
@@ -115,6 +117,8 @@ void RunFiles::write_tombstones() {
   message.mutable_cancelled_runs()->insert(cancelled_runs_.begin(), cancelled_runs_.end());
   message.mutable_inherited_runs()->Add(inherited_runs_.begin(), inherited_runs_.end());
   message.mutable_known_nodes()->Add(known_nodes_.begin(), known_nodes_.end());
+  message.mutable_host_checksums()->insert(host_checksums_.begin(), host_checksums_.end());
+  if (drain_list_.version() != 0) *message.mutable_drain_list() = drain_list_;
   if (own_node_) message.set_node(*own_node_);
   try {
     const Bytes bytes = encode_file(message);
@@ -174,16 +178,26 @@ void RunFiles::store_file(RunId run, const Hash128& hash, ByteSpan bytes) {
 
 void RunFiles::store_announcements(const wire::SweepRequest& request) {
   const std::lock_guard lock(mutex_);
-  const std::set<RunId>& tombstones = get_tombstones();
+  std::set<RunId>& tombstones = get_tombstones();
+  for (const RunId run : request.inherited_runs()) {
+    tombstones.insert(run);
+    announced_runs_.erase(run);
+    has_unwritten_tombstones_ |= inherited_runs_.insert(run).second;
+  }
   for (const RunId run : request.announced_runs())
     has_unwritten_tombstones_ |= !tombstones.contains(run) && announced_runs_.insert(run).second;
   for (const auto& [run, tick_count] : request.cancelled_runs())
     has_unwritten_tombstones_ |= !tombstones.contains(run) && add_cancellation(run, tick_count);
-  const auto previous_nodes = std::pair(known_nodes_, own_node_);
+  const auto copy_nodes = [this] {
+    return std::tuple(known_nodes_, own_node_, host_checksums_, drain_list_.version());
+  };
+  const auto previous_nodes = copy_nodes();
   known_nodes_.insert(request.known_nodes().begin(), request.known_nodes().end());
-  for (const uint32_t node : request.draining_nodes()) known_nodes_.erase(node);
+  for (const uint32_t node : request.drain_list().nodes()) known_nodes_.erase(node);
+  for (const auto& [node, checksum] : request.host_checksums()) host_checksums_[node] = checksum;
+  if (request.drain_list().version() > drain_list_.version()) drain_list_ = request.drain_list();
   if (request.has_node()) own_node_ = request.node();
-  has_unwritten_tombstones_ |= previous_nodes != std::pair(known_nodes_, own_node_);
+  has_unwritten_tombstones_ |= previous_nodes != copy_nodes();
   write_tombstones();
 }
 
@@ -238,6 +252,8 @@ wire::Holdings RunFiles::list_holdings(const wire::SweepRequest& request) {
     holdings.mutable_known_nodes()->Add(known_nodes_.begin(), known_nodes_.end());
     holdings.mutable_cancelled_runs()->insert(cancelled_runs_.begin(), cancelled_runs_.end());
     holdings.mutable_inherited_runs()->Add(inherited_runs_.begin(), inherited_runs_.end());
+    holdings.mutable_host_checksums()->insert(host_checksums_.begin(), host_checksums_.end());
+    *holdings.mutable_drain_list() = drain_list_;
     holdings.mutable_retired_nodes()->Add(retired_nodes_.begin(), retired_nodes_.end());
   }
   for (const RunId run : tombstones) {

@@ -31,7 +31,8 @@ class RunFiles {
   /// For a file that the manifest of `run` names.
   void store_file(RunId run, const Hash128& hash, ByteSpan bytes);
 
-  /// Remembers the known nodes of `request`, and its announced and cancelled runs until they are deleted.
+  /// Remembers the nodes and inherited runs of `request`, and its announced and cancelled runs until they are
+  /// deleted.
   void store_announcements(const wire::SweepRequest& request);
   /// Adds tombstones, and removes the runs' manifests and files. It works on a full disk.
   void delete_runs(std::span<const RunId> runs);
@@ -61,6 +62,8 @@ class RunFiles {
   std::map<RunId, Tick> cancelled_runs_;
   std::set<RunId> inherited_runs_;
   std::set<uint32_t> known_nodes_;
+  std::map<uint32_t, uint32_t> host_checksums_;
+  wire::DrainList drain_list_;
   /// The writers of the own directory and of the retired ones.
   std::optional<uint32_t> own_node_;
   std::set<uint32_t> retired_nodes_;
