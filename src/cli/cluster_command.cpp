@@ -140,7 +140,9 @@ std::string format_unix_time(int64_t unix_time_us) {
   return unix_time_us == 0 ? "" : fmt::format("{:%FT%TZ}", fmt::gmtime(unix_time_us / 1'000'000));
 }
 
-ordered_json make_list_row(const std::string& url, const RunStatus& run, const RunDefinition& definition) {
+ordered_json make_list_row(const std::string& url, const RunStatus& run,
+                           const std::optional<RunDefinition>& known_definition) {
+  const RunDefinition definition = known_definition.value_or(RunDefinition());
   ordered_json row = {{"url", url},
                       {"state", json(run.state).get<std::string>()},
                       {"committed_tick_count", run.committed_tick_count},
@@ -151,12 +153,14 @@ ordered_json make_list_row(const std::string& url, const RunStatus& run, const R
                       {"name", run.labels.name},
                       {"owner", run.labels.owner},
                       {"submitted", format_unix_time(run.submit_unix_time_us)}};
-  if (definition.is_inferred()) row["seed"] = row["closures"] = row["openings"] = nullptr;
+  if (!known_definition) row["world"] = nullptr;
+  if (!known_definition || definition.is_inferred())
+    row["seed"] = row["closures"] = row["openings"] = nullptr;
   return row;
 }
 
 ordered_json list_runs(ClusterClient& client) {
-  std::map<RunId, RunDefinition> definitions;
+  std::map<RunId, std::optional<RunDefinition>> definitions;
   for (const RunStatus& run : client.get_status().runs) {
     try {
       definitions[run.run] = parse_run_definition(
@@ -164,6 +168,11 @@ ordered_json list_runs(ClusterClient& client) {
     } catch (const InputError& error) {
       // Another client may have deleted it.
       spdlog::warn("{}", error.what());
+    } catch (const Error& error) {
+      // This throws if the whole cluster is unavailable, so that the timeout does not repeat for each run.
+      client.get_status();
+      spdlog::warn("cannot read the definition of run {}: {}", format_run_id(run.run), error.what());
+      definitions[run.run] = std::nullopt;
     }
   }
   // A new leader knows a run's labels only once it has loaded the definition.

@@ -62,7 +62,9 @@ void add_viewer_routes(HttpServer& server, std::map<std::string, ServedRun>& run
       return handle(find_run(request.wildcards.at(0)), request);
     });
   };
-  add_run_routes(server, [find_run](const std::string& id) { return find_run(id).get_reader(); });
+  add_run_routes(
+      server, [find_run](const std::string& id) { return find_run(id).get_reader(); },
+      [find_run](const std::string& id) { return find_run(id).get_reader()->get_definition(); });
   add_route("/ticks/*/agents.bin", Workload::kSmallRead, [](ServedRun& run, const HttpRequest& request) {
     return read_agent_records(*run.get_reader(), request);
   });

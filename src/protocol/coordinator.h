@@ -236,6 +236,8 @@ class Coordinator : public Machine {
   /// Moves the node's regions and records elsewhere without a rollback, or takes it back into service.
   virtual void set_draining(NodeId node, bool is_draining, Callback<> callback) = 0;
 
+  /// Needs none of the nodes that hold the run.
+  virtual void read_definition(RunId run, Callback<RunDefinition> callback) = 0;
   /// The view has at least the committed ticks that any coordinator reported before this call.
   virtual void open_run(RunId run, Callback<RunView> callback) = 0;
   /// The catalog needs neither the world file nor its model.

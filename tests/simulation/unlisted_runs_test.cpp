@@ -94,31 +94,39 @@ SIMULATION_TEST(UnlistedRunsTest, ARecoveryAwaitsTheFirstRegistration) {
   EXPECT_TRUE(*answer == std::exception_ptr());
 }
 
-SIMULATION_TEST(UnlistedRunsTest, ARunThatIsResubmittedBeforeTheRecoveryKeepsItsPosition) {
-  TestCluster cluster({3, 3, 1});
-  const auto reference = make_short_run(0);
-  for (const RunId run : {7, 5}) {
-    submit_and_wait(cluster, *reference, run);
-    cluster.forget_run(run);
+/// Three nodes whose runs 7, 5 and 8 the metadata store has lost.
+struct UnlistedCluster : TestCluster {
+  UnlistedCluster() : TestCluster({3, 3, 1}) {
+    for (const RunId run : {7, 5, 8}) {
+      submit_and_wait(*this, *short_run, run);
+      forget_run(run);
+    }
+    throng::restore_metadata(*this, {});
   }
-  restore_metadata(cluster, {});
-  EXPECT_EQ(cluster.submit_request(reference->make_request(7, cluster.options)), "");
+
+  std::vector<RunId> list_run_ids() {
+    std::vector<RunId> runs;
+    for (const RunStatus& status : get_status().runs) runs.push_back(status.run);
+    return runs;
+  }
+
+  const std::unique_ptr<ReferenceRun> short_run = make_short_run(0);
+};
+
+SIMULATION_TEST(UnlistedRunsTest, ARunThatIsResubmittedBeforeTheRecoveryKeepsItsPosition) {
+  UnlistedCluster cluster;
+  submit_and_wait(cluster, *cluster.short_run, 6);
+  for (const RunId run : {8, 7})
+    EXPECT_EQ(cluster.submit_request(cluster.short_run->make_request(run, cluster.options)), "");
   cluster.recover_runs();
-  EXPECT_EQ(cluster.get_status().runs.at(0).run, 7);
+  EXPECT_THAT(cluster.list_run_ids(), ElementsAre(7, 5, 8, 6));
 }
 
 SIMULATION_TEST(UnlistedRunsTest, RecoveredRunsPrecedeLaterSubmissions) {
-  TestCluster cluster({3, 3, 1});
-  const auto reference = make_short_run(0);
-  for (const RunId run : {7, 5}) {
-    submit_and_wait(cluster, *reference, run);
-    cluster.forget_run(run);
-  }
-  restore_metadata(cluster, {});
-  submit_and_wait(cluster, *reference, 6);
+  UnlistedCluster cluster;
+  submit_and_wait(cluster, *cluster.short_run, 6);
   cluster.recover_runs();
-  const auto has_id = [](RunId run) { return testing::Field(&RunStatus::run, run); };
-  EXPECT_THAT(cluster.get_status().runs, ElementsAre(has_id(7), has_id(5), has_id(6)));
+  EXPECT_THAT(cluster.list_run_ids(), ElementsAre(7, 5, 8, 6));
 }
 
 SIMULATION_TEST(UnlistedRunsTest, ARecoveryReplacesAnInferredDefinitionByTheStoredOne) {

@@ -20,6 +20,7 @@ using namespace std::chrono_literals;
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kTransferTimeout = 150s;
 constexpr Duration kTombstoneTimeout = 2s;
+constexpr Duration kDefinitionPollInterval = 20ms;
 constexpr Duration kCacheCheckInterval = 500ms;
 constexpr Duration kCacheCheckTimeout = 10s;
 
@@ -152,6 +153,12 @@ class CoordinatorMachine final : public Coordinator {
       if (is_draining) term_->queue.get_sweeper().check_drain(node);
       run_table_.set_draining(node, is_draining, environment_.get_unix_time_us());
       store_edits(answer);
+    });
+  }
+
+  void read_definition(RunId run, Callback<RunDefinition> callback) override {
+    serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
+      await_definition(run, scheduler_.get_time() + kCallTimeout, answer);
     });
   }
 
@@ -298,16 +305,37 @@ class CoordinatorMachine final : public Coordinator {
     term_->scheduler.start_timer(5ms, [=, this] { await_nodes(is_on_nodes, deadline, answer); });
   }
 
+  void await_definition(RunId run, Time deadline, const Callback<RunDefinition>& answer) {
+    confirm_archive(run, answer, [=, this](const RunArchive& archive) {
+      // The nodes may have a tombstone that the metadata store has lost.
+      if (archive.is_loaded() ||
+          (archive.get_source().has_spec() && term_->queue.get_sweeper().have_nodes_reported()))
+        return answer(nullptr, archive.get_source().get_definition());
+      if (scheduler_.get_time() >= deadline)
+        throw UnavailableError("the definition of run {:016x} is not loaded", run);
+      term_->scheduler.start_timer(kDefinitionPollInterval,
+                                   [=, this] { await_definition(run, deadline, answer); });
+    });
+  }
+
   /// Passes `use` the archive of `run` once that is loaded, and has all ticks that any leader has reported.
   template <typename Result, typename Use>
   void open_archive(RunId run, const Callback<Result>& answer, const Use& use) {
+    confirm_archive(run, answer, [use](RunArchive& archive) {
+      archive.call_when_loaded([&archive, use] { use(archive); });
+    });
+  }
+
+  /// Passes `use` the archive of `run`, loaded or not, once this leader is confirmed.
+  template <typename Result, typename Use>
+  void confirm_archive(RunId run, const Callback<Result>& answer, const Use& use) {
     // Even a finished run needs the confirmation, because a successor may have deleted it.
     leadership_.confirm_leadership([this, run, use, answer] {
       try {
         RunArchive& archive = term_->queue.get_archive(run);
         if (run_table_.find_stored_entry(run) == nullptr)
           throw UnavailableError("run {:016x} is being submitted", run);
-        archive.call_when_loaded([&archive, use] { use(archive); });
+        use(archive);
       } catch (const std::exception&) {
         confirm_refusal(answer)(std::current_exception(), {});
       }

@@ -58,6 +58,12 @@ class CoordinatorProxy {
         [](Coordinator& coordinator, const auto& callback) { callback(nullptr, coordinator.get_status()); }));
   }
 
+  RunDefinition read_definition(RunId run) const {
+    return std::get<0>(await_result<RunDefinition>([run](Coordinator& coordinator, const auto& callback) {
+      coordinator.read_definition(run, callback);
+    }));
+  }
+
   RunView open_run(RunId run) const {
     return std::get<0>(await_result<RunView>(
         [run](Coordinator& coordinator, const auto& callback) { coordinator.open_run(run, callback); }));
@@ -320,7 +326,9 @@ void add_submission_routes(HttpServer& server, const CoordinatorProxy& proxy,
 
 void add_read_routes(HttpServer& server, const CoordinatorProxy& proxy) {
   const auto readers = std::make_shared<ReaderCache>(proxy);
-  add_run_routes(server, [readers](const std::string& id) { return readers->find_reader(parse_run_id(id)); });
+  add_run_routes(
+      server, [readers](const std::string& id) { return readers->find_reader(parse_run_id(id)); },
+      [proxy](const std::string& id) { return proxy.read_definition(parse_run_id(id)); });
   server.add_route("GET", "/runs/*/world.bin", Workload::kLargeRead, [proxy](const HttpRequest& request) {
     const SharedFile file = proxy.open_run_file(get_path_run(request), RunFile::kWorld);
     return make_binary_response(file->bytes, file);

@@ -52,7 +52,7 @@ Tick get_path_tick(const HttpRequest& request) {
   return parse_parameter<Tick>("tick", request.wildcards.at(1));
 }
 
-void add_run_routes(HttpServer& server, const RunLookup& find_run) {
+void add_run_routes(HttpServer& server, const RunLookup& find_run, const DefinitionLookup& find_definition) {
   using Handler = std::function<HttpResponse(RunReader&, const HttpRequest&)>;
   const auto add_route = [&](const std::string& suffix, auto workload, const Handler& handler) {
     server.add_route("GET", "/runs/*" + suffix, workload, [find_run, handler](const HttpRequest& request) {
@@ -68,9 +68,11 @@ void add_run_routes(HttpServer& server, const RunLookup& find_run) {
         request.parameters.contains("commits") ? reader.list_commits() : std::vector<CommitMark>();
     return make_json_response(progress);
   });
-  add_route("/definition", Workload::kMetadata, [](RunReader& reader, const HttpRequest&) {
-    return make_text_response(serialize_known_definition(reader.get_definition()), "application/json");
-  });
+  server.add_route(
+      "GET", "/runs/*/definition", Workload::kMetadata, [find_definition](const HttpRequest& request) {
+        return make_text_response(serialize_known_definition(find_definition(request.wildcards.at(0))),
+                                  "application/json");
+      });
   add_route("/catalog", Workload::kLargeRead, [](RunReader& reader, const HttpRequest&) {
     nlohmann::json catalog = reader.get_catalog();
     catalog["density_grid"]["interval_ticks"] = get_stored_density_grid(reader).interval_ticks;

@@ -11,9 +11,11 @@ namespace throng {
 
 /// Returns the reader of the run with an ID from a URL; throws InputError for an unknown one. Thread-safe.
 using RunLookup = std::function<std::shared_ptr<RunReader>(const std::string& id)>;
+/// The same for its definition.
+using DefinitionLookup = std::function<RunDefinition(const std::string& id)>;
 
 /// Adds the routes that read runs (docs/http-api.md). The first wildcard of each is the run's ID.
-void add_run_routes(HttpServer& server, const RunLookup& find_run);
+void add_run_routes(HttpServer& server, const RunLookup& find_run, const DefinitionLookup& find_definition);
 
 /// The second wildcard of a route under /runs/ID/ticks/T. Throws InputError.
 Tick get_path_tick(const HttpRequest& request);

@@ -246,6 +246,20 @@ void RunQueue::check_known_node(NodeId node) const {
   throw InputError("the cluster has no node {}", node);
 }
 
+RunId RunQueue::find_next_run(RunId run) const {
+  const std::optional<int64_t> time_us = sweeper_.find_submit_unix_time_us(run);
+  if (!time_us) return 0;
+  for (const wire::RunEntry& entry : run_table_.get_entries()) {
+    const RunId listed_run = get_run_id(entry);
+    // The spec of a run that was just submitted again may not have loaded.
+    if (archives_.contains(listed_run) &&
+        sweeper_.find_submit_unix_time_us(listed_run)
+                .value_or(archives_.at(listed_run)->get_spec().submit_unix_time_us()) > *time_us)
+      return listed_run;
+  }
+  return 0;
+}
+
 RunArchive* RunQueue::find_loaded_archive(RunId run) {
   const auto entry = archives_.find(run);
   return entry != archives_.end() && entry->second->is_loaded() ? entry->second.get() : nullptr;

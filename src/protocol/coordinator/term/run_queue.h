@@ -39,6 +39,9 @@ class RunQueue {
   /// Throws InputError if nothing shows that `node` has been in the cluster, and UnavailableError while
   /// something still may.
   void check_known_node(NodeId node) const;
+  /// The first listed run that was submitted after the unlisted `run`; zero if the nodes have no manifest of
+  /// that.
+  RunId find_next_run(RunId run) const;
   RunArchive* find_loaded_archive(RunId run);
   bool is_manifest_updating(RunId run) const {
     return archives_.contains(run) && archives_.at(run)->get_source().is_updating();

@@ -284,7 +284,7 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
       // Since the first check, the parent may have been deleted or thinned. From here on, the entry protects
       // the records that the fork shares.
       if (!check_admission()) return retry_step(&Submission::list_run, "the fork's parent is loading");
-      run_table.add_run(entry);
+      run_table.add_run(entry, queue.find_next_run(request.run));
       queue.update_runs();
     }
     deadline = environment.get_time() + kReplicationTimeout;

@@ -136,11 +136,8 @@ bool RunSweeper::has_final_cancellation(const wire::RunEntry& entry) const {
 }
 
 std::optional<int64_t> RunSweeper::find_submit_unix_time_us(RunId run) const {
-  for (const auto& [node, sweep] : nodes_) {
-    if (sweep.holdings && sweep.holdings->submit_unix_times_us().contains(run))
-      return sweep.holdings->submit_unix_times_us().at(run);
-  }
-  return std::nullopt;
+  const auto entry = submit_unix_times_us_.find(run);
+  return entry == submit_unix_times_us_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 void RunSweeper::sweep_runs() {
@@ -294,6 +291,8 @@ void RunSweeper::accept_holdings(NodeId node, const wire::SweepRequest& request,
   for (const auto& [run, tick_count] : holdings->cancelled_runs())
     node_cancellations_[run] = std::max(node_cancellations_[run], tick_count);
   sweep.inherited_runs.insert(request.inherited_runs().begin(), request.inherited_runs().end());
+  submit_unix_times_us_.insert(holdings->submit_unix_times_us().begin(),
+                               holdings->submit_unix_times_us().end());
   registry_.accept_holdings(node, *holdings);
   holdings->clear_host_checksums();
   for (const RunId run : std::exchange(*holdings->mutable_inherited_runs(), {})) inherited_runs_.insert(run);

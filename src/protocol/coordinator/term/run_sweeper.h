@@ -45,7 +45,7 @@ class RunSweeper {
   /// Throws InputError if `node` may hold records of a run that no reachable node knows, and UnavailableError
   /// while that is undecided.
   void check_drain(NodeId node) const;
-  /// From a manifest of the unlisted `run`.
+  /// From a manifest of `run`, if that was unlisted in this term.
   std::optional<int64_t> find_submit_unix_time_us(RunId run) const;
   /// For a run that has just got its tombstone in the metadata store.
   void add_tombstone(RunId run);
@@ -112,6 +112,7 @@ class RunSweeper {
   std::set<RunId> node_tombstones_;
   std::set<RunId> inherited_runs_;
   std::map<RunId, Tick> node_cancellations_;
+  std::map<RunId, int64_t> submit_unix_times_us_;
   /// The last ThinRequest of each run, the version of the membership that received it, and the run's audit
   /// number then. An audit follows each recomputation, which may have stored thinned ticks again.
   std::map<RunId, std::tuple<Bytes, uint64_t, uint64_t>> thin_requests_;
