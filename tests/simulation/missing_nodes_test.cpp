@@ -111,7 +111,9 @@ SIMULATION_TEST(UnlistedRunsTest, ADrainAndItsUndoSurviveTheRestoreOfAnOlderMeta
     cluster.stop_server(cluster.get_nodes()[0]);
     EXPECT_EQ(request_drain(cluster, NodeId{3}, is_draining), "");
     cluster.run_for(1s);
-    restore_metadata(cluster, metadata, {}, 30s);
+    restore_metadata(cluster, metadata);
+    cluster.recover_runs();
+    cluster.run_for(20s);
     EXPECT_EQ(cluster.get_node_status(NodeId{3}).state, is_draining ? NodeState::kDrained : NodeState::kLive);
   }
 }
@@ -129,6 +131,22 @@ SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownUntilTheNodesThatOthersRememberR
   EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("nodes 2, 3 have been down")));
   for (const size_t index : {2, 3}) cluster.start_server(nodes[index]);
   cluster.run_for(5s);
+  EXPECT_THROW(open_run(cluster, 7), InputError);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, TheNodesOfAnotherClusterAreForgottenWithItsDirectory) {
+  Bytes foreign_file;
+  {
+    TestCluster other({6, 6, 1});
+    other.start_run();
+    other.run_for(5s);
+    foreign_file = other.get_nodes()[2].disk.read_file("/nodes/2/tombstones");
+  }
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  SimulatedDisk& disk = cluster.get_nodes()[2].disk;
+  restart_cluster(cluster, [&] { disk.replace_file("/nodes/2/tombstones", foreign_file); });
+  restart_cluster(cluster, [&] { disk.remove_path("/nodes/2/tombstones"); });
   EXPECT_THROW(open_run(cluster, 7), InputError);
 }
 

@@ -14,6 +14,18 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxRunCount = 6;
 constexpr Tick kLastTick = 12;
 
+/// As the runbook says, starts the destroyed nodes with empty disks if the recovery asks for them.
+void complete_recovery(SimulatedCluster& cluster) {
+  const RunRecovery recovery = cluster.recover_runs();
+  if (std::ranges::none_of(recovery.warnings, [](const std::string& warning) {
+        return warning.find("with empty directories") != std::string::npos;
+      }))
+    return;
+  for (Server& node : cluster.get_nodes()) cluster.start_server(node);
+  cluster.run_for(3s);
+  cluster.recover_runs();
+}
+
 }  // namespace
 
 void ClientWorkload::start_operation() {
@@ -73,7 +85,7 @@ void ClientWorkload::check_stored_ticks() {
 
 void ClientWorkload::check_runs() {
   // The submission of a fork of an unlisted run is answered only after this step of the runbook.
-  if (!live_runs_.empty() && cluster_.has_lost_metadata()) cluster_.recover_runs();
+  if (!live_runs_.empty() && cluster_.has_lost_metadata()) complete_recovery(cluster_);
   for (const RunId run : live_runs_) {
     if (!cluster_.run_until_answered(run)) continue;
     cluster_.run_until_finished(run);
@@ -84,12 +96,13 @@ void ClientWorkload::check_runs() {
   for (const auto& [run, reference] : references_) cluster_.forget_run(run);
   if (references_.empty()) return;
   // A rollback of the metadata store leaves runs that only the nodes know.
-  cluster_.recover_runs();
+  if (cluster_.has_lost_metadata()) complete_recovery(cluster_);
   // A refusal means that the run was deleted earlier, or never accepted.
   for (const RunId run : std::views::keys(references_)) cluster_.delete_run(run);
   for (const RunId run : std::views::keys(references_))
     cluster_.run_until(fmt::format("the files of run {} are removed", run),
                        [&] { return !cluster_.has_files(run); });
+  require_condition(cluster_.recover_runs().added_runs.empty(), "a recovery has listed a deleted run");
 }
 
 }  // namespace throng

@@ -23,14 +23,14 @@ void NodeRegistry::accept_holdings(NodeId node, const wire::Holdings& holdings) 
     uint32_t& known_checksum = host_checksums_.try_emplace(NodeId(id), checksum).first->second;
     if (known_checksum != checksum) known_checksum = 0;
   }
-  run_table_.restore_drain_list(holdings.drain_list());
 }
 
 uint64_t NodeRegistry::describe_nodes(wire::SweepRequest& request) const {
   *request.mutable_drain_list() = run_table_.get_stored_drain_list();
   uint64_t checksum = mix_bits(request.drain_list().version());
   std::vector<NodeId> nodes;
-  std::ranges::set_union(run_table_.list_known_nodes(), remembered_nodes_, std::back_inserter(nodes));
+  std::ranges::set_union(run_table_.list_known_nodes(), run_table_.list_awaited_nodes(),
+                         std::back_inserter(nodes));
   for (const NodeId node : nodes) {
     request.add_known_nodes(node);
     const uint32_t host_checksum = get_host_checksum(node);
@@ -51,9 +51,11 @@ void NodeRegistry::start_recovery() {
 void NodeRegistry::update_recovery() {
   std::set<NodeId> nodes = list_missing_nodes();
   if (!may_span_two_hosts(nodes)) nodes.clear();
-  if (std::ranges::equal(nodes, run_table_.list_awaited_nodes())) return;
+  const std::vector<NodeId> awaited_nodes = run_table_.list_awaited_nodes();
+  std::erase_if(nodes, [&](NodeId node) { return !std::ranges::binary_search(awaited_nodes, node); });
   run_table_.set_awaited_nodes(nodes);
-  if (const std::optional<std::string> reason = describe_missing_holders())
+  const std::optional<std::string> reason = describe_missing_holders();
+  if (std::exchange(logged_reason_, reason) != reason && reason)
     spdlog::warn("no records are removed: {}", *reason);
 }
 
@@ -62,7 +64,7 @@ std::optional<std::string> NodeRegistry::describe_missing_holders(
   std::set<NodeId> nodes = list_missing_nodes();
   for (const NodeId node : excluded_nodes) nodes.erase(node);
   if (!may_span_two_hosts(nodes)) return std::nullopt;
-  return describe_holders(nodes, "etcd lost its data");
+  return describe_holders(nodes, "the loss or the recovery of the run list");
 }
 
 std::optional<std::string> NodeRegistry::describe_silent_holders(NodeId node) const {

@@ -15,9 +15,9 @@ class NodeRegistry {
   NodeRegistry(const Membership& membership, RunTable& run_table)
       : membership_(membership), run_table_(run_table) {}
 
-  /// Also restores the draining nodes, if `node` has a later list than the metadata store.
   void accept_holdings(NodeId node, const wire::Holdings& holdings);
-  /// Sets the fields on nodes that the receiver stores, and returns their checksum.
+  /// Sets the fields on nodes that the receiver stores, and returns their checksum. Remembered nodes may be
+  /// those of another cluster, so only a recovery passes them on.
   uint64_t describe_nodes(wire::SweepRequest& request) const;
   /// Whether another node or a recovery has stored the ID of `node`.
   bool is_remembered(NodeId node) const;
@@ -51,6 +51,7 @@ class NodeRegistry {
   /// The unions of the nodes' answers. A checksum is zero if they contradict each other.
   std::set<NodeId> remembered_nodes_;
   std::map<NodeId, uint32_t> host_checksums_;
+  std::optional<std::string> logged_reason_;
 };
 
 }  // namespace throng

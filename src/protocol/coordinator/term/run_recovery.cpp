@@ -68,12 +68,13 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
       return fail_recovery("no node has registered");
     if (!node_client.get_membership().is_settled(0))
       return scheduler.start_timer(kPollInterval, make_step([this] { list_holdings(); }));
-    queue.get_sweeper().get_registry().start_recovery();
     wire::Envelope envelope;
     envelope.mutable_sweep_request()->set_is_detailed(true);
     envelope.mutable_sweep_request()->set_lists_all_tombstones(true);
-    const auto barrier =
-        std::make_shared<CompletionBarrier>(make_step([this] { infer_missing_manifests(); }));
+    const auto barrier = std::make_shared<CompletionBarrier>(make_step([this] {
+      queue.get_sweeper().get_registry().start_recovery();
+      infer_missing_manifests();
+    }));
     for (const auto& [id, member] : node_client.get_membership().get_members()) {
       barrier->add_operation();
       const auto accept_reply = make_step([this, barrier, node = id](const Reply& reply) {
@@ -93,6 +94,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   }
 
   void accept_holdings(const wire::Holdings& holdings) {
+    run_table.restore_drain_list(holdings.drain_list());
     for (const auto& [run, checksum] : holdings.runs()) held_runs.insert(run);
     announced_runs.insert(holdings.announced_runs().begin(), holdings.announced_runs().end());
     inference.deleted_runs.insert(holdings.deleted_runs().begin(), holdings.deleted_runs().end());
