@@ -1,5 +1,6 @@
 #include "protocol/node/store/run_files.h"
 
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <spdlog/spdlog.h>
 
 #include "base/number_text.h"
@@ -22,7 +23,14 @@ fs::path get_tombstones_path(const fs::path& directory) {
 
 /// The checksum of the serialized `message`, and then that.
 Bytes encode_file(const google::protobuf::MessageLite& message) {
-  const Bytes body = serialize_message(message);
+  Bytes body(message.ByteSizeLong());
+  {
+    google::protobuf::io::ArrayOutputStream array(body.data(), static_cast<int>(body.size()));
+    google::protobuf::io::CodedOutputStream stream(&array);
+    // Otherwise the order of a map's entries varies.
+    stream.SetSerializationDeterministic(true);
+    message.SerializeWithCachedSizes(&stream);
+  }
   Bytes bytes;
   append_value(bytes, compute_checksum(body));
   append_bytes(bytes, body);
