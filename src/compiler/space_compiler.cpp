@@ -156,39 +156,6 @@ void mark_opposed_portals(const DoorSpec& door, const Line& line, const Mesh& me
   });
 }
 
-/// Joins `groups`, and gives each the first color that no earlier one in range has.
-std::vector<DoorSegment> color_groups(const Scenario& scenario, std::vector<DoorGroup> groups,
-                                      ThreadPool& pool) {
-  // A door that only counts must not change the permits of others.
-  std::ranges::stable_partition(
-      groups, [](const DoorGroup& group) { return std::ranges::any_of(group, &DoorSegment::is_limited); });
-  std::vector<DoorSegment> segments;
-  for (const DoorGroup& group : groups) segments.insert(segments.end(), group.begin(), group.end());
-  std::vector<Box2> boxes(segments.size());
-  std::ranges::transform(segments, boxes.begin(), make_box);
-  const BoxIndex index(boxes, pool);
-  const auto get_elevation = [&](const DoorSegment& segment) {
-    return scenario.levels[segment.level].elevation_mm;
-  };
-  for (size_t first = 0; const DoorGroup& group : groups) {
-    uint32_t used_colors = 0;
-    for (const DoorSegment& segment : group) {
-      index.visit_boxes(make_box(segment).get_grown(DoorSegment::kColorRangeMm), [&](uint32_t other) {
-        if (other < first &&
-            std::abs(get_elevation(segments[other]) - get_elevation(segment)) < kConnectorRangeMm)
-          used_colors |= 1U << segments[other].color;
-      });
-    }
-    const size_t color = std::countr_one(used_colors);
-    for (DoorSegment& segment : std::span(segments).subspan(first, group.size()))
-      segment.color = color < DoorSegment::kColorCount ? color : first % DoorSegment::kColorCount;
-    first += group.size();
-  }
-  std::vector<DoorSegment> sorted;
-  for (const uint32_t segment : index.get_curve_order()) sorted.push_back(segments[segment]);
-  return sorted;
-}
-
 /// Whether `segment` is in front of `edge` of a connector whose other edge is `far_edge`, so that it cannot
 /// pass above or below the connector.
 bool is_in_front(const DoorSegment& segment, const Point2 (&edge)[2], const Point2 (&far_edge)[2]) {
@@ -224,6 +191,48 @@ std::vector<uint32_t> list_segment_surfaces(const Scenario& scenario, std::span<
     segment.surface_count = surfaces.size() - segment.first_surface;
   }
   return surfaces;
+}
+
+/// Joins `groups`, and gives each the first color that no earlier one in range has.
+std::vector<DoorSegment> color_groups(const Scenario& scenario, std::vector<DoorGroup> groups,
+                                      ThreadPool& pool) {
+  // A door that only counts must not change the permits of others.
+  std::ranges::stable_partition(
+      groups, [](const DoorGroup& group) { return std::ranges::any_of(group, &DoorSegment::is_limited); });
+  std::vector<DoorSegment> segments;
+  for (const DoorGroup& group : groups) segments.insert(segments.end(), group.begin(), group.end());
+  std::vector<Box2> boxes(segments.size());
+  std::ranges::transform(segments, boxes.begin(), make_box);
+  const BoxIndex index(boxes, pool);
+  const auto get_elevation = [&](const DoorSegment& segment) {
+    return scenario.levels[segment.level].elevation_mm;
+  };
+  const std::vector<uint32_t> surfaces = list_segment_surfaces(scenario, segments, pool);
+  const auto get_surfaces = [&](const DoorSegment& segment) {
+    return std::span(surfaces).subspan(segment.first_surface, segment.surface_count);
+  };
+  // A pedestrian on a connector is in range of the segments at both ends, whatever its rise.
+  const auto is_in_vertical_range = [&](const DoorSegment& segment, const DoorSegment& other) {
+    const auto own_surfaces = get_surfaces(segment);
+    return std::abs(get_elevation(other) - get_elevation(segment)) < kConnectorRangeMm ||
+           std::ranges::find_first_of(own_surfaces, get_surfaces(other)) != own_surfaces.end();
+  };
+  for (size_t first = 0; const DoorGroup& group : groups) {
+    uint32_t used_colors = 0;
+    for (const DoorSegment& segment : std::span(segments).subspan(first, group.size())) {
+      index.visit_boxes(make_box(segment).get_grown(DoorSegment::kColorRangeMm), [&](uint32_t other) {
+        if (other < first && is_in_vertical_range(segment, segments[other]))
+          used_colors |= 1U << segments[other].color;
+      });
+    }
+    const size_t color = std::countr_one(used_colors);
+    for (DoorSegment& segment : std::span(segments).subspan(first, group.size()))
+      segment.color = color < DoorSegment::kColorCount ? color : first % DoorSegment::kColorCount;
+    first += group.size();
+  }
+  std::vector<DoorSegment> sorted;
+  for (const uint32_t segment : index.get_curve_order()) sorted.push_back(segments[segment]);
+  return sorted;
 }
 
 }  // namespace

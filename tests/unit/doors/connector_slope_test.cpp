@@ -60,6 +60,18 @@ TEST(ConnectorSlope, ALimitedDoorAtTheEndOfANearlyVerticalConnectorIsPassed) {
   }
 }
 
+TEST(ConnectorSlope, DoorsAtBothEndsOfASteepConnectorCountAndLimit) {
+  for (const uint32_t seed : list_test_seeds(2)) {
+    RandomSketch sketch = make_flight(seed, "stairs", seed % 2 == 0 ? 1.6 : -1.6, 1, 1.3);
+    sketch.add_door("first", "start", {{0, -0.6}, {0, 0.6}}, "flow_limit: 1.33");
+    sketch.add_door("second", "end", {{1, -0.6}, {1, 0.6}}, "flow_limit: 0.1");
+    const SketchOutcome outcome = run_sketch(sketch);
+    ASSERT_EQ(outcome.removal_ticks.size(), 3);
+    EXPECT_EQ(outcome.count_door_crossings(), 6);
+    EXPECT_GT(outcome.removal_ticks.back() - outcome.removal_ticks.front(), 12 * kTicksPerSecond);
+  }
+}
+
 TEST(ConnectorSlope, TheInnerCornerOfAWinderIsNoError) {
   ScenarioSketch sketch;
   sketch.add_level("start", 0, {make_box(0.05, -3, 2, 0)});
