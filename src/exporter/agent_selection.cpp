@@ -21,9 +21,12 @@ AgentSelection::AgentSelection(RunReader& reader, const std::optional<ScenarioBo
   level_ = level - catalog.levels.begin();
   world_box_.min.z = std::max(world_box_.min.z, level->elevation_mm);
   world_box_.max.z = std::min(world_box_.max.z, level->elevation_mm + 1);
-  has_shared_elevation_ =
-      std::ranges::count(catalog.levels, level->elevation_mm, &Catalog::Level::elevation_mm) > 1;
-  if (has_shared_elevation_ ||
+  for (uint32_t other = 0; other < catalog.levels.size(); ++other) {
+    if (other == level_ || catalog.levels[other].elevation_mm != level->elevation_mm) continue;
+    if (!road_levels_) road_levels_.emplace(catalog, level->elevation_mm);
+    if (road_levels_->has_roads()) other_areas_.push_back(compute_level_area(catalog, other));
+  }
+  if (road_levels_ ||
       std::ranges::count(catalog.shapes, Catalog::Shape::Kind::kConnector, &Catalog::Shape::kind) > 0)
     level_area_ = compute_level_area(catalog, level_);
 }
@@ -37,10 +40,21 @@ std::vector<Entity> AgentSelection::read_agents(Tick tick) const {
   std::vector<Point2> points;
   for (const Entity& agent : entities) points.push_back({agent.position.x, agent.position.y});
   const std::vector<bool> is_inside = locate_points(*level_area_, points);
+  std::vector<bool> is_on_other_level(points.size());
+  for (const Area& area : other_areas_) {
+    const std::vector<bool> is_in_area = locate_points(area, points);
+    for (size_t index = 0; index < points.size(); ++index) {
+      if (is_in_area[index]) is_on_other_level[index] = true;
+    }
+  }
+  // A road need not lie in its level's area.
+  const auto is_on_road = [&](size_t index) {
+    return entities[index].get_kind() == EntityKind::kVehicle && !is_on_other_level[index] &&
+           (!road_levels_ || road_levels_->find_level(points[index]) == level_);
+  };
   std::vector<Entity> agents;
   for (size_t index = 0; index < entities.size(); ++index) {
-    if (is_inside[index] || (!has_shared_elevation_ && entities[index].get_kind() != EntityKind::kPedestrian))
-      agents.push_back(entities[index]);
+    if (is_inside[index] || is_on_road(index)) agents.push_back(entities[index]);
   }
   return agents;
 }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "exporter/road_levels.h"
 #include "query/run_reader.h"
 #include "scenario/coordinate_converter.h"
 #include "spatial/polygon.h"
@@ -31,8 +32,10 @@ class AgentSelection {
   uint32_t level_ = kNoIndex;
   /// Set when connectors or other levels may have the same elevation.
   std::optional<Area> level_area_;
-  /// Otherwise the area applies only to pedestrians, because a road need not lie in it.
-  bool has_shared_elevation_ = false;
+  /// The areas of the other levels of the same elevation, if it has roads.
+  std::vector<Area> other_areas_;
+  /// Set if another level has the same elevation.
+  std::optional<RoadLevels> road_levels_;
 };
 
 }  // namespace throng

@@ -266,3 +266,30 @@ def test_geojson_names_the_projection_of_the_scenario(rooms, tmp_path):
         run_throng("export", tmp_path / "run", "--format", "geojson", "--output", tmp_path / "agents.geojson")
     crs = json.loads((tmp_path / "agents.geojson").read_text())["crs"]
     assert crs == {"type": "name", "properties": {"name": "urn:ogc:def:crs:EPSG::25832"}}
+
+
+def test_vehicles_outside_all_walkable_areas_belong_to_the_level_of_their_road(write_scenario, tmp_path):
+    offsets = {"south": 0, "north": 30}
+    areas = {level: f"POLYGON ((0 {y}, 9 {y}, 9 {y + 5}, 0 {y + 5}))" for level, y in offsets.items()}
+    lines = {level: [[0, y + 14], [100, y + 14]] for level, y in offsets.items()}
+    scenario = write_scenario(
+        levels=[{"id": level, "walkable": area} for level, area in areas.items()],
+        exits=[{"id": "out", "level": "south", "area": areas["south"]}],
+        roads=[{"id": f"{level}-road", "level": level, "line": line} for level, line in lines.items()],
+        vehicles=[
+            {"id": f"{level}-cars", "count": 3, "from": start, "to": end, "end": 10}
+            for level, (start, end) in lines.items()
+        ],
+    )
+    run_throng("reference", scenario, "--threads", 1, "--output", tmp_path / "run")
+
+    def export_rows(name, *options):
+        path = tmp_path / f"{name}.csv"
+        run_throng("export", tmp_path / "run", "--format", "csv", *options, "--output", path)
+        return path.read_text().splitlines()[1:]
+
+    all_rows = export_rows("all")
+    for level in offsets:
+        assert (
+            export_rows(level, "--level", level) == [row for row in all_rows if f"{level}-cars" in row] != []
+        )
