@@ -90,7 +90,8 @@ std::string describe_location(const Json& location) {
 }
 
 std::vector<HotSpot> find_worsened_locations(std::vector<MapValue> changes) {
-  std::erase_if(changes, [](const MapValue& change) { return change.value == 0; });
+  // The queue that a closure removes must not cancel the one that it causes nearby.
+  std::erase_if(changes, [](const MapValue& change) { return change.value <= 0; });
   std::vector<HotSpot> spots = find_hot_spots(std::move(changes), kCandidateCount);
   std::erase_if(spots, [](const HotSpot& spot) { return spot.value_sum < kTicksPerSecond; });
   std::ranges::stable_sort(spots, std::greater(), &HotSpot::value_sum);

@@ -30,7 +30,7 @@ nlohmann::ordered_json locate_cell(const Catalog& catalog, const DensityGrid& gr
 /// A result of locate_cell in words.
 std::string describe_location(const nlohmann::ordered_json& location);
 
-/// The locations with the largest sums of `changes`, which are of CellHistory::crowded_person_ticks.
+/// The locations with the largest sums of positive `changes`, which are of CellHistory::crowded_person_ticks.
 std::vector<HotSpot> find_worsened_locations(std::vector<MapValue> changes);
 
 /// As locate_cell, and `added_person_seconds`.

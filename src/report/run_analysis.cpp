@@ -79,6 +79,10 @@ void compare_densities(RunComparison& comparison) {
   comparison.document["hot_spots"] = {{"a", a.document.value("hot_spots", Json())},
                                       {"b", b.document.value("hot_spots", Json())}};
   Json& locations = comparison.document["worsened_locations"];
+  if (have_different_cell_sizes(a, b)) {
+    for (const char* key : {"peak_density", "congested_time", "congested_person_seconds"})
+      comparison.document[key]["difference"] = nullptr;
+  }
   if (!have_comparable_densities(a, b)) return;
   comparison.worsened_locations = find_worsened_locations(subtract_crowding(*b.density, *a.density));
   locations = Json::array();
@@ -121,7 +125,7 @@ RunComparison compare_runs(const std::array<RunReader*, 2>& readers,
     RunReader& reader = *readers[side];
     if (is_cut_off(reports[side], reader.get_definition()))
       last_tick = std::min(last_tick, reports[side].last_tick);
-    density_interval_ticks = std::max(density_interval_ticks, reader.get_progress().retention_interval_ticks);
+    density_interval_ticks = std::max(density_interval_ticks, get_stored_density_grid(reader).interval_ticks);
     descriptions[side] = describe_run(reader.get_catalog(), reader.get_definition(), reports[side]);
     whole_runs[side] = convert_report_to_json(reports[side], reader.get_catalog(), reader.get_definition());
   }
@@ -153,6 +157,10 @@ RunComparison compare_runs(const std::array<RunReader*, 2>& readers,
       can_locate ? locate_difference(*readers[0], *readers[1], *first_tick) : Json();
   compare_densities(comparison);
   return comparison;
+}
+
+bool have_different_cell_sizes(const RunAnalysis& a, const RunAnalysis& b) {
+  return a.density && b.density && a.density->grid.cell_size_mm != b.density->grid.cell_size_mm;
 }
 
 bool have_comparable_densities(const RunAnalysis& a, const RunAnalysis& b) {

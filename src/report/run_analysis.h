@@ -23,7 +23,7 @@ struct RunAnalysis {
   nlohmann::ordered_json document;
 };
 
-/// Of the ticks that `evacuation` covers. `min_density_interval_ticks` is zero, or the retention interval of
+/// Of the ticks that `evacuation` covers. `min_density_interval_ticks` is zero, or the density interval of
 /// a run that this one is compared with.
 RunAnalysis analyze_run(RunReader& reader, EvacuationReport evacuation, Tick min_density_interval_ticks = 0);
 
@@ -41,6 +41,8 @@ struct RunComparison {
 
 RunComparison compare_runs(const std::array<RunReader*, 2>& readers,
                            const std::array<EvacuationReport, 2>& reports);
+
+bool have_different_cell_sizes(const RunAnalysis& a, const RunAnalysis& b);
 
 /// Whether both have densities, on the same grid.
 bool have_comparable_densities(const RunAnalysis& a, const RunAnalysis& b);

@@ -182,6 +182,13 @@ std::vector<std::string> list_findings(const RunComparison& comparison) {
                                     format_value(std::abs(change))));
   }
   sentences.push_back(describe_outcome_change(document, !cut_off_sides.empty()));
+  if (have_different_cell_sizes(comparison.runs[0], comparison.runs[1])) {
+    sentences.push_back(
+        fmt::format("The densities are not comparable: A has cells of {} m and B of {} m, and larger cells "
+                    "give lower peaks.",
+                    comparison.runs[0].document["density_cell_size"].get<double>(),
+                    comparison.runs[1].document["density_cell_size"].get<double>()));
+  }
   sentences.push_back(describe_worst_congestion("The worst congestion of A", comparison.runs[0]));
   sentences.push_back(describe_worst_congestion("The worst congestion of B", comparison.runs[1]));
   if (!comparison.worsened_locations.empty()) {

@@ -1,0 +1,57 @@
+"""How `compare` and `study` subtract the densities of two runs."""
+
+import json
+
+import shapely
+from throng_cli import run_throng
+
+DENSITY_KEYS = ("peak_density", "congested_time", "congested_person_seconds")
+# A hall with two equal corridors, 4 m apart.
+CORRIDORS = {"south": shapely.box(12, 2, 18, 3.2), "north": shapely.box(12, 6, 18, 7.2)}
+HALL = {
+    "duration": 40,
+    "levels": [
+        {"id": "hall", "walkable": shapely.union_all([shapely.box(0, 0, 12, 10), *CORRIDORS.values()]).wkt}
+    ],
+    "exits": [
+        {"id": name, "area": (area & shapely.box(17, 0, 18, 10)).wkt} for name, area in CORRIDORS.items()
+    ],
+    "groups": [{"id": "crowd", "area": shapely.box(0, 0, 12, 10).wkt, "count": 150, "exits": ["south"]}],
+}
+
+
+def test_a_queue_that_moves_to_the_next_exit_is_a_worsened_location(write_scenario, tmp_path):
+    scenario = write_scenario(**HALL)
+    run_throng("reference", scenario, "--threads", 1, "--output", tmp_path / "a")
+    for command in ("reference", "study"):
+        run_throng(command, scenario, "--close", "south", "--threads", 1, "--output", tmp_path / command)
+    comparison = json.loads(run_throng("compare", tmp_path / "a", tmp_path / "reference", "--json"))
+    variant = json.loads((tmp_path / "study/study.json").read_text())["variants"][0]
+    for result in (comparison, variant):
+        [location] = [spot for spot in result["worsened_locations"] if spot["added_person_seconds"] > 1000]
+        assert 6 <= location["y"] <= 8
+
+
+def compare_attendances(write_scenario, directory, late_count):
+    """Compares the hall with itself, after adding `late_count` agents who are due after the end."""
+    source = {"id": "late", "area": shapely.box(0, 0, 2, 2).wkt, "start": 100, "end": 80_000}
+    for name, count in (("a", 1), ("b", late_count)):
+        scenario = write_scenario(**HALL, sources=[source | {"count": count}])
+        run_throng("reference", scenario, "--threads", 1, "--output", directory / name)
+    return json.loads(run_throng("compare", directory / "a", directory / "b", "--json"))
+
+
+def test_both_runs_are_sampled_at_the_same_ticks(write_scenario, tmp_path):
+    comparison = compare_attendances(write_scenario, tmp_path, 50_000)
+    assert comparison["congested_time"]["a"] > 0
+    assert [comparison[key]["difference"] for key in DENSITY_KEYS] == [0, 0, 0]
+    assert comparison["worsened_locations"] == []
+
+
+def test_densities_of_different_cell_sizes_are_not_subtracted(write_scenario, tmp_path):
+    comparison = compare_attendances(write_scenario, tmp_path, 500_000)
+    assert [comparison[key]["difference"] for key in DENSITY_KEYS] == [None, None, None]
+    for option in ("--text", "--html"):
+        assert "A has cells of 2 m and B of 4 m" in run_throng(
+            "compare", tmp_path / "a", tmp_path / "b", option
+        )
