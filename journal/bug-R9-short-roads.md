@@ -18,6 +18,13 @@
 - **Speed limits.** Each segment of a turn has its own.
 - **Result.** Of 246 random networks in short roads, 65 took over 15% longer than in whole roads, and 24 do now. Of 387 with closures, 71 became over 10% faster
   and 6 over 10% slower, by 26% at most.
-- **Cost.** A closure can act up to 70 m beyond a short road, and a junction can be up to 100 m longer.
+- **Short roads beside long ones, and in dead ends.** A short first road put its origin into a junction, whose births use one lane at a time: 1.95 times the time.
+  A short road behind a merge lengthened the junction. `lengthen_streets` now moves the joint into the neighbour, and a dead end with one endpoint is joined too.
+  A turn no longer enters a road that its vehicle is already on, so any part of a road can be joined.
+- **Result.** Networks whose time differs by over 15% from that in whole roads: 40 → 23 of 261 grids, 43 → 21 of 172 with several lanes, and 14 → 7 of 300 forks.
+  Of 150 wider grids, 50 → 8 are over 15% slower, and the mean excess fell from 14% to under 1%. Thirteen of the first 733 became over 10% slower than before and over 15% slower than whole.
+- **Cost.** A closure can act up to about 120 m beyond a short road, and a junction can be up to 100 m longer.
 - **Tests.** `ShortRoads.*`.
-- **Open.** Those 24, and short roads of several lanes: `KnownIssueTest.AShortRoadBehindAMergeOfTwoLanesKeepsItsCapacity`.
+- **Open.** Those 59, up to 2.3 times the time: `KnownIssueTest.AShortRoadAroundAnOriginKeepsItsCapacity`. A joined street closes as a whole, so joining the road of an
+  origin in a through street would trap vehicles whose way is open. **Left to try:** closures that act within a link, so that a joint needs no junction. That changes
+  the compiler, the routes and the driving rules at once.

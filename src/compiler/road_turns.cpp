@@ -366,6 +366,24 @@ class ArrayBuilder {
     }
   }
 
+  /// Removes the entered roads from `first_road` on that a vehicle is on before and all along `draft`. A road
+  /// can continue in a joined street.
+  void remove_continued_roads(const DraftTurn& draft, uint32_t first_road) {
+    const auto is_continued = [&](uint32_t road) {
+      const auto contains_road = [&](uint32_t key) {
+        const auto joined = layout_.joined_roads.find(key);
+        return joined == layout_.joined_roads.end() ? key == road
+                                                    : std::ranges::count(joined->second, road) > 0;
+      };
+      const auto is_on_road = [&](uint32_t arc) {
+        return contains_road(layout_.tracks[graph_.arcs[arc].track].road);
+      };
+      return contains_road(draft.ends.start_road) && std::ranges::is_partitioned(draft.arcs, is_on_road);
+    };
+    std::vector<uint32_t>& roads = arrays_.entered_roads;
+    roads.erase(std::remove_if(roads.begin() + first_road, roads.end(), is_continued), roads.end());
+  }
+
   void add_junction_arcs() {
     std::set<uint32_t> junctions;
     for (const TurnEnds& ends : arrays_.turn_ends) junctions.insert(arrays_.turns[ends.turn].junction);
@@ -394,6 +412,7 @@ class ArrayBuilder {
     if (turn.junction != kNoIndex) turn.index_in_junction = arrays_.junction_turn_counts[turn.junction]++;
     turn.first_road = arrays_.entered_roads.size();
     for (const uint32_t road : draft.entered_roads) add_entered_roads(road);
+    remove_continued_roads(draft, turn.first_road);
     turn.road_count = arrays_.entered_roads.size() - turn.first_road;
     if (turn.to_link == kNoIndex) {
       arrivals_[draft.ends.target].push_back(

@@ -139,8 +139,45 @@ roads:
   EXPECT_NEAR(tick / expected_tick, 1, 0.15);
 }
 
-TEST(KnownIssueTest, AShortRoadBehindAMergeOfTwoLanesKeepsItsCapacity) {
-  const double ratio = measure_merge({16, 150}, "lanes: 2") / measure_merge({150}, "lanes: 2");
+TEST(ShortRoads, AShortRoadBehindAMergeOfTwoLanesKeepsItsCapacity) {
+  EXPECT_NEAR(measure_merge({16, 150}, "lanes: 2") / measure_merge({150}, "lanes: 2"), 1, 0.15);
+}
+
+/// A street of two lanes from x = 0 to 300, whose two roads meet at `joint_x`.
+std::string make_two_roads(int joint_x, std::string_view flow, std::string_view events = "") {
+  return kRemoteLevel + fmt::format(
+                            "roads: [{{id: first, line: [[0, 0], [{0}, 0]], lanes: 2}},"
+                            " {{id: second, line: [[{0}, 0], [300, 0]], lanes: 2}}]\n"
+                            "vehicles: [{{id: cars, from: [0, 0], {1}}}]\nevents: [{2}]\n",
+                            joint_x, flow, events);
+}
+
+TEST(ShortRoads, AShortRoadAtAnOriginOrADestinationKeepsItsCapacity) {
+  const std::string_view flow = "count: 60, to: [300, 0]";
+  const double expected_tick = measure_last_tick(make_two_roads(150, flow));
+  for (const int joint_x : {8, 16, 25, 275, 284, 292})
+    EXPECT_NEAR(measure_last_tick(make_two_roads(joint_x, flow)) / expected_tick, 1, 0.15) << joint_x;
+}
+
+TEST(ShortRoads, AJoinedStreetTrapsNobodyWhoseRouteIsOpen) {
+  measure_last_tick(make_two_roads(290, "count: 2, to: [300, 0]", "{time: 5, close: first}"));
+  measure_last_tick(make_two_roads(30, "count: 2, to: [15, 0]", "{time: 0, close: second}"));
+}
+
+TEST(KnownIssueTest, AShortRoadAroundAnOriginKeepsItsCapacity) {
+  const auto measure_street = [](int half_length) {
+    return measure_last_tick(kRemoteLevel + fmt::format(R"yaml(
+roads:
+  - {{id: west, line: [[-200, 0], [-{0}, 0]], lanes: 2}}
+  - {{id: middle, line: [[-{0}, 0], [{0}, 0]], lanes: 2}}
+  - {{id: east, line: [[{0}, 0], [200, 0]], lanes: 2}}
+vehicles:
+  - {{id: cars, count: 60, from: [0, 0], to: [200, 0]}}
+  - {{id: van, count: 1, from: [0, 0], to: [-200, 0]}}
+)yaml",
+                                                        half_length));
+  };
+  const double ratio = measure_street(8) / measure_street(100);
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 1, 0.15), "ratio");
 }
 
