@@ -10,4 +10,5 @@
 - **Test:** `OsmClosuresTest.FenceSeparatesWaysWhoseWidthsOverlap`, `OsmImportTest.ImportedStepsOnOneFloorAreSlowerUpwards` and
   `APasserByDoesNotCrossAnImportedStadium`, and `OnewayDoor.*`.
 - **Cost:** Two scenario keys, which earlier releases refuse. A fence beside a way narrows it.
-- **Limit:** Steps whose map gives no direction keep the descending speed, and the summary lists them.
+- **Limit:** Steps whose map gives no direction keep the descending speed, and the summary lists them. Without terrain data, which a map lacks, no right value
+  exists. It does where both ends have an `ele` tag, which is left to read: `OsmKnownIssueTest.StepsBetweenNodesWithElevationsAreSlowerUpwards`.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/hash.h"
 #include "compiler/compiler.h"
 #include "osm_fixture.h"
@@ -102,6 +104,21 @@ TEST_F(OsmImportTest, ImportedStepsOnOneFloorAreSlowerUpwards) {
   EXPECT_THAT(summary_, Not(HasSubstr("descending speed")));
   EXPECT_NEAR(measure_steps({2, 3}, "yes"), measure_steps({3, 2}, "yes"), 0.2);
   EXPECT_THAT(summary_, HasSubstr("descending speed"));
+}
+
+using OsmKnownIssueTest = OsmImportTest;
+
+TEST_F(OsmKnownIssueTest, StepsBetweenNodesWithElevationsAreSlowerUpwards) {
+  const auto measure_steps = [&](const std::string& start_tags, const std::string& end_tags) {
+    return measure_walk_time(
+        import_objects(format_bounds(-90, -90, 50, 90) + format_nodes(1, {{-9, 0}, {60, 0}}) +
+                       format_node(3, 0, 0, start_tags) + format_node(4, 30, 0, end_tags) +
+                       format_way(1, {1, 3}, "highway=footway") + format_way(2, {3, 4}, "highway=steps") +
+                       format_way(3, {4, 2}, "highway=footway")),
+        "ground", -5, 0);
+  };
+  const double difference_s = measure_steps("ele=100", "ele=112") - measure_steps("ele=112", "ele=100");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(difference_s, 30 / 0.42 - 30 / 0.54, 1), "difference_s");
 }
 
 TEST_F(OsmImportTest, AnEscalatorClearsAWayOnAFloorInBetween) {
