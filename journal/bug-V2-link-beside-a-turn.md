@@ -6,5 +6,4 @@
   Vehicles on the long turn were admitted before those ahead of them on the link, and a junction serves in the order of admission.
 - **Fix.** `list_limiting_links` takes all parallel links or none, and a link beside a turn is limiting: 239 s and 154 s. Keeping both links gave 307 s and 180 s.
 - **Tests.** `ShortRoads.AShortRoadOfTwoLanesBehindAForkKeepsItsCapacity` and `ShortRoads.ParallelLinksOfUnequalLengthBehindAMergeKeepMostOfItsCapacity`.
-- **Another cause, which stays.** One grid takes 144 s for 92 s because of the last pass of `join_short_streets`. With that pass, 45 of 270 random networks are over 10%
-  faster than before the fix of R9 and 5 slower; without it, 23 and 2. Test: `KnownIssueTest.JoiningAShortRoadToItsNeighborDoesNotSlowAGrid`.
+- **Other networks** that became slower are in [V3](bug-V3-slower-networks.md).

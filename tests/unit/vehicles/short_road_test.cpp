@@ -181,8 +181,8 @@ vehicles:
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 1, 0.15), "ratio");
 }
 
-// Without the last pass of join_short_streets, the run takes 115 s.
-TEST(KnownIssueTest, JoiningAShortRoadToItsNeighborDoesNotSlowAGrid) {
+// If no short road joins a longer one, the run takes 115 s.
+TEST(ShortRoads, JoiningAShortRoadToItsNeighborDoesNotSlowAGrid) {
   const double time_s = measure_last_tick(kRemoteLevel + std::string(R"yaml(
 roads:
   - {id: south, line: [[0, 0], [100, 0], [105, 0]], lanes: 2}
@@ -201,7 +201,7 @@ roads:
   - {id: east3, line: [[200, 32], [200, 12], [200, 0], [200, -80]]}
 vehicles: [{id: cars, count: 40, from: [200, -56], to: [0, 186]}]
 )yaml")) / kTicksPerSecond;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(time_s, 1.15 * 115), "time_s");
+  EXPECT_LT(time_s, 1.15 * 115);
 }
 
 TEST(ShortRoads, TheRemainderOfAChainDoesNotLengthenAJunction) {
