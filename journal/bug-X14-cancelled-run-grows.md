@@ -6,3 +6,5 @@
 - **Fix:** A leader that loads a stopped run marks its durable ticks before it answers.
 - **Test:** `StoredStateTest.ACancelledRunGainsNoTicksAfterItsCountWasFinal`.
 - **Cost:** A run that 6e5e9a0 left in that state gains its unmarked ticks once, at the upgrade.
+- **Second fix:** The core tester (a model) cancelled a run that a new leader had loaded, before its first generation. The leader now marks the durable ticks of any
+  stopped run, and its count is not final until then. `StoredStateTest.ARunThatIsCancelledBeforeItsNextGenerationMarksItsDurableTicks` tests it.

@@ -10,3 +10,4 @@
   collects those in the runs' layouts: `UnlistedRunsTest.ANodeThatDiedBeforeTheLossOfTheMetadataStoreCanBeDrained`, `ANodeThatOnlyALayoutNamesCanBeDrained`.
 - **Cost:** About 2 bytes per node ID in each write of the state. A mistyped ID is refused only after a new leader's first audits.
 - **Limit:** A node that died under e060ed5 or 6e5e9a0, and is in no listed run's layout, has left no trace, so it cannot be told from a mistyped ID.
+  `KnownIssueTest.AnIdleNodeThatDiedBeforeTheUpgradeCanBeDrained` shows it.

@@ -12,6 +12,10 @@
   same. Every node now reports its marked tombstones, whether or not it has records. A deletion that is restored from one sets
   `may_have_unlisted_fork` in the entry, which the sweeper skips until a recovery finds a fork. `SharedRecordsOfAnEarlierReleaseStayWhileTheNodesReturnInStages`
   and `SharedRecordsOfAnEarlierReleaseStayAfterTheRestoreOfAnOlderMetadataStore` test it.
-- **Open:** The guard ends once one fork is found. The final cluster tester (a model) deleted that fork while all nodes with files of a second fork were
-  down, and lost the shared ticks. 6e5e9a0 left no trace of the second fork on the other nodes. The guard could last until every node that the recovered
-  layouts name has answered; that was not tried.
+- **Third fix:** The guard ended once one fork was found. The final cluster tester (a model) deleted that fork while all nodes with files of a second fork were
+  down, and lost the shared ticks. 6e5e9a0 left no trace of that fork or of its nodes, in no layout either, so no rule can end the guard. The records now stay
+  until a client repeats the deletion, and their nodes cannot be drained. Likewise, no records are removed or thinned while nodes of two hosts are missing.
+  `SharedRecordsOfAnEarlierReleaseStayForASecondFork` and `NoRecordsAreRemovedUntilARecoveryIsComplete` test it.
+- **Cost:** After a recovery, the IDs of lost, undrained nodes of two hosts must start once before space is freed. The simulator's clients now take that step when the recovery asks for it.
+- **Open:** Deleting a recovered run of 6e5e9a0 removes its records, although a fork may have files only on nodes that are down:
+  `KnownIssueTest.DeletingARecoveredRunOfAnEarlierReleaseSparesAnUnreachableFork`. The reachable disks are the same as without that fork.

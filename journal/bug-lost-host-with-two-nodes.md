@@ -1,8 +1,9 @@
-# One lost host counts as two missing holders after a loss of etcd (open)
+# One lost host counts as two missing holders after a loss of etcd
 
 - **Found by:** the final cluster tester (a model).
 - **How it showed:** Unknown runs get 503, and the drain of the host's two nodes is refused because they "may hold the only copies of a run".
   Submissions and deletions work.
-- **Cause:** `RunSweeper::describe_missing_holders` counts nodes, not hosts.
-- **Fix:** None was tried. The nodes would have to store the host of each known node.
-- **Test:** None.
+- **Cause:** `describe_missing_holders` counted nodes, not hosts.
+- **Fix:** The nodes store a checksum of each known node's host. A node whose host is unknown counts as a host of its own.
+- **Test:** `UnlistedRunsTest.TheNodesOfOneLostHostAreNotTheOnlyHoldersOfARun`.
+- **Cost:** About 10 bytes per node of the cluster, in a file of each node.

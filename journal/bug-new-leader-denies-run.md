@@ -13,3 +13,7 @@
 - **Open:** If nothing reachable shows that etcd has lost anything, the run gets 400 until a node that knows it returns:
   `KnownIssueTest.NoRunIsUnknownWhileAllNodesThatKnowItAreDown`. An empty store with empty nodes is also the state of a new cluster, and a restored
   store with nodes that were down since its backup is also the state before the submission. In both, 400 is right, so no rule can tell.
+- **Third fix:** After a restore of etcd, the recovery tester (a model) drained both silent holders of a run, and `cluster recover` gave no warning. A node that has
+  not answered this leader is now refused while an undrained node of another host has not either. A recovery stores the nodes that it awaits, so that an
+  unknown run gets 503 from then on. `SilentHoldersAreNotDrainedAfterTheRestoreOfAnOlderMetadataStore` tests it. The refusal also applies when etcd has lost nothing.
+  It cannot count a node that nothing reachable knows, or knows only as draining.

@@ -5,4 +5,4 @@
 - **Cause:** Its manifests got the time of the repetition.
 - **Fix:** The nodes report the stored time, and the submission keeps it.
 - **Test:** `UnlistedRunsTest.ARunThatIsResubmittedBeforeTheRecoveryKeepsItsPosition`.
-- **Open:** Among themselves, the runs that are submitted before the recovery stay in the order of those requests.
+- **Second fix:** Among themselves, such runs stayed in the order of the new requests. Each is now inserted before the first run with a later time. The same test covers it.

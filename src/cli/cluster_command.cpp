@@ -223,7 +223,8 @@ bool is_node_drained(const ClusterStatus& status, NodeId id) {
 std::string describe_drain_wait(const ClusterStatus& status) {
   if (count_live_hosts(status) < 2) return "live nodes on two hosts; start or add a node";
   if (status.under_replicated_record_count > 0)
-    return fmt::format("copies of {} records", status.under_replicated_record_count);
+    return fmt::format("copies of {} records; `throng cluster status` names any run that cannot be repaired",
+                       status.under_replicated_record_count);
   return status.is_audit_pending ? "an audit of the copies" : "a committed tick without the node";
 }
 

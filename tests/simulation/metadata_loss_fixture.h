@@ -1,5 +1,6 @@
 #pragma once
 
+#include "model/model.h"
 #include "protocol/common/messenger.h"
 #include "simulation/run_list_fixture.h"
 
@@ -57,6 +58,13 @@ inline std::map<std::string, std::string> edit_metadata(
   edit(state);
   metadata["state"] = state.SerializeAsString();
   return metadata;
+}
+
+inline void restart_with_other_model(TestCluster& cluster, const std::vector<Server*>& absent_nodes = {}) {
+  const auto metadata = edit_metadata(cluster, [](wire::ClusterState& state) {
+    state.mutable_runs(0)->set_model_version(kModelVersion - 1);
+  });
+  restore_metadata(cluster, metadata, absent_nodes);
 }
 
 /// Six nodes with a fork whose parent is deleted.

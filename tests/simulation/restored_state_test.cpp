@@ -1,5 +1,7 @@
 // The nodes restore the parts of a run's state that the metadata store has lost.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/metadata_loss_fixture.h"
 
 namespace throng {
@@ -107,6 +109,35 @@ SIMULATION_TEST(UnlistedRunsTest, AStaleManifestDoesNotRestoreTheWaitForTheMinim
       EXPECT_GT(cluster.find_run_status(7)->committed_tick_count, 0) << stale_index << is_stale_holder_first;
     }
   }
+}
+
+SIMULATION_TEST(KnownIssueTest, ANodeThatIsNewerThanARestoredBackupHidesNoTicks) {
+  TestCluster cluster({2, 2, 1});
+  auto& nodes = cluster.get_nodes();
+  const auto wait_until_finished = [&] {
+    cluster.run_until("the run is finished", [&] {
+      const std::optional<RunStatus> status = cluster.find_run_status(kRun);
+      return status && status->state == RunState::kFinished;
+    });
+    cluster.run_until_replicated();
+  };
+  cluster.options.ticks_per_second = 2;
+  cluster.start_run(5);
+  const auto metadata = cluster.get_system().metadata;
+  const std::array files = {nodes[0].disk.files, nodes[1].disk.files};
+  Server& late_node = cluster.add_node("new-0");
+  // The restore takes committed ticks back.
+  cluster.disable_checks();
+  for (int index = 0; index < 4; ++index) restart_cluster(cluster, [] {});
+  wait_until_finished();
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  for (const size_t index : {0, 1}) nodes[index].disk.files = files[index];
+  restore_metadata(cluster, metadata, {&late_node});
+  wait_until_finished();
+  cluster.start_server(late_node);
+  cluster.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_status().under_replicated_record_count, 0),
+                          "under_replicated");
 }
 
 }  // namespace

@@ -1,14 +1,12 @@
 // Only what the metadata store holds removes data or reaches a client.
 
 #include "protocol/common/messenger.h"
-#include "simulation/run_list_fixture.h"
+#include "simulation/metadata_loss_fixture.h"
 
 namespace throng {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr RunId kRun = TestCluster::kRun;
 
 void ignore_answer(const std::exception_ptr&) {}
 
@@ -29,7 +27,6 @@ void lose_edit(TestCluster& cluster, const std::function<void(Coordinator&)>& st
 }
 
 SIMULATION_TEST(StoredStateTest, AnUnstoredDeletionOfAForkThinsNoneOfItsTicks) {
-  constexpr RunId kFork = 2;
   constexpr Tick kForkTick = 65;
   TestCluster cluster({4, 4, 2});
   cluster.options.retained_tick_count = 25;
@@ -103,6 +100,10 @@ SIMULATION_TEST(StoredStateTest, ASuccessorAcknowledgesNoRunDuringThePreviousLea
   cluster.run_until("the run is acknowledged", [&] { return is_acknowledged; });
 }
 
+wire::RunEntry read_stored_entry(TestCluster& cluster) {
+  return parse_message<wire::ClusterState>(view_as_bytes(cluster.get_system().metadata.at("state"))).runs(0);
+}
+
 SIMULATION_TEST(StoredStateTest, ACancelledRunGainsNoTicksAfterItsCountWasFinal) {
   int unmarked_case_count = 0;
   for (Duration delay = 0ms; delay < 100ms; delay += 10ms) {
@@ -110,23 +111,42 @@ SIMULATION_TEST(StoredStateTest, ACancelledRunGainsNoTicksAfterItsCountWasFinal)
     cluster.start_run();
     cluster.run_for(delay);
     Server& leader = *cluster.find_leader();
-    const auto read_entry = [&] {
-      return parse_message<wire::ClusterState>(view_as_bytes(cluster.get_system().metadata.at("state")))
-          .runs(0);
-    };
     leader.get_coordinator().cancel_run(kRun, ignore_answer);
-    while (static_cast<RunState>(read_entry().state()) != RunState::kCancelled) cluster.run_for(100us);
+    while (static_cast<RunState>(read_stored_entry(cluster).state()) != RunState::kCancelled)
+      cluster.run_for(100us);
     cluster.stop_server(leader, true);
-    unmarked_case_count += read_entry().watermark_tick_count() > read_entry().marked_tick_count() ? 1 : 0;
+    unmarked_case_count +=
+        read_stored_entry(cluster).watermark_tick_count() > read_stored_entry(cluster).marked_tick_count()
+            ? 1
+            : 0;
     cluster.run_for(3s);
     cluster.run_until_replicated();
-    EXPECT_EQ(cluster.find_run_status(kRun)->committed_tick_count, read_entry().watermark_tick_count());
+    EXPECT_EQ(cluster.find_run_status(kRun)->committed_tick_count,
+              read_stored_entry(cluster).watermark_tick_count());
   }
   EXPECT_GT(unmarked_case_count, 0);
 }
 
+SIMULATION_TEST(StoredStateTest, ARunThatIsCancelledBeforeItsNextGenerationMarksItsDurableTicks) {
+  TestCluster cluster({2, 2, 1});
+  cluster.options.ticks_per_second = 2;
+  cluster.start_run(5);
+  while (read_stored_entry(cluster).watermark_tick_count() > read_stored_entry(cluster).marked_tick_count())
+    cluster.run_for(100us);
+  // The commit mark after the next watermark reaches no node.
+  while (read_stored_entry(cluster).watermark_tick_count() == read_stored_entry(cluster).marked_tick_count())
+    cluster.run_for(10us);
+  cluster.stop_server(cluster.get_coordinators()[0], true);
+  // The next leader starts no generation of a run of another model version.
+  cluster.forget_run(kRun);
+  restart_with_other_model(cluster);
+  request_cancellation(cluster, kRun);
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.find_run_status(kRun)->committed_tick_count,
+            read_stored_entry(cluster).watermark_tick_count());
+}
+
 SIMULATION_TEST(StoredStateTest, AForkThatLosesEveryHistoryKeepsItsParentsRetention) {
-  constexpr RunId kFork = 2;
   TestCluster cluster({3, 3, 1});
   cluster.options.retained_tick_count = 25;
   cluster.start_run();

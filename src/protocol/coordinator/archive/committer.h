@@ -36,6 +36,8 @@ class Committer {
 
   /// Ticks whose summaries are known to be durable on two hosts: a generation may continue any of them.
   Tick get_durable_tick_count() const { return durable_tick_count_; }
+  /// Whether some of those lack a commit mark. While nothing is awaited, only begin_generation adds it.
+  bool has_unmarked_ticks() const { return durable_tick_count_ > marked_tick_count_; }
 
   /// The ticks that clients may have been told of, by any leader.
   Tick get_reported_tick_count() const { return reported_tick_count_; }

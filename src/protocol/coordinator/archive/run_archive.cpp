@@ -198,6 +198,7 @@ void RunArchive::finish_loading() {
       environment_, node_client_, inventory_request_, *committer_, std::move(catalog_),
       Repairer::SharedTicks{get_spec().shared_tick_count(), [this] { return find_ancestor_repairer(); },
                             [this] { return is_parent_deleted(); }});
+  if (const Tick tick = get_entry().checkpoint_tick(); tick != 0) repairer_->set_checkpoint_tick(tick);
   wire::ScrubRequest scrub;
   *scrub.mutable_runs() = get_lineage();
   scrub.set_history_tag(get_spec().history_tag());
@@ -282,7 +283,18 @@ void RunArchive::open_view(const Callback<RunView>& callback) const {
 bool RunArchive::is_stopped() const {
   const wire::RunEntry* const stored = run_table_.find_stored_entry(get_run());
   return stored != nullptr && get_run_state(*stored) >= RunState::kCancelled &&
-         !committer_->describe_wait() && count_lost_summaries() == 0;
+         !committer_->describe_wait() && !committer_->has_unmarked_ticks() && count_lost_summaries() == 0;
+}
+
+void RunArchive::mark_durable_ticks() {
+  if (committer_->has_unmarked_ticks() && !committer_->describe_wait() &&
+      !std::exchange(is_mark_requested_, true))
+    write_history([] {});
+}
+
+void RunArchive::set_checkpoint_tick(Tick tick) {
+  run_table_.set_checkpoint_tick(get_run(), tick);
+  repairer_->set_checkpoint_tick(tick);
 }
 
 void RunArchive::read_records(RecordQuery query, RunArchive* compared,

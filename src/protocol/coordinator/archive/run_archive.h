@@ -57,6 +57,10 @@ class RunArchive {
 
   /// Whether the run was cancelled or has failed, and will commit no more ticks.
   bool is_stopped() const;
+  /// Marks the durable ticks that an earlier leader left. For a run that will start no generation.
+  void mark_durable_ticks();
+  /// Passes the last complete checkpoint to the repairer, and to those of later leaders.
+  void set_checkpoint_tick(Tick tick);
   /// Fails while ticks that clients were told of are missing from the history.
   void open_view(const Callback<RunView>& callback) const;
   /// `compared` is the loaded archive of RecordQuery::compared_run, or null.
@@ -120,6 +124,7 @@ class RunArchive {
   std::map<NodeId, int64_t> scanned_incarnations_;
   size_t pending_search_count_ = 0;
   bool has_unknown_batches_ = false;
+  bool is_mark_requested_ = false;
   std::shared_ptr<const RecordCatalog> catalog_;
   std::unique_ptr<Committer> committer_;
   std::unique_ptr<Repairer> repairer_;

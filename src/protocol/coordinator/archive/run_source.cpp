@@ -141,6 +141,7 @@ void RunSource::update_manifest(const wire::RunEntry& stored_entry, uint32_t lis
   entry.set_watermark_tick_count(tick_count);
   entry.set_marked_tick_count(tick_count);
   entry.clear_is_blocked();
+  entry.clear_checkpoint_tick();
   if (!is_final) entry.clear_error();
   if (replicator_) return replicator_->set_manifest(std::move(manifest));
   replicator_.emplace(environment_, node_client_, std::move(manifest), [this](const wire::Kept& answer) {

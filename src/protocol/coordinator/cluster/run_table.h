@@ -79,6 +79,7 @@ class RunTable {
   void raise_watermark(RunId run, Tick tick_count);
   void raise_marked_tick_count(RunId run, Tick tick_count);
   void set_catalog_hash(RunId run, const Hash128& hash);
+  void set_checkpoint_tick(RunId run, Tick tick) { edit_entry(run).set_checkpoint_tick(tick); }
   void set_min_node_count_reached(RunId run) { edit_entry(run).set_is_min_node_count_reached(true); }
   void set_may_have_unlisted_fork(RunId run, bool value) {
     edit_entry(run).set_may_have_unlisted_fork(value);

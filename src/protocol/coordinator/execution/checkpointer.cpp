@@ -111,7 +111,7 @@ void Checkpointer::finish_holders(const Holders& holders) {
   if (!pending_spans_.empty()) return;
   scheduler_.reset();
   completed_tick_ = pending_tick_;
-  archive_.get_repairer().set_checkpoint_tick(pending_tick_);
+  archive_.set_checkpoint_tick(pending_tick_);
   handle_completion_();
 }
 

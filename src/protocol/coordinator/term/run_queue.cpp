@@ -48,6 +48,22 @@ bool should_reload(RunArchive& archive, bool is_active) {
          archive.get_committer().get_log().count_under_replicated_batches() == 0;
 }
 
+/// Whether the loaded run lacks ticks that this build cannot recompute.
+bool has_irreparable_ticks(RunArchive& archive) {
+  return !has_own_model(archive.get_entry()) &&
+         (!archive.get_repairer().get_audit().lost_ticks.empty() || archive.count_lost_summaries() > 0);
+}
+
+/// Whether each item of the loaded run is on two hosts, or is irreparable and on no reachable node. No audit
+/// covers the records of lost summaries.
+bool is_repair_complete(RunArchive& archive) {
+  return archive.count_under_replicated_items() == 0 ||
+         (has_irreparable_ticks(archive) && archive.count_lost_summaries() == 0 &&
+          archive.get_repairer().get_audit().transfers.empty() &&
+          archive.get_committer().get_log().count_under_replicated_batches() == 0 &&
+          archive.get_source().is_replicated());
+}
+
 }  // namespace
 
 RunQueue::RunQueue(Environment& environment, NodeClient& node_client, RunTable& run_table,
@@ -117,6 +133,9 @@ void RunQueue::update_state(const wire::RunEntry& entry, RunArchive& archive) {
   RunSource& source = archive.get_source();
   if (source.has_cancelled_manifest() && sweeper_.have_nodes_answered() && run_table_.cancel_run(run))
     stop_run(run);
+  if (get_run_state(entry) >= RunState::kCancelled && archive.is_loaded() &&
+      !run_scheduler_.is_scheduled(run))
+    archive.mark_durable_ticks();
   if (entry.is_blocked()) {
     // After a change of leader, only an attempt to load the world tells whether the run is still blocked.
     if (source.has_spec() && has_own_model(entry)) source.request_world();
@@ -278,7 +297,7 @@ void RunQueue::track_draining_nodes() {
 
 RunStatus RunQueue::describe_run(const wire::RunEntry& entry) const {
   RunStatus status{get_run_id(entry), get_run_state(entry), entry.marked_tick_count(), entry.error()};
-  const RunArchive& archive = *archives_.at(status.run);
+  RunArchive& archive = *archives_.at(status.run);
   status.labels = {archive.get_spec().name(), archive.get_spec().owner()};
   status.submit_unix_time_us = archive.get_spec().submit_unix_time_us();
   if (!archive.is_loaded()) {
@@ -294,6 +313,12 @@ RunStatus RunQueue::describe_run(const wire::RunEntry& entry) const {
   if (const std::optional<Wait>& blocker = archive.get_source().get_blocker()) status.set_wait(*blocker);
   if (status.state <= RunState::kRunning && !has_own_model(entry))
     status.set_wait({.reason = WaitReason::kModelVersion, .subject = entry.model_version()});
+  if (has_irreparable_ticks(archive)) {
+    status.error += fmt::format(
+        "{}some ticks have no reachable copy, and this build has another model version; start all nodes, or "
+        "delete the run",
+        status.error.empty() ? "" : "; ");
+  }
   return status;
 }
 
@@ -325,14 +350,18 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
     status.is_confirmed &= !archive->may_have_unreported_marks();
     if (!archive->is_loaded()) continue;
     status.under_replicated_record_count += archive->count_under_replicated_items();
+    is_replicated &= is_repair_complete(*archive);
   }
   for (RunStatus& run : status.runs) run.is_confirmed = status.is_confirmed;
   // No audit covers the runs that only a successor or only the nodes know.
-  is_replicated &= status.is_confirmed && status.unlisted_run_count == 0 && !status.is_audit_pending &&
-                   status.under_replicated_record_count == 0;
+  is_replicated &= status.is_confirmed && status.unlisted_run_count == 0 && !status.is_audit_pending;
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
-    NodeStatus& node = status.nodes.emplace_back(NodeStatus{
-        id, member.host, member.address, get_node_state(member, is_replicated), member.available_disk_bytes});
+    // A node with a faulty disk may have records that no audit has found.
+    const bool is_node_replicated =
+        is_replicated && (status.under_replicated_record_count == 0 || member.can_store());
+    NodeStatus& node = status.nodes.emplace_back(NodeStatus{id, member.host, member.address,
+                                                            get_node_state(member, is_node_replicated),
+                                                            member.available_disk_bytes});
     run_scheduler_.describe_node(node);
   }
 }
