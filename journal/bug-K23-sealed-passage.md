@@ -15,3 +15,4 @@
   vehicles, three never end. All ten end when standing vehicles back up by up to 10 m and then wait for 40 s. That prototype moved all vehicles
   at once and ignored pedestrians and crossing turns behind them. It also gives up room that admitted vehicles have reserved, on which the
   proof that a junction empties rests. A safe form of it is the next thing to try. Nothing was kept.
+- **Squares.** Of 500 crowded squares from seed 70,000, seeds 70,301 and 70,424 use the last resort, where `VehicleProperties.CrowdedSquaresEmpty` allows one. All 500 empty.

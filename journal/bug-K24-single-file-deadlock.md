@@ -16,3 +16,4 @@
 - **Cost.** The kernel now always stores the slots of its candidates. A first version read stale ones, and depended on the partition.
 - **Tests.** `Passages.OneStreamBacksOutOfALongSingleFile`, `Passages.AWaitingCrowdKeepsTheMouthOfASingleFileClear`,
   `SingleFile.OpposedStreamsPassInARoomAtTheMouth` and `KnownIssueTest.OpposedStreamsPassWhereNoTwoBodiesFit`.
+- **Left to try.** Nothing with rigid discs. A longer period for 1,000 m would worsen P2.

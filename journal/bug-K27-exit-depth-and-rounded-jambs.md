@@ -13,3 +13,4 @@
   can stay under 12%. A purely geometric limit left a last step of 24 to 35%, because more permits lapse at a deeper exit.
 - **Attempt.** The factor (1 + excess depth / 6 m)⁴, up to a depth of 2.9 m, passes that test, but moves the step to the gap between exit and wall. 150 people then
   leave by a box of 1 m in 66 s if it is 0.1 m from the wall, and in 28 s at 0.2 m; both take 28 s now. It was not kept: free-standing exits would need limits too.
+- **Left to try.** Nothing: the two ends are documented capacities, and they leave at least 12% per step.

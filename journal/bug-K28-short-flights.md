@@ -9,3 +9,4 @@
 - **Third attempt.** A standing gap of up to 0.95 m on such a flight, or a slowdown by crowding, in place of a limit. Seven settings left the flow of a 1 m
   step between 1.84 and 1.89. A centre is on the step for only about four ticks.
 - **Test.** `KnownIssueTest.OneStepPassesAtMostTheFlowOfStairs`.
+- **Left to try.** No untried idea is known.

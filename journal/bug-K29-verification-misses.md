@@ -8,3 +8,4 @@
 - **Further attempt.** A stalled walker near a wall sidesteps away from it, instead of to each side in turn. Three variants missed in 59 to 88 of 4,000 seeds,
   against 29. In most misses the one who has not started stands within 0.4 m of the door.
 - **Test.** `test_known_miss_meets_its_criterion` in `tests/verification`, which is expected to fail for both.
+- **Left to try.** No untried idea is known for RiMEA 5, and the two criteria for the door of IMO 4 exclude each other.

@@ -7,7 +7,10 @@
   `Passages.OneStreamBacksOutOfALongSingleFile`. The first, restricted to widths over 0.62 m, gave 392 s, but 5 of 8 runs in 300 x 0.7 m
   then did not finish. None was kept.
 - **Door.** 40 people who must use one of two limited exits of 0.4 m behind one limited door need 138 s, and 111 s at 4fdbb1b. Without the door, or without
-  the second exit, the two builds agree. The cause is not isolated.
+  the second exit, the two builds agree. The compiler divides the door at the two exits, and each part has half of its limit. In a traced run, all 26
+  permits on the other exit's border lapsed, as they should. That half passes people only if they detour through the other exit, and 18 times somebody lost unused permits.
 - **Attempts.** Disabling the steering to a permitted limit, the permits of a shared side, or the passing beside an adjacent limit gave 133 to 138 s.
 - **Tests.** `KnownIssueTest.CounterflowOfMixedBodiesClearsABentPassageInAMeanOfEightMinutes` and
   `KnownIssueTest.LimitedDoorPassesItsLimitToOneOfTwoNarrowExitsBehindIt`.
+- **Left to try.** For the door, one pool for all of its parts, those for passers-by included; without these, it could pass 1.5 times its limit. That changes
+  every door on an exit, and was not built. For the counterflow, nothing: a pedestrian cannot see whether its passage is long, so either period slows one kind.

@@ -12,3 +12,4 @@
 - **Open.** Where the opening would block a way or cover another object, the plan contradicts itself. Cutting it would close a way that the plan has,
   which falsifies an evacuation more than the overlap does. The level stays whole there, with a warning:
   `KnownIssueTest.BodiesDoNotOverlapWhereAConnectorSpansAWay`.
+- **Left to try.** Only refusing such plans, which would refuse imported maps that run today.

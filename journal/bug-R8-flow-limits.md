@@ -32,3 +32,4 @@ Of 200 random divided doorways, 63 took over 10% longer than the undivided one, 
   cost a shallow exit 5%. One pool for both limits was not built: it would let one door exceed its own limit.
 - **Remains.** Leaves under 0.6 m near their capacity, and 4 m of doors or exits that a crowd from one side leaves within 30 s, pass 74 to 87% of their sum:
   a permit reaches 1.2 m. `KnownIssueTest.TwoLimitedExitsSideBySidePassTheirSumToACrowdFromOneSide`.
+- **Left to try.** Nothing small. Rivals for a permit must see each other, so the ghost range bounds its reach at 1.5 m. More needs routes that choose a leaf by its queue.

@@ -12,3 +12,5 @@
 - **Tests.** `TrappedCrowd.*`.
 - **Inside the zone.** A tester (a model) showed that a run still ended while a trapped pedestrian walked to its position in its last zone, where it has
   `is_in_zone` but not `has_zone`. Either now makes a walker active (`TrappedCrowd.ReachesItsPositionsInItsZoneBeforeTheRunEnds`).
+- **The zone of 0.5 m.** Its test allows 1,800 s, since the run ends by the stall timeout, with the right count of trapped people. No fix is left to try: only
+  that timeout tells a queue that never advances from one behind a low `flow_limit`, and ending sooner caused the regression above.

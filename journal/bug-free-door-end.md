@@ -1,6 +1,6 @@
 # A walker oscillated for good at the free end of a closed door
 
-- **Found by** the model tester (a model), as a delay in one plan. A fuzzer with a closed door up to 1 m before an exit or a zone then showed that 32 of 3,000
+- **Found by** a developer (a model), as a delay in one random plan. A fuzzer with a closed door up to 1 m before an exit or a zone then showed that 32 of 3,000
   lone walkers had not left after 200 s, and that 320 took at least 30% and 3 s longer than they do now.
 - **Cause.** Routes are for points, and the funnel knew a door's end only where the route bent at it. Once the next port was in sight past the end, the
   walker turned to the nearest part of the border, and its body hit the door. It slid back behind the end, and turned again.

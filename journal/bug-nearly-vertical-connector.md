@@ -12,3 +12,7 @@
   the line. On a slope of over about 4 in 1 that is more than 1.2 m below it, beyond the range of permits, which the ghost range bounds. A limit now holds
   only the centre of a body that is over 0.7 m below or above it, so the body walks into range.
   `ConnectorSlope.ALimitedDoorAtTheEndOfANearlyVerticalConnectorIsPassed` shows it.
+- **Open:** Opposed streams can deadlock where bodies that touch in the plan are over 3 m apart in height: 14 of 16 runs on two ramps that rise 10 m over 0.1
+  and 0.3 m. Such bodies are beyond the interaction range, overlap, and block each other once in range. None of the 459 other random steep connectors did.
+  `KnownIssueTest.OpposedStreamsPassOnANearlyVerticalConnector` shows it. A greater range would exceed the ghost range, and ignoring overlapped bodies would let
+  them reach a level so. What is left to try is refusing two-way connectors of that shape, which also refuses plans that use them one way.

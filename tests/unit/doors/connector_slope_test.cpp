@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "random_sketch.h"
 
@@ -70,6 +71,25 @@ TEST(ConnectorSlope, DoorsAtBothEndsOfASteepConnectorCountAndLimit) {
     EXPECT_EQ(outcome.count_door_crossings(), 6);
     EXPECT_GT(outcome.removal_ticks.back() - outcome.removal_ticks.front(), 12 * kTicksPerSecond);
   }
+}
+
+TEST(KnownIssueTest, OpposedStreamsPassOnANearlyVerticalConnector) {
+  RandomSketch sketch(1);
+  sketch.add_item("profiles", "id: adult, radius: 0.3");
+  sketch.add_level("low", 0, {make_box(-10, -4, 0, 4)});
+  sketch.add_level("high", 10, {make_box(0.3, -4, 10, 4)});
+  sketch.add_connector("flight", "ramp", "low", 0, "high", 0.3, -0.6, 0.6);
+  sketch.add_area("exits", "west", "low", make_box(-10, -1, -9, 1));
+  sketch.add_area("exits", "east", "high", make_box(9, -1, 10, 1));
+  sketch.add_area("groups", "ascending", "low", make_box(-8, -4, -2, 4), "count: 20, exits: [east]");
+  sketch.add_area("groups", "descending", "high", make_box(2, -4, 8, 4), "count: 3, exits: [west]");
+  size_t remaining_count = 0;
+  for (uint64_t seed = 0; seed < 16 && remaining_count == 0; ++seed) {
+    CrowdSimulation simulation(sketch.format_scenario(600), seed);
+    simulation.advance_to_end();
+    remaining_count = simulation.get_agent_count();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(remaining_count, 0), "remaining_count");
 }
 
 TEST(ConnectorSlope, TheInnerCornerOfAWinderIsNoError) {
