@@ -41,6 +41,7 @@ void ServedRun::refresh_reader(bool is_forced) {
   identity_ =
       format_hash(hash_bytes(view_as_bytes(location_ + serialize_run_definition(reader_->get_definition()))));
   report_.reset();
+  coverage_.reset();
   report_tick_count_ = 0;
 }
 
@@ -112,6 +113,18 @@ nlohmann::json ServedRun::read_counts(Tick tick) {
           {"trapped_count", summary.tally.trapped_count},
           {"removal_count", removal_count},
           {"unborn_count", report_->scheduled_count - removal_count - summary.state.agent_count}};
+}
+
+DensitySummary ServedRun::measure_density(Tick tick) {
+  std::unique_lock lock(mutex_);
+  refresh_reader(false);
+  DensitySummary summary{choose_density_grid(reader_->get_catalog_header())};
+  if (!coverage_) coverage_ = std::make_shared<const WalkableCoverage>(reader_->get_catalog(), summary.grid);
+  const std::shared_ptr<RunReader> reader = reader_;
+  const std::shared_ptr<const WalkableCoverage> coverage = coverage_;
+  lock.unlock();
+  summary.add_sample(*coverage, tick, reader->read_density(tick));
+  return summary;
 }
 
 }  // namespace throng

@@ -5,6 +5,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "query/evacuation_report.h"
+#include "report/density_summary.h"
 
 namespace throng {
 
@@ -26,6 +27,9 @@ class ServedRun {
   nlohmann::json read_closures();
   nlohmann::json read_counts(Tick tick);
 
+  /// The summary of the one sample at `tick`.
+  DensitySummary measure_density(Tick tick);
+
  private:
   /// These require `mutex_`.
   void refresh_reader(bool is_forced);
@@ -43,6 +47,8 @@ class ServedRun {
   /// Of the first `report_tick_count_` ticks.
   std::optional<EvacuationReport> report_;
   Tick report_tick_count_ = 0;
+  /// Built by the first measure_density.
+  std::shared_ptr<const WalkableCoverage> coverage_;
 };
 
 }  // namespace throng

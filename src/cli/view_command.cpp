@@ -51,6 +51,22 @@ HttpResponse read_agent_records(RunReader& reader, const HttpRequest& request) {
   return make_array_response(std::move(records));
 }
 
+/// An element of measured-density.bin (docs/viewer.md).
+struct DensityRecord {
+  DensityCell cell;
+  float persons_per_m2;
+};
+
+HttpResponse read_density_records(ServedRun& run, const HttpRequest& request) {
+  const DensitySummary summary = run.measure_density(get_path_tick(request));
+  std::vector<DensityRecord> records;
+  for (const CellHistory& history : summary.cells) {
+    records.push_back({history.cell, static_cast<float>(history.get_peak_density())});
+    records.back().cell.count = history.count_sum;
+  }
+  return make_array_response(std::move(records));
+}
+
 /// `runs` has the keys "a" and, optionally, "b".
 void add_viewer_routes(HttpServer& server, std::map<std::string, ServedRun>& runs) {
   const auto find_run = [&runs](const std::string& id) -> ServedRun& {
@@ -68,6 +84,7 @@ void add_viewer_routes(HttpServer& server, std::map<std::string, ServedRun>& run
   add_route("/ticks/*/agents.bin", Workload::kSmallRead, [](ServedRun& run, const HttpRequest& request) {
     return read_agent_records(*run.get_reader(), request);
   });
+  add_route("/ticks/*/measured-density.bin", Workload::kSmallRead, &read_density_records);
   add_route("/ticks/*/counts", Workload::kMetadata, [](ServedRun& run, const HttpRequest& request) {
     return make_json_response(run.read_counts(get_path_tick(request)));
   });

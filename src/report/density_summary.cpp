@@ -182,6 +182,7 @@ void DensitySummary::add_sample(const WalkableCoverage& coverage, Tick tick,
     for (; measured != sample.end() && get_cell_key(measured->cell) == get_cell_key(cell); ++measured) {
       const uint32_t count = measured->cell.count;
       const float area_m2 = measured->area_m2 == 0 ? history.area_m2 : measured->area_m2;
+      history.count_sum += count;
       if (history.peak_area_m2 == 0 || count / area_m2 > history.get_peak_density())
         std::tie(history.cell.count, history.peak_area_m2, history.peak_tick) =
             std::tuple(count, area_m2, tick);

@@ -25,6 +25,8 @@ struct CellHistory {
   Tick congested_ticks = 0;
   /// The time above kCrowdedDensity, summed over the persons.
   uint64_t crowded_person_ticks = 0;
+  /// Over all samples and surfaces.
+  uint64_t count_sum = 0;
 
   double get_peak_density() const { return cell.count / peak_area_m2; }
 };

@@ -22,6 +22,7 @@ from throng_cli import (
 )
 
 SLOW_AGENT_COLOR = (0xFF, 0x5A, 0x4D)
+CONGESTED_COLOR = (0xFF, 0x3B, 0x30)
 TRAPPED_COLOR = (0xFF, 0x3D, 0xF5)
 expect.set_options(timeout=60_000)
 
@@ -323,3 +324,22 @@ def test_error_is_not_clipped(page, rooms, tmp_path):
         message = page.locator("#message")
         expect(message).not_to_be_empty()
         assert message.evaluate("element => element.scrollWidth <= element.clientWidth")
+
+
+def test_density_is_per_walkable_area(page, write_scenario, tmp_path):
+    # The corridor covers half of each of its cells, so nine persons in one are 4.5 per square metre.
+    positions = [
+        [2 * cell + x, y] for cell in range(25) for x in (0.4, 1, 1.6) for y in (1.2, 1.5, 1.8, 2.2, 2.5, 2.8)
+    ]
+    area = "POLYGON ((0 1, 60 1, 60 3, 0 3))"
+    scenario = write_scenario(
+        levels=[{"id": "ground", "walkable": area}],
+        exits=[{"id": "end", "area": "POLYGON ((59 1, 60 1, 60 3, 59 3))"}],
+        profiles=[{"id": "child", "radius": 0.12}],
+        groups=[{"id": "queue", "positions": positions, "profile": "child"}],
+        sources=[{"id": "late", "area": area, "count": 100_000, "start": 100, "end": 80_000}],
+    )
+    run_throng("reference", scenario, "--ticks", 1, "--threads", 1, "--output", tmp_path / "run")
+    with serve_runs(tmp_path / "run") as url:
+        page.goto(f"{url}#tick=0&x=30&y=2&distance=320&tilt=0")
+        wait_until(lambda: find_pixels(page.locator(".panel").first, CONGESTED_COLOR).sum() > 300, timeout=60)

@@ -122,18 +122,19 @@ export function buildAgents(entities: ArrayBuffer, floor: Floor): THREE.Points {
 /** The cells of `floor` outside `agentBox`, and the pedestrians of all its cells. */
 export function buildDensity(cells: ArrayBuffer, grid: Catalog["density_grid"], floor: Floor, agentBox: Box | null): [THREE.Points, number] {
   const values = new Int32Array(cells);
+  const densities = new Float32Array(cells);
   const side = grid.cell_size_mm * METRES_PER_MILLIMETRE;
-  const builder = new PointCloudBuilder(values.length / 4);
+  const builder = new PointCloudBuilder(values.length / 5);
   let pedestrianCount = 0;
-  // A cell is its layer, row, column and count.
-  for (let index = 0; index < values.length; index += 4) {
+  // A cell is its layer, row, column, count and density.
+  for (let index = 0; index < values.length; index += 5) {
     const x = (values[index + 2] + 0.5) * grid.cell_size_mm;
     const y = (values[index + 1] + 0.5) * grid.cell_size_mm;
     const z = grid.layer_elevations_mm[values[index]];
     if (floor.elevation !== null && z !== floor.elevation) continue;
     pedestrianCount += values[index + 3];
     if (agentBox && x >= agentBox[0] && x < agentBox[3] && y >= agentBox[1] && y < agentBox[4]) continue;
-    builder.addPoint(x, y, z, 1.3 * side, findColor(DENSITY_CLASSES, values[index + 3] / side ** 2));
+    builder.addPoint(x, y, z, 1.3 * side, findColor(DENSITY_CLASSES, densities[index + 4]));
   }
   return [builder.buildPoints(), pedestrianCount];
 }

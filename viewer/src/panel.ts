@@ -151,7 +151,7 @@ export class Panel {
     const route = `/ticks/${counts.tick}`;
     const [entities, cells, layout] = await Promise.all([
       box && this.client.fetchBytes(`${route}/entities.bin?box=${box.join(",")}`),
-      hasDensity && counts.agent_count > 0 ? this.client.fetchBytes(`${route}/density.bin`) : null,
+      hasDensity && counts.agent_count > 0 ? this.client.fetchBytes(`${route}/measured-density.bin`) : null,
       hasRegions ? this.client.fetchJson<Layout>(`${route}/layout`) : null,
     ]);
     let floorText = "";
