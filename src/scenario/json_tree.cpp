@@ -23,7 +23,7 @@ class JsonTreeBuilder final : public nlohmann::json_sax<nlohmann::json> {
   bool number_float(double /*value*/, const std::string& text) override {
     return add_node(Kind::kScalar, text);
   }
-  bool string(std::string& text) override { return add_node(Kind::kScalar, text); }
+  bool string(std::string& text) override { return add_node(Kind::kScalar, text, true); }
   bool key(std::string& text) override { return add_node(Kind::kScalar, text); }
   bool binary(binary_t& /*value*/) override { return false; }
   bool start_object(size_t /*size*/) override { return open_node(Kind::kMapping); }
@@ -38,12 +38,13 @@ class JsonTreeBuilder final : public nlohmann::json_sax<nlohmann::json> {
  private:
   using Kind = YamlNode::Kind;
 
-  bool add_node(Kind kind, std::string_view text) {
+  bool add_node(Kind kind, std::string_view text, bool is_string = false) {
     // The parser has read the token, which lies in one line, and at most one further character.
     const auto offset = static_cast<size_t>(stream_.rdbuf()->pubseekoff(0, std::ios::cur, std::ios::in)) - 1;
     line_ += std::count(text_.begin() + counted_size_, text_.begin() + offset, '\n');
     counted_size_ = offset;
-    parents_.back()->children.push_back(&nodes_.emplace_back(YamlNode{kind, line_, std::string(text)}));
+    parents_.back()->children.push_back(
+        &nodes_.emplace_back(YamlNode{kind, is_string, line_, std::string(text)}));
     return true;
   }
 

@@ -27,6 +27,8 @@ struct YamlNode {
   enum class Kind : uint8_t { kNull, kScalar, kSequence, kMapping };
 
   Kind kind = Kind::kNull;
+  /// Whether this is a string value of a JSON document.
+  bool is_json_string = false;
   /// Counted from 1.
   uint32_t line = 1;
   std::string text;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <cmath>
+#include <regex>
 #include <set>
 
 #include "importer/osm/geographic_rings.h"
@@ -127,6 +128,17 @@ std::optional<Floor> parse_floor(std::string_view text) {
                                                          : std::nullopt;
 }
 
+double parse_head_count(const YamlNode& value) {
+  static const std::regex kGroupedDigits(R"([1-9]\d{0,2}\.\d{3})");
+  if (value.is_json_string && std::regex_match(value.text, kGroupedDigits)) {
+    throw LineError(value.line,
+                    "the point in the head count {} may separate thousands; write a number without quotes "
+                    "and without a thousands separator",
+                    quote_text(value.text));
+  }
+  return parse_number(value, {0, kMaxScenarioAgentCount, " persons"});
+}
+
 std::vector<PopulationArea> parse_population(const YamlNode& root, const std::string& requested_property,
                                              const CoordinateFrame& frame, ImportSummary& summary) {
   uint32_t crs = kGeographicCrs;
@@ -148,7 +160,7 @@ std::vector<PopulationArea> parse_population(const YamlNode& root, const std::st
       summary.add_note("left out: population areas without a head count", quote_text(area.name));
       continue;
     }
-    area.count = parse_number(*properties[property], {0, kMaxScenarioAgentCount, " persons"});
+    area.count = parse_head_count(*properties[property]);
     if (const YamlNode* geometry = feature->find_value("geometry");
         geometry != nullptr && geometry->kind == YamlNode::Kind::kNull) {
       summary.add_note("left out: population features without a geometry",

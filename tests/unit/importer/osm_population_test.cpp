@@ -33,6 +33,16 @@ TEST_F(OsmPopulationTest, SummaryNamesAFeatureWithoutAGeometry) {
   EXPECT_THAT(summary_, HasSubstr("without a geometry: 'abroad' with 7 persons"));
 }
 
+TEST_F(OsmPopulationTest, RefusesTextWhosePointMaySeparateThousands) {
+  const auto import_count = [&](const std::string& value) {
+    return import_population(format_feature(-50, -9, 50, 9, R"("pop": )" + value)).groups.at(0).count;
+  };
+  EXPECT_THAT([&] { import_count(R"("4.300")"); },
+              ThrowsMessage<InputError>(HasSubstr("may separate thousands")));
+  EXPECT_EQ(import_count("4.300"), 4);
+  EXPECT_EQ(import_count(R"("4.3")"), 4);
+}
+
 TEST_F(OsmPopulationTest, AreaOfAnySizeKeepsItsShare) {
   // One person for 1,000 m2, of which 200 x 700 m lie in the bounds.
   for (const double width_m : {50e3, 130e3, 900e3}) {
