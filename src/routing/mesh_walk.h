@@ -110,7 +110,8 @@ inline bool enters_area(const Mesh& mesh, const Edge& edge) {
 template <typename Predicate>
 bool is_segment_free(const Mesh& mesh, uint32_t cell, const Point2& from, const Point2& to,
                      Predicate&& is_passable) {
-  for (;;) {
+  // A segment enters no cell twice, unless a malformed world has overlapping cells.
+  for (size_t cell_count = 0; cell_count < mesh.cells.size(); ++cell_count) {
     const auto edges = mesh.get_edges(cell);
     bool is_inside = true;
     const auto crossed = std::ranges::find_if(edges, [&](const Edge& edge) {
@@ -122,6 +123,7 @@ bool is_segment_free(const Mesh& mesh, uint32_t cell, const Point2& from, const 
     if (crossed->is_wall() || !is_passable(*crossed)) return false;
     cell = crossed->neighbor_cell;
   }
+  return false;
 }
 
 }  // namespace throng

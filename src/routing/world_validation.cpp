@@ -16,6 +16,9 @@ namespace throng {
 namespace {
 
 constexpr size_t kMaxEmptyPoolCount = 1 << 20;
+constexpr uint32_t kMaxBodyRadiusMm = 500;
+constexpr uint32_t kMaxWalkingSpeedMmPerS = 5000;
+constexpr float kMaxCostFactor = 100;
 
 void require_condition(bool is_true, const char* condition) {
   if (!is_true)
@@ -65,7 +68,9 @@ class WorldValidator {
     THRONG_REQUIRE(
         std::cmp_equal(std::ranges::count(file_.get_section_bytes(kClosableIdsSection), 0), closable_count_));
     THRONG_REQUIRE(size_t{header_.level_count} + closables_.connector_count == mesh_.surfaces.size());
-    THRONG_REQUIRE(header_.min_radius_mm <= header_.max_radius_mm);
+    THRONG_REQUIRE(header_.min_radius_mm <= header_.max_radius_mm &&
+                   header_.max_radius_mm <= kMaxBodyRadiusMm);
+    THRONG_REQUIRE(header_.max_speed_mm_per_s <= kMaxWalkingSpeedMmPerS);
   }
 
   void validate_tree(std::string_view section, size_t item_count) const {
@@ -146,6 +151,12 @@ class WorldValidator {
     }
   }
 
+  bool has_positive_quantiles(const QuantileTable& table, uint32_t max_value) const {
+    return std::ranges::all_of(
+        population_.quantiles.subspan(table.first, table.interval_count + 1),
+        [=](int32_t value) { return value > 0 && std::cmp_less_equal(value, max_value); });
+  }
+
   void validate_cohorts() const {
     const size_t exit_set_count = population_.exit_set_offsets.size() - 1;
     THRONG_REQUIRE(
@@ -163,6 +174,9 @@ class WorldValidator {
       THRONG_REQUIRE(cohort.level < header_.level_count);
       for (const QuantileTable& table : {cohort.speed_mm_per_s, cohort.radius_mm, cohort.start_delay_ticks})
         THRONG_REQUIRE(uint64_t{table.first} + table.interval_count < population_.quantiles.size());
+      THRONG_REQUIRE(has_positive_quantiles(cohort.speed_mm_per_s, kMaxWalkingSpeedMmPerS));
+      THRONG_REQUIRE(has_positive_quantiles(cohort.radius_mm, kMaxBodyRadiusMm));
+      THRONG_REQUIRE(cohort.max_radius_mm <= kMaxBodyRadiusMm);
     }
     THRONG_REQUIRE(agent_count + population_.spawn_points.size() <= kFirstExitCounterId);
   }
@@ -238,8 +252,9 @@ class WorldValidator {
       const Patch& patch = graph_.get_cell_patch(port.cell);
       THRONG_REQUIRE(port.patch == graph_.cell_slots[port.cell].patch &&
                      index - patch.first_port < patch.port_count);
+      THRONG_REQUIRE(port.cost_factor >= 1 / kMaxCostFactor && port.cost_factor <= kMaxCostFactor);
       THRONG_REQUIRE(port.anchor - patch.first_anchor < patch.anchor_count);
-      THRONG_REQUIRE(!graph_.port_costs.empty() || port.anchor == index);
+      THRONG_REQUIRE(!graph_.port_costs.empty() || (port.anchor == index && port.is_anchor != 0));
       THRONG_REQUIRE(port.twin < graph_.ports.size() && graph_.ports[port.twin].twin == index);
       THRONG_REQUIRE(mesh_.edges[port.edge].twin_edge == graph_.ports[port.twin].edge);
     }
@@ -247,6 +262,7 @@ class WorldValidator {
     for (const Passage& passage : graph_.passages) {
       THRONG_REQUIRE(std::max(passage.source_room, passage.target_room) < room_count);
       THRONG_REQUIRE(is_range(passage.first_anchor, passage.anchor_count, graph_.passage_anchors.size()));
+      THRONG_REQUIRE(passage.anchor_count > 0 && std::isfinite(passage.capacity) && passage.capacity >= 0);
       THRONG_REQUIRE(is_optional_index(passage.reverse, graph_.passages.size()));
     }
     for (const std::span<const uint32_t> costs : {graph_.anchor_costs, graph_.port_costs})
@@ -260,17 +276,22 @@ class WorldValidator {
       const std::span<const ZoneTriangle> triangles = graph_.get_zone_triangles(zone);
       for (const ZoneTriangle& triangle : triangles) THRONG_REQUIRE(triangle.alias < triangles.size());
     }
+    for (const Via& via : population_.vias) THRONG_REQUIRE(!graph_.get_zone_triangles(via.zone).empty());
   }
 
   void validate_lane(const Lane& lane) const {
     THRONG_REQUIRE(is_range(lane.first_segment, lane.segment_count, roads_.segments.size()));
-    THRONG_REQUIRE(lane.length_mm >= 0 && lane.max_step_mm > 0);
+    THRONG_REQUIRE(lane.length_mm >= 0 && lane.length_mm < 4 * kMaxCoordinateMm);
+    THRONG_REQUIRE(lane.max_step_mm > 0);
   }
 
   void validate_lanes() const {
     const size_t junction_count = roads_.junction_turn_counts.size();
-    for (const LaneSegment& segment : roads_.segments)
-      THRONG_REQUIRE(kEverywhere.contains(segment.start) && segment.length_mm < 4 * kMaxCoordinateMm);
+    for (const LaneSegment& segment : roads_.segments) {
+      THRONG_REQUIRE(kEverywhere.contains(segment.start));
+      THRONG_REQUIRE(segment.length_mm >= 0 && segment.length_mm < 4 * kMaxCoordinateMm);
+      THRONG_REQUIRE(std::abs(segment.direction_x) < 2 && std::abs(segment.direction_y) < 2);
+    }
     size_t turn_count = 0;
     for (const Link& link : roads_.links) {
       validate_lane(link.lane);
@@ -299,9 +320,15 @@ class WorldValidator {
       THRONG_REQUIRE(turn.junction < junction_count && turn.lane.segment_count > 0);
       THRONG_REQUIRE(turn.index_in_junction < roads_.junction_turn_counts[turn.junction]);
     }
-    for (const IncomingTurn& incoming : roads_.incoming_turns)
-      THRONG_REQUIRE(incoming.turn < roads_.turns.size() &&
-                     incoming.from_link == roads_.turns[incoming.turn].from_link);
+    for (const IncomingTurn& incoming : roads_.incoming_turns) {
+      THRONG_REQUIRE(incoming.turn < roads_.turns.size());
+      const Turn& turn = roads_.turns[incoming.turn];
+      THRONG_REQUIRE(incoming.from_link == turn.from_link && incoming.cost_ms == turn.cost_ms);
+    }
+    for (uint32_t link = 0; link < roads_.links.size(); ++link) {
+      for (const IncomingTurn& incoming : roads_.get_incoming_turns(link))
+        THRONG_REQUIRE(roads_.turns[incoming.turn].to_link == link);
+    }
     const NarrowSections narrow(file_);
     for (const NarrowSection& section : narrow.sections)
       THRONG_REQUIRE(is_range(section.first_axis, section.axis_count, narrow.axes.size()));

@@ -42,6 +42,7 @@ void RegionState::begin_delta(std::span<const Entity> next, std::span<const uint
 }
 
 void RegionState::keep_entities(std::span<const Entity> next, std::span<const uint32_t> departed_indices) {
+  THRONG_CHECK(std::ranges::adjacent_find(departed_indices, std::greater_equal()) == departed_indices.end());
   entities.resize(next.size() - departed_indices.size());
   for (size_t run = 0, begin = 0; run <= departed_indices.size(); ++run) {
     const size_t end = run < departed_indices.size() ? departed_indices[run] : next.size();

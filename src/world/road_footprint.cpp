@@ -81,6 +81,8 @@ bool RoadFootprint::has_valid_indices() const {
   return is_extent(min.x, max.x) && is_extent(min.y, max.y) && grid_.cell_bits >= 0 && grid_.cell_bits < 32 &&
          offsets_.size() == grid_.get_cell_count() + 1 && std::ranges::is_sorted(offsets_) &&
          offsets_.back() == members_.size() && boxes_.size() == capsules_.size() &&
+         std::ranges::all_of(
+             capsules_, [](const Capsule& capsule) { return capsule.axis.length_mm >= 0; }) &&
          std::ranges::all_of(members_, [this](uint32_t index) { return index < capsules_.size(); });
 }
 

@@ -24,7 +24,7 @@ class RoadFootprint {
 
   explicit RoadFootprint(const WorldFile& file);
 
-  /// Whether the grid and the indices fit their sections.
+  /// Whether the grid and the indices fit their sections, and no length is negative.
   bool has_valid_indices() const;
 
   const Capsule& get_capsule(uint32_t index) const { return capsules_[index]; }

@@ -1,6 +1,9 @@
+#include "routing/mesh_walk.h"
 #include "routing/route_graph.h"
 #include "routing/world_validation.h"
+#include "shard/region_state.h"
 #include "simulation/cluster_fixture.h"
+#include "world/road_footprint.h"
 #include "world/road_network.h"
 
 namespace throng {
@@ -49,7 +52,9 @@ SIMULATION_TEST(MalformedWorldTest, AWorldWithAnEmptiedSectionAndAValidChecksumI
 }
 
 /// A copy of `world` in which `field`, which is a part of its file, has `value`.
-std::shared_ptr<const World> replace_field(const World& world, const uint32_t& field, uint32_t value) {
+template <typename Field>
+std::shared_ptr<const World> replace_field(const World& world, const Field& field,
+                                           std::type_identity_t<Field> value) {
   const ByteSpan original = world.get_file().get_bytes();
   Bytes bytes(original.begin(), original.end());
   std::memcpy(&bytes[reinterpret_cast<const uint8_t*>(&field) - original.data()], &value, sizeof(value));
@@ -67,6 +72,48 @@ TEST(MalformedWorldTest, AnIndexBeyondItsSectionIsRefused) {
         &graph.patches[0].first_anchor_cost, &graph.ports[0].twin, &graph.anchors[0].edge,
         &roads.links[0].lane.first_segment, &roads.turns[0].to_link, &roads.flows[0].destination})
     EXPECT_THROW(validate_world(*replace_field(world, *field, 1 << 28)), CorruptDataError);
+}
+
+TEST(MalformedWorldTest, AValueBeyondItsRangeIsRefused) {
+  const World& world = *get_test_run(2).get_world();
+  const Population& population = world.get_population();
+  const RouteGraph graph = read_route_graph(world.get_file());
+  const RoadNetwork roads = view_road_network(world.get_file());
+  constexpr float kNan = std::numeric_limits<float>::quiet_NaN();
+  size_t index = 0;
+  for (const std::shared_ptr<const World>& malformed :
+       {replace_field(world, population.cohorts[0].max_radius_mm, UINT32_MAX),
+        replace_field(world, population.quantiles[population.cohorts[0].radius_mm.first], -1),
+        replace_field(world, graph.ports[0].cost_factor, kNan),
+        replace_field(world, graph.ports[0].is_anchor, 0),
+        replace_field(world, graph.passages[0].anchor_count, 0),
+        replace_field(world, graph.passages[0].capacity, kNan),
+        replace_field(world, roads.segments[0].length_mm, INT32_MIN),
+        replace_field(world, roads.segments[0].direction_x, kNan),
+        replace_field(world, roads.links[0].lane.length_mm, INT32_MAX),
+        replace_field(world, roads.incoming_turns[0].cost_ms, 0),
+        replace_field(world, roads.turns[roads.incoming_turns[0].turn].to_link, kNoIndex),
+        replace_field(world, RoadFootprint(world.get_file()).get_capsule(0).axis.length_mm, -1)}) {
+    EXPECT_THROW(validate_world(*malformed), CorruptDataError) << index;
+    ++index;
+  }
+}
+
+TEST(MalformedWorldTest, AWalkThroughACycleOfOverlappingCellsEnds) {
+  const std::array cells = {Cell{.edge_count = 3}};
+  const std::array edges = {Edge{{0, 0}, {10, 0}}, Edge{{10, 0}, {0, 10}, 0, 1}, Edge{{0, 10}, {0, 0}}};
+  Mesh mesh = get_test_run(2).get_world()->get_mesh();
+  mesh.cells = cells;
+  mesh.edges = edges;
+  int crossing_count = 0;
+  EXPECT_FALSE(
+      is_segment_free(mesh, 0, {1, 1}, {20, 20}, [&](const Edge&) { return ++crossing_count < 100; }));
+  EXPECT_EQ(crossing_count, 1);
+}
+
+TEST(MalformedWorldTest, AnEntityThatLeavesTwiceFailsTheTick) {
+  const std::array<uint32_t, 2> departed_indices = {1, 1};
+  EXPECT_THROW(RegionState().keep_entities(std::vector<Entity>(3), departed_indices), std::logic_error);
 }
 
 }  // namespace
