@@ -10,4 +10,4 @@
   a write that etcd has lost.
 - **Limit:** A cluster computes for 4.19 million starts, recoveries and changes of leader: eight years at one per minute. After ten generations without
   a commit a run starts at most one per second.
-- **Test:** `GenerationLimitTest`.
+- **Test:** `GenerationLimitTest`; open: `KnownIssueTest.ARunFinishesAfterFourMillionGenerations`.

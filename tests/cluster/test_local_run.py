@@ -223,7 +223,7 @@ def test_stopped_run_resumes_after_a_move(
 def test_cancelled_run_resumes(long_scenario, long_digests, output):
     with start_run(long_scenario, "--output", output, "--nodes", 2) as run:
         run.wait_for_digests(10)
-        call_throng("cluster", "cancel", run.url)
+        run_throng("cluster", "cancel", run.url)
         assert run.wait_for_exit() == 1
         assert "cancelled" in run.errors
     assert not list(output.rglob("tombstones"))

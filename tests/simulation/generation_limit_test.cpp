@@ -1,5 +1,7 @@
 // Terms and generations have 32 bits, and each takes 1,000 numbers.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
 
@@ -43,6 +45,14 @@ SIMULATION_TEST(GenerationLimitTest, AnExhaustedClusterComputesNothingAndServesI
   cluster.run_for(60s);
   EXPECT_EQ(read_cluster_state(cluster).last_generation(), last_generation);
   cluster.read_tick(kRun, status.committed_tick_count - 1);
+}
+
+SIMULATION_TEST(KnownIssueTest, ARunFinishesAfterFourMillionGenerations) {
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  restart_with_last_generation(cluster, UINT32_MAX - 100'000);
+  cluster.run_for(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kFinished), "kFinished");
 }
 
 SIMULATION_TEST(GenerationLimitTest, TermsNeverWrapAround) {
