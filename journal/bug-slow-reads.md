@@ -11,10 +11,9 @@
   The quarantine now ends when another host serves no reads, or no pair of hosts remains (`SlowNodeTest.ANodeWithSlowReadsReturnsWhenAnotherHostFails`).
 - **Gap:** The same tester found that a node in a run of 10 ticks per second was never detected, because the one-byte check after each sync counted as a
   read. It no longer does (`ReadActivityTest`).
-- **Open:** So slow reads delay runs as before while a node of another host is down (`KnownIssueTest.SlowReadsBesideADeadHostDoNotHaltARun`).
-- **Open:** A disk that is just above the threshold, with 20 ms per read and 16 readers, still delays a drain for over three minutes
-  (`KnownIssueTest.QueuedReadsAboveTheMinimumRateDoNotHaltARun`). Dropping the queued reads that have timed out did not help: 192 s, and over 200 s.
-- **Test:** `SlowNodeTest.ANodeWithSlowReadsDoesNotHaltANewLeader` and `SlowReadsOfAllNodesEvictOnlyOne`.
-
-A drained node that is stopped also counts as a failed host until the leader changes (the final cluster tester, a model). `Membership` does not know whether
-its drain has ended.
+- **Second fix:** A disk just above the threshold, with 20 ms per read and 16 readers, delayed a drain for over 200 s. Dropping the queued reads that had
+  timed out did not help. Clients' large reads now have their own executor, so inventories and copies do not queue behind them, and the drain takes 7 s.
+  A holder that takes 2 s for a read is asked second for ten times that duration. Neither evicts a node. The cost is one more thread per process.
+- **Open:** If a host fails while a disk is so slow that its inventory times out, that audit never completes, and runs start a minute late
+  (`KnownIssueTest.SlowReadsBesideADeadHostDoNotHaltARun`). The slow node may then hold last copies, so it must stay in service.
+- **Test:** `SlowNodeTest`, the cases about reads.

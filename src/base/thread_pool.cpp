@@ -66,7 +66,7 @@ std::chrono::nanoseconds get_thread_cpu_time(std::thread::native_handle_type thr
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-ThreadPool::ThreadPool(size_t thread_count) {
+ThreadPool::ThreadPool(size_t thread_count) : ThreadPool() {
   if (thread_count == 1) return;
   for (size_t index = 0; index < thread_count; ++index) workers_.emplace_back([this] { run_worker(); });
 }

@@ -44,6 +44,8 @@ class ThreadPool {
   void post_job(std::function<void()> job);
 
  private:
+  /// The public constructor delegates to it, so that the destructor joins the workers if one fails to start.
+  ThreadPool() = default;
   void run_worker();
 
   std::mutex mutex_;

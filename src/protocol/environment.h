@@ -38,14 +38,16 @@ enum class Executor : uint8_t {
   kCompute,
   /// Appends and fsyncs.
   kDisk,
-  /// Large client reads, repair and world files. It may have a lower priority.
+  /// Inventories, repair and world files. It may have a lower priority.
   kRead,
-  /// Client reads of small boxes, which wait neither for those nor for idle cores.
+  /// Client reads of small boxes, which wait neither for large ones nor for idle cores.
   kSmallRead,
   /// Congestion tables, which are needed only many ticks later. It may have a lower priority.
   kTables,
+  /// Other client reads, whose queue on a slow disk must not delay kRead. It may have a lower priority.
+  kLargeRead,
 };
-inline constexpr size_t kExecutorCount = 5;
+inline constexpr size_t kExecutorCount = 6;
 
 /// The oldest unfinished task of an executor.
 struct ComputeTask {

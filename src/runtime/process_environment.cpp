@@ -22,7 +22,17 @@ ProcessEnvironment::ProcessEnvironment(const Endpoint& listen_endpoint,
     : transport_(loop_, listen_endpoint, credentials, cluster_id),
       file_system_(make_reserving_file_system(reserved_disk_bytes)),
       random_(generate_run_id()),
-      compute_pool_(compute_thread_count) {}
+      compute_pool_(compute_thread_count) {
+  for (size_t index = 0; index < kExecutorCount; ++index) {
+    executors_.at(index) = std::make_unique<asio::thread_pool>(1);
+    asio::post(*executors_.at(index), [executor = static_cast<Executor>(index), index] {
+      constexpr std::array kThreadNames = {"compute", "disk", "read", "small-read", "tables", "large-read"};
+      ::pthread_setname_np(::pthread_self(), kThreadNames.at(index));
+      if (executor == Executor::kRead || executor == Executor::kTables || executor == Executor::kLargeRead)
+        lower_thread_priority();
+    });
+  }
+}
 
 void ProcessEnvironment::run_machine(Machine& machine) {
   try {
@@ -93,25 +103,18 @@ void ProcessEnvironment::post_task(Executor executor, std::function<void()> task
     task();
     ++progress.finished_task_count;
   };
-  std::optional<asio::thread_pool>& thread = executors_.at(index);
-  if (!thread) {
-    asio::post(thread.emplace(1), [executor, index] {
-      constexpr std::array kThreadNames = {"compute", "disk", "read", "small-read", "tables"};
-      ::pthread_setname_np(::pthread_self(), kThreadNames.at(index));
-      if (executor == Executor::kRead || executor == Executor::kTables) lower_thread_priority();
-    });
-  }
-  // Not earlier, because starting the thread may throw.
   ++progress.posted_task_count;
-  asio::post(*thread, [this, task = std::move(task), completion = std::move(completion)]() mutable {
-    const Time start_time = get_time();
-    task();
-    const Duration elapsed = get_time() - start_time;
-    // The task moves along so that its captures, like the completion's, are destroyed on the event loop.
-    asio::post(loop_, [task = std::move(task), completion = std::move(completion), elapsed] {
-      if (completion) completion(elapsed);
-    });
-  });
+  asio::post(*executors_.at(index),
+             [this, task = std::move(task), completion = std::move(completion)]() mutable {
+               const Time start_time = get_time();
+               task();
+               const Duration elapsed = get_time() - start_time;
+               // The task moves along so that its captures, like the completion's, are destroyed on the event
+               // loop.
+               asio::post(loop_, [task = std::move(task), completion = std::move(completion), elapsed] {
+                 if (completion) completion(elapsed);
+               });
+             });
 }
 
 }  // namespace throng

@@ -59,8 +59,8 @@ class ProcessEnvironment final : public Environment {
   ThreadPool compute_pool_;
   std::array<std::optional<ThreadPool>, kExecutorCount> executor_pools_;
   std::array<ExecutorProgress, kExecutorCount> progress_;
-  /// By Executor; each thread starts with its first task.
-  std::array<std::optional<asio::thread_pool>, kExecutorCount> executors_;
+  /// By Executor; the threads start with the process, because none can start at its memory limit.
+  std::array<std::unique_ptr<asio::thread_pool>, kExecutorCount> executors_;
 };
 
 }  // namespace throng

@@ -10,8 +10,8 @@ using namespace std::chrono_literals;
 
 constexpr RunId kRun = TestCluster::kRun;
 constexpr RunId kSecondRun = 2;
-constexpr std::array kExecutors = {Executor::kCompute, Executor::kDisk, Executor::kRead, Executor::kSmallRead,
-                                   Executor::kTables};
+constexpr std::array kExecutors = {Executor::kCompute,   Executor::kDisk,      Executor::kRead,
+                                   Executor::kSmallRead, Executor::kLargeRead, Executor::kTables};
 
 wire::ClusterState read_cluster_state(TestCluster& cluster) {
   return parse_message<wire::ClusterState>(view_as_bytes(cluster.get_system().metadata.at("state")));

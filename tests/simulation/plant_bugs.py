@@ -139,7 +139,7 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "protocol/coordinator/archive/record_catalog.cpp",
         [
             ("list_hosts(holders, nodes).size();", "holders.size();"),
-            ("!hosts.contains(target.host) &&", ""),
+            ("if (hosts.contains(target.host) ||", "if ("),
         ],
     ),
     "submission_confirmed_before_its_copies": (

@@ -145,15 +145,43 @@ SIMULATION_TEST(KnownIssueTest, SlowReadsBesideADeadHostDoNotHaltARun) {
                           "committed_tick_count");
 }
 
-SIMULATION_TEST(KnownIssueTest, QueuedReadsAboveTheMinimumRateDoNotHaltARun) {
-  TestCluster cluster({5, 5, 1});
-  cluster.run_for(10s);
-  cluster.get_nodes()[0].process->read_delay = 100s;
-  cluster.get_nodes()[0].process->reads_per_second = 50;
-  cluster.submit_run(cluster.reference, cluster.reference.make_request(TestCluster::kRun, cluster.options));
-  cluster.run_for(40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cluster.find_run_status(TestCluster::kRun)->committed_tick_count, 0),
-                          "committed_tick_count");
+/// A cluster with a finished run, in which a holder of `last_tick` reads slowly, but too fast for a
+/// quarantine.
+struct SlowReadCluster : TestCluster {
+  explicit SlowReadCluster(Duration read_delay) : TestCluster({5, 5, 1}) {
+    start_run();
+    finish_run();
+    SimulatedProcess& holder = *get_nodes()[list_holders(kRun)[0]].process;
+    holder.read_delay = read_delay;
+    holder.reads_per_second = 50;
+    last_tick = find_run_status(kRun)->committed_tick_count - 1;
+  }
+
+  Tick last_tick;
+};
+
+SIMULATION_TEST(SlowNodeTest, QueuedReadsAboveTheMinimumRateDoNotHaltARun) {
+  SlowReadCluster cluster(1s);
+  for (Tick index = 0; index < 300; ++index)
+    cluster.start_read(*cluster.find_leader(), TestCluster::kRun, cluster.last_tick - index % 2, kEverywhere,
+                       [](bool) {});
+  cluster.run_for(1s);
+  constexpr RunId kNewRun = TestCluster::kRun + 1;
+  cluster.submit_run(cluster.reference, cluster.reference.make_request(kNewRun, cluster.options));
+  cluster.run_for(20s);
+  EXPECT_GT(cluster.find_run_status(kNewRun).value_or(RunStatus()).committed_tick_count, 0);
+  EXPECT_EQ(std::ranges::count(cluster.get_status().nodes, NodeState::kLive, &NodeStatus::state), 5);
+}
+
+SIMULATION_TEST(SlowNodeTest, ReadsPreferTheHolderThatHasNotAnsweredLate) {
+  SlowReadCluster cluster(5s);
+  const Time start_time = cluster.get_time();
+  for (Tick index = 0; index < 10; ++index)
+    cluster.read_tick(TestCluster::kRun, cluster.last_tick - index % 2);
+  EXPECT_LT(cluster.get_time() - start_time, 10s);
+  cluster.stop_server(cluster.get_nodes()[cluster.list_holders(TestCluster::kRun)[1]]);
+  cluster.read_tick(TestCluster::kRun, cluster.last_tick);
+  EXPECT_LT(cluster.get_time() - start_time, 20s);
 }
 
 }  // namespace

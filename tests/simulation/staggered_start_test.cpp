@@ -91,7 +91,8 @@ SIMULATION_TEST(StaggeredStartTest, ARunThatTheFirstNodesCannotComputeDoesNotFai
 /// Computes 700 ticks of a longer run on seven nodes, and stops all servers.
 class StoppedCluster : public TestCluster {
  public:
-  StoppedCluster() : TestCluster({7, 7, 1}) {
+  explicit StoppedCluster(double ticks_per_second = 0) : TestCluster({7, 7, 1}) {
+    options.ticks_per_second = ticks_per_second;
     has_damaged_disks = true;
     options.split_threshold = 0;
     submit_run(run_, run_.make_request(kRun, options));
@@ -124,7 +125,7 @@ class StoppedCluster : public TestCluster {
   const ReferenceRun run_{square_->get_world(), square_->get_definition()};
 };
 
-SIMULATION_TEST(StaggeredStartTest, ARecoverySkipsToACheckpointThatReturns) {
+void check_skip_to_returned_checkpoint(bool has_dead_link) {
   StoppedCluster cluster;
   for (const NodeId id : cluster.holders) {
     Server& node = cluster.get_nodes()[id];
@@ -136,12 +137,36 @@ SIMULATION_TEST(StaggeredStartTest, ARecoverySkipsToACheckpointThatReturns) {
   }
   cluster.get_system().timing.compute = 200ms;
   cluster.run_until_computing();
+  if (has_dead_link) {
+    cluster.run_for(2s);
+    const Server& owner = cluster.find_busiest_node();
+    for (const Server& node : cluster.get_nodes()) cluster.block_links({owner.address}, {node.address});
+    Address quarantined_address;
+    cluster.run_until("an end of a link is quarantined", [&] {
+      for (const NodeStatus& node : cluster.get_status().nodes) {
+        if (node.state == NodeState::kQuarantined) quarantined_address = node.address;
+      }
+      return !quarantined_address.empty();
+    });
+    std::erase_if(cluster.get_system().blocked_links, [&](const auto& link) {
+      return link.first != quarantined_address && link.second != quarantined_address;
+    });
+    cluster.run_until_computing();
+  }
   start_all_nodes(cluster);
   const Time start_time = cluster.get_time();
   cluster.run_until_committed(kRun, 780);
   const Duration recovery_time = cluster.get_time() - start_time;
   cluster.run_until_committed(kRun, 880);
   EXPECT_LT(recovery_time, 6 * (cluster.get_time() - start_time - recovery_time));
+}
+
+SIMULATION_TEST(StaggeredStartTest, ARecoverySkipsToACheckpointThatReturns) {
+  check_skip_to_returned_checkpoint(false);
+}
+
+SIMULATION_TEST(StaggeredStartTest, ADeadLinkOfAnotherNodeDoesNotPreventTheSkip) {
+  check_skip_to_returned_checkpoint(true);
 }
 
 TEST(StaggeredStartTest, TheTickToSkipToIsRetainedAndNotLost) {
@@ -169,6 +194,38 @@ SIMULATION_TEST(StaggeredStartTest, ABusyRecomputationEndsWhenTheHistoryReturns)
   const Time start_time = cluster.get_time();
   cluster.read_tick(kRun, 690);
   EXPECT_LT(cluster.get_time() - start_time, 12s);
+}
+
+SIMULATION_TEST(StaggeredStartTest, ARecomputationWithSlowCommitsEndsWhenTheHistoryReturns) {
+  for (const bool is_disk_slow : {false, true}) {
+    StoppedCluster cluster;
+    cluster.start_empty_nodes();
+    auto& timing = cluster.get_system().timing;
+    if (is_disk_slow) {
+      timing.disk = 100ms;
+      timing.compute = 50ms;
+    } else {
+      timing.metadata = 300ms;
+      timing.compute = 40ms;
+    }
+    cluster.run_until_computing();
+    cluster.run_for(2s);
+    start_all_nodes(cluster);
+    const Time start_time = cluster.get_time();
+    cluster.read_tick(kRun, 690);
+    EXPECT_LT(cluster.get_time() - start_time, 12s) << is_disk_slow;
+  }
+}
+
+SIMULATION_TEST(StaggeredStartTest, TheRateLimitDoesNotDelayTheRecomputationOfALostHistory) {
+  StoppedCluster cluster(5);
+  cluster.start_empty_nodes();
+  cluster.run_until_computing();
+  const Time start_time = cluster.get_time();
+  cluster.run_until_committed(kRun, 710);
+  EXPECT_LT(cluster.get_time() - start_time, 60s);
+  cluster.run_for(10s);
+  EXPECT_LT(cluster.find_run_status(kRun)->committed_tick_count, 770);
 }
 
 SIMULATION_TEST(StaggeredStartTest, ACancelledRunGainsNoTicksWhenItsHistoryReturns) {

@@ -60,12 +60,14 @@ class ProcessWatchdog {
         tables_(environment, Executor::kTables),
         disk_(environment, Executor::kDisk),
         read_(environment, Executor::kRead),
-        small_read_(environment, Executor::kSmallRead) {}
+        small_read_(environment, Executor::kSmallRead),
+        large_read_(environment, Executor::kLargeRead) {}
 
   bool is_compute_hung() const { return compute_.is_hung() || tables_.is_hung(); }
   /// For how long a hung task of an executor that uses the disk has run; zero without one.
   Duration get_disk_stall() const {
-    return std::max({disk_.get_hang_time(), read_.get_hang_time(), small_read_.get_hang_time()});
+    return std::max({disk_.get_hang_time(), read_.get_hang_time(), small_read_.get_hang_time(),
+                     large_read_.get_hang_time()});
   }
   bool is_hung() const { return is_compute_hung() || get_disk_stall() > Duration(); }
 
@@ -75,6 +77,7 @@ class ProcessWatchdog {
   ComputeWatchdog disk_;
   ComputeWatchdog read_;
   ComputeWatchdog small_read_;
+  ComputeWatchdog large_read_;
 };
 
 }  // namespace throng

@@ -163,9 +163,14 @@ class NodeMachine final : public Machine {
         if (stepper_) stepper_->receive_entities(envelope.peer_entities(), payload);
         return;
       case wire::Envelope::kStoreFramesRun:
-        return writer_.write_frames(envelope.store_frames_run(), payload,
-                                    [responder = messenger_.make_responder(envelope, Channel::kControl)](
-                                        const std::string& error) { responder.send_status(error); });
+        return writer_.write_frames(
+            envelope.store_frames_run(), payload,
+            [responder = messenger_.make_responder(envelope, Channel::kControl)](const std::string& error) {
+              wire::Response response;
+              response.set_error(error);
+              response.set_has_store_failed(!error.empty());
+              responder.send_response(std::move(response));
+            });
       case wire::Envelope::kInventoryRequest:
         return send_inventory(envelope);
       case wire::Envelope::kReadRequest:
@@ -278,7 +283,8 @@ class NodeMachine final : public Machine {
   void send_records(const wire::Envelope& envelope) {
     if (envelope.read_request().has_comparison())
       return compare_records(environment_, messenger_, scheduler_, stores_, envelope);
-    const Executor executor = envelope.read_request().is_small() ? Executor::kSmallRead : Executor::kRead;
+    const Executor executor =
+        envelope.read_request().is_small() ? Executor::kSmallRead : Executor::kLargeRead;
     scheduler_.run_task(
         executor,
         [stores = stores_, request = envelope.read_request(), &environment = environment_, executor] {

@@ -17,6 +17,7 @@ class SimulatedDisk::Appender final : public AppendFile {
 
   void append_bytes(ByteSpan bytes) override {
     disk_.check_writable(path_);
+    if (disk_.has_append_errors) throw_disk_error(std::errc::file_too_large, path_);
     // Writes to an unlinked file succeed.
     if (!disk_.files.contains(path_)) return;
     throng::append_bytes(disk_.get_file(path_).bytes, disk_.is_full ? bytes.first(bytes.size() / 2) : bytes);

@@ -44,6 +44,8 @@ class SimulatedDisk final : public FileSystem {
   std::map<std::string, MappedBytes> shared_files;
   /// Appends are cut short and fail.
   bool is_full = false;
+  /// Appends fail, as at a limit of the file size, although a probe of the disk succeeds.
+  bool has_append_errors = false;
   /// If present, every change of the disk fails with it, as EIO or EROFS do.
   std::optional<std::errc> write_error;
   /// If present, no path that contains it can be removed.

@@ -206,7 +206,8 @@ std::optional<ComputeTask> SimulatedProcess::get_compute_task(Executor executor)
 }
 
 ReadActivity SimulatedProcess::get_read_activity() {
-  if (read_delay == 0s || tasks_[static_cast<size_t>(Executor::kRead)].empty()) return {};
+  if (read_delay == 0s || !(get_compute_task(Executor::kRead) || get_compute_task(Executor::kLargeRead)))
+    return {};
   return {1, static_cast<uint64_t>(get_time() * reads_per_second / 1s)};
 }
 
@@ -215,7 +216,7 @@ void SimulatedProcess::start_task(Executor executor) {
   Duration max = executor == Executor::kCompute ? system_.timing.compute * slowdown : system_.timing.disk;
   if (executor == Executor::kTables) max = system_.timing.table.value_or(max);
   start_timer(system_.random.draw_duration(max / 2, max) + (executor == Executor::kDisk ? disk_delay : 0s) +
-                  (executor == Executor::kRead ? read_delay : 0s),
+                  (executor == Executor::kRead || executor == Executor::kLargeRead ? read_delay : 0s),
               [this, executor, start_time = get_time()] { finish_task(executor, start_time); });
 }
 

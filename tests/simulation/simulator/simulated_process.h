@@ -109,7 +109,8 @@ class SimulatedProcess final : public Environment,
   /// Added to each message that it sends, and to each task of its disk.
   Duration send_delay{};
   Duration disk_delay{};
-  /// Added to each task of Executor::kRead, which meanwhile reads at the rate `reads_per_second`.
+  /// Added to each task of Executor::kRead and kLargeRead, which meanwhile reads at the rate
+  /// `reads_per_second`.
   Duration read_delay{};
   int reads_per_second = 1;
   /// Until then, no disk task ends.

@@ -1,7 +1,9 @@
 #include "runtime/process_environment.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
+#include <fstream>
 #include <latch>
 
 namespace throng {
@@ -32,6 +34,47 @@ TEST(ProcessEnvironmentTest, CountsTheProcessorTimeOfThePoolForTheComputeTask) {
   const auto work = asio::make_work_guard(environment.get_loop());
   while (!is_completed) environment.get_loop().run_one();
   EXPECT_FALSE(environment.get_compute_task());
+}
+
+/// Lets this process start only `thread_count` more threads, as at its memory limit.
+void limit_new_threads(size_t thread_count) {
+  constexpr size_t kStackBytes = 1 << 30;
+  pthread_attr_t attributes;
+  THRONG_CHECK(::pthread_attr_init(&attributes) == 0 &&
+               ::pthread_attr_setstacksize(&attributes, kStackBytes) == 0 &&
+               ::pthread_setattr_default_np(&attributes) == 0);
+  size_t page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count;
+  const rlim_t byte_count = page_count * ::getpagesize() + (thread_count + 1) * kStackBytes - (64 << 20);
+  const rlimit limit{byte_count, byte_count};
+  THRONG_CHECK(::setrlimit(RLIMIT_AS, &limit) == 0);
+}
+
+TEST(ProcessEnvironmentTest, AllExecutorsWorkAtTheMemoryLimit) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto run_tasks = [] {
+    ProcessEnvironment environment(parse_endpoint("127.0.0.1:0"), std::nullopt, 1);
+    limit_new_threads(0);
+    std::latch tasks_done(kExecutorCount);
+    for (size_t index = 0; index < kExecutorCount; ++index)
+      environment.post_task(static_cast<Executor>(index), [&] { tasks_done.count_down(); }, nullptr);
+    tasks_done.wait();
+    std::_Exit(0);
+  };
+  EXPECT_EXIT(run_tasks(), testing::ExitedWithCode(0), "");
+}
+
+TEST(ProcessEnvironmentTest, APoolThatCannotStartAllThreadsThrows) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto start_pool = [] {
+    limit_new_threads(2);
+    try {
+      const ThreadPool pool(8);
+    } catch (const std::system_error&) {
+      std::_Exit(0);
+    }
+  };
+  EXPECT_EXIT(start_pool(), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace

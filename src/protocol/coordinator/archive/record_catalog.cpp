@@ -43,16 +43,24 @@ std::set<std::string_view> list_hosts(std::span<const NodeId> holders, const Aud
 bool add_transfer(const RecordSpan& span, std::span<const NodeId> holders, const AuditNodes& nodes,
                   Audit& audit) {
   const std::set<std::string_view> hosts = list_hosts(holders, nodes);
+  std::set<std::string_view> all_hosts = hosts;
+  for (const NodeId holder : holders) {
+    if (nodes.draining_hosts.contains(holder)) all_hosts.insert(nodes.draining_hosts.at(holder));
+  }
   const NodeId source = holders[nodes.seed % holders.size()];
+  std::optional<NodeId> chosen_target;
   for (size_t offset = 0; offset < nodes.targets.size(); ++offset) {
     const PlannerNode& target =
         nodes.targets[(mix_bits(nodes.seed + source) % nodes.targets.size() + offset) % nodes.targets.size()];
-    if (!hosts.contains(target.host) && std::ranges::count(holders, target.id) == 0) {
-      audit.transfers[{source, target.id}].push_back(span);
-      return true;
-    }
+    if (hosts.contains(target.host) || std::ranges::count(holders, target.id) != 0) continue;
+    if (nodes.draining_hosts.contains(target.id) &&
+        (all_hosts.size() >= 2 || all_hosts.contains(target.host)))
+      continue;
+    chosen_target = target.id;
+    if (!nodes.failed_transfers.contains({source, target.host})) break;
   }
-  return false;
+  if (chosen_target) audit.transfers[{source, *chosen_target}].push_back(span);
+  return chosen_target.has_value();
 }
 
 /// Audits `span`, all of whose records are on exactly the nodes `holders`.
@@ -96,9 +104,11 @@ std::vector<NodeId> RecordCatalog::find_holders(Generation generation, Tick tick
   return holders;
 }
 
-bool RecordCatalog::has_tick(const History& history, Tick tick) const {
-  return std::ranges::none_of(history.get_layout(tick).regions, [&](const RegionPlacement& region) {
-    return find_holders(history.get_generation(tick), tick, region).empty();
+bool RecordCatalog::has_tick(const History& history, Tick tick,
+                             const std::function<bool(NodeId)>& filter) const {
+  return std::ranges::all_of(history.get_layout(tick).regions, [&](const RegionPlacement& region) {
+    return std::ranges::any_of(find_holders(history.get_generation(tick), tick, region),
+                               [&](NodeId holder) { return !filter || filter(holder); });
   });
 }
 

@@ -30,8 +30,8 @@ class RecordCatalog {
   /// The nodes that can decode the region at `tick`: its owner first, then its replica, then the others.
   std::vector<NodeId> find_holders(Generation generation, Tick tick, const RegionPlacement& region) const;
 
-  /// Whether every region of the tick has a holder.
-  bool has_tick(const History& history, Tick tick) const;
+  /// Whether every region of the tick has a holder that satisfies `filter`.
+  bool has_tick(const History& history, Tick tick, const std::function<bool(NodeId)>& filter = nullptr) const;
 
   Generation get_max_generation() const {
     return copies_.empty() ? Generation{} : copies_.back().span.generation;
@@ -59,6 +59,10 @@ struct AuditNodes {
   Tick checkpoint_tick = kNoTick;
   /// Records that only these nodes hold count as lost, although their transfers are still tried.
   std::set<NodeId> isolated_nodes;
+  /// Sources, each with a host to which its transfers have failed. Targets on other hosts are preferred.
+  std::set<std::pair<NodeId, std::string>> failed_transfers;
+  /// The host of each draining node with a working disk. Such a target receives only a second copy in all.
+  std::map<NodeId, std::string> draining_hosts;
 };
 
 struct Audit {

@@ -16,16 +16,19 @@ constexpr size_t kMaxPendingRequestCount = 16;
 constexpr size_t kMaxPendingComparisonCount = 2048;
 
 /// The nodes to ask for `region`, which is at `index` of its query, in order.
-std::vector<NodeId> rank_holders(Repairer& repairer, Generation generation, Tick tick,
-                                 const RegionPlacement& region, size_t index) {
+std::vector<NodeId> rank_holders(const Membership& membership, Repairer& repairer, Generation generation,
+                                 Tick tick, const RegionPlacement& region, size_t index) {
   std::vector<NodeId> nodes = repairer.get_catalog().find_holders(generation, tick, region);
   const bool has_one_holder = nodes.size() == 1;
   // The catalog lacks the ticks since the last scan.
   for (const NodeId node : {region.owner, region.replica}) {
     if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
   }
+  if (has_one_holder || nodes.size() < 2) return nodes;
   // Both copies share the decoding, since a busy owner delays every node's step.
-  if (!has_one_holder && nodes.size() > 1 && (index + tick) % 2 == 1) std::swap(nodes[0], nodes[1]);
+  if ((index + tick) % 2 == 1) std::swap(nodes[0], nodes[1]);
+  if (membership.has_late_reads(nodes[0]) && !membership.has_late_reads(nodes[1]))
+    std::swap(nodes[0], nodes[1]);
   return nodes;
 }
 
@@ -111,16 +114,17 @@ struct RecordFetch : std::enable_shared_from_this<RecordFetch> {
           select_overlapping_regions(*compared, request_boxes);
     }
     ++pending_request_count;
-    node_client.start_call(
-        node, Channel::kBulk, std::move(envelope), nullptr, kReadTimeout,
-        scheduler.guard_callback([this, self = shared_from_this(), indices](const Reply& reply) {
-          accept_reply(indices, reply);
-          --pending_request_count;
-          send_requests();
-        }));
+    node_client.start_call(node, Channel::kBulk, std::move(envelope), nullptr, kReadTimeout,
+                           scheduler.guard_callback([this, self = shared_from_this(), indices, node,
+                                                     start_time = scheduler.get_time()](const Reply& reply) {
+                             node_client.record_read_duration(node, scheduler.get_time() - start_time);
+                             accept_reply(node, indices, reply);
+                             --pending_request_count;
+                             send_requests();
+                           }));
   }
 
-  void accept_reply(const std::vector<size_t>& indices, const Reply& reply) {
+  void accept_reply(NodeId node, const std::vector<size_t>& indices, const Reply& reply) {
     if (reply.response.sizes_size() != std::ssize(indices)) return;
     auto index = indices.begin();
     for (const std::optional<ByteSpan>& result : split_region_results(reply.response, *reply.payload)) {
@@ -128,7 +132,8 @@ struct RecordFetch : std::enable_shared_from_this<RecordFetch> {
         results[*index].assign(result->begin(), result->end());
         candidates.erase(*index);
       } else {
-        repairer.request_audit();
+        repairer.report_missing_record(node, Generation(request_template.generation()),
+                                       request_template.tick(), keys[*index]);
       }
       ++index;
     }
@@ -146,8 +151,8 @@ ComparedRegions locate_compared_regions(const NodeClient& node_client, Repairer&
   for (const RegionPlacement& region : records.regions) {
     wire::Comparison::Region& entry = *compared.comparison.add_regions();
     entry.set_key(region.key);
-    for (const NodeId node :
-         rank_holders(repairer, records.generation, tick, region, compared.boxes.size())) {
+    for (const NodeId node : rank_holders(node_client.get_membership(), repairer, records.generation, tick,
+                                          region, compared.boxes.size())) {
       const Member* const member = node_client.get_membership().find_member(node);
       if (member != nullptr && member->can_serve_reads()) entry.add_holders(member->address);
     }
@@ -172,8 +177,8 @@ void fetch_records(const NodeClient& node_client, const Scheduler& scheduler, Re
   fetch->callback = std::move(callback);
   fetch->results.resize(query.regions.size());
   for (const RegionPlacement& region : query.regions) {
-    fetch->candidates[fetch->keys.size()] =
-        rank_holders(repairer, query.generation, query.tick, region, fetch->keys.size());
+    fetch->candidates[fetch->keys.size()] = rank_holders(
+        node_client.get_membership(), repairer, query.generation, query.tick, region, fetch->keys.size());
     fetch->boxes.push_back(region.box);
     fetch->keys.push_back(region.key);
   }

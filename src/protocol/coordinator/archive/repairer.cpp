@@ -11,6 +11,7 @@ constexpr Duration kAuditDelay = 3s;
 constexpr Duration kNextRoundDelay = 500ms;
 constexpr Duration kAncestorPollInterval = 100ms;
 constexpr Duration kIsolationTimeout = 30s;
+constexpr size_t kIsolationHostCount = 4;
 
 }  // namespace
 
@@ -30,6 +31,15 @@ Repairer::Repairer(Environment& environment, const NodeClient& node_client, wire
 
 void Repairer::request_audit() {
   schedule_round(kAuditDelay);
+}
+
+void Repairer::report_missing_record(NodeId node, Generation generation, Tick tick, uint64_t region) {
+  const auto has_tick = [tick](const TickRange& range) {
+    return range.first_tick <= tick && tick <= range.last_tick;
+  };
+  if (std::ranges::none_of(audit_.lost_ticks, has_tick) ||
+      std::ranges::count(catalog_->find_holders(generation, tick, {.key = region}), node) != 0)
+    request_audit();
 }
 
 uint64_t Repairer::request_prompt_audit() {
@@ -75,8 +85,12 @@ void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick,
                              const std::set<NodeId>& failed_disk_nodes) {
   AuditNodes nodes{{}, node_client_.get_membership().list_placement_nodes(), environment_.generate_random()};
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
-    if (!member.is_draining && !failed_disk_nodes.contains(id)) nodes.hosts[id] = member.host;
+    if (!failed_disk_nodes.contains(id))
+      (member.is_draining ? nodes.draining_hosts : nodes.hosts)[id] = member.host;
     if (is_isolated(id)) nodes.isolated_nodes.insert(id);
+  }
+  for (const auto& [source, failures] : transfer_failures_) {
+    for (const std::string& host : failures.target_hosts) nodes.failed_transfers.emplace(source, host);
   }
   if (!committer_.get_history().is_finished()) nodes.checkpoint_tick = checkpoint_tick;
   scheduler_.run_task(
@@ -156,31 +170,45 @@ void Repairer::start_transfer(NodeId source, NodeId target, wire::CopyRequest re
   ++transfer_count_;
   // A transfer that lasts longer has made progress, because each of its chunks has a shorter timeout.
   const Time progress_time = scheduler_.get_time() + kIsolationTimeout;
+  const Member* const member = node_client_.get_membership().find_member(target);
+  const auto accept_reply = [=, this, session = member->session](const Reply& reply) {
+    if (reply.is_failed()) spdlog::info("repair failed: {}", reply.response.error());
+    if (!reply.is_failed() || reply.response.has_store_failed() || scheduler_.get_time() >= progress_time) {
+      transfer_failures_.erase(source);
+    } else if (member->is_reachable && member->session == session) {
+      record_transfer_failure(source, target);
+    }
+    finish_transfer(source);
+  };
   node_client_.start_call(source, Channel::kBulk, std::move(envelope), nullptr, timing::kCopyTimeout,
-                          scheduler_.guard_callback([=, this](const Reply& reply) {
-                            if (reply.is_failed()) spdlog::info("repair failed: {}", reply.response.error());
-                            finish_transfer(source, target,
-                                            reply.is_failed() && scheduler_.get_time() < progress_time);
-                          }));
+                          scheduler_.guard_callback(accept_reply));
 }
 
-void Repairer::finish_transfer(NodeId source, NodeId target, bool has_failed) {
-  if (const Time now = scheduler_.get_time(); has_failed) {
-    TransferFailures& failures = transfer_failures_.try_emplace(source, TransferFailures{now}).first->second;
-    failures.last_time = now;
-    failures.target_hosts.insert(node_client_.get_membership().find_member(target)->host);
-  } else {
-    transfer_failures_.erase(source);
-  }
+void Repairer::record_transfer_failure(NodeId source, NodeId target) {
+  const Membership& membership = node_client_.get_membership();
+  const Time now = scheduler_.get_time();
+  TransferFailures& failures = transfer_failures_.try_emplace(source, TransferFailures{now}).first->second;
+  failures.last_time = now;
+  std::set<std::string>& hosts = failures.target_hosts;
+  hosts.insert(membership.find_member(target)->host);
+  const auto is_untried = [&](const PlannerNode& node) {
+    return node.host != membership.find_member(source)->host && !hosts.contains(node.host);
+  };
+  failures.has_enough_hosts |=
+      hosts.size() >= kIsolationHostCount ||
+      (hosts.size() >= 2 && std::ranges::none_of(membership.list_placement_nodes(), is_untried));
+}
+
+void Repairer::finish_transfer(NodeId source) {
   if (--transfer_count_ != 0) return;
   if (!is_isolated(source)) return schedule_round(kNextRoundDelay);
-  // Refills start only while no round is scheduled.
+  // A scheduled round delays refills.
   scheduler_.start_timer(kAuditDelay, [this] { schedule_round(0s); });
 }
 
 bool Repairer::is_isolated(NodeId node) const {
   const auto entry = transfer_failures_.find(node);
-  return entry != transfer_failures_.end() && entry->second.target_hosts.size() >= 2 &&
+  return entry != transfer_failures_.end() && entry->second.has_enough_hosts &&
          entry->second.last_time - entry->second.first_time >= kIsolationTimeout;
 }
 

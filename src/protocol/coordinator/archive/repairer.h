@@ -26,6 +26,8 @@ class Repairer {
 
   /// Schedules a round, after a delay in which a recovery or a restart can finish.
   void request_audit();
+  /// Requests an audit, unless the last one has found `tick` lost and the record absent from `node`.
+  void report_missing_record(NodeId node, Generation generation, Tick tick, uint64_t region);
   /// Schedules a round without delay, and returns the number of its audit.
   uint64_t request_prompt_audit();
 
@@ -45,7 +47,8 @@ class Repairer {
   uint64_t get_audit_number() const { return audit_number_; }
   /// For how long audits have found lost ticks.
   Duration get_loss_duration() const { return loss_time_ ? scheduler_.get_time() - *loss_time_ : Duration(); }
-  /// Whether all transfers from `node` have failed for 30 s, to at least two hosts.
+  /// Whether no transfer from `node` has reached its target for 30 s, on four hosts, or on all other hosts if
+  /// those are two or three.
   bool is_isolated(NodeId node) const;
   /// The catalog of the last scan, which lacks the ticks since.
   const RecordCatalog& get_catalog() const { return *catalog_; }
@@ -56,11 +59,13 @@ class Repairer {
   /// ticks only if a scan after the ancestor's repair still lacks them.
   enum class AncestorRepair : uint8_t { kNotRequested, kPending, kEnded, kScanned };
 
-  /// The failed transfers of one source since its last success.
+  /// The failed transfers of one source since it last reached a target.
   struct TransferFailures {
     Time first_time{};
     Time last_time{};
     std::set<std::string> target_hosts;
+    /// Whether those are so many that the fault is probably the source's.
+    bool has_enough_hosts = false;
   };
 
   void schedule_round(Duration delay);
@@ -71,7 +76,8 @@ class Repairer {
   void start_transfers();
   /// The target stores the copies with the first run of the lineage of `request`.
   void start_transfer(NodeId source, NodeId target, wire::CopyRequest request);
-  void finish_transfer(NodeId source, NodeId target, bool has_failed);
+  void record_transfer_failure(NodeId source, NodeId target);
+  void finish_transfer(NodeId source);
   void await_ancestor_repair(uint64_t audit_number);
 
   Environment& environment_;

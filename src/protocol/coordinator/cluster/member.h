@@ -78,6 +78,8 @@ struct Member {
   std::optional<Time> slowness_expiry;
   /// It is quarantined for has_slow_reads.
   bool are_reads_suspended = false;
+  /// Until this time client reads prefer other holders, because it has answered one late.
+  Time late_read_expiry{};
   /// Why it was last unreachable or quarantined.
   std::string fault;
   /// How often its connection broke or its process restarted while it was reachable.

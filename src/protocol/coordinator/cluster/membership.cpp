@@ -26,6 +26,10 @@ constexpr Duration kMaxProbeTransferTime = 200ms;
 /// Or after this long, because the whole cluster may be slower than that.
 constexpr Duration kMaxSlownessDuration = 2min;
 
+/// A node that takes longer for a client's read is avoided for a multiple of that duration.
+constexpr Duration kLateReadDuration = 2s;
+constexpr int kLateReadAvoidanceFactor = 10;
+
 bool has_answered_probe(const Member& member, Time now) {
   return member.probe_answer_time > now - 2 * kRegistrationTimeout;
 }
@@ -343,6 +347,17 @@ void Membership::set_draining(std::span<const NodeId> nodes) {
   draining_nodes_.assign(nodes.begin(), nodes.end());
   for (auto& [id, member] : members_) member.is_draining = std::ranges::count(nodes, id) != 0;
   record_change();
+}
+
+void Membership::record_read_duration(NodeId node, Duration duration) {
+  if (duration < kLateReadDuration) return;
+  Time& expiry = members_.at(node).late_read_expiry;
+  expiry = std::max(expiry, environment_.get_time() + kLateReadAvoidanceFactor * duration);
+}
+
+bool Membership::has_late_reads(NodeId node) const {
+  const Member* const member = find_member(node);
+  return member != nullptr && environment_.get_time() < member->late_read_expiry;
 }
 
 std::vector<PlannerNode> Membership::list_placement_nodes(const std::function<bool(NodeId)>& filter) const {

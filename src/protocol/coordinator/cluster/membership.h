@@ -44,6 +44,10 @@ class Membership {
   void report_failed_call(const NodeLink& link);
   const LinkMonitor& get_links() const { return links_; }
   void set_draining(std::span<const NodeId> nodes);
+  /// Notes how long `node` took to answer a client's read, or to fail it.
+  void record_read_duration(NodeId node, Duration duration);
+  /// As Member::late_read_expiry says.
+  bool has_late_reads(NodeId node) const;
 
   const MemberTable& get_members() const { return members_; }
   const Member* find_member(NodeId node) const;

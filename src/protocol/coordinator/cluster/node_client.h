@@ -39,6 +39,10 @@ class NodeClient {
     messenger_.send_envelope(get_address(node), channel, std::move(envelope), std::move(payload));
   }
 
+  void record_read_duration(NodeId node, Duration duration) const {
+    membership_.record_read_duration(node, duration);
+  }
+
   void send_table(const wire::TableDelivery& delivery, const SharedBytes& bytes) const {
     relay_table(messenger_, delivery, bytes, max_table_send_bytes_);
   }

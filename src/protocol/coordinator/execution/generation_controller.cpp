@@ -135,15 +135,22 @@ void GenerationController::wait_to_start(Wait wait) {
   start_retries_.request_call();
 }
 
+bool GenerationController::can_load_from(NodeId holder, std::span<const PlannerNode> nodes) const {
+  const LinkMonitor& links = node_client_.get_membership().get_links();
+  const auto is_cut_off = [&](const PlannerNode& node) { return links.is_suspected(node.id, holder); };
+  return !links.has_suspected_links() || std::ranges::binary_search(nodes, holder, {}, &PlannerNode::id) ||
+         std::ranges::none_of(nodes, is_cut_off);
+}
+
+bool GenerationController::can_restore_tick(const RecordCatalog& catalog, Tick tick) const {
+  const std::vector<PlannerNode> nodes = participants_.list_placement_nodes();
+  return catalog.has_tick(archive_.get_history(), tick,
+                          [&](NodeId holder) { return can_load_from(holder, nodes); });
+}
+
 RecordCatalog GenerationController::make_catalog(RecordLocator::Inventories inventories,
                                                  std::span<const PlannerNode> nodes) const {
-  const LinkMonitor& links = node_client_.get_membership().get_links();
-  std::erase_if(inventories, [&](const auto& entry) {
-    const auto is_cut_off = [&](const PlannerNode& node) { return links.is_suspected(node.id, entry.first); };
-    return links.has_suspected_links() &&
-           !std::ranges::binary_search(nodes, entry.first, {}, &PlannerNode::id) &&
-           std::ranges::any_of(nodes, is_cut_off);
-  });
+  std::erase_if(inventories, [&](const auto& entry) { return !can_load_from(entry.first, nodes); });
   return RecordCatalog(inventories);
 }
 
@@ -430,7 +437,8 @@ Tick GenerationController::get_paced_tick() {
   const double rate = archive_.get_spec().ticks_per_second();
   if (rate == 0) return kNoTick;
   // Recomputed ticks are not paced.
-  const Tick first_new_tick = std::max(first_tick_, committer_.get_durable_tick_count());
+  const Tick first_new_tick = std::max(
+      {first_tick_, committer_.get_durable_tick_count(), archive_.get_entry().watermark_tick_count()});
   if (!pace_origin_ && get_uncommitted_tick() < std::max(first_new_tick, Tick{1})) return first_new_tick;
   const Time now = scheduler_.get_time();
   if (!pace_origin_) pace_origin_.emplace(now, horizon_);

@@ -75,8 +75,12 @@ class GenerationController {
   std::vector<NodeId> list_needed_nodes();
   void describe_run(RunStatus& status) const;
   void describe_node(NodeStatus& status);
+  /// Whether the participants could load `tick` from the holders in `catalog`.
+  bool can_restore_tick(const RecordCatalog& catalog, Tick tick) const;
 
  private:
+  /// False if `holder` is not among `nodes`, and its link to one of them is suspected.
+  bool can_load_from(NodeId holder, std::span<const PlannerNode> nodes) const;
   void end_generation(GenerationEnd::Kind kind, std::string reason);
   void handle_prepared(const Participant& participant);
   void plan_start_if_ready();

@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRefillTimeout = 5min;
 constexpr Duration kRetryDelay = 10s;
+/// A pending audit may find the lost records, but requests for audits may also never end.
+constexpr Duration kMaxAuditWait = 10s;
 /// While the run goes on, one node in this many refills.
 constexpr size_t kNodesPerRefill = 4;
 /// Each refill asks every node for digests.
@@ -45,7 +47,8 @@ bool RefillScheduler::is_effective() const {
 
 void RefillScheduler::start_round(Tick tick_count, bool is_urgent) {
   const Repairer& repairer = archive_.get_repairer();
-  if (is_in_round_ || repairer.get_audit().lost_ticks.empty() || !repairer.is_current() ||
+  if (is_in_round_ || repairer.get_audit().lost_ticks.empty() ||
+      (!repairer.is_current() && repairer.get_loss_duration() < kMaxAuditWait) ||
       repairer.get_audit_number() < min_audit_number_ || scheduler_.get_time() < retry_time_)
     return;
   std::vector<PlannerNode> nodes = node_client_.get_membership().list_placement_nodes();

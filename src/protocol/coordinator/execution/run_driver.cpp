@@ -86,8 +86,7 @@ void RunDriver::advance_run() {
   delayed_retry_.reset();
   if (!controller_) return choose_goal();
   const Repairer& repairer = archive_.get_repairer();
-  // The audit also counts the copies behind failed links, which the nodes cannot fetch.
-  if (controller_->has_committed_tick() && !node_client_.get_membership().get_links().has_suspected_links() &&
+  if (controller_->has_committed_tick() &&
       std::exchange(examined_audit_number_, repairer.get_audit_number()) != repairer.get_audit_number() &&
       can_skip_ticks()) {
     return handle_generation_end({GenerationEnd::Kind::kInterrupted, "the lost records are reachable again"});
@@ -107,7 +106,7 @@ bool RunDriver::can_skip_ticks() const {
   if (is_extending_) {
     const auto is_restorable = [&](Tick tick_count) {
       return tick + kMinSkippedTickCount < tick_count &&
-             repairer.get_catalog().has_tick(archive_.get_history(), tick_count - 1);
+             controller_->can_restore_tick(repairer.get_catalog(), tick_count - 1);
     };
     return is_restorable(committer_.get_durable_tick_count()) ||
            is_restorable(count_ticks_before_loss(repairer.get_audit()));

@@ -92,10 +92,10 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
 
   void send_differences() {
     scheduler_.run_task(
-        Executor::kRead,
+        Executor::kLargeRead,
         [stores = stores_, request = request_, others = std::move(other_snapshots_),
          &environment = environment_] {
-          ThreadPool& pool = environment.get_executor_pool(Executor::kRead);
+          ThreadPool& pool = environment.get_executor_pool(Executor::kLargeRead);
           return subtract_snapshots(stores->read_records(request, pool), others, pool);
         },
         [responder = responder_](TaskResult<RegionResults>& result) {

@@ -45,9 +45,10 @@ struct RecordCopier::Copy {
   uint64_t cancellation_count = 0;
   Time deadline{};
 
-  void send_result(const std::string& error) const {
+  void send_result(const std::string& error, bool has_store_failed = false) const {
     wire::Response response;
     response.set_error(error);
+    response.set_has_store_failed(has_store_failed);
     response.set_damaged_record_count(damaged_count);
     responder.send_response(std::move(response));
   }
@@ -115,7 +116,7 @@ void RecordCopier::copy_chunk(const std::shared_ptr<Copy>& copy) {
             copy->target, Channel::kBulk, std::move(request), share_bytes(std::move(chunk.value)),
             kStoreTimeout, scheduler_.guard_callback([this, copy](const Reply& reply) {
               if (reply.is_failed() || copy->sweep.is_finished())
-                return copy->send_result(reply.response.error());
+                return copy->send_result(reply.response.error(), reply.response.has_store_failed());
               scheduler_.start_timer(environment_.get_compute_task() ? kChunkPause : Duration(),
                                      [this, copy] { copy_chunk(copy); });
             }));
