@@ -268,6 +268,8 @@ class WorldValidator {
     for (const std::span<const uint32_t> costs : {graph_.anchor_costs, graph_.port_costs})
       THRONG_REQUIRE(costs.empty() || std::ranges::max(costs) <= kInfiniteCost);
     THRONG_REQUIRE(are_indices(graph_.passage_anchors, graph_.anchors.size()));
+    for (const uint32_t anchor : graph_.passage_anchors)
+      THRONG_REQUIRE(graph_.anchors[anchor].passage != kNoIndex);
     THRONG_REQUIRE(are_offsets(graph_.area_patch_offsets, area_count_, graph_.area_patches.size()));
     THRONG_REQUIRE(are_indices(graph_.area_patches, graph_.patches.size()));
     THRONG_REQUIRE(

@@ -88,6 +88,7 @@ TEST(MalformedWorldTest, AValueBeyondItsRangeIsRefused) {
         replace_field(world, graph.ports[0].is_anchor, 0),
         replace_field(world, graph.passages[0].anchor_count, 0),
         replace_field(world, graph.passages[0].capacity, kNan),
+        replace_field(world, graph.anchors[graph.passage_anchors[0]].passage, kNoIndex),
         replace_field(world, roads.segments[0].length_mm, INT32_MIN),
         replace_field(world, roads.segments[0].direction_x, kNan),
         replace_field(world, roads.links[0].lane.length_mm, INT32_MAX),
