@@ -8,5 +8,9 @@
 - **Second fix:** A developer (a model) changed single words of a file and wrote a new hash, which could still crash the model. `validate_world` now checks the sizes,
   indices, ranges and divisors. It takes 20 ms for the city of 5 million agents, and every world that the C++ tests compile passes through it.
   Of 15,802 such files it refuses 6,025, and none of the others crashes or hangs a reference run.
+- **Third fix:** Wider mutations (NaN, infinities, extreme values, whole columns, one coordinate throughout the file) crashed or hung 63 of 28,000
+  reference and sharded runs, and more with the standard library's assertions. `validate_world` now bounds radii, speeds, cost factors and lengths, and
+  checks passages and incoming turns. The walk along a segment visits at most as many cells as the mesh has, and an entity that leaves twice fails
+  the tick. Valid worlds keep their trajectories.
 - **Limit:** It does not prove the geometry and the route costs right, so a file that a client with credentials forges with care may still end a node's process.
 - **Test:** `MalformedWorldTest`.

@@ -14,6 +14,8 @@
 - **Second fix:** A disk just above the threshold, with 20 ms per read and 16 readers, delayed a drain for over 200 s. Dropping the queued reads that had
   timed out did not help. Clients' large reads now have their own executor, so inventories and copies do not queue behind them, and the drain takes 7 s.
   A holder that takes 2 s for a read is asked second for ten times that duration. Neither evicts a node. The cost is one more thread per process.
+- **Third fix:** A node that was drained and stopped disabled the quarantine (the final cluster tester, a model). An unreachable node no longer counts once
+  an audit has found two copies of everything elsewhere.
 - **Open:** If a host fails while a disk is so slow that its inventory times out, that audit never completes, and runs start a minute late
   (`KnownIssueTest.SlowReadsBesideADeadHostDoNotHaltARun`). The slow node may then hold last copies, so it must stay in service.
 - **Test:** `SlowNodeTest`, the cases about reads.

@@ -145,6 +145,26 @@ SIMULATION_TEST(KnownIssueTest, SlowReadsBesideADeadHostDoNotHaltARun) {
                           "committed_tick_count");
 }
 
+SIMULATION_TEST(SlowNodeTest, AHostWhoseCopiesWereReplacedDoesNotPreventAQuarantineForSlowReads) {
+  TestCluster cluster({5, 5, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  cluster.stop_server(cluster.get_nodes()[1]);
+  cluster.run_for(20s);
+  Server& node = cluster.get_nodes()[0];
+  node.process->read_delay = 100s;
+  node.process->post_task(Executor::kRead, [] {}, [](Duration) {});
+  cluster.run_for(15s);
+  ASSERT_EQ(cluster.get_node_status(node.id).state, NodeState::kQuarantined);
+  cluster.finish_run();
+  // After its return the host may receive records again.
+  cluster.start_server(cluster.get_nodes()[1]);
+  cluster.run_for(2s);
+  cluster.stop_server(cluster.get_nodes()[1]);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kLive);
+}
+
 /// A cluster with a finished run, in which a holder of `last_tick` reads slowly, but too fast for a
 /// quarantine.
 struct SlowReadCluster : TestCluster {

@@ -23,6 +23,7 @@ constexpr Duration kTombstoneTimeout = 2s;
 constexpr Duration kDefinitionPollInterval = 20ms;
 constexpr Duration kCacheCheckInterval = 500ms;
 constexpr Duration kCacheCheckTimeout = 10s;
+constexpr Duration kReplicationCheckInterval = 1s;
 
 /// Absent unless `error` is an `Exception`.
 template <typename Exception>
@@ -75,6 +76,7 @@ class CoordinatorMachine final : public Coordinator {
     scheduler_.defer_call([this] {
       check_members();
       check_cache();
+      check_replication();
     });
   }
 
@@ -383,6 +385,20 @@ class CoordinatorMachine final : public Coordinator {
     membership_.check_members();
     update_runs();
     scheduler_.start_timer(timing::kCheckInterval, [this] { check_members(); });
+  }
+
+  /// Tells the membership when no record depends on the unreachable nodes any more.
+  void check_replication() {
+    const auto may_hold_copies = [](const auto& entry) {
+      return !entry.second.is_reachable && !entry.second.are_copies_replaced;
+    };
+    if (term_ && std::ranges::any_of(membership_.get_members(), may_hold_copies)) {
+      const ClusterStatus status = get_status();
+      if (status.is_confirmed && !status.is_audit_pending && status.unlisted_run_count == 0 &&
+          status.under_replicated_record_count == 0)
+        membership_.record_full_replication();
+    }
+    scheduler_.start_timer(kReplicationCheckInterval, [this] { check_replication(); });
   }
 
   void serve_follower(const wire::Envelope& envelope) {

@@ -80,6 +80,8 @@ struct Member {
   bool are_reads_suspended = false;
   /// Until this time client reads prefer other holders, because it has answered one late.
   Time late_read_expiry{};
+  /// Since it was last reachable, an audit has found two copies of everything on other nodes.
+  bool are_copies_replaced = false;
   /// Why it was last unreachable or quarantined.
   std::string fault;
   /// How often its connection broke or its process restarted while it was reachable.

@@ -169,6 +169,7 @@ bool Membership::handle_heartbeat(const wire::Envelope& envelope) {
 void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat) {
   if (detector_.record_echo(member, Time(heartbeat.echoed_stamp_us()), environment_.get_time())) {
     member.is_unprobed = false;
+    member.are_copies_replaced = false;
     if (!std::exchange(member.is_reachable, true)) record_change();
   }
   const bool has_lost_messages = heartbeat.connection_loss_count() != member.connection_loss_count;
@@ -235,7 +236,8 @@ void Membership::check_members() {
 
 void Membership::update_read_suspension(Member& member) {
   const auto is_other_failed_host = [&](const auto& entry) {
-    return entry.second.host != member.host && !entry.second.can_serve_reads();
+    return entry.second.host != member.host && !entry.second.can_serve_reads() &&
+           !entry.second.are_copies_replaced;
   };
   const bool is_dispensable = std::ranges::none_of(members_, is_other_failed_host) &&
                               !list_placement_nodes([&](NodeId node) { return node != member.id; }).empty();
@@ -347,6 +349,10 @@ void Membership::set_draining(std::span<const NodeId> nodes) {
   draining_nodes_.assign(nodes.begin(), nodes.end());
   for (auto& [id, member] : members_) member.is_draining = std::ranges::count(nodes, id) != 0;
   record_change();
+}
+
+void Membership::record_full_replication() {
+  for (auto& [id, member] : members_) member.are_copies_replaced = !member.is_reachable;
 }
 
 void Membership::record_read_duration(NodeId node, Duration duration) {

@@ -44,6 +44,8 @@ class Membership {
   void report_failed_call(const NodeLink& link);
   const LinkMonitor& get_links() const { return links_; }
   void set_draining(std::span<const NodeId> nodes);
+  /// Notes that the reachable members have two copies of everything.
+  void record_full_replication();
   /// Notes how long `node` took to answer a client's read, or to fail it.
   void record_read_duration(NodeId node, Duration duration);
   /// As Member::late_read_expiry says.
@@ -104,8 +106,8 @@ class Membership {
   void start_session(Member& member);
   void mark_unreachable(const Address& address, const std::string& reason, bool is_crash = false);
   void record_change();
-  /// Suspends a node with slow reads only while two hosts remain and all other hosts serve reads, so that
-  /// each record keeps a copy.
+  /// Suspends a node with slow reads only while two hosts remain and all other hosts serve reads or
+  /// have had their copies replaced, so that each record keeps a copy.
   void update_read_suspension(Member& member);
   void handle_timeout(Member& member);
   /// Ends the quarantine, whose time is up, if its cause is gone.
