@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "compiler/road_chains.h"
+#include "compiler/road_doors.h"
 #include "compiler/road_paths.h"
 #include "world/road_network.h"
 
@@ -117,9 +118,11 @@ class LayoutBuilder {
     const auto make_lane =
         road.is_single_track && !road.is_oneway ? make_single_track_path : make_parallel_path;
     uint32_t road_key = street.road;
-    if (!street.joined_roads.empty()) {
+    if (!street.joined_roads.empty() || !street.doors.empty()) {
       road_key = scenario_.roads.size() + street_index;
-      (layout_.joined_roads[road_key] = street.joined_roads).push_back(street.road);
+      std::vector<uint32_t>& roads = layout_.joined_roads[road_key] = street.joined_roads;
+      roads.push_back(street.road);
+      for (const uint32_t door : street.doors) roads.push_back(scenario_.roads.size() + door);
     }
     lanes.first_track = layout_.tracks.size();
     for (uint32_t direction = 0; direction < (road.is_oneway ? 1 : 2); ++direction) {
@@ -310,6 +313,7 @@ RoadLayout make_road_layout(const Scenario& scenario) {
   remove_unused_streets(locate_endpoints(scenario, graph).list_positions(), graph);
   join_short_streets(scenario, locate_endpoints(scenario, graph).list_positions(), graph);
   separate_opposing_streets(scenario, graph);
+  add_door_streets(scenario, graph);
   add_lane_change_nodes(scenario, locate_endpoints(scenario, graph).list_positions(), graph);
   return LayoutBuilder(scenario, graph).build_layout();
 }

@@ -49,7 +49,8 @@ struct RoadLayout {
   std::vector<Track> tracks;
   uint32_t vertex_count = 0;
   uint32_t node_count = 0;
-  /// The roads of each street that has several, by a key that is the index of no road.
+  /// The values of RoadNetwork::entered_roads for each street with several roads or a door, by a key that is
+  /// the index of no road.
   std::map<uint32_t, std::vector<uint32_t>> joined_roads;
   StreetEndpoints endpoints;
   /// In the order of `endpoints`.

@@ -291,8 +291,11 @@ void add_lane_change_nodes(const Scenario& scenario, std::span<const StreetPosit
       };
       if (!is_last && std::ranges::any_of(endpoint_offsets_mm[index], is_near)) continue;
       const uint32_t end_node = is_last ? street.nodes[1] : graph.node_count++;
-      graph.streets.push_back(
-          {{}, street.road, {std::exchange(start_node, end_node), end_node}, street.joined_roads});
+      graph.streets.push_back({{},
+                               street.road,
+                               {std::exchange(start_node, end_node), end_node},
+                               street.joined_roads,
+                               street.doors});
       append_path(street.center, std::exchange(begin_mm, end_mm), end_mm, graph.streets.back().center);
     }
   }

@@ -20,6 +20,8 @@ struct Street {
   std::array<uint32_t, 2> nodes = {};
   /// The other roads that join_short_streets made a part of it; ascending. They have the lanes of `road`.
   std::vector<uint32_t> joined_roads;
+  /// Those that cross it (add_door_streets).
+  std::vector<uint32_t> doors;
 };
 
 struct StreetPosition {

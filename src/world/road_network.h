@@ -204,6 +204,7 @@ struct RoadNetwork {
   std::span<const Link> links;
   std::span<const Turn> turns;
   std::span<const IncomingTurn> incoming_turns;
+  /// Each is a road, or the road count plus a door that crosses one.
   std::span<const uint32_t> entered_roads;
   std::span<const uint32_t> junction_turn_counts;
   std::span<const Arrival> arrivals;

@@ -15,7 +15,7 @@ namespace throng {
 using BlockedLinks = std::map<uint32_t, int32_t>;
 
 struct RoadClosures {
-  /// Ascending indices of what is closed.
+  /// Ascending indices of what is closed. `roads` are values of RoadNetwork::entered_roads.
   std::span<const uint32_t> roads;
   std::span<const uint32_t> exits;
   /// Unless null, the turns from these links and the arrivals beyond their offsets count as closed.

@@ -1,6 +1,7 @@
 #include "model/vehicle/vehicle_router.h"
 
 #include <algorithm>
+#include <set>
 
 #include "model/vehicle/road_queues.h"
 
@@ -25,6 +26,10 @@ VehicleRouter::VehicleRouter(const RoadNetwork& network, const ClosableLayout& c
   for (const Arrival& arrival : network.arrivals) {
     if (arrival.exit != kNoIndex) is_road_exit[arrival.exit] = true;
   }
+  std::set<uint32_t> road_doors;
+  for (const uint32_t road : network.entered_roads) {
+    if (road >= closables.road_count) road_doors.insert(road - closables.road_count);
+  }
   std::map<ClosedObjects, uint32_t> state_indices;
   for (const ClosureState& state : schedule_.get_states()) {
     ClosedObjects closed;
@@ -32,6 +37,10 @@ VehicleRouter::VehicleRouter(const RoadNetwork& network, const ClosableLayout& c
       if (closable < closables.exit_count && is_road_exit[closable]) closed.exits.push_back(closable);
       if (closable >= closables.get_road_closable(0))
         closed.roads.push_back(closable - closables.get_road_closable(0));
+    }
+    for (const uint32_t door : road_doors) {
+      if (state.is_closed(closables.get_door_closable(door)))
+        closed.roads.push_back(closables.road_count + door);
     }
     const auto [entry, is_new] = state_indices.try_emplace(closed, states_.size());
     if (is_new) states_.push_back(std::move(closed));

@@ -309,11 +309,21 @@ std::string make_strip_scenario(uint32_t seed) {
   }
   text.add_flow(text.draw_chance(0.2) ? junction : start, end, 30, text.draw_number(0, 120));
   if (!is_oneway) text.add_flow(end, start, 10, 60);
-  // The far end is a dead end, or a second square behind a door that may close.
+  // The far end is a dead end, or a second square behind doors that may close. They miss the centre line
+  // of the road, and so stop only pedestrians.
   const bool is_dead_end = text.draw_chance(0.5);
   const std::string far_square = format_rectangle(length, -8, length + 12, 8);
   const std::string far_exit = format_rectangle(length, 7, length + 12, 8);
-  if (!is_dead_end && text.draw_chance(0.5)) text.add_closure("door", text.draw_number(0, 60));
+  const bool is_closing = !is_dead_end && text.draw_chance(0.5);
+  const double close_time = is_closing ? text.draw_number(0, 60) : 0;
+  std::vector<std::string> doors;
+  for (const double side : {-1.0, 1.0}) {
+    if (std::max(side * lane_sign * min_y, side * lane_sign * max_y) < 0.1) continue;
+    const std::string id = fmt::format("door{}", doors.size());
+    doors.push_back(
+        fmt::format("{{id: {0}, line: [[{1}, {2}], [{1}, {3}]]}}", id, length - 0.5, 0.02 * side, 5 * side));
+    if (is_closing) text.add_closure(id, close_time);
+  }
   return text.format_scenario(fmt::format(
       "levels: [{{id: ground, walkable: 'GEOMETRYCOLLECTION ({0}, {1}, {2})'}}]\n"
       "exits: [{{id: near, area: {3}}}, {{id: far, area: {4}}}]\n"
@@ -324,10 +334,10 @@ std::string make_strip_scenario(uint32_t seed) {
       remove_quotes(format_rectangle(-12, -8, 0, 8)),
       remove_quotes(format_strip(-1, is_dead_end ? length - 1 : length + 1)), remove_quotes(far_square),
       format_rectangle(-12, -8, 0, -7), far_exit,
-      is_dead_end ? "" : fmt::format("doors: [{{id: door, line: [[{0}, -5], [{0}, 5]]}}]\n", length - 0.5),
-      format_strip(0, length - 1), 1 + text.draw_index(static_cast<size_t>(length * width / 2)),
-      text.draw_number(1, 200), format_strip(std::max(length - 6, 0.0), length - 1),
-      format_rectangle(-12, 4, 0, 8), is_dead_end ? "near" : "far"));
+      is_dead_end ? "" : fmt::format("doors: [{}]\n", fmt::join(doors, ", ")), format_strip(0, length - 1),
+      1 + text.draw_index(static_cast<size_t>(length * width / 2)), text.draw_number(1, 200),
+      format_strip(std::max(length - 6, 0.0), length - 1), format_rectangle(-12, 4, 0, 8),
+      is_dead_end ? "near" : "far"));
 }
 
 std::string make_square_scenario(uint32_t seed) {
