@@ -11,3 +11,4 @@
   limits, 19 became over 5% slower, by up to 40%, and 8 faster. That is worse than the bug, so it was undone.
 - **Variants:** Subtracting half of those that leave, or none, took up to 1.56 times the time. Predicting on streets with an origin cost up to 38%.
   Predicting from an approach of 5 s, or always subtracting the capacity, did not remove the regression.
+- **Left to try:** A prediction on every route, branched ones too, so that none looks too good. It needs the routes of the vehicles under way, which no table holds.
