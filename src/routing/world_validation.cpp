@@ -308,7 +308,8 @@ class WorldValidator {
     }
     THRONG_REQUIRE(turn_count == roads_.turns.size());
     THRONG_REQUIRE(are_indices(roads_.junction_turn_counts, roads_.turns.size() + 1));
-    THRONG_REQUIRE(are_indices(roads_.entered_roads, closables_.road_count));
+    THRONG_REQUIRE(
+        are_indices(roads_.entered_roads, uint64_t{closables_.road_count} + closables_.door_count));
     for (const Turn& turn : roads_.turns) {
       validate_lane(turn.lane);
       THRONG_REQUIRE(turn.from_link < roads_.links.size() &&
