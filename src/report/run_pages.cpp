@@ -149,6 +149,19 @@ std::string render_density(const RunAnalysis& analysis) {
   });
 }
 
+/// For each cell, the sum of the magnitudes of both changes, each in units of its map's neutral class. A
+/// queue that only lasts longer changes no peak.
+std::vector<MapValue> combine_changes(std::vector<MapValue> peak_changes,
+                                      std::vector<MapValue> crowding_changes) {
+  const auto normalize_values = [](std::span<MapValue> changes, std::span<const ColorClass> classes) {
+    for (MapValue& change : changes)
+      change.value = std::abs(change.value) / classes[classes.size() / 2].upper_bound;
+  };
+  normalize_values(peak_changes, kDifferenceClasses);
+  normalize_values(crowding_changes, kCrowdingChangeClasses);
+  return add_values(peak_changes, std::move(crowding_changes), 1);
+}
+
 std::string render_density_change(const RunComparison& comparison) {
   const RunAnalysis& a = comparison.runs[0];
   const RunAnalysis& b = comparison.runs[1];
@@ -161,7 +174,7 @@ std::string render_density_change(const RunComparison& comparison) {
   const std::vector<MapValue> differences = add_values(peaks_b, peaks_a, -1);
   std::vector<MapValue> crowding_changes = subtract_crowding(*b.density, *a.density);
   for (MapValue& change : crowding_changes) change.value /= kTicksPerSecond;
-  return render_layers(a, b, differences, [&](const LayerMap& map) {
+  return render_layers(a, b, combine_changes(differences, crowding_changes), [&](const LayerMap& map) {
     return map.render_values("A: worst level of service (1/m²)", peaks_a, kServiceClasses,
                              make_overlay(a, a.hot_spots)) +
            map.render_values("B: worst level of service (1/m²)", peaks_b, kServiceClasses,

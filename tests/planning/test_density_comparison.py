@@ -55,3 +55,22 @@ def test_densities_of_different_cell_sizes_are_not_subtracted(write_scenario, tm
         assert "A has cells of 2 m and B of 4 m" in run_throng(
             "compare", tmp_path / "a", tmp_path / "b", option
         )
+
+
+def test_a_floor_whose_crowd_only_stays_longer_has_maps(write_scenario, tmp_path):
+    room = shapely.box(0, 0, 2, 2).wkt
+    for name, start_delay in (("a", 5), ("b", 30)):
+        scenario = write_scenario(
+            levels=[{"id": "room", "walkable": room}],
+            exits=[{"id": "east", "area": shapely.box(1.6, 0, 2, 2).wkt}],
+            groups=[
+                {
+                    "id": "crowd",
+                    "area": shapely.box(0, 0, 1.6, 2).wkt,
+                    "count": 10,
+                    "start_delay": start_delay,
+                }
+            ],
+        )
+        run_throng("reference", scenario, "--threads", 1, "--output", tmp_path / name)
+    assert "<h3>room (elevation 0 m)</h3>" in run_throng("compare", tmp_path / "a", tmp_path / "b", "--html")
