@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "report/paired_study.h"
 #include "report/table.h"
 
@@ -63,8 +65,16 @@ std::string describe_outcomes(const Json& study, const Json& study_case) {
       trapped_count > 0 ? fmt::format(" Of those, {} are trapped.", trapped_count) : "");
 }
 
-std::string describe_effects(const Json& variant, bool has_several_seeds, bool has_same_trapped_count) {
-  const std::string unclear = describe_changes(variant["difference"], false);
+/// Whether `variant` has more trapped agents than `baseline` with each seed.
+bool has_more_trapped_agents(const Json& variant, const Json& baseline) {
+  return std::ranges::equal(variant["runs"], baseline["runs"], [](const Json& run, const Json& baseline_run) {
+    return run["trapped_count"] > baseline_run["trapped_count"];
+  });
+}
+
+/// `unclear` lists the changes that are within chance.
+std::string describe_effects(const Json& variant, const std::string& unclear, bool has_several_seeds,
+                             bool has_same_trapped_count) {
   if (!has_several_seeds)
     return fmt::format("One seed cannot separate a change from chance{}{}.", unclear.empty() ? "" : ": ",
                        unclear);
@@ -105,13 +115,19 @@ std::string describe_end_reasons(const Json& study_case) {
 }
 
 std::string describe_verdict(const Json& study, const Json& study_case) {
-  const std::string text = describe_case(study_case) + ": " + describe_outcomes(study, study_case);
-  return study_case.contains("difference")
-             ? text + " " +
-                   describe_effects(study_case, study["seed_count"] > 1,
-                                    compute_mean_trapped_count(study_case) ==
-                                        compute_mean_trapped_count(study["baseline"]))
-             : text;
+  std::string text = describe_case(study_case) + ": " + describe_outcomes(study, study_case);
+  if (!study_case.contains("difference")) return text;
+  const bool has_several_seeds = study["seed_count"] > 1;
+  Json difference = study_case["difference"];
+  // With few seeds the t-test cannot confirm even a closure that traps the same agents with each.
+  if (has_several_seeds && has_more_trapped_agents(study_case, study["baseline"])) {
+    text += " With every seed, more agents are trapped than in the baseline.";
+    difference[kNotEvacuatedCount.key] = nullptr;
+  }
+  return text + " " +
+         describe_effects(
+             study_case, describe_changes(difference, false), has_several_seeds,
+             compute_mean_trapped_count(study_case) == compute_mean_trapped_count(study["baseline"]));
 }
 
 std::vector<std::string> rank_groups(const Json& variant) {

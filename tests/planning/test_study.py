@@ -246,3 +246,11 @@ def test_runs_that_are_cut_off_show_their_trapped_agents(write_scenario, tmp_pat
     assert "B has 3 more agents who are trapped" in run_throng(
         "compare", tmp_path / "near", tmp_path / "office"
     )
+
+
+def test_verdict_of_two_seeds_reports_agents_who_are_trapped_with_both(rooms, tmp_path):
+    text, _ = run_study(rooms, tmp_path / "study", "--seeds", 2, "--variant", "stairs", "--variant", "far")
+    verdicts = dict(line.split(": ", 1) for line in text.splitlines()[-2:])
+    assert "With every seed, more agents are trapped" in verdicts["closed stairs@0"]
+    assert "agents not evacuated +" not in verdicts["closed stairs@0"]
+    assert "trapped" not in verdicts["closed far@0"]
