@@ -1,8 +1,8 @@
-# Q6: people who wait in a sealed zone do not count as trapped (open)
+# Q6: people who wait in a sealed zone did not count as trapped
 
 - **Found by:** the clients tester (a model).
-- **How it shows:** If a study is cut off before a `via` zone's `until`, the closure of the zone's only door has no trapped agents, and can rank last.
-  A run that is not cut off ends as `trapped`.
-- **Cause:** Inferred from the behaviour: an agent looks for an exit only after its last zone's `until`.
-- **Fix:** None was attempted. It needs a change of the model's trapped flag.
-- **Test:** `test_people_who_wait_in_a_sealed_zone_are_trapped`, which is expected to fail.
+- **How it showed:** If a study was cut off before a `via` zone's `until`, the closure of the zone's only door had no trapped agents, and could rank last.
+- **Cause:** A pedestrian in its pending zone counted as having a route, and looked for an exit only after `until`.
+- **Fix:** Each revision and each event sets the trapped flag of such a pedestrian to whether no open exit is reachable. This flag causes no
+  revision, stops no eviction from a spawn point and does not end the run, so it changes no movement.
+- **Tests:** `tests/planning/test_trapped_agents.py`.

@@ -116,7 +116,7 @@ void StepCall::remove_pedestrian(uint32_t index, uint32_t exit) const {
   remove_entity(index);
   const Entity& pedestrian = output.next[index];
   if (pedestrian.is_trapped()) --output.tally.trapped_count;
-  if (!pedestrian.is_trapped() || is_walking_to_zone(pedestrian)) --output.tally.active_count;
+  if (!pedestrian.is_trapped() || is_visiting_zone(pedestrian)) --output.tally.active_count;
 }
 
 uint32_t StepCall::find_reached_exit(Entity pedestrian, const MeshWalk& walk) const {

@@ -27,7 +27,7 @@ static_assert((kImpededFlag & (kDoorMemoryFlag | kRetreatingFlag | kPassingFlag)
 
 /// Whether `agent` counts for StepTally::active_count.
 bool is_active(const Entity& agent) {
-  return !agent.is_trapped() || (agent.get_kind() == EntityKind::kPedestrian && is_walking_to_zone(agent));
+  return !agent.is_trapped() || (agent.get_kind() == EntityKind::kPedestrian && is_visiting_zone(agent));
 }
 
 /// Updates kImpededFlag, and returns whether `agent` counts for StepTally::advancing_count.

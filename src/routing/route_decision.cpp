@@ -80,6 +80,7 @@ RouteDecision::RouteDecision(RouteView& view, uint64_t seed, Tick tick, Entity& 
 void RouteDecision::revise_route() {
   const std::span<const Via> vias = world_.get_population().get_vias(cohort_);
   std::optional<uint8_t> first_unreachable_stage;
+  set_trapped_flag(is_waiting_for_route(agent_));
   const bool was_dispersing = agent_.is_trapped() && state_.is_in_zone != 0;
   const uint32_t zone_candidate = was_dispersing ? state_.get_option() : kNoIndex;
   if (was_dispersing) {
@@ -108,9 +109,17 @@ void RouteDecision::revise_route() {
     state_.has_zone = 1;
   }
   if (!has_route) wait_for_route(zone_candidate);
-  const bool is_trapped = !has_route || is_queued_without_exit();
-  agent_.flags = is_trapped ? agent_.flags | Entity::kTrappedFlag : agent_.flags & ~Entity::kTrappedFlag;
+  set_trapped_flag(!has_route || is_queued_without_exit());
   set_route_state(agent_, state_);
+  update_trapped_flag_in_zone();
+}
+
+void RouteDecision::update_trapped_flag_in_zone() {
+  if (is_waiting_in_zone(agent_)) set_trapped_flag(!can_reach_exit());
+}
+
+void RouteDecision::set_trapped_flag(bool is_trapped) {
+  agent_.flags = is_trapped ? agent_.flags | Entity::kTrappedFlag : agent_.flags & ~Entity::kTrappedFlag;
 }
 
 bool RouteDecision::restore_skipped_zone(RouteView& previous) {
@@ -129,7 +138,7 @@ bool RouteDecision::restore_skipped_zone(RouteView& previous) {
 }
 
 bool RouteDecision::is_route_changed(RouteView& previous) {
-  if (state_.is_in_zone != 0) return agent_.is_trapped();
+  if (state_.is_in_zone != 0) return is_waiting_for_route(agent_);
   // Any later destination can free it, and a revision that finds none changes nothing.
   if (agent_.is_trapped() && state_.has_zone != 0) return true;
   const auto is_different = [](uint32_t first_cost, uint32_t second_cost) {
@@ -335,9 +344,12 @@ bool RouteDecision::is_queued_without_exit() const {
   if (state_.has_zone == 0 || state_.is_in_zone != 0 || view_.get_state() == ClosureState{}) return false;
   const bool is_queued = agent_.stall >= kLaneStall ||
                          (state_.crowding > 0 && is_accelerated() && is_slower_than(kQueuedSpeedPercent));
-  return (is_queued || agent_.is_trapped()) &&
-         compute_cost(view_, make_destination(RouteTarget::Kind::kExitSet, 0, false)) == kInfiniteCost &&
-         compute_cost(view_, make_destination(RouteTarget::Kind::kExitSet, 0, true)) == kInfiniteCost;
+  return (is_queued || agent_.is_trapped()) && !can_reach_exit();
+}
+
+bool RouteDecision::can_reach_exit() const {
+  return compute_cost(view_, make_destination(RouteTarget::Kind::kExitSet, 0, false)) != kInfiniteCost ||
+         compute_cost(view_, make_destination(RouteTarget::Kind::kExitSet, 0, true)) != kInfiniteCost;
 }
 
 bool RouteDecision::is_accelerated() const {

@@ -16,6 +16,9 @@ class RouteDecision {
   /// Writes the router's fields of the pedestrian.
   void revise_route();
 
+  /// If is_waiting_in_zone, sets Entity::kTrappedFlag to whether no open exit is reachable.
+  void update_trapped_flag_in_zone();
+
   /// Returns a pedestrian that has not moved yet to the first zone that it skipped and that the closures of
   /// this step, against those of `previous`, make reachable. Returns whether there is one.
   bool restore_skipped_zone(RouteView& previous);
@@ -76,6 +79,8 @@ class RouteDecision {
   /// Whether it has had to queue on its way to a zone, and can reach no open exit. It walks on but counts as
   /// trapped, since trapped pedestrians may fill that zone for good.
   bool is_queued_without_exit() const;
+  bool can_reach_exit() const;
+  void set_trapped_flag(bool is_trapped);
   /// Whether its pre-movement ended long enough ago for it to have its speed.
   bool is_accelerated() const;
   bool is_slower_than(int32_t speed_percent) const;

@@ -56,9 +56,10 @@ inline bool is_walking(const Entity& agent) {
   return (agent.progress & kWalkingBit) != 0;
 }
 
-/// Such a pedestrian keeps its run going even if it is trapped.
-inline bool is_walking_to_zone(const Entity& pedestrian) {
-  return is_walking(pedestrian) && (pedestrian.progress & kZoneBits) != 0;
+/// Whether `pedestrian` walks to a zone or waits in one. It keeps its run going even if it is trapped.
+inline bool is_visiting_zone(const Entity& pedestrian) {
+  const uint32_t zone_bits = pedestrian.progress & kZoneBits;
+  return zone_bits == kZoneBits || (is_walking(pedestrian) && zone_bits != 0);
 }
 
 /// Set in Entity::flags while Entity::timer is not the tick at which pre-movement ends, which is then over.
@@ -77,6 +78,18 @@ inline Tick get_own_tick(const Entity& agent, Tick tick) {
 
 inline RouteState get_route_state(const Entity& agent) {
   return std::bit_cast<RouteState>(agent.progress);
+}
+
+/// Whether `pedestrian` is in its pending zone, before Via::until. Its Entity::kTrappedFlag then has no
+/// effect on any movement. One that is in an earlier zone, for lack of any route, has
+/// RouteState::is_fallback.
+inline bool is_waiting_in_zone(const Entity& pedestrian) {
+  return (pedestrian.progress & kZoneBits) == kZoneBits && get_route_state(pedestrian).is_fallback == 0;
+}
+
+/// Whether the Entity::kTrappedFlag of `pedestrian` is set and affects its movement.
+inline bool is_waiting_for_route(const Entity& pedestrian) {
+  return pedestrian.is_trapped() && !is_waiting_in_zone(pedestrian);
 }
 
 inline int32_t compute_squared_speed(const Entity& agent) {

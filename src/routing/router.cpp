@@ -232,7 +232,11 @@ void Router::steer_agents(Tick tick, const QueueTable& table, std::span<Entity> 
     } else if (is_review_due && decision.review_passage(tick)) {
       is_due = true;
     }
-    if (is_due) decision.revise_route();
+    if (is_due) {
+      decision.revise_route();
+    } else if (is_event_tick) {
+      decision.update_trapped_flag_in_zone();
+    }
   }
 }
 

@@ -108,7 +108,8 @@ void find_evictions(const StepCall& call) {
           const Point2 offset = {other_position.x - position.x, other_position.y - position.y};
           const int32_t other_radius_mm = grid.get_radius_mm(slot);
           const int32_t range_mm = clearance_mm + other_radius_mm;
-          if (entity->stall == kMaxBlockedIntervalCount && grid.get_entity(slot).is_trapped()) return false;
+          if (entity->stall == kMaxBlockedIntervalCount && is_waiting_for_route(grid.get_entity(slot)))
+            return false;
           if (offset.x * offset.x + offset.y * offset.y < range_mm * range_mm &&
               is_evictable(grid.get_entity(slot), call.tick) &&
               context.terrain->can_bodies_touch(*entity, radius_mm, grid.get_entity(slot), other_radius_mm)) {

@@ -205,10 +205,11 @@ class EntityReader {
         bodies = hn::Or(bodies, compute_activities(status, steered, motion.last_step, classes, tick));
         const Mask32 is_trapped = hn::And(is_pedestrian, steered.test_flags(Entity::kTrappedFlag));
         data_.trapped_count += hn::CountTrue(kI32, is_trapped);
-        const Mask32 is_heading_for_zone =
-            hn::And(hn::TestBit(steered.progress, set_i32(kWalkingBit)),
-                    hn::And(steered.progress, set_i32(kZoneBits)) > hn::Zero(kI32));
-        data_.inactive_count += hn::CountTrue(kI32, hn::AndNot(is_heading_for_zone, is_trapped));
+        const I32 zone_bits = hn::And(steered.progress, set_i32(kZoneBits));
+        const Mask32 is_visiting =
+            hn::Or(zone_bits == set_i32(kZoneBits),
+                   hn::And(hn::TestBit(steered.progress, set_i32(kWalkingBit)), zone_bits > hn::Zero(kI32)));
+        data_.inactive_count += hn::CountTrue(kI32, hn::AndNot(is_visiting, is_trapped));
       } else {
         const I32 margins =
             hn::Or(hn::Or(motion.x - min_x, max_x - motion.x), hn::Or(motion.y - min_y, max_y - motion.y));

@@ -152,7 +152,7 @@ class NeighborGrid {
   std::span<const uint32_t> get_wide_sources() const { return data_.wide_sources; }
   /// Of the steered pedestrians.
   uint32_t get_trapped_count() const { return data_.trapped_count; }
-  /// Of the trapped pedestrians for which is_walking_to_zone is false.
+  /// Of the trapped pedestrians for which is_visiting_zone is false.
   uint32_t get_inactive_count() const { return data_.inactive_count; }
 
   /// The pedestrian spawn points of both spans that may be in range of an owned pedestrian or spawn point.
