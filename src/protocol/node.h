@@ -23,6 +23,8 @@ struct NodeConfig {
   std::vector<std::filesystem::path> retired_directories;
   /// The cache of world files (get_cached_world_path), which the processes of a host may share.
   std::filesystem::path world_directory;
+  /// The nodes of `retired_directories` that are known without the directories' tombstone files.
+  std::vector<NodeId> retired_nodes;
 };
 
 /// Starts a node, which registers with the coordinators, steps the regions that the leader assigns to it and

@@ -42,3 +42,14 @@ def test_a_retired_directory_that_gets_a_node_again_has_no_other_server(tmp_path
         ]
         directory = str((cluster.directory / "nodes/2").resolve())
         assert [directory in command for command in commands] == [False, False, True]
+
+
+def test_a_recovery_awaits_no_node_that_was_retired_before_the_first_run(tmp_path, scenario):
+    with start_cluster(tmp_path / "cluster", "--nodes", 4, "--threads", 1) as cluster:
+        # This returns once etcd has stored the IDs of the nodes.
+        run_throng("cluster", "recover", "--cluster", cluster.url)
+    with start_cluster(tmp_path / "cluster", "--nodes", 2) as cluster:
+        run = cluster.submit_run(scenario, "--ticks", 5, "--wait")
+        run_throng("cluster", "recover", "--cluster", cluster.url)
+        run_throng("cluster", "delete", run)
+        wait_until(lambda: not list(cluster.directory.glob("nodes/*/runs/*")))

@@ -150,6 +150,65 @@ SIMULATION_TEST(UnlistedRunsTest, TheNodesOfAnotherClusterAreForgottenWithItsDir
   EXPECT_THROW(open_run(cluster, 7), InputError);
 }
 
+/// Gives `receivers` the tombstone file of another cluster, which has drained its node 0.
+void add_foreign_drain_list(TestCluster& cluster, const Bytes& foreign_file,
+                            const std::vector<size_t>& receivers) {
+  cluster.start_run();
+  cluster.finish_run();
+  restart_cluster(cluster, [&] {
+    for (const size_t index : receivers)
+      cluster.get_nodes()[index].disk.replace_file(fmt::format("/nodes/{}/tombstones", index), foreign_file);
+  });
+}
+
+Bytes make_foreign_drain_file() {
+  TestCluster other({3, 3, 1});
+  other.start_run();
+  other.finish_run();
+  EXPECT_EQ(request_drain(other, NodeId{0}), "");
+  other.run_for(5s);
+  return other.get_nodes()[2].disk.read_file("/nodes/2/tombstones");
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ARecoveryIgnoresTheDrainListOfOneForeignHost) {
+  const Bytes foreign_file = make_foreign_drain_file();
+  TestCluster cluster({4, 4, 1});
+  add_foreign_drain_list(cluster, foreign_file, {3});
+  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("draining nodes [0] is not restored")));
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_node_status(NodeId{0}).state, NodeState::kLive);
+}
+
+SIMULATION_TEST(KnownIssueTest, ARecoveryIgnoresTheDrainListOfTwoForeignHosts) {
+  const Bytes foreign_file = make_foreign_drain_file();
+  TestCluster cluster({4, 4, 1});
+  add_foreign_drain_list(cluster, foreign_file, {2, 3});
+  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("from [] to [0]")));
+  cluster.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_node_status(NodeId{0}).state, NodeState::kLive), "kLive");
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ARecoveryStopsAwaitingTheNodesWhoseDrainItRestores) {
+  TestCluster cluster({5, 5, 1});
+  auto& nodes = cluster.get_nodes();
+  cluster.start_run();
+  cluster.finish_run();
+  cluster.forget_run(kRun);
+  cluster.run_for(5s);
+  cluster.stop_server(nodes[0]);
+  for (const NodeId node : {NodeId{3}, NodeId{4}}) EXPECT_EQ(request_drain(cluster, node), "");
+  cluster.run_for(20s);
+  restore_metadata(cluster, {}, {&nodes[1], &nodes[2], &nodes[3], &nodes[4]});
+  cluster.recover_runs();
+  for (const size_t index : {1, 2}) cluster.start_server(nodes[index]);
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("from [] to [3, 4]")));
+  EXPECT_THROW(open_run(cluster, 7), InputError);
+  EXPECT_EQ(cluster.delete_run(kRun), "");
+  cluster.run_for(10s);
+  EXPECT_FALSE(cluster.has_files(kRun));
+}
+
 SIMULATION_TEST(UnlistedRunsTest, DrainedAndRetiredNodesAreNotMissing) {
   for (const bool is_drained : {false, true}) {
     TestCluster cluster({4, 4, 1});

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "base/number_text.h"
 #include "base/stop_signals.h"
 #include "cli/command.h"
 #include "cli/daemon/daemon_options.h"
@@ -43,6 +44,13 @@ void run_node(const NodeArguments& arguments) {
   config.data_directory = arguments.daemon.data_directory;
   config.retired_directories.assign(arguments.retired_directories.begin(),
                                     arguments.retired_directories.end());
+  // A local cluster names each directory after its node.
+  for (const std::filesystem::path& directory : config.retired_directories) {
+    const std::string name = directory.filename();
+    if (const auto id = convert_to_number<uint32_t>(name);
+        id && std::to_string(*id) == name && !arguments.member.cluster_id.empty())
+      config.retired_nodes.push_back(NodeId(*id));
+  }
   config.world_directory = resolve_world_directory(arguments.daemon, arguments.member);
   remove_abandoned_temporary_files(get_kept_directory(config.data_directory));
   spdlog::info("node {} of host {} listens at {}", config.id, config.host, config.address);

@@ -180,6 +180,11 @@ void RunTable::restore_drain_list(const wire::DrainList& list) {
   if (list.version() <= state.drain_version()) return;
   *state.mutable_draining_nodes() = list.nodes();
   state.set_drain_version(list.version());
+  std::set<NodeId> awaited_nodes;
+  for (const NodeId node : list_awaited_nodes()) {
+    if (std::ranges::count(list.nodes(), node) == 0) awaited_nodes.insert(node);
+  }
+  set_awaited_nodes(awaited_nodes);
 }
 
 void RunTable::set_awaited_nodes(const std::set<NodeId>& nodes) {

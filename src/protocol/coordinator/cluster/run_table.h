@@ -40,6 +40,7 @@ class RunTable {
   /// entries that it has read.
   bool is_deletion_stored(const wire::RunEntry& entry) const;
   std::vector<NodeId> list_draining_nodes() const;
+  int64_t get_drain_version() const { return leadership_.get_state().drain_version(); }
   wire::DrainList get_stored_drain_list() const;
   std::vector<NodeId> list_awaited_nodes() const;
   /// Whether `node` has registered with any leader.
@@ -86,7 +87,7 @@ class RunTable {
   }
   void add_known_node(NodeId node);
   void set_draining(NodeId node, bool is_draining, int64_t unix_time_us);
-  /// Ignores a `list` that is not later than the state's.
+  /// Its nodes are no longer awaited. Ignores a `list` that is not later than the state's.
   void restore_drain_list(const wire::DrainList& list);
   void set_awaited_nodes(const std::set<NodeId>& nodes);
 

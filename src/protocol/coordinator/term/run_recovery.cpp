@@ -1,5 +1,7 @@
 #include "protocol/coordinator/term/run_recovery.h"
 
+#include <fmt/ranges.h>
+
 #include "protocol/common/inferred_entry.h"
 #include "protocol/coordinator/term/manifest_inference.h"
 
@@ -48,6 +50,13 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   /// The runs that an earlier release deleted. It announced no forks, so nothing shows that all are found.
   std::set<RunId> inherited_runs;
   std::set<NodeId> answered_nodes;
+  struct ReportedDrainList {
+    wire::DrainList list;
+    std::set<std::string> hosts;
+  };
+  /// By version, the latest first.
+  std::map<int64_t, ReportedDrainList, std::greater<>> drain_lists;
+  std::set<std::string> answered_hosts;
   std::map<RunId, wire::Manifest> manifests;
   /// The last is next.
   std::vector<wire::Manifest> pending_manifests;
@@ -72,15 +81,16 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     envelope.mutable_sweep_request()->set_is_detailed(true);
     envelope.mutable_sweep_request()->set_lists_all_tombstones(true);
     const auto barrier = std::make_shared<CompletionBarrier>(make_step([this] {
+      restore_drain_list();
       queue.get_sweeper().get_registry().start_recovery();
       infer_missing_manifests();
     }));
     for (const auto& [id, member] : node_client.get_membership().get_members()) {
       barrier->add_operation();
-      const auto accept_reply = make_step([this, barrier, node = id](const Reply& reply) {
+      const auto accept_reply = make_step([this, barrier, node = id, host = member.host](const Reply& reply) {
         if (const auto holdings = parse_reply<wire::Holdings>(reply)) {
           answered_nodes.insert(node);
-          accept_holdings(*holdings);
+          accept_holdings(host, *holdings);
         } else {
           result.warnings.push_back(
               fmt::format("node {} did not answer; repeat the recovery when it is up", node));
@@ -93,8 +103,35 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     barrier->finish_operation();
   }
 
-  void accept_holdings(const wire::Holdings& holdings) {
-    run_table.restore_drain_list(holdings.drain_list());
+  /// A leader sends its list to all nodes, so one that only one of three or more hosts has may be that of
+  /// another cluster.
+  void restore_drain_list() {
+    const std::vector<NodeId> previous_nodes = run_table.list_draining_nodes();
+    for (const auto& [version, report] : drain_lists) {
+      if (version <= run_table.get_drain_version()) break;
+      if (report.hosts.size() >= 2 || answered_hosts.size() <= 2) {
+        run_table.restore_drain_list(report.list);
+      } else if (!std::ranges::is_permutation(report.list.nodes(), previous_nodes)) {
+        result.warnings.push_back(fmt::format(
+            "the list of draining nodes [{}] is not restored: only host {} has it, and it may be that of "
+            "another cluster; if it is right, apply it with `throng cluster drain`",
+            fmt::join(report.list.nodes(), ", "), *report.hosts.begin()));
+      }
+    }
+    if (const std::vector<NodeId> nodes = run_table.list_draining_nodes();
+        !std::ranges::is_permutation(nodes, previous_nodes)) {
+      result.warnings.push_back(fmt::format(
+          "the list of draining nodes has changed from [{}] to [{}], as stored on the nodes; `throng cluster "
+          "drain --undo` takes a node back into service",
+          fmt::join(previous_nodes, ", "), fmt::join(nodes, ", ")));
+    }
+  }
+
+  void accept_holdings(const std::string& host, const wire::Holdings& holdings) {
+    answered_hosts.insert(host);
+    ReportedDrainList& report = drain_lists[holdings.drain_list().version()];
+    report.list = holdings.drain_list();
+    report.hosts.insert(host);
     for (const auto& [run, checksum] : holdings.runs()) held_runs.insert(run);
     announced_runs.insert(holdings.announced_runs().begin(), holdings.announced_runs().end());
     inference.deleted_runs.insert(holdings.deleted_runs().begin(), holdings.deleted_runs().end());

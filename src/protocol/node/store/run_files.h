@@ -18,9 +18,13 @@ std::filesystem::path get_kept_directory(const std::filesystem::path& data_direc
 /// matter. Thread-safe; methods block on the disk.
 class RunFiles {
  public:
-  /// The first of `directories` is the node's own, and the others are retired.
-  RunFiles(FileSystem& file_system, std::vector<std::filesystem::path> directories)
-      : file_system_(file_system), directories_(std::move(directories)) {}
+  /// The first of `directories` is the node's own, and the others are retired. `retired_nodes` is as in
+  /// NodeConfig.
+  RunFiles(FileSystem& file_system, std::vector<std::filesystem::path> directories,
+           const std::vector<NodeId>& retired_nodes = {})
+      : file_system_(file_system),
+        directories_(std::move(directories)),
+        retired_nodes_(retired_nodes.begin(), retired_nodes.end()) {}
 
   /// Stores nothing if the run has a tombstone. Keeps a manifest that has what the metadata store has lost: a
   /// cancellation, or a definition that `manifest` only infers. The result has no `missing_hashes`.

@@ -65,7 +65,7 @@ RunKeeper::RunKeeper(const NodeConfig& config, Environment& environment, FileCac
       cache_directory_(config.world_directory),
       cache_(cache),
       stores_(std::move(stores)),
-      files_(std::make_shared<RunFiles>(file_system_, list_data_directories(config))),
+      files_(std::make_shared<RunFiles>(file_system_, list_data_directories(config), config.retired_nodes)),
       remover_(std::make_shared<Remover>(files_, stores_)),
       scheduler_(environment) {}
 

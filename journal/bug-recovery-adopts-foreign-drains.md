@@ -1,0 +1,11 @@
+# A recovery adopted the drains of another cluster
+
+- **Found by:** the recovery tester (a model). It was a regression of e5dd901.
+- **How it showed:** A node joined with a directory of a cluster that had drained its nodes 0 and 1. `cluster recover` drained those IDs here, without a message.
+- **Cause:** The recovery restored the latest list of draining nodes that any one node had.
+- **Fix:** A leader sends its list to all nodes, and a drain completes only with two live hosts. So a list that only one of three or more answering hosts has
+  is not restored. The recovery warns of such a list, and of each change that it makes.
+- **Test:** `UnlistedRunsTest.ARecoveryIgnoresTheDrainListOfOneForeignHost`.
+- **Cost:** If only one of those hosts has the cluster's own latest list, the operator repeats the drain or its undo.
+- **Open:** A foreign list is restored, with the warning, if two hosts have it or only two answer: `KnownIssueTest.ARecoveryIgnoresTheDrainListOfTwoForeignHosts`.
+  Directories store no identity of their cluster.
