@@ -14,13 +14,17 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxRunCount = 6;
 constexpr Tick kLastTick = 12;
 
-/// As the runbook says, starts the destroyed nodes with empty disks if the recovery asks for them.
+/// As the runbook says, starts the destroyed nodes with empty disks if a recovery asks for them. One node is
+/// never the only holder of a run.
 void complete_recovery(SimulatedCluster& cluster) {
   const RunRecovery recovery = cluster.recover_runs();
   if (std::ranges::none_of(recovery.warnings, [](const std::string& warning) {
         return warning.find("with empty directories") != std::string::npos;
       }))
     return;
+  require_condition(
+      std::ranges::count_if(cluster.get_nodes(), [](const Server& node) { return !node.process; }) >= 2,
+      "a recovery awaits nodes, although fewer than two are down");
   for (Server& node : cluster.get_nodes()) cluster.start_server(node);
   cluster.run_for(3s);
   cluster.recover_runs();
@@ -85,8 +89,13 @@ void ClientWorkload::check_stored_ticks() {
 
 void ClientWorkload::check_runs() {
   // The submission of a fork of an unlisted run is answered only after this step of the runbook.
-  if (!live_runs_.empty() && cluster_.has_lost_metadata()) complete_recovery(cluster_);
+  if (!live_runs_.empty() && cluster_.has_lost_metadata()) cluster_.recover_runs();
+  // The listed runs must finish without the destroyed nodes. Another may be a fork of a run that only those
+  // had.
+  const auto is_listed = [this](RunId run) { return cluster_.find_run_status(run).has_value(); };
+  std::ranges::stable_partition(live_runs_, is_listed);
   for (const RunId run : live_runs_) {
+    if (cluster_.has_lost_metadata() && !is_listed(run)) complete_recovery(cluster_);
     if (!cluster_.run_until_answered(run)) continue;
     cluster_.run_until_finished(run);
     cluster_.read_tick(run, random_.draw_index(kLastTick));
@@ -96,7 +105,7 @@ void ClientWorkload::check_runs() {
   for (const auto& [run, reference] : references_) cluster_.forget_run(run);
   if (references_.empty()) return;
   // A rollback of the metadata store leaves runs that only the nodes know.
-  if (cluster_.has_lost_metadata()) complete_recovery(cluster_);
+  complete_recovery(cluster_);
   // A refusal means that the run was deleted earlier, or never accepted.
   for (const RunId run : std::views::keys(references_)) cluster_.delete_run(run);
   for (const RunId run : std::views::keys(references_))
