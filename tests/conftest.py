@@ -1,14 +1,16 @@
 """A crash or sanitizer report of any process fails its test, even if a supervisor or a standby hides it."""
 
 import os
+import re
 
 import pytest
 
-CRASH_MARKER = "[critical]"
+# A daemon logs the level without brackets.
+CRASH_PATTERN = re.compile(r"\[critical\]|\.\d{3} critical ")
 
 
 def list_crash_lines(text):
-    return [line for line in text.splitlines() if CRASH_MARKER in line]
+    return [line for line in text.splitlines() if CRASH_PATTERN.search(line)]
 
 
 def list_crashes(directory, report_directory):

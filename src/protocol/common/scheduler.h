@@ -17,6 +17,11 @@ struct TaskResult {
   Duration duration{};
 };
 
+/// Whether the error of a task shows that this process lacks memory.
+inline bool is_allocation_failure(const std::string& error) {
+  return error == std::bad_alloc().what();
+}
+
 /// Timers and tasks whose callbacks are dropped once the scheduler is destroyed. An object that holds one as
 /// a member may therefore capture `this` in callbacks, but not in tasks, which may outlive it.
 class Scheduler {

@@ -273,10 +273,10 @@ class CoordinatorMachine final : public Coordinator {
     return leadership_.has_lease() || (!leadership_.has_active_predecessor() && membership_.has_majority());
   }
 
-  /// It has no hosts if one of its executors hangs, or its disk is full, read-only or hung.
+  /// It has no hosts if one of its executors hangs, it lacks memory, or its disk is full, read-only or hung.
   Leadership::Fitness get_fitness() const {
     auto running = run_table_.get_entries() | std::views::filter(is_running);
-    const bool is_working = !watchdog_.is_hung() && !is_disk_full_ &&
+    const bool is_working = !watchdog_.is_hung() && !is_disk_full_ && !leadership_.is_short_of_memory() &&
                             scheduler_.get_time() - cache_check_time_ < kCacheCheckTimeout;
     return {is_working ? membership_.count_hosts() : 0, membership_.list_reached_nodes(),
             membership_.list_placement_nodes().empty(),

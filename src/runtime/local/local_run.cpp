@@ -41,10 +41,9 @@ constexpr auto kSubmitTimeout = std::chrono::seconds(120);
 /// has a new etcd.
 class TransientFiles {
  public:
-  /// The caller holds the lock of `directory`.
-  explicit TransientFiles(fs::path directory)
-      : directory_(std::move(directory)),
-        is_lock_replaced_(make_replacement_check(get_run_lock_path(directory_))) {
+  TransientFiles(fs::path directory, std::function<bool()> is_lock_replaced)
+      : directory_(std::move(directory)), is_lock_replaced_(std::move(is_lock_replaced)) {
+    check_directory();
     remove_files();
   }
   ~TransientFiles() {
@@ -190,9 +189,9 @@ void supervise_run(Supervisor& supervisor, const TransientFiles& transient_files
 /// Starts the cluster, supervises the run and stops the cluster. Returns false when a process failed on a
 /// full disk, as etcd does.
 bool run_until_disk_is_full(const fs::path& directory, const LocalClusterConfig& config,
-                            const RunRequest& request,
+                            const RunRequest& request, const std::function<bool()>& is_lock_replaced,
                             const std::function<void(const RunStatus&)>& report_status) {
-  const TransientFiles transient_files(directory);
+  const TransientFiles transient_files(directory, is_lock_replaced);
   try {
     fs::create_directories(get_world_directory(directory));
     fs::create_symlink(get_world_path(".."),
@@ -240,10 +239,11 @@ void run_local_cluster(const fs::path& run_directory, const LocalRunOptions& req
   const RunManifest manifest = read_run_manifest(run_directory);
   const fs::path directory = fs::canonical(run_directory);
   const FileDescriptor lock = acquire_lock_file(get_run_lock_path(directory), kLockTimeout);
+  const std::function<bool()> is_lock_replaced = make_replacement_check(get_run_lock_path(directory));
   if (const RunProgress progress = read_resumable_progress(directory);
       progress.is_finished && !needs_repair(directory, manifest)) {
     spdlog::info("the run is already finished, at tick {}", progress.committed_tick_count - 1);
-    const TransientFiles stale_files(directory);
+    const TransientFiles stale_files(directory, is_lock_replaced);
     // The previous process may have been killed after the last commit.
     if (!fs::exists(get_finished_marker_path(directory)))
       get_system_file_system().replace_file(get_finished_marker_path(directory), {});
@@ -261,7 +261,7 @@ void run_local_cluster(const fs::path& run_directory, const LocalRunOptions& req
   const DeferredSignals signals;
   const RunRequest request = make_run_request(manifest, options.run);
   while (!DeferredSignals::has_received_signal() &&
-         !run_until_disk_is_full(directory, config, request, report_status)) {
+         !run_until_disk_is_full(directory, config, request, is_lock_replaced, report_status)) {
     spdlog::warn("the disk of {} is full; the run continues when {} MB are free", directory.string(),
                  kRestartBytes / 1'000'000);
     wait_until(

@@ -70,6 +70,11 @@ void RunArchive::scan_history(RunId run, void (RunArchive::*step)(),
   loading_step_ = {.reason = WaitReason::kHistory, .subject = run};
   scan_nodes(node_client_, scheduler_, request, std::move(known_history_),
              [this, step, accept = std::move(accept)](TaskResult<InventoryScan>& scan) {
+               if (is_allocation_failure(scan.error)) {
+                 spdlog::warn("out of memory while loading the history of run {:016x}", get_run());
+                 report_allocation_failure();
+                 return retry_step(step);
+               }
                if (!scan.error.empty()) {
                  error_ = fmt::format("the stored history is inconsistent: {}", scan.error);
                  return;

@@ -54,6 +54,7 @@ class RunArchive {
   }
   bool has_spare_generations() const { return run_table_.has_spare_generations(); }
   void observe_generation(Generation generation) { run_table_.observe_generation(generation); }
+  void report_allocation_failure() { run_table_.report_allocation_failure(); }
 
   /// Whether the run was cancelled or has failed, and will commit no more ticks.
   bool is_stopped() const;

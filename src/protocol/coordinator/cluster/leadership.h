@@ -54,6 +54,13 @@ class Leadership {
   /// Steps down if a node has seen a higher term.
   void observe_term(Term term);
 
+  /// Whether this process has lately lacked the memory for a run. That lasts long enough for each other
+  /// coordinator to try the run once.
+  bool is_short_of_memory() const { return scheduler_.get_time() < memory_shortage_end_; }
+  void report_allocation_failure() {
+    memory_shortage_end_ = scheduler_.get_time() + std::chrono::minutes(10);
+  }
+
   void handle_connection_loss(const Address& address);
 
  private:
@@ -97,6 +104,7 @@ class Leadership {
   Time write_start_time_{};
   Time lease_start_{};
   Time lease_end_{};
+  Time memory_shortage_end_ = Time::min();
   int unchanged_poll_count_ = 0;
   int outnumbered_poll_count_ = 0;
   bool is_leader_disconnected_ = false;

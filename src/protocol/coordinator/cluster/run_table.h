@@ -102,6 +102,8 @@ class RunTable {
   bool has_spare_generations() const;
   /// Notes a generation that was found outside the metadata store, which may have lost writes.
   void observe_generation(Generation generation) { leadership_.observe_generation(generation); }
+  /// Lets a standby take over.
+  void report_allocation_failure() { leadership_.report_allocation_failure(); }
 
   // A run's key holds its wire::RunSpec, and after its deletion a tombstone.
 

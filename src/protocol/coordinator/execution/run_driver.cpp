@@ -10,6 +10,8 @@ namespace {
 
 /// A run fails after this many generations in a row that fail without committing a tick.
 constexpr int kMaxConsecutiveFailureCount = 3;
+/// A standby replaces a leader that lacks memory after about 5 s.
+constexpr Duration kTakeoverTimeout = std::chrono::seconds(30);
 /// A recomputation is abandoned when the copies return, unless it is within this many ticks of them.
 constexpr Tick kMinSkippedTickCount = 200;
 /// After this many generations in a row without a commit, each further one waits, so that a lasting fault
@@ -60,7 +62,13 @@ RunDriver::RunDriver(Environment& environment, NodeClient& node_client, RunArchi
 
 void RunDriver::end_run(const std::string& error) {
   is_busy_ = true;
-  scheduler_.defer_call([handle_end = handle_end_, error] { handle_end(error); });
+  Duration delay(0);
+  if (is_allocation_failure(error)) {
+    spdlog::warn("out of memory; run {:016x} fails unless a standby takes over", archive_.get_run());
+    archive_.report_allocation_failure();
+    delay = kTakeoverTimeout;
+  }
+  scheduler_.start_timer(delay, [handle_end = handle_end_, error] { handle_end(error); });
 }
 
 bool RunDriver::is_cancelled_or_failed() const {
