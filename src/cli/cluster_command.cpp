@@ -81,10 +81,11 @@ json describe_processes(const std::string& directory) {
 }
 
 void print_leader_status(const ClusterStatus& status) {
-  fmt::print("leader: {}{}\nunder-replicated records: {}{}\n", status.leader_url,
-             status.is_confirmed ? "" : " (not confirmed by etcd; the ticks below may be outdated)",
-             status.under_replicated_record_count,
-             status.is_audit_pending ? " (outdated; counting again)" : "");
+  fmt::print(
+      "leader: {}{}\nunder-replicated records: {}{}\n", status.leader_url,
+      status.is_confirmed ? ""
+                          : " (loading a run, or not confirmed by etcd; the ticks below may be outdated)",
+      status.under_replicated_record_count, status.is_audit_pending ? " (outdated; counting again)" : "");
   if (status.unlisted_run_count > 0) fmt::print("{}\n", describe_unlisted_runs(status));
   for (const RunStatus& run : status.runs) {
     fmt::print("run {}: {}, ", format_run_id(run.run), json(run.state).get<std::string>());
@@ -178,7 +179,8 @@ ordered_json list_runs(ClusterClient& client) {
   // A new leader knows a run's labels only once it has loaded the definition.
   ordered_json rows = ordered_json::array();
   const ClusterStatus status = client.get_status();
-  if (!status.is_confirmed) spdlog::warn("the leader is not confirmed by etcd; the list may be outdated");
+  if (!status.is_confirmed)
+    spdlog::warn("the leader is loading a run, or is not confirmed by etcd; the list may be outdated");
   for (const RunStatus& run : status.runs) {
     if (definitions.contains(run.run))
       rows.push_back(make_list_row(client.get_run_url(run.run), run, definitions[run.run]));

@@ -219,7 +219,11 @@ class NodeMachine final : public Machine {
       return answer_prepare(prepare, responder);
     tables_.reset();
     const auto adopt_model = [this, responder, prepare](auto& model) {
-      if (!model.value) return responder.send_status(model.error);
+      if (!model.value) {
+        wire::Prepared answer;
+        answer.set_model_error("it cannot construct the model: " + model.error);
+        return responder.send_response({}, share_bytes(serialize_message(answer)));
+      }
       if (!is_in_generation(Generation(prepare.generation())))
         return responder.send_status("the generation was superseded");
       tables_ = std::make_shared<TableCache>(environment_, model.value, [this](const std::string& error) {

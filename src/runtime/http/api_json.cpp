@@ -144,6 +144,8 @@ void to_json(json& output, const RunRequest& request) {
 
 void from_json(const json& input, RunRequest& request) {
   request.run = parse_run_id(input.value("run", "0"));
+  if (input.contains("run") && request.run == 0)
+    throw InputError("run ID {} is reserved; choose another, or omit 'run'", format_run_id(request.run));
   try {
     request.definition = parse_run_definition(input.at("definition").dump());
     const json options = input.value("options", json::object());

@@ -78,7 +78,7 @@ void add_node_metrics(MetricSet& metrics, const NodeStatus& node) {
 std::string format_metrics(const ClusterStatus& status) {
   MetricSet metrics;
   metrics.add_sample("leader_confirmed", "1 from a leader that can write to etcd.",
-                     status.is_leader && status.is_confirmed ? 1 : 0);
+                     status.is_leader && status.has_lease ? 1 : 0);
   if (!status.is_leader) return metrics.serialize();
   metrics.add_sample("unlisted_runs", "Runs on the nodes that the run list lacks.",
                      status.unlisted_run_count);

@@ -191,6 +191,7 @@ void SimulatedProcess::post_task(Executor executor, std::function<void()> task,
                                  std::function<void(Duration)> completion) {
   if (executor == failing_executor)
     throw std::system_error(std::make_error_code(std::errc::resource_unavailable_try_again));
+  if (executor == Executor::kCompute && are_compute_tasks_failing) task = [] {};
   std::deque<Task>& tasks = tasks_[static_cast<size_t>(executor)];
   tasks.push_back({std::move(task), std::move(completion)});
   if (tasks.size() == 1) start_task(executor);

@@ -122,6 +122,8 @@ class SimulatedProcess final : public Environment,
   std::set<Executor> blocked_executors;
   /// Posting a task to this executor throws, as when its thread cannot start.
   std::optional<Executor> failing_executor;
+  /// Compute tasks complete without a value, as when they run out of memory.
+  bool are_compute_tasks_failing = false;
 
  private:
   struct Stream {

@@ -13,5 +13,12 @@ TEST(ApiJsonTest, ReadsTheClusterStatusOfTheFirstRelease) {
   EXPECT_EQ(status.unlisted_run_count, 0);
 }
 
+TEST(ApiJsonTest, RefusesARunIdOfZero) {
+  nlohmann::json request = RunRequest{.run = 0};
+  EXPECT_THROW(request.get<RunRequest>(), InputError);
+  request.erase("run");
+  EXPECT_EQ(request.get<RunRequest>().run, 0);
+}
+
 }  // namespace
 }  // namespace throng

@@ -127,9 +127,9 @@ void Committer::store_entry(std::function<void()> callback) {
 
 std::optional<Wait> Committer::describe_wait() const {
   if (pending_write_count_ > 0) return Wait{WaitReason::kMetadataStore};
-  if (log_->is_appending() || !is_empty(next_batch_))
-    return Wait{WaitReason::kHistorySync, log_->find_awaited_holder()};
-  return std::nullopt;
+  if (!log_->is_appending() && is_empty(next_batch_)) return std::nullopt;
+  const std::optional<NodeId> holder = log_->find_awaited_holder();
+  return Wait{log_->is_appending() && !holder ? WaitReason::kSecondHost : WaitReason::kHistorySync, holder};
 }
 
 }  // namespace throng

@@ -96,6 +96,27 @@ void GenerationController::end_generation(GenerationEnd::Kind kind, std::string 
       [handle_end = handle_end_, end = GenerationEnd{kind, std::move(reason)}] { handle_end(end); });
 }
 
+void GenerationController::fail_generation(NodeId node, const std::string& error) {
+  // The cause may be local, such as a lack of memory, so the next attempt uses other nodes if it can.
+  Membership& membership = node_client_.edit_membership();
+  if (!membership.list_placement_nodes([node](NodeId other) { return other != node; }).empty())
+    membership.quarantine_node({node, error});
+  end_generation(GenerationEnd::Kind::kFailed, fmt::format("node {}: {}", node, error));
+}
+
+void GenerationController::check_model_errors() {
+  const std::map<NodeId, std::string> errors = participants_.list_model_errors();
+  if (is_ended_ || errors.empty()) return;
+  // A model that nodes on two hosts have constructed is not the cause.
+  const bool is_node_fault =
+      is_started() || goal_.is_recovery || !participants_.list_placement_nodes().empty();
+  if (!is_node_fault && !participants_.has_all_answers()) return;
+  for (const auto& [node, error] : errors) {
+    if (!is_node_fault) return fail_generation(node, error);
+    node_client_.edit_membership().quarantine_node({node, error});
+  }
+}
+
 void GenerationController::update_participants(bool have_nodes_changed) {
   if (is_ended_) return;
   // Once the last tick is reported, no node is needed any more.
@@ -106,6 +127,7 @@ void GenerationController::update_participants(bool have_nodes_changed) {
                           fmt::format("node {}: {}", member->id, member->fault));
   }
   participants_.update_participants(is_started() ? get_uncommitted_tick() : 0);
+  check_model_errors();
   check_slow_nodes();
   if (have_nodes_changed) (is_started() ? plans_ : start_attempts_).request_call();
 }
@@ -127,6 +149,7 @@ void GenerationController::check_slow_nodes() {
 
 void GenerationController::handle_prepared(const Participant& participant) {
   for (const RecordSpan& span : participant.inventory) archive_.observe_generation(span.generation);
+  check_model_errors();
   (is_started() ? plans_ : start_attempts_).request_call();
 }
 
@@ -304,13 +327,7 @@ void GenerationController::handle_progress(NodeId node, wire::Progress& progress
     }
     progress.clear_reports();
     assemble_ticks();
-    if (!progress.error().empty()) {
-      // The cause may be local, such as a lack of memory, so the next attempt uses other nodes if it can.
-      Membership& membership = node_client_.edit_membership();
-      if (!membership.list_placement_nodes([node](NodeId other) { return other != node; }).empty())
-        membership.quarantine_node({node, progress.error()});
-      throw Error("node {}: {}", node, progress.error());
-    }
+    if (!progress.error().empty()) return fail_generation(node, progress.error());
   } catch (const std::exception& error) {
     return end_generation(GenerationEnd::Kind::kFailed, error.what());
   }

@@ -82,6 +82,9 @@ class GenerationController {
   /// False if `holder` is not among `nodes`, and its link to one of them is suspected.
   bool can_load_from(NodeId holder, std::span<const PlannerNode> nodes) const;
   void end_generation(GenerationEnd::Kind kind, std::string reason);
+  void fail_generation(NodeId node, const std::string& error);
+  /// Quarantines the nodes that cannot construct the model, or fails the generation if too few others remain.
+  void check_model_errors();
   void handle_prepared(const Participant& participant);
   void plan_start_if_ready();
   /// The copies of the tick to restore, or of an earlier one; null while the generation waits for some.

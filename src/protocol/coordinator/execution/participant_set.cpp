@@ -98,10 +98,12 @@ void ParticipantSet::accept_prepare_reply(NodeId node, uint64_t prepare_number, 
     participant->inventory = parse_spans(answer.spans());
     if (answer.has_cached_epoch()) participant->cached_epoch = Epoch(answer.cached_epoch());
     participant->address_checksum = answer.address_checksum();
+    participant->model_error = answer.model_error();
   } catch (const Error& error) {
     return node_client_.edit_membership().quarantine_node(
         {node, fmt::format("it cannot prepare the run: {}", error.what())});
   }
+  if (!participant->model_error.empty()) return handle_prepared_(*participant);
   participant->stage = Participant::Stage::kPrepared;
   ++answer_count_;
   record_median_answer();
@@ -146,6 +148,23 @@ std::optional<NodeId> ParticipantSet::find_preparing_node() const {
     if (entry == participants_.end() || entry->second.stage == Participant::Stage::kPreparing) return node;
   }
   return std::nullopt;
+}
+
+bool ParticipantSet::has_all_answers() const {
+  return std::ranges::all_of(allocated_nodes_, [this](NodeId node) {
+    const auto entry = participants_.find(node);
+    return entry != participants_.end() &&
+           (entry->second.stage != Participant::Stage::kPreparing || !entry->second.model_error.empty());
+  });
+}
+
+std::map<NodeId, std::string> ParticipantSet::list_model_errors() const {
+  std::map<NodeId, std::string> errors;
+  for (const auto& [id, participant] : participants_) {
+    if (participant.is_session_current() && !participant.model_error.empty())
+      errors[id] = participant.model_error;
+  }
+  return errors;
 }
 
 std::map<NodeId, std::vector<RecordSpan>> ParticipantSet::list_inventories() const {

@@ -23,6 +23,8 @@ struct Participant {
   /// As in wire::Prepared.
   std::optional<Epoch> cached_epoch;
   uint64_t address_checksum = 0;
+  /// If set, the stage stays kPreparing.
+  std::string model_error;
   /// Without its events.
   wire::Progress progress;
   /// Since when it has waited for (tick, peer, whether as a replica) although the peer is ready.
@@ -61,6 +63,9 @@ class ParticipantSet {
   bool has_only_stragglers(Duration min_wait) const;
   /// An allocated node that is not prepared.
   std::optional<NodeId> find_preparing_node() const;
+  /// Whether each allocated node is prepared or has a `model_error`.
+  bool has_all_answers() const;
+  std::map<NodeId, std::string> list_model_errors() const;
   /// The records of the prepared participants.
   std::map<NodeId, std::vector<RecordSpan>> list_inventories() const;
 

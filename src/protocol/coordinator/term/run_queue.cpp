@@ -344,6 +344,8 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
   status.unlisted_run_count = sweeper_.get_unlisted_runs().size();
   status.is_audit_pending = membership_version_ != node_client_.get_membership().get_version() ||
                             node_client_.get_membership().has_overdue_member() || sweeper_.is_pending();
+  // Up to here, `is_confirmed` depends only on the lease.
+  status.has_lease = status.is_confirmed;
   for (const auto& [run, archive] : archives_) {
     status.is_audit_pending |=
         archive->is_audit_pending() || (!run_scheduler_.is_admitted(run) && archive->has_unknown_batches());
