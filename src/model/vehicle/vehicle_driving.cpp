@@ -209,10 +209,11 @@ class VehicleUpdate {
   bool must_make_way(const PedestrianSighting& sighting) const {
     Vehicle waiting = next_;
     waiting.set_flag(kObstructingFlag, false);
-    if (link_.component != kNoIndex || traffic_.find_closed_arrival(waiting, waiting.offset_mm) == nullptr)
-      return sighting.is_lane_occupied || is_obstructing();
     // In the step of a closure, the flags of the others are out of date.
-    return !traffic_.has_closure_change() && (is_obstructing() || is_blocking_junction());
+    const bool are_flags_current = !traffic_.has_closure_change();
+    if (link_.component != kNoIndex || traffic_.find_closed_arrival(waiting, waiting.offset_mm) == nullptr)
+      return sighting.is_lane_occupied || (are_flags_current && is_obstructing());
+    return are_flags_current && (is_obstructing() || is_blocking_junction());
   }
 
   bool needs_way(const Vehicle& other) const {

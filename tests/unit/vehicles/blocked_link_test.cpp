@@ -57,6 +57,27 @@ TEST(BlockedLinks, ATableFromBeforeAnOpeningDoesNotEndTheRun) {
   }
 }
 
+TEST(BlockedLinks, AVehicleDoesNotMakeWayForOneThatTheSameClosureTraps) {
+  for (const double close_time : {9.0, 9.5, 10.0}) {
+    TrafficRun run(kRemoteLevel + fmt::format(R"yaml(
+duration: 900
+roads:
+  - {{id: west, line: [[-150, 0], [0, 0]], oneway: true}}
+  - {{id: south, line: [[0, -100], [0, 0]], oneway: true}}
+  - {{id: trunk, line: [[0, 0], [100, 0]], oneway: true}}
+  - {{id: east, line: [[100, 0], [200, 0]], oneway: true}}
+  - {{id: north, line: [[100, 0], [100, 200]], oneway: true}}
+vehicles:
+  - {{id: trapped, count: 4, from: [-150, 0], to: [200, 0]}}
+  - {{id: cars, count: 10, from: [0, -100], to: [100, 200], start: 40}}
+events: [{{time: {}, close: east}}]
+)yaml",
+                                              close_time));
+    run.run_to_end();
+    EXPECT_EQ(run.get_total_tally().removal_count, 10) << close_time;
+  }
+}
+
 /// A block of 60 m, with one-way roads: `feeder` enters it, and `trunk` and `north` leave it. The road to
 /// [300, 0] is closed, and the exits are at the ends of `right` and `north`.
 std::string make_block(bool is_oneway, std::string_view flows) {
