@@ -171,6 +171,8 @@ class TreeBuilder {
     node.text.assign(view_as_string(event_.data.scalar.value), event_.data.scalar.length);
     const bool is_null = node.text.empty() || node.text == "~" || node.text == "null";
     const bool is_plain = event_.data.scalar.style == YAML_PLAIN_SCALAR_STYLE;
+    // JSON with a trailing comma or single quotes is parsed as YAML.
+    node.is_json_string = !is_plain;
     node.kind = is_null && is_plain ? YamlNode::Kind::kNull : YamlNode::Kind::kScalar;
     expanded_size_ += node.text.size();
   }

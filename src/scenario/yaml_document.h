@@ -27,7 +27,7 @@ struct YamlNode {
   enum class Kind : uint8_t { kNull, kScalar, kSequence, kMapping };
 
   Kind kind = Kind::kNull;
-  /// Whether this is a string value of a JSON document.
+  /// Whether this is a string value of a JSON document, or a YAML scalar that is not plain.
   bool is_json_string = false;
   /// Counted from 1.
   uint32_t line = 1;

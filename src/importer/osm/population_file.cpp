@@ -129,7 +129,7 @@ std::optional<Floor> parse_floor(std::string_view text) {
 }
 
 double parse_head_count(const YamlNode& value) {
-  static const std::regex kGroupedDigits(R"([1-9]\d{0,2}\.\d{3})");
+  static const std::regex kGroupedDigits(R"(\+?[1-9]\d{0,2}\.\d{3})");
   if (value.is_json_string && std::regex_match(value.text, kGroupedDigits)) {
     throw LineError(value.line,
                     "the point in the head count {} may separate thousands; write a number without quotes "

@@ -37,8 +37,9 @@ TEST_F(OsmPopulationTest, RefusesTextWhosePointMaySeparateThousands) {
   const auto import_count = [&](const std::string& value) {
     return import_population(format_feature(-50, -9, 50, 9, R"("pop": )" + value)).groups.at(0).count;
   };
-  EXPECT_THAT([&] { import_count(R"("4.300")"); },
-              ThrowsMessage<InputError>(HasSubstr("may separate thousands")));
+  for (const char* value : {R"("4.300")", R"("4.300",)", "'4.300'", R"("+4.300")"}) {
+    EXPECT_THAT([&] { import_count(value); }, ThrowsMessage<InputError>(HasSubstr("may separate thousands")));
+  }
   EXPECT_EQ(import_count("4.300"), 4);
   EXPECT_EQ(import_count(R"("4.3")"), 4);
 }
