@@ -137,7 +137,7 @@ std::vector<MeasuredCell> measure_by_layer(const WalkableCoverage& coverage, con
   return cells;
 }
 
-void add_samples(RunReader& reader, const WalkableCoverage& coverage, Tick last_tick,
+void add_samples(RunReader& reader, const WalkableCoverage& coverage, Tick last_tick, bool is_by_layer,
                  DensitySummary& summary) {
   const size_t sample_count = last_tick / summary.grid.interval_ticks + 1;
   ThreadPool pool(kConcurrentSampleCount);
@@ -154,8 +154,10 @@ void add_samples(RunReader& reader, const WalkableCoverage& coverage, Tick last_
       for (size_t index = task * task_size; index < std::min((task + 1) * task_size, samples.size()); ++index)
         samples[index] = reader.read_density(get_tick(index));
     });
-    for (size_t index = 0; index < samples.size(); ++index)
+    for (size_t index = 0; index < samples.size(); ++index) {
+      if (is_by_layer) samples[index] = remove_surface_cells(samples[index]);
       summary.add_sample(coverage, get_tick(index), samples[index]);
+    }
     first_sample += samples.size();
   }
 }
@@ -220,15 +222,28 @@ std::vector<MapValue> subtract_crowding(const DensitySummary& variant, const Den
 }
 
 DensitySummary summarize_density(RunReader& reader, const WalkableCoverage& coverage, Tick last_tick,
-                                 Tick min_interval_ticks) {
+                                 Tick min_interval_ticks, bool is_by_layer) {
   DensitySummary summary{get_stored_density_grid(reader)};
   summary.grid.interval_ticks = std::max(summary.grid.interval_ticks, min_interval_ticks);
   const bool is_whole_run =
       reader.find_cache() != nullptr && last_tick + 1 == reader.get_progress().committed_tick_count;
-  compute_cached_result(is_whole_run ? reader.find_cache() : nullptr,
+  compute_cached_result(is_whole_run && !is_by_layer ? reader.find_cache() : nullptr,
                         fmt::format("density-{}.bin", summary.grid.interval_ticks), summary,
-                        [&] { add_samples(reader, coverage, last_tick, summary); });
+                        [&] { add_samples(reader, coverage, last_tick, is_by_layer, summary); });
   return summary;
+}
+
+bool is_stored_by_layer(RunReader& reader, Tick last_tick) {
+  if (std::ranges::count(reader.get_catalog().shapes, Catalog::Shape::Kind::kConnector,
+                         &Catalog::Shape::kind) == 0 ||
+      !has_stored_state(reader, 0))
+    return false;
+  const Tick interval_ticks = get_stored_density_grid(reader).interval_ticks;
+  for (Tick tick = 0; tick <= last_tick; tick += interval_ticks) {
+    if (const std::vector<DensityCell> sample = reader.read_density(tick); !sample.empty())
+      return !has_surface_cells(sample);
+  }
+  return false;
 }
 
 }  // namespace throng

@@ -74,8 +74,12 @@ std::vector<MapValue> add_values(const std::vector<MapValue>& a, std::vector<Map
 /// The change of each cell's CellHistory::crowded_person_ticks from `baseline` to `variant`.
 std::vector<MapValue> subtract_crowding(const DensitySummary& variant, const DensitySummary& baseline);
 
-/// Reads the samples up to `last_tick`, at least `min_interval_ticks` apart.
+/// Reads the samples up to `last_tick`, at least `min_interval_ticks` apart. With `is_by_layer` it ignores
+/// their surface cells.
 DensitySummary summarize_density(RunReader& reader, const WalkableCoverage& coverage, Tick last_tick,
-                                 Tick min_interval_ticks);
+                                 Tick min_interval_ticks, bool is_by_layer = false);
+
+/// Whether the run has connectors, but its first occupied sample up to `last_tick` has no surface cells.
+bool is_stored_by_layer(RunReader& reader, Tick last_tick);
 
 }  // namespace throng

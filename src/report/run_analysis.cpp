@@ -38,10 +38,10 @@ Json add_peak(Json location, const DensitySummary& density, const HotSpot& spot)
   return location;
 }
 
-void analyze_density(RunReader& reader, Tick min_interval_ticks, RunAnalysis& analysis) {
+void analyze_density(RunReader& reader, Tick min_interval_ticks, bool is_by_layer, RunAnalysis& analysis) {
   const WalkableCoverage coverage(analysis.catalog, choose_density_grid(analysis.catalog));
   const DensitySummary& density = analysis.density.emplace(
-      summarize_density(reader, coverage, analysis.evacuation.last_tick, min_interval_ticks));
+      summarize_density(reader, coverage, analysis.evacuation.last_tick, min_interval_ticks, is_by_layer));
   analysis.hot_spots = find_hot_spots(collect_values(density, &CellHistory::get_peak_density), kHotSpotCount);
   Json hot_spots = Json::array();
   for (const HotSpot& spot : analysis.hot_spots)
@@ -106,11 +106,12 @@ Json locate_difference(RunReader& run_a, RunReader& run_b, Tick tick) {
 
 }  // namespace
 
-RunAnalysis analyze_run(RunReader& reader, EvacuationReport evacuation, Tick min_density_interval_ticks) {
+RunAnalysis analyze_run(RunReader& reader, EvacuationReport evacuation, Tick min_density_interval_ticks,
+                        bool is_density_by_layer) {
   RunAnalysis analysis{reader.get_catalog(), reader.get_definition(), std::move(evacuation)};
   analysis.document = convert_report_to_json(analysis.evacuation, analysis.catalog, analysis.definition);
   if (!has_stored_state(reader, 0)) return analysis;
-  analyze_density(reader, min_density_interval_ticks, analysis);
+  analyze_density(reader, min_density_interval_ticks, is_density_by_layer, analysis);
   locate_stuck_agents(reader, analysis);
   return analysis;
 }
@@ -129,11 +130,14 @@ RunComparison compare_runs(const std::array<RunReader*, 2>& readers,
     descriptions[side] = describe_run(reader.get_catalog(), reader.get_definition(), reports[side]);
     whole_runs[side] = convert_report_to_json(reports[side], reader.get_catalog(), reader.get_definition());
   }
+  // Densities by surface and by layer differ for the same crowd.
+  const bool is_density_by_layer = is_stored_by_layer(*readers[0], reports[0].last_tick) ||
+                                   is_stored_by_layer(*readers[1], reports[1].last_tick);
   const auto analyze_side = [&](size_t side) {
     const bool is_longer = reports[side].last_tick > last_tick;
     return analyze_run(*readers[side],
                        is_longer ? build_evacuation_report(*readers[side], last_tick) : reports[side],
-                       density_interval_ticks);
+                       density_interval_ticks, is_density_by_layer);
   };
   std::future<RunAnalysis> future_b = std::async(std::launch::async, analyze_side, 1);
   RunComparison comparison{descriptions, {analyze_side(0), future_b.get()}};

@@ -25,7 +25,8 @@ struct RunAnalysis {
 
 /// Of the ticks that `evacuation` covers. `min_density_interval_ticks` is zero, or the density interval of
 /// a run that this one is compared with.
-RunAnalysis analyze_run(RunReader& reader, EvacuationReport evacuation, Tick min_density_interval_ticks = 0);
+RunAnalysis analyze_run(RunReader& reader, EvacuationReport evacuation, Tick min_density_interval_ticks = 0,
+                        bool is_density_by_layer = false);
 
 /// Everything that `compare` shows. Each array has A, then B.
 struct RunComparison {

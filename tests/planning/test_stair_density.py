@@ -3,6 +3,7 @@
 import collections
 import csv
 import json
+from pathlib import Path
 
 import pytest
 from throng_cli import run_throng
@@ -165,3 +166,18 @@ def test_remote_levels_do_not_change_the_congestion_of_a_switchback_stairwell(wr
         return json.loads(run_throng("report", run, "--json"))["congested_person_seconds"]
 
     assert read_congestion([]) == read_congestion([0.41 * index for index in range(1, 15)]) > 0
+
+
+def test_a_comparison_with_a_run_without_surface_cells_measures_both_by_layer(write_scenario, tmp_path):
+    stored_run = Path(__file__).parents[1] / "data/stored-run-v3"
+    sections = make_queues([(0, 8), (2.5, 8.5)], 0)
+    for group in sections["groups"]:
+        group.update(area=make_box(-4, 3, 0, 9), count=80)
+    run = tmp_path / "run"
+    run_throng("reference", write_scenario(duration=5, **sections), "--threads", 1, "--output", run)
+
+    def read_hot_spots(run_a, run_b, side):
+        return json.loads(run_throng("compare", run_a, run_b, "--json"))["hot_spots"][side]
+
+    by_layer = read_hot_spots(stored_run, run, "b")
+    assert by_layer == read_hot_spots(run, stored_run, "a") != read_hot_spots(run, run, "a")
