@@ -87,6 +87,7 @@ void print_leader_status(const ClusterStatus& status) {
                           : " (loading a run, or not confirmed by etcd; the ticks below may be outdated)",
       status.under_replicated_record_count, status.is_audit_pending ? " (outdated; counting again)" : "");
   if (status.unlisted_run_count > 0) fmt::print("{}\n", describe_unlisted_runs(status));
+  for (const std::string& message : status.removal_blockers) fmt::print("{}\n", message);
   for (const RunStatus& run : status.runs) {
     fmt::print("run {}: {}, ", format_run_id(run.run), json(run.state).get<std::string>());
     fmt::print("{}", run.committed_tick_count == 0
@@ -170,8 +171,9 @@ ordered_json list_runs(ClusterClient& client) {
       // Another client may have deleted it.
       spdlog::warn("{}", error.what());
     } catch (const Error& error) {
-      // This throws if the whole cluster is unavailable, so that the timeout does not repeat for each run.
-      client.get_status();
+      // Without a leader or a node, the timeout would repeat for each run.
+      if (client.get_status().nodes.empty())
+        throw UnavailableError("cannot list the runs: no node has registered with the leader; start one");
       spdlog::warn("cannot read the definition of run {}: {}", format_run_id(run.run), error.what());
       definitions[run.run] = std::nullopt;
     }

@@ -164,6 +164,8 @@ struct ClusterStatus {
   bool is_confirmed = false;
   /// Runs that nodes hold and the metadata store does not know; see Coordinator::recover_runs.
   uint64_t unlisted_run_count = 0;
+  /// What else prevents the removal of deleted or thinned records; each message names the operator's step.
+  std::vector<std::string> removal_blockers;
   /// Whether the leader can write to the metadata store. Only the metrics report it.
   bool has_lease = false;
 };

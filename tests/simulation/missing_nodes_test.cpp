@@ -89,6 +89,22 @@ SIMULATION_TEST(UnlistedRunsTest, SilentHoldersAreNotDrainedAfterTheRestoreOfAnO
   EXPECT_THROW(open_run(cluster, 7), InputError);
 }
 
+SIMULATION_TEST(KnownIssueTest, HostsThatWereLostInTurnCanBeDrainedUnderANewLeader) {
+  TestCluster cluster({4, 4, 1});
+  auto& nodes = cluster.get_nodes();
+  cluster.start_run();
+  cluster.finish_run();
+  for (const size_t index : {2, 3}) {
+    cluster.stop_server(nodes[index]);
+    cluster.run_for(10s);
+    cluster.run_until_replicated();
+  }
+  cluster.stop_server(cluster.get_coordinators().front());
+  cluster.start_server(cluster.get_coordinators().front());
+  cluster.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(request_drain(cluster, NodeId{2}), ""), "nodes 2, 3 have been down");
+}
+
 SIMULATION_TEST(UnlistedRunsTest, TheNodesOfOneLostHostAreNotTheOnlyHoldersOfARun) {
   TestCluster cluster({2, 2, 1});
   for (int index = 0; index < 2; ++index) cluster.add_node("lost");

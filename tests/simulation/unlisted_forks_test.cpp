@@ -143,6 +143,7 @@ SIMULATION_TEST(UnlistedRunsTest, SharedRecordsOfAnEarlierReleaseStayForASecondF
   EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("kept for a fork")));
   cluster.run_for(10s);
   EXPECT_EQ(count_parent_files(cluster), file_count);
+  EXPECT_THAT(cluster.get_status().removal_blockers, ElementsAre(HasSubstr("delete that run again")));
 
   EXPECT_EQ(cluster.delete_run(kRun), "");
   cluster.run_until("the records are removed", [&] { return !cluster.has_files(kRun); });
@@ -165,8 +166,10 @@ SIMULATION_TEST(UnlistedRunsTest, NoRecordsAreRemovedUntilARecoveryIsComplete) {
     restore_metadata(cluster, std::map(cluster.get_system().metadata), {&nodes[2], &nodes[3]});
     EXPECT_TRUE(nodes[0].disk.has_path(fmt::format("/nodes/0/runs/{:016x}", kRun))) << is_rolled_back;
     EXPECT_THAT(request_drain(cluster, NodeId{0}), HasSubstr("nodes 2, 3 have been down"));
+    EXPECT_THAT(cluster.get_status().removal_blockers, ElementsAre(HasSubstr("nodes 2, 3 have been down")));
     for (Server& node : nodes) cluster.start_server(node);
     cluster.run_until("the records are removed", [&] { return !cluster.has_files(kRun); });
+    EXPECT_THAT(cluster.get_status().removal_blockers, IsEmpty());
   }
 }
 
@@ -212,6 +215,19 @@ SIMULATION_TEST(UnlistedRunsTest, RecordsThatAnEarlierReleaseSparedForAForkAreNo
     restore_metadata(cluster, metadata);
     EXPECT_EQ(count_parent_files(cluster) < file_count, model_version == kModelVersion);
   }
+}
+
+SIMULATION_TEST(KnownIssueTest, DeletingARunWhoseManifestHoldersStayDownLetsRemovalsContinue) {
+  OrphanCluster cluster;
+  restore_metadata(cluster, {}, list_manifest_holders(cluster, kFork));
+  cluster.recover_runs();
+  EXPECT_THAT(cluster.get_status().removal_blockers,
+              ElementsAre(HasSubstr("start them"), HasSubstr("or delete it")));
+  EXPECT_EQ(cluster.delete_run(kFork), "");
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_status().unlisted_run_count, 0);
+  EXPECT_THAT(cluster.get_status().removal_blockers, ElementsAre(HasSubstr("start them")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.has_files(kRun)), "has_files");
 }
 
 SIMULATION_TEST(UnlistedRunsTest, DeletingARunWhoseManifestsAreLostLetsRemovalsContinue) {

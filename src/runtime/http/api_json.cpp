@@ -115,6 +115,7 @@ void to_json(json& output, const ClusterStatus& status) {
             {"under_replicated_record_count", status.under_replicated_record_count},
             {"is_audit_pending", status.is_audit_pending},
             {"is_confirmed", status.is_confirmed},
+            {"removal_blockers", status.removal_blockers},
             {"unlisted_run_count", status.unlisted_run_count}};
 }
 
@@ -128,6 +129,7 @@ void from_json(const json& input, ClusterStatus& status) {
   input.at("is_confirmed").get_to(status.is_confirmed);
   // The first release lacks it.
   status.unlisted_run_count = input.value("unlisted_run_count", uint64_t{0});
+  status.removal_blockers = input.value("removal_blockers", std::vector<std::string>());
 }
 
 void to_json(json& output, const RunRequest& request) {

@@ -342,6 +342,7 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
         return node_client_.get_membership().find_member(node.id)->is_draining;
       });
   status.unlisted_run_count = sweeper_.get_unlisted_runs().size();
+  status.removal_blockers = sweeper_.list_removal_blockers();
   status.is_audit_pending = membership_version_ != node_client_.get_membership().get_version() ||
                             node_client_.get_membership().has_overdue_member() || sweeper_.is_pending();
   // Up to here, `is_confirmed` depends only on the lease.

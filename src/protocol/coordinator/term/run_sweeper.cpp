@@ -124,6 +124,30 @@ void RunSweeper::check_drain(NodeId node) const {
   throw InputError("cannot drain node {}: {}", node, *reason);
 }
 
+std::vector<std::string> RunSweeper::list_removal_blockers() const {
+  if (!have_nodes_reported()) return {};
+  std::vector<std::string> messages;
+  if (const std::optional<std::string> reason = registry_.describe_missing_holders())
+    messages.push_back("no records are removed: " + *reason);
+  for (const auto& [run, checksum] : unlisted_runs_) {
+    if (is_recoverable(run)) continue;
+    messages.push_back(fmt::format(
+        "no records are removed: no reachable node has the manifest of the unlisted run {:016x}; start all "
+        "nodes and run `throng cluster recover`, or delete it",
+        run));
+  }
+  std::set<RunId> deleted_runs;
+  for (const auto& [node, sweep] : nodes_) {
+    if (sweep.holdings)
+      deleted_runs.insert(sweep.holdings->deleted_runs().begin(), sweep.holdings->deleted_runs().end());
+  }
+  for (const RunId run : deleted_runs) {
+    if (keys_.contains(run) && keys_.at(run) == KeyState::kOther && may_have_unlisted_fork(run))
+      messages.push_back(describe_kept_records(run));
+  }
+  return messages;
+}
+
 std::optional<Tick> RunSweeper::find_cancellation(RunId run) const {
   const auto entry = node_cancellations_.find(run);
   return entry == node_cancellations_.end() ? std::nullopt : std::optional(entry->second);

@@ -45,6 +45,8 @@ class RunSweeper {
   /// Throws InputError if `node` may hold records of a run that no reachable node knows, and UnavailableError
   /// while that is undecided.
   void check_drain(NodeId node) const;
+  /// See ClusterStatus::removal_blockers.
+  std::vector<std::string> list_removal_blockers() const;
   /// From a manifest of `run`, if that was unlisted in this term.
   std::optional<int64_t> find_submit_unix_time_us(RunId run) const;
   /// For a run that has just got its tombstone in the metadata store.
