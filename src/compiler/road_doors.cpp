@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "compiler/road_endpoints.h"
 #include "compiler/road_paths.h"
 
 namespace throng {
@@ -14,6 +15,8 @@ namespace {
 
 /// The extent of a door's street on each side of the door, and the least length of a remainder.
 constexpr int32_t kDoorExtentMm = 500;
+/// A cut that is nearer to an end of a street lowers its capacity. No node extends this far.
+constexpr int32_t kEndClearanceMm = 30000;
 
 Point3 get_door_point(const DoorSpec& door, size_t end) {
   return {door.line[end].x, door.line[end].y, 0};
@@ -38,34 +41,119 @@ std::optional<int32_t> find_crossing_offset_mm(const LaneSegment& segment, const
 /// The offset along a street, and the door.
 using DoorCrossings = std::set<std::pair<int32_t, uint32_t>>;
 
-void split_street(const Street& street, const DoorCrossings& crossings, StreetGraph& graph) {
-  const int32_t length_mm = get_path_length_mm(street.center);
-  std::vector<int32_t> cuts_mm = {0};
-  for (const auto& [offset_mm, door] : crossings) {
-    for (const int32_t cut_mm : {offset_mm - kDoorExtentMm, offset_mm + kDoorExtentMm}) {
-      if (cut_mm >= cuts_mm.back() + kDoorExtentMm && cut_mm <= length_mm - kDoorExtentMm)
+struct Endpoint {
+  int32_t offset_mm = 0;
+  bool is_origin = false;
+  bool is_exit = false;
+};
+
+/// Divides one street at its doors.
+class StreetSplitter {
+ public:
+  StreetSplitter(const Street& street, std::span<const Endpoint> endpoints, std::span<const uint32_t> degrees)
+      : street_(street),
+        endpoints_(endpoints),
+        degrees_(degrees),
+        length_mm_(get_path_length_mm(street.center)) {}
+
+  void add_door(int32_t offset_mm, uint32_t door) {
+    if (!add_door_at_exits(offset_mm, door) && !add_door_at_end(offset_mm, door))
+      add_crossing(offset_mm, door);
+  }
+
+  void append_streets(StreetGraph& graph) const {
+    std::vector<int32_t> cuts_mm = {0};
+    for (const int32_t cut_mm : cuts_mm_) {
+      if (cut_mm >= cuts_mm.back() + kDoorExtentMm && cut_mm <= length_mm_ - kDoorExtentMm)
         cuts_mm.push_back(cut_mm);
     }
-  }
-  cuts_mm.push_back(length_mm);
-  uint32_t node = street.nodes[0];
-  for (size_t cut = 1; cut < cuts_mm.size(); ++cut) {
-    const uint32_t end_node = cut + 1 == cuts_mm.size() ? street.nodes[1] : graph.node_count++;
-    Street part = {{}, street.road, {std::exchange(node, end_node), end_node}, street.joined_roads};
-    append_path(street.center, cuts_mm[cut - 1], cuts_mm[cut], part.center);
-    for (const auto& [offset_mm, door] : crossings) {
-      const int32_t clamped_mm = std::clamp(offset_mm, 0, length_mm);
-      if (clamped_mm >= cuts_mm[cut - 1] && clamped_mm <= cuts_mm[cut]) part.doors.push_back(door);
+    cuts_mm.push_back(length_mm_);
+    uint32_t node = street_.nodes[0];
+    for (size_t cut = 1; cut < cuts_mm.size(); ++cut) {
+      const bool is_last = cut + 1 == cuts_mm.size();
+      const uint32_t end_node = is_last ? street_.nodes[1] : graph.node_count++;
+      Street part = {{}, street_.road, {std::exchange(node, end_node), end_node}, street_.joined_roads};
+      append_path(street_.center, cuts_mm[cut - 1], cuts_mm[cut], part.center);
+      for (const auto& [offset_mm, door] : crossings_) {
+        if (offset_mm >= cuts_mm[cut - 1] && offset_mm <= cuts_mm[cut]) part.doors.push_back(door);
+      }
+      if (cut == 1) part.end_doors[0] = end_doors_[0];
+      if (is_last) part.end_doors[1] = end_doors_[1];
+      graph.streets.push_back(std::move(part));
     }
-    graph.streets.push_back(std::move(part));
   }
+
+ private:
+  void add_crossing(int32_t offset_mm, uint32_t door) {
+    crossings_.emplace(offset_mm, door);
+    cuts_mm_.insert({offset_mm - kDoorExtentMm, offset_mm + kDoorExtentMm});
+  }
+
+  /// Vehicles arrive kExitMarginMm before an exit, so a door in that margin acts at the arrival, unless that
+  /// could move it past an origin.
+  bool add_door_at_exits(int32_t offset_mm, uint32_t door) {
+    constexpr int32_t kMaxShiftMm = kExitMarginMm + kDoorExtentMm;
+    std::vector<int32_t> arrivals_mm;
+    for (const Endpoint& endpoint : endpoints_) {
+      const int32_t distance_mm = std::abs(endpoint.offset_mm - offset_mm);
+      if (endpoint.is_origin && distance_mm <= kMaxShiftMm + kDoorExtentMm) return false;
+      if (endpoint.is_exit && distance_mm <= kMaxShiftMm) arrivals_mm.push_back(endpoint.offset_mm);
+    }
+    for (const int32_t arrival_mm : arrivals_mm) add_crossing(arrival_mm, door);
+    return !arrivals_mm.empty();
+  }
+
+  /// Adds a door near an end without a cut near that end, if it then separates the same endpoints.
+  bool add_door_at_end(int32_t offset_mm, uint32_t door) {
+    const size_t end = offset_mm > length_mm_ / 2 ? 1 : 0;
+    const auto measure_from_end = [&](int32_t along_mm) {
+      return end == 0 ? along_mm : length_mm_ - along_mm;
+    };
+    const int32_t door_mm = measure_from_end(offset_mm);
+    if (door_mm >= kEndClearanceMm) return false;
+    const bool is_dead_end = degrees_[street_.nodes[end]] == 1;
+    const auto keeps_side = [&](const Endpoint& endpoint) {
+      const int32_t distance_mm = measure_from_end(endpoint.offset_mm);
+      if (is_dead_end) return distance_mm > kEndClearanceMm || (endpoint.is_origin && distance_mm < door_mm);
+      return distance_mm > std::min(kEndClearanceMm, length_mm_ / 2) ||
+             distance_mm < std::min(door_mm / 2, kNodeMarginMm);
+    };
+    if (!std::ranges::all_of(endpoints_, keeps_side)) return false;
+    if (is_dead_end) {
+      // The door's street includes the origins before it, whose births wait while it is closed.
+      crossings_.emplace(offset_mm, door);
+      cuts_mm_.insert(measure_from_end(kEndClearanceMm));
+    } else {
+      end_doors_[end].push_back(door);
+    }
+    return true;
+  }
+
+  const Street& street_;
+  std::span<const Endpoint> endpoints_;
+  std::span<const uint32_t> degrees_;
+  int32_t length_mm_;
+  DoorCrossings crossings_;
+  std::set<int32_t> cuts_mm_;
+  std::array<std::vector<uint32_t>, 2> end_doors_;
+};
+
+/// The offset of `center` beside `offset_mm` of `drawn_center`. The search is local, since a street can pass
+/// over itself.
+int32_t project_offset_mm(LanePath drawn_center, int32_t offset_mm, LanePath center) {
+  constexpr int32_t kSearchRadiusMm = 20000;
+  const int32_t length_mm = get_path_length_mm(center);
+  const int32_t begin_mm = std::max(std::min(offset_mm, length_mm) - kSearchRadiusMm, 0);
+  std::vector<LaneSegment> part;
+  append_path(center, begin_mm, std::min(offset_mm + kSearchRadiusMm, length_mm), part);
+  const Point3 point = drawn_center[find_segment(drawn_center, offset_mm)].compute_point(offset_mm);
+  return begin_mm + project_onto_path(part, point).offset_mm;
 }
 
 }  // namespace
 
-void add_door_streets(const Scenario& scenario, StreetGraph& graph) {
-  const StreetGraph original = graph;
-  const SegmentIndex index(original.list_centers());
+void add_door_streets(const Scenario& scenario, const StreetGraph& drawn_graph, StreetGraph& graph) {
+  const SegmentIndex index(drawn_graph.list_centers());
   std::map<uint32_t, DoorCrossings> street_crossings;
   for (uint32_t door = 0; door < scenario.doors.size(); ++door) {
     const DoorSpec& spec = scenario.doors[door];
@@ -75,16 +163,30 @@ void add_door_streets(const Scenario& scenario, StreetGraph& graph) {
                       [&](const SegmentIndex::Item& item) {
                         if (item.segment->start.z != scenario.levels[spec.level].elevation_mm) return;
                         if (const auto offset_mm = find_crossing_offset_mm(*item.segment, spec))
-                          street_crossings[item.path].emplace(*offset_mm, door);
+                          street_crossings[item.path].emplace(std::max(*offset_mm, 0), door);
                       });
   }
-  graph.streets.clear();
-  for (uint32_t street = 0; street < original.streets.size(); ++street) {
-    if (const auto entry = street_crossings.find(street); entry != street_crossings.end()) {
-      split_street(original.streets[street], entry->second, graph);
-    } else {
-      graph.streets.push_back(original.streets[street]);
+  if (street_crossings.empty()) return;
+  const StreetEndpoints endpoints = locate_endpoints(scenario, graph);
+  std::map<uint32_t, std::vector<Endpoint>> street_endpoints;
+  for (const StreetPosition& origin : endpoints.origins)
+    street_endpoints[origin.street].push_back({.offset_mm = origin.offset_mm, .is_origin = true});
+  for (const StreetPosition& target : endpoints.targets)
+    street_endpoints[target.street].push_back(
+        {.offset_mm = target.offset_mm, .is_exit = target.exit != kNoIndex});
+  const std::vector<uint32_t> degrees = graph.count_degrees();
+  const std::vector<Street> streets = std::exchange(graph.streets, {});
+  for (uint32_t street = 0; street < streets.size(); ++street) {
+    const auto entry = street_crossings.find(street);
+    if (entry == street_crossings.end()) {
+      graph.streets.push_back(streets[street]);
+      continue;
     }
+    StreetSplitter splitter(streets[street], street_endpoints[street], degrees);
+    for (const auto& [offset_mm, door] : entry->second)
+      splitter.add_door(
+          project_offset_mm(drawn_graph.streets[street].center, offset_mm, streets[street].center), door);
+    splitter.append_streets(graph);
   }
 }
 

@@ -13,9 +13,6 @@
 namespace throng {
 namespace {
 
-/// A road is in an exit where its centre line is this near the exit's area.
-constexpr int32_t kExitMarginMm = kLaneWidthMm / 2;
-
 class EndpointLocator {
  public:
   EndpointLocator(const Scenario& scenario, const StreetGraph& graph)

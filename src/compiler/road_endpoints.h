@@ -9,6 +9,9 @@
 
 namespace throng {
 
+/// A road is in an exit where its centre line is this near the exit's area.
+inline constexpr int32_t kExitMarginMm = kLaneWidthMm / 2;
+
 /// The targets of which a vehicle reaches one: the road point nearest to `to`, or those at some exits.
 struct TargetSet {
   std::vector<uint32_t> targets;

@@ -204,11 +204,29 @@ class LayoutBuilder {
     }
   }
 
+  /// The Track::road of a connection with `road_key` that also passes the Street::end_doors at the start
+  /// (`lane_end` 0) or the end (1) of `lane`.
+  uint32_t add_end_doors(uint32_t road_key, const Track& lane, uint32_t lane_end) {
+    const std::vector<uint32_t>& doors =
+        graph_.streets[lane.carriageway / 2].end_doors[(lane.carriageway + lane_end) % 2];
+    if (doors.empty()) return road_key;
+    const auto joined = layout_.joined_roads.find(road_key);
+    std::vector<uint32_t> roads =
+        joined == layout_.joined_roads.end() ? std::vector{road_key} : joined->second;
+    for (const uint32_t door : doors) roads.push_back(scenario_.roads.size() + door);
+    const uint32_t next_key = scenario_.roads.size() + graph_.streets.size() + connection_keys_.size();
+    const uint32_t key = connection_keys_.try_emplace(roads, next_key).first->second;
+    layout_.joined_roads[key] = std::move(roads);
+    return key;
+  }
+
   Track& add_connection(uint32_t node, uint32_t from_track, uint32_t to_track) {
     const Track& from = layout_.tracks[from_track];
     const Track& to = layout_.tracks[to_track];
+    const uint32_t road_key =
+        is_u_turn({from_track}, {to_track}) ? to.road : add_end_doors(add_end_doors(to.road, from, 1), to, 0);
     return layout_.tracks.emplace_back(Track{make_curve(from.path.back(), to.path.front()), from.to_vertex,
-                                             to.from_vertex, to.road,
+                                             to.from_vertex, road_key,
                                              std::min(from.max_step_mm, to.max_step_mm), kNoIndex, node});
   }
 
@@ -247,7 +265,8 @@ class LayoutBuilder {
         endpoint.positions.push_back(
             {static_cast<uint32_t>(layout_.tracks.size()), is_origin ? 0 : get_path_length_mm(path)});
         layout_.tracks.push_back({std::move(path), is_origin ? add_vertex() : track.to_vertex,
-                                  is_origin ? track.from_vertex : add_vertex(), track.road, track.max_step_mm,
+                                  is_origin ? track.from_vertex : add_vertex(),
+                                  add_end_doors(track.road, track, is_origin ? 0 : 1), track.max_step_mm,
                                   kNoIndex, node});
       }
     }
@@ -303,6 +322,8 @@ class LayoutBuilder {
   /// By street.
   std::vector<StreetLanes> street_lanes_;
   std::set<std::pair<uint32_t, uint32_t>> connected_endpoints_;
+  /// The results of add_end_doors, by their values in RoadLayout::joined_roads.
+  std::map<std::vector<uint32_t>, uint32_t> connection_keys_;
   RoadLayout layout_;
 };
 
@@ -312,8 +333,9 @@ RoadLayout make_road_layout(const Scenario& scenario) {
   StreetGraph graph = make_street_graph(scenario);
   remove_unused_streets(locate_endpoints(scenario, graph).list_positions(), graph);
   join_short_streets(scenario, locate_endpoints(scenario, graph).list_positions(), graph);
+  const StreetGraph drawn_graph = graph;
   separate_opposing_streets(scenario, graph);
-  add_door_streets(scenario, graph);
+  add_door_streets(scenario, drawn_graph, graph);
   add_lane_change_nodes(scenario, locate_endpoints(scenario, graph).list_positions(), graph);
   return LayoutBuilder(scenario, graph).build_layout();
 }

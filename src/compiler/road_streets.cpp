@@ -296,6 +296,8 @@ void add_lane_change_nodes(const Scenario& scenario, std::span<const StreetPosit
                                {std::exchange(start_node, end_node), end_node},
                                street.joined_roads,
                                street.doors});
+      if (begin_mm == 0) graph.streets.back().end_doors[0] = street.end_doors[0];
+      if (is_last) graph.streets.back().end_doors[1] = street.end_doors[1];
       append_path(street.center, std::exchange(begin_mm, end_mm), end_mm, graph.streets.back().center);
     }
   }

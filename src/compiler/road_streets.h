@@ -22,6 +22,8 @@ struct Street {
   std::vector<uint32_t> joined_roads;
   /// Those that cross it (add_door_streets).
   std::vector<uint32_t> doors;
+  /// By end: the doors that separate it from the node there.
+  std::array<std::vector<uint32_t>, 2> end_doors;
 };
 
 struct StreetPosition {
