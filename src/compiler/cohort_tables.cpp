@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t kQuantileIntervalCount = 1024;
 /// In standard deviations. Equal intervals meet it for bounds within about 3 standard deviations.
 constexpr double kMaxInterpolationError = 0.02;
+/// If the nearer bound is this many standard deviations from the center, all values round to that bound.
+constexpr double kMaxDeviation = 1e5;
 
 /// The quantiles of the standard normal distribution, truncated to [low, high], at the ascending
 /// `probabilities`, by integrating its density.
@@ -65,6 +67,7 @@ std::vector<double> compute_quantiles(const Distribution& distribution) {
     return (is_normal ? value - distribution.center : std::log(value / distribution.center)) /
            distribution.spread;
   };
+  if (std::max(standardize(min), -standardize(max)) > kMaxDeviation) return {std::clamp(center, min, max)};
   const auto compute_values = [&](const std::vector<double>& probabilities) {
     std::vector<double> values =
         compute_symmetric_quantiles(standardize(min), standardize(max), probabilities);

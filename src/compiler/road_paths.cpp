@@ -71,6 +71,7 @@ std::vector<LaneSegment> make_path(std::span<const Point3> points, const LaneSeg
                       static_cast<float>((to.y - from.y) / distance_mm), first_offset_mm + done_mm,
                       std::min(part_mm, length_mm - done_mm)});
     }
+    check_path_length(path);
     from = to;
   }
   if (path.empty()) path.push_back({from, fallback.direction_x, fallback.direction_y, 0, kMinSegmentMm / 10});

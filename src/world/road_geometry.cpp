@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/error.h"
+
 namespace throng {
 
 Box3 LaneSegment::compute_box(int32_t radius_mm) const {
@@ -26,7 +28,14 @@ void append_path(LanePath path, int32_t begin_mm, int32_t end_mm, std::vector<La
     segment.length_mm = std::min(end_mm, segment.get_end_offset_mm()) - first_mm;
     segment.offset_mm = output.empty() ? 0 : output.back().get_end_offset_mm();
     output.push_back(segment);
+    check_path_length(output);
   }
+}
+
+void check_path_length(LanePath path) {
+  constexpr int32_t kMaxLengthKm = 1000;
+  if (path.back().get_end_offset_mm() > kMaxLengthKm * 1'000'000)
+    throw InputError("a road, or a chain of roads without a junction, is longer than {} km", kMaxLengthKm);
 }
 
 // The separating-axis test, whose four conditions are each linear in both offsets.

@@ -76,6 +76,9 @@ size_t find_segment(LanePath path, int32_t offset_mm);
 /// Appends the part of `path` from `begin_mm` to `end_mm` to the path `output`.
 void append_path(LanePath path, int32_t begin_mm, int32_t end_mm, std::vector<LaneSegment>& output);
 
+/// Throws InputError if `path`, which is not empty, exceeds the limit on the length of a street.
+void check_path_length(LanePath path);
+
 /// The convex set of lane offsets (first, second) at which bodies on two segments overlap.
 class OverlapRegion {
  public:

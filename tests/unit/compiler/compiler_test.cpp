@@ -64,6 +64,29 @@ TEST(Compiler, QuantileTablesFollowTheirDistributions) {
   EXPECT_NEAR(sum / 100000, 1300, 3);
 }
 
+TEST(Compiler, ATinySpreadBeyondABoundGivesThatBound) {
+  const auto world = compile_test_world(
+      fmt::format("levels: [{{id: a, walkable: {0}}}]\nexits: [{{id: b, area: {0}}}]\n"
+                  "profiles: [{{id: p, speed: {{normal: [0.05, 1e-300], min: 0.2, max: 5}}}}]\n"
+                  "groups: [{{id: c, area: {0}, count: 1, profile: p}}]",
+                  format_rectangle(0, 0, 9, 9)));
+  const Population& population = world->get_population();
+  for (const uint64_t bits : {uint64_t{0}, UINT64_MAX / 2, UINT64_MAX})
+    EXPECT_EQ(population.sample_table(population.cohorts[0].speed_mm_per_s, bits), 200);
+}
+
+TEST(Compiler, RefusesARoadOfOver1000Km) {
+  std::string line = "[0, 0]";
+  for (int leg = 1; leg <= 11; ++leg) line += fmt::format(", [{}, {}]", leg % 2 * 100'000, leg * 5000);
+  const std::string scenario = fmt::format(
+      "levels: [{{id: a, walkable: {0}}}]\nexits: [{{id: b, area: {0}}}]\n"
+      "vehicles: [{{id: v, count: 1, from: [0, 0], to: [100000, 55000]}}]\n"
+      "roads: [{{id: r, line: [{1}]}}]",
+      format_rectangle(0, 0, 9, 9), line);
+  EXPECT_THAT([&] { compile_test_world(scenario); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("longer than 1000 km")));
+}
+
 TEST(Compiler, DistantBoundsDoNotStretchTheTails) {
   const auto world = compile_test_world(
       fmt::format("levels: [{{id: a, walkable: {0}}}]\nexits: [{{id: b, area: {0}}}]\n"
