@@ -11,7 +11,7 @@
 namespace throng {
 namespace {
 
-constexpr double kMinWalkableFraction = 0.5;
+constexpr double kMinWalkableAreaM2 = 2;
 /// Bounds both the memory and the concurrent requests to a live cluster.
 constexpr size_t kConcurrentSampleCount = 8;
 /// A task reads consecutive samples of about this many cells, because a small sample costs less than a
@@ -24,7 +24,7 @@ auto get_key(const CellHistory& history) {
 
 float convert_to_area(const DensityGrid& grid, double fraction) {
   const double side_m = convert_mm_to_metres(grid.cell_size_mm);
-  return static_cast<float>(side_m * side_m * std::max(fraction, kMinWalkableFraction));
+  return static_cast<float>(std::max(side_m * side_m * fraction, kMinWalkableAreaM2));
 }
 
 float measure_area(const WalkableCoverage& coverage, const DensityGrid& grid, const DensityCell& cell) {

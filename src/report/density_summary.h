@@ -17,7 +17,7 @@ struct CellHistory {
   /// With the count at its highest density.
   DensityCell cell;
   Tick peak_tick = 0;
-  /// The walkable area, but at least half the cell, so that one person at a wall is not a crowd.
+  /// The walkable area, but at least 2 square metres, so that one person at a wall is not a crowd.
   float area_m2 = 0;
   /// The area on which `cell.count` persons stood.
   float peak_area_m2 = 0;

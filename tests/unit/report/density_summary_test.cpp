@@ -28,12 +28,12 @@ TEST(DensitySummary, AFloorUnderAStairExcludesThePartThatTheStairReplaces) {
                                   {kConnectorLayerFlag, 0, 0, 48},
                                   {kStairLayer, 0, 0, 48},
                                   {kSurfaceTotalLayer, 0, 0, 108}}),
-            6);
+            8);
 }
 
 TEST(DensitySummary, ARecordOfAnEarlierReleaseKeepsItsDensity) {
   EXPECT_EQ(measure_peak_density({{0, 0, 0, 80}}), 5);
-  EXPECT_EQ(measure_peak_density({{0, 0, 0, 16}, {kConnectorLayerFlag, 0, 0, 48}}), 6);
+  EXPECT_EQ(measure_peak_density({{0, 0, 0, 16}, {kConnectorLayerFlag, 0, 0, 48}}), 8);
 }
 
 TEST(DensitySummary, RefusesASurfaceThatIsNoConnector) {

@@ -6,10 +6,9 @@ import pytest
 from throng_cli import run_throng
 
 CORRIDOR = "POLYGON ((0 0, 20 0, 20 1, 0 1, 0 0))"
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="coarse-cells")
 
 
-@pytest.mark.parametrize("unborn_count", [1, pytest.param(500_000, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("unborn_count", [1, 500_000])
 def test_a_crowded_corridor_is_congested_in_a_run_of_any_size(tmp_path, unborn_count):
     # 5 persons per square metre.
     positions = [[0.2 + 0.4 * column, 0.25 + 0.5 * row] for column in range(30) for row in range(2)]
