@@ -204,5 +204,16 @@ SIMULATION_TEST(SlowNodeTest, ReadsPreferTheHolderThatHasNotAnsweredLate) {
   EXPECT_LT(cluster.get_time() - start_time, 20s);
 }
 
+SIMULATION_TEST(KnownIssueTest, ASlowInventoryAboveTheMinimumRateDoesNotHaltARun) {
+  TestCluster cluster({5, 5, 1});
+  cluster.run_for(10s);
+  cluster.get_nodes()[0].process->read_delay = 100s;
+  cluster.get_nodes()[0].process->reads_per_second = 50;
+  cluster.submit_run(cluster.reference, cluster.reference.make_request(TestCluster::kRun, cluster.options));
+  cluster.run_for(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cluster.find_run_status(TestCluster::kRun)->committed_tick_count, 0),
+                          "committed_tick_count");
+}
+
 }  // namespace
 }  // namespace throng
