@@ -1,4 +1,4 @@
-# Members did not join a recovered etcd
+# Members did not join a recovered etcd (partly fixed)
 
 **Found by** the operator tester (a model). A member that was off during `--recover` ran forever without joining, and members that joined at once exited. The second operator tester (a model) found that
 interrupted joins of five members lose the quorum for good.

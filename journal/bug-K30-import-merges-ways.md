@@ -1,4 +1,4 @@
-# K30: the import ignored fences, the incline of steps and the direction of stadium gates
+# K30: the import ignored fences, the incline of steps and the direction of stadium gates (partly fixed)
 
 - **Found by:** the developers, as limits of the import.
 - **How it showed:** People crossed a fence between a street and a footway, climbed steps on one floor at descending speed, and cut through a stadium.

@@ -1,6 +1,6 @@
-# R17: a source among trapped people delays the end of a run
+# R17: a source among trapped people delayed the end of a run
 
-- **Found** before this round; the list of known bugs does not say by whom.
+- **Found** in release 6e5e9a0; the finder is not recorded.
 - **Symptom.** With every exit closed, 500 births on 4 m² end as `trapped` after 2,818 s. 169 are born in the first 300 s, and 16 later.
 - **Cause.** Trapped people step aside for an overdue birth. Now and then that frees a spawn point, and each birth restarts the stall timeout.
 - **Considered.** Not counting such births as progress would end a run while people still appear, so it was not built.

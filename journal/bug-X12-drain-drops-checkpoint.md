@@ -5,6 +5,6 @@
 - **Cause:** The audit required two hosts for every record.
 - **Fix:** It requires three for the last checkpoint of an unfinished run, if a third host can store. A missing copy counts as under-replicated, so a
   drain waits for it.
-- **Remains:** A repaired third copy is on any third host; the distance of ten IDs returns with the next checkpoint. A new leader knows a run's
-  checkpoint only once that run computes again.
+- **Remains:** A repaired third copy is on any third host; the distance of ten IDs returns with the next checkpoint.
+  A new leader also [forgot the checkpoint](bug-leader-forgets-checkpoint.md), which is fixed.
 - **Test:** `DiskFaultTest.ADrainKeepsTheThirdCopyOfTheLastCheckpoint`.

@@ -5,5 +5,5 @@
 - **Cause:** A drain accepted any node that the others remembered, and no audit covers an unknown run.
 - **Fix:** While two such nodes are missing, their drain is refused and a recovery warns of them. Nodes with their IDs and empty directories give their data up.
 - **Test:** `UnlistedRunsTest.NoRunIsUnknownUntilTheNodesThatOthersRememberReturn`.
-- **Open:** A restored etcd knows those nodes, so nothing shows the loss, and the drain succeeds. That is the open case of
-  [new-leader-denies-run](bug-new-leader-denies-run.md).
+- **After a restore of etcd,** which knows those nodes, the drain still succeeded. [new-leader-denies-run](bug-new-leader-denies-run.md) has that fix, as
+  its third, and the case that is open.

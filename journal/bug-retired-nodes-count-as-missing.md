@@ -5,4 +5,5 @@
 - **Cause:** The node IDs that each node stores only grew.
 - **Fix:** A node removes the IDs of draining nodes. It also stores its own ID, which a node that serves its retired directory reports.
 - **Test:** `UnlistedRunsTest.DrainedAndRetiredNodesAreNotMissing`.
-- **Remaining case:** Restoring etcd from before a drain undoes the drain, so those nodes count as missing after a later loss.
+- **Further case:** Restoring etcd from before a drain undid the drain, so those nodes counted as missing after a later loss. `cluster recover` now
+  [restores the drain](bug-restore-undoes-drain.md).

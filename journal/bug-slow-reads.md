@@ -18,4 +18,6 @@
   an audit has found two copies of everything elsewhere.
 - **Open:** If a host fails while a disk is so slow that its inventory times out, that audit never completes, and runs start a minute late
   (`KnownIssueTest.SlowReadsBesideADeadHostDoNotHaltARun`). The slow node may then hold last copies, so it must stay in service.
+  A node that makes 40 reads per second is not quarantined either, and its slow inventory delays a start
+  (`KnownIssueTest.ASlowInventoryAboveTheMinimumRateDoesNotHaltARun`).
 - **Test:** `SlowNodeTest`, the cases about reads.

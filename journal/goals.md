@@ -1,6 +1,6 @@
 # Goals on one machine, and where the first release stood
 
-The docs state figures without goals. These are the goals that steered the work, beside the figures of the first release (e060ed5).
+These are the goals that steered the work, beside the figures of the first release (e060ed5).
 [docs/performance.md](../docs/performance.md), [docs/responsiveness.md](../docs/responsiveness.md) and [docs/runbook.md](../docs/runbook.md#what-a-failure-costs)
 have the commands and the hardware, and [baseline.md](baseline.md) has the single runs of the committed step.
 

@@ -153,17 +153,17 @@ Random faults again found nothing. Every finding came from reading the code, and
 | protocol | A deletion is final and spares forks; a cancelled run keeps its ticks | Parents are deleted just after a fork; a host returns with a disk from before. No answer may follow a deletion |
 | protocol | Lost ticks are refilled | Two hosts are emptied, and the leader is killed 3 to 4 s after commits resume |
 | runbook | The run list can be rebuilt, and is never empty in silence | All etcd data is removed under load |
-| protocol | A fault or a moving node costs other runs no rollback | By hand: 3 kills, 3 recoveries of the one run and none of the other; 5 short runs beside them, none |
-| protocol | A node with a slow link is evicted, and returns | By hand, at 512 kbit/s: evicted after 3 s, and back 4 s after the limit ended |
-| studies | A study on a cluster survives faults | By hand: 48 runs and 7 faults gave the local `study.csv` |
-| http-api | No request halts other runs; the leader's memory is bounded | By hand: 19 extreme submissions and 1,005 ordinary ones beside a run; 200 slow readers of 500,000 agents, 419 MiB |
+| protocol | A fault or a moving node costs other runs no rollback | Ad hoc: 3 kills, 3 recoveries of the one run and none of the other; 5 short runs beside them, none |
+| protocol | A node with a slow link is evicted, and returns | Ad hoc, at 512 kbit/s: evicted after 3 s, and back 4 s after the limit ended |
+| studies | A study on a cluster survives faults | Ad hoc: 48 runs and 7 faults gave the local `study.csv` |
+| http-api | No request halts other runs; the leader's memory is bounded | Ad hoc: 19 extreme submissions and 1,005 ordinary ones beside a run; 200 slow readers of 500,000 agents, 419 MiB |
 
 | Finding | Found by | Fix |
 | --- | --- | --- |
 | **Data loss.** With etcd's data from before a fork, as after the loss of the two current members, the nodes removed the records that the fork shares with its deleted or thinned parent | Reading; reproduced with processes for a deletion, and in the simulator for both | Nothing is removed until the nodes have reported their runs, nor while one awaits recovery |
 | **Wrong answer.** Between the start of an empty etcd and the recovery, reads, `cancel` and `delete` answered "has no run" (400) | Reading, then `metadata_loss` | 503 for such a run |
-| On the default three nodes, 100 ticks of a scenario waited for the end of a long run of it (over 25 s; now 0.3 s) | Reading, then by hand | Priority by scenario, last tick and rate |
-| With 995 listed runs and four unpaced ones, etcd's database reached 620 MB at about 50 writes per second. A machine with faster writes could reach the quota of 2 GB | Reading, then by hand | Compaction every 10 s instead of every minute: 120 MB |
+| On the default three nodes, 100 ticks of a scenario waited for the end of a long run of it (over 25 s; now 0.3 s) | Reading, then an ad hoc run | Priority by scenario, last tick and rate |
+| With 995 listed runs and four unpaced ones, etcd's database reached 620 MB at about 50 writes per second. A machine with faster writes could reach the quota of 2 GB | Reading, then an ad hoc run | Compaction every 10 s instead of every minute: 120 MB |
 | A scenario's name was cut within a UTF-8 character | Reading | Cut between characters |
 
 The first fix of the wrong answer was itself wrong: a run without a reachable manifest, which no recovery lists, stayed unavailable
@@ -203,7 +203,7 @@ one at a time: 1,000 runs of a small hall took 128 s.
 | libyaml: no limit on nesting or on the expansion of aliases | The event parser is used, with limits on both; 3 million `[` are refused in 0.05 s |
 | libosmium: a name may be a URL or `-`; only `close()` reports late errors | An absolute path, and an explicit `close()`; a truncated extract is refused |
 
-## Limits that remain
+## Limits that remained in release 6e5e9a0
 
 - A flipped bit that nothing reads stays until the next scrub, up to a day. Errors of memory or processors are not detected.
 - Ticks with no copy are refused for 30 s or more before they are recomputed.
