@@ -12,4 +12,4 @@
 - **Cause of gaps:** Unknown; a stall of the replica's `fdatasync` or of its link is likely, and a trace of an unreleased build showed one
   such stall of a link, for 0.8 s. [The order of messages](bug-K2-message-order-race.md) does not explain them. They change no result.
 - **Attempt:** On 48 nodes of one loaded machine, the longest gap in 1,400 ticks was 0.1 s. By the code, a stream to a new replica is opened by its first
-  message, and TCP repeats a lost SYN only after 1 s; that would fit, but loopback loses none.
+  message, and TCP repeats a lost SYN only after 1 s; that would fit, but [the 64 machines repeated none](scale-out.md#the-critical-path-with-route-choice).
