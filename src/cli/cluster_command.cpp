@@ -234,8 +234,8 @@ std::string describe_drain_wait(const ClusterStatus& status) {
 
 void execute_drain(const ClusterArguments& arguments) {
   ClusterClient client(arguments.get_running_url());
-  client.send_request("POST",
-                      fmt::format("/nodes/{}/{}", arguments.node, arguments.is_undo ? "undrain" : "drain"));
+  client.post_with_retries(
+      fmt::format("/nodes/{}/{}", arguments.node, arguments.is_undo ? "undrain" : "drain"));
   if (arguments.is_undo) return;
   spdlog::info("waiting until other hosts have the regions and records of node {}", arguments.node);
   Clock::time_point report_time = Clock::now() + kDrainReportInterval;
@@ -263,8 +263,7 @@ void execute_recover(const ClusterArguments& arguments) {
   const std::string live_url =
       arguments.url.empty() ? get_cluster_url(recover_cluster(arguments.directory)) : url;
   ClusterClient client(live_url, kRecoveryLeaderTimeout);
-  const json result =
-      json::parse(client.send_request("POST", "/runs/recover", json{{"worlds", worlds}}.dump()));
+  const json result = json::parse(client.post_with_retries("/runs/recover", json{{"worlds", worlds}}.dump()));
   for (const std::string warning : result.at("warnings")) spdlog::warn("{}", warning);
   for (const std::string run : result.at("runs"))
     spdlog::info("recovered {}", client.get_run_url(parse_run_id(run)));

@@ -94,6 +94,28 @@ SIMULATION_TEST(UnlistedRunsTest, ARecoveryAwaitsTheFirstRegistration) {
   EXPECT_TRUE(*answer == std::exception_ptr());
 }
 
+SIMULATION_TEST(UnlistedRunsTest, ARecoveryRepeatsCallsThatTheMetadataStoreDoesNotAnswer) {
+  OrphanCluster cluster;
+  restore_metadata(cluster, {});
+  SimulatedSystem& system = cluster.get_system();
+  std::set<std::string> failed_keys;
+  system.is_metadata_call_lost = [&](const std::string& key) {
+    return key != "state" && failed_keys.insert(key).second;
+  };
+  const auto answer = std::make_shared<std::optional<std::exception_ptr>>();
+  cluster.find_leader()->get_coordinator().recover_runs(
+      {}, [answer](const std::exception_ptr& error, const RunRecovery& recovery) {
+        EXPECT_THAT(recovery.added_runs, ElementsAre(kFork));
+        *answer = error;
+      });
+  cluster.run_until("the leader answers", [&] { return answer->has_value(); });
+  system.is_metadata_call_lost = nullptr;
+  EXPECT_TRUE(*answer == std::exception_ptr());
+  // The fork's definition and the parent's tombstone.
+  EXPECT_EQ(failed_keys.size(), 2);
+  for (const std::string& key : failed_keys) EXPECT_TRUE(system.metadata.contains(key));
+}
+
 /// Three nodes whose runs 7, 5 and 8 the metadata store has lost.
 struct UnlistedCluster : TestCluster {
   UnlistedCluster() : TestCluster({3, 3, 1}) {

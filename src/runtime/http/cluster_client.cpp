@@ -64,6 +64,18 @@ httplib::Result send_once(HttpClient& client, const std::string& method, const s
   return client.send(request);
 }
 
+/// Repeats `call` while it throws UnavailableError, for up to `timeout`.
+template <typename Call>
+auto retry_while_unavailable(Clock::duration timeout, const Call& call) {
+  for (const Clock::time_point deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kRetryDelay)) {
+    try {
+      return call();
+    } catch (const UnavailableError&) {
+      if (Clock::now() >= deadline) throw;
+    }
+  }
+}
+
 }  // namespace
 
 ClusterClient::ClusterClient(const std::string& url, Clock::duration leader_timeout)
@@ -180,6 +192,10 @@ std::string ClusterClient::send_request(const std::string& method, const std::st
   }
 }
 
+std::string ClusterClient::post_with_retries(const std::string& target, std::string_view body) {
+  return retry_while_unavailable(leader_timeout_, [&] { return send_request("POST", target, body); });
+}
+
 ClusterStatus ClusterClient::get_status() {
   return json::parse(send_request("GET", "/status"));
 }
@@ -191,19 +207,12 @@ RunStatus ClusterClient::get_run_status(RunId run) {
 void ClusterClient::submit_run(RunRequest request, ByteSpan world) {
   THRONG_CHECK(request.run != 0);
   if (request.labels.owner.empty()) request.labels.owner = get_user_name();
-  const Clock::time_point deadline = Clock::now() + 2 * leader_timeout_;
   // If the leader changes between the requests, the new one lacks the world file and answers with status 503.
-  while (true) {
-    try {
-      if (!world.empty())
-        send_request("PUT", "/worlds/" + format_hash(request.definition.world_hash), view_as_text(world));
-      send_request("POST", "/runs", json(request).dump(-1, ' ', false, json::error_handler_t::replace));
-      return;
-    } catch (const UnavailableError&) {
-      if (Clock::now() >= deadline) throw;
-      std::this_thread::sleep_for(kRetryDelay);
-    }
-  }
+  retry_while_unavailable(2 * leader_timeout_, [&] {
+    if (!world.empty())
+      send_request("PUT", "/worlds/" + format_hash(request.definition.world_hash), view_as_text(world));
+    send_request("POST", "/runs", json(request).dump(-1, ' ', false, json::error_handler_t::replace));
+  });
 }
 
 bool has_run_finished(const RunStatus& status) {

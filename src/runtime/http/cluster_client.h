@@ -21,6 +21,8 @@ class ClusterClient {
   /// Returns the response's body. It repeats the request after a change of leader, so that must be
   /// idempotent.
   std::string send_request(const std::string& method, const std::string& target, std::string_view body = {});
+  /// As send_request for a POST, which it also repeats after status 503, for up to the leader timeout.
+  std::string post_with_retries(const std::string& target, std::string_view body = {});
 
   ClusterStatus get_status();
   RunStatus get_run_status(RunId run);

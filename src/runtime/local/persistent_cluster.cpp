@@ -33,6 +33,7 @@ constexpr uint64_t kMinDiskMegabytes = 670;
 constexpr auto kStartTimeout = std::chrono::seconds(120);
 constexpr auto kQuorumTimeout = std::chrono::seconds(10);
 constexpr auto kEtcdCheckInterval = std::chrono::seconds(3);
+constexpr auto kEtcdJoinTimeout = std::chrono::seconds(30);
 constexpr auto kExitTimeout = std::chrono::seconds(10);
 constexpr auto kStopTimeout = std::chrono::seconds(60);
 
@@ -276,6 +277,11 @@ void start_with_newest_etcd_data(const fs::path& directory, const LocalClusterCo
     if (&member != source) move_etcd_data_aside(member.data_directory);
   }
   start_missing_processes(directory, config, source == nullptr);
+  // The recovered member serves alone at first, and loses its quorum when the second one is added.
+  const std::vector<std::string> etcd_urls = list_etcd_urls(directory, config);
+  const auto is_serving = [](const std::string& url) { return EtcdClient({url}, std::nullopt).probe_read(); };
+  if (!wait_until([&] { return std::ranges::all_of(etcd_urls, is_serving); }, kEtcdJoinTimeout))
+    spdlog::warn("not all etcd members have joined; see {}", (directory / "logs").string());
 }
 
 /// Starts the cluster from the etcd data of any majority, or else as start_with_newest_etcd_data.

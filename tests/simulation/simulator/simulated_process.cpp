@@ -236,12 +236,14 @@ void SimulatedProcess::finish_task(Executor executor, Time start_time) {
   task.completion(get_time() - start_time);
 }
 
-void SimulatedProcess::call_metadata_store(std::function<void()> operation,
+void SimulatedProcess::call_metadata_store(const std::string& key, std::function<void()> operation,
                                            std::function<void(bool)> callback) {
   const auto is_answered = std::make_shared<bool>(false);
   const auto answer = [is_answered, callback = std::move(callback)](bool has_result) {
     if (!std::exchange(*is_answered, true)) callback(has_result);
   };
+  if (system_.is_metadata_call_lost && system_.is_metadata_call_lost(key))
+    return start_timer(kMetadataTimeout, [answer] { answer(false); });
   const Duration latency =
       system_.random.draw_duration(system_.timing.metadata / 4, system_.timing.metadata / 2);
   // A request that meets an outage is lost, or is applied after its caller has given up.
@@ -265,6 +267,7 @@ void SimulatedProcess::call_metadata_store(std::function<void()> operation,
 void SimulatedProcess::get_value(const std::string& key, std::function<void(Outcome, Value)> callback) {
   const auto value = std::make_shared<Value>();
   call_metadata_store(
+      key,
       [this, key, value] {
         if (system_.metadata.contains(key)) *value = system_.metadata.at(key);
       },
@@ -278,6 +281,7 @@ void SimulatedProcess::compare_and_swap(const std::string& key, const Value& exp
                                         std::function<void(Outcome)> callback) {
   const auto outcome = std::make_shared<Outcome>(Outcome::kConflict);
   call_metadata_store(
+      key,
       [this, key, expected, desired, outcome] {
         if ((system_.metadata.contains(key) ? Value(system_.metadata.at(key)) : std::nullopt) != expected)
           return;

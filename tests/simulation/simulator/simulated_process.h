@@ -51,6 +51,8 @@ struct SimulatedSystem {
   std::map<std::pair<Address, Address>, Address> stale_addresses;
   std::map<std::string, std::string> metadata;
   int metadata_outage_count = 0;
+  /// Selects by their key the calls that do not reach the metadata store.
+  std::function<bool(const std::string&)> is_metadata_call_lost;
   /// Of the messages that were delivered after their stream had been closed.
   uint64_t late_message_count = 0;
   /// Sees each message as it is sent.
@@ -156,7 +158,8 @@ class SimulatedProcess final : public Environment,
   void start_task(Executor executor);
   void finish_task(Executor executor, Time start_time);
   /// Applies `operation` to the metadata store, if it is reachable, and passes on whether an answer came.
-  void call_metadata_store(std::function<void()> operation, std::function<void(bool)> callback);
+  void call_metadata_store(const std::string& key, std::function<void()> operation,
+                           std::function<void(bool)> callback);
 
   SimulatedSystem& system_;
   const Address address_;

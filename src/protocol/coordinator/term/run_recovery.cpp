@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kFirstRegistrationTimeout = std::chrono::seconds(5);
+/// The metadata store answers no call during its elections, as while its members join after their recovery.
+constexpr Duration kStoreTimeout = std::chrono::seconds(20);
 
 /// Of two manifests of a run, the one that was not inferred, and then the one that was written later, has the
 /// higher rank.
@@ -61,6 +63,8 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   /// The last is next.
   std::vector<wire::Manifest> pending_manifests;
   RunRecovery result;
+  /// Present while the current step repeats a call of the metadata store.
+  std::optional<Time> store_deadline;
 
   template <typename Step>
   auto make_step(const Step& step) {
@@ -70,6 +74,21 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
 
   void fail_recovery(const std::string& reason) const {
     callback(std::make_exception_ptr(UnavailableError("cannot recover the run list: {}", reason)), {});
+  }
+
+  /// Returns `is_answered`. If that is false, it repeats `step`, or after kStoreTimeout fails the recovery.
+  bool check_store_answer(bool is_answered, void (Recovery::*step)()) {
+    if (is_answered) {
+      store_deadline.reset();
+      return true;
+    }
+    if (!store_deadline) store_deadline = scheduler.get_time() + kStoreTimeout;
+    if (scheduler.get_time() >= *store_deadline) {
+      fail_recovery("the metadata store does not answer");
+    } else {
+      scheduler.start_timer(kPollInterval, make_step([this, step] { (this->*step)(); }));
+    }
+    return false;
   }
 
   void list_holdings() {
@@ -198,14 +217,18 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
       return replace_inferred_run(manifest);
     run_table.store_spec(manifest.entry().lineage(0), manifest.spec(),
                          make_step([this](const std::exception_ptr& error) {
+                           bool is_answered = true;
                            try {
                              if (error) std::rethrow_exception(error);
                              add_entry(pending_manifests.back());
                            } catch (const InputError& refusal) {
                              result.warnings.emplace_back(refusal.what());
+                           } catch (const UnavailableError&) {
+                             is_answered = false;
                            } catch (const Error& failure) {
                              return fail_recovery(failure.what());
                            }
+                           if (!check_store_answer(is_answered, &Recovery::list_next_run)) return;
                            pending_manifests.pop_back();
                            list_next_run();
                          }));
@@ -215,7 +238,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   void replace_inferred_run(const wire::Manifest& manifest) {
     const RunId run = get_run_id(manifest.entry());
     run_table.replace_spec(run, manifest.spec(), make_step([this, run](bool is_written) {
-                             if (!is_written) return fail_recovery("the metadata store does not answer");
+                             if (!check_store_answer(is_written, &Recovery::list_next_run)) return;
                              if (const wire::RunEntry* const entry = run_table.find_entry(run);
                                  entry != nullptr && !entry->is_deleted()) {
                                run_table.replace_entry(pending_manifests.back().entry());
@@ -252,15 +275,17 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   /// These let the nodes remove the records of deleted runs, so they follow the forks that share some.
   void write_next_tombstone() {
     if (tombstones.empty()) return run_table.store_edits(make_step([this] { report_result(); }));
-    const RunId run = tombstones.extract(tombstones.begin()).value();
+    const RunId run = *tombstones.begin();
     if (inherited_runs.contains(run)) return restore_inherited_deletion(run);
     if (run_table.find_entry(run) != nullptr) {
       run_table.delete_run(run);
+      tombstones.erase(run);
       return scheduler.defer_call(make_step([this] { write_next_tombstone(); }));
     }
     run_table.write_tombstone(run, make_step([this, run](bool is_written) {
-                                if (!is_written) return fail_recovery("the metadata store does not answer");
+                                if (!check_store_answer(is_written, &Recovery::write_next_tombstone)) return;
                                 queue.get_sweeper().add_tombstone(run);
+                                tombstones.erase(run);
                                 write_next_tombstone();
                               }));
   }
@@ -269,8 +294,10 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   void restore_inherited_deletion(RunId run) {
     run_table.read_key(
         run, make_step([this, run](MetadataStore::Outcome outcome, const MetadataStore::Value& value) {
-          if (outcome != MetadataStore::Outcome::kSucceeded)
-            return fail_recovery("the metadata store does not answer");
+          if (!check_store_answer(outcome == MetadataStore::Outcome::kSucceeded,
+                                  &Recovery::write_next_tombstone))
+            return;
+          tombstones.erase(run);
           const bool is_kept =
               !RunTable::is_tombstone(value) && (kept_runs.contains(run) || held_runs.contains(run));
           if (is_kept && run_table.find_entry(run) == nullptr) run_table.add_empty_entry(run);
