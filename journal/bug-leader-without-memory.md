@@ -7,5 +7,5 @@
   assembly of a history is repeated.
 - **Rejected:** Ending the process. A run that no coordinator can hold would end all of them at every start.
 - **Cost:** For those 10 minutes, that coordinator replaces a dead leader, but not one that is cut off from the nodes.
-- **Not explained:** In two of the tester's trials, the coordinator with the limit also ended by SIGSEGV.
+- **Related:** In two of the tester's trials, the coordinator with the limit also [ended by SIGSEGV](bug-null-zstd-context.md).
 - **Test:** `test_a_run_fails_only_if_every_coordinator_lacks_memory`, which covers the planner. A version with RLIMIT_DATA did not make the allocation fail.

@@ -3,9 +3,11 @@
 // For ZSTD_c_literalCompressionMode, which changes no format.
 #define ZSTD_STATIC_LINKING_ONLY
 #include <zstd.h>
+#include <zstd_errors.h>
 
 #include <algorithm>
 #include <memory>
+#include <new>
 
 namespace throng {
 namespace {
@@ -15,10 +17,17 @@ constexpr size_t kMinCompressedSize = 96;
 
 using Compressor = std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>;
 
+/// zstd returns a null context if it lacks memory, and none of its functions accepts one.
+template <typename Context>
+Context* check_allocation(Context* context) {
+  if (context == nullptr) throw std::bad_alloc();
+  return context;
+}
+
 /// The blocks are noise with a skewed distribution. Short matches would cost time and bytes, so these
 /// parameters leave little but Huffman coding and long runs (journal/committed-step.md).
 Compressor make_compressor() {
-  Compressor compressor(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  Compressor compressor(check_allocation(ZSTD_createCCtx()), ZSTD_freeCCtx);
   for (const auto& [parameter, value] : {std::pair(ZSTD_c_compressionLevel, 1),
                                          {ZSTD_c_hashLog, 6},
                                          {ZSTD_c_minMatch, 7},
@@ -31,8 +40,8 @@ Compressor make_compressor() {
 
 void decompress_bytes(ByteReader& reader, std::span<uint8_t> output) {
   const ByteSpan input = reader.read_bytes(reader.read_varint());
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(
+      check_allocation(ZSTD_createDCtx()), ZSTD_freeDCtx);
   if (ZSTD_decompressDCtx(context.get(), output.data(), output.size(), input.data(), input.size()) !=
       output.size())
     throw CorruptDataError("block does not decompress to {} bytes", output.size());
@@ -47,6 +56,7 @@ void append_block(ByteSpan bytes, Bytes& output) {
     thread_local Bytes scratch;
     uint8_t* const buffer = grow_buffer(scratch, capacity);
     const size_t size = ZSTD_compress2(context.get(), buffer, capacity, bytes.data(), bytes.size());
+    if (ZSTD_getErrorCode(size) == ZSTD_error_memory_allocation) throw std::bad_alloc();
     THRONG_CHECK(!ZSTD_isError(size));
     if (size < bytes.size()) {
       append_varint(output, 2 * bytes.size() + 1);
