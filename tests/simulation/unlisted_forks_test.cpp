@@ -173,6 +173,47 @@ SIMULATION_TEST(UnlistedRunsTest, NoRecordsAreRemovedUntilARecoveryIsComplete) {
   }
 }
 
+SIMULATION_TEST(UnlistedRunsTest, ThinnedRecordsPreventADrainWhileAForkMayBeMissing) {
+  for (const Tick retained_tick_count : {0, 25}) {
+    TestCluster cluster({5, 5, 1});
+    auto& nodes = cluster.get_nodes();
+    cluster.options.retained_tick_count = retained_tick_count;
+    cluster.start_run();
+    cluster.run_until_finished(kRun);
+    cluster.run_until_replicated();
+    cluster.forget_run(kRun);
+    // Nodes 3 and 4 may have stored a fork, for which the others have spared thinned ticks.
+    restore_metadata(cluster, std::map(cluster.get_system().metadata), {&nodes[3], &nodes[4]});
+    cluster.recover_runs();
+    if (retained_tick_count > 0) {
+      EXPECT_THAT(request_drain(cluster, NodeId{0}), HasSubstr("nodes 3, 4 have been down"));
+      cluster.start_server(nodes[3]);
+      cluster.run_for(5s);
+    }
+    EXPECT_EQ(request_drain(cluster, NodeId{0}), "");
+  }
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ADrainInProgressWaitsWhileRecordsAreKeptForAFork) {
+  OrphanCluster cluster;
+  remove_announcements(cluster);
+  auto metadata = cluster.metadata_before_fork;
+  auto state = parse_message<wire::ClusterState>(view_as_bytes(metadata.at("state")));
+  state.add_draining_nodes(0);
+  metadata["state"] = state.SerializeAsString();
+  // The disks are the same if all nodes with files of the fork are down.
+  for (Server& node : cluster.get_nodes())
+    node.disk.remove_path(fmt::format("/nodes/{}/runs/{:016x}", node.id, kFork));
+  restore_metadata(cluster, metadata);
+  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("kept for a fork")));
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.get_node_status(NodeId{0}).state, NodeState::kDraining);
+
+  EXPECT_EQ(cluster.delete_run(kRun), "");
+  cluster.run_until("the node is drained",
+                    [&] { return cluster.get_node_status(NodeId{0}).state == NodeState::kDrained; });
+}
+
 SIMULATION_TEST(KnownIssueTest, DeletingARecoveredRunOfAnEarlierReleaseSparesAnUnreachableFork) {
   TestCluster cluster({3, 3, 1});
   cluster.start_run();

@@ -360,8 +360,9 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
   is_replicated &= status.is_confirmed && status.unlisted_run_count == 0 && !status.is_audit_pending;
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
     // A node with a faulty disk may have records that no audit has found.
-    const bool is_node_replicated =
-        is_replicated && (status.under_replicated_record_count == 0 || member.can_store());
+    const bool is_node_replicated = is_replicated &&
+                                    (status.under_replicated_record_count == 0 || member.can_store()) &&
+                                    member.is_draining && !sweeper_.describe_spared_records(id);
     NodeStatus& node = status.nodes.emplace_back(NodeStatus{id, member.host, member.address,
                                                             get_node_state(member, is_node_replicated),
                                                             member.available_disk_bytes});

@@ -103,17 +103,29 @@ bool RunSweeper::has_tombstone(RunId run) const {
   return node_tombstones_.contains(run) || (keys_.contains(run) && keys_.at(run) == KeyState::kTombstone);
 }
 
+std::optional<std::string> RunSweeper::describe_spared_records(NodeId node) const {
+  const auto sweep = nodes_.find(node);
+  if (sweep == nodes_.end() || !sweep->second.holdings) return std::nullopt;
+  const wire::Holdings& holdings = *sweep->second.holdings;
+  for (const RunId run : holdings.deleted_runs()) {
+    if (may_have_unlisted_fork(run)) return describe_kept_records(run);
+  }
+  const auto is_thinned = [this](const auto& entry) {
+    const auto archive = archives_.find(entry.first);
+    return archive != archives_.end() && archive->second->is_loaded() &&
+           archive->second->get_history().get_retention().thinned_tick_count > 0;
+  };
+  if (holdings.deleted_runs().empty() && std::ranges::none_of(holdings.runs(), is_thinned))
+    return std::nullopt;
+  return registry_.describe_missing_holders();
+}
+
 void RunSweeper::check_drain(NodeId node) const {
   std::optional<std::string> reason = registry_.describe_silent_holders(node);
   bool is_decided = have_nodes_reported();
-  // A drain copies only the records that listed runs share.
   if (const auto sweep = nodes_.find(node); sweep != nodes_.end() && sweep->second.holdings) {
     is_decided = !is_pending();
-    const auto& runs = sweep->second.holdings->deleted_runs();
-    if (!runs.empty()) reason = registry_.describe_missing_holders();
-    for (const RunId run : runs) {
-      if (may_have_unlisted_fork(run)) reason = describe_kept_records(run);
-    }
+    reason = describe_spared_records(node);
   } else if (const Member* const member = node_client_.get_membership().find_member(node);
              member != nullptr && (member->can_store() || member->is_unprobed)) {
     throw UnavailableError("cannot drain node {} yet: it has not reported its runs", node);

@@ -45,6 +45,9 @@ class RunSweeper {
   /// Throws InputError if `node` may hold records of a run that no reachable node knows, and UnavailableError
   /// while that is undecided.
   void check_drain(NodeId node) const;
+  /// A message for the operator, if `node` has reported records that a fork on missing nodes may share. A
+  /// drain copies only the ticks that listed runs retain.
+  std::optional<std::string> describe_spared_records(NodeId node) const;
   /// See ClusterStatus::removal_blockers.
   std::vector<std::string> list_removal_blockers() const;
   /// From a manifest of `run`, if that was unlisted in this term.
