@@ -3,7 +3,10 @@
 - **Found by:** the final cluster tester (a model).
 - **How it showed:** With the data directory of another cluster's member, `--recover` exited with 0, and the cluster listed that cluster's runs.
 - **Cause:** So that a backup can be restored on machines with new names, `check_data_owner` took any stored URL outside `--members` for a renaming.
-- **Fix:** The data must name at least one member of `--members`. Otherwise `--recover` exits with 2, and names the stored URL and the command that renames
-  all members: a recovery with one URL in `--members`. That command takes any data, as does a cluster of one member.
+- **First fix:** The data must name at least one member of `--members`. A recovery with one URL was exempt, so that all members could be renamed. It took any
+  data, and it looked for running members only at the URLs of `--members`, so it also made a second store beside a running quorum.
+- **Fix:** The rule holds for one URL too. To rename all members, the operator adds the previous URL of another member to that one command. A recovery is
+  also refused while a member answers at any peer URL that the data stores.
 - **Rejected:** Storing the authority's fingerprint with the data. New names need new credentials, so it changes in both cases.
-- **Test:** `EtcdTest.RecoveryTakesDataThatNamesNoListedMemberOnlyWithOneUrl`.
+- **Limit:** A cluster of one member takes the data of any sole member, because that URL may change. A member with other credentials does not count as running.
+- **Tests:** `EtcdTest.RecoveryOfRenamedMembersRequiresThePreviousUrlOfAnother`, `RecoveryIsRefusedWhileAMemberThatOnlyTheDataNamesRuns`.

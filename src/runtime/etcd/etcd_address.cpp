@@ -116,8 +116,7 @@ std::optional<fs::path> get_etcd_socket_directory(const EtcdMemberConfig& config
   return fs::path(url.substr(kUnixScheme.size())).parent_path();
 }
 
-std::string get_peer_http_url(const EtcdMemberConfig& config, size_t index) {
-  std::string url = get_advertised_urls(config, index).peer;
+std::string get_peer_http_url(const EtcdMemberConfig& config, std::string url) {
   if (const auto directory = get_etcd_socket_directory(config))
     url.insert(kUnixScheme.size(), directory->string() + "/");
   return url;

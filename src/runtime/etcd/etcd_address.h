@@ -20,8 +20,8 @@ EtcdUrls get_listen_urls(const EtcdMemberConfig& config);
 /// Absent for an https member.
 std::optional<std::filesystem::path> get_etcd_socket_directory(const EtcdMemberConfig& config);
 
-/// The peer URL of member `index`, as make_http_client takes it.
-std::string get_peer_http_url(const EtcdMemberConfig& config, size_t index);
+/// An advertised peer `url`, as make_http_client takes it.
+std::string get_peer_http_url(const EtcdMemberConfig& config, std::string url);
 
 /// Throws InputError when this member cannot bind its addresses, as when it is running already. Removes the
 /// socket that a killed predecessor left.

@@ -110,9 +110,9 @@ bool has_exited_on_data(const EtcdMemberConfig& config, TrialOutcome outcome) {
 void check_data_owner(const EtcdMemberConfig& config, const EtcdData& data, bool is_recovery) {
   const auto& urls = data.database.peer_urls;
   const auto stored = urls.find(data.log.metadata.member_id());
-  if (config.member_urls.size() == 1) {
-    // No peer uses a sole member's URL, so it may change.
-    if (urls.size() <= 1 || is_recovery) return;
+  // No peer uses a sole member's URL, so it may change.
+  if (config.member_urls.size() == 1 && urls.size() <= 1) return;
+  if (config.member_urls.size() == 1 && !is_recovery) {
     throw InputError("--members has one URL, but the data in {} is of a cluster of {} members; list them all",
                      config.data_directory.string(), urls.size());
   }
@@ -138,8 +138,9 @@ void check_data_owner(const EtcdMemberConfig& config, const EtcdData& data, bool
       return;
     throw InputError(
         "the data is of the member at {}, and names no member of --members, so it may be another cluster's; "
-        "correct --data-dir, or, if the members have new names, run --recover with --members {} --index 0",
-        stored->second, config.member_urls[config.index]);
+        "correct --data-dir, or, if the members have new names, run --recover with --index 0 --members {}{}",
+        stored->second, config.member_urls[config.index],
+        urls.size() > 1 ? ",URL, where URL is the previous URL of another member" : "");
   }
   throw InputError(
       "--index {} has peer URL {}, but the data is of the member at {}; correct --index and --members, use "
@@ -361,6 +362,12 @@ void recover_etcd_member(const EtcdMemberConfig& config) {
   }
   if (const std::optional<EtcdData> data = read_etcd_data(config.data_directory)) {
     check_data_owner(config, *data, true);
+    if (const std::optional<std::string> peer_url = find_running_stored_peer(config, *data)) {
+      throw InputError(
+          "the data names a member with peer URL {}, which is running; --recover requires that no member "
+          "with data runs, so stop it or correct --data-dir",
+          *peer_url);
+    }
     // Forcing drops the entries after the last recorded commit, although they may have been acknowledged.
     commit_etcd_log(data->log, data->get_end_index());
   }

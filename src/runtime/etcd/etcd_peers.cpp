@@ -19,17 +19,21 @@ std::vector<std::string> list_other_urls(const EtcdMemberConfig& config) {
   return urls;
 }
 
-httplib::Result request_member_list(const EtcdMemberConfig& config, size_t index) {
-  const auto client = make_http_client(get_peer_http_url(config, index), config.credentials);
+httplib::Result request_member_list(const EtcdMemberConfig& config, const std::string& peer_url) {
+  const auto client = make_http_client(get_peer_http_url(config, peer_url), config.credentials);
   set_http_timeout(*client, kProbeTimeout);
   return client->Get("/members");
 }
 
-/// The member list of member `index`, which its peer port serves even without a quorum.
-std::optional<json> fetch_member_list(const EtcdMemberConfig& config, size_t index) {
-  const httplib::Result result = request_member_list(config, index);
+/// The member list of the member at `peer_url`, which serves it even without a quorum.
+std::optional<json> fetch_member_list(const EtcdMemberConfig& config, const std::string& peer_url) {
+  const httplib::Result result = request_member_list(config, peer_url);
   json members = json::parse(result ? result->body : "", nullptr, false);
   return members.is_array() ? std::optional(std::move(members)) : std::nullopt;
+}
+
+std::optional<json> fetch_member_list(const EtcdMemberConfig& config, size_t index) {
+  return fetch_member_list(config, get_advertised_urls(config, index).peer);
 }
 
 /// Whether every other member that responds lists the member with the decimal `id`.
@@ -45,6 +49,16 @@ bool is_member_listed_by_all(const EtcdMemberConfig& config, const std::string& 
 
 }  // namespace
 
+std::optional<std::string> find_running_stored_peer(const EtcdMemberConfig& config, const EtcdData& data) {
+  const std::string own_url = get_advertised_urls(config, config.index).peer;
+  const std::string scheme = own_url.substr(0, own_url.find('/'));
+  for (const auto& [id, peer_url] : data.database.peer_urls) {
+    if (peer_url != own_url && peer_url.starts_with(scheme) && fetch_member_list(config, peer_url))
+      return peer_url;
+  }
+  return std::nullopt;
+}
+
 EtcdPeers::EtcdPeers(const EtcdMemberConfig& config)
     : config_(config), client_(list_other_urls(config), config.credentials) {}
 
@@ -57,7 +71,7 @@ std::vector<size_t> EtcdPeers::list_running_members() const {
 }
 
 bool EtcdPeers::is_own_member_running() const {
-  return static_cast<bool>(request_member_list(config_, config_.index));
+  return static_cast<bool>(request_member_list(config_, get_advertised_urls(config_, config_.index).peer));
 }
 
 bool EtcdPeers::is_leader_reachable() {

@@ -6,6 +6,9 @@
 
 namespace throng {
 
+/// The peer URL of another member that `data` names and that answers, whether or not `config` lists it.
+std::optional<std::string> find_running_stored_peer(const EtcdMemberConfig& config, const EtcdData& data);
+
 /// The other members of an etcd cluster, as a member that is not running yet sees them.
 class EtcdPeers {
  public:

@@ -27,10 +27,11 @@ TEST_F(EtcdTest, RecoversFromOneMemberOnlyWhenNoOtherRuns) {
   EXPECT_EQ(list_member_ids().size(), kMemberCount);
 }
 
-TEST_F(EtcdTest, RecoveryTakesDataThatNamesNoListedMemberOnlyWithOneUrl) {
+TEST_F(EtcdTest, RecoveryOfRenamedMembersRequiresThePreviousUrlOfAnother) {
   ASSERT_TRUE(write_value(std::nullopt, "value"));
   wait_for_database(1);
   kill_all_members();
+  const std::string previous_url = make_config(0).member_urls[0];
   rename_members();
   // This is also what the data of another cluster looks like.
   EXPECT_FALSE(recover_member(1));
@@ -38,10 +39,31 @@ TEST_F(EtcdTest, RecoveryTakesDataThatNamesNoListedMemberOnlyWithOneUrl) {
   EtcdMemberConfig config = make_config(1);
   config.member_urls = {config.member_urls[1]};
   config.index = 0;
+  EXPECT_FALSE(has_process_succeeded(fork_process([&] { recover_etcd_member(config); })));
+  config.member_urls.push_back(previous_url);
   ASSERT_TRUE(has_process_succeeded(fork_process([&] { recover_etcd_member(config); })));
   for (const size_t index : {0, 2}) fs::remove_all(get_data_directory(index));
   for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
   expect_value_on_all_members("value");
+}
+
+TEST_F(EtcdTest, RecoveryIsRefusedWhileAMemberThatOnlyTheDataNamesRuns) {
+  ASSERT_TRUE(write_value(std::nullopt, "value"));
+  wait_for_database(0);
+  kill_member(0);
+  kill_member(1);
+  EtcdMemberConfig config = make_config(0);
+  const auto recover_with_config = [&] {
+    return has_process_succeeded(fork_process([&] { recover_etcd_member(config); }));
+  };
+  for (const size_t url_count : {2, 1}) {
+    config.member_urls.resize(url_count);
+    ASSERT_FALSE(recover_with_config()) << url_count;
+  }
+  kill_member(2);
+  ASSERT_TRUE(recover_with_config());
+  start_member(config);
+  EXPECT_EQ(get_value(0).second, "value");
 }
 
 TEST_F(EtcdTest, RecoveryGivesMembersNewNames) {
