@@ -5,5 +5,6 @@
 - **Cause:** zstd returns a null context if its allocation fails, and both contexts were used unchecked. A failed allocation of the compressor's workspace
   counted as a broken invariant.
 - **Fix:** All three throw `std::bad_alloc`, so a standby or another node takes over, and the next call allocates again.
-- **Limit:** With a limit of 29 MB, a daemon crashes in jemalloc before `main`.
+- **Open:** jemalloc 5.3.0 crashes too if it cannot allocate the cache of a thread that allocates for the first time (its issue 2247), in 2 of 110 trials. `tcache:false` avoids
+  that, but puts every allocation of the nodes' threads behind the locks of two arenas, so it was not applied. A standby takes over, as after a failed allocation on the event loop.
 - **Test:** `CompressionTest.AFailedAllocationThrowsBadAllocAndTheNextCallSucceeds`.

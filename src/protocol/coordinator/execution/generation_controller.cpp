@@ -90,10 +90,11 @@ GenerationController::GenerationController(Environment& environment, NodeClient&
   update_participants(true);
 }
 
-void GenerationController::end_generation(GenerationEnd::Kind kind, std::string reason) {
+void GenerationController::end_generation(GenerationEnd::Kind kind, std::string reason,
+                                          std::optional<NodeId> node) {
   if (std::exchange(is_ended_, true)) return;
   scheduler_.defer_call(
-      [handle_end = handle_end_, end = GenerationEnd{kind, std::move(reason)}] { handle_end(end); });
+      [handle_end = handle_end_, end = GenerationEnd{kind, std::move(reason), node}] { handle_end(end); });
 }
 
 void GenerationController::fail_generation(NodeId node, const std::string& error) {
@@ -101,7 +102,7 @@ void GenerationController::fail_generation(NodeId node, const std::string& error
   Membership& membership = node_client_.edit_membership();
   if (!membership.list_placement_nodes([node](NodeId other) { return other != node; }).empty())
     membership.quarantine_node({node, error});
-  end_generation(GenerationEnd::Kind::kFailed, fmt::format("node {}: {}", node, error));
+  end_generation(GenerationEnd::Kind::kFailed, fmt::format("node {}: {}", node, error), node);
 }
 
 void GenerationController::check_model_errors() {

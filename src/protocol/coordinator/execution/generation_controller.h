@@ -38,6 +38,8 @@ struct GenerationEnd {
   };
   Kind kind = Kind::kCompleted;
   std::string reason;
+  /// For kFailed: the node that reported the error, if one did.
+  std::optional<NodeId> node{};
 };
 
 /// The leader's part in one generation: it prepares the nodes, starts them, and then turns their reports into
@@ -81,7 +83,8 @@ class GenerationController {
  private:
   /// False if `holder` is not among `nodes`, and its link to one of them is suspected.
   bool can_load_from(NodeId holder, std::span<const PlannerNode> nodes) const;
-  void end_generation(GenerationEnd::Kind kind, std::string reason);
+  void end_generation(GenerationEnd::Kind kind, std::string reason,
+                      std::optional<NodeId> node = std::nullopt);
   void fail_generation(NodeId node, const std::string& error);
   /// Quarantines the nodes that cannot construct the model, or fails the generation if too few others remain.
   void check_model_errors();

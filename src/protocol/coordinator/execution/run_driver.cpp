@@ -203,6 +203,7 @@ void RunDriver::handle_generation_end(const GenerationEnd& end) {
   has_started_generation_ |= controller_->is_started();
   if (controller_->has_committed_tick()) {
     consecutive_failure_count_ = 0;
+    failed_nodes_.clear();
     needs_inventory_ = false;
     uncommitted_generation_count_ = 0;
   }
@@ -215,7 +216,8 @@ void RunDriver::handle_generation_end(const GenerationEnd& end) {
   if (!is_completed_) archive_.get_repairer().request_audit();
   if (end.kind == GenerationEnd::Kind::kFailed) {
     spdlog::error("a generation of run {:016x} failed: {}", archive_.get_run(), end.reason);
-    if (++consecutive_failure_count_ >= kMaxConsecutiveFailureCount) {
+    const bool is_host_fault = end.node && quarantine_failing_host(*end.node);
+    if (!is_host_fault && ++consecutive_failure_count_ >= kMaxConsecutiveFailureCount) {
       // The run may fit only in the memory of the nodes that have yet to start.
       const std::optional<NodeId> node = find_unregistered_node();
       if (!node) return end_run(end.reason);
@@ -231,6 +233,21 @@ void RunDriver::handle_generation_end(const GenerationEnd& end) {
   if (++uncommitted_generation_count_ <= kMaxUndelayedGenerationCount) return advance_run();
   is_busy_ = true;
   scheduler_.start_timer(kGenerationDelay, [this] { is_busy_ = false; });
+}
+
+bool RunDriver::quarantine_failing_host(NodeId node) {
+  Membership& membership = node_client_.edit_membership();
+  const std::string& host = membership.find_member(node)->host;
+  const auto is_on_other_host = [&](NodeId other) { return membership.find_member(other)->host != host; };
+  std::set<NodeId>& nodes = failed_nodes_[host];
+  if (!nodes.insert(node).second || nodes.size() < 2 ||
+      membership.list_placement_nodes(is_on_other_host).empty())
+    return false;
+  for (const auto& [id, member] : membership.get_members()) {
+    if (member.host == host && member.generation == 0 && member.can_store())
+      membership.quarantine_node({id, fmt::format("a run has failed on {} nodes of its host", nodes.size())});
+  }
+  return true;
 }
 
 void RunDriver::describe_run(RunStatus& status) const {

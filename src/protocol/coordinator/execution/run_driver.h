@@ -49,6 +49,9 @@ class RunDriver {
   void choose_goal();
   void start_generation(Tick start_tick_count, Tick last_tick);
   void handle_generation_end(const GenerationEnd& end);
+  /// If another node of the host of `node` has failed since the last commit, and two other hosts remain,
+  /// quarantines that host's nodes that no run uses. Returns whether it did, at most once for each `node`.
+  bool quarantine_failing_host(NodeId node);
   void end_run(const std::string& error);
 
   Environment& environment_;
@@ -76,6 +79,8 @@ class RunDriver {
   /// Whether records were missing since the last commit.
   bool needs_inventory_ = false;
   int consecutive_failure_count_ = 0;
+  /// The nodes that have failed a generation since the last commit, by host.
+  std::map<std::string, std::set<NodeId>> failed_nodes_;
   std::optional<DelayedRetry> delayed_retry_;
   /// The generations that have ended since the last commit.
   int uncommitted_generation_count_ = 0;
