@@ -229,6 +229,8 @@ std::string describe_drain_wait(const ClusterStatus& status) {
   if (status.under_replicated_record_count > 0)
     return fmt::format("copies of {} records; `throng cluster status` names any run that cannot be repaired",
                        status.under_replicated_record_count);
+  if (!status.is_audit_pending && !status.removal_blockers.empty())
+    return "nodes or runs that may share its records; " + status.removal_blockers.front();
   return status.is_audit_pending ? "an audit of the copies" : "a committed tick without the node";
 }
 
