@@ -15,3 +15,6 @@ that a member still exited on a disk of 480 MB, so `cluster up` refuses to creat
 
 **Tests.** `EtcdTest.RemovesALogFileSoonAfterItIsFull`, `test_every_member_can_preallocate_a_log_file_within_the_reserve`,
 `test_no_cluster_is_created_on_a_disk_that_is_too_small_for_etcd`.
+
+**Measured again** with 990 listed runs on a disk of 1.6 GB. Idle members take 192 MB more at each change of their log files, and their databases grow by up to 2 MB each.
+With 200 MB free, the former reserve, that leaves as little as 7 MB, and with 190 MB a member exits. The present reserve of that disk is 512 MB.

@@ -9,3 +9,6 @@
 - **Cost:** If only one of those hosts has the cluster's own latest list, the operator repeats the drain or its undo.
 - **Open:** A foreign list is restored, with the warning, if two hosts have it or only two answer: `KnownIssueTest.ARecoveryIgnoresTheDrainListOfTwoForeignHosts`.
   Directories store no identity of their cluster.
+- **Rejected:** Storing such an identity with the list. A new etcd has a new identity, so a cluster with foreign directories on some hosts has the same state
+  as that other cluster after a loss of etcd and the addition of hosts, whose drains must be restored. Requiring a majority of the answering hosts would
+  instead lose a drain that half of the hosts missed.
