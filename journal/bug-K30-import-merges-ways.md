@@ -5,10 +5,10 @@
 - **Cause:** Fences divided only squares. The model took the direction of a flight from the elevations of its levels, and a map without heights gives
   a hillside one level. A door had no direction.
 - **Fix:** Fences and cliffs divide ways too; a way keeps 0.5 m on each side of its centre line, and its full width where it crosses. The import
-  writes `incline` on steps and `oneway` on gates. Crossing such a door against its direction costs a route 5 km. It is no wall, so it traps nobody,
+  writes `incline` on steps, from that tag or from the `ele` tags of both ends, and `oneway` on gates. Crossing such a door against its direction costs a route 5 km. It is no wall, so it traps nobody,
   and a zone in a stadium stays reachable.
-- **Test:** `OsmClosuresTest.FenceSeparatesWaysWhoseWidthsOverlap`, `OsmImportTest.ImportedStepsOnOneFloorAreSlowerUpwards` and
-  `APasserByDoesNotCrossAnImportedStadium`, and `OnewayDoor.*`.
+- **Test:** `OsmClosuresTest.FenceSeparatesWaysWhoseWidthsOverlap`, `OsmImportTest.ImportedStepsOnOneFloorAreSlowerUpwards`,
+  `StepsBetweenNodesWithElevationsAreSlowerUpwards` and `APasserByDoesNotCrossAnImportedStadium`, and `OnewayDoor.*`.
 - **Cost:** Two scenario keys, which earlier releases refuse. A fence beside a way narrows it.
 - **Limit:** Steps whose map gives no direction keep the descending speed, and the summary lists them. Without terrain data, which a map lacks, no right value
-  exists. It does where both ends have an `ele` tag, which is left to read: `OsmKnownIssueTest.StepsBetweenNodesWithElevationsAreSlowerUpwards`.
+  exists, so nothing is left to try or to test.

@@ -9,6 +9,7 @@
 #include <unordered_set>
 
 #include "base/error.h"
+#include "base/number_text.h"
 #include "importer/osm/bzip2_input.h"
 #include "importer/osm/object_versions.h"
 #include "importer/osm/osm_bounds.h"
@@ -108,6 +109,8 @@ class MapReader {
     if (node.location().valid()) locations_[node.id() < 0].set(node.positive_id(), node.location());
     if (node.tags().empty()) return;
     const TagReader tags = read_tags(node);
+    if (const std::optional<double> elevation_m = convert_to_number<double>(tags.get_value("ele")))
+      elevations_m_[node.id()] = *elevation_m;
     if (!tags.find_key({"barrier", "entrance", "door", "highway", "level", "repeat_on", "noexit"}).empty() ||
         get_terminal_kind(tags))
       keep_object(node);
@@ -173,11 +176,23 @@ class MapReader {
       tags.add_note("assumed: a way leaves the extract where its nodes are missing");
     for (OsmWay& run : split_way(way)) {
       run.properties = *properties;
+      // On steps between floors, the floors determine the direction.
+      if (properties->kind == WayProperties::Kind::kSteps && properties->incline == 0 &&
+          properties->floors.min == properties->floors.max)
+        run.properties.incline = infer_incline(run);
       // Pedestrians may cross a road that they must not follow.
       if (!properties->is_walkable && !tags.has_value("foot", {"use_sidepath"}))
         map_.closed_ways.push_back(run);
       if (is_open) map_.ways.push_back(std::move(run));
     }
+  }
+
+  /// WayProperties::incline from the `ele` tags of the first and the last node of `run`.
+  int infer_incline(const OsmWay& run) const {
+    const auto start = elevations_m_.find(run.node_ids.front());
+    const auto end = elevations_m_.find(run.node_ids.back());
+    if (start == elevations_m_.end() || end == elevations_m_.end()) return 0;
+    return static_cast<int>(end->second > start->second) - static_cast<int>(end->second < start->second);
   }
 
   /// The runs of the nodes that have a location.
@@ -279,6 +294,8 @@ class MapReader {
   ImportSummary& summary_;
   /// For positive and negative IDs; editors give negative IDs to objects that have not been uploaded.
   LocationIndex locations_[2];
+  /// The `ele` tags by node ID.
+  std::unordered_map<int64_t, double> elevations_m_;
   std::vector<osmium::Box> declared_bounds_;
   osmium::memory::Buffer objects_{kInitialBufferSize};
   std::set<int64_t> member_ids_;

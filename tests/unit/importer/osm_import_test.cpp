@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "base/hash.h"
 #include "compiler/compiler.h"
 #include "osm_fixture.h"
@@ -106,19 +104,26 @@ TEST_F(OsmImportTest, ImportedStepsOnOneFloorAreSlowerUpwards) {
   EXPECT_THAT(summary_, HasSubstr("descending speed"));
 }
 
-using OsmKnownIssueTest = OsmImportTest;
-
-TEST_F(OsmKnownIssueTest, StepsBetweenNodesWithElevationsAreSlowerUpwards) {
-  const auto measure_steps = [&](const std::string& start_tags, const std::string& end_tags) {
+TEST_F(OsmImportTest, StepsBetweenNodesWithElevationsAreSlowerUpwards) {
+  const auto measure_steps = [&](const std::string& start_tags, const std::string& end_tags,
+                                 const std::string& way_tags = "highway=steps") {
     return measure_walk_time(
         import_objects(format_bounds(-90, -90, 50, 90) + format_nodes(1, {{-9, 0}, {60, 0}}) +
                        format_node(3, 0, 0, start_tags) + format_node(4, 30, 0, end_tags) +
-                       format_way(1, {1, 3}, "highway=footway") + format_way(2, {3, 4}, "highway=steps") +
+                       format_way(1, {1, 3}, "highway=footway") + format_way(2, {3, 4}, way_tags) +
                        format_way(3, {4, 2}, "highway=footway")),
         "ground", -5, 0);
   };
-  const double difference_s = measure_steps("ele=100", "ele=112") - measure_steps("ele=112", "ele=100");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(difference_s, 30 / 0.42 - 30 / 0.54, 1), "difference_s");
+  const double descent_time_s = measure_steps("ele=112", "ele=100");
+  EXPECT_THAT(summary_, Not(HasSubstr("descending speed")));
+  const double ascent_time_s = descent_time_s + 30 / 0.42 - 30 / 0.54;
+  EXPECT_NEAR(measure_steps("ele=100", "ele=112"), ascent_time_s, 1);
+  EXPECT_NEAR(measure_steps("ele=-12.5", "ele=0"), ascent_time_s, 1);
+  EXPECT_NEAR(measure_steps("ele=100", "ele=112", "highway=steps#incline=down"), descent_time_s, 0.2);
+  for (const char* end_tags : {"ele=100", "ele=high", "ele=nan", "name=top"}) {
+    EXPECT_NEAR(measure_steps("ele=100", end_tags), descent_time_s, 0.2) << end_tags;
+    EXPECT_THAT(summary_, HasSubstr("descending speed")) << end_tags;
+  }
 }
 
 TEST_F(OsmImportTest, AnEscalatorClearsAWayOnAFloorInBetween) {
