@@ -12,6 +12,7 @@ namespace throng {
 namespace {
 
 constexpr double kMinWalkableAreaM2 = 2;
+constexpr double kMinSharedCellFraction = 0.5;
 /// Bounds both the memory and the concurrent requests to a live cluster.
 constexpr size_t kConcurrentSampleCount = 8;
 /// A task reads consecutive samples of about this many cells, because a small sample costs less than a
@@ -28,7 +29,10 @@ float convert_to_area(const DensityGrid& grid, double fraction) {
 }
 
 float measure_area(const WalkableCoverage& coverage, const DensityGrid& grid, const DensityCell& cell) {
-  return convert_to_area(grid, coverage.measure_fraction(cell));
+  // In a record without kConnectorLayerFlag, the count of a floor includes the pedestrians on such a
+  // connector.
+  const double min_fraction = coverage.has_connector_of_other_layer(cell) ? kMinSharedCellFraction : 0;
+  return convert_to_area(grid, std::max(coverage.measure_fraction(cell), min_fraction));
 }
 
 /// Pedestrians who count together, in the layer in which they are shown.

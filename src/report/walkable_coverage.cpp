@@ -106,6 +106,12 @@ bool WalkableCoverage::has_overlap(const DensityCell& cell) const {
   return overlaps_floor(cell, list_connector_rings(cell));
 }
 
+bool WalkableCoverage::has_connector_of_other_layer(const DensityCell& cell) const {
+  return std::ranges::any_of(list_connector_parts(cell), [&](const ConnectorPart& part) {
+    return part.first_layer <= cell.layer && cell.layer <= part.last_layer && part.layer != cell.layer;
+  });
+}
+
 bool WalkableCoverage::overlaps_floor(const DensityCell& cell,
                                       std::span<const std::vector<Point3>> rings) const {
   // Within kHeadroomMm of a level, a connector replaces it.

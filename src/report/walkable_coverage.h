@@ -54,6 +54,9 @@ class WalkableCoverage {
   /// Whether a connector of the cell's layer lies above or below its floor.
   bool has_overlap(const DensityCell& cell) const;
 
+  /// Whether a connector spans the layer of `cell`, but is measured in another layer.
+  bool has_connector_of_other_layer(const DensityCell& cell) const;
+
  private:
   /// What a cell contains of one connector.
   struct ConnectorPart {

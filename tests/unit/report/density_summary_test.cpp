@@ -36,6 +36,32 @@ TEST(DensitySummary, ARecordOfAnEarlierReleaseKeepsItsDensity) {
   EXPECT_EQ(measure_peak_density({{0, 0, 0, 16}, {kConnectorLayerFlag, 0, 0, 48}}), 8);
 }
 
+TEST(DensitySummary, AnEarlierRecordDoesNotAssignTheUpperHalfOfAStairToASliverOfItsLanding) {
+  using Kind = Catalog::Shape::Kind;
+  // In column 0, the upper level has 0.4 m2 and the upper half of the stair 7.6 m2. In column 1, that level
+  // has a passage of 4 m2.
+  const Catalog catalog{
+      .shapes = {{Kind::kLevel, "lower", 0, {{{0, 0, 0}, {100, 0, 0}, {100, 4000, 0}, {0, 4000, 0}}}},
+                 {Kind::kLevel,
+                  "upper",
+                  0,
+                  {{{3900, 0, 2200},
+                    {8000, 0, 2200},
+                    {8000, 1000, 2200},
+                    {4000, 1000, 2200},
+                    {4000, 4000, 2200},
+                    {3900, 4000, 2200}}}},
+                 {Kind::kConnector,
+                  "stair",
+                  0,
+                  {{{100, 4000, 0}, {100, 0, 0}, {3900, 0, 2200}, {3900, 4000, 2200}}}}}};
+  DensitySummary summary{{4000, 10, {0, 2200}}};
+  summary.add_sample(WalkableCoverage(catalog, summary.grid), 0, {{1, 0, 0, 40}, {1, 0, 1, 20}});
+  ASSERT_EQ(summary.cells.size(), 2);
+  for (const CellHistory& history : summary.cells)
+    EXPECT_EQ(history.get_peak_density(), 5) << history.cell.column;
+}
+
 TEST(DensitySummary, RefusesASurfaceThatIsNoConnector) {
   EXPECT_THROW(
       measure_peak_density(
