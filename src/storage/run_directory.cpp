@@ -106,11 +106,13 @@ uint64_t generate_run_id() {
 
 void check_output_directory(const fs::path& directory) {
   if (directory.empty()) throw InputError("the output directory has an empty name");
-  if (!fs::exists(directory)) return;
-  if (fs::exists(get_manifest_path(directory))) {
+  // A path such as "absent/../project" resolves to an existing directory once its parents are created.
+  const fs::path target = fs::exists(directory) ? directory : fs::weakly_canonical(fs::absolute(directory));
+  if (!fs::exists(target)) return;
+  if (fs::exists(get_manifest_path(target))) {
     throw InputError("output directory {} already holds a run; choose another one", directory.string());
   }
-  if (!fs::is_directory(directory) || !fs::is_empty(directory)) {
+  if (!fs::is_directory(target) || !fs::is_empty(target)) {
     throw InputError("output directory {} exists and is not an empty directory", directory.string());
   }
 }

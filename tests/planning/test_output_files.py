@@ -45,6 +45,23 @@ def test_files_of_a_cluster_are_not_replaced(baseline, tmp_path):
     run_throng("report", baseline, "--output", tmp_path / "report.html")
 
 
+def test_an_output_directory_behind_an_absent_parent_must_be_empty(write_scenario, tmp_path):
+    scenario = write_scenario(
+        duration=1,
+        levels=[{"id": "ground", "walkable": SQUARE}],
+        exits=[{"id": "out", "area": "POLYGON ((0 0, 1 0, 1 1, 0 1, 0 0))"}],
+        groups=[{"id": "visitor", "positions": [[5, 5]]}],
+    )
+    path = tmp_path / "project/world.bin"
+    path.parent.mkdir()
+    path.write_text("input")
+    result = call_throng("reference", scenario, "--output", tmp_path / "absent/../project")
+    assert result.returncode == EXIT_BAD_INPUT
+    assert "is not an empty directory" in result.stderr
+    assert path.read_text() == "input"
+    run_throng("reference", scenario, "--output", tmp_path / "absent/../run")
+
+
 def test_every_kind_of_output_can_be_replaced(baseline, stairs_closed, tmp_path):
     commands = [("export", "--to", 1, "--format", name) for name in ("csv", "geojson", "jupedsim")]
     for name in ("html", "json", "csv", "text"):
