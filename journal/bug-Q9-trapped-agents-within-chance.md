@@ -6,3 +6,6 @@
 - **Fix:** If a variant traps more agents than the baseline with each seed, the verdict says so, and does not list the agents not evacuated as
   within chance. `p_value` and `is_beyond_chance` remain those of the t-test.
 - **Test:** `test_verdict_of_two_seeds_reports_agents_who_are_trapped_with_both`.
+- **Unborn agents:** The next clients tester (a model) showed the same for 37 cars that could not start on a closed road, since `trapped_count` omits them.
+  The rule now also holds if each run ends as `trapped` with more agents not evacuated than the baseline's:
+  `test_verdict_of_two_seeds_reports_vehicles_that_cannot_start_with_both`.

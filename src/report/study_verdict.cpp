@@ -72,6 +72,15 @@ bool has_more_trapped_agents(const Json& variant, const Json& baseline) {
   });
 }
 
+/// Whether `variant` ends as `trapped` with each seed, and has more agents not evacuated than `baseline`.
+/// They include the unborn agents of a blocked source or flow, which are not counted as trapped.
+bool has_more_stranded_agents(const Json& variant, const Json& baseline) {
+  return std::ranges::equal(variant["runs"], baseline["runs"], [](const Json& run, const Json& baseline_run) {
+    return run["end_reason"] == "trapped" &&
+           run[kNotEvacuatedCount.key] > baseline_run[kNotEvacuatedCount.key];
+  });
+}
+
 /// `unclear` lists the changes that are within chance.
 std::string describe_effects(const Json& variant, const std::string& unclear, bool has_several_seeds,
                              bool has_same_trapped_count) {
@@ -119,15 +128,20 @@ std::string describe_verdict(const Json& study, const Json& study_case) {
   if (!study_case.contains("difference")) return text;
   const bool has_several_seeds = study["seed_count"] > 1;
   Json difference = study_case["difference"];
+  bool has_same_trapped_count =
+      compute_mean_trapped_count(study_case) == compute_mean_trapped_count(study["baseline"]);
   // With few seeds the t-test cannot confirm even a closure that traps the same agents with each.
   if (has_several_seeds && has_more_trapped_agents(study_case, study["baseline"])) {
     text += " With every seed, more agents are trapped than in the baseline.";
     difference[kNotEvacuatedCount.key] = nullptr;
+  } else if (has_several_seeds && has_more_stranded_agents(study_case, study["baseline"])) {
+    text += " With every seed, fewer agents are evacuated than in the baseline.";
+    difference[kNotEvacuatedCount.key] = nullptr;
+    has_same_trapped_count = false;
   }
   return text + " " +
-         describe_effects(
-             study_case, describe_changes(difference, false), has_several_seeds,
-             compute_mean_trapped_count(study_case) == compute_mean_trapped_count(study["baseline"]));
+         describe_effects(study_case, describe_changes(difference, false), has_several_seeds,
+                          has_same_trapped_count);
 }
 
 std::vector<std::string> rank_groups(const Json& variant) {

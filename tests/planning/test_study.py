@@ -254,3 +254,19 @@ def test_verdict_of_two_seeds_reports_agents_who_are_trapped_with_both(rooms, tm
     assert "With every seed, more agents are trapped" in verdicts["closed stairs@0"]
     assert "agents not evacuated +" not in verdicts["closed stairs@0"]
     assert "trapped" not in verdicts["closed far@0"]
+
+
+def test_verdict_of_two_seeds_reports_vehicles_that_cannot_start_with_both(write_scenario, tmp_path):
+    scenario = write_scenario(
+        levels=HALL["levels"],
+        exits=HALL["exits"][:2],
+        groups=[HALL["groups"][0]],
+        roads=[{"id": "street", "line": "LINESTRING (-200 -10, 260 -10)"}],
+        vehicles=[{"id": "cars", "count": 50, "from": [-200, -10], "to": [260, -10], "end": 120}],
+    )
+    options = ("--seeds", 2, "--variant", "street@30", "--variant", "narrow", "--variant", "wide")
+    text, _ = run_study(scenario, tmp_path / "study", *options)
+    verdicts = dict(line.split(": ", 1) for line in text.splitlines()[-3:])
+    assert "agents not evacuated +" not in verdicts["closed street@30"].partition("No clear change")[2]
+    assert "With every seed, fewer agents are evacuated" in verdicts["closed street@30"]
+    assert "With every seed" not in verdicts["closed narrow@0"]
