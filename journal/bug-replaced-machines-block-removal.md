@@ -21,4 +21,5 @@ Two tests demanded that removal before 7aca3a7, and cannot be restored whole:
 - `DeletingARunWhoseManifestsAreLostLetsRemovalsContinue` left the manifest holders, of two hosts, down after a loss of etcd. They may hold a second fork.
   That form is now `KnownIssueTest.DeletingARunWhoseManifestHoldersStayDownLetsRemovalsContinue`, which also checks the status messages.
 - The simulator's clients again recover before their deletions in every seed, and the listed runs again finish on the surviving nodes alone. They start
-  destroyed nodes only after that, if the recovery asks for them. The seed fails if it asks while fewer than two nodes are down.
+  destroyed nodes only after that, if the recovery asks for them. The seed fails if it asks while nodes of fewer than two hosts are down.
+  If nodes of two hosts are down and etcd has lost nothing, one run is deleted before that recovery, and its files must be removed.

@@ -14,7 +14,20 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxRunCount = 6;
 constexpr Tick kLastTick = 12;
 
-/// As the runbook says, starts the destroyed nodes with empty disks if a recovery asks for them. One node is
+size_t count_stopped_hosts(SimulatedCluster& cluster) {
+  std::set<std::string> hosts;
+  for (const Server& node : cluster.get_nodes()) {
+    if (!node.process) hosts.insert(node.host);
+  }
+  return hosts.size();
+}
+
+void wait_for_removal(SimulatedCluster& cluster, RunId run) {
+  cluster.run_until(fmt::format("the files of run {} are removed", run),
+                    [&] { return !cluster.has_files(run); });
+}
+
+/// As the runbook says, starts the destroyed nodes with empty disks if a recovery asks for them. One host is
 /// never the only holder of a run.
 void complete_recovery(SimulatedCluster& cluster) {
   const RunRecovery recovery = cluster.recover_runs();
@@ -22,9 +35,8 @@ void complete_recovery(SimulatedCluster& cluster) {
         return warning.find("with empty directories") != std::string::npos;
       }))
     return;
-  require_condition(
-      std::ranges::count_if(cluster.get_nodes(), [](const Server& node) { return !node.process; }) >= 2,
-      "a recovery awaits nodes, although fewer than two are down");
+  require_condition(count_stopped_hosts(cluster) >= 2,
+                    "a recovery awaits nodes, although those of fewer than two hosts are down");
   for (Server& node : cluster.get_nodes()) cluster.start_server(node);
   cluster.run_for(3s);
   cluster.recover_runs();
@@ -104,13 +116,17 @@ void ClientWorkload::check_runs() {
   }
   for (const auto& [run, reference] : references_) cluster_.forget_run(run);
   if (references_.empty()) return;
+  if (!cluster_.has_lost_metadata() && count_stopped_hosts(cluster_) >= 2) {
+    // Until a recovery, no removal awaits the destroyed nodes. The last run has no fork.
+    cluster_.delete_run(references_.rbegin()->first);
+    wait_for_removal(cluster_, references_.rbegin()->first);
+    ++counts_["deletions_without_two_hosts"];
+  }
   // A rollback of the metadata store leaves runs that only the nodes know.
   complete_recovery(cluster_);
   // A refusal means that the run was deleted earlier, or never accepted.
   for (const RunId run : std::views::keys(references_)) cluster_.delete_run(run);
-  for (const RunId run : std::views::keys(references_))
-    cluster_.run_until(fmt::format("the files of run {} are removed", run),
-                       [&] { return !cluster_.has_files(run); });
+  for (const RunId run : std::views::keys(references_)) wait_for_removal(cluster_, run);
   require_condition(cluster_.recover_runs().added_runs.empty(), "a recovery has listed a deleted run");
 }
 
