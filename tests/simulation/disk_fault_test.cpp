@@ -2,7 +2,7 @@
 // leader reports nothing as under-replicated, and then examines the disks.
 
 #include "protocol/common/messenger.h"
-#include "simulation/cluster_fixture.h"
+#include "simulation/cluster_state.h"
 #include "storage/frame_layout.h"
 #include "storage/segment_store.h"
 
@@ -306,10 +306,9 @@ SIMULATION_TEST(DiskFaultTest, LostTicksOfAFailedRunAreRecomputed) {
   Server& coordinator = cluster.get_coordinators()[0];
   cluster.stop_server(coordinator);
   cluster.run_for(2s);
-  std::string& value = cluster.get_system().metadata.at("state");
-  auto state = parse_message<wire::ClusterState>(view_as_bytes(value));
-  state.mutable_runs(0)->set_state(static_cast<uint32_t>(RunState::kFailed));
-  value = state.SerializeAsString();
+  cluster.get_system().metadata = edit_metadata(cluster, [&](wire::ClusterState& state) {
+    state.mutable_runs(0)->set_state(static_cast<uint32_t>(RunState::kFailed));
+  });
   for (Server& node : cluster.get_nodes()) damage_frames(node, kRun, 21, true);
   cluster.start_server(coordinator);
   cluster.read_tick(kRun, 21);

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "protocol/common/messenger.h"
+#include "simulation/cluster_state.h"
 #include "simulation/run_list_fixture.h"
 
 namespace throng {
@@ -16,10 +17,9 @@ void replace_leader_on_full_disks(TestCluster& cluster) {
   Server& coordinator = cluster.get_coordinators()[0];
   cluster.stop_server(coordinator);
   cluster.run_for(2s);
-  std::string& value = cluster.get_system().metadata.at("state");
-  auto state = parse_message<wire::ClusterState>(view_as_bytes(value));
-  state.mutable_runs(0)->set_marked_tick_count(state.runs(0).marked_tick_count() - 1);
-  value = state.SerializeAsString();
+  cluster.get_system().metadata = edit_metadata(cluster, [&](wire::ClusterState& state) {
+    state.mutable_runs(0)->set_marked_tick_count(state.runs(0).marked_tick_count() - 1);
+  });
   cluster.start_server(coordinator);
   for (Server& node : cluster.get_nodes()) node.disk.is_full = true;
   cluster.run_for(20s);

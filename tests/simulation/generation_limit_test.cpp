@@ -3,7 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "protocol/common/messenger.h"
-#include "simulation/cluster_fixture.h"
+#include "simulation/cluster_state.h"
 
 namespace throng {
 namespace {
@@ -11,10 +11,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr RunId kRun = TestCluster::kRun;
-
-wire::ClusterState read_cluster_state(TestCluster& cluster) {
-  return parse_message<wire::ClusterState>(view_as_bytes(cluster.get_system().metadata.at("state")));
-}
 
 void restart_with_last_generation(TestCluster& cluster, uint32_t generation) {
   Server& coordinator = cluster.get_coordinators()[0];

@@ -1,7 +1,7 @@
 // Faults that never end. Times in these tests are simulated, so they are the same on every machine.
 
 #include "protocol/common/messenger.h"
-#include "simulation/cluster_fixture.h"
+#include "simulation/cluster_state.h"
 
 namespace throng {
 namespace {
@@ -12,10 +12,6 @@ constexpr RunId kRun = TestCluster::kRun;
 constexpr RunId kSecondRun = 2;
 constexpr std::array kExecutors = {Executor::kCompute,   Executor::kDisk,      Executor::kRead,
                                    Executor::kSmallRead, Executor::kLargeRead, Executor::kTables};
-
-wire::ClusterState read_cluster_state(TestCluster& cluster) {
-  return parse_message<wire::ClusterState>(view_as_bytes(cluster.get_system().metadata.at("state")));
-}
 
 /// The addresses of the owner and the replica of one region, and those of all other nodes.
 std::array<std::vector<Address>, 2> partition_by_holders(TestCluster& cluster) {

@@ -2,6 +2,7 @@
 
 #include "model/model.h"
 #include "protocol/common/messenger.h"
+#include "simulation/cluster_state.h"
 #include "simulation/run_list_fixture.h"
 
 namespace throng {
@@ -48,16 +49,6 @@ inline void remove_tombstone_files(TestCluster& cluster) {
   visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
   for (Server& node : cluster.get_nodes())
     node.disk.remove_path(fmt::format("/nodes/{}/tombstones", node.id));
-}
-
-/// A copy of the metadata store, with `edit` applied to its state.
-inline std::map<std::string, std::string> edit_metadata(
-    TestCluster& cluster, const std::function<void(wire::ClusterState&)>& edit) {
-  auto metadata = cluster.get_system().metadata;
-  auto state = parse_message<wire::ClusterState>(view_as_bytes(metadata.at("state")));
-  edit(state);
-  metadata["state"] = state.SerializeAsString();
-  return metadata;
 }
 
 inline void restart_with_other_model(TestCluster& cluster, const std::vector<Server*>& absent_nodes = {}) {

@@ -1,6 +1,6 @@
 #include "model/model.h"
 #include "protocol/common/messenger.h"
-#include "simulation/cluster_fixture.h"
+#include "simulation/cluster_state.h"
 #include "storage/run_directory.h"
 #include "storage/segment_store.h"
 
@@ -197,10 +197,9 @@ SIMULATION_TEST(OperationsTest, ALeaderServesButDoesNotContinueARunOfAnotherMode
   Server& coordinator = cluster.get_coordinators()[0];
   cluster.stop_server(coordinator);
   cluster.run_for(2s);
-  std::string& value = cluster.get_system().metadata.at("state");
-  auto state = parse_message<wire::ClusterState>(view_as_bytes(value));
-  state.mutable_runs(0)->set_model_version(kModelVersion + 1);
-  value = state.SerializeAsString();
+  cluster.get_system().metadata = edit_metadata(cluster, [&](wire::ClusterState& state) {
+    state.mutable_runs(0)->set_model_version(kModelVersion + 1);
+  });
   cluster.start_server(coordinator);
   cluster.submit_run(cluster.reference, cluster.reference.make_request(kSecondRun, cluster.options));
   cluster.finish_run(kSecondRun);

@@ -1,6 +1,7 @@
 // Submissions, deletions, forks and the recovery of the run list, racing with failures.
 
 #include "protocol/common/messenger.h"
+#include "simulation/cluster_state.h"
 #include "simulation/run_list_fixture.h"
 
 namespace throng {
@@ -269,10 +270,9 @@ SIMULATION_TEST(RunListTest, AConfirmedStatusHasEveryTickThatTheDisksMark) {
   visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
   cluster.run_for(2s);
   // As after a crash between the fsync of the last mark and the write of its count.
-  std::string& value = cluster.get_system().metadata.at("state");
-  auto state = parse_message<wire::ClusterState>(view_as_bytes(value));
-  state.mutable_runs(0)->set_marked_tick_count(tick_count - 1);
-  value = state.SerializeAsString();
+  cluster.get_system().metadata = edit_metadata(cluster, [&](wire::ClusterState& state) {
+    state.mutable_runs(0)->set_marked_tick_count(tick_count - 1);
+  });
   visit_servers(cluster, [&](Server& server) { cluster.start_server(server); });
   cluster.run_until("the status is confirmed", [&] { return cluster.get_status().is_confirmed; });
   EXPECT_EQ(cluster.find_run_status(kRun)->committed_tick_count, tick_count);

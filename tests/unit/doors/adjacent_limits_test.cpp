@@ -76,13 +76,7 @@ TEST(KnownIssueTest, LimitedDoorPassesItsLimitToOneOfTwoNarrowExitsBehindIt) {
   sketch.add_area("exits", "east", "floor", ScenarioSketch::make_box(3.4, 5.7, 3.8, 6), "flow_limit: 1.33");
   sketch.add_area("groups", "crowd", "floor", ScenarioSketch::make_box(1, 2.2, 23, 3.8),
                   "count: 40, exits: [west]");
-  double mean_time_s = 0;
-  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
-    CrowdSimulation simulation(sketch.format_scenario(600), seed);
-    simulation.advance_to_end();
-    EXPECT_EQ(simulation.get_agent_count(), 0);
-    mean_time_s += static_cast<double>(simulation.get_tick()) / kTicksPerSecond / kSeedCount;
-  }
+  const double mean_time_s = measure_mean_time_s(sketch.format_scenario(600), kSeedCount);
   // The door's limit alone takes 100 s.
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(mean_time_s, 115), "mean_time_s");
 }

@@ -230,6 +230,17 @@ TEST(ExitFlow, PillarOnTheBorderLeavesItOneOpening) {
   }
 }
 
+/// Runs `simulation` to its end, and returns the most ticks for which one agent existed.
+Tick measure_longest_stay(CrowdSimulation& simulation) {
+  std::map<EntityId, Tick> tick_counts = {{0, 0}};
+  while (!simulation.is_finished()) {
+    simulation.advance_tick();
+    for (const Entity& entity : simulation.get_entities())
+      tick_counts[entity.id] += entity.is_agent() ? 1 : 0;
+  }
+  return std::ranges::max(std::views::values(tick_counts));
+}
+
 TEST(ExitFlow, LoneWalkerAvoidsTheStripBetweenAClosedDoorAndAnExit) {
   for (const uint32_t seed : list_test_seeds(6)) {
     RandomSketch sketch(seed);
@@ -244,13 +255,7 @@ TEST(ExitFlow, LoneWalkerAvoidsTheStripBetweenAClosedDoorAndAnExit) {
     sketch.add_closure("west");
     sketch.add_closure("door");
     CrowdSimulation simulation(sketch.format_scenario(600));
-    std::map<EntityId, Tick> tick_counts = {{0, 0}};
-    while (!simulation.is_finished()) {
-      simulation.advance_tick();
-      for (const Entity& entity : simulation.get_entities())
-        tick_counts[entity.id] += entity.is_agent() ? 1 : 0;
-    }
-    EXPECT_LT(std::ranges::max(std::views::values(tick_counts)), 45 * kTicksPerSecond) << "seed " << seed;
+    EXPECT_LT(measure_longest_stay(simulation), 45 * kTicksPerSecond) << "seed " << seed;
   }
 }
 
@@ -270,13 +275,7 @@ sources:
   - {id: visitors, area: "POLYGON ((0 0, 24 0, 24 6, 0 6, 0 0))", count: 40, exits: [east], end: 400}
 )yaml",
                                seed);
-    std::map<EntityId, Tick> tick_counts = {{0, 0}};
-    while (!simulation.is_finished()) {
-      simulation.advance_tick();
-      for (const Entity& entity : simulation.get_entities())
-        tick_counts[entity.id] += entity.is_agent() ? 1 : 0;
-    }
-    EXPECT_LT(std::ranges::max(std::views::values(tick_counts)), 45 * kTicksPerSecond) << "seed " << seed;
+    EXPECT_LT(measure_longest_stay(simulation), 45 * kTicksPerSecond) << "seed " << seed;
   }
 }
 

@@ -62,13 +62,7 @@ TEST(KnownIssueTest, CounterflowOfMixedBodiesClearsABentPassageInAMeanOfEightMin
   sketch.add_area("exits", "west", "floor", make_box(0, 3, 1, 6));
   sketch.add_area("groups", "eastbound", "floor", make_box(2, 0, 6, 8), "count: 20, exits: [east]");
   sketch.add_area("groups", "westbound", "floor", make_box(50, 0, 54, 8), "count: 50, exits: [west]");
-  double mean_time_s = 0;
-  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
-    CrowdSimulation simulation(sketch.format_scenario(2000), seed);
-    simulation.advance_to_end();
-    EXPECT_EQ(simulation.get_agent_count(), 0);
-    mean_time_s += static_cast<double>(simulation.get_tick()) / kTicksPerSecond / kSeedCount;
-  }
+  const double mean_time_s = measure_mean_time_s(sketch.format_scenario(2000), kSeedCount);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(mean_time_s, 480), "mean_time_s");
 }
 

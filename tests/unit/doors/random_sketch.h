@@ -77,4 +77,16 @@ inline SketchOutcome run_sketch(const ScenarioSketch& sketch, bool is_inspected 
   return outcome;
 }
 
+/// The mean evacuation time over the seeds below `seed_count`. Expects that every agent leaves.
+inline double measure_mean_time_s(const std::string& scenario_text, uint64_t seed_count) {
+  Tick total_ticks = 0;
+  for (uint64_t seed = 0; seed < seed_count; ++seed) {
+    CrowdSimulation simulation(scenario_text, seed);
+    simulation.advance_to_end();
+    EXPECT_EQ(simulation.get_agent_count(), 0);
+    total_ticks += simulation.get_tick();
+  }
+  return static_cast<double>(total_ticks) / kTicksPerSecond / static_cast<double>(seed_count);
+}
+
 }  // namespace throng

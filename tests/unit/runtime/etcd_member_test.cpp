@@ -33,8 +33,7 @@ TEST_F(EtcdTest, MemberWithAnOldDiskRejoinsWithTheCurrentData) {
   ASSERT_TRUE(write_value("old", "new"));
   ASSERT_EQ(get_value(0).second, "new");
   kill_member(0);
-  fs::remove_all(get_data_directory(0));
-  fs::rename(backup, get_data_directory(0));
+  restore_member(0, backup);
   start_member(0);
   EXPECT_EQ(get_value(0).second, "new");
 }
@@ -56,8 +55,7 @@ TEST_F(EtcdTest, MemberWhoseIdWasReplacedRejoins) {
   start_member(0);
   ASSERT_EQ(get_value(0).second, "value");
   kill_member(0);
-  fs::remove_all(get_data_directory(0));
-  fs::rename(backup, get_data_directory(0));
+  restore_member(0, backup);
   start_member(0);
   EXPECT_EQ(get_value(0).second, "value");
 }
