@@ -19,4 +19,4 @@ system without creation times, equals an original, and keeps its ports if they a
 
 **Cost.** A standby that has just started names the leader up to 0.3 s later. A moved directory gets a new URL.
 
-**Tests.** `tests/cluster/test_copied_cluster.py`.
+**Tests.** `tests/cluster/test_copied_cluster.py`. `test_a_plain_copy_that_an_earlier_release_has_started_gets_new_ports` is expected to fail.

@@ -22,7 +22,8 @@ and `cluster recover` restores their runs, deletions and cancellations from the 
 answers, against the runbook's order, exit when it reaches them, and join at their next start.
 
 The tester of the etcd fixes (a model) showed the same with a recovered member that is paused after its start: the others form a quorum, and its return
-discards their writes. This is open. Its etcd tells them that they are removed before its monitor can stop it, which is a race, so there is no test.
+discards their writes. This is open. Its etcd tells them that they are removed before its monitor can stop it, which is a race.
+`EtcdKnownIssueTest.ARecoveredMemberLosesNoWriteOfAQuorumThatFormedWithoutIt` shows the loss without the race, with members that are stopped.
 
 **Cost.** A joining member starts etcd twice. After a loss of the quorum of more than three members, each restarts etcd once when the quorum returns.
 

@@ -14,3 +14,5 @@
   the tick. Valid worlds keep their trajectories.
 - **Limit:** It does not prove the geometry and the route costs right, so a file that a client with credentials forges with care may still end a node's process.
 - **Test:** `MalformedWorldTest`.
+- **Open:** A reviewer of tests (a model) ran 41,000 accepted files with one or two changed words. 42 ended the process with SIGSEGV: 39 had a vehicle
+  destination with an `arrival_count` of 0, and 3 had changed arrivals. `KnownIssueTest.AWorldWhoseDestinationHasNoArrivalIsRefused` is the first kind.

@@ -15,3 +15,4 @@
 - **Cost:** A read of an unfinished run may create one empty file, with its fsyncs. A reader without write permission cannot, and its count can still
   fall by the last batch when that node is lost.
 - **Test:** `tests/cluster/test_single_host_mark.py`.
+  `test_ticks_that_a_read_only_reader_reports_survive_the_loss_of_a_node` is expected to fail.

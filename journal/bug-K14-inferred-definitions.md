@@ -11,3 +11,4 @@
   the scenario's own seed, which would be a guess too. A deleted parent is listed again.
 - **Second fix:** Reports, comparisons, the list, the viewer and `/definition` stated seed 0, no closures and a tick limit. They now say null or
   "unknown". `test_no_output_states_the_seed_and_closures_that_were_lost_with_etcd` replaces the test that expected the closures.
+- **Expected failure:** `test_a_recovery_without_etcd_restores_seeds_closures_and_deletions`.

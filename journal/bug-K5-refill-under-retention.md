@@ -10,3 +10,4 @@
 - **Remains:** Above 2 million agents that is too much for one node, and a generation recomputes the retained ticks at the end of the run. A suspended
   run is refilled only when it computes again.
 - **Test:** `RefillTest.RefillsRetainedAndRecentTicksUnderRetention`.
+  `KnownIssueTest.LostTicksOfASuspendedRunAreRefilled` shows the suspended run.

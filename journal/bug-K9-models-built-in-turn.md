@@ -4,4 +4,4 @@
 - **How it showed:** 1,000 runs of a small hall took 128 s.
 - **Cause:** The leader needs a run's model before it starts the run, and builds one at a time.
 - **Fix:** None was tried. It costs time and changes no result.
-- **Test:** None, because it would assert a wall time.
+- **Test:** `KnownIssueTest.ALeaderBuildsTheModelsOfTwoRunsConcurrently` counts the builds that run in sequence.

@@ -6,3 +6,4 @@
 - **Fix:** Once all reachable records are copied, a working node is `drained`. The run's `error` names the loss, and the records still count as under-replicated.
 - **Test:** `IdleRunDrainTest.IrreparableTicksPreventNoDrainOfAWorkingNode`.
 - **Limit:** The drain of a node that is down or faulty still waits, as does any while that run's history is incomplete, because the node may hold the last copy.
+  `KnownIssueTest.IrreparableTicksPreventNoDrainOfANodeWithAFailedDisk` shows it.

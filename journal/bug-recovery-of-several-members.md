@@ -8,3 +8,4 @@
   its own store has no majority, the monitor stops it, and later starts are refused with the operator's next step.
 - **Cost:** Both members may stop. Recovered members that cannot reach each other serve until they can.
 - **Test:** `EtcdTest.RecoveredMembersThatStartAtOnceLeaveAtMostOneStore`.
+  `EtcdKnownIssueTest.TwoRecoveredMembersDoNotServeSeparateStores` shows the members that cannot reach each other.

@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 import subprocess
+import time
 import urllib.request
 
 import pytest
@@ -93,21 +94,40 @@ def test_a_copy_takes_no_port_of_a_stopped_original(tmp_path):
         assert not read_ports(tmp_path / "copy") & read_ports(tmp_path / "original")
 
 
-@pytest.mark.parametrize("copy_option", ["-a", "-r"])
-def test_only_the_original_of_an_earlier_release_keeps_its_ports(tmp_path, copy_option):
-    with start_cluster(tmp_path / "original", *SIZE_OPTIONS):
+@contextlib.contextmanager
+def create_earlier_cluster(directory):
+    """Creates a stopped cluster without a cluster ID, as earlier releases stored it, and yields its ports."""
+    with start_cluster(directory, *SIZE_OPTIONS):
         pass
     with contextlib.ExitStack() as stack:
-        path = tmp_path / "original/cluster.json"
+        path = directory / "cluster.json"
         config = json.loads(path.read_text())
         del config["cluster_id"]
         config["ports"] = [reserve_ports(stack, 1) for _ in config["ports"]]
         path.write_text(json.dumps(config))
+        yield set(config["ports"])
+
+
+@pytest.mark.parametrize("copy_option", ["-a", "-r"])
+def test_only_the_original_of_an_earlier_release_keeps_its_ports(tmp_path, copy_option):
+    with create_earlier_cluster(tmp_path / "original") as ports:
         copy_directory(tmp_path / "original", tmp_path / "copy", copy_option)
         with start_cluster(tmp_path / "copy"):
-            assert not read_ports(tmp_path / "copy") & set(config["ports"])
+            assert not read_ports(tmp_path / "copy") & ports
         with start_cluster(tmp_path / "original"):
-            assert read_ports(tmp_path / "original") == set(config["ports"])
+            assert read_ports(tmp_path / "original") == ports
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README, known issue E1")
+def test_a_plain_copy_that_an_earlier_release_has_started_gets_new_ports(tmp_path):
+    with create_earlier_cluster(tmp_path / "original") as ports:
+        copy_directory(tmp_path / "original", tmp_path / "copy", "-r")
+        # A start appends to every log. File times advance in steps of up to 10 ms.
+        time.sleep(0.02)
+        for log in (tmp_path / "copy/logs").iterdir():
+            log.touch()
+        with start_cluster(tmp_path / "copy"):
+            assert not read_ports(tmp_path / "copy") & ports
 
 
 def test_a_node_of_another_local_cluster_is_refused(tmp_path):

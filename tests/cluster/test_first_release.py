@@ -113,6 +113,16 @@ def test_no_output_states_the_seed_and_closures_that_were_lost_with_etcd(stored)
             assert comparison[key] == {"a": None, "b": None}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README, known issue K14")
+def test_a_recovery_without_etcd_restores_seeds_closures_and_deletions(stored):
+    shutil.rmtree(stored / "cluster/etcd")
+    expected = json.loads((stored / "expected/fork-report.json").read_text())
+    with recover_cluster(stored) as cluster:
+        report = json.loads(run_throng("report", get_run_url(cluster, stored, "fork"), "--json"))
+        run_count = len(cluster.get_status()["runs"])
+    assert (report["seed"], report["closures"], run_count) == (expected["seed"], expected["closures"], 3)
+
+
 @pytest.mark.parametrize("late_name", ["run", "fork"])
 def test_a_second_recovery_finds_the_records_that_a_fork_shares(stored, late_name):
     shutil.rmtree(stored / "cluster/etcd")

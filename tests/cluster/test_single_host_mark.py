@@ -18,16 +18,22 @@ def remove_last_frame(segment: Path) -> None:
     segment.write_bytes(contents[:start])
 
 
-@pytest.mark.parametrize("lost_node", ["0", "1"])
-def test_reported_ticks_survive_the_loss_of_either_node(
-    scenario: Path, tmp_path: Path, lost_node: str
-) -> None:
-    run = tmp_path / "run"
+def create_interrupted_run(scenario: Path, run: Path) -> str:
+    """Returns the digests of a run whose last mark only node 0 has."""
     run_throng("run", scenario, "--ticks", 100, "--nodes", 2, "--threads", 1, "--output", run)
     digests = run_throng("digest", run)
     # As after a crash between the two appends of the last batch.
     (run / "finished").unlink()
     remove_last_frame(max(run.glob("nodes/1/runs/*/history-*.segment")))
+    return digests
+
+
+@pytest.mark.parametrize("lost_node", ["0", "1"])
+def test_reported_ticks_survive_the_loss_of_either_node(
+    scenario: Path, tmp_path: Path, lost_node: str
+) -> None:
+    run = tmp_path / "run"
+    digests = create_interrupted_run(scenario, run)
 
     assert run_throng("digest", run) == digests
     last_tick = run_throng("read", run, "--tick", 100)
@@ -36,4 +42,17 @@ def test_reported_ticks_survive_the_loss_of_either_node(
     assert run_throng("read", run, "--tick", 100) == last_tick
     run_throng("run", "--resume", run)
     shutil.rmtree(run / "reported")
+    assert run_throng("digest", run) == digests
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README, known issue K1")
+def test_ticks_that_a_read_only_reader_reports_survive_the_loss_of_a_node(
+    scenario: Path, tmp_path: Path
+) -> None:
+    run = tmp_path / "run"
+    create_interrupted_run(scenario, run)
+    digests = run_throng("digest", run)
+    # A reader without write permission stores no count. Permissions do not restrict root.
+    shutil.rmtree(run / "reported")
+    shutil.rmtree(run / "nodes/0")
     assert run_throng("digest", run) == digests

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster_fixture.h"
 
 namespace throng {
@@ -41,6 +43,24 @@ SIMULATION_TEST(ConcurrencyTest, NodesMoveToASecondRunAndBackWithoutARecovery) {
   cluster.finish_run(kSecondRun);
 }
 
+SIMULATION_TEST(KnownIssueTest, ALeaderBuildsTheModelsOfTwoRunsConcurrently) {
+  TestCluster cluster({6, 6, 1});
+  start_two_runs(cluster);
+  Server& leader = cluster.get_coordinators()[0];
+  cluster.stop_server(leader);
+  cluster.start_server(leader);
+  // RunDriver builds a model in a task of this executor.
+  leader.process->blocked_executors = {Executor::kSmallRead};
+  cluster.run_for(10s);
+  leader.process->blocked_executors.clear();
+  std::set<uint64_t> consecutive_tasks;
+  while (const std::optional<ComputeTask> task = leader.process->get_compute_task(Executor::kSmallRead)) {
+    consecutive_tasks.insert(task->number);
+    cluster.run_for(100us);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(consecutive_tasks.size(), 1), "actual: 2 vs 1");
+}
+
 SIMULATION_TEST(ConcurrencyTest, AFailedNodeCostsTheOtherRunNothing) {
   TestCluster cluster({8, 8, 1});
   start_two_runs(cluster);
@@ -79,6 +99,30 @@ SIMULATION_TEST(ConcurrencyTest, OnTwoNodesARunOfAnotherScenarioSuspendsALongOne
   EXPECT_EQ(cluster.find_run_status(kRun)->waiting_reason, "nodes that other runs use");
   cluster.finish_run(kSecondRun);
   cluster.finish_run();
+}
+
+SIMULATION_TEST(KnownIssueTest, LostTicksOfASuspendedRunAreRefilled) {
+  TestCluster cluster({2, 2, 1});
+  cluster.has_damaged_disks = true;
+  cluster.options.ticks_per_second = 0.1;
+  // After 150 s, the run yields its nodes for over two minutes.
+  cluster.start_run(16);
+  cluster.submit_run(get_test_run(0), get_test_run(0).make_request(kSecondRun, cluster.options));
+  cluster.run_until_committed(kSecondRun, 1);
+  for (Server& node : cluster.get_nodes()) {
+    cluster.stop_server(node);
+    std::erase_if(node.disk.files, [](const auto& file) {
+      return file.first.find(fmt::format("/{:016x}/state-", kRun)) != std::string::npos;
+    });
+    cluster.start_server(node);
+  }
+  cluster.run_for(100s);
+  ASSERT_EQ(cluster.find_run_status(kRun)->waiting_reason, "nodes that other runs use");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_status().under_replicated_record_count, 0),
+                          "under_replicated");
+  cluster.delete_run(kSecondRun);
+  cluster.run_until_replicated();
+  cluster.read_tick(kRun, 10);
 }
 
 SIMULATION_TEST(ConcurrencyTest, OnTwoNodesAShortRunOfTheSameScenarioSuspendsALongOne) {

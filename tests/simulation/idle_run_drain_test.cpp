@@ -1,5 +1,7 @@
 // Drains of nodes with records of a run that the leader does not compute.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/metadata_loss_fixture.h"
 #include "storage/run_directory.h"
 #include "storage/segment_store.h"
@@ -37,17 +39,35 @@ SIMULATION_TEST(IdleRunDrainTest, ANewLeaderKeepsTheThirdCopyOfTheLastCheckpoint
   EXPECT_FALSE(list_stored_spans(new_node).empty());
 }
 
-SIMULATION_TEST(IdleRunDrainTest, IrreparableTicksPreventNoDrainOfAWorkingNode) {
-  TestCluster cluster({5, 5, 1});
+/// Restarts the cluster with a finished run of another model version, without both holders of one region.
+void lose_irreparable_ticks(TestCluster& cluster) {
   auto& nodes = cluster.get_nodes();
   cluster.start_run();
   cluster.finish_run();
   const std::vector<NodeId> holders = cluster.list_holders(kRun);
   cluster.forget_run(kRun);
   restart_with_other_model(cluster, {&nodes[holders[0]], &nodes[holders[1]]});
+}
+
+SIMULATION_TEST(IdleRunDrainTest, IrreparableTicksPreventNoDrainOfAWorkingNode) {
+  TestCluster cluster({5, 5, 1});
+  lose_irreparable_ticks(cluster);
   drain_node(cluster, cluster.get_status().nodes.at(0).id);
   EXPECT_GT(cluster.get_status().under_replicated_record_count, 0);
   EXPECT_THAT(cluster.find_run_status(kRun)->error, testing::HasSubstr("no reachable copy"));
+}
+
+SIMULATION_TEST(KnownIssueTest, IrreparableTicksPreventNoDrainOfANodeWithAFailedDisk) {
+  TestCluster cluster({5, 5, 1});
+  lose_irreparable_ticks(cluster);
+  Server& node = cluster.get_nodes()[cluster.get_status().nodes.at(0).id];
+  node.disk.write_error = std::errc::read_only_file_system;
+  cluster.run_for(20s);
+  EXPECT_EQ(request_drain(cluster, node.id), "");
+  cluster.run_for(2min);
+  const std::ptrdiff_t drained_count =
+      std::ranges::count(cluster.get_status().nodes, NodeState::kDrained, &NodeStatus::state);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drained_count, 1), "drained_count");
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "routing/mesh_walk.h"
 #include "routing/route_graph.h"
 #include "routing/world_validation.h"
@@ -98,6 +100,14 @@ TEST(MalformedWorldTest, AValueBeyondItsRangeIsRefused) {
     EXPECT_THROW(validate_world(*malformed), CorruptDataError) << index;
     ++index;
   }
+}
+
+// A run of this world ends its process with SIGSEGV.
+TEST(KnownIssueTest, AWorldWhoseDestinationHasNoArrivalIsRefused) {
+  const World& world = *get_test_run(2).get_world();
+  const std::shared_ptr<const World> malformed =
+      replace_field(world, view_road_network(world.get_file()).destinations[0].arrival_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(validate_world(*malformed), CorruptDataError), "throws nothing");
 }
 
 TEST(MalformedWorldTest, AWalkThroughACycleOfOverlappingCellsEnds) {

@@ -1,9 +1,11 @@
 // Scenarios in which few ghosts are needed: the results must equal the reference, and no node may receive
 // more ghosts than it owns entities for long.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "compiler/compiler.h"
+#include "partition/peers.h"
 #include "reference/reference_simulation.h"
 #include "shard/layout.h"
 #include "shard/region_population.h"
@@ -143,6 +145,22 @@ TEST(GhostTraffic, PedestriansOnLanesAreFarGhostsOnlyNearVehicles) {
 
 TEST(GhostTraffic, SmallRegionsReadTheirJunctionsAndCrossings) {
   run_scenario(make_street_grid(200, 12), 40, 400, {.split_threshold = 4});
+}
+
+TEST(KnownIssueTest, TheLinksBetweenRegionsBesideRoadsGrowLinearly) {
+  ThreadPool pool(1);
+  const auto world = make_world(compile_world(parse_scenario(make_street_grid(4000, 1)), pool));
+  const Model model(world, make_run_definition(*world));
+  const auto count_links_per_region = [&](uint32_t split_threshold) {
+    const RegionMapPointer map = Planner(make_domain(model), {.split_threshold = split_threshold})
+                                     .plan_initial_map(make_planner_nodes(2));
+    size_t link_count = 0;
+    for (const Region& region : map->get_regions())
+      link_count += find_target_regions(region, *map, model.get_reach()).size();
+    return static_cast<double>(link_count) / static_cast<double>(map->get_regions().size());
+  };
+  const double growth = count_links_per_region(8) / count_links_per_region(64);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(growth, 3), "growth");
 }
 
 /// Compares count_region_populations with the messages to each node that owns one region.

@@ -40,6 +40,17 @@ TEST(RoadClosures, ABlockageEndsWhenItsRoadOpens) {
   EXPECT_EQ(run.count_unfinished(), 0);
 }
 
+TEST(KnownIssueTest, VehiclesUseALinkAsSoonAsItsBlockageEnds) {
+  // The trapped vehicle has left `trunk` when the first of the others is born, at 40 s.
+  TrafficRun run(make_blocked_trunk("{time: 36, open: left}"));
+  std::set<EntityId> detoured_ids;
+  run.run_to_end([&](const Entity& vehicle) {
+    if (run.locate_entity(vehicle).y < -100) detoured_ids.insert(vehicle.id);
+  });
+  EXPECT_EQ(run.count_unfinished(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(detoured_ids.size(), 0), "detoured_ids");
+}
+
 TEST(BlockedLinks, VehiclesWhoseOnlyRouteIsBlockedAreTrapped) {
   TrafficRun run(make_blocked_trunk("{time: 0, close: bypass}"));
   run.enable_isolation_check(25);

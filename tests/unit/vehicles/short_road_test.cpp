@@ -181,6 +181,31 @@ vehicles:
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 1, 0.15), "ratio");
 }
 
+TEST(KnownIssueTest, ADenseGridIsNoSlowerThanOneWithLongerStreets) {
+  const auto measure_grid = [](int block_length) {
+    const int side = 3 * block_length;
+    std::string roads = fmt::format(
+        "{{id: west, line: [[-100, 0], [0, 0]], lanes: 2}}, {{id: east, line: [[{0}, {0}], [{1}, {0}]], "
+        "lanes: 2}},"
+        " {{id: south, line: [[{0}, -100], [{0}, 0]], lanes: 2}}, {{id: north, line: [[0, {0}], [0, {1}]], "
+        "lanes: 2}}",
+        side, side + 100);
+    for (int offset = 0; offset <= side; offset += block_length) {
+      roads += fmt::format(
+          ", {{id: row{0}, line: [[0, {0}], [{1}, {0}], [{2}, {0}], [{3}, {0}]], lanes: 2}}"
+          ", {{id: column{0}, line: [[{0}, 0], [{0}, {1}], [{0}, {2}], [{0}, {3}]], lanes: 2}}",
+          offset, block_length, 2 * block_length, side);
+    }
+    return measure_last_tick(
+        kRemoteLevel + fmt::format("roads: [{2}]\n"
+                                   "vehicles: [{{id: eastbound, count: 40, from: [-100, 0], to: [{1}, {0}]}},"
+                                   " {{id: northbound, count: 40, from: [{0}, -100], to: [0, {1}]}}]\n",
+                                   side, side + 100, roads));
+  };
+  const double ratio = measure_grid(12) / measure_grid(45);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ratio, 1.15), "ratio");
+}
+
 // If no short road joins a longer one, the run takes 115 s.
 TEST(ShortRoads, JoiningAShortRoadToItsNeighborDoesNotSlowAGrid) {
   const double time_s = measure_last_tick(kRemoteLevel + std::string(R"yaml(
