@@ -9,13 +9,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
-SIMULATION_TEST(UnlistedRunsTest, ACancellationSurvivesTheRestoreOfAnOlderMetadataStore) {
-  TestCluster cluster({4, 4, 1});
+/// Cancels a run after 50 ticks, and returns an earlier copy of the metadata store.
+std::map<std::string, std::string> start_and_cancel_run(TestCluster& cluster) {
   cluster.options.ticks_per_second = 5;
   cluster.start_run();
-  const auto metadata = cluster.get_system().metadata;
+  auto metadata = cluster.get_system().metadata;
   cluster.run_until_committed(kRun, 50);
   request_cancellation(cluster, kRun);
+  return metadata;
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ACancellationSurvivesTheRestoreOfAnOlderMetadataStore) {
+  TestCluster cluster({4, 4, 1});
+  const auto metadata = start_and_cancel_run(cluster);
   restore_metadata(cluster, metadata);
   EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kCancelled);
   EXPECT_GE(cluster.find_run_status(kRun)->committed_tick_count, 50);
@@ -23,11 +29,7 @@ SIMULATION_TEST(UnlistedRunsTest, ACancellationSurvivesTheRestoreOfAnOlderMetada
 
 SIMULATION_TEST(UnlistedRunsTest, ACancellationSurvivesWhileItsManifestHoldersAreDown) {
   TestCluster cluster({6, 6, 1});
-  cluster.options.ticks_per_second = 5;
-  cluster.start_run();
-  const auto metadata = cluster.get_system().metadata;
-  cluster.run_until_committed(kRun, 50);
-  request_cancellation(cluster, kRun);
+  const auto metadata = start_and_cancel_run(cluster);
   cluster.forget_run(kRun);
   restore_metadata(cluster, metadata, list_manifest_holders(cluster, kRun));
   EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kCancelled);
@@ -35,11 +37,7 @@ SIMULATION_TEST(UnlistedRunsTest, ACancellationSurvivesWhileItsManifestHoldersAr
 
 SIMULATION_TEST(UnlistedRunsTest, ACancellationKeepsItsTickCountWhileItsHistoryIsUnreachable) {
   TestCluster cluster({3, 3, 1});
-  cluster.options.ticks_per_second = 5;
-  cluster.start_run();
-  const auto metadata = cluster.get_system().metadata;
-  cluster.run_until_committed(kRun, 50);
-  request_cancellation(cluster, kRun);
+  const auto metadata = start_and_cancel_run(cluster);
   cluster.add_node("new-0");
   cluster.run_for(5s);
   const Tick tick_count = cluster.find_run_status(kRun)->committed_tick_count;
@@ -138,6 +136,13 @@ SIMULATION_TEST(KnownIssueTest, ANodeThatIsNewerThanARestoredBackupHidesNoTicks)
   cluster.run_for(20s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_status().under_replicated_record_count, 0),
                           "under_replicated");
+  const auto failed_read_count = std::make_shared<int>();
+  for (Tick tick = 0; tick < cluster.reference.get_tick_count(); tick += 10) {
+    cluster.start_read(*cluster.find_leader(), kRun, tick, kEverywhere,
+                       [=](bool has_result) { *failed_read_count += has_result ? 0 : 1; });
+  }
+  cluster.run_for(11s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*failed_read_count, 0), "failed_read_count");
 }
 
 }  // namespace
