@@ -38,6 +38,24 @@ bool is_continuation(const Mesh& mesh, const DoorSegment& segment, const Point2&
          measure_wall_distance(mesh, cell, middle, 2 * kMinJointClearanceMm) >= kMinJointClearanceMm;
 }
 
+/// The color bits of the limits in `nearby` that are in series with that of `color`: one is a door's and the
+/// other an exit's, and both act on the border of one cell. A pedestrian needs the permits of both.
+uint16_t find_series_colors(std::span<DoorSegment* const> nearby, uint16_t color) {
+  const auto is_door_before_exit = [](const DoorSegment& door, const DoorSegment& exit) {
+    return door.door != kNoIndex && door.scope == DoorSegment::Scope::kLeaving && exit.exit != kNoIndex &&
+           door.exit_cell == exit.exit_cell;
+  };
+  uint16_t colors = 0;
+  for (const DoorSegment* own : nearby) {
+    if (own->color != color) continue;
+    for (const DoorSegment* other : nearby) {
+      if (is_door_before_exit(*own, *other) || is_door_before_exit(*other, *own))
+        colors |= other->get_color_bit();
+    }
+  }
+  return colors;
+}
+
 }  // namespace
 
 void mark_adjacent_limits(const Mesh& mesh, std::span<DoorSegment> segments, ThreadPool& pool) {
@@ -60,8 +78,11 @@ void mark_adjacent_limits(const Mesh& mesh, std::span<DoorSegment> segments, Thr
       for (const DoorSegment* other : nearby) {
         if (is_continuation(mesh, *segment, joint, *other)) colors |= other->get_color_bit();
       }
+      const uint16_t series_colors = colors & find_series_colors(nearby, segment->color);
       for (DoorSegment* other : nearby) {
-        if (other->color == segment->color) other->adjacent_colors |= colors;
+        if (other->color != segment->color) continue;
+        other->adjacent_colors |= colors;
+        other->series_colors |= series_colors;
       }
     }
   }

@@ -7,7 +7,7 @@
 
 namespace throng {
 
-/// Sets DoorSegment::adjacent_colors of `segments`, whose colors are set.
+/// Sets DoorSegment::adjacent_colors and DoorSegment::series_colors of `segments`, whose colors are set.
 void mark_adjacent_limits(const Mesh& mesh, std::span<DoorSegment> segments, ThreadPool& pool);
 
 }  // namespace throng

@@ -60,7 +60,9 @@ struct DoorSegment {
   /// A bit for the color of each limit that continues this one in the same opening. A pedestrian may take
   /// either.
   uint16_t adjacent_colors = 0;
-  uint16_t padding = 0;
+  /// The bits of `adjacent_colors` whose limit also overlaps this one, as those of two exits behind one door
+  /// do. A pedestrian may need both permits.
+  uint16_t series_colors = 0;
   bool is_limited = false;
   /// Whether both ends are on walls.
   bool is_between_walls = false;

@@ -130,7 +130,7 @@ uint32_t DoorStep::find_permit_winner(const DoorSegment& segment, const Point2& 
   const Terrain& terrain = *context_.terrain;
   const int32_t elevation_mm = terrain.get_mesh().surfaces[segment.level].from_elevation_mm;
   // Those who face away from the segment or retreat come last, unless they make room in a narrow passage.
-  // So do those with the permit of an adjacent limit, unless they block this one.
+  // So do those with the permit of an adjacent limit, unless they block this one or the two are in series.
   using Rank = std::tuple<bool, int64_t, EntityId, uint32_t>;
   Rank winner = {true, INT64_MAX, 0, kNoIndex};
   // Among those who stand before the segment with the permit of another one. Where limits are in series, they
@@ -161,7 +161,8 @@ uint32_t DoorStep::find_permit_winner(const DoorSegment& segment, const Point2& 
     const int unused_permits = memory.permits & ~memory.crossings;
     if ((memory.permits & segment.get_color_bit()) == 0) {
       const bool has_adjacent_permit =
-          (memory.permits & segment.adjacent_colors) != 0 && !is_heading_across(rival, segment, kBlockingMm);
+          (memory.permits & segment.adjacent_colors & ~segment.series_colors) != 0 &&
+          !is_heading_across(rival, segment, kBlockingMm);
       const Rank rank = {has_adjacent_permit || (!is_advancing && (rival.flags & kPassingFlag) == 0),
                          squared_distance, rival.id, slot};
       winner = std::min(winner, rank);

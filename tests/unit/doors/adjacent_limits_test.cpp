@@ -67,7 +67,7 @@ TEST(AdjacentLimits, DependOnlyOnCommittedState) {
   check_steps_with_new_models(world, make_run_definition(*world), 260);
 }
 
-TEST(KnownIssueTest, LimitedDoorPassesItsLimitToOneOfTwoNarrowExitsBehindIt) {
+TEST(AdjacentLimits, LimitedDoorPassesItsLimitToOneOfTwoNarrowExitsBehindIt) {
   constexpr uint64_t kSeedCount = 8;
   ScenarioSketch sketch(0.106);
   sketch.add_level("floor", 0, {ScenarioSketch::make_box(0, 0, 24, 6)});
@@ -78,7 +78,20 @@ TEST(KnownIssueTest, LimitedDoorPassesItsLimitToOneOfTwoNarrowExitsBehindIt) {
                   "count: 40, exits: [west]");
   const double mean_time_s = measure_mean_time_s(sketch.format_scenario(600), kSeedCount);
   // The door's limit alone takes 100 s.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(mean_time_s, 115), "mean_time_s");
+  EXPECT_LE(mean_time_s, 115);
+  EXPECT_GE(mean_time_s, 100);
+}
+
+TEST(KnownIssueTest, DoorBeforeTwoExitsKeepsItsLimitForGroupsWithDifferentExits) {
+  ScenarioSketch sketch;
+  sketch.add_level("floor", 0, {make_box(0, 0, 24, 6)});
+  sketch.add_door("door", "floor", {{3, 5.6}, {5, 5.6}}, "flow_limit: 0.5");
+  sketch.add_area("exits", "west", "floor", make_box(3, 5.6, 3.8, 6));
+  sketch.add_area("exits", "east", "floor", make_box(3.8, 5.6, 5, 6));
+  sketch.add_area("groups", "unrestricted", "floor", make_box(1, 2.2, 23, 3.8), "count: 60");
+  sketch.add_area("groups", "restricted", "floor", make_box(1, 0.2, 23, 1.8), "count: 60, exits: [west]");
+  const double ratio = run_sketch(sketch).get_flow() / (2 * 0.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(ratio, 1.05), "ratio");
 }
 
 TEST(KnownIssueTest, TwoLimitedExitsSideBySidePassTheirSumToACrowdFromOneSide) {
