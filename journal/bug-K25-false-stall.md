@@ -8,3 +8,4 @@
 - **Test.** `StallRule.RidersOfSlowOpposedBeltsMakeProgress`.
 - **Open.** The two limits in [stall-detection.md](stall-detection.md#limits) remain. No scenario that shows either is known, so they
   have no test. Both need a measure of progress per pedestrian, for which the entity has no free bits.
+- **Left to try.** Nothing, until a scenario shows one of them: a change could not be told from the present rule.

@@ -12,7 +12,11 @@
   the line. On a slope of over about 4 in 1 that is more than 1.2 m below it, beyond the range of permits, which the ghost range bounds. A limit now holds
   only the centre of a body that is over 0.7 m below or above it, so the body walks into range.
   `ConnectorSlope.ALimitedDoorAtTheEndOfANearlyVerticalConnectorIsPassed` shows it.
-- **Open:** Opposed streams can deadlock where bodies that touch in the plan are over 3 m apart in height: 14 of 16 runs on two ramps that rise 10 m over 0.1
-  and 0.3 m. Such bodies are beyond the interaction range, overlap, and block each other once in range. None of the 459 other random steep connectors did.
-  `KnownIssueTest.OpposedStreamsPassOnANearlyVerticalConnector` shows it. A greater range would exceed the ghost range, and ignoring overlapped bodies would let
-  them reach a level so. What is left to try is refusing two-way connectors of that shape, which also refuses plans that use them one way.
+- **Open:** Bodies that touch in the plan can be over 3 m apart in height, and so beyond the interaction range. They overlap, and opposed streams form a chain of wedged
+  pairs along the slope. Of 1,000 random connectors that rise 3 to 12 m over 0.1 to 1.2 m, 282 had an overlap (slopes from 8 in 1) and 21 a deadlock (from 24 in 1).
+  `KnownIssueTest.BodiesDoNotOverlapOnANearlyVerticalConnector` and `OpposedStreamsPassOnANearlyVerticalConnector` show them.
+- **Failed attempts at that:** Letting every dominant walker without priority retreat left 10 deadlocks, and slowed 397 runs by over 20%. Applying the retreat of
+  single file along the slope left 8 or 9, of which 1 or 2 were new, and over 250 overlaps; it slowed 24 to 30 runs. Neither was kept.
+- **No refusal fits:** Of the 756 runs with opposed streams and that shape, 474 are right, as are 21 of the 179 with a slope from 24 in 1.
+- **What a fix needs:** A vertical range that grows with the slope. The partition, the replay and the refill all rely on the constant 3 m. Ignoring overlapped bodies
+  would let them reach a level so.

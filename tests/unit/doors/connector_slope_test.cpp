@@ -73,7 +73,8 @@ TEST(ConnectorSlope, DoorsAtBothEndsOfASteepConnectorCountAndLimit) {
   }
 }
 
-TEST(KnownIssueTest, OpposedStreamsPassOnANearlyVerticalConnector) {
+/// 20 against 3 pedestrians on a ramp that rises 10 m over 0.3 m.
+std::string format_opposed_streams() {
   RandomSketch sketch(1);
   sketch.add_item("profiles", "id: adult, radius: 0.3");
   sketch.add_level("low", 0, {make_box(-10, -4, 0, 4)});
@@ -83,9 +84,26 @@ TEST(KnownIssueTest, OpposedStreamsPassOnANearlyVerticalConnector) {
   sketch.add_area("exits", "east", "high", make_box(9, -1, 10, 1));
   sketch.add_area("groups", "ascending", "low", make_box(-8, -4, -2, 4), "count: 20, exits: [east]");
   sketch.add_area("groups", "descending", "high", make_box(2, -4, 8, 4), "count: 3, exits: [west]");
+  return sketch.format_scenario(600);
+}
+
+TEST(KnownIssueTest, BodiesDoNotOverlapOnANearlyVerticalConnector) {
+  std::string violation;
+  for (uint64_t seed = 0; seed < 16 && violation.empty(); ++seed) {
+    CrowdSimulation simulation(format_opposed_streams(), seed);
+    const StepInspector inspector(simulation);
+    while (!simulation.is_finished() && violation.empty()) {
+      simulation.advance_tick();
+      violation = inspector.find_violation();
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "overlaps");
+}
+
+TEST(KnownIssueTest, OpposedStreamsPassOnANearlyVerticalConnector) {
   size_t remaining_count = 0;
   for (uint64_t seed = 0; seed < 16 && remaining_count == 0; ++seed) {
-    CrowdSimulation simulation(sketch.format_scenario(600), seed);
+    CrowdSimulation simulation(format_opposed_streams(), seed);
     simulation.advance_to_end();
     remaining_count = simulation.get_agent_count();
   }
