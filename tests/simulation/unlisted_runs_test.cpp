@@ -151,6 +151,20 @@ SIMULATION_TEST(UnlistedRunsTest, RecoveredRunsPrecedeLaterSubmissions) {
   EXPECT_THAT(cluster.list_run_ids(), ElementsAre(7, 5, 8, 6));
 }
 
+SIMULATION_TEST(UnlistedRunsTest, RecoveredRunsPrecedeASubmissionDuringTheRecovery) {
+  UnlistedCluster cluster;
+  SimulatedSystem& system = cluster.get_system();
+  system.is_metadata_call_lost = [](const std::string& key) { return key == fmt::format("runs/{:016x}", 5); };
+  cluster.find_leader()->get_coordinator().recover_runs({},
+                                                        [](const std::exception_ptr&, const RunRecovery&) {});
+  cluster.run_until("the first run is listed", [&] { return !cluster.list_run_ids().empty(); });
+  submit_and_wait(cluster, *cluster.short_run, 6);
+  ASSERT_THAT(cluster.list_run_ids(), ElementsAre(7, 6));
+  system.is_metadata_call_lost = nullptr;
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.list_run_ids(), ElementsAre(7, 5, 8, 6));
+}
+
 SIMULATION_TEST(UnlistedRunsTest, ARecoveryReplacesAnInferredDefinitionByTheStoredOne) {
   TestCluster cluster({3, 3, 1});
   const auto reference = make_short_run(0, 77);

@@ -44,6 +44,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   const Time registration_deadline = scheduler.get_time() + kFirstRegistrationTimeout;
   Callback<RunRecovery> callback;
   InferenceRequest inference;
+  std::set<RunId> initially_listed_runs;
   std::set<RunId> held_runs;
   std::set<RunId> announced_runs;
   std::set<RunId> tombstones;
@@ -252,7 +253,10 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   /// The first listed run that was submitted after the run of `manifest`, or zero.
   RunId find_next_run(const wire::Manifest& manifest) const {
     for (const wire::RunEntry& entry : run_table.get_entries()) {
-      const auto listed = manifests.find(get_run_id(entry));
+      const RunId run = get_run_id(entry);
+      // It was submitted during this recovery.
+      if (!initially_listed_runs.contains(run) && !held_runs.contains(run)) return run;
+      const auto listed = manifests.find(run);
       if (listed != manifests.end() && get_submission_order(listed->second) > get_submission_order(manifest))
         return listed->first;
     }
@@ -320,6 +324,8 @@ void RunListRestorer::start_recovery(std::map<RunId, Hash128> world_hashes, Call
   const auto recovery = std::make_shared<Recovery>(*this);
   recovery->inference.world_hashes = std::move(world_hashes);
   recovery->callback = std::move(callback);
+  for (const wire::RunEntry& entry : run_table_.get_entries())
+    recovery->initially_listed_runs.insert(get_run_id(entry));
   recovery->list_holdings();
 }
 
