@@ -44,7 +44,7 @@ class BackgroundRun:
         lines = []
         for line in self.process.stderr:
             if re.search(pattern, line):
-                return
+                return line
             lines.append(line)
         pytest.fail(f"the run exited without a log line that matches {pattern!r}:\n{''.join(lines)}")
 
@@ -295,9 +295,12 @@ def test_run_halts_on_a_full_disk_and_continues(long_scenario, long_digests, tmp
     try:
         with start_run(long_scenario, "--output", tmp_path / "run") as run:
             run.wait_for_digests(30)
-            with pytest.raises(OSError, match="No space"):
-                (tmp_path / "filler").write_bytes(bytes(300 << 20))
-            run.wait_for_log_line("disk .* is full|No space left")
+            # If etcd exits too, its restart frees preallocated files, and the run goes on in that space.
+            while True:
+                with pytest.raises(OSError, match="No space"), (tmp_path / "filler").open("ab") as filler:
+                    filler.write(bytes(300 << 20))
+                if not run.wait_for_log_line("disk .* is full|No space left|^tick ").startswith("tick "):
+                    break
             (tmp_path / "filler").unlink()
             assert run.wait_for_exit() == 0, run.errors
         assert run_throng("digest", tmp_path / "run") == long_digests
