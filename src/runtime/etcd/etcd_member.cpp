@@ -34,6 +34,8 @@ constexpr int kMinSnapshotCount = 3;
 constexpr uint64_t kStartBytes = 160'000'000;
 /// A member with data needs about this much to start and to store a deletion.
 constexpr uint64_t kBallastBytes = 16'000'000;
+/// What etcd and Throng write in the directory `member`. A directory of credentials has that name too.
+constexpr std::array kMemberEntries = {"snap", "wal", "wal.tmp", "rejected", "superseded"};
 
 InitialCluster make_bootstrap_cluster(const EtcdMemberConfig& config) {
   InitialCluster cluster{std::vector<size_t>(config.member_urls.size())};
@@ -327,10 +329,18 @@ bool has_etcd_data(const fs::path& data_directory) {
 
 void move_etcd_data_aside(const fs::path& data_directory) {
   const fs::path path = data_directory / "member";
-  if (!fs::exists(path)) return;
+  std::vector<std::string> foreign_names = get_system_file_system().list_directory(path);
+  const auto is_own_entry = [](const std::string& name) {
+    return std::ranges::count(kMemberEntries, name) > 0;
+  };
+  if (std::erase_if(foreign_names, is_own_entry) == 0) return;
   const fs::path replaced_path = data_directory / "member.replaced";
   fs::remove_all(replaced_path);
   fs::rename(path, replaced_path);
+  for (const std::string& name : foreign_names) {
+    fs::create_directory(path, replaced_path);
+    fs::rename(replaced_path / name, path / name);
+  }
   spdlog::warn("unusable etcd data was moved to {}", replaced_path.string());
 }
 

@@ -31,7 +31,7 @@ std::filesystem::path get_refusal_path(const EtcdMemberConfig& config);
 /// Whether a member has started in `data_directory`.
 bool has_etcd_data(const std::filesystem::path& data_directory);
 
-/// Renames the member's data, and removes the data that an earlier call renamed.
+/// Renames the member's data, and removes the data that an earlier call renamed. Other files stay.
 void move_etcd_data_aside(const std::filesystem::path& data_directory);
 
 /// Replaces this process with etcd. A member keeps its ID and data unless etcd or EtcdMonitor rejects them.

@@ -147,5 +147,21 @@ TEST_F(EtcdTest, DataOfAnotherMemberAndASingleUrlAreRefused) {
   EXPECT_FALSE(fs::exists(get_data_directory(0) / "member.replaced"));
 }
 
+TEST_F(EtcdTest, FilesOfTheOperatorInTheMemberDirectoryStay) {
+  ASSERT_TRUE(write_value(std::nullopt, "value"));
+  const fs::path directory = get_data_directory(0) / "member";
+  get_system_file_system().replace_file(directory / "key.pem", {});
+  // The member joins again, first with a database that has no log, and then without data.
+  for (const bool has_database : {true, false}) {
+    kill_member(0);
+    fs::remove_all(directory / "wal");
+    if (!has_database) fs::remove_all(directory / "snap");
+    start_member(0);
+    ASSERT_EQ(get_value(0).second, "value");
+    ASSERT_TRUE(fs::exists(directory / "key.pem"));
+    EXPECT_TRUE(fs::exists(get_data_directory(0) / "member.replaced/snap"));
+  }
+}
+
 }  // namespace
 }  // namespace throng
