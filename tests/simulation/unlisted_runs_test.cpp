@@ -165,6 +165,41 @@ SIMULATION_TEST(UnlistedRunsTest, RecoveredRunsPrecedeASubmissionDuringTheRecove
   EXPECT_THAT(cluster.list_run_ids(), ElementsAre(7, 5, 8, 6));
 }
 
+SIMULATION_TEST(UnlistedRunsTest, RunsWithoutASubmissionTimeKeepTheirOrderWhenDeletedEntriesAreDropped) {
+  UnlistedCluster cluster;
+  cluster.recover_runs();
+  for (RunId run = 100; run < 140; ++run) {
+    submit_and_wait(cluster, *cluster.short_run, run);
+    cluster.delete_run(run);
+  }
+  cluster.run_for(5s);
+  // As e060ed5 stored them: with all deleted entries, and without times.
+  auto metadata = edit_metadata(cluster, [](wire::ClusterState& state) {
+    const auto entries = std::exchange(*state.mutable_runs(), {});
+    for (RunId run = 100; run < 140; ++run) {
+      wire::RunEntry& entry = *state.add_runs();
+      entry.add_lineage(run);
+      entry.set_is_deleted(true);
+    }
+    state.mutable_runs()->Add(entries.begin(), entries.begin() + 3);
+  });
+  for (const RunId run : {7, 5, 8}) {
+    std::string& value = metadata.at(fmt::format("runs/{:016x}", run));
+    auto spec = parse_message<wire::RunSpec>(view_as_bytes(value));
+    spec.clear_submit_unix_time_us();
+    value = spec.SerializeAsString();
+  }
+  // The last run loads only after the leader has dropped some deleted entries.
+  SimulatedSystem& system = cluster.get_system();
+  system.is_metadata_call_lost = [](const std::string& key) { return key == fmt::format("runs/{:016x}", 8); };
+  restore_metadata(cluster, metadata);
+  system.is_metadata_call_lost = nullptr;
+  cluster.run_for(10s);
+  restore_metadata(cluster, {});
+  cluster.recover_runs();
+  EXPECT_THAT(cluster.list_run_ids(), ElementsAre(7, 5, 8));
+}
+
 SIMULATION_TEST(UnlistedRunsTest, ARecoveryReplacesAnInferredDefinitionByTheStoredOne) {
   TestCluster cluster({3, 3, 1});
   const auto reference = make_short_run(0, 77);

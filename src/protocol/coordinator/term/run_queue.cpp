@@ -95,7 +95,10 @@ void RunQueue::update_archives() {
     if (entry.is_deleted()) {
       stop_run(run);
       // Until then a successor may list the run, so the records that it shares must stay.
-      if (run_table_.is_deletion_stored(entry)) archives_.erase(run);
+      if (run_table_.is_deletion_stored(entry)) {
+        archives_.erase(run);
+        list_indices_.erase(run);
+      }
       continue;
     }
     if (restore_cancellation(entry) || !archives_.contains(run) ||
@@ -103,11 +106,12 @@ void RunQueue::update_archives() {
       reload_run(run);
     update_state(entry, *archives_.at(run));
   }
-  const auto& stored_entries = run_table_.get_stored_entries();
-  for (int index = 0; index < stored_entries.size(); ++index) {
-    const auto archive = archives_.find(get_run_id(stored_entries[index]));
-    if (archive != archives_.end() && archive->second->get_source().has_spec())
-      archive->second->get_source().update_manifest(stored_entries[index], index);
+  uint32_t listed_count = 0;
+  for (const wire::RunEntry& entry : run_table_.get_stored_entries()) {
+    const auto archive = archives_.find(get_run_id(entry));
+    if (archive == archives_.end()) continue;
+    const uint32_t index = list_indices_.try_emplace(archive->first, listed_count++).first->second;
+    if (archive->second->get_source().has_spec()) archive->second->get_source().update_manifest(entry, index);
   }
 }
 

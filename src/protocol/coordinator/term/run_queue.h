@@ -84,6 +84,9 @@ class RunQueue {
   std::set<NodeId> needed_draining_nodes_;
   /// For each ended run whose recomputation has failed, when the next may start.
   std::map<RunId, Time> retry_times_;
+  /// Manifest.list_index of each archive. It is fixed for the term, because manifests are written at
+  /// different times.
+  std::map<RunId, uint32_t> list_indices_;
   Time initial_load_deadline_ = Time::max();
   Scheduler scheduler_;
 };
