@@ -236,14 +236,19 @@ std::string describe_drain_wait(const ClusterStatus& status) {
 
 void execute_drain(const ClusterArguments& arguments) {
   ClusterClient client(arguments.get_running_url());
-  client.post_with_retries(
-      fmt::format("/nodes/{}/{}", arguments.node, arguments.is_undo ? "undrain" : "drain"));
+  const std::string target =
+      fmt::format("/nodes/{}/{}", arguments.node, arguments.is_undo ? "undrain" : "drain");
+  client.post_with_retries(target);
   if (arguments.is_undo) return;
   spdlog::info("waiting until other hosts have the regions and records of node {}", arguments.node);
   Clock::time_point report_time = Clock::now() + kDrainReportInterval;
   for (;; std::this_thread::sleep_for(kDrainPollInterval)) {
     const ClusterStatus status = client.get_status();
-    if (is_node_drained(status, arguments.node)) break;
+    if (is_node_drained(status, arguments.node)) {
+      // The status does not say whether an unreachable node has records that a missing fork may share.
+      if (!status.removal_blockers.empty()) client.post_with_retries(target);
+      break;
+    }
     if (status.unlisted_run_count > 0)
       throw UnavailableError("node {} must not be stopped: {}", arguments.node,
                              describe_unlisted_runs(status));

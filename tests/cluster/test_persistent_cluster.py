@@ -1,11 +1,14 @@
 """`throng cluster`, `throng submit` and the HTTP API."""
 
+import contextlib
 import csv
 import json
 import subprocess
 import urllib.request
+from pathlib import Path
 
 import pytest
+from daemons import start_daemon
 from throng_cli import (
     EXIT_BAD_INPUT,
     EXIT_UNAVAILABLE,
@@ -130,6 +133,32 @@ def test_drain_of_a_dead_node_returns_when_its_records_are_copied(tmp_path, scen
         run_throng(*arguments)
         cluster.kill_processes([cluster.list_processes("node")[1]])
         assert run_throng("read", run, "--tick", 10) == run_throng("read", reference_run, "--tick", 10)
+
+
+def test_the_leader_logs_two_processes_with_one_node_id(tmp_path):
+    with (
+        start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        command = cluster.list_processes("node")[0]["command"]
+        start_daemon(
+            stack,
+            "node",
+            "--id",
+            0,
+            "--host",
+            "other-host",
+            "--threads",
+            1,
+            "--data-dir",
+            tmp_path / "other",
+            "--coordinators",
+            command[command.index("--coordinators") + 1],
+        )
+        logs = [Path(process["log"]) for process in cluster.list_processes("coordinator")]
+        wait_until(
+            lambda: any("two processes run as node 0: host other-host" in log.read_text() for log in logs)
+        )
 
 
 def test_up_refuses_a_directory_with_other_files(tmp_path):

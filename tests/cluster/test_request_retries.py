@@ -1,4 +1,4 @@
-"""Operators' commands against a leader that answers 503 at first, as it does after an election."""
+"""Requests that operators' commands repeat, against a mock of the leader."""
 
 import json
 import threading
@@ -7,10 +7,24 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 from throng_cli import EXIT_BAD_INPUT, call_throng
 
+NODE_COUNTERS = ("available_disk_bytes", "region_count", "computed_tick_count", "durable_tick_count")
+STATUS = {
+    "is_leader": True,
+    "is_confirmed": True,
+    "is_audit_pending": False,
+    "under_replicated_record_count": 0,
+    "removal_blockers": ["no records are removed"],
+    "runs": [],
+    "nodes": [
+        {"id": node, "host": str(node), "address": "", "state": state} | dict.fromkeys(NODE_COUNTERS, 0)
+        for node, state in enumerate(["unreachable", "live", "live"])
+    ],
+}
+
 
 class LeaderHandler(BaseHTTPRequestHandler):
     def do_GET(self):
-        self.send_json(200, {"is_leader": True})
+        self.send_json(200, STATUS | {"leader_url": self.server.url})
 
     def do_POST(self):
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
@@ -24,12 +38,29 @@ class LeaderHandler(BaseHTTPRequestHandler):
         self.wfile.write(content)
 
 
+def call_cluster_command(arguments, responses):
+    """The leader answers the command's POST requests with `responses`, in turn."""
+    with ThreadingHTTPServer(("127.0.0.1", 0), LeaderHandler) as server:
+        server.responses = responses
+        server.url = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        result = call_throng("cluster", *arguments, "--cluster", server.url)
+        server.shutdown()
+    return result
+
+
 @pytest.mark.parametrize("arguments", [["drain", "--node", 0], ["recover"]], ids=["drain", "recover"])
 def test_a_command_repeats_its_request_after_status_503(arguments):
-    with ThreadingHTTPServer(("127.0.0.1", 0), LeaderHandler) as server:
-        server.responses = [(503, {"error": "transient"}), (400, {"error": "final answer"})]
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        result = call_throng("cluster", *arguments, "--cluster", f"http://127.0.0.1:{server.server_port}")
-        server.shutdown()
+    result = call_cluster_command(
+        arguments, [(503, {"error": "transient"}), (400, {"error": "final answer"})]
+    )
     assert result.returncode == EXIT_BAD_INPUT
     assert "final answer" in result.stderr
+
+
+def test_a_drain_fails_if_its_node_has_become_unreachable_with_records_of_a_missing_fork():
+    result = call_cluster_command(
+        ["drain", "--node", 0], [(200, {}), (400, {"error": "cannot drain node 0"})]
+    )
+    assert result.returncode == EXIT_BAD_INPUT
+    assert "may be stopped" not in result.stderr

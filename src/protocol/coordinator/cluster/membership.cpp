@@ -16,6 +16,8 @@ constexpr Duration kExpectedNodeTimeout = 30s;
 constexpr int kCrashLoopRestartCount = 3;
 /// A generation may still cause a crash for this long after the node has left it.
 constexpr Duration kSettleTime = 1s;
+/// The heartbeats of a node's previous process may arrive for this long after the next one has registered.
+constexpr Duration kMaxHeartbeatDelay = 2s;
 
 /// A node that was slow returns once it writes 8 MB/s, and its link carries 30 Mbit/s without delay.
 constexpr Duration kSpeedProbeInterval = 3s;
@@ -95,7 +97,18 @@ Member* Membership::register_member(const wire::Envelope& envelope) {
   const auto [entry, is_new] = members_.try_emplace(NodeId(heartbeat.node()));
   Member& member = entry->second;
   if (!is_new && heartbeat.incarnation() == member.incarnation) return &member;
-  if (heartbeat.incarnation() < member.incarnation && member.is_reachable) return nullptr;
+  if (heartbeat.incarnation() < member.incarnation && member.is_reachable) {
+    const uint64_t process_id = envelope.sender_process();
+    if (process_id != member.process_id &&
+        environment_.get_time() - member.incarnation_time > kMaxHeartbeatDelay &&
+        std::exchange(member.duplicate_process_id, process_id) != process_id) {
+      spdlog::warn(
+          "two processes run as node {}: host {} at {} is used, and host {} at {} is ignored; stop one, or "
+          "change its --id",
+          member.id, member.host, member.address, heartbeat.host(), address);
+    }
+    return nullptr;
+  }
   if (is_new) registration_time_ = environment_.get_time();
   const bool is_new_process =
       std::exchange(member.process_id, envelope.sender_process()) != envelope.sender_process();
