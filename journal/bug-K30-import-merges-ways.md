@@ -10,5 +10,7 @@
 - **Test:** `OsmClosuresTest.FenceSeparatesWaysWhoseWidthsOverlap`, `OsmImportTest.ImportedStepsOnOneFloorAreSlowerUpwards`,
   `StepsBetweenNodesWithElevationsAreSlowerUpwards` and `APasserByDoesNotCrossAnImportedStadium`, and `OnewayDoor.*`.
 - **Cost:** Two scenario keys, which earlier releases refuse. A fence beside a way narrows it.
-- **Limit:** Steps whose map gives no direction keep the descending speed, and the summary lists them. Without terrain data, which a map lacks, no right value
-  exists, so nothing is left to try or to test.
+- **Limit:** Steps whose map gives no direction keep the descending speed, and the summary lists them. Without terrain data, which most maps lack, no right value
+  exists.
+- **Open:** The import does not use `ele` tags on the ways that adjoin the steps. `OsmKnownIssueTest.UntaggedStepsOnAHillsideAreClimbedAtAscendingSpeed` is
+  expected to fail.

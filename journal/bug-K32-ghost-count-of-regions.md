@@ -7,7 +7,9 @@
 - **Cost.** It builds the run's model, and downloads the world of a URL. With another model version, or without the world, it warns and prints the
   earlier count, so that the run stays readable.
 - **Remainder.** Which pedestrians on lanes a node sends depends on the vehicles that each of its batches has read in the previous step. Batches are
-  not stored, so the command assumes one per node, and moves the tick's vehicles back by their velocity.
+  not stored, so the command assumes one per node, and moves the tick's vehicles back by their velocity. A vehicle that the step has removed is
+  missing from that tick, and so are the ghosts near it: 0 instead of 64 in one tick of the last test below.
 - **Rejected.** Storing the ranges adds three boxes to each region of each layout, on the commit path.
 - **Tests.** The suite `RegionPopulation` compares the counts with the nodes' decoded messages.
   `test_regions_counts_ghosts_with_the_world_and_lists_regions_without_it` runs the command.
+  `KnownIssueTest.GhostCountsIncludePedestriansNearAVehicleThatTheStepHasRemoved` is expected to fail.

@@ -10,3 +10,4 @@
 - **Rejected:** Storing the authority's fingerprint with the data. New names need new credentials, so it changes in both cases.
 - **Limit:** A cluster of one member takes the data of any sole member, because that URL may change. A member with other credentials does not count as running.
 - **Tests:** `EtcdTest.RecoveryOfRenamedMembersRequiresThePreviousUrlOfAnother`, `RecoveryIsRefusedWhileAMemberThatOnlyTheDataNamesRuns`.
+  `test_a_sole_member_refuses_the_data_of_another_cluster` is expected to fail. It uses a plain start, which has the same exemption as `--recover`.

@@ -6,4 +6,4 @@
 - **Cause:** `verify_own_url` runs only before a replacement or a recovery.
 - **Rejected:** Verifying the URL at every start. That would stop a healthy member whose name does not resolve yet at boot.
 - **Fix:** None. The runbook now says what happens.
-- **Test:** None.
+- **Test:** `test_a_member_with_intact_data_refuses_a_wrong_listen_address` is expected to fail. It uses a sole member.

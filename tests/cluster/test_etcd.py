@@ -6,6 +6,7 @@ import shutil
 import ssl
 import subprocess
 import urllib.request
+from pathlib import Path
 
 import pytest
 from daemons import reserve_ports, start_daemon, start_secure_cluster
@@ -78,6 +79,39 @@ def test_wrong_options_of_a_replacement_change_no_member(tmp_path):
         machines.start_member(1, 1, "--bootstrap")
         new_ids = machines.list_member_ids(1)
         assert (len(new_ids), len(new_ids & member_ids)) == (3, 2)
+
+
+def bootstrap_and_kill_sole_member(stack, directory):
+    machines = EtcdMachines(stack, directory, 1)
+    member = machines.start_member(0, 0, "--bootstrap")
+    machines.list_member_ids(0)
+    member.kill()
+    member.wait()
+    return machines
+
+
+def wait_for_start_status(member):
+    """Returns the exit status of `member`, or None once it has executed etcd."""
+    name_path = Path(f"/proc/{member.pid}/comm")
+    wait_until(lambda: member.poll() is not None or name_path.read_text() == "etcd\n")
+    return member.returncode
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README, known issue wrong-etcd-listen")
+def test_a_member_with_intact_data_refuses_a_wrong_listen_address(tmp_path):
+    with contextlib.ExitStack() as stack:
+        machines = bootstrap_and_kill_sole_member(stack, tmp_path)
+        machines.hosts = ["127.0.0.3"]
+        assert wait_for_start_status(machines.start_member(0, 0)) == EXIT_BAD_INPUT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README, known issue recover-of-foreign-data")
+def test_a_sole_member_refuses_the_data_of_another_cluster(tmp_path):
+    with contextlib.ExitStack() as stack:
+        bootstrap_and_kill_sole_member(stack, tmp_path / "foreign")
+        machines = EtcdMachines(stack, tmp_path / "own", 1)
+        (tmp_path / "foreign/0").rename(tmp_path / "own/0")
+        assert wait_for_start_status(machines.start_member(0, 0)) == EXIT_BAD_INPUT
 
 
 def test_a_certificate_that_etcd_refuses_changes_no_member(tmp_path):

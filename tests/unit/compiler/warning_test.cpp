@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "importer/city/city.h"
 #include "support/compiled_world.h"
@@ -182,6 +183,23 @@ TEST(Warnings, ExamplesAndTheGeneratedCityHaveNone) {
   for (const auto& entry : std::filesystem::directory_iterator(THRONG_SOURCE_DIRECTORY "/examples"))
     EXPECT_THAT(compile_warnings(load_scenario(entry.path())), IsEmpty());
   EXPECT_THAT(compile_warnings(generate_city({.agent_count = 20000, .surge_count = 8000})), IsEmpty());
+}
+
+TEST(KnownIssueTest, ARoomInUndeclaredMillimetresGetsAnErrorOrAWarning) {
+  const auto is_scale_reported = [](double units_per_metre) {
+    const auto format_box = [&](double min_x, double max_y) {
+      return format_rectangle(min_x * units_per_metre, 0, 6 * units_per_metre, max_y * units_per_metre);
+    };
+    try {
+      return !list_warnings({{"levels", fmt::format("[{{id: hall, walkable: {}}}]", format_box(0, 4))},
+                             {"exits", fmt::format("[{{id: east, area: {}}}]", format_box(5.5, 4))}})
+                  .empty();
+    } catch (const InputError&) {
+      return true;
+    }
+  };
+  ASSERT_FALSE(is_scale_reported(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_scale_reported(1000)), "is_scale_reported");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "random_sketch.h"
+#include "support/crowd_experiments.h"
 
 // The limits of the movement rules that docs/model.md lists.
 
@@ -75,6 +76,13 @@ TEST(KnownIssueTest, OneStepPassesAtMostTheFlowOfStairs) {
   sketch.add_area("groups", "crowd", "upper", make_box(-7, -4, -1, 4), "count: 100");
   const double flow = run_sketch(sketch).get_flow();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(flow, 1.33), "flow");
+}
+
+TEST(KnownIssueTest, SteepStairsAreSlowerThanShallowStairs) {
+  // The flight's run is 8 m, so the slopes are 40 and 20 degrees.
+  const double speed_ratio = measure_stair_speed(6.7, 1, 0, 1) / measure_stair_speed(2.9, 1, 0, 1);
+  ASSERT_GT(speed_ratio, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(speed_ratio, 0.9), "speed_ratio");
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/hash.h"
 #include "compiler/compiler.h"
 #include "osm_fixture.h"
@@ -440,6 +442,36 @@ TEST_F(OsmImportTest, BadInputNamesTheCause) {
   EXPECT_THAT([&] { import_text("text", {}, "town.osm.pbf"); },
               ThrowsMessage<InputError>(HasSubstr("PBF error")));
   EXPECT_THROW(import_osm("absent.osm", {}), InputError);
+}
+
+using OsmKnownIssueTest = OsmImportTest;
+
+TEST_F(OsmKnownIssueTest, UntaggedStepsOnAHillsideAreClimbedAtAscendingSpeed) {
+  // Only the footways at both ends of the steps have elevations.
+  const auto measure_steps = [&](const std::string& step_tags) {
+    return measure_walk_time(
+        import_objects(format_bounds(-90, -90, 50, 90) + format_node(1, -9, 0, "ele=100") +
+                       format_nodes(2, {{0, 0}, {30, 0}}) + format_node(4, 60, 0, "ele=112") +
+                       format_way(1, {1, 2}, "highway=footway") + format_way(2, {2, 3}, step_tags) +
+                       format_way(3, {3, 4}, "highway=footway")),
+        "ground", -5, 0);
+  };
+  const double ascent_time_s = measure_steps("highway=steps#incline=up");
+  const double untagged_time_s = measure_steps("highway=steps");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(untagged_time_s, ascent_time_s, 1), "untagged_time_s");
+}
+
+TEST_F(OsmKnownIssueTest, ABuildingOnASquareIsNotWalkable) {
+  const Scenario scenario = import_objects(
+      format_bounds(-50, -50, 50, 50) +
+      format_nodes(
+          1, {{-20, -20}, {20, -20}, {20, 20}, {-20, 20}, {-5, -5}, {5, -5}, {5, 5}, {-5, 5}, {90, 20}}) +
+      format_way(1, {1, 2, 3, 4, 1}, "highway=pedestrian#area=yes") +
+      format_way(2, {5, 6, 7, 8, 5}, "building=yes") + format_way(3, {3, 9}, "highway=footway"));
+  const Area& walkable = scenario.levels.at(0).walkable;
+  ASSERT_TRUE(contains_point(walkable, convert_to_world(scenario, 10, 0)));
+  const bool is_building_walkable = contains_point(walkable, convert_to_world(scenario, 0, 0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_building_walkable), "is_building_walkable");
 }
 
 }  // namespace

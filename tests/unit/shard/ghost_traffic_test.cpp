@@ -163,8 +163,10 @@ TEST(KnownIssueTest, TheLinksBetweenRegionsBesideRoadsGrowLinearly) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(growth, 3), "growth");
 }
 
-/// Compares count_region_populations with the messages to each node that owns one region.
-void check_ghost_counts(const std::string& scenario, uint32_t split_threshold, Tick tick_count) {
+/// Compares count_region_populations with the messages to each node that owns one region. Returns a line
+/// for each ghost count that differs.
+std::string describe_ghost_count_errors(const std::string& scenario, uint32_t split_threshold,
+                                        Tick tick_count) {
   ThreadPool pool(2);
   const auto world = make_world(compile_world(parse_scenario(scenario), pool));
   const Model model(world, make_run_definition(*world));
@@ -173,6 +175,7 @@ void check_ghost_counts(const std::string& scenario, uint32_t split_threshold, T
   std::map<std::pair<NodeId, NodeId>, std::vector<Entity>> streams;
   std::vector<Entity> previous_entities;
   size_t total_ghost_count = 0;
+  std::string errors;
   for (cluster.start_run(); cluster.get_tick() < tick_count;
        cluster.advance_tick(), reference.advance_tick()) {
     const Layout layout{.regions = list_placements(*cluster.get_map())};
@@ -188,7 +191,7 @@ void check_ghost_counts(const std::string& scenario, uint32_t split_threshold, T
       size_t expected_count = 0;
       for (const PeerMessage& message : node.inbox) {
         ByteReader reader(*message.payload);
-        ASSERT_EQ(reader.read_varint(), 0) << "the message has snapshots";
+        if (reader.read_varint() != 0) throw std::logic_error("the message has snapshots");
         std::vector<Entity>& stream = streams[{message.peer, region.owner}];
         apply_delta(reader, stream);
         expected_count += std::ranges::count_if(stream, is_ghost);
@@ -200,21 +203,41 @@ void check_ghost_counts(const std::string& scenario, uint32_t split_threshold, T
             std::ranges::count_if(std::ranges::equal_range(entities, previous.id, {}, &Entity::id), is_ghost);
       }
       EXPECT_EQ(populations[index].agent_count, node.output.state.agent_count);
-      EXPECT_EQ(populations[index].ghost_count, expected_count)
-          << "tick " << cluster.get_tick() << ", region " << region.key;
+      if (populations[index].ghost_count != expected_count) {
+        errors += fmt::format("tick {}, region {}: {} ghosts instead of {}\n", cluster.get_tick(), index,
+                              populations[index].ghost_count, expected_count);
+      }
       total_ghost_count += expected_count;
     }
     previous_entities = entities;
   }
   EXPECT_GT(total_ghost_count, 10 * tick_count);
+  return errors;
 }
 
 TEST(RegionPopulation, CountsTheExchangedGhostsOfStackedFloors) {
-  check_ghost_counts(make_tower(24, 2.8, 100), 60, 40);
+  EXPECT_EQ(describe_ghost_count_errors(make_tower(24, 2.8, 100), 60, 40), "");
 }
 
 TEST(RegionPopulation, CountsTheExchangedGhostsOnLanes) {
-  check_ghost_counts(make_street_grid(600, 3), 100, 400);
+  EXPECT_EQ(describe_ghost_count_errors(make_street_grid(600, 3), 100, 400), "");
+}
+
+TEST(KnownIssueTest, GhostCountsIncludePedestriansNearAVehicleThatTheStepHasRemoved) {
+  // A crowd stands on the road from x = 25 m on.
+  const auto describe_errors = [](int destination_x) {
+    const std::string scenario = fmt::format(
+        "{{levels: [{{id: street, walkable: {}}}], exits: [{{id: out, area: {}}}], "
+        "groups: [{{id: crowd, area: {}, count: 150, start_delay: 300}}], "
+        "roads: [{{id: road, line: \"LINESTRING (-30 4, 130 4)\"}}], "
+        "vehicles: [{{id: cars, count: 2, from: [-30, 4], to: [{}, 4], start: 0, end: 0}}]}}",
+        format_rectangle(0, 0, 100, 8), format_rectangle(0, 0, 1, 1), format_rectangle(25, 0, 100, 8),
+        destination_x);
+    return describe_ghost_count_errors(scenario, 100, 120);
+  };
+  ASSERT_EQ(describe_errors(130), "");
+  const std::string errors = describe_errors(20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(errors, ""), "ghosts instead of");
 }
 
 TEST(RegionPopulation, CountsGhostsOnlyAcrossNodes) {
