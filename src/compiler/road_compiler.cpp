@@ -6,6 +6,7 @@
 
 #include "compiler/compile_errors.h"
 #include "compiler/road_cycles.h"
+#include "compiler/road_door_stops.h"
 #include "compiler/road_paths.h"
 #include "compiler/road_short_links.h"
 #include "compiler/road_turns.h"
@@ -50,15 +51,29 @@ std::vector<RoadFootprint::Capsule> list_capsules(const RoadLayout& layout) {
   return capsules;
 }
 
-RoadArrays compile_layout(const RoadLayout& layout, ThreadPool& pool) {
-  const RoadGraph graph = make_road_graph(layout, {}, pool);
+RoadArrays compile_layout(const RoadLayout& layout, RoadGraph& graph, ThreadPool& pool) {
+  graph = make_road_graph(layout, {}, pool);
   RoadArrays arrays = make_road_arrays(layout, graph, pool);
   const std::vector<uint32_t> limiting_links = list_limiting_links(arrays.get_view());
   if (limiting_links.empty()) return arrays;
   std::vector<Arc> junction_arcs;
   std::ranges::copy_if(graph.arcs, std::back_inserter(junction_arcs),
                        [&](const Arc& arc) { return std::ranges::binary_search(limiting_links, arc.link); });
-  return make_road_arrays(layout, make_road_graph(layout, junction_arcs, pool), pool);
+  graph = make_road_graph(layout, junction_arcs, pool);
+  return make_road_arrays(layout, graph, pool);
+}
+
+/// A door changes the layout only if it has no room for its stops, which can take the room of other doors.
+RoadArrays compile_roads(const Scenario& scenario, RoadLayout& layout, ThreadPool& pool) {
+  std::set<uint32_t> dividing_crossings;
+  for (;;) {
+    layout = make_road_layout(scenario, dividing_crossings);
+    RoadGraph graph;
+    RoadArrays arrays = compile_layout(layout, graph, pool);
+    const size_t previous_count = dividing_crossings.size();
+    dividing_crossings.merge(add_door_stops(scenario, graph, layout, arrays));
+    if (dividing_crossings.size() == previous_count) return arrays;
+  }
 }
 
 void add_routes(ThreadPool& pool, RoadArrays& arrays) {
@@ -116,8 +131,8 @@ void check_routes(const Scenario& scenario, const RoadLayout& layout, const Road
 
 std::vector<bool> find_flows_with_route(const Scenario& scenario, ThreadPool& pool) {
   if (scenario.vehicles.empty()) return {};
-  RoadLayout layout = make_road_layout(scenario);
-  RoadArrays arrays = compile_layout(layout, pool);
+  RoadLayout layout;
+  RoadArrays arrays = compile_roads(scenario, layout, pool);
   add_routes(pool, arrays);
   std::vector<bool> results;
   for (const VehicleFlow& flow : arrays.flows) results.push_back(has_route(arrays.get_view(), flow));
@@ -128,8 +143,7 @@ void add_road_sections(const Scenario& scenario, ThreadPool& pool, WorldFileWrit
   RoadLayout layout;
   RoadArrays arrays;
   if (!scenario.vehicles.empty()) {
-    layout = make_road_layout(scenario);
-    arrays = compile_layout(layout, pool);
+    arrays = compile_roads(scenario, layout, pool);
     add_routes(pool, arrays);
     mark_cycle_entries(pool, arrays);
     check_routes(scenario, layout, arrays.get_view());
@@ -139,6 +153,9 @@ void add_road_sections(const Scenario& scenario, ThreadPool& pool, WorldFileWrit
       std::vector{scenario.vehicles.empty() ? RoadHeader{} : compute_road_header(arrays.get_view())});
   visit_road_sections(arrays,
                       [&](std::string_view name, const auto& values) { writer.add_section(name, values); });
+  visit_optional_road_sections(arrays, [&](std::string_view name, const auto& values) {
+    if (!values.empty()) writer.add_section(name, values);
+  });
   RoadFootprint::add_sections(list_capsules(layout), writer);
 }
 

@@ -7,7 +7,6 @@
 #include <set>
 #include <utility>
 
-#include "compiler/road_endpoints.h"
 #include "compiler/road_paths.h"
 
 namespace throng {
@@ -92,12 +91,11 @@ class StreetSplitter {
   /// Vehicles arrive kExitMarginMm before an exit, so a door in that margin acts at the arrival, unless that
   /// could move it past an origin.
   bool add_door_at_exits(int32_t offset_mm, uint32_t door) {
-    constexpr int32_t kMaxShiftMm = kExitMarginMm + kDoorExtentMm;
     std::vector<int32_t> arrivals_mm;
     for (const Endpoint& endpoint : endpoints_) {
       const int32_t distance_mm = std::abs(endpoint.offset_mm - offset_mm);
-      if (endpoint.is_origin && distance_mm <= kMaxShiftMm + kDoorExtentMm) return false;
-      if (endpoint.is_exit && distance_mm <= kMaxShiftMm) arrivals_mm.push_back(endpoint.offset_mm);
+      if (endpoint.is_origin && distance_mm <= kDoorArrivalRangeMm + kDoorExtentMm) return false;
+      if (endpoint.is_exit && distance_mm <= kDoorArrivalRangeMm) arrivals_mm.push_back(endpoint.offset_mm);
     }
     for (const int32_t arrival_mm : arrivals_mm) add_crossing(arrival_mm, door);
     return !arrivals_mm.empty();
@@ -150,9 +148,21 @@ int32_t project_offset_mm(LanePath drawn_center, int32_t offset_mm, LanePath cen
   return begin_mm + project_onto_path(part, point).offset_mm;
 }
 
+/// By street: the total length of the streets before it.
+std::vector<int64_t> list_street_starts_mm(const StreetGraph& graph) {
+  std::vector<int64_t> starts_mm;
+  int64_t total_mm = 0;
+  for (const Street& street : graph.streets)
+    starts_mm.push_back(std::exchange(total_mm, total_mm + get_path_length_mm(street.center)));
+  return starts_mm;
+}
+
 }  // namespace
 
-void add_door_streets(const Scenario& scenario, const StreetGraph& drawn_graph, StreetGraph& graph) {
+std::vector<DoorCrossing> find_door_crossings(const Scenario& scenario, const StreetGraph& drawn_graph,
+                                              const StreetGraph& graph) {
+  // A door at a vertex crosses both of its segments.
+  constexpr int32_t kDuplicateRangeMm = 50;
   const SegmentIndex index(drawn_graph.list_centers());
   std::map<uint32_t, DoorCrossings> street_crossings;
   for (uint32_t door = 0; door < scenario.doors.size(); ++door) {
@@ -166,7 +176,28 @@ void add_door_streets(const Scenario& scenario, const StreetGraph& drawn_graph, 
                           street_crossings[item.path].emplace(std::max(*offset_mm, 0), door);
                       });
   }
-  if (street_crossings.empty()) return;
+  std::vector<DoorCrossing> crossings;
+  for (const auto& [street, entries] : street_crossings) {
+    const LanePath center = graph.streets[street].center;
+    std::map<uint32_t, int32_t> last_offsets_mm;
+    for (const auto& [drawn_offset_mm, door] : entries) {
+      const auto [last, is_first] = last_offsets_mm.try_emplace(door, drawn_offset_mm);
+      if (!is_first && drawn_offset_mm - std::exchange(last->second, drawn_offset_mm) < kDuplicateRangeMm)
+        continue;
+      const int32_t offset_mm =
+          project_offset_mm(drawn_graph.streets[street].center, drawn_offset_mm, center);
+      crossings.push_back(
+          {door, {street, offset_mm, center[find_segment(center, offset_mm)].compute_point(offset_mm)}});
+    }
+  }
+  return crossings;
+}
+
+void add_door_streets(const Scenario& scenario, std::span<const DoorCrossing> crossings, StreetGraph& graph) {
+  if (crossings.empty()) return;
+  std::map<uint32_t, DoorCrossings> street_crossings;
+  for (const DoorCrossing& crossing : crossings)
+    street_crossings[crossing.position.street].emplace(crossing.position.offset_mm, crossing.door);
   const StreetEndpoints endpoints = locate_endpoints(scenario, graph);
   std::map<uint32_t, std::vector<Endpoint>> street_endpoints;
   for (const StreetPosition& origin : endpoints.origins)
@@ -183,10 +214,22 @@ void add_door_streets(const Scenario& scenario, const StreetGraph& drawn_graph, 
       continue;
     }
     StreetSplitter splitter(streets[street], street_endpoints[street], degrees);
-    for (const auto& [offset_mm, door] : entry->second)
-      splitter.add_door(
-          project_offset_mm(drawn_graph.streets[street].center, offset_mm, streets[street].center), door);
+    for (const auto& [offset_mm, door] : entry->second) splitter.add_door(offset_mm, door);
     splitter.append_streets(graph);
+  }
+}
+
+void relocate_door_crossings(const StreetGraph& whole_graph, const StreetGraph& graph,
+                             std::span<DoorCrossing> crossings) {
+  const std::vector<int64_t> whole_starts_mm = list_street_starts_mm(whole_graph);
+  const std::vector<int64_t> starts_mm = list_street_starts_mm(graph);
+  for (DoorCrossing& crossing : crossings) {
+    StreetPosition& position = crossing.position;
+    const int64_t total_mm = whole_starts_mm[position.street] + position.offset_mm;
+    // A crossing at the end of a street stays on that street.
+    const auto next = std::ranges::upper_bound(starts_mm, total_mm - (position.offset_mm > 0 ? 1 : 0));
+    position.street = next - starts_mm.begin() - 1;
+    position.offset_mm = static_cast<int32_t>(total_mm - starts_mm[position.street]);
   }
 }
 

@@ -11,8 +11,6 @@
 namespace throng {
 namespace {
 
-/// Larger than the margin with which the rules keep vehicles apart inside a junction.
-constexpr int32_t kBodyMarginMm = 150;
 /// Bounds the distance between the centres of two grown bodies that overlap.
 constexpr int32_t kOverlapReachMm = 5800;
 constexpr size_t kItemsPerTask = 1024;

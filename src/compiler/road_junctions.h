@@ -12,6 +12,9 @@
 
 namespace throng {
 
+/// Larger than the margin with which the rules keep vehicles apart inside a junction.
+inline constexpr int32_t kBodyMarginMm = 150;
+
 /// A part of a track: a link, or wholly inside one junction.
 struct Arc {
   uint32_t track = 0;

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "compiler/road_chains.h"
-#include "compiler/road_doors.h"
 #include "compiler/road_paths.h"
 #include "world/road_network.h"
 
@@ -14,7 +13,6 @@ namespace throng {
 namespace {
 
 constexpr int32_t kLaneChangeLengthMm = 16000;
-constexpr uint32_t kUTurnPenaltyMs = 15000;
 constexpr uint32_t kWrongLanePenaltyMs = 5000;
 
 /// What a street has besides its centre line.
@@ -329,15 +327,25 @@ class LayoutBuilder {
 
 }  // namespace
 
-RoadLayout make_road_layout(const Scenario& scenario) {
+RoadLayout make_road_layout(const Scenario& scenario, const std::set<uint32_t>& dividing_crossings) {
   StreetGraph graph = make_street_graph(scenario);
   remove_unused_streets(locate_endpoints(scenario, graph).list_positions(), graph);
   join_short_streets(scenario, locate_endpoints(scenario, graph).list_positions(), graph);
   const StreetGraph drawn_graph = graph;
   separate_opposing_streets(scenario, graph);
-  add_door_streets(scenario, drawn_graph, graph);
+  const StreetGraph whole_graph = graph;
+  std::vector<DoorCrossing> crossings = find_door_crossings(scenario, drawn_graph, graph);
+  std::vector<DoorCrossing> selected_crossings;
+  for (const uint32_t index : dividing_crossings) {
+    crossings[index].is_dividing = true;
+    selected_crossings.push_back(crossings[index]);
+  }
+  add_door_streets(scenario, selected_crossings, graph);
   add_lane_change_nodes(scenario, locate_endpoints(scenario, graph).list_positions(), graph);
-  return LayoutBuilder(scenario, graph).build_layout();
+  relocate_door_crossings(whole_graph, graph, crossings);
+  RoadLayout layout = LayoutBuilder(scenario, graph).build_layout();
+  layout.door_crossings = std::move(crossings);
+  return layout;
 }
 
 }  // namespace throng

@@ -2,14 +2,18 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
+#include "compiler/road_doors.h"
 #include "compiler/road_endpoints.h"
 
 // The first stage of the road compiler: all paths that vehicles drive on, before they are cut into links
 // and junctions.
 
 namespace throng {
+
+inline constexpr uint32_t kUTurnPenaltyMs = 15000;
 
 /// A lane of a street, which ends short of each node, or a connection within a node.
 struct Track {
@@ -56,9 +60,12 @@ struct RoadLayout {
   /// In the order of `endpoints`.
   std::vector<RoadEndpoint> origins;
   std::vector<RoadEndpoint> targets;
+  /// Sorted by street.
+  std::vector<DoorCrossing> door_crossings;
 };
 
-/// `scenario` has at least one road.
-RoadLayout make_road_layout(const Scenario& scenario);
+/// `scenario` has at least one road. `dividing_crossings` are the indices in RoadLayout::door_crossings,
+/// which do not depend on it, for add_door_streets.
+RoadLayout make_road_layout(const Scenario& scenario, const std::set<uint32_t>& dividing_crossings);
 
 }  // namespace throng

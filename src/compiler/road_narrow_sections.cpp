@@ -212,7 +212,10 @@ std::vector<LaneInterval> list_narrow_parts(const World& world, const RoadNetwor
   const std::vector<bool> is_used = find_used_cells(world);
   std::vector<std::vector<LaneInterval>> lane_parts(network.links.size() + network.turns.size());
   pool.run_loop(lane_parts.size(), [&](size_t lane, size_t) {
-    lane_parts[lane] = find_narrow_parts(world, is_used, network, lane);
+    const uint32_t link =
+        lane < network.links.size() ? lane : network.turns[lane - network.links.size()].from_link;
+    if (network.get_whole_link(link) == link)
+      lane_parts[lane] = find_narrow_parts(world, is_used, network, lane);
   });
   std::vector<LaneInterval> parts;
   for (LaneInterval part : lane_parts | std::views::join) {
@@ -245,14 +248,50 @@ std::vector<LaneInterval> list_vehicle_intervals(const RoadNetwork& network,
   return intervals;
 }
 
+/// Where a vehicle on the approach link or the U-turn of `stop` is in the sections of the links that these
+/// coincide with. `parts` and `intervals` are sorted by lane.
+std::vector<LaneInterval> list_stop_intervals(const RoadNetwork& network, const DoorStop& stop,
+                                              std::span<const LaneInterval> parts,
+                                              std::span<const LaneInterval> intervals) {
+  const auto select_lane = [](std::span<const LaneInterval> values, uint32_t lane) {
+    return std::ranges::equal_range(values, lane, {}, &LaneInterval::lane);
+  };
+  std::vector<LaneInterval> results;
+  for (const LaneInterval& interval : select_lane(intervals, stop.link))
+    results.emplace_back(interval).lane = stop.approach_link;
+  const Link& approach = network.links[stop.approach_link];
+  if (approach.turn_count == 0) return results;
+  const Turn& turn = network.turns[approach.first_turn];
+  const uint32_t lane = network.links.size() + approach.first_turn;
+  std::vector<LaneInterval> overlaps;
+  for (const UTurnZone& zone : network.u_turn_zones) {
+    if (zone.junction != turn.junction) continue;
+    for (const LaneInterval& part : select_lane(parts, zone.link))
+      append_overlap(network, part, lane, overlaps);
+  }
+  for (const LaneInterval& overlap : overlaps) append_intervals(network, overlap, results);
+  for (const LaneInterval& part : select_lane(parts, turn.to_link)) {
+    const int32_t distance_mm = part.begin_mm - turn.entry_offset_mm;
+    if (distance_mm > 0 && distance_mm < kMarginMm)
+      results.push_back(
+          {lane, turn.lane.length_mm + distance_mm - kMarginMm, turn.lane.length_mm, part.source});
+  }
+  return results;
+}
+
 }  // namespace
 
 void add_narrow_sections(const World& world, const RoadNetwork& network, ThreadPool& pool,
                          WorldFileWriter& writer) {
   std::vector<LaneInterval> parts = list_narrow_parts(world, network, pool);
   DisjointSets sources(parts.size());
-  const std::vector<LaneInterval> intervals =
+  std::vector<LaneInterval> intervals =
       merge_intervals(list_vehicle_intervals(network, parts, pool), sources);
+  // These unite no sections, which would change the open network.
+  std::vector<std::vector<LaneInterval>> stop_intervals;
+  for (const DoorStop& stop : network.door_stops)
+    stop_intervals.push_back(list_stop_intervals(network, stop, parts, intervals));
+  std::ranges::copy(stop_intervals | std::views::join, std::back_inserter(intervals));
   const std::vector<uint32_t> source_sections = sources.number_sets();
 
   std::ranges::stable_sort(parts, {}, [&](const LaneInterval& part) { return source_sections[part.source]; });

@@ -256,6 +256,7 @@ class ArrayBuilder {
       arrays_.flows.push_back(
           {layout_.origins[origin].point, graph_.link_count + origin, endpoints.flow_destinations[flow]});
     }
+    arrays_.target_arrivals = std::move(arrivals_);
     return std::move(arrays_);
   }
 

@@ -24,11 +24,18 @@ struct RoadArrays {
   std::vector<VehicleFlow> flows;
   std::vector<JunctionArc> junction_arcs;
   std::vector<TurnEnds> turn_ends;
+  std::vector<DoorStop> door_stops;
+  std::vector<UTurnZone> u_turn_zones;
+  std::vector<ArrivalDoor> arrival_doors;
+  /// By element of RoadLayout::targets. It is no part of the network.
+  std::vector<std::vector<Arrival>> target_arrivals;
 
   /// Valid until an array is resized.
   RoadNetwork get_view() const {
-    return {{},       segments,     links,         turns, incoming_turns, entered_roads, junction_turn_counts,
-            arrivals, destinations, route_choices, flows, junction_arcs,  turn_ends};
+    return {
+        {},           segments,     links,         turns, incoming_turns, entered_roads, junction_turn_counts,
+        arrivals,     destinations, route_choices, flows, junction_arcs,  turn_ends,     door_stops,
+        u_turn_zones, arrival_doors};
   }
 };
 

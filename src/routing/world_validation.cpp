@@ -59,6 +59,7 @@ class WorldValidator {
     validate_route_graph();
     validate_lanes();
     validate_destinations();
+    validate_road_doors();
   }
 
  private:
@@ -364,6 +365,25 @@ class WorldValidator {
     THRONG_REQUIRE(population_.first_vehicle_cohort + roads_.flows.size() == population_.cohorts.size());
     for (const VehicleFlow& flow : roads_.flows)
       THRONG_REQUIRE(flow.origin_link < roads_.links.size() && flow.destination < roads_.destinations.size());
+  }
+
+  void validate_road_doors() const {
+    const auto is_door = [&](uint32_t door) { return door - closables_.road_count < closables_.door_count; };
+    THRONG_REQUIRE(roads_.door_stops.size() <= roads_.links.size());
+    const size_t first_approach_link = roads_.links.size() - roads_.door_stops.size();
+    size_t approach_link = first_approach_link;
+    for (const DoorStop& stop : roads_.door_stops) {
+      THRONG_REQUIRE(stop.link < first_approach_link && stop.approach_link == approach_link);
+      THRONG_REQUIRE(is_door(stop.door) && !roads_.links[stop.link].is_origin() &&
+                     !roads_.links[approach_link].is_origin());
+      ++approach_link;
+    }
+    for (const UTurnZone& zone : roads_.u_turn_zones) {
+      THRONG_REQUIRE(zone.link < first_approach_link && zone.junction < roads_.junction_turn_counts.size());
+      THRONG_REQUIRE(zone.begin_mm >= 0 && zone.begin_mm < zone.end_mm &&
+                     zone.end_mm <= roads_.links[zone.link].lane.length_mm);
+    }
+    for (const ArrivalDoor& arrival_door : roads_.arrival_doors) THRONG_REQUIRE(is_door(arrival_door.door));
   }
 
   const World& world_;

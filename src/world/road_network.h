@@ -78,7 +78,7 @@ struct Turn {
   uint32_t to_link = kNoIndex;
   /// For a turn to an arrival: the exit that it is in, or kNoIndex.
   uint32_t exit = kNoIndex;
-  /// Where it joins `to_link`; zero for a turn with a path.
+  /// Where it joins `to_link`; zero for a turn with a path, except the U-turn of a DoorStop.
   int32_t entry_offset_mm = 0;
   /// kNoIndex for a turn without a path.
   uint32_t junction = kNoIndex;
@@ -188,6 +188,33 @@ struct VehicleFlow {
   uint32_t destination = 0;
 };
 
+/// A door across `link`, which has no effect while it is open. While it is closed, `approach_link` replaces
+/// the part of `link` before it (DoorClosures).
+struct DoorStop {
+  uint32_t link = 0;
+  /// Has the offsets of `link`, and ends where vehicles stop. On a two-way street its only turn is a U-turn.
+  uint32_t approach_link = 0;
+  /// A value of RoadNetwork::entered_roads.
+  uint32_t door = 0;
+  int32_t door_offset_mm = 0;
+};
+
+/// The offsets of `link` in (`begin_mm`, `end_mm`], at which a body can overlap one on a U-turn of
+/// `junction`, which is before a door.
+struct UTurnZone {
+  uint32_t link = 0;
+  uint32_t junction = 0;
+  int32_t begin_mm = 0;
+  int32_t end_mm = 0;
+};
+
+/// An arrival in an exit that is so near `door` that it closes with it.
+struct ArrivalDoor {
+  Arrival arrival;
+  /// A value of RoadNetwork::entered_roads.
+  uint32_t door = 0;
+};
+
 struct RoadHeader {
   /// Bounds the distance, along every axis, from an entity to a wide entity that it reads.
   int32_t wide_range_mm = 0;
@@ -214,6 +241,36 @@ struct RoadNetwork {
   /// Sorted by `from_vertex`.
   std::span<const JunctionArc> junction_arcs;
   std::span<const TurnEnds> turn_ends;
+  /// Sorted by link and offset. Their approach links are the last links, in this order.
+  std::span<const DoorStop> door_stops;
+  /// Sorted by link.
+  std::span<const UTurnZone> u_turn_zones;
+  std::span<const ArrivalDoor> arrival_doors;
+
+  /// For an approach link: DoorStop::link. Otherwise `link`.
+  uint32_t get_whole_link(uint32_t link) const {
+    const size_t first_approach_link = links.size() - door_stops.size();
+    return link < first_approach_link ? link : door_stops[link - first_approach_link].link;
+  }
+
+  std::span<const DoorStop> find_door_stops(uint32_t link) const {
+    return std::ranges::equal_range(door_stops, get_whole_link(link), {}, &DoorStop::link);
+  }
+
+  std::span<const UTurnZone> find_u_turn_zones(uint32_t link) const {
+    return std::ranges::equal_range(u_turn_zones, get_whole_link(link), {}, &UTurnZone::link);
+  }
+
+  /// The least offset at which vehicles enter `link` from a junction. It is positive behind a closed door.
+  int32_t find_entry_offset_mm(uint32_t link) const {
+    int32_t offset_mm = 0;
+    for (const IncomingTurn& incoming : get_incoming_turns(link)) {
+      if (turns[incoming.turn].junction == kNoIndex) continue;
+      offset_mm = turns[incoming.turn].entry_offset_mm;
+      if (offset_mm == 0) break;
+    }
+    return offset_mm;
+  }
 
   LanePath get_path(const Lane& lane) const {
     return segments.subspan(lane.first_segment, lane.segment_count);
@@ -263,6 +320,14 @@ void visit_road_sections(Network& network, Visitor&& visit) {
   visit("road.turn_ends", network.turn_ends);
 }
 
+/// Likewise for the arrays whose sections are absent when they are empty.
+template <typename Network, typename Visitor>
+void visit_optional_road_sections(Network& network, Visitor&& visit) {
+  visit("road.door_stops", network.door_stops);
+  visit("road.u_turn_zones", network.u_turn_zones);
+  visit("road.arrival_doors", network.arrival_doors);
+}
+
 inline constexpr std::string_view kRoadHeaderSection = "road.header";
 
 inline RoadNetwork view_road_network(const WorldFile& file) {
@@ -270,6 +335,9 @@ inline RoadNetwork view_road_network(const WorldFile& file) {
   network.header = ByteReader(file.get_section_bytes(kRoadHeaderSection)).read_value<RoadHeader>();
   visit_road_sections(network, [&]<typename T>(std::string_view name, std::span<const T>& member) {
     member = file.get_section<T>(name);
+  });
+  visit_optional_road_sections(network, [&]<typename T>(std::string_view name, std::span<const T>& member) {
+    if (file.has_section(name)) member = file.get_section<T>(name);
   });
   return network;
 }

@@ -79,6 +79,10 @@ VehicleRanges compute_vehicle_ranges(const RoadNetwork& network) {
     ranges.link_range_mm = std::max(ranges.link_range_mm, link.window_mm + ranges.margin_mm);
   }
   for (const Turn& turn : network.turns) add_box(turn.junction, turn.lane, 0, turn.lane.length_mm);
+  for (const UTurnZone& zone : network.u_turn_zones) {
+    const Link& link = network.links[zone.link];
+    add_box(zone.junction, link.lane, zone.begin_mm - link.window_mm, zone.end_mm + link.window_mm + 1);
+  }
   for (const JunctionArc& arc : network.junction_arcs) add_box(arc.junction, arc.lane, 0, arc.lane.length_mm);
   for (const Turn& turn : network.turns)
     add_leader_elevations(network, turn, compute_lane_box(network, turn.lane, 0, kVehicleSpacingMm), ranges);

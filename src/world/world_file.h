@@ -61,6 +61,8 @@ class WorldFile {
 
   ByteSpan get_section_bytes(std::string_view name) const;
 
+  bool has_section(std::string_view name) const { return sections_.contains(name); }
+
  private:
   friend class WorldFileWriter;
   WorldFile() = default;

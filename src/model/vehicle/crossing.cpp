@@ -160,8 +160,8 @@ void Crossings::mark_blocked_section(uint32_t path) {
   const Vehicle& vehicle = *claim.vehicle;
   const Lane& link_lane = network.links[vehicle.link].lane;
   for (const IncomingTurn& incoming : network.get_incoming_turns(vehicle.link)) {
-    const Lane& lane = network.turns[incoming.turn].lane;
-    search_lane(lane, vehicle.offset_mm + lane.length_mm);
+    const Turn& turn = network.turns[incoming.turn];
+    search_lane(turn.lane, vehicle.offset_mm - turn.entry_offset_mm + turn.lane.length_mm);
   }
   search_lane(link_lane, vehicle.offset_mm);
   if (traffic_->is_in_junction(vehicle))

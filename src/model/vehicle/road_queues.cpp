@@ -67,8 +67,8 @@ uint64_t compute_term(const RoadNetwork& network, const Vehicle& vehicle) {
   return size << 32 | (is_leaving ? millimetres_per_hour / std::min(kFlowLengthMm, lane.length_mm) : 0);
 }
 
-uint64_t count_slots(const Link& link) {
-  return link.lane.length_mm / kVehicleSpacingMm + 1;
+uint64_t count_slots(const Link& link, int32_t from_offset_mm) {
+  return (link.lane.length_mm - from_offset_mm) / kVehicleSpacingMm + 1;
 }
 
 /// The links of the components in which trapped vehicles leave at most the one slot that no vehicle may
@@ -86,7 +86,7 @@ std::vector<uint32_t> list_links_of_full_components(const VehicleRouter& router,
   for (uint32_t link = 0; link < network.links.size(); ++link) {
     if (!trapped_counts.contains(get_component(link))) continue;
     links.push_back(link);
-    slot_counts[get_component(link)] += count_slots(network.links[link]);
+    slot_counts[get_component(link)] += count_slots(network.links[link], network.find_entry_offset_mm(link));
   }
   // A vehicle without a route also makes way onto links from which it can return only after a closure.
   for (const uint32_t link : links) {
@@ -171,7 +171,7 @@ Bytes encode_road_queues(const VehicleRouter& router, uint32_t index, std::span<
   }
   for (const uint32_t link :
        list_links_of_full_components(router, router.find_state(sample_tick), trapped_counts))
-    queues[link].immobile_count = count_slots(network.links[link]);
+    queues[link].immobile_count = count_slots(network.links[link], 0);
   Bytes bytes;
   uint64_t previous_link = 0;
   for (const auto& [link, queue] : queues) {

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "model/vehicle/door_traffic.h"
 #include "model/vehicle/road_queues.h"
 #include "model/vehicle/vehicle_driving.h"
 
@@ -26,14 +27,21 @@ bool has_room_on_link(const Traffic& traffic, const Vehicle& birth, const Vehicl
                       int32_t step_mm) {
   const Link& link = traffic.get_network().links[birth.link];
   const Vehicle* follower = traffic.get_follower(position, birth.link, birth.offset_mm);
-  int32_t behind_mm = birth.offset_mm + kVehicleSpacingMm;
+  if (has_door_conflict(traffic, birth)) return false;
+  // Behind a closed door, the link has no room before the end of the U-turn.
+  const int32_t begin_mm = std::clamp(std::min(birth.offset_mm, link.lane.length_mm - kVehicleSpacingMm), 0,
+                                      traffic.get_network().find_entry_offset_mm(birth.link));
+  const bool is_near_begin = birth.offset_mm - begin_mm < link.window_mm;
+  int32_t behind_mm = birth.offset_mm - begin_mm + kVehicleSpacingMm;
   if (follower != nullptr) {
     const int32_t distance_mm = birth.offset_mm - follower->offset_mm;
     if (follower->is_admitted() || !is_safe_behind(*follower, distance_mm, step_mm)) return false;
-    if (birth.offset_mm >= link.window_mm) behind_mm = distance_mm;
+    if (!is_near_begin) behind_mm = distance_mm;
   }
+  if (is_near_begin)
+    behind_mm -=
+        static_cast<int32_t>(position - traffic.find_position(birth.link, begin_mm)) * kVehicleSpacingMm;
   if (birth.offset_mm < link.window_mm) {
-    behind_mm -= static_cast<int32_t>(position - traffic.find_position(birth.link, 0)) * kVehicleSpacingMm;
     for (const Traffic::Member& member : traffic.find_members(link.start_junction)) {
       if (member.to_link != birth.link || !member.vehicle->is_admitted()) continue;
       const int32_t remaining_mm =
@@ -134,6 +142,8 @@ bool is_blocked_by_trapped(const Traffic& traffic, uint32_t turn_index, bool has
   };
   const Vehicle* position = traffic.find_position(turn.to_link, turn.entry_offset_mm);
   const Vehicle* leader = traffic.get_leader(position, turn.to_link, turn.entry_offset_mm);
+  if (leader == nullptr && is_trapped(find_part_leader(traffic, turn.to_link, turn.entry_offset_mm)))
+    return true;
   const Vehicle* follower = traffic.get_follower(position, turn.to_link, turn.entry_offset_mm);
   return leader != nullptr ? is_trapped(leader) : is_trapped(follower);
 }

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "model/vehicle/door_traffic.h"
+
 namespace throng {
 namespace {
 
@@ -53,6 +55,12 @@ class VehicleUpdate {
         is_queued ? 0 : compute_next_stall(vehicle_, sighting, traffic_.get_tick(), free_step_mm, step_mm);
     next_.deadlock_count = compute_next_deadlock_count(next_, sighting, traffic_.get_tick());
     next_.set_flag(kObstructingFlag, !next_.can_arrive() && must_make_way(sighting));
+    if (must_pass_door()) {
+      next_.link = traffic_.find_part(vehicle_.link, link_.lane.length_mm + 1);
+      next_.set_flag(kImmobileFlag, false);
+      restart_route();
+      return advance_vehicle();
+    }
     if (!next_.is_admitted()) request_admission();
     next_.set_flag(kImmobileFlag, free_step_mm == 0 && !traffic_.has_closure_change() && is_immobile());
     return advance_vehicle();
@@ -86,6 +94,13 @@ class VehicleUpdate {
     return step_mm;
   }
 
+  /// Vehicles that were admitted before a door closed may have no room before it, and would block their
+  /// junction. The first vehicle of the approach link then passes the door. No birth occurs in that step.
+  bool must_pass_door() const {
+    return leader_ == nullptr && !vehicle_.is_admitted() && !next_.is_arriving() &&
+           is_admission_tick(traffic_.get_tick()) && traffic_.is_overbooked(vehicle_.link);
+  }
+
   void restart_route() {
     choose_route(traffic_, next_, next_.offset_mm);
     next_.stage = VehicleStage::kIdle;
@@ -108,7 +123,8 @@ class VehicleUpdate {
 
   void request_admission() {
     const bool is_first = link_.lane.length_mm - vehicle_.offset_mm <= link_.get_approach_mm() &&
-                          !next_.is_arriving() && (leader_ == nullptr || leader_->is_admitted());
+                          !next_.is_arriving() && (leader_ == nullptr || leader_->is_admitted()) &&
+                          !find_zone_distance_mm(traffic_, vehicle_);
     const Tick tick = traffic_.get_tick();
     if (!is_first) {
       next_.stage = VehicleStage::kIdle;
@@ -132,7 +148,8 @@ class VehicleUpdate {
     if (vehicle_.turn == kNoIndex || traffic_.is_yielding_to_stream(vehicle_)) return false;
     const Turn& turn = network_.turns[vehicle_.turn];
     if (turn.to_link == kNoIndex) return true;
-    const int32_t slot_count = traffic_.count_free_slots(turn.to_link);
+    if (turn.entry_offset_mm > 0 && !are_zones_empty(traffic_, vehicle_)) return false;
+    const int32_t slot_count = traffic_.count_free_slots(turn);
     return slot_count >= traffic_.count_needed_slots(vehicle_.turn, count_waited_ticks(vehicle_)) &&
            std::ranges::none_of(traffic_.find_members(turn.junction), [&](const Traffic::Member& member) {
              const Vehicle& rival = *member.vehicle;
@@ -199,10 +216,10 @@ class VehicleUpdate {
       return false;
     vehicle.link = network_.turns[vehicle.turn].to_link;
     if (network_.links[vehicle.link].component != kNoIndex) return false;
-    vehicle.offset_mm = 0;
+    vehicle.offset_mm = network_.turns[vehicle.turn].entry_offset_mm;
     vehicle.stage = VehicleStage::kIdle;
-    choose_route(traffic_, vehicle, 0);
-    return traffic_.find_closed_arrival(vehicle, 0) != nullptr;
+    choose_route(traffic_, vehicle, vehicle.offset_mm);
+    return traffic_.find_closed_arrival(vehicle, vehicle.offset_mm) != nullptr;
   }
 
   /// For a vehicle without a route. It gives up its exit for good only for a vehicle that gains by that.
@@ -239,6 +256,8 @@ class VehicleUpdate {
          std::ranges::equal_range(traffic_.get_pending_births(), vehicle_.link, {}, &Vehicle::link)) {
       if (std::abs(birth.offset_mm - vehicle_.offset_mm) <= link_.window_mm && needs_way(birth)) return true;
     }
+    if (is_in_way_of_member(traffic_, vehicle_, [&](const Vehicle& other) { return needs_way(other); }))
+      return true;
     const Vehicle* follower = traffic_.get_follower(&vehicle_, vehicle_.link, vehicle_.offset_mm);
     if (follower != nullptr) return needs_way(*follower);
     if (vehicle_.offset_mm > link_.window_mm) return false;
@@ -258,8 +277,12 @@ class VehicleUpdate {
   /// must last until the closures change, since a run may end on it.
   bool is_immobile() const {
     if (next_.is_admitted()) return false;
-    if (leader_ != nullptr)
-      return leader_->has_flag(kImmobileFlag) && leader_->offset_mm - vehicle_.offset_mm <= kVehicleSpacingMm;
+    const auto is_blocking = [&](const Vehicle* leader) {
+      return leader != nullptr && leader->has_flag(kImmobileFlag) &&
+             leader->offset_mm - vehicle_.offset_mm <= kVehicleSpacingMm;
+    };
+    if (leader_ != nullptr) return is_blocking(leader_);
+    if (is_blocking(find_part_leader(traffic_, vehicle_.link, vehicle_.offset_mm))) return true;
     if (vehicle_.stage != VehicleStage::kWaiting || vehicle_.offset_mm < link_.lane.length_mm) return false;
     if (vehicle_.turn != kNoIndex && !traffic_.is_blocked(vehicle_.turn)) return false;
     return std::ranges::none_of(list_turns(), [&](uint32_t turn) {
@@ -276,9 +299,9 @@ class VehicleUpdate {
       if (exit_offset_mm < 0) return std::nullopt;
       if (turn.to_link == kNoIndex) return Arrival{next_.link, next_.turn, 0, turn.exit};
       next_.link = turn.to_link;
-      next_.offset_mm = exit_offset_mm;
+      next_.offset_mm = turn.entry_offset_mm + exit_offset_mm;
       next_.stage = VehicleStage::kIdle;
-      from_offset_mm = 0;
+      from_offset_mm = turn.entry_offset_mm;
       choose_route(traffic_, next_, from_offset_mm);
       if (const Arrival* arrival = traffic_.find_closed_arrival(next_, from_offset_mm))
         next_.offset_mm = std::min(next_.offset_mm, arrival->offset_mm);

@@ -26,7 +26,8 @@ void VehiclePaths::add_path(const Vehicle& vehicle, int32_t length_mm) {
   const Turn& turn = network.turns[vehicle.turn];
   distance_mm =
       add_sweeps(turn.lane, std::max(vehicle.offset_mm - lane.length_mm, 0), distance_mm, length_mm);
-  if (turn.to_link != kNoIndex) add_sweeps(network.links[turn.to_link].lane, 0, distance_mm, length_mm);
+  if (turn.to_link != kNoIndex)
+    add_sweeps(network.links[turn.to_link].lane, turn.entry_offset_mm, distance_mm, length_mm);
 }
 
 int32_t VehiclePaths::add_sweeps(const Lane& lane, int32_t offset_mm, int32_t distance_mm,

@@ -30,6 +30,8 @@ VehicleRouter::VehicleRouter(const RoadNetwork& network, const ClosableLayout& c
   for (const uint32_t road : network.entered_roads) {
     if (road >= closables.road_count) road_doors.insert(road - closables.road_count);
   }
+  for (const DoorStop& stop : network.door_stops) road_doors.insert(stop.door - closables.road_count);
+  for (const ArrivalDoor& entry : network.arrival_doors) road_doors.insert(entry.door - closables.road_count);
   std::map<ClosedObjects, uint32_t> state_indices;
   for (const ClosureState& state : schedule_.get_states()) {
     ClosedObjects closed;
@@ -49,6 +51,7 @@ VehicleRouter::VehicleRouter(const RoadNetwork& network, const ClosableLayout& c
   std::vector<RoadClosures> closures;
   for (uint32_t state = 0; state < states_.size(); ++state) closures.push_back(get_closures(state));
   detours_ = std::make_unique<const RoadDetours>(network, closures);
+  door_closures_ = std::make_unique<const DoorClosures>(*detours_, closures);
 }
 
 bool VehicleRouter::is_state_constant(Tick first_tick, Tick last_tick) const {
@@ -115,7 +118,7 @@ VehicleRoutes::VehicleRoutes(const VehicleRouter& router, uint32_t first_state, 
 
 // Queues and closures only add time, so routes that have none are still the fastest.
 bool VehicleRoutes::are_compiled_routes_valid(uint32_t state, uint32_t destination) const {
-  if (has_blocked_links() || router_.get_detours().has_detours(state)) return false;
+  if (has_blocked_links() || router_.has_changed_network(state)) return false;
   const RoadNetwork& network = router_.get_network(state);
   const RoadClosures closures = router_.get_closures(state);
   const auto is_arrival_open = [&](const Arrival& arrival) { return closures.is_exit_open(arrival.exit); };

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/thread_pool.h"
+#include "model/vehicle/door_closures.h"
 #include "model/vehicle/road_detours.h"
 #include "routing/lazy_pointer.h"
 #include "world/closures.h"
@@ -22,8 +23,12 @@ class VehicleRouter {
   /// The arrays of `network` must outlive the router.
   VehicleRouter(const RoadNetwork& network, const ClosableLayout& closables, const RunDefinition& definition);
 
-  /// See RoadDetours::get_network.
-  const RoadNetwork& get_network(uint32_t state) const { return detours_->get_network(state); }
+  /// See RoadDetours::get_network and DoorClosures.
+  const RoadNetwork& get_network(uint32_t state) const { return door_closures_->get_network(state); }
+  /// Whether the compiled routes refer to other links or turns than those of `state`.
+  bool has_changed_network(uint32_t state) const {
+    return detours_->has_detours(state) || door_closures_->has_closed_door(state);
+  }
   const RoadDetours& get_detours() const { return *detours_; }
   size_t get_state_count() const { return states_.size(); }
 
@@ -58,6 +63,7 @@ class VehicleRouter {
   std::vector<uint32_t> phase_states_;
   std::vector<ClosedObjects> states_;
   std::unique_ptr<const RoadDetours> detours_;
+  std::unique_ptr<const DoorClosures> door_closures_;
   /// By destination: the tick up to which it counts as used.
   mutable std::vector<std::atomic<Tick>> use_end_ticks_;
 

@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "model/vehicle/door_traffic.h"
 #include "model/vehicle/road_queues.h"
 
 namespace throng {
@@ -81,13 +82,21 @@ void Traffic::add_entity(const Entity& entity, uint32_t owned_index) {
   const RoadNetwork& network = get_network();
   Vehicle vehicle = {entity.location, static_cast<int32_t>(entity.progress), kNoIndex,
                      entity.speed / kTicksPerSecond};
-  const auto stage = static_cast<VehicleStage>(entity.stage);
+  auto stage = static_cast<VehicleStage>(entity.stage);
   if (!entity.is_agent()) {
     if (stage == VehicleStage::kIdle) return;
     vehicle = make_birth(entity.location);
   } else if (entity.location >= network.links.size()) {
     vehicle.turn = entity.location - network.links.size();
     vehicle.link = network.turns[vehicle.turn].from_link;
+  }
+  if (has_closure_change_ && entity.is_agent() && !is_in_junction(vehicle)) {
+    // A door on its link has closed or opened. VehicleUpdate::revise_route chooses its next turn.
+    if (const uint32_t part = find_part(vehicle.link, vehicle.offset_mm); part != vehicle.link) {
+      vehicle.link = part;
+      vehicle.turn = kNoIndex;
+      stage = VehicleStage::kIdle;
+    }
   }
   __builtin_prefetch(&network.links[vehicle.link]);
   vehicle.timer = entity.timer;
@@ -161,7 +170,7 @@ bool Traffic::is_blocked(uint32_t turn_index) const {
   if (turn.to_link == kNoIndex) return false;
   const uint32_t component = get_component(turn.to_link);
   if (component != kNoIndex) return component != get_component(turn.from_link) && is_link_full(turn.to_link);
-  const Vehicle* last = find_last_vehicle(turn.to_link);
+  const Vehicle* last = find_last_vehicle(turn);
   return last != nullptr && last->has_flag(kImmobileFlag) && !has_room(turn_index, 0);
 }
 
@@ -175,7 +184,8 @@ bool Traffic::needs_fallback(const Vehicle& vehicle, int32_t from_offset_mm) con
 bool Traffic::are_all_routes_blocked(const Vehicle& vehicle) const {
   if (!has_current_blockage_) return false;
   const uint32_t link = get_slot_link(vehicle);
-  const int32_t offset_mm = vehicle.is_admitted() ? 0 : vehicle.offset_mm;
+  const int32_t offset_mm =
+      vehicle.is_admitted() ? get_network().turns[vehicle.turn].entry_offset_mm : vehicle.offset_mm;
   const uint32_t destination = tables_->get_flow(vehicle.cohort).destination;
   return link != kNoIndex && !has_unblocked_route(destination, link, offset_mm) &&
          !has_unblocked_route(get_network().destinations[destination].fallback, link, offset_mm);
@@ -220,20 +230,42 @@ std::span<const Traffic::Member> Traffic::find_members(uint32_t junction) const 
                               [&](const Member& member) { return member.junction != junction; })};
 }
 
-int32_t Traffic::count_free_slots(uint32_t link_index) const {
+int32_t Traffic::count_free_slots(const Turn& turn) const {
+  // A queue beyond a closed door can reach back into its approach link.
+  const Vehicle* leader = get_network().get_whole_link(turn.to_link) == turn.to_link
+                              ? nullptr
+                              : find_part_leader(*this, turn.to_link, turn.entry_offset_mm);
+  return count_slots(turn.junction, turn.to_link, turn.entry_offset_mm,
+                     leader == nullptr ? INT32_MAX : leader->offset_mm - kVehicleSpacingMm);
+}
+
+bool Traffic::is_overbooked(uint32_t link_index) const {
   const Link& link = get_network().links[link_index];
-  const int32_t last_offset_mm = std::min(link.lane.length_mm, link.window_mm);
+  return get_network().get_whole_link(link_index) != link_index && link.lane.length_mm <= link.window_mm &&
+         count_slots(link.start_junction, link_index, 0, INT32_MAX) < 0;
+}
+
+int32_t Traffic::count_slots(uint32_t junction, uint32_t link_index, int32_t entry_offset_mm,
+                             int32_t max_offset_mm) const {
+  const Link& link = get_network().links[link_index];
+  // A U-turn before a door holds up vehicles, which can fill the junctions of its street. Its room therefore
+  // depends on no vehicle in a junction, and ends at the next stop.
+  const bool is_u_turn = entry_offset_mm > 0;
+  const int32_t end_mm =
+      is_u_turn ? find_next_stop_mm(get_network(), link_index, entry_offset_mm) : link.lane.length_mm;
+  const int32_t extent_mm = end_mm + (is_u_turn ? kVehicleSpacingMm : 0);
+  const int32_t last_offset_mm = std::min(extent_mm, entry_offset_mm + link.window_mm);
   // The offset that the next vehicle is certain to reach; an unseen one may stand just beyond the window.
   int32_t reach_mm =
-      link.lane.length_mm <= link.window_mm ? last_offset_mm : last_offset_mm - kVehicleSpacingMm;
-  const Vehicle* first = find_position(link_index, 0);
+      std::min(max_offset_mm, last_offset_mm == extent_mm ? end_mm : last_offset_mm - kVehicleSpacingMm);
+  const Vehicle* first = find_position(link_index, entry_offset_mm);
   const Vehicle* end = first;
-  while (get_leader(end, link_index, 0) != nullptr && end->offset_mm <= last_offset_mm &&
-         !(end->is_admitted() && link.is_short()))
+  while (get_leader(end, link_index, entry_offset_mm) != nullptr && end->offset_mm <= last_offset_mm &&
+         !(end->is_admitted() && link.is_short() && !is_u_turn))
     ++end;
   while (end != first) reach_mm = std::max(reach_mm, (--end)->offset_mm) - kVehicleSpacingMm;
-  int32_t slot_count = reach_mm < 0 ? 0 : reach_mm / kVehicleSpacingMm + 1;
-  for (const Member& member : find_members(link.start_junction)) {
+  int32_t slot_count = reach_mm < entry_offset_mm ? 0 : (reach_mm - entry_offset_mm) / kVehicleSpacingMm + 1;
+  for (const Member& member : find_members(junction)) {
     if (member.to_link == link_index && member.vehicle->is_admitted()) --slot_count;
   }
   return slot_count;
@@ -252,7 +284,10 @@ int32_t Traffic::compute_max_step_mm(const Vehicle& vehicle, const Vehicle* lead
   const Link& link = get_network().links[vehicle.link];
   const int32_t turn_offset_mm = vehicle.offset_mm - link.lane.length_mm;
   if (is_in_junction(vehicle)) return compute_junction_step_mm(vehicle, turn_offset_mm);
-  int32_t step_mm = link.lane.max_step_mm;
+  int32_t step_mm =
+      std::min(link.lane.max_step_mm, compute_part_step_mm(*this, vehicle.link, vehicle.offset_mm, 0));
+  if (const std::optional<int32_t> distance_mm = find_zone_distance_mm(*this, vehicle))
+    step_mm = std::min(step_mm, compute_stop_step_mm(*distance_mm));
   if (leader != nullptr) {
     step_mm = std::min(step_mm, compute_following_step_mm(leader->offset_mm - vehicle.offset_mm, *leader));
   }
@@ -283,11 +318,14 @@ int32_t Traffic::compute_junction_step_mm(const Vehicle& vehicle, int32_t turn_o
   if (turn.to_link == kNoIndex) return step_mm;
   const int32_t exit_distance_mm = turn.lane.length_mm - turn_offset_mm;
   const Link& to_link = get_network().links[turn.to_link];
-  step_mm = std::min(step_mm, compute_stop_line_step_mm(to_link, exit_distance_mm + to_link.lane.length_mm));
-  const Vehicle* last = find_last_vehicle(turn.to_link);
+  // From the vehicle to offset zero of `to_link`.
+  const int32_t start_distance_mm = exit_distance_mm - turn.entry_offset_mm;
+  step_mm = std::min({step_mm, compute_stop_line_step_mm(to_link, start_distance_mm + to_link.lane.length_mm),
+                      compute_part_step_mm(*this, turn.to_link, turn.entry_offset_mm, exit_distance_mm)});
+  const Vehicle* last = find_last_vehicle(turn);
   return last == nullptr
              ? step_mm
-             : std::min(step_mm, compute_following_step_mm(exit_distance_mm + last->offset_mm, *last));
+             : std::min(step_mm, compute_following_step_mm(start_distance_mm + last->offset_mm, *last));
 }
 
 bool Traffic::has_crossing_vehicle(uint32_t turn) const {
@@ -313,6 +351,7 @@ bool Traffic::has_untrapped_rival(uint32_t turn_index) const {
   };
   const auto is_rival_birth = [&](const Vehicle& birth) {
     if (!birth.can_arrive()) return false;
+    if (turn.entry_offset_mm > 0) return is_in_way_of_u_turn(get_network(), birth, turn_index);
     return birth.turn != kNoIndex
                ? get_network().turns[birth.turn].to_link == turn.to_link
                : birth.link == turn.to_link && birth.offset_mm < get_network().links[birth.link].window_mm;
@@ -355,10 +394,9 @@ uint32_t Traffic::choose_lane(const Vehicle& vehicle, const RouteChoice& choice)
   int64_t best_score_ms = std::numeric_limits<int64_t>::max();
   for (const uint32_t index : choice.list_turns()) {
     const Turn& turn = get_network().turns[index];
-    const int64_t score_ms =
-        kTurnCostWeight * turn.cost_ms + (choice.is_fastest(index) ? 0 : kSlowerLaneMs) +
-        kYieldTickMs * estimate_yield_ticks(vehicle, index) -
-        (turn.to_link == kNoIndex ? 0 : kOccupiedSlotMs * count_free_slots(turn.to_link));
+    const int64_t score_ms = kTurnCostWeight * turn.cost_ms + (choice.is_fastest(index) ? 0 : kSlowerLaneMs) +
+                             kYieldTickMs * estimate_yield_ticks(vehicle, index) -
+                             (turn.to_link == kNoIndex ? 0 : kOccupiedSlotMs * count_free_slots(turn));
     if (score_ms >= best_score_ms) continue;
     best_turn = index;
     best_score_ms = score_ms;
@@ -369,7 +407,7 @@ uint32_t Traffic::choose_lane(const Vehicle& vehicle, const RouteChoice& choice)
 bool Traffic::is_cutting_into_stream(const Vehicle& vehicle, uint32_t turn_index) const {
   const Turn& turn = get_network().turns[turn_index];
   if (turn.bypassed_link == kNoIndex) return false;
-  const Vehicle* last = find_last_vehicle(turn.to_link);
+  const Vehicle* last = find_last_vehicle(turn);
   return last != nullptr && get_leader(last + 1, turn.to_link, 0) != nullptr &&
          estimate_yield_ticks(vehicle, turn_index) > 0;
 }

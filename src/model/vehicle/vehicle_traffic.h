@@ -48,6 +48,11 @@ class Traffic {
   /// Whether the set of closed roads and exits differs from that of the previous step.
   bool has_closure_change() const { return has_closure_change_; }
 
+  /// See find_link_part.
+  uint32_t find_part(uint32_t link, int32_t offset_mm) const {
+    return find_link_part(get_network(), link, offset_mm, closures_);
+  }
+
   bool is_open(uint32_t turn) const { return is_turn_open(get_network(), turn, closures_); }
 
   /// The turns that `vehicle` may take from its link.
@@ -112,24 +117,34 @@ class Traffic {
   /// The vehicle before `position` if it is on `link`, within the window of the offset; otherwise null.
   const Vehicle* get_follower(const Vehicle* position, uint32_t link, int32_t offset_mm) const;
 
-  /// The leader of a vehicle at the start of `link`, or null.
-  const Vehicle* find_last_vehicle(uint32_t link) const {
-    return get_leader(find_position(link, 0), link, 0);
+  /// The leader of a vehicle at the offset on `link`, or null.
+  const Vehicle* find_leader(uint32_t link, int32_t offset_mm) const {
+    return get_leader(find_position(link, offset_mm), link, offset_mm);
+  }
+
+  /// The leader of a vehicle at the end of `turn`, which leads to a link, or null.
+  const Vehicle* find_last_vehicle(const Turn& turn) const {
+    return find_leader(turn.to_link, turn.entry_offset_mm);
   }
 
   /// Empty for kNoIndex.
   std::span<const Member> find_members(uint32_t junction) const;
 
-  /// How many more vehicles can leave the junction before `link`, whatever the vehicles beyond it do.
-  int32_t count_free_slots(uint32_t link) const;
+  /// How many more vehicles can leave the junction of `turn` for its link, whatever the vehicles beyond it
+  /// do.
+  int32_t count_free_slots(const Turn& turn) const;
+
+  /// Whether `link` is an approach link without room for all vehicles that are admitted to it, even once its
+  /// leaders on other parts have left.
+  bool is_overbooked(uint32_t link) const;
 
   /// The slots that a vehicle needs after `turn`. It leaves one free when it enters a cycle of routes, so
   /// that the cycle keeps moving, or a component, so that some vehicle in each component can always move.
   int32_t count_needed_slots(uint32_t turn, Tick waited_ticks) const;
 
   bool has_room(uint32_t turn, Tick waited_ticks) const {
-    const uint32_t to_link = get_network().turns[turn].to_link;
-    return to_link == kNoIndex || count_free_slots(to_link) >= count_needed_slots(turn, waited_ticks);
+    const Turn& record = get_network().turns[turn];
+    return record.to_link == kNoIndex || count_free_slots(record) >= count_needed_slots(turn, waited_ticks);
   }
 
   /// The longest step that speed limits, stop lines and other vehicles allow; negative if `vehicle` is itself
@@ -145,6 +160,8 @@ class Traffic {
   uint32_t choose_turn(const Vehicle& vehicle) const;
 
  private:
+  /// count_free_slots for vehicles that join `link` at `entry_offset_mm`, and stay before `max_offset_mm`.
+  int32_t count_slots(uint32_t junction, uint32_t link, int32_t entry_offset_mm, int32_t max_offset_mm) const;
   /// Of the turns of `choice`, the one into the lane that `vehicle` prefers.
   uint32_t choose_lane(const Vehicle& vehicle, const RouteChoice& choice) const;
   /// Whether `turn` leads from a wrong lane into a stream that has no gap for `vehicle`.

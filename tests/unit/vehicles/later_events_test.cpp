@@ -38,5 +38,18 @@ TEST(LaterEvents, NewModelsRepeatTheStepsOfRoadsWithManyEvents) {
   }
 }
 
+TEST(LaterEvents, NewModelsRepeatTheStepsOfARoadWithAnAlternatingGate) {
+  for (const uint32_t seed : list_test_seeds(3)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const auto world = compile_test_world(make_gate_scenario(seed, GateUse::kOpen));
+    RunDefinition definition = make_run_definition(*world);
+    for (Tick tick = 100; tick < 400; tick += 75) {
+      add_closure(definition, *world, "gate", tick);
+      add_opening(definition, *world, "gate", tick + 40);
+    }
+    ASSERT_NO_FATAL_FAILURE(check_steps_with_new_models(world, definition, 400));
+  }
+}
+
 }  // namespace
 }  // namespace throng

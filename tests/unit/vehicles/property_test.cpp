@@ -75,6 +75,14 @@ TEST(VehicleProperties, NarrowStripsAlongLanesEmpty) {
   run_seeds(make_strip_scenario, 40, 41);
 }
 
+TEST(VehicleProperties, NarrowStripsWithAGateAcrossTheRoadEmpty) {
+  run_seeds(make_gated_strip_scenario, 20, 41);
+}
+
+TEST(VehicleProperties, BlocksWithAnAlternatingGateEmpty) {
+  run_seeds([](uint32_t seed) { return make_gate_scenario(seed, GateUse::kAlternating); }, 30, 7);
+}
+
 TEST(VehicleProperties, CrowdedSquaresEmpty) {
   run_seeds(make_square_scenario, 8, 41);
 }

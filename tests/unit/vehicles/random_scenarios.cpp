@@ -55,7 +55,11 @@ class ScenarioText {
   void add_temporary_closure(std::string_view id) {
     const double time = draw_number(0, 90);
     add_closure(id, time);
-    events_.push_back(fmt::format("{{time: {:.1f}, open: {}}}", time + draw_number(0.2, 120), id));
+    add_opening(id, time + draw_number(0.2, 120));
+  }
+
+  void add_opening(std::string_view id, double time) {
+    events_.push_back(fmt::format("{{time: {:.1f}, open: {}}}", time, id));
   }
 
   void add_closure(std::string_view id, double time) {
@@ -285,7 +289,9 @@ std::string make_crossing_scenario(uint32_t seed) {
   return text.format_scenario(fmt::format("levels:{}\nexits:{}\nsources:{}\n", levels, exits, sources));
 }
 
-std::string make_strip_scenario(uint32_t seed) {
+namespace {
+
+std::string format_strip_scenario(uint32_t seed, bool has_gate) {
   ScenarioText text(seed);
   const double length = text.draw_number(3, text.draw_chance(0.3) ? 150 : 30);
   const bool is_oneway = text.draw_chance(0.5);
@@ -309,20 +315,24 @@ std::string make_strip_scenario(uint32_t seed) {
   }
   text.add_flow(text.draw_chance(0.2) ? junction : start, end, 30, text.draw_number(0, 120));
   if (!is_oneway) text.add_flow(end, start, 10, 60);
-  // The far end is a dead end, or a second square behind doors that may close. They miss the centre line
-  // of the road, and so stop only pedestrians.
-  const bool is_dead_end = text.draw_chance(0.5);
+  // The far end is a dead end, or a second square behind doors that may close. Without `has_gate`, they miss
+  // the centre line of the road, and so stop only pedestrians.
+  const bool is_dead_end = text.draw_chance(0.5) && !has_gate;
   const std::string far_square = format_rectangle(length, -8, length + 12, 8);
   const std::string far_exit = format_rectangle(length, 7, length + 12, 8);
   const bool is_closing = !is_dead_end && text.draw_chance(0.5);
   const double close_time = is_closing ? text.draw_number(0, 60) : 0;
   std::vector<std::string> doors;
   for (const double side : {-1.0, 1.0}) {
-    if (std::max(side * lane_sign * min_y, side * lane_sign * max_y) < 0.1) continue;
+    if (has_gate || std::max(side * lane_sign * min_y, side * lane_sign * max_y) < 0.1) continue;
     const std::string id = fmt::format("door{}", doors.size());
     doors.push_back(
         fmt::format("{{id: {0}, line: [[{1}, {2}], [{1}, {3}]]}}", id, length - 0.5, 0.02 * side, 5 * side));
     if (is_closing) text.add_closure(id, close_time);
+  }
+  if (has_gate) {
+    doors.push_back(fmt::format("{{id: gate, line: [[{0}, -5], [{0}, 5]]}}", length - 0.5));
+    text.add_temporary_closure("gate");
   }
   return text.format_scenario(fmt::format(
       "levels: [{{id: ground, walkable: 'GEOMETRYCOLLECTION ({0}, {1}, {2})'}}]\n"
@@ -338,6 +348,45 @@ std::string make_strip_scenario(uint32_t seed) {
       1 + text.draw_index(static_cast<size_t>(length * width / 2)), text.draw_number(1, 200),
       format_strip(std::max(length - 6, 0.0), length - 1), format_rectangle(-12, 4, 0, 8),
       is_dead_end ? "near" : "far"));
+}
+
+}  // namespace
+
+std::string make_strip_scenario(uint32_t seed) {
+  return format_strip_scenario(seed, false);
+}
+
+std::string make_gated_strip_scenario(uint32_t seed) {
+  return format_strip_scenario(seed, true);
+}
+
+std::string make_gate_scenario(uint32_t seed, GateUse use) {
+  ScenarioText text(seed);
+  const double west = -text.draw_number(30, 95);
+  const double east = text.draw_number(30, 95);
+  const double height = text.draw_number(60, 120);
+  const auto add_road = [&](const std::vector<Position>& line, bool is_oneway) {
+    const uint32_t lane_count = 1 + text.draw_index(3);
+    text.add_road(line, lane_count, is_oneway, text.draw_chance(0.7) ? 13.9 : text.draw_number(5, 25));
+  };
+  add_road({{west, 0}, {east, 0}}, text.draw_chance(0.3) && use != GateUse::kClosing);
+  for (const double y : {-height, height}) add_road({{west, y}, {east, y}}, false);
+  for (const double x : {west, east}) add_road({{x, -height}, {x, 0}, {x, height}}, false);
+  for (int flow = 0; flow < 8; ++flow) {
+    const auto [from_x, to_x] = flow % 2 == 0 ? std::pair(west, east) : std::pair(east, west);
+    const Position from = flow < 2 ? Position{text.draw_number(-25, 25), 0}
+                                   : Position{from_x, text.draw_number(-height, height)};
+    text.add_flow(from, {to_x, text.draw_number(-height, height)}, 15, 60);
+  }
+  if (use == GateUse::kClosing) text.add_closure("gate", kGateCloseTime);
+  for (double time = 0; use == GateUse::kAlternating && time < 100;) {
+    text.add_closure("gate", time += text.draw_number(0.2, 10));
+    text.add_opening("gate", time += text.draw_number(0.2, 15));
+  }
+  return text.format_scenario(
+      fmt::format("levels: [{{id: ground, walkable: {}}}]\nexits: [{{id: exit, area: {}}}]\n{}",
+                  format_rectangle(-5, -20, 5, 20), format_rectangle(-5, 19, 5, 20),
+                  use == GateUse::kAbsent ? "" : "doors: [{id: gate, line: [[0, -20], [0, 15]]}]\n"));
 }
 
 std::string make_square_scenario(uint32_t seed) {

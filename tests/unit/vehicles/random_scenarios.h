@@ -32,4 +32,16 @@ std::string make_square_scenario(uint32_t seed);
 /// closes.
 std::string make_strip_scenario(uint32_t seed);
 
+/// The same with a door across the whole road, which closes and reopens.
+std::string make_gated_strip_scenario(uint32_t seed);
+
+enum class GateUse : uint8_t { kAbsent, kOpen, kClosing, kAlternating };
+
+/// When the gate of GateUse::kClosing closes, in seconds.
+inline constexpr int kGateCloseTime = 30;
+
+/// Two blocks with overloaded streets. `gate` crosses the one along y = 0 at x = 0. With GateUse::kClosing,
+/// which never reopens it, all streets are two-way.
+std::string make_gate_scenario(uint32_t seed, GateUse use);
+
 }  // namespace throng
