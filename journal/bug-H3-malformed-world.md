@@ -14,5 +14,6 @@
   the tick. Valid worlds keep their trajectories.
 - **Limit:** It does not prove the geometry and the route costs right, so a file that a client with credentials forges with care may still end a node's process.
 - **Test:** `MalformedWorldTest`.
-- **Open:** A reviewer of tests (a model) ran 41,000 accepted files with one or two changed words. 42 ended the process with SIGSEGV: 39 had a vehicle
-  destination with an `arrival_count` of 0, and 3 had changed arrivals. `KnownIssueTest.AWorldWhoseDestinationHasNoArrivalIsRefused` is the first kind.
+- **Fourth fix:** A reviewer of tests (a model) ran 41,000 accepted files with one or two changed words. 42 ended the process with SIGSEGV: 39 had a vehicle
+  destination with an `arrival_count` of 0, and 3 had changed arrivals. `validate_world` now refuses a flow without an arrival, and an arrival on a turn that leaves
+  another link or leads to one. A vehicle that misses its arrival fails the tick. The 42 files were not run again, and the place of their crash is not confirmed.

@@ -346,6 +346,9 @@ class WorldValidator {
       THRONG_REQUIRE(arrival.link < roads_.links.size() &&
                      is_optional_index(arrival.turn, roads_.turns.size()));
       THRONG_REQUIRE(is_optional_index(arrival.exit, closables_.exit_count));
+      if (arrival.turn == kNoIndex) continue;
+      const Turn& turn = roads_.turns[arrival.turn];
+      THRONG_REQUIRE(turn.from_link == arrival.link && turn.to_link == kNoIndex);
     }
     for (const RouteChoice& choice : roads_.route_choices) {
       THRONG_REQUIRE(choice.link < roads_.links.size() && (choice.fastest_mask & ~choice.turn_mask) == 0);
@@ -363,8 +366,10 @@ class WorldValidator {
       THRONG_REQUIRE(is_optional_index(destination.fallback, roads_.destinations.size()));
     }
     THRONG_REQUIRE(population_.first_vehicle_cohort + roads_.flows.size() == population_.cohorts.size());
-    for (const VehicleFlow& flow : roads_.flows)
+    for (const VehicleFlow& flow : roads_.flows) {
       THRONG_REQUIRE(flow.origin_link < roads_.links.size() && flow.destination < roads_.destinations.size());
+      THRONG_REQUIRE(roads_.destinations[flow.destination].arrival_count > 0);
+    }
   }
 
   void validate_road_doors() const {

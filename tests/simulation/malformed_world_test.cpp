@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "routing/mesh_walk.h"
 #include "routing/route_graph.h"
@@ -102,12 +102,18 @@ TEST(MalformedWorldTest, AValueBeyondItsRangeIsRefused) {
   }
 }
 
-// A run of this world ends its process with SIGSEGV.
-TEST(KnownIssueTest, AWorldWhoseDestinationHasNoArrivalIsRefused) {
+TEST(MalformedWorldTest, AWorldWhoseDestinationHasNoArrivalIsRefused) {
   const World& world = *get_test_run(2).get_world();
   const std::shared_ptr<const World> malformed =
       replace_field(world, view_road_network(world.get_file()).destinations[0].arrival_count, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(validate_world(*malformed), CorruptDataError), "throws nothing");
+  EXPECT_THROW(validate_world(*malformed), CorruptDataError);
+}
+
+TEST(MalformedWorldTest, AnArrivalAtTheEndOfATurnToALinkIsRefused) {
+  const World& world = *get_test_run(2).get_world();
+  const RoadNetwork roads = view_road_network(world.get_file());
+  EXPECT_THROW(validate_world(*replace_field(world, roads.arrivals[0].turn, roads.incoming_turns[0].turn)),
+               CorruptDataError);
 }
 
 TEST(MalformedWorldTest, AWalkThroughACycleOfOverlappingCellsEnds) {

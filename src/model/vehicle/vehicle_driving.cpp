@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/error.h"
 #include "model/vehicle/door_traffic.h"
 
 namespace throng {
@@ -307,8 +308,9 @@ class VehicleUpdate {
         next_.offset_mm = std::min(next_.offset_mm, arrival->offset_mm);
     }
     if (!next_.is_arriving()) return std::nullopt;
-    const Arrival& arrival = *traffic_.find_arrival(next_, from_offset_mm);
-    return next_.offset_mm < arrival.offset_mm ? std::nullopt : std::optional(arrival);
+    const Arrival* arrival = traffic_.find_arrival(next_, from_offset_mm);
+    THRONG_CHECK(arrival != nullptr);
+    return next_.offset_mm < arrival->offset_mm ? std::nullopt : std::optional(*arrival);
   }
 
   const Traffic& traffic_;
