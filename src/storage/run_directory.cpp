@@ -107,7 +107,8 @@ uint64_t generate_run_id() {
 void check_output_directory(const fs::path& directory) {
   if (directory.empty()) throw InputError("the output directory has an empty name");
   // A path such as "absent/../project" resolves to an existing directory once its parents are created.
-  const fs::path target = fs::exists(directory) ? directory : fs::weakly_canonical(fs::absolute(directory));
+  fs::path target;
+  for (const fs::path& component : fs::absolute(directory)) target = fs::weakly_canonical(target / component);
   if (!fs::exists(target)) return;
   if (fs::exists(get_manifest_path(target))) {
     throw InputError("output directory {} already holds a run; choose another one", directory.string());

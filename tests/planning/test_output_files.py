@@ -55,10 +55,13 @@ def test_an_output_directory_behind_an_absent_parent_must_be_empty(write_scenari
     path = tmp_path / "project/world.bin"
     path.parent.mkdir()
     path.write_text("input")
-    result = call_throng("reference", scenario, "--output", tmp_path / "absent/../project")
-    assert result.returncode == EXIT_BAD_INPUT
-    assert "is not an empty directory" in result.stderr
-    assert path.read_text() == "input"
+    (tmp_path / "project/child").mkdir()
+    (tmp_path / "link").symlink_to(tmp_path / "project/child")
+    for name in ("absent/../project", "absent/../link/../../project"):
+        result = call_throng("reference", scenario, "--output", tmp_path / name)
+        assert result.returncode == EXIT_BAD_INPUT
+        assert "is not an empty directory" in result.stderr
+        assert path.read_text() == "input"
     run_throng("reference", scenario, "--output", tmp_path / "absent/../run")
 
 

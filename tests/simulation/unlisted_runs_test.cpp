@@ -1,5 +1,7 @@
 // Submissions and recoveries of runs that the nodes know and the metadata store has lost.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/metadata_loss_fixture.h"
 
 namespace throng {
@@ -163,6 +165,32 @@ SIMULATION_TEST(UnlistedRunsTest, RecoveredRunsPrecedeASubmissionDuringTheRecove
   system.is_metadata_call_lost = nullptr;
   cluster.run_for(10s);
   EXPECT_THAT(cluster.list_run_ids(), ElementsAre(7, 5, 8, 6));
+}
+
+/// Whether the deletion of `deletion_count` earlier runs changes the manifest that the next leader writes. A
+/// node that is down keeps the previous one, so their indices must remain comparable.
+bool do_deletions_change_manifest(RunId deletion_count) {
+  TestCluster cluster({3, 3, 1});
+  const auto reference = make_short_run(0);
+  const RunId last_run = deletion_count + 1;
+  for (RunId run = 1; run <= last_run; ++run) submit_and_wait(cluster, *reference, run);
+  const auto read_manifest = [&] {
+    restart_cluster(cluster, [] {});
+    return cluster.get_nodes()[0].disk.read_file(fmt::format("/nodes/0/runs/{:016x}/manifest", last_run));
+  };
+  const Bytes previous_manifest = read_manifest();
+  for (RunId run = 1; run < last_run; ++run) cluster.delete_run(run);
+  cluster.run_for(5s);
+  return read_manifest() != previous_manifest;
+}
+
+SIMULATION_TEST(UnlistedRunsTest, ADeletionChangesNoManifestOfALaterRun) {
+  EXPECT_FALSE(do_deletions_change_manifest(1));
+}
+
+SIMULATION_TEST(KnownIssueTest, ManyDeletionsChangeNoManifestOfALaterRun) {
+  const bool is_changed = do_deletions_change_manifest(34);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_changed), "is_changed");
 }
 
 SIMULATION_TEST(UnlistedRunsTest, RunsWithoutASubmissionTimeKeepTheirOrderWhenDeletedEntriesAreDropped) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/types.h"
@@ -49,8 +50,8 @@ struct Member {
   int64_t incarnation = 0;
   /// Envelope::sender_process, which unlike the incarnation stays the same after a loss of files.
   uint64_t process_id = 0;
-  /// The last other process with this ID that was logged as a duplicate.
-  uint64_t duplicate_process_id = 0;
+  /// The other processes with this ID that were logged as duplicates.
+  std::set<uint64_t> duplicate_process_ids;
   uint32_t thread_count = 1;
   /// When this incarnation registered, and how many directly before it ended soon after they had.
   Time incarnation_time{};

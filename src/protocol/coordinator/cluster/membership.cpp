@@ -101,7 +101,7 @@ Member* Membership::register_member(const wire::Envelope& envelope) {
     const uint64_t process_id = envelope.sender_process();
     if (process_id != member.process_id &&
         environment_.get_time() - member.incarnation_time > kMaxHeartbeatDelay &&
-        std::exchange(member.duplicate_process_id, process_id) != process_id) {
+        member.duplicate_process_ids.insert(process_id).second) {
       spdlog::warn(
           "two processes run as node {}: host {} at {} is used, and host {} at {} is ignored; stop one, or "
           "change its --id",

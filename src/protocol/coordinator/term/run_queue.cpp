@@ -106,11 +106,13 @@ void RunQueue::update_archives() {
       reload_run(run);
     update_state(entry, *archives_.at(run));
   }
-  uint32_t listed_count = 0;
+  // Deleted entries count, so that a deletion does not shift the indices of the next term.
+  uint32_t entry_count = 0;
   for (const wire::RunEntry& entry : run_table_.get_stored_entries()) {
+    const uint32_t entry_index = entry_count++;
     const auto archive = archives_.find(get_run_id(entry));
     if (archive == archives_.end()) continue;
-    const uint32_t index = list_indices_.try_emplace(archive->first, listed_count++).first->second;
+    const uint32_t index = list_indices_.try_emplace(archive->first, entry_index).first->second;
     if (archive->second->get_source().has_spec()) archive->second->get_source().update_manifest(entry, index);
   }
 }
