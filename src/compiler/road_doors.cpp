@@ -49,8 +49,10 @@ struct Endpoint {
 /// Divides one street at its doors.
 class StreetSplitter {
  public:
-  StreetSplitter(const Street& street, std::span<const Endpoint> endpoints, std::span<const uint32_t> degrees)
+  StreetSplitter(const Street& street, const RoadSpec& road, std::span<const Endpoint> endpoints,
+                 std::span<const uint32_t> degrees)
       : street_(street),
+        setback_mm_(get_half_width_mm(road) + kNodeMarginMm),
         endpoints_(endpoints),
         degrees_(degrees),
         length_mm_(get_path_length_mm(street.center)) {}
@@ -112,7 +114,10 @@ class StreetSplitter {
     const bool is_dead_end = degrees_[street_.nodes[end]] == 1;
     const auto keeps_side = [&](const Endpoint& endpoint) {
       const int32_t distance_mm = measure_from_end(endpoint.offset_mm);
-      if (is_dead_end) return distance_mm > kEndClearanceMm || (endpoint.is_origin && distance_mm < door_mm);
+      // An origin within the node of the cut would be connected to the street beyond it.
+      if (is_dead_end)
+        return distance_mm > kEndClearanceMm ||
+               (endpoint.is_origin && distance_mm < std::min(door_mm, kEndClearanceMm - setback_mm_));
       return distance_mm > std::min(kEndClearanceMm, length_mm_ / 2) ||
              distance_mm < std::min(door_mm / 2, kNodeMarginMm);
     };
@@ -128,6 +133,8 @@ class StreetSplitter {
   }
 
   const Street& street_;
+  /// How far the node of a cut extends along the street.
+  int32_t setback_mm_;
   std::span<const Endpoint> endpoints_;
   std::span<const uint32_t> degrees_;
   int32_t length_mm_;
@@ -213,7 +220,8 @@ void add_door_streets(const Scenario& scenario, std::span<const DoorCrossing> cr
       graph.streets.push_back(streets[street]);
       continue;
     }
-    StreetSplitter splitter(streets[street], street_endpoints[street], degrees);
+    StreetSplitter splitter(streets[street], scenario.roads[streets[street].road], street_endpoints[street],
+                            degrees);
     for (const auto& [offset_mm, door] : entry->second) splitter.add_door(offset_mm, door);
     splitter.append_streets(graph);
   }

@@ -136,6 +136,14 @@ TEST(RoadDoors, AClosedDoorAtAnOriginBlocksAnExitDirectlyBehindIt) {
   }
 }
 
+TEST(RoadDoors, AClosedDoorNearADeadEndBlocksAnOriginBeforeIt) {
+  for (const double dead_end_x : {-10.0, -24.0, -26.0}) {
+    const std::string road =
+        fmt::format("{{id: road, single_track: true, line: [[{}, 0], [300, 0]]}}", dead_end_x);
+    EXPECT_EQ(count_arrivals_with_closed_gate(road, 3), 0) << dead_end_x;
+  }
+}
+
 TEST(RoadDoors, AnOpenDoorBeforeAnExitDoesNotSlowVehicles) {
   for (const std::string& roads : {kOneWayRoad, kRoadWithJunctions})
     EXPECT_EQ(measure_slowdown(roads, 272), 1) << roads;
