@@ -1,6 +1,7 @@
 #include "report/density_summary.h"
 
 #include <map>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -12,7 +13,6 @@ namespace throng {
 namespace {
 
 constexpr double kMinWalkableAreaM2 = 2;
-constexpr double kMinSharedCellFraction = 0.5;
 /// Bounds both the memory and the concurrent requests to a live cluster.
 constexpr size_t kConcurrentSampleCount = 8;
 /// A task reads consecutive samples of about this many cells, because a small sample costs less than a
@@ -29,10 +29,12 @@ float convert_to_area(const DensityGrid& grid, double fraction) {
 }
 
 float measure_area(const WalkableCoverage& coverage, const DensityGrid& grid, const DensityCell& cell) {
-  // In a record without kConnectorLayerFlag, the count of a floor includes the pedestrians on such a
-  // connector.
-  const double min_fraction = coverage.has_connector_of_other_layer(cell) ? kMinSharedCellFraction : 0;
-  return convert_to_area(grid, std::max(coverage.measure_fraction(cell), min_fraction));
+  return convert_to_area(grid, coverage.measure_fraction(cell));
+}
+
+float measure_unflagged_area(const WalkableCoverage& coverage, const DensityGrid& grid,
+                             const DensityCell& cell) {
+  return convert_to_area(grid, coverage.measure_unflagged_fraction(cell));
 }
 
 /// Pedestrians who count together, in the layer in which they are shown.
@@ -123,13 +125,19 @@ std::vector<DensityCell> move_to_measured_layers(const WalkableCoverage& coverag
 /// separately if one lies above the other.
 std::vector<MeasuredCell> measure_by_layer(const WalkableCoverage& coverage, const DensitySummary& summary,
                                            const std::vector<DensityCell>& stored_cells) {
-  const std::vector<DensityCell> sample =
-      move_to_measured_layers(coverage, summary.cells, remove_surface_cells(stored_cells));
+  const std::vector<DensityCell> layer_cells = remove_surface_cells(stored_cells);
+  const std::vector<DensityCell> sample = move_to_measured_layers(coverage, summary.cells, layer_cells);
   const auto connector_cells =
       std::span(std::ranges::lower_bound(sample, kConnectorLayerFlag, {}, &DensityCell::layer), sample.end());
+  // By row and column: the cells in which the record distinguishes connectors from floors.
+  std::set<std::pair<int32_t, int32_t>> flagged_positions;
+  for (const DensityCell& cell : layer_cells) {
+    if (cell.layer >= kConnectorLayerFlag) flagged_positions.emplace(cell.row, cell.column);
+  }
   std::vector<MeasuredCell> cells;
   for (const DensityCell& cell : merge_connector_cells(sample)) {
-    cells.push_back({cell});
+    const bool is_flagged = flagged_positions.contains({cell.row, cell.column});
+    cells.push_back({cell, is_flagged ? measure_area(coverage, summary.grid, cell) : 0});
     const auto matches = std::ranges::equal_range(
         connector_cells, std::tuple(cell.layer | kConnectorLayerFlag, cell.row, cell.column), {},
         get_cell_key);
@@ -182,7 +190,7 @@ void DensitySummary::add_sample(const WalkableCoverage& coverage, Tick tick,
     const bool is_known = known_index < known_count && get_key(cells[known_index]) == get_cell_key(cell);
     if (!is_known)
       cells.push_back(
-          {cell, tick, (has_surfaces ? measure_floor_group : measure_area)(coverage, grid, cell)});
+          {cell, tick, (has_surfaces ? measure_floor_group : measure_unflagged_area)(coverage, grid, cell)});
     CellHistory& history = is_known ? cells[known_index] : cells.back();
     const uint64_t previous_congested_count = congested_count;
     for (; measured != sample.end() && get_cell_key(measured->cell) == get_cell_key(cell); ++measured) {

@@ -87,6 +87,18 @@ double WalkableCoverage::measure_fraction(const DensityCell& cell) const {
   return floor_area_.measure_fraction(cell, list_connector_rings(cell));
 }
 
+double WalkableCoverage::measure_unflagged_fraction(const DensityCell& cell) const {
+  std::vector<std::vector<Point3>> rings;
+  for (const ConnectorPart& part : list_connector_parts(cell)) {
+    for (uint32_t layer = part.first_layer; layer <= part.last_layer; ++layer) {
+      const bool has_floor = measure_floor_fraction({layer, cell.row, cell.column}) > 0;
+      if ((has_floor ? layer : part.layer) == cell.layer)
+        rings.push_back(clip_to_layer(part.ring, grid_, layer));
+    }
+  }
+  return floor_area_.measure_fraction(cell, rings);
+}
+
 uint32_t WalkableCoverage::find_end_layer(uint32_t connector, const DensityCell& cell) const {
   const auto matches = std::ranges::equal_range(connector_shapes_, connector);
   if (matches.empty())
@@ -104,12 +116,6 @@ uint32_t WalkableCoverage::find_end_layer(uint32_t connector, const DensityCell&
 
 bool WalkableCoverage::has_overlap(const DensityCell& cell) const {
   return overlaps_floor(cell, list_connector_rings(cell));
-}
-
-bool WalkableCoverage::has_connector_of_other_layer(const DensityCell& cell) const {
-  return std::ranges::any_of(list_connector_parts(cell), [&](const ConnectorPart& part) {
-    return part.first_layer <= cell.layer && cell.layer <= part.last_layer && part.layer != cell.layer;
-  });
 }
 
 bool WalkableCoverage::overlaps_floor(const DensityCell& cell,

@@ -45,6 +45,10 @@ class WalkableCoverage {
   /// From 0 to 1. With kConnectorLayerFlag, only connectors count.
   double measure_fraction(const DensityCell& cell) const;
 
+  /// measure_fraction for a record without kConnectorLayerFlag, in which a pedestrian on a connector counts
+  /// with the floor of the nearest layer if the cell has that floor.
+  double measure_unflagged_fraction(const DensityCell& cell) const;
+
   double measure_floor_fraction(const DensityCell& cell) const { return floor_area_.measure_fraction(cell); }
 
   /// The layer of the end of `connector`, an index of Catalog::shapes, that is nearer to `cell`. Throws
@@ -53,9 +57,6 @@ class WalkableCoverage {
 
   /// Whether a connector of the cell's layer lies above or below its floor.
   bool has_overlap(const DensityCell& cell) const;
-
-  /// Whether a connector spans the layer of `cell`, but is measured in another layer.
-  bool has_connector_of_other_layer(const DensityCell& cell) const;
 
  private:
   /// What a cell contains of one connector.

@@ -62,6 +62,30 @@ TEST(DensitySummary, AnEarlierRecordDoesNotAssignTheUpperHalfOfAStairToASliverOf
     EXPECT_EQ(history.get_peak_density(), 5) << history.cell.column;
 }
 
+/// The peak density of a cell of 8 m with two landings of 2 m2, in layers 0 and 1, and a stair of 8 m2.
+double measure_landing_peak_density(const std::vector<DensityCell>& sample) {
+  using Kind = Catalog::Shape::Kind;
+  const auto make_ring = [](const Point3& from, const Point3& to) {
+    return std::vector<Point3>{{from.x, 2000, from.z}, from, to, {to.x, 2000, to.z}};
+  };
+  const Catalog catalog{.shapes = {{Kind::kLevel, "lower", 0, {make_ring({0, 0, 0}, {1000, 0, 0})}},
+                                   {Kind::kLevel, "upper", 0, {make_ring({5000, 0, 2200}, {6000, 0, 2200})}},
+                                   {Kind::kConnector, "stair", 0, {make_ring({1000, 0, 0}, {5000, 0, 2200})}}}};
+  DensitySummary summary{{8000, 10, {0, 2200}}};
+  summary.add_sample(WalkableCoverage(catalog, summary.grid), 0, sample);
+  return summary.cells.back().get_peak_density();
+}
+
+TEST(DensitySummary, ALandingOfAnEarlierRecordIncludesItsHalfOfTheStair) {
+  EXPECT_EQ(measure_landing_peak_density({{0, 0, 0, 30}}), 5);
+  EXPECT_EQ(measure_landing_peak_density({{1, 0, 0, 30}}), 5);
+}
+
+TEST(DensitySummary, ALandingExcludesAStairWhoseCountHasTheConnectorFlag) {
+  EXPECT_EQ(measure_landing_peak_density({{1, 0, 0, 10}, {1 | kConnectorLayerFlag, 0, 0, 1}}), 5);
+  EXPECT_EQ(measure_landing_peak_density({{0, 0, 0, 10}, {kConnectorLayerFlag, 0, 0, 40}}), 5);
+}
+
 TEST(DensitySummary, RefusesASurfaceThatIsNoConnector) {
   EXPECT_THROW(
       measure_peak_density(
