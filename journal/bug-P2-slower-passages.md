@@ -10,7 +10,8 @@
   takes 100 s. The door's half on one exit continues the other exit, so the two were marked as adjacent limits. The holder of an exit's permit therefore came last
   for the door's, and each permit went to somebody who lacked the other.
 - **Fix.** The compiler also marks the adjacent limits that are in series, and their permits do not lower a rank. The case takes 106 s. Of 1,400 random doors
-  before two exits (six seeds each), 94 became over 10% faster, and none over 10% slower. Of 210 random curved plans, 8 changed.
+  before two exits (six seeds each), 94 became over 10% faster, and none of those over 10% slower. In other plans of a review tester (a model), 14 of 1,057 that changed were
+  over 10% slower, and 135 over 10% faster (three seeds each); over 12 more seeds, two took 14% longer. Of 210 random curved plans, 8 changed.
 - **Failed attempts.** Disabling the steering to a permitted limit, the permits of a shared side, or the passing beside an adjacent limit gave 133 to 138 s.
   One pool for all parts of the door gave 128 to 191 s ([door-exceeds-limit](bug-door-exceeds-limit.md)). Not marking such limits as adjacent gave 107 s,
   but 3 of the 1,400 took up to 60% longer: without the steering, people stalled in a door close to the back wall.

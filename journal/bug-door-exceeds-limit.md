@@ -1,11 +1,15 @@
-# A door before two exits passes more than its limit to groups with different exits (open)
+# A door on an exit passed more than its limit to groups with different exits
 
-- **Found by:** a developer (a model), in random plans for [P2](bug-P2-slower-passages.md).
-- **How it showed:** With one group that must use one exit and another that may use both, 80 such doors passed a mean of 1.09 times their limit, and at most 1.30.
-  Before the fix of P2, whose lost permits hid some of it, the figures were 1.06 and 1.30. With one group, none exceeded 0.98.
-- **Cause:** A part of a door in an exit issues its whole limit twice: on the border to those who leave there, and on its line to all others.
+- **Found by:** a developer (a model), in random plans for [P2](bug-P2-slower-passages.md). A review tester (a model) measured its extent.
+- **How it showed:** A limited door before two exits passed up to 1.9 times its limit if groups had to use different exits, so the evacuation time was too short.
+  The fix of P2 made that more frequent, since lost permits had hidden some of it. A door on one exit, through which half of the people walked on, passed 1.5 times its limit.
+- **Cause:** A part of a door in an exit issued its whole limit twice: on the border to those who leave there, and on its line to all others.
+- **Fix:** Each of the two uses only the share of its own people among those who wait near the permit. The others weigh 1.25, since each kind gathers at its own
+  points; unweighted, a door still passed up to 1.09 times its limit. Of 172 random plans with different exits (three seeds each), 25 exceeded 1.05, up to 1.67; now the maximum is 1.01.
+  The times and flows of 265 plans in which all have the same exits are unchanged.
+- **Cost:** Some permits lapse. The changed plans take 3% longer on average than their former excess explains; 20 of 172 over 10%, and the worst 29%. A dense stream that
+  passes along a limited door on an exit lowers that door's flow by up to 7%.
 - **Failed attempts:** One pool for all parts holds the limit, but loses permits. With the segments of passers-by in it, a single group took 10 to 27% longer on average.
-  With the border's permits open to everybody, 16 of 239 single groups took over 10% longer, up to 39%; with the line's permits, 36. Letting each segment use only
-  the share of its own people among those who wait reduced the maximum to 1.08. But it also acts on a stream that passes along a single exit, which it slowed by up to 10%.
-  None was kept.
-- **Test:** `KnownIssueTest.DoorBeforeTwoExitsKeepsItsLimitForGroupsWithDifferentExits`.
+  With the border's permits open to everybody, 16 of 239 single groups took over 10% longer, up to 39%; with the line's permits, 36. Counting only those who head across
+  the segment left 1.23 times the limit. Counting the holders of permits too cost up to 40%.
+- **Tests:** `AdjacentLimits.DoorBeforeTwo*` and `AdjacentLimits.DoorOnAnExitKeepsItsLimitIfOneGroupWalksThroughThatExit`.

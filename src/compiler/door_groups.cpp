@@ -131,9 +131,13 @@ class GroupBuilder {
           if (borders.empty() || part.exit_cell == kNoIndex) continue;
           segment.scope = Scope::kPassing;
           segment.exit_cell = part.exit_cell;
+          segment.is_flow_divided = true;
         }
         spread_flow(segments, line.flow_limit, width_mm);
-        for (DoorGroup& border : borders) pool_flow(border, line.flow_limit, width_mm);
+        for (DoorGroup& border : borders) {
+          pool_flow(border, line.flow_limit, width_mm);
+          for (DoorSegment& segment : border) segment.is_flow_divided = part.exit_cell != kNoIndex;
+        }
         if (!borders.empty()) segments.insert(segments.end(), borders[0].begin(), borders[0].end());
         groups[first_group].insert(groups[first_group].end(), segments.begin(), segments.end());
         // Its permits must not admit those who come from the other side.

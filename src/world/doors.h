@@ -18,7 +18,7 @@ namespace throng {
 /// A straight piece of a door, or of the line on which a connector or an exit limits its flow.
 struct DoorSegment {
   /// Whom the segment counts and limits. Doors::is_wall tells whether it stops everybody.
-  enum class Scope : uint16_t {
+  enum class Scope : uint8_t {
     kEveryone,
     /// Those whom the exit of `exit_cell` would remove. The segment is on its border, with the exit on its
     /// right, and acts only in that direction.
@@ -56,6 +56,9 @@ struct DoorSegment {
   uint32_t first_surface = 0;
   uint32_t surface_count = 0;
   Scope scope = Scope::kEveryone;
+  /// Whether the segments with Scope::kLeaving and those with Scope::kPassing, which each have the whole
+  /// `max_flow` of their part of a door, divide it by demand.
+  bool is_flow_divided = false;
   uint16_t color = 0;
   /// A bit for the color of each limit that continues this one in the same opening. A pedestrian may take
   /// either.

@@ -16,6 +16,9 @@ namespace {
 constexpr int32_t kPermitRangeMm = 1200;
 /// Permits are issued slightly below the limit, because the time from a permit to its crossing varies.
 constexpr double kPermitRateFactor = 0.98;
+/// The weight of those with the other scope in a segment's share of a divided flow. Each scope gathers at its
+/// own permit points, so unweighted shares add up to about 1.07.
+constexpr double kOtherScopeWeight = 1.25;
 /// No permit is issued where this many are still unused, which bounds the burst after a blockage.
 constexpr int kMaxUnusedPermitCount = 3;
 /// A pedestrian whose heading crosses a segment within this distance is about to pass it.
@@ -89,6 +92,38 @@ bool can_use_permit(const DoorSegment& segment, uint64_t permit, double speed_mm
              compute_opening_flow_share(segment.opening_width_mm, speed_mm_per_s, radius_mm);
 }
 
+/// Whether `permit` is among the fraction `share` of all permits. Multiples of the square root of 2 spread
+/// evenly, and are independent of compute_permit_fraction, which selects the point of a pool.
+bool is_permit_in_share(uint64_t permit, double share) {
+  constexpr uint32_t kRootTwoFraction = 0x6A09E667;
+  return static_cast<uint32_t>(permit * kRootTwoFraction) < share * (UINT32_MAX + 1.0);
+}
+
+/// Whether `pedestrian` moves at no more than half of its preferred speed.
+bool is_slowed(const Entity& pedestrian) {
+  const int32_t half_step_mm = pedestrian.speed / (2 * kTicksPerSecond);
+  return compute_squared_speed(pedestrian) <= half_step_mm * half_step_mm;
+}
+
+/// Calls `visit(slot, position, squared_distance)` for each pedestrian under way in range of a permit that
+/// `segment` issues at `point`.
+template <typename Visit>
+void visit_rivals(const BlockContext& context, const DoorSegment& segment, const Point2& point,
+                  const Visit& visit) {
+  const Terrain& terrain = *context.terrain;
+  const int32_t elevation_mm = terrain.get_mesh().surfaces[segment.level].from_elevation_mm;
+  const auto visit_slot = [&](uint32_t slot, const Point2& position) {
+    const Entity& rival = context.grid.get_entity(slot);
+    const int64_t squared_distance = compute_squared_distance(position, point);
+    if (squared_distance < kPermitRangeMm * kPermitRangeMm &&
+        std::abs(rival.position.z - elevation_mm) <= kPermitRangeMm && is_under_way(rival, context.tick))
+      visit(slot, position, squared_distance);
+    return false;
+  };
+  for (const uint32_t surface : terrain.get_doors().get_surfaces(segment))
+    context.grid.find_slot(surface, Box2{point, point}.get_grown(kPermitRangeMm), visit_slot);
+}
+
 }  // namespace
 
 uint32_t DoorStep::find_removing_exit(const DoorSegment& segment, uint32_t cell,
@@ -127,8 +162,6 @@ bool DoorStep::is_held(const DoorSegment& segment, const Entity& pedestrian) con
 }
 
 uint32_t DoorStep::find_permit_winner(const DoorSegment& segment, const Point2& point) const {
-  const Terrain& terrain = *context_.terrain;
-  const int32_t elevation_mm = terrain.get_mesh().surfaces[segment.level].from_elevation_mm;
   // Those who face away from the segment or retreat come last, unless they make room in a narrow passage.
   // So do those with the permit of an adjacent limit, unless they block this one or the two are in series.
   using Rank = std::tuple<bool, int64_t, EntityId, uint32_t>;
@@ -140,22 +173,16 @@ uint32_t DoorStep::find_permit_winner(const DoorSegment& segment, const Point2& 
   // Among those round a corner of a pooled border. They get a permit that would lapse, one at a time.
   Rank corner_winner = winner;
   bool has_corner_permit = false;
-  const auto visit_rival = [&](uint32_t slot, const Point2& position) {
+  const auto visit_rival = [&](uint32_t slot, const Point2& position, int64_t squared_distance) {
     const Entity& rival = context_.grid.get_entity(slot);
-    const int64_t squared_distance = compute_squared_distance(position, point);
-    if (squared_distance >= kPermitRangeMm * kPermitRangeMm ||
-        std::abs(rival.position.z - elevation_mm) > kPermitRangeMm || !is_under_way(rival, context_.tick)) {
-      return false;
-    }
     const bool is_bound = is_in_scope(segment, rival);
     // The permits of a side between two open exits go to those in front, since nobody crosses that side.
-    if (!is_bound && !(segment.is_shared && segment.pool != kNoIndex && is_leaving(segment, rival)))
-      return false;
+    if (!is_bound && !(segment.is_shared && segment.pool != kNoIndex && is_leaving(segment, rival))) return;
     const DoorMemory memory = get_door_memory(rival);
     if (is_bound && segment.scope == DoorSegment::Scope::kLeaving && !segment.is_on_left(position)) {
       has_corner_permit |= (memory.permits & segment.get_color_bit()) != 0;
       corner_winner = std::min(corner_winner, {false, squared_distance, rival.id, slot});
-      return false;
+      return;
     }
     const bool is_advancing = is_approaching(rival, segment) && !is_retreating(rival);
     const int unused_permits = memory.permits & ~memory.crossings;
@@ -171,13 +198,26 @@ uint32_t DoorStep::find_permit_winner(const DoorSegment& segment, const Point2& 
     } else if ((unused_permits & segment.get_color_bit()) != 0 && is_advancing) {
       ++unused_count;
     }
-    return false;
   };
-  for (const uint32_t surface : terrain.get_doors().get_surfaces(segment))
-    context_.grid.find_slot(surface, Box2{point, point}.get_grown(kPermitRangeMm), visit_rival);
+  visit_rivals(context_, segment, point, visit_rival);
   if (std::get<3>(winner) == kNoIndex && segment.pool != kNoIndex && !has_corner_permit)
     winner = corner_winner;
   return std::get<3>(unused_count < kMaxUnusedPermitCount ? winner : second_winner);
+}
+
+double DoorStep::measure_demand_share(const DoorSegment& segment, const Point2& point) const {
+  const int colors = segment.get_color_bit() | (segment.adjacent_colors & ~segment.series_colors);
+  int own_count = 0;
+  int other_count = 0;
+  visit_rivals(context_, segment, point, [&](uint32_t slot, const Point2&, int64_t) {
+    const Entity& rival = context_.grid.get_entity(slot);
+    if ((get_door_memory(rival).permits & colors) != 0 || !is_slowed(rival)) return;
+    const bool has_scope = is_leaving(segment, rival) == (segment.scope == DoorSegment::Scope::kLeaving);
+    ++(has_scope ? own_count : other_count);
+  });
+  // The winner of the permit need not be waiting.
+  own_count = std::max(own_count, 1);
+  return own_count / (own_count + kOtherScopeWeight * other_count);
 }
 
 void DoorStep::issue_permits(const DoorSegment& segment, Block& block) const {
@@ -207,6 +247,8 @@ void DoorStep::issue_permits(const DoorSegment& segment, Block& block) const {
     if (winner == block.slots.end()) continue;
     const auto lane = static_cast<size_t>(winner - block.slots.begin());
     if (!can_use_permit(segment, permit, block.agents[lane]->speed, block.radius_mm[lane])) continue;
+    if (segment.is_flow_divided && !is_permit_in_share(permit, measure_demand_share(segment, point)))
+      continue;
     const DoorMemory memory = get_door_memory(*block.agents[lane]);
     set_door_memory(*block.agents[lane],
                     {static_cast<uint16_t>(memory.permits | segment.get_color_bit()),
@@ -216,10 +258,7 @@ void DoorStep::issue_permits(const DoorSegment& segment, Block& block) const {
 }
 
 void DoorStep::sample_demand(const Entity& pedestrian) const {
-  const int32_t half_step_mm = pedestrian.speed / (2 * kTicksPerSecond);
-  if (!is_under_way(pedestrian, context_.tick) ||
-      compute_squared_speed(pedestrian) > half_step_mm * half_step_mm)
-    return;
+  if (!is_under_way(pedestrian, context_.tick) || !is_slowed(pedestrian)) return;
   const uint16_t adjacent_colors = add_demand(pedestrian, UINT16_MAX);
   if (adjacent_colors != 0) add_demand(pedestrian, adjacent_colors);
 }

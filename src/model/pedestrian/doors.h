@@ -43,6 +43,9 @@ class DoorStep {
   void steer_to_permitted_limit(Block& block, size_t lane) const;
   /// The slot of the winner of a permit at `point`, or kNoIndex.
   uint32_t find_permit_winner(const DoorSegment& segment, const Point2& point) const;
+  /// Among the pedestrians who wait near `point` without a permit, the weighted fraction that has the scope
+  /// of `segment`: Scope::kLeaving or Scope::kPassing. It is positive.
+  double measure_demand_share(const DoorSegment& segment, const Point2& point) const;
   void issue_permits(const DoorSegment& segment, Block& block) const;
   /// Adds `pedestrian` to the demand of the nearest point of a pool, and of an adjacent pool, if it waits for
   /// a permit there.

@@ -82,7 +82,7 @@ TEST(AdjacentLimits, LimitedDoorPassesItsLimitToOneOfTwoNarrowExitsBehindIt) {
   EXPECT_GE(mean_time_s, 100);
 }
 
-TEST(KnownIssueTest, DoorBeforeTwoExitsKeepsItsLimitForGroupsWithDifferentExits) {
+TEST(AdjacentLimits, DoorBeforeTwoExitsKeepsItsLimitForGroupsWithDifferentExits) {
   ScenarioSketch sketch;
   sketch.add_level("floor", 0, {make_box(0, 0, 24, 6)});
   sketch.add_door("door", "floor", {{3, 5.6}, {5, 5.6}}, "flow_limit: 0.5");
@@ -91,7 +91,37 @@ TEST(KnownIssueTest, DoorBeforeTwoExitsKeepsItsLimitForGroupsWithDifferentExits)
   sketch.add_area("groups", "unrestricted", "floor", make_box(1, 2.2, 23, 3.8), "count: 60");
   sketch.add_area("groups", "restricted", "floor", make_box(1, 0.2, 23, 1.8), "count: 60, exits: [west]");
   const double ratio = run_sketch(sketch).get_flow() / (2 * 0.5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(ratio, 1.05), "ratio");
+  EXPECT_LE(ratio, 1.05);
+  EXPECT_GE(ratio, 0.85);
+}
+
+TEST(AdjacentLimits, DoorBeforeTwoLimitedExitsKeepsItsLimitIfEachGroupHasItsOwnExit) {
+  ScenarioSketch sketch;
+  sketch.add_level("floor", 0,
+                   {{{0, 0}, {24, 0}, {24, 6}, {11.2, 6}, {11.2, 6.4}, {10, 6.4}, {10, 6}, {0, 6}}});
+  sketch.add_door("door", "floor", {{10, 6}, {11.2, 6}}, "flow_limit: 0.3");
+  sketch.add_area("exits", "west", "floor", make_box(10, 6, 10.6, 6.4), "flow_limit: 1.33");
+  sketch.add_area("exits", "east", "floor", make_box(10.6, 6, 11.2, 6.4), "flow_limit: 1.33");
+  sketch.add_area("groups", "first", "floor", make_box(0.5, 0.2, 23, 2.5), "count: 35, exits: [west]");
+  sketch.add_area("groups", "second", "floor", make_box(0.5, 2.6, 23, 5), "count: 35, exits: [east]");
+  const double ratio = run_sketch(sketch).get_flow() / (1.2 * 0.3);
+  EXPECT_LE(ratio, 1.05);
+  EXPECT_GE(ratio, 0.85);
+  const auto world = compile_test_world(sketch.format_scenario(600));
+  check_steps_with_new_models(world, make_run_definition(*world), 400);
+}
+
+TEST(AdjacentLimits, DoorOnAnExitKeepsItsLimitIfOneGroupWalksThroughThatExit) {
+  ScenarioSketch sketch;
+  sketch.add_level("floor", 0, {{{0, 0}, {24, 0}, {24, 6}, {12, 6}, {12, 9}, {10, 9}, {10, 6}, {0, 6}}});
+  sketch.add_door("door", "floor", {{10, 6}, {12, 6}}, "flow_limit: 0.3");
+  sketch.add_area("exits", "near", "floor", make_box(10, 6, 12, 6.6));
+  sketch.add_area("exits", "far", "floor", make_box(10, 8.5, 12, 9));
+  sketch.add_area("groups", "unrestricted", "floor", make_box(0.5, 0.2, 23, 2.5), "count: 50");
+  sketch.add_area("groups", "restricted", "floor", make_box(0.5, 2.6, 23, 5), "count: 50, exits: [far]");
+  const double ratio = run_sketch(sketch).get_flow() / (2 * 0.3);
+  EXPECT_LE(ratio, 1.05);
+  EXPECT_GE(ratio, 0.85);
 }
 
 TEST(KnownIssueTest, TwoLimitedExitsSideBySidePassTheirSumToACrowdFromOneSide) {

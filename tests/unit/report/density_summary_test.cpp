@@ -68,9 +68,10 @@ double measure_landing_peak_density(const std::vector<DensityCell>& sample) {
   const auto make_ring = [](const Point3& from, const Point3& to) {
     return std::vector<Point3>{{from.x, 2000, from.z}, from, to, {to.x, 2000, to.z}};
   };
-  const Catalog catalog{.shapes = {{Kind::kLevel, "lower", 0, {make_ring({0, 0, 0}, {1000, 0, 0})}},
-                                   {Kind::kLevel, "upper", 0, {make_ring({5000, 0, 2200}, {6000, 0, 2200})}},
-                                   {Kind::kConnector, "stair", 0, {make_ring({1000, 0, 0}, {5000, 0, 2200})}}}};
+  const Catalog catalog{
+      .shapes = {{Kind::kLevel, "lower", 0, {make_ring({0, 0, 0}, {1000, 0, 0})}},
+                 {Kind::kLevel, "upper", 0, {make_ring({5000, 0, 2200}, {6000, 0, 2200})}},
+                 {Kind::kConnector, "stair", 0, {make_ring({1000, 0, 0}, {5000, 0, 2200})}}}};
   DensitySummary summary{{8000, 10, {0, 2200}}};
   summary.add_sample(WalkableCoverage(catalog, summary.grid), 0, sample);
   return summary.cells.back().get_peak_density();
