@@ -25,7 +25,8 @@
   | with doors that reopen: runs that do not finish | 0 | 0 |
 
 - **Cost.** Vehicles within 7.5 to 14 m of a closing door pass it, and so do as many as those admitted behind them need for room. The roads are compiled once more
-  for each round of doors that have no room for a stop.
+  for each round of doors that have no room for a stop. Each distinct set of closed road doors copies the network's links and turns: its tester (a model) measured
+  1,158 MB instead of 461 MB for the roads of the 30 million city with 50 such closures.
 - **Open.** These doors still use the cut or the first fix: one in a junction (also a point of lane changes, and the shared part of a single track), within about 4 m of one on a two-way street,
   within about 30 m of another door, or with a destination before it where there is no room for a stop. They would need U-turns within a junction.
 - **Tests.** `RoadDoors.*`, `VehicleProperties.*Gate*` and `LaterEvents.NewModelsRepeatTheStepsOfARoadWithAnAlternatingGate`.
