@@ -28,3 +28,12 @@ def cluster(tmp_path):
     with start_cluster(tmp_path / "cluster", "--nodes", 6, "--hosts", 3, "--threads", 2) as started:
         yield started
     shutil.rmtree(started.directory / "etcd")
+
+
+@pytest.fixture(scope="session")
+def long_scenario(scenario, tmp_path_factory):
+    """Busy for 1,200 ticks, so that it still runs when a test acts on it, on a loaded machine too."""
+    path = tmp_path_factory.mktemp("long") / "scenario.yaml"
+    text = scenario.read_text().replace("duration: 30", "duration: 120")
+    path.write_text(text.replace("count: 300, start: 2, end: 20", "count: 1800, start: 2, end: 110"))
+    return path

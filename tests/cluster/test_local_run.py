@@ -67,15 +67,6 @@ def start_run(*arguments, rate=60):
 
 
 @pytest.fixture(scope="session")
-def long_scenario(scenario, tmp_path_factory):
-    """Busy for 1,200 ticks, so that it still runs when a test acts on it, on a loaded machine too."""
-    path = tmp_path_factory.mktemp("long") / "scenario.yaml"
-    text = scenario.read_text().replace("duration: 30", "duration: 120")
-    path.write_text(text.replace("count: 300, start: 2, end: 20", "count: 1800, start: 2, end: 110"))
-    return path
-
-
-@pytest.fixture(scope="session")
 def long_reference_run(long_scenario):
     directory = long_scenario.with_name("reference")
     run_throng("reference", long_scenario, "--output", directory, "--threads", 2)

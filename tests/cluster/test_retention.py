@@ -10,11 +10,18 @@ def measure_stored_bytes(run):
     return sum(segment.stat().st_size for segment in run.rglob("*.segment"))
 
 
+def test_retention_frees_the_space_of_old_ticks(long_scenario, tmp_path):
+    # A segment ends where a node receives a request to thin, so a short run's size depends on timing.
+    whole, thinned = tmp_path / "whole", tmp_path / "thinned"
+    run_throng("run", long_scenario, "--output", whole)
+    run_throng("run", long_scenario, "--output", thinned, "--retain-ticks", 20, "--rate", 200)
+    assert measure_stored_bytes(thinned) < 0.6 * measure_stored_bytes(whole)
+
+
 def test_retention_thins_old_ticks_and_keeps_reports_and_forks(scenario, tmp_path):
     whole, thinned, fork, closed = (tmp_path / name for name in ("whole", "thinned", "fork", "closed"))
     run_throng("run", scenario, "--output", whole)
     run_throng("run", scenario, "--output", thinned, "--retain-ticks", 20, "--rate", 200)
-    assert measure_stored_bytes(thinned) < 0.7 * measure_stored_bytes(whole)
     assert run_throng("digest", thinned) == run_throng("digest", whole)
     thinned_report, whole_report = (
         json.loads(run_throng("report", run, "--json")) for run in (thinned, whole)
