@@ -1,4 +1,4 @@
-# A door on an exit passed more than its limit to groups with different exits
+# A door on an exit passed more than its limit to groups with different exits (mostly fixed)
 
 - **Found by:** a developer (a model), in random plans for [P2](bug-P2-slower-passages.md). A review tester (a model) measured its extent.
 - **How it showed:** A limited door before two exits passed up to 1.9 times its limit if groups had to use different exits, so the evacuation time was too short.
@@ -7,6 +7,10 @@
 - **Fix:** Each of the two uses only the share of its own people among those who wait near the permit. The others weigh 1.25, since each kind gathers at its own
   points; unweighted, a door still passed up to 1.09 times its limit. Of 172 random plans with different exits (three seeds each), 25 exceeded 1.05, up to 1.67; now the maximum is 1.01.
   The times and flows of 265 plans in which all have the same exits are unchanged.
+- **Second fix:** Its tester (a model) showed that a queue behind a wall counted too, which lowered a door's flow to 0.79 of its limit. Only those with a clear line to
+  the permit now count: `AdjacentLimits.QueueBehindAWallDoesNotLowerTheFlowOfADoorOnAnExit`.
+- **Open:** A door at the far edge of an exit 1 to 1.5 m deep passes up to 1.6 times its limit, because neither permit point sees the other's queue, and the ghost
+  range bounds that view: `KnownIssueTest.DoorAtTheFarEdgeOfADeepExitKeepsItsLimitIfOneGroupWalksThroughThatExit`.
 - **Cost:** Some permits lapse. The changed plans take 3% longer on average than their former excess explains; 20 of 172 over 10%, and the worst 29%. A dense stream that
   passes along a limited door on an exit lowers that door's flow by up to 7%.
 - **Failed attempts:** One pool for all parts holds the limit, but loses permits. With the segments of passers-by in it, a single group took 10 to 27% longer on average.

@@ -29,5 +29,6 @@
   1,158 MB instead of 461 MB for the roads of the 30 million city with 50 such closures.
 - **Open.** These doors still use the cut or the first fix: one in a junction (also a point of lane changes, and the shared part of a single track), within about 4 m of one on a two-way street,
   within about 30 m of another door, or with a destination before it where there is no room for a stop. They would need U-turns within a junction.
+  Many such doors compile slowly: 101 across one road of three lanes, 34 m apart, took 65 s. The cause was not profiled.
 - **Tests.** `RoadDoors.*`, `VehicleProperties.*Gate*` and `LaterEvents.NewModelsRepeatTheStepsOfARoadWithAnAlternatingGate`.
   Expected to fail: `KnownIssueTest.TwoOpenDoorsOnAShortStreetDoNotSlowVehicles`.

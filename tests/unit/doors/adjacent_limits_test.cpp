@@ -111,17 +111,56 @@ TEST(AdjacentLimits, DoorBeforeTwoLimitedExitsKeepsItsLimitIfEachGroupHasItsOwnE
   check_steps_with_new_models(world, make_run_definition(*world), 400);
 }
 
-TEST(AdjacentLimits, DoorOnAnExitKeepsItsLimitIfOneGroupWalksThroughThatExit) {
+/// The flow of a door at `door_y`, divided by its limit. Half of the people walk through the exit that
+/// extends from y = 6 to `exit_end_y`.
+double measure_divided_flow_ratio(double door_y, double exit_end_y) {
   ScenarioSketch sketch;
   sketch.add_level("floor", 0, {{{0, 0}, {24, 0}, {24, 6}, {12, 6}, {12, 9}, {10, 9}, {10, 6}, {0, 6}}});
-  sketch.add_door("door", "floor", {{10, 6}, {12, 6}}, "flow_limit: 0.3");
-  sketch.add_area("exits", "near", "floor", make_box(10, 6, 12, 6.6));
+  sketch.add_door("door", "floor", {{10, door_y}, {12, door_y}}, "flow_limit: 0.3");
+  sketch.add_area("exits", "near", "floor", make_box(10, 6, 12, exit_end_y));
   sketch.add_area("exits", "far", "floor", make_box(10, 8.5, 12, 9));
   sketch.add_area("groups", "unrestricted", "floor", make_box(0.5, 0.2, 23, 2.5), "count: 50");
   sketch.add_area("groups", "restricted", "floor", make_box(0.5, 2.6, 23, 5), "count: 50, exits: [far]");
-  const double ratio = run_sketch(sketch).get_flow() / (2 * 0.3);
+  return run_sketch(sketch).get_flow() / (2 * 0.3);
+}
+
+TEST(AdjacentLimits, DoorOnAnExitKeepsItsLimitIfOneGroupWalksThroughThatExit) {
+  const double ratio = measure_divided_flow_ratio(6, 6.6);
   EXPECT_LE(ratio, 1.05);
   EXPECT_GE(ratio, 0.85);
+}
+
+TEST(KnownIssueTest, DoorAtTheFarEdgeOfADeepExitKeepsItsLimitIfOneGroupWalksThroughThatExit) {
+  const double ratio = measure_divided_flow_ratio(7.5, 7.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(ratio, 1.05), "ratio");
+}
+
+TEST(AdjacentLimits, QueueBehindAWallDoesNotLowerTheFlowOfADoorOnAnExit) {
+  ScenarioSketch sketch;
+  // The wall between the two rooms has a gap at its far end.
+  sketch.add_level("floor", 0,
+                   {{{0, 0},
+                     {20, 0},
+                     {20, 6},
+                     {11.1, 6},
+                     {11.1, 6.5},
+                     {10.1, 6.5},
+                     {10.1, 0.1},
+                     {9.9, 0.1},
+                     {9.9, 6.5},
+                     {8.9, 6.5},
+                     {8.9, 6},
+                     {0, 6}}});
+  for (const auto& [name, door_x, room_x] :
+       {std::tuple<std::string, double, double>("west", 8.9, 0), {"east", 10.1, 10}}) {
+    sketch.add_door(name + "-door", "floor", {{door_x, 6}, {door_x + 1, 6}}, "flow_limit: 1.33");
+    sketch.add_area("exits", name, "floor", make_box(door_x, 6, door_x + 1, 6.5));
+    sketch.add_area("groups", name + "-people", "floor", make_box(room_x + 0.5, 0.2, room_x + 9.5, 5.5),
+                    "count: 100, exits: [" + name + "]");
+  }
+  EXPECT_GE(run_sketch(sketch).get_flow() / (2 * 1.33), 0.93);
+  const auto world = compile_test_world(sketch.format_scenario(600));
+  check_steps_with_new_models(world, make_run_definition(*world), 200);
 }
 
 TEST(KnownIssueTest, TwoLimitedExitsSideBySidePassTheirSumToACrowdFromOneSide) {
