@@ -108,7 +108,13 @@ void check_output_directory(const fs::path& directory) {
   if (directory.empty()) throw InputError("the output directory has an empty name");
   // A path such as "absent/../project" resolves to an existing directory once its parents are created.
   fs::path target;
-  for (const fs::path& component : fs::absolute(directory)) target = fs::weakly_canonical(target / component);
+  for (const fs::path& component : fs::absolute(directory)) {
+    target = fs::weakly_canonical(target / component);
+    if (fs::is_symlink(target)) {
+      throw InputError("output directory {} leads through the broken symbolic link {}", directory.string(),
+                       target.string());
+    }
+  }
   if (!fs::exists(target)) return;
   if (fs::exists(get_manifest_path(target))) {
     throw InputError("output directory {} already holds a run; choose another one", directory.string());

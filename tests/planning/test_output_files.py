@@ -62,6 +62,9 @@ def test_an_output_directory_behind_an_absent_parent_must_be_empty(write_scenari
         assert result.returncode == EXIT_BAD_INPUT
         assert "is not an empty directory" in result.stderr
         assert path.read_text() == "input"
+    (tmp_path / "broken").symlink_to("absent/../project")
+    result = call_throng("reference", scenario, "--output", tmp_path / "absent/../broken")
+    assert (result.returncode, path.read_text()) == (EXIT_BAD_INPUT, "input")
     run_throng("reference", scenario, "--output", tmp_path / "absent/../run")
 
 
