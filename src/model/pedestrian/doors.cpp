@@ -212,12 +212,10 @@ double DoorStep::measure_demand_share(const DoorSegment& segment, const Point2& 
   visit_rivals(context_, segment, point, [&](uint32_t slot, const Point2&, int64_t) {
     const Entity& rival = context_.grid.get_entity(slot);
     if ((get_door_memory(rival).permits & colors) != 0 || !is_slowed(rival)) return;
-    if (is_leaving(segment, rival) == (segment.scope == DoorSegment::Scope::kLeaving)) {
-      ++own_count;
-    } else if (context_.terrain->walk_mesh(rival, point).cell != kNoIndex) {
-      // A queue behind a wall is not for this door.
-      ++other_count;
-    }
+    // A queue behind a wall is not for this door.
+    if (context_.terrain->walk_mesh(rival, point).cell == kNoIndex) return;
+    const bool has_scope = is_leaving(segment, rival) == (segment.scope == DoorSegment::Scope::kLeaving);
+    ++(has_scope ? own_count : other_count);
   });
   // The winner of the permit need not be waiting.
   own_count = std::max(own_count, 1);
