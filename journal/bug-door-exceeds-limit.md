@@ -12,6 +12,7 @@
 - **Third fix:** That test of the line covered only those of the other kind. The next tester (a model) showed that the same queue then raised the flow to 1.26 times
   the limit. With both kinds tested, its 43 plans reach at most 1.07: `test_a_queue_behind_a_wall_does_not_raise_the_flow_of_a_door_on_an_exit`.
 - **Open:** With groups that have different exits, the last cluster tester (a model) measured, before the second fix, bursts of up to 7.7 persons per metre, and mean flows down to 0.71 of the limit.
+  The tester of the second fix measured 1.3 times the limit at the end of a ramp, and 0.59 at adjacent doors of 1 m, which had passed 0.60 to 0.90 before these fixes.
 - **Open:** A door at the far edge of an exit 1 to 1.5 m deep passes up to 1.6 times its limit, because neither permit point sees the other's queue, and the ghost
   range bounds that view: `KnownIssueTest.DoorAtTheFarEdgeOfADeepExitKeepsItsLimitIfOneGroupWalksThroughThatExit`.
 - **Cost:** Some permits lapse. The changed plans take 3% longer on average than their former excess explains; 20 of 172 over 10%, and the worst 29%. A dense stream that

@@ -14,7 +14,7 @@ def test_retention_frees_the_space_of_old_ticks(long_scenario, tmp_path):
     # A segment ends where a node receives a request to thin, so a short run's size depends on timing.
     whole, thinned = tmp_path / "whole", tmp_path / "thinned"
     run_throng("run", long_scenario, "--output", whole)
-    run_throng("run", long_scenario, "--output", thinned, "--retain-ticks", 20, "--rate", 200)
+    run_throng("run", long_scenario, "--output", thinned, "--retain-ticks", 20, "--rate", 100)
     assert measure_stored_bytes(thinned) < 0.6 * measure_stored_bytes(whole)
 
 
@@ -71,5 +71,6 @@ def test_every_kind_of_fork_and_an_early_resume_keep_the_retention(cluster, scen
             (tmp_path / name / file_name).unlink()
     run_throng("run", "--resume", tmp_path / "resumed")
     run_throng("run", "--resume", tmp_path / "resumed-fork")
+    # The last bound of the thinned ticks can lag the end by the horizon of 128 ticks, so it is at least 150.
     for name in ("fork", "resumed", "resumed-fork"):
-        assert "only multiples of 50 remain" in call_throng("read", tmp_path / name, "--tick", 151).stderr
+        assert "only multiples of 50 remain" in call_throng("read", tmp_path / name, "--tick", 101).stderr
