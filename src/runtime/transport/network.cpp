@@ -6,6 +6,7 @@
 #include <linux/sock_diag.h>
 #include <netdb.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 
 #include <array>
 #include <climits>
@@ -123,6 +124,19 @@ BoundSocket bind_socket(const Endpoint& endpoint, PortReuse reuse, Clock::durati
   return {std::move(socket), {endpoint.host, port}};
 }
 
+/// Sockets with SO_REUSEADDR that do not listen can share a port, so an abstract socket excludes other
+/// reservations. Like the port, its name belongs to the network namespace and is released with the process.
+BoundSocket lock_reservation(BoundSocket socket) {
+  const std::string context = "cannot reserve " + format_endpoint(socket.endpoint);
+  const FileDescriptor& lock =
+      socket.reservation_lock.emplace(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), context);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(address.sun_path + 1, "throng-port-{}", socket.endpoint.port);
+  if (::bind(lock.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0)
+    throw_system_error(context);
+  return socket;
+}
+
 }  // namespace
 
 std::string parse_host(std::string_view text) {
@@ -176,12 +190,12 @@ BoundSocket open_listener(const Endpoint& endpoint, const ListenOptions& options
 }
 
 BoundSocket reserve_loopback_port(uint16_t port) {
-  if (port != 0) return bind_socket({"127.0.0.1", port}, PortReuse::kIdle);
+  if (port != 0) return lock_reservation(bind_socket({"127.0.0.1", port}, PortReuse::kIdle));
   std::random_device random;
   std::uniform_int_distribution<uint16_t> ports(kMinReservedPort, kMaxReservedPort);
   for (int attempt_count = 1;; ++attempt_count) {
     try {
-      return bind_socket({"127.0.0.1", ports(random)}, PortReuse::kNone);
+      return lock_reservation(bind_socket({"127.0.0.1", ports(random)}, PortReuse::kNone));
     } catch (const std::system_error&) {
       if (attempt_count == kMaxReservationAttemptCount) throw;
     }

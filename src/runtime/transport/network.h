@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -33,6 +34,8 @@ struct BoundSocket {
   FileDescriptor descriptor;
   /// With the port that the kernel chose for port 0.
   Endpoint endpoint;
+  /// Set by reserve_loopback_port.
+  std::optional<FileDescriptor> reservation_lock{};
 };
 
 struct ListenOptions {
@@ -45,7 +48,7 @@ struct ListenOptions {
 BoundSocket open_listener(const Endpoint& endpoint, const ListenOptions& options);
 
 /// Holds a loopback port without listening; for port 0, a free one that the kernel never assigns by itself.
-/// open_listener can bind it, in any process.
+/// open_listener can bind it, in any process, but a second reservation throws std::system_error.
 BoundSocket reserve_loopback_port(uint16_t port);
 
 /// Whether the other end of an accepted TCP connection is an open socket of this user or root.

@@ -16,11 +16,23 @@ TEST(NetworkTest, ReservesDistinctPortsBelowTheEphemeralRange) {
   // Among this many random ports, some would be equal.
   for (int index = 0; index < 500; ++index) {
     sockets.push_back(reserve_loopback_port(0));
+    // Twice as many descriptors would approach the usual limit of 1,024.
+    sockets.back().reservation_lock.reset();
     ports.insert(sockets.back().endpoint.port);
   }
   EXPECT_EQ(ports.size(), sockets.size());
   EXPECT_LT(*ports.rbegin(), 32'768);
   EXPECT_NO_THROW(open_listener(sockets.front().endpoint, {}));
+}
+
+TEST(NetworkTest, RefusesASecondReservationOfAPortUntilTheFirstEnds) {
+  std::optional<BoundSocket> reservation = reserve_loopback_port(0);
+  const Endpoint endpoint = reservation->endpoint;
+  EXPECT_THROW(reserve_loopback_port(endpoint.port), std::system_error);
+  // The bound socket keeps other processes from choosing the port meanwhile.
+  const FileDescriptor socket = std::move(reservation->descriptor);
+  reservation.reset();
+  EXPECT_NO_THROW(reserve_loopback_port(endpoint.port));
 }
 
 TEST(NetworkTest, SpellsEachIpv6AddressInOneWay) {
