@@ -10,3 +10,4 @@
   200,000 positions 0.9 s; 160 and 1,600 blocks take 0.5 and 6.8 s.
 - **Cost:** Overlaps beyond the first 1,000 of a level are not counted.
 - **Test:** `Placement.SearchForOverlapsIsBounded`. The times have no test, because it would depend on the machine.
+- **Open:** The import still grows faster than its input. On a loaded machine, 1,600 blocks took 7.3 to 8.6 CPU seconds, and up to 30 times as long as 160.
