@@ -30,8 +30,8 @@ find_package(Protobuf REQUIRED)
 include(cmake/targets.cmake)
 
 # Each module depends only on modules before it in this list (docs/architecture.md).
-foreach(module base spatial scenario world entity routing compiler model storage reference partition shard
-               protocol query report exporter runtime importer cli)
+foreach(module base spatial scenario world entity routing validation compiler model storage reference partition
+               shard protocol query report exporter runtime importer cli)
   add_subdirectory(src/${module})
 endforeach()
 

@@ -1,4 +1,4 @@
 find_package(CLI11 REQUIRED)
 add_executable(partitioning_benchmark partitioning_benchmark.cpp)
 target_include_directories(partitioning_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(partitioning_benchmark PRIVATE throng_shard throng_compiler CLI11::CLI11)
+target_link_libraries(partitioning_benchmark PRIVATE throng_shard throng_compiler throng_validation CLI11::CLI11)

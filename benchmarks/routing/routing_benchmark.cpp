@@ -5,7 +5,7 @@
 #include <malloc.h>
 
 #include "compiler/compiler.h"
-#include "compiler/routing_compiler.h"
+#include "compiler/routes/routing_compiler.h"
 #include "reference/reference_simulation.h"
 #include "routing/queue_table.h"
 #include "routing/route_search.h"

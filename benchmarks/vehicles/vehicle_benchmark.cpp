@@ -8,7 +8,7 @@
 #include <string>
 
 #include "compiler/compiler.h"
-#include "compiler/road_compiler.h"
+#include "compiler/roads/road_compiler.h"
 #include "model/congestion_feedback.h"
 #include "world/road_network.h"
 

@@ -6,9 +6,9 @@
 
 #include "base/error.h"
 #include "entity/simd_target.h"
+#include "model/core/rules.h"
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/pedestrian.h"
-#include "model/rules.h"
 #include "world/initial_state.h"
 
 namespace throng {

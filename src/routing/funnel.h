@@ -6,7 +6,7 @@
 #include <ranges>
 #include <span>
 
-#include "routing/mesh_walk.h"
+#include "world/mesh_walk.h"
 
 namespace throng {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "routing/plane.h"
+#include "spatial/plane.h"
 
 namespace throng {
 namespace {

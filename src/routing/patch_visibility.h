@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "routing/door_screen.h"
-#include "routing/mesh_walk.h"
 #include "routing/route_graph.h"
+#include "world/mesh_walk.h"
 
 namespace throng {
 

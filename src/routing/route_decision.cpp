@@ -5,8 +5,8 @@
 #include <bit>
 #include <optional>
 
-#include "routing/gait.h"
 #include "routing/zone_position.h"
+#include "world/gait.h"
 #include "world/random.h"
 
 namespace throng {

@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "routing/mesh_walk.h"
+#include "world/mesh_walk.h"
 #include "world/world.h"
 
 namespace throng {

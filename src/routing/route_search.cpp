@@ -5,7 +5,7 @@
 #include <optional>
 #include <utility>
 
-#include "routing/plane.h"
+#include "spatial/plane.h"
 
 namespace throng {
 namespace {

@@ -8,8 +8,8 @@
 
 #include "base/thread_pool.h"
 #include "entity/keyed_sums.h"
-#include "routing/heading.h"
 #include "routing/route_state.h"
+#include "spatial/heading.h"
 #include "world/doors.h"
 #include "world/run_definition.h"
 #include "world/world.h"

@@ -1,10 +1,10 @@
 #include <gtest/gtest.h>
 
-#include "routing/mesh_walk.h"
 #include "routing/route_graph.h"
-#include "routing/world_validation.h"
 #include "shard/region_state.h"
 #include "simulation/cluster_fixture.h"
+#include "validation/world_validation.h"
+#include "world/mesh_walk.h"
 #include "world/road_footprint.h"
 #include "world/road_network.h"
 

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "compiler/compiler.h"
-#include "routing/world_validation.h"
+#include "validation/world_validation.h"
 #include "world/world.h"
 
 namespace throng {

@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/error.h"
+#include "compiler/checks/mistake_checks.h"
 #include "compiler/compiler.h"
-#include "compiler/mistake_checks.h"
 #include "importer/osm/osm_exits.h"
 #include "importer/osm/osm_population.h"
 #include "importer/osm/osm_roads.h"

@@ -5,8 +5,8 @@
 #include <set>
 #include <unordered_set>
 
-#include "compiler/road_compiler.h"
-#include "compiler/road_endpoints.h"
+#include "compiler/roads/road_compiler.h"
+#include "compiler/roads/road_endpoints.h"
 #include "importer/planar.h"
 #include "spatial/plane_geometry.h"
 

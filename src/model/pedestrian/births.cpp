@@ -2,9 +2,9 @@
 #include <cmath>
 #include <tuple>
 
+#include "model/core/rules.h"
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/pedestrian.h"
-#include "model/rules.h"
 
 namespace throng {
 namespace {

@@ -7,7 +7,7 @@
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/pedestrian.h"
 #include "model/pedestrian/rays.h"
-#include "routing/plane.h"
+#include "spatial/plane.h"
 
 namespace throng {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "model/simd/block.h"
+#include "model/pedestrian/simd/block.h"
 
 // The rules for opposed pedestrians in a narrow passage (docs/model.md). They run in scalar code, for the few
 // pedestrians with kPassingFlag.

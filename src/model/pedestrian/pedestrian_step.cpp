@@ -2,15 +2,15 @@
 #include <bit>
 #include <cmath>
 
-#include "model/pedestrian/doors.h"
+#include "model/core/rules.h"
+#include "model/doors/doors.h"
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/passing.h"
 #include "model/pedestrian/pedestrian.h"
-#include "model/rules.h"
-#include "model/simd/block_transfer.h"
-#include "model/simd/mover_selector.h"
-#include "routing/gait.h"
-#include "routing/plane.h"
+#include "model/pedestrian/simd/block_transfer.h"
+#include "model/pedestrian/simd/mover_selector.h"
+#include "spatial/plane.h"
+#include "world/gait.h"
 
 namespace throng {
 namespace {

@@ -1,6 +1,6 @@
 #include "model/pedestrian/rays.h"
 
-#include "routing/mesh_walk.h"
+#include "world/mesh_walk.h"
 
 namespace throng {
 namespace {

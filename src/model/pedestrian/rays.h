@@ -1,7 +1,7 @@
 #pragma once
 
 #include "model/pedestrian/terrain.h"
-#include "routing/heading.h"
+#include "spatial/heading.h"
 
 // Straight lines through the walkable space. They pass every edge that a pedestrian could, with a permit.
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "model/pedestrian/parameters.h"
-#include "routing/plane.h"
+#include "spatial/plane.h"
 #include "world/mesh.h"
 
 namespace throng {

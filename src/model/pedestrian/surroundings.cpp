@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "model/model.h"
-#include "model/simd/block.h"
+#include "model/pedestrian/simd/block.h"
 
 namespace throng {
 namespace {

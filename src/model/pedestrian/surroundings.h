@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "model/pedestrian/simd/block_geometry.h"
 #include "model/pedestrian/terrain.h"
-#include "model/simd/block_geometry.h"
 
 namespace throng {
 

@@ -6,7 +6,7 @@
 #include "model/model.h"
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/pedestrian.h"
-#include "routing/mesh_walk.h"
+#include "world/mesh_walk.h"
 
 namespace throng {
 namespace {

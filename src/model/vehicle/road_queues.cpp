@@ -4,7 +4,7 @@
 #include <map>
 
 #include "entity/congestion_schedule.h"
-#include "model/congestion_table.h"
+#include "model/core/congestion_table.h"
 
 // The key of a sum is a link. Its high half is the queue, and its low half the flow, in the units of Queue.
 // With kImmobileKeyBit, the sum is the link's number of immobile vehicles. With kTrappedKeyBit, the key is a

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <cstdint>
 
-#include "routing/plane.h"
+#include "spatial/plane.h"
 #include "world/entity.h"
 #include "world/population.h"
 #include "world/random.h"

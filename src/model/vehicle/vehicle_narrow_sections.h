@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "routing/heading.h"
+#include "spatial/heading.h"
 #include "world/narrow_sections.h"
 
 // Vehicles do not reverse, and nobody can step aside in a narrow section, so a section holds either

@@ -8,7 +8,7 @@
 
 #include "base/thread_pool.h"
 #include "entity/keyed_sums.h"
-#include "routing/heading.h"
+#include "spatial/heading.h"
 #include "world/entity.h"
 #include "world/road_footprint.h"
 #include "world/run_definition.h"

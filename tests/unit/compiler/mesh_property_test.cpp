@@ -4,7 +4,7 @@
 #include <numbers>
 #include <random>
 
-#include "compiler/convex_cells.h"
+#include "compiler/space/convex_cells.h"
 #include "spatial/plane_geometry.h"
 #include "world_checks.h"
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "model/core/rules.h"
 #include "model/pedestrian/pedestrian.h"
-#include "model/rules.h"
 #include "support/clog_scenarios.h"
 #include "support/crowd_simulation.h"
 

@@ -4,11 +4,11 @@
 #include <memory>
 #include <string>
 
-#include "routing/mesh_walk.h"
 #include "routing/queue_table.h"
 #include "routing/router.h"
 #include "support/compiled_world.h"
 #include "world/initial_state.h"
+#include "world/mesh_walk.h"
 
 namespace throng {
 

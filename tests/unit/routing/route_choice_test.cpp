@@ -4,8 +4,8 @@
 
 #include <array>
 
-#include "routing/plane.h"
 #include "routing/route_graph.h"
+#include "spatial/plane.h"
 #include "support/crowd_simulation.h"
 
 namespace throng {

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "routing/world_validation.h"
 #include "storage/disk_estimate.h"
+#include "validation/world_validation.h"
 
 namespace throng {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "routing/world_validation.h"
+#include "validation/world_validation.h"
 
 namespace throng {
 namespace {

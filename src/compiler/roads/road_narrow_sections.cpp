@@ -1,0 +1,321 @@
+#include "compiler/roads/road_narrow_sections.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <ranges>
+#include <utility>
+#include <vector>
+
+#include "compiler/disjoint_sets.h"
+#include "world/narrow_sections.h"
+
+namespace throng {
+namespace {
+
+/// Between the cross-sections of a lane that are examined.
+constexpr int32_t kSampleSpacingMm = 250;
+constexpr int32_t kSamplesPerQuery = 64;
+/// A shorter narrow part, such as the corner of a level, cannot enclose a pedestrian ahead of a vehicle.
+constexpr int32_t kMinNarrowLengthMm = 1500;
+/// The margin before a section, in which its pedestrians step aside. No link and no turn between two links is
+/// shorter, so it reaches only the adjacent lanes.
+constexpr int32_t kMarginMm = kVehicleSpacingMm;
+
+/// Of a lane: a link, or the link count plus a turn.
+struct LaneInterval {
+  uint32_t lane = 0;
+  int32_t begin_mm = 0;
+  int32_t end_mm = 0;
+  /// The narrow part that it extends.
+  uint32_t source = 0;
+
+  auto operator<=>(const LaneInterval&) const = default;
+};
+
+const Lane& get_lane(const RoadNetwork& network, uint32_t lane) {
+  return lane < network.links.size() ? network.links[lane].lane
+                                     : network.turns[lane - network.links.size()].lane;
+}
+
+/// By cell: whether it is connected to an exit. No pedestrian is in any other.
+std::vector<bool> find_used_cells(const World& world) {
+  const Mesh& mesh = world.get_mesh();
+  std::vector<bool> is_used(mesh.cells.size());
+  std::vector<uint32_t> pending_cells;
+  const auto add_cell = [&](uint32_t cell) {
+    if (cell == kNoIndex || is_used[cell]) return;
+    is_used[cell] = true;
+    pending_cells.push_back(cell);
+  };
+  for (uint32_t cell = 0; cell < mesh.cells.size(); ++cell) {
+    if (std::ranges::any_of(mesh.get_areas(cell),
+                            [&](uint32_t area) { return area < world.get_closables().exit_count; }))
+      add_cell(cell);
+  }
+  while (!pending_cells.empty()) {
+    const uint32_t cell = pending_cells.back();
+    pending_cells.pop_back();
+    for (const Edge& edge : mesh.get_edges(cell)) add_cell(edge.neighbor_cell);
+  }
+  return is_used;
+}
+
+/// Connectors count as walls, since they can close.
+bool is_boundary(const Mesh& mesh, uint32_t cell, const Edge& edge) {
+  return edge.is_wall() || mesh.cells[edge.neighbor_cell].surface != mesh.cells[cell].surface;
+}
+
+/// Appends the lane offsets of the samples of `axis` whose cross-section has a walkable part with a boundary
+/// at both ends, within `reach_mm` of the axis.
+void append_narrow_offsets(const Mesh& mesh, const std::vector<bool>& is_used, const LaneSegment& axis,
+                           int32_t reach_mm, std::vector<int32_t>& offsets_mm) {
+  constexpr float kMinWidthMm = 100;
+  const auto reach = static_cast<float>(reach_mm);
+  const int32_t sample_count = (axis.length_mm + kSampleSpacingMm - 1) / kSampleSpacingMm;
+  std::array<float, kSamplesPerQuery> right_walls_mm;
+  std::array<float, kSamplesPerQuery> left_walls_mm;
+  right_walls_mm.fill(reach);
+  left_walls_mm.fill(-reach);
+  mesh.visit_cell_boxes(axis.compute_box(reach_mm), [&](uint32_t cell, const Box3&) {
+    if (!is_used[cell]) return;
+    for (const Edge& edge : mesh.get_edges(cell)) {
+      if (!is_boundary(mesh, cell, edge)) continue;
+      const Point3 start = {edge.start.x, edge.start.y};
+      const Point3 end = {edge.end.x, edge.end.y};
+      const float start_sample = axis.compute_along_mm(start) / kSampleSpacingMm;
+      const float end_sample = axis.compute_along_mm(end) / kSampleSpacingMm;
+      const auto [min_sample, max_sample] = std::minmax(start_sample, end_sample);
+      for (int32_t sample = std::max(static_cast<int32_t>(std::ceil(min_sample)), 0);
+           sample < sample_count && static_cast<float>(sample) < max_sample; ++sample) {
+        const float lateral_mm =
+            std::lerp(axis.compute_lateral_mm(start), axis.compute_lateral_mm(end),
+                      (static_cast<float>(sample) - start_sample) / (end_sample - start_sample));
+        if (std::abs(lateral_mm) > reach) continue;
+        // The cell is on the left of its edge.
+        if (start_sample < end_sample) {
+          right_walls_mm[sample] = std::min(right_walls_mm[sample], lateral_mm);
+        } else {
+          left_walls_mm[sample] = std::max(left_walls_mm[sample], lateral_mm);
+        }
+      }
+    }
+  });
+  for (int32_t sample = 0; sample < sample_count; ++sample) {
+    if (left_walls_mm[sample] - right_walls_mm[sample] > kMinWidthMm)
+      offsets_mm.push_back(axis.offset_mm + sample * kSampleSpacingMm);
+  }
+}
+
+/// The part of `segment` between two lane offsets; its length is negative if there is none.
+LaneSegment clip_segment(LaneSegment segment, int32_t begin_mm, int32_t end_mm) {
+  begin_mm = std::max(begin_mm, segment.offset_mm);
+  segment.start = segment.compute_point(begin_mm);
+  segment.length_mm = std::min(end_mm, segment.get_end_offset_mm()) - begin_mm;
+  segment.offset_mm = begin_mm;
+  return segment;
+}
+
+/// Calls `visit(segment, axis)` with the part of each element of RoadNetwork::segments in `interval`.
+void visit_axes(const RoadNetwork& network, const LaneInterval& interval, auto&& visit) {
+  const Lane& lane = get_lane(network, interval.lane);
+  for (uint32_t segment = lane.first_segment; segment < lane.first_segment + lane.segment_count; ++segment) {
+    const LaneSegment axis = clip_segment(network.segments[segment], interval.begin_mm, interval.end_mm);
+    if (axis.length_mm >= 0) visit(segment, axis);
+  }
+}
+
+std::vector<LaneInterval> find_narrow_parts(const World& world, const std::vector<bool>& is_used,
+                                            const RoadNetwork& network, uint32_t lane) {
+  constexpr int32_t kQueryLengthMm = kSamplesPerQuery * kSampleSpacingMm;
+  const auto radius_mm = static_cast<int32_t>(world.get_header().max_radius_mm);
+  std::vector<int32_t> offsets_mm;
+  for (const LaneSegment& segment : network.get_path(get_lane(network, lane))) {
+    for (int32_t begin_mm = segment.offset_mm; begin_mm < segment.get_end_offset_mm();
+         begin_mm += kQueryLengthMm) {
+      append_narrow_offsets(world.get_mesh(), is_used,
+                            clip_segment(segment, begin_mm, begin_mm + kQueryLengthMm),
+                            kNarrowRadiusMm + radius_mm, offsets_mm);
+    }
+  }
+  std::vector<LaneInterval> parts;
+  for (size_t first = 0, last = 0; last < offsets_mm.size(); ++last) {
+    if (last + 1 < offsets_mm.size() && offsets_mm[last + 1] - offsets_mm[last] <= kMinNarrowLengthMm)
+      continue;
+    const int32_t begin_mm = offsets_mm[std::exchange(first, last + 1)];
+    if (offsets_mm[last] - begin_mm < kMinNarrowLengthMm) continue;
+    // A short gap has room for only a few pedestrians.
+    if (parts.empty() || begin_mm - parts.back().end_mm > 2 * kMarginMm) parts.push_back({lane, begin_mm});
+    parts.back().end_mm = offsets_mm[last];
+  }
+  return parts;
+}
+
+/// Appends the part of the turn `lane`, if any, on which a body overlaps a body on `part`. A vehicle there
+/// closes the same passage, although its own cross-sections may be wide.
+void append_overlap(const RoadNetwork& network, const LaneInterval& part, uint32_t lane,
+                    std::vector<LaneInterval>& overlaps) {
+  LaneInterval overlap = {lane, kMaxCoordinateMm, -1, part.source};
+  visit_axes(network, part, [&](uint32_t, const LaneSegment& axis) {
+    const Box3 box = axis.compute_box(kVehicleSpacingMm);
+    for (const LaneSegment& other : network.get_path(get_lane(network, lane))) {
+      if (!box.intersects(other.compute_box(0))) continue;
+      const OverlapRegion region(axis, other, 0);
+      for (const OverlapRegion::Vertex& vertex : region.get_vertices()) {
+        overlap.begin_mm = std::min(overlap.begin_mm, static_cast<int32_t>(vertex.second));
+        overlap.end_mm = std::max(overlap.end_mm, static_cast<int32_t>(vertex.second));
+      }
+    }
+  });
+  if (overlap.begin_mm <= overlap.end_mm) overlaps.push_back(overlap);
+}
+
+/// Appends `part` with its margin, which continues on the lanes before its own.
+void append_intervals(const RoadNetwork& network, LaneInterval part, std::vector<LaneInterval>& intervals) {
+  part.begin_mm -= kMarginMm;
+  const auto link_count = static_cast<uint32_t>(network.links.size());
+  intervals.push_back(part);
+  if (part.begin_mm > 0) return;
+  const auto append_before = [&](uint32_t lane) {
+    const int32_t length_mm = get_lane(network, lane).length_mm;
+    intervals.push_back({lane, length_mm + part.begin_mm, length_mm, part.source});
+  };
+  if (part.lane >= link_count) {
+    const uint32_t link = network.turns[part.lane - link_count].from_link;
+    if (!network.links[link].is_origin()) append_before(link);
+    return;
+  }
+  for (const IncomingTurn& incoming : network.get_incoming_turns(part.lane)) {
+    if (network.turns[incoming.turn].junction != kNoIndex) append_before(link_count + incoming.turn);
+  }
+}
+
+/// Sorts `intervals`, merges those that overlap, and unites their `sources`.
+std::vector<LaneInterval> merge_intervals(std::vector<LaneInterval> intervals, DisjointSets& sources) {
+  std::ranges::sort(intervals);
+  std::vector<LaneInterval> merged;
+  for (const LaneInterval& interval : intervals) {
+    if (merged.empty() || merged.back().lane != interval.lane || merged.back().end_mm < interval.begin_mm) {
+      merged.push_back(interval);
+      continue;
+    }
+    merged.back().end_mm = std::max(merged.back().end_mm, interval.end_mm);
+    sources.unite_sets(merged.back().source, interval.source);
+  }
+  return merged;
+}
+
+/// The source of each is its own index.
+std::vector<LaneInterval> list_narrow_parts(const World& world, const RoadNetwork& network,
+                                            ThreadPool& pool) {
+  if (world.get_header().max_radius_mm == 0 || network.links.empty()) return {};
+  const std::vector<bool> is_used = find_used_cells(world);
+  std::vector<std::vector<LaneInterval>> lane_parts(network.links.size() + network.turns.size());
+  pool.run_loop(lane_parts.size(), [&](size_t lane, size_t) {
+    const uint32_t link =
+        lane < network.links.size() ? lane : network.turns[lane - network.links.size()].from_link;
+    if (network.get_whole_link(link) == link)
+      lane_parts[lane] = find_narrow_parts(world, is_used, network, lane);
+  });
+  std::vector<LaneInterval> parts;
+  for (LaneInterval part : lane_parts | std::views::join) {
+    part.source = parts.size();
+    parts.push_back(part);
+  }
+  return parts;
+}
+
+/// Where a vehicle is on one of `parts`, overlaps one, or is within the margin of either.
+std::vector<LaneInterval> list_vehicle_intervals(const RoadNetwork& network,
+                                                 std::span<const LaneInterval> parts, ThreadPool& pool) {
+  const size_t link_count = network.links.size();
+  std::vector<LaneInterval> intervals;
+  // Only turns overlap other lanes, and only the turns of their own junction.
+  std::vector<std::vector<LaneInterval>> junction_parts(network.junction_turn_counts.size());
+  for (const LaneInterval& part : parts) {
+    append_intervals(network, part, intervals);
+    if (part.lane >= link_count)
+      junction_parts[network.turns[part.lane - link_count].junction].push_back(part);
+  }
+  std::vector<std::vector<LaneInterval>> overlaps(network.turns.size());
+  pool.run_loop(overlaps.size(), [&](size_t turn, size_t) {
+    if (network.turns[turn].junction == kNoIndex) return;
+    for (const LaneInterval& part : junction_parts[network.turns[turn].junction])
+      append_overlap(network, part, link_count + turn, overlaps[turn]);
+  });
+  for (const LaneInterval& overlap : overlaps | std::views::join)
+    append_intervals(network, overlap, intervals);
+  return intervals;
+}
+
+/// Where a vehicle on the approach link or the U-turn of `stop` is in the sections of the links that these
+/// coincide with. `parts` and `intervals` are sorted by lane.
+std::vector<LaneInterval> list_stop_intervals(const RoadNetwork& network, const DoorStop& stop,
+                                              std::span<const LaneInterval> parts,
+                                              std::span<const LaneInterval> intervals) {
+  const auto select_lane = [](std::span<const LaneInterval> values, uint32_t lane) {
+    return std::ranges::equal_range(values, lane, {}, &LaneInterval::lane);
+  };
+  std::vector<LaneInterval> results;
+  for (const LaneInterval& interval : select_lane(intervals, stop.link))
+    results.emplace_back(interval).lane = stop.approach_link;
+  const Link& approach = network.links[stop.approach_link];
+  if (approach.turn_count == 0) return results;
+  const Turn& turn = network.turns[approach.first_turn];
+  const uint32_t lane = network.links.size() + approach.first_turn;
+  std::vector<LaneInterval> overlaps;
+  for (const UTurnZone& zone : network.u_turn_zones) {
+    if (zone.junction != turn.junction) continue;
+    for (const LaneInterval& part : select_lane(parts, zone.link))
+      append_overlap(network, part, lane, overlaps);
+  }
+  for (const LaneInterval& overlap : overlaps) append_intervals(network, overlap, results);
+  for (const LaneInterval& part : select_lane(parts, turn.to_link)) {
+    const int32_t distance_mm = part.begin_mm - turn.entry_offset_mm;
+    if (distance_mm > 0 && distance_mm < kMarginMm)
+      results.push_back(
+          {lane, turn.lane.length_mm + distance_mm - kMarginMm, turn.lane.length_mm, part.source});
+  }
+  return results;
+}
+
+}  // namespace
+
+void add_narrow_sections(const World& world, const RoadNetwork& network, ThreadPool& pool,
+                         WorldFileWriter& writer) {
+  std::vector<LaneInterval> parts = list_narrow_parts(world, network, pool);
+  DisjointSets sources(parts.size());
+  std::vector<LaneInterval> intervals =
+      merge_intervals(list_vehicle_intervals(network, parts, pool), sources);
+  // These unite no sections, which would change the open network.
+  std::vector<std::vector<LaneInterval>> stop_intervals;
+  for (const DoorStop& stop : network.door_stops)
+    stop_intervals.push_back(list_stop_intervals(network, stop, parts, intervals));
+  std::ranges::copy(stop_intervals | std::views::join, std::back_inserter(intervals));
+  const std::vector<uint32_t> source_sections = sources.number_sets();
+
+  std::ranges::stable_sort(parts, {}, [&](const LaneInterval& part) { return source_sections[part.source]; });
+  std::vector<NarrowSection> sections;
+  std::vector<LaneSegment> axes;
+  for (const LaneInterval& part : parts) {
+    if (source_sections[part.source] == sections.size())
+      sections.push_back({.first_axis = static_cast<uint32_t>(axes.size())});
+    visit_axes(network, part, [&](uint32_t, const LaneSegment& axis) { axes.push_back(axis); });
+    sections.back().axis_count = axes.size() - sections.back().first_axis;
+  }
+  std::vector<NarrowSpan> spans;
+  for (const LaneInterval& interval : intervals) {
+    const uint32_t section = source_sections[interval.source];
+    visit_axes(network, interval, [&](uint32_t segment, const LaneSegment& axis) {
+      const int32_t begin_mm = axis.offset_mm - network.segments[segment].offset_mm;
+      spans.push_back({segment, begin_mm, begin_mm + axis.length_mm, section});
+      sections[section].box = sections[section].box.get_union(axis.compute_box(kLaneWidthMm));
+    });
+  }
+  std::ranges::stable_sort(spans, {}, &NarrowSpan::segment);
+  writer.add_section(kNarrowSectionsSection, sections);
+  writer.add_section(kNarrowAxesSection, axes);
+  writer.add_section(kNarrowSpansSection, spans);
+}
+
+}  // namespace throng

@@ -1,0 +1,169 @@
+#include "compiler/routes/routing_patches.h"
+
+#include <algorithm>
+
+#include "base/parallel.h"
+#include "compiler/disjoint_sets.h"
+#include "routing/route_graph.h"
+#include "world/mesh_walk.h"
+
+namespace throng {
+namespace {
+
+/// Bounds on a patch of a level (journal/routing.md). A single cell may exceed them.
+constexpr uint32_t kMaxPatchEdgeCount = 160;
+/// A portal up to this long between two sharp corners is a doorway.
+constexpr float kMaxDoorwayMm = 3100;
+/// The angles of a cross-section with the walls at its ends exceed 60 degrees.
+constexpr float kMaxCrossSectionCosine = 0.5F;
+/// The obstacles at those ends have a perimeter of this many times its length, or of kLargePerimeterMm.
+constexpr float kMinPerimeterRatio = 3;
+constexpr float kLargePerimeterMm = 40000;
+constexpr size_t kCellsPerTask = 4096;
+
+struct Resolution {
+  int32_t max_patch_extent_mm = 0;
+  float max_cross_section_mm = 0;
+};
+
+constexpr Resolution kFineResolution = {128000, 15000};
+/// For a world in which the fine one gives more than kMaxGateSideCount sides of gates, or more than
+/// kMaxSolvedCostCount in the costs to all destinations.
+constexpr Resolution kCoarseResolution = {2000000, kMaxDoorwayMm};
+constexpr size_t kMaxGateSideCount = 2000000;
+constexpr size_t kMaxSolvedCostCount = size_t{512} << 20;
+
+/// Whether the portal `side` meets `wall`, which starts where it starts, as a cross-section does.
+bool is_cross_section_end(const Mesh& mesh, CellEdge side, CellEdge wall) {
+  const FloatVector offset = compute_offset(mesh.edges[side.edge].start, mesh.edges[side.edge].end);
+  const float length_mm = compute_length(offset);
+  const WallCorner corner = measure_wall_corner(mesh, wall);
+  const float min_perimeter_mm = std::min(kMinPerimeterRatio * length_mm, kLargePerimeterMm);
+  return std::max(compute_dot(offset, corner.outgoing), -compute_dot(offset, corner.incoming)) <
+             kMaxCrossSectionCosine * length_mm &&
+         measure_perimeter(mesh, wall, min_perimeter_mm) >= min_perimeter_mm;
+}
+
+void classify_portal(const World& world, CellEdge side, Resolution resolution, MeshPartition& partition) {
+  const Mesh& mesh = world.get_mesh();
+  const Edge& edge = mesh.edges[side.edge];
+  const uint32_t surface = mesh.cells[side.cell].surface;
+  const bool is_surface_change = surface != mesh.cells[edge.neighbor_cell].surface;
+  if (!is_surface_change && mesh.surfaces[surface].kind != Surface::Kind::kLevel) return;
+  bool is_barrier = is_surface_change || edge.flow_limit_milli != 0 || edge.opposes_door != 0 ||
+                    mesh.edges[edge.twin_edge].opposes_door != 0;
+  const float length_mm = compute_length(compute_offset(edge.start, edge.end));
+  if (length_mm <= resolution.max_cross_section_mm) {
+    const CellEdge twin = get_twin_edge(mesh, side);
+    const CellEdge start_wall = find_outgoing_wall(mesh, side);
+    const CellEdge end_wall = find_outgoing_wall(mesh, twin);
+    const bool has_walls = start_wall.edge != kNoIndex && end_wall.edge != kNoIndex;
+    if (has_walls && length_mm <= kMaxDoorwayMm) {
+      partition.gaps_mm[side.edge] = static_cast<uint16_t>(length_mm);
+      is_barrier = is_barrier || (measure_wall_corner(mesh, start_wall).is_sharp() &&
+                                  measure_wall_corner(mesh, end_wall).is_sharp());
+    }
+    const uint32_t max_gap_mm = compute_min_gap_mm(world.get_header().max_radius_mm);
+    if (const uint32_t gap_mm = measure_portal_gap(mesh, side, max_gap_mm); gap_mm < max_gap_mm) {
+      partition.gaps_mm[side.edge] = static_cast<uint16_t>(gap_mm);
+      is_barrier = true;
+    }
+    is_barrier = is_barrier || (has_walls && is_cross_section_end(mesh, side, start_wall) &&
+                                is_cross_section_end(mesh, twin, end_wall));
+  }
+  partition.is_barrier[side.edge] = is_barrier ? 1 : 0;
+}
+
+struct CellLink {
+  /// Negated, so that the longest is first.
+  float length_mm = 0;
+  uint32_t cell = 0;
+  uint32_t other_cell = 0;
+
+  auto operator<=>(const CellLink&) const = default;
+};
+
+/// Merges cells across the longest portals first, so that patches meet at short gates, which need few ports.
+std::vector<uint32_t> merge_cells(const Mesh& mesh, std::vector<CellLink> links, Resolution resolution,
+                                  ThreadPool& pool) {
+  sort_in_parallel(pool, links);
+  DisjointSets patches(mesh.cells.size());
+  std::vector<uint32_t> edge_counts;
+  std::vector<Box2> boxes;
+  for (uint32_t cell = 0; cell < mesh.cells.size(); ++cell) {
+    edge_counts.push_back(mesh.cells[cell].edge_count);
+    boxes.push_back(mesh.cell_tree.get_item_box(cell));
+  }
+  for (const CellLink& link : links) {
+    const auto [low, high] = std::minmax({patches.find_root(link.cell), patches.find_root(link.other_cell)});
+    Box2 box = boxes[low];
+    box.add_box(boxes[high]);
+    const uint32_t edge_count = edge_counts[low] + edge_counts[high];
+    const bool is_small =
+        edge_count <= kMaxPatchEdgeCount &&
+        std::max(box.max.x - box.min.x, box.max.y - box.min.y) <= resolution.max_patch_extent_mm;
+    // A connector is one patch, so that each of its gates is at one of its ends.
+    if (low == high || (!is_small && mesh.surfaces[mesh.cells[low].surface].kind == Surface::Kind::kLevel))
+      continue;
+    patches.unite_sets(low, high);
+    edge_counts[low] = edge_count;
+    boxes[low] = box;
+  }
+  return patches.number_sets();
+}
+
+MeshPartition partition_at_resolution(const World& world, Resolution resolution, ThreadPool& pool) {
+  const Mesh& mesh = world.get_mesh();
+  const auto visit_portals = [&](size_t first_cell, size_t end_cell, auto&& visit) {
+    for (uint32_t cell = first_cell; cell < std::min(end_cell, mesh.cells.size()); ++cell) {
+      const Cell& record = mesh.cells[cell];
+      for (uint32_t edge = record.first_edge; edge < record.first_edge + record.edge_count; ++edge) {
+        if (!mesh.edges[edge].is_wall()) visit(CellEdge{cell, edge});
+      }
+    }
+  };
+  MeshPartition partition;
+  partition.is_barrier.resize(mesh.edges.size());
+  partition.gaps_mm.resize(mesh.edges.size(), Anchor::kUnlimitedGap);
+  pool.run_loop(mesh.cells.size() / kCellsPerTask + 1, [&](size_t task, size_t) {
+    visit_portals(task * kCellsPerTask, (task + 1) * kCellsPerTask,
+                  [&](CellEdge side) { classify_portal(world, side, resolution, partition); });
+  });
+
+  DisjointSets rooms(mesh.cells.size());
+  std::vector<CellLink> links;
+  visit_portals(0, mesh.cells.size(), [&](CellEdge side) {
+    const Edge& edge = mesh.edges[side.edge];
+    if (side.cell > edge.neighbor_cell || partition.is_barrier[side.edge] != 0) return;
+    if (mesh.cells[side.cell].area_set == mesh.cells[edge.neighbor_cell].area_set) {
+      links.push_back({-compute_length(compute_offset(edge.start, edge.end)), side.cell, edge.neighbor_cell});
+    }
+    rooms.unite_sets(side.cell, edge.neighbor_cell);
+  });
+  partition.cell_rooms = rooms.number_sets();
+  partition.cell_patches = merge_cells(mesh, std::move(links), resolution, pool);
+  partition.patch_count = mesh.cells.empty() ? 0 : std::ranges::max(partition.cell_patches) + 1;
+  partition.room_count = mesh.cells.empty() ? 0 : std::ranges::max(partition.cell_rooms) + 1;
+  return partition;
+}
+
+}  // namespace
+
+MeshPartition partition_mesh(const World& world, ThreadPool& pool) {
+  const Mesh& mesh = world.get_mesh();
+  MeshPartition partition = partition_at_resolution(world, kFineResolution, pool);
+  size_t side_count = 0;
+  for (uint32_t index = 0; index < mesh.edges.size(); ++index) {
+    const Edge& edge = mesh.edges[index];
+    if (edge.is_wall()) continue;
+    const bool is_gate = partition.is_barrier[index] != 0 ||
+                         partition.cell_patches[edge.neighbor_cell] !=
+                             partition.cell_patches[mesh.edges[edge.twin_edge].neighbor_cell];
+    side_count += is_gate ? 1 : 0;
+  }
+  if (side_count <= kMaxGateSideCount && side_count * count_destinations(world) <= kMaxSolvedCostCount)
+    return partition;
+  return partition_at_resolution(world, kCoarseResolution, pool);
+}
+
+}  // namespace throng

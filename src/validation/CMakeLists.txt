@@ -1,0 +1,1 @@
+throng_add_module(validation PUBLIC throng_routing)
