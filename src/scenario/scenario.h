@@ -131,6 +131,45 @@ struct RoadSpec {
   bool is_oneway = false;
   /// Both directions share one lane.
   bool is_single_track = false;
+  /// At a junction, the higher has right of way.
+  int32_t priority = 0;
+  /// It is one-way, and has right of way over the roads that enter it.
+  bool is_roundabout = false;
+};
+
+enum class DrivingSide : uint8_t { kRight, kLeft };
+
+struct SignalPhaseSpec {
+  /// The roads whose vehicles have green; empty when all have red.
+  std::vector<uint32_t> roads;
+  uint32_t duration_seconds = 0;
+};
+
+/// Replaces the default control of the junction nearest to `at`.
+struct JunctionSpec {
+  enum class Control : uint8_t { kSignal, kPriority, kZipper };
+  ObjectName name;
+  uint32_t level = 0;
+  Point2 at;
+  Control control = Control::kSignal;
+  /// kPriority only: the roads that have right of way, and those that give way.
+  std::vector<uint32_t> major_roads;
+  std::vector<uint32_t> minor_roads;
+  /// kSignal only; empty for an actuated signal.
+  std::vector<SignalPhaseSpec> phases;
+  uint32_t offset_seconds = 0;
+};
+
+/// Forbids driving from `from_road` over `via_roads` into `to_road`.
+struct TurnRestrictionSpec {
+  ObjectName name;
+  uint32_t from_road = 0;
+  std::vector<uint32_t> via_roads;
+  uint32_t to_road = 0;
+  /// Selects the nearest of the vertices at which `from_road` meets the next road.
+  std::optional<Point2> at;
+  /// Forbids every other turn from `from_road` there instead.
+  bool is_only = false;
 };
 
 struct VehicleFlowSpec {
@@ -171,7 +210,10 @@ struct Scenario {
   std::vector<ProfileSpec> profiles;
   std::vector<CohortSpec> groups;
   std::vector<CohortSpec> sources;
+  DrivingSide driving_side = DrivingSide::kRight;
   std::vector<RoadSpec> roads;
+  std::vector<JunctionSpec> junctions;
+  std::vector<TurnRestrictionSpec> turn_restrictions;
   std::vector<VehicleFlowSpec> vehicles;
   /// In file order.
   std::vector<EventSpec> events;
