@@ -1,0 +1,177 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "support/crowd_simulation.h"
+#include "support/entity_order.h"
+
+// The test of the reach (docs/architecture.md#the-test-of-the-reach). It steps a box for a round of several
+// ticks from the state of the round's first tick alone, with a halo that shrinks in each tick.
+
+namespace throng {
+
+/// The bounds from which a round derives its halo. A control reduces one of them.
+struct HaloRanges {
+  explicit HaloRanges(const Model& model) : reach(model.get_reach()) {}
+
+  int32_t horizontal_read_mm = kInteractionRangeMm;
+  int32_t vertical_read_mm = kInteractionRangeMm;
+  Reach reach;
+};
+
+/// One box, stepped in lockstep with a reference simulation.
+class HaloRound {
+ public:
+  /// Starts at the current tick of `reference`, and must yield the entities in `box` after `tick_count`
+  /// ticks.
+  HaloRound(const CrowdSimulation& reference, const Box3& box, int32_t tick_count, const HaloRanges& ranges)
+      : box_(box), ranges_(ranges), remaining_tick_count_(tick_count) {
+    entities_ = select_entities(reference.get_entities(), get_known_box(), false);
+  }
+
+  /// Repeats the last step of `reference`, whose entities are `expected`, sorted by ID. Returns a description
+  /// of the first difference, or an empty string.
+  std::string repeat_step(const CrowdSimulation& reference, const std::vector<Entity>& expected,
+                          StepWorkspace& workspace) {
+    --remaining_tick_count_;
+    const Box3 stepped_box = get_known_box().get_grown(ranges_.reach.max_displacement_mm);
+    const std::vector<Entity> owned = select_entities(entities_, stepped_box, false);
+    Box3 reader_box = kEmptyBox;
+    for (const Entity& entity : owned) reader_box = reader_box.get_union(make_point_box(entity.position));
+    std::vector<Entity> stepped;
+    if (!owned.empty()) {
+      std::vector<Entity> halo = select_entities(entities_, get_read_box(reader_box), false);
+      std::erase_if(halo, [&](const Entity& entity) { return stepped_box.contains(entity.position); });
+      const Box3 claim_box = reader_box.get_grown(ranges_.reach.wide_pedestrian_range_mm);
+      std::ranges::copy(select_entities(reference.get_previous_entities(), claim_box, true),
+                        std::back_inserter(halo));
+      StepOutput output;
+      reference.get_model().step_entities(reference.get_tick() - 1, reference.get_previous_table(), owned,
+                                          halo, workspace, output);
+      append_stepped_entities(output, stepped);
+    }
+    entities_ = sort_by_id(std::move(stepped));
+    compared_state_count_ += entities_.size();
+    return describe_difference(expected);
+  }
+
+  size_t get_compared_state_count() const { return compared_state_count_; }
+
+ private:
+  static bool is_traffic(const Entity& entity) {
+    return entity.is_wide() && entity.get_kind() != EntityKind::kPedestrian;
+  }
+
+  static std::vector<Entity> select_entities(const std::vector<Entity>& entities, const Box3& box,
+                                             bool selects_traffic) {
+    std::vector<Entity> selected;
+    std::ranges::copy_if(entities, std::back_inserter(selected), [&](const Entity& entity) {
+      return is_traffic(entity) == selects_traffic && box.contains(entity.position);
+    });
+    return selected;
+  }
+
+  static std::string describe_entity(const Entity& entity) {
+    return fmt::format("entity {} at ({}, {}, {}) with flags {:#x}", entity.id, entity.position.x,
+                       entity.position.y, entity.position.z, entity.flags);
+  }
+
+  Box3 get_read_box(const Box3& reader_box) const {
+    Box3 box = reader_box.get_widened(ranges_.horizontal_read_mm);
+    box.min.z -= ranges_.vertical_read_mm;
+    box.max.z += ranges_.vertical_read_mm;
+    return box;
+  }
+
+  /// The box in which the round needs every entity of its current tick.
+  Box3 get_known_box() const {
+    Box3 box = box_;
+    for (int32_t tick = 0; tick < remaining_tick_count_; ++tick)
+      box = get_read_box(box.get_grown(ranges_.reach.max_displacement_mm));
+    return box;
+  }
+
+  std::string describe_difference(const std::vector<Entity>& expected) const {
+    for (const Entity& entity : entities_) {
+      const auto match = std::ranges::lower_bound(expected, entity.id, {}, &Entity::id);
+      if (match == expected.end() || *match != entity)
+        return describe_entity(entity) + " differs from the reference: a rule reads beyond its range";
+    }
+    for (const Entity& entity : select_entities(expected, get_known_box(), false)) {
+      if (!std::ranges::binary_search(entities_, entity.id, {}, &Entity::id))
+        return describe_entity(entity) + " is missing: a rule reads or moves beyond its range";
+    }
+    return {};
+  }
+
+  Box3 box_;
+  HaloRanges ranges_;
+  int32_t remaining_tick_count_;
+  std::vector<Entity> entities_;
+  size_t compared_state_count_ = 0;
+};
+
+struct HaloRoundResults {
+  size_t compared_state_count = 0;
+  /// One for each step of a round that differs from the reference.
+  std::vector<std::string> differences;
+};
+
+/// A small box around one random entity of each class. A class is a combination of flags, an elevation on or
+/// off a level, and whether the entity is new, so the boxes cover each rule that is active in this tick.
+inline std::vector<Box3> draw_round_boxes(const CrowdSimulation& simulation, std::mt19937& random) {
+  const Mesh& mesh = simulation.get_model().get_world().get_mesh();
+  const std::vector<Entity> previous = sort_by_id(simulation.get_previous_entities());
+  std::map<std::tuple<uint8_t, bool, bool>, std::vector<Point3>> positions_by_class;
+  for (const Entity& entity : simulation.get_entities()) {
+    const bool is_on_connector =
+        entity.get_kind() == EntityKind::kPedestrian &&
+        mesh.surfaces[mesh.cells[entity.location].surface].kind != Surface::Kind::kLevel;
+    const bool is_new = !std::ranges::binary_search(previous, entity.id, {}, &Entity::id);
+    positions_by_class[{entity.flags, is_on_connector, is_new}].push_back(entity.position);
+  }
+  std::vector<Box3> boxes;
+  for (const auto& [entity_class, positions] : positions_by_class) {
+    const Point3& position = positions[random() % positions.size()];
+    boxes.push_back(make_point_box(position).get_widened(static_cast<int32_t>(random() % 3) * 700));
+  }
+  return boxes;
+}
+
+/// Advances `simulation` to its end or to `last_tick`, and repeats one round in each `period_ticks` in the
+/// boxes of draw_round_boxes. The rounds have 2, 5 or 10 ticks, and start at a multiple of their length.
+inline HaloRoundResults run_halo_rounds(CrowdSimulation& simulation, const HaloRanges& ranges,
+                                        Tick period_ticks, Tick last_tick) {
+  std::mt19937 random(simulation.get_model().get_definition().seed);
+  StepWorkspace workspace;
+  HaloRoundResults results;
+  while (!simulation.is_finished() && simulation.get_tick() < last_tick) {
+    const int32_t tick_count = std::array{2, 2, 5, 10}[random() % 4];
+    const Tick earliest_tick = simulation.get_tick() + random() % period_ticks;
+    simulation.advance_to_tick((earliest_tick + tick_count - 1) / tick_count * tick_count);
+    std::vector<HaloRound> rounds;
+    for (const Box3& box : draw_round_boxes(simulation, random))
+      rounds.emplace_back(simulation, box, tick_count, ranges);
+    for (int32_t tick = 0; tick < tick_count; ++tick) {
+      simulation.advance_tick();
+      const std::vector<Entity> expected = sort_by_id(simulation.get_entities());
+      for (HaloRound& round : rounds) {
+        const std::string difference = round.repeat_step(simulation, expected, workspace);
+        if (difference.empty()) continue;
+        results.differences.push_back(fmt::format("tick {}, step {} of {}: {}", simulation.get_tick(),
+                                                  tick + 1, tick_count, difference));
+      }
+    }
+    for (const HaloRound& round : rounds) results.compared_state_count += round.get_compared_state_count();
+  }
+  return results;
+}
+
+}  // namespace throng

@@ -1,0 +1,1 @@
+throng_add_test(reach throng_reference throng_compiler)
