@@ -19,6 +19,7 @@ inline constexpr int32_t kVehicleHalfWidthMm = 900;
 inline constexpr int32_t kVehicleSpacingMm = 7500;
 /// A vehicle affects only what is less than this above or below it.
 inline constexpr int32_t kVehicleHeightMm = 1800;
+inline constexpr float kMaxLaneStretch = 1;
 
 /// To the nearest, and ties to even, for a magnitude below 2^31. Unlike std::lrint, it is not a library call.
 inline int32_t round_to_integer(float value) {
@@ -35,22 +36,25 @@ struct LaneSegment {
   /// The distance of `start` along the lane.
   int32_t offset_mm = 0;
   int32_t length_mm = 0;
-  /// The speed limit per tick. It is set only in a RoadNetwork.
-  int32_t max_step_mm = 0;
+  /// Its length in the plane is `length_mm` times (1 + `stretch`). The lanes of a street share their offsets,
+  /// so the outer ones in a bend are stretched. Distances along a segment are offsets. At most
+  /// kMaxLaneStretch.
+  float stretch = 0;
 
   int32_t get_end_offset_mm() const { return offset_mm + length_mm; }
 
   /// The point at `lane_offset_mm` along the lane, extrapolated when that is outside the segment.
   Point3 compute_point(int32_t lane_offset_mm) const {
-    const auto distance = static_cast<float>(lane_offset_mm - offset_mm);
+    const auto distance = static_cast<float>(lane_offset_mm - offset_mm) * (1 + stretch);
     return {start.x + round_to_integer(direction_x * distance),
             start.y + round_to_integer(direction_y * distance), start.z};
   }
 
   /// The distance of `point` ahead of `start`, and to the left of the segment.
   float compute_along_mm(const Point3& point) const {
-    return static_cast<float>(point.x - start.x) * direction_x +
-           static_cast<float>(point.y - start.y) * direction_y;
+    return (static_cast<float>(point.x - start.x) * direction_x +
+            static_cast<float>(point.y - start.y) * direction_y) /
+           (1 + stretch);
   }
   float compute_lateral_mm(const Point3& point) const {
     return static_cast<float>(point.y - start.y) * direction_x -

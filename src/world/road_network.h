@@ -1,19 +1,19 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <cstdint>
 #include <ranges>
 #include <span>
 
 #include "base/types.h"
+#include "world/closures.h"
 #include "world/road_geometry.h"
 #include "world/world_file.h"
 
-// The compiled roads (docs/vehicles.md). Every place at which a body can overlap a body on another lane is
-// inside a junction; links join the junctions. A body on a link can overlap only bodies that are less than
-// kVehicleSpacingMm ahead of it or behind it along a route. Speeds are steps: millimetres per tick.
+// The compiled roads (docs/roads.md). A street is one direction of travel between two junctions. Everything
+// on it that is no conflict between vehicles is an offset: speed limits, stop lines, origins and arrivals. A
+// movement leads from a street to a street, and has one turn for each lane of the first. Speeds are steps:
+// millimetres per tick.
 
 namespace throng {
 
@@ -21,200 +21,208 @@ inline constexpr int32_t kAccelerationMm = 26;
 inline constexpr int32_t kDecelerationMm = 45;
 inline constexpr int32_t kReactionTicks = 10;
 inline constexpr int32_t kMaxVehicleStepMm = 6500;
-/// Added to the cost of a route for each lane that it changes.
-inline constexpr uint32_t kLaneChangePenaltyMs = 500;
+/// A car fits on every street with 0.5 m to spare. A longer vehicle may not.
+inline constexpr int32_t kMinStreetLengthMm = 5500;
+/// The index of a movement in its street, plus 1, fits 4 bits.
+inline constexpr uint32_t kMaxMovementCount = 15;
 
 /// The distance in which a vehicle that brakes after `delay_ticks` stops from `step_mm`.
 constexpr int32_t compute_stopping_distance_mm(int32_t step_mm, int32_t delay_ticks) {
   return step_mm * step_mm / (2 * kDecelerationMm) + step_mm * delay_ticks;
 }
 
-/// A path with the highest speed limit of its segments.
-struct Lane {
-  uint32_t first_segment = 0;
-  uint32_t segment_count = 0;
-  int32_t length_mm = 0;
-  int32_t max_step_mm = 1;
+/// Consecutive elements of an array of RoadNetwork.
+struct RoadSlice {
+  uint32_t first = 0;
+  uint32_t count = 0;
 
-  /// The free-flow time for `distance_mm`.
-  uint32_t compute_travel_ms(int32_t distance_mm) const {
-    return static_cast<uint32_t>(int64_t{distance_mm} * (1000 / kTicksPerSecond) / max_step_mm);
+  bool contains(uint32_t index) const { return index - first < count; }
+  auto list_indices() const { return std::views::iota(first, first + count); }
+
+  template <typename T>
+  std::span<const T> select_from(std::span<const T> values) const {
+    return values.subspan(first, count);
   }
+
+  auto operator<=>(const RoadSlice&) const = default;
 };
 
-/// A lane between junctions, at least kVehicleSpacingMm long; or an origin of vehicles, which has no path.
-struct Link {
-  Lane lane;
-  /// kNoIndex at a dead end.
+/// Applies to a vehicle's front from `offset_mm` to the next limit of the street.
+struct SpeedLimit {
+  int32_t offset_mm = 0;
+  int32_t step_mm = 1;
+};
+
+/// While `closable` is closed, no front passes `offset_mm` on any lane of the street; a vehicle whose front
+/// is beyond it drives on. It is the start of a road, or lies before a door. It has no effect while open.
+struct StopLine {
+  /// Positive, and at most the length of the street. Earlier ones are in Movement::closables.
+  int32_t offset_mm = 0;
+  /// An index of ClosableLayout.
+  uint32_t closable = 0;
+};
+
+/// All its lanes have the same offsets, so a lane change keeps the offset. Its end is the stop line of
+/// `end_junction`.
+struct Street {
+  /// The first is at the kerb.
+  RoadSlice lanes;
+  int32_t length_mm = 0;
+  /// The highest of `speed_limits`.
+  int32_t max_step_mm = 1;
+  /// The free-flow time for the whole length; at least 1.
+  uint32_t cost_ms = 1;
+  /// kNoIndex at the dead end of a one-way road.
   uint32_t start_junction = kNoIndex;
   uint32_t end_junction = kNoIndex;
-  uint32_t first_turn = 0;
-  uint32_t turn_count = 0;
-  uint32_t first_incoming = 0;
-  uint32_t incoming_count = 0;
-  /// The result of find_link_components while all roads are open.
-  uint32_t component = kNoIndex;
-  /// How far a vehicle reads along the link, from its own offset or, in the junction before, from the start.
-  int32_t window_mm = 0;
-  /// Track::carriageway; kNoIndex for an origin.
-  uint32_t carriageway = kNoIndex;
-
-  bool is_origin() const { return lane.segment_count == 0; }
-
-  /// A short link holds too few vehicles to pass a lane's capacity. Those that are admitted to the next
-  /// junction therefore give up their room at once, and keep their admission when a road closes.
-  bool is_short() const { return lane.length_mm <= 6 * kVehicleSpacingMm; }
-
-  /// The distance from the end within which a vehicle takes part in the next junction.
-  int32_t get_approach_mm() const { return compute_stopping_distance_mm(lane.max_step_mm, 5) + 500; }
+  /// The other direction of a two-way road, or kNoIndex.
+  uint32_t opposite = kNoIndex;
+  /// The SmallRing that it is a part of, or kNoIndex.
+  uint32_t ring = kNoIndex;
+  /// Ascending; the first has offset 0.
+  RoadSlice speed_limits;
+  /// Ascending by offset.
+  RoadSlice stop_lines;
+  /// Those that leave it; at most kMaxMovementCount.
+  RoadSlice movements;
+  /// In RoadNetwork::incoming_movements.
+  RoadSlice incoming;
 };
 
-/// A way from a link or an origin, through one junction, to a link or an arrival.
-struct Turn {
-  /// At least kVehicleSpacingMm long between two links. It has no path when the origin is on `to_link`.
-  Lane lane;
-  uint32_t from_link = 0;
-  /// kNoIndex for a turn that ends at an arrival.
-  uint32_t to_link = kNoIndex;
-  /// For a turn to an arrival: the exit that it is in, or kNoIndex.
-  uint32_t exit = kNoIndex;
-  /// Where it joins `to_link`; zero for a turn with a path, except the U-turn of a DoorStop.
-  int32_t entry_offset_mm = 0;
-  /// kNoIndex for a turn without a path.
-  uint32_t junction = kNoIndex;
-  uint32_t index_in_junction = 0;
-  /// Equal for turns that end on lanes of one direction of one street. These are consecutive.
-  uint32_t carriageway = 0;
-  /// The roads that it enters, in RoadNetwork::entered_roads.
-  uint32_t first_road = 0;
-  uint32_t road_count = 0;
-  /// The free-flow time to the end of `to_link`; at least 1.
+struct Lane {
+  RoadSlice segments;
+  uint32_t street = 0;
+  /// Street::length_mm.
+  int32_t length_mm = 0;
+  /// Turn `turns.first + i` belongs to movement `Street::movements.first + i`.
+  RoadSlice turns;
+};
+
+/// An edge of the route graph. A forbidden turn has none. Two movements of a street can lead to one street,
+/// over different roads within the junction.
+struct Movement {
+  uint32_t from_street = 0;
+  uint32_t to_street = 0;
+  /// The free-flow time from the end of `from_street` to the start of `to_street`, in the correct lane, with
+  /// the penalty of a U-turn; at least 1.
   uint32_t cost_ms = 1;
-  /// Nonzero if routes form a cycle through `to_link`, as on a roundabout, and it enters that from outside.
-  uint32_t enters_cycle = 0;
-  /// For a turn from a lane that is meant for another street: the parallel link whose queue it bypasses.
-  uint32_t bypassed_link = kNoIndex;
+  /// The roads that it enters and the doors that it crosses. It is closed while one of them is.
+  RoadSlice closables;
 };
 
-/// The fields of a turn that the route search reads, stored by Turn::to_link.
-struct IncomingTurn {
+/// `turn` no longer obstructs the turn that lists this conflict once the rear of its holder is
+/// `clear_offset_mm` past the start of `turn`. The relation is symmetric. Turns from one lane, and turns into
+/// one lane, are listed only if their order on that lane does not keep the bodies apart.
+struct TurnConflict {
   uint32_t turn = 0;
-  uint32_t from_link = 0;
-  uint32_t cost_ms = 0;
+  /// From 0 to the length of `turn`.
+  int32_t clear_offset_mm = 0;
 };
 
-/// An edge of the graph of a junction that has too many detours to compile (RoadDetours).
-struct JunctionArc {
-  Lane lane;
-  uint32_t junction = 0;
-  uint32_t from_vertex = 0;
-  uint32_t to_vertex = 0;
-  uint32_t cost_ms = 0;
-  /// Track::road. A path that comes from another one enters these roads of RoadNetwork::entered_roads.
-  uint32_t road = 0;
-  uint32_t first_road = 0;
-  uint32_t road_count = 0;
+/// The path from the end of a lane to the start of a lane.
+struct Turn {
+  RoadSlice segments;
+  /// Positive.
+  int32_t length_mm = 0;
+  int32_t max_step_mm = 1;
+  uint32_t from_lane = 0;
+  uint32_t to_lane = 0;
+  uint32_t movement = 0;
+  /// The number of lanes between `from_lane` and the nearest one that is meant for the movement.
+  uint32_t wrong_lane_count = 0;
+  /// The turn into `to_lane` that closes a short cycle of one-way streets, if that is another; or kNoIndex.
+  uint32_t feeder = kNoIndex;
+  /// Nonzero if it merges with equal priority into a lane that is long enough for the gap credit.
+  uint32_t is_zipper = 0;
+  /// In RoadNetwork::priorities, followed by one for each further phase of its junction.
+  uint32_t first_priority = 0;
+  /// Ascending by turn.
+  RoadSlice conflicts;
 };
 
-/// What a detour in such a junction has in common with the compiled `turn`.
-struct TurnEnds {
-  uint32_t turn = 0;
-  uint32_t start_vertex = 0;
-  /// Track::road of its link; kNoIndex for an origin.
-  uint32_t start_road = kNoIndex;
-  uint32_t end_vertex = 0;
-  /// Distinguishes the arrivals at `end_vertex`; kNoIndex for a turn to a link.
-  uint32_t target = kNoIndex;
-  /// RoadEndpoint::road of its origin and of its target, or kNoIndex.
-  std::array<uint32_t, 2> endpoint_roads = {kNoIndex, kNoIndex};
+/// Added to the cost of a turn for each of Turn::wrong_lane_count.
+inline constexpr uint32_t kWrongLanePenaltyMs = 5000;
+
+/// Values of RoadNetwork::priorities. The higher has right of way. At a signal, a turn is kRedPriority,
+/// kYieldingPriority or at least kProtectedPriority.
+inline constexpr uint8_t kRedPriority = 0;
+inline constexpr uint8_t kYieldingPriority = 1;
+inline constexpr uint8_t kProtectedPriority = 2;
+inline constexpr uint8_t kMaxTurnPriority = 8;
+
+enum class JunctionControl : uint32_t { kPriority, kZipper, kActuatedSignal, kFixedSignal };
+
+struct Junction {
+  /// The centre of its turns.
+  Point3 position;
+  JunctionControl control = JunctionControl::kPriority;
+  /// The streets that end at it are consecutive, and so are their lanes and their turns.
+  RoadSlice streets;
+  RoadSlice lanes;
+  RoadSlice turns;
+  /// 1 without a signal; at most kMaxPhaseCount.
+  uint32_t phase_count = 1;
+  /// kFixedSignal: in RoadNetwork::phase_end_seconds, followed by one for each further phase.
+  uint32_t first_phase_end = 0;
+  /// kFixedSignal: the first phase starts at this second, which is less than the cycle time.
+  uint32_t offset_seconds = 0;
+  /// The SmallRing that passes through it, or kNoIndex.
+  uint32_t ring = kNoIndex;
 };
 
-/// One way to reach a destination: at an offset of `link` or, unless it is kNoIndex, at the end of `turn`,
-/// which leaves `link`.
+inline constexpr uint32_t kMaxPhaseCount = 64;
+
+struct FixedPhase {
+  uint32_t phase = 0;
+  uint32_t elapsed_seconds = 0;
+};
+
+/// A roundabout with a street under 20 m. Its lanes pool their room.
+struct SmallRing {
+  /// In RoadNetwork::ring_streets; ascending. Their `end_junction`s are the junctions of the ring.
+  RoadSlice streets;
+};
+
+/// One way to reach a destination: the front passes `offset_mm` on any lane of `street`.
 struct Arrival {
-  uint32_t link = 0;
-  uint32_t turn = kNoIndex;
+  uint32_t street = 0;
+  /// Positive. It is the street's length for a target in the junction after it.
   int32_t offset_mm = 0;
   /// The exit that it is in, or kNoIndex.
   uint32_t exit = kNoIndex;
-
-  auto operator<=>(const Arrival&) const = default;
-};
-
-/// The turns that a vehicle on `link` may take: `first_turn` + i for each set bit i; none without a route.
-/// They lead to the lanes of one street.
-struct RouteChoice {
-  uint32_t link = 0;
-  uint32_t first_turn = 0;
-  uint32_t turn_mask = 0;
-  /// Those of them that begin a fastest route along that street.
-  uint32_t fastest_mask = 0;
-
-  bool contains(uint32_t turn) const {
-    return turn - first_turn < 32 && ((turn_mask >> (turn - first_turn)) & 1) != 0;
-  }
-
-  /// There is a route.
-  uint32_t get_first_fastest() const { return first_turn + std::countr_zero(fastest_mask); }
-
-  /// `turn` is one of the choice.
-  bool is_fastest(uint32_t turn) const { return ((fastest_mask >> (turn - first_turn)) & 1) != 0; }
-
-  /// Ascending.
-  auto list_turns() const {
-    const auto end_turn = first_turn + static_cast<uint32_t>(std::bit_width(turn_mask));
-    return std::views::iota(first_turn, end_turn) |
-           std::views::filter([choice = *this](uint32_t turn) { return choice.contains(turn); });
-  }
+  /// Its exit, and the roads and doors between `offset_mm` and the target. It is closed while one of them is.
+  RoadSlice closables;
 };
 
 struct Destination {
-  /// Sorted.
-  uint32_t first_arrival = 0;
-  uint32_t arrival_count = 0;
-  /// The routes of its flows while everything is open and free of queues, sorted by link.
-  uint32_t first_choice = 0;
-  uint32_t choice_count = 0;
+  /// Ascending by street and offset.
+  RoadSlice arrivals;
   /// For a point in an exit: that exit.
   uint32_t exit = kNoIndex;
   /// For a point in an exit, and for some exits: the destination of a vehicle that has no route to this one.
   uint32_t fallback = kNoIndex;
 };
 
+/// One direction in which the vehicles of a flow can start, on any lane of `street`.
+struct VehicleOrigin {
+  uint32_t street = 0;
+  /// The offset of the rear. The body of a car is within the street.
+  int32_t offset_mm = 0;
+  /// The road that it is on, and the roads and doors up to the front. Nothing is born while one is closed.
+  RoadSlice closables;
+};
+
 struct VehicleFlow {
-  /// Of its spawn point.
+  /// The position of its spawn point: the road point nearest to `from`.
   Point3 position;
-  uint32_t origin_link = 0;
+  /// One for each direction of the road; in a junction, one for each street that can be reached. Flows with
+  /// equal positions share them.
+  RoadSlice origins;
   uint32_t destination = 0;
+  int32_t vehicle_length_mm = 2 * kVehicleHalfLengthMm;
 };
 
-/// A door across `link`, which has no effect while it is open. While it is closed, `approach_link` replaces
-/// the part of `link` before it (DoorClosures).
-struct DoorStop {
-  uint32_t link = 0;
-  /// Has the offsets of `link`, and ends where vehicles stop. On a two-way street its only turn is a U-turn.
-  uint32_t approach_link = 0;
-  /// A value of RoadNetwork::entered_roads.
-  uint32_t door = 0;
-  int32_t door_offset_mm = 0;
-};
-
-/// The offsets of `link` in (`begin_mm`, `end_mm`], at which a body can overlap one on a U-turn of
-/// `junction`, which is before a door.
-struct UTurnZone {
-  uint32_t link = 0;
-  uint32_t junction = 0;
-  int32_t begin_mm = 0;
-  int32_t end_mm = 0;
-};
-
-/// An arrival in an exit that is so near `door` that it closes with it.
-struct ArrivalDoor {
-  Arrival arrival;
-  /// A value of RoadNetwork::entered_roads.
-  uint32_t door = 0;
-};
-
+/// The result of compute_road_header (road_ranges.h).
 struct RoadHeader {
   /// Bounds the distance, along every axis, from an entity to a wide entity that it reads.
   int32_t wide_range_mm = 0;
@@ -224,122 +232,128 @@ struct RoadHeader {
   int32_t max_step_mm = 0;
 };
 
+/// The arrays of a road network, each as an `Array<element type>`.
+template <template <typename> typename Array>
+struct RoadSections {
+  Array<LaneSegment> segments;
+  Array<Street> streets;
+  Array<Lane> lanes;
+  Array<Movement> movements;
+  /// Indices of `movements`, grouped by Movement::to_street.
+  Array<uint32_t> incoming_movements;
+  Array<Turn> turns;
+  Array<TurnConflict> conflicts;
+  Array<uint8_t> priorities;
+  Array<Junction> junctions;
+  /// Seconds from the start of the cycle; ascending within a junction.
+  Array<uint32_t> phase_end_seconds;
+  Array<SmallRing> rings;
+  Array<uint32_t> ring_streets;
+  Array<SpeedLimit> speed_limits;
+  Array<StopLine> stop_lines;
+  /// Indices of ClosableLayout.
+  Array<uint32_t> closables;
+  Array<Arrival> arrivals;
+  Array<Destination> destinations;
+  Array<VehicleOrigin> origins;
+  Array<VehicleFlow> flows;
+};
+
+/// Calls `visit(section name, array...)` for each array, with that member of each of `sections`.
+template <typename Visitor, typename... Sections>
+void visit_road_sections(Visitor&& visit, Sections&... sections) {
+  visit("road.segments", sections.segments...);
+  visit("road.streets", sections.streets...);
+  visit("road.lanes", sections.lanes...);
+  visit("road.movements", sections.movements...);
+  visit("road.incoming_movements", sections.incoming_movements...);
+  visit("road.turns", sections.turns...);
+  visit("road.conflicts", sections.conflicts...);
+  visit("road.priorities", sections.priorities...);
+  visit("road.junctions", sections.junctions...);
+  visit("road.phase_end_seconds", sections.phase_end_seconds...);
+  visit("road.rings", sections.rings...);
+  visit("road.ring_streets", sections.ring_streets...);
+  visit("road.speed_limits", sections.speed_limits...);
+  visit("road.stop_lines", sections.stop_lines...);
+  visit("road.closables", sections.closables...);
+  visit("road.arrivals", sections.arrivals...);
+  visit("road.destinations", sections.destinations...);
+  visit("road.origins", sections.origins...);
+  visit("road.flows", sections.flows...);
+}
+
+template <typename T>
+using RoadArrayView = std::span<const T>;
+
 /// Views of the road sections, which are empty in a world without vehicles.
-struct RoadNetwork {
+struct RoadNetwork : RoadSections<RoadArrayView> {
   RoadHeader header;
-  std::span<const LaneSegment> segments;
-  std::span<const Link> links;
-  std::span<const Turn> turns;
-  std::span<const IncomingTurn> incoming_turns;
-  /// Each is a road, or the road count plus a door that crosses one.
-  std::span<const uint32_t> entered_roads;
-  std::span<const uint32_t> junction_turn_counts;
-  std::span<const Arrival> arrivals;
-  std::span<const Destination> destinations;
-  std::span<const RouteChoice> route_choices;
-  std::span<const VehicleFlow> flows;
-  /// Sorted by `from_vertex`.
-  std::span<const JunctionArc> junction_arcs;
-  std::span<const TurnEnds> turn_ends;
-  /// Sorted by link and offset. Their approach links are the last links, in this order.
-  std::span<const DoorStop> door_stops;
-  /// Sorted by link.
-  std::span<const UTurnZone> u_turn_zones;
-  std::span<const ArrivalDoor> arrival_doors;
 
-  /// For an approach link: DoorStop::link. Otherwise `link`.
-  uint32_t get_whole_link(uint32_t link) const {
-    const size_t first_approach_link = links.size() - door_stops.size();
-    return link < first_approach_link ? link : door_stops[link - first_approach_link].link;
+  LanePath get_path(const Lane& lane) const { return lane.segments.select_from(segments); }
+  LanePath get_path(const Turn& turn) const { return turn.segments.select_from(segments); }
+
+  const Street& get_street(uint32_t lane) const { return streets[lanes[lane].street]; }
+
+  std::span<const SpeedLimit> get_speed_limits(const Street& street) const {
+    return street.speed_limits.select_from(speed_limits);
   }
 
-  std::span<const DoorStop> find_door_stops(uint32_t link) const {
-    return std::ranges::equal_range(door_stops, get_whole_link(link), {}, &DoorStop::link);
+  std::span<const StopLine> get_stop_lines(const Street& street) const {
+    return street.stop_lines.select_from(stop_lines);
   }
 
-  std::span<const UTurnZone> find_u_turn_zones(uint32_t link) const {
-    return std::ranges::equal_range(u_turn_zones, get_whole_link(link), {}, &UTurnZone::link);
+  std::span<const uint32_t> get_incoming_movements(const Street& street) const {
+    return street.incoming.select_from(incoming_movements);
   }
 
-  /// The least offset at which vehicles enter `link` from a junction. It is positive behind a closed door.
-  int32_t find_entry_offset_mm(uint32_t link) const {
-    int32_t offset_mm = 0;
-    for (const IncomingTurn& incoming : get_incoming_turns(link)) {
-      if (turns[incoming.turn].junction == kNoIndex) continue;
-      offset_mm = turns[incoming.turn].entry_offset_mm;
-      if (offset_mm == 0) break;
-    }
-    return offset_mm;
+  std::span<const TurnConflict> get_conflicts(const Turn& turn) const {
+    return turn.conflicts.select_from(conflicts);
   }
 
-  LanePath get_path(const Lane& lane) const {
-    return segments.subspan(lane.first_segment, lane.segment_count);
-  }
-
-  std::span<const IncomingTurn> get_incoming_turns(uint32_t link) const {
-    return incoming_turns.subspan(links[link].first_incoming, links[link].incoming_count);
+  uint8_t get_priority(const Turn& turn, uint32_t phase) const {
+    return priorities[turn.first_priority + phase];
   }
 
   std::span<const Arrival> get_arrivals(uint32_t destination) const {
-    return arrivals.subspan(destinations[destination].first_arrival, destinations[destination].arrival_count);
+    return destinations[destination].arrivals.select_from(arrivals);
   }
 
-  std::span<const RouteChoice> get_open_routes(uint32_t destination) const {
-    return route_choices.subspan(destinations[destination].first_choice,
-                                 destinations[destination].choice_count);
+  std::span<const Arrival> find_arrivals(uint32_t destination, uint32_t street) const {
+    return std::ranges::equal_range(get_arrivals(destination), street, {}, &Arrival::street);
   }
 
-  /// The choice on `link` while all roads are open; null unless a flow's route to `destination` passes it.
-  const RouteChoice* find_open_route(uint32_t destination, uint32_t link) const {
-    const std::span<const RouteChoice> choices = get_open_routes(destination);
-    const auto choice = std::ranges::lower_bound(choices, link, {}, &RouteChoice::link);
-    return choice != choices.end() && choice->link == link ? &*choice : nullptr;
+  std::span<const VehicleOrigin> get_origins(const VehicleFlow& flow) const {
+    return flow.origins.select_from(origins);
   }
 
-  /// Those on `link` and on its turns.
-  std::span<const Arrival> find_arrivals(uint32_t destination, uint32_t link) const {
-    return std::ranges::equal_range(get_arrivals(destination), link, {}, &Arrival::link);
+  /// `closable_slice` belongs to a Movement, an Arrival or a VehicleOrigin.
+  bool is_open(const RoadSlice& closable_slice, const ClosureState& closures) const {
+    return std::ranges::none_of(closable_slice.select_from(closables),
+                                [&](uint32_t closable) { return closures.is_closed(closable); });
   }
+
+  /// The first closed stop line of `street` at or after `front_offset_mm`, or null.
+  const StopLine* find_closed_stop_line(const Street& street, int32_t front_offset_mm,
+                                        const ClosureState& closures) const {
+    for (const StopLine& line : get_stop_lines(street)) {
+      if (line.offset_mm >= front_offset_mm && closures.is_closed(line.closable)) return &line;
+    }
+    return nullptr;
+  }
+
+  /// The free-flow time from the start of `street` to `offset_mm`.
+  uint32_t compute_travel_ms(const Street& street, int32_t offset_mm) const;
+
+  /// The offset on `street.opposite` that is beside `offset_mm`, which is within `street`.
+  int32_t find_opposite_offset_mm(const Street& street, int32_t offset_mm) const;
+
+  /// The phase of a kFixedSignal during `second`.
+  FixedPhase find_fixed_phase(const Junction& junction, uint32_t second) const;
 };
-
-/// Calls `visit(section name, member)` for each array of `network`, a RoadNetwork or a type with like
-/// members.
-template <typename Network, typename Visitor>
-void visit_road_sections(Network& network, Visitor&& visit) {
-  visit("road.segments", network.segments);
-  visit("road.links", network.links);
-  visit("road.turns", network.turns);
-  visit("road.incoming_turns", network.incoming_turns);
-  visit("road.entered_roads", network.entered_roads);
-  visit("road.junction_turn_counts", network.junction_turn_counts);
-  visit("road.arrivals", network.arrivals);
-  visit("road.destinations", network.destinations);
-  visit("road.route_choices", network.route_choices);
-  visit("road.flows", network.flows);
-  visit("road.junction_arcs", network.junction_arcs);
-  visit("road.turn_ends", network.turn_ends);
-}
-
-/// Likewise for the arrays whose sections are absent when they are empty.
-template <typename Network, typename Visitor>
-void visit_optional_road_sections(Network& network, Visitor&& visit) {
-  visit("road.door_stops", network.door_stops);
-  visit("road.u_turn_zones", network.u_turn_zones);
-  visit("road.arrival_doors", network.arrival_doors);
-}
 
 inline constexpr std::string_view kRoadHeaderSection = "road.header";
 
-inline RoadNetwork view_road_network(const WorldFile& file) {
-  RoadNetwork network;
-  network.header = ByteReader(file.get_section_bytes(kRoadHeaderSection)).read_value<RoadHeader>();
-  visit_road_sections(network, [&]<typename T>(std::string_view name, std::span<const T>& member) {
-    member = file.get_section<T>(name);
-  });
-  visit_optional_road_sections(network, [&]<typename T>(std::string_view name, std::span<const T>& member) {
-    if (file.has_section(name)) member = file.get_section<T>(name);
-  });
-  return network;
-}
+RoadNetwork view_road_network(const WorldFile& file);
 
 }  // namespace throng
