@@ -2,112 +2,126 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "entity/congestion_schedule.h"
 #include "model/core/congestion_table.h"
 
-// The key of a sum is a link. Its high half is the queue, and its low half the flow, in the units of Queue.
-// With kImmobileKeyBit, the sum is the link's number of immobile vehicles. With kTrappedKeyBit, the key is a
-// component, and the sum is its number of trapped vehicles.
-// The bytes are three varints for each queue: the increase of the link index, the size plus kImmobileUnit for
-// each immobile vehicle, and the flow.
+// The key of a sum is a lane. Its high half is the queue, and its low half the flow, in the units of
+// LaneQueue. With kBlockedKeyBit, the sum is 1 plus the lane for which the head waits.
+// The bytes are varints: the number of blocked lanes, the increase of the index of each, and then for each
+// queue the increase of its lane's index, its size and its flow.
 
 namespace throng {
 namespace {
 
 constexpr uint64_t kQueueUnitsPerVehicle = 64;
 constexpr uint64_t kMillisecondsPerHour = 3'600'000;
-/// The flow is measured on this much of the end of a link.
+/// The flow is measured on this much of the end of a lane.
 constexpr int32_t kFlowLengthMm = 6 * kVehicleSpacingMm;
 /// A new queue starts from the flow of a lane, and even a blocked one is expected to move.
 constexpr uint64_t kInitialFlowPerHour = 1800;
 constexpr uint64_t kMinFlowPerHour = 60;
 constexpr uint64_t kMinQueueSize = kQueueUnitsPerVehicle * 3 / 4;
-constexpr uint64_t kImmobileKeyBit = uint64_t{1} << 32;
-constexpr uint64_t kTrappedKeyBit = uint64_t{1} << 33;
-constexpr uint64_t kImmobileUnit = uint64_t{1} << 30;
-constexpr uint64_t kMaxDelayMs = 10 * kMillisecondsPerHour;
+constexpr uint64_t kBlockedKeyBit = uint64_t{1} << 32;
+constexpr uint64_t kMaxQueueDelayMs = 10 * kMillisecondsPerHour;
 
-/// Each further this many links times destinations lengthen the sampling period by one table.
+/// The time constants of the two averages. That of the flow spans a cycle of a signal.
+constexpr Tick kSizeAverageTicks = 100;
+constexpr Tick kFlowAverageTicks = 600;
+
+/// Each further this many streets times destinations lengthen the sampling period by one table.
 constexpr uint64_t kSearchSizePerTable = uint64_t{1} << 18;
 constexpr uint64_t kMaxPeriodTableCount = 12;
 
-struct Queue {
+struct LaneQueue {
   /// Each vehicle counts with the share by which it is below the speed limit.
   uint64_t size = 0;
-  uint64_t flow_per_hour = 0;
-  uint64_t immobile_count = 0;
+  uint64_t flow_per_hour = kInitialFlowPerHour;
+
+  uint32_t compute_delay_ms() const {
+    return std::min(kDelayWeight * size * kMillisecondsPerHour / kQueueUnitsPerVehicle /
+                        std::max(flow_per_hour, kMinFlowPerHour),
+                    kMaxQueueDelayMs);
+  }
 };
 
-/// By link.
-std::map<uint64_t, Queue> decode_queues(const RoadNetwork& network, ByteSpan bytes) {
-  std::map<uint64_t, Queue> queues;
-  uint64_t link = 0;
-  for (ByteReader reader(bytes); !reader.get_remaining().empty();) {
-    link += reader.read_varint();
-    if (link >= network.links.size())
-      throw CorruptDataError("a queue is on link {} of {}", link, network.links.size());
-    const uint64_t size = reader.read_varint();
-    queues[link] = {size % kImmobileUnit, reader.read_varint(), size / kImmobileUnit};
+/// By lane.
+std::map<uint64_t, LaneQueue> decode_lane_queues(const RoadNetwork& network, ByteSpan queue_bytes) {
+  std::map<uint64_t, LaneQueue> queues;
+  uint64_t lane = 0;
+  for (ByteReader reader(queue_bytes); !reader.get_remaining().empty();) {
+    lane += reader.read_varint();
+    if (lane >= network.lanes.size())
+      throw CorruptDataError("a queue is on lane {} of {}", lane, network.lanes.size());
+    queues[lane] = {reader.read_varint(), reader.read_varint()};
   }
   return queues;
 }
 
-uint64_t compute_term(const RoadNetwork& network, const Vehicle& vehicle) {
-  const Lane& lane = network.links[vehicle.link].lane;
-  const int32_t remaining_mm = lane.length_mm - vehicle.offset_mm;
-  int32_t max_step_mm = lane.max_step_mm;
-  if (remaining_mm < 0) {
-    const LanePath path = network.get_path(network.turns[vehicle.turn].lane);
-    max_step_mm = path[find_segment(path, -remaining_mm)].max_step_mm;
-  }
-  const uint64_t size = kQueueUnitsPerVehicle * std::max(max_step_mm - vehicle.step_mm, 0) / max_step_mm;
-  const bool is_leaving = remaining_mm >= 0 && remaining_mm < kFlowLengthMm;
-  const uint64_t millimetres_per_hour = uint64_t{3600} * kTicksPerSecond * vehicle.step_mm;
-  return size << 32 | (is_leaving ? millimetres_per_hour / std::min(kFlowLengthMm, lane.length_mm) : 0);
-}
-
-uint64_t count_slots(const Link& link, int32_t from_offset_mm) {
-  return (link.lane.length_mm - from_offset_mm) / kVehicleSpacingMm + 1;
-}
-
-/// The links of the components in which trapped vehicles leave at most the one slot that no vehicle may
-/// enter. `trapped_counts` is by component.
-std::vector<uint32_t> list_links_of_full_components(const VehicleRouter& router, uint32_t state,
-                                                    const std::map<uint32_t, uint64_t>& trapped_counts) {
-  if (trapped_counts.empty()) return {};
-  const RoadNetwork& network = router.get_network(state);
-  const auto components = router.find_components(state);
-  const auto get_component = [&](uint32_t link) {
-    return components != nullptr ? (*components)[link] : network.links[link].component;
-  };
-  std::vector<uint32_t> links;
-  std::map<uint32_t, uint64_t> slot_counts;
-  for (uint32_t link = 0; link < network.links.size(); ++link) {
-    if (!trapped_counts.contains(get_component(link))) continue;
-    links.push_back(link);
-    slot_counts[get_component(link)] += count_slots(network.links[link], network.find_entry_offset_mm(link));
-  }
-  // A vehicle without a route also makes way onto links from which it can return only after a closure.
-  for (const uint32_t link : links) {
-    for (const uint32_t turn : std::views::iota(network.links[link].first_turn) |
-                                   std::views::take(network.links[link].turn_count)) {
-      const uint32_t to_link = network.turns[turn].to_link;
-      if (to_link != kNoIndex && get_component(to_link) != get_component(link) &&
-          network.links[to_link].component == network.links[link].component &&
-          is_turn_open(network, turn, router.get_closures(state)))
-        slot_counts[get_component(link)] = UINT64_MAX;
-    }
-  }
-  std::erase_if(links, [&](uint32_t link) {
-    return trapped_counts.at(get_component(link)) + 1 < slot_counts[get_component(link)];
-  });
-  return links;
-}
-
 Tick compute_sample_period_ticks(const RoadNetwork& network) {
-  const uint64_t search_size = uint64_t{network.links.size()} * network.destinations.size();
+  const uint64_t search_size = uint64_t{network.streets.size()} * network.destinations.size();
   return kCongestionIntervalTicks * std::min(1 + search_size / kSearchSizePerTable, kMaxPeriodTableCount);
+}
+
+/// Moves the queues of `previous_bytes` towards those of `sums`, and appends the result to `bytes`.
+void append_averaged_queues(const RoadNetwork& network, std::span<const KeyedSums::Entry> sums,
+                            ByteSpan previous_bytes, Bytes& bytes) {
+  // A sample is an instant, so it has at most half of the weight of a size, and a quarter of that of a flow.
+  const Tick period_ticks = compute_sample_period_ticks(network);
+  const uint64_t size_divisor = std::max<Tick>(kSizeAverageTicks / period_ticks, 2);
+  const uint64_t flow_divisor = std::max<Tick>(kFlowAverageTicks / period_ticks, 4);
+  std::map<uint64_t, LaneQueue> queues = decode_lane_queues(network, previous_bytes);
+  for (const KeyedSums::Entry& entry : sums) queues.try_emplace(entry.key);
+  auto entry = sums.begin();
+  uint64_t previous_lane = 0;
+  for (const auto& [lane, queue] : queues) {
+    const uint64_t sum = entry != sums.end() && entry->key == lane ? entry++->sum : 0;
+    const uint64_t size = (queue.size * (size_divisor - 1) + (sum >> 32)) / size_divisor;
+    if (size < kMinQueueSize * 2 / size_divisor) continue;
+    append_varint(bytes, lane - std::exchange(previous_lane, lane));
+    append_varint(bytes, size);
+    append_varint(bytes, (queue.flow_per_hour * (flow_divisor - 1) + static_cast<uint32_t>(sum)) / flow_divisor);
+  }
+}
+
+/// The lanes on the cycles of the graph that has one edge for each of `sums`; ascending.
+std::vector<uint32_t> list_lanes_on_cycles(std::span<const KeyedSums::Entry> sums) {
+  const auto find_successor = [&](size_t index) {
+    const uint64_t key = kBlockedKeyBit | (sums[index].sum - 1);
+    const auto found = std::ranges::lower_bound(sums, key, {}, &KeyedSums::Entry::key);
+    return found != sums.end() && found->key == key ? static_cast<size_t>(found - sums.begin()) : sums.size();
+  };
+  std::vector<uint32_t> lanes;
+  // By index: the start of the walk that first reached it.
+  std::vector<size_t> walk_starts(sums.size(), SIZE_MAX);
+  for (size_t start = 0; start < sums.size(); ++start) {
+    size_t index = start;
+    for (; index < sums.size() && walk_starts[index] == SIZE_MAX; index = find_successor(index))
+      walk_starts[index] = start;
+    if (index == sums.size() || walk_starts[index] != start) continue;
+    const size_t first = index;
+    do {
+      lanes.push_back(static_cast<uint32_t>(sums[index].key));
+      index = find_successor(index);
+    } while (index != first);
+  }
+  std::ranges::sort(lanes);
+  return lanes;
+}
+
+/// The mean delay of the lanes of its street that are meant for `movement`.
+uint32_t compute_movement_delay_ms(const RoadNetwork& network, const std::vector<uint32_t>& lane_delays_ms,
+                                   const Street& street, uint32_t movement) {
+  uint64_t sum_ms = 0;
+  uint32_t lane_count = 0;
+  for (const uint32_t lane : street.lanes.list_indices()) {
+    const Turn& turn = network.turns[network.lanes[lane].turns.first + movement - street.movements.first];
+    if (turn.wrong_lane_count > 0) continue;
+    sum_ms += lane_delays_ms[lane];
+    ++lane_count;
+  }
+  return sum_ms / std::max(lane_count, 1U);
 }
 
 }  // namespace
@@ -116,115 +130,86 @@ bool is_queue_sample_due(const RoadNetwork& network, Tick tick) {
   return tick % compute_sample_period_ticks(network) == 0;
 }
 
-Tick compute_queue_sample_tick(const RoadNetwork& network, Tick tick) {
-  const Tick latest_tick = tick - std::min(tick, kCongestionLagTicks);
-  return latest_tick - latest_tick % compute_sample_period_ticks(network);
-}
-
-void add_queue_terms(const RoadNetwork& network, std::span<const Vehicle> vehicles, KeyedSums& sums) {
-  uint64_t sum = 0;
-  for (size_t index = 0; index < vehicles.size(); ++index) {
-    const Vehicle& vehicle = vehicles[index];
-    if (vehicle.owned_index != kNoIndex && !network.links[vehicle.link].is_origin()) {
-      sum += compute_term(network, vehicle);
-      if (vehicle.has_flag(kImmobileFlag))
-        sums.add_term(make_congestion_key(CongestionSection::kVehicles, kImmobileKeyBit | vehicle.link), 1);
-    }
-    if (sum != 0 && (index + 1 == vehicles.size() || vehicles[index + 1].link != vehicle.link))
-      sums.add_term(make_congestion_key(CongestionSection::kVehicles, vehicle.link), std::exchange(sum, 0));
+void add_queue_term(const RoadNetwork& network, const Vehicle& vehicle, KeyedSums& sums) {
+  const Street& street = network.get_street(vehicle.lane);
+  const int32_t front_mm = vehicle.offset_mm + vehicle.length_mm;
+  int32_t max_step_mm = street.max_step_mm;
+  for (const SpeedLimit& limit : network.get_speed_limits(street)) {
+    if (limit.offset_mm <= front_mm) max_step_mm = limit.step_mm;
   }
+  const int32_t remaining_mm = street.length_mm - vehicle.offset_mm;
+  // In a junction, a moving vehicle is limited by its turn, not by a queue.
+  if (remaining_mm < 0 && vehicle.step_mm > 0) return;
+  const uint64_t size = kQueueUnitsPerVehicle * std::max(max_step_mm - vehicle.step_mm, 0) / max_step_mm;
+  const uint64_t millimetres_per_hour = uint64_t{3600} * kTicksPerSecond * vehicle.step_mm;
+  const uint64_t flow_per_hour =
+      remaining_mm < kFlowLengthMm ? millimetres_per_hour / std::min(kFlowLengthMm, street.length_mm) : 0;
+  sums.add_term(make_congestion_key(CongestionSection::kVehicles, vehicle.lane), size << 32 | flow_per_hour);
 }
 
-void add_trapped_term(uint32_t component, KeyedSums& sums) {
-  sums.add_term(make_congestion_key(CongestionSection::kVehicles, kTrappedKeyBit | component), 1);
-}
-
-void add_birth_queue_term(const Turn& turn, uint32_t count, KeyedSums& sums) {
+void add_birth_queue_term(uint32_t lane, uint32_t count, KeyedSums& sums) {
   constexpr uint32_t kMaxCount = 30;
-  if (turn.to_link == kNoIndex) return;
-  sums.add_term(make_congestion_key(CongestionSection::kVehicles, turn.to_link),
+  sums.add_term(make_congestion_key(CongestionSection::kVehicles, lane),
                 kQueueUnitsPerVehicle * std::min(count, kMaxCount) << 32);
 }
 
-Bytes encode_road_queues(const VehicleRouter& router, uint32_t index, std::span<const KeyedSums::Entry> sums,
+void add_blocked_term(uint32_t lane, uint32_t target_lane, KeyedSums& sums) {
+  sums.add_term(make_congestion_key(CongestionSection::kVehicles, kBlockedKeyBit | lane), target_lane + 1);
+}
+
+Bytes encode_road_queues(const RoadNetwork& network, uint32_t index, std::span<const KeyedSums::Entry> sums,
                          ByteSpan previous_bytes) {
-  const RoadNetwork& network = router.get_network(0);
-  const Tick sample_tick = index * kCongestionIntervalTicks;
-  if (!is_queue_sample_due(network, sample_tick)) return {previous_bytes.begin(), previous_bytes.end()};
-  // The size follows a sample by a half. The flow, which is that of a few vehicles, follows by a quarter.
-  std::map<uint64_t, Queue> queues = decode_queues(network, previous_bytes);
-  for (auto& [link, queue] : queues) queue = {queue.size / 2, queue.flow_per_hour * 3 / 4};
-  std::map<uint32_t, uint64_t> trapped_counts;
-  for (const auto& [key, sum] : sums) {
-    if ((key & kTrappedKeyBit) != 0) {
-      trapped_counts[key & ~kTrappedKeyBit] = sum;
-      continue;
-    }
-    Queue& queue =
-        queues.try_emplace(key & ~kImmobileKeyBit, Queue{0, kInitialFlowPerHour * 3 / 4}).first->second;
-    if ((key & kImmobileKeyBit) != 0) {
-      queue.immobile_count = sum;
-    } else {
-      queue.size += (sum >> 32) / 2;
-      queue.flow_per_hour += static_cast<uint32_t>(sum) / 4;
-    }
-  }
-  for (const uint32_t link :
-       list_links_of_full_components(router, router.find_state(sample_tick), trapped_counts))
-    queues[link].immobile_count = count_slots(network.links[link], 0);
+  const auto first_blocked = std::ranges::lower_bound(sums, kBlockedKeyBit, {}, &KeyedSums::Entry::key);
+  const std::vector<uint32_t> blocked_lanes = list_lanes_on_cycles({first_blocked, sums.end()});
   Bytes bytes;
-  uint64_t previous_link = 0;
-  for (const auto& [link, queue] : queues) {
-    if (queue.size < kMinQueueSize && queue.immobile_count == 0) continue;
-    append_varint(bytes, link - std::exchange(previous_link, link));
-    append_varint(bytes, queue.size + kImmobileUnit * queue.immobile_count);
-    append_varint(bytes, queue.flow_per_hour);
+  append_varint(bytes, blocked_lanes.size());
+  uint32_t previous_lane = 0;
+  for (const uint32_t lane : blocked_lanes) append_varint(bytes, lane - std::exchange(previous_lane, lane));
+  const ByteSpan previous_queues = RoadQueueSection(previous_bytes).queue_bytes;
+  if (is_queue_sample_due(network, index * kCongestionIntervalTicks)) {
+    append_averaged_queues(network, {sums.begin(), first_blocked}, previous_queues, bytes);
+  } else {
+    append_bytes(bytes, previous_queues);
   }
+  if (bytes.size() == 1) bytes.clear();
   return bytes;
 }
 
-BlockedLinks decode_blocked_links(const RoadNetwork& network, ByteSpan bytes) {
-  BlockedLinks blocked_links;
-  for (const auto& [link, queue] : decode_queues(network, bytes)) {
-    if (queue.immobile_count == 0) continue;
-    const int32_t length_mm = network.links[link].lane.length_mm;
-    blocked_links[link] = length_mm - static_cast<int32_t>(std::min<uint64_t>(
-                                          queue.immobile_count * kVehicleSpacingMm, length_mm + 1));
+RoadQueueSection::RoadQueueSection(ByteSpan bytes) {
+  if (bytes.empty()) return;
+  ByteReader reader(bytes);
+  uint64_t lane = 0;
+  for (uint64_t count = reader.read_varint(); count > 0; --count) {
+    lane += reader.read_varint();
+    blocked_lanes.push_back(static_cast<uint32_t>(lane));
   }
-  return blocked_links;
+  queue_bytes = reader.get_remaining();
 }
 
-std::vector<uint32_t> compute_turn_delays_ms(const RoadNetwork& network, ByteSpan bytes) {
-  if (bytes.empty()) return {};
-  std::vector<uint32_t> link_delays_ms(network.links.size());
-  std::vector<bool> is_blocked(network.links.size());
-  for (const auto& [link, queue] : decode_queues(network, bytes)) {
-    is_blocked[link] = queue.immobile_count > 0;
-    link_delays_ms[link] = std::min(kDelayWeight * queue.size * kMillisecondsPerHour / kQueueUnitsPerVehicle /
-                                        std::max(queue.flow_per_hour, kMinFlowPerHour),
-                                    kMaxDelayMs);
+RoadDelays compute_road_delays(const RoadNetwork& network, ByteSpan queue_bytes) {
+  if (queue_bytes.empty()) return {};
+  RoadDelays delays = {std::vector<uint32_t>(network.streets.size()),
+                       std::vector<uint32_t>(network.movements.size())};
+  std::vector<uint32_t> lane_delays_ms(network.lanes.size());
+  for (const auto& [lane, queue] : decode_lane_queues(network, queue_bytes)) {
+    lane_delays_ms[lane] = queue.compute_delay_ms();
+    delays.street_delays_ms[network.lanes[lane].street] +=
+        lane_delays_ms[lane] / network.get_street(lane).lanes.count;
   }
-  // A junction serves its streets in turn, so a vehicle from a shorter queue delays those in the longest one.
-  std::vector<uint32_t> slowest_links(network.junction_turn_counts.size(), kNoIndex);
-  const auto get_delay_ms = [&](uint32_t link) { return link == kNoIndex ? 0 : link_delays_ms[link]; };
-  for (uint32_t link = 0; link < network.links.size(); ++link) {
-    const uint32_t junction = network.links[link].end_junction;
-    if (junction != kNoIndex && !is_blocked[link] &&
-        link_delays_ms[link] > get_delay_ms(slowest_links[junction]))
-      slowest_links[junction] = link;
+  for (const Junction& junction : network.junctions) {
+    // A junction serves its streets in turn, so a vehicle from a shorter queue delays those in the longest.
+    const uint32_t max_delay_ms = junction.streets.count == 0
+                                      ? 0
+                                      : std::ranges::max(junction.streets.select_from<uint32_t>(delays.street_delays_ms));
+    for (const uint32_t index : junction.streets.list_indices()) {
+      const Street& street = network.streets[index];
+      for (const uint32_t movement : street.movements.list_indices()) {
+        delays.movement_delays_ms[movement] = compute_movement_delay_ms(network, lane_delays_ms, street, movement) +
+                                              max_delay_ms - delays.street_delays_ms[index];
+      }
+    }
   }
-  std::vector<uint32_t> turn_delays_ms;
-  turn_delays_ms.reserve(network.turns.size());
-  for (const Turn& turn : network.turns) {
-    const Link& link = network.links[turn.from_link];
-    const uint32_t slowest_link = link.end_junction == kNoIndex ? kNoIndex : slowest_links[link.end_junction];
-    const bool is_competing = !is_blocked[turn.from_link] && slowest_link != kNoIndex &&
-                              network.links[slowest_link].carriageway != link.carriageway;
-    turn_delays_ms.push_back(
-        get_delay_ms(turn.to_link) + get_delay_ms(turn.bypassed_link) +
-        (is_competing ? link_delays_ms[slowest_link] - link_delays_ms[turn.from_link] : 0));
-  }
-  return turn_delays_ms;
+  return delays;
 }
 
 }  // namespace throng

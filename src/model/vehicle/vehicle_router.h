@@ -2,48 +2,59 @@
 
 #include <atomic>
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/thread_pool.h"
-#include "model/vehicle/door_closures.h"
-#include "model/vehicle/road_detours.h"
 #include "routing/lazy_pointer.h"
 #include "world/closures.h"
 #include "world/road_routes.h"
+#include "world/world.h"
 
 namespace throng {
 
-/// The closures of roads and exits in one run. Thread-safe.
+/// The free routes of one closure state, each solved on first use. Thread-safe.
+class FreeRouteCache {
+ public:
+  /// The arguments must outlive the cache.
+  FreeRouteCache(const RoadNetwork& network, const ClosureState& closures)
+      : network_(network), closures_(closures), routes_(network.destinations.size()) {}
+
+  const FreeRoutes& ensure_routes(uint32_t destination) const {
+    return *routes_[destination].ensure_value(
+        [&] { return std::make_unique<FreeRoutes>(network_, closures_, destination); });
+  }
+
+ private:
+  const RoadNetwork& network_;
+  const ClosureState& closures_;
+  std::vector<LazyPointer<FreeRoutes>> routes_;
+};
+
+/// What the routes of vehicles depend on in one run, other than queues. Thread-safe.
 class VehicleRouter {
  public:
-  /// The arrays of `network` must outlive the router.
-  VehicleRouter(const RoadNetwork& network, const ClosableLayout& closables, const RunDefinition& definition);
+  /// `world` must outlive the router.
+  VehicleRouter(const World& world, const RunDefinition& definition);
 
-  /// See RoadDetours::get_network and DoorClosures.
-  const RoadNetwork& get_network(uint32_t state) const { return door_closures_->get_network(state); }
-  /// Whether the compiled routes refer to other links or turns than those of `state`.
-  bool has_changed_network(uint32_t state) const {
-    return detours_->has_detours(state) || door_closures_->has_closed_door(state);
-  }
-  const RoadDetours& get_detours() const { return *detours_; }
+  const RoadNetwork& get_network() const { return network_; }
+  const VehicleFlow& get_flow(uint16_t cohort) const { return network_.flows[cohort - first_cohort_]; }
+  uint64_t get_seed() const { return seed_; }
+
   size_t get_state_count() const { return states_.size(); }
-
   /// Identifies what is closed to vehicles in the step from `tick`; zero is nothing.
   uint32_t find_state(Tick tick) const {
     return phase_states_[schedule_.get_phases()[schedule_.find_phase(tick)].state_index];
   }
-
   /// Whether the steps from `first_tick` to `last_tick` have one state.
   bool is_state_constant(Tick first_tick, Tick last_tick) const;
+  /// Only the closables that concern vehicles.
+  const ClosureState& get_closures(uint32_t state) const { return states_[state]; }
 
-  RoadClosures get_closures(uint32_t state) const { return {states_[state].roads, states_[state].exits}; }
-
-  /// The result of find_link_components; null when no road is closed, and the components are in the links.
-  std::shared_ptr<const std::vector<uint32_t>> find_components(uint32_t state) const;
+  /// The cache lives for as long as a caller holds it.
+  std::shared_ptr<const FreeRouteCache> share_free_routes(uint32_t state) const;
 
   /// These two decide which routes a process solves ahead of its steps, and never affect a result.
   void record_use(uint32_t destination, Tick tick) const;
@@ -51,74 +62,73 @@ class VehicleRouter {
   std::vector<uint32_t> list_presolved_destinations(Tick tick, uint32_t table_count) const;
 
  private:
-  struct ClosedObjects {
-    std::vector<uint32_t> roads;
-    std::vector<uint32_t> exits;
-
-    auto operator<=>(const ClosedObjects&) const = default;
-  };
-
+  RoadNetwork network_;
+  uint32_t first_cohort_;
+  uint64_t seed_;
   ClosureSchedule schedule_;
   /// By state of `schedule_`.
   std::vector<uint32_t> phase_states_;
-  std::vector<ClosedObjects> states_;
-  std::unique_ptr<const RoadDetours> detours_;
-  std::unique_ptr<const DoorClosures> door_closures_;
+  std::vector<ClosureState> states_;
   /// By destination: the tick up to which it counts as used.
   mutable std::vector<std::atomic<Tick>> use_end_ticks_;
 
   mutable std::mutex mutex_;
-  mutable std::map<uint32_t, std::shared_ptr<const std::vector<uint32_t>>> components_;
+  /// By state.
+  mutable std::vector<std::weak_ptr<const FreeRouteCache>> free_routes_;
 };
 
-/// The vehicles' part of a congestion table. It reads the compiled routes of a destination while no queue or
-/// closure is on them, and otherwise searches once for each closure state. Thread-safe.
+/// The routes to one destination under one closure state and one set of queues.
+struct DestinationRoutes {
+  const FreeRoutes* free_routes = nullptr;
+  /// By street; empty without queues.
+  std::vector<RouteTimes> delayed_routes;
+
+  RouteTimes get_times(uint32_t street) const {
+    if (!delayed_routes.empty()) return delayed_routes[street];
+    const uint32_t time_ms = free_routes->get_time_ms(street);
+    return {time_ms, 0, time_ms};
+  }
+};
+
+/// The vehicles' part of a congestion table. It solves a destination once for each closure state, on first
+/// use. Thread-safe.
 class VehicleRoutes {
  public:
   /// The routes of the table that is in force from `first_tick`, with those of the destinations in use
-  /// solved. It is `recent_routes` if they are the same. `router` must outlive them.
+  /// solved. They share the solutions of `recent_routes`, which may be null, if the queues are equal.
+  /// `router` must outlive them. Throws CorruptDataError.
   static std::shared_ptr<const VehicleRoutes> load_routes(const VehicleRouter& router, Tick first_tick,
                                                           ByteSpan bytes,
-                                                          std::shared_ptr<const VehicleRoutes> recent_routes,
+                                                          const std::shared_ptr<const VehicleRoutes>& recent_routes,
                                                           ThreadPool& pool);
 
-  VehicleRoutes(const VehicleRouter& router, uint32_t first_state, ByteSpan bytes);
+  explicit VehicleRoutes(const VehicleRouter& router) : router_(router) {}
 
-  /// RouteCosts::choose_turns of select_costs.
-  RouteChoice find_choice(uint32_t state, uint32_t destination, uint32_t link, uint64_t driver_bits) const;
-
-  /// These routes pass blocked links.
-  const RouteCosts& ensure_costs(uint32_t state, uint32_t destination) const;
-
-  bool has_blocked_links() const { return !blocked_links_.empty(); }
-  bool is_link_full(uint32_t link) const {
-    return RoadClosures{.blocked_links = &blocked_links_}.is_blocked(link, 0);
-  }
-  /// The routes that leave no blocked link.
-  const RouteCosts& ensure_unblocked_costs(uint32_t state, uint32_t destination) const;
-
-  /// The unblocked costs if they have a route from the end of `link`; otherwise those of ensure_costs.
-  const RouteCosts& select_costs(uint32_t state, uint32_t destination, uint32_t link) const;
+  const VehicleRouter& get_router() const { return router_; }
+  const RoadDelays& get_delays() const { return solutions_->delays; }
+  const DestinationRoutes& ensure_routes(uint32_t state, uint32_t destination) const;
+  bool is_on_blocked_cycle(uint32_t lane) const { return std::ranges::binary_search(blocked_lanes_, lane); }
 
  private:
-  struct DestinationRoutes {
-    bool are_compiled_routes_valid = false;
-    LazyPointer<RouteCosts> costs;
-    LazyPointer<RouteCosts> unblocked_costs;
+  struct StateSolutions {
+    std::shared_ptr<const FreeRouteCache> free_routes;
+    std::vector<LazyPointer<DestinationRoutes>> destinations;
   };
 
-  const DestinationRoutes& ensure_routes(uint32_t state, uint32_t destination) const;
-  bool are_compiled_routes_valid(uint32_t state, uint32_t destination) const;
+  struct Solutions {
+    uint32_t first_state = 0;
+    Bytes queue_bytes;
+    RoadDelays delays;
+    std::vector<LazyPointer<StateSolutions>> states;
+    /// The tables that have shared them.
+    mutable std::atomic<uint32_t> table_count = 0;
+  };
+
+  const StateSolutions& ensure_state(uint32_t state) const;
 
   const VehicleRouter& router_;
-  uint32_t first_state_;
-  Bytes bytes_;
-  /// The calls of load_routes that have returned these routes.
-  mutable std::atomic<uint32_t> table_count_ = 0;
-  std::vector<uint32_t> turn_delays_ms_;
-  BlockedLinks blocked_links_;
-  /// By closure state and destination.
-  std::vector<LazyPointer<LazyPointer<DestinationRoutes>[]>> routes_;
+  std::vector<uint32_t> blocked_lanes_;
+  std::shared_ptr<const Solutions> solutions_;
 };
 
 }  // namespace throng

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+
+#include "model/vehicle/vehicle.h"
+#include "model/vehicle/vehicle_router.h"
+
+namespace throng {
+
+/// What a vehicle does next from an offset of a lane.
+struct Route {
+  /// kNoIndex if it arrives on the lane, or has no route.
+  uint32_t turn = kNoIndex;
+  const Arrival* arrival = nullptr;
+  /// The time from that offset as the driver judges it. Those of all lanes and offsets are comparable, and a
+  /// route to Destination::fallback costs more than any other.
+  uint32_t cost_ms = kNoRouteMs;
+
+  bool has_route() const { return cost_ms != kNoRouteMs; }
+};
+
+/// The closures and the route choice of one step (docs/vehicle-routes.md). Its results depend only on the
+/// table, the tick and the arguments.
+class RouteChooser {
+ public:
+  /// `routes` must outlive the chooser.
+  RouteChooser(const VehicleRoutes& routes, Tick tick)
+      : routes_(&routes),
+        network_(&routes.get_router().get_network()),
+        tick_(tick),
+        state_(routes.get_router().find_state(tick)),
+        closures_(&routes.get_router().get_closures(state_)) {}
+
+  const ClosureState& get_closures() const { return *closures_; }
+
+  /// Whether the closures of any step from `first_tick` on differ from those of this step.
+  bool has_closure_change_since(Tick first_tick) const {
+    return !routes_->get_router().is_state_constant(first_tick, tick_);
+  }
+  bool has_closure_change() const { return tick_ > 0 && routes_->get_router().find_state(tick_ - 1) != state_; }
+
+  /// The first closed stop line at or after `front_mm`; INT32_MAX if there is none.
+  int32_t find_closed_offset_mm(uint32_t lane, int32_t front_mm) const {
+    if (state_ == 0) return INT32_MAX;
+    const StopLine* line = network_->find_closed_stop_line(network_->get_street(lane), front_mm, *closures_);
+    return line == nullptr ? INT32_MAX : line->offset_mm;
+  }
+
+  bool is_turn_open(uint32_t turn) const { return is_movement_open(network_->turns[turn].movement); }
+
+  /// Whether, at the table's sample, the head of `lane` was in a cycle of heads that wait for each other.
+  bool is_on_blocked_cycle(uint32_t lane) const { return routes_->is_on_blocked_cycle(lane); }
+
+  /// The route of `vehicle` if its rear were at `offset_mm` of `lane`.
+  Route find_route(const Vehicle& vehicle, uint32_t lane, int32_t offset_mm) const;
+
+  /// The expected time from the start of `turn`, without the limit on detours; kNoRouteMs if the turn is closed
+  /// or has no route.
+  uint32_t compute_turn_cost_ms(const Vehicle& vehicle, uint32_t turn) const;
+
+  /// The Vehicle::detour of `vehicle` once it holds a grant for `turn`.
+  uint8_t compute_next_detour(const Vehicle& vehicle, uint32_t turn) const;
+
+ private:
+  class Fork;
+
+  bool is_movement_open(uint32_t movement) const {
+    return state_ == 0 || network_->is_open(network_->movements[movement].closables, *closures_);
+  }
+
+  const DestinationRoutes& ensure_routes(uint32_t destination) const;
+  /// The vehicle's own if that has a route from the end of `street`, and otherwise any fallback.
+  uint32_t select_destination(const Vehicle& vehicle, const Street& street) const;
+  Route find_route_to(uint32_t destination, const Vehicle& vehicle, uint32_t lane, int32_t offset_mm) const;
+
+  const VehicleRoutes* routes_;
+  const RoadNetwork* network_;
+  Tick tick_;
+  uint32_t state_;
+  const ClosureState* closures_;
+};
+
+}  // namespace throng
