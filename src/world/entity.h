@@ -18,6 +18,8 @@ struct Entity {
   static constexpr uint8_t kWideFlag = 0x04;
   /// The agent has no route to any open exit or to its destination.
   static constexpr uint8_t kTrappedFlag = 0x08;
+  /// The `stage` of a vehicle that is on no lane. No earlier release stored this value for a vehicle.
+  static constexpr uint8_t kParkedStage = 3;
 
   EntityId id = 0;
   Point3 position;
@@ -47,6 +49,7 @@ struct Entity {
   bool is_agent() const { return get_kind() <= EntityKind::kVehicle; }
   bool is_wide() const { return (flags & kWideFlag) != 0; }
   bool is_trapped() const { return (flags & kTrappedFlag) != 0; }
+  bool is_parked() const { return get_kind() == EntityKind::kVehicle && stage >= kParkedStage; }
 };
 
 static_assert(sizeof(Entity) == 40 && std::has_unique_object_representations_v<Entity>);

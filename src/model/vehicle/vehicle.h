@@ -1,81 +1,152 @@
 #pragma once
 
-#include <algorithm>
-#include <cmath>
+#include <bit>
 #include <cstdint>
+#include <limits>
 
 #include "spatial/plane.h"
+#include "world/driving_parameters.h"
 #include "world/entity.h"
-#include "world/population.h"
 #include "world/random.h"
 #include "world/road_network.h"
 
-// The state of a vehicle in an Entity:
-//   location  a link, when the vehicle takes no turn after it; otherwise the link count plus the turn
-//   progress  the offset along the link, which continues along the turn
-//   timer     kWaiting: the tick of arrival at the junction; kAdmitted: the rank, lowest first
-//   stage     VehicleStage
-//   stall     how long pedestrians have held it up (crossing.cpp)
-//   heading   how long a few of them have blocked it since `stall` reached its maximum, or it has sealed a
-//   passage
-// A spawn point uses `location` for the turn of its next birth, `stage` and `stall`.
+// The decoded state of a vehicle (docs/vehicles.md). vehicle_codec.h converts it from and to an Entity.
 
 namespace throng {
 
+/// Entity::stage of a vehicle has one of the first three values.
 enum class VehicleStage : uint8_t {
-  /// A vehicle that is not the first on its link to need admission, or a spawn point with no birth due.
-  kIdle,
-  /// A vehicle that requests admission to the junction, or a spawn point whose lane is occupied.
-  kWaiting,
-  /// A vehicle with room on the link after the junction, or a spawn point with room for a birth.
-  kAdmitted,
+  kDriving = 0,
+  /// It is on no lane, and has no body.
+  kParked = Entity::kParkedStage,
+  /// A birth or a re-entry that was decided, and appears within the second at `offset_mm` with `step_mm`.
+  kPendingBirth,
+  /// The next vehicle of a spawn point, which pedestrians keep from appearing at `offset_mm`.
+  kWaitingBirth,
 };
 
-/// No open route leads to the destination.
-inline constexpr uint8_t kNoRouteFlag = 0x10;
-/// It is trapped, and is in the way of a pedestrian or of a vehicle that can arrive.
-inline constexpr uint8_t kObstructingFlag = 0x20;
-/// It cannot move until a road or an exit opens.
-inline constexpr uint8_t kImmobileFlag = 0x40;
-/// Trapped vehicles block all routes to its destination, and it drives to Destination::fallback.
-inline constexpr uint8_t kUsesFallbackFlag = 0x80;
+/// It was born without a route, and has not driven yet. It can start at any origin of its flow.
+inline constexpr uint8_t kAtOriginFlag = 0x10;
+/// The bits 0x40 and 0x80 of Vehicle::flags belong to the route choice.
+inline constexpr uint8_t kRouteFlagMask = 0xC0;
 
-inline constexpr RandomPurpose kDawdlePurpose = offset_purpose(RandomPurpose::kVehicleRules, 0);
-inline constexpr RandomPurpose kTurnPurpose = offset_purpose(RandomPurpose::kVehicleRules, 1);
+inline constexpr RandomPurpose kAccelerationPurpose = offset_purpose(RandomPurpose::kVehicleRules, 0);
+inline constexpr RandomPurpose kLaneChangePurpose = offset_purpose(RandomPurpose::kVehicleRules, 1);
 inline constexpr RandomPurpose kBirthOrderPurpose = offset_purpose(RandomPurpose::kVehicleRules, 2);
 inline constexpr RandomPurpose kEvasionPurpose = offset_purpose(RandomPurpose::kVehicleRules, 3);
 inline constexpr RandomPurpose kDriverPurpose = offset_purpose(RandomPurpose::kVehicleRules, 4);
 
-/// The decoded state of a vehicle, or of the vehicle that a spawn point is about to create.
+/// Exceeds every distance and step, and can be added to one without overflow.
+inline constexpr int32_t kUnlimitedMm = std::numeric_limits<int32_t>::max() / 2;
+
+/// The turns that a vehicle may take, nearest first. Each is an index in Lane::turns of the lane before it.
+class Grants {
+ public:
+  static constexpr uint32_t kMaxCount = 4;
+
+  Grants() = default;
+  explicit Grants(uint16_t bits) : bits_(bits) {}
+
+  uint16_t get_bits() const { return bits_; }
+  bool is_empty() const { return bits_ == 0; }
+  uint32_t get_count() const { return (std::bit_width(bits_) + kBitCount - 1) / kBitCount; }
+  uint32_t get_first() const { return (bits_ & kMaxMovementCount) - 1; }
+
+  void remove_first() { bits_ >>= kBitCount; }
+  /// There are fewer than kMaxCount.
+  void append_turn(uint32_t index) { bits_ |= (index + 1) << (kBitCount * get_count()); }
+  void keep_first(uint32_t count) { bits_ &= (1U << (kBitCount * count)) - 1; }
+
+ private:
+  static constexpr uint32_t kBitCount = std::bit_width(kMaxMovementCount);
+
+  uint16_t bits_ = 0;
+};
+
 struct Vehicle {
-  uint32_t link = 0;
-  int32_t offset_mm = 0;
-  uint32_t turn = kNoIndex;
-  /// The speed, per tick.
-  int32_t step_mm = 0;
-  uint32_t timer = 0;
+  /// For the birth of a spawn point: the spawn point's.
   EntityId id = 0;
+  /// The lane that the rear is on or, in a junction, has left.
+  uint32_t lane = 0;
+  /// The offset of the rear. It continues along the first granted turn.
+  int32_t offset_mm = 0;
+  int32_t length_mm = 2 * kVehicleHalfLengthMm;
+  /// The speed, per tick. It never rises between decisions.
+  int32_t step_mm = 0;
+  /// VehicleFlow::destination.
+  uint32_t destination = 0;
+  /// The turn that it intends to take from the last lane of its path, or kNoIndex.
+  uint32_t planned_turn = kNoIndex;
+  /// The index in RoadNetwork::arrivals at which it intends to leave on that lane, or kNoIndex.
+  uint32_t planned_arrival = kNoIndex;
   /// Its index among the owned entities, or kNoIndex.
   uint32_t owned_index = kNoIndex;
+  Grants grants;
+  /// The second in which it last stopped or parked, modulo 2^16.
+  uint16_t stop_second = 0;
   uint16_t cohort = 0;
-  VehicleStage stage = VehicleStage::kIdle;
+  VehicleStage stage = VehicleStage::kDriving;
+  /// For a re-entry in kPendingBirth: it is driving this many ticks after the decision tick.
+  uint8_t delay_ticks = 0;
+  /// How long pedestrians have held it up (crossing.h).
   uint8_t stall = 0;
-  uint8_t deadlock_count = 0;
-  uint8_t flags = 0;
+  /// The used allowance for detours (vehicle_router.h).
+  uint8_t detour = 0;
+  /// Entity::flags.
+  uint8_t flags = static_cast<uint8_t>(EntityKind::kVehicle) | Entity::kWideFlag;
 
+  bool is_driving() const { return stage == VehicleStage::kDriving; }
+  bool is_parked() const { return stage == VehicleStage::kParked; }
+  /// Whether it is about to appear on its lane, and has no body yet.
+  bool is_birth() const { return stage >= VehicleStage::kPendingBirth; }
   bool has_flag(uint8_t flag) const { return (flags & flag) != 0; }
   void set_flag(uint8_t flag, bool value) { flags = value ? flags | flag : flags & ~flag; }
-  /// Whether it is the next vehicle of a spawn point.
-  bool is_birth() const { return id >= kFirstVehicleSpawnPointId; }
-  bool can_arrive() const { return !has_flag(kNoRouteFlag | Entity::kTrappedFlag); }
-  bool is_admitted() const { return stage == VehicleStage::kAdmitted; }
-  /// Whether its destination is ahead on its link.
-  bool is_arriving() const { return turn == kNoIndex && !has_flag(kNoRouteFlag); }
+  int32_t get_front_mm() const { return offset_mm + length_mm; }
 
-  bool precedes(const Vehicle& other) const {
-    return timer != other.timer ? timer < other.timer : id < other.id;
+  /// Zero while it moves.
+  int32_t count_standing_seconds(uint32_t second) const {
+    return step_mm != 0 ? 0 : static_cast<uint16_t>(second - stop_second);
   }
 };
+
+/// One lane of a vehicle's path: its own lane, and those that its grants lead to.
+struct PathLane {
+  uint32_t lane = 0;
+  /// The offset of the rear; negative on a lane that it has not reached.
+  int32_t offset_mm = 0;
+  /// The granted turn from `lane`; kNoIndex for the last lane.
+  uint32_t turn = kNoIndex;
+};
+
+/// Calls `visit(PathLane)` for each lane of the path, and returns the last.
+template <typename Visitor>
+PathLane visit_path(const RoadNetwork& network, const Vehicle& vehicle, Visitor&& visit) {
+  PathLane part = {vehicle.lane, vehicle.offset_mm};
+  for (Grants grants = vehicle.grants; !grants.is_empty(); grants.remove_first()) {
+    const Lane& lane = network.lanes[part.lane];
+    part.turn = lane.turns.first + grants.get_first();
+    visit(part);
+    const Turn& turn = network.turns[part.turn];
+    part = {turn.to_lane, part.offset_mm - lane.length_mm - turn.length_mm};
+  }
+  visit(part);
+  return part;
+}
+
+inline PathLane get_last_lane(const RoadNetwork& network, const Vehicle& vehicle) {
+  return visit_path(network, vehicle, [](const PathLane&) {});
+}
+
+/// A point of a path: `offset_mm` is along the lane or the turn of `segment`.
+struct PathPoint {
+  const LaneSegment* segment = nullptr;
+  int32_t offset_mm = 0;
+
+  Point3 compute_position() const { return segment->compute_point(offset_mm); }
+};
+
+/// The point of the path that is `distance_mm` ahead of the rear; extrapolated beyond the path's ends.
+PathPoint find_path_point(const RoadNetwork& network, const Vehicle& vehicle, int32_t distance_mm);
 
 /// Converts from components ahead of and to the left of `segment`, and back.
 inline FloatVector convert_from_lane(const LaneSegment& segment, FloatVector vector) {
@@ -86,36 +157,6 @@ inline FloatVector convert_from_lane(const LaneSegment& segment, FloatVector vec
 inline FloatVector convert_to_lane(const LaneSegment& segment, FloatVector vector) {
   return {vector.x * segment.direction_x + vector.y * segment.direction_y,
           vector.y * segment.direction_x - vector.x * segment.direction_y};
-}
-
-/// The Krauss safe speed: from it a vehicle that brakes after `delay_ticks` stops within `gap_mm` plus the
-/// braking distance of a leader at `leader_step_mm`.
-inline int32_t compute_safe_step_mm(int32_t gap_mm, int32_t leader_step_mm, int32_t delay_ticks) {
-  const double delay_term = kDecelerationMm * delay_ticks;
-  const double square =
-      delay_term * delay_term + 1.0 * leader_step_mm * leader_step_mm + 2.0 * kDecelerationMm * gap_mm;
-  return static_cast<int32_t>(std::sqrt(std::max(square, 0.0)) - delay_term);
-}
-
-/// The longest step towards an obstacle. It never exceeds the gap, and closes a gap in finite time.
-inline int32_t compute_approach_step_mm(int32_t gap_mm, int32_t leader_step_mm, int32_t delay_ticks) {
-  constexpr int32_t kCreepStepMm = 20;
-  // With the reaction time alone, a motorway lane would pass 2,800 vehicles per hour instead of 2,400.
-  constexpr int32_t kMinHeadwayTicks = 15;
-  const int32_t margin_mm =
-      std::max(leader_step_mm * (kMinHeadwayTicks - kReactionTicks) - kVehicleSpacingMm, 0);
-  return std::min(
-      gap_mm, std::max(kCreepStepMm, compute_safe_step_mm(gap_mm - margin_mm, leader_step_mm, delay_ticks)));
-}
-
-/// Negative when the vehicle is already past the stop line.
-inline int32_t compute_stop_step_mm(int32_t distance_mm) {
-  return compute_approach_step_mm(distance_mm, 0, 1);
-}
-
-/// `distance_mm` is between centres. Negative when the vehicle is already too close.
-inline int32_t compute_following_step_mm(int32_t distance_mm, const Vehicle& leader) {
-  return compute_approach_step_mm(distance_mm - kVehicleSpacingMm, leader.step_mm, kReactionTicks);
 }
 
 }  // namespace throng
