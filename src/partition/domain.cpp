@@ -16,9 +16,9 @@ constexpr double kMinStackedFloorCount = 4.5;
 constexpr int32_t kMinFloorDistanceMm = 2048;
 constexpr int32_t kFloorSamplesPerAxis = 4;
 
-std::vector<Box2> build_tree_nodes(std::span<const Box3> boxes) {
+std::vector<Box2> build_tree_nodes(std::span<const VehicleReadZone> zones) {
   std::vector<Box2> footprints;
-  std::ranges::transform(boxes, std::back_inserter(footprints), &Box3::get_footprint);
+  for (const VehicleReadZone& zone : zones) footprints.push_back(zone.reader_box.get_footprint());
   return BoxTree::build_nodes(std::move(footprints));
 }
 
@@ -103,24 +103,25 @@ class ModelDomain final : public Domain {
   /// Contains the vehicles that those in `lane_bounds` read, and those that can read a pedestrian in it at
   /// the next tick.
   Box3 bound_vehicle_reads(const Box3& lane_bounds) const {
-    Box3 result = lane_bounds.get_grown(vehicle_ranges_.link_range_mm);
-    const Box3 reader_box = lane_bounds.get_grown(vehicle_ranges_.birth_distance_mm);
-    const std::vector<Box3>& boxes = vehicle_ranges_.junction_boxes;
-    junction_tree_.visit_items(reader_box.get_footprint(), 0, boxes.size(), [&](uint32_t junction) {
-      if (boxes[junction].intersects(reader_box))
-        result = result.get_union(boxes[junction].get_grown(vehicle_ranges_.margin_mm));
+    Box3 result = lane_bounds.get_grown(get_approach_range(reach_));
+    zone_tree_.visit_items(lane_bounds.get_footprint(), 0, zones_.size(), [&](uint32_t index) {
+      const VehicleReadZone& zone = zones_[index];
+      if (!zone.reader_box.intersects(lane_bounds)) return;
+      Box3 range_box = zone.reader_box.get_intersection(lane_bounds).get_widened(zone.range_mm);
+      range_box.min.z = zone.read_box.min.z;
+      range_box.max.z = zone.read_box.max.z;
+      if (range_box.intersects(zone.read_box)) result = result.get_union(range_box.get_intersection(zone.read_box));
     });
-    return result.get_intersection(lane_bounds.get_grown(reach_.wide_range_mm))
-        .get_union(lane_bounds.get_grown(get_approach_range(reach_)));
+    return result;
   }
 
   const Model& model_;
   const Mesh& mesh_ = model_.get_world().get_mesh();
   Reach reach_ = model_.get_reach();
   RoadFootprint roads_{model_.get_world().get_file()};
-  VehicleRanges vehicle_ranges_ = compute_vehicle_ranges(view_road_network(model_.get_world().get_file()));
-  std::vector<Box2> junction_nodes_ = build_tree_nodes(vehicle_ranges_.junction_boxes);
-  BoxTree junction_tree_{junction_nodes_, vehicle_ranges_.junction_boxes.size()};
+  std::vector<VehicleReadZone> zones_ = list_vehicle_read_zones(view_road_network(model_.get_world().get_file()));
+  std::vector<Box2> zone_nodes_ = build_tree_nodes(zones_);
+  BoxTree zone_tree_{zone_nodes_, zones_.size()};
 };
 
 }  // namespace

@@ -6,21 +6,21 @@
 
 namespace throng {
 
-/// Where a vehicle or its spawn point finds the others that it reads: along its link, or within one junction,
-/// its approaches and the windows of its exits.
-struct VehicleRanges {
-  /// Bounds a read along a link, on every axis.
-  int32_t link_range_mm = 0;
-  /// By junction. Only a reader within `birth_distance_mm` of a box reads beyond `link_range_mm`, and then
-  /// only within `margin_mm` of that box.
-  std::vector<Box3> junction_boxes;
-  int32_t margin_mm = 0;
-  /// The largest distance, along one axis, from a spawn point to a vehicle at its birth.
-  int32_t birth_distance_mm = 0;
+/// A vehicle, a spawn point or a signal in `reader_box` can read one in `read_box` that is at most `range_mm`
+/// away horizontally.
+struct VehicleReadZone {
+  Box3 reader_box = kEmptyBox;
+  Box3 read_box = kEmptyBox;
+  int32_t range_mm = 0;
 };
 
-/// Neither function reads `network.header`.
-VehicleRanges compute_vehicle_ranges(const RoadNetwork& network);
+/// Together, these cover every read among vehicles, their spawn points and signals (docs/vehicles.md#ranges).
+/// It does not read `network.header`, and neither do the functions below.
+std::vector<VehicleReadZone> list_vehicle_read_zones(const RoadNetwork& network);
+
 RoadHeader compute_road_header(const RoadNetwork& network);
+
+/// Bounds the amount by which the distance between two points of a path exceeds that of their offsets.
+int32_t compute_stretch_margin_mm(const RoadNetwork& network);
 
 }  // namespace throng

@@ -18,11 +18,10 @@ constexpr int32_t kSampleSpacingMm = 250;
 constexpr int32_t kSamplesPerQuery = 64;
 /// A shorter narrow part, such as the corner of a level, cannot enclose a pedestrian ahead of a vehicle.
 constexpr int32_t kMinNarrowLengthMm = 1500;
-/// The margin before a section, in which its pedestrians step aside. No link and no turn between two links is
-/// shorter, so it reaches only the adjacent lanes.
-constexpr int32_t kMarginMm = kVehicleSpacingMm;
+/// The margin before a section, in which its pedestrians step aside.
+constexpr int32_t kSectionMarginMm = kVehicleSpacingMm;
 
-/// Of a lane: a link, or the link count plus a turn.
+/// A part of the path `lane`, which is a lane, or the lane count plus a turn.
 struct LaneInterval {
   uint32_t lane = 0;
   int32_t begin_mm = 0;
@@ -33,9 +32,13 @@ struct LaneInterval {
   auto operator<=>(const LaneInterval&) const = default;
 };
 
-const Lane& get_lane(const RoadNetwork& network, uint32_t lane) {
-  return lane < network.links.size() ? network.links[lane].lane
-                                     : network.turns[lane - network.links.size()].lane;
+RoadSlice get_path_segments(const RoadNetwork& network, uint32_t lane) {
+  return lane < network.lanes.size() ? network.lanes[lane].segments
+                                     : network.turns[lane - network.lanes.size()].segments;
+}
+
+LanePath get_lane_path(const RoadNetwork& network, uint32_t lane) {
+  return get_path_segments(network, lane).select_from(network.segments);
 }
 
 /// By cell: whether it is connected to an exit. No pedestrian is in any other.
@@ -118,8 +121,7 @@ LaneSegment clip_segment(LaneSegment segment, int32_t begin_mm, int32_t end_mm) 
 
 /// Calls `visit(segment, axis)` with the part of each element of RoadNetwork::segments in `interval`.
 void visit_axes(const RoadNetwork& network, const LaneInterval& interval, auto&& visit) {
-  const Lane& lane = get_lane(network, interval.lane);
-  for (uint32_t segment = lane.first_segment; segment < lane.first_segment + lane.segment_count; ++segment) {
+  for (const uint32_t segment : get_path_segments(network, interval.lane).list_indices()) {
     const LaneSegment axis = clip_segment(network.segments[segment], interval.begin_mm, interval.end_mm);
     if (axis.length_mm >= 0) visit(segment, axis);
   }
@@ -130,7 +132,7 @@ std::vector<LaneInterval> find_narrow_parts(const World& world, const std::vecto
   constexpr int32_t kQueryLengthMm = kSamplesPerQuery * kSampleSpacingMm;
   const auto radius_mm = static_cast<int32_t>(world.get_header().max_radius_mm);
   std::vector<int32_t> offsets_mm;
-  for (const LaneSegment& segment : network.get_path(get_lane(network, lane))) {
+  for (const LaneSegment& segment : get_lane_path(network, lane)) {
     for (int32_t begin_mm = segment.offset_mm; begin_mm < segment.get_end_offset_mm();
          begin_mm += kQueryLengthMm) {
       append_narrow_offsets(world.get_mesh(), is_used,
@@ -145,7 +147,7 @@ std::vector<LaneInterval> find_narrow_parts(const World& world, const std::vecto
     const int32_t begin_mm = offsets_mm[std::exchange(first, last + 1)];
     if (offsets_mm[last] - begin_mm < kMinNarrowLengthMm) continue;
     // A short gap has room for only a few pedestrians.
-    if (parts.empty() || begin_mm - parts.back().end_mm > 2 * kMarginMm) parts.push_back({lane, begin_mm});
+    if (parts.empty() || begin_mm - parts.back().end_mm > 2 * kSectionMarginMm) parts.push_back({lane, begin_mm});
     parts.back().end_mm = offsets_mm[last];
   }
   return parts;
@@ -158,7 +160,7 @@ void append_overlap(const RoadNetwork& network, const LaneInterval& part, uint32
   LaneInterval overlap = {lane, kMaxCoordinateMm, -1, part.source};
   visit_axes(network, part, [&](uint32_t, const LaneSegment& axis) {
     const Box3 box = axis.compute_box(kVehicleSpacingMm);
-    for (const LaneSegment& other : network.get_path(get_lane(network, lane))) {
+    for (const LaneSegment& other : get_lane_path(network, lane)) {
       if (!box.intersects(other.compute_box(0))) continue;
       const OverlapRegion region(axis, other, 0);
       for (const OverlapRegion::Vertex& vertex : region.get_vertices()) {
@@ -172,21 +174,23 @@ void append_overlap(const RoadNetwork& network, const LaneInterval& part, uint32
 
 /// Appends `part` with its margin, which continues on the lanes before its own.
 void append_intervals(const RoadNetwork& network, LaneInterval part, std::vector<LaneInterval>& intervals) {
-  part.begin_mm -= kMarginMm;
-  const auto link_count = static_cast<uint32_t>(network.links.size());
-  intervals.push_back(part);
-  if (part.begin_mm > 0) return;
-  const auto append_before = [&](uint32_t lane) {
-    const int32_t length_mm = get_lane(network, lane).length_mm;
-    intervals.push_back({lane, length_mm + part.begin_mm, length_mm, part.source});
-  };
-  if (part.lane >= link_count) {
-    const uint32_t link = network.turns[part.lane - link_count].from_link;
-    if (!network.links[link].is_origin()) append_before(link);
-    return;
-  }
-  for (const IncomingTurn& incoming : network.get_incoming_turns(part.lane)) {
-    if (network.turns[incoming.turn].junction != kNoIndex) append_before(link_count + incoming.turn);
+  part.begin_mm -= kSectionMarginMm;
+  const auto lane_count = static_cast<uint32_t>(network.lanes.size());
+  size_t index = intervals.size();
+  for (intervals.push_back(part); index < intervals.size(); ++index) {
+    const LaneInterval interval = intervals[index];
+    if (interval.begin_mm > 0) continue;
+    const auto append_before = [&](uint32_t lane, int32_t length_mm) {
+      intervals.push_back({lane, length_mm + interval.begin_mm, length_mm, part.source});
+    };
+    if (interval.lane >= lane_count) {
+      const uint32_t lane = network.turns[interval.lane - lane_count].from_lane;
+      append_before(lane, network.lanes[lane].length_mm);
+    } else if (const uint32_t junction = network.get_street(interval.lane).start_junction; junction != kNoIndex) {
+      for (const uint32_t turn : network.junctions[junction].turns.list_indices()) {
+        if (network.turns[turn].to_lane == interval.lane) append_before(lane_count + turn, network.turns[turn].length_mm);
+      }
+    }
   }
 }
 
@@ -208,15 +212,11 @@ std::vector<LaneInterval> merge_intervals(std::vector<LaneInterval> intervals, D
 /// The source of each is its own index.
 std::vector<LaneInterval> list_narrow_parts(const World& world, const RoadNetwork& network,
                                             ThreadPool& pool) {
-  if (world.get_header().max_radius_mm == 0 || network.links.empty()) return {};
+  if (world.get_header().max_radius_mm == 0 || network.lanes.empty()) return {};
   const std::vector<bool> is_used = find_used_cells(world);
-  std::vector<std::vector<LaneInterval>> lane_parts(network.links.size() + network.turns.size());
-  pool.run_loop(lane_parts.size(), [&](size_t lane, size_t) {
-    const uint32_t link =
-        lane < network.links.size() ? lane : network.turns[lane - network.links.size()].from_link;
-    if (network.get_whole_link(link) == link)
-      lane_parts[lane] = find_narrow_parts(world, is_used, network, lane);
-  });
+  std::vector<std::vector<LaneInterval>> lane_parts(network.lanes.size() + network.turns.size());
+  pool.run_loop(lane_parts.size(),
+                [&](size_t lane, size_t) { lane_parts[lane] = find_narrow_parts(world, is_used, network, lane); });
   std::vector<LaneInterval> parts;
   for (LaneInterval part : lane_parts | std::views::join) {
     part.source = parts.size();
@@ -228,55 +228,23 @@ std::vector<LaneInterval> list_narrow_parts(const World& world, const RoadNetwor
 /// Where a vehicle is on one of `parts`, overlaps one, or is within the margin of either.
 std::vector<LaneInterval> list_vehicle_intervals(const RoadNetwork& network,
                                                  std::span<const LaneInterval> parts, ThreadPool& pool) {
-  const size_t link_count = network.links.size();
+  const size_t lane_count = network.lanes.size();
+  const auto get_junction = [&](size_t turn) { return network.get_street(network.turns[turn].from_lane).end_junction; };
   std::vector<LaneInterval> intervals;
   // Only turns overlap other lanes, and only the turns of their own junction.
-  std::vector<std::vector<LaneInterval>> junction_parts(network.junction_turn_counts.size());
+  std::vector<std::vector<LaneInterval>> junction_parts(network.junctions.size());
   for (const LaneInterval& part : parts) {
     append_intervals(network, part, intervals);
-    if (part.lane >= link_count)
-      junction_parts[network.turns[part.lane - link_count].junction].push_back(part);
+    if (part.lane >= lane_count) junction_parts[get_junction(part.lane - lane_count)].push_back(part);
   }
   std::vector<std::vector<LaneInterval>> overlaps(network.turns.size());
   pool.run_loop(overlaps.size(), [&](size_t turn, size_t) {
-    if (network.turns[turn].junction == kNoIndex) return;
-    for (const LaneInterval& part : junction_parts[network.turns[turn].junction])
-      append_overlap(network, part, link_count + turn, overlaps[turn]);
+    for (const LaneInterval& part : junction_parts[get_junction(turn)])
+      append_overlap(network, part, lane_count + turn, overlaps[turn]);
   });
   for (const LaneInterval& overlap : overlaps | std::views::join)
     append_intervals(network, overlap, intervals);
   return intervals;
-}
-
-/// Where a vehicle on the approach link or the U-turn of `stop` is in the sections of the links that these
-/// coincide with. `parts` and `intervals` are sorted by lane.
-std::vector<LaneInterval> list_stop_intervals(const RoadNetwork& network, const DoorStop& stop,
-                                              std::span<const LaneInterval> parts,
-                                              std::span<const LaneInterval> intervals) {
-  const auto select_lane = [](std::span<const LaneInterval> values, uint32_t lane) {
-    return std::ranges::equal_range(values, lane, {}, &LaneInterval::lane);
-  };
-  std::vector<LaneInterval> results;
-  for (const LaneInterval& interval : select_lane(intervals, stop.link))
-    results.emplace_back(interval).lane = stop.approach_link;
-  const Link& approach = network.links[stop.approach_link];
-  if (approach.turn_count == 0) return results;
-  const Turn& turn = network.turns[approach.first_turn];
-  const uint32_t lane = network.links.size() + approach.first_turn;
-  std::vector<LaneInterval> overlaps;
-  for (const UTurnZone& zone : network.u_turn_zones) {
-    if (zone.junction != turn.junction) continue;
-    for (const LaneInterval& part : select_lane(parts, zone.link))
-      append_overlap(network, part, lane, overlaps);
-  }
-  for (const LaneInterval& overlap : overlaps) append_intervals(network, overlap, results);
-  for (const LaneInterval& part : select_lane(parts, turn.to_link)) {
-    const int32_t distance_mm = part.begin_mm - turn.entry_offset_mm;
-    if (distance_mm > 0 && distance_mm < kMarginMm)
-      results.push_back(
-          {lane, turn.lane.length_mm + distance_mm - kMarginMm, turn.lane.length_mm, part.source});
-  }
-  return results;
 }
 
 }  // namespace
@@ -285,13 +253,8 @@ void add_narrow_sections(const World& world, const RoadNetwork& network, ThreadP
                          WorldFileWriter& writer) {
   std::vector<LaneInterval> parts = list_narrow_parts(world, network, pool);
   DisjointSets sources(parts.size());
-  std::vector<LaneInterval> intervals =
+  const std::vector<LaneInterval> intervals =
       merge_intervals(list_vehicle_intervals(network, parts, pool), sources);
-  // These unite no sections, which would change the open network.
-  std::vector<std::vector<LaneInterval>> stop_intervals;
-  for (const DoorStop& stop : network.door_stops)
-    stop_intervals.push_back(list_stop_intervals(network, stop, parts, intervals));
-  std::ranges::copy(stop_intervals | std::views::join, std::back_inserter(intervals));
   const std::vector<uint32_t> source_sections = sources.number_sets();
 
   std::ranges::stable_sort(parts, {}, [&](const LaneInterval& part) { return source_sections[part.source]; });

@@ -6,51 +6,15 @@
 #include <numeric>
 #include <tuple>
 
-#include "model/pedestrian/pedestrian.h"
-
 namespace throng {
 namespace {
-
-/// A vehicle stops this far short of contact, so that it stays out of a crosswalk.
-constexpr int32_t kStopMarginMm = 3000;
-/// What a vehicle claims beyond its braking distance, and what must be free before it starts from rest.
-constexpr int32_t kClaimMm = 8000;
-
-// The stall count escalates. Below kClaimStallCount, a vehicle only yields.
-constexpr uint8_t kClaimStallCount = 80;
-/// From here it counts one tick in kSlowCountTicks, and the claim lasts for the first half of each period.
-constexpr uint8_t kBlockedStallCount = 160;
-/// Here the crowd retreats instead, and the claim is no barrier, since that could enclose a part of the
-/// crowd.
-constexpr uint8_t kRetreatStallCount = 255;
-constexpr Tick kSlowCountTicks = 8;
-constexpr Tick kBlockedPeriodTicks = 500;
 
 /// How far ahead a pedestrian looks for a body.
 constexpr float kDetourRangeMm = 500;
 /// The part of its lane, from a vehicle's centre, that a crowd retreats from.
 constexpr float kRetreatBeginMm = -2 * kVehicleHalfLengthMm;
-constexpr float kRetreatEndMm = kVehicleHalfLengthMm + kClaimMm;
+constexpr float kRetreatEndMm = kVehicleHalfLengthMm + kLaneClaimMm;
 constexpr int32_t kHalfLaneMm = kLaneWidthMm / 2;
-/// A pedestrian this near the middle of a vehicle, along its lane, has found a way past it.
-constexpr float kPassingRangeMm = 1000;
-/// In the mouth of a narrow section, it must be beside this part of the inner end.
-constexpr float kBodyEndMm = 200;
-/// Added to a pedestrian's diameter for the gap between a vehicle and the axis of a section, which ends up to
-/// 250 mm inside the mouth.
-constexpr int32_t kMouthMarginMm = 350;
-
-/// How far ahead a vehicle at `step_mm` looks for pedestrians.
-int32_t compute_path_length_mm(int32_t step_mm) {
-  return compute_stopping_distance_mm(step_mm + kAccelerationMm, 1) + kClaimMm;
-}
-
-/// Whether pedestrians leave the lane ahead. Blocked vehicles all pause at the same times, so that a crowd
-/// that cannot leave their lanes passes.
-bool is_claiming(const Vehicle& vehicle, Tick tick) {
-  return vehicle.stall >= kClaimStallCount &&
-         (vehicle.stall < kBlockedStallCount || tick % kBlockedPeriodTicks < kBlockedPeriodTicks / 2);
-}
 
 Point3 add_step(const Point3& position, FloatVector step_mm) {
   return {position.x + round_to_integer(step_mm.x), position.y + round_to_integer(step_mm.y), position.z};
@@ -63,219 +27,90 @@ float get_sign(float value) {
 }  // namespace
 
 bool Crossings::Conflict::precedes(const Conflict& other) const {
-  return other.claim == nullptr ||
-         std::tie(distance_mm, claim->vehicle->id) < std::tie(other.distance_mm, other.claim->vehicle->id);
+  // The births of a spawn point share its ID.
+  const auto get_key = [](const Conflict& conflict) {
+    const Vehicle& vehicle = *conflict.claim->vehicle;
+    return std::tuple(conflict.distance_mm, vehicle.id, vehicle.lane, vehicle.stage);
+  };
+  return other.claim == nullptr || get_key(*this) < get_key(other);
 }
 
-void Crossings::Claim::stop_before_contact(int32_t contact_mm) {
-  is_body_occupied |= contact_mm == 0;
-  // A vehicle that has stopped does not creep into a crosswalk, which it would then block.
-  stop_mm =
-      std::min(stop_mm, contact_mm <= (vehicle->step_mm == 0 ? kClaimMm : max_step_mm) ? 0 : contact_mm);
-}
-
-void Crossings::load_traffic(const Traffic& traffic) {
-  traffic_ = &traffic;
-  half_width_mm_ = kVehicleHalfWidthMm + traffic.get_tables().pedestrian_clearance_mm;
-  paths_.reset_paths(traffic);
+void Crossings::load_vehicles(const CrossingTables& tables, Tick tick, std::span<const Vehicle> vehicles) {
+  tables_ = &tables;
+  tick_ = tick;
+  paths_.reset_paths();
   claims_.clear();
   retreats_.clear();
   deadlock_positions_.clear();
-  narrow_entries_.clear();
-  narrow_states_.reset_states(traffic.get_tables().narrow_sections);
-  for (const Vehicle& vehicle : traffic.get_vehicles()) add_claim(vehicle);
-  for (const Vehicle& birth : traffic.get_pending_births()) add_claim(birth);
+  narrow_claims_.reset_claims(tables.narrow_sections);
+  for (const Vehicle& vehicle : vehicles) {
+    if (vehicle.is_driving() || vehicle.stage == VehicleStage::kPendingBirth || vehicle.stall > 0) add_claim(vehicle);
+  }
   paths_.index_paths();
 }
 
 void Crossings::add_claim(const Vehicle& vehicle) {
   const auto path = static_cast<uint32_t>(claims_.size());
   Claim& claim = claims_.emplace_back(Claim{&vehicle});
-  const bool has_path = !vehicle.is_birth() || vehicle.is_admitted();
-  paths_.add_path(vehicle, has_path ? compute_path_length_mm(vehicle.step_mm) : -1);
-  if (!has_path) return;
-  const Tick tick = traffic_->get_tick();
-  if (is_requesting_retreat(vehicle, tick)) retreats_.push_back(paths_.get_sweeps(path).front());
-  if (vehicle.deadlock_count == kMaxDeadlockCount)
-    deadlock_positions_.push_back(paths_.get_sweeps(path).front().compute_point(0));
-  if (!vehicle.is_birth()) {
-    claim.max_step_mm = vehicle.step_mm + kAccelerationMm;
-    claim.braking_mm = std::max(claim.max_step_mm, compute_stopping_distance_mm(vehicle.step_mm, 0));
+  if (vehicle.is_driving() || vehicle.stage == VehicleStage::kPendingBirth) {
+    const int32_t remaining_mm = vehicle.step_mm * (vehicle.is_driving() ? count_remaining_ticks(tick_) : kTicksPerDecision);
+    claim.travel_mm = vehicle.is_driving() && is_decision_tick(tick_) ? compute_guard_mm(vehicle) : remaining_mm;
+    claim.braking_mm = std::max(claim.travel_mm, remaining_mm + compute_braking_distance_mm(vehicle.step_mm));
   }
-  if (!traffic_->get_tables().narrow_sections.spans.empty()) add_narrow_entries(path);
-  if (!vehicle.is_birth() && vehicle.step_mm == 0 && vehicle.has_flag(Entity::kTrappedFlag))
-    mark_blocked_section(path);
+  // A vehicle that has no stall count, and stands or is far from every narrow section, claims no more.
+  const bool is_pressing = vehicle.step_mm > 0 || vehicle.stall > 0;
+  const bool may_claim_lane = vehicle.stall > 0 || !tables_->narrow_sections.spans.empty();
+  paths_.add_path(tables_->network, vehicle, tables_->clearance_mm, claim.braking_mm + (may_claim_lane ? kLaneClaimMm : 0));
+  const std::span<const Sweep> sweeps = paths_.get_sweeps(path);
+  if (is_requesting_retreat(vehicle, tick_)) retreats_.push_back(sweeps.front());
+  if (vehicle.is_driving() && vehicle.stall == kDeadlockStallSeconds)
+    deadlock_positions_.push_back(sweeps.front().compute_point(0));
+  visit_narrow_entries(tables_->network, tables_->narrow_sections, sweeps,
+                       [&](uint32_t section, int32_t distance_mm) { add_narrow_entry(path, section, distance_mm); });
   // A crowd that waits for a narrow section cannot pass in a pause, and would only fill the lane.
   const bool has_priority = claim.priority_section != kNoIndex;
-  const bool is_pressing = vehicle.step_mm > 0 || vehicle.stall > 0;
-  const bool has_claim = is_claiming(vehicle, tick) || (is_pressing && (has_priority || claim.is_in_section));
-  const bool has_barrier = has_claim && (has_priority || !is_requesting_retreat(vehicle, tick));
-  if (!vehicle.is_birth()) claim.barrier_mm = claim.braking_mm + (has_barrier ? kClaimMm : 0);
-  if (has_claim) claim.evasion_mm = std::max(claim.barrier_mm, kClaimMm);
+  const bool has_claim = is_claiming_lane(vehicle, tick_) || (is_pressing && (has_priority || claim.is_in_section));
+  const bool has_barrier = has_claim && (has_priority || !is_requesting_retreat(vehicle, tick_));
+  claim.barrier_mm = claim.braking_mm + (has_barrier && vehicle.is_driving() ? kLaneClaimMm : 0);
+  if (has_claim) claim.evasion_mm = std::max(claim.barrier_mm, kLaneClaimMm);
 }
 
-void Crossings::add_narrow_entries(uint32_t path) {
-  const NarrowSections& narrow = traffic_->get_tables().narrow_sections;
+void Crossings::add_narrow_entry(uint32_t path, uint32_t section, int32_t distance_mm) {
   Claim& claim = claims_[path];
-  uint32_t last_section = kNoIndex;
-  for (const Sweep& sweep : paths_.get_sweeps(path)) {
-    const auto segment = static_cast<uint32_t>(sweep.segment - traffic_->get_network().segments.data());
-    for (const NarrowSpan& span : std::ranges::equal_range(narrow.spans, segment, {}, &NarrowSpan::segment)) {
-      if (span.begin_mm > sweep.end_mm || span.end_mm < sweep.begin_mm || span.section == last_section)
-        continue;
-      last_section = span.section;
-      const int32_t distance_mm = sweep.distance_mm + std::max(span.begin_mm - sweep.begin_mm, 0);
-      narrow_entries_.push_back({path, span.section, distance_mm});
-      if (distance_mm == 0 && claim.vehicle->is_birth()) claim.birth_section = span.section;
-      NarrowSectionStates::State& state = narrow_states_.ensure_state(span.section);
-      state.is_closed |= distance_mm <= claim.braking_mm && is_closing(path, span.section);
-      claim.is_in_section |=
-          distance_mm == 0 && !claim.vehicle->is_birth() && is_body_in_section(path, span.section, 0);
-      if (distance_mm > kClaimMm) continue;
-      state.is_claimed |= claim.vehicle->stall >= kClaimStallCount;
-      if (!claim.vehicle->has_flag(Entity::kTrappedFlag) &&
-          narrow_states_.is_vehicle_phase(span.section, traffic_->get_tick())) {
-        state.is_closed = true;
-        claim.priority_section = span.section;
-      }
-    }
-  }
-}
-
-void Crossings::mark_blocked_section(uint32_t path) {
-  const RoadNetwork& network = traffic_->get_network();
-  const int32_t min_gap_mm = 2 * traffic_->get_tables().pedestrian_clearance_mm + kMouthMarginMm;
-  const int32_t reach_mm = kVehicleHalfLengthMm + min_gap_mm;
-  const auto spans = traffic_->get_tables().narrow_sections.spans;
-  Claim& claim = claims_[path];
-  // `offset_mm` is that of the vehicle's centre along `lane`, and may be beyond either end.
-  const auto search_lane = [&](const Lane& lane, int32_t offset_mm) {
-    for (auto span = std::ranges::lower_bound(spans, lane.first_segment, {}, &NarrowSpan::segment);
-         span != spans.end() && span->segment < lane.first_segment + lane.segment_count; ++span) {
-      const int32_t center_mm = offset_mm - network.segments[span->segment].offset_mm;
-      if (span->begin_mm <= center_mm + reach_mm && span->end_mm >= center_mm - reach_mm)
-        claim.blocked_section = span->section;
-    }
-  };
   const Vehicle& vehicle = *claim.vehicle;
-  const Lane& link_lane = network.links[vehicle.link].lane;
-  for (const IncomingTurn& incoming : network.get_incoming_turns(vehicle.link)) {
-    const Turn& turn = network.turns[incoming.turn];
-    search_lane(turn.lane, vehicle.offset_mm - turn.entry_offset_mm + turn.lane.length_mm);
+  const auto is_body_inside = [&](int32_t along_mm) {
+    return is_in_section(section, paths_.get_sweeps(path).front().compute_point(along_mm));
+  };
+  if (distance_mm == 0) {
+    if (vehicle.is_driving()) claim.is_in_section |= is_body_inside(0);
+    if (!vehicle.is_driving() && vehicle.stage != VehicleStage::kPendingBirth) claim.birth_section = section;
+    if (vehicle.stall > 0 || std::ranges::any_of(std::array{-vehicle.length_mm / 2, 0, vehicle.length_mm / 2}, is_body_inside))
+      narrow_claims_.close_section(section);
   }
-  search_lane(link_lane, vehicle.offset_mm);
-  if (traffic_->is_in_junction(vehicle))
-    search_lane(network.turns[vehicle.turn].lane, vehicle.offset_mm - link_lane.length_mm);
-  if (!claim.is_trapped_in_section()) return;
-  narrow_states_.ensure_state(claim.blocked_section);
-  constexpr auto kProbeMm = kVehicleHalfLengthMm + static_cast<int32_t>(kPassingRangeMm);
-  const bool is_front_inside = is_body_in_section(path, claim.blocked_section, kProbeMm);
-  const bool is_rear_inside = is_body_in_section(path, claim.blocked_section, -kProbeMm);
-  const float begin_mm = is_front_inside ? kVehicleHalfLengthMm - kBodyEndMm : -kVehicleHalfLengthMm;
-  claim.passing_range_mm = is_front_inside == is_rear_inside ? std::array{-kPassingRangeMm, kPassingRangeMm}
-                                                             : std::array{begin_mm, begin_mm + kBodyEndMm};
-  if (is_front_inside == is_rear_inside) return;
-  // If the inner end is within min_gap_mm outside the mouth, a pedestrian beside it may still be blocked, so
-  // the range is empty.
-  constexpr float kRoundingMm = 10;
-  const Point3 range_start = paths_.get_sweeps(path).front().compute_point(
-      static_cast<int32_t>(claim.passing_range_mm[is_front_inside ? 0 : 1]));
-  const float outside_mm = narrow_states_.measure_axis_distance(claim.blocked_section, range_start);
-  if (outside_mm > kRoundingMm && outside_mm < kBodyEndMm + static_cast<float>(min_gap_mm))
-    claim.passing_range_mm = {1, 0};
-}
-
-bool Crossings::is_body_in_section(uint32_t path, uint32_t section, int32_t along_mm) const {
-  return narrow_states_.contains(section, paths_.get_sweeps(path).front().compute_point(along_mm));
-}
-
-bool Crossings::is_closing(uint32_t path, uint32_t section) const {
-  const Vehicle& vehicle = *claims_[path].vehicle;
-  if (vehicle.step_mm > 0) return true;
-  // A trapped vehicle may never leave, so pedestrians pass it where they can.
-  return !vehicle.has_flag(Entity::kTrappedFlag) &&
-         std::ranges::any_of(std::array{-kVehicleHalfLengthMm, 0, kVehicleHalfLengthMm},
-                             [&](int32_t along_mm) { return is_body_in_section(path, section, along_mm); });
-}
-
-void Crossings::add_pedestrian(const Point3& position) {
-  for (const Candidate& candidate : paths_.find_candidates(position)) {
-    Claim& claim = claims_[candidate.path];
-    // A vehicle reads lane_pedestrian_count from the step in which it reaches kRetreatStallCount.
-    const bool is_settled = claim.stop_mm == 0 && claim.is_lane_occupied && !claim.vehicle->is_birth() &&
-                            claim.vehicle->stall < kRetreatStallCount - 1 && !claim.is_trapped_in_section() &&
-                            !claim.is_in_section;
-    if (is_settled || claim.vehicle->owned_index == kNoIndex) continue;
-    const int32_t lane_contact_mm = paths_.find_contact(candidate.sweeps, position, kHalfLaneMm).distance_mm;
-    if (lane_contact_mm == VehiclePaths::kNoContactMm) continue;
-    claim.is_lane_occupied |= lane_contact_mm <= kClaimMm;
-    if (lane_contact_mm <= kClaimMm) ++claim.lane_pedestrian_count;
-    if (lane_contact_mm == 0 && claim.is_trapped_in_section()) {
-      claim.is_section_in_use = true;
-      const float ahead_mm = paths_.get_sweeps(candidate.path).front().compute_ahead_mm(position);
-      claim.is_being_passed |= ahead_mm >= claim.passing_range_mm[0] && ahead_mm <= claim.passing_range_mm[1];
-    }
-    // It also yields to a pedestrian at the edge of the lane, if it can stop in time.
-    if (!claim.is_claiming() && lane_contact_mm > claim.barrier_mm)
-      claim.stop_mm = std::min(claim.stop_mm, lane_contact_mm);
-    claim.stop_before_contact(paths_.find_contact(candidate.sweeps, position, half_width_mm_).distance_mm);
+  if (vehicle.step_mm > 0 && distance_mm <= claim.braking_mm) narrow_claims_.close_section(section);
+  if (distance_mm > kLaneClaimMm) return;
+  if (vehicle.stall >= kClaimStallSeconds) narrow_claims_.clear_section(section);
+  if (is_vehicle_phase(tables_->narrow_sections.sections[section], tick_)) {
+    narrow_claims_.close_section(section);
+    claim.priority_section = section;
   }
-}
-
-void Crossings::add_pedestrians(std::span<const Entity* const> pedestrians) {
-  for (const Entity* pedestrian : pedestrians) {
-    add_pedestrian(pedestrian->position);
-    if (narrow_states_.is_empty()) continue;
-    narrow_states_.add_pedestrian(pedestrian->position, is_under_way(*pedestrian, traffic_->get_tick()));
-  }
-  for (const auto& [path, section, distance_mm] : narrow_entries_) {
-    const NarrowSectionStates::State& state = narrow_states_.ensure_state(section);
-    if (!state.has_pedestrian && !state.has_waiting_pedestrian) continue;
-    Claim& claim = claims_[path];
-    claim.is_lane_occupied |= distance_mm <= kClaimMm;
-    const bool is_inside =
-        distance_mm == 0 && !claim.vehicle->is_birth() && is_body_in_section(path, section, 0);
-    const bool can_yield = distance_mm > claim.braking_mm && !claim.is_claiming() &&
-                           !narrow_states_.is_vehicle_phase(section, traffic_->get_tick());
-    if (state.has_pedestrian ? !is_inside : can_yield) claim.stop_before_contact(distance_mm);
-  }
-  for (Claim& claim : claims_) {
-    if (!claim.is_trapped_in_section()) continue;
-    const NarrowSectionStates::State& state = narrow_states_.ensure_state(claim.blocked_section);
-    claim.is_section_in_use |= state.has_pedestrian || state.has_waiting_pedestrian;
-  }
-}
-
-PedestrianSighting Crossings::get_sighting(const Vehicle& vehicle) const {
-  const Claim& claim = claims_[vehicle.is_birth() ? traffic_->get_vehicles().size() +
-                                                        (&vehicle - traffic_->get_pending_births().data())
-                                                  : &vehicle - traffic_->get_vehicles().data()];
-  PedestrianSighting sighting = {.is_body_occupied = claim.is_body_occupied,
-                                 .is_lane_occupied = claim.is_lane_occupied,
-                                 .lane_pedestrian_count = claim.lane_pedestrian_count,
-                                 .is_section_in_use = claim.is_section_in_use,
-                                 .is_being_passed = claim.is_being_passed,
-                                 .is_in_section = claim.is_in_section};
-  if (claim.stop_mm != VehiclePaths::kNoContactMm)
-    sighting.max_step_mm = compute_stop_step_mm(std::max(claim.stop_mm - kStopMarginMm, 0));
-  return sighting;
 }
 
 Crossings::Conflict Crossings::find_violation(const Point3& from, const Point3& to) const {
   Conflict violation;
-  for (const Candidate& candidate : paths_.find_candidates(to)) {
+  for (const VehiclePaths::Candidate& candidate : paths_.find_candidates(to)) {
     const Claim& claim = claims_[candidate.path];
     if (candidate.min_distance_mm > claim.barrier_mm ||
-        (claim.vehicle->step_mm == 0 && is_near_deadlock(from)))
+        (claim.travel_mm == 0 && claim.vehicle->step_mm == 0 && is_near_deadlock(from)))
       continue;
-    const Conflict conflict = {paths_.find_contact(candidate.sweeps, to, half_width_mm_), &claim};
+    const Conflict conflict = {find_path_contact(candidate.sweeps, to, tables_->body_profile), &claim};
     if (conflict.distance_mm > claim.barrier_mm || !conflict.precedes(violation) ||
         is_birth_suspended(claim, from))
       continue;
     const int32_t previous_mm =
-        paths_.find_contact(paths_.get_sweeps(candidate.path), from, half_width_mm_).distance_mm;
+        find_path_contact(paths_.get_sweeps(candidate.path), from, tables_->body_profile).distance_mm;
     const int32_t barrier_mm = is_claim_suspended(claim, from) ? claim.braking_mm : claim.barrier_mm;
-    for (const int32_t boundary_mm : {barrier_mm, claim.max_step_mm, 0}) {
+    for (const int32_t boundary_mm : {barrier_mm, claim.travel_mm, 0}) {
       if (conflict.distance_mm <= boundary_mm && previous_mm > boundary_mm) violation = conflict;
     }
   }
@@ -289,23 +124,29 @@ bool Crossings::is_near_deadlock(const Point3& position) const {
 }
 
 bool Crossings::is_beside(const Conflict& conflict, const Point3& position) const {
-  return std::abs(conflict.sweep->segment->compute_lateral_mm(position)) > static_cast<float>(half_width_mm_);
+  return std::abs(conflict.sweep->segment->compute_lateral_mm(position)) > static_cast<float>(tables_->body_profile.half_width_mm);
 }
 
 bool Crossings::is_step_allowed(const Point3& from, const Point3& to) const {
-  return find_violation(from, to).claim == nullptr && (narrow_states_.is_empty() || is_near_deadlock(from) ||
-                                                       !narrow_states_.find_closed_boundary(from, to));
+  // A deciding vehicle does not see a pedestrian above or below the footprint.
+  if (from.z != to.z && is_decision_tick(tick_) && !tables_->footprint.contains(from) &&
+      tables_->footprint.contains({from.x, from.y, to.z}))
+    return false;
+  return find_violation(from, to).claim == nullptr && (!narrow_claims_.has_closed_section() || is_near_deadlock(from) ||
+                                                       !narrow_claims_.find_closed_boundary(from, to));
 }
 
 bool Crossings::is_birth_allowed(const Point3& position) const {
-  return is_step_allowed({position.x, position.y, position.z + 2 * kMaxCoordinateMm}, position);
+  // A deciding vehicle does not see a birth.
+  return !is_decision_tick(tick_) &&
+         is_step_allowed({position.x, position.y, position.z + 2 * kMaxCoordinateMm}, position);
 }
 
 void Crossings::slide_step(const Point3& position, FloatVector& step_mm) const {
   // Keeps a rounded step from entering the space that it slides along.
   constexpr float kRetreatMm = 3;
-  if (!narrow_states_.is_empty() && !is_near_deadlock(position)) {
-    if (const auto normal = narrow_states_.find_closed_boundary(position, add_step(position, step_mm)))
+  if (narrow_claims_.has_closed_section() && !is_near_deadlock(position)) {
+    if (const auto normal = narrow_claims_.find_closed_boundary(position, add_step(position, step_mm)))
       step_mm = step_mm + *normal * (kRetreatMm - compute_dot(step_mm, *normal));
   }
   const Conflict violation = find_violation(position, add_step(position, step_mm));
@@ -322,18 +163,18 @@ void Crossings::slide_step(const Point3& position, FloatVector& step_mm) const {
 
 bool Crossings::evade_claims(const Point3& position, FloatVector& direction) const {
   Conflict nearest;
-  for (const Candidate& candidate : paths_.find_candidates(position)) {
+  for (const VehiclePaths::Candidate& candidate : paths_.find_candidates(position)) {
     const Claim& claim = claims_[candidate.path];
     if (candidate.min_distance_mm > claim.evasion_mm || is_birth_suspended(claim, position) ||
         is_claim_suspended(claim, position))
       continue;
-    const Conflict conflict = {paths_.find_contact(candidate.sweeps, position, kHalfLaneMm), &claim};
+    const Conflict conflict = {find_path_contact(candidate.sweeps, position, tables_->lane_profile), &claim};
     if (conflict.distance_mm <= claim.evasion_mm && conflict.precedes(nearest)) nearest = conflict;
   }
   if (nearest.claim == nullptr) return false;
   const LaneSegment& segment = *nearest.sweep->segment;
   const float side = get_sign(segment.compute_lateral_mm(position));
-  if (nearest.claim->vehicle->stall < kBlockedStallCount) {
+  if (nearest.claim->vehicle->stall < kBlockedStallSeconds) {
     // A pedestrian that is crossing completes its crossing, or waits outside the claim.
     if (std::abs(convert_to_lane(segment, direction).y) > 0.5F) return false;
     direction = convert_from_lane(segment, {0.28F, 0.96F * side});
@@ -343,7 +184,7 @@ bool Crossings::evade_claims(const Point3& position, FloatVector& direction) con
   constexpr Tick kAttemptTicks = 48;
   const std::array<FloatVector, 7> attempts = {
       {{0, side}, {0, 1}, {-0.8F, 0.6F * side}, {0.8F, 0.6F * side}, {0, -1}, {-1, 0}, {1, 0}}};
-  direction = convert_from_lane(segment, attempts[traffic_->get_tick() / kAttemptTicks % attempts.size()]);
+  direction = convert_from_lane(segment, attempts[tick_ / kAttemptTicks % attempts.size()]);
   return true;
 }
 
@@ -355,14 +196,7 @@ FloatVector Crossings::compute_detour(const Entity& pedestrian, const Conflict& 
   const float lateral_mm = segment.compute_lateral_mm(pedestrian.position);
   const bool is_at_side = is_beside(conflict, pedestrian.position);
   const float tangent = is_at_side ? heading.x : heading.y;
-  float sign = get_sign(std::abs(tangent) > 0.7F ? tangent : (is_at_side ? along_mm : lateral_mm));
-  // Round a vehicle that may never move, either sense may be the only one that is free.
-  const uint64_t option = draw_random_bits(traffic_->get_tables().seed, pedestrian.id, kEvasionPurpose,
-                                           traffic_->get_tick() / 128) %
-                          4;
-  if (conflict.claim->vehicle->has_flag(Entity::kTrappedFlag) && option >= 2) {
-    sign = (option == 2 ? 1.0F : -1.0F) * get_sign(is_at_side ? -lateral_mm : along_mm);
-  }
+  const float sign = get_sign(std::abs(tangent) > 0.7F ? tangent : (is_at_side ? along_mm : lateral_mm));
   return convert_from_lane(segment, is_at_side ? FloatVector{sign, 0} : FloatVector{0, sign});
 }
 
@@ -371,7 +205,7 @@ bool Crossings::steer_pedestrian(const Entity& pedestrian, FloatVector& directio
   if ((is_standing || !is_near_deadlock(pedestrian.position)) && evade_claims(pedestrian.position, direction))
     return true;
   if (is_standing) {
-    const auto escape = narrow_states_.find_escape_direction(pedestrian.position, traffic_->get_tick());
+    const auto escape = narrow_claims_.find_escape_direction(pedestrian.position, tick_);
     direction = escape.value_or(direction);
     return escape.has_value();
   }
@@ -402,7 +236,7 @@ bool Crossings::select_retreats(const Box2& box) {
 
 std::optional<Point2> Crossings::find_retreat_origin(const Point3& position, FloatVector direction) const {
   // In every other period, those in the lane that are walking out of it go on.
-  const bool includes_leaving = traffic_->get_tick() / kBlockedPeriodTicks % 2 == 0;
+  const bool includes_leaving = tick_ / kBlockedPeriodTicks % 2 == 0;
   std::optional<float> nearest_mm;
   for (const Sweep& sweep : selected_retreats_) {
     const LaneSegment& segment = *sweep.segment;
@@ -416,57 +250,13 @@ std::optional<Point2> Crossings::find_retreat_origin(const Point3& position, Flo
         segment.compute_along_mm(position) + distance_mm * heading.x - static_cast<float>(sweep.begin_mm);
     if (distance_mm <= kLaneRetreatRangeMm && along_mm >= kRetreatBeginMm && along_mm <= kRetreatEndMm &&
         std::abs(position.z - segment.start.z) < kVehicleHeightMm &&
-        traffic_->get_tables().footprint.contains(add_step(position, direction * distance_mm))) {
+        tables_->footprint.contains(add_step(position, direction * distance_mm))) {
       nearest_mm = std::min(nearest_mm.value_or(distance_mm), distance_mm);
     }
   }
   if (!nearest_mm) return std::nullopt;
   const Point3 origin = add_step(position, direction * *nearest_mm);
   return Point2{origin.x, origin.y};
-}
-
-bool is_requesting_retreat(const Vehicle& vehicle, Tick tick) {
-  return vehicle.stall == kRetreatStallCount && vehicle.deadlock_count < kMaxDeadlockCount &&
-         is_claiming(vehicle, tick);
-}
-
-int32_t compute_pedestrian_range_mm(const RoadHeader& header) {
-  return std::max(compute_path_length_mm(header.max_step_mm), kClaimMm + kLaneRetreatRangeMm) +
-         VehiclePaths::kMarginMm + header.max_displacement_mm;
-}
-
-uint8_t compute_next_stall(const Vehicle& vehicle, const PedestrianSighting& sighting, Tick tick,
-                           int32_t free_step_mm, int32_t step_mm) {
-  if (free_step_mm == 0) return 0;
-  if (vehicle.stall < kClaimStallCount) {
-    return sighting.max_step_mm < std::min(free_step_mm, kHeldUpStepMm) ? vehicle.stall + 1
-                                                                        : std::max(vehicle.stall - 1, 0);
-  }
-  if (!sighting.is_lane_occupied) return 0;
-  if (step_mm > 0) return kClaimStallCount;
-  const bool is_counted = vehicle.stall < kBlockedStallCount || tick % kSlowCountTicks == 1;
-  return std::min<int>(vehicle.stall + (is_counted ? 1 : 0), kRetreatStallCount);
-}
-
-uint8_t compute_next_deadlock_count(const Vehicle& vehicle, const PedestrianSighting& sighting, Tick tick) {
-  // More pedestrians are a crowd that waits for something else.
-  constexpr uint32_t kMaxEnclosedCount = 64;
-  // Those who walk through a queue in a narrow section cannot retreat, so the last resort spreads to each
-  // vehicle that they enter, and lasts until it has left the section.
-  if (sighting.is_in_section && (sighting.is_body_occupied || vehicle.deadlock_count == kMaxDeadlockCount))
-    return kMaxDeadlockCount;
-  // A trapped vehicle is not held up, but it seals its section if nobody gets past it.
-  const bool is_sealing = sighting.is_section_in_use &&
-                          (!sighting.is_being_passed || vehicle.deadlock_count == kMaxDeadlockCount);
-  if (vehicle.stall != kRetreatStallCount && !is_sealing) {
-    // A pedestrian that looks for a way round it leaves the section now and then.
-    const bool is_paused =
-        vehicle.has_flag(Entity::kTrappedFlag) && vehicle.step_mm == 0 && !sighting.is_being_passed;
-    return is_paused ? std::max(vehicle.deadlock_count - (tick % kSlowCountTicks == 1 ? 1 : 0), 0) : 0;
-  }
-  const bool is_counted =
-      (is_sealing || sighting.lane_pedestrian_count <= kMaxEnclosedCount) && tick % kSlowCountTicks == 1;
-  return std::min<int>(vehicle.deadlock_count + (is_counted ? 1 : 0), kMaxDeadlockCount);
 }
 
 }  // namespace throng

@@ -122,13 +122,13 @@ const DestinationRoutes& RouteChooser::ensure_routes(uint32_t destination) const
 }
 
 uint32_t RouteChooser::select_destination(const Vehicle& vehicle, const Street& street) const {
-  const uint32_t destination = routes_->get_router().get_flow(vehicle.cohort).destination;
+  const uint32_t destination = vehicle.destination;
   const uint32_t fallback = network_->destinations[destination].fallback;
   return fallback == kNoIndex || Fork(*this, destination, vehicle, street).has_route() ? destination : fallback;
 }
 
 Route RouteChooser::find_route(const Vehicle& vehicle, uint32_t lane, int32_t offset_mm) const {
-  const uint32_t destination = routes_->get_router().get_flow(vehicle.cohort).destination;
+  const uint32_t destination = vehicle.destination;
   Route route = find_route_to(destination, vehicle, lane, offset_mm);
   const uint32_t fallback = network_->destinations[destination].fallback;
   if (route.has_route() || fallback == kNoIndex) return route;
@@ -152,7 +152,7 @@ Route RouteChooser::find_route_to(uint32_t destination, const Vehicle& vehicle, 
     const uint64_t delay_ms = delays.is_empty() ? 0 : delays.street_delays_ms[street_index];
     return {kNoIndex, arrival, clamp_route_ms(scale_time(street.cost_ms + delay_ms, arrival->offset_mm))};
   }
-  if (find_closed_offset_mm(lane, front_mm) != INT32_MAX) return {};
+  if (network_->find_closed_stop_line(street, front_mm, *closures_) != nullptr) return {};
   const Fork fork(*this, destination, vehicle, street);
   if (!fork.has_route()) return {};
 

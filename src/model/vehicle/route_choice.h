@@ -33,17 +33,9 @@ class RouteChooser {
 
   const ClosureState& get_closures() const { return *closures_; }
 
-  /// Whether the closures of any step from `first_tick` on differ from those of this step.
-  bool has_closure_change_since(Tick first_tick) const {
-    return !routes_->get_router().is_state_constant(first_tick, tick_);
-  }
-  bool has_closure_change() const { return tick_ > 0 && routes_->get_router().find_state(tick_ - 1) != state_; }
-
-  /// The first closed stop line at or after `front_mm`; INT32_MAX if there is none.
-  int32_t find_closed_offset_mm(uint32_t lane, int32_t front_mm) const {
-    if (state_ == 0) return INT32_MAX;
-    const StopLine* line = network_->find_closed_stop_line(network_->get_street(lane), front_mm, *closures_);
-    return line == nullptr ? INT32_MAX : line->offset_mm;
+  /// Whether the closures of any step from `earlier_tick` on differ from those of this step.
+  bool has_closure_change(Tick earlier_tick) const {
+    return !routes_->get_router().is_state_constant(earlier_tick, tick_);
   }
 
   bool is_turn_open(uint32_t turn) const { return is_movement_open(network_->turns[turn].movement); }

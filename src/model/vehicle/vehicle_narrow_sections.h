@@ -1,76 +1,84 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
 
 #include "base/types.h"
+#include "model/vehicle/vehicle_paths.h"
 #include "spatial/heading.h"
 #include "world/narrow_sections.h"
 
 // Vehicles do not reverse, and nobody can step aside in a narrow section, so a section holds either
-// pedestrians or vehicles. Both sides decide from the same state:
-// - a vehicle stops before a section that holds a pedestrian, and yields to one that is about to enter;
+// pedestrians or vehicles:
+// - at its decisions, a vehicle has a stop line before a section that holds a pedestrian, and yields to one
+//   that is about to enter;
 // - a pedestrian does not enter a section that a vehicle is in, or can no longer stop before;
 // - in the vehicles' phase, no vehicle yields, and no pedestrian enters a section that a vehicle is near.
 
 namespace throng {
 
-/// The use in one tick of the narrow sections that are on the path of a vehicle.
-class NarrowSectionStates {
+/// The nearest point on the axes of a section.
+struct NarrowProjection {
+  /// Null when the position is far from the section.
+  const LaneSegment* axis = nullptr;
+  /// From that point, ahead of and to the left of `axis`.
+  FloatVector offset_mm;
+  float distance_mm = kLaneWidthMm;
+
+  bool is_inside() const { return distance_mm <= kNarrowRadiusMm; }
+};
+
+NarrowProjection project_on_section(const NarrowSections& sections, uint32_t section, const Point3& position);
+
+/// Whether vehicles have priority in `section`. The sides alternate, in phases in which it can empty.
+bool is_vehicle_phase(const NarrowSection& section, Tick tick);
+
+/// Calls `visit(section, distance_mm)` for each section on `sweeps` of one path, with the distance that the
+/// vehicle drives to its first span.
+template <typename Visitor>
+void visit_narrow_entries(const RoadNetwork& network, const NarrowSections& sections,
+                          std::span<const Sweep> sweeps, Visitor&& visit) {
+  if (sections.spans.empty()) return;
+  uint32_t last_section = kNoIndex;
+  for (const Sweep& sweep : sweeps) {
+    const auto segment = static_cast<uint32_t>(sweep.segment - network.segments.data());
+    for (const NarrowSpan& span : std::ranges::equal_range(sections.spans, segment, {}, &NarrowSpan::segment)) {
+      if (span.begin_mm > sweep.end_mm || span.end_mm < sweep.begin_mm || span.section == last_section)
+        continue;
+      last_section = span.section;
+      visit(span.section, sweep.distance_mm + std::max(span.begin_mm - sweep.begin_mm, 0));
+    }
+  }
+}
+
+/// The narrow sections that vehicles take from pedestrians in one tick.
+class NarrowSectionClaims {
  public:
-  struct State {
-    uint32_t section = 0;
-    /// To pedestrians.
-    bool is_closed = false;
-    /// A vehicle has waited for so long that standing pedestrians leave.
-    bool is_claimed = false;
-    bool has_pedestrian = false;
-    /// A pedestrian walks just outside it.
-    bool has_waiting_pedestrian = false;
-  };
+  /// Removes all claims. `sections` must stay valid until the next call.
+  void reset_claims(const NarrowSections& sections);
 
-  /// Removes all states. `sections` must stay valid until the next call.
-  void reset_states(const NarrowSections& sections);
+  /// No pedestrian enters `section`.
+  void close_section(uint32_t section) { add_section(closed_sections_, section); }
+  /// Standing pedestrians leave `section`.
+  void clear_section(uint32_t section) { add_section(cleared_sections_, section); }
 
-  bool is_empty() const { return states_.empty(); }
-
-  /// Adds the state if it is absent, which invalidates earlier results.
-  State& ensure_state(uint32_t section);
-
-  float measure_axis_distance(uint32_t section, const Point3& position) const {
-    return project_position(section, position).distance_mm;
-  }
-  bool contains(uint32_t section, const Point3& position) const {
-    return project_position(section, position).distance_mm <= kNarrowRadiusMm;
-  }
-
-  /// Whether vehicles have priority in `section`. The sides alternate, in phases in which it can empty.
-  bool is_vehicle_phase(uint32_t section, Tick tick) const;
-
-  void add_pedestrian(const Point3& position, bool is_walking);
+  bool has_closed_section() const { return !closed_sections_.empty(); }
 
   /// If the step enters a closed section: the unit vector from the section's axis towards `to`.
   std::optional<FloatVector> find_closed_boundary(const Point3& from, const Point3& to) const;
 
-  /// If `position` is in a claimed section: the direction in which a standing pedestrian looks for a way out.
+  /// If `position` is in a cleared section: the direction in which a standing pedestrian looks for a way out.
   std::optional<FloatVector> find_escape_direction(const Point3& position, Tick tick) const;
 
  private:
-  /// The nearest point on the axes of a section.
-  struct Projection {
-    /// Null when the position is far from the section.
-    const LaneSegment* axis = nullptr;
-    /// From that point, ahead of and to the left of `axis`.
-    FloatVector offset_mm;
-    float distance_mm = kLaneWidthMm;
-  };
-
-  Projection project_position(uint32_t section, const Point3& position) const;
+  static void add_section(std::vector<uint32_t>& sections, uint32_t section);
 
   const NarrowSections* sections_ = nullptr;
-  /// Sorted by section.
-  std::vector<State> states_;
+  /// Ascending.
+  std::vector<uint32_t> closed_sections_;
+  std::vector<uint32_t> cleared_sections_;
 };
 
 /// The longest side of any section's box.

@@ -7,48 +7,51 @@
 
 namespace throng {
 
-void VehiclePaths::reset_paths(const Traffic& traffic) {
-  traffic_ = &traffic;
-  half_length_mm_ = kVehicleHalfLengthMm + traffic.get_tables().pedestrian_clearance_mm;
+Box2 append_sweeps(const RoadNetwork& network, const Vehicle& vehicle, int32_t clearance_mm,
+                   int32_t length_mm, std::vector<Sweep>& sweeps) {
+  const size_t first_sweep = sweeps.size();
+  const auto half_length_mm = static_cast<float>(vehicle.length_mm) / 2 + static_cast<float>(clearance_mm);
+  Box2 box;
+  // `center_mm` is the offset of the vehicle's centre along `path`, and is negative before it.
+  const auto add_sweeps = [&](LanePath path, int32_t center_mm, bool is_last) {
+    if (center_mm + length_mm < 0 || (!is_last && center_mm >= path.back().get_end_offset_mm())) return;
+    for (const LaneSegment& segment : path.subspan(find_segment(path, std::max(center_mm, 0)))) {
+      const int32_t distance_mm = segment.offset_mm - center_mm;
+      if (distance_mm > length_mm) return;
+      // Only the first sweep holds the body, even where the next begins at the same point.
+      const bool is_first = sweeps.size() == first_sweep;
+      const int32_t begin_mm = is_first ? -distance_mm : 0;
+      const int32_t end_mm = std::max(begin_mm, std::min(segment.length_mm, length_mm - distance_mm));
+      sweeps.push_back({&segment, begin_mm, end_mm, is_first ? 0 : std::max(distance_mm, 1),
+                        static_cast<int32_t>(half_length_mm / (1 + segment.stretch))});
+      for (const int32_t along_mm : {begin_mm, end_mm}) {
+        const Point3 point = segment.compute_point(segment.offset_mm + along_mm);
+        box.add_box(Box2{{point.x, point.y}, {point.x, point.y}});
+      }
+    }
+  };
+  visit_path(network, vehicle, [&](const PathLane& part) {
+    const Lane& lane = network.lanes[part.lane];
+    const int32_t center_mm = part.offset_mm + vehicle.length_mm / 2;
+    add_sweeps(network.get_path(lane), center_mm, part.turn == kNoIndex);
+    if (part.turn != kNoIndex)
+      add_sweeps(network.get_path(network.turns[part.turn]), center_mm - lane.length_mm, false);
+  });
+  return box.get_grown(compute_contact_radius_mm(vehicle.length_mm));
+}
+
+void VehiclePaths::reset_paths() {
   sweeps_.clear();
   paths_.clear();
   cells_.fill({});
   candidates_.clear();
 }
 
-void VehiclePaths::add_path(const Vehicle& vehicle, int32_t length_mm) {
-  paths_.push_back({.first_sweep = static_cast<uint32_t>(sweeps_.size())});
-  const RoadNetwork& network = traffic_->get_network();
-  const Lane& lane = network.links[vehicle.link].lane;
-  int32_t distance_mm = 0;
-  if (!traffic_->is_in_junction(vehicle)) distance_mm = add_sweeps(lane, vehicle.offset_mm, 0, length_mm);
-  if (!vehicle.is_admitted() || vehicle.turn == kNoIndex) return;
-  const Turn& turn = network.turns[vehicle.turn];
-  distance_mm =
-      add_sweeps(turn.lane, std::max(vehicle.offset_mm - lane.length_mm, 0), distance_mm, length_mm);
-  if (turn.to_link != kNoIndex)
-    add_sweeps(network.links[turn.to_link].lane, turn.entry_offset_mm, distance_mm, length_mm);
-}
-
-int32_t VehiclePaths::add_sweeps(const Lane& lane, int32_t offset_mm, int32_t distance_mm,
-                                 int32_t max_distance_mm) {
-  if (distance_mm > max_distance_mm) return distance_mm;
-  Path& path = paths_.back();
-  const LanePath segments = traffic_->get_network().get_path(lane);
-  for (size_t index = find_segment(segments, offset_mm);
-       index < segments.size() && distance_mm <= max_distance_mm; ++index) {
-    const LaneSegment& segment = segments[index];
-    const int32_t begin_mm = std::max(offset_mm - segment.offset_mm, 0);
-    const int32_t end_mm = std::min(segment.length_mm, begin_mm + max_distance_mm - distance_mm);
-    // Only the first sweep holds the body, even where the next begins at the same point.
-    sweeps_.push_back({&segment, begin_mm, end_mm, std::max(distance_mm, path.sweep_count++ == 0 ? 0 : 1)});
-    for (const int32_t along_mm : {begin_mm, end_mm}) {
-      const Point3 point = segment.compute_point(segment.offset_mm + along_mm);
-      path.box.add_box(Box2{{point.x, point.y}, {point.x, point.y}}.get_grown(kMarginMm));
-    }
-    distance_mm += segment.length_mm - begin_mm;
-  }
-  return distance_mm;
+void VehiclePaths::add_path(const RoadNetwork& network, const Vehicle& vehicle, int32_t clearance_mm,
+                            int32_t length_mm) {
+  const auto first_sweep = static_cast<uint32_t>(sweeps_.size());
+  const Box2 box = append_sweeps(network, vehicle, clearance_mm, length_mm, sweeps_);
+  paths_.push_back({box, first_sweep, static_cast<uint32_t>(sweeps_.size()) - first_sweep});
 }
 
 uint32_t VehiclePaths::get_bucket(int32_t column, int32_t row) const {
@@ -95,13 +98,14 @@ VehiclePaths::CachedCell VehiclePaths::load_cell(const Point2& cell) const {
                                                                     std::abs(segment.direction_y))) +
                                 kToleranceMm;
       const auto along_mm = static_cast<int32_t>(segment.compute_along_mm(center));
-      if (std::abs(static_cast<int32_t>(segment.compute_lateral_mm(center))) > kLaneWidthMm / 2 + extent_mm ||
-          along_mm + extent_mm + half_length_mm_ < sweep.begin_mm ||
-          along_mm - extent_mm - half_length_mm_ > sweep.end_mm) {
+      const auto along_extent_mm = static_cast<int32_t>(static_cast<float>(extent_mm) / (1 + segment.stretch));
+      if (std::abs(static_cast<int32_t>(segment.compute_lateral_mm(center))) > kMaxPathHalfWidthMm + extent_mm ||
+          along_mm + along_extent_mm + sweep.half_length_mm < sweep.begin_mm ||
+          along_mm - along_extent_mm - sweep.half_length_mm > sweep.end_mm) {
         continue;
       }
       if (candidate.sweeps.empty())
-        candidate = {{&sweep, 1}, path, compute_contact_mm(sweep, along_mm - extent_mm)};
+        candidate = {{&sweep, 1}, path, sweep.compute_contact_mm(along_mm - along_extent_mm)};
       candidate.sweeps = {candidate.sweeps.data(), &sweep + 1};
     }
     if (!candidate.sweeps.empty()) candidates_.push_back(candidate);
