@@ -1,237 +1,268 @@
 #include "model/vehicle/vehicle_births.h"
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
-#include <utility>
-#include <vector>
 
-#include "model/vehicle/door_traffic.h"
 #include "model/vehicle/road_queues.h"
-#include "model/vehicle/vehicle_driving.h"
+#include "model/vehicle/vehicle_advance.h"
+#include "model/vehicle/vehicle_parking.h"
 
 namespace throng {
 namespace {
 
-/// What each vehicle that is due adds to the wait of the last one.
+/// What each vehicle that is due adds to the wait of the last one, as a route's cost.
 constexpr uint64_t kBirthWaitMs = kDelayWeight * 2000;
-constexpr uint64_t kMinDivertingWaitMs = kDelayWeight * 10'000;
+/// Once this many wait, vehicles also start in a slower direction.
+constexpr uint32_t kMinDivertingCount = 5;
+/// A route that passes the fastest origin within this many streets is no alternative to it.
+constexpr int kMaxReturnStreetCount = 8;
+/// Bounds the births of one spawn point in a step.
+constexpr uint32_t kMaxParkedBirthCount = 100;
 
-/// Whether `follower`, `distance_mm` behind a birth at `step_mm`, need not brake harder than normal.
-bool is_safe_behind(const Vehicle& follower, int32_t distance_mm, int32_t step_mm) {
-  return distance_mm - kVehicleSpacingMm >= follower.step_mm + kAccelerationMm &&
-         compute_following_step_mm(distance_mm, {.step_mm = step_mm}) >= follower.step_mm - kDecelerationMm;
+/// The vehicles of `spawn_point` that are not born, and are due by `tick`.
+uint32_t count_due_vehicles(const RoadConditions& conditions, const Entity& spawn_point, Tick tick) {
+  const Cohort& cohort = conditions.population.cohorts[spawn_point.cohort];
+  const auto indices = std::views::iota(spawn_point.progress, cohort.count);
+  const auto is_due = [&](uint32_t index) { return cohort.get_due_tick(index) <= tick; };
+  return std::ranges::partition_point(indices, is_due) - indices.begin();
 }
 
-/// A birth on a link must not take the room of an admitted vehicle, nor the last free slot around it.
-bool has_room_on_link(const Traffic& traffic, const Vehicle& birth, const Vehicle* position,
-                      int32_t step_mm) {
-  const Link& link = traffic.get_network().links[birth.link];
-  const Vehicle* follower = traffic.get_follower(position, birth.link, birth.offset_mm);
-  if (has_door_conflict(traffic, birth)) return false;
-  // Behind a closed door, the link has no room before the end of the U-turn.
-  const int32_t begin_mm = std::clamp(std::min(birth.offset_mm, link.lane.length_mm - kVehicleSpacingMm), 0,
-                                      traffic.get_network().find_entry_offset_mm(birth.link));
-  const bool is_near_begin = birth.offset_mm - begin_mm < link.window_mm;
-  int32_t behind_mm = birth.offset_mm - begin_mm + kVehicleSpacingMm;
-  if (follower != nullptr) {
-    const int32_t distance_mm = birth.offset_mm - follower->offset_mm;
-    if (follower->is_admitted() || !is_safe_behind(*follower, distance_mm, step_mm)) return false;
-    if (!is_near_begin) behind_mm = distance_mm;
-  }
-  if (is_near_begin)
-    behind_mm -=
-        static_cast<int32_t>(position - traffic.find_position(birth.link, begin_mm)) * kVehicleSpacingMm;
-  if (birth.offset_mm < link.window_mm) {
-    for (const Traffic::Member& member : traffic.find_members(link.start_junction)) {
-      if (member.to_link != birth.link || !member.vehicle->is_admitted()) continue;
-      const int32_t remaining_mm =
-          traffic.get_network().turns[member.vehicle->turn].lane.length_mm - member.turn_offset_mm;
-      if (!is_safe_behind(*member.vehicle, remaining_mm + birth.offset_mm, step_mm)) return false;
-      behind_mm -= kVehicleSpacingMm;
+/// The least delay of the vehicle `index` after the next one; above kTicksPerDecision if it is not due in this
+/// second.
+int32_t compute_min_delay_ticks(const RoadConditions& conditions, const Entity& spawn_point, uint32_t index) {
+  const Cohort& cohort = conditions.population.cohorts[spawn_point.cohort];
+  if (spawn_point.progress + index >= cohort.count) return kUnlimitedMm;
+  const int64_t delay_ticks = int64_t{cohort.get_due_tick(spawn_point.progress + index)} - conditions.tick;
+  return static_cast<int32_t>(std::clamp<int64_t>(delay_ticks, 1, kUnlimitedMm));
+}
+
+/// Calls `visit(PendingBirth)` for the first lane of each open origin that is not in `excluded_origins`.
+template <typename Visitor>
+void visit_open_origins(const RoadConditions& conditions, const Entity& spawn_point, uint32_t excluded_origins,
+                        const Visitor& visit) {
+  const RoadNetwork& network = conditions.network;
+  const auto origins = network.get_origins(conditions.codec.get_flow(spawn_point.cohort));
+  for (uint8_t index = 0; index < std::min<size_t>(origins.size(), SpawnState::kMaxIndexCount); ++index) {
+    if (((excluded_origins >> index) & 1) == 0 &&
+        network.is_open(origins[index].closables, conditions.routes.get_closures())) {
+      visit(PendingBirth{.origin = index});
     }
   }
-  const Vehicle* leader = traffic.get_leader(position, birth.link, birth.offset_mm);
-  const int32_t ahead_mm =
-      (leader != nullptr ? leader->offset_mm : link.lane.length_mm + kVehicleSpacingMm) - birth.offset_mm;
-  return behind_mm >= kVehicleSpacingMm && ahead_mm + behind_mm >= 3 * kVehicleSpacingMm;
 }
 
-/// Births into a queue would fill a cycle of routes until it hardly moves. A queue of trapped vehicles never
-/// ends, and does not count.
-bool is_cycle_congested(const Traffic& traffic, const Turn& turn) {
-  constexpr int32_t kQueueStepMm = 100;
-  if (turn.enters_cycle == 0) return false;
-  const Link& link = traffic.get_network().links[turn.to_link];
-  const int32_t begin_mm = std::max(turn.entry_offset_mm - link.window_mm, 0);
-  for (const Vehicle* vehicle = traffic.find_position(turn.to_link, begin_mm);
-       traffic.get_leader(vehicle, turn.to_link, turn.entry_offset_mm) != nullptr; ++vehicle) {
-    if (vehicle->step_mm < kQueueStepMm && vehicle->can_arrive()) return true;
-  }
-  return turn.entry_offset_mm < link.window_mm && std::ranges::any_of(
-                                                      traffic.find_members(link.start_junction),
-                                                      [](const Traffic::Member& member) {
-                                                        return !member.vehicle->is_admitted() &&
-                                                               member.vehicle->step_mm == 0 &&
-                                                               member.vehicle->can_arrive();
-                                                      });
-}
-
-EntityId get_next_id(const Traffic& traffic, const Entity& spawn_point) {
-  return traffic.get_tables().population.cohorts[spawn_point.cohort].first_id + spawn_point.progress;
-}
-
-/// Births as soon as there is a gap would each be slower than the one before, and lower the lane's capacity.
-bool is_fast_enough(const Vehicle& birth, const Vehicle* leader, int32_t free_step_mm) {
-  constexpr int32_t kMaxRequiredStepMm = 1200;
-  return leader == nullptr ||
-         birth.step_mm >= std::min({leader->step_mm * 9 / 10, free_step_mm, kMaxRequiredStepMm});
-}
-
-/// The next vehicle of `spawn_point` on `turn`, at the highest safe speed up to `max_step_mm`, if there is
-/// room.
-std::optional<Vehicle> place_birth(const Traffic& traffic, const Entity& spawn_point, uint32_t turn,
-                                   int32_t max_step_mm) {
-  if (is_cycle_congested(traffic, traffic.get_network().turns[turn])) return std::nullopt;
-  Vehicle birth = traffic.make_birth(turn);
-  birth.id = get_next_id(traffic, spawn_point);
-  birth.cohort = spawn_point.cohort;
-  birth.flags =
-      static_cast<uint8_t>(EntityKind::kVehicle) | Entity::kWideFlag | (spawn_point.flags & kNoRouteFlag);
-  if (birth.turn != kNoIndex) {
-    birth.stage = VehicleStage::kAdmitted;
-    birth.timer = compute_rank(0, traffic.get_tick() | 1);
-    birth.step_mm = std::min(max_step_mm, traffic.compute_max_step_mm(birth, nullptr));
-    return birth.step_mm >= 0 && traffic.has_room(turn, 0) ? std::optional(birth) : std::nullopt;
-  }
-  choose_route(traffic, birth, birth.offset_mm);
-  const Vehicle* position = traffic.find_position(birth.link, birth.offset_mm);
-  const Vehicle* leader = traffic.get_leader(position, birth.link, birth.offset_mm);
-  const int32_t free_step_mm = std::min(max_step_mm, traffic.compute_max_step_mm(birth, nullptr));
-  birth.step_mm = std::min(free_step_mm, traffic.compute_max_step_mm(birth, leader));
-  return birth.step_mm >= 0 && is_fast_enough(birth, leader, free_step_mm) &&
-                 has_room_on_link(traffic, birth, position, birth.step_mm)
-             ? std::optional(birth)
-             : std::nullopt;
-}
-
-/// The turns of the route or, without one, the open turns to links from which one can open.
-std::vector<uint32_t> list_birth_turns(const Traffic& traffic, uint16_t cohort, const RouteChoice& choice) {
-  std::vector<uint32_t> turns;
-  const Link& origin = traffic.get_network().links[choice.link];
-  for (uint32_t turn = origin.first_turn; turn < origin.first_turn + origin.turn_count; ++turn) {
-    if (choice.turn_mask != 0
-            ? choice.contains(turn)
-            : traffic.is_open(turn) && traffic.get_network().turns[turn].to_link != kNoIndex &&
-                  traffic.is_on_open_route(cohort, turn)) {
-      turns.push_back(turn);
-    }
-  }
-  return turns;
-}
-
-/// Whether a vehicle that will stand or circle until a road opens is next to the start of `turn_index`.
-bool is_blocked_by_trapped(const Traffic& traffic, uint32_t turn_index, bool has_route) {
-  const Turn& turn = traffic.get_network().turns[turn_index];
-  if (turn.to_link == kNoIndex) return false;
-  if (traffic.is_link_full(turn.to_link)) return true;
-  const bool is_in_cycle = traffic.get_component(turn.to_link) != kNoIndex;
-  const auto is_trapped = [&](const Vehicle* vehicle) {
-    return vehicle != nullptr &&
-           (vehicle->step_mm == 0 || (is_in_cycle && vehicle->has_flag(kObstructingFlag))) &&
-           vehicle->has_flag(has_route ? kImmobileFlag : Entity::kTrappedFlag);
-  };
-  const Vehicle* position = traffic.find_position(turn.to_link, turn.entry_offset_mm);
-  const Vehicle* leader = traffic.get_leader(position, turn.to_link, turn.entry_offset_mm);
-  if (leader == nullptr && is_trapped(find_part_leader(traffic, turn.to_link, turn.entry_offset_mm)))
-    return true;
-  const Vehicle* follower = traffic.get_follower(position, turn.to_link, turn.entry_offset_mm);
-  return leader != nullptr ? is_trapped(leader) : is_trapped(follower);
-}
-
-/// The junction whose vehicles a birth depends on, or kNoIndex.
-uint32_t get_birth_junction(const RoadNetwork& network, const Vehicle& birth) {
-  if (birth.turn != kNoIndex) return network.turns[birth.turn].junction;
-  const Link& link = network.links[birth.link];
-  return birth.offset_mm < link.window_mm ? link.start_junction : kNoIndex;
-}
-
-/// Of the births that could take each other's room, a random one goes first.
-bool has_birth_priority(const Traffic& traffic, const Vehicle& birth) {
-  const RoadNetwork& network = traffic.get_network();
-  const auto get_order = [&](const Vehicle& pending) {
-    return std::pair(
-        draw_random_bits(traffic.get_tables().seed, pending.id, kBirthOrderPurpose, traffic.get_tick()),
-        pending.id);
-  };
-  const uint32_t junction = get_birth_junction(network, birth);
-  return std::ranges::none_of(traffic.get_pending_births(), [&](const Vehicle& rival) {
-    if (!rival.is_admitted()) return false;
-    const bool is_near = (rival.link == birth.link && std::abs(rival.offset_mm - birth.offset_mm) <=
-                                                          network.links[birth.link].window_mm) ||
-                         (junction != kNoIndex && junction == get_birth_junction(network, rival));
-    return is_near && get_order(rival) < get_order(birth);
+/// Calls `visit(PendingBirth, Vehicle)` for each lane of the open origins that `spawn_point` uses.
+template <typename Visitor>
+void visit_birth_lanes(const RoadConditions& conditions, const Entity& spawn_point, const Visitor& visit) {
+  const uint32_t excluded_origins = decode_spawn_state(spawn_point).excluded_origins;
+  visit_open_origins(conditions, spawn_point, excluded_origins, [&](PendingBirth birth) {
+    Vehicle vehicle = conditions.codec.make_birth(spawn_point, birth);
+    const uint32_t lane_count =
+        std::min(conditions.network.get_street(vehicle.lane).lanes.count, SpawnState::kMaxIndexCount);
+    for (; birth.lane < lane_count; ++birth.lane, ++vehicle.lane) visit(birth, vehicle);
   });
+}
+
+/// The vehicle of `birth`, with the ID of the next vehicle of `spawn_point`.
+Vehicle make_next_vehicle(const RoadConditions& conditions, const Entity& spawn_point,
+                          const PendingBirth& birth) {
+  Vehicle vehicle = conditions.codec.make_birth(spawn_point, birth);
+  vehicle.id = conditions.population.cohorts[spawn_point.cohort].first_id + spawn_point.progress;
+  return vehicle;
+}
+
+Route find_birth_route(const RoadConditions& conditions, const Entity& spawn_point, const PendingBirth& birth) {
+  const Vehicle vehicle = make_next_vehicle(conditions, spawn_point, birth);
+  return conditions.routes.find_route(vehicle, vehicle.lane, vehicle.offset_mm);
+}
+
+/// Whether the route of `birth` soon enters the street of `other`.
+bool does_route_return(const RoadConditions& conditions, const Entity& spawn_point, const PendingBirth& birth,
+                       const PendingBirth& other) {
+  const RoadNetwork& network = conditions.network;
+  const Vehicle vehicle = make_next_vehicle(conditions, spawn_point, other);
+  Route route = find_birth_route(conditions, spawn_point, birth);
+  for (int count = 0; count < kMaxReturnStreetCount && route.turn != kNoIndex; ++count) {
+    const uint32_t lane = network.turns[route.turn].to_lane;
+    if (network.lanes[lane].street == network.lanes[vehicle.lane].street) return true;
+    route = conditions.routes.find_route(vehicle, lane, -vehicle.length_mm);
+  }
+  return false;
+}
+
+/// The origins that the flow does not use: all if none has a route. The last of the vehicles that are due gains
+/// by any origin that is slower by less than its wait.
+uint16_t choose_excluded_origins(const RoadConditions& conditions, const Entity& spawn_point) {
+  std::array<uint32_t, SpawnState::kMaxIndexCount> costs_ms{};
+  costs_ms.fill(kNoRouteMs);
+  visit_open_origins(conditions, spawn_point, 0, [&](const PendingBirth& birth) {
+    costs_ms[birth.origin] = find_birth_route(conditions, spawn_point, birth).cost_ms;
+  });
+  const auto best = static_cast<uint8_t>(std::ranges::min_element(costs_ms) - costs_ms.begin());
+  const uint32_t due_count = count_due_vehicles(conditions, spawn_point, conditions.tick);
+  const uint64_t max_cost_ms = costs_ms[best] + (due_count >= kMinDivertingCount ? kBirthWaitMs * due_count : 0);
+  uint32_t used_origins = 0;
+  for (uint8_t origin = 0; origin < costs_ms.size(); ++origin) {
+    if (costs_ms[origin] != kNoRouteMs && costs_ms[origin] <= max_cost_ms &&
+        (origin == best || !does_route_return(conditions, spawn_point, {.origin = origin}, {.origin = best}))) {
+      used_origins |= 1U << origin;
+    }
+  }
+  return static_cast<uint16_t>(~used_origins);
+}
+
+/// The first open origin, if there is one.
+std::optional<PendingBirth> find_open_origin(const RoadConditions& conditions, const Entity& spawn_point,
+                                             uint32_t excluded_origins) {
+  std::optional<PendingBirth> first;
+  visit_open_origins(conditions, spawn_point, excluded_origins, [&](const PendingBirth& birth) {
+    if (!first) first = birth;
+  });
+  return first;
+}
+
+void append_birth(const RoadConditions& conditions, const Vehicle& vehicle, Entity& spawn_point,
+                  std::vector<Entity>& births) {
+  conditions.codec.encode_vehicle(vehicle, conditions.tick + 1, births.emplace_back());
+  ++spawn_point.progress;
+}
+
+void append_parked_births(const RoadConditions& conditions, Entity& spawn_point, std::vector<Entity>& births) {
+  const std::optional<PendingBirth> origin = find_open_origin(conditions, spawn_point, 0);
+  if (!origin) return;
+  const uint32_t due_count = count_due_vehicles(conditions, spawn_point, conditions.tick + 1);
+  for (uint32_t index = 0; index < std::min(due_count, kMaxParkedBirthCount); ++index) {
+    Vehicle vehicle = make_next_vehicle(conditions, spawn_point, *origin);
+    vehicle.set_flag(kAtOriginFlag, true);
+    park_vehicle(conditions, vehicle);
+    append_birth(conditions, vehicle, spawn_point, births);
+  }
+}
+
+/// A lane on which a spawn point precedes all other insertions, and has a route.
+struct BirthOption {
+  PendingBirth birth;
+  const Insertion* insertion = nullptr;
+  /// The lowest is best: the route's cost, and a rotation over the lanes.
+  std::pair<uint32_t, uint32_t> rank;
+};
+
+std::vector<BirthOption> list_birth_options(const Traffic& traffic, const InsertionSet& insertions,
+                                            const Entity& spawn_point) {
+  std::vector<BirthOption> options;
+  visit_birth_lanes(traffic, spawn_point, [&](const PendingBirth& birth, const Vehicle& vehicle) {
+    const Insertion* insertion =
+        insertions.find_winner(traffic.network, spawn_point.id, vehicle.lane, vehicle.offset_mm);
+    if (insertion == nullptr) return;
+    const Route route = find_birth_route(traffic, spawn_point, birth);
+    const uint32_t lane_count = traffic.network.get_street(vehicle.lane).lanes.count;
+    if (route.has_route())
+      options.push_back({birth, insertion, {route.cost_ms, (birth.lane + spawn_point.progress) % lane_count}});
+  });
+  std::ranges::stable_sort(options, {}, &BirthOption::rank);
+  return options;
+}
+
+/// Fills `state.births`, and returns the next stall count.
+uint8_t choose_pending_births(const Traffic& traffic, const InsertionSet& insertions, const Entity& spawn_point,
+                              SpawnState& state) {
+  uint32_t count = 0;
+  std::optional<PendingBirth> waiting;
+  uint8_t stall = 0;
+  for (auto [birth, insertion, rank] : list_birth_options(traffic, insertions, spawn_point)) {
+    const int32_t delay_ticks =
+        std::max(insertion->delay_ticks, compute_min_delay_ticks(traffic, spawn_point, count));
+    if (count == state.births.size() || delay_ticks > kTicksPerDecision) break;
+    if (((state.excluded_origins >> birth.origin) & 1) != 0) continue;
+    Vehicle vehicle = traffic.codec.make_birth(spawn_point, birth);
+    vehicle.step_mm = insertion->step_mm;
+    const PedestrianSighting sighting = traffic.sight_pedestrians(vehicle);
+    if (sighting.is_body_occupied) {
+      birth.delay_ticks = PendingBirth::kWaitingDelay;
+      if (!waiting) stall = compute_next_stall(vehicle, sighting, kDecisionAccelerationMm, 0);
+      if (!waiting) waiting = birth;
+      continue;
+    }
+    birth.delay_ticks = static_cast<uint8_t>(delay_ticks);
+    birth.speed_share =
+        static_cast<uint8_t>(std::min(vehicle.step_mm, sighting.max_step_mm) * PendingBirth::kFullSpeedShare /
+                             traffic.network.get_street(vehicle.lane).max_step_mm);
+    state.births[count++] = birth;
+  }
+  if (count > 0 || !waiting) return 0;
+  state.births[0] = *waiting;
+  return stall;
 }
 
 }  // namespace
 
-uint32_t count_due_vehicles(const Traffic& traffic, const Entity& spawn_point) {
-  const Cohort& cohort = traffic.get_tables().population.cohorts[spawn_point.cohort];
-  const auto indices = std::views::iota(spawn_point.progress, cohort.count);
-  const auto is_due = [&](uint32_t index) { return cohort.get_due_tick(index) <= traffic.get_tick(); };
-  return std::ranges::partition_point(indices, is_due) - indices.begin();
-}
-
-void prepare_birth(const Traffic& traffic, Entity& entity) {
-  const VehicleRules::Tables& tables = traffic.get_tables();
-  if (traffic.get_tick() + 2 < tables.population.cohorts[entity.cohort].get_due_tick(entity.progress)) return;
-  Vehicle unborn = {.link = tables.get_flow(entity.cohort).origin_link,
-                    .id = get_next_id(traffic, entity),
-                    .cohort = entity.cohort};
-  unborn.set_flag(kUsesFallbackFlag, traffic.needs_fallback(unborn, 0));
-  const RouteChoice choice = traffic.find_choice(unborn);
-  const bool has_route = choice.turn_mask != 0;
-  entity.flags = (entity.flags & ~(kNoRouteFlag | Entity::kTrappedFlag)) | (has_route ? 0 : kNoRouteFlag);
-  const std::vector<uint32_t> turns = list_birth_turns(traffic, entity.cohort, choice);
-  entity.stage = static_cast<uint8_t>(turns.empty() ? VehicleStage::kIdle : VehicleStage::kWaiting);
-  const auto try_turn = [&](uint32_t turn) {
-    if (!place_birth(traffic, entity, turn, kMaxVehicleStepMm)) return false;
-    entity.location = turn;
-    entity.stage = static_cast<uint8_t>(VehicleStage::kAdmitted);
-    return true;
-  };
-  for (size_t index = 0; index < turns.size(); ++index) {
-    entity.location = turns[(entity.progress + index) % turns.size()];
-    if (try_turn(entity.location)) return;
-  }
-  // The last of the vehicles that are due gains by any street that is slower by less than its wait.
-  const uint64_t wait_ms = has_route ? kBirthWaitMs * count_due_vehicles(traffic, entity) : 0;
-  if (wait_ms >= kMinDivertingWaitMs &&
-      std::ranges::any_of(traffic.find_costs(unborn).list_alternatives(choice, wait_ms), try_turn))
-    return;
-  const bool can_arrive = has_route && !traffic.are_all_routes_blocked(unborn);
-  if (std::ranges::all_of(turns,
-                          [&](uint32_t turn) { return is_blocked_by_trapped(traffic, turn, can_arrive); })) {
-    entity.flags |= Entity::kTrappedFlag;
+void create_vehicle_spawn_points(const VehicleTables& tables, const Box3& box, std::vector<Entity>& entities) {
+  for (uint32_t flow = 0; flow < tables.network.flows.size(); ++flow) {
+    const auto cohort = static_cast<uint16_t>(tables.population.first_vehicle_cohort + flow);
+    const Point3& position = tables.network.flows[flow].position;
+    if (tables.population.cohorts[cohort].count == 0 || !box.contains(position)) continue;
+    entities.push_back({.id = kFirstVehicleSpawnPointId + flow,
+                        .position = position,
+                        .cohort = cohort,
+                        .flags = static_cast<uint8_t>(EntityKind::kVehicleSpawnPoint) | Entity::kWideFlag});
   }
 }
 
-std::optional<Entity> complete_birth(const Traffic& traffic, const Vehicle& pending,
-                                     const PedestrianSighting& sighting, Entity& entity) {
-  if (!pending.is_admitted() || traffic.has_closure_change()) return std::nullopt;
-  if (sighting.is_body_occupied) {
-    // Only every other step counts.
-    entity.stall = compute_next_stall(pending, sighting, traffic.get_tick(), pending.step_mm, 0);
-    return std::nullopt;
+void add_birth_insertions(const Traffic& traffic, const Entity& spawn_point, InsertionSet& insertions) {
+  const int32_t min_delay_ticks = compute_min_delay_ticks(traffic, spawn_point, 0);
+  if (min_delay_ticks > kTicksPerDecision) return;
+  const Cohort& cohort = traffic.population.cohorts[spawn_point.cohort];
+  // Flows that are due together progress at the same relative rate.
+  const auto share = static_cast<uint32_t>((uint64_t{spawn_point.progress} << 32) / cohort.count);
+  visit_birth_lanes(traffic, spawn_point, [&](const PendingBirth&, const Vehicle& vehicle) {
+    std::optional<Insertion> insertion = plan_insertion(traffic, vehicle, min_delay_ticks);
+    if (!insertion) return;
+    insertion->order = {spawn_point.stall > 0, cohort.get_due_tick(spawn_point.progress), share, spawn_point.id};
+    insertions.add_insertion(*insertion);
+  });
+}
+
+void decide_births(const Traffic& traffic, const InsertionSet& insertions, Entity& spawn_point,
+                   std::vector<Entity>& births) {
+  // Its rivals read the origins of its births from the state of the decision before.
+  if (compute_min_delay_ticks(traffic, spawn_point, 0) > 2 * kTicksPerDecision) return;
+  SpawnState state = {.excluded_origins = choose_excluded_origins(traffic, spawn_point)};
+  spawn_point.stall = choose_pending_births(traffic, insertions, spawn_point, state);
+  encode_spawn_state(state, spawn_point);
+  spawn_point.flags &= ~Entity::kTrappedFlag;
+  if (state.excluded_origins != UINT16_MAX) return;
+  if (!find_open_origin(traffic, spawn_point, 0)) spawn_point.flags |= Entity::kTrappedFlag;
+  append_parked_births(traffic, spawn_point, births);
+}
+
+void advance_spawn_point(const RoadConditions& conditions, Entity& spawn_point, std::vector<Entity>& births) {
+  if (spawn_point.is_trapped() && conditions.routes.has_closure_change() &&
+      find_open_origin(conditions, spawn_point, 0)) {
+    spawn_point.flags &= ~Entity::kTrappedFlag;
   }
-  const std::optional<Vehicle> vehicle = place_birth(traffic, entity, entity.location, sighting.max_step_mm);
-  if (!vehicle || !has_birth_priority(traffic, pending)) return std::nullopt;
-  Entity birth;
-  encode_vehicle(traffic, *vehicle, birth);
-  ++entity.progress;
-  entity.stage = static_cast<uint8_t>(VehicleStage::kIdle);
-  entity.stall = 0;
-  return birth;
+  if (spawn_point.location == 0 && spawn_point.timer == 0) return;
+  SpawnState state = decode_spawn_state(spawn_point);
+  for (PendingBirth& birth : state.births) {
+    if (birth.delay_ticks != conditions.tick % kTicksPerDecision + 1) continue;
+    Vehicle vehicle = make_next_vehicle(conditions, spawn_point, birth);
+    // The origin may have closed since the decision.
+    if (find_open_origin(conditions, spawn_point, ~(1U << birth.origin))) {
+      start_vehicle(conditions, vehicle);
+      append_birth(conditions, vehicle, spawn_point, births);
+    }
+    birth = {};
+  }
+  encode_spawn_state(state, spawn_point);
+}
+
+void sample_birth_queue(const RoadConditions& conditions, const Entity& spawn_point, KeyedSums& sums) {
+  const uint32_t due_count = count_due_vehicles(conditions, spawn_point, conditions.tick);
+  if (due_count == 0) return;
+  std::vector<uint32_t> lanes;
+  visit_birth_lanes(conditions, spawn_point,
+                    [&](const PendingBirth&, const Vehicle& vehicle) { lanes.push_back(vehicle.lane); });
+  for (uint32_t index = 0; index < lanes.size(); ++index)
+    add_birth_queue_term(lanes[index], (due_count + index) / lanes.size(), sums);
 }
 
 }  // namespace throng

@@ -1,24 +1,31 @@
 #pragma once
 
-#include <optional>
+#include <vector>
 
-#include "model/vehicle/crossing.h"
-#include "model/vehicle/vehicle_traffic.h"
+#include "entity/keyed_sums.h"
+#include "model/vehicle/lane_insertions.h"
+#include "model/vehicle/traffic.h"
 
-// A birth takes two steps. In an admission step, the spawn point chooses a lane that has room; from then on
-// pedestrians keep out of the body. In the next step, the vehicle is born if the room is still there.
+// The spawn points of vehicle flows (docs/vehicles.md#births-and-arrivals). One decides the births of a second
+// with the vehicles, and creates each in its tick without reading any entity.
 
 namespace throng {
 
-/// The vehicles of `spawn_point` that are due and not born yet.
-uint32_t count_due_vehicles(const Traffic& traffic, const Entity& spawn_point);
+/// Appends the spawn points of tick 0 whose position is in `box`.
+void create_vehicle_spawn_points(const VehicleTables& tables, const Box3& box, std::vector<Entity>& entities);
 
-/// Advances the spawn point `entity` in an admission step.
-void prepare_birth(const Traffic& traffic, Entity& entity);
+/// Adds an insertion for each lane on which `spawn_point` has room for a vehicle that is due in this second.
+void add_birth_insertions(const Traffic& traffic, const Entity& spawn_point, InsertionSet& insertions);
 
-/// Advances the spawn point `entity` in any other step; `pending` is its element of
-/// Traffic::get_pending_births. Returns the vehicle that is born.
-std::optional<Entity> complete_birth(const Traffic& traffic, const Vehicle& pending,
-                                     const PedestrianSighting& sighting, Entity& entity);
+/// Sets the pending births of `spawn_point`. Appends its due vehicles to `births`, parked, if they have no
+/// route.
+void decide_births(const Traffic& traffic, const InsertionSet& insertions, Entity& spawn_point,
+                   std::vector<Entity>& births);
+
+/// The part of every step, after any decision: appends the births of the next tick.
+void advance_spawn_point(const RoadConditions& conditions, Entity& spawn_point, std::vector<Entity>& births);
+
+/// Adds the vehicles that wait to be born to the queue of a lane that they will start on.
+void sample_birth_queue(const RoadConditions& conditions, const Entity& spawn_point, KeyedSums& sums);
 
 }  // namespace throng

@@ -1,32 +1,27 @@
 #pragma once
 
-#include "model/vehicle/crossing.h"
-#include "model/vehicle/vehicle_traffic.h"
+#include <span>
+
+#include "entity/keyed_sums.h"
+#include "model/vehicle/lane_insertions.h"
+#include "model/vehicle/traffic.h"
+
+// The decision of a driving vehicle (docs/vehicles.md#driving).
 
 namespace throng {
 
-/// Vehicles are admitted to junctions only in steps from even ticks, and born only in the others, so that the
-/// two never take the same room.
-constexpr bool is_admission_tick(Tick tick) {
-  return tick % 2 == 0;
-}
+/// Makes each vehicle follow its predecessor on every lane of its path. `limits` are indexed like
+/// Traffic::vehicles.
+void follow_leaders(const Traffic& traffic, std::span<DrivingLimits> limits);
 
-/// The rank of a vehicle that is admitted or born in the step from `tick`. Ranks follow the order of those
-/// steps and, among the vehicles that did not have to wait, the order of arrival.
-constexpr uint32_t compute_rank(Tick arrival_tick, Tick tick) {
-  return is_admission_tick(tick) ? 2 * std::max(arrival_tick + 2, tick) : 2 * tick + 1;
-}
+/// Whether the driving `vehicle` keeps its state in this second without a decision.
+bool can_skip_decision(const Traffic& traffic, const Vehicle& vehicle, const DrivingLimits& limits);
 
-/// Sets the turn and kNoRouteFlag of a vehicle that drives along its link from `from_offset_mm`. It chooses
-/// again, and chooses its lane, when it arrives at the junction.
-void choose_route(const Traffic& traffic, Vehicle& vehicle, int32_t from_offset_mm);
+/// Sets the grants, plan, lane and step of the driving `vehicle` for this second, or parks it.
+void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertions, const DrivingLimits& limits,
+                            Vehicle& vehicle);
 
-/// Writes all fields of `entity` except the velocity.
-void encode_vehicle(const Traffic& traffic, const Vehicle& vehicle, Entity& entity);
-
-/// Advances `entity`, which is the element `vehicle` of Traffic::get_vehicles. Returns its arrival, if it
-/// reaches one.
-std::optional<Arrival> step_vehicle(const Traffic& traffic, const Vehicle& vehicle,
-                                    const PedestrianSighting& sighting, Entity& entity);
+/// Adds a term for each lane whose first vehicle is owned, and stands until another lane has room.
+void sample_blocked_lanes(const Traffic& traffic, KeyedSums& sums);
 
 }  // namespace throng

@@ -1,0 +1,219 @@
+#include "model/vehicle/junction_control.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "model/vehicle/car_following.h"
+
+namespace throng {
+namespace {
+
+/// A head that has stood for this long in one phase precedes all others.
+constexpr int32_t kYieldTimeoutSeconds = 30;
+constexpr int32_t kOverduePriority = kMaxTurnPriority + 1;
+
+/// Whether the head before `turn` is near the stop line, and plans to take it.
+bool is_turn_awaited(const Traffic& traffic, uint32_t turn) {
+  const uint32_t lane = traffic.network.turns[turn].from_lane;
+  const LaneEntry* head = traffic.lanes.find_head(lane);
+  return head != nullptr && head->vehicle->planned_turn == turn &&
+         traffic.network.lanes[lane].length_mm - head->front_mm < kVehicleSpacingMm;
+}
+
+/// The room of a small ring on the lanes that are as far from the kerb as `lane`.
+int32_t measure_ring_room_mm(const Traffic& traffic, uint32_t lane) {
+  const RoadNetwork& network = traffic.network;
+  const Street& street = network.get_street(lane);
+  int32_t room_mm = 0;
+  for (const uint32_t index : network.rings[street.ring].streets.select_from(network.ring_streets)) {
+    const RoadSlice& lanes = network.streets[index].lanes;
+    room_mm += traffic.lanes.measure_room_mm(lanes.first + std::min(lane - street.lanes.first, lanes.count - 1));
+  }
+  return room_mm;
+}
+
+bool is_ring_entry(const RoadNetwork& network, const Turn& turn) {
+  const uint32_t ring = network.get_street(turn.to_lane).ring;
+  return ring != kNoIndex && network.get_street(turn.from_lane).ring != ring;
+}
+
+bool do_turns_cross(const RoadNetwork& network, uint32_t first, uint32_t second) {
+  return std::ranges::binary_search(network.get_conflicts(network.turns[first]), second, {},
+                                    &TurnConflict::turn);
+}
+
+}  // namespace
+
+bool has_turn_room(const Traffic& traffic, const Vehicle& vehicle, const Turn& turn, int32_t spare_count,
+                   int32_t ring_claim_mm) {
+  if (traffic.network.get_street(turn.to_lane).ring != kNoIndex) {
+    // The lanes of a small ring pool their room, and a vehicle that enters leaves room for a car.
+    return !is_ring_entry(traffic.network, turn) ||
+           (traffic.lanes.has_room(turn.to_lane, vehicle.length_mm, 0) &&
+            measure_ring_room_mm(traffic, turn.to_lane) - ring_claim_mm >=
+                compute_claim_mm(vehicle.length_mm) + kCarClaimMm);
+  }
+  // A vehicle that enters a cycle leaves room for one that is on it.
+  if (turn.feeder != kNoIndex && (vehicle.count_standing_seconds(traffic.get_second()) < kYieldTimeoutSeconds ||
+                                  is_turn_awaited(traffic, turn.feeder))) {
+    spare_count = std::max(spare_count, 1);
+  }
+  return traffic.lanes.has_room(turn.to_lane, vehicle.length_mm, spare_count);
+}
+
+const LaneEntry* find_conflict_holder(const Traffic& traffic, const Turn& turn) {
+  const RoadNetwork& network = traffic.network;
+  for (const TurnConflict& conflict : network.get_conflicts(turn)) {
+    const uint32_t lane = network.turns[conflict.turn].from_lane;
+    for (const LaneEntry& entry : traffic.lanes.find_entries(lane)) {
+      if (entry.needs_grant()) break;
+      if (entry.turn == conflict.turn &&
+          entry.offset_mm < network.lanes[lane].length_mm + conflict.clear_offset_mm) {
+        return &entry;
+      }
+    }
+  }
+  return nullptr;
+}
+
+void JunctionControls::decide_grants(const Traffic& traffic, std::span<SignalEntity> signals,
+                                     std::span<DrivingLimits> limits) {
+  std::ranges::sort(signals, {}, &SignalEntity::junction);
+  list_junctions(traffic, signals);
+  uint32_t previous_ring = kNoIndex;
+  for (const auto& [ring, junction] : junctions_) {
+    if (ring != previous_ring || ring == kNoIndex) ring_claim_mm_ = 0;
+    previous_ring = ring;
+    collect_heads(traffic, traffic.network.junctions[junction]);
+    if (heads_.empty()) continue;
+    const std::optional<SignalState> signal = update_signal(traffic, junction, signals);
+    if (!signal) continue;
+    sort_heads(traffic, *signal);
+    for (const Head& head : heads_) {
+      if (head.is_requesting && !head.is_obstructed && !must_yield(traffic, head))
+        grant_turn(traffic, head, limits[traffic.get_index(*head.entry->vehicle)]);
+    }
+  }
+}
+
+void JunctionControls::list_junctions(const Traffic& traffic, std::span<const SignalEntity> signals) {
+  const RoadNetwork& network = traffic.network;
+  junctions_.clear();
+  const auto add_junction = [&](uint32_t junction) {
+    const uint32_t ring = network.junctions[junction].ring;
+    junctions_.emplace_back(ring, junction);
+    if (ring == kNoIndex) return;
+    for (const uint32_t street : network.rings[ring].streets.select_from(network.ring_streets))
+      junctions_.emplace_back(ring, network.streets[street].end_junction);
+  };
+  for (const SignalEntity& signal : signals) {
+    if (signal.owned_index != kNoIndex) add_junction(signal.junction);
+  }
+  uint32_t head_lane = kNoIndex;
+  for (const LaneEntry& entry : traffic.lanes.get_entries()) {
+    if (entry.lane == head_lane || !entry.needs_grant()) continue;
+    head_lane = entry.lane;
+    const Street& street = network.get_street(entry.lane);
+    if (entry.vehicle->owned_index != kNoIndex && entry.vehicle->planned_turn != kNoIndex &&
+        street.length_mm - entry.front_mm <= traffic.compute_request_mm(street, entry.step_mm)) {
+      add_junction(street.end_junction);
+    }
+  }
+  std::ranges::sort(junctions_);
+  junctions_.erase(std::ranges::unique(junctions_).begin(), junctions_.end());
+}
+
+void JunctionControls::collect_heads(const Traffic& traffic, const Junction& junction) {
+  const RoadNetwork& network = traffic.network;
+  heads_.clear();
+  for (const uint32_t lane : junction.lanes.list_indices()) {
+    const LaneEntry* entry = traffic.lanes.find_head(lane);
+    if (entry == nullptr) continue;
+    const Vehicle& vehicle = *entry->vehicle;
+    const Street& street = network.get_street(lane);
+    const int32_t distance_mm = street.length_mm - entry->front_mm;
+    if (distance_mm > compute_detection_distance_mm(junction.control, street.max_step_mm, entry->step_mm) ||
+        vehicle.planned_turn == kNoIndex || !traffic.routes.is_turn_open(vehicle.planned_turn) ||
+        traffic.routes.find_closed_offset_mm(lane, entry->front_mm) <= street.length_mm ||
+        !has_turn_room(traffic, vehicle, network.turns[vehicle.planned_turn], 0, ring_claim_mm_)) {
+      continue;
+    }
+    heads_.push_back({entry, vehicle.planned_turn, distance_mm,
+                      distance_mm <= traffic.compute_request_mm(street, entry->step_mm) &&
+                          vehicle.grants.get_count() < Grants::kMaxCount});
+  }
+}
+
+std::optional<SignalState> JunctionControls::update_signal(const Traffic& traffic, uint32_t junction_index,
+                                                           std::span<SignalEntity> signals) {
+  const Junction& junction = traffic.network.junctions[junction_index];
+  const uint32_t second = traffic.get_second();
+  if (junction.control == JunctionControl::kFixedSignal) {
+    const FixedPhase fixed = traffic.network.find_fixed_phase(junction, second);
+    return SignalState{fixed.phase, second - std::min(second, fixed.elapsed_seconds)};
+  }
+  if (junction.control != JunctionControl::kActuatedSignal) return SignalState{};
+  const auto signal = std::ranges::lower_bound(signals, junction_index, {}, &SignalEntity::junction);
+  if (signal == signals.end() || signal->junction != junction_index) return std::nullopt;
+  demands_.clear();
+  for (const Head& head : heads_)
+    demands_.push_back({head.turn, head.entry->vehicle->count_standing_seconds(second)});
+  signal->state = advance_signal(traffic.network, junction, signal->state, second, demands_);
+  return signal->state;
+}
+
+void JunctionControls::sort_heads(const Traffic& traffic, const SignalState& signal) {
+  const uint32_t second = traffic.get_second();
+  for (Head& head : heads_) {
+    const Turn& turn = traffic.network.turns[head.turn];
+    head.priority = traffic.network.get_priority(turn, signal.phase);
+    if (head.priority == kRedPriority) continue;
+    head.order = head.distance_mm + turn.length_mm;
+    head.is_obstructed = head.is_requesting && find_conflict_holder(traffic, turn) != nullptr;
+    const int32_t waited_seconds = std::min(head.entry->vehicle->count_standing_seconds(second),
+                                            static_cast<int32_t>(second - signal.start_second));
+    if (waited_seconds < kYieldTimeoutSeconds) continue;
+    head.priority = kOverduePriority;
+    head.order = -waited_seconds;
+  }
+  std::erase_if(heads_, [](const Head& head) { return head.priority == kRedPriority; });
+  std::ranges::sort(heads_, {}, [](const Head& head) { return std::tuple(-head.priority, head.order, head.turn); });
+}
+
+bool JunctionControls::must_yield(const Traffic& traffic, const Head& head) const {
+  const RoadNetwork& network = traffic.network;
+  return std::any_of(heads_.data(), &head, [&](const Head& other) {
+    const bool is_merge = network.turns[other.turn].to_lane == network.turns[head.turn].to_lane;
+    if (!is_merge && !do_turns_cross(network, head.turn, other.turn)) return false;
+    if (other.priority > head.priority) {
+      return other.is_requesting ||
+             other.distance_mm < (is_merge ? kMergeGapTicks : kCrossingGapTicks) * other.entry->step_mm;
+    }
+    // Streams of equal priority cross in platoons, until the one that waits is overdue.
+    return other.is_requesting && (!other.is_obstructed || other.priority == kOverduePriority);
+  });
+}
+
+void JunctionControls::grant_turn(const Traffic& traffic, const Head& head, DrivingLimits& limits) {
+  const Turn& turn = traffic.network.turns[head.turn];
+  const LaneEntry& entry = *head.entry;
+  const Vehicle& vehicle = *entry.vehicle;
+  if (ring_claim_mm_ > 0 && !has_turn_room(traffic, vehicle, turn, 0, ring_claim_mm_)) return;
+  // The front stays off the next lane for this second, since a vehicle may be inserted there.
+  int32_t step_mm = (head.distance_mm + turn.length_mm) / kTicksPerDecision;
+  if (const std::span<const LaneEntry> entries = traffic.lanes.find_entries(turn.to_lane); !entries.empty()) {
+    const int32_t gap_mm = entries.back().offset_mm + turn.length_mm + head.distance_mm;
+    if (gap_mm < (turn.is_zipper != 0 ? 1 - vehicle.length_mm : 0)) return;
+    if (gap_mm < compute_leader_range_mm(entry.step_mm)) {
+      const int32_t following_step_mm =
+          compute_merging_step_mm(gap_mm, entries.back().step_mm, turn.is_zipper != 0 ? head.distance_mm : 0);
+      if (following_step_mm < entry.step_mm - kDecisionDecelerationMm) return;
+      step_mm = std::min(step_mm, following_step_mm);
+    }
+  }
+  limits.granted_turn = head.turn;
+  limits.limit_step(step_mm);
+  if (is_ring_entry(traffic.network, turn)) ring_claim_mm_ += compute_claim_mm(vehicle.length_mm);
+}
+
+}  // namespace throng

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "model/vehicle/crossing.h"
+#include "model/vehicle/lane_index.h"
+#include "model/vehicle/route_choice.h"
+#include "model/vehicle/vehicle_tables.h"
+
+namespace throng {
+
+/// What every step of a vehicle may read. It contains no other entity.
+struct RoadConditions {
+  RoadConditions(const VehicleTables& tables, const VehicleRoutes& vehicle_routes, Tick step_tick)
+      : network(tables.network),
+        population(tables.population),
+        codec(tables.codec),
+        routes(vehicle_routes, step_tick),
+        seed(tables.seed),
+        tick(step_tick) {}
+
+  uint32_t get_second() const { return tick / kTicksPerDecision; }
+
+  /// Whether the closures have changed in a step since the last decision before this one.
+  bool has_recent_closure_change() const {
+    return tick > 0 && routes.has_closure_change_since((tick - 1) / kTicksPerDecision * kTicksPerDecision);
+  }
+
+  uint64_t draw_bits(EntityId id, RandomPurpose purpose) const {
+    return draw_random_bits(seed, id, purpose, tick);
+  }
+
+  /// The distance from the stop line of `street` at which a vehicle at `step_mm` requests a grant; -1 if there
+  /// is no junction.
+  int32_t compute_request_mm(const Street& street, int32_t step_mm) const {
+    if (street.end_junction == kNoIndex) return -1;
+    return compute_request_distance_mm(network.junctions[street.end_junction].control, street.max_step_mm,
+                                       step_mm);
+  }
+
+  const RoadNetwork& network;
+  const Population& population;
+  const VehicleCodec& codec;
+  RouteChooser routes;
+  uint64_t seed;
+  Tick tick;
+};
+
+/// The committed state that a decision reads.
+struct Traffic : RoadConditions {
+  size_t get_index(const Vehicle& vehicle) const { return &vehicle - vehicles.data(); }
+
+  PedestrianSighting sight_pedestrians(const Vehicle& candidate) const {
+    return sensor == nullptr ? PedestrianSighting{} : sensor->sight_pedestrians(candidate);
+  }
+
+  /// The owned ones and those of the halo, without births.
+  std::span<const Vehicle> vehicles;
+  const LaneIndex& lanes;
+  /// Null without pedestrians on lanes.
+  const PedestrianSensor* sensor;
+};
+
+/// What other vehicles and a junction allow one vehicle in a decision.
+struct DrivingLimits {
+  int32_t max_step_mm = kUnlimitedMm;
+  /// A new grant from the last lane of its path, or kNoIndex.
+  uint32_t granted_turn = kNoIndex;
+  /// It loses the grants after this many, because a vehicle ahead of it has lost one.
+  uint8_t max_grant_count = Grants::kMaxCount;
+  /// It stands right behind a standing vehicle, and nothing before that one has made room.
+  bool is_queued = false;
+
+  void limit_step(int32_t step_mm) { max_step_mm = std::min(max_step_mm, step_mm); }
+};
+
+}  // namespace throng

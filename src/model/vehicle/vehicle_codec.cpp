@@ -1,0 +1,184 @@
+#include "model/vehicle/vehicle_codec.h"
+
+#include "base/error.h"
+#include "world/entity_class.h"
+
+namespace throng {
+namespace {
+
+constexpr uint32_t kLaneBitCount = 24;
+/// Plan 0 is none, and 1 + i is turn i of the last lane. Plan kFirstArrivalPlan + 2 i is arrival i of the
+/// destination on the last street, and the next plan is that of its fallback.
+constexpr uint32_t kFirstArrivalPlan = 1 + kMaxMovementCount;
+constexpr uint32_t kPlanCount = 1U << (32 - kLaneBitCount);
+
+/// The steps since the last decision tick before `tick`.
+int32_t count_elapsed_ticks(Tick tick) {
+  return kTicksPerDecision - count_remaining_ticks(tick);
+}
+
+/// The index in RoadNetwork::arrivals of the first arrival of `destination` on the street of `lane`.
+uint32_t find_first_arrival(const RoadNetwork& network, uint32_t destination, uint32_t lane) {
+  return network.find_arrivals(destination, network.lanes[lane].street).data() - network.arrivals.data();
+}
+
+}  // namespace
+
+SpawnState decode_spawn_state(const Entity& spawn_point) {
+  SpawnState state;
+  state.excluded_origins = static_cast<uint16_t>(spawn_point.heading | spawn_point.stage << 8);
+  uint64_t words = uint64_t{spawn_point.timer} << 32 | spawn_point.location;
+  uint32_t lanes = spawn_point.speed;
+  for (PendingBirth& birth : state.births) {
+    birth = {static_cast<uint8_t>(words & 15), static_cast<uint8_t>(lanes & 15),
+             static_cast<uint8_t>((words >> 4) & 15), static_cast<uint8_t>(words >> 8)};
+    words >>= 16;
+    lanes >>= 4;
+  }
+  return state;
+}
+
+void encode_spawn_state(const SpawnState& state, Entity& spawn_point) {
+  uint64_t words = 0;
+  uint32_t lanes = 0;
+  for (const PendingBirth& birth : state.births | std::views::reverse) {
+    words = words << 16 | uint64_t{birth.speed_share} << 8 | uint64_t{birth.delay_ticks} << 4 | birth.origin;
+    lanes = lanes << 4 | birth.lane;
+  }
+  spawn_point.location = static_cast<uint32_t>(words);
+  spawn_point.timer = static_cast<uint32_t>(words >> 32);
+  spawn_point.speed = static_cast<uint16_t>(lanes);
+  spawn_point.heading = static_cast<uint8_t>(state.excluded_origins);
+  spawn_point.stage = static_cast<uint8_t>(state.excluded_origins >> 8);
+}
+
+VehicleCodec::VehicleCodec(const World& world)
+    : network_(view_road_network(world.get_file())),
+      first_cohort_(world.get_population().first_vehicle_cohort) {
+  if (network_.lanes.size() > 1U << kLaneBitCount)
+    throw InputError("the roads have {} lanes; the limit is {}", network_.lanes.size(), 1U << kLaneBitCount);
+  for (uint32_t destination = 0; destination < network_.destinations.size(); ++destination) {
+    for (const Arrival& arrival : network_.get_arrivals(destination)) {
+      constexpr size_t kMaxCount = (kPlanCount - kFirstArrivalPlan) / 2;
+      if (const size_t count = network_.find_arrivals(destination, arrival.street).size(); count > kMaxCount)
+        throw InputError("a street enters exits at {} points; the limit is {}", count, kMaxCount);
+    }
+  }
+}
+
+uint32_t VehicleCodec::encode_plan(const Vehicle& vehicle) const {
+  if (vehicle.planned_turn != kNoIndex)
+    return 1 + vehicle.planned_turn - network_.lanes[network_.turns[vehicle.planned_turn].from_lane].turns.first;
+  if (vehicle.planned_arrival == kNoIndex) return 0;
+  const Destination& destination = network_.destinations[vehicle.destination];
+  const bool is_fallback = !destination.arrivals.contains(vehicle.planned_arrival);
+  const uint32_t first = find_first_arrival(network_, is_fallback ? destination.fallback : vehicle.destination,
+                                            get_last_lane(network_, vehicle).lane);
+  return kFirstArrivalPlan + 2 * (vehicle.planned_arrival - first) + (is_fallback ? 1 : 0);
+}
+
+void VehicleCodec::decode_plan(uint32_t plan, Vehicle& vehicle) const {
+  if (plan == 0) return;
+  const uint32_t lane = get_last_lane(network_, vehicle).lane;
+  if (plan < kFirstArrivalPlan) {
+    vehicle.planned_turn = network_.lanes[lane].turns.first + plan - 1;
+    return;
+  }
+  const uint32_t code = plan - kFirstArrivalPlan;
+  const uint32_t destination =
+      code % 2 == 0 ? vehicle.destination : network_.destinations[vehicle.destination].fallback;
+  vehicle.planned_arrival = find_first_arrival(network_, destination, lane) + code / 2;
+}
+
+Vehicle VehicleCodec::decode_vehicle(const Entity& entity, Tick tick) const {
+  const VehicleFlow& flow = get_flow(entity.cohort);
+  Vehicle vehicle = {.id = entity.id,
+                     .lane = entity.location & ((1U << kLaneBitCount) - 1),
+                     .offset_mm = static_cast<int32_t>(entity.progress),
+                     .length_mm = flow.vehicle_length_mm,
+                     .step_mm = entity.speed / kTicksPerDecision,
+                     .destination = flow.destination,
+                     .stop_second = static_cast<uint16_t>(entity.timer >> 16),
+                     .cohort = entity.cohort,
+                     .stage = static_cast<VehicleStage>(entity.stage),
+                     .stall = entity.stall,
+                     .detour = entity.heading,
+                     .flags = entity.flags};
+  if (!vehicle.is_driving()) {
+    vehicle.delay_ticks = static_cast<uint8_t>(entity.timer);
+    return vehicle;
+  }
+  vehicle.grants = Grants(static_cast<uint16_t>(entity.timer));
+  vehicle.offset_mm += vehicle.step_mm * count_elapsed_ticks(tick);
+  for (; !vehicle.grants.is_empty(); vehicle.grants.remove_first()) {
+    const Lane& lane = network_.lanes[vehicle.lane];
+    if (vehicle.offset_mm <= lane.length_mm) break;
+    const Turn& turn = network_.turns[lane.turns.first + vehicle.grants.get_first()];
+    if (vehicle.offset_mm < lane.length_mm + turn.length_mm) break;
+    vehicle.offset_mm -= lane.length_mm + turn.length_mm;
+    vehicle.lane = turn.to_lane;
+  }
+  decode_plan(entity.location >> kLaneBitCount, vehicle);
+  return vehicle;
+}
+
+void VehicleCodec::encode_vehicle(const Vehicle& vehicle, Tick tick, Entity& entity) const {
+  const int32_t travel_mm = vehicle.is_driving() ? vehicle.step_mm * count_elapsed_ticks(tick) : 0;
+  entity = {.id = vehicle.id,
+            .position = compute_position(vehicle),
+            .location = vehicle.lane | encode_plan(vehicle) << kLaneBitCount,
+            .progress = static_cast<uint32_t>(vehicle.offset_mm - travel_mm),
+            .timer = uint32_t{vehicle.stop_second} << 16 | vehicle.grants.get_bits() | vehicle.delay_ticks,
+            .speed = static_cast<uint16_t>(vehicle.step_mm * kTicksPerDecision),
+            .cohort = vehicle.cohort,
+            .heading = vehicle.detour,
+            .stall = vehicle.stall,
+            .stage = static_cast<uint8_t>(vehicle.stage),
+            .flags = vehicle.flags};
+  if (travel_mm == 0) return;
+  // The velocity is along the path, also in the tick of a lane change or a birth.
+  const Point3 previous =
+      find_path_point(network_, vehicle, vehicle.length_mm / 2 - vehicle.step_mm).compute_position();
+  entity.vx = static_cast<int16_t>(entity.position.x - previous.x);
+  entity.vy = static_cast<int16_t>(entity.position.y - previous.y);
+}
+
+Point3 VehicleCodec::compute_position(const Vehicle& vehicle) const {
+  if (vehicle.is_driving())
+    return find_path_point(network_, vehicle, vehicle.length_mm / 2).compute_position();
+  Vehicle at_kerb = vehicle;
+  at_kerb.lane = network_.get_street(vehicle.lane).lanes.first;
+  const PathPoint point = find_path_point(network_, at_kerb, vehicle.length_mm / 2);
+  const int32_t left_mm = network_.header.is_left_hand != 0 ? kParkingShiftMm : -kParkingShiftMm;
+  const FloatVector shift_mm = convert_from_lane(*point.segment, {0, static_cast<float>(left_mm)});
+  const Point3 position = point.compute_position();
+  return {position.x + round_to_integer(shift_mm.x), position.y + round_to_integer(shift_mm.y), position.z};
+}
+
+Vehicle VehicleCodec::make_birth(const Entity& spawn_point, const PendingBirth& birth) const {
+  const VehicleFlow& flow = get_flow(spawn_point.cohort);
+  const VehicleOrigin& origin = network_.get_origins(flow)[birth.origin];
+  const Street& street = network_.streets[origin.street];
+  return {.id = spawn_point.id,
+          .lane = street.lanes.first + birth.lane,
+          .offset_mm = origin.offset_mm,
+          .length_mm = flow.vehicle_length_mm,
+          .step_mm = street.max_step_mm * birth.speed_share / PendingBirth::kFullSpeedShare,
+          .destination = flow.destination,
+          .cohort = spawn_point.cohort,
+          .stage = birth.delay_ticks == PendingBirth::kWaitingDelay ? VehicleStage::kWaitingBirth
+                                                                    : VehicleStage::kPendingBirth,
+          .stall = spawn_point.stall};
+}
+
+void VehicleCodec::append_vehicles(const Entity& entity, Tick tick, std::vector<Vehicle>& vehicles) const {
+  if (entity.is_agent()) {
+    vehicles.push_back(decode_vehicle(entity, tick));
+  } else if (get_entity_class(entity) == EntityClass::kVehicleSpawnPoint) {
+    for (const PendingBirth& birth : decode_spawn_state(entity).births) {
+      if (birth.delay_ticks != 0) vehicles.push_back(make_birth(entity, birth));
+    }
+  }
+}
+
+}  // namespace throng

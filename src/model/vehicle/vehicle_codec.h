@@ -1,0 +1,80 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "model/vehicle/vehicle.h"
+#include "world/world.h"
+
+// The state of a vehicle in an Entity. Only the position and the velocity change between decisions.
+//   location  low 24 bits: the lane; high 8 bits: the planned turn or arrival
+//   progress  the offset of the rear at the last decision tick
+//   timer     low 16 bits: the grants, or the delay of a pending re-entry; high 16 bits: the stop second
+//   heading   Vehicle::detour
+// The state of a spawn point:
+//   progress         the index of its next vehicle
+//   location, timer  16 bits for each pending birth: its origin, delay and speed
+//   speed            4 bits for each pending birth: its lane
+//   heading, stage   SpawnState::excluded_origins
+
+namespace throng {
+
+/// A birth that a spawn point has decided for the current second.
+struct PendingBirth {
+  /// The delay of a birth that pedestrians prevent.
+  static constexpr uint8_t kWaitingDelay = 15;
+  static constexpr int32_t kFullSpeedShare = 255;
+
+  /// An index in VehicleFlow::origins, and one in Street::lanes.
+  uint8_t origin = 0;
+  uint8_t lane = 0;
+  /// The vehicle exists this many ticks after the decision tick; 0 if there is no birth.
+  uint8_t delay_ticks = 0;
+  /// The step is Street::max_step_mm times this over kFullSpeedShare.
+  uint8_t speed_share = 0;
+};
+
+struct SpawnState {
+  /// Bounds the origins of a flow, and the lanes of an origin, that a spawn point uses.
+  static constexpr uint32_t kMaxIndexCount = 16;
+
+  std::array<PendingBirth, 4> births;
+  /// Bit i is set if origin i is not on a route that the flow takes at present.
+  uint16_t excluded_origins = 0;
+};
+
+SpawnState decode_spawn_state(const Entity& spawn_point);
+void encode_spawn_state(const SpawnState& state, Entity& spawn_point);
+
+/// `tick` is always that of the state that contains the entity.
+class VehicleCodec {
+ public:
+  /// `world` must outlive the codec. Throws InputError if it has more lanes than an Entity can address.
+  explicit VehicleCodec(const World& world);
+
+  const VehicleFlow& get_flow(uint16_t cohort) const { return network_.flows[cohort - first_cohort_]; }
+
+  Vehicle decode_vehicle(const Entity& entity, Tick tick) const;
+
+  /// Writes every field of `entity`.
+  void encode_vehicle(const Vehicle& vehicle, Tick tick, Entity& entity) const;
+
+  /// The centre of the body; beside the kerb lane unless the vehicle is driving.
+  Point3 compute_position(const Vehicle& vehicle) const;
+
+  /// The vehicle that `birth` of `spawn_point` creates, with the spawn point's ID.
+  Vehicle make_birth(const Entity& spawn_point, const PendingBirth& birth) const;
+
+  /// Appends the vehicle `entity`, or the births of the spawn point `entity`; nothing for a signal.
+  void append_vehicles(const Entity& entity, Tick tick, std::vector<Vehicle>& vehicles) const;
+
+ private:
+  uint32_t encode_plan(const Vehicle& vehicle) const;
+  void decode_plan(uint32_t plan, Vehicle& vehicle) const;
+
+  RoadNetwork network_;
+  uint32_t first_cohort_;
+};
+
+}  // namespace throng
