@@ -7,12 +7,12 @@
 
 #include "scenario/coordinate_converter.h"
 #include "world/catalog.h"
-#include "world/entity.h"
+#include "world/entity_class.h"
 
 namespace throng {
 
 inline std::string_view get_kind_name(const Entity& agent) {
-  return agent.get_kind() == EntityKind::kVehicle ? "vehicle" : "pedestrian";
+  return get_class_info(get_entity_class(agent)).name;
 }
 
 /// Writes agents as CSV rows, with exact values in scenario coordinates.

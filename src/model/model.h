@@ -10,7 +10,9 @@
 #include "entity/congestion_schedule.h"
 #include "entity/keyed_sums.h"
 #include "entity/tally.h"
-#include "routing/router.h"
+#include "model/core/reach.h"
+#include "model/core/step_output.h"
+#include "model/core/step_workspace.h"
 #include "world/entity.h"
 #include "world/run_definition.h"
 #include "world/world.h"
@@ -28,59 +30,7 @@ inline void check_model_version(const RunDefinition& definition) {
       definition.model_version, kModelVersion);
 }
 
-/// An entity without Entity::kWideFlag is read only by entities at most this far away along every axis. A
-/// pedestrian reads one on another surface only if that one is also this near a connector that it is on, or
-/// that ends on its level.
-inline constexpr int32_t kInteractionRangeMm = 3000;
-
-/// Whether the step from `tick` counts everyone's neighbours. Other steps skip the pedestrians that cannot
-/// move.
-constexpr bool is_neighbor_count_due(Tick tick) {
-  return Router::is_crowding_due(tick);
-}
-
-/// Bounds on how far entities read and move, along every axis.
-struct Reach {
-  /// Per tick, for a pedestrian; also bounds a birth's distance from its spawn point.
-  int32_t max_displacement_mm = 0;
-  /// The same, for a vehicle.
-  int32_t max_wide_displacement_mm = 0;
-  /// Beyond kInteractionRangeMm and up to this range, a wide entity is read only by entities near lanes.
-  int32_t wide_range_mm = 0;
-  /// At most `wide_range_mm`, and replaces it where the reader or the wide entity is a pedestrian or its
-  /// spawn point. Only vehicles and their spawn points read a pedestrian beyond kInteractionRangeMm.
-  int32_t wide_pedestrian_range_mm = 0;
-};
-
-struct StepOutput {
-  /// The next state of each owned entity, at the same index; unspecified at `removed_indices`.
-  std::vector<Entity> next;
-  /// Ascending.
-  std::vector<uint32_t> removed_indices;
-  std::vector<Entity> births;
-  StepTally tally;
-  /// Empty unless is_congestion_sample_due.
-  KeyedSums congestion_sums;
-  /// Neighbour pairs examined: a cost measure, which depends on how the entities were grouped.
-  uint64_t candidate_count = 0;
-  /// Before the step, of the entities of both spans that are wide and not pedestrians.
-  std::vector<Point3> vehicle_positions;
-};
-
-/// Scratch memory that one thread reuses between steps. It never affects results.
-class StepWorkspace {
- public:
-  StepWorkspace();
-  StepWorkspace(StepWorkspace&&) noexcept;
-  ~StepWorkspace();
-
-  struct Buffers;
-  Buffers& get_buffers() { return *buffers_; }
-
- private:
-  std::unique_ptr<Buffers> buffers_;
-};
-
+class StallRule;
 struct RunRules;
 struct CongestionTable;
 using CongestionTablePointer = std::shared_ptr<const CongestionTable>;
@@ -127,6 +77,7 @@ class Model {
 
  private:
   std::unique_ptr<const RunRules> rules_;
+  std::unique_ptr<const StallRule> stall_rule_;
   CongestionTablePointer initial_table_;
 };
 

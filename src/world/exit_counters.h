@@ -5,7 +5,7 @@
 #include <span>
 #include <string_view>
 
-#include "world/entity.h"
+#include "world/entity_class.h"
 #include "world/world_file.h"
 
 // An exit with a capacity is covered by connected square tiles. Each has a counter, which holds some of the
@@ -15,8 +15,8 @@ namespace throng {
 
 inline constexpr std::string_view kExitCountersSection = "exit_counters";
 
-/// Counter i is the entity with this ID plus i. Its kind is that of a pedestrian spawn point.
-inline constexpr EntityId kFirstExitCounterId = 0xE0000000;
+/// Counter i is the entity with this ID plus i.
+inline constexpr EntityId kFirstExitCounterId = get_class_info(EntityClass::kExitCounter).first_id;
 
 /// Any two points of adjacent tiles are within the interaction range.
 inline constexpr int32_t kExitTileMm = 1500;
@@ -35,10 +35,6 @@ struct ExitCounter {
 /// Ordered by exit.
 inline std::span<const ExitCounter> view_exit_counters(const WorldFile& file) {
   return file.get_section<ExitCounter>(kExitCountersSection);
-}
-
-inline bool is_exit_counter(const Entity& entity) {
-  return entity.get_kind() == EntityKind::kPedestrianSpawnPoint && entity.id >= kFirstExitCounterId;
 }
 
 /// The column and the row of the tile that contains `point`.

@@ -7,6 +7,7 @@
 
 #include "base/types.h"
 #include "spatial/geometry.h"
+#include "world/entity_class.h"
 #include "world/random.h"
 
 // Entity IDs: the agents of all cohorts are numbered from 0 in cohort order. Pedestrian spawn points follow
@@ -14,7 +15,8 @@
 
 namespace throng {
 
-inline constexpr EntityId kFirstVehicleSpawnPointId = 0xF0000000;
+inline constexpr EntityId kFirstVehicleSpawnPointId =
+    get_class_info(EntityClass::kVehicleSpawnPoint).first_id;
 
 /// A distribution as `interval_count` + 1 quantiles, from Population::quantiles[first]. Their probabilities
 /// are equally spaced, unless `interval_count` is kGradedIntervalCount.

@@ -137,7 +137,7 @@ uint32_t DoorStep::find_removing_exit(const DoorSegment& segment, uint32_t cell,
   if (!has_zone) return exit;
   const Population& population = call_.rules.world->get_population();
   const auto vias = population.get_vias(population.cohorts[pedestrian.cohort]).subspan(pedestrian.stage);
-  const auto is_in_exit = [&](const Via& via) { return call_.rules.exit_zones.contains({exit, via.zone}); };
+  const auto is_in_exit = [&](const Via& via) { return subsystem_.is_zone_in_exit(via.zone, exit); };
   return std::ranges::all_of(vias, is_in_exit) ? exit : kNoIndex;
 }
 
@@ -224,9 +224,7 @@ double DoorStep::measure_demand_share(const DoorSegment& segment, const Point2& 
 
 void DoorStep::issue_permits(const DoorSegment& segment, Block& block) const {
   const auto& [start, end] = segment.permit_line;
-  const PermitPool* pool = segment.pool == kNoIndex
-                               ? nullptr
-                               : &call_.rules.permit_pools.get_pool(call_.table.permit_pools, segment.pool);
+  const PermitPool* pool = segment.pool == kNoIndex ? nullptr : &get_pool(segment.pool);
   const double flow = pool != nullptr ? pool->get_flow() : segment.max_flow;
   const double permits_per_tick = flow * kPermitRateFactor / kTicksPerSecond;
   const uint64_t key = pool != nullptr ? segment.pool
@@ -272,7 +270,7 @@ uint16_t DoorStep::add_demand(const Entity& pedestrian, uint16_t colors) const {
     if (passability != Passability::kLimited || segment->pool == kNoIndex ||
         (colors & segment->get_color_bit()) == 0 || !is_held(*segment, pedestrian))
       continue;
-    const auto& points = call_.rules.permit_pools.get_pool(call_.table.permit_pools, segment->pool).points;
+    const auto& points = get_pool(segment->pool).points;
     const auto index = static_cast<uint32_t>(segment - call_.rules.doors.segments.data());
     for (const PermitPool::Point& point :
          std::ranges::equal_range(points, index, {}, &PermitPool::Point::segment)) {
@@ -282,8 +280,7 @@ uint16_t DoorStep::add_demand(const Entity& pedestrian, uint16_t colors) const {
     }
   }
   const auto [squared_distance, key, adjacent_colors] = nearest;
-  if (key != kNoKey)
-    call_.output.congestion_sums.add_term(make_congestion_key(CongestionSection::kPermits, key), 1);
+  if (key != kNoKey) call_.output.congestion_sums.add_term(make_congestion_key(SubsystemId::kDoors, key), 1);
   return adjacent_colors;
 }
 

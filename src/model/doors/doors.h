@@ -3,7 +3,8 @@
 #include <cstdint>
 
 #include "entity/tally.h"
-#include "model/core/rules.h"
+#include "model/doors/door_subsystem.h"
+#include "model/pedestrian/pedestrian_subsystem.h"
 
 namespace throng {
 
@@ -14,7 +15,7 @@ namespace throng {
 /// every partition finds the same winner.
 class DoorStep {
  public:
-  explicit DoorStep(const StepCall& call) : call_(call), context_(call.buffers.context) {}
+  explicit DoorStep(const PedestrianCall& call) : call_(call), context_(call.buffers.context) {}
 
   /// Grants the permits that `block` wins, and lifts the limits for those who hold one.
   void grant_permits(Block& block) const;
@@ -54,7 +55,12 @@ class DoorStep {
   /// `adjacent_colors` there.
   uint16_t add_demand(const Entity& pedestrian, uint16_t colors) const;
 
-  const StepCall& call_;
+  const PermitPool& get_pool(uint32_t pool) const {
+    return subsystem_.get_permit_pools().get_pool(call_.table.get_section<DoorSubsystem>(), pool);
+  }
+
+  const PedestrianCall& call_;
+  const DoorSubsystem& subsystem_ = call_.rules.get_subsystem<DoorSubsystem>();
   BlockContext& context_;
 };
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "model/core/rules.h"
 #include "model/pedestrian/pedestrian.h"
+#include "model/pedestrian/pedestrian_subsystem.h"
 
 namespace throng {
 namespace {
@@ -34,13 +34,13 @@ void set_counter_state(Entity& counter, const CounterState& state) {
 }
 
 /// The exit that `pedestrian` is in or has just stepped across, if that would remove it; otherwise kNoIndex.
-uint32_t find_requested_exit(const StepCall& call, const Entity& pedestrian) {
+uint32_t find_requested_exit(const PedestrianCall& call, const Entity& pedestrian) {
   const Point2 origin = {pedestrian.position.x - pedestrian.vx, pedestrian.position.y - pedestrian.vy};
   return call.find_reached_exit(pedestrian, call.buffers.context.terrain->walk_mesh(pedestrian, origin));
 }
 
 /// The slots of the pedestrians in the tile of `counter` that ask for a ticket, ordered by ID.
-void list_applicants(const StepCall& call, const ExitCounter& counter, std::vector<uint32_t>& slots) {
+void list_applicants(const PedestrianCall& call, const ExitCounter& counter, std::vector<uint32_t>& slots) {
   slots.clear();
   const NeighborGrid& grid = call.buffers.context.grid;
   const Box2 box = get_exit_tile_box(get_exit_tile({counter.position.x, counter.position.y}));
@@ -77,13 +77,14 @@ CounterState receive_from_neighbors(std::span<const ExitCounter> counters,
 
 }  // namespace
 
-ExitCapacities::ExitCapacities(const World& world) : counters_(view_exit_counters(world.get_file())) {
+ExitCapacities::ExitCapacities(const RunRules& rules)
+    : counters_(view_exit_counters(rules.world->get_file())) {
   for (const ExitCounter& counter : counters_) {
     if (exits_.empty() || exits_.back() != counter.exit) exits_.push_back(counter.exit);
   }
 }
 
-void ExitCapacities::create_counters(const Box3& box, std::vector<Entity>& entities) const {
+void ExitCapacities::create_entities(const Box3& box, std::vector<Entity>& entities) const {
   for (uint32_t index = 0; index < counters_.size(); ++index) {
     const ExitCounter& counter = counters_[index];
     if (!box.contains(counter.position)) continue;
@@ -95,15 +96,18 @@ void ExitCapacities::create_counters(const Box3& box, std::vector<Entity>& entit
   }
 }
 
-void ExitCapacities::step_counters(const StepCall& call, std::vector<Admission>& admissions) const {
+void ExitCapacities::prepare_step(const StepCall& step_call) const {
+  const PedestrianCall call(step_call);
+  std::vector<Admission>& admissions = call.get_buffers<ExitCapacities>().admissions;
   admissions.clear();
   if (counters_.empty()) return;
   const NeighborGrid& grid = call.buffers.context.grid;
   thread_local std::vector<const Entity*> entities;
   thread_local std::vector<uint32_t> applicants;
   entities.clear();
-  std::ranges::copy_if(grid.get_spawn_points(), std::back_inserter(entities),
-                       [](const Entity* entity) { return is_exit_counter(*entity); });
+  std::ranges::copy_if(grid.get_spawn_points(), std::back_inserter(entities), [](const Entity* entity) {
+    return get_entity_class(*entity) == EntityClass::kExitCounter;
+  });
   std::ranges::sort(entities, {}, &Entity::id);
   // A counter and all its applicants read each other and the adjacent counters, so they agree. One of the
   // halo may be evaluated from too few, but then none of its applicants is owned.
@@ -122,8 +126,7 @@ void ExitCapacities::step_counters(const StepCall& call, std::vector<Admission>&
       continue;
     next.kept_count -= admitted_count;
     if (is_congestion_sample_due(call.tick))
-      call.output.congestion_sums.add_term(make_congestion_key(CongestionSection::kExits, counter.exit),
-                                           next.kept_count);
+      call.output.congestion_sums.add_term(make_congestion_key(kId, counter.exit), next.kept_count);
     if (!applicants.empty() && next.kept_count == 0) {
       next.shortage_tick = call.tick + 1;
     } else if (next.shortage_tick > own.shortage_tick && next.kept_count > 0) {
@@ -136,25 +139,30 @@ void ExitCapacities::step_counters(const StepCall& call, std::vector<Admission>&
   std::ranges::sort(admissions, {}, &Admission::index);
 }
 
+void ExitCapacities::step_entities(const StepCall& step_call) const {
+  const PedestrianCall call(step_call);
+  for (const auto& [index, exit] : call.get_buffers<ExitCapacities>().admissions)
+    call.remove_pedestrian(index, exit);
+}
+
 // The section is a list of full exits, each with the first tick of the first table that had it.
 
-Bytes ExitCapacities::encode_table(uint32_t index, std::span<const KeyedSums::Entry> sums,
-                                   ByteSpan previous_bytes) const {
-  std::vector<Event> events = parse_table(previous_bytes);
+Bytes ExitCapacities::encode_section(const SectionEncodeCall& call) const {
+  std::vector<Event> events = list_section_events(call.previous_bytes);
   std::ranges::sort(events, {}, &Event::closable);
-  Bytes bytes(previous_bytes.begin(), previous_bytes.end());
+  Bytes bytes(call.previous_bytes.begin(), call.previous_bytes.end());
   for (const uint32_t exit : exits_) {
-    if (std::ranges::binary_search(sums, exit, {}, &KeyedSums::Entry::key) ||
+    if (std::ranges::binary_search(call.sums, exit, {}, &KeyedSums::Entry::key) ||
         std::ranges::binary_search(events, exit, {}, &Event::closable)) {
       continue;
     }
     append_varint(bytes, exit);
-    append_varint(bytes, get_table_first_tick(index));
+    append_varint(bytes, get_table_first_tick(call.table_index));
   }
   return bytes;
 }
 
-std::vector<Event> ExitCapacities::parse_table(ByteSpan bytes) const {
+std::vector<Event> ExitCapacities::list_section_events(ByteSpan bytes) const {
   std::vector<Event> events;
   for (ByteReader reader(bytes); !reader.get_remaining().empty();) {
     const auto exit = static_cast<uint32_t>(reader.read_varint());

@@ -3,15 +3,13 @@
 #include <span>
 #include <vector>
 
-#include "entity/keyed_sums.h"
+#include "model/core/run_rules.h"
 #include "world/exit_counters.h"
 #include "world/world.h"
 
 // The rules of exits with a capacity (docs/model.md#exits-with-a-capacity).
 
 namespace throng {
-
-struct StepCall;
 
 /// A pedestrian that an exit admits in this step.
 struct Admission {
@@ -20,24 +18,30 @@ struct Admission {
   uint32_t exit = 0;
 };
 
-class ExitCapacities {
+class ExitCapacities : public Subsystem {
  public:
-  explicit ExitCapacities(const World& world);
+  static constexpr SubsystemId kId = SubsystemId::kExits;
+
+  struct Buffers {
+    /// The owned pedestrians that are admitted in this step, sorted by index.
+    std::vector<Admission> admissions;
+  };
+
+  explicit ExitCapacities(const RunRules& rules);
 
   bool has_capacity(uint32_t exit) const { return std::ranges::binary_search(exits_, exit); }
 
-  /// Appends the counters of tick 0 whose position is in `box`.
-  void create_counters(const Box3& box, std::vector<Entity>& entities) const;
-
-  /// Steps the owned counters, and lists the owned pedestrians that are admitted, ordered by index.
-  void step_counters(const StepCall& call, std::vector<Admission>& admissions) const;
-
-  /// The exits' section of table `index`: that of the previous table, and the exits that have no ticket left
-  /// in the whole world's `sums`. Throws CorruptDataError.
-  Bytes encode_table(uint32_t index, std::span<const KeyedSums::Entry> sums, ByteSpan previous_bytes) const;
-
-  /// The events that close the full exits of a table's section. Throws CorruptDataError.
-  std::vector<Event> parse_table(ByteSpan bytes) const;
+  /// A ticket passes one counter per tick.
+  uint64_t get_max_wait_ticks() const override { return counters_.size(); }
+  void create_entities(const Box3& box, std::vector<Entity>& entities) const override;
+  /// Steps the owned counters, and lists the admissions.
+  void prepare_step(const StepCall& call) const override;
+  /// Removes the admitted pedestrians.
+  void step_entities(const StepCall& call) const override;
+  /// The previous section, and the exits that have no ticket left in the whole world.
+  Bytes encode_section(const SectionEncodeCall& call) const override;
+  /// The events that close the full exits.
+  std::vector<Event> list_section_events(ByteSpan bytes) const override;
 
  private:
   std::span<const ExitCounter> counters_;

@@ -2,13 +2,15 @@
 #include <bit>
 #include <cmath>
 
-#include "model/core/rules.h"
 #include "model/doors/doors.h"
+#include "model/exits/exit_capacity.h"
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/passing.h"
 #include "model/pedestrian/pedestrian.h"
+#include "model/pedestrian/pedestrian_subsystem.h"
 #include "model/pedestrian/simd/block_transfer.h"
 #include "model/pedestrian/simd/mover_selector.h"
+#include "model/vehicle/vehicle_subsystem.h"
 #include "spatial/plane.h"
 #include "world/gait.h"
 
@@ -29,15 +31,17 @@ constexpr size_t kMaxSmallBlockCount = 3;
 /// Steps the owned pedestrians block by block.
 class PedestrianStepper {
  public:
-  explicit PedestrianStepper(const StepCall& call)
+  explicit PedestrianStepper(const PedestrianCall& call)
       : call_(call),
         rules_(call.rules),
+        vehicles_(get_vehicle_rules(call.rules)),
+        traffic_(call.get_buffers<VehicleSubsystem>()),
         mesh_(call.rules.world->get_mesh()),
         context_(call.buffers.context),
         block_(call.buffers.block),
         kernel_(get_block_kernel()),
         doors_(call),
-        evictions_(call.buffers.evictions) {}
+        clearances_(call.buffers.clearances) {}
 
   /// Steps the first few of `rows`, and returns the others.
   std::span<const NeighborGrid::Row> step_band(std::span<const NeighborGrid::Row> rows) {
@@ -85,7 +89,7 @@ class PedestrianStepper {
       __builtin_prefetch(&edges.front());
       __builtin_prefetch(&edges[edges.size() / 2]);
       __builtin_prefetch(&edges.back());
-      rules_.vehicles.get_footprint().prefetch_capsules(pedestrian.position);
+      vehicles_.get_footprint().prefetch_capsules(pedestrian.position);
     }
   }
 
@@ -108,8 +112,8 @@ class PedestrianStepper {
       if (!is_query_shared) context_.surroundings.query_barriers(*context_.terrain, row.surface, run_box);
       context_.surroundings.select_barriers(run_box);
       is_run_near_roads_ =
-          rules_.vehicles.has_lanes() &&
-          (run.size() <= kMaxLaneCount || rules_.vehicles.get_footprint().intersects(get_step_box(run_box)));
+          vehicles_.has_lanes() &&
+          (run.size() <= kMaxLaneCount || vehicles_.get_footprint().intersects(get_step_box(run_box)));
       while (!run.empty()) {
         run = load_block(run);
         step_block();
@@ -143,13 +147,13 @@ class PedestrianStepper {
   void step_block() {
     Block& block = block_;
     const size_t count = block.agent_count;
-    context_.surroundings.load_barriers(*context_.terrain, block, rules_.obstacle_range_mm,
-                                        rules_.near_range_mm + kRangeMarginMm);
+    context_.surroundings.load_barriers(*context_.terrain, block, call_.pedestrians.obstacle_range_mm,
+                                        call_.pedestrians.near_range_mm + kRangeMarginMm);
     if (!context_.surroundings.get_doors().empty()) doors_.grant_permits(block);
-    if (!evictions_.empty() && evictions_.front().slot <= block.slots[count - 1]) apply_evictions();
+    if (!clearances_.empty() && clearances_.front().slot <= block.slots[count - 1]) apply_clearances();
     backing_simd_lanes_ = 0;
     const bool has_wide_agents = block.wide_lanes != 0;
-    const bool has_retreat = rules_.vehicles.has_lanes() && call_.buffers.vehicles.has_retreat(block.box);
+    const bool has_retreat = vehicles_.has_lanes() && traffic_.has_retreat(block.box);
     if (has_wide_agents || has_retreat) steer_for_vehicles(has_retreat);
 
     if (block.passing_lanes != 0) steer_passing_pedestrians(context_, block);
@@ -175,12 +179,12 @@ class PedestrianStepper {
   }
 
   /// Sends standing pedestrians away from the spawn points that they block.
-  void apply_evictions() {
+  void apply_clearances() {
     for (size_t simd_lane = 0; simd_lane < block_.agent_count; ++simd_lane) {
       Entity& agent = *block_.agents[simd_lane];
-      while (!evictions_.empty() && evictions_.front().slot < block_.slots[simd_lane])
-        evictions_ = evictions_.subspan(1);
-      if (evictions_.empty() || evictions_.front().slot != block_.slots[simd_lane] ||
+      while (!clearances_.empty() && clearances_.front().slot < block_.slots[simd_lane])
+        clearances_ = clearances_.subspan(1);
+      if (clearances_.empty() || clearances_.front().slot != block_.slots[simd_lane] ||
           !is_evictable(agent, call_.tick))
         continue;
       if (block_.rank[simd_lane] <= kFlagRanks) {
@@ -190,7 +194,7 @@ class PedestrianStepper {
       }
       // If they still block it, they must give way sooner than they do for a walker.
       if (agent.stall >= 2 * kStallIncrement) agent.stall = std::max<uint8_t>(agent.stall, kDominantStall);
-      const Point2& offset = evictions_.front().offset;
+      const Point2& offset = clearances_.front().offset;
       set_direction(simd_lane, offset == Point2{}
                                    ? get_heading_vector(static_cast<uint8_t>(mix_bits(agent.id)))
                                    : normalize_vector(compute_offset({}, offset)));
@@ -198,19 +202,18 @@ class PedestrianStepper {
   }
 
   void steer_for_vehicles(bool has_retreat) {
-    const VehicleStep& vehicles = call_.buffers.vehicles;
     for (size_t simd_lane = 0; simd_lane < block_.agent_count; ++simd_lane) {
       Entity& agent = *block_.agents[simd_lane];
       FloatVector direction = {block_.direction_x[simd_lane], block_.direction_y[simd_lane]};
       const std::optional<Point2> origin =
-          has_retreat ? vehicles.find_retreat_origin(agent.position, direction) : std::nullopt;
+          has_retreat ? traffic_.find_retreat_origin(agent.position, direction) : std::nullopt;
       if (origin && context_.terrain->walk_mesh(agent, *origin).cell != kNoIndex) {
         backing_simd_lanes_ |= LaneSet{1} << simd_lane;
         direction = {-direction.x, -direction.y};
         agent.stall = 0;
       } else if (!agent.is_wide()) {
         continue;
-      } else if (vehicles.steer_pedestrian(agent, direction)) {
+      } else if (traffic_.steer_pedestrian(agent, direction)) {
         agent.stall = 0;
       }
       set_direction(simd_lane, direction);
@@ -241,7 +244,7 @@ class PedestrianStepper {
     for (size_t simd_lane = 0; simd_lane < block_.agent_count; ++simd_lane) {
       if (!block_.agents[simd_lane]->is_wide()) continue;
       FloatVector step = {block_.proposed_step_x[simd_lane], block_.proposed_step_y[simd_lane]};
-      call_.buffers.vehicles.slide_step(block_.agents[simd_lane]->position, step);
+      traffic_.slide_step(block_.agents[simd_lane]->position, step);
       if (step.x == block_.proposed_step_x[simd_lane] && step.y == block_.proposed_step_y[simd_lane])
         continue;
       block_.proposed_step_x[simd_lane] = step.x;
@@ -253,7 +256,7 @@ class PedestrianStepper {
   bool is_block_small() const { return block_.agent_count <= kMaxSmallBlockCount; }
 
   bool is_on_road(const Point3& position) const {
-    const RoadFootprint& footprint = rules_.vehicles.get_footprint();
+    const RoadFootprint& footprint = vehicles_.get_footprint();
     return is_block_small() ? footprint.contains(position)
                             : footprint.contains(position, call_.buffers.nearby_capsules);
   }
@@ -264,14 +267,14 @@ class PedestrianStepper {
     const auto [min_z, max_z] = std::minmax(surface.from_elevation_mm, surface.to_elevation_mm);
     return Box3{{box.min.x, box.min.y, min_z - kMaxClimbMm},
                 {box.max.x + 1, box.max.y + 1, max_z + kMaxClimbMm + 1}}
-        .get_grown(rules_.max_step_mm);
+        .get_grown(call_.pedestrians.max_step_mm);
   }
 
   /// Prepares is_on_road. Returns the SIMD lanes of the block whose step may end in the road footprint.
   LaneSet find_simd_lanes_near_roads() const {
     if (!is_run_near_roads_) return 0;
     if (is_block_small()) return get_agent_lanes(block_);
-    const RoadFootprint& footprint = rules_.vehicles.get_footprint();
+    const RoadFootprint& footprint = vehicles_.get_footprint();
     std::vector<uint32_t>& capsules = call_.buffers.nearby_capsules;
     footprint.list_capsules(get_step_box(block_.box), capsules);
     LaneSet all_simd_lanes = 0;
@@ -281,7 +284,7 @@ class PedestrianStepper {
                                    axis.direction_x,
                                    axis.direction_y,
                                    static_cast<float>(axis.length_mm)};
-      const LaneSet simd_lanes = find_close_lanes(block_, segment, radius_mm + rules_.max_step_mm);
+      const LaneSet simd_lanes = find_close_lanes(block_, segment, radius_mm + call_.pedestrians.max_step_mm);
       all_simd_lanes |= simd_lanes;
       return simd_lanes == 0;
     });
@@ -360,9 +363,10 @@ class PedestrianStepper {
     if (has_lane(context_.surroundings.get_door_lanes(), simd_lane) || (agent.flags & kDoorMemoryFlag) != 0)
       doors_.record_step(agent, origin, exit != kNoIndex, call_.output.tally.door_counts);
     // The counters of an exit with a capacity admit it in a later step.
-    if (exit == kNoIndex || rules_.exit_capacities.has_capacity(exit)) return;
+    if (exit == kNoIndex || rules_.get_subsystem<ExitCapacities>().has_capacity(exit)) return;
     const auto index = static_cast<uint32_t>(&agent - call_.output.next.data());
-    if (!std::ranges::binary_search(call_.buffers.admissions, index, {}, &Admission::index))
+    if (!std::ranges::binary_search(call_.get_buffers<ExitCapacities>().admissions, index, {},
+                                    &Admission::index))
       call_.remove_pedestrian(index, exit);
   }
 
@@ -371,7 +375,7 @@ class PedestrianStepper {
     if (!doors_.is_step_allowed(agent, {position.x, position.y})) return false;
     const bool is_wide = is_near_road && is_on_road(position);
     if (std::abs(position.z - agent.position.z) > kMaxClimbMm ||
-        ((is_wide || agent.is_wide()) && !call_.buffers.vehicles.is_step_allowed(agent.position, position)))
+        ((is_wide || agent.is_wide()) && !traffic_.is_step_allowed(agent.position, position)))
       return false;
     agent.position = position;
     agent.location = cell;
@@ -382,15 +386,17 @@ class PedestrianStepper {
   /// Covers the rounding of the kernel's distance test.
   static constexpr int32_t kRangeMarginMm = 20;
 
-  const StepCall& call_;
+  const PedestrianCall& call_;
   const RunRules& rules_;
+  const VehicleRules& vehicles_;
+  const VehicleStep& traffic_;
   const Mesh& mesh_;
   BlockContext& context_;
   Block& block_;
   const BlockKernel kernel_;
   const DoorStep doors_;
   const BlockTransfer transfer_ = get_block_transfer();
-  std::span<const Eviction> evictions_;
+  std::span<const SpawnClearance> clearances_;
   /// False only if no step of the current run can end in the road footprint.
   bool is_run_near_roads_ = false;
   /// The SIMD lanes of the current block that back away for a vehicle.
@@ -399,10 +405,10 @@ class PedestrianStepper {
 
 }  // namespace
 
-void step_pedestrians(const StepCall& call) {
+void step_pedestrians(const PedestrianCall& call) {
   BlockContext& context = call.buffers.context;
 
-  context.near_range_mm = call.rules.near_range_mm;
+  context.near_range_mm = call.pedestrians.near_range_mm;
   context.tick = call.tick;
   context.is_stall_due = call.tick % kStallInterval == 0;
   const uint64_t seed = call.rules.definition.seed;

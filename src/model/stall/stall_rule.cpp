@@ -4,16 +4,14 @@
 
 #include "model/pedestrian/pedestrian.h"
 #include "spatial/heading.h"
-#include "world/doors.h"
-#include "world/exit_counters.h"
 #include "world/gait.h"
 
 namespace throng {
 namespace {
 
 constexpr uint64_t kMinTimeoutTicks = 900 * kTicksPerSecond;
-/// The timeout also covers this many passages through the slowest door.
-constexpr uint64_t kTimeoutPassageCount = 4;
+/// The timeout also covers this many of the longest Subsystem::get_max_wait_ticks.
+constexpr uint64_t kTimeoutWaitCount = 4;
 /// Longer than a direction keeps its priority (get_priority_heading), so that streams which push each other
 /// back and forth turn within every window. In single file the priority lasts longer, which can delay the
 /// end.
@@ -65,24 +63,18 @@ void sample_progress(const Mesh& mesh, Tick tick, StepOutput& output) {
   }
 }
 
-StallRule::StallRule(const World& world, const RunDefinition& definition) {
+StallRule::StallRule(const RunRules& rules) {
+  const Population& population = rules.world->get_population();
   const auto add_scheduled_tick = [&](Tick tick) {
     if (tick != kNoTick) last_scheduled_tick_ = std::max(last_scheduled_tick_, tick);
   };
-  for (const Event& event : definition.events) add_scheduled_tick(event.tick);
-  for (const Cohort& cohort : world.get_population().cohorts) add_scheduled_tick(cohort.end);
-  for (const Via& via : world.get_population().vias) add_scheduled_tick(via.until);
-  uint64_t max_passage_ticks = 0;
-  for (const DoorSegment& segment : Doors(world.get_file()).segments) {
-    if (segment.max_flow == 0) continue;
-    // A segment that is narrower than a body shares its permits with those beside it.
-    const double length_mm = compute_distance(segment.permit_line[0], segment.permit_line[1]);
-    const double flow = segment.max_flow * std::max(1.0, 2 * world.get_header().min_radius_mm / length_mm);
-    max_passage_ticks = std::max(max_passage_ticks, static_cast<uint64_t>(kTicksPerSecond / flow));
-  }
-  // A ticket of an exit passes one counter per tick.
-  max_passage_ticks = std::max<uint64_t>(max_passage_ticks, view_exit_counters(world.get_file()).size());
-  timeout_ticks_ = kMinTimeoutTicks + kTimeoutPassageCount * max_passage_ticks;
+  for (const Event& event : rules.definition.events) add_scheduled_tick(event.tick);
+  for (const Cohort& cohort : population.cohorts) add_scheduled_tick(cohort.end);
+  for (const Via& via : population.vias) add_scheduled_tick(via.until);
+  uint64_t max_wait_ticks = 0;
+  for (const auto& subsystem : rules.subsystems)
+    max_wait_ticks = std::max(max_wait_ticks, subsystem->get_max_wait_ticks());
+  timeout_ticks_ = kMinTimeoutTicks + kTimeoutWaitCount * max_wait_ticks;
 }
 
 }  // namespace throng

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "model/model.h"
+#include "model/core/run_rules.h"
+#include "model/core/step_output.h"
 
 namespace throng {
 
@@ -11,14 +12,14 @@ void sample_progress(const Mesh& mesh, Tick tick, StepOutput& output);
 /// Decides when a run without progress ends.
 class StallRule {
  public:
-  StallRule(const World& world, const RunDefinition& definition);
+  explicit StallRule(const RunRules& rules);
 
   bool is_stalled(Tick tick, const ProgressMark& progress) const {
     return tick >= std::max(progress.tick, last_scheduled_tick_) + timeout_ticks_;
   }
 
  private:
-  /// Of the events, the births and the waits in zones.
+  /// The last tick of any event, birth or wait in a zone.
   Tick last_scheduled_tick_ = 0;
   uint64_t timeout_ticks_ = 0;
 };

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "entity/congestion_schedule.h"
-#include "model/core/congestion_table.h"
+#include "model/core/subsystem_id.h"
 
 // The key of a sum is a link. Its high half is the queue, and its low half the flow, in the units of Queue.
 // With kImmobileKeyBit, the sum is the link's number of immobile vehicles. With kTrappedKeyBit, the key is a
@@ -128,21 +128,21 @@ void add_queue_terms(const RoadNetwork& network, std::span<const Vehicle> vehicl
     if (vehicle.owned_index != kNoIndex && !network.links[vehicle.link].is_origin()) {
       sum += compute_term(network, vehicle);
       if (vehicle.has_flag(kImmobileFlag))
-        sums.add_term(make_congestion_key(CongestionSection::kVehicles, kImmobileKeyBit | vehicle.link), 1);
+        sums.add_term(make_congestion_key(SubsystemId::kVehicles, kImmobileKeyBit | vehicle.link), 1);
     }
     if (sum != 0 && (index + 1 == vehicles.size() || vehicles[index + 1].link != vehicle.link))
-      sums.add_term(make_congestion_key(CongestionSection::kVehicles, vehicle.link), std::exchange(sum, 0));
+      sums.add_term(make_congestion_key(SubsystemId::kVehicles, vehicle.link), std::exchange(sum, 0));
   }
 }
 
 void add_trapped_term(uint32_t component, KeyedSums& sums) {
-  sums.add_term(make_congestion_key(CongestionSection::kVehicles, kTrappedKeyBit | component), 1);
+  sums.add_term(make_congestion_key(SubsystemId::kVehicles, kTrappedKeyBit | component), 1);
 }
 
 void add_birth_queue_term(const Turn& turn, uint32_t count, KeyedSums& sums) {
   constexpr uint32_t kMaxCount = 30;
   if (turn.to_link == kNoIndex) return;
-  sums.add_term(make_congestion_key(CongestionSection::kVehicles, turn.to_link),
+  sums.add_term(make_congestion_key(SubsystemId::kVehicles, turn.to_link),
                 kQueueUnitsPerVehicle * std::min(count, kMaxCount) << 32);
 }
 

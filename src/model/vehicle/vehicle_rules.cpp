@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "model/model.h"
+#include "model/core/step_output.h"
 #include "model/vehicle/road_queues.h"
 #include "model/vehicle/vehicle_births.h"
 #include "model/vehicle/vehicle_driving.h"

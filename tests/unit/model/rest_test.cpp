@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "model/core/rules.h"
 #include "model/pedestrian/pedestrian.h"
+#include "model/pedestrian/pedestrian_subsystem.h"
 #include "support/clog_scenarios.h"
 #include "support/crowd_simulation.h"
 
@@ -87,7 +87,7 @@ TEST(Rest, PedestrianIsSteppedInTheTickInWhichItBecomesTrapped) {
 void expect_equal_steps_without_skipping(const std::string& scenario_text, Tick tick_count) {
   CrowdSimulation simulation(scenario_text);
   StepWorkspace workspace;
-  workspace.get_buffers().skips_idle_pedestrians = false;
+  workspace.get_buffers<PedestrianSubsystem>().skips_idle_pedestrians = false;
   StepOutput expected;
   Tick skipping_tick_count = 0;
   for (Tick tick = 0; tick < tick_count && !simulation.is_finished(); ++tick) {

@@ -9,6 +9,7 @@
 
 #include <bit>
 
+#include "model/core/step_output.h"
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/passing.h"
 #include "model/pedestrian/pedestrian.h"

@@ -9,7 +9,7 @@
 #include <bit>
 #include <cmath>
 
-#include "model/model.h"
+#include "model/core/reach.h"
 #include "model/pedestrian/simd/kernel_entity-inl.h"
 
 HWY_BEFORE_NAMESPACE();

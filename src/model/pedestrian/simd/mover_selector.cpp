@@ -8,8 +8,8 @@
 // foreach_target.h must precede the per-target headers.
 #include <algorithm>
 
-#include "model/core/rules.h"
 #include "model/pedestrian/parameters.h"
+#include "model/pedestrian/pedestrian_subsystem.h"
 #include "model/pedestrian/simd/kernel_entity-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -50,7 +50,7 @@ HWY_INLINE void wake_neighbors(NeighborGrid& grid, const Row& row, size_t first_
   } while (slot < row.end && grid.get_x()[slot] <= max_x);
 }
 
-HWY_INLINE std::span<const int32_t> list_dominants(const StepCall& call, const Row& row) {
+HWY_INLINE std::span<const int32_t> list_dominants(const PedestrianCall& call, const Row& row) {
   const Int16Pair* const bodies = call.buffers.context.grid.get_bodies();
   IndexListWriter dominants(call.buffers.row_slots);
   for (size_t slot = row.begin; slot < row.end; slot += kPartLaneCount) {
@@ -63,10 +63,11 @@ HWY_INLINE std::span<const int32_t> list_dominants(const StepCall& call, const R
 }
 
 /// `row` is on a level. Levels meet only connectors, on which nobody is idle.
-HWY_INLINE void wake_on_level(const StepCall& call, const Row& row, std::span<const int32_t> dominants) {
+HWY_INLINE void wake_on_level(const PedestrianCall& call, const Row& row,
+                              std::span<const int32_t> dominants) {
   static_assert(2 * kMaxRadiusMm + kGiveWayRangeMm < NeighborGrid::kRowHeightMm);
   NeighborGrid& grid = call.buffers.context.grid;
-  const int32_t range_mm = call.rules.give_way_range_mm;
+  const int32_t range_mm = call.pedestrians.give_way_range_mm;
   for (const Row& other : grid.get_adjacent_rows(row)) {
     if (!has_idle_slot(grid, other)) continue;
     uint32_t first_slot = other.begin;
@@ -83,10 +84,10 @@ HWY_INLINE void wake_on_level(const StepCall& call, const Row& row, std::span<co
   }
 }
 
-HWY_INLINE void wake_round_connector(const StepCall& call, const Row& row,
+HWY_INLINE void wake_round_connector(const PedestrianCall& call, const Row& row,
                                      std::span<const int32_t> dominants) {
   NeighborGrid& grid = call.buffers.context.grid;
-  const int32_t range_mm = call.rules.give_way_range_mm;
+  const int32_t range_mm = call.pedestrians.give_way_range_mm;
   thread_local std::vector<uint32_t> surfaces;
   for (const int32_t dominant : dominants) {
     const Point2 center = grid.get_position(dominant);
@@ -102,7 +103,7 @@ HWY_INLINE void wake_round_connector(const StepCall& call, const Row& row,
 
 }  // namespace
 
-void wake_near_dominants(const StepCall& call) {
+void wake_near_dominants(const PedestrianCall& call) {
   NeighborGrid& grid = call.buffers.context.grid;
   const std::span<const Row> rows = grid.get_rows();
   if (rows.empty() || !has_idle_slot(grid, {.end = rows.back().end})) return;
@@ -117,7 +118,7 @@ void wake_near_dominants(const StepCall& call) {
   }
 }
 
-size_t list_movers(const StepCall& call, const Row& row) {
+size_t list_movers(const PedestrianCall& call, const Row& row) {
   const int32_t* const activities = call.buffers.context.grid.get_activities();
   const bool skips_idle = call.buffers.skips_idle_pedestrians && !is_neighbor_count_due(call.tick);
   const I32 max_skipped = set_i32(skips_idle ? kIdleActivity : kGhostActivity);
@@ -141,21 +142,21 @@ namespace throng {
 HWY_EXPORT(wake_near_dominants);
 HWY_EXPORT(list_movers);
 
-void wake_idle_pedestrians(const StepCall& call) {
+void wake_idle_pedestrians(const PedestrianCall& call) {
   NeighborGrid& grid = call.buffers.context.grid;
   for (const NeighborGrid::Row& row : grid.get_rows()) {
     const size_t capacity = row.end - row.begin + kMaxLaneCount;
     if (call.buffers.row_slots.size() < capacity) call.buffers.row_slots.resize(capacity);
   }
   if (is_neighbor_count_due(call.tick)) return;
-  for (const Eviction& eviction : call.buffers.evictions) {
-    int32_t& activity = grid.get_activities()[eviction.slot];
+  for (const SpawnClearance& clearance : call.buffers.clearances) {
+    int32_t& activity = grid.get_activities()[clearance.slot];
     if (activity == kIdleActivity) activity = kMovingActivity;
   }
   HWY_DYNAMIC_DISPATCH(wake_near_dominants)(call);
 }
 
-std::span<const uint32_t> select_movers(const StepCall& call, const NeighborGrid::Row& row) {
+std::span<const uint32_t> select_movers(const PedestrianCall& call, const NeighborGrid::Row& row) {
   const size_t count = HWY_DYNAMIC_DISPATCH(list_movers)(call, row);
   return {reinterpret_cast<const uint32_t*>(call.buffers.row_slots.data()), count};
 }

@@ -11,13 +11,13 @@
 
 namespace throng {
 
-struct StepCall;
+struct PedestrianCall;
 
-/// Gives kMovingActivity to the idle pedestrians that may have to give way. The evictions of `call` are
+/// Gives kMovingActivity to the idle pedestrians that may have to give way. The clearances of `call` are
 /// complete.
-void wake_idle_pedestrians(const StepCall& call);
+void wake_idle_pedestrians(const PedestrianCall& call);
 
 /// The slots of the pedestrians of `row` to step, ascending; valid until the next call.
-std::span<const uint32_t> select_movers(const StepCall& call, const NeighborGrid::Row& row);
+std::span<const uint32_t> select_movers(const PedestrianCall& call, const NeighborGrid::Row& row);
 
 }  // namespace throng

@@ -1,16 +1,19 @@
+#include "model/births/birth_subsystem.h"
+
 #include <algorithm>
 #include <cmath>
 #include <tuple>
 
-#include "model/core/rules.h"
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/pedestrian.h"
+#include "model/pedestrian/pedestrian_subsystem.h"
+#include "model/vehicle/vehicle_subsystem.h"
 
 namespace throng {
 namespace {
 
 /// Beyond the clearance that a birth needs, so that an evicted pedestrian is at rest there.
-constexpr int32_t kEvictionMarginMm = 60;
+constexpr int32_t kClearanceMarginMm = 60;
 /// The Entity::stall of a spawn point counts the intervals for which it has been blocked since its last
 /// birth. At the maximum it evicts no trapped pedestrian: their shuffling would free it now and then for
 /// hours, and each birth restarts the stall timeout.
@@ -26,7 +29,7 @@ float compute_step_bound(const Mesh& mesh, uint32_t surface, const Entity& pedes
 }
 
 /// Whether a pedestrian of `surface` might overlap `newborn` after this step.
-bool is_space_taken(const StepCall& call, uint32_t surface, const Box2& box, const Entity& newborn,
+bool is_space_taken(const PedestrianCall& call, uint32_t surface, const Box2& box, const Entity& newborn,
                     int32_t radius_mm) {
   const BlockContext& context = call.buffers.context;
   const NeighborGrid& grid = context.grid;
@@ -44,18 +47,20 @@ bool is_space_taken(const StepCall& call, uint32_t surface, const Box2& box, con
   });
 }
 
-bool has_free_space(const StepCall& call, const Entity& newborn) {
+bool has_free_space(const PedestrianCall& call, const Entity& newborn) {
   const RunRules& rules = call.rules;
   const Population& population = rules.world->get_population();
   const int32_t radius_mm =
       population.draw_radius_mm(population.cohorts[newborn.cohort], rules.definition.seed, newborn.id);
   const Point2 position = get_plane_position(newborn);
   const auto max_radius_mm = static_cast<int32_t>(rules.world->get_header().max_radius_mm);
-  const Box2 box = Box2{position, position}.get_grown(radius_mm + max_radius_mm + rules.max_step_mm);
+  const Box2 box =
+      Box2{position, position}.get_grown(radius_mm + max_radius_mm + call.pedestrians.max_step_mm);
   const uint32_t surface = rules.world->get_mesh().cells[newborn.location].surface;
   if (is_space_taken(call, surface, box, newborn, radius_mm)) return false;
-  if (rules.vehicles.has_lanes() && rules.vehicles.is_on_lanes(newborn.position) &&
-      !call.buffers.vehicles.is_birth_allowed(newborn.position)) {
+  const VehicleRules& vehicles = get_vehicle_rules(rules);
+  if (vehicles.has_lanes() && vehicles.is_on_lanes(newborn.position) &&
+      !call.get_buffers<VehicleSubsystem>().is_birth_allowed(newborn.position)) {
     return false;
   }
   thread_local std::vector<uint32_t> surfaces;
@@ -66,40 +71,28 @@ bool has_free_space(const StepCall& call, const Entity& newborn) {
   });
 }
 
-}  // namespace
-
-void initialize_pedestrian(const RunRules& rules, Tick tick, Entity& pedestrian) {
-  const Population& population = rules.world->get_population();
-  const Cohort& cohort = population.cohorts[pedestrian.cohort];
-  const uint64_t seed = rules.definition.seed;
-  pedestrian.speed = static_cast<uint16_t>(population.draw_speed_mm_per_s(cohort, seed, pedestrian.id));
-  const Tick delay = population.draw_start_delay(cohort, seed, pedestrian.id);
-  pedestrian.timer = delay == 0 ? 0 : tick + delay;
-  if (rules.vehicles.has_lanes() && rules.vehicles.is_on_lanes(pedestrian.position)) {
-    pedestrian.flags |= Entity::kWideFlag;
-  }
-}
-
+/// Sets the Entity::timer of a spawn point to the due tick of its next birth.
 void schedule_birth(const Population& population, Entity& spawn_point) {
   const SpawnPoint& point = population.get_spawn_point(spawn_point.id);
   spawn_point.timer =
       population.cohorts[point.cohort].get_due_tick(point.get_agent_index(spawn_point.progress));
 }
 
-void find_evictions(const StepCall& call) {
+void find_clearances(const PedestrianCall& call) {
   const World& world = *call.rules.world;
   const Population& population = world.get_population();
   const BlockContext& context = call.buffers.context;
   const NeighborGrid& grid = context.grid;
-  std::vector<Eviction>& evictions = call.buffers.evictions;
-  evictions.clear();
+  std::vector<SpawnClearance>& clearances = call.buffers.clearances;
+  clearances.clear();
   const auto max_radius_mm = static_cast<int32_t>(world.get_header().max_radius_mm);
   for (const Entity* entity : grid.get_spawn_points()) {
-    if (entity->timer >= call.tick || is_exit_counter(*entity)) continue;
+    if (entity->timer >= call.tick || get_entity_class(*entity) != EntityClass::kPedestrianSpawnPoint)
+      continue;
     const Cohort& cohort = population.cohorts[entity->cohort];
     const auto radius_mm = static_cast<int32_t>(cohort.max_radius_mm);
     const auto clearance_mm =
-        radius_mm + kEvictionMarginMm + static_cast<int32_t>(kRelaxation * call.rules.max_step_mm);
+        radius_mm + kClearanceMarginMm + static_cast<int32_t>(kRelaxation * call.pedestrians.max_step_mm);
     const Point2 position = get_plane_position(*entity);
     const Box2 box = Box2{position, position}.get_grown(clearance_mm + max_radius_mm);
     grid.find_slot(
@@ -113,48 +106,61 @@ void find_evictions(const StepCall& call) {
           if (offset.x * offset.x + offset.y * offset.y < range_mm * range_mm &&
               is_evictable(grid.get_entity(slot), call.tick) &&
               context.terrain->can_bodies_touch(*entity, radius_mm, grid.get_entity(slot), other_radius_mm)) {
-            evictions.push_back({slot, offset});
+            clearances.push_back({slot, offset});
           }
           return false;
         });
   }
   // A pedestrian between several points leaves the nearest.
-  std::ranges::sort(evictions, {}, [](const Eviction& eviction) {
-    const Point2& offset = eviction.offset;
-    return std::tuple(eviction.slot, offset.x * offset.x + offset.y * offset.y, offset);
+  std::ranges::sort(clearances, {}, [](const SpawnClearance& clearance) {
+    const Point2& offset = clearance.offset;
+    return std::tuple(clearance.slot, offset.x * offset.x + offset.y * offset.y, offset);
   });
 }
 
-void step_spawn_points(const StepCall& call) {
+void step_spawn_point(const PedestrianCall& call, uint32_t index) {
   const Population& population = call.rules.world->get_population();
-  for (const uint32_t index : call.buffers.context.grid.get_other_indices()) {
-    if (call.owned[index].get_kind() != EntityKind::kPedestrianSpawnPoint) continue;
-    Entity& entity = call.output.next[index];
-    if (is_exit_counter(entity)) continue;
-    if (entity.timer <= call.tick + 1) {
-      const SpawnPoint& point = population.get_spawn_point(entity.id);
-      Entity newborn = {
-          .id = population.cohorts[point.cohort].first_id + point.get_agent_index(entity.progress),
-          .position = point.position,
-          .location = point.cell,
-          .cohort = entity.cohort};
-      if (point.is_enabled(call.tick) && has_free_space(call, newborn)) {
-        initialize_pedestrian(call.rules, call.tick + 1, newborn);
-        call.output.births.push_back(newborn);
-        if (++entity.progress == point.birth_count) {
-          call.remove_entity(index);
-          continue;
-        }
-        schedule_birth(population, entity);
-        entity.stall = 0;
-      } else if (call.tick % kBlockedIntervalTicks == 0 &&
-                 call.tick >= entity.timer + kBlockedIntervalTicks &&
-                 entity.stall < kMaxBlockedIntervalCount) {
-        ++entity.stall;
+  Entity& entity = call.output.next[index];
+  if (entity.timer <= call.tick + 1) {
+    const SpawnPoint& point = population.get_spawn_point(entity.id);
+    Entity newborn = {
+        .id = population.cohorts[point.cohort].first_id + point.get_agent_index(entity.progress),
+        .position = point.position,
+        .location = point.cell,
+        .cohort = entity.cohort};
+    if (point.is_enabled(call.tick) && has_free_space(call, newborn)) {
+      initialize_pedestrian(call.rules, call.tick + 1, newborn);
+      call.output.births.push_back(newborn);
+      if (++entity.progress == point.birth_count) {
+        call.remove_entity(index);
+        return;
       }
+      schedule_birth(population, entity);
+      entity.stall = 0;
+    } else if (call.tick % kBlockedIntervalTicks == 0 && call.tick >= entity.timer + kBlockedIntervalTicks &&
+               entity.stall < kMaxBlockedIntervalCount) {
+      ++entity.stall;
     }
-    ++call.output.tally.active_count;
   }
+  ++call.output.tally.active_count;
+}
+
+}  // namespace
+
+void BirthSubsystem::create_entities(const Box3&, std::vector<Entity>& entities) const {
+  for (Entity& entity : entities) {
+    if (get_entity_class(entity) == EntityClass::kPedestrianSpawnPoint) schedule_birth(population_, entity);
+  }
+}
+
+void BirthSubsystem::prepare_step(const StepCall& call) const {
+  find_clearances(PedestrianCall(call));
+}
+
+void BirthSubsystem::step_entities(const StepCall& step_call) const {
+  const PedestrianCall call(step_call);
+  call.visit_owned(EntityClass::kPedestrianSpawnPoint,
+                   [&](uint32_t index) { step_spawn_point(call, index); });
 }
 
 }  // namespace throng

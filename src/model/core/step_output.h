@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "entity/keyed_sums.h"
+#include "entity/tally.h"
+#include "routing/router.h"
+#include "world/entity.h"
+
+namespace throng {
+
+/// Whether the step from `tick` counts everyone's neighbours. Other steps skip the pedestrians that cannot
+/// move.
+constexpr bool is_neighbor_count_due(Tick tick) {
+  return Router::is_crowding_due(tick);
+}
+
+struct StepOutput {
+  /// The next state of each owned entity, at the same index; unspecified at `removed_indices`.
+  std::vector<Entity> next;
+  /// Ascending.
+  std::vector<uint32_t> removed_indices;
+  std::vector<Entity> births;
+  StepTally tally;
+  /// Empty unless is_congestion_sample_due.
+  KeyedSums congestion_sums;
+  /// Neighbour pairs examined: a cost measure, which depends on how the entities were grouped.
+  uint64_t candidate_count = 0;
+  /// Before the step, of the entities of both spans that are wide and not pedestrians.
+  std::vector<Point3> vehicle_positions;
+};
+
+}  // namespace throng

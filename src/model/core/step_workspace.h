@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "model/core/subsystem_id.h"
+
+namespace throng {
+
+/// Scratch memory that one thread reuses between steps. It never affects results.
+class StepWorkspace {
+ public:
+  /// The buffers of the subsystem `Type`, which the first call creates.
+  template <typename Type>
+  typename Type::Buffers& get_buffers() {
+    std::shared_ptr<void>& buffers = buffers_.get(Type::kId);
+    if (!buffers) buffers = std::make_shared<typename Type::Buffers>();
+    return *static_cast<typename Type::Buffers*>(buffers.get());
+  }
+
+  // The pedestrians' first phase sets these two, because it reads every entity anyway. Both ascend.
+
+  /// The indices of the owned entities that are not pedestrians.
+  std::span<const uint32_t> non_pedestrian_indices;
+  /// The indices of the wide entities, in the concatenation of the owned ones and the halo.
+  std::span<const uint32_t> wide_indices;
+
+ private:
+  BySubsystem<std::shared_ptr<void>> buffers_;
+};
+
+}  // namespace throng

@@ -1,0 +1,67 @@
+#include "model/vehicle/vehicle_subsystem.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "model/core/step_call.h"
+
+namespace throng {
+
+Reach VehicleSubsystem::get_reach() const {
+  return {.max_wide_displacement_mm = vehicles_.get_max_displacement_mm(),
+          .wide_range_mm = vehicles_.get_wide_range_mm(),
+          .wide_pedestrian_range_mm = vehicles_.get_pedestrian_range_mm()};
+}
+
+bool VehicleSubsystem::has_wide_reads(const Box3& box) const {
+  return vehicles_.has_lanes() && vehicles_.is_near_lanes(box);
+}
+
+void VehicleSubsystem::create_entities(const Box3& box, std::vector<Entity>& entities) const {
+  if (vehicles_.has_lanes()) vehicles_.create_spawn_points(box, entities);
+}
+
+void VehicleSubsystem::prepare_step(const StepCall& call) const {
+  if (!vehicles_.has_lanes()) return;
+  const std::span<const Entity> owned = call.owned;
+  call.get_buffers<VehicleSubsystem>().load_entities(vehicles_, call.table.get_section<VehicleSubsystem>(),
+                                                     call.tick, owned, call.halo,
+                                                     call.workspace.wide_indices);
+  for (const uint32_t index : call.workspace.wide_indices) {
+    const Entity& entity = index < owned.size() ? owned[index] : call.halo[index - owned.size()];
+    if (entity.get_kind() != EntityKind::kPedestrian)
+      call.output.vehicle_positions.push_back(entity.position);
+  }
+}
+
+void VehicleSubsystem::step_entities(const StepCall& call) const {
+  if (!vehicles_.has_lanes()) return;
+  std::vector<uint32_t>& all_removed_indices = call.output.removed_indices;
+  const size_t earlier_count = all_removed_indices.size();
+  call.get_buffers<VehicleSubsystem>().step_vehicles(call.output);
+  const std::vector<uint32_t> removed_indices(
+      all_removed_indices.begin() + static_cast<ptrdiff_t>(earlier_count), all_removed_indices.end());
+  all_removed_indices.resize(earlier_count);
+  const auto tally_entity = [&](uint32_t index) {
+    if (std::ranges::binary_search(removed_indices, index)) {
+      call.remove_entity(index);
+    } else {
+      call.tally_remaining_entity(call.output.next[index]);
+    }
+  };
+  call.visit_owned(EntityClass::kVehicle, tally_entity);
+  call.visit_owned(EntityClass::kVehicleSpawnPoint, tally_entity);
+}
+
+Bytes VehicleSubsystem::encode_section(const SectionEncodeCall& call) const {
+  return vehicles_.encode_congestion(call.table_index, call.sums, call.previous_bytes);
+}
+
+std::shared_ptr<const void> VehicleSubsystem::load_section(const SectionLoadCall& call) const {
+  std::shared_ptr<const Table> recent_routes;
+  if (call.recent_table != nullptr)
+    recent_routes = std::static_pointer_cast<const Table>(call.recent_table->sections.get(kId));
+  return vehicles_.load_routes(call.table.first_tick, call.bytes, std::move(recent_routes), call.pool);
+}
+
+}  // namespace throng
