@@ -45,16 +45,12 @@ WorldHeader make_header(const Scenario& scenario, const Box3& bounds, const Popu
 void add_event_sections(const Scenario& scenario, WorldFileWriter& writer) {
   std::string ids;
   std::unordered_map<std::string_view, uint32_t> closables;
-  const auto add_closables = [&](const auto& specs) {
+  visit_closable_sections(scenario, [&](const ObjectSection&, const auto& specs) {
     for (const auto& spec : specs) {
       closables.emplace(spec.name.id, closables.size());
       ids += spec.name.id + '\0';
     }
-  };
-  add_closables(scenario.exits);
-  add_closables(scenario.doors);
-  add_closables(scenario.connectors);
-  add_closables(scenario.roads);
+  });
   std::vector<Event> events;
   for (const EventSpec& event : scenario.events) {
     events.push_back({event.tick, closables.at(event.target_id), event.is_close ? 1U : 0U});

@@ -8,6 +8,7 @@
 
 #include "base/types.h"
 #include "scenario/area.h"
+#include "scenario/object_section.h"
 #include "spatial/coordinate_frame.h"
 #include "spatial/geometry.h"
 
@@ -218,6 +219,18 @@ struct Scenario {
   /// In file order.
   std::vector<EventSpec> events;
 };
+
+/// Calls `visit(section, specs)` for each section whose objects events can close, in the order of
+/// ClosableLayout.
+template <typename Visitor>
+void visit_closable_sections(const Scenario& scenario, const Visitor& visit) {
+  visit(kExitSection, scenario.exits);
+  visit(kDoorSection, scenario.doors);
+  visit(kConnectorSection, scenario.connectors);
+  visit(kRoadSection, scenario.roads);
+}
+
+inline constexpr std::string_view kDefaultProfileId = "adult";
 
 /// The duration of a scenario that states none.
 inline constexpr Tick kDefaultScenarioDuration = 86'400 * kTicksPerSecond;
