@@ -17,6 +17,7 @@ enum class EntityClass : uint8_t {
   kPedestrianSpawnPoint,
   kExitCounter,
   kVehicleSpawnPoint,
+  kSignal,
 };
 
 struct EntityClassInfo {
@@ -36,6 +37,7 @@ inline constexpr std::array kEntityClasses = {
     EntityClassInfo{EntityClass::kExitCounter, "exit counter", EntityKind::kPedestrianSpawnPoint, 0xE0000000},
     EntityClassInfo{EntityClass::kVehicleSpawnPoint, "vehicle spawn point", EntityKind::kVehicleSpawnPoint,
                     0xF0000000},
+    EntityClassInfo{EntityClass::kSignal, "signal", EntityKind::kVehicleSpawnPoint, 0xF8000000},
 };
 
 static_assert([] {

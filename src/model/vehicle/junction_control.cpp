@@ -27,7 +27,8 @@ int32_t measure_ring_room_mm(const Traffic& traffic, uint32_t lane) {
   int32_t room_mm = 0;
   for (const uint32_t index : network.rings[street.ring].streets.select_from(network.ring_streets)) {
     const RoadSlice& lanes = network.streets[index].lanes;
-    room_mm += traffic.lanes.measure_room_mm(lanes.first + std::min(lane - street.lanes.first, lanes.count - 1));
+    room_mm +=
+        traffic.lanes.measure_room_mm(lanes.first + std::min(lane - street.lanes.first, lanes.count - 1));
   }
   return room_mm;
 }
@@ -54,8 +55,9 @@ bool has_turn_room(const Traffic& traffic, const Vehicle& vehicle, const Turn& t
                 compute_claim_mm(vehicle.length_mm) + kCarClaimMm);
   }
   // A vehicle that enters a cycle leaves room for one that is on it.
-  if (turn.feeder != kNoIndex && (vehicle.count_standing_seconds(traffic.get_second()) < kYieldTimeoutSeconds ||
-                                  is_turn_awaited(traffic, turn.feeder))) {
+  if (turn.feeder != kNoIndex &&
+      (vehicle.count_standing_seconds(traffic.get_second()) < kYieldTimeoutSeconds ||
+       is_turn_awaited(traffic, turn.feeder))) {
     spare_count = std::max(spare_count, 1);
   }
   return traffic.lanes.has_room(turn.to_lane, vehicle.length_mm, spare_count);
@@ -177,7 +179,8 @@ void JunctionControls::sort_heads(const Traffic& traffic, const SignalState& sig
     head.order = -waited_seconds;
   }
   std::erase_if(heads_, [](const Head& head) { return head.priority == kRedPriority; });
-  std::ranges::sort(heads_, {}, [](const Head& head) { return std::tuple(-head.priority, head.order, head.turn); });
+  std::ranges::sort(heads_, {},
+                    [](const Head& head) { return std::tuple(-head.priority, head.order, head.turn); });
 }
 
 bool JunctionControls::must_yield(const Traffic& traffic, const Head& head) const {

@@ -33,7 +33,8 @@ class JunctionControls {
  public:
   /// Evaluates each junction that has an owned signal or an owned request. Advances the owned elements of
   /// `signals`, and adds the new grants to `limits`, which are indexed like Traffic::vehicles.
-  void decide_grants(const Traffic& traffic, std::span<SignalEntity> signals, std::span<DrivingLimits> limits);
+  void decide_grants(const Traffic& traffic, std::span<SignalEntity> signals,
+                     std::span<DrivingLimits> limits);
 
  private:
   /// The first vehicle of an approach that needs a grant, if it is near and has room beyond the junction.

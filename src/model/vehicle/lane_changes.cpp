@@ -11,7 +11,8 @@ namespace {
 constexpr int32_t kIndicationDistanceMm = 200'000;
 /// A vehicle overtakes only to gain this much.
 constexpr int32_t kMinStepGainMm = 150;
-/// Nobody slows down below this to open a gap. In a standing queue, a gap would take room that grants rely on.
+/// Nobody slows down below this to open a gap. In a standing queue, a gap would take room that grants rely
+/// on.
 constexpr int32_t kCreepStepMm = 50;
 
 /// The number of lanes between `lane` and one that is meant for the planned turn of `vehicle`.
@@ -55,7 +56,8 @@ void open_lane_gap(const Traffic& traffic, const Vehicle& vehicle, std::span<Dri
   if (lane == kNoIndex) return;
   const LaneEntry* leader = traffic.lanes.find_gap(lane, vehicle.offset_mm).leader;
   if (leader != nullptr && leader->offset_mm - vehicle.offset_mm < compute_leader_range_mm(vehicle.step_mm)) {
-    const int32_t step_mm = compute_following_step_mm(leader->offset_mm - vehicle.get_front_mm(), leader->step_mm);
+    const int32_t step_mm =
+        compute_following_step_mm(leader->offset_mm - vehicle.get_front_mm(), leader->step_mm);
     limits[traffic.get_index(vehicle)].limit_step(
         std::max({step_mm, vehicle.step_mm - kDecisionDecelerationMm / 4, kCreepStepMm}));
   }
@@ -64,7 +66,8 @@ void open_lane_gap(const Traffic& traffic, const Vehicle& vehicle, std::span<Dri
     if (vehicle.offset_mm - follower.offset_mm >= range_mm) return;
     const int32_t gap_mm = vehicle.offset_mm - follower.front_mm - 2 * kMinGapMm;
     const int32_t step_mm = compute_following_step_mm(gap_mm, vehicle.step_mm);
-    if (follower.has_grant() || gap_mm < kStandstillGapMm || step_mm < follower.step_mm - kDecisionDecelerationMm)
+    if (follower.has_grant() || gap_mm < kStandstillGapMm ||
+        step_mm < follower.step_mm - kDecisionDecelerationMm)
       continue;
     limits[traffic.get_index(*follower.vehicle)].limit_step(std::max(step_mm, kCreepStepMm));
     return;
@@ -86,12 +89,14 @@ std::optional<LaneChange> choose_lane_change(const Traffic& traffic, const Inser
     return std::nullopt;
   }
   const LaneGap gap = traffic.lanes.find_gap(lane, vehicle.offset_mm);
-  const int32_t gap_mm = gap.leader != nullptr ? gap.leader->offset_mm - vehicle.get_front_mm() : kUnlimitedMm;
+  const int32_t gap_mm =
+      gap.leader != nullptr ? gap.leader->offset_mm - vehicle.get_front_mm() : kUnlimitedMm;
   const int32_t max_step_mm = gap_mm < compute_leader_range_mm(vehicle.step_mm)
                                   ? compute_following_step_mm(gap_mm, gap.leader->step_mm)
                                   : kUnlimitedMm;
   if (gap_mm < kStandstillGapMm ||
-      max_step_mm < (is_required ? vehicle.step_mm - kDecisionDecelerationMm / 2 : step_mm + kMinStepGainMm) ||
+      max_step_mm <
+          (is_required ? vehicle.step_mm - kDecisionDecelerationMm / 2 : step_mm + kMinStepGainMm) ||
       !is_safe_ahead_of(traffic, gap.follower, vehicle.offset_mm, std::min(vehicle.step_mm, max_step_mm)) ||
       !insertions.find_rivals(network, lane, vehicle.offset_mm).empty() ||
       (vehicle.offset_mm < kRoomHorizonMm && !traffic.lanes.has_room(lane, vehicle.length_mm, 1))) {

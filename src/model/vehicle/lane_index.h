@@ -73,7 +73,8 @@ class LaneIndex {
   std::vector<Slot> slots_;
 };
 
-/// The room that a vehicle claims. A queue's gaps exceed kStandstillGapMm by up to one second at the least step.
+/// The room that a vehicle claims. A queue's gaps exceed kStandstillGapMm by up to one second at the least
+/// step.
 constexpr int32_t compute_claim_mm(int32_t length_mm) {
   return length_mm + kStandstillGapMm + 100;
 }

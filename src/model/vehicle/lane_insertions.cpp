@@ -37,15 +37,18 @@ bool is_safe_ahead_of(const Traffic& traffic, const LaneEntry* follower, int32_t
   const int32_t gap_mm = offset_mm - follower->front_mm;
   return gap_mm >= compute_leader_range_mm(follower->step_mm) ||
          (gap_mm >= kMinGapMm + kTicksPerDecision * (follower->step_mm + kDecisionAccelerationMm) &&
-          compute_following_step_mm(gap_mm - lag_mm, step_mm) >= follower->step_mm - kDecisionDecelerationMm / 2);
+          compute_following_step_mm(gap_mm - lag_mm, step_mm) >=
+              follower->step_mm - kDecisionDecelerationMm / 2);
 }
 
 std::optional<Insertion> plan_insertion(const Traffic& traffic, const Vehicle& vehicle,
                                         int32_t min_delay_ticks) {
   const LaneGap gap = traffic.lanes.find_gap(vehicle.lane, vehicle.offset_mm);
-  const int32_t gap_mm = gap.leader != nullptr ? gap.leader->offset_mm - vehicle.get_front_mm() : kUnlimitedMm;
+  const int32_t gap_mm =
+      gap.leader != nullptr ? gap.leader->offset_mm - vehicle.get_front_mm() : kUnlimitedMm;
   // Near the start of a lane, it must not take the room of a vehicle with a grant to enter.
-  const int32_t room_start_mm = vehicle.offset_mm < kRoomHorizonMm ? 0 : vehicle.offset_mm - kRoomHorizonMm / 2;
+  const int32_t room_start_mm =
+      vehicle.offset_mm < kRoomHorizonMm ? 0 : vehicle.offset_mm - kRoomHorizonMm / 2;
   if (gap_mm < kMinGapMm ||
       !traffic.lanes.has_room(vehicle.lane, vehicle.length_mm, kInsertionSpareCount, room_start_mm)) {
     return std::nullopt;
@@ -77,8 +80,9 @@ void InsertionSet::sort_insertions() {
 std::span<const Insertion> InsertionSet::find_rivals(const RoadNetwork& network, uint32_t lane,
                                                      int32_t offset_mm) const {
   const int32_t range_mm = compute_insertion_range_mm(network.get_street(lane).max_step_mm);
-  return {std::ranges::upper_bound(insertions_, std::pair(lane, offset_mm - range_mm), {}, get_insertion_site),
-          std::ranges::lower_bound(insertions_, std::pair(lane, offset_mm + range_mm), {}, get_insertion_site)};
+  return {
+      std::ranges::upper_bound(insertions_, std::pair(lane, offset_mm - range_mm), {}, get_insertion_site),
+      std::ranges::lower_bound(insertions_, std::pair(lane, offset_mm + range_mm), {}, get_insertion_site)};
 }
 
 const Insertion* InsertionSet::find_winner(const RoadNetwork& network, EntityId id, uint32_t lane,

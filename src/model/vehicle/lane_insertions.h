@@ -20,8 +20,8 @@ bool is_safe_ahead_of(const Traffic& traffic, const LaneEntry* follower, int32_t
 
 /// A birth or a re-entry that traffic has room for in this second.
 struct Insertion {
-  /// The lowest goes first: whether pedestrians have prevented it, its due tick, the share of its flow that is
-  /// born, and its entity's ID.
+  /// The lowest goes first: whether pedestrians have prevented it, its due tick, the share of its flow that
+  /// is born, and its entity's ID.
   using Order = std::tuple<bool, Tick, uint32_t, EntityId>;
 
   uint32_t lane = 0;
@@ -34,9 +34,10 @@ struct Insertion {
   EntityId get_id() const { return std::get<3>(order); }
 };
 
-/// The earliest insertion of `vehicle` at its lane and offset, with at least `min_delay_ticks`, at which it is
-/// no slower than its leader. It does not depend on the vehicle's route, and has no order.
-std::optional<Insertion> plan_insertion(const Traffic& traffic, const Vehicle& vehicle, int32_t min_delay_ticks);
+/// The earliest insertion of `vehicle` at its lane and offset, with at least `min_delay_ticks`, at which it
+/// is no slower than its leader. It does not depend on the vehicle's route, and has no order.
+std::optional<Insertion> plan_insertion(const Traffic& traffic, const Vehicle& vehicle,
+                                        int32_t min_delay_ticks);
 
 /// The possible insertions of one decision, those of the halo included.
 class InsertionSet {
@@ -50,7 +51,8 @@ class InsertionSet {
   std::span<const Insertion> find_rivals(const RoadNetwork& network, uint32_t lane, int32_t offset_mm) const;
 
   /// The insertion of entity `id` at `lane` and `offset_mm`, if it precedes its rivals; otherwise null.
-  const Insertion* find_winner(const RoadNetwork& network, EntityId id, uint32_t lane, int32_t offset_mm) const;
+  const Insertion* find_winner(const RoadNetwork& network, EntityId id, uint32_t lane,
+                               int32_t offset_mm) const;
 
  private:
   /// Ascending by lane, offset and order. Only the first at each offset of a lane remains.

@@ -6,13 +6,14 @@
 #include "model/vehicle/crossing.h"
 #include "model/vehicle/lane_index.h"
 #include "model/vehicle/route_choice.h"
+#include "model/vehicle/vehicle_codec.h"
 #include "model/vehicle/vehicle_tables.h"
 
 namespace throng {
 
 /// What every step of a vehicle may read. It contains no other entity.
 struct RoadConditions {
-  RoadConditions(const VehicleTables& tables, const VehicleRoutes& vehicle_routes, Tick step_tick)
+  RoadConditions(const VehicleRules::Tables& tables, const VehicleRoutes& vehicle_routes, Tick step_tick)
       : network(tables.network),
         population(tables.population),
         codec(tables.codec),
@@ -31,8 +32,8 @@ struct RoadConditions {
     return draw_random_bits(seed, id, purpose, tick);
   }
 
-  /// The distance from the stop line of `street` at which a vehicle at `step_mm` requests a grant; -1 if there
-  /// is no junction.
+  /// The distance from the stop line of `street` at which a vehicle at `step_mm` requests a grant; -1 if
+  /// there is no junction.
   int32_t compute_request_mm(const Street& street, int32_t step_mm) const {
     if (street.end_junction == kNoIndex) return -1;
     return compute_request_distance_mm(network.junctions[street.end_junction].control, street.max_step_mm,

@@ -8,8 +8,8 @@
 #include "world/entity_class.h"
 #include "world/road_network.h"
 
-// An actuated signal is an entity whose ID names its junction. Entity::progress is its phase, and Entity::timer
-// the second in which that began. A fixed-time signal is a function of the tick.
+// An actuated signal is an entity whose ID names its junction. Entity::progress is its phase, and
+// Entity::timer the second in which that began. A fixed-time signal is a function of the tick.
 
 namespace throng {
 

@@ -7,11 +7,13 @@
 namespace throng {
 namespace {
 
-/// The greatest offset of the front on `street` from which the vehicle reaches the next of its arrivals there.
+/// The greatest offset of the front on `street` from which the vehicle reaches the next of its arrivals
+/// there.
 int32_t find_waiting_offset_mm(const RoadNetwork& network, const Vehicle& vehicle, uint32_t street,
                                int32_t front_mm) {
   int32_t offset_mm = kUnlimitedMm;
-  for (const uint32_t destination : {vehicle.destination, network.destinations[vehicle.destination].fallback}) {
+  for (const uint32_t destination :
+       {vehicle.destination, network.destinations[vehicle.destination].fallback}) {
     if (destination == kNoIndex) continue;
     for (const Arrival& arrival : network.find_arrivals(destination, street)) {
       if (arrival.offset_mm >= front_mm) offset_mm = std::min(offset_mm, arrival.offset_mm);
@@ -38,8 +40,9 @@ void stop_for_closures(const RoadConditions& conditions, int32_t tick_count, Veh
 bool plan_route(const RoadConditions& conditions, const PathLane& last_lane, Vehicle& vehicle) {
   const Route route = conditions.routes.find_route(vehicle, last_lane.lane, last_lane.offset_mm);
   vehicle.planned_turn = route.turn;
-  vehicle.planned_arrival =
-      route.arrival != nullptr ? static_cast<uint32_t>(route.arrival - conditions.network.arrivals.data()) : kNoIndex;
+  vehicle.planned_arrival = route.arrival != nullptr
+                                ? static_cast<uint32_t>(route.arrival - conditions.network.arrivals.data())
+                                : kNoIndex;
   return route.has_route();
 }
 
@@ -79,10 +82,11 @@ void start_vehicle(const RoadConditions& conditions, Vehicle& vehicle) {
 
 const Arrival* advance_vehicle(const RoadConditions& conditions, Vehicle& vehicle) {
   // A decision has already taken the closures of its tick into account.
-  const bool has_closure_change = !is_decision_tick(conditions.tick) && conditions.routes.has_closure_change();
+  const bool has_closure_change =
+      !is_decision_tick(conditions.tick) && conditions.routes.has_closure_change();
   if (!vehicle.is_driving()) {
-    if (has_closure_change && vehicle.is_parked()) update_trapped_flag(conditions, vehicle);
-    if (has_closure_change && vehicle.is_birth()) park_vehicle(conditions, vehicle);
+    if (has_closure_change) update_trapped_flag(conditions, vehicle);
+    if (vehicle.is_birth() && vehicle.has_flag(Entity::kTrappedFlag)) park_vehicle(conditions, vehicle);
     if (vehicle.delay_ticks == conditions.tick % kTicksPerDecision + 1) start_vehicle(conditions, vehicle);
     return nullptr;
   }

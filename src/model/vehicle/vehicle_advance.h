@@ -6,13 +6,13 @@
 
 namespace throng {
 
-/// Stores the route from `last_lane`, the last of its path, as the plan of `vehicle`; returns whether there is
-/// one.
+/// Stores the route from `last_lane`, the last of its path, as the plan of `vehicle`; returns whether there
+/// is one.
 bool plan_route(const RoadConditions& conditions, const PathLane& last_lane, Vehicle& vehicle);
 
-/// How far the front of `vehicle` can drive to the first of: a closed stop line, the line before a closed turn,
-/// and the end of its path. Without a plan, it also stops before its destination, which may open again. With an
-/// open planned arrival before all of these, the result is kUnlimitedMm.
+/// How far the front of `vehicle` can drive to the first of: a closed stop line, the line before a closed
+/// turn, and the end of its path. Without a plan, it also stops before its destination, which may open again.
+/// With an open planned arrival before all of these, the result is kUnlimitedMm.
 int32_t measure_open_distance_mm(const RoadConditions& conditions, const Vehicle& vehicle);
 
 /// Puts a pending birth on its lane, for the state of the next tick.

@@ -28,8 +28,8 @@ uint32_t count_due_vehicles(const RoadConditions& conditions, const Entity& spaw
   return std::ranges::partition_point(indices, is_due) - indices.begin();
 }
 
-/// The least delay of the vehicle `index` after the next one; above kTicksPerDecision if it is not due in this
-/// second.
+/// The least delay of the vehicle `index` after the next one; above kTicksPerDecision if it is not due in
+/// this second.
 int32_t compute_min_delay_ticks(const RoadConditions& conditions, const Entity& spawn_point, uint32_t index) {
   const Cohort& cohort = conditions.population.cohorts[spawn_point.cohort];
   if (spawn_point.progress + index >= cohort.count) return kUnlimitedMm;
@@ -39,8 +39,8 @@ int32_t compute_min_delay_ticks(const RoadConditions& conditions, const Entity& 
 
 /// Calls `visit(PendingBirth)` for the first lane of each open origin that is not in `excluded_origins`.
 template <typename Visitor>
-void visit_open_origins(const RoadConditions& conditions, const Entity& spawn_point, uint32_t excluded_origins,
-                        const Visitor& visit) {
+void visit_open_origins(const RoadConditions& conditions, const Entity& spawn_point,
+                        uint32_t excluded_origins, const Visitor& visit) {
   const RoadNetwork& network = conditions.network;
   const auto origins = network.get_origins(conditions.codec.get_flow(spawn_point.cohort));
   for (uint8_t index = 0; index < std::min<size_t>(origins.size(), SpawnState::kMaxIndexCount); ++index) {
@@ -71,7 +71,8 @@ Vehicle make_next_vehicle(const RoadConditions& conditions, const Entity& spawn_
   return vehicle;
 }
 
-Route find_birth_route(const RoadConditions& conditions, const Entity& spawn_point, const PendingBirth& birth) {
+Route find_birth_route(const RoadConditions& conditions, const Entity& spawn_point,
+                       const PendingBirth& birth) {
   const Vehicle vehicle = make_next_vehicle(conditions, spawn_point, birth);
   return conditions.routes.find_route(vehicle, vehicle.lane, vehicle.offset_mm);
 }
@@ -90,8 +91,8 @@ bool does_route_return(const RoadConditions& conditions, const Entity& spawn_poi
   return false;
 }
 
-/// The origins that the flow does not use: all if none has a route. The last of the vehicles that are due gains
-/// by any origin that is slower by less than its wait.
+/// The origins that the flow does not use: all if none has a route. The last of the vehicles that are due
+/// gains by any origin that is slower by less than its wait.
 uint16_t choose_excluded_origins(const RoadConditions& conditions, const Entity& spawn_point) {
   std::array<uint32_t, SpawnState::kMaxIndexCount> costs_ms{};
   costs_ms.fill(kNoRouteMs);
@@ -100,11 +101,13 @@ uint16_t choose_excluded_origins(const RoadConditions& conditions, const Entity&
   });
   const auto best = static_cast<uint8_t>(std::ranges::min_element(costs_ms) - costs_ms.begin());
   const uint32_t due_count = count_due_vehicles(conditions, spawn_point, conditions.tick);
-  const uint64_t max_cost_ms = costs_ms[best] + (due_count >= kMinDivertingCount ? kBirthWaitMs * due_count : 0);
+  const uint64_t max_cost_ms =
+      costs_ms[best] + (due_count >= kMinDivertingCount ? kBirthWaitMs * due_count : 0);
   uint32_t used_origins = 0;
   for (uint8_t origin = 0; origin < costs_ms.size(); ++origin) {
     if (costs_ms[origin] != kNoRouteMs && costs_ms[origin] <= max_cost_ms &&
-        (origin == best || !does_route_return(conditions, spawn_point, {.origin = origin}, {.origin = best}))) {
+        (origin == best ||
+         !does_route_return(conditions, spawn_point, {.origin = origin}, {.origin = best}))) {
       used_origins |= 1U << origin;
     }
   }
@@ -127,7 +130,8 @@ void append_birth(const RoadConditions& conditions, const Vehicle& vehicle, Enti
   ++spawn_point.progress;
 }
 
-void append_parked_births(const RoadConditions& conditions, Entity& spawn_point, std::vector<Entity>& births) {
+void append_parked_births(const RoadConditions& conditions, Entity& spawn_point,
+                          std::vector<Entity>& births) {
   const std::optional<PendingBirth> origin = find_open_origin(conditions, spawn_point, 0);
   if (!origin) return;
   const uint32_t due_count = count_due_vehicles(conditions, spawn_point, conditions.tick + 1);
@@ -157,15 +161,16 @@ std::vector<BirthOption> list_birth_options(const Traffic& traffic, const Insert
     const Route route = find_birth_route(traffic, spawn_point, birth);
     const uint32_t lane_count = traffic.network.get_street(vehicle.lane).lanes.count;
     if (route.has_route())
-      options.push_back({birth, insertion, {route.cost_ms, (birth.lane + spawn_point.progress) % lane_count}});
+      options.push_back(
+          {birth, insertion, {route.cost_ms, (birth.lane + spawn_point.progress) % lane_count}});
   });
   std::ranges::stable_sort(options, {}, &BirthOption::rank);
   return options;
 }
 
 /// Fills `state.births`, and returns the next stall count.
-uint8_t choose_pending_births(const Traffic& traffic, const InsertionSet& insertions, const Entity& spawn_point,
-                              SpawnState& state) {
+uint8_t choose_pending_births(const Traffic& traffic, const InsertionSet& insertions,
+                              const Entity& spawn_point, SpawnState& state) {
   uint32_t count = 0;
   std::optional<PendingBirth> waiting;
   uint8_t stall = 0;
@@ -196,7 +201,8 @@ uint8_t choose_pending_births(const Traffic& traffic, const InsertionSet& insert
 
 }  // namespace
 
-void create_vehicle_spawn_points(const VehicleTables& tables, const Box3& box, std::vector<Entity>& entities) {
+void create_vehicle_spawn_points(const VehicleRules::Tables& tables, const Box3& box,
+                                 std::vector<Entity>& entities) {
   for (uint32_t flow = 0; flow < tables.network.flows.size(); ++flow) {
     const auto cohort = static_cast<uint16_t>(tables.population.first_vehicle_cohort + flow);
     const Point3& position = tables.network.flows[flow].position;
@@ -217,7 +223,8 @@ void add_birth_insertions(const Traffic& traffic, const Entity& spawn_point, Ins
   visit_birth_lanes(traffic, spawn_point, [&](const PendingBirth&, const Vehicle& vehicle) {
     std::optional<Insertion> insertion = plan_insertion(traffic, vehicle, min_delay_ticks);
     if (!insertion) return;
-    insertion->order = {spawn_point.stall > 0, cohort.get_due_tick(spawn_point.progress), share, spawn_point.id};
+    insertion->order = {spawn_point.stall > 0, cohort.get_due_tick(spawn_point.progress), share,
+                        spawn_point.id};
     insertions.add_insertion(*insertion);
   });
 }

@@ -6,13 +6,14 @@
 #include "model/vehicle/lane_insertions.h"
 #include "model/vehicle/traffic.h"
 
-// The spawn points of vehicle flows (docs/vehicles.md#births-and-arrivals). One decides the births of a second
-// with the vehicles, and creates each in its tick without reading any entity.
+// The spawn points of vehicle flows (docs/vehicles.md#births-and-arrivals). One decides the births of a
+// second with the vehicles, and creates each in its tick without reading any entity.
 
 namespace throng {
 
 /// Appends the spawn points of tick 0 whose position is in `box`.
-void create_vehicle_spawn_points(const VehicleTables& tables, const Box3& box, std::vector<Entity>& entities);
+void create_vehicle_spawn_points(const VehicleRules::Tables& tables, const Box3& box,
+                                 std::vector<Entity>& entities);
 
 /// Adds an insertion for each lane on which `spawn_point` has room for a vehicle that is due in this second.
 void add_birth_insertions(const Traffic& traffic, const Entity& spawn_point, InsertionSet& insertions);

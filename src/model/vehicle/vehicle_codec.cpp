@@ -68,12 +68,14 @@ VehicleCodec::VehicleCodec(const World& world)
 
 uint32_t VehicleCodec::encode_plan(const Vehicle& vehicle) const {
   if (vehicle.planned_turn != kNoIndex)
-    return 1 + vehicle.planned_turn - network_.lanes[network_.turns[vehicle.planned_turn].from_lane].turns.first;
+    return 1 + vehicle.planned_turn -
+           network_.lanes[network_.turns[vehicle.planned_turn].from_lane].turns.first;
   if (vehicle.planned_arrival == kNoIndex) return 0;
   const Destination& destination = network_.destinations[vehicle.destination];
   const bool is_fallback = !destination.arrivals.contains(vehicle.planned_arrival);
-  const uint32_t first = find_first_arrival(network_, is_fallback ? destination.fallback : vehicle.destination,
-                                            get_last_lane(network_, vehicle).lane);
+  const uint32_t first =
+      find_first_arrival(network_, is_fallback ? destination.fallback : vehicle.destination,
+                         get_last_lane(network_, vehicle).lane);
   return kFirstArrivalPlan + 2 * (vehicle.planned_arrival - first) + (is_fallback ? 1 : 0);
 }
 

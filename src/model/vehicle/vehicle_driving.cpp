@@ -16,11 +16,13 @@ namespace {
 constexpr uint32_t kQueueCheckPeriodSeconds = 16;
 /// A lane counts as blocked once its first vehicle has stood for this long.
 constexpr int32_t kMinBlockedSeconds = 3;
-/// On a blocked cycle, a vehicle takes another turn after the first of these times, and parks after the second.
+/// On a blocked cycle, a vehicle takes another turn after the first of these times, and parks after the
+/// second.
 constexpr int32_t kEscapeTimeoutSeconds = 15;
 constexpr int32_t kParkingTimeoutSeconds = 60;
 
-/// Removes the grants from the first one that a closure has made useless, if the front is before its junction.
+/// Removes the grants from the first one that a closure has made useless, if the front is before its
+/// junction.
 void revoke_closed_grants(const Traffic& traffic, Vehicle& vehicle) {
   const RoadNetwork& network = traffic.network;
   uint32_t count = 0;
@@ -29,9 +31,9 @@ void revoke_closed_grants(const Traffic& traffic, Vehicle& vehicle) {
     if (is_revoked || part.turn == kNoIndex) return;
     const int32_t front_mm = part.offset_mm + vehicle.length_mm;
     const int32_t length_mm = network.lanes[part.lane].length_mm;
-    is_revoked = front_mm <= length_mm &&
-                 (traffic.routes.compute_turn_cost_ms(vehicle, part.turn) == kNoRouteMs ||
-                  traffic.routes.find_closed_offset_mm(part.lane, front_mm) <= length_mm);
+    is_revoked =
+        front_mm <= length_mm && (traffic.routes.compute_turn_cost_ms(vehicle, part.turn) == kNoRouteMs ||
+                                  traffic.routes.find_closed_offset_mm(part.lane, front_mm) <= length_mm);
     count += is_revoked ? 0 : 1;
   });
   vehicle.grants.keep_first(count);
@@ -52,8 +54,8 @@ void update_grants(const Traffic& traffic, const DrivingLimits& limits, Vehicle&
 int32_t compute_free_step_mm(const Traffic& traffic, const Vehicle& vehicle) {
   const RoadNetwork& network = traffic.network;
   int32_t step_mm = vehicle.step_mm + kDecisionAccelerationMm -
-                    static_cast<int32_t>(reduce_random_bits(traffic.draw_bits(vehicle.id, kAccelerationPurpose),
-                                                            kDecisionAccelerationMm / 2));
+                    static_cast<int32_t>(reduce_random_bits(
+                        traffic.draw_bits(vehicle.id, kAccelerationPurpose), kDecisionAccelerationMm / 2));
   visit_path(network, vehicle, [&](const PathLane& part) {
     const Street& street = network.get_street(part.lane);
     const int32_t front_mm = part.offset_mm + vehicle.length_mm;
@@ -92,15 +94,16 @@ uint32_t choose_escape_turn(const Traffic& traffic, const Vehicle& vehicle) {
 }
 
 /// Changes the lane of `vehicle` if that is due and safe. Returns the longest step on its lane afterwards.
-int32_t change_lane(const Traffic& traffic, const InsertionSet& insertions, int32_t step_mm, int32_t free_step_mm,
-                    Vehicle& vehicle) {
+int32_t change_lane(const Traffic& traffic, const InsertionSet& insertions, int32_t step_mm,
+                    int32_t free_step_mm, Vehicle& vehicle) {
   const std::optional<LaneChange> change =
       choose_lane_change(traffic, insertions, vehicle, step_mm, free_step_mm);
   if (!change) return step_mm;
   Vehicle moved = vehicle;
   move_to_lane(traffic.network, change->lane, moved);
   const PedestrianSighting sighting = traffic.sight_pedestrians(moved);
-  if (sighting.is_body_occupied || sighting.max_step_mm < std::min(step_mm, change->max_step_mm)) return step_mm;
+  if (sighting.is_body_occupied || sighting.max_step_mm < std::min(step_mm, change->max_step_mm))
+    return step_mm;
   vehicle = moved;
   // It also stays behind its former leader, which may enter the same lane in this decision.
   return std::min(step_mm, change->max_step_mm);
@@ -111,7 +114,8 @@ uint32_t find_blocking_lane(const Traffic& traffic, const LaneEntry& entry) {
   const RoadNetwork& network = traffic.network;
   const Vehicle& vehicle = *entry.vehicle;
   if (entry.has_grant()) return network.turns[entry.turn].to_lane;
-  if (vehicle.planned_turn == kNoIndex || network.lanes[entry.lane].length_mm - entry.front_mm > kStandstillGapMm)
+  if (vehicle.planned_turn == kNoIndex ||
+      network.lanes[entry.lane].length_mm - entry.front_mm > kStandstillGapMm)
     return kNoIndex;
   const Turn& turn = network.turns[vehicle.planned_turn];
   if (!has_turn_room(traffic, vehicle, turn)) return turn.to_lane;
@@ -153,8 +157,8 @@ bool can_skip_decision(const Traffic& traffic, const Vehicle& vehicle, const Dri
          !traffic.has_recent_closure_change() && find_indicated_lane(traffic, vehicle) == kNoIndex;
 }
 
-void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertions, const DrivingLimits& limits,
-                            Vehicle& vehicle) {
+void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertions,
+                            const DrivingLimits& limits, Vehicle& vehicle) {
   const bool had_grants = !vehicle.grants.is_empty();
   update_grants(traffic, limits, vehicle);
   const bool has_route = plan_route(traffic, get_last_lane(traffic.network, vehicle), vehicle);
@@ -164,7 +168,8 @@ void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertio
     park_vehicle(traffic, vehicle);
     return;
   }
-  if (is_on_lane && vehicle.planned_turn != kNoIndex && is_gridlocked(traffic, vehicle, kEscapeTimeoutSeconds))
+  if (is_on_lane && vehicle.planned_turn != kNoIndex &&
+      is_gridlocked(traffic, vehicle, kEscapeTimeoutSeconds))
     vehicle.planned_turn = choose_escape_turn(traffic, vehicle);
 
   const int32_t free_step_mm = compute_free_step_mm(traffic, vehicle);
@@ -175,7 +180,8 @@ void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertio
   } else if (!had_grants) {
     step_mm = change_lane(traffic, insertions, step_mm, free_step_mm, vehicle);
   }
-  const PedestrianSighting sighting = limits.is_queued ? PedestrianSighting{} : traffic.sight_pedestrians(vehicle);
+  const PedestrianSighting sighting =
+      limits.is_queued ? PedestrianSighting{} : traffic.sight_pedestrians(vehicle);
   const int32_t unimpeded_step_mm = step_mm;
   step_mm = std::min(step_mm, sighting.max_step_mm);
   if (step_mm < kMinVehicleStepMm) step_mm = 0;

@@ -18,8 +18,8 @@ void follow_leaders(const Traffic& traffic, std::span<DrivingLimits> limits);
 bool can_skip_decision(const Traffic& traffic, const Vehicle& vehicle, const DrivingLimits& limits);
 
 /// Sets the grants, plan, lane and step of the driving `vehicle` for this second, or parks it.
-void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertions, const DrivingLimits& limits,
-                            Vehicle& vehicle);
+void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertions,
+                            const DrivingLimits& limits, Vehicle& vehicle);
 
 /// Adds a term for each lane whose first vehicle is owned, and stands until another lane has room.
 void sample_blocked_lanes(const Traffic& traffic, KeyedSums& sums);

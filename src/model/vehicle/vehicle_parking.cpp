@@ -28,7 +28,8 @@ ParkingSite find_best_site(const RoadConditions& conditions, const Vehicle& vehi
     const uint32_t lane = is_own ? vehicle.lane : network.streets[street].lanes.first;
     const Route route = conditions.routes.find_route(vehicle, lane, offset_mm);
     const uint64_t cost_ms = uint64_t{route.cost_ms} + (is_own ? 0 : kTurnRoundPenaltyMs);
-    if (route.has_route() && (best.lane == kNoIndex || cost_ms < best.cost_ms)) best = {lane, offset_mm, cost_ms};
+    if (route.has_route() && (best.lane == kNoIndex || cost_ms < best.cost_ms))
+      best = {lane, offset_mm, cost_ms};
   };
   if (vehicle.has_flag(kAtOriginFlag)) {
     for (const VehicleOrigin& origin : network.get_origins(conditions.codec.get_flow(vehicle.cohort))) {
@@ -55,7 +56,8 @@ bool is_ready_to_reenter(const RoadConditions& conditions, const Vehicle& vehicl
 /// It tries the lanes in turn, but keeps the one that it claims from pedestrians.
 uint32_t choose_reentry_lane(const RoadConditions& conditions, const Vehicle& vehicle) {
   const RoadSlice& lanes = conditions.network.get_street(vehicle.lane).lanes;
-  return vehicle.stall > 0 ? vehicle.lane : lanes.first + (vehicle.id + conditions.get_second()) % lanes.count;
+  return vehicle.stall > 0 ? vehicle.lane
+                           : lanes.first + (vehicle.id + conditions.get_second()) % lanes.count;
 }
 
 }  // namespace
@@ -91,10 +93,7 @@ void add_reentry(const Traffic& traffic, const Vehicle& vehicle, InsertionSet& i
 }
 
 void decide_parked_vehicle(const Traffic& traffic, const InsertionSet& insertions, Vehicle& vehicle) {
-  if (traffic.routes.has_closure_change()) {
-    update_trapped_flag(traffic, vehicle);
-    return;
-  }
+  if (traffic.routes.has_closure_change()) update_trapped_flag(traffic, vehicle);
   if (!is_ready_to_reenter(traffic, vehicle)) return;
   const uint32_t lane = choose_reentry_lane(traffic, vehicle);
   const Insertion* insertion = insertions.find_winner(traffic.network, vehicle.id, lane, vehicle.offset_mm);

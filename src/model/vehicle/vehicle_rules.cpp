@@ -2,10 +2,9 @@
 
 #include <algorithm>
 
-#include "model/core/step_output.h"
 #include "model/vehicle/road_queues.h"
+#include "model/vehicle/traffic_step.h"
 #include "model/vehicle/vehicle_births.h"
-#include "model/vehicle/vehicle_driving.h"
 
 namespace throng {
 
@@ -44,134 +43,74 @@ bool VehicleRules::is_on_lanes(const Point3& position) const {
   return tables_->footprint.contains(position);
 }
 
-void VehicleRules::create_spawn_points(const Box3& box, std::vector<Entity>& entities) const {
-  for (uint32_t flow = 0; flow < tables_->network.flows.size(); ++flow) {
-    const auto cohort = static_cast<uint16_t>(tables_->population.first_vehicle_cohort + flow);
-    const Point3& position = tables_->network.flows[flow].position;
-    if (tables_->population.cohorts[cohort].count == 0 || !box.contains(position)) continue;
-    entities.push_back({.id = kFirstVehicleSpawnPointId + flow,
-                        .position = position,
-                        .cohort = cohort,
-                        .flags = static_cast<uint8_t>(EntityKind::kVehicleSpawnPoint) | Entity::kWideFlag});
-  }
+void VehicleRules::create_entities(const Box3& box, std::vector<Entity>& entities) const {
+  create_vehicle_spawn_points(*tables_, box, entities);
+  create_signals(tables_->network, box, entities);
 }
 
 Bytes VehicleRules::encode_congestion(uint32_t index, std::span<const KeyedSums::Entry> sums,
                                       ByteSpan previous_bytes) const {
-  return encode_road_queues(tables_->router, index, sums, previous_bytes);
+  return encode_road_queues(tables_->network, index, sums, previous_bytes);
 }
 
 std::shared_ptr<const VehicleRoutes> VehicleRules::load_routes(
     Tick first_tick, ByteSpan bytes, std::shared_ptr<const VehicleRoutes> recent_routes,
     ThreadPool& pool) const {
-  return VehicleRoutes::load_routes(tables_->router, first_tick, bytes, std::move(recent_routes), pool);
+  return VehicleRoutes::load_routes(tables_->router, first_tick, bytes, recent_routes, pool);
 }
 
 struct VehicleStep::State {
-  /// `owned_index` is kNoIndex for an entity of the halo.
-  void add_entity(const Entity& entity, uint32_t owned_index) {
-    if (entity.get_kind() == EntityKind::kPedestrian) {
-      pedestrians.push_back(&entity);
-    } else if (entity.get_kind() != EntityKind::kPedestrianSpawnPoint) {
-      traffic.add_entity(entity, owned_index);
-      if (owned_index == kNoIndex) return;
-      if (!entity.is_agent()) spawn_point_indices.push_back(owned_index);
-      has_owned_traffic = true;
+  /// Appends the vehicles and births of the wide entities that satisfy `predicate` to `vehicles`.
+  template <typename Predicate>
+  void decode_vehicles(const Predicate& predicate) {
+    vehicles.clear();
+    for (const uint32_t index : wide_indices) {
+      const Entity& entity = index < owned.size() ? owned[index] : halo[index - owned.size()];
+      if (entity.get_kind() != EntityKind::kPedestrian && predicate(entity))
+        tables->codec.append_vehicles(entity, tick, vehicles);
     }
   }
 
   /// Many steps have no pedestrian on a lane, and never need the index.
   Crossings& ensure_crossings() {
-    if (!std::exchange(has_crossings, true)) crossings.load_traffic(traffic);
+    if (!std::exchange(has_crossings, true)) {
+      decode_vehicles([](const Entity&) { return true; });
+      crossings.load_vehicles(*tables, tick, vehicles);
+    }
     return crossings;
   }
 
-  void sample_queues(KeyedSums& sums) const {
-    const RoadNetwork& network = traffic.get_network();
-    add_queue_terms(network, traffic.get_vehicles(), sums);
-    for (const Vehicle& vehicle : traffic.get_vehicles()) {
-      if (vehicle.owned_index == kNoIndex || vehicle.can_arrive()) continue;
-      const uint32_t link = traffic.get_slot_link(vehicle);
-      if (link != kNoIndex && traffic.get_component(link) != kNoIndex)
-        add_trapped_term(traffic.get_component(link), sums);
-    }
-    for (const Vehicle& pending : traffic.get_pending_births()) {
-      if (pending.owned_index == kNoIndex) continue;
-      const Entity& spawn_point = owned[pending.owned_index];
-      add_birth_queue_term(network.turns[spawn_point.location], count_due_vehicles(traffic, spawn_point),
-                           sums);
-    }
-  }
-
+  const VehicleRules::Tables* tables = nullptr;
+  Tick tick = 0;
   std::span<const Entity> owned;
-  Traffic traffic;
+  std::span<const Entity> halo;
+  std::span<const uint32_t> wide_indices;
+  std::vector<Vehicle> vehicles;
   Crossings crossings;
   bool has_crossings = false;
-  bool has_owned_traffic = false;
   bool has_retreat = false;
-  std::vector<const Entity*> pedestrians;
-  std::vector<uint32_t> spawn_point_indices;
+  TrafficStep traffic;
 };
 
 VehicleStep::VehicleStep() : state_(std::make_unique<State>()) {}
 
 VehicleStep::~VehicleStep() = default;
 
-void VehicleStep::load_entities(const VehicleRules& rules, const VehicleRoutes& routes, Tick tick,
-                                std::span<const Entity> owned, std::span<const Entity> halo,
-                                std::span<const uint32_t> wide_indices) {
+void VehicleStep::load_entities(const VehicleRules& rules, const StepCall& call) {
   State& state = *state_;
-  state.owned = owned;
+  state.tables = &rules.get_tables();
+  state.tick = call.tick;
+  state.owned = call.owned;
+  state.halo = call.halo;
+  state.wide_indices = call.workspace.wide_indices;
   state.has_crossings = false;
-  state.has_owned_traffic = false;
-  state.pedestrians.clear();
-  state.spawn_point_indices.clear();
-  state.traffic.reset_index(rules.get_tables(), routes, tick);
-  for (const uint32_t index : wide_indices) {
-    index < owned.size() ? state.add_entity(owned[index], index)
-                         : state.add_entity(halo[index - owned.size()], kNoIndex);
-  }
-  state.traffic.sort_entities();
-  const auto is_requesting = [&](const Vehicle& vehicle) { return is_requesting_retreat(vehicle, tick); };
-  state.has_retreat = std::ranges::any_of(state.traffic.get_vehicles(), is_requesting) ||
-                      std::ranges::any_of(state.traffic.get_pending_births(), is_requesting);
+  state.decode_vehicles([](const Entity& entity) { return entity.stall != 0; });
+  state.has_retreat = std::ranges::any_of(
+      state.vehicles, [&](const Vehicle& vehicle) { return is_requesting_retreat(vehicle, call.tick); });
 }
 
-void VehicleStep::step_vehicles(StepOutput& output) {
-  State& state = *state_;
-  if (!state.has_owned_traffic) return;
-  const Traffic& traffic = state.traffic;
-  if (!state.pedestrians.empty()) state.ensure_crossings().add_pedestrians(state.pedestrians);
-  const auto get_sighting = [&](const Vehicle& vehicle) {
-    return state.pedestrians.empty() ? PedestrianSighting{} : state.crossings.get_sighting(vehicle);
-  };
-
-  const size_t first_removal = output.removed_indices.size();
-  for (const Vehicle& vehicle : traffic.get_vehicles()) {
-    if (vehicle.owned_index == kNoIndex) continue;
-    Entity& next = output.next[vehicle.owned_index] = state.owned[vehicle.owned_index];
-    const std::optional<Arrival> arrival = step_vehicle(traffic, vehicle, get_sighting(vehicle), next);
-    if (!arrival) continue;
-    output.removed_indices.push_back(vehicle.owned_index);
-    if (arrival->exit != kNoIndex) output.tally.exit_counts.add_count(arrival->exit);
-  }
-  if (is_queue_sample_due(traffic.get_network(), traffic.get_tick()))
-    state.sample_queues(output.congestion_sums);
-  for (const uint32_t index : state.spawn_point_indices) {
-    output.next[index] = state.owned[index];
-    if (traffic.has_closure_change()) output.next[index].flags &= ~Entity::kTrappedFlag;
-    if (is_admission_tick(traffic.get_tick())) prepare_birth(traffic, output.next[index]);
-  }
-  for (const Vehicle& pending : traffic.get_pending_births()) {
-    if (pending.owned_index == kNoIndex || is_admission_tick(traffic.get_tick())) continue;
-    Entity& next = output.next[pending.owned_index];
-    const std::optional<Entity> birth = complete_birth(traffic, pending, get_sighting(pending), next);
-    if (!birth) continue;
-    output.births.push_back(*birth);
-    if (next.progress == traffic.get_tables().population.cohorts[next.cohort].count)
-      output.removed_indices.push_back(pending.owned_index);
-  }
-  std::ranges::sort(std::span(output.removed_indices).subspan(first_removal));
+void VehicleStep::step_vehicles(const StepCall& call, const VehicleRoutes& routes) {
+  state_->traffic.step_traffic(call, *state_->tables, routes);
 }
 
 bool VehicleStep::steer_pedestrian(const Entity& pedestrian, FloatVector& direction) const {

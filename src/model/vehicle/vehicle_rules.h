@@ -14,12 +14,12 @@
 #include "world/run_definition.h"
 #include "world/world.h"
 
-// The part of the model that concerns roads (docs/vehicles.md). Vehicles and their spawn points are always
-// wide; a pedestrian is wide exactly when VehicleRules::is_on_lanes holds for its position.
+// The part of the model that concerns roads (docs/vehicles.md). Vehicles, their spawn points and signals are
+// always wide; a pedestrian is wide exactly when VehicleRules::is_on_lanes holds for its position.
 
 namespace throng {
 
-struct StepOutput;
+struct StepCall;
 class VehicleRoutes;
 
 /// The vehicle rules of one run. Thread-safe; `world` must outlive it.
@@ -49,8 +49,8 @@ class VehicleRules {
   /// Whether a pedestrian at `position` is wide.
   bool is_on_lanes(const Point3& position) const;
 
-  /// Appends the vehicle spawn points of tick 0 whose position is in `box`.
-  void create_spawn_points(const Box3& box, std::vector<Entity>& entities) const;
+  /// Appends the vehicle spawn points and the signals of tick 0 whose position is in `box`.
+  void create_entities(const Box3& box, std::vector<Entity>& entities) const;
 
   /// The vehicles' section of congestion table `index`; see encode_road_queues.
   Bytes encode_congestion(uint32_t index, std::span<const KeyedSums::Entry> sums,
@@ -75,17 +75,11 @@ class VehicleStep {
   VehicleStep();
   ~VehicleStep();
 
-  /// Indexes the wide entities of both spans, whose ascending indices in their concatenation are
-  /// `wide_indices`. The spans of entities must stay valid during the calls below.
-  void load_entities(const VehicleRules& rules, const VehicleRoutes& routes, Tick tick,
-                     std::span<const Entity> owned, std::span<const Entity> halo,
-                     std::span<const uint32_t> wide_indices);
+  /// Starts a step. The arguments must stay valid during the calls below.
+  void load_entities(const VehicleRules& rules, const StepCall& call);
 
-  /// Steps the owned vehicles and vehicle spawn points: writes their elements of `output.next`, which must
-  /// have the size of `owned`, and appends to `output.removed_indices` (ascending among themselves) and
-  /// `output.births`. It adds the congestion sums and the exit counts, and leaves the rest of the tally to
-  /// the caller; an entity with Entity::kTrappedFlag is not active.
-  void step_vehicles(StepOutput& output);
+  /// Steps the owned vehicles, their spawn points and the signals, and tallies them but not their births.
+  void step_vehicles(const StepCall& call, const VehicleRoutes& routes);
 
   /// For a wide pedestrian, before forces: turns `direction` (its unit route direction, or zero when it
   /// stands) out of a vehicle's lane or round its body. Returns true in the first case, in which the

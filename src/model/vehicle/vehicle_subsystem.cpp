@@ -1,6 +1,5 @@
 #include "model/vehicle/vehicle_subsystem.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "model/core/step_call.h"
@@ -18,15 +17,13 @@ bool VehicleSubsystem::has_wide_reads(const Box3& box) const {
 }
 
 void VehicleSubsystem::create_entities(const Box3& box, std::vector<Entity>& entities) const {
-  if (vehicles_.has_lanes()) vehicles_.create_spawn_points(box, entities);
+  if (vehicles_.has_lanes()) vehicles_.create_entities(box, entities);
 }
 
 void VehicleSubsystem::prepare_step(const StepCall& call) const {
   if (!vehicles_.has_lanes()) return;
+  call.get_buffers<VehicleSubsystem>().load_entities(vehicles_, call);
   const std::span<const Entity> owned = call.owned;
-  call.get_buffers<VehicleSubsystem>().load_entities(vehicles_, call.table.get_section<VehicleSubsystem>(),
-                                                     call.tick, owned, call.halo,
-                                                     call.workspace.wide_indices);
   for (const uint32_t index : call.workspace.wide_indices) {
     const Entity& entity = index < owned.size() ? owned[index] : call.halo[index - owned.size()];
     if (entity.get_kind() != EntityKind::kPedestrian)
@@ -36,21 +33,7 @@ void VehicleSubsystem::prepare_step(const StepCall& call) const {
 
 void VehicleSubsystem::step_entities(const StepCall& call) const {
   if (!vehicles_.has_lanes()) return;
-  std::vector<uint32_t>& all_removed_indices = call.output.removed_indices;
-  const size_t earlier_count = all_removed_indices.size();
-  call.get_buffers<VehicleSubsystem>().step_vehicles(call.output);
-  const std::vector<uint32_t> removed_indices(
-      all_removed_indices.begin() + static_cast<ptrdiff_t>(earlier_count), all_removed_indices.end());
-  all_removed_indices.resize(earlier_count);
-  const auto tally_entity = [&](uint32_t index) {
-    if (std::ranges::binary_search(removed_indices, index)) {
-      call.remove_entity(index);
-    } else {
-      call.tally_remaining_entity(call.output.next[index]);
-    }
-  };
-  call.visit_owned(EntityClass::kVehicle, tally_entity);
-  call.visit_owned(EntityClass::kVehicleSpawnPoint, tally_entity);
+  call.get_buffers<VehicleSubsystem>().step_vehicles(call, call.table.get_section<VehicleSubsystem>());
 }
 
 Bytes VehicleSubsystem::encode_section(const SectionEncodeCall& call) const {

@@ -5,7 +5,7 @@
 
 namespace throng {
 
-/// The vehicles and their spawn points (docs/vehicles.md).
+/// The vehicles, their spawn points and the signals (docs/vehicles.md).
 class VehicleSubsystem : public Subsystem {
  public:
   static constexpr SubsystemId kId = SubsystemId::kVehicles;
