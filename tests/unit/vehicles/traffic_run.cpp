@@ -12,12 +12,11 @@
 namespace throng {
 namespace {
 
-/// A vehicle's body: its position, and the direction of its lane there.
+/// A vehicle's body: its position, and the direction from its rear axle to its front axle.
 struct Body {
   const Entity* entity = nullptr;
   double direction_x = 0;
   double direction_y = 0;
-  bool is_on_turn = false;
 
   double compute_extent(double axis_x, double axis_y) const {
     return kVehicleHalfLengthMm * std::abs(direction_x * axis_x + direction_y * axis_y) +
@@ -25,16 +24,18 @@ struct Body {
   }
 };
 
-Body make_body(const RoadNetwork& network, const Entity& vehicle) {
-  const Turn* turn = vehicle.location < network.links.size()
-                         ? nullptr
-                         : &network.turns[vehicle.location - network.links.size()];
-  const Link& link = network.links[turn != nullptr ? turn->from_link : vehicle.location];
-  const auto offset_mm = static_cast<int32_t>(vehicle.progress);
-  const bool is_on_turn = turn != nullptr && (link.is_origin() || offset_mm > link.lane.length_mm);
-  const LanePath path = network.get_path(is_on_turn ? turn->lane : link.lane);
-  const LaneSegment& segment = path[find_segment(path, offset_mm - (is_on_turn ? link.lane.length_mm : 0))];
-  return {&vehicle, segment.direction_x, segment.direction_y, is_on_turn};
+Body make_body(const RoadNetwork& network, const Entity& entity, const Vehicle& vehicle) {
+  constexpr int32_t kOverhangMm = 1000;
+  const Point3 rear = find_path_point(network, vehicle, kOverhangMm).compute_position();
+  const Point3 front = find_path_point(network, vehicle, vehicle.length_mm - kOverhangMm).compute_position();
+  const double length_mm = std::max(std::hypot(front.x - rear.x, front.y - rear.y), 1.0);
+  return {&entity, (front.x - rear.x) / length_mm, (front.y - rear.y) / length_mm};
+}
+
+/// The body that pedestrians keep clear of, which is aligned with the segment that its centre is on.
+Body make_segment_body(const RoadNetwork& network, const Entity& entity, const Vehicle& vehicle) {
+  const LaneSegment& segment = *find_path_point(network, vehicle, vehicle.length_mm / 2).segment;
+  return {&entity, segment.direction_x, segment.direction_y};
 }
 
 bool do_bodies_overlap(const Body& first, const Body& second) {
@@ -64,20 +65,23 @@ bool is_within(const Point3& first, const Point3& second, int32_t range_mm) {
   return make_point_box(first).get_grown(range_mm).contains(second);
 }
 
-/// `reader` is near lanes.
-int32_t get_visible_range_mm(const Reach& reach, const Entity& reader, const Entity& other) {
-  const auto is_traffic = [](const Entity& entity) {
-    return entity.get_kind() == EntityKind::kVehicle || entity.get_kind() == EntityKind::kVehicleSpawnPoint;
-  };
+bool is_traffic(const Entity& entity) {
+  return entity.get_kind() == EntityKind::kVehicle || entity.get_kind() == EntityKind::kVehicleSpawnPoint;
+}
+
+/// `reader` is near lanes. Between decisions, a vehicle, a spawn point or a signal reads nothing.
+int32_t get_visible_range_mm(const Reach& reach, Tick tick, const Entity& reader, const Entity& other) {
+  if (is_traffic(reader) && !is_decision_tick(tick)) return -1;
   if (!other.is_wide() || (!is_traffic(reader) && !is_traffic(other))) return kInteractionRangeMm;
   return is_traffic(reader) && is_traffic(other) ? reach.wide_range_mm : reach.wide_pedestrian_range_mm;
 }
 
 std::string describe_entity(const Entity& entity) {
   return fmt::format(
-      "{{id {}, position ({}, {}, {}), location {}, progress {}, timer {}, speed {}, stage {}, flags {:#x}}}",
-      entity.id, entity.position.x, entity.position.y, entity.position.z, entity.location, entity.progress,
-      entity.timer, entity.speed, entity.stage, entity.flags);
+      "{{id {}, position ({}, {}, {}), location {:#x}, progress {}, timer {:#x}, speed {}, stage {}, flags "
+      "{:#x}}}",
+      entity.id, entity.position.x, entity.position.y, entity.position.z, entity.location,
+      static_cast<int32_t>(entity.progress), entity.timer, entity.speed, entity.stage, entity.flags);
 }
 
 void require_condition(bool condition, std::string_view fault, Tick tick, const Entity& first,
@@ -99,8 +103,6 @@ Model make_model(const std::string& yaml) {
 
 TrafficRun::TrafficRun(const std::string& yaml)
     : model_(make_model(yaml)),
-      router_(view_road_network(model_.get_world().get_file()), model_.get_world().get_closables(),
-              model_.get_definition()),
       frame_(parse_catalog(model_.get_world().get_catalog_bytes()).frame),
       entities_(model_.create_initial_entities(kEverywhere)) {
   tally_ = tally_initial_entities(entities_);
@@ -111,8 +113,7 @@ void TrafficRun::advance_tick() {
   StepOutput output;
   model_.step_entities(tick_, load_table(), entities_, {}, workspace_, output);
   check_step(output);
-  if (isolation_period_ticks_ != kNoTick && tick_ % isolation_period_ticks_ == 0)
-    check_isolated_steps(output);
+  if (is_isolation_check_due()) check_isolated_steps(output);
   feedback_.add_step(tick_++, output.congestion_sums);
   std::vector<Entity> next = output.births;
   for (uint32_t index = 0; index < entities_.size(); ++index) {
@@ -128,6 +129,11 @@ void TrafficRun::advance_tick() {
   total_tally_ += output.tally;
   check_overlaps();
   record_trips();
+}
+
+bool TrafficRun::is_isolation_check_due() const {
+  if (isolation_period_ticks_ == kNoTick) return false;
+  return tick_ % isolation_period_ticks_ < (is_decision_tick(tick_) ? Tick{kTicksPerDecision} : 1);
 }
 
 void TrafficRun::advance_to(Tick tick) {
@@ -156,7 +162,8 @@ TrafficRun::Position TrafficRun::locate_entity(const Entity& entity) const {
 }
 
 bool TrafficRun::is_past_stop_line(const Entity& vehicle) const {
-  return make_body(network_, vehicle).is_on_turn;
+  const Vehicle decoded = decode_vehicle(vehicle);
+  return decoded.get_front_mm() > network_.lanes[decoded.lane].length_mm;
 }
 
 size_t TrafficRun::count_unfinished() const {
@@ -179,7 +186,7 @@ void TrafficRun::record_trips() {
   }
 }
 
-void TrafficRun::check_step(const StepOutput& output) const {
+void TrafficRun::check_step(const StepOutput& output) {
   const int32_t max_displacement_mm = model_.get_reach().max_wide_displacement_mm;
   for (uint32_t index = 0; index < entities_.size(); ++index) {
     const Entity& before = entities_[index];
@@ -187,17 +194,28 @@ void TrafficRun::check_step(const StepOutput& output) const {
     if (before.get_kind() != EntityKind::kVehicle ||
         std::ranges::binary_search(output.removed_indices, index))
       continue;
+    parking_count_ += !before.is_parked() && after.is_parked() ? 1 : 0;
+    // The outer lane of a bend is longer than its offsets.
+    const double max_travel_mm = after.speed / 10.0 * (1 + kMaxLaneStretch) + 300;
+    const bool may_shift = before.is_parked() || (is_decision_tick(tick_) && after.is_parked());
+    const double max_lane_change_mm = is_decision_tick(tick_) ? 2 * kLaneWidthMm : 0;
+    const double distance_mm =
+        std::hypot(after.position.x - before.position.x, after.position.y - before.position.y);
     require_condition(is_within(before.position, after.position, max_displacement_mm) &&
-                          std::hypot(after.vx, after.vy) <= after.speed / 10.0 + 300,
+                          std::hypot(after.vx, after.vy) <= max_travel_mm &&
+                          (may_shift || distance_mm <= max_travel_mm + max_lane_change_mm),
                       "jump", tick_, before, after);
+    require_condition(is_decision_tick(tick_) || after.speed <= before.speed,
+                      "acceleration between decisions", tick_, before, after);
     require_condition(model_.get_world().get_bounds().contains(after.position) &&
                           model_.is_near_lanes(make_point_box(after.position)),
                       "outside the lanes", tick_, before, after);
   }
   for (const Entity& birth : output.births) {
     if (birth.get_kind() != EntityKind::kVehicle) continue;
-    const Entity& spawn_point = *std::ranges::find_if(
-        entities_, [&](const Entity& entity) { return !entity.is_agent() && entity.cohort == birth.cohort; });
+    const Entity& spawn_point = *std::ranges::find_if(entities_, [&](const Entity& entity) {
+      return get_entity_class(entity) == EntityClass::kVehicleSpawnPoint && entity.cohort == birth.cohort;
+    });
     require_condition(is_within(birth.position, spawn_point.position, max_displacement_mm), "distant birth",
                       tick_, spawn_point, birth);
   }
@@ -216,8 +234,8 @@ void TrafficRun::check_isolated_steps(const StepOutput& output) {
     for (const Entity& other : entities_) {
       const bool is_far_visible = is_near_lanes && (other.get_kind() == EntityKind::kPedestrian ||
                                                     vehicle_read_box.contains(other.position));
-      const int32_t range_mm =
-          is_far_visible ? get_visible_range_mm(model_.get_reach(), entity, other) : kInteractionRangeMm;
+      const int32_t range_mm = is_far_visible ? get_visible_range_mm(model_.get_reach(), tick_, entity, other)
+                                              : kInteractionRangeMm;
       if (other.id != entity.id && is_within(entity.position, other.position, range_mm))
         halo.push_back(other);
     }
@@ -234,7 +252,8 @@ void TrafficRun::check_isolated_steps(const StepOutput& output) {
 
 bool TrafficRun::is_leaving_deadlock(const Entity& pedestrian, const Entity& vehicle) const {
   const auto is_near_deadlock = [&](const Entity& other) {
-    return other.get_kind() == EntityKind::kVehicle && other.heading == kMaxDeadlockCount &&
+    return other.get_kind() == EntityKind::kVehicle &&
+           is_deadlocked(codec_.decode_vehicle(other, tick_ - 1)) &&
            is_within(other.position, pedestrian.position, kDeadlockRangeMm + 1000);
   };
   return deadlock_overlaps_.contains({pedestrian.id, vehicle.id}) ||
@@ -246,14 +265,13 @@ void TrafficRun::check_overlaps() {
   constexpr int32_t kReachMm = 5400;
   std::vector<const Entity*> agents;
   for (const Entity& entity : entities_) {
-    if (entity.is_agent()) agents.push_back(&entity);
+    if (entity.is_agent() && !entity.is_parked()) agents.push_back(&entity);
   }
   const auto get_x = [](const Entity* agent) { return agent->position.x; };
   std::ranges::sort(agents, {}, get_x);
   const double radius_mm = model_.get_world().get_header().max_radius_mm;
   for (const Entity* vehicle : agents) {
     if (vehicle->get_kind() != EntityKind::kVehicle) continue;
-    const Body body = make_body(network_, *vehicle);
     for (auto other = std::ranges::lower_bound(agents, vehicle->position.x - kReachMm, {}, get_x);
          other != agents.end() && get_x(*other) <= vehicle->position.x + kReachMm; ++other) {
       const Point3& position = (*other)->position;
@@ -262,9 +280,12 @@ void TrafficRun::check_overlaps() {
         continue;
       }
       if ((*other)->get_kind() == EntityKind::kVehicle) {
-        require_condition(!do_bodies_overlap(body, make_body(network_, **other)), "overlap", tick_, *vehicle,
-                          **other);
-      } else if (const double distance_mm = compute_distance_mm(body, position);
+        require_condition(
+            vehicle > *other || !do_bodies_overlap(make_body(network_, *vehicle, decode_vehicle(*vehicle)),
+                                                   make_body(network_, **other, decode_vehicle(**other))),
+            "overlap", tick_, *vehicle, **other);
+      } else if (const double distance_mm = compute_distance_mm(
+                     make_segment_body(network_, *vehicle, decode_vehicle(*vehicle)), position);
                  distance_mm < 2 * radius_mm + 100) {
         const bool is_allowed = is_leaving_deadlock(**other, *vehicle);
         require_condition(distance_mm >= radius_mm || is_allowed, "overlap", tick_, *vehicle, **other);

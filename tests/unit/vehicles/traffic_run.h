@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "model/congestion_feedback.h"
-#include "model/vehicle/vehicle_router.h"
+#include "model/vehicle/vehicle_codec.h"
 
 namespace throng {
 
@@ -39,8 +39,8 @@ class TrafficRun {
 
   explicit TrafficRun(const std::string& yaml);
 
-  /// Also steps each entity alone, with only what it may read, every `period_ticks`, and compares the
-  /// results.
+  /// Also steps each entity alone, with only what it may read, and compares the results: every
+  /// `period_ticks`, and at the decision after each of those ticks.
   void enable_isolation_check(Tick period_ticks) { isolation_period_ticks_ = period_ticks; }
 
   void advance_tick();
@@ -62,6 +62,9 @@ class TrafficRun {
   const std::map<EntityId, Trip>& get_trips() const { return trips_; }
 
   Position locate_entity(const Entity& entity) const;
+  /// `vehicle` is of the current tick.
+  Vehicle decode_vehicle(const Entity& vehicle) const { return codec_.decode_vehicle(vehicle, tick_); }
+  /// Whether its front is past the end of the lane that its rear is on, or has left.
   bool is_past_stop_line(const Entity& vehicle) const;
 
   /// The agents that were not removed yet, the unborn included.
@@ -70,11 +73,15 @@ class TrafficRun {
   /// Whether a pedestrian has overlapped a vehicle, which only the last resort against deadlocks allows.
   bool has_passed_through_vehicle() const { return has_passed_through_vehicle_; }
 
+  /// How often a driving vehicle has parked.
+  size_t get_parking_count() const { return parking_count_; }
+
   /// A line for each entity.
   std::string describe_entities() const;
 
  private:
-  void check_step(const StepOutput& output) const;
+  void check_step(const StepOutput& output);
+  bool is_isolation_check_due() const;
   void check_isolated_steps(const StepOutput& output);
   bool is_leaving_deadlock(const Entity& pedestrian, const Entity& vehicle) const;
   void check_overlaps();
@@ -82,8 +89,8 @@ class TrafficRun {
 
   Model model_;
   CongestionFeedback feedback_{model_};
-  VehicleRouter router_;
-  RoadNetwork network_ = router_.get_network(0);
+  RoadNetwork network_ = view_road_network(model_.get_world().get_file());
+  VehicleCodec codec_{model_.get_world()};
   CoordinateFrame frame_;
   StepWorkspace workspace_;
   Tick tick_ = 0;
@@ -97,6 +104,7 @@ class TrafficRun {
   bool has_passed_through_vehicle_ = false;
   std::map<EntityId, Trip> trips_;
   size_t removal_count_ = 0;
+  size_t parking_count_ = 0;
   std::mt19937 shuffle_engine_;
 };
 
