@@ -110,7 +110,8 @@ class ModelDomain final : public Domain {
       Box3 range_box = zone.reader_box.get_intersection(lane_bounds).get_widened(zone.range_mm);
       range_box.min.z = zone.read_box.min.z;
       range_box.max.z = zone.read_box.max.z;
-      if (range_box.intersects(zone.read_box)) result = result.get_union(range_box.get_intersection(zone.read_box));
+      if (range_box.intersects(zone.read_box))
+        result = result.get_union(range_box.get_intersection(zone.read_box));
     });
     return result;
   }
@@ -119,7 +120,8 @@ class ModelDomain final : public Domain {
   const Mesh& mesh_ = model_.get_world().get_mesh();
   Reach reach_ = model_.get_reach();
   RoadFootprint roads_{model_.get_world().get_file()};
-  std::vector<VehicleReadZone> zones_ = list_vehicle_read_zones(view_road_network(model_.get_world().get_file()));
+  std::vector<VehicleReadZone> zones_ =
+      list_vehicle_read_zones(view_road_network(model_.get_world().get_file()));
   std::vector<Box2> zone_nodes_ = build_tree_nodes(zones_);
   BoxTree zone_tree_{zone_nodes_, zones_.size()};
 };

@@ -94,13 +94,13 @@ JunctionBoxes compute_junction_boxes(const RoadNetwork& network, const Junction&
   boxes.readers = boxes.turns;
   for (const uint32_t index : junction.streets.list_indices()) {
     const Street& street = network.streets[index];
-    boxes.readers = boxes.readers.get_union(
-        compute_approach_box(network, index, compute_approach_range_mm(junction.control, street.max_step_mm)));
+    boxes.readers = boxes.readers.get_union(compute_approach_box(
+        network, index, compute_approach_range_mm(junction.control, street.max_step_mm)));
     const int32_t horizon_mm =
         std::max(kRoomHorizonMm, compute_leader_range_mm(street.max_step_mm)) + kMaxVehicleLengthMm / 2;
     for (const Movement& movement : street.movements.select_from(network.movements)) {
-      boxes.reads =
-          boxes.reads.get_union(compute_street_box(network, network.streets[movement.to_street], 0, horizon_mm));
+      boxes.reads = boxes.reads.get_union(
+          compute_street_box(network, network.streets[movement.to_street], 0, horizon_mm));
     }
   }
   boxes.reads = boxes.reads.get_union(boxes.readers);
@@ -152,13 +152,15 @@ std::vector<VehicleReadZone> list_lane_read_zones(const RoadNetwork& network) {
   // A vehicle is listed on a lane while its rear is there, and its centre can be beyond a short street.
   const auto widen = [](const Box3& box) { return box.get_widened(kMaxVehicleLengthMm / 2 + kSegmentGapMm); };
   std::vector<VehicleReadZone> zones;
-  for (const JunctionBoxes& boxes : junction_boxes) zones.push_back(make_read_zone(widen(boxes.readers), widen(boxes.reads)));
+  for (const JunctionBoxes& boxes : junction_boxes)
+    zones.push_back(make_read_zone(widen(boxes.readers), widen(boxes.reads)));
   for (const Street& street : network.streets) {
     const int32_t range_mm = compute_lane_range_mm(street.max_step_mm);
     const int32_t lateral_mm = compute_lateral_move_mm(network, street);
     const Box3 street_box = compute_street_box(network, street).get_widened(lateral_mm);
     Box3 read_box = street_box;
-    if (street.end_junction != kNoIndex) read_box = read_box.get_union(widen(junction_boxes[street.end_junction].turns));
+    if (street.end_junction != kNoIndex)
+      read_box = read_box.get_union(widen(junction_boxes[street.end_junction].turns));
     zones.push_back({street_box, read_box, range_mm + lateral_mm});
     if (street.start_junction == kNoIndex) continue;
     zones.push_back(make_read_zone(compute_street_box(network, street, 0, range_mm).get_widened(lateral_mm),
@@ -181,7 +183,8 @@ int32_t compute_birth_distance_mm(const RoadNetwork& network) {
 
 std::vector<VehicleReadZone> list_vehicle_read_zones(const RoadNetwork& network) {
   std::vector<VehicleReadZone> zones = list_lane_read_zones(network);
-  // A spawn point, and a vehicle that is parked at it, reads and is read in place of a vehicle at each origin.
+  // A spawn point, and a vehicle that is parked at it, reads and is read in place of a vehicle at each
+  // origin.
   std::vector<Box3> origin_boxes;
   std::vector<Box2> footprints;
   for (const VehicleFlow& flow : network.flows)
@@ -226,7 +229,8 @@ RoadHeader compute_road_header(const RoadNetwork& network) {
     add_displacement(box.max.z - box.min.z);
   }
   // A step on a stretched lane, together with a lane change.
-  add_displacement(static_cast<int32_t>(1 + kMaxLaneStretch) * (header.max_step_mm + kLaneWidthMm) + kSegmentGapMm);
+  add_displacement(static_cast<int32_t>(1 + kMaxLaneStretch) * (header.max_step_mm + kLaneWidthMm) +
+                   kSegmentGapMm);
   return header;
 }
 

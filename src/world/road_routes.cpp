@@ -111,7 +111,8 @@ std::vector<RouteTimes> solve_delayed_routes(const RoadNetwork& network, const C
   for (const uint32_t street : free_routes.get_streets()) {
     visit_legs(street, [&](uint32_t from_street, uint64_t leg_ms, uint32_t detour_ms) {
       uint32_t& time_ms = routes[from_street].free_route_time_ms;
-      if (detour_ms == 0) time_ms = std::min(time_ms, clamp_route_ms(routes[street].free_route_time_ms + leg_ms));
+      if (detour_ms == 0)
+        time_ms = std::min(time_ms, clamp_route_ms(routes[street].free_route_time_ms + leg_ms));
     });
   }
   search.pop_streets([&](uint32_t street, uint32_t time_ms) {

@@ -26,8 +26,8 @@ struct RoadDelays {
   bool is_empty() const { return street_delays_ms.empty(); }
 };
 
-/// The first open arrival of `destination` that a front at `front_mm` on `street` reaches before a closed stop
-/// line, ignoring those before `min_offset_mm`; or null.
+/// The first open arrival of `destination` that a front at `front_mm` on `street` reaches before a closed
+/// stop line, ignoring those before `min_offset_mm`; or null.
 const Arrival* find_open_arrival(const RoadNetwork& network, const ClosureState& closures,
                                  uint32_t destination, uint32_t street, int32_t min_offset_mm,
                                  int32_t front_mm);

@@ -147,7 +147,8 @@ std::vector<LaneInterval> find_narrow_parts(const World& world, const std::vecto
     const int32_t begin_mm = offsets_mm[std::exchange(first, last + 1)];
     if (offsets_mm[last] - begin_mm < kMinNarrowLengthMm) continue;
     // A short gap has room for only a few pedestrians.
-    if (parts.empty() || begin_mm - parts.back().end_mm > 2 * kSectionMarginMm) parts.push_back({lane, begin_mm});
+    if (parts.empty() || begin_mm - parts.back().end_mm > 2 * kSectionMarginMm)
+      parts.push_back({lane, begin_mm});
     parts.back().end_mm = offsets_mm[last];
   }
   return parts;
@@ -186,9 +187,11 @@ void append_intervals(const RoadNetwork& network, LaneInterval part, std::vector
     if (interval.lane >= lane_count) {
       const uint32_t lane = network.turns[interval.lane - lane_count].from_lane;
       append_before(lane, network.lanes[lane].length_mm);
-    } else if (const uint32_t junction = network.get_street(interval.lane).start_junction; junction != kNoIndex) {
+    } else if (const uint32_t junction = network.get_street(interval.lane).start_junction;
+               junction != kNoIndex) {
       for (const uint32_t turn : network.junctions[junction].turns.list_indices()) {
-        if (network.turns[turn].to_lane == interval.lane) append_before(lane_count + turn, network.turns[turn].length_mm);
+        if (network.turns[turn].to_lane == interval.lane)
+          append_before(lane_count + turn, network.turns[turn].length_mm);
       }
     }
   }
@@ -215,8 +218,9 @@ std::vector<LaneInterval> list_narrow_parts(const World& world, const RoadNetwor
   if (world.get_header().max_radius_mm == 0 || network.lanes.empty()) return {};
   const std::vector<bool> is_used = find_used_cells(world);
   std::vector<std::vector<LaneInterval>> lane_parts(network.lanes.size() + network.turns.size());
-  pool.run_loop(lane_parts.size(),
-                [&](size_t lane, size_t) { lane_parts[lane] = find_narrow_parts(world, is_used, network, lane); });
+  pool.run_loop(lane_parts.size(), [&](size_t lane, size_t) {
+    lane_parts[lane] = find_narrow_parts(world, is_used, network, lane);
+  });
   std::vector<LaneInterval> parts;
   for (LaneInterval part : lane_parts | std::views::join) {
     part.source = parts.size();
@@ -229,7 +233,9 @@ std::vector<LaneInterval> list_narrow_parts(const World& world, const RoadNetwor
 std::vector<LaneInterval> list_vehicle_intervals(const RoadNetwork& network,
                                                  std::span<const LaneInterval> parts, ThreadPool& pool) {
   const size_t lane_count = network.lanes.size();
-  const auto get_junction = [&](size_t turn) { return network.get_street(network.turns[turn].from_lane).end_junction; };
+  const auto get_junction = [&](size_t turn) {
+    return network.get_street(network.turns[turn].from_lane).end_junction;
+  };
   std::vector<LaneInterval> intervals;
   // Only turns overlap other lanes, and only the turns of their own junction.
   std::vector<std::vector<LaneInterval>> junction_parts(network.junctions.size());

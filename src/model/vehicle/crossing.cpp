@@ -44,7 +44,8 @@ void Crossings::load_vehicles(const CrossingTables& tables, Tick tick, std::span
   deadlock_positions_.clear();
   narrow_claims_.reset_claims(tables.narrow_sections);
   for (const Vehicle& vehicle : vehicles) {
-    if (vehicle.is_driving() || vehicle.stage == VehicleStage::kPendingBirth || vehicle.stall > 0) add_claim(vehicle);
+    if (vehicle.is_driving() || vehicle.stage == VehicleStage::kPendingBirth || vehicle.stall > 0)
+      add_claim(vehicle);
   }
   paths_.index_paths();
 }
@@ -53,23 +54,27 @@ void Crossings::add_claim(const Vehicle& vehicle) {
   const auto path = static_cast<uint32_t>(claims_.size());
   Claim& claim = claims_.emplace_back(Claim{&vehicle});
   if (vehicle.is_driving() || vehicle.stage == VehicleStage::kPendingBirth) {
-    const int32_t remaining_mm = vehicle.step_mm * (vehicle.is_driving() ? count_remaining_ticks(tick_) : kTicksPerDecision);
-    claim.travel_mm = vehicle.is_driving() && is_decision_tick(tick_) ? compute_guard_mm(vehicle) : remaining_mm;
+    const int32_t remaining_mm =
+        vehicle.step_mm * (vehicle.is_driving() ? count_remaining_ticks(tick_) : kTicksPerDecision);
+    claim.travel_mm =
+        vehicle.is_driving() && is_decision_tick(tick_) ? compute_guard_mm(vehicle) : remaining_mm;
     claim.braking_mm = std::max(claim.travel_mm, remaining_mm + compute_braking_distance_mm(vehicle.step_mm));
   }
   // A vehicle that has no stall count, and stands or is far from every narrow section, claims no more.
   const bool is_pressing = vehicle.step_mm > 0 || vehicle.stall > 0;
   const bool may_claim_lane = vehicle.stall > 0 || !tables_->narrow_sections.spans.empty();
-  paths_.add_path(tables_->network, vehicle, tables_->clearance_mm, claim.braking_mm + (may_claim_lane ? kLaneClaimMm : 0));
+  paths_.add_path(tables_->network, vehicle, tables_->clearance_mm,
+                  claim.braking_mm + (may_claim_lane ? kLaneClaimMm : 0));
   const std::span<const Sweep> sweeps = paths_.get_sweeps(path);
   if (is_requesting_retreat(vehicle, tick_)) retreats_.push_back(sweeps.front());
-  if (vehicle.is_driving() && vehicle.stall == kDeadlockStallSeconds)
-    deadlock_positions_.push_back(sweeps.front().compute_point(0));
-  visit_narrow_entries(tables_->network, tables_->narrow_sections, sweeps,
-                       [&](uint32_t section, int32_t distance_mm) { add_narrow_entry(path, section, distance_mm); });
+  if (is_deadlocked(vehicle)) deadlock_positions_.push_back(sweeps.front().compute_point(0));
+  visit_narrow_entries(
+      tables_->network, tables_->narrow_sections, sweeps,
+      [&](uint32_t section, int32_t distance_mm) { add_narrow_entry(path, section, distance_mm); });
   // A crowd that waits for a narrow section cannot pass in a pause, and would only fill the lane.
   const bool has_priority = claim.priority_section != kNoIndex;
-  const bool has_claim = is_claiming_lane(vehicle, tick_) || (is_pressing && (has_priority || claim.is_in_section));
+  const bool has_claim =
+      is_claiming_lane(vehicle, tick_) || (is_pressing && (has_priority || claim.is_in_section));
   const bool has_barrier = has_claim && (has_priority || !is_requesting_retreat(vehicle, tick_));
   claim.barrier_mm = claim.braking_mm + (has_barrier && vehicle.is_driving() ? kLaneClaimMm : 0);
   if (has_claim) claim.evasion_mm = std::max(claim.barrier_mm, kLaneClaimMm);
@@ -84,7 +89,8 @@ void Crossings::add_narrow_entry(uint32_t path, uint32_t section, int32_t distan
   if (distance_mm == 0) {
     if (vehicle.is_driving()) claim.is_in_section |= is_body_inside(0);
     if (!vehicle.is_driving() && vehicle.stage != VehicleStage::kPendingBirth) claim.birth_section = section;
-    if (vehicle.stall > 0 || std::ranges::any_of(std::array{-vehicle.length_mm / 2, 0, vehicle.length_mm / 2}, is_body_inside))
+    if (vehicle.stall > 0 ||
+        std::ranges::any_of(std::array{-vehicle.length_mm / 2, 0, vehicle.length_mm / 2}, is_body_inside))
       narrow_claims_.close_section(section);
   }
   if (vehicle.step_mm > 0 && distance_mm <= claim.braking_mm) narrow_claims_.close_section(section);
@@ -124,7 +130,8 @@ bool Crossings::is_near_deadlock(const Point3& position) const {
 }
 
 bool Crossings::is_beside(const Conflict& conflict, const Point3& position) const {
-  return std::abs(conflict.sweep->segment->compute_lateral_mm(position)) > static_cast<float>(tables_->body_profile.half_width_mm);
+  return std::abs(conflict.sweep->segment->compute_lateral_mm(position)) >
+         static_cast<float>(tables_->body_profile.half_width_mm);
 }
 
 bool Crossings::is_step_allowed(const Point3& from, const Point3& to) const {
@@ -132,8 +139,9 @@ bool Crossings::is_step_allowed(const Point3& from, const Point3& to) const {
   if (from.z != to.z && is_decision_tick(tick_) && !tables_->footprint.contains(from) &&
       tables_->footprint.contains({from.x, from.y, to.z}))
     return false;
-  return find_violation(from, to).claim == nullptr && (!narrow_claims_.has_closed_section() || is_near_deadlock(from) ||
-                                                       !narrow_claims_.find_closed_boundary(from, to));
+  return find_violation(from, to).claim == nullptr &&
+         (!narrow_claims_.has_closed_section() || is_near_deadlock(from) ||
+          !narrow_claims_.find_closed_boundary(from, to));
 }
 
 bool Crossings::is_birth_allowed(const Point3& position) const {

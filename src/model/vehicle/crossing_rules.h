@@ -44,6 +44,11 @@ inline bool is_claiming_lane(const Vehicle& vehicle, Tick tick) {
          (vehicle.stall < kBlockedStallSeconds || tick % kBlockedPeriodTicks < kBlockedPeriodTicks / 2);
 }
 
+/// Whether the last resort applies around `vehicle`.
+inline bool is_deadlocked(const Vehicle& vehicle) {
+  return vehicle.is_driving() && vehicle.stall == kDeadlockStallSeconds;
+}
+
 inline bool is_requesting_retreat(const Vehicle& vehicle, Tick tick) {
   return vehicle.stall >= kRetreatStallSeconds && vehicle.stall < kDeadlockStallSeconds &&
          is_claiming_lane(vehicle, tick);
@@ -69,12 +74,11 @@ constexpr int32_t compute_sight_distance_mm(int32_t step_mm) {
 /// What the rules of crossings read that is constant during a run.
 struct CrossingTables {
   /// `world` must outlive the tables. `max_pedestrian_step_mm` bounds the length of every pedestrian's step.
-  CrossingTables(const World& world, uint64_t run_seed, int32_t max_pedestrian_step_mm);
+  CrossingTables(const World& world, int32_t max_pedestrian_step_mm);
 
   RoadNetwork network;
   RoadFootprint footprint;
   NarrowSections narrow_sections;
-  uint64_t seed;
   /// Between a pedestrian's centre and a vehicle's body.
   int32_t clearance_mm;
   /// The body, grown by that clearance.

@@ -12,7 +12,8 @@ namespace {
 
 /// A vehicle stops this far short of contact, so that it stays out of a crosswalk.
 constexpr int32_t kStopMarginMm = 3000;
-/// A pedestrian within this distance of a narrow section may be about to enter it. It is in the road footprint.
+/// A pedestrian within this distance of a narrow section may be about to enter it. It is in the road
+/// footprint.
 constexpr float kSectionWaitingRangeMm = 200;
 /// More pedestrians in a lane are a crowd that waits for something else, and do not lead to the last resort.
 constexpr uint32_t kMaxEnclosedCount = 64;
@@ -67,9 +68,10 @@ class PedestrianSensor::PathScan {
     sighting_.is_lane_occupied |= distance_mm <= kLaneClaimMm;
     if (is_inside) return;
     // Unless it has closed the section already, the waiting pedestrian can enter in this step.
-    const bool is_yielding = distance_mm == 0 ? vehicle_.stall == 0 && (vehicle_.step_mm == 0 || is_insertion())
-                                              : can_yield(distance_mm) &&
-                                                    !is_vehicle_phase(tables_.narrow_sections.sections[section], tick_);
+    const bool is_yielding =
+        distance_mm == 0
+            ? vehicle_.stall == 0 && (vehicle_.step_mm == 0 || is_insertion())
+            : can_yield(distance_mm) && !is_vehicle_phase(tables_.narrow_sections.sections[section], tick_);
     if (!use.has_pedestrian && !is_yielding) return;
     sighting_.is_body_occupied |= distance_mm == 0 && is_insertion();
     stop_before_contact(distance_mm);
@@ -114,7 +116,8 @@ void PedestrianSensor::load_pedestrians(const CrossingTables& tables, Tick tick,
   section_uses_.clear();
   for (const Entity* pedestrian : pedestrians) {
     const Point3& position = pedestrian->position;
-    pedestrians_.push_back({make_sensor_cell(position.x >> kSensorCellBits, position.y >> kSensorCellBits), pedestrian});
+    pedestrians_.push_back(
+        {make_sensor_cell(position.x >> kSensorCellBits, position.y >> kSensorCellBits), pedestrian});
   }
   std::ranges::sort(pedestrians_, {}, &IndexedPedestrian::cell);
 }
@@ -124,10 +127,12 @@ void PedestrianSensor::visit_pedestrians(const Box2& box, Visitor&& visit) const
   auto entry = pedestrians_.begin();
   for (int32_t row = box.min.y >> kSensorCellBits; row <= box.max.y >> kSensorCellBits; ++row) {
     const uint64_t last_cell = make_sensor_cell(box.max.x >> kSensorCellBits, row);
-    entry = std::ranges::lower_bound(entry, pedestrians_.end(), make_sensor_cell(box.min.x >> kSensorCellBits, row), {},
+    entry = std::ranges::lower_bound(entry, pedestrians_.end(),
+                                     make_sensor_cell(box.min.x >> kSensorCellBits, row), {},
                                      &IndexedPedestrian::cell);
     for (; entry != pedestrians_.end() && entry->cell <= last_cell; ++entry) {
-      if (box.contains(get_plane_position(*entry->entity))) visit(*entry->entity);
+      const Point2 position = get_plane_position(*entry->entity);
+      if (box.intersects({position, position})) visit(*entry->entity);
     }
   }
 }
@@ -136,36 +141,47 @@ PedestrianSensor::SectionUse PedestrianSensor::find_section_use(uint32_t section
   const auto [entry, is_new] = section_uses_.try_emplace(section);
   SectionUse& use = entry->second;
   if (!is_new) return use;
-  visit_pedestrians(tables_->narrow_sections.sections[section].box.get_footprint(), [&](const Entity& pedestrian) {
-    if (use.has_pedestrian) return;
-    const NarrowProjection projection = project_on_section(tables_->narrow_sections, section, pedestrian.position);
-    use.has_pedestrian = projection.is_inside();
-    use.has_waiting_pedestrian |=
-        is_under_way(pedestrian, tick_) && projection.distance_mm <= kNarrowRadiusMm + kSectionWaitingRangeMm;
-  });
+  visit_pedestrians(
+      tables_->narrow_sections.sections[section].box.get_footprint(), [&](const Entity& pedestrian) {
+        if (use.has_pedestrian) return;
+        const NarrowProjection projection =
+            project_on_section(tables_->narrow_sections, section, pedestrian.position);
+        use.has_pedestrian = projection.is_inside();
+        use.has_waiting_pedestrian |= is_under_way(pedestrian, tick_) &&
+                                      projection.distance_mm <= kNarrowRadiusMm + kSectionWaitingRangeMm;
+      });
   return use;
 }
 
+bool PedestrianSensor::is_lane_narrow(uint32_t lane) const {
+  const std::span<const NarrowSpan> spans = tables_->narrow_sections.spans;
+  const RoadSlice& segments = tables_->network.lanes[lane].segments;
+  const auto span = std::ranges::lower_bound(spans, segments.first, {}, &NarrowSpan::segment);
+  return span != spans.end() && segments.contains(span->segment);
+}
+
 PedestrianSighting PedestrianSensor::sight_ahead(const Vehicle& vehicle, Grants grants) {
+  // Without pedestrians, only a vehicle in the last resort needs to know whether it is in a section.
+  if (pedestrians_.empty() && !is_deadlocked(vehicle)) return {};
   // Pedestrians know only the path of the committed state.
   const PathLane last = get_last_lane(tables_->network, vehicle);
-  const int32_t known_mm = tables_->network.lanes[last.lane].length_mm - last.offset_mm - vehicle.length_mm / 2;
+  const int32_t known_mm =
+      tables_->network.lanes[last.lane].length_mm - last.offset_mm - vehicle.length_mm / 2;
   Vehicle granted = vehicle;
   granted.grants = grants;
   return sight_path(granted, std::clamp(known_mm - 1, 0, compute_guard_mm(vehicle)));
 }
 
 PedestrianSighting PedestrianSensor::sight_path(const Vehicle& vehicle, int32_t guard_mm) {
-  // Without pedestrians, only a vehicle in the last resort needs to know whether it is in a section.
-  if (pedestrians_.empty() && vehicle.stall != kDeadlockStallSeconds) return {};
   sweeps_.clear();
   const Box2 box = append_sweeps(tables_->network, vehicle, tables_->clearance_mm,
                                  compute_sight_distance_mm(vehicle.step_mm), sweeps_);
   PathScan scan(*tables_, tick_, vehicle, guard_mm, sweeps_);
   visit_pedestrians(box, [&](const Entity& pedestrian) { scan.add_pedestrian(pedestrian); });
-  visit_narrow_entries(tables_->network, tables_->narrow_sections, sweeps_, [&](uint32_t section, int32_t distance_mm) {
-    scan.add_section(section, distance_mm, find_section_use(section));
-  });
+  visit_narrow_entries(tables_->network, tables_->narrow_sections, sweeps_,
+                       [&](uint32_t section, int32_t distance_mm) {
+                         scan.add_section(section, distance_mm, find_section_use(section));
+                       });
   return scan.get_sighting();
 }
 
@@ -173,16 +189,18 @@ uint8_t compute_next_stall(const Vehicle& vehicle, const PedestrianSighting& sig
                            int32_t step_mm) {
   // Those who walk through a queue in a narrow section cannot retreat, so the last resort spreads to each
   // vehicle that they enter, and lasts until it has left the section.
-  if (sighting.is_in_section && (sighting.is_body_occupied || vehicle.stall == kDeadlockStallSeconds))
+  if (sighting.is_in_section && (sighting.is_body_occupied || is_deadlocked(vehicle)))
     return kDeadlockStallSeconds;
   if (free_step_mm == 0) return 0;
   if (vehicle.stall < kClaimStallSeconds) {
-    const bool is_held_up = sighting.is_body_occupied || sighting.max_step_mm < std::min(free_step_mm, kHeldUpStepMm);
+    const bool is_held_up =
+        sighting.is_body_occupied || sighting.max_step_mm < std::min(free_step_mm, kHeldUpStepMm);
     return is_held_up ? vehicle.stall + 1 : std::max(vehicle.stall - 1, 0);
   }
   if (!sighting.is_lane_occupied) return 0;
   if (step_mm > 0) return kClaimStallSeconds;
-  const bool is_counted = vehicle.stall < kRetreatStallSeconds || sighting.lane_pedestrian_count <= kMaxEnclosedCount;
+  const bool is_counted =
+      vehicle.stall < kRetreatStallSeconds || sighting.lane_pedestrian_count <= kMaxEnclosedCount;
   return std::min<int>(vehicle.stall + (is_counted ? 1 : 0), kDeadlockStallSeconds);
 }
 

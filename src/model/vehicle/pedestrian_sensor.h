@@ -30,12 +30,17 @@ class PedestrianSensor {
   /// `tick` is a decision tick, and `pedestrians` are all wide ones. `tables` must outlive the calls below.
   void load_pedestrians(const CrossingTables& tables, Tick tick, std::span<const Entity* const> pedestrians);
 
-  /// For a driving vehicle that stays on its lane. `vehicle` is its committed state, and `grants` begin with
-  /// the grants of that state.
+  /// For a driving vehicle that stays on its lane. `vehicle` is its committed state, and `grants` are those
+  /// of that state, with one more or with fewer.
   PedestrianSighting sight_ahead(const Vehicle& vehicle, Grants grants);
 
+  /// Whether a queued vehicle on `lane` must look for pedestrians too, since a narrow section is there.
+  bool is_lane_narrow(uint32_t lane) const;
+
   /// For a vehicle that would appear as `candidate`: by a lane change, a birth or a re-entry.
-  PedestrianSighting sight_insertion(const Vehicle& candidate) { return sight_path(candidate, kNoGuardMm); }
+  PedestrianSighting sight_insertion(const Vehicle& candidate) {
+    return pedestrians_.empty() ? PedestrianSighting{} : sight_path(candidate, kNoGuardMm);
+  }
 
  private:
   static constexpr int32_t kNoGuardMm = -1;

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "entity/congestion_schedule.h"
-#include "model/core/congestion_table.h"
+#include "model/core/subsystem_id.h"
 
 // The key of a sum is a lane. Its high half is the queue, and its low half the flow, in the units of
 // LaneQueue. With kBlockedKeyBit, the sum is 1 plus the lane for which the head waits.
@@ -81,7 +81,8 @@ void append_averaged_queues(const RoadNetwork& network, std::span<const KeyedSum
     if (size < kMinQueueSize * 2 / size_divisor) continue;
     append_varint(bytes, lane - std::exchange(previous_lane, lane));
     append_varint(bytes, size);
-    append_varint(bytes, (queue.flow_per_hour * (flow_divisor - 1) + static_cast<uint32_t>(sum)) / flow_divisor);
+    append_varint(bytes,
+                  (queue.flow_per_hour * (flow_divisor - 1) + static_cast<uint32_t>(sum)) / flow_divisor);
   }
 }
 
@@ -144,17 +145,17 @@ void add_queue_term(const RoadNetwork& network, const Vehicle& vehicle, KeyedSum
   const uint64_t millimetres_per_hour = uint64_t{3600} * kTicksPerSecond * vehicle.step_mm;
   const uint64_t flow_per_hour =
       remaining_mm < kFlowLengthMm ? millimetres_per_hour / std::min(kFlowLengthMm, street.length_mm) : 0;
-  sums.add_term(make_congestion_key(CongestionSection::kVehicles, vehicle.lane), size << 32 | flow_per_hour);
+  sums.add_term(make_congestion_key(SubsystemId::kVehicles, vehicle.lane), size << 32 | flow_per_hour);
 }
 
 void add_birth_queue_term(uint32_t lane, uint32_t count, KeyedSums& sums) {
   constexpr uint32_t kMaxCount = 30;
-  sums.add_term(make_congestion_key(CongestionSection::kVehicles, lane),
+  sums.add_term(make_congestion_key(SubsystemId::kVehicles, lane),
                 kQueueUnitsPerVehicle * std::min(count, kMaxCount) << 32);
 }
 
 void add_blocked_term(uint32_t lane, uint32_t target_lane, KeyedSums& sums) {
-  sums.add_term(make_congestion_key(CongestionSection::kVehicles, kBlockedKeyBit | lane), target_lane + 1);
+  sums.add_term(make_congestion_key(SubsystemId::kVehicles, kBlockedKeyBit | lane), target_lane + 1);
 }
 
 Bytes encode_road_queues(const RoadNetwork& network, uint32_t index, std::span<const KeyedSums::Entry> sums,
@@ -198,14 +199,16 @@ RoadDelays compute_road_delays(const RoadNetwork& network, ByteSpan queue_bytes)
   }
   for (const Junction& junction : network.junctions) {
     // A junction serves its streets in turn, so a vehicle from a shorter queue delays those in the longest.
-    const uint32_t max_delay_ms = junction.streets.count == 0
-                                      ? 0
-                                      : std::ranges::max(junction.streets.select_from<uint32_t>(delays.street_delays_ms));
+    const uint32_t max_delay_ms =
+        junction.streets.count == 0
+            ? 0
+            : std::ranges::max(junction.streets.select_from<uint32_t>(delays.street_delays_ms));
     for (const uint32_t index : junction.streets.list_indices()) {
       const Street& street = network.streets[index];
       for (const uint32_t movement : street.movements.list_indices()) {
-        delays.movement_delays_ms[movement] = compute_movement_delay_ms(network, lane_delays_ms, street, movement) +
-                                              max_delay_ms - delays.street_delays_ms[index];
+        delays.movement_delays_ms[movement] =
+            compute_movement_delay_ms(network, lane_delays_ms, street, movement) + max_delay_ms -
+            delays.street_delays_ms[index];
       }
     }
   }

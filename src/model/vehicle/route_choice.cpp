@@ -44,13 +44,17 @@ class RouteChooser::Fork {
   };
 
   Fork(const RouteChooser& chooser, uint32_t destination, const Vehicle& vehicle, const Street& street)
-      : chooser_(chooser), network_(*chooser.network_), routes_(chooser.ensure_routes(destination)), vehicle_(vehicle) {
+      : chooser_(chooser),
+        network_(*chooser.network_),
+        routes_(chooser.ensure_routes(destination)),
+        vehicle_(vehicle) {
     for (const uint32_t movement : street.movements.list_indices())
       free_ms_ = std::min(free_ms_, compute_free_time_ms(movement));
     if (!has_route()) return;
     for (const uint32_t movement : street.movements.list_indices()) {
       if (compute_free_time_ms(movement) != free_ms_) continue;
-      free_route_ms_ = std::min(free_route_ms_, add_movement(movement, get_times(movement).free_route_time_ms));
+      free_route_ms_ =
+          std::min(free_route_ms_, add_movement(movement, get_times(movement).free_route_time_ms));
     }
     const uint32_t unit_count = vehicle.detour & kMaxDetourUnitCount;
     if (is_on_long_detour()) {
@@ -97,7 +101,8 @@ class RouteChooser::Fork {
 
   uint32_t compute_allowance_ms() const {
     uint32_t trip_ms = kNoRouteMs;
-    for (const VehicleOrigin& origin : network_.get_origins(chooser_.routes_->get_router().get_flow(vehicle_.cohort)))
+    for (const VehicleOrigin& origin :
+         network_.get_origins(chooser_.routes_->get_router().get_flow(vehicle_.cohort)))
       trip_ms = std::min(trip_ms, routes_.free_routes->get_time_ms(origin.street));
     // A closure has cut the origin off.
     if (trip_ms == kNoRouteMs) trip_ms = free_ms_;
@@ -124,7 +129,8 @@ const DestinationRoutes& RouteChooser::ensure_routes(uint32_t destination) const
 uint32_t RouteChooser::select_destination(const Vehicle& vehicle, const Street& street) const {
   const uint32_t destination = vehicle.destination;
   const uint32_t fallback = network_->destinations[destination].fallback;
-  return fallback == kNoIndex || Fork(*this, destination, vehicle, street).has_route() ? destination : fallback;
+  return fallback == kNoIndex || Fork(*this, destination, vehicle, street).has_route() ? destination
+                                                                                       : fallback;
 }
 
 Route RouteChooser::find_route(const Vehicle& vehicle, uint32_t lane, int32_t offset_mm) const {
@@ -152,7 +158,7 @@ Route RouteChooser::find_route_to(uint32_t destination, const Vehicle& vehicle, 
     const uint64_t delay_ms = delays.is_empty() ? 0 : delays.street_delays_ms[street_index];
     return {kNoIndex, arrival, clamp_route_ms(scale_time(street.cost_ms + delay_ms, arrival->offset_mm))};
   }
-  if (network_->find_closed_stop_line(street, front_mm, *closures_) != nullptr) return {};
+  if (find_closed_offset_mm(lane, front_mm) != kUnlimitedMm) return {};
   const Fork fork(*this, destination, vehicle, street);
   if (!fork.has_route()) return {};
 
@@ -176,18 +182,20 @@ Route RouteChooser::find_route_to(uint32_t destination, const Vehicle& vehicle, 
     const uint32_t to_street = network_->movements[movement].to_street;
     // Only a movement after which the end of the next street is nearer than the end of this one; a route of
     // such movements has no loop.
-    const uint64_t leg_ms = uint64_t{network_->movements[movement].cost_ms} + network_->streets[to_street].cost_ms +
+    const uint64_t leg_ms = uint64_t{network_->movements[movement].cost_ms} +
+                            network_->streets[to_street].cost_ms +
                             (delays.is_empty() ? 0 : delays.street_delays_ms[to_street]);
     if (times_ms[index] >= best_ms + leg_ms) continue;
     const uint32_t turn = network_->lanes[lane].turns.first + index;
     const uint64_t queue_ms = delays.is_empty() ? 0 : delays.movement_delays_ms[movement];
-    const uint32_t cost_ms = clamp_route_ms(
-        scale_time(street.cost_ms + queue_ms, street.length_mm) + times_ms[index] +
-        uint64_t{network_->turns[turn].wrong_lane_count} * kWrongLanePenaltyMs +
-        reduce_random_bits(mix_bits(driver_bits + to_street), max_error_ms + 1) +
-        (planned_movement == kNoIndex || movement == planned_movement || !street.movements.contains(planned_movement)
-             ? 0
-             : hysteresis_ms));
+    const uint32_t cost_ms =
+        clamp_route_ms(scale_time(street.cost_ms + queue_ms, street.length_mm) + times_ms[index] +
+                       uint64_t{network_->turns[turn].wrong_lane_count} * kWrongLanePenaltyMs +
+                       reduce_random_bits(mix_bits(driver_bits + to_street), max_error_ms + 1) +
+                       (planned_movement == kNoIndex || movement == planned_movement ||
+                                !street.movements.contains(planned_movement)
+                            ? 0
+                            : hysteresis_ms));
     if (cost_ms < route.cost_ms) route = {turn, nullptr, cost_ms};
   }
   return route;

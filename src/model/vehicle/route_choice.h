@@ -29,13 +29,23 @@ class RouteChooser {
         network_(&routes.get_router().get_network()),
         tick_(tick),
         state_(routes.get_router().find_state(tick)),
-        closures_(&routes.get_router().get_closures(state_)) {}
+        closures_(&routes.get_router().get_closures(state_)),
+        has_closure_change_(tick > 0 && routes.get_router().find_state(tick - 1) != state_) {}
 
   const ClosureState& get_closures() const { return *closures_; }
 
   /// Whether the closures of any step from `earlier_tick` on differ from those of this step.
-  bool has_closure_change(Tick earlier_tick) const {
+  bool has_closure_change_since(Tick earlier_tick) const {
     return !routes_->get_router().is_state_constant(earlier_tick, tick_);
+  }
+  /// Whether they differ from those of the step before.
+  bool has_closure_change() const { return has_closure_change_; }
+
+  /// The first closed stop line at or after `front_mm`; kUnlimitedMm if there is none.
+  int32_t find_closed_offset_mm(uint32_t lane, int32_t front_mm) const {
+    if (state_ == 0) return kUnlimitedMm;
+    const StopLine* line = network_->find_closed_stop_line(network_->get_street(lane), front_mm, *closures_);
+    return line == nullptr ? kUnlimitedMm : line->offset_mm;
   }
 
   bool is_turn_open(uint32_t turn) const { return is_movement_open(network_->turns[turn].movement); }
@@ -46,8 +56,8 @@ class RouteChooser {
   /// The route of `vehicle` if its rear were at `offset_mm` of `lane`.
   Route find_route(const Vehicle& vehicle, uint32_t lane, int32_t offset_mm) const;
 
-  /// The expected time from the start of `turn`, without the limit on detours; kNoRouteMs if the turn is closed
-  /// or has no route.
+  /// The expected time from the start of `turn`, without the limit on detours; kNoRouteMs if the turn is
+  /// closed or has no route.
   uint32_t compute_turn_cost_ms(const Vehicle& vehicle, uint32_t turn) const;
 
   /// The Vehicle::detour of `vehicle` once it holds a grant for `turn`.
@@ -70,6 +80,7 @@ class RouteChooser {
   Tick tick_;
   uint32_t state_;
   const ClosureState* closures_;
+  bool has_closure_change_;
 };
 
 }  // namespace throng

@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <span>
 
-#include "model/vehicle/crossing.h"
 #include "model/vehicle/lane_index.h"
+#include "model/vehicle/pedestrian_sensor.h"
 #include "model/vehicle/route_choice.h"
 #include "model/vehicle/vehicle_codec.h"
 #include "model/vehicle/vehicle_tables.h"
@@ -52,15 +52,10 @@ struct RoadConditions {
 struct Traffic : RoadConditions {
   size_t get_index(const Vehicle& vehicle) const { return &vehicle - vehicles.data(); }
 
-  PedestrianSighting sight_pedestrians(const Vehicle& candidate) const {
-    return sensor == nullptr ? PedestrianSighting{} : sensor->sight_pedestrians(candidate);
-  }
-
   /// The owned ones and those of the halo, without births.
   std::span<const Vehicle> vehicles;
   const LaneIndex& lanes;
-  /// Null without pedestrians on lanes.
-  const PedestrianSensor* sensor;
+  PedestrianSensor& sensor;
 };
 
 /// What other vehicles and a junction allow one vehicle in a decision.

@@ -56,8 +56,8 @@ void TrafficStep::step_traffic(const StepCall& call, const VehicleRules::Tables&
                      [&](uint32_t index) { continue_vehicle(call, conditions, has_closure_change, index); });
   } else if (load_entities(call, tables.codec)) {
     lanes_.load_vehicles(tables.network, vehicles_);
-    if (!pedestrians_.empty()) sensor_.load_pedestrians(tables, call.tick, pedestrians_);
-    const Traffic traffic = {conditions, vehicles_, lanes_, pedestrians_.empty() ? nullptr : &sensor_};
+    sensor_.load_pedestrians(tables.crossings, call.tick, pedestrians_);
+    const Traffic traffic = {conditions, vehicles_, lanes_, sensor_};
     if (is_congestion_sample_due(call.tick)) sample_congestion(call, traffic);
     decide_all(call, traffic);
   }

@@ -181,7 +181,7 @@ uint8_t choose_pending_births(const Traffic& traffic, const InsertionSet& insert
     if (((state.excluded_origins >> birth.origin) & 1) != 0) continue;
     Vehicle vehicle = traffic.codec.make_birth(spawn_point, birth);
     vehicle.step_mm = insertion->step_mm;
-    const PedestrianSighting sighting = traffic.sight_pedestrians(vehicle);
+    const PedestrianSighting sighting = traffic.sensor.sight_insertion(vehicle);
     if (sighting.is_body_occupied) {
       birth.delay_ticks = PendingBirth::kWaitingDelay;
       if (!waiting) stall = compute_next_stall(vehicle, sighting, kDecisionAccelerationMm, 0);

@@ -101,7 +101,7 @@ int32_t change_lane(const Traffic& traffic, const InsertionSet& insertions, int3
   if (!change) return step_mm;
   Vehicle moved = vehicle;
   move_to_lane(traffic.network, change->lane, moved);
-  const PedestrianSighting sighting = traffic.sight_pedestrians(moved);
+  const PedestrianSighting sighting = traffic.sensor.sight_insertion(moved);
   if (sighting.is_body_occupied || sighting.max_step_mm < std::min(step_mm, change->max_step_mm))
     return step_mm;
   vehicle = moved;
@@ -154,12 +154,13 @@ bool can_skip_decision(const Traffic& traffic, const Vehicle& vehicle, const Dri
   return limits.is_queued && limits.granted_turn == kNoIndex && limits.max_grant_count == Grants::kMaxCount &&
          (2 * vehicle.id + traffic.get_second()) % kQueueCheckPeriodSeconds >= 2 && vehicle.stall == 0 &&
          (vehicle.planned_turn != kNoIndex || vehicle.planned_arrival != kNoIndex) &&
-         !traffic.has_recent_closure_change() && find_indicated_lane(traffic, vehicle) == kNoIndex;
+         !traffic.has_recent_closure_change() && find_indicated_lane(traffic, vehicle) == kNoIndex &&
+         !traffic.sensor.is_lane_narrow(vehicle.lane);
 }
 
 void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertions,
                             const DrivingLimits& limits, Vehicle& vehicle) {
-  const bool had_grants = !vehicle.grants.is_empty();
+  const Vehicle committed = vehicle;
   update_grants(traffic, limits, vehicle);
   const bool has_route = plan_route(traffic, get_last_lane(traffic.network, vehicle), vehicle);
   const bool is_on_lane = vehicle.grants.is_empty();
@@ -177,15 +178,17 @@ void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertio
                               compute_safe_step_mm(measure_open_distance_mm(traffic, vehicle))});
   if (!has_route && is_on_lane) {
     step_mm = std::clamp(vehicle.step_mm - kDecisionDecelerationMm, 0, step_mm);
-  } else if (!had_grants) {
+  } else if (committed.grants.is_empty()) {
     step_mm = change_lane(traffic, insertions, step_mm, free_step_mm, vehicle);
   }
-  const PedestrianSighting sighting =
-      limits.is_queued ? PedestrianSighting{} : traffic.sight_pedestrians(vehicle);
-  const int32_t unimpeded_step_mm = step_mm;
+  const PedestrianSighting sighting = vehicle.lane == committed.lane
+                                          ? traffic.sensor.sight_ahead(committed, vehicle.grants)
+                                          : traffic.sensor.sight_insertion(vehicle);
+  const int32_t unimpeded_step_mm =
+      limits.max_step_mm < kHeldUpStepMm || step_mm < kMinVehicleStepMm ? 0 : step_mm;
   step_mm = std::min(step_mm, sighting.max_step_mm);
   if (step_mm < kMinVehicleStepMm) step_mm = 0;
-  vehicle.stall = limits.is_queued ? 0 : compute_next_stall(vehicle, sighting, unimpeded_step_mm, step_mm);
+  vehicle.stall = compute_next_stall(vehicle, sighting, unimpeded_step_mm, step_mm);
   if (step_mm == 0 && vehicle.step_mm != 0) vehicle.stop_second = static_cast<uint16_t>(traffic.get_second());
   vehicle.step_mm = step_mm;
 }

@@ -12,7 +12,8 @@ int32_t get_section_extent_mm(const NarrowSection& section) {
 
 }  // namespace
 
-NarrowProjection project_on_section(const NarrowSections& sections, uint32_t section, const Point3& position) {
+NarrowProjection project_on_section(const NarrowSections& sections, uint32_t section,
+                                    const Point3& position) {
   const NarrowSection& record = sections.sections[section];
   NarrowProjection nearest;
   if (!record.box.contains(position)) return nearest;

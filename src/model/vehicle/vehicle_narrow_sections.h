@@ -44,7 +44,8 @@ void visit_narrow_entries(const RoadNetwork& network, const NarrowSections& sect
   uint32_t last_section = kNoIndex;
   for (const Sweep& sweep : sweeps) {
     const auto segment = static_cast<uint32_t>(sweep.segment - network.segments.data());
-    for (const NarrowSpan& span : std::ranges::equal_range(sections.spans, segment, {}, &NarrowSpan::segment)) {
+    for (const NarrowSpan& span :
+         std::ranges::equal_range(sections.spans, segment, {}, &NarrowSpan::segment)) {
       if (span.begin_mm > sweep.end_mm || span.end_mm < sweep.begin_mm || span.section == last_section)
         continue;
       last_section = span.section;

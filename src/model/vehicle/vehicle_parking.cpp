@@ -115,7 +115,7 @@ void decide_parked_vehicle(const Traffic& traffic, const InsertionSet& insertion
   Vehicle pending = vehicle;
   pending.stage = VehicleStage::kPendingBirth;
   pending.step_mm = insertion->step_mm;
-  const PedestrianSighting sighting = traffic.sight_pedestrians(pending);
+  const PedestrianSighting sighting = traffic.sensor.sight_insertion(pending);
   if (sighting.is_body_occupied) {
     vehicle.stall = compute_next_stall(vehicle, sighting, kDecisionAccelerationMm, 0);
     return;

@@ -98,8 +98,10 @@ VehiclePaths::CachedCell VehiclePaths::load_cell(const Point2& cell) const {
                                                                     std::abs(segment.direction_y))) +
                                 kToleranceMm;
       const auto along_mm = static_cast<int32_t>(segment.compute_along_mm(center));
-      const auto along_extent_mm = static_cast<int32_t>(static_cast<float>(extent_mm) / (1 + segment.stretch));
-      if (std::abs(static_cast<int32_t>(segment.compute_lateral_mm(center))) > kMaxPathHalfWidthMm + extent_mm ||
+      const auto along_extent_mm =
+          static_cast<int32_t>(static_cast<float>(extent_mm) / (1 + segment.stretch));
+      if (std::abs(static_cast<int32_t>(segment.compute_lateral_mm(center))) >
+              kMaxPathHalfWidthMm + extent_mm ||
           along_mm + along_extent_mm + sweep.half_length_mm < sweep.begin_mm ||
           along_mm - along_extent_mm - sweep.half_length_mm > sweep.end_mm) {
         continue;

@@ -12,8 +12,8 @@ namespace {
 /// A destination counts as used for one to two times this long after a query.
 constexpr Tick kUsePeriodTicks = 400;
 /// A node that takes over a busy road meets hundreds of destinations at once, and a whole cluster would wait
-/// for their searches. So in a network of up to kMaxPresolvedSearchSize streets times destinations, each table
-/// also solves unused destinations, as many as kPresolvedSizePerTable allows.
+/// for their searches. So in a network of up to kMaxPresolvedSearchSize streets times destinations, each
+/// table also solves unused destinations, as many as kPresolvedSizePerTable allows.
 constexpr uint64_t kMaxPresolvedSearchSize = uint64_t{1} << 26;
 constexpr uint64_t kPresolvedSizePerTable = uint64_t{1} << 22;
 

@@ -97,10 +97,9 @@ class VehicleRoutes {
   /// The routes of the table that is in force from `first_tick`, with those of the destinations in use
   /// solved. They share the solutions of `recent_routes`, which may be null, if the queues are equal.
   /// `router` must outlive them. Throws CorruptDataError.
-  static std::shared_ptr<const VehicleRoutes> load_routes(const VehicleRouter& router, Tick first_tick,
-                                                          ByteSpan bytes,
-                                                          const std::shared_ptr<const VehicleRoutes>& recent_routes,
-                                                          ThreadPool& pool);
+  static std::shared_ptr<const VehicleRoutes> load_routes(
+      const VehicleRouter& router, Tick first_tick, ByteSpan bytes,
+      const std::shared_ptr<const VehicleRoutes>& recent_routes, ThreadPool& pool);
 
   explicit VehicleRoutes(const VehicleRouter& router) : router_(router) {}
 

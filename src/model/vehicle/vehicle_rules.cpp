@@ -2,14 +2,17 @@
 
 #include <algorithm>
 
+#include "model/vehicle/crossing.h"
 #include "model/vehicle/road_queues.h"
 #include "model/vehicle/traffic_step.h"
 #include "model/vehicle/vehicle_births.h"
 
 namespace throng {
 
-VehicleRules::VehicleRules(const World& world, const RunDefinition& definition)
-    : tables_(std::make_unique<Tables>(world, definition)), has_lanes_(!tables_->network.flows.empty()) {}
+VehicleRules::VehicleRules(const World& world, const RunDefinition& definition,
+                           int32_t max_pedestrian_step_mm)
+    : tables_(std::make_unique<Tables>(world, definition, max_pedestrian_step_mm)),
+      has_lanes_(!tables_->network.flows.empty()) {}
 
 VehicleRules::~VehicleRules() = default;
 
@@ -18,8 +21,7 @@ int32_t VehicleRules::get_wide_range_mm() const {
 }
 
 int32_t VehicleRules::get_pedestrian_range_mm() const {
-  if (!has_lanes()) return 0;
-  return compute_pedestrian_range_mm(tables_->network.header) + tables_->narrow_extent_mm;
+  return tables_->crossings.pedestrian_range_mm;
 }
 
 int32_t VehicleRules::get_max_displacement_mm() const {
@@ -32,15 +34,15 @@ bool VehicleRules::is_near_lanes(const Box3& box) const {
   Box3 grown = box.get_grown(kLaneRetreatRangeMm + kMaxStepMm);
   grown.min.z = box.min.z - kMaxStepMm;
   grown.max.z = box.max.z + kMaxStepMm;
-  return !box.is_empty() && tables_->footprint.intersects(grown);
+  return !box.is_empty() && tables_->crossings.footprint.intersects(grown);
 }
 
 const RoadFootprint& VehicleRules::get_footprint() const {
-  return tables_->footprint;
+  return tables_->crossings.footprint;
 }
 
 bool VehicleRules::is_on_lanes(const Point3& position) const {
-  return tables_->footprint.contains(position);
+  return tables_->crossings.footprint.contains(position);
 }
 
 void VehicleRules::create_entities(const Box3& box, std::vector<Entity>& entities) const {
@@ -54,7 +56,7 @@ Bytes VehicleRules::encode_congestion(uint32_t index, std::span<const KeyedSums:
 }
 
 std::shared_ptr<const VehicleRoutes> VehicleRules::load_routes(
-    Tick first_tick, ByteSpan bytes, std::shared_ptr<const VehicleRoutes> recent_routes,
+    Tick first_tick, ByteSpan bytes, const std::shared_ptr<const VehicleRoutes>& recent_routes,
     ThreadPool& pool) const {
   return VehicleRoutes::load_routes(tables_->router, first_tick, bytes, recent_routes, pool);
 }
@@ -75,7 +77,7 @@ struct VehicleStep::State {
   Crossings& ensure_crossings() {
     if (!std::exchange(has_crossings, true)) {
       decode_vehicles([](const Entity&) { return true; });
-      crossings.load_vehicles(*tables, tick, vehicles);
+      crossings.load_vehicles(tables->crossings, tick, vehicles);
     }
     return crossings;
   }
@@ -104,7 +106,7 @@ void VehicleStep::load_entities(const VehicleRules& rules, const StepCall& call)
   state.halo = call.halo;
   state.wide_indices = call.workspace.wide_indices;
   state.has_crossings = false;
-  state.decode_vehicles([](const Entity& entity) { return entity.stall != 0; });
+  state.decode_vehicles([](const Entity& entity) { return entity.stall >= kRetreatStallSeconds; });
   state.has_retreat = std::ranges::any_of(
       state.vehicles, [&](const Vehicle& vehicle) { return is_requesting_retreat(vehicle, call.tick); });
 }

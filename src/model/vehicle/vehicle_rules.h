@@ -25,7 +25,8 @@ class VehicleRoutes;
 /// The vehicle rules of one run. Thread-safe; `world` must outlive it.
 class VehicleRules {
  public:
-  VehicleRules(const World& world, const RunDefinition& definition);
+  /// `max_pedestrian_step_mm` bounds the length of every pedestrian's step.
+  VehicleRules(const World& world, const RunDefinition& definition, int32_t max_pedestrian_step_mm);
   ~VehicleRules();
 
   /// False when the world has no vehicles; no entity is wide then, and no other call is needed.
@@ -58,7 +59,7 @@ class VehicleRules {
 
   /// See VehicleRoutes::load_routes.
   std::shared_ptr<const VehicleRoutes> load_routes(Tick first_tick, ByteSpan bytes,
-                                                   std::shared_ptr<const VehicleRoutes> recent_routes,
+                                                   const std::shared_ptr<const VehicleRoutes>& recent_routes,
                                                    ThreadPool& pool) const;
 
   struct Tables;

@@ -1,10 +1,12 @@
 #include "model/vehicle/vehicle_subsystem.h"
 
-#include <utility>
-
 #include "model/core/step_call.h"
+#include "model/pedestrian/pedestrian_subsystem.h"
 
 namespace throng {
+
+VehicleSubsystem::VehicleSubsystem(const RunRules& rules)
+    : vehicles_(*rules.world, rules.definition, rules.get_subsystem<PedestrianSubsystem>().max_step_mm) {}
 
 Reach VehicleSubsystem::get_reach() const {
   return {.max_wide_displacement_mm = vehicles_.get_max_displacement_mm(),
@@ -44,7 +46,7 @@ std::shared_ptr<const void> VehicleSubsystem::load_section(const SectionLoadCall
   std::shared_ptr<const Table> recent_routes;
   if (call.recent_table != nullptr)
     recent_routes = std::static_pointer_cast<const Table>(call.recent_table->sections.get(kId));
-  return vehicles_.load_routes(call.table.first_tick, call.bytes, std::move(recent_routes), call.pool);
+  return vehicles_.load_routes(call.table.first_tick, call.bytes, recent_routes, call.pool);
 }
 
 }  // namespace throng

@@ -12,7 +12,7 @@ class VehicleSubsystem : public Subsystem {
   using Buffers = VehicleStep;
   using Table = VehicleRoutes;
 
-  explicit VehicleSubsystem(const RunRules& rules) : vehicles_(*rules.world, rules.definition) {}
+  explicit VehicleSubsystem(const RunRules& rules);
 
   const VehicleRules& get_rules() const { return vehicles_; }
 
