@@ -9,6 +9,7 @@
 
 #include "base/thread_pool.h"
 #include "random_scenarios.h"
+#include "rotated_scenarios.h"
 #include "support/seed_range.h"
 #include "traffic_run.h"
 
@@ -57,6 +58,40 @@ TEST(VehicleProperties, OverloadedGridsEmpty) {
 
 TEST(VehicleProperties, OverloadedRingsEmpty) {
   run_seeds(make_ring_scenario, 16, 41);
+}
+
+TEST(VehicleProperties, RotatedJunctionsOfEveryControlEmpty) {
+  run_seeds(make_controlled_junction_scenario, 30, 97);
+}
+
+TEST(VehicleProperties, RotatedOverloadedDistrictsEmpty) {
+  run_seeds(make_district_scenario, 8, 397);
+}
+
+TEST(VehicleProperties, RotatedSingleTracksEmpty) {
+  run_seeds(make_single_track_scenario, 16, 97);
+}
+
+TEST(VehicleProperties, CutsAndOpenDoorsChangeNoTrajectory) {
+  const auto list_positions = [](const TrafficRun& run) {
+    std::vector<std::tuple<EntityId, int32_t, int32_t>> positions;
+    for (const Entity& vehicle : run.list_vehicles())
+      positions.emplace_back(vehicle.id, vehicle.position.x, vehicle.position.y);
+    return positions;
+  };
+  for (const uint32_t seed : list_test_seeds(4)) {
+    TrafficRun whole(make_divided_scenario(seed, RoadDivision::kWhole));
+    TrafficRun cut(make_divided_scenario(seed, RoadDivision::kCut));
+    TrafficRun gated(make_divided_scenario(seed, RoadDivision::kOpenDoors));
+    while (!whole.get_model().is_finished(whole.get_tick(), whole.get_tally())) {
+      for (TrafficRun* run : {&whole, &cut, &gated}) run->advance_to(run->get_tick() + 7);
+      ASSERT_EQ(list_positions(cut), list_positions(whole))
+          << "seed " << seed << ", tick " << whole.get_tick();
+      ASSERT_EQ(list_positions(gated), list_positions(whole))
+          << "seed " << seed << ", tick " << whole.get_tick();
+    }
+    EXPECT_EQ(whole.count_unfinished(), 0) << "seed " << seed;
+  }
 }
 
 TEST(VehicleProperties, TangledRoadsWithClosuresEmpty) {

@@ -7,85 +7,17 @@
 #include <numbers>
 #include <vector>
 
+#include "scenario_text.h"
 #include "support/compiled_world.h"
-#include "traffic_run.h"
 
 namespace throng {
 namespace {
 
-using Position = std::array<double, 2>;
-
-Position make_polar(double radius, double angle) {
-  return {radius * std::cos(angle), radius * std::sin(angle)};
-}
+using Position = PlanePosition;
 
 std::string remove_quotes(const std::string& text) {
   return text.substr(1, text.size() - 2);
 }
-
-class ScenarioText {
- public:
-  explicit ScenarioText(uint32_t seed) : seed_(seed) {}
-
-  double draw_number(double min, double max) {
-    return min + (max - min) * static_cast<double>(draw_bits() >> 11) * 0x1p-53;
-  }
-  uint32_t draw_index(size_t count) { return reduce_random_bits(draw_bits(), count); }
-  bool draw_chance(double probability) { return draw_number(0, 1) < probability; }
-
-  void add_road(const std::vector<Position>& line, uint32_t lane_count, bool is_oneway,
-                double speed_limit = 13.9) {
-    std::vector<std::string> points;
-    for (const auto& [x, y] : line) points.push_back(fmt::format("{:.3f} {:.3f}", x, y));
-    roads_.push_back(fmt::format(
-        "{{id: road{}, level: ground, line: 'LINESTRING ({})', lanes: {}, oneway: {}, speed_limit: {}}}",
-        roads_.size(), fmt::join(points, ", "), lane_count, is_oneway, speed_limit));
-  }
-
-  void add_flow(const Position& from, const Position& to, uint32_t count, double end) {
-    flows_.push_back(fmt::format("{{id: flow{}, count: {}, from: [{:.3f}], to: [{:.3f}], start: 0, end: {}}}",
-                                 flows_.size(), count, fmt::join(from, ", "), fmt::join(to, ", "), end));
-  }
-
-  void add_exit_flow(const Position& from, std::string_view exit, uint32_t count, double end) {
-    flows_.push_back(fmt::format("{{id: flow{}, count: {}, from: [{:.3f}], exits: [{}], end: {}}}",
-                                 flows_.size(), count, fmt::join(from, ", "), exit, end));
-  }
-
-  void add_temporary_closure(std::string_view id) {
-    const double time = draw_number(0, 90);
-    add_closure(id, time);
-    add_opening(id, time + draw_number(0.2, 120));
-  }
-
-  void add_opening(std::string_view id, double time) {
-    events_.push_back(fmt::format("{{time: {:.1f}, open: {}}}", time, id));
-  }
-
-  void add_closure(std::string_view id, double time) {
-    events_.push_back(fmt::format("{{time: {:.1f}, close: {}}}", time, id));
-  }
-
-  void add_temporary_closures(uint32_t count) {
-    for (uint32_t index = 0; index < count; ++index)
-      add_temporary_closure(fmt::format("road{}", draw_index(roads_.size())));
-  }
-
-  std::string format_scenario(const std::string& other_sections = kRemoteLevel) const {
-    return fmt::format("seed: {}\nduration: 7200\n{}roads: [{}]\nvehicles: [{}]\nevents: [{}]\n", seed_,
-                       other_sections, fmt::join(roads_, ",\n  "), fmt::join(flows_, ",\n  "),
-                       fmt::join(events_, ",\n  "));
-  }
-
- private:
-  uint64_t draw_bits() { return draw_random_bits(seed_, 0, RandomPurpose::kPlacement, draw_count_++); }
-
-  uint32_t seed_;
-  uint32_t draw_count_ = 0;
-  std::vector<std::string> roads_;
-  std::vector<std::string> flows_;
-  std::vector<std::string> events_;
-};
 
 /// A line from `from` to `to` with random vertices between them.
 std::vector<Position> make_winding_line(ScenarioText& text, const Position& from, const Position& to) {
