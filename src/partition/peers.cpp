@@ -65,8 +65,10 @@ ReadBoxes get_read_boxes(const Region& region, RangeClass range_class, const Rea
     boxes.vertical_box = boxes.near_box.get_intersection(ranges.vertical_read_box);
     boxes.near_box = region.bounds.get_widened(kInteractionRangeMm);
   }
-  if (range_class == RangeClass::kWidePedestrian && ranges.has_lanes())
-    boxes.lane_box = ranges.lane_bounds.get_grown(reach.wide_pedestrian_range_mm);
+  if (range_class == RangeClass::kWidePedestrian && ranges.has_lanes()) {
+    boxes.lane_box = ranges.lane_bounds.get_grown(reach.wide_pedestrian_range_mm)
+                         .get_intersection(ranges.pedestrian_read_box);
+  }
   return boxes;
 }
 

@@ -44,7 +44,8 @@ bool has_equal_shape(const Region& left, const Region& right) {
 
 /// An inserted region has those that differ from their defaults, and a bit for each in the argument.
 constexpr Box3 RegionRanges::* kRangeBoxes[] = {&RegionRanges::lane_bounds, &RegionRanges::vehicle_read_box,
-                                                &RegionRanges::vertical_read_box};
+                                                &RegionRanges::vertical_read_box,
+                                                &RegionRanges::pedestrian_read_box};
 
 void append_shape(Bytes& output, const Region& region) {
   std::bitset<std::size(kRangeBoxes)> has_box;

@@ -18,6 +18,9 @@ struct RegionRanges {
   Box3 vehicle_read_box = kEmptyBox;
   /// Contains the pedestrians above or below its bounds that it reads within kInteractionRangeMm.
   Box3 vertical_read_box = kEverywhere;
+  /// Contains the pedestrians that its vehicles read. It is tighter than Reach::wide_pedestrian_range_mm away
+  /// from the world's longest narrow section.
+  Box3 pedestrian_read_box = kEverywhere;
 
   bool has_lanes() const { return !lane_bounds.is_empty(); }
   bool operator==(const RegionRanges&) const = default;

@@ -11,9 +11,11 @@
 
 #include "support/crowd_simulation.h"
 #include "support/entity_order.h"
+#include "world/driving_parameters.h"
 
 // The test of the reach (docs/architecture.md#the-test-of-the-reach). It steps a box for a round of several
-// ticks from the state of the round's first tick alone, with a halo that shrinks in each tick.
+// ticks from the state of the round's first tick alone, with a halo that shrinks in each tick. Traffic, which
+// is vehicles, their spawn points and signals, reads nothing except at a decision, which starts a round.
 
 namespace throng {
 
@@ -24,6 +26,8 @@ struct HaloRanges {
   int32_t horizontal_read_mm = kInteractionRangeMm;
   int32_t vertical_read_mm = kInteractionRangeMm;
   Reach reach;
+  /// How far a pedestrian reads traffic.
+  int32_t claim_range_mm = reach.wide_pedestrian_range_mm;
 };
 
 /// One box, stepped in lockstep with a reference simulation.
@@ -33,7 +37,7 @@ class HaloRound {
   /// ticks.
   HaloRound(const CrowdSimulation& reference, const Box3& box, int32_t tick_count, const HaloRanges& ranges)
       : box_(box), ranges_(ranges), remaining_tick_count_(tick_count) {
-    entities_ = select_entities(reference.get_entities(), get_known_box(), false);
+    entities_ = select_known_entities(reference.get_entities());
   }
 
   /// Repeats the last step of `reference`, whose entities are `expected`, sorted by ID. Returns a description
@@ -41,21 +45,26 @@ class HaloRound {
   std::string repeat_step(const CrowdSimulation& reference, const std::vector<Entity>& expected,
                           StepWorkspace& workspace) {
     --remaining_tick_count_;
-    const Box3 stepped_box = get_known_box().get_grown(ranges_.reach.max_displacement_mm);
-    const std::vector<Entity> owned = select_entities(entities_, stepped_box, false);
-    Box3 reader_box = kEmptyBox;
-    for (const Entity& entity : owned) reader_box = reader_box.get_union(make_point_box(entity.position));
     std::vector<Entity> stepped;
-    if (!owned.empty()) {
-      std::vector<Entity> halo = select_entities(entities_, get_read_box(reader_box), false);
-      std::erase_if(halo, [&](const Entity& entity) { return stepped_box.contains(entity.position); });
-      const Box3 claim_box = reader_box.get_grown(ranges_.reach.wide_pedestrian_range_mm);
-      std::ranges::copy(select_entities(reference.get_previous_entities(), claim_box, true),
-                        std::back_inserter(halo));
+    const auto step_entities = [&](std::span<const Entity> owned, std::span<const Entity> halo) {
       StepOutput output;
       reference.get_model().step_entities(reference.get_tick() - 1, reference.get_previous_table(), owned,
                                           halo, workspace, output);
       append_stepped_entities(output, stepped);
+    };
+    const Box3 stepped_box = get_known_box().get_grown(ranges_.reach.max_displacement_mm);
+    if (const std::vector<Entity> owned = select_entities(entities_, stepped_box, false); !owned.empty())
+      step_entities(owned, list_pedestrian_halo(owned, stepped_box));
+    const std::vector<Entity> traffic =
+        select_entities(entities_, get_traffic_box().get_grown(ranges_.reach.max_wide_displacement_mm), true);
+    if (is_decision_tick(reference.get_tick() - 1)) {
+      for (const Entity& entity : traffic)
+        step_entities({&entity, 1}, list_decision_halo(entity, reference.get_previous_entities()));
+    } else {
+      // Consecutive vehicles are in different calls, so that each misses its neighbours.
+      std::array<std::vector<Entity>, 2> halves;
+      for (size_t index = 0; index < traffic.size(); ++index) halves[index % 2].push_back(traffic[index]);
+      for (const std::vector<Entity>& half : halves) step_entities(half, {});
     }
     entities_ = sort_by_id(std::move(stepped));
     compared_state_count_ += entities_.size();
@@ -98,13 +107,48 @@ class HaloRound {
     return box;
   }
 
+  /// The box in which the round needs all traffic of its current tick.
+  Box3 get_traffic_box() const {
+    return get_known_box().get_grown(ranges_.claim_range_mm +
+                                     remaining_tick_count_ * ranges_.reach.max_wide_displacement_mm);
+  }
+
+  std::vector<Entity> select_known_entities(const std::vector<Entity>& entities) const {
+    std::vector<Entity> known = select_entities(entities, get_known_box(), false);
+    std::ranges::copy(select_entities(entities, get_traffic_box(), true), std::back_inserter(known));
+    return known;
+  }
+
+  /// `owned` are the entities in `stepped_box` that are not traffic.
+  std::vector<Entity> list_pedestrian_halo(const std::vector<Entity>& owned, const Box3& stepped_box) const {
+    Box3 reader_box = kEmptyBox;
+    for (const Entity& entity : owned) reader_box = reader_box.get_union(make_point_box(entity.position));
+    std::vector<Entity> halo = select_entities(entities_, get_read_box(reader_box), false);
+    std::erase_if(halo, [&](const Entity& entity) { return stepped_box.contains(entity.position); });
+    std::ranges::copy(select_entities(entities_, reader_box.get_grown(ranges_.claim_range_mm), true),
+                      std::back_inserter(halo));
+    return halo;
+  }
+
+  /// What the exchange before a decision delivers for `reader`, from the whole world's `entities`.
+  std::vector<Entity> list_decision_halo(const Entity& reader, const std::vector<Entity>& entities) const {
+    std::vector<Entity> halo;
+    std::ranges::copy_if(entities, std::back_inserter(halo), [&](const Entity& entity) {
+      const int32_t range_mm =
+          is_traffic(entity) ? ranges_.reach.wide_range_mm : ranges_.reach.wide_pedestrian_range_mm;
+      return entity.is_wide() && entity.id != reader.id &&
+             make_point_box(reader.position).get_grown(range_mm).contains(entity.position);
+    });
+    return halo;
+  }
+
   std::string describe_difference(const std::vector<Entity>& expected) const {
     for (const Entity& entity : entities_) {
       const auto match = std::ranges::lower_bound(expected, entity.id, {}, &Entity::id);
       if (match == expected.end() || *match != entity)
         return describe_entity(entity) + " differs from the reference: a rule reads beyond its range";
     }
-    for (const Entity& entity : select_entities(expected, get_known_box(), false)) {
+    for (const Entity& entity : select_known_entities(expected)) {
       if (!std::ranges::binary_search(entities_, entity.id, {}, &Entity::id))
         return describe_entity(entity) + " is missing: a rule reads or moves beyond its range";
     }

@@ -16,16 +16,13 @@ VehicleRules::VehicleRules(const World& world, const RunDefinition& definition,
 
 VehicleRules::~VehicleRules() = default;
 
-int32_t VehicleRules::get_wide_range_mm() const {
-  return std::max(tables_->network.header.wide_range_mm, get_pedestrian_range_mm());
-}
-
-int32_t VehicleRules::get_pedestrian_range_mm() const {
-  return tables_->crossings.pedestrian_range_mm;
-}
-
-int32_t VehicleRules::get_max_displacement_mm() const {
-  return tables_->network.header.max_displacement_mm;
+Reach VehicleRules::get_reach() const {
+  const RoadHeader& header = tables_->network.header;
+  const CrossingTables& crossings = tables_->crossings;
+  return {.max_wide_displacement_mm = header.max_displacement_mm,
+          .wide_range_mm = std::max(header.wide_range_mm, crossings.pedestrian_range_mm),
+          .wide_pedestrian_range_mm = crossings.pedestrian_range_mm,
+          .crossing_range_mm = crossings.crossing_range_mm};
 }
 
 bool VehicleRules::is_near_lanes(const Box3& box) const {

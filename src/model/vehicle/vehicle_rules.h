@@ -8,6 +8,7 @@
 
 #include "base/thread_pool.h"
 #include "entity/keyed_sums.h"
+#include "model/core/reach.h"
 #include "spatial/heading.h"
 #include "world/entity.h"
 #include "world/road_footprint.h"
@@ -32,14 +33,8 @@ class VehicleRules {
   /// False when the world has no vehicles; no entity is wide then, and no other call is needed.
   bool has_lanes() const { return has_lanes_; }
 
-  /// Reach::wide_range_mm; zero without lanes.
-  int32_t get_wide_range_mm() const;
-
-  /// Reach::wide_pedestrian_range_mm; zero without lanes.
-  int32_t get_pedestrian_range_mm() const;
-
-  /// Bounds a vehicle's step and its distance at birth from its spawn point; zero without lanes.
-  int32_t get_max_displacement_mm() const;
+  /// All zero without lanes.
+  Reach get_reach() const;
 
   /// Model::is_near_lanes.
   bool is_near_lanes(const Box3& box) const;

@@ -9,9 +9,7 @@ VehicleSubsystem::VehicleSubsystem(const RunRules& rules)
     : vehicles_(*rules.world, rules.definition, rules.get_subsystem<PedestrianSubsystem>().max_step_mm) {}
 
 Reach VehicleSubsystem::get_reach() const {
-  return {.max_wide_displacement_mm = vehicles_.get_max_displacement_mm(),
-          .wide_range_mm = vehicles_.get_wide_range_mm(),
-          .wide_pedestrian_range_mm = vehicles_.get_pedestrian_range_mm()};
+  return vehicles_.get_reach();
 }
 
 bool VehicleSubsystem::has_wide_reads(const Box3& box) const {

@@ -5,7 +5,8 @@
 
 #include <algorithm>
 
-#include "model/vehicle/crossing.h"
+#include "model/vehicle/crossing_rules.h"
+#include "partition/domain.h"
 #include "support/compiled_world.h"
 #include "traffic_run.h"
 
@@ -23,7 +24,7 @@ std::string make_blocked_road(int count, int road_start) {
       count, road_start);
 }
 
-TEST(VehicleRanges, ARetreatIsWithinRangeInAWorldWithoutLinks) {
+TEST(VehicleRanges, ARetreatIsWithinRangeInAWorldWithAShortRoad) {
   TrafficRun run(make_blocked_road(500, 12));
   const auto is_retreat_requested = [&] {
     return std::ranges::any_of(run.get_entities(), [&](const Entity& entity) {
@@ -53,22 +54,20 @@ TEST(VehicleRanges, LeadersOnOtherLevelsAreWithinRange) {
   }
 }
 
-// The deadlock count advances only beside at most 64 pedestrians, from the step in which the stall count
-// reaches its maximum.
-TEST(VehicleRanges, AVehicleCountsAllPedestriansInTheStepInWhichItsStallCountSaturates) {
+// Once the crowd retreats, the stall count advances only beside at most 64 pedestrians.
+TEST(VehicleRanges, AVehicleCountsAllPedestriansOnceTheCrowdRetreats) {
   TrafficRun run(make_blocked_road(600, -100));
-  const auto is_about_to_saturate = [&] {
+  const auto is_retreat_due = [&] {
     const std::vector<Entity> vehicles = run.list_vehicles();
-    return !vehicles.empty() && vehicles[0].stall == UINT8_MAX - 1;
+    return !vehicles.empty() && vehicles[0].stall == kRetreatStallSeconds && is_decision_tick(run.get_tick());
   };
-  while (!is_about_to_saturate() && run.get_tick() < 3000) run.advance_tick();
-  ASSERT_TRUE(is_about_to_saturate());
+  while (!is_retreat_due() && run.get_tick() < 3000) run.advance_tick();
+  ASSERT_TRUE(is_retreat_due());
   const Entity vehicle = run.list_vehicles()[0];
   Entity pedestrian = *std::ranges::find_if(run.get_entities(), [](const Entity& entity) {
     return entity.get_kind() == EntityKind::kPedestrian && entity.is_wide();
   });
-  const Tick counted_tick = run.get_tick() / 8 * 8 + 1;
-  for (const auto& [pedestrian_count, expected_deadlock_count] : {std::pair(64, 1), {65, 0}}) {
+  for (const auto& [pedestrian_count, expected_increase] : {std::pair(64, 1), {65, 0}}) {
     std::vector<Entity> halo;
     for (int index = 0; index < pedestrian_count; ++index) {
       pedestrian.id = index;
@@ -77,10 +76,27 @@ TEST(VehicleRanges, AVehicleCountsAllPedestriansInTheStepInWhichItsStallCountSat
     }
     StepWorkspace workspace;
     StepOutput output;
-    run.get_model().step_entities(counted_tick, run.load_table(), {&vehicle, 1}, halo, workspace, output);
-    EXPECT_EQ(output.next[0].stall, UINT8_MAX);
-    EXPECT_EQ(output.next[0].heading, expected_deadlock_count) << pedestrian_count << " pedestrians";
+    run.get_model().step_entities(run.get_tick(), run.load_table(), {&vehicle, 1}, halo, workspace, output);
+    EXPECT_EQ(output.next[0].stall, kRetreatStallSeconds + expected_increase)
+        << pedestrian_count << " pedestrians";
   }
+}
+
+TEST(VehicleRanges, ANarrowSectionWidensOnlyTheRangesOfTheRegionsNearIt) {
+  const TrafficRun run(
+      fmt::format("levels: [{{id: ground, walkable: {}}}]\nexits: [{{id: exit, area: {}}}]\n"
+                  "groups: [{{id: walker, positions: [[10, 0]]}}]\n"
+                  "roads: [{{id: road, line: [[-2000, 0], [400, 0]], oneway: true}}]\n"
+                  "vehicles: [{{id: cars, count: 1, from: [-2000, 0], to: [400, 0]}}]\n",
+                  format_rectangle(0, -1, 300, 1), format_rectangle(299, -1, 300, 1)));
+  const auto measure_read_width_mm = [&](EntityKind kind) {
+    const Point3 position = std::ranges::find(run.get_entities(), kind, &Entity::get_kind)->position;
+    const Box3 box =
+        make_domain(run.get_model())->compute_ranges(kRootKey, make_point_box(position)).pedestrian_read_box;
+    return box.max.x - box.min.x;
+  };
+  EXPECT_GT(measure_read_width_mm(EntityKind::kPedestrian), 300'000);
+  EXPECT_LT(measure_read_width_mm(EntityKind::kVehicleSpawnPoint), 170'000);
 }
 
 }  // namespace

@@ -227,13 +227,13 @@ void TrafficRun::check_isolated_steps(const StepOutput& output) {
   const auto domain = make_domain(model_);
   for (uint32_t index = 0; index < entities_.size(); ++index) {
     const Entity& entity = entities_[index];
-    const Box3 vehicle_read_box =
-        domain->compute_ranges(kRootKey, make_point_box(entity.position)).vehicle_read_box;
+    const RegionRanges ranges = domain->compute_ranges(kRootKey, make_point_box(entity.position));
     const bool is_near_lanes = model_.is_near_lanes(make_point_box(entity.position));
     std::vector<Entity> halo;
     for (const Entity& other : entities_) {
-      const bool is_far_visible = is_near_lanes && (other.get_kind() == EntityKind::kPedestrian ||
-                                                    vehicle_read_box.contains(other.position));
+      const Box3& read_box =
+          other.get_kind() == EntityKind::kPedestrian ? ranges.pedestrian_read_box : ranges.vehicle_read_box;
+      const bool is_far_visible = is_near_lanes && read_box.contains(other.position);
       const int32_t range_mm = is_far_visible ? get_visible_range_mm(model_.get_reach(), tick_, entity, other)
                                               : kInteractionRangeMm;
       if (other.id != entity.id && is_within(entity.position, other.position, range_mm))
