@@ -99,6 +99,28 @@ TEST(Crossings, ACrowdOnAFootbridgeAndTheVehiclesBelowDoNotAffectEachOther) {
   EXPECT_EQ(ticks, list_removal_ticks(make_crosswalk(crowd, 2)));
 }
 
+/// A road of 400 m with one lane and 40 vehicles, and a path along it from `min_y` to `max_y`.
+std::string make_road_with_path(double min_y, double max_y, int walker_count) {
+  return fmt::format(
+      "duration: 900\nlevels: [{{id: ground, walkable: {}}}]\nexits: [{{id: end, area: {}}}]\n"
+      "groups: [{{id: walkers, area: {}, count: {}, start_delay: {{uniform: [0, 60]}}}}]\n"
+      "roads: [{{id: road, line: [[-50, 0], [350, 0]], oneway: true}}]\n"
+      "vehicles: [{{id: cars, count: 40, from: [-50, 0], to: [350, 0], end: 100}}]\n",
+      format_rectangle(0, min_y, 300, max_y), format_rectangle(299, min_y, 300, max_y),
+      format_rectangle(0, min_y, 280, max_y), walker_count);
+}
+
+// The second path reaches 0.35 m into the lane, so its pedestrians can be at the lane's edge.
+TEST(Crossings, PedestriansBesideALaneDoNotSlowItsVehicles) {
+  const auto list_vehicle_ticks = [](const std::string& yaml) {
+    const std::vector<Tick> ticks = list_removal_ticks(yaml);
+    return std::vector(ticks.end() - 40, ticks.end());
+  };
+  const std::vector<Tick> expected_ticks = list_vehicle_ticks(make_road_with_path(20, 22, 120));
+  EXPECT_EQ(list_vehicle_ticks(make_road_with_path(1.75, 3.75, 120)), expected_ticks);
+  EXPECT_LE(list_vehicle_ticks(make_road_with_path(1.4, 3.4, 120)).back(), expected_ticks.back() + 50);
+}
+
 // A crowd on the second crosswalk makes the vehicles queue across the first.
 TEST(Crossings, ACrowdPassesThroughACreepingQueue) {
   TrafficRun run(R"yaml(
