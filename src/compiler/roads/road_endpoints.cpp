@@ -15,8 +15,8 @@ namespace {
 
 class EndpointLocator {
  public:
-  EndpointLocator(const Scenario& scenario, const StreetGraph& graph)
-      : scenario_(scenario), graph_(graph), degrees_(graph.count_degrees()), index_(graph.list_centers()) {
+  EndpointLocator(const Scenario& scenario, const WayGraph& graph)
+      : scenario_(scenario), graph_(graph), index_(graph.list_centers()) {
     for (const AreaSpec& exit : scenario.exits) {
       ExitRegion& region = exit_regions_.emplace_back();
       visit_rings(exit.area, [&](std::span<const Point2> ring) {
@@ -27,7 +27,7 @@ class EndpointLocator {
     }
   }
 
-  StreetEndpoints locate_flows() && {
+  RoadEndpoints locate_flows() && {
     for (const VehicleFlowSpec& flow : scenario_.vehicles) {
       endpoints_.flow_origins.push_back(ensure_position(find_nearest_position(flow.from), true));
       endpoints_.flow_destinations.push_back(flow.to ? ensure_point_destination(*flow.to)
@@ -36,9 +36,9 @@ class EndpointLocator {
     return std::move(endpoints_);
   }
 
-  /// Where streets cross the boundary of `exit`, and their dead ends in it.
-  std::vector<StreetPosition> list_exit_positions(uint32_t exit) {
-    std::vector<StreetPosition> positions;
+  /// Where ways cross the boundary of `exit`, and their dead ends in it.
+  std::vector<WayPosition> list_exit_positions(uint32_t exit) {
+    std::vector<WayPosition> positions;
     index_.visit_items(exit_regions_[exit].box, 0, [&](const SegmentIndex::Item& item) {
       const LaneSegment& segment = *item.segment;
       if (!admits_vehicles_at(exit, segment.start)) return;
@@ -51,11 +51,11 @@ class EndpointLocator {
             add_position(*offset_mm);
         }
       });
-      const Street& street = graph_.streets[item.path];
+      const Way& way = graph_.ways[item.path];
       for (const size_t end : {0, 1}) {
-        const int32_t offset_mm = end == 0 ? 0 : get_path_length_mm(street.center);
-        if (item.segment == (end == 0 ? &street.center.front() : &street.center.back()) &&
-            degrees_[street.nodes[end]] == 1 && is_in_exit(exit, segment.compute_point(offset_mm)))
+        const int32_t offset_mm = end == 0 ? 0 : get_path_length_mm(way.center);
+        if (item.segment == (end == 0 ? &way.center.front() : &way.center.back()) &&
+            graph_.is_dead_end(way.nodes[end]) && is_in_exit(exit, segment.compute_point(offset_mm)))
           add_position(offset_mm);
       }
     });
@@ -103,31 +103,31 @@ class EndpointLocator {
            contains_point(ensure_area(exit), plan_point);
   }
 
-  StreetPosition find_nearest_position(const Point2& point) const {
-    uint32_t street = 0;
+  WayPosition find_nearest_position(const Point2& point) const {
+    uint32_t way = 0;
     Projection nearest = {{}, 0, std::numeric_limits<double>::infinity()};
     for (int32_t radius_mm = 1 << 12;; radius_mm *= 4) {
       index_.visit_items(Box2{point, point}.get_grown(radius_mm), 0, [&](const SegmentIndex::Item& item) {
         const Projection projection = project_onto_path({item.segment, 1}, {point.x, point.y});
-        if (std::tie(projection.distance_mm, item.path) < std::tie(nearest.distance_mm, street)) {
-          street = item.path;
+        if (std::tie(projection.distance_mm, item.path) < std::tie(nearest.distance_mm, way)) {
+          way = item.path;
           nearest = projection;
         }
       });
-      if (nearest.distance_mm <= radius_mm) return {street, nearest.offset_mm, nearest.point};
+      if (nearest.distance_mm <= radius_mm) return {way, nearest.offset_mm, nearest.point};
     }
   }
 
-  uint32_t ensure_position(const StreetPosition& position, bool is_origin) {
-    std::vector<StreetPosition>& positions = is_origin ? endpoints_.origins : endpoints_.targets;
+  uint32_t ensure_position(const WayPosition& position, bool is_origin) {
+    std::vector<WayPosition>& positions = is_origin ? endpoints_.origins : endpoints_.targets;
     const auto [entry, is_new] = position_indices_.try_emplace(
-        std::tuple(is_origin, position.street, position.offset_mm, position.exit), positions.size());
+        std::tuple(is_origin, position.way, position.offset_mm, position.exit), positions.size());
     if (is_new) positions.push_back(position);
     return entry->second;
   }
 
   uint32_t ensure_point_destination(const Point2& point) {
-    StreetPosition position = find_nearest_position(point);
+    WayPosition position = find_nearest_position(point);
     for (uint32_t exit = 0; exit < scenario_.exits.size() && position.exit == kNoIndex; ++exit) {
       if (is_in_exit(exit, position.point) || is_in_exit(exit, {point.x, point.y, position.point.z}))
         position.exit = exit;
@@ -151,39 +151,38 @@ class EndpointLocator {
     std::vector<uint32_t>& targets =
         endpoints_.destinations.emplace_back(TargetSet{.fallback = fallback}).targets;
     for (const uint32_t exit : exits) {
-      for (const StreetPosition& position : list_exit_positions(exit))
+      for (const WayPosition& position : list_exit_positions(exit))
         targets.push_back(ensure_position(position, false));
     }
     return entry->second;
   }
 
   const Scenario& scenario_;
-  const StreetGraph& graph_;
-  std::vector<uint32_t> degrees_;
+  const WayGraph& graph_;
   SegmentIndex index_;
   std::vector<ExitRegion> exit_regions_;
   std::map<std::tuple<bool, uint32_t, int32_t, uint32_t>, uint32_t> position_indices_;
   std::map<uint32_t, uint32_t> point_destinations_;
   std::map<std::vector<uint32_t>, uint32_t> exit_destinations_;
-  StreetEndpoints endpoints_;
+  RoadEndpoints endpoints_;
 };
 
 }  // namespace
 
-std::vector<StreetPosition> StreetEndpoints::list_positions() const {
-  std::vector<StreetPosition> positions = origins;
+std::vector<WayPosition> RoadEndpoints::list_positions() const {
+  std::vector<WayPosition> positions = origins;
   positions.insert(positions.end(), targets.begin(), targets.end());
   return positions;
 }
 
-StreetEndpoints locate_endpoints(const Scenario& scenario, const StreetGraph& graph) {
+RoadEndpoints locate_endpoints(const Scenario& scenario, const WayGraph& graph) {
   return EndpointLocator(scenario, graph).locate_flows();
 }
 
 std::vector<bool> find_road_exits(const Scenario& scenario) {
   std::vector<bool> is_road_exit(scenario.exits.size());
   if (scenario.roads.empty()) return is_road_exit;
-  const StreetGraph graph = make_street_graph(scenario);
+  const WayGraph graph = make_edge_graph(scenario);
   EndpointLocator locator(scenario, graph);
   for (uint32_t exit = 0; exit < is_road_exit.size(); ++exit)
     is_road_exit[exit] = !locator.list_exit_positions(exit).empty();

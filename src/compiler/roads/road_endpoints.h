@@ -3,9 +3,9 @@
 #include <cstdint>
 #include <vector>
 
-#include "compiler/roads/road_streets.h"
+#include "compiler/roads/road_ways.h"
 
-// Where the vehicle flows begin and end on the streets.
+// Where the vehicle flows begin and end on the ways.
 
 namespace throng {
 
@@ -21,21 +21,21 @@ struct TargetSet {
   uint32_t fallback = kNoIndex;
 };
 
-struct StreetEndpoints {
+struct RoadEndpoints {
   /// The elements of each of these three are distinct.
-  std::vector<StreetPosition> origins;
-  std::vector<StreetPosition> targets;
+  std::vector<WayPosition> origins;
+  std::vector<WayPosition> targets;
   std::vector<TargetSet> destinations;
   /// By vehicle flow.
   std::vector<uint32_t> flow_origins;
   std::vector<uint32_t> flow_destinations;
 
   /// The origins and the targets.
-  std::vector<StreetPosition> list_positions() const;
+  std::vector<WayPosition> list_positions() const;
 };
 
-/// `graph` has at least one street.
-StreetEndpoints locate_endpoints(const Scenario& scenario, const StreetGraph& graph);
+/// `graph` has at least one way.
+RoadEndpoints locate_endpoints(const Scenario& scenario, const WayGraph& graph);
 
 /// By exit: whether a road of `scenario` enters it.
 std::vector<bool> find_road_exits(const Scenario& scenario);

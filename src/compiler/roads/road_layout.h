@@ -1,71 +1,90 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
-#include <set>
+#include <span>
 #include <vector>
 
-#include "compiler/roads/road_doors.h"
+#include "compiler/roads/road_closables.h"
 #include "compiler/roads/road_endpoints.h"
-
-// The first stage of the road compiler: all paths that vehicles drive on, before they are cut into links
-// and junctions.
+#include "compiler/roads/road_restrictions.h"
+#include "compiler/roads/road_zones.h"
 
 namespace throng {
 
-inline constexpr uint32_t kUTurnPenaltyMs = 15000;
+/// What the compiler knows of the roads before it finds their junctions.
+struct RoadMap {
+  /// `scenario` has vehicles, and must outlive this object. Throws InputError for a faulty turn restriction.
+  RoadMap(const Scenario& scenario, CompileErrors& errors, ThreadPool& pool);
+  RoadMap(const RoadMap&) = delete;
 
-/// A lane of a street, which ends short of each node, or a connection within a node.
-struct Track {
-  std::vector<LaneSegment> path;
-  /// A lane shares its vertices only with connections, and a connection only with lanes.
-  uint32_t from_vertex = 0;
-  uint32_t to_vertex = 0;
-  /// A road, or a key of RoadLayout::joined_roads.
-  uint32_t road = 0;
-  int32_t max_step_mm = 0;
-  /// For a lane: twice the street's index, plus one when it runs against the road's line.
-  uint32_t carriageway = kNoIndex;
-  /// kNoIndex for a lane.
-  uint32_t node = kNoIndex;
-  /// Added to the travel time in route costs.
-  uint32_t penalty_ms = 0;
-  /// A connection into a narrower street, from a lane that is meant for another street.
-  bool is_from_wrong_lane = false;
-
-  bool is_lane() const { return node == kNoIndex; }
+  const Scenario& scenario;
+  ForbiddenPaths forbidden_paths;
+  WayGraph graph;
+  RoadEndpoints endpoints;
+  RoadClosables closables;
+  /// By arc.
+  std::vector<LaneBundle> lanes;
 };
 
-struct TrackPosition {
-  uint32_t track = 0;
-  int32_t offset_mm = 0;
+struct StreetPlan {
+  ArcSpan span;
+  uint32_t start_junction = 0;
+  uint32_t end_junction = 0;
+  LaneBundle lanes;
+  /// Its junctions are too close for a street, and too large to be one.
+  bool is_compressed = false;
 };
 
-/// An origin or a target: a point of a centre line, and its counterpart on each lane or connection.
-struct RoadEndpoint {
-  Point3 point;
-  std::vector<TrackPosition> positions;
-  /// The road that it is on, if it is in a node but clear of the other roads. No track there has that road.
-  uint32_t road = kNoIndex;
+/// A way through a junction. Each span but the first starts at a node, and each but the last ends at one.
+struct JunctionPath {
+  std::vector<ArcSpan> spans;
+  /// The street at whose start it ends; kNoIndex if it ends at a node.
+  uint32_t to_street = kNoIndex;
+  /// How much longer it is than the shortest path to the same end; 0 only for that one.
+  int32_t detour_mm = 0;
 };
 
-struct RoadLayout {
-  std::vector<Track> tracks;
-  uint32_t vertex_count = 0;
-  uint32_t node_count = 0;
-  /// The values of RoadNetwork::entered_roads for each street with several roads or a door, by a key that is
-  /// the index of no road.
-  std::map<uint32_t, std::vector<uint32_t>> joined_roads;
-  StreetEndpoints endpoints;
-  /// In the order of `endpoints`.
-  std::vector<RoadEndpoint> origins;
-  std::vector<RoadEndpoint> targets;
-  /// Sorted by street.
-  std::vector<DoorCrossing> door_crossings;
+/// The streets between the junctions, and the paths within them.
+class RoadLayout {
+ public:
+  /// `map` must outlive this object.
+  RoadLayout(const RoadMap& map, JunctionZones zones, ThreadPool& pool);
+
+  const RoadMap& get_map() const { return *map_; }
+  const JunctionZones& get_zones() const { return zones_; }
+
+  /// Sorted by StreetPlan::end_junction.
+  std::span<const StreetPlan> get_streets() const { return streets_; }
+
+  /// The streets that end at `junction`.
+  RoadSlice get_entries(uint32_t junction) const {
+    return {first_entries_[junction], first_entries_[junction + 1] - first_entries_[junction]};
+  }
+
+  /// In the order of `arc`.
+  std::span<const uint32_t> get_arc_streets(uint32_t arc) const { return arc_streets_[arc]; }
+
+  /// The first street of `arc` that starts at or after `offset_mm`, or kNoIndex.
+  uint32_t find_next_street(uint32_t arc, int32_t offset_mm) const;
+
+  /// The legal paths from `offset_mm` along `arc`, which is in a junction, to each street and each node that
+  /// they reach: first the shortest ones, then detours that avoid some of their ways. `arc` needs no lanes.
+  std::vector<JunctionPath> list_paths(uint32_t arc, int32_t offset_mm) const;
+
+ private:
+  std::vector<JunctionPath> list_shortest_paths(const ArcSpan& first, std::span<const uint32_t> excluded_arcs) const;
+  bool is_forbidden(std::span<const ArcSpan> spans, uint32_t next_arc) const;
+
+  const RoadMap* map_;
+  JunctionZones zones_;
+  std::vector<StreetPlan> streets_;
+  /// By junction, and one more.
+  std::vector<uint32_t> first_entries_;
+  /// By arc.
+  std::vector<std::vector<uint32_t>> arc_streets_;
 };
 
-/// `scenario` has at least one road. `dividing_crossings` are the indices in RoadLayout::door_crossings,
-/// which do not depend on it, for add_door_streets.
-RoadLayout make_road_layout(const Scenario& scenario, const std::set<uint32_t>& dividing_crossings);
+/// Adds a warning for each turn restriction that no single junction of `layout` can enforce.
+void check_turn_restrictions(const RoadLayout& layout, CompileErrors& errors);
 
 }  // namespace throng

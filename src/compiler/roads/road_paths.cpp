@@ -1,8 +1,8 @@
 #include "compiler/roads/road_paths.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
-#include <ranges>
 #include <utility>
 
 #include "spatial/hilbert_curve.h"
@@ -11,50 +11,55 @@ namespace throng {
 namespace {
 
 constexpr int32_t kMinSegmentMm = 100;
-/// Keeps single-precision offsets exact to well under a millimetre.
-constexpr int32_t kMaxSegmentMm = 50000;
-constexpr int kCurveSegmentCount = 6;
 
 int32_t round_to_mm(double value) {
   return static_cast<int32_t>(std::lrint(value));
 }
 
-Point3 interpolate_points(const Point3& from, const Point3& to, double fraction) {
-  return {from.x + round_to_mm((to.x - from.x) * fraction), from.y + round_to_mm((to.y - from.y) * fraction),
-          from.z + round_to_mm((to.z - from.z) * fraction)};
-}
-
-double compute_cosine(const LaneSegment& first, const LaneSegment& second) {
-  return double{first.direction_x} * second.direction_x + double{first.direction_y} * second.direction_y;
-}
-
-/// `path` with short curves in place of its sharp corners, at which a body would reach into the next lane.
-std::vector<LaneSegment> round_corners(LanePath path) {
-  constexpr double kMaxSharpCosine = 0.87;
-  constexpr int32_t kMaxCutMm = 4000;
-  constexpr int kSegmentCount = 4;
-  std::vector<Point3> points = {path[0].start};
-  for (size_t index = 1; index < path.size(); ++index) {
-    const LaneSegment& before = path[index - 1];
-    const LaneSegment& after = path[index];
-    if (compute_cosine(before, after) > kMaxSharpCosine) {
-      points.push_back(after.start);
-      continue;
-    }
-    const int32_t cut_mm = std::min({kMaxCutMm, before.length_mm / 2, after.length_mm / 2});
-    const Point3 start = before.compute_point(before.get_end_offset_mm() - cut_mm);
-    const Point3 end = after.compute_point(after.offset_mm + cut_mm);
-    for (int step = 0; step <= kSegmentCount; ++step) {
-      const double fraction = 1.0 * step / kSegmentCount;
-      points.push_back(interpolate_points(interpolate_points(start, after.start, fraction),
-                                          interpolate_points(after.start, end, fraction), fraction));
-    }
+/// The distances of the two inner control points of a cubic Bezier curve from its ends.
+std::array<double, 2> choose_handles_mm(const LaneSegment& from, const Point3& start, const LaneSegment& to) {
+  constexpr double kCornerShare = 0.55;
+  const double x = to.start.x - start.x;
+  const double y = to.start.y - start.y;
+  const double distance_mm = compute_distance_mm(start, to.start);
+  const double sine = double{from.direction_x} * to.direction_y - double{from.direction_y} * to.direction_x;
+  if (std::abs(sine) > 0.05) {
+    // The distances from the ends to the intersection of their tangents.
+    const double before_mm = (x * to.direction_y - y * to.direction_x) / sine;
+    const double after_mm = (y * from.direction_x - x * from.direction_y) / sine;
+    if (std::min(before_mm, after_mm) > 0 && std::max(before_mm, after_mm) < 1.3 * distance_mm)
+      return {kCornerShare * before_mm, kCornerShare * after_mm};
   }
-  points.push_back(compute_end_point(path.back()));
-  return make_path(points, path[0]);
+  if (compute_cosine(from, to) > -0.5) return {distance_mm / 3, distance_mm / 3};
+  const double ahead_mm = x * from.direction_x + y * from.direction_y;
+  const double handle_mm = 2.0 / 3 * std::abs(y * from.direction_x - x * from.direction_y);
+  return {handle_mm + std::max(ahead_mm, 0.0), handle_mm + std::max(-ahead_mm, 0.0)};
 }
 
 }  // namespace
+
+Point3 interpolate_points(const Point3& from, const Point3& to, double fraction) {
+  return {from.x + round_to_mm((to.x - from.x) * fraction), from.y + round_to_mm((to.y - from.y) * fraction),
+          from.z};
+}
+
+std::vector<size_t> list_corners(std::span<const Point3> points) {
+  constexpr double kToleranceMm = 3;
+  std::vector<size_t> corners = {0};
+  for (size_t index = 1; index + 1 < points.size(); ++index) {
+    const Point3& before = points[corners.back()];
+    const Point3& point = points[index];
+    const Point3& after = points[index + 1];
+    const double chord_mm = compute_distance_mm(before, after);
+    const auto area = static_cast<double>(
+        compute_orientation({before.x, before.y}, {after.x, after.y}, {point.x, point.y}));
+    if (point.z != before.z || std::abs(area) > kToleranceMm * chord_mm ||
+        std::max(compute_distance_mm(before, point), compute_distance_mm(point, after)) > chord_mm)
+      corners.push_back(index);
+  }
+  corners.push_back(points.size() - 1);
+  return corners;
+}
 
 std::vector<LaneSegment> make_path(std::span<const Point3> points, const LaneSegment& fallback) {
   std::vector<LaneSegment> path;
@@ -78,63 +83,36 @@ std::vector<LaneSegment> make_path(std::span<const Point3> points, const LaneSeg
   return path;
 }
 
+Point3 shift_ahead(const Point3& point, const LaneSegment& segment, double distance_mm) {
+  return {point.x + round_to_mm(segment.direction_x * distance_mm),
+          point.y + round_to_mm(segment.direction_y * distance_mm), point.z};
+}
+
 Point3 shift_right(const Point3& point, const LaneSegment& segment, double distance_mm) {
   return {point.x + round_to_mm(segment.direction_y * distance_mm),
           point.y - round_to_mm(segment.direction_x * distance_mm), point.z};
 }
 
-std::vector<LaneSegment> make_parallel_path(LanePath path, int32_t distance_mm) {
-  std::vector<Point3> points = {shift_right(path[0].start, path[0], distance_mm)};
-  // On the inside of a tight bend, a point behind the previous one would form a loop.
-  const auto is_ahead = [&](const Point3& point, const LaneSegment& segment) {
-    return segment.compute_along_mm(point) > segment.compute_along_mm(points.back());
-  };
-  for (size_t index = 1; index < path.size(); ++index) {
-    const LaneSegment& before = path[index - 1];
-    const LaneSegment& after = path[index];
-    const double cosine = compute_cosine(before, after);
-    if (cosine > -0.5) {
-      const double mitre_mm = distance_mm / (1 + cosine);
-      const Point3 corner = shift_right(shift_right(after.start, before, mitre_mm), after, mitre_mm);
-      if (is_ahead(corner, before)) points.push_back(corner);
-    } else {
-      points.push_back(shift_right(after.start, before, distance_mm));
-      points.push_back(shift_right(after.start, after, distance_mm));
-    }
-  }
-  const Point3 end = shift_right(compute_end_point(path.back()), path.back(), distance_mm);
-  if (points.size() > 1 && !is_ahead(end, path.back())) points.pop_back();
-  points.push_back(end);
-  return round_corners(make_path(points, path[0]));
-}
-
-std::vector<LaneSegment> make_reversed_path(LanePath path) {
-  std::vector<LaneSegment> reversed;
-  for (const LaneSegment& segment : std::views::reverse(path)) {
-    reversed.push_back({compute_end_point(segment), -segment.direction_x, -segment.direction_y,
-                        get_path_length_mm(path) - segment.get_end_offset_mm(), segment.length_mm});
-  }
-  return reversed;
-}
-
-// A cubic Bezier curve.
+// A cubic Bezier curve. Its elevation changes in the middle.
 std::vector<LaneSegment> make_curve(const LaneSegment& from, const LaneSegment& to) {
+  constexpr int kSegmentCount = 6;
+  constexpr float kMaxStraightDeviationMm = 300;
   const Point3 start = compute_end_point(from);
   const Point3 end = to.start;
-  const double cosine = compute_cosine(from, to);
-  if (cosine > 0.995 && start.z == end.z) return make_path(std::array{start, end}, from);
-  const int32_t handle_mm = round_to_mm(compute_distance_mm(start, end) * (cosine < -0.5 ? 0.6 : 0.38));
-  const std::array<Point3, 4> controls = {start, from.compute_point(from.get_end_offset_mm() + handle_mm),
-                                          to.compute_point(to.offset_mm - handle_mm), end};
+  const float deviation_mm = std::max(std::abs(from.compute_lateral_mm(end)), std::abs(to.compute_lateral_mm(start)));
+  if (compute_cosine(from, to) > 0 && deviation_mm < kMaxStraightDeviationMm && start.z == end.z)
+    return make_path(std::array{start, end}, from);
+  const std::array<double, 2> handles_mm = choose_handles_mm(from, start, to);
+  const std::array<Point3, 4> controls = {start, shift_ahead(start, from, handles_mm[0]),
+                                          shift_ahead(end, to, -handles_mm[1]), end};
   std::vector<Point3> points;
-  for (int index = 0; index <= kCurveSegmentCount; ++index) {
+  for (int index = 0; index <= kSegmentCount; ++index) {
     std::array<Point3, 4> layer = controls;
     for (size_t count = layer.size() - 1; count > 0; --count) {
-      for (size_t point = 0; point < count; ++point) {
-        layer[point] = interpolate_points(layer[point], layer[point + 1], 1.0 * index / kCurveSegmentCount);
-      }
+      for (size_t point = 0; point < count; ++point)
+        layer[point] = interpolate_points(layer[point], layer[point + 1], 1.0 * index / kSegmentCount);
     }
-    points.push_back(layer[0]);
+    points.push_back({layer[0].x, layer[0].y, 2 * index < kSegmentCount ? start.z : end.z});
   }
   return make_path(points, from);
 }

@@ -6,23 +6,30 @@
 #include <vector>
 
 #include "spatial/box_tree.h"
+#include "spatial/plane.h"
 #include "world/road_geometry.h"
 
 // Constructs and searches the paths of centre lines and lanes.
 
 namespace throng {
 
-/// A path through `points`, whose segments are at most 50 m long. Points that nearly coincide are merged;
+/// Keeps single-precision offsets exact to well under a millimetre.
+inline constexpr int32_t kMaxSegmentMm = 50000;
+
+/// The result has the elevation of `from`.
+Point3 interpolate_points(const Point3& from, const Point3& to, double fraction);
+
+/// The indices of the ends of the polyline `points`, and of the points at which its direction or elevation
+/// changes by more than the rounding of coordinates.
+std::vector<size_t> list_corners(std::span<const Point3> points);
+
+/// A path through `points`, whose segments are at most kMaxSegmentMm long. Points that nearly coincide are merged;
 /// when all do, it is a short segment in the direction of `fallback`.
 std::vector<LaneSegment> make_path(std::span<const Point3> points, const LaneSegment& fallback = {});
 
-/// `point`, moved by `distance_mm` to the right of the direction of `segment`.
+/// `point`, moved by `distance_mm` in the direction of `segment`, or to the right of it.
+Point3 shift_ahead(const Point3& point, const LaneSegment& segment, double distance_mm);
 Point3 shift_right(const Point3& point, const LaneSegment& segment, double distance_mm);
-
-/// The path that runs `distance_mm` to the right of `path`, with its sharp corners rounded.
-std::vector<LaneSegment> make_parallel_path(LanePath path, int32_t distance_mm);
-
-std::vector<LaneSegment> make_reversed_path(LanePath path);
 
 /// A curve from the end of `from` to the start of `to` that is tangent to both.
 std::vector<LaneSegment> make_curve(const LaneSegment& from, const LaneSegment& to);
@@ -40,6 +47,21 @@ inline double compute_distance_mm(const Point3& from, const Point3& to) {
   const double x = to.x - from.x;
   const double y = to.y - from.y;
   return std::sqrt(x * x + y * y);
+}
+
+inline double compute_cosine(const LaneSegment& first, const LaneSegment& second) {
+  return double{first.direction_x} * second.direction_x + double{first.direction_y} * second.direction_y;
+}
+
+/// The change of direction from `from` to `to`; positive to the left.
+inline Angle compute_turn_angle(const LaneSegment& from, const LaneSegment& to) {
+  const FloatVector before = {from.direction_x, from.direction_y};
+  const FloatVector after = {to.direction_x, to.direction_y};
+  return compute_angle({compute_dot(before, after), compute_cross(before, after)});
+}
+
+constexpr Angle convert_degrees(int32_t degrees) {
+  return degrees * kQuarterTurn / 90;
 }
 
 struct Projection {

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "compiler/roads/road_overlaps.h"
+
+namespace throng {
+
+/// A part of a way, in both directions, that belongs to a junction.
+struct JunctionZone {
+  int32_t begin_mm = 0;
+  int32_t end_mm = 0;
+  uint32_t junction = 0;
+  /// It is a whole way that could have been a street, in a junction of several nodes.
+  bool is_clustered = false;
+};
+
+struct JunctionZones {
+  /// By way: ascending and apart. The first starts at 0 and the last ends at the way's length; between two
+  /// zones is a street in each direction that has lanes.
+  std::vector<std::vector<JunctionZone>> way_zones;
+  uint32_t junction_count = 0;
+};
+
+/// Puts the nodes and `overlaps` into junctions (docs/roads.md). `lanes` are by arc.
+JunctionZones find_junction_zones(const WayGraph& graph, std::span<const LaneBundle> lanes,
+                                  std::span<const WayOverlap> overlaps);
+
+}  // namespace throng
