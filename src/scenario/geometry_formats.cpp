@@ -231,10 +231,9 @@ RawGeometry parse_geojson(const YamlNode& node) {
 
 RawGeometry parse_geometry_text(std::string_view contents) {
   std::string text = decode_geometry_text(contents);
-  const size_t start = text.find_first_not_of(kWhitespace);
-  if (start == std::string_view::npos) throw LineError(1, "the text is empty; expected WKT or GeoJSON");
-  const bool is_json = text[start] == '{' || text[start] == '[';
-  if (is_json) return parse_geojson(YamlDocument(join_json_sequence(std::move(text))).get_root());
+  if (text.find_first_not_of(kWhitespace) == std::string_view::npos)
+    throw LineError(1, "the text is empty; expected WKT or GeoJSON");
+  if (starts_with_json(text)) return parse_geojson(parse_json_sequence(std::move(text))->get_root());
   return parse_wkt(extract_wkt_column(std::move(text)));
 }
 

@@ -5,10 +5,11 @@
 #include <algorithm>
 #include <optional>
 #include <regex>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include "scenario/text.h"
-#include "scenario/yaml_document.h"
 
 namespace throng {
 namespace {
@@ -17,6 +18,7 @@ using namespace std::string_view_literals;
 
 constexpr std::string_view kUtf8ByteOrderMark = "\xEF\xBB\xBF";
 constexpr char kRecordSeparator = '\x1E';
+constexpr std::string_view kJsonWhitespace = " \t\r\n\x1E";
 
 struct FileSignature {
   std::string_view prefix;
@@ -141,26 +143,44 @@ void visit_fields(std::string_view text, const Visitor& visit) {
   }
 }
 
-}  // namespace
-
-std::string decode_geometry_text(std::string_view contents) {
-  if (contents.starts_with(kUtf8ByteOrderMark)) contents.remove_prefix(kUtf8ByteOrderMark.size());
-  const bool is_utf16 = contents.starts_with("\xFF\xFE") || contents.starts_with("\xFE\xFF");
-  std::string text = is_utf16 ? convert_utf16_to_utf8(contents) : std::string(contents);
-  // Excel for Mac ends the lines of a CSV file with CR alone.
-  if (text.find('\n') == std::string::npos) std::ranges::replace(text, '\r', '\n');
-  for (const auto& [prefix, format] : kUnsupportedFormats) {
-    if (text.starts_with(prefix))
-      throw LineError(1, "the file is {}; convert it to WKT or GeoJSON, for example with ogr2ogr", format);
-  }
-  if (text.find('\0') != std::string::npos) {
-    throw LineError(1,
-                    "the file is binary, UTF-32, or UTF-16 without a byte order mark; save it as WKT or "
-                    "GeoJSON in UTF-8");
-  }
-  return text;
+/// The size of the comment at the start of `text`, or 0. JSON has none, but hand-edited files do.
+size_t measure_comment(std::string_view text) {
+  if (text.starts_with("//") || text.starts_with('#')) return std::min(text.find('\n'), text.size());
+  const size_t end = text.starts_with("/*") ? text.find("*/", 2) : std::string_view::npos;
+  return end == std::string_view::npos ? 0 : end + 2;
 }
 
+/// The size of the string at the start of `text`, with its quotes.
+size_t measure_string(std::string_view text) {
+  size_t size = 1;
+  while (size < text.size() && text[size] != text[0]) size += text[size] == '\\' ? 2 : 1;
+  return size + 1;
+}
+
+/// If `text` is JSON, overwrites its comments with spaces. Lines keep their numbers.
+void erase_json_comments(std::string& text) {
+  std::vector<std::span<char>> comments;
+  // The last character that is neither a space nor part of a comment.
+  char previous = 0;
+  for (size_t offset = 0; offset < text.size();) {
+    const std::string_view rest = std::string_view(text).substr(offset);
+    if (const size_t size = measure_comment(rest); size > 0) {
+      comments.push_back(std::span(text).subspan(offset, size));
+      offset += size;
+    } else if (kJsonWhitespace.find(rest[0]) != std::string_view::npos) {
+      ++offset;
+    } else if (previous == 0 && !starts_with_json(rest)) {
+      return;
+    } else {
+      const bool starts_value = "{[,:"sv.find(std::exchange(previous, rest[0])) != std::string_view::npos;
+      offset += rest[0] == '"' || (rest[0] == '\'' && starts_value) ? measure_string(rest) : 1;
+    }
+  }
+  for (const std::span<char> comment : comments)
+    std::ranges::replace_if(comment, [](char character) { return character != '\n'; }, ' ');
+}
+
+/// A sequence of JSON values (GeoJSONL, RFC 8142) as one array, on the same lines. One value is unchanged.
 std::string join_json_sequence(std::string text) {
   std::ranges::replace(text, kRecordSeparator, ' ');
   std::string result = "[";
@@ -181,6 +201,36 @@ std::string join_json_sequence(std::string text) {
     }
   }
   return copied_size == 0 ? text : result.append(text, copied_size) + "]";
+}
+
+}  // namespace
+
+std::string decode_geometry_text(std::string_view contents) {
+  if (contents.starts_with(kUtf8ByteOrderMark)) contents.remove_prefix(kUtf8ByteOrderMark.size());
+  const bool is_utf16 = contents.starts_with("\xFF\xFE") || contents.starts_with("\xFE\xFF");
+  std::string text = is_utf16 ? convert_utf16_to_utf8(contents) : std::string(contents);
+  // Excel for Mac ends the lines of a CSV file with CR alone.
+  if (text.find('\n') == std::string::npos) std::ranges::replace(text, '\r', '\n');
+  for (const auto& [prefix, format] : kUnsupportedFormats) {
+    if (text.starts_with(prefix))
+      throw LineError(1, "the file is {}; convert it to WKT or GeoJSON, for example with ogr2ogr", format);
+  }
+  if (text.find('\0') != std::string::npos) {
+    throw LineError(1,
+                    "the file is binary, UTF-32, or UTF-16 without a byte order mark; save it as WKT or "
+                    "GeoJSON in UTF-8");
+  }
+  erase_json_comments(text);
+  return text;
+}
+
+bool starts_with_json(std::string_view text) {
+  const size_t start = text.find_first_not_of(kJsonWhitespace);
+  return start != std::string_view::npos && (text[start] == '{' || text[start] == '[');
+}
+
+std::unique_ptr<YamlDocument> parse_json_sequence(std::string text) {
+  return std::make_unique<YamlDocument>(join_json_sequence(std::move(text)), "JSON");
 }
 
 std::string extract_wkt_column(std::string text) {

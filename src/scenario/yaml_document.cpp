@@ -105,7 +105,8 @@ std::string_view find_syntax_hint(std::string_view text, size_t line_index) {
 /// Builds nodes from libyaml's events.
 class TreeBuilder {
  public:
-  TreeBuilder(std::string_view text, std::deque<YamlNode>& nodes) : text_(text), nodes_(nodes) {
+  TreeBuilder(std::string_view text, std::string_view format, std::deque<YamlNode>& nodes)
+      : text_(text), format_(format), nodes_(nodes) {
     if (yaml_parser_initialize(&parser_) == 0) throw std::bad_alloc();
     yaml_parser_set_input_string(&parser_, view_as_bytes(text).data(), text.size());
   }
@@ -151,7 +152,7 @@ class TreeBuilder {
         parser_.context == nullptr
             ? ""
             : fmt::format(" ({} from line {})", parser_.context, parser_.context_mark.line + 1);
-    throw LineError(mark.line + 1, "invalid YAML in column {} of {}: {}{}{}", mark.column + 1,
+    throw LineError(mark.line + 1, "invalid {} in column {} of {}: {}{}{}", format_, mark.column + 1,
                     quote_text(line), parser_.problem, context, find_syntax_hint(text_, mark.line));
   }
 
@@ -204,6 +205,7 @@ class TreeBuilder {
   }
 
   std::string_view text_;
+  std::string_view format_;
   std::deque<YamlNode>& nodes_;
   yaml_parser_t parser_{};
   yaml_event_t event_{};
@@ -232,13 +234,13 @@ std::string YamlNode::describe_value() const {
   return kind == Kind::kMapping ? "a mapping" : "no value";
 }
 
-YamlDocument::YamlDocument(std::string_view text) {
+YamlDocument::YamlDocument(std::string_view text, std::string_view format) {
   // libyaml refuses some valid JSON, such as a key of over 1,024 bytes or a string with U+007F.
   root_ = build_json_tree(replace_lone_surrogates(std::string(text)), nodes_);
   if (root_ != nullptr) return;
   nodes_.clear();
   const std::string converted = join_surrogate_pairs(text);
-  root_ = TreeBuilder(converted, nodes_).build_root();
+  root_ = TreeBuilder(converted, format, nodes_).build_root();
 }
 
 }  // namespace throng

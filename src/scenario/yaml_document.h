@@ -49,8 +49,8 @@ void check_nesting_depth(size_t depth, uint32_t line);
 /// the size with aliases expanded are bounded.
 class YamlDocument {
  public:
-  /// Throws LineError.
-  explicit YamlDocument(std::string_view text);
+  /// Throws LineError, in which `format` names the syntax that the user meant to write.
+  explicit YamlDocument(std::string_view text, std::string_view format = "YAML");
   YamlDocument(const YamlDocument&) = delete;
 
   const YamlNode& get_root() const { return *root_; }

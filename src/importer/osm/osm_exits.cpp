@@ -1,8 +1,10 @@
 #include "importer/osm/osm_exits.h"
 
 #include <numbers>
+#include <unordered_set>
 
 #include "base/error.h"
+#include "importer/osm/map_outline.h"
 #include "importer/osm/osm_bounds.h"
 #include "importer/planar.h"
 #include "scenario/scenario_limits.h"
@@ -13,10 +15,14 @@ namespace throng {
 namespace {
 
 /// As shares of the map's diagonal: how far inside the declared bounds a street or a path that the extract
-/// has cut off may end, and how far inside the convex hull of the ways.
+/// has cut off may end, and how far inside the outline of the ways.
 constexpr double kStreetMarginShare = 0.01;
 constexpr double kPathMarginShare = 0.002;
-constexpr double kHullMarginShare = 0.02;
+constexpr double kOutlineMarginShare = 0.02;
+/// Minor streets often end in truth, so their margin has this limit.
+constexpr double kMaxMinorMarginM = 50;
+/// The cosine of the widest angle at which the two carriageways of a road meet.
+constexpr double kMinCarriagewayCosine = 0.7;
 constexpr double kExitDepthM = 3;
 constexpr double kMinExitDepthM = 0.05;
 constexpr double kLaneWidthM = 3.5;
@@ -29,33 +35,6 @@ Vector2 get_compass_direction(const char* const& name) {
   return make_direction(static_cast<double>(&name - kCompassNames) / std::size(kCompassNames));
 }
 
-/// The convex hull of points, as its extent in evenly spaced directions.
-class ConvexExtent {
- public:
-  ConvexExtent() {
-    constexpr int kDirectionCount = 32;
-    for (int i = 0; i < kDirectionCount; ++i)
-      extents_.emplace_back(make_direction(1.0 * i / kDirectionCount), -INFINITY);
-  }
-
-  void add_points(std::span<const Point2> points) {
-    for (auto& [direction, extent] : extents_) {
-      for (const Point2& point : points) extent = std::max(extent, convert_to_vector(point).dot(direction));
-    }
-  }
-
-  /// The distance from `point` to the boundary, in metres.
-  double measure_depth(const Point2& point) const {
-    double depth = INFINITY;
-    for (const auto& [direction, extent] : extents_)
-      depth = std::min(depth, extent - convert_to_vector(point).dot(direction));
-    return depth;
-  }
-
- private:
-  std::vector<std::pair<Vector2, double>> extents_;
-};
-
 /// A vertex of a way.
 struct WayPoint {
   const OsmWay* way = nullptr;
@@ -65,7 +44,28 @@ struct WayPoint {
   const Point2& get_point() const { return way->points[index]; }
   int64_t get_node_id() const { return way->node_ids[index]; }
   FloorPoint get_floor_point() const { return {get_point(), floor}; }
+  bool is_end() const { return index == 0 || index + 1 == way->points.size(); }
+
+  /// The unit vector towards the previous point, or from the first towards the second.
+  Vector2 get_inward_direction() const {
+    return (convert_to_vector(way->points[index == 0 ? 1 : index - 1]) - convert_to_vector(get_point()))
+        .get_unit();
+  }
+
+  /// For an end of a road, its lanes that lead there.
+  uint32_t count_arriving_lanes() const { return way->properties.road->lane_counts[index == 0 ? 1 : 0]; }
 };
+
+/// Whether the ends `first` and `second`, in one node, are those of the two carriageways of one road.
+bool are_carriageway_ends(const WayPoint& first, const WayPoint& second) {
+  const auto is_oneway = [](const WayPoint& entry) {
+    const std::optional<RoadProperties>& road = entry.way->properties.road;
+    return road && std::ranges::min(road->lane_counts) == 0;
+  };
+  return is_oneway(first) && is_oneway(second) &&
+         (first.count_arriving_lanes() == 0) != (second.count_arriving_lanes() == 0) &&
+         first.get_inward_direction().dot(second.get_inward_direction()) >= kMinCarriagewayCosine;
+}
 
 class ExitChooser {
  public:
@@ -77,13 +77,9 @@ class ExitChooser {
     }
     std::unordered_map<int64_t, Floor> node_floors;
     for (const WalkNode& node : network.nodes) node_floors[node.id] = node.floor;
-    for (const OsmArea& area : map.areas) {
-      for (const Polygon& polygon : area.outline) hull_.add_points(polygon.shell);
-    }
+    std::unordered_map<int64_t, std::vector<WayPoint>> street_ends;
     for (const OsmWay& way : map.ways) {
       const bool is_street = way.properties.rank >= 2;
-      hull_.add_points(way.points);
-      if (is_street) street_hull_.add_points(way.points);
       for (size_t i = 0; i < way.points.size(); ++i) {
         const auto floor = node_floors.find(way.node_ids[i]);
         const bool has_floor = way.properties.is_walkable && floor != node_floors.end();
@@ -91,10 +87,16 @@ class ExitChooser {
         box_.add_point(way.points[i]);
         if (way.properties.road && map.get_node_properties(way.node_ids[i]).blocks_vehicles)
           barriers_.push_back({way.points[i], way.properties.floors.min});
-        const int degree = i == 0 || i + 1 == way.points.size() ? 1 : 2;
+        const int degree = way_points_.back().is_end() ? 1 : 2;
         degrees_[way.node_ids[i]] += degree;
         if (is_street) street_degrees_[way.node_ids[i]] += degree;
+        if (is_street && degree == 1) street_ends[way.node_ids[i]].push_back(way_points_.back());
       }
+    }
+    for (const auto& [id, ends] : street_ends) {
+      if (ends.size() != 2 || !are_carriageway_ends(ends[0], ends[1])) continue;
+      --degrees_[id];
+      --street_degrees_[id];
     }
     std::ranges::stable_sort(way_points_, std::greater(),
                              [](const WayPoint& entry) { return entry.way->properties.rank; });
@@ -102,8 +104,14 @@ class ExitChooser {
   }
 
   std::vector<ExitSite> choose_sites(ImportSummary& summary) {
+    const std::unordered_set<int64_t> outline_node_ids = find_outline_nodes();
     for (const WayPoint& entry : way_points_) {
-      if (is_on_boundary(entry)) add_site(entry);
+      if (is_on_bounds(entry)) {
+        add_site(entry);
+      } else if (may_be_cut(entry) && outline_node_ids.contains(entry.get_node_id()) && add_site(entry)) {
+        summary.add_note("assumed: exits at the dead ends on the outline of the map",
+                         describe_way(*entry.way));
+      }
     }
     if (std::ranges::any_of(sites_,
                             [&](const ExitSite& site) { return parts_.is_in_largest_network(site.center); }))
@@ -116,35 +124,88 @@ class ExitChooser {
   }
 
  private:
+  static bool can_leave_extract(const OsmWay& way) {
+    return !way.properties.is_railway_platform && !way.properties.is_pier;
+  }
+
   bool is_dead_end(const WayPoint& entry) const {
     const NodeProperties node = map_.get_node_properties(entry.get_node_id());
     const auto& degrees = entry.way->properties.rank >= 2 ? street_degrees_ : degrees_;
     return degrees.at(entry.get_node_id()) == 1 && !node.is_dead_end && !node.blocks_pedestrians &&
-           !node.is_elevator && !entry.way->properties.is_railway_platform &&
+           !node.is_elevator && can_leave_extract(*entry.way) &&
            !map_.is_in_area(entry.get_point(), entry.floor);
   }
 
-  bool is_near_hull(const ConvexExtent& hull, const WayPoint& entry) const {
-    return hull.measure_depth(entry.get_point()) <= kHullMarginShare * diagonal_m_;
+  /// A street that continues as a closed one was not cut off by the extract.
+  bool may_be_cut(const WayPoint& entry) const {
+    return is_dead_end(entry) &&
+           map_.get_node_properties(entry.get_node_id()).closed_way_rank < entry.way->properties.rank;
   }
 
-  bool is_on_boundary(const WayPoint& entry) const {
+  bool is_on_bounds(const WayPoint& entry) const {
     const OsmWay& way = *entry.way;
-    const int rank = way.properties.rank;
-    if ((entry.index == 0 && way.is_clipped[0]) ||
-        (entry.index + 1 == way.points.size() && way.is_clipped[1]))
-      return !way.properties.is_railway_platform;
-    // A street that continues as a closed one was not cut off by the extract.
-    if (!is_dead_end(entry) || map_.get_node_properties(entry.get_node_id()).closed_way_rank >= rank)
-      return false;
-    if (map_.bounds.empty())
-      return (rank >= 2 && is_near_hull(hull_, entry)) || (rank == 3 && is_near_hull(street_hull_, entry));
-    const double margin_m = map_.has_complete_ways
-                                ? kBoundsToleranceM
-                                : (rank >= 2 ? kStreetMarginShare : kPathMarginShare) * diagonal_m_;
-    // An extract that is cut along a polygon declares only the polygon's bounding box.
-    return measure_depth(map_.bounds, entry.get_point()) <= margin_m ||
-           (rank == 3 && degrees_.at(entry.get_node_id()) == 1 && is_near_hull(hull_, entry));
+    if (entry.is_end() && way.is_clipped[entry.index == 0 ? 0 : 1]) return can_leave_extract(way);
+    const double margin_share = way.properties.rank >= 2 ? kStreetMarginShare : kPathMarginShare;
+    return !map_.bounds.empty() && may_be_cut(entry) &&
+           measure_depth(map_.bounds, entry.get_point()) <=
+               (map_.has_complete_ways ? kBoundsToleranceM : margin_share * diagonal_m_);
+  }
+
+  /// Whether the bounds are absent, or only the bounding box of the ways, as for a cut along a polygon.
+  bool lacks_true_bounds() const {
+    if (map_.bounds.empty()) return true;
+    const Box2 box = box_.get_grown(std::lround(kStreetMarginShare * diagonal_m_ * kMillimetresPerMetre));
+    const auto [min, max] = compute_area_box(map_.bounds);
+    return !map_.has_complete_ways && box.intersects({min, min}) && box.intersects({max, max});
+  }
+
+  /// The nodes of those of `entries` that find_outer_ends accepts. Ways below `min_unsupported_rank` need
+  /// support.
+  std::unordered_set<int64_t> select_outer_nodes(std::span<const WayPoint> entries,
+                                                 std::span<const PointLine> features,
+                                                 std::span<const PointLine> obstacles,
+                                                 int min_unsupported_rank) const {
+    std::vector<DeadEnd> ends;
+    for (const WayPoint& entry : entries) {
+      const int rank = entry.way->properties.rank;
+      const double margin_m =
+          std::min<double>(kOutlineMarginShare * diagonal_m_, rank == 3 ? INFINITY : kMaxMinorMarginM);
+      const bool needs_support = rank < min_unsupported_rank;
+      ends.push_back({entry.get_point(), needs_support ? 0 : margin_m, needs_support});
+    }
+    std::unordered_set<int64_t> node_ids;
+    for (size_t index = 0; const bool is_outer : find_outer_ends(features, obstacles, ends)) {
+      if (is_outer) node_ids.insert(entries[index].get_node_id());
+      ++index;
+    }
+    return node_ids;
+  }
+
+  /// The dead ends on the outline of the map. Those of main roads count also if paths lie further out.
+  std::unordered_set<int64_t> find_outline_nodes() const {
+    std::vector<PointLine> features;
+    std::vector<PointLine> streets;
+    for (const OsmArea& area : map_.areas) {
+      for (const Polygon& polygon : area.outline) features.emplace_back(polygon.shell);
+    }
+    for (const OsmWay& way : map_.ways) {
+      features.emplace_back(way.points);
+      if (way.properties.rank >= 2) streets.emplace_back(way.points);
+    }
+    const bool is_unbounded = lacks_true_bounds();
+    std::vector<WayPoint> ends;
+    std::vector<WayPoint> main_ends;
+    for (const WayPoint& entry : way_points_) {
+      if (!may_be_cut(entry)) continue;
+      const bool is_main = entry.way->properties.rank == 3;
+      if (is_unbounded || (is_main && degrees_.at(entry.get_node_id()) == 1)) ends.push_back(entry);
+      if (is_unbounded && is_main) main_ends.push_back(entry);
+    }
+    // Without bounds, add_outermost_sites serves a map of paths.
+    if (streets.empty() && !map_.bounds.empty()) return select_outer_nodes(ends, features, features, 0);
+    std::unordered_set<int64_t> node_ids = select_outer_nodes(ends, features, streets, 2);
+    node_ids.merge(select_outer_nodes(main_ends, streets, streets, 2));
+    return node_ids;
   }
 
   void add_outermost_sites() {
@@ -161,11 +222,17 @@ class ExitChooser {
     const auto get_height = [](const WayPoint& entry) { return std::abs(entry.floor); };
     const Floor min_height = get_height(std::ranges::min(candidates, {}, get_height));
     std::erase_if(candidates, [&](const WayPoint& entry) { return get_height(entry) > min_height; });
-    ConvexExtent hull;
-    for (const WayPoint& entry : candidates) hull.add_points({&entry.get_point(), 1});
-    const size_t site_count = sites_.size();
+    std::vector<PointLine> features;
+    std::vector<WayPoint> ends;
     for (const WayPoint& entry : candidates) {
-      if (is_dead_end(entry) && is_near_hull(hull, entry)) add_site(entry);
+      if (features.empty() || features.back().data() != entry.way->points.data())
+        features.emplace_back(entry.way->points);
+      if (is_dead_end(entry)) ends.push_back(entry);
+    }
+    const std::unordered_set<int64_t> outer_node_ids = select_outer_nodes(ends, features, features, 0);
+    const size_t site_count = sites_.size();
+    for (const WayPoint& entry : ends) {
+      if (outer_node_ids.contains(entry.get_node_id())) add_site(entry);
     }
     if (sites_.size() > site_count) return;
     for (const auto& name : kCompassNames) {
@@ -186,14 +253,14 @@ class ExitChooser {
     return {round_to_millimetres(pose.make_rectangle(-kExitDepthM, -reach_m, depth_m, reach_m))};
   }
 
-  /// Adds an exit across the way, unless nobody can leave there or another exit covers the point.
-  void add_site(const WayPoint& entry) {
+  /// Adds an exit across the way, unless another exit covers the point. Returns false if nobody can leave
+  /// there.
+  bool add_site(const WayPoint& entry) {
     const WayProperties& way = entry.way->properties;
     const bool is_walkable = way.is_walkable && parts_.contains_point(entry.get_floor_point());
-    const bool is_drivable = way.road && way.road->lane_counts[entry.index == 0 ? 1 : 0] > 0 &&
-                             entry.floor == way.floors.min &&
+    const bool is_drivable = way.road && entry.count_arriving_lanes() > 0 && entry.floor == way.floors.min &&
                              !map_.get_node_properties(entry.get_node_id()).blocks_vehicles;
-    if (!is_walkable && !is_drivable) return;
+    if (!is_walkable && !is_drivable) return false;
     auto site = std::ranges::find_if(sites_, [&](const ExitSite& other) {
       return other.center.floor == entry.floor && contains_point({other.area}, entry.get_point()) &&
              (!is_walkable || parts_.is_same_part(other.center, entry.get_floor_point()));
@@ -203,14 +270,14 @@ class ExitChooser {
       const Vector2 offset = center - convert_to_vector(get_box_center(box_));
       const std::string side = *std::ranges::max_element(
           kCompassNames, {}, [&](auto& name) { return offset.dot(get_compass_direction(name)); });
-      const Vector2 neighbor = convert_to_vector(entry.way->points[entry.index == 0 ? 1 : entry.index - 1]);
       const double reach_m = std::max(way.width_m, way.road ? kLaneWidthM : 0) / 2 + kMinPassageWidthM;
-      site = sites_.insert(site,
-                           {side + " " + way.name, entry.get_floor_point(),
-                            make_exit_area({center, (neighbor - center).get_unit()}, reach_m, entry.floor)});
+      site =
+          sites_.insert(site, {side + " " + way.name, entry.get_floor_point(),
+                               make_exit_area({center, entry.get_inward_direction()}, reach_m, entry.floor)});
     }
     site->way_ends.push_back(entry.get_point());
     if (is_drivable) site->road_node_ids.push_back(entry.get_node_id());
+    return true;
   }
 
   const OsmMap& map_;
@@ -221,8 +288,6 @@ class ExitChooser {
   std::vector<FloorPoint> barriers_;
   std::unordered_map<int64_t, int> degrees_;
   std::unordered_map<int64_t, int> street_degrees_;
-  ConvexExtent hull_;
-  ConvexExtent street_hull_;
   Box2 box_;
   double diagonal_m_ = 0;
   std::vector<ExitSite> sites_;

@@ -1,6 +1,5 @@
 #include "importer/osm/osm_map.h"
 
-#include <osmium/area/assembler.hpp>
 #include <osmium/index/map/flex_mem.hpp>
 #include <osmium/io/gzip_compression.hpp>
 #include <osmium/io/pbf_input.hpp>
@@ -10,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/number_text.h"
+#include "importer/osm/area_assembly.h"
 #include "importer/osm/bzip2_input.h"
 #include "importer/osm/object_versions.h"
 #include "importer/osm/osm_bounds.h"
@@ -25,11 +25,21 @@ namespace {
 
 /// Leaves room within the scenario format's extent for the widths of the streets.
 constexpr int32_t kMaxCenterDistanceMm = 90'000'000;
-constexpr const char* kIncompleteAreaNote = "left out: areas with missing nodes or invalid rings";
 constexpr double kMarginDegrees = 0.005;
 constexpr size_t kInitialBufferSize = 1 << 16;
 
 using LocationIndex = osmium::index::map::FlexMem<osmium::unsigned_object_id_type, osmium::Location>;
+
+bool has_all_nodes(const osmium::Way& way) {
+  return std::ranges::all_of(way.nodes(),
+                             [](const osmium::NodeRef& node) { return node.location().valid(); });
+}
+
+/// A way of an area's outline; `way` is null if the extract lacks it.
+struct AreaMember {
+  const osmium::Way* way = nullptr;
+  RingPiece::Role role = RingPiece::Role::kUnknown;
+};
 
 /// Reads relations, nodes and ways in a pass each, so that the file's order does not matter.
 class MapReader {
@@ -120,8 +130,6 @@ class MapReader {
     const TagReader tags = read_tags(way);
     if (tags.has_value("indoor", {"room"}))
       tags.add_note("left out: indoor rooms, except the ways through them");
-    if (tags.has_value("man_made", {"pier"}) && !is_route(tags) && !get_area_kind(tags))
-      tags.add_note("left out: piers without 'highway'");
     const bool is_walkable = member_ids_.contains(way.id()) || is_route(tags) || get_area_kind(tags);
     if (!(is_walkable || is_fence(tags) || get_terminal_kind(tags))) return;
     if (way.nodes().empty()) return tags.add_note("left out: ways without a list of nodes");
@@ -167,12 +175,14 @@ class MapReader {
       for (OsmWay& run : split_way(way))
         map_.fences.push_back({tags.read_floors().min, std::move(run.points), std::move(run.node_ids)});
     }
-    if ((is_ring && get_area_kind(tags) && add_area(tags, way)) || !is_route(tags)) return;
+    // The outline of an area with missing nodes is also a way, which ends in exits.
+    if ((is_ring && get_area_kind(tags) && add_area(tags, {{&way, RingPiece::Role::kOuter}})) ||
+        !is_route(tags))
+      return;
     const std::optional<WayProperties> properties = parse_way_tags(tags);
     if (!properties) return;
     const bool is_open = properties->is_walkable || properties->road;
-    if (is_open && !std::ranges::all_of(way.nodes(),
-                                        [](const osmium::NodeRef& node) { return node.location().valid(); }))
+    if (is_open && !has_all_nodes(way))
       tags.add_note("assumed: a way leaves the extract where its nodes are missing");
     for (OsmWay& run : split_way(way)) {
       run.properties = *properties;
@@ -243,49 +253,55 @@ class MapReader {
     }
   }
 
-  /// Returns false when a node is missing or the rings do not close.
-  template <typename... Objects>
-  bool add_area(const TagReader& tags, const Objects&... objects) {
+  /// Adds as much of the area as the extract has. Returns false if that is open to pedestrians and not all.
+  bool add_area(const TagReader& tags, const std::vector<AreaMember>& members) {
     std::optional<OsmArea> result = parse_area_tags(tags, *get_area_kind(tags));
     if (!result) return true;
-    osmium::memory::Buffer buffer(kInitialBufferSize);
-    osmium::area::AssemblerConfig config;
-    config.create_empty_areas = false;
-    if (!osmium::area::Assembler(config)(objects..., buffer) || buffer.committed() == 0) {
-      tags.add_note(kIncompleteAreaNote);
+    bool is_complete = true;
+    std::vector<RingPiece> pieces;
+    for (const auto& [way, role] : members) {
+      is_complete &= way != nullptr && has_all_nodes(*way);
+      if (way == nullptr) continue;
+      RingPiece piece = {role};
+      for (const osmium::NodeRef& node : way->nodes()) {
+        if (node.location().valid())
+          result->nodes.emplace_back(node.ref(),
+                                     piece.points.emplace_back(convert_location(node.location())));
+      }
+      if (piece.points.size() > 1) pieces.push_back(std::move(piece));
+    }
+    std::unordered_set<int64_t> node_ids;
+    std::erase_if(result->nodes, [&](const auto& node) { return !node_ids.insert(node.first).second; });
+    auto [outline, has_gaps] = assemble_area(std::move(pieces), is_complete);
+    if (outline.empty()) {
+      tags.add_note("left out: areas whose nodes in the extract enclose nothing");
       return false;
     }
-    const auto& area = buffer.get<osmium::Area>(0);
-    const auto convert_ring = [&](const osmium::NodeRefList& ring) {
-      std::vector<Point2> points;
-      for (size_t i = 1; i < ring.size(); ++i)
-        result->nodes.emplace_back(ring[i].ref(), points.emplace_back(convert_location(ring[i].location())));
-      return points;
-    };
+    if (!is_complete || has_gaps)
+      tags.add_note("assumed: straight edges and no holes where an area's outline is missing");
     const bool is_stadium = result->kind == OsmArea::Kind::kStadium;
-    Area polygons;
-    for (const osmium::OuterRing& shell : area.outer_rings()) {
-      polygons.push_back({convert_ring(shell)});
-      // The hole of a stadium's building is its pitch.
-      if (is_stadium) continue;
-      for (const osmium::InnerRing& hole : area.inner_rings(shell))
-        polygons.back().holes.push_back(convert_ring(hole));
+    // The hole of a stadium's building is its pitch.
+    for (Polygon& polygon : outline) {
+      if (is_stadium) polygon.holes.clear();
     }
-    result->outline = unite_polygons(polygons);
+    result->outline = unite_polygons(outline);
     result->box = compute_area_box(result->outline);
-    if (!result->outline.empty()) (is_stadium ? map_.stadiums : map_.areas).push_back(std::move(*result));
-    return true;
+    (is_stadium ? map_.stadiums : map_.areas).push_back(std::move(*result));
+    return is_complete;
   }
 
   void add_multipolygon(const osmium::Relation& relation) {
-    std::vector<const osmium::Way*> members;
+    std::vector<AreaMember> members;
     for (const osmium::RelationMember& member : relation.members()) {
       if (member.type() != osmium::item_type::way) continue;
       const auto offset = way_offsets_.find(member.ref());
-      if (offset == way_offsets_.end()) return read_tags(relation).add_note(kIncompleteAreaNote);
-      members.push_back(&objects_.get<osmium::Way>(offset->second));
+      const std::string_view role = member.role();
+      members.push_back({offset == way_offsets_.end() ? nullptr : &objects_.get<osmium::Way>(offset->second),
+                         role == "outer"   ? RingPiece::Role::kOuter
+                         : role == "inner" ? RingPiece::Role::kInner
+                                           : RingPiece::Role::kUnknown});
     }
-    if (!members.empty()) add_area(read_tags(relation), relation, members);
+    add_area(read_tags(relation), members);
   }
 
   osmium::io::File file_;

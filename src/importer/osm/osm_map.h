@@ -53,6 +53,8 @@ struct WayProperties {
   Kind kind = Kind::kPath;
   bool is_walkable = false;
   bool is_railway_platform = false;
+  /// A pier, quay or breakwater, whose end leads into water.
+  bool is_pier = false;
   /// Sidewalks included.
   double width_m = 0;
   bool is_width_tagged = false;

@@ -188,6 +188,20 @@ std::vector<bool> find_crowded_rooms(std::span<const CohortRoom> rooms) {
   return is_crowded;
 }
 
+/// Why the people of `population` start nowhere; `area` is its part within the bounds.
+std::string explain_omission(const PopulationSite& site, const PopulationArea& population, const Area& area) {
+  constexpr auto kMaxMarginMm = static_cast<int32_t>(std::ranges::max(kSearchMarginsMm));
+  const Box2 box = area.empty() ? Box2() : compute_area_box(area).get_grown(kMaxMarginMm);
+  if (std::ranges::none_of(site.floors,
+                           [&](const auto& entry) { return compute_area_box(entry.second).intersects(box); }))
+    return "outside the extract (coordinates are longitude, then latitude)";
+  if (!population.floor)
+    return fmt::format("over {} m from any way with a route to an exit", kMaxMarginMm / 1000);
+  return fmt::format(
+      "over {} m from any way on the floor in their property 'level' (rename it if it means no floor)",
+      kMaxMarginMm / 1000);
+}
+
 }  // namespace
 
 std::vector<OsmCohort> spread_population(const PopulationSite& site, uint32_t count, ImportSummary& summary) {
@@ -253,6 +267,7 @@ std::vector<OsmCohort> place_population(const PopulationSite& site, std::span<co
   std::vector<std::string_view> names;
   // Rounding the running total keeps the sum of fractional counts, as population grids have them.
   double total = 0;
+  std::map<std::string, size_t> omission_counts;
   for (const PopulationArea& population : areas) {
     if (population.count == 0) continue;
     Area area = population.area;
@@ -263,10 +278,10 @@ std::vector<OsmCohort> place_population(const PopulationSite& site, std::span<co
     }
     auto room = area.empty() ? std::nullopt : finder.find_room(population, area, summary);
     if (!room) {
-      summary.add_note(population.floor && !area.empty()
-                           ? "left out: population areas far from any way on their 'level'"
-                           : "left out: population areas outside the extract or far from its ways",
+      const std::string cause = explain_omission(site, population, area);
+      summary.add_note("left out: population areas " + cause,
                        fmt::format("{} with {} people", quote_text(population.name), population.count));
+      ++omission_counts[cause];
       continue;
     }
     if (population.count - count >= 0.5) {
@@ -292,10 +307,13 @@ std::vector<OsmCohort> place_population(const PopulationSite& site, std::span<co
       spec.start_delay = kResidentDelay;
     }
   }
-  if (cohorts.empty())
-    throw InputError(
-        "no area of --population has people and lies near a way of the extract; coordinates are longitude, "
-        "then latitude");
+  if (cohorts.empty()) {
+    std::string causes;
+    for (const auto& [cause, count] : omission_counts)
+      causes += fmt::format("; {} of {} areas are {}", count, areas.size(), cause);
+    throw InputError("--population has nobody in the extract{}",
+                     causes.empty() ? ": its head counts there add up to 0" : causes);
+  }
   return cohorts;
 }
 

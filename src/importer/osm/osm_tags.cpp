@@ -14,7 +14,7 @@ constexpr double kEscalatorWidthM = 1;
 constexpr double kTurnstileWidthM = 0.6;
 constexpr const char* kClosedNote = "left out: ways and areas that are closed to pedestrians";
 
-/// The defaults for a value of `highway`.
+/// The defaults for a value of `highway`, a platform or a pier.
 struct HighwayClass {
   std::string_view name;
   int rank = 0;
@@ -44,6 +44,7 @@ constexpr HighwayClass kHighwayClasses[] = {
     {"bridleway", 0, 2},
     {"corridor", 0, 2.5},
     {"platform", 0, 3},
+    {"pier", 0, 2},
     {"steps", 0, 2.5},
 };
 
@@ -55,6 +56,13 @@ bool is_platform(const TagReader& tags) {
 bool is_railway_platform(const TagReader& tags) {
   return tags.has_value("railway", {"platform"}) ||
          (is_platform(tags) && (tags.is_set("train") || tags.is_set("subway")));
+}
+
+/// Only a pier is walkable unless its tags say so.
+bool is_pier(const TagReader& tags) {
+  return tags.has_value("man_made", {"pier"}) ||
+         (tags.has_value("man_made", {"quay", "breakwater", "groyne", "dyke"}) &&
+          tags.read_access({"foot"}) == true);
 }
 
 /// "construction" or "proposed" for an object that is not built yet, otherwise empty.
@@ -88,8 +96,10 @@ void parse_path_tags(const TagReader& tags, const HighwayClass& highway, WayProp
   const double default_width_m = tags.is_set("conveying") ? kEscalatorWidthM : highway.width_m;
   const std::optional<double> width_m = tags.read_width({"maxwidth:physical", "width", "est_width"});
   if (!width_m) {
-    tags.add_note(fmt::format("assumed: {} m for {}={} without 'width'", default_width_m,
-                              tags.is_set("conveying") ? "conveying highway" : "highway", highway.name));
+    const char* key = highway.name == "pier"     ? "man_made"
+                      : tags.is_set("conveying") ? "conveying highway"
+                                                 : "highway";
+    tags.add_note(fmt::format("assumed: {} m for {}={} without 'width'", default_width_m, key, highway.name));
   }
   way.is_width_tagged = width_m.has_value();
   way.width_m = width_m.value_or(default_width_m);
@@ -98,7 +108,9 @@ void parse_path_tags(const TagReader& tags, const HighwayClass& highway, WayProp
 }  // namespace
 
 std::optional<WayProperties> parse_way_tags(const TagReader& tags) {
-  std::string_view name = tags.is_set("highway") ? tags.get_value("highway") : "platform";
+  std::string_view name = tags.is_set("highway") ? tags.get_value("highway")
+                          : is_platform(tags)    ? "platform"
+                                                 : "pier";
   if (name.ends_with("_link")) name.remove_suffix(std::string_view("_link").size());
   const HighwayClass* highway = std::ranges::find(kHighwayClasses, name, &HighwayClass::name);
   const std::string_view state = get_unbuilt_state(tags);
@@ -111,6 +123,7 @@ std::optional<WayProperties> parse_way_tags(const TagReader& tags) {
   way.name = read_name(tags);
   way.rank = highway->rank;
   way.is_railway_platform = is_railway_platform(tags);
+  way.is_pier = name == "pier";
   way.is_walkable = read_pedestrian_access(tags) != false;
   if (!way.is_walkable) tags.add_note(kClosedNote);
   if (highway->speed_km_per_h > 0) {
@@ -186,8 +199,8 @@ std::optional<OsmArea::Kind> get_area_kind(const TagReader& tags) {
   const bool is_area = tags.is_relation() || tags.has_value("area", {"yes"});
   if ((is_area &&
        tags.has_value("highway", {"pedestrian", "footway", "corridor", "living_street", "service"})) ||
-      is_platform(tags) || tags.has_value("place", {"square"}) ||
-      tags.has_value("indoor", {"corridor", "area"}) ||
+      (is_pier(tags) && (is_area || !tags.is_set("highway"))) || is_platform(tags) ||
+      tags.has_value("place", {"square"}) || tags.has_value("indoor", {"corridor", "area"}) ||
       tags.has_value("area:highway", {"pedestrian", "footway"})) {
     return OsmArea::Kind::kSquare;
   }
@@ -221,7 +234,7 @@ bool is_fence(const TagReader& tags) {
 }
 
 bool is_route(const TagReader& tags) {
-  return tags.is_set("highway") || is_platform(tags);
+  return tags.is_set("highway") || is_platform(tags) || is_pier(tags);
 }
 
 std::optional<OsmTerminal::Kind> get_terminal_kind(const TagReader& tags) {

@@ -18,7 +18,7 @@ std::optional<OsmArea> parse_area_tags(const TagReader& tags, OsmArea::Kind kind
 /// Whether a way is a barrier that pedestrians cannot cross.
 bool is_fence(const TagReader& tags);
 
-/// Whether a way may be a street, a path or a platform.
+/// Whether a way may be a street, a path, a platform or a pier.
 bool is_route(const TagReader& tags);
 
 std::optional<OsmTerminal::Kind> get_terminal_kind(const TagReader& tags);

@@ -3,10 +3,10 @@
 #include <fmt/ranges.h>
 
 #include <cmath>
-#include <regex>
 #include <set>
 
 #include "importer/osm/geographic_rings.h"
+#include "importer/osm/head_counts.h"
 #include "scenario/geometry_formats.h"
 #include "scenario/geometry_reader.h"
 #include "scenario/geometry_text.h"
@@ -17,9 +17,6 @@
 namespace throng {
 namespace {
 
-constexpr std::string_view kCountNames[] = {"population", "pop",        "count",     "people",     "persons",
-                                            "headcount",  "head_count", "residents", "inhabitants"};
-constexpr std::string_view kLabelNames[] = {"name", "id", "geoid", "fid", "level"};
 /// Areas are cut off about 100 km from the map's centre, which is beyond any of its ways.
 constexpr double kMaxLatitudeOffset = 0.9;
 
@@ -43,20 +40,18 @@ std::map<std::string, const YamlNode*> list_properties(const YamlNode& feature) 
 }
 
 std::string choose_property(std::span<const YamlNode* const> features, const std::string& requested) {
+  std::set<std::string> names;
   std::set<std::string> numeric_names;
   for (const YamlNode* feature : features) {
     for (const auto& [name, value] : list_properties(*feature)) {
-      if (name == convert_to_lower_case(requested)) return name;
-      const bool is_count = std::ranges::count(kCountNames, name) > 0;
-      if (is_count || (try_parse_number(value->text) && std::ranges::count(kLabelNames, name) == 0))
-        numeric_names.insert(name);
+      names.insert(name);
+      if (!numeric_names.contains(name) && is_numeric_text(value->text)) numeric_names.insert(name);
     }
   }
-  std::vector<std::string> candidates;
-  std::ranges::copy_if(numeric_names, std::back_inserter(candidates), [&](const std::string& name) {
-    return numeric_names.size() == 1 || std::ranges::count(kCountNames, name) > 0;
-  });
-  if (requested.empty() && candidates.size() == 1) return candidates[0];
+  const std::optional<std::string> name =
+      requested.empty() ? find_head_count_name(names) : convert_to_lower_case(requested);
+  if (name && names.contains(*name)) return *name;
+  if (numeric_names.empty()) throw LineError(1, "no feature has a numeric property with a head count");
   throw LineError(1, "{}; choose one of the numeric properties [{}] with --population-property",
                   requested.empty() ? "cannot tell which property is the head count"
                                     : "no feature has the property " + quote_text(requested),
@@ -94,7 +89,10 @@ VectorRing clip_to_frame(VectorRing ring, const CoordinateFrame& frame) {
 void read_feature_area(const YamlNode& feature, const CoordinateFrame& frame,
                        const CoordinateConverter& converter, PopulationArea& population) {
   const RawGeometry geometry = parse_geojson(feature);
-  if (geometry.polygons.empty()) throw LineError(feature.line, "expected a feature with polygons");
+  if (geometry.polygons.empty()) {
+    throw LineError(feature.line, "expected a feature with polygons, found {} points and {} lines",
+                    geometry.points.size(), geometry.lines.size());
+  }
   Area polygons;
   double size = 0;
   double clipped_size = 0;
@@ -128,23 +126,13 @@ std::optional<Floor> parse_floor(std::string_view text) {
                                                          : std::nullopt;
 }
 
-double parse_head_count(const YamlNode& value) {
-  static const std::regex kGroupedDigits(R"(\+?[1-9]\d{0,2}\.\d{3})");
-  if (value.is_json_string && std::regex_match(value.text, kGroupedDigits)) {
-    throw LineError(value.line,
-                    "the point in the head count {} may separate thousands; write a number without quotes "
-                    "and without a thousands separator",
-                    quote_text(value.text));
-  }
-  return parse_number(value, {0, kMaxScenarioAgentCount, " persons"});
-}
-
 std::vector<PopulationArea> parse_population(const YamlNode& root, const std::string& requested_property,
                                              const CoordinateFrame& frame, ImportSummary& summary) {
   uint32_t crs = kGeographicCrs;
   merge_crs(crs, parse_geojson(root).crs, 1);
   std::vector<const YamlNode*> features;
   append_features(root, features);
+  if (features.empty()) throw LineError(1, "the file has no features");
   const std::string property = choose_property(features, requested_property);
   if (requested_property.empty())
     summary.add_note("assumed: the property with the head count", quote_text(property));
@@ -187,8 +175,12 @@ std::vector<PopulationArea> read_population_file(const std::filesystem::path& pa
                                                  const std::string& property, const CoordinateFrame& frame,
                                                  ImportSummary& summary) {
   try {
-    const YamlDocument document(join_json_sequence(decode_geometry_text(read_input_file(path))));
-    return parse_population(document.get_root(), property, frame, summary);
+    std::string text = decode_geometry_text(read_input_file(path));
+    if (!starts_with_json(text)) {
+      throw LineError(1, "expected GeoJSON, found {}; convert a table or WKT, for example with ogr2ogr",
+                      text.empty() ? "an empty file" : quote_text(text));
+    }
+    return parse_population(parse_json_sequence(std::move(text))->get_root(), property, frame, summary);
   } catch (const LineError& error) {
     throw InputError("{}:{}: {}", path.string(), error.get_line(), error.what());
   }

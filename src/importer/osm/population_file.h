@@ -18,7 +18,7 @@ struct PopulationArea {
 };
 
 /// Reads GeoJSON or GeoJSONL polygons in degrees. The head count is the property `property`; if that is
-/// empty, one with a usual name, or the only numeric one. Throws InputError.
+/// empty, the one with a usual name. Throws InputError.
 std::vector<PopulationArea> read_population_file(const std::filesystem::path& path,
                                                  const std::string& property, const CoordinateFrame& frame,
                                                  ImportSummary& summary);

@@ -5,6 +5,7 @@ namespace throng {
 namespace {
 
 using testing::HasSubstr;
+using testing::Not;
 using testing::ThrowsMessage;
 
 class OsmPopulationTest : public OsmImportTest {
@@ -42,6 +43,60 @@ TEST_F(OsmPopulationTest, RefusesTextWhosePointMaySeparateThousands) {
   }
   EXPECT_EQ(import_count("4.300"), 4);
   EXPECT_EQ(import_count(R"("4.3")"), 4);
+}
+
+TEST_F(OsmPopulationTest, ReadsUnambiguousSeparators) {
+  const auto import_count = [&](const std::string& value) {
+    return import_population(format_feature(-150, -9, 150, 9, R"("pop": )" + value)).groups.at(0).count;
+  };
+  for (const char* value : {R"("1 204")", "\"1\u00A0204\"", R"("1'204")", R"("1,204.0")", R"("1.204,0")",
+                            R"("1204,2")", R"(" 1204 ")"})
+    EXPECT_EQ(import_count(value), 1204) << value;
+  EXPECT_THAT([&] { import_count(R"("1,204")"); },
+              ThrowsMessage<InputError>(HasSubstr("the comma in the head count '1,204' may separate")));
+  EXPECT_THAT([&] { import_count(R"("12 04")"); }, ThrowsMessage<InputError>(HasSubstr("found '12 04'")));
+}
+
+TEST_F(OsmPopulationTest, HeadCountIsOnlyAPropertyThatNamesTheWholePopulation) {
+  const auto import_count = [&](const std::string& properties) {
+    return import_population(format_feature(-50, -9, 50, 9, properties)).groups.at(0).count;
+  };
+  for (const char* name : {"TOTAL_POP", "TotPop", "POP20", "Population 2021", "Einwohner", "count"})
+    EXPECT_EQ(import_count(fmt::format(R"("OBJECTID": 1, "pop_male": 20, "{}": "41")", name)), 41) << name;
+  EXPECT_EQ(import_count(R"("count": 3, "pop2010": 30, "population": 41)"), 41);
+  for (const std::string name :
+       {"objectid", "shape_area", "pop_density", "pop_65", "pop_10_20", "households"}) {
+    EXPECT_THAT([&] { import_count(fmt::format(R"("{}": 7)", name)); },
+                ThrowsMessage<InputError>(HasSubstr("[" + name + "] with --population-property")));
+  }
+  EXPECT_THAT([&] { import_count(R"("pop2010": 30, "pop2020": "1 200")"); },
+              ThrowsMessage<InputError>(HasSubstr("[pop2010, pop2020]")));
+}
+
+TEST_F(OsmPopulationTest, ErrorNamesWhyNobodyStarts) {
+  for (const auto& [text, cause] : std::initializer_list<std::pair<std::string, const char*>>{
+           {format_feature(-50, -9, 50, 9, R"("pop": 9, "level": 3)"), "their property 'level'"},
+           {format_feature(-50, -9, 50, 9, R"("pop": 0)"), "add up to 0"},
+           {format_feature(5000, -9, 5050, 9, R"("pop": 9)"), "outside the extract"},
+           {format_feature(-50, -9, 50, 9, R"("name": "a")"), "no feature has a numeric property"},
+           {R"({"type": "FeatureCollection", "features": []})", "has no features"},
+           {R"({"type": "Feature" "properties": {}})", "invalid JSON in column 20"},
+           {"id,lon,lat,population\n1,10,0,9\n", "expected GeoJSON, found 'id,lon"}}) {
+    EXPECT_THAT(
+        [&] { import_population(text); },
+        ThrowsMessage<InputError>(testing::AllOf(
+            HasSubstr(cause), testing::Conditional(std::string_view(cause) == "outside the extract",
+                                                   HasSubstr("latitude"), Not(HasSubstr("latitude"))))));
+  }
+}
+
+TEST_F(OsmPopulationTest, GeoJsonMayHaveComments) {
+  const Scenario scenario = import_population(
+      "// The ward's census {\n" +
+      format_feature(-50, -9, 50, 9, "\"name\": \"a // b\", /* \"pop\": 3,\n */ \"pop\": 30 // it's [\n") +
+      "# end");
+  EXPECT_EQ(scenario.groups.at(0).count, 30);
+  EXPECT_EQ(scenario.groups.at(0).name.id, "residents-a-b");
 }
 
 TEST_F(OsmPopulationTest, AreaOfAnySizeKeepsItsShare) {

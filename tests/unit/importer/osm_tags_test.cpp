@@ -113,9 +113,18 @@ TEST_F(OsmTagsTest, CarsDoNotPassWhatIsNarrowerThanThey) {
   EXPECT_TRUE(is_drivable("highway=residential#maxwidth=2.1", "barrier=gate#width=3"));
 }
 
-TEST_F(OsmTagsTest, NotesPiersAndOneWayPaths) {
-  import_way("man_made=pier");
-  EXPECT_THAT(summary_, HasSubstr("left out: piers without 'highway': way 1"));
+TEST_F(OsmTagsTest, PiersAreWalkable) {
+  EXPECT_NEAR(measure_width("man_made=pier"), 2, 0.05);
+  EXPECT_THAT(summary_, HasSubstr("2 m for man_made=pier without 'width': way 1"));
+  EXPECT_NEAR(measure_width("man_made=pier#foot=yes#width=5"), 5, 0.05);
+  EXPECT_NEAR(measure_width("man_made=pier#highway=footway"), 2.5, 0.05);
+  EXPECT_NEAR(measure_width("man_made=breakwater#foot=yes"), 2, 0.05);
+  EXPECT_EQ(measure_width("man_made=breakwater"), 0);
+  EXPECT_EQ(measure_width("man_made=pier#access=private"), 0);
+  EXPECT_THAT(summary_, HasSubstr("closed to pedestrians: way 1"));
+}
+
+TEST_F(OsmTagsTest, NotesOneWayPaths) {
   import_way("highway=steps#oneway=yes");
   EXPECT_THAT(summary_, HasSubstr("ignored: one-way rules for pedestrians: way 1"));
 }

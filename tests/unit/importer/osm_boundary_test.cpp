@@ -1,0 +1,99 @@
+#include "map_builder.h"
+#include "support/seed_range.h"
+
+namespace throng {
+namespace {
+
+using testing::HasSubstr;
+
+class OsmBoundaryTest : public OsmImportTest {
+ protected:
+  /// Imports `map`, and expects an exit at each of `ends` and no other.
+  void expect_exits(const MapBuilder& map, const VectorRing& ends, const std::string& bounds = "") {
+    const Scenario scenario = import_objects(bounds + map.format_objects(), {.agent_count = 20});
+    EXPECT_EQ(scenario.exits.size(), ends.size());
+    for (const Vector2& end : ends) {
+      EXPECT_TRUE(std::ranges::any_of(
+          scenario.exits,
+          [&](const AreaSpec& exit) { return contains_point(exit.area, map.locate_point(scenario, end)); }))
+          << end.x << ", " << end.y;
+    }
+  }
+};
+
+constexpr double kBlockSideM = 100;
+
+/// Adds a grid of `counts` streets, each of which runs `draw_overhang()` metres beyond it at both ends.
+/// Returns those ends.
+VectorRing add_open_grid(MapBuilder& map, std::array<int, 2> counts, const std::string& tags, bool is_split,
+                         const std::function<double()>& draw_overhang) {
+  VectorRing ends;
+  for (const int axis : {0, 1}) {
+    for (int street = 0; street < counts[axis]; ++street) {
+      VectorRing points = {{street * kBlockSideM, -draw_overhang()}};
+      for (int row = 0; row < counts[1 - axis]; ++row) points.push_back({points[0].x, row * kBlockSideM});
+      points.push_back({points[0].x, points.back().y + draw_overhang()});
+      for (Vector2& point : points) point = axis == 0 ? point : Vector2{point.y, point.x};
+      for (size_t i = 1; is_split && i < points.size(); ++i) map.add_way({points[i - 1], points[i]}, tags);
+      if (!is_split) map.add_way(points, tags);
+      ends.insert(ends.end(), {points.front(), points.back()});
+    }
+  }
+  return ends;
+}
+
+TEST_F(OsmBoundaryTest, EachStreetThatLeavesARotatedGridHasAnExit) {
+  for (const uint32_t seed : list_test_seeds(12)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomStream random(seed, {});
+    MapBuilder map(seed == 1 ? 28.0 / 360 : random.draw_uniform());
+    const std::array counts = {3 + static_cast<int>(random.draw_index(5)),
+                               3 + static_cast<int>(random.draw_index(5))};
+    const std::string tags =
+        std::array{"highway=primary", "highway=residential", "highway=footway"}[seed % 3];
+    const bool is_ragged = seed % 4 != 1;
+    const VectorRing ends = add_open_grid(map, counts, tags, random.draw_index(2) == 0, [&] {
+      if (!is_ragged) return 50.0;
+      return random.draw_index(10) == 0 ? random.draw_uniform(500, 2000) : random.draw_uniform(25, 200);
+    });
+    // A cul-de-sac in a corner block.
+    map.add_way({{0, 0}, {25, 20}}, tags);
+    expect_exits(map, ends, random.draw_index(2) == 0 ? map.format_tight_bounds() : "");
+  }
+}
+
+TEST_F(OsmBoundaryTest, PathLeavesOnlyWhereStreetsDoAndAPierNowhere) {
+  MapBuilder map(0.1);
+  VectorRing ends;
+  for (const double x : {0, 100, 200, 300}) {
+    map.add_way({{x, 0}, {x, 100}, {x, 200}, {x, 260}}, "highway=residential");
+    ends.push_back({x, 260});
+  }
+  for (const double y : {0, 100, 200})
+    map.add_way({{0, y}, {100, y}, {150, y}, {200, y}, {250, y}, {300, y}}, "highway=residential");
+  map.add_way({{150, 200}, {150, 250}}, "highway=footway");
+  map.add_way({{250, 200}, {250, 250}}, "man_made=pier");
+  map.add_way({{150, 0}, {150, -80}}, "highway=footway");
+  ends.push_back({150, 250});
+  expect_exits(map, ends);
+  EXPECT_THAT(summary_, HasSubstr("exits at the dead ends on the outline of the map: way 1"));
+}
+
+TEST_F(OsmBoundaryTest, CarriagewaysThatMeetBeyondTheCutHaveAnExit) {
+  MapBuilder map(0.3);
+  VectorRing ends = add_open_grid(map, {3, 3}, "highway=residential", true, [] { return 40.0; });
+  map.add_way({{200, 100}, {230, 130}, {400, 145}, {500, 150}}, "highway=primary#oneway=yes");
+  map.add_way({{500, 150}, {400, 155}, {230, 170}, {200, 200}}, "highway=primary#oneway=yes");
+  ends.push_back({500, 150});
+  expect_exits(map, ends);
+}
+
+TEST_F(OsmBoundaryTest, DeadEndsInsideTrueBoundsAreNoExits) {
+  MapBuilder map(0.05);
+  add_open_grid(map, {3, 3}, "highway=residential", true, [] { return 40.0; });
+  map.add_way({{240, 100}, {2000, 100}}, "highway=residential");
+  EXPECT_EQ(import_objects(format_bounds(-500, -500, 700, 700) + map.format_objects()).exits.size(), 1);
+}
+
+}  // namespace
+}  // namespace throng
