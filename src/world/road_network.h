@@ -25,6 +25,8 @@ inline constexpr int32_t kMaxVehicleStepMm = 6500;
 inline constexpr int32_t kMinStreetLengthMm = 5500;
 /// The index of a movement in its street, plus 1, fits 4 bits.
 inline constexpr uint32_t kMaxMovementCount = 15;
+/// Bounds VehicleFlow::origins.
+inline constexpr uint32_t kMaxOriginCount = 16;
 
 /// The distance in which a vehicle that brakes after `delay_ticks` stops from `step_mm`.
 constexpr int32_t compute_stopping_distance_mm(int32_t step_mm, int32_t delay_ticks) {
@@ -56,7 +58,7 @@ struct SpeedLimit {
 /// While `closable` is closed, no front passes `offset_mm` on any lane of the street; a vehicle whose front
 /// is beyond it drives on. It is the start of a road, or lies before a door. It has no effect while open.
 struct StopLine {
-  /// Positive, and at most the length of the street. Earlier ones are in Movement::closables.
+  /// Positive, and at most the length of the street. One under kMinStreetLengthMm is also in the Movement::closables of the movements into the street.
   int32_t offset_mm = 0;
   /// An index of ClosableLayout.
   uint32_t closable = 0;
@@ -230,6 +232,8 @@ struct RoadHeader {
   int32_t max_displacement_mm = 0;
   /// The highest speed limit.
   int32_t max_step_mm = 0;
+  /// Nonzero if the kerb is on the left. compute_road_header does not set it.
+  uint32_t is_left_hand = 0;
 };
 
 /// The arrays of a road network, each as an `Array<element type>`.

@@ -120,9 +120,7 @@ std::vector<WayOverlap> list_lane_overlaps(const WayGraph& graph, std::span<cons
                         [&](const SegmentIndex::Item& item) { add_overlap(path, segment, item); });
     }
   });
-  std::vector<WayOverlap> overlaps;
-  for (const std::vector<WayOverlap>& list : path_overlaps) overlaps.insert(overlaps.end(), list.begin(), list.end());
-  return overlaps;
+  return concatenate_lists(path_overlaps);
 }
 
 }  // namespace throng

@@ -15,6 +15,8 @@ struct JunctionZone {
   uint32_t junction = 0;
   /// It is a whole way that could have been a street, in a junction of several nodes.
   bool is_clustered = false;
+
+  bool operator==(const JunctionZone&) const = default;
 };
 
 struct JunctionZones {
@@ -22,6 +24,8 @@ struct JunctionZones {
   /// zones is a street in each direction that has lanes.
   std::vector<std::vector<JunctionZone>> way_zones;
   uint32_t junction_count = 0;
+
+  bool operator==(const JunctionZones&) const = default;
 };
 
 /// Puts the nodes and `overlaps` into junctions (docs/roads.md). `lanes` are by arc.

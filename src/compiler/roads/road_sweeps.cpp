@@ -1,0 +1,246 @@
+#include "compiler/roads/road_sweeps.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <optional>
+
+namespace throng {
+namespace {
+
+constexpr int32_t kPoseSpacingMm = 500;
+/// Covers what a body sweeps between two poses.
+constexpr float kSweepMarginMm = 100;
+/// Bounds the distance between the centres of two bodies that touch.
+constexpr float kMaxTouchDistanceMm = 5700;
+
+struct SweptRectangle {
+  Point3 center;
+  FloatVector direction;
+  float half_length_mm = kVehicleHalfLengthMm + kSweepMarginMm;
+  float half_width_mm = kVehicleHalfWidthMm + kSweepMarginMm;
+
+  /// Half the length of its projection onto the unit vector `axis`.
+  float measure_extent_mm(FloatVector axis) const {
+    return half_length_mm * std::abs(compute_dot(direction, axis)) + half_width_mm * std::abs(compute_cross(direction, axis));
+  }
+
+  FloatVector compute_offset_to(const SweptRectangle& other) const {
+    return compute_offset({center.x, center.y}, {other.center.x, other.center.y});
+  }
+
+  bool overlaps(const SweptRectangle& other) const {
+    const FloatVector offset = compute_offset_to(other);
+    const auto is_separating = [&](FloatVector axis) {
+      return std::abs(compute_dot(offset, axis)) >= measure_extent_mm(axis) + other.measure_extent_mm(axis);
+    };
+    return std::abs(center.z - other.center.z) < kVehicleHeightMm && !is_separating(rotate_left(direction)) &&
+           !is_separating(rotate_left(other.direction)) && !is_separating(direction) && !is_separating(other.direction);
+  }
+};
+
+/// The bodies of a car on one turn, from its front at the stop line to its rear at the start of the next lane.
+class TurnSweep {
+ public:
+  TurnSweep(LanePath from, LanePath turn, LanePath to) : length_mm_(get_path_length_mm(turn)) {
+    // A body is aligned with the chord between its axles.
+    constexpr int32_t kAxleOffsetMm = 1500;
+    const auto find_pose = [&](int32_t offset_mm) {
+      LanePath path = turn;
+      if (offset_mm < 0) {
+        path = from;
+        offset_mm += get_path_length_mm(from);
+      } else if (offset_mm > length_mm_) {
+        path = to;
+        offset_mm -= length_mm_;
+      }
+      LaneSegment pose = path[find_segment(path, offset_mm)];
+      pose.start = pose.compute_point(offset_mm);
+      return pose;
+    };
+    for (int32_t rear_mm = get_rear_offset_mm(0); rear_mm < length_mm_ + kPoseSpacingMm; rear_mm += kPoseSpacingMm) {
+      const int32_t center_mm = std::min(rear_mm, length_mm_) + kVehicleHalfLengthMm;
+      const LaneSegment center = find_pose(center_mm);
+      const Point3 back = find_pose(center_mm - kAxleOffsetMm).start;
+      const Point3 front = find_pose(center_mm + kAxleOffsetMm).start;
+      const FloatVector chord = compute_offset({back.x, back.y}, {front.x, front.y});
+      bodies_.push_back({center.start, compute_length(chord) > 1 ? normalize_vector(chord)
+                                                                 : FloatVector{center.direction_x, center.direction_y}});
+      box_.add_point({center.start.x, center.start.y});
+    }
+    box_ = box_.get_grown(static_cast<int32_t>(kMaxTouchDistanceMm / 2));
+  }
+
+  const Box2& get_box() const { return box_; }
+  std::span<const SweptRectangle> get_bodies() const { return bodies_; }
+
+  /// The rear offset from which this sweep no longer overlaps `other`; none if they never overlap. With
+  /// `order_shift_mm`, one lane orders the two, and a rear offset of this plus that shift is level with the
+  /// same rear offset of `other`.
+  std::optional<int32_t> find_clear_offset_mm(const TurnSweep& other, std::optional<int32_t> order_shift_mm) const {
+    // A follower keeps at least 0.5 m from its leader.
+    constexpr int32_t kMinOrderedDistanceMm = 2 * kVehicleHalfLengthMm + 500;
+    for (size_t index = bodies_.size(); index-- > 0;) {
+      const SweptRectangle& body = bodies_[index];
+      for (size_t other_index = 0; other_index < other.bodies_.size(); ++other_index) {
+        const SweptRectangle& other_body = other.bodies_[other_index];
+        const float excess_mm = compute_length(body.compute_offset_to(other_body)) - kMaxTouchDistanceMm;
+        if (excess_mm > 0) {
+          other_index += static_cast<size_t>(excess_mm / (kPoseSpacingMm * (1 + kMaxLaneStretch)));
+          continue;
+        }
+        const bool is_excluded_by_order =
+            order_shift_mm && std::abs(get_rear_offset_mm(index) + *order_shift_mm -
+                                       other.get_rear_offset_mm(other_index)) < kMinOrderedDistanceMm;
+        if (!is_excluded_by_order && body.overlaps(other_body)) return std::max(get_rear_offset_mm(index + 1), 0);
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  int32_t get_rear_offset_mm(size_t index) const {
+    return std::min(static_cast<int32_t>(index) * kPoseSpacingMm - 2 * kVehicleHalfLengthMm, length_mm_);
+  }
+
+  int32_t length_mm_;
+  std::vector<SweptRectangle> bodies_;
+  Box2 box_;
+};
+
+/// The lanes of the streets and the paths of the turns, as obstacles to the turns of other junctions.
+class SweepObstacles {
+ public:
+  SweepObstacles(const RoadLayout& layout, std::span<const std::vector<MovementPlan>> movements)
+      : layout_(layout), streets_(layout.get_streets()), index_(list_paths(movements)) {}
+
+  /// Appends the overlaps of the turn of `movement` from `lane` of `street`.
+  void append_overlaps(uint32_t street, uint32_t lane, const MovementPlan& movement, std::vector<WayOverlap>& overlaps) const {
+    const TurnPlan& turn = movement.turns[lane];
+    const uint32_t to_street = movement.path.to_street;
+    const TurnSweep sweep(streets_[street].lanes.paths[lane], turn.path, streets_[to_street].lanes.paths[turn.to_lane]);
+    const ArcSpan own_point = get_inner_point(movement);
+    index_.visit_items(sweep.get_box().get_grown(kLaneWidthMm / 2), 0, [&](const SegmentIndex::Item& item) {
+      const Owner& owner = owners_[item.path];
+      if (owner.movement != nullptr ? streets_[owner.street].end_junction == streets_[street].end_junction
+                                    : (owner.street == street && owner.lane == lane) ||
+                                          (owner.street == to_street && owner.lane == turn.to_lane))
+        return;
+      const std::optional<std::pair<int32_t, int32_t>> swept_mm = find_swept_offsets_mm(sweep, *item.segment);
+      if (!swept_mm) return;
+      const StreetPlan& other = streets_[owner.street];
+      const ArcSpan span = owner.movement != nullptr
+                               ? get_inner_point(*owner.movement)
+                               : ArcSpan{other.span.arc, other.lanes.convert_to_arc_offset_mm(swept_mm->first),
+                                         other.lanes.convert_to_arc_offset_mm(swept_mm->second)};
+      overlaps.push_back(make_way_overlap(layout_.get_map().graph, span, own_point.arc, own_point.begin_mm));
+    });
+  }
+
+ private:
+  struct Owner {
+    uint32_t street = 0;
+    uint32_t lane = 0;
+    /// Null for the lane itself.
+    const MovementPlan* movement = nullptr;
+  };
+
+  /// A span without length in the junction of `movement`.
+  static ArcSpan get_inner_point(const MovementPlan& movement) {
+    const ArcSpan& span = movement.path.spans[0];
+    const int32_t offset_mm = movement.path.spans.size() > 1 ? span.end_mm : std::midpoint(span.begin_mm, span.end_mm);
+    return {span.arc, offset_mm, offset_mm};
+  }
+
+  /// The least and greatest offset of the path of `segment` at which a car on it is within `sweep`.
+  static std::optional<std::pair<int32_t, int32_t>> find_swept_offsets_mm(const TurnSweep& sweep, const LaneSegment& segment) {
+    constexpr float kClearanceMm = 300;
+    const float scale = 1 + segment.stretch;
+    const SweptRectangle strip = {segment.compute_point(segment.offset_mm + segment.length_mm / 2),
+                                  {segment.direction_x, segment.direction_y},
+                                  static_cast<float>(segment.length_mm) * scale / 2};
+    auto min_mm = static_cast<float>(segment.length_mm);
+    float max_mm = -1;
+    for (const SweptRectangle& body : sweep.get_bodies()) {
+      if (!strip.overlaps(body)) continue;
+      const float along_mm = segment.compute_along_mm(body.center);
+      const float extent_mm = (body.measure_extent_mm(strip.direction) + kClearanceMm) / scale;
+      min_mm = std::min(min_mm, along_mm - extent_mm);
+      max_mm = std::max(max_mm, along_mm + extent_mm);
+    }
+    if (max_mm < 0) return std::nullopt;
+    return std::pair(segment.offset_mm + std::max(round_to_integer(min_mm), 0),
+                     segment.offset_mm + std::min(round_to_integer(max_mm), segment.length_mm));
+  }
+
+  /// Also fills `owners_`.
+  std::vector<LanePath> list_paths(std::span<const std::vector<MovementPlan>> movements) {
+    std::vector<LanePath> paths;
+    for (uint32_t street = 0; street < streets_.size(); ++street) {
+      for (uint32_t lane = 0; lane < streets_[street].lanes.paths.size(); ++lane) {
+        for (const MovementPlan& movement : movements[street]) {
+          paths.emplace_back(movement.turns[lane].path);
+          owners_.push_back({street, lane, &movement});
+        }
+        if (streets_[street].is_compressed) continue;
+        paths.emplace_back(streets_[street].lanes.paths[lane]);
+        owners_.push_back({street, lane});
+      }
+    }
+    return paths;
+  }
+
+  const RoadLayout& layout_;
+  std::span<const StreetPlan> streets_;
+  /// By path of `index_`.
+  std::vector<Owner> owners_;
+  SegmentIndex index_;
+};
+
+}  // namespace
+
+std::vector<WayOverlap> list_swept_overlaps(const RoadLayout& layout, std::span<const std::vector<MovementPlan>> movements,
+                                            ThreadPool& pool) {
+  const SweepObstacles obstacles(layout, movements);
+  std::vector<std::vector<WayOverlap>> street_overlaps(movements.size());
+  pool.run_loop(movements.size(), [&](size_t street, size_t) {
+    for (const MovementPlan& movement : movements[street]) {
+      for (uint32_t lane = 0; lane < movement.turns.size(); ++lane)
+        obstacles.append_overlaps(street, lane, movement, street_overlaps[street]);
+    }
+  });
+  return concatenate_lists(street_overlaps);
+}
+
+std::vector<std::vector<TurnConflict>> list_turn_conflicts(const RoadNetwork& network, const Junction& junction) {
+  const std::span<const Turn> turns = junction.turns.select_from(network.turns);
+  std::vector<TurnSweep> sweeps;
+  for (const Turn& turn : turns) {
+    sweeps.emplace_back(network.get_path(network.lanes[turn.from_lane]), network.get_path(turn),
+                        network.get_path(network.lanes[turn.to_lane]));
+  }
+  const auto find_clear_offset_mm = [&](uint32_t holder, uint32_t other) {
+    std::optional<int32_t> order_shift_mm;
+    if (turns[holder].from_lane == turns[other].from_lane) {
+      order_shift_mm = 0;
+    } else if (turns[holder].to_lane == turns[other].to_lane) {
+      order_shift_mm = turns[other].length_mm - turns[holder].length_mm;
+    }
+    return sweeps[holder].find_clear_offset_mm(sweeps[other], order_shift_mm);
+  };
+  std::vector<std::vector<TurnConflict>> conflicts(turns.size());
+  for (uint32_t first = 0; first < turns.size(); ++first) {
+    for (uint32_t second = first; second < turns.size(); ++second) {
+      if (!sweeps[first].get_box().intersects(sweeps[second].get_box())) continue;
+      const std::optional<int32_t> second_clear_mm = find_clear_offset_mm(second, first);
+      if (!second_clear_mm) continue;
+      conflicts[first].push_back({junction.turns.first + second, *second_clear_mm});
+      if (second == first) continue;
+      conflicts[second].push_back(
+          {junction.turns.first + first, find_clear_offset_mm(first, second).value_or(turns[first].length_mm)});
+    }
+  }
+  return conflicts;
+}
+
+}  // namespace throng
