@@ -91,7 +91,7 @@ Bytes compile_world(const Scenario& scenario, ThreadPool& pool, std::vector<std:
   CompileErrors errors(scenario);
   add_core_sections(scenario, writer, errors, pool);
   const World world(writer.get_view());
-  add_road_sections(scenario, pool, writer);
+  add_road_sections(scenario, errors, pool, writer);
   add_narrow_sections(world, view_road_network(writer.get_view()), pool, writer);
   add_visibility_sections(world.get_mesh(), writer);
   add_routing_sections(world, writer, pool);

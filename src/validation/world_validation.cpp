@@ -1,16 +1,13 @@
 #include "validation/world_validation.h"
 
 #include "routing/route_graph.h"
+#include "validation/requirements.h"
+#include "validation/road_validation.h"
 #include "world/barriers.h"
 #include "world/doors.h"
 #include "world/exit_counters.h"
-#include "world/narrow_sections.h"
 #include "world/placement_run.h"
-#include "world/road_footprint.h"
-#include "world/road_network.h"
 #include "world/sections.h"
-
-#define THRONG_REQUIRE(condition) require_condition(condition, #condition)
 
 namespace throng {
 namespace {
@@ -19,30 +16,6 @@ constexpr size_t kMaxEmptyPoolCount = 1 << 20;
 constexpr uint32_t kMaxBodyRadiusMm = 500;
 constexpr uint32_t kMaxWalkingSpeedMmPerS = 5000;
 constexpr float kMaxCostFactor = 100;
-
-void require_condition(bool is_true, const char* condition) {
-  if (!is_true)
-    throw CorruptDataError("the world file is inconsistent, expected {}; compile the scenario again",
-                           condition);
-}
-
-bool is_optional_index(uint32_t index, size_t size) {
-  return index == kNoIndex || index < size;
-}
-
-bool is_range(uint64_t first, uint64_t count, size_t size) {
-  return first <= size && count <= size - first;
-}
-
-bool are_indices(std::span<const uint32_t> indices, size_t size) {
-  return std::ranges::all_of(indices, [size](uint32_t index) { return index < size; });
-}
-
-/// Whether `offsets` delimit `range_count` consecutive ranges of an array of `size`.
-bool are_offsets(std::span<const uint32_t> offsets, size_t range_count, size_t size) {
-  return !offsets.empty() && offsets.size() == range_count + 1 && std::ranges::is_sorted(offsets) &&
-         offsets.back() <= size;
-}
 
 /// Each step relies on the earlier ones.
 class WorldValidator {
@@ -57,9 +30,7 @@ class WorldValidator {
     validate_placement();
     validate_patches();
     validate_route_graph();
-    validate_lanes();
-    validate_destinations();
-    validate_road_doors();
+    validate_roads(world_, closable_count_);
   }
 
  private:
@@ -282,115 +253,6 @@ class WorldValidator {
     for (const Via& via : population_.vias) THRONG_REQUIRE(!graph_.get_zone_triangles(via.zone).empty());
   }
 
-  void validate_lane(const Lane& lane) const {
-    THRONG_REQUIRE(is_range(lane.first_segment, lane.segment_count, roads_.segments.size()));
-    THRONG_REQUIRE(lane.length_mm >= 0 && lane.length_mm < 4 * kMaxCoordinateMm);
-    THRONG_REQUIRE(lane.max_step_mm > 0);
-  }
-
-  void validate_lanes() const {
-    const size_t junction_count = roads_.junction_turn_counts.size();
-    for (const LaneSegment& segment : roads_.segments) {
-      THRONG_REQUIRE(kEverywhere.contains(segment.start));
-      THRONG_REQUIRE(segment.length_mm >= 0 && segment.length_mm < 4 * kMaxCoordinateMm);
-      THRONG_REQUIRE(std::abs(segment.direction_x) < 2 && std::abs(segment.direction_y) < 2);
-    }
-    size_t turn_count = 0;
-    for (const Link& link : roads_.links) {
-      validate_lane(link.lane);
-      turn_count += link.turn_count;
-      THRONG_REQUIRE(link.is_origin() || link.lane.length_mm > 0);
-      THRONG_REQUIRE(is_optional_index(link.start_junction, junction_count));
-      THRONG_REQUIRE(is_optional_index(link.end_junction, junction_count));
-      THRONG_REQUIRE(is_range(link.first_turn, link.turn_count, roads_.turns.size()));
-      THRONG_REQUIRE(is_range(link.first_incoming, link.incoming_count, roads_.incoming_turns.size()));
-      for (const Turn& turn : roads_.turns.subspan(link.first_turn, link.turn_count))
-        THRONG_REQUIRE(turn.from_link == &link - roads_.links.data());
-    }
-    THRONG_REQUIRE(turn_count == roads_.turns.size());
-    THRONG_REQUIRE(are_indices(roads_.junction_turn_counts, roads_.turns.size() + 1));
-    THRONG_REQUIRE(
-        are_indices(roads_.entered_roads, uint64_t{closables_.road_count} + closables_.door_count));
-    for (const Turn& turn : roads_.turns) {
-      validate_lane(turn.lane);
-      THRONG_REQUIRE(turn.from_link < roads_.links.size() &&
-                     is_optional_index(turn.to_link, roads_.links.size()));
-      THRONG_REQUIRE(turn.to_link == kNoIndex || !roads_.links[turn.to_link].is_origin());
-      THRONG_REQUIRE(is_optional_index(turn.bypassed_link, roads_.links.size()));
-      THRONG_REQUIRE(is_optional_index(turn.exit, closables_.exit_count));
-      THRONG_REQUIRE(is_range(turn.first_road, turn.road_count, roads_.entered_roads.size()));
-      if (turn.junction == kNoIndex && turn.to_link != kNoIndex && roads_.links[turn.from_link].is_origin())
-        continue;
-      THRONG_REQUIRE(turn.junction < junction_count && turn.lane.segment_count > 0);
-      THRONG_REQUIRE(turn.index_in_junction < roads_.junction_turn_counts[turn.junction]);
-    }
-    for (const IncomingTurn& incoming : roads_.incoming_turns) {
-      THRONG_REQUIRE(incoming.turn < roads_.turns.size());
-      const Turn& turn = roads_.turns[incoming.turn];
-      THRONG_REQUIRE(incoming.from_link == turn.from_link && incoming.cost_ms == turn.cost_ms);
-    }
-    for (uint32_t link = 0; link < roads_.links.size(); ++link) {
-      for (const IncomingTurn& incoming : roads_.get_incoming_turns(link))
-        THRONG_REQUIRE(roads_.turns[incoming.turn].to_link == link);
-    }
-    const NarrowSections narrow(file_);
-    for (const NarrowSection& section : narrow.sections)
-      THRONG_REQUIRE(is_range(section.first_axis, section.axis_count, narrow.axes.size()));
-    for (const NarrowSpan& span : narrow.spans)
-      THRONG_REQUIRE(span.segment < roads_.segments.size() && span.section < narrow.sections.size());
-    THRONG_REQUIRE(RoadFootprint(file_).has_valid_indices());
-  }
-
-  void validate_destinations() const {
-    for (const Arrival& arrival : roads_.arrivals) {
-      THRONG_REQUIRE(arrival.link < roads_.links.size() &&
-                     is_optional_index(arrival.turn, roads_.turns.size()));
-      THRONG_REQUIRE(is_optional_index(arrival.exit, closables_.exit_count));
-      if (arrival.turn == kNoIndex) continue;
-      const Turn& turn = roads_.turns[arrival.turn];
-      THRONG_REQUIRE(turn.from_link == arrival.link && turn.to_link == kNoIndex);
-    }
-    for (const RouteChoice& choice : roads_.route_choices) {
-      THRONG_REQUIRE(choice.link < roads_.links.size() && (choice.fastest_mask & ~choice.turn_mask) == 0);
-      if (choice.turn_mask == 0) continue;
-      THRONG_REQUIRE(choice.fastest_mask != 0 &&
-                     is_range(choice.first_turn, std::bit_width(choice.turn_mask), roads_.turns.size()));
-      for (const uint32_t turn : choice.list_turns())
-        THRONG_REQUIRE(roads_.turns[turn].from_link == choice.link);
-    }
-    for (const Destination& destination : roads_.destinations) {
-      THRONG_REQUIRE(is_range(destination.first_arrival, destination.arrival_count, roads_.arrivals.size()));
-      THRONG_REQUIRE(
-          is_range(destination.first_choice, destination.choice_count, roads_.route_choices.size()));
-      THRONG_REQUIRE(is_optional_index(destination.exit, closables_.exit_count));
-      THRONG_REQUIRE(is_optional_index(destination.fallback, roads_.destinations.size()));
-    }
-    THRONG_REQUIRE(population_.first_vehicle_cohort + roads_.flows.size() == population_.cohorts.size());
-    for (const VehicleFlow& flow : roads_.flows) {
-      THRONG_REQUIRE(flow.origin_link < roads_.links.size() && flow.destination < roads_.destinations.size());
-      THRONG_REQUIRE(roads_.destinations[flow.destination].arrival_count > 0);
-    }
-  }
-
-  void validate_road_doors() const {
-    const auto is_door = [&](uint32_t door) { return door - closables_.road_count < closables_.door_count; };
-    THRONG_REQUIRE(roads_.door_stops.size() <= roads_.links.size());
-    const size_t first_approach_link = roads_.links.size() - roads_.door_stops.size();
-    size_t approach_link = first_approach_link;
-    for (const DoorStop& stop : roads_.door_stops) {
-      THRONG_REQUIRE(stop.link < first_approach_link && stop.approach_link == approach_link);
-      THRONG_REQUIRE(is_door(stop.door) && !roads_.links[stop.link].is_origin() &&
-                     !roads_.links[approach_link].is_origin());
-      ++approach_link;
-    }
-    for (const UTurnZone& zone : roads_.u_turn_zones) {
-      THRONG_REQUIRE(zone.link < first_approach_link && zone.junction < roads_.junction_turn_counts.size());
-      THRONG_REQUIRE(zone.begin_mm >= 0 && zone.begin_mm < zone.end_mm &&
-                     zone.end_mm <= roads_.links[zone.link].lane.length_mm);
-    }
-    for (const ArrivalDoor& arrival_door : roads_.arrival_doors) THRONG_REQUIRE(is_door(arrival_door.door));
-  }
-
   const World& world_;
   const WorldFile& file_ = world_.get_file();
   const WorldHeader& header_ = world_.get_header();
@@ -398,7 +260,6 @@ class WorldValidator {
   const Mesh& mesh_ = world_.get_mesh();
   const Population& population_ = world_.get_population();
   const RouteGraph graph_ = read_route_graph(file_);
-  const RoadNetwork roads_ = view_road_network(file_);
   const size_t area_count_ = size_t{closables_.exit_count} + header_.zone_count;
   const size_t closable_count_ = size_t{closables_.exit_count} + closables_.door_count +
                                  closables_.connector_count + closables_.road_count;

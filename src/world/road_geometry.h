@@ -19,6 +19,7 @@ inline constexpr int32_t kVehicleHalfWidthMm = 900;
 inline constexpr int32_t kVehicleSpacingMm = 7500;
 /// A vehicle affects only what is less than this above or below it.
 inline constexpr int32_t kVehicleHeightMm = 1800;
+inline constexpr float kMinLaneStretch = -0.99F;
 inline constexpr float kMaxLaneStretch = 1;
 
 /// To the nearest, and ties to even, for a magnitude below 2^31. Unlike std::lrint, it is not a library call.

@@ -25,6 +25,7 @@ inline constexpr int32_t kMaxVehicleStepMm = 6500;
 inline constexpr int32_t kMinStreetLengthMm = 5500;
 /// The index of a movement in its street, plus 1, fits 4 bits.
 inline constexpr uint32_t kMaxMovementCount = 15;
+inline constexpr uint32_t kMaxStreetLaneCount = 8;
 /// Bounds VehicleFlow::origins.
 inline constexpr uint32_t kMaxOriginCount = 16;
 
@@ -58,7 +59,8 @@ struct SpeedLimit {
 /// While `closable` is closed, no front passes `offset_mm` on any lane of the street; a vehicle whose front
 /// is beyond it drives on. It is the start of a road, or lies before a door. It has no effect while open.
 struct StopLine {
-  /// Positive, and at most the length of the street. One under kMinStreetLengthMm is also in the Movement::closables of the movements into the street.
+  /// Positive, and at most the length of the street. One under kMinStreetLengthMm is also in the
+  /// Movement::closables of the movements into the street.
   int32_t offset_mm = 0;
   /// An index of ClosableLayout.
   uint32_t closable = 0;

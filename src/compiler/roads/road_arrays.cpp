@@ -14,7 +14,8 @@ constexpr uint32_t kUTurnCostMs = 15000;
 constexpr int32_t kBendStepMm = 800;
 
 uint32_t compute_duration_ms(int32_t length_mm, int32_t step_mm) {
-  return static_cast<uint32_t>(std::min<int64_t>(int64_t{length_mm} * (1000 / kTicksPerSecond) / step_mm, INT32_MAX / 4));
+  return static_cast<uint32_t>(
+      std::min<int64_t>(int64_t{length_mm} * (1000 / kTicksPerSecond) / step_mm, INT32_MAX / 4));
 }
 
 class ArrayBuilder {
@@ -29,7 +30,8 @@ class ArrayBuilder {
     add_junctions();
     add_conflicts(pool);
     const RoadNetwork network = arrays_.get_view();
-    for (Street& street : arrays_.streets) street.cost_ms = std::max(network.compute_travel_ms(street, street.length_mm), 1U);
+    for (Street& street : arrays_.streets)
+      street.cost_ms = std::max(network.compute_travel_ms(street, street.length_mm), 1U);
     return std::move(arrays_);
   }
 
@@ -50,11 +52,12 @@ class ArrayBuilder {
     const StreetPlan& plan = plans_[index];
     Street& street = arrays_.streets.emplace_back();
     street.length_mm = plan.lanes.get_length_mm();
-    street.lanes = {static_cast<uint32_t>(arrays_.lanes.size()), static_cast<uint32_t>(plan.lanes.paths.size())};
+    street.lanes = {static_cast<uint32_t>(arrays_.lanes.size()),
+                    static_cast<uint32_t>(plan.lanes.paths.size())};
     for (const std::vector<LaneSegment>& path : plan.lanes.paths)
       arrays_.lanes.push_back({append_slice(arrays_.segments, path), index, street.length_mm});
-    street.opposite = layout_.find_next_street(plan.span.arc ^ 1,
-                                               map_.graph.get_way(plan.span.arc).get_length_mm() - plan.span.end_mm);
+    street.opposite = layout_.find_next_street(
+        plan.span.arc ^ 1, map_.graph.get_way(plan.span.arc).get_length_mm() - plan.span.end_mm);
     std::vector<SpeedLimit> limits = list_speed_limits(plan.span);
     for (SpeedLimit& limit : limits) limit.offset_mm = plan.lanes.convert_to_lane_offset_mm(limit.offset_mm);
     street.speed_limits = append_slice(arrays_.speed_limits, limits);
@@ -62,7 +65,8 @@ class ArrayBuilder {
     std::vector<StopLine> stop_lines;
     for (const ArcBarrier& barrier : map_.closables.get_barriers(plan.span.arc)) {
       if (barrier.offset_mm <= plan.span.begin_mm || barrier.stop_offset_mm > plan.span.end_mm) continue;
-      stop_lines.push_back({std::max(plan.lanes.convert_to_lane_offset_mm(barrier.stop_offset_mm), 1), barrier.closable});
+      stop_lines.push_back(
+          {std::max(plan.lanes.convert_to_lane_offset_mm(barrier.stop_offset_mm), 1), barrier.closable});
     }
     street.stop_lines = append_slice(arrays_.stop_lines, stop_lines);
   }
@@ -79,7 +83,8 @@ class ArrayBuilder {
     std::vector<uint32_t> closables;
     map_.closables.append_closables(path.spans, closables);
     // A car that waited at one of these stop lines would still be in the junction.
-    for (const StopLine& line : arrays_.streets[path.to_street].stop_lines.select_from<StopLine>(arrays_.stop_lines)) {
+    for (const StopLine& line :
+         arrays_.streets[path.to_street].stop_lines.select_from<StopLine>(arrays_.stop_lines)) {
       if (line.offset_mm < kMinStreetLengthMm) closables.push_back(line.closable);
     }
     return arrays_.add_closables(std::move(closables));
@@ -92,23 +97,26 @@ class ArrayBuilder {
     std::vector<int32_t> steps_mm;
     for (const MovementPlan& plan : plans) {
       const int32_t step_mm = steps_mm.emplace_back(compute_turn_step_mm(plan));
-      int32_t length_mm = get_path_length_mm(std::ranges::min_element(plan.turns, {}, &TurnPlan::wrong_lane_count)->path);
+      int32_t length_mm =
+          get_path_length_mm(std::ranges::min_element(plan.turns, {}, &TurnPlan::wrong_lane_count)->path);
       if (plan.path.detour_mm > 0) length_mm += std::max(plan.path.detour_mm, kVehicleSpacingMm);
-      arrays_.movements.push_back({index, plan.path.to_street,
-                                   std::max(compute_duration_ms(length_mm, step_mm), 1U) + (plan.is_u_turn() ? kUTurnCostMs : 0),
-                                   add_movement_closables(plan.path)});
+      arrays_.movements.push_back(
+          {index, plan.path.to_street,
+           std::max(compute_duration_ms(length_mm, step_mm), 1U) + (plan.is_u_turn() ? kUTurnCostMs : 0),
+           add_movement_closables(plan.path)});
     }
     for (const uint32_t lane : street.lanes.list_indices()) {
       arrays_.lanes[lane].turns = {static_cast<uint32_t>(arrays_.turns.size()), street.movements.count};
       for (uint32_t choice = 0; choice < plans.size(); ++choice) {
         const TurnPlan& plan = plans[choice].turns[lane - street.lanes.first];
-        arrays_.turns.push_back({.segments = append_slice(arrays_.segments, plan.path),
-                                 .length_mm = get_path_length_mm(plan.path),
-                                 .max_step_mm = steps_mm[choice],
-                                 .from_lane = lane,
-                                 .to_lane = arrays_.streets[plans[choice].path.to_street].lanes.first + plan.to_lane,
-                                 .movement = street.movements.first + choice,
-                                 .wrong_lane_count = plan.wrong_lane_count});
+        arrays_.turns.push_back(
+            {.segments = append_slice(arrays_.segments, plan.path),
+             .length_mm = get_path_length_mm(plan.path),
+             .max_step_mm = steps_mm[choice],
+             .from_lane = lane,
+             .to_lane = arrays_.streets[plans[choice].path.to_street].lanes.first + plan.to_lane,
+             .movement = street.movements.first + choice,
+             .wrong_lane_count = plan.wrong_lane_count});
       }
     }
   }
@@ -128,12 +136,14 @@ class ArrayBuilder {
     Box2 box;
     for (const Turn& turn : turns.select_from(network.turns)) {
       for (const LaneSegment& segment : network.get_path(turn)) {
-        const Point3& point = points.emplace_back(segment.compute_point(segment.offset_mm + segment.length_mm / 2));
+        const Point3& point =
+            points.emplace_back(segment.compute_point(segment.offset_mm + segment.length_mm / 2));
         box.add_point({point.x, point.y});
       }
     }
     const Point3 middle = {std::midpoint(box.min.x, box.max.x), std::midpoint(box.min.y, box.max.y)};
-    return std::ranges::min(points, {}, [&](const Point3& point) { return compute_distance_mm(point, middle); });
+    return std::ranges::min(points, {},
+                            [&](const Point3& point) { return compute_distance_mm(point, middle); });
   }
 
   void add_junctions() {
@@ -144,12 +154,14 @@ class ArrayBuilder {
     for (uint32_t junction = 0; junction < indices.size(); ++junction) {
       const RoadSlice streets = layout_.get_entries(junction);
       if (streets.count == 0) continue;
-      const RoadSlice lanes =
-          join_slices(arrays_.streets[streets.first].lanes, arrays_.streets[streets.first + streets.count - 1].lanes);
-      const RoadSlice turns = join_slices(arrays_.lanes[lanes.first].turns, arrays_.lanes[lanes.first + lanes.count - 1].turns);
+      const RoadSlice lanes = join_slices(arrays_.streets[streets.first].lanes,
+                                          arrays_.streets[streets.first + streets.count - 1].lanes);
+      const RoadSlice turns =
+          join_slices(arrays_.lanes[lanes.first].turns, arrays_.lanes[lanes.first + lanes.count - 1].turns);
       if (turns.count == 0) continue;
       indices[junction] = arrays_.junctions.size();
-      arrays_.junctions.push_back({.position = choose_position(turns), .streets = streets, .lanes = lanes, .turns = turns});
+      arrays_.junctions.push_back(
+          {.position = choose_position(turns), .streets = streets, .lanes = lanes, .turns = turns});
     }
     for (size_t street = 0; street < plans_.size(); ++street) {
       arrays_.streets[street].start_junction = indices[plans_[street].start_junction];
@@ -164,7 +176,8 @@ class ArrayBuilder {
       conflicts[junction] = list_turn_conflicts(network, network.junctions[junction]);
     });
     auto turn = arrays_.turns.begin();
-    for (const std::vector<TurnConflict>& list : conflicts | std::views::join) (turn++)->conflicts = append_slice(arrays_.conflicts, list);
+    for (const std::vector<TurnConflict>& list : conflicts | std::views::join)
+      (turn++)->conflicts = append_slice(arrays_.conflicts, list);
   }
 
   const RoadLayout& layout_;
@@ -189,7 +202,8 @@ RoadSlice RoadArrays::add_closables(std::vector<uint32_t> values) {
   return append_slice(closables, values);
 }
 
-RoadArrays make_road_arrays(const RoadLayout& layout, std::span<const std::vector<MovementPlan>> movements, ThreadPool& pool) {
+RoadArrays make_road_arrays(const RoadLayout& layout, std::span<const std::vector<MovementPlan>> movements,
+                            ThreadPool& pool) {
   return ArrayBuilder(layout, movements).build_arrays(pool);
 }
 

@@ -28,8 +28,9 @@ RoadSlice append_slice(std::vector<T>& array, const Range& values) {
   return {first, static_cast<uint32_t>(array.size()) - first};
 }
 
-/// The streets, lanes, movements, turns, conflicts and junctions. The streets have the indices that they have in
-/// `layout`, and their movements the order of `movements`. A junction without turns is left out.
-RoadArrays make_road_arrays(const RoadLayout& layout, std::span<const std::vector<MovementPlan>> movements, ThreadPool& pool);
+/// The streets, lanes, movements, turns, conflicts and junctions. The streets have the indices that they have
+/// in `layout`, and their movements the order of `movements`. A junction without turns is left out.
+RoadArrays make_road_arrays(const RoadLayout& layout, std::span<const std::vector<MovementPlan>> movements,
+                            ThreadPool& pool);
 
 }  // namespace throng

@@ -19,7 +19,8 @@ std::optional<int32_t> find_door_offset_mm(const LaneSegment& segment, const Doo
       std::abs(first_mm - second_mm) <= 2 * kToleranceMm)
     return std::nullopt;
   const float share = first_mm / (first_mm - second_mm);
-  const float along_mm = (1 - share) * segment.compute_along_mm(first) + share * segment.compute_along_mm(second);
+  const float along_mm =
+      (1 - share) * segment.compute_along_mm(first) + share * segment.compute_along_mm(second);
   if (along_mm < -kToleranceMm || along_mm > static_cast<float>(segment.length_mm) + kToleranceMm)
     return std::nullopt;
   return segment.offset_mm + std::clamp(round_to_integer(along_mm), 0, segment.length_mm);
@@ -49,12 +50,14 @@ void RoadClosables::add_doors(const Scenario& scenario) {
     Box2 box;
     for (const Point2& point : spec.line) box.add_point(point);
     index.visit_items(box.get_grown(kStopDistanceMm), 0, [&](const SegmentIndex::Item& item) {
-      if (std::abs(item.segment->start.z - scenario.levels[spec.level].elevation_mm) >= kVehicleHeightMm) return;
+      if (std::abs(item.segment->start.z - scenario.levels[spec.level].elevation_mm) >= kVehicleHeightMm)
+        return;
       const std::optional<int32_t> way_offset_mm = find_door_offset_mm(*item.segment, spec);
       if (!way_offset_mm) return;
       for (const uint32_t arc : {2 * item.path, 2 * item.path + 1}) {
         const int32_t offset_mm = graph_.convert_offset_mm(arc, *way_offset_mm);
-        barriers_[arc].push_back({std::max(offset_mm - kStopDistanceMm, 0), offset_mm, layout_.get_door_closable(door)});
+        barriers_[arc].push_back(
+            {std::max(offset_mm - kStopDistanceMm, 0), offset_mm, layout_.get_door_closable(door)});
       }
     });
   }
@@ -62,7 +65,8 @@ void RoadClosables::add_doors(const Scenario& scenario) {
 
 uint32_t RoadClosables::find_road_closable(uint32_t arc, int32_t offset_mm) const {
   const std::vector<WayPart>& parts = graph_.get_way(arc).parts;
-  const auto next = std::ranges::upper_bound(parts, graph_.convert_offset_mm(arc, offset_mm), {}, &WayPart::begin_mm);
+  const auto next =
+      std::ranges::upper_bound(parts, graph_.convert_offset_mm(arc, offset_mm), {}, &WayPart::begin_mm);
   return layout_.get_road_closable(next[-1].road);
 }
 

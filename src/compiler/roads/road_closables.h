@@ -32,7 +32,8 @@ class RoadClosables {
   /// The closable of the road at `offset_mm` along `arc`.
   uint32_t find_road_closable(uint32_t arc, int32_t offset_mm) const;
 
-  /// Appends the closables that a vehicle passes on the consecutive `spans`, without the road on which it starts.
+  /// Appends the closables that a vehicle passes on the consecutive `spans`, without the road on which it
+  /// starts.
   void append_closables(std::span<const ArcSpan> spans, std::vector<uint32_t>& closables) const;
 
   bool is_door(uint32_t closable) const { return closable < layout_.get_road_closable(0); }

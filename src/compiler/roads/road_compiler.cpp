@@ -22,17 +22,19 @@ constexpr int32_t kFootprintHalfLengthMm = kVehicleHalfLengthMm + 600;
 
 RoadFootprint::Capsule make_lane_capsule(const LaneSegment& segment) {
   const auto length_mm = static_cast<int32_t>(compute_distance_mm(segment.start, compute_end_point(segment)));
-  return {{shift_ahead(segment.start, segment, -kFootprintHalfLengthMm), segment.direction_x, segment.direction_y, 0,
-           length_mm + 2 * kFootprintHalfLengthMm},
+  return {{shift_ahead(segment.start, segment, -kFootprintHalfLengthMm), segment.direction_x,
+           segment.direction_y, 0, length_mm + 2 * kFootprintHalfLengthMm},
           kFootprintHalfWidthMm};
 }
 
 /// Appends a disc for each level of `junction`, or the capsules of its turns where a disc would be large.
-void append_junction_capsules(const RoadNetwork& network, const Junction& junction, std::vector<RoadFootprint::Capsule>& capsules) {
+void append_junction_capsules(const RoadNetwork& network, const Junction& junction,
+                              std::vector<RoadFootprint::Capsule>& capsules) {
   constexpr double kMaxDiscRadiusMm = 25000;
   std::map<int32_t, std::vector<RoadFootprint::Capsule>> levels;
   for (const Turn& turn : junction.turns.select_from(network.turns)) {
-    for (const LaneSegment& segment : network.get_path(turn)) levels[segment.start.z].push_back(make_lane_capsule(segment));
+    for (const LaneSegment& segment : network.get_path(turn))
+      levels[segment.start.z].push_back(make_lane_capsule(segment));
   }
   for (const auto& [elevation_mm, turn_capsules] : levels) {
     std::vector<Point3> points;
@@ -40,7 +42,8 @@ void append_junction_capsules(const RoadNetwork& network, const Junction& juncti
       points.insert(points.end(), {capsule.axis.start, compute_end_point(capsule.axis)});
     Box3 box = kEmptyBox;
     for (const Point3& point : points) box = box.get_union(make_point_box(point));
-    const Point3 center = {std::midpoint(box.min.x, box.max.x), std::midpoint(box.min.y, box.max.y), elevation_mm};
+    const Point3 center = {std::midpoint(box.min.x, box.max.x), std::midpoint(box.min.y, box.max.y),
+                           elevation_mm};
     double radius_mm = 0;
     for (const Point3& point : points) radius_mm = std::max(radius_mm, compute_distance_mm(center, point));
     if (radius_mm <= kMaxDiscRadiusMm) {
@@ -60,8 +63,8 @@ std::vector<RoadFootprint::Capsule> list_capsules(const RoadNetwork& network) {
   return capsules;
 }
 
-/// A turn cuts corners, so it can sweep a street that the lanes as drawn leave clear. Its junction then grows,
-/// which changes its turns, so this repeats until the junctions are stable.
+/// A turn cuts corners, so it can sweep a street that the lanes as drawn leave clear. Its junction then
+/// grows, which changes its turns, so this repeats until the junctions are stable.
 RoadArrays compile_roads(const RoadMap& map, CompileErrors& errors, ThreadPool& pool) {
   constexpr int kMaxRoundCount = 6;
   std::vector<WayOverlap> overlaps = list_lane_overlaps(map.graph, map.lanes, pool);
@@ -87,15 +90,19 @@ RoadArrays compile_roads(const RoadMap& map, CompileErrors& errors, ThreadPool& 
 /// By flow: whether it has a route while everything is open.
 std::vector<bool> find_routed_flows(const RoadNetwork& network, ThreadPool& pool) {
   std::vector<std::vector<uint32_t>> destination_flows(network.destinations.size());
-  for (uint32_t flow = 0; flow < network.flows.size(); ++flow) destination_flows[network.flows[flow].destination].push_back(flow);
+  for (uint32_t flow = 0; flow < network.flows.size(); ++flow)
+    destination_flows[network.flows[flow].destination].push_back(flow);
   std::vector<uint8_t> has_route(network.flows.size());
   pool.run_loop(destination_flows.size(), [&](size_t destination, size_t) {
     if (destination_flows[destination].empty()) return;
     const FreeRoutes routes(network, {}, destination);
     const auto is_routed = [&](const VehicleOrigin& origin) {
-      return find_open_arrival(network, {}, destination, origin.street, origin.offset_mm, origin.offset_mm) != nullptr ||
+      return find_open_arrival(network, {}, destination, origin.street, origin.offset_mm, origin.offset_mm) !=
+                 nullptr ||
              std::ranges::any_of(network.streets[origin.street].movements.select_from(network.movements),
-                                 [&](const Movement& movement) { return routes.get_time_ms(movement.to_street) != kNoRouteMs; });
+                                 [&](const Movement& movement) {
+                                   return routes.get_time_ms(movement.to_street) != kNoRouteMs;
+                                 });
     };
     for (const uint32_t flow : destination_flows[destination])
       has_route[flow] = std::ranges::any_of(network.get_origins(network.flows[flow]), is_routed) ? 1 : 0;
@@ -119,7 +126,8 @@ void check_routes(const RoadMap& map, const RoadNetwork& network, CompileErrors&
     if (std::ranges::any_of(scenario.exits, [](const auto& exit) { return exit.capacity.has_value(); }))
       ends += " (one with a 'capacity' admits only pedestrians)";
     if (scenario.vehicles[index].to) {
-      const Point3& end = map.endpoints.targets[map.endpoints.destinations[flow.destination].targets.front()].point;
+      const Point3& end =
+          map.endpoints.targets[map.endpoints.destinations[flow.destination].targets.front()].point;
       ends = fmt::format("{} to {}, the road points nearest to 'from' and 'to'", start,
                          describe_point(scenario, {end.x, end.y}));
     }
@@ -140,7 +148,8 @@ std::vector<bool> find_flows_with_route(const Scenario& scenario, ThreadPool& po
   return find_routed_flows(arrays.get_view(), pool);
 }
 
-void add_road_sections(const Scenario& scenario, CompileErrors& errors, ThreadPool& pool, WorldFileWriter& writer) {
+void add_road_sections(const Scenario& scenario, CompileErrors& errors, ThreadPool& pool,
+                       WorldFileWriter& writer) {
   RoadArrays arrays;
   RoadHeader header;
   if (!scenario.vehicles.empty()) {
@@ -152,7 +161,8 @@ void add_road_sections(const Scenario& scenario, CompileErrors& errors, ThreadPo
     header.is_left_hand = scenario.driving_side == DrivingSide::kLeft ? 1 : 0;
   }
   writer.add_section(kRoadHeaderSection, std::vector{header});
-  visit_road_sections([&](std::string_view name, const auto& values) { writer.add_section(name, values); }, arrays);
+  visit_road_sections([&](std::string_view name, const auto& values) { writer.add_section(name, values); },
+                      arrays);
   RoadFootprint::add_sections(list_capsules(arrays.get_view()), writer);
 }
 

@@ -100,7 +100,8 @@ class ControlBuilder {
       for (const MovementPlan& movement : movements) {
         const ArcSpan& exit = movement.path.spans.back();
         const std::vector<uint32_t> exit_roads = list_roads(exit);
-        arm_turns_.push_back({static_cast<uint32_t>(arms_.size()), &movement, compute_rank(exit.arc, exit_roads, exit_roads[0]),
+        arm_turns_.push_back({static_cast<uint32_t>(arms_.size()), &movement,
+                              compute_rank(exit.arc, exit_roads, exit_roads[0]),
                               movement.is_regular() && movement.turns[lane].wrong_lane_count == 0});
       }
     }
@@ -113,17 +114,22 @@ class ControlBuilder {
     const JunctionSpec* chosen = std::ranges::min(
         specs_, {}, [](const JunctionSpec* spec) { return std::pair(spec->phases.empty(), spec->control); });
     for (const JunctionSpec* spec : specs_) {
-      if (!spec->phases.empty() && std::tie(spec->phases, spec->offset_seconds) != std::tie(chosen->phases, chosen->offset_seconds))
-        errors.add_error(spec->name, "'{}' is in the same junction, and has other 'phases' or another 'offset'", chosen->name.id);
+      if (!spec->phases.empty() &&
+          std::tie(spec->phases, spec->offset_seconds) != std::tie(chosen->phases, chosen->offset_seconds))
+        errors.add_error(spec->name,
+                         "'{}' is in the same junction, and has other 'phases' or another 'offset'",
+                         chosen->name.id);
     }
     return chosen;
   }
 
-  /// Whether `predicate(other)` holds for a regular turn of another arm that crosses `turn` or merges with it.
+  /// Whether `predicate(other)` holds for a regular turn of another arm that crosses `turn` or merges with
+  /// it.
   template <typename Predicate>
   bool has_rival(size_t turn, Predicate&& predicate) const {
     const auto is_rival = [&](size_t other) {
-      return arm_turns_[other].is_regular && arm_turns_[other].arm != arm_turns_[turn].arm && predicate(other);
+      return arm_turns_[other].is_regular && arm_turns_[other].arm != arm_turns_[turn].arm &&
+             predicate(other);
     };
     for (const TurnConflict& conflict : turns_[turn].conflicts.select_from<TurnConflict>(arrays_.conflicts)) {
       if (is_rival(conflict.turn - junction_.turns.first)) return true;
@@ -137,7 +143,8 @@ class ControlBuilder {
   template <typename Predicate>
   bool has_rival_pair(Predicate&& predicate) const {
     return std::ranges::any_of(list_turns(), [&](size_t turn) {
-      return arm_turns_[turn].is_regular && has_rival(turn, [&](size_t other) { return predicate(turn, other); });
+      return arm_turns_[turn].is_regular &&
+             has_rival(turn, [&](size_t other) { return predicate(turn, other); });
     });
   }
 
@@ -171,15 +178,18 @@ class ControlBuilder {
       axes.push_back(axis);
     }
     // The signal starts with the axis of the highest rank.
-    std::ranges::sort(axes, {}, [&](const std::vector<uint32_t>& axis) { return std::pair(-arms_[axis[0]].rank, axis[0]); });
+    std::ranges::sort(axes, {}, [&](const std::vector<uint32_t>& axis) {
+      return std::pair(-arms_[axis[0]].rank, axis[0]);
+    });
     return axes;
   }
 
   /// Whether two streams cross that no rank orders. The turns into lesser roads are not streams.
   bool needs_signal(std::span<const std::vector<uint32_t>> axes) const {
     const auto passes_roundabout = [&](const ArmTurn& turn) {
-      return std::ranges::any_of(turn.movement->path.spans,
-                                 [&](const ArcSpan& span) { return map_.graph.get_way(span.arc).is_roundabout; });
+      return std::ranges::any_of(turn.movement->path.spans, [&](const ArcSpan& span) {
+        return map_.graph.get_way(span.arc).is_roundabout;
+      });
     };
     if (std::ranges::any_of(arm_turns_, passes_roundabout)) return false;
     const bool has_ranks = has_rank_conflict();
@@ -189,13 +199,16 @@ class ControlBuilder {
     return has_rival_pair([&](size_t turn, size_t other) {
       const std::vector<uint32_t> arms = {std::min(arm_turns_[turn].arm, arm_turns_[other].arm),
                                           std::max(arm_turns_[turn].arm, arm_turns_[other].arm)};
-      return are_crossing(turn, other) && is_stream(turn) && is_stream(other) && std::ranges::find(axes, arms) == axes.end();
+      return are_crossing(turn, other) && is_stream(turn) && is_stream(other) &&
+             std::ranges::find(axes, arms) == axes.end();
     });
   }
 
   /// The priorities while `green_arms` have green. A far-side turn yields to the other green arms.
   std::vector<uint8_t> make_phase(std::span<const uint32_t> green_arms) const {
-    const auto is_green = [&](size_t turn) { return std::ranges::find(green_arms, arm_turns_[turn].arm) != green_arms.end(); };
+    const auto is_green = [&](size_t turn) {
+      return std::ranges::find(green_arms, arm_turns_[turn].arm) != green_arms.end();
+    };
     std::vector<uint8_t> phase(turns_.size(), kRedPriority);
     for (const size_t turn : list_turns() | std::views::filter(is_green)) {
       const bool is_yielding = arm_turns_[turn].movement->is_far_side() && has_rival(turn, is_green);
@@ -230,7 +243,8 @@ class ControlBuilder {
     const std::vector<uint8_t> own = make_phase(green_arms);
     std::vector<uint8_t>& phase = phases_.emplace_back(own);
     for (const size_t turn : list_turns()) {
-      if (own[turn] == kRedPriority && !has_rival(turn, [&](size_t other) { return own[other] != kRedPriority; }))
+      if (own[turn] == kRedPriority &&
+          !has_rival(turn, [&](size_t other) { return own[other] != kRedPriority; }))
         phase[turn] = kYieldingPriority;
     }
   }
@@ -257,16 +271,19 @@ class ControlBuilder {
   /// A far-side turn yields to the traffic of its own rank, unless it follows the major road.
   uint8_t compute_priority(size_t turn, bool has_ranks) const {
     const ArmTurn& arm_turn = arm_turns_[turn];
-    if (arm_turn.movement->is_u_turn() && arrays_.streets[arms_[arm_turn.arm].street].movements.count > 1) return kYieldingPriority;
+    if (arm_turn.movement->is_u_turn() && arrays_.streets[arms_[arm_turn.arm].street].movements.count > 1)
+      return kYieldingPriority;
     const bool is_major = !has_ranks || get_rank(turn) == top_rank_;
-    const bool is_yielding = arm_turn.movement->is_far_side() && !(has_ranks && is_major && arm_turn.exit_rank >= top_rank_) &&
+    const bool is_yielding = arm_turn.movement->is_far_side() &&
+                             !(has_ranks && is_major && arm_turn.exit_rank >= top_rank_) &&
                              has_rival(turn, [&](size_t other) { return are_crossing(turn, other); });
     return (is_major ? kMajorPriority : kMinorPriority) - (is_yielding ? 1 : 0);
   }
 
   bool is_merging(size_t turn) const {
     return arm_turns_[turn].is_regular && std::ranges::any_of(list_turns(), [&](size_t other) {
-             return other != turn && arm_turns_[other].is_regular && turns_[other].to_lane == turns_[turn].to_lane;
+             return other != turn && arm_turns_[other].is_regular &&
+                    turns_[other].to_lane == turns_[turn].to_lane;
            });
   }
 
@@ -292,7 +309,9 @@ class ControlBuilder {
       junction_.control = JunctionControl::kZipper;
       const int32_t step_mm = turns_[turn].max_step_mm;
       turns_[turn].is_zipper = arrays_.lanes[turns_[turn].to_lane].length_mm >
-                               compute_request_distance_mm(JunctionControl::kZipper, step_mm, step_mm) ? 1 : 0;
+                                       compute_request_distance_mm(JunctionControl::kZipper, step_mm, step_mm)
+                                   ? 1
+                                   : 0;
     }
   }
 
@@ -324,7 +343,8 @@ std::vector<uint32_t> count_junction_sides(const JunctionZones& zones) {
 }  // namespace
 
 JunctionSpecLocations locate_junction_specs(const RoadLayout& layout) {
-  // Maps tag a signal at its stop lines, whereas the phases of a fixed-time one name the roads of one junction.
+  // Maps tag a signal at its stop lines, whereas the phases of a fixed-time one name the roads of one
+  // junction.
   constexpr int32_t kMaxDistanceMm = 30000;
   constexpr int32_t kMaxFixedDistanceMm = 10000;
   const RoadMap& map = layout.get_map();
@@ -337,32 +357,42 @@ JunctionSpecLocations locate_junction_specs(const RoadLayout& layout) {
     // A junction with a fork precedes one at which only the lanes change.
     std::tuple<bool, double, uint32_t> nearest_junction = {true, max_distance_mm, kNoIndex};
     std::tuple<double, uint32_t, int32_t> nearest_point = {max_distance_mm, kNoIndex, 0};
-    index.visit_items(Box2{spec.at, spec.at}.get_grown(max_distance_mm), 0, [&](const SegmentIndex::Item& item) {
-      if (std::abs(item.segment->start.z - map.scenario.levels[spec.level].elevation_mm) >= kVehicleHeightMm) return;
-      const Projection projection = project_onto_path({item.segment, 1}, {spec.at.x, spec.at.y});
-      nearest_point = std::min(nearest_point, {projection.distance_mm, item.path, projection.offset_mm});
-      for (const JunctionZone& zone : layout.get_zones().way_zones[item.path]) {
-        const double distance_mm =
-            projection.distance_mm + std::abs(projection.offset_mm - std::clamp(projection.offset_mm, zone.begin_mm, zone.end_mm));
-        if (distance_mm < max_distance_mm && side_counts[zone.junction] > 1)
-          nearest_junction = std::min(nearest_junction, {side_counts[zone.junction] == 2, distance_mm, zone.junction});
-      }
-    });
+    index.visit_items(
+        Box2{spec.at, spec.at}.get_grown(max_distance_mm), 0, [&](const SegmentIndex::Item& item) {
+          if (std::abs(item.segment->start.z - map.scenario.levels[spec.level].elevation_mm) >=
+              kVehicleHeightMm)
+            return;
+          const Projection projection = project_onto_path({item.segment, 1}, {spec.at.x, spec.at.y});
+          nearest_point = std::min(nearest_point, {projection.distance_mm, item.path, projection.offset_mm});
+          for (const JunctionZone& zone : layout.get_zones().way_zones[item.path]) {
+            const double distance_mm =
+                projection.distance_mm +
+                std::abs(projection.offset_mm - std::clamp(projection.offset_mm, zone.begin_mm, zone.end_mm));
+            if (distance_mm < max_distance_mm && side_counts[zone.junction] > 1)
+              nearest_junction =
+                  std::min(nearest_junction, {side_counts[zone.junction] == 2, distance_mm, zone.junction});
+          }
+        });
     const auto [distance_mm, way, offset_mm] = nearest_point;
-    if (locations.junctions.emplace_back(std::get<2>(nearest_junction)) == kNoIndex && !spec.phases.empty() && way != kNoIndex)
+    if (locations.junctions.emplace_back(std::get<2>(nearest_junction)) == kNoIndex && !spec.phases.empty() &&
+        way != kNoIndex)
       locations.missing_junctions.push_back({way, offset_mm, offset_mm, way, offset_mm});
   }
   return locations;
 }
 
 void add_junction_controls(const RoadLayout& layout, std::span<const std::vector<MovementPlan>> movements,
-                           std::span<const uint32_t> spec_junctions, CompileErrors& errors, RoadArrays& arrays) {
+                           std::span<const uint32_t> spec_junctions, CompileErrors& errors,
+                           RoadArrays& arrays) {
   std::vector<std::vector<const JunctionSpec*>> specs(layout.get_zones().junction_count);
   for (size_t spec = 0; spec < spec_junctions.size(); ++spec) {
-    if (spec_junctions[spec] != kNoIndex) specs[spec_junctions[spec]].push_back(&layout.get_map().scenario.junctions[spec]);
+    if (spec_junctions[spec] != kNoIndex)
+      specs[spec_junctions[spec]].push_back(&layout.get_map().scenario.junctions[spec]);
   }
   for (Junction& junction : arrays.junctions) {
-    ControlBuilder(layout, movements, std::move(specs[layout.get_streets()[junction.streets.first].end_junction]), junction, arrays)
+    ControlBuilder(layout, movements,
+                   std::move(specs[layout.get_streets()[junction.streets.first].end_junction]), junction,
+                   arrays)
         .add_control(errors);
   }
 }

@@ -21,6 +21,7 @@ JunctionSpecLocations locate_junction_specs(const RoadLayout& layout);
 /// Sets the control and the phases of each junction, and the priorities of its turns. It reads Turn::feeder.
 /// `spec_junctions` is JunctionSpecLocations::junctions.
 void add_junction_controls(const RoadLayout& layout, std::span<const std::vector<MovementPlan>> movements,
-                           std::span<const uint32_t> spec_junctions, CompileErrors& errors, RoadArrays& arrays);
+                           std::span<const uint32_t> spec_junctions, CompileErrors& errors,
+                           RoadArrays& arrays);
 
 }  // namespace throng

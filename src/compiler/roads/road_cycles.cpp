@@ -11,8 +11,8 @@ namespace throng {
 namespace {
 
 /// The movement into `start` that closes the shortest cycle of one-way streets, or kNoIndex.
-uint32_t find_feeding_movement(const RoadNetwork& network, std::span<const std::vector<MovementPlan>> movements,
-                               uint32_t start) {
+uint32_t find_feeding_movement(const RoadNetwork& network,
+                               std::span<const std::vector<MovementPlan>> movements, uint32_t start) {
   constexpr int32_t kMaxCycleLengthMm = 600'000;
   // The length up to the start of a street, and the movement into it.
   std::set<std::pair<int32_t, uint32_t>> queue;
@@ -23,7 +23,8 @@ uint32_t find_feeding_movement(const RoadNetwork& network, std::span<const std::
     for (uint32_t choice = 0; choice < street.movements.count; ++choice) {
       const MovementPlan& plan = movements[index][choice];
       const int64_t total_mm = int64_t{length_mm} + street.length_mm + get_path_length_mm(plan.turns[0].path);
-      if (plan.is_regular() && total_mm < kMaxCycleLengthMm) queue.emplace(total_mm, street.movements.first + choice);
+      if (plan.is_regular() && total_mm < kMaxCycleLengthMm)
+        queue.emplace(total_mm, street.movements.first + choice);
     }
   };
   for (expand_street(start, 0); !queue.empty();) {
@@ -37,10 +38,13 @@ uint32_t find_feeding_movement(const RoadNetwork& network, std::span<const std::
 /// The turn of `movement` into `to_lane`, or else into the nearest lane.
 uint32_t find_nearest_turn(const RoadNetwork& network, uint32_t movement, uint32_t to_lane) {
   const Street& street = network.streets[network.movements[movement].from_street];
-  const auto get_turn = [&](uint32_t lane) { return network.lanes[lane].turns.first + movement - street.movements.first; };
+  const auto get_turn = [&](uint32_t lane) {
+    return network.lanes[lane].turns.first + movement - street.movements.first;
+  };
   return get_turn(std::ranges::min(street.lanes.list_indices(), {}, [&](uint32_t lane) {
     const Turn& turn = network.turns[get_turn(lane)];
-    return std::pair(std::max(turn.to_lane, to_lane) - std::min(turn.to_lane, to_lane), turn.wrong_lane_count);
+    return std::pair(std::max(turn.to_lane, to_lane) - std::min(turn.to_lane, to_lane),
+                     turn.wrong_lane_count);
   }));
 }
 
@@ -60,12 +64,14 @@ bool is_small_ring(const RoadArrays& arrays, std::span<const uint32_t> streets) 
     starts.insert(street.start_junction);
     ends.insert(street.end_junction);
   }
-  return starts == ends && streets.size() > 1 && min_length_mm < kMaxShortestStreetMm && length_mm <= kMaxRingLengthMm;
+  return starts == ends && streets.size() > 1 && min_length_mm < kMaxShortestStreetMm &&
+         length_mm <= kMaxRingLengthMm;
 }
 
 }  // namespace
 
-void mark_feeders(std::span<const std::vector<MovementPlan>> movements, ThreadPool& pool, RoadArrays& arrays) {
+void mark_feeders(std::span<const std::vector<MovementPlan>> movements, ThreadPool& pool,
+                  RoadArrays& arrays) {
   const RoadNetwork network = arrays.get_view();
   std::vector<uint32_t> feeding_movements(network.streets.size());
   pool.run_loop(feeding_movements.size(), [&](size_t street, size_t) {
@@ -73,7 +79,8 @@ void mark_feeders(std::span<const std::vector<MovementPlan>> movements, ThreadPo
   });
   for (Turn& turn : arrays.turns) {
     const uint32_t movement = feeding_movements[network.lanes[turn.to_lane].street];
-    if (movement != kNoIndex && movement != turn.movement) turn.feeder = find_nearest_turn(network, movement, turn.to_lane);
+    if (movement != kNoIndex && movement != turn.movement)
+      turn.feeder = find_nearest_turn(network, movement, turn.to_lane);
   }
 }
 
@@ -94,7 +101,8 @@ void add_small_rings(const RoadLayout& layout, RoadArrays& arrays) {
   for (const auto& [root, streets] : roundabouts) {
     if (!is_small_ring(arrays, streets)) continue;
     for (const uint32_t street : streets)
-      arrays.junctions[arrays.streets[street].end_junction].ring = arrays.streets[street].ring = arrays.rings.size();
+      arrays.junctions[arrays.streets[street].end_junction].ring = arrays.streets[street].ring =
+          arrays.rings.size();
     arrays.rings.push_back({append_slice(arrays.ring_streets, streets)});
   }
 }

@@ -49,16 +49,19 @@ class FlowBuilder {
       arrays.flows.push_back({origin.point, origins, endpoints.flow_destinations[flow]});
       for (uint32_t destination = endpoints.flow_destinations[flow]; destination != kNoIndex;
            destination = endpoints.destinations[destination].fallback)
-        add_local_arrivals(origin, origins.select_from<VehicleOrigin>(arrays.origins), destination, arrivals[destination]);
+        add_local_arrivals(origin, origins.select_from<VehicleOrigin>(arrays.origins), destination,
+                           arrivals[destination]);
     }
     for (size_t destination = 0; destination < arrivals.size(); ++destination) {
       const TargetSet& targets = endpoints.destinations[destination];
       for (const uint32_t target : targets.targets)
         arrivals[destination].insert(target_arrivals[target].begin(), target_arrivals[target].end());
-      const RoadSlice slice = {static_cast<uint32_t>(arrays.arrivals.size()), static_cast<uint32_t>(arrivals[destination].size())};
+      const RoadSlice slice = {static_cast<uint32_t>(arrays.arrivals.size()),
+                               static_cast<uint32_t>(arrivals[destination].size())};
       arrays.destinations.push_back({slice, targets.exit, targets.fallback});
       for (const ArrivalDraft& draft : arrivals[destination])
-        arrays.arrivals.push_back({draft.street, draft.offset_mm, draft.exit, arrays.add_closables(draft.closables)});
+        arrays.arrivals.push_back(
+            {draft.street, draft.offset_mm, draft.exit, arrays.add_closables(draft.closables)});
     }
   }
 
@@ -79,12 +82,13 @@ class FlowBuilder {
   /// The last street of `arc` that starts at or before `offset_mm`, or kNoIndex.
   uint32_t find_previous_street(uint32_t arc, int32_t offset_mm) const {
     const std::span<const uint32_t> streets = layout_.get_arc_streets(arc);
-    const auto next =
-        std::ranges::upper_bound(streets, offset_mm, {}, [&](uint32_t street) { return streets_[street].span.begin_mm; });
+    const auto next = std::ranges::upper_bound(
+        streets, offset_mm, {}, [&](uint32_t street) { return streets_[street].span.begin_mm; });
     return next == streets.begin() ? kNoIndex : next[-1];
   }
 
-  /// Adds an origin on `street`, unless it has one. `spans` lead from the road point to the centre of the car.
+  /// Adds an origin on `street`, unless it has one. `spans` lead from the road point to the centre of the
+  /// car.
   void add_origin(uint32_t street, std::span<const ArcSpan> spans, OriginDrafts& drafts) const {
     const LaneBundle& lanes = streets_[street].lanes;
     const ArcSpan& last = spans.back();
@@ -93,7 +97,8 @@ class FlowBuilder {
     draft.closables = {map_.closables.find_road_closable(spans[0].arc, spans[0].begin_mm)};
     const int32_t front_mm = lanes.convert_to_arc_offset_mm(draft.offset_mm + 2 * kVehicleHalfLengthMm);
     for (const ArcBarrier& barrier : map_.closables.get_barriers(last.arc)) {
-      if (barrier.offset_mm > last.end_mm && barrier.stop_offset_mm < front_mm) draft.closables.push_back(barrier.closable);
+      if (barrier.offset_mm > last.end_mm && barrier.stop_offset_mm < front_mm)
+        draft.closables.push_back(barrier.closable);
     }
     map_.closables.append_closables(spans, draft.closables);
     drafts.emplace(street, std::move(draft));
@@ -116,7 +121,8 @@ class FlowBuilder {
     if (zone != nullptr && contains_start(*zone, first_arc) &&
         graph_.convert_offset_mm(first_arc, position.offset_mm) <= kAtNodeDistanceMm) {
       std::vector<uint32_t> arcs = graph_.node_arcs[graph_.get_start_node(first_arc)];
-      std::ranges::stable_partition(arcs, [&](uint32_t arc) { return !layout_.get_arc_streets(arc).empty(); });
+      std::ranges::stable_partition(arcs,
+                                    [&](uint32_t arc) { return !layout_.get_arc_streets(arc).empty(); });
       for (const uint32_t arc : arcs) {
         if (graph_.get_lane_count(arc) > 0) add_junction_origins(arc, 0, drafts);
       }
@@ -126,8 +132,11 @@ class FlowBuilder {
       const int32_t offset_mm = graph_.convert_offset_mm(arc, position.offset_mm);
       const bool has_lanes = graph_.get_lane_count(arc) > 0;
       if (zone == nullptr) {
-        if (has_lanes) add_origin(find_previous_street(arc, offset_mm), std::array{ArcSpan{arc, offset_mm, offset_mm}}, drafts);
-      } else if (has_lanes || (contains_start(*zone, arc ^ 1) && length_mm - offset_mm <= kNearNodeDistanceMm)) {
+        if (has_lanes)
+          add_origin(find_previous_street(arc, offset_mm), std::array{ArcSpan{arc, offset_mm, offset_mm}},
+                     drafts);
+      } else if (has_lanes ||
+                 (contains_start(*zone, arc ^ 1) && length_mm - offset_mm <= kNearNodeDistanceMm)) {
         add_junction_origins(arc, offset_mm, drafts);
       }
     }
@@ -141,7 +150,8 @@ class FlowBuilder {
     return append_slice(arrays.origins, origins);
   }
 
-  /// The exit of `target`, and the doors that may be before that exit, since vehicles arrive kExitMarginMm early.
+  /// The exit of `target`, and the doors that may be before that exit, since vehicles arrive kExitMarginMm
+  /// early.
   std::vector<uint32_t> list_exit_closables(const WayPosition& target, uint32_t arc) const {
     constexpr int32_t kDoorRangeMm = kExitMarginMm + 500;
     if (target.exit == kNoIndex) return {};
@@ -161,20 +171,23 @@ class FlowBuilder {
       const int32_t offset_mm = graph_.convert_offset_mm(arc, target.offset_mm);
       const auto add_arrival = [&](uint32_t street, int32_t arc_offset_mm, std::span<const ArcSpan> spans) {
         ArrivalDraft& draft = arrivals.emplace_back(
-            ArrivalDraft{street, std::max(streets_[street].lanes.convert_to_lane_offset_mm(arc_offset_mm), 1), target.exit,
-                         list_exit_closables(target, arc)});
+            ArrivalDraft{street, std::max(streets_[street].lanes.convert_to_lane_offset_mm(arc_offset_mm), 1),
+                         target.exit, list_exit_closables(target, arc)});
         map_.closables.append_closables(spans, draft.closables);
       };
       if (const uint32_t street = find_previous_street(arc, offset_mm); street != kNoIndex) {
-        add_arrival(street, offset_mm, std::array{ArcSpan{arc, std::min(streets_[street].span.end_mm, offset_mm), offset_mm}});
+        add_arrival(street, offset_mm,
+                    std::array{ArcSpan{arc, std::min(streets_[street].span.end_mm, offset_mm), offset_mm}});
       }
-      if (zone == nullptr || !contains_start(*zone, arc) || (graph_.get_lane_count(arc) == 0 && offset_mm > kNearNodeDistanceMm))
+      if (zone == nullptr || !contains_start(*zone, arc) ||
+          (graph_.get_lane_count(arc) == 0 && offset_mm > kNearNodeDistanceMm))
         continue;
       for (const uint32_t street : layout_.get_entries(zone->junction).list_indices()) {
         const ArcSpan& span = streets_[street].span;
         for (JunctionPath& path : layout_.list_paths(span.arc, span.end_mm)) {
           const uint32_t last_arc = path.spans.back().arc;
-          if (path.to_street != kNoIndex || graph_.get_end_node(last_arc) != graph_.get_start_node(arc) || last_arc == (arc ^ 1))
+          if (path.to_street != kNoIndex || graph_.get_end_node(last_arc) != graph_.get_start_node(arc) ||
+              last_arc == (arc ^ 1))
             continue;
           if (offset_mm > kAtNodeDistanceMm) path.spans.push_back({arc, 0, offset_mm});
           add_arrival(street, span.end_mm, path.spans);
@@ -185,8 +198,8 @@ class FlowBuilder {
   }
 
   /// A car that starts in the junction of its target is born past that junction, so it arrives at once.
-  void add_local_arrivals(const WayPosition& origin, std::span<const VehicleOrigin> origins, uint32_t destination,
-                          std::set<ArrivalDraft>& arrivals) const {
+  void add_local_arrivals(const WayPosition& origin, std::span<const VehicleOrigin> origins,
+                          uint32_t destination, std::set<ArrivalDraft>& arrivals) const {
     const JunctionZone* origin_zone = find_zone(origin);
     if (origin_zone == nullptr) return;
     for (const uint32_t index : map_.endpoints.destinations[destination].targets) {
@@ -194,7 +207,8 @@ class FlowBuilder {
       const JunctionZone* zone = find_zone(target);
       if (zone == nullptr || zone->junction != origin_zone->junction) continue;
       for (const VehicleOrigin& start : origins)
-        arrivals.insert({start.street, kMinStreetLengthMm, target.exit, list_exit_closables(target, 2 * target.way)});
+        arrivals.insert(
+            {start.street, kMinStreetLengthMm, target.exit, list_exit_closables(target, 2 * target.way)});
     }
   }
 

@@ -4,8 +4,8 @@
 
 namespace throng {
 
-/// Adds the flows, origins, destinations and arrivals to the result of make_road_arrays. Origins in a junction
-/// move to the streets after it, and arrivals to the ends of the streets before it.
+/// Adds the flows, origins, destinations and arrivals to the result of make_road_arrays. Origins in a
+/// junction move to the streets after it, and arrivals to the ends of the streets before it.
 void add_vehicle_flows(const RoadLayout& layout, RoadArrays& arrays);
 
 }  // namespace throng

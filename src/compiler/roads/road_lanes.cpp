@@ -16,7 +16,8 @@ using CenterLine = std::vector<CenterPoint>;
 LaneSegment make_chord(const Point3& from, const Point3& to, const LaneSegment& fallback) {
   constexpr double kMinChordMm = 20;
   const double length_mm = compute_distance_mm(from, to);
-  LaneSegment chord = {from, fallback.direction_x, fallback.direction_y, 0, static_cast<int32_t>(std::lrint(length_mm))};
+  LaneSegment chord = {from, fallback.direction_x, fallback.direction_y, 0,
+                       static_cast<int32_t>(std::lrint(length_mm))};
   if (length_mm < kMinChordMm) return chord;
   chord.direction_x = static_cast<float>((to.x - from.x) / length_mm);
   chord.direction_y = static_cast<float>((to.y - from.y) / length_mm);
@@ -32,8 +33,8 @@ CenterPoint interpolate_center(const CenterPoint& from, const CenterPoint& to, d
           interpolate_offsets(from.offset_mm, to.offset_mm, fraction)};
 }
 
-/// Replaces each sharp corner, at which a body would reach into the next lane, with a curve of `radius_mm`, or
-/// the largest that fits.
+/// Replaces each sharp corner, at which a body would reach into the next lane, with a curve of `radius_mm`,
+/// or the largest that fits.
 CenterLine round_corners(const CenterLine& line, int32_t radius_mm) {
   constexpr double kMaxSharpCosine = 0.87;
   constexpr int kSegmentCount = 4;
@@ -124,7 +125,8 @@ CenterLine subdivide_line(const CenterLine& line, std::span<const int32_t> offse
   const auto add_points_to = [&](const CenterPoint& end) {
     const CenterPoint start = result.back();
     const int32_t count = (end.offset_mm - start.offset_mm - 1) / kMaxSegmentMm + 1;
-    for (int32_t step = 1; step < count; ++step) result.push_back(interpolate_center(start, end, 1.0 * step / count));
+    for (int32_t step = 1; step < count; ++step)
+      result.push_back(interpolate_center(start, end, 1.0 * step / count));
     result.push_back(end);
   };
   auto next = offsets_mm.begin();
@@ -133,7 +135,8 @@ CenterLine subdivide_line(const CenterLine& line, std::span<const int32_t> offse
     const CenterPoint& end = line[index];
     for (; next != offsets_mm.end() && *next < end.offset_mm - kMinSpacingMm; ++next) {
       if (*next > start.offset_mm + kMinSpacingMm)
-        add_points_to(interpolate_center(start, end, 1.0 * (*next - start.offset_mm) / (end.offset_mm - start.offset_mm)));
+        add_points_to(interpolate_center(
+            start, end, 1.0 * (*next - start.offset_mm) / (end.offset_mm - start.offset_mm)));
     }
     add_points_to(end);
   }
@@ -158,18 +161,19 @@ std::vector<Point3> list_lane_points(std::span<const LaneSegment> chords, const 
   return points;
 }
 
-/// Appends one segment to each path of `bundle`. Their common length is that of the shortest of `chords`, times
-/// `scale`, unless that stretches another too much.
+/// Appends one segment to each path of `bundle`. Their common length is that of the shortest of `chords`,
+/// times `scale`, unless that stretches another too much.
 void append_chords(std::span<const LaneSegment> chords, double scale, LaneBundle& bundle) {
-  constexpr float kMinStretch = -0.99F;
   const auto [shortest, longest] = std::ranges::minmax(chords, {}, &LaneSegment::length_mm);
-  const double length_mm = std::max({1.0, 1.0 * shortest.length_mm, longest.length_mm / (1.0 + kMaxLaneStretch)});
+  const double length_mm =
+      std::max({1.0, 1.0 * shortest.length_mm, longest.length_mm / (1.0 + kMaxLaneStretch)});
   for (size_t lane = 0; lane < chords.size(); ++lane) {
     std::vector<LaneSegment>& path = bundle.paths[lane];
     LaneSegment segment = chords[lane];
     segment.offset_mm = path.empty() ? 0 : get_path_length_mm(path);
     segment.length_mm = static_cast<int32_t>(std::ceil(length_mm * scale));
-    segment.stretch = std::max(static_cast<float>(1.0 * chords[lane].length_mm / segment.length_mm - 1), kMinStretch);
+    segment.stretch =
+        std::max(static_cast<float>(1.0 * chords[lane].length_mm / segment.length_mm - 1), kMinLaneStretch);
     path.push_back(segment);
   }
 }
@@ -192,11 +196,13 @@ LaneBundle make_lane_bundle(const WayGraph& graph, uint32_t arc, DrivingSide sid
     const int32_t shift_mm = way.get_half_width_mm() - lane * kLaneWidthMm - kLaneWidthMm / 2;
     std::vector<double> shifts_mm;
     for (const CenterPoint& point : line)
-      shifts_mm.push_back((side == DrivingSide::kRight ? shift_mm : -shift_mm) * single_track.compute_spread(point.offset_mm));
+      shifts_mm.push_back((side == DrivingSide::kRight ? shift_mm : -shift_mm) *
+                          single_track.compute_spread(point.offset_mm));
     lane_points.push_back(list_lane_points(centers, line.back().point, shifts_mm));
   }
   LaneBundle bundle = {.paths = std::vector<std::vector<LaneSegment>>(lane_points.size())};
-  for (const CenterPoint& point : line) bundle.arc_offsets_mm.push_back(graph.convert_offset_mm(arc, point.offset_mm));
+  for (const CenterPoint& point : line)
+    bundle.arc_offsets_mm.push_back(graph.convert_offset_mm(arc, point.offset_mm));
   for (size_t index = 0; index < centers.size(); ++index) {
     std::vector<LaneSegment> chords;
     for (const std::vector<Point3>& points : lane_points)
@@ -220,8 +226,9 @@ int32_t LaneBundle::convert_to_lane_offset_mm(int32_t arc_offset_mm) const {
 int32_t LaneBundle::convert_to_arc_offset_mm(int32_t lane_offset_mm) const {
   const size_t index = find_segment(paths[0], lane_offset_mm);
   const LaneSegment& segment = paths[0][index];
-  return interpolate_offsets(arc_offsets_mm[index], arc_offsets_mm[index + 1],
-                             std::clamp(1.0 * (lane_offset_mm - segment.offset_mm) / segment.length_mm, 0.0, 1.0));
+  return interpolate_offsets(
+      arc_offsets_mm[index], arc_offsets_mm[index + 1],
+      std::clamp(1.0 * (lane_offset_mm - segment.offset_mm) / segment.length_mm, 0.0, 1.0));
 }
 
 LaneBundle LaneBundle::cut_bundle(int32_t begin_mm, int32_t end_mm, int32_t min_length_mm) const {

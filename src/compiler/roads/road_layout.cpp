@@ -34,14 +34,18 @@ RoadMap::RoadMap(const Scenario& scenario, CompileErrors& errors, ThreadPool& po
     : scenario(scenario),
       graph(make_way_graph(scenario, errors, forbidden_paths)),
       endpoints(locate_endpoints(scenario, graph)),
-      closables(scenario,
-                {static_cast<uint32_t>(scenario.exits.size()), static_cast<uint32_t>(scenario.doors.size()),
-                 static_cast<uint32_t>(scenario.connectors.size()), static_cast<uint32_t>(scenario.roads.size())},
-                graph),
+      closables(
+          scenario,
+          {static_cast<uint32_t>(scenario.exits.size()), static_cast<uint32_t>(scenario.doors.size()),
+           static_cast<uint32_t>(scenario.connectors.size()), static_cast<uint32_t>(scenario.roads.size())},
+          graph),
       lanes(make_arc_lanes(graph, scenario.driving_side, pool)) {}
 
 RoadLayout::RoadLayout(const RoadMap& map, JunctionZones zones, ThreadPool& pool)
-    : map_(&map), zones_(std::move(zones)), first_entries_(zones_.junction_count + 1), arc_streets_(map.lanes.size()) {
+    : map_(&map),
+      zones_(std::move(zones)),
+      first_entries_(zones_.junction_count + 1),
+      arc_streets_(map.lanes.size()) {
   for (uint32_t way = 0; way < map.graph.ways.size(); ++way) {
     const std::vector<JunctionZone>& way_zones = zones_.way_zones[way];
     const int32_t length_mm = map.graph.ways[way].get_length_mm();
@@ -50,8 +54,9 @@ RoadLayout::RoadLayout(const RoadMap& map, JunctionZones zones, ThreadPool& pool
       const JunctionZone& after = way_zones[index];
       streets_.push_back({{2 * way, before.end_mm, after.begin_mm}, before.junction, after.junction});
       if (map.graph.ways[way].is_oneway()) continue;
-      streets_.push_back(
-          {{2 * way + 1, length_mm - after.begin_mm, length_mm - before.end_mm}, after.junction, before.junction});
+      streets_.push_back({{2 * way + 1, length_mm - after.begin_mm, length_mm - before.end_mm},
+                          after.junction,
+                          before.junction});
     }
   }
   std::ranges::stable_sort(streets_, {}, &StreetPlan::end_junction);
@@ -116,7 +121,8 @@ std::vector<JunctionPath> RoadLayout::list_shortest_paths(const ArcSpan& first,
       const bool is_inner = longer.to_street == kNoIndex;
       if (is_inner && std::ranges::any_of(path.spans, ends_at_next_node)) continue;
       longer.spans.push_back(
-          {next, 0, is_inner ? graph.get_way(next).get_length_mm() : streets_[longer.to_street].span.begin_mm});
+          {next, 0,
+           is_inner ? graph.get_way(next).get_length_mm() : streets_[longer.to_street].span.begin_mm});
       const int32_t length_mm = measure_path_mm(longer);
       queue.emplace(length_mm, std::move(longer));
     }
@@ -159,7 +165,8 @@ void check_turn_restrictions(const RoadLayout& layout, CompileErrors& errors) {
   }
   for (size_t index = 0; index < map.forbidden_paths.paths.size(); ++index) {
     const std::vector<uint32_t>& path = map.forbidden_paths.paths[index];
-    if (!std::ranges::all_of(path, [&](uint32_t edge_arc) { return arcs_by_edge_arc.contains(edge_arc); })) continue;
+    if (!std::ranges::all_of(path, [&](uint32_t edge_arc) { return arcs_by_edge_arc.contains(edge_arc); }))
+      continue;
     const auto has_own_street = [&](uint32_t edge_arc) {
       const uint32_t arc = arcs_by_edge_arc[edge_arc];
       return arc != arcs_by_edge_arc[path.front()] && !layout.get_arc_streets(arc).empty();

@@ -72,7 +72,8 @@ class RoadLayout {
   std::vector<JunctionPath> list_paths(uint32_t arc, int32_t offset_mm) const;
 
  private:
-  std::vector<JunctionPath> list_shortest_paths(const ArcSpan& first, std::span<const uint32_t> excluded_arcs) const;
+  std::vector<JunctionPath> list_shortest_paths(const ArcSpan& first,
+                                                std::span<const uint32_t> excluded_arcs) const;
   bool is_forbidden(std::span<const ArcSpan> spans, uint32_t next_arc) const;
 
   const RoadMap* map_;

@@ -30,9 +30,15 @@ class MovementPlanner {
   }
 
  private:
-  int32_t count_lanes(uint32_t street) const { return static_cast<int32_t>(streets_[street].lanes.paths.size()); }
-  const LaneSegment& get_last_segment(uint32_t street) const { return streets_[street].lanes.paths[0].back(); }
-  const LaneSegment& get_first_segment(uint32_t street) const { return streets_[street].lanes.paths[0].front(); }
+  int32_t count_lanes(uint32_t street) const {
+    return static_cast<int32_t>(streets_[street].lanes.paths.size());
+  }
+  const LaneSegment& get_last_segment(uint32_t street) const {
+    return streets_[street].lanes.paths[0].back();
+  }
+  const LaneSegment& get_first_segment(uint32_t street) const {
+    return streets_[street].lanes.paths[0].front();
+  }
 
   /// 1 if the centre of the road is on the left, and -1 otherwise.
   int32_t get_center_sign() const { return map_.scenario.driving_side == DrivingSide::kRight ? 1 : -1; }
@@ -48,7 +54,8 @@ class MovementPlanner {
         throw InputError("more than {} roads leave the junction at {}", kMaxMovementCount,
                          describe_point(map_.scenario, {point.x, point.y}));
       }
-      Angle angle = get_center_sign() * compute_turn_angle(get_last_segment(street), get_first_segment(path.to_street));
+      Angle angle =
+          get_center_sign() * compute_turn_angle(get_last_segment(street), get_first_segment(path.to_street));
       if (path.spans.size() == 1) angle = 0;
       if (path.spans.back().arc == (span.arc ^ 1)) angle = 2 * kQuarterTurn;
       movements.push_back({std::move(path), angle});
@@ -74,18 +81,22 @@ class MovementPlanner {
     }
     if (regular.empty() || (regular.size() == 1 && !movement.is_u_turn())) return {0, lane_count};
     if (movement.is_u_turn()) return {lane_count - 1, 1};
-    const MovementPlan& main = *std::ranges::min(regular, {}, [](auto* other) { return std::abs(other->angle); });
+    const MovementPlan& main =
+        *std::ranges::min(regular, {}, [](auto* other) { return std::abs(other->angle); });
     const auto is_kerb_side = [&](const MovementPlan& other) {
-      return main.is_straight() ? compute_order_key(street, other) < compute_order_key(street, main) : other.angle < 0;
+      return main.is_straight() ? compute_order_key(street, other) < compute_order_key(street, main)
+                                : other.angle < 0;
     };
     int32_t kerb_weight = 0;
     int32_t center_weight = 0;
     for (const MovementPlan* other : regular) {
       if (other == &main && main.is_straight()) continue;
       const bool is_minor = main.is_straight() && !other->is_straight();
-      (is_kerb_side(*other) ? kerb_weight : center_weight) += is_minor ? 1 : count_lanes(other->path.to_street);
+      (is_kerb_side(*other) ? kerb_weight : center_weight) +=
+          is_minor ? 1 : count_lanes(other->path.to_street);
     }
-    const int32_t main_count = main.is_straight() ? std::min(lane_count, count_lanes(main.path.to_street)) : 0;
+    const int32_t main_count =
+        main.is_straight() ? std::min(lane_count, count_lanes(main.path.to_street)) : 0;
     const int32_t kerb_count = (lane_count - main_count) * kerb_weight / (kerb_weight + center_weight);
     if (main.is_straight() && movement.path.to_street == main.path.to_street) return {kerb_count, main_count};
     if (is_kerb_side(movement)) return {0, std::max(kerb_count, 1)};
@@ -114,11 +125,13 @@ class MovementPlanner {
   void add_turns(uint32_t street, MovementPlan& movement) const {
     const LaneRange source = choose_source_lanes(street, movement);
     const int32_t target_count = count_lanes(movement.path.to_street);
-    const int32_t first_target = is_entering_at_center(street, movement) ? std::max(target_count - source.count, 0) : 0;
+    const int32_t first_target =
+        is_entering_at_center(street, movement) ? std::max(target_count - source.count, 0) : 0;
     for (int32_t lane = 0; lane < count_lanes(street); ++lane) {
       TurnPlan& turn = movement.turns.emplace_back();
       turn.to_lane = std::clamp(first_target + lane - source.first, 0, target_count - 1);
-      turn.wrong_lane_count = std::abs(lane - std::clamp(lane, source.first, source.first + source.count - 1));
+      turn.wrong_lane_count =
+          std::abs(lane - std::clamp(lane, source.first, source.first + source.count - 1));
       turn.path = make_turn_path(street, lane, movement.path, turn.to_lane);
     }
   }
@@ -129,7 +142,8 @@ class MovementPlanner {
     constexpr int32_t kMinFollowedMm = 1000;
     if (path.spans.size() == 1) return path.spans;
     int32_t remaining_mm = 0;
-    for (const ArcSpan& span : path.spans) remaining_mm += std::min(span.end_mm - span.begin_mm, kMaxCurveReachMm);
+    for (const ArcSpan& span : path.spans)
+      remaining_mm += std::min(span.end_mm - span.begin_mm, kMaxCurveReachMm);
     std::vector<ArcSpan> followed;
     int32_t curve_mm = 0;
     for (size_t index = 0; index < path.spans.size(); ++index) {
@@ -143,9 +157,9 @@ class MovementPlanner {
       } else if (index + 1 == path.spans.size()) {
         span.begin_mm += reach_mm;
       } else {
-        const bool is_long = !layout_.get_zones().way_zones[span.arc / 2][0].is_clustered &&
-                             (length_mm > kMaxCurveReachMm ||
-                              std::min(curve_mm, remaining_mm + reach_mm) > kMaxCurveReachMm);
+        const bool is_long =
+            !layout_.get_zones().way_zones[span.arc / 2][0].is_clustered &&
+            (length_mm > kMaxCurveReachMm || std::min(curve_mm, remaining_mm + reach_mm) > kMaxCurveReachMm);
         if (!is_long && path.detour_mm == 0) continue;
         const int32_t cut_mm = std::min((length_mm - kMinFollowedMm) / 2, kMaxCurveReachMm / 2);
         if (cut_mm < 0) continue;
@@ -170,7 +184,8 @@ class MovementPlanner {
     for (const ArcSpan& span : list_followed_spans(junction_path)) {
       if (span.begin_mm == span.end_mm) continue;
       const LaneBundle lanes = map_.lanes[span.arc].cut_bundle(span.begin_mm, span.end_mm);
-      const bool is_last = span.arc == junction_path.spans.back().arc && span.end_mm == junction_path.spans.back().end_mm;
+      const bool is_last =
+          span.arc == junction_path.spans.back().arc && span.end_mm == junction_path.spans.back().end_mm;
       const LanePath part = lanes.paths[std::min<size_t>(is_last ? to_lane : lane, lanes.paths.size() - 1)];
       connect_to(part.front());
       append_path(part, 0, lanes.get_length_mm(), path);
@@ -192,8 +207,9 @@ class MovementPlanner {
 
 std::vector<std::vector<MovementPlan>> plan_movements(const RoadLayout& layout, ThreadPool& pool) {
   std::vector<std::vector<MovementPlan>> movements(layout.get_streets().size());
-  pool.run_loop(layout.get_zones().junction_count,
-                [&](size_t junction, size_t) { MovementPlanner(layout, junction, movements).plan_junction(); });
+  pool.run_loop(layout.get_zones().junction_count, [&](size_t junction, size_t) {
+    MovementPlanner(layout, junction, movements).plan_junction();
+  });
   return movements;
 }
 

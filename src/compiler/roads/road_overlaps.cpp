@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "base/parallel.h"
 #include "compiler/roads/road_paths.h"
 #include "world/road_network.h"
 
@@ -32,7 +33,8 @@ struct SegmentInterval {
     }
     const double first_mm = (min - value) / rate;
     const double second_mm = (max - value) / rate;
-    *this = {std::max(begin_mm, std::min(first_mm, second_mm)), std::min(end_mm, std::max(first_mm, second_mm))};
+    *this = {std::max(begin_mm, std::min(first_mm, second_mm)),
+             std::min(end_mm, std::max(first_mm, second_mm))};
   }
 };
 
@@ -40,18 +42,22 @@ struct SegmentInterval {
 SegmentInterval find_near_interval(const LaneSegment& segment, const LaneSegment& other) {
   const double scale = 1 + segment.stretch;
   SegmentInterval near = {0, 1.0 * segment.length_mm};
-  const double sine = double{other.direction_x} * segment.direction_y - double{other.direction_y} * segment.direction_x;
-  near.clip_interval(other.compute_lateral_mm(segment.start), sine * scale, -kLaneClearanceMm, kLaneClearanceMm);
+  const double sine =
+      double{other.direction_x} * segment.direction_y - double{other.direction_y} * segment.direction_x;
+  near.clip_interval(other.compute_lateral_mm(segment.start), sine * scale, -kLaneClearanceMm,
+                     kLaneClearanceMm);
   if (near.is_empty()) return near;
-  near.clip_interval(other.compute_along_mm(segment.start), compute_cosine(segment, other) * scale / (1 + other.stretch),
-                     0, other.length_mm);
+  near.clip_interval(other.compute_along_mm(segment.start),
+                     compute_cosine(segment, other) * scale / (1 + other.stretch), 0, other.length_mm);
   if (near.is_empty()) near = {};
   for (const Point3& end : {other.start, compute_end_point(other)}) {
     const double lateral_mm = segment.compute_lateral_mm(end);
     if (std::abs(lateral_mm) >= kLaneClearanceMm) continue;
-    const double reach_mm = std::sqrt(1.0 * kLaneClearanceMm * kLaneClearanceMm - lateral_mm * lateral_mm) / scale;
+    const double reach_mm =
+        std::sqrt(1.0 * kLaneClearanceMm * kLaneClearanceMm - lateral_mm * lateral_mm) / scale;
     const double along_mm = segment.compute_along_mm(end);
-    near.add_interval({std::max(along_mm - reach_mm, 0.0), std::min<double>(along_mm + reach_mm, segment.length_mm)});
+    near.add_interval(
+        {std::max(along_mm - reach_mm, 0.0), std::min<double>(along_mm + reach_mm, segment.length_mm)});
   }
   return near;
 }
@@ -76,14 +82,16 @@ bool share_node(const Way& first, const Way& second) {
 
 }  // namespace
 
-WayOverlap make_way_overlap(const WayGraph& graph, const ArcSpan& span, uint32_t other_arc, int32_t other_offset_mm) {
+WayOverlap make_way_overlap(const WayGraph& graph, const ArcSpan& span, uint32_t other_arc,
+                            int32_t other_offset_mm) {
   const int32_t begin_mm = graph.convert_offset_mm(span.arc, span.begin_mm);
   const int32_t end_mm = graph.convert_offset_mm(span.arc, span.end_mm);
   return {span.arc / 2, std::min(begin_mm, end_mm), std::max(begin_mm, end_mm), other_arc / 2,
           graph.convert_offset_mm(other_arc, other_offset_mm)};
 }
 
-std::vector<WayOverlap> list_lane_overlaps(const WayGraph& graph, std::span<const LaneBundle> lanes, ThreadPool& pool) {
+std::vector<WayOverlap> list_lane_overlaps(const WayGraph& graph, std::span<const LaneBundle> lanes,
+                                           ThreadPool& pool) {
   std::vector<LanePath> paths;
   std::vector<uint32_t> path_arcs;
   for (uint32_t arc = 0; arc < lanes.size(); ++arc) {
@@ -91,36 +99,39 @@ std::vector<WayOverlap> list_lane_overlaps(const WayGraph& graph, std::span<cons
     path_arcs.resize(paths.size(), arc);
   }
   const SegmentIndex index(paths);
-  std::vector<std::vector<WayOverlap>> path_overlaps(paths.size());
-  const auto add_overlap = [&](uint32_t path, const LaneSegment& segment, const SegmentIndex::Item& item) {
+  const auto add_overlap = [&](uint32_t path, const LaneSegment& segment, const SegmentIndex::Item& item,
+                               std::vector<WayOverlap>& overlaps) {
     const LaneSegment& other = *item.segment;
-    const bool is_consecutive = item.path == path && other.offset_mm < segment.get_end_offset_mm() + kVehicleSpacingMm &&
+    const bool is_consecutive = item.path == path &&
+                                other.offset_mm < segment.get_end_offset_mm() + kVehicleSpacingMm &&
                                 segment.offset_mm < other.get_end_offset_mm() + kVehicleSpacingMm;
     if (is_consecutive || std::abs(other.start.z - segment.start.z) >= kVehicleHeightMm) return;
     const SegmentInterval near = find_near_interval(segment, other);
     if (near.is_empty()) return;
     const int32_t begin_mm = segment.offset_mm + static_cast<int32_t>(near.begin_mm);
     const int32_t end_mm = segment.offset_mm + static_cast<int32_t>(std::ceil(near.end_mm));
-    const int32_t other_mm = project_onto_path({&other, 1}, segment.compute_point((begin_mm + end_mm) / 2)).offset_mm;
+    const int32_t other_mm =
+        project_onto_path({&other, 1}, segment.compute_point((begin_mm + end_mm) / 2)).offset_mm;
     const uint32_t arc = path_arcs[path];
     const uint32_t other_arc = path_arcs[item.path];
     const WayOverlap overlap = make_way_overlap(
-        graph, {arc, lanes[arc].convert_to_arc_offset_mm(begin_mm), lanes[arc].convert_to_arc_offset_mm(end_mm)},
+        graph,
+        {arc, lanes[arc].convert_to_arc_offset_mm(begin_mm), lanes[arc].convert_to_arc_offset_mm(end_mm)},
         other_arc, lanes[other_arc].convert_to_arc_offset_mm(other_mm));
     const Way& way = graph.get_way(arc);
     if (way.is_roundabout && share_node(way, graph.get_way(other_arc))) {
-      append_roundabout_overlap(way, lanes[arc], overlap, path_overlaps[path]);
+      append_roundabout_overlap(way, lanes[arc], overlap, overlaps);
     } else {
-      path_overlaps[path].push_back(overlap);
+      overlaps.push_back(overlap);
     }
   };
-  pool.run_loop(paths.size(), [&](size_t path, size_t) {
+  const auto add_path_overlaps = [&](size_t path, std::vector<WayOverlap>& overlaps) {
     for (const LaneSegment& segment : paths[path]) {
       index.visit_items(segment.compute_box(kLaneClearanceMm).get_footprint(), 0,
-                        [&](const SegmentIndex::Item& item) { add_overlap(path, segment, item); });
+                        [&](const SegmentIndex::Item& item) { add_overlap(path, segment, item, overlaps); });
     }
-  });
-  return concatenate_lists(path_overlaps);
+  };
+  return collect_in_parallel<WayOverlap>(pool, paths.size(), add_path_overlaps, 256);
 }
 
 }  // namespace throng

@@ -19,10 +19,12 @@ struct WayOverlap {
 };
 
 /// The WayOverlap of `span` with the point `other_offset_mm` along `other_arc`.
-WayOverlap make_way_overlap(const WayGraph& graph, const ArcSpan& span, uint32_t other_arc, int32_t other_offset_mm);
+WayOverlap make_way_overlap(const WayGraph& graph, const ArcSpan& span, uint32_t other_arc,
+                            int32_t other_offset_mm);
 
 /// The parts of the ways at which a body on one lane would touch a body on another. `lanes` are by arc.
 /// A roundabout keeps room for a car between its nodes, because its turns curve away from the lanes as drawn.
-std::vector<WayOverlap> list_lane_overlaps(const WayGraph& graph, std::span<const LaneBundle> lanes, ThreadPool& pool);
+std::vector<WayOverlap> list_lane_overlaps(const WayGraph& graph, std::span<const LaneBundle> lanes,
+                                           ThreadPool& pool);
 
 }  // namespace throng

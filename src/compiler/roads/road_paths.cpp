@@ -99,7 +99,8 @@ std::vector<LaneSegment> make_curve(const LaneSegment& from, const LaneSegment& 
   constexpr float kMaxStraightDeviationMm = 300;
   const Point3 start = compute_end_point(from);
   const Point3 end = to.start;
-  const float deviation_mm = std::max(std::abs(from.compute_lateral_mm(end)), std::abs(to.compute_lateral_mm(start)));
+  const float deviation_mm =
+      std::max(std::abs(from.compute_lateral_mm(end)), std::abs(to.compute_lateral_mm(start)));
   if (compute_cosine(from, to) > 0 && deviation_mm < kMaxStraightDeviationMm && start.z == end.z)
     return make_path(std::array{start, end}, from);
   const std::array<double, 2> handles_mm = choose_handles_mm(from, start, to);

@@ -23,8 +23,8 @@ Point3 interpolate_points(const Point3& from, const Point3& to, double fraction)
 /// changes by more than the rounding of coordinates.
 std::vector<size_t> list_corners(std::span<const Point3> points);
 
-/// A path through `points`, whose segments are at most kMaxSegmentMm long. Points that nearly coincide are merged;
-/// when all do, it is a short segment in the direction of `fallback`.
+/// A path through `points`, whose segments are at most kMaxSegmentMm long. Points that nearly coincide are
+/// merged; when all do, it is a short segment in the direction of `fallback`.
 std::vector<LaneSegment> make_path(std::span<const Point3> points, const LaneSegment& fallback = {});
 
 /// `point`, moved by `distance_mm` in the direction of `segment`, or to the right of it.

@@ -45,7 +45,8 @@ class RestrictionResolver {
           const auto begins_with_deviation = [&](const EdgePath& other) {
             return std::ranges::mismatch(deviation, other).in1 == deviation.end();
           };
-          if (std::ranges::none_of(allowed, begins_with_deviation)) deviations.push_back(std::move(deviation));
+          if (std::ranges::none_of(allowed, begins_with_deviation))
+            deviations.push_back(std::move(deviation));
         }
       }
     }
@@ -92,7 +93,8 @@ class RestrictionResolver {
 }  // namespace
 
 RoadSlice ForbiddenPaths::find_paths(uint32_t edge_arc) const {
-  const auto range = std::ranges::equal_range(paths, edge_arc, {}, [](const EdgePath& path) { return path.back(); });
+  const auto range =
+      std::ranges::equal_range(paths, edge_arc, {}, [](const EdgePath& path) { return path.back(); });
   return {static_cast<uint32_t>(range.begin() - paths.begin()), static_cast<uint32_t>(range.size())};
 }
 
@@ -105,19 +107,21 @@ ForbiddenPaths list_forbidden_paths(const Scenario& scenario, const WayGraph& ed
     const std::string& from_id = scenario.roads[spec.from_road].name.id;
     const std::string& to_id = scenario.roads[spec.to_road].name.id;
     if (named_paths.empty()) {
-      errors.add_error(spec.name, "road '{}' does not lead to road '{}'{}; roads join only at a shared vertex",
-                       from_id, to_id, spec.via_roads.empty() ? "" : " over the roads of 'via'");
+      errors.add_error(spec.name,
+                       "road '{}' does not lead to road '{}'{}; roads join only at a shared vertex", from_id,
+                       to_id, spec.via_roads.empty() ? "" : " over the roads of 'via'");
       continue;
     }
     if (named_paths.size() > 1 && !spec.at) {
-      errors.add_error(spec.name, "road '{}' leads to road '{}' at {} vertices; select one with 'at'", from_id,
-                       to_id, named_paths.size());
+      errors.add_error(spec.name, "road '{}' leads to road '{}' at {} vertices; select one with 'at'",
+                       from_id, to_id, named_paths.size());
       continue;
     }
     const Point2 at = spec.at.value_or(Point2{});
-    const std::vector<EdgePath>& nearest = std::ranges::min_element(named_paths, {}, [&](const auto& entry) {
-                                             return compute_distance_mm(edges.get_node_point(entry.first), {at.x, at.y});
-                                           })->second;
+    const std::vector<EdgePath>& nearest =
+        std::ranges::min_element(named_paths, {}, [&](const auto& entry) {
+          return compute_distance_mm(edges.get_node_point(entry.first), {at.x, at.y});
+        })->second;
     for (const EdgePath& path : spec.is_only ? resolver.list_deviations(nearest) : nearest) {
       if (std::ranges::all_of(path, [&](uint32_t arc) { return edges.get_lane_count(arc) > 0; }))
         paths_by_last_arc.emplace(path.back(), std::pair(path, index));

@@ -50,7 +50,8 @@ class WaySeparator {
   /// `paths` are the current lines, by way.
   WaySeparator(const WayGraph& graph, DrivingSide side, std::span<const LanePath> paths)
       : graph_(graph), side_(side), index_(paths) {
-    for (const Way& way : graph.ways) max_half_width_mm_ = std::max(max_half_width_mm_, way.get_half_width_mm());
+    for (const Way& way : graph.ways)
+      max_half_width_mm_ = std::max(max_half_width_mm_, way.get_half_width_mm());
   }
 
   /// Moves each sample of `way` away from its neighbours, by half of its overlap with them.
@@ -70,13 +71,15 @@ class WaySeparator {
         // Where two lines nearly coincide, only the rest of them shows which is on the left.
         constexpr double kMinLateralMm = 1000;
         const bool is_left_by_default = neighbor.is_opposed ? side_ == DrivingSide::kRight : other < way;
-        const double lateral_mm = std::abs(neighbor.lateral_mm) >= kMinLateralMm
-                                      ? neighbor.lateral_mm
-                                      : lateral_sums_mm[other] + (is_left_by_default ? 1 : -1) * kMinLateralMm / 3;
+        const double lateral_mm =
+            std::abs(neighbor.lateral_mm) >= kMinLateralMm
+                ? neighbor.lateral_mm
+                : lateral_sums_mm[other] + (is_left_by_default ? 1 : -1) * kMinLateralMm / 3;
         double& push_mm = lateral_mm > 0 ? right_mm : left_mm;
         push_mm = std::max(push_mm, neighbor.overlap_mm / 2);
       }
-      samples[index].shift_mm = std::clamp(samples[index].shift_mm + right_mm - left_mm, -max_shift_mm, max_shift_mm);
+      samples[index].shift_mm =
+          std::clamp(samples[index].shift_mm + right_mm - left_mm, -max_shift_mm, max_shift_mm);
     }
   }
 
@@ -90,9 +93,11 @@ class WaySeparator {
 
   /// From 0 to 1. Ways that merge or diverge overlap near their common node, as drawn. Opposed carriageways
   /// stay side by side, like the two directions of the road that they join.
-  double compute_separation_share(const Way& way, const Way& other, const Point3& point, bool is_opposed) const {
+  double compute_separation_share(const Way& way, const Way& other, const Point3& point,
+                                  bool is_opposed) const {
     constexpr double kMergeLengthMm = 25000;
-    if (is_opposed && way.is_oneway() && other.is_oneway()) return way.is_roundabout || other.is_roundabout ? 0 : 1;
+    if (is_opposed && way.is_oneway() && other.is_oneway())
+      return way.is_roundabout || other.is_roundabout ? 0 : 1;
     double share = 1;
     for (const uint32_t node : way.nodes) {
       if (node != other.nodes[0] && node != other.nodes[1]) continue;
@@ -115,7 +120,8 @@ class WaySeparator {
       const LaneSegment& segment = *item.segment;
       const double cosine = compute_cosine(axis, segment);
       if (item.path == way_index || std::abs(segment.start.z - axis.start.z) >= kVehicleHeightMm ||
-          std::abs(cosine) < kMinParallelCosine || std::abs(segment.compute_excess_mm(axis.start)) > kMaxExcessMm)
+          std::abs(cosine) < kMinParallelCosine ||
+          std::abs(segment.compute_excess_mm(axis.start)) > kMaxExcessMm)
         return;
       const Way& other = graph_.ways[item.path];
       const Projection nearest = project_onto_path({&segment, 1}, axis.start);
@@ -124,7 +130,8 @@ class WaySeparator {
                                 nearest.distance_mm;
       if (overlap_mm <= 0) return;
       Neighbor& neighbor = neighbors[item.path];
-      if (overlap_mm > neighbor.overlap_mm) neighbor = {overlap_mm, axis.compute_lateral_mm(nearest.point), cosine < 0};
+      if (overlap_mm > neighbor.overlap_mm)
+        neighbor = {overlap_mm, axis.compute_lateral_mm(nearest.point), cosine < 0};
     });
     return neighbors;
   }
@@ -137,14 +144,17 @@ class WaySeparator {
 
 }  // namespace
 
-std::vector<std::vector<CenterPoint>> separate_ways(const WayGraph& graph, DrivingSide side, ThreadPool& pool) {
+std::vector<std::vector<CenterPoint>> separate_ways(const WayGraph& graph, DrivingSide side,
+                                                    ThreadPool& pool) {
   std::vector<SeparationSamples> samples;
   for (const Way& way : graph.ways) samples.push_back(make_samples(way));
   std::vector<std::vector<LaneSegment>> paths(graph.ways.size());
   for (int round = 0; round < kSeparationRoundCount; ++round) {
     pool.run_loop(paths.size(), [&](size_t way, size_t) {
-      const bool is_shifted = std::ranges::any_of(samples[way], [](const auto& sample) { return sample.shift_mm != 0; });
-      paths[way] = is_shifted ? make_path(list_points(samples[way]), graph.ways[way].center[0]) : graph.ways[way].center;
+      const bool is_shifted =
+          std::ranges::any_of(samples[way], [](const auto& sample) { return sample.shift_mm != 0; });
+      paths[way] = is_shifted ? make_path(list_points(samples[way]), graph.ways[way].center[0])
+                              : graph.ways[way].center;
     });
     const WaySeparator separator(graph, side, std::vector<LanePath>(paths.begin(), paths.end()));
     pool.run_loop(paths.size(), [&](size_t way, size_t) { separator.shift_samples(way, samples[way]); });

@@ -16,8 +16,9 @@ struct CenterPoint {
 };
 
 /// By way: the corners of its centre line, moved sideways where its lanes would overlap those of a nearly
-/// parallel way. Maps draw carriageways closer together than lanes of kLaneWidthMm allow, which would make them
-/// one long junction.
-std::vector<std::vector<CenterPoint>> separate_ways(const WayGraph& graph, DrivingSide side, ThreadPool& pool);
+/// parallel way. Maps draw carriageways closer together than lanes of kLaneWidthMm allow, which would make
+/// them one long junction.
+std::vector<std::vector<CenterPoint>> separate_ways(const WayGraph& graph, DrivingSide side,
+                                                    ThreadPool& pool);
 
 }  // namespace throng

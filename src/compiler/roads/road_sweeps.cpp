@@ -5,6 +5,8 @@
 #include <numeric>
 #include <optional>
 
+#include "base/parallel.h"
+
 namespace throng {
 namespace {
 
@@ -22,7 +24,8 @@ struct SweptRectangle {
 
   /// Half the length of its projection onto the unit vector `axis`.
   float measure_extent_mm(FloatVector axis) const {
-    return half_length_mm * std::abs(compute_dot(direction, axis)) + half_width_mm * std::abs(compute_cross(direction, axis));
+    return half_length_mm * std::abs(compute_dot(direction, axis)) +
+           half_width_mm * std::abs(compute_cross(direction, axis));
   }
 
   FloatVector compute_offset_to(const SweptRectangle& other) const {
@@ -35,11 +38,13 @@ struct SweptRectangle {
       return std::abs(compute_dot(offset, axis)) >= measure_extent_mm(axis) + other.measure_extent_mm(axis);
     };
     return std::abs(center.z - other.center.z) < kVehicleHeightMm && !is_separating(rotate_left(direction)) &&
-           !is_separating(rotate_left(other.direction)) && !is_separating(direction) && !is_separating(other.direction);
+           !is_separating(rotate_left(other.direction)) && !is_separating(direction) &&
+           !is_separating(other.direction);
   }
 };
 
-/// The bodies of a car on one turn, from its front at the stop line to its rear at the start of the next lane.
+/// The bodies of a car on one turn, from its front at the stop line to its rear at the start of the next
+/// lane.
 class TurnSweep {
  public:
   TurnSweep(LanePath from, LanePath turn, LanePath to) : length_mm_(get_path_length_mm(turn)) {
@@ -58,14 +63,16 @@ class TurnSweep {
       pose.start = pose.compute_point(offset_mm);
       return pose;
     };
-    for (int32_t rear_mm = get_rear_offset_mm(0); rear_mm < length_mm_ + kPoseSpacingMm; rear_mm += kPoseSpacingMm) {
+    for (int32_t rear_mm = get_rear_offset_mm(0); rear_mm < length_mm_ + kPoseSpacingMm;
+         rear_mm += kPoseSpacingMm) {
       const int32_t center_mm = std::min(rear_mm, length_mm_) + kVehicleHalfLengthMm;
       const LaneSegment center = find_pose(center_mm);
       const Point3 back = find_pose(center_mm - kAxleOffsetMm).start;
       const Point3 front = find_pose(center_mm + kAxleOffsetMm).start;
       const FloatVector chord = compute_offset({back.x, back.y}, {front.x, front.y});
-      bodies_.push_back({center.start, compute_length(chord) > 1 ? normalize_vector(chord)
-                                                                 : FloatVector{center.direction_x, center.direction_y}});
+      bodies_.push_back({center.start, compute_length(chord) > 1
+                                           ? normalize_vector(chord)
+                                           : FloatVector{center.direction_x, center.direction_y}});
       box_.add_point({center.start.x, center.start.y});
     }
     box_ = box_.get_grown(static_cast<int32_t>(kMaxTouchDistanceMm / 2));
@@ -77,7 +84,8 @@ class TurnSweep {
   /// The rear offset from which this sweep no longer overlaps `other`; none if they never overlap. With
   /// `order_shift_mm`, one lane orders the two, and a rear offset of this plus that shift is level with the
   /// same rear offset of `other`.
-  std::optional<int32_t> find_clear_offset_mm(const TurnSweep& other, std::optional<int32_t> order_shift_mm) const {
+  std::optional<int32_t> find_clear_offset_mm(const TurnSweep& other,
+                                              std::optional<int32_t> order_shift_mm) const {
     // A follower keeps at least 0.5 m from its leader.
     constexpr int32_t kMinOrderedDistanceMm = 2 * kVehicleHalfLengthMm + 500;
     for (size_t index = bodies_.size(); index-- > 0;) {
@@ -92,7 +100,8 @@ class TurnSweep {
         const bool is_excluded_by_order =
             order_shift_mm && std::abs(get_rear_offset_mm(index) + *order_shift_mm -
                                        other.get_rear_offset_mm(other_index)) < kMinOrderedDistanceMm;
-        if (!is_excluded_by_order && body.overlaps(other_body)) return std::max(get_rear_offset_mm(index + 1), 0);
+        if (!is_excluded_by_order && body.overlaps(other_body))
+          return std::max(get_rear_offset_mm(index + 1), 0);
       }
     }
     return std::nullopt;
@@ -115,10 +124,12 @@ class SweepObstacles {
       : layout_(layout), streets_(layout.get_streets()), index_(list_paths(movements)) {}
 
   /// Appends the overlaps of the turn of `movement` from `lane` of `street`.
-  void append_overlaps(uint32_t street, uint32_t lane, const MovementPlan& movement, std::vector<WayOverlap>& overlaps) const {
+  void append_overlaps(uint32_t street, uint32_t lane, const MovementPlan& movement,
+                       std::vector<WayOverlap>& overlaps) const {
     const TurnPlan& turn = movement.turns[lane];
     const uint32_t to_street = movement.path.to_street;
-    const TurnSweep sweep(streets_[street].lanes.paths[lane], turn.path, streets_[to_street].lanes.paths[turn.to_lane]);
+    const TurnSweep sweep(streets_[street].lanes.paths[lane], turn.path,
+                          streets_[to_street].lanes.paths[turn.to_lane]);
     const ArcSpan own_point = get_inner_point(movement);
     index_.visit_items(sweep.get_box().get_grown(kLaneWidthMm / 2), 0, [&](const SegmentIndex::Item& item) {
       const Owner& owner = owners_[item.path];
@@ -129,10 +140,11 @@ class SweepObstacles {
       const std::optional<std::pair<int32_t, int32_t>> swept_mm = find_swept_offsets_mm(sweep, *item.segment);
       if (!swept_mm) return;
       const StreetPlan& other = streets_[owner.street];
-      const ArcSpan span = owner.movement != nullptr
-                               ? get_inner_point(*owner.movement)
-                               : ArcSpan{other.span.arc, other.lanes.convert_to_arc_offset_mm(swept_mm->first),
-                                         other.lanes.convert_to_arc_offset_mm(swept_mm->second)};
+      const ArcSpan span =
+          owner.movement != nullptr
+              ? get_inner_point(*owner.movement)
+              : ArcSpan{other.span.arc, other.lanes.convert_to_arc_offset_mm(swept_mm->first),
+                        other.lanes.convert_to_arc_offset_mm(swept_mm->second)};
       overlaps.push_back(make_way_overlap(layout_.get_map().graph, span, own_point.arc, own_point.begin_mm));
     });
   }
@@ -148,12 +160,14 @@ class SweepObstacles {
   /// A span without length in the junction of `movement`.
   static ArcSpan get_inner_point(const MovementPlan& movement) {
     const ArcSpan& span = movement.path.spans[0];
-    const int32_t offset_mm = movement.path.spans.size() > 1 ? span.end_mm : std::midpoint(span.begin_mm, span.end_mm);
+    const int32_t offset_mm =
+        movement.path.spans.size() > 1 ? span.end_mm : std::midpoint(span.begin_mm, span.end_mm);
     return {span.arc, offset_mm, offset_mm};
   }
 
   /// The least and greatest offset of the path of `segment` at which a car on it is within `sweep`.
-  static std::optional<std::pair<int32_t, int32_t>> find_swept_offsets_mm(const TurnSweep& sweep, const LaneSegment& segment) {
+  static std::optional<std::pair<int32_t, int32_t>> find_swept_offsets_mm(const TurnSweep& sweep,
+                                                                          const LaneSegment& segment) {
     constexpr float kClearanceMm = 300;
     const float scale = 1 + segment.stretch;
     const SweptRectangle strip = {segment.compute_point(segment.offset_mm + segment.length_mm / 2),
@@ -199,20 +213,21 @@ class SweepObstacles {
 
 }  // namespace
 
-std::vector<WayOverlap> list_swept_overlaps(const RoadLayout& layout, std::span<const std::vector<MovementPlan>> movements,
+std::vector<WayOverlap> list_swept_overlaps(const RoadLayout& layout,
+                                            std::span<const std::vector<MovementPlan>> movements,
                                             ThreadPool& pool) {
   const SweepObstacles obstacles(layout, movements);
-  std::vector<std::vector<WayOverlap>> street_overlaps(movements.size());
-  pool.run_loop(movements.size(), [&](size_t street, size_t) {
+  const auto add_street_overlaps = [&](size_t street, std::vector<WayOverlap>& overlaps) {
     for (const MovementPlan& movement : movements[street]) {
       for (uint32_t lane = 0; lane < movement.turns.size(); ++lane)
-        obstacles.append_overlaps(street, lane, movement, street_overlaps[street]);
+        obstacles.append_overlaps(street, lane, movement, overlaps);
     }
-  });
-  return concatenate_lists(street_overlaps);
+  };
+  return collect_in_parallel<WayOverlap>(pool, movements.size(), add_street_overlaps, 256);
 }
 
-std::vector<std::vector<TurnConflict>> list_turn_conflicts(const RoadNetwork& network, const Junction& junction) {
+std::vector<std::vector<TurnConflict>> list_turn_conflicts(const RoadNetwork& network,
+                                                           const Junction& junction) {
   const std::span<const Turn> turns = junction.turns.select_from(network.turns);
   std::vector<TurnSweep> sweeps;
   for (const Turn& turn : turns) {
@@ -236,8 +251,8 @@ std::vector<std::vector<TurnConflict>> list_turn_conflicts(const RoadNetwork& ne
       if (!second_clear_mm) continue;
       conflicts[first].push_back({junction.turns.first + second, *second_clear_mm});
       if (second == first) continue;
-      conflicts[second].push_back(
-          {junction.turns.first + first, find_clear_offset_mm(first, second).value_or(turns[first].length_mm)});
+      conflicts[second].push_back({junction.turns.first + first,
+                                   find_clear_offset_mm(first, second).value_or(turns[first].length_mm)});
     }
   }
   return conflicts;

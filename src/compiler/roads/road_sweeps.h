@@ -12,10 +12,12 @@
 namespace throng {
 
 /// The parts of streets and other junctions that a turn of `movements` sweeps. `movements` are by street.
-std::vector<WayOverlap> list_swept_overlaps(const RoadLayout& layout, std::span<const std::vector<MovementPlan>> movements,
+std::vector<WayOverlap> list_swept_overlaps(const RoadLayout& layout,
+                                            std::span<const std::vector<MovementPlan>> movements,
                                             ThreadPool& pool);
 
 /// By turn of `junction`: its conflicts. It does not read RoadNetwork::conflicts.
-std::vector<std::vector<TurnConflict>> list_turn_conflicts(const RoadNetwork& network, const Junction& junction);
+std::vector<std::vector<TurnConflict>> list_turn_conflicts(const RoadNetwork& network,
+                                                           const Junction& junction);
 
 }  // namespace throng

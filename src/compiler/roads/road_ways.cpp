@@ -40,7 +40,8 @@ void compute_center(const Scenario& scenario, Way& way) {
   for (const size_t index : list_corners(points)) corners.push_back(points[index]);
   way.center = make_path(corners);
   for (size_t part = 0; part < way.parts.size(); ++part)
-    way.parts[part].begin_mm = static_cast<int32_t>(std::lrint(begins_mm[part] / length_mm * way.get_length_mm()));
+    way.parts[part].begin_mm =
+        static_cast<int32_t>(std::lrint(begins_mm[part] / length_mm * way.get_length_mm()));
 }
 
 /// Numbers the nodes in the order of the ways, and fills WayGraph::node_arcs.
@@ -130,7 +131,8 @@ class EdgeGraphBuilder {
     for (size_t index = 0; index < line.size(); ++index) {
       const Point3 point = {line[index].x, line[index].y, get_elevation_mm(scenario_, road_index)};
       RoadVertex& vertex = *std::ranges::lower_bound(vertices_, point, {}, &RoadVertex::point);
-      if (index > 0 && index + 1 < line.size() && is_doubling_back(line[index - 1], line[index], line[index + 1]))
+      if (index > 0 && index + 1 < line.size() &&
+          is_doubling_back(line[index - 1], line[index], line[index + 1]))
         ensure_node(vertex);
       edge.points.push_back(line[index]);
       if (vertex.node == kNoIndex) continue;
@@ -187,8 +189,9 @@ class WayJoiner {
         arcs.push_back(arc);
       }
       Way joined = concatenate_arcs(arcs);
-      if (!joined.is_oneway() && std::pair(joined.points.back(), compute_swept_area(joined.points[0], joined.points)) <
-                                     std::pair(joined.points.front(), 0.0)) {
+      if (!joined.is_oneway() &&
+          std::pair(joined.points.back(), compute_swept_area(joined.points[0], joined.points)) <
+              std::pair(joined.points.front(), 0.0)) {
         std::ranges::reverse(arcs);
         for (uint32_t& arc : arcs) arc ^= 1;
         joined = concatenate_arcs(arcs);
@@ -210,7 +213,8 @@ class WayJoiner {
         graph_.get_lane_count(back) == graph_.get_lane_count(next ^ 1) &&
         graph_.get_way(arc).is_single_track == graph_.get_way(next).is_single_track &&
         graph_.get_way(arc).is_roundabout == graph_.get_way(next).is_roundabout &&
-        !is_doubling_back(-compute_cosine(graph_.make_start_segment(back), graph_.make_start_segment(next))) &&
+        !is_doubling_back(
+            -compute_cosine(graph_.make_start_segment(back), graph_.make_start_segment(next))) &&
         !last_steps_.contains({graph_.get_first_edge_arc(back) ^ 1, graph_.get_first_edge_arc(next)}) &&
         !last_steps_.contains({graph_.get_first_edge_arc(next) ^ 1, graph_.get_first_edge_arc(back)});
     return is_joinable ? next : kNoIndex;
@@ -297,7 +301,8 @@ uint32_t find_outermost_successor(const WayGraph& graph, uint32_t arc, int sign)
   Angle max_angle = -2 * kQuarterTurn;
   for (const uint32_t next : graph.node_arcs[graph.get_end_node(arc)]) {
     if (next % 2 != 0 || !graph.get_way(next).is_oneway()) continue;
-    const Angle angle = sign * compute_turn_angle(graph.get_way(arc).center.back(), graph.get_way(next).center[0]);
+    const Angle angle =
+        sign * compute_turn_angle(graph.get_way(arc).center.back(), graph.get_way(next).center[0]);
     if (angle <= max_angle) continue;
     max_angle = angle;
     successor = next;
@@ -313,7 +318,8 @@ std::vector<uint32_t> find_round_cycle(const WayGraph& graph, uint32_t first_arc
   std::vector<uint32_t> arcs;
   double length_mm = 0;
   double double_area = 0;
-  for (uint32_t arc = first_arc; arcs.empty() || arc != first_arc; arc = find_outermost_successor(graph, arc, sign)) {
+  for (uint32_t arc = first_arc; arcs.empty() || arc != first_arc;
+       arc = find_outermost_successor(graph, arc, sign)) {
     if (arc == kNoIndex) return {};
     length_mm += graph.get_way(arc).get_length_mm();
     if (length_mm > kMaxLengthMm) return {};
@@ -385,7 +391,8 @@ void mark_roundabouts(WayGraph& graph) {
   for (uint32_t way = 0; way < graph.ways.size(); ++way) {
     if (!graph.ways[way].is_oneway() || graph.ways[way].is_roundabout) continue;
     for (const int sign : {1, -1}) {
-      for (const uint32_t arc : find_round_cycle(graph, 2 * way, sign)) graph.ways[arc / 2].is_roundabout = true;
+      for (const uint32_t arc : find_round_cycle(graph, 2 * way, sign))
+        graph.ways[arc / 2].is_roundabout = true;
     }
   }
 }

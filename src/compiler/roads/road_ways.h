@@ -98,8 +98,8 @@ int32_t convert_speed_limit(const RoadSpec& road);
 /// A graph whose ways are the edges. It also has a node at each vertex where a line doubles back.
 WayGraph make_edge_graph(const Scenario& scenario);
 
-/// Joins the ways at each node that has no fork and no change of lanes, unless a path of `edge_paths` takes its
-/// last step there. Sorts and orients the ways by their geometry alone.
+/// Joins the ways at each node that has no fork and no change of lanes, unless a path of `edge_paths` takes
+/// its last step there. Sorts and orients the ways by their geometry alone.
 void join_ways(const Scenario& scenario, std::span<const std::vector<uint32_t>> edge_paths, WayGraph& graph);
 
 /// Removes the ways that no path between two of `endpoints` uses without passing a node twice.

@@ -14,8 +14,8 @@
 namespace throng {
 namespace {
 
-/// The greatest distance between two nodes of a junction that has no room for a street between them, and of one
-/// that only has a higher capacity than its parts.
+/// The greatest distance between two nodes of a junction that has no room for a street between them, and of
+/// one that only has a higher capacity than its parts.
 constexpr double kMaxJunctionDiameterMm = 100'000;
 constexpr double kMaxClusterDiameterMm = 50'000;
 /// A longer way is never clustered.
@@ -53,16 +53,19 @@ class ZoneFinder {
     add_clusters();
     std::vector<uint32_t> gaps;
     for (uint32_t way = 0; way < graph_.ways.size(); ++way) append_gaps(way, gaps);
-    std::ranges::stable_sort(gaps, {}, [&](uint32_t gap) { return graph_.ways[zones_[gap].way].get_length_mm(); });
+    std::ranges::stable_sort(gaps, {},
+                             [&](uint32_t gap) { return graph_.ways[zones_[gap].way].get_length_mm(); });
     absorb_short_gaps(gaps);
     for (const WayOverlap& overlap : overlaps_) {
-      try_unite_zones({find_zone(overlap.way, overlap.begin_mm), find_zone(overlap.other_way, overlap.other_offset_mm)},
-                      {}, kMaxJunctionDiameterMm);
+      try_unite_zones(
+          {find_zone(overlap.way, overlap.begin_mm), find_zone(overlap.other_way, overlap.other_offset_mm)},
+          {}, kMaxJunctionDiameterMm);
     }
     absorb_short_gaps(gaps);
     cluster_short_cycles();
     for (const uint32_t gap : gaps) {
-      if (is_cluster_candidate(gap) && (is_median_crossing(zones_[gap].way) || measure_spare_mm(gap) < get_padding_mm(gap)))
+      if (is_cluster_candidate(gap) &&
+          (is_median_crossing(zones_[gap].way) || measure_spare_mm(gap) < get_padding_mm(gap)))
         try_cluster_ways({zones_[gap].way});
     }
     for (const uint32_t gap : gaps) {
@@ -77,12 +80,14 @@ class ZoneFinder {
     constexpr int32_t kPaddingMm = 1100;
     const std::vector<uint32_t>& arcs = graph_.node_arcs[node];
     if (arcs.size() != 2) return arcs.size() == 1 ? 0 : kPaddingMm;
-    return kPaddingMm + std::abs(graph_.get_way(arcs[0]).get_half_width_mm() - graph_.get_way(arcs[1]).get_half_width_mm());
+    return kPaddingMm + std::abs(graph_.get_way(arcs[0]).get_half_width_mm() -
+                                 graph_.get_way(arcs[1]).get_half_width_mm());
   }
 
   void add_zones() {
     std::vector<std::vector<std::pair<int32_t, int32_t>>> intervals(graph_.ways.size());
-    for (const WayOverlap& overlap : overlaps_) intervals[overlap.way].emplace_back(overlap.begin_mm, overlap.end_mm);
+    for (const WayOverlap& overlap : overlaps_)
+      intervals[overlap.way].emplace_back(overlap.begin_mm, overlap.end_mm);
     for (uint32_t way = 0; way < graph_.ways.size(); ++way) {
       first_zones_.push_back(zones_.size());
       add_way_zones(way, std::move(intervals[way]));
@@ -118,7 +123,9 @@ class ZoneFinder {
     zones_.back().padding_mm = get_node_padding_mm(way.nodes[1]);
   }
 
-  uint32_t get_start_zone(uint32_t arc) const { return arc % 2 == 0 ? first_zones_[arc / 2] : first_zones_[arc / 2 + 1] - 1; }
+  uint32_t get_start_zone(uint32_t arc) const {
+    return arc % 2 == 0 ? first_zones_[arc / 2] : first_zones_[arc / 2 + 1] - 1;
+  }
 
   /// The zone of `way` that is nearest to `offset_mm`.
   uint32_t find_zone(uint32_t way, int32_t offset_mm) const {
@@ -161,15 +168,16 @@ class ZoneFinder {
       const auto convert = [&](int32_t offset_mm) {
         return lanes_[arc].convert_to_lane_offset_mm(graph_.convert_offset_mm(arc, offset_mm));
       };
-      length_mm = std::min(length_mm, std::abs(convert(zones_[gap + 1].begin_mm) - convert(zones_[gap].end_mm)));
+      length_mm =
+          std::min(length_mm, std::abs(convert(zones_[gap + 1].begin_mm) - convert(zones_[gap].end_mm)));
     }
     return length_mm - kMinStreetLengthMm;
   }
 
   int32_t get_padding_mm(uint32_t gap) const { return zones_[gap].padding_mm + zones_[gap + 1].padding_mm; }
 
-  /// Unites the clusters of `zones` and absorbs `gaps`, unless the result would have no street to leave it, or
-  /// would join nodes that are too far apart or have too many streets.
+  /// Unites the clusters of `zones` and absorbs `gaps`, unless the result would have no street to leave it,
+  /// or would join nodes that are too far apart or have too many streets.
   bool try_unite_zones(std::vector<uint32_t> zones, std::span<const uint32_t> gaps, double max_diameter_mm) {
     for (uint32_t& zone : zones) zone = sets_.find_root(zone);
     std::ranges::sort(zones);
@@ -180,16 +188,20 @@ class ZoneFinder {
     for (const uint32_t root : zones) {
       const ZoneCluster& cluster = clusters_[root];
       for (const Point3& point : cluster.node_points) {
-        const auto is_too_far = [&](const Point3& other) { return compute_distance_mm(point, other) > max_diameter_mm; };
+        const auto is_too_far = [&](const Point3& other) {
+          return compute_distance_mm(point, other) > max_diameter_mm;
+        };
         if (std::ranges::any_of(united.node_points, is_too_far)) return false;
       }
-      united.node_points.insert(united.node_points.end(), cluster.node_points.begin(), cluster.node_points.end());
+      united.node_points.insert(united.node_points.end(), cluster.node_points.begin(),
+                                cluster.node_points.end());
       united.exit_count += cluster.exit_count;
       united.has_roundabout |= cluster.has_roundabout;
       node_cluster_count += cluster.node_points.empty() ? 0 : 1;
     }
     for (const uint32_t gap : gaps) united.exit_count -= graph_.ways[zones_[gap].way].is_oneway() ? 1 : 2;
-    if ((united.exit_count == 0 && !gaps.empty()) || (node_cluster_count > 1 && united.exit_count > kMaxMovementCount))
+    if ((united.exit_count == 0 && !gaps.empty()) ||
+        (node_cluster_count > 1 && united.exit_count > kMaxMovementCount))
       return false;
     for (const uint32_t root : zones) sets_.unite_sets(zones[0], root);
     clusters_[zones[0]] = std::move(united);
@@ -213,7 +225,8 @@ class ZoneFinder {
 
   /// A roundabout passes more vehicles as a ring of small junctions than as one.
   bool is_cluster_candidate(uint32_t gap) {
-    return !zones_[gap].is_gap_absorbed && graph_.ways[zones_[gap].way].get_length_mm() < kMaxClusteredWayMm &&
+    return !zones_[gap].is_gap_absorbed &&
+           graph_.ways[zones_[gap].way].get_length_mm() < kMaxClusteredWayMm &&
            !get_cluster(gap).has_roundabout && !get_cluster(gap + 1).has_roundabout;
   }
 
@@ -231,7 +244,8 @@ class ZoneFinder {
     for (uint32_t arc = 0; arc < 2 * graph_.ways.size(); ++arc) {
       const uint32_t start = sets_.find_root(get_start_zone(arc));
       const uint32_t end = sets_.find_root(get_start_zone(arc ^ 1));
-      if (start != end && is_cluster_candidate(first_zones_[arc / 2])) short_ways[start].emplace(end, arc / 2);
+      if (start != end && is_cluster_candidate(first_zones_[arc / 2]))
+        short_ways[start].emplace(end, arc / 2);
     }
     for (const auto& [first, first_ways] : short_ways) {
       for (const auto& [second, first_way] : first_ways) {
@@ -239,7 +253,8 @@ class ZoneFinder {
           for (const auto& [fourth, third_way] : short_ways.at(third)) {
             if (third == first || fourth == second) continue;
             if (fourth == first) try_cluster_ways({first_way, second_way, third_way});
-            if (first_ways.contains(fourth)) try_cluster_ways({first_way, second_way, third_way, first_ways.at(fourth)});
+            if (first_ways.contains(fourth))
+              try_cluster_ways({first_way, second_way, third_way, first_ways.at(fourth)});
           }
         }
       }
@@ -248,7 +263,9 @@ class ZoneFinder {
 
   /// The direction of a one-way road that passes straight through `node`, other than `excluded_way`.
   std::optional<LaneSegment> find_through_direction(uint32_t node, uint32_t excluded_way) const {
-    const auto is_candidate = [&](uint32_t arc) { return arc / 2 != excluded_way && graph_.get_way(arc).is_oneway(); };
+    const auto is_candidate = [&](uint32_t arc) {
+      return arc / 2 != excluded_way && graph_.get_way(arc).is_oneway();
+    };
     for (const uint32_t out : graph_.node_arcs[node]) {
       for (const uint32_t back : graph_.node_arcs[node]) {
         if (is_candidate(out) && is_candidate(back) && out % 2 == 0 && back % 2 == 1 &&
@@ -268,7 +285,8 @@ class ZoneFinder {
 
   JunctionZones list_zones() {
     const std::vector<uint32_t> junctions = sets_.number_sets();
-    JunctionZones result = {std::vector<std::vector<JunctionZone>>(graph_.ways.size()), std::ranges::max(junctions) + 1};
+    JunctionZones result = {std::vector<std::vector<JunctionZone>>(graph_.ways.size()),
+                            std::ranges::max(junctions) + 1};
     for (uint32_t zone = 0; zone < zones_.size(); ++zone) {
       const ZoneDraft& draft = zones_[zone];
       std::vector<JunctionZone>& zones = result.way_zones[draft.way];
@@ -278,10 +296,12 @@ class ZoneFinder {
         zones.back().end_mm = draft.end_mm;
       } else {
         // Half of the gap remains even where its lanes are much longer than its centre line.
-        const int32_t spare_mm = std::clamp(measure_spare_mm(zone - 1), 0, (draft.begin_mm - zones.back().end_mm) / 2);
+        const int32_t spare_mm =
+            std::clamp(measure_spare_mm(zone - 1), 0, (draft.begin_mm - zones.back().end_mm) / 2);
         const double share = std::min(1.0, 1.0 * spare_mm / std::max(get_padding_mm(zone - 1), 1));
         zones.back().end_mm += static_cast<int32_t>(share * zones_[zone - 1].padding_mm);
-        zones.push_back({draft.begin_mm - static_cast<int32_t>(share * draft.padding_mm), draft.end_mm, junctions[zone]});
+        zones.push_back(
+            {draft.begin_mm - static_cast<int32_t>(share * draft.padding_mm), draft.end_mm, junctions[zone]});
       }
     }
     return result;
