@@ -61,7 +61,7 @@ TEST(Crossings, APedestrianWaitsForAVehicleThatCannotStop) {
   const std::string walker = make_walker(-3.6, 6.2);
   const std::vector<Tick> ticks = list_removal_ticks(make_crosswalk(walker + kOneCar));
   EXPECT_GT(ticks[0], list_removal_ticks(make_crosswalk(walker))[0]);
-  EXPECT_EQ(ticks[1], 147);
+  EXPECT_EQ(ticks[1], list_removal_ticks(make_crosswalk(kOneCar))[0]);
 }
 
 TEST(Crossings, APedestrianCrossesASaturatedRoad) {
@@ -72,8 +72,8 @@ TEST(Crossings, APedestrianCrossesASaturatedRoad) {
 
 TEST(Crossings, AStandingPedestrianStepsAsideAfterTheVehicleHasWaited) {
   const std::vector<Tick> ticks = list_removal_ticks(make_crosswalk(make_walker(-1.75, 300) + kOneCar));
-  EXPECT_GT(ticks[1], 147 + 80);
-  EXPECT_LT(ticks[1], 147 + 160);
+  EXPECT_GT(ticks[1], list_removal_ticks(make_crosswalk(kOneCar))[0] + 80);
+  EXPECT_LT(ticks[1], list_removal_ticks(make_crosswalk(kOneCar))[0] + 160);
 }
 
 TEST(Crossings, BothSidesPassWhileTheOtherIsStillContinuous) {
@@ -94,7 +94,7 @@ TEST(Crossings, ACrowdOnAFootbridgeAndTheVehiclesBelowDoNotAffectEachOther) {
       "groups: [{id: crowd, level: walk, area: 'POLYGON ((-2 -15, 2 -15, 2 5, -2 5, -2 -15))', count: "
       "150}]\n";
   std::vector<Tick> ticks = list_removal_ticks(make_crosswalk(crowd + kOneCar, 2));
-  EXPECT_EQ(ticks.back(), 147);
+  EXPECT_EQ(ticks.back(), list_removal_ticks(make_crosswalk(kOneCar))[0]);
   ticks.pop_back();
   EXPECT_EQ(ticks, list_removal_ticks(make_crosswalk(crowd, 2)));
 }

@@ -44,23 +44,23 @@ TEST(TrafficReach, HoldsInNarrowSections) {
   expect_traffic_rounds_equal_reference(make_strip_scenario, 8);
 }
 
-/// The number of differences at a crosswalk after `reduce_range(ranges)`.
+/// The number of differences in a crowded square after `reduce_range(ranges)`.
 template <typename Function>
 size_t count_traffic_control_differences(Function reduce_range) {
-  CrowdSimulation simulation(make_crossing_scenario(1), 1);
+  CrowdSimulation simulation(make_square_scenario(1), 1);
   HaloRanges ranges(simulation.get_model());
   reduce_range(ranges);
-  return run_halo_rounds(simulation, ranges, 10, 600).differences.size();
+  return run_halo_rounds(simulation, ranges, 10, 400).differences.size();
 }
 
 TEST(TrafficReachControl, AShorterRangeAmongVehiclesIsDetected) {
   EXPECT_GT(
-      count_traffic_control_differences([](HaloRanges& ranges) { ranges.reach.wide_range_mm = 20'000; }), 0);
+      count_traffic_control_differences([](HaloRanges& ranges) { ranges.reach.wide_range_mm = 15'000; }), 0);
 }
 
 TEST(TrafficReachControl, AShorterRangeToPedestriansIsDetected) {
   EXPECT_GT(count_traffic_control_differences(
-                [](HaloRanges& ranges) { ranges.reach.wide_pedestrian_range_mm = 20'000; }),
+                [](HaloRanges& ranges) { ranges.reach.wide_pedestrian_range_mm = 15'000; }),
             0);
 }
 

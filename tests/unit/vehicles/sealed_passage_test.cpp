@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/compiled_world.h"
@@ -109,8 +108,8 @@ TEST(SealedPassages, PedestriansWalkRoundATrappedVehicleWhereTheyFit) {
   EXPECT_FALSE(has_overlap(3.2));
 }
 
-TEST(KnownIssueTest, NoPedestrianWalksThroughAVehicle) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_overlap(2.2)), "has_overlap");
+TEST(SealedPassages, NoPedestrianWalksThroughATrappedVehicle) {
+  EXPECT_FALSE(has_overlap(2.2));
 }
 
 }  // namespace
