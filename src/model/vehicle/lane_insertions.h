@@ -22,7 +22,7 @@ bool is_safe_ahead_of(const Traffic& traffic, const LaneEntry* follower, int32_t
 struct Insertion {
   /// The lowest goes first: whether pedestrians have prevented it, its due tick, the share of its flow that
   /// is born, and its entity's ID.
-  using Order = std::tuple<bool, Tick, uint32_t, EntityId>;
+  using Order = std::tuple<uint8_t, Tick, uint32_t, EntityId>;
 
   uint32_t lane = 0;
   int32_t offset_mm = 0;

@@ -30,7 +30,7 @@ int32_t compute_stop_step_mm(int32_t contact_mm) {
 
 }  // namespace
 
-/// Accumulates the sighting of one path.
+/// Accumulates the sighting of one path: first its narrow sections, nearest first, and then its pedestrians.
 class PedestrianSensor::PathScan {
  public:
   PathScan(const CrossingTables& tables, Tick tick, const Vehicle& vehicle, int32_t guard_mm,
@@ -64,14 +64,13 @@ class PedestrianSensor::PathScan {
         distance_mm == 0 && !is_insertion() &&
         project_on_section(tables_.narrow_sections, section, sweeps_.front().compute_point(0)).is_inside();
     sighting_.is_in_section |= is_inside;
+    has_priority_ |= is_inside || is_vehicle_phase(tables_.narrow_sections.sections[section], tick_);
     if (!use.has_pedestrian && !use.has_waiting_pedestrian) return;
     sighting_.is_lane_occupied |= distance_mm <= kLaneClaimMm;
     if (is_inside) return;
     // Unless it has closed the section already, the waiting pedestrian can enter in this step.
-    const bool is_yielding =
-        distance_mm == 0
-            ? vehicle_.stall == 0 && (vehicle_.step_mm == 0 || is_insertion())
-            : can_yield(distance_mm) && !is_vehicle_phase(tables_.narrow_sections.sections[section], tick_);
+    const bool is_yielding = distance_mm == 0 ? vehicle_.stall == 0 && (is_insertion() || (vehicle_.step_mm == 0 && !has_priority_))
+                                              : can_yield(distance_mm);
     if (!use.has_pedestrian && !is_yielding) return;
     sighting_.is_body_occupied |= distance_mm == 0 && is_insertion();
     stop_before_contact(distance_mm);
@@ -86,9 +85,9 @@ class PedestrianSensor::PathScan {
     limit_step(vehicle_.step_mm == 0 && contact_mm <= kLaneClaimMm ? 0 : compute_stop_step_mm(contact_mm));
   }
 
-  /// Whether the vehicle is not claiming its lane, and can stop before `contact_mm` without hard braking.
+  /// Whether the vehicle has no priority, and can stop before `contact_mm` without hard braking.
   bool can_yield(int32_t contact_mm) const {
-    return contact_mm > compute_braking_distance_mm(vehicle_.step_mm) && !is_claiming_lane(vehicle_, tick_) &&
+    return contact_mm > compute_braking_distance_mm(vehicle_.step_mm) && !has_priority_ &&
            compute_stop_step_mm(contact_mm) >= vehicle_.step_mm - kDecisionDecelerationMm;
   }
 
@@ -105,6 +104,8 @@ class PedestrianSensor::PathScan {
   const Vehicle& vehicle_;
   int32_t guard_mm_;
   std::span<const Sweep> sweeps_;
+  /// It claims its lane, is in a narrow section, or is before one in the vehicles' phase.
+  bool has_priority_ = is_claiming_lane(vehicle_, tick_);
   PedestrianSighting sighting_;
 };
 
@@ -177,11 +178,11 @@ PedestrianSighting PedestrianSensor::sight_path(const Vehicle& vehicle, int32_t 
   const Box2 box = append_sweeps(tables_->network, vehicle, tables_->clearance_mm,
                                  compute_sight_distance_mm(vehicle.step_mm), sweeps_);
   PathScan scan(*tables_, tick_, vehicle, guard_mm, sweeps_);
-  visit_pedestrians(box, [&](const Entity& pedestrian) { scan.add_pedestrian(pedestrian); });
   visit_narrow_entries(tables_->network, tables_->narrow_sections, sweeps_,
                        [&](uint32_t section, int32_t distance_mm) {
                          scan.add_section(section, distance_mm, find_section_use(section));
                        });
+  visit_pedestrians(box, [&](const Entity& pedestrian) { scan.add_pedestrian(pedestrian); });
   return scan.get_sighting();
 }
 

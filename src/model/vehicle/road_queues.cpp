@@ -111,15 +111,35 @@ std::vector<uint32_t> list_lanes_on_cycles(std::span<const KeyedSums::Entry> sum
   return lanes;
 }
 
-/// The mean delay of the lanes of its street that are meant for `movement`.
+/// The longest delay of another street's lane whose vehicles cross `turn` or merge with it.
+uint32_t find_rival_delay_ms(const RoadNetwork& network, const std::vector<uint32_t>& lane_delays_ms,
+                             const Turn& turn) {
+  const Street& street = network.get_street(turn.from_lane);
+  const std::span<const TurnConflict> conflicts = network.get_conflicts(turn);
+  uint32_t delay_ms = 0;
+  for (const uint32_t lane : network.junctions[street.end_junction].lanes.list_indices()) {
+    if (lane_delays_ms[lane] <= delay_ms || street.lanes.contains(lane)) continue;
+    const auto is_rival = [&](uint32_t other) {
+      return network.turns[other].wrong_lane_count == 0 &&
+             (network.turns[other].to_lane == turn.to_lane ||
+              std::ranges::binary_search(conflicts, other, {}, &TurnConflict::turn));
+    };
+    if (std::ranges::any_of(network.lanes[lane].turns.list_indices(), is_rival)) delay_ms = lane_delays_ms[lane];
+  }
+  return delay_ms;
+}
+
+/// The mean over the lanes that are meant for `movement`. A junction serves rival lanes in turn, so a vehicle
+/// from a shorter queue delays those in the longest, and is charged with their delay.
 uint32_t compute_movement_delay_ms(const RoadNetwork& network, const std::vector<uint32_t>& lane_delays_ms,
-                                   const Street& street, uint32_t movement) {
+                                   uint32_t movement) {
+  const Street& street = network.streets[network.movements[movement].from_street];
   uint64_t sum_ms = 0;
   uint32_t lane_count = 0;
   for (const uint32_t lane : street.lanes.list_indices()) {
     const Turn& turn = network.turns[network.lanes[lane].turns.first + movement - street.movements.first];
     if (turn.wrong_lane_count > 0) continue;
-    sum_ms += lane_delays_ms[lane];
+    sum_ms += std::max(lane_delays_ms[lane], find_rival_delay_ms(network, lane_delays_ms, turn));
     ++lane_count;
   }
   return sum_ms / std::max(lane_count, 1U);
@@ -197,21 +217,8 @@ RoadDelays compute_road_delays(const RoadNetwork& network, ByteSpan queue_bytes)
     delays.street_delays_ms[network.lanes[lane].street] +=
         lane_delays_ms[lane] / network.get_street(lane).lanes.count;
   }
-  for (const Junction& junction : network.junctions) {
-    // A junction serves its streets in turn, so a vehicle from a shorter queue delays those in the longest.
-    const uint32_t max_delay_ms =
-        junction.streets.count == 0
-            ? 0
-            : std::ranges::max(junction.streets.select_from<uint32_t>(delays.street_delays_ms));
-    for (const uint32_t index : junction.streets.list_indices()) {
-      const Street& street = network.streets[index];
-      for (const uint32_t movement : street.movements.list_indices()) {
-        delays.movement_delays_ms[movement] =
-            compute_movement_delay_ms(network, lane_delays_ms, street, movement) + max_delay_ms -
-            delays.street_delays_ms[index];
-      }
-    }
-  }
+  for (uint32_t index = 0; index < network.movements.size(); ++index)
+    delays.movement_delays_ms[index] = compute_movement_delay_ms(network, lane_delays_ms, index);
   return delays;
 }
 

@@ -87,7 +87,7 @@ void add_reentry(const Traffic& traffic, const Vehicle& vehicle, InsertionSet& i
   Vehicle candidate = vehicle;
   candidate.lane = choose_reentry_lane(traffic, vehicle);
   if (std::optional<Insertion> insertion = plan_insertion(traffic, candidate, 1)) {
-    insertion->order = {vehicle.stall > 0, 0, 0, vehicle.id};
+    insertion->order = {get_insertion_rank(vehicle.stall), 0, 0, vehicle.id};
     insertions.add_insertion(*insertion);
   }
 }
