@@ -94,9 +94,10 @@ void Crossings::add_narrow_entry(uint32_t path, uint32_t section, int32_t distan
       narrow_claims_.close_section(section);
   }
   if (vehicle.step_mm > 0 && distance_mm <= claim.braking_mm) narrow_claims_.close_section(section);
-  if (distance_mm > kLaneClaimMm) return;
-  if (vehicle.stall >= kClaimStallSeconds) narrow_claims_.clear_section(section);
-  if (is_vehicle_phase(tables_->narrow_sections.sections[section], tick_)) {
+  if (distance_mm <= kLaneClaimMm && vehicle.stall >= kClaimStallSeconds)
+    narrow_claims_.clear_section(section);
+  if (distance_mm <= claim.braking_mm + kLaneClaimMm &&
+      is_vehicle_phase(tables_->narrow_sections.sections[section], tick_)) {
     narrow_claims_.close_section(section);
     claim.priority_section = section;
   }
@@ -183,8 +184,10 @@ bool Crossings::evade_claims(const Point3& position, FloatVector& direction) con
   const LaneSegment& segment = *nearest.sweep->segment;
   const float side = get_sign(segment.compute_lateral_mm(position));
   if (nearest.claim->vehicle->stall < kBlockedStallSeconds) {
-    // A pedestrian that is crossing completes its crossing, or waits outside the claim.
-    if (std::abs(convert_to_lane(segment, direction).y) > 0.5F) return false;
+    // A pedestrian that is crossing completes its crossing, or waits outside the claim. Before a closed
+    // narrow section, that direction leads into the section.
+    if (nearest.claim->priority_section == kNoIndex && std::abs(convert_to_lane(segment, direction).y) > 0.5F)
+      return false;
     direction = convert_from_lane(segment, {0.28F, 0.96F * side});
     return true;
   }

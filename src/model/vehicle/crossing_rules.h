@@ -44,8 +44,8 @@ inline bool is_claiming_lane(const Vehicle& vehicle, Tick tick) {
          (vehicle.stall < kBlockedStallSeconds || tick % kBlockedPeriodTicks < kBlockedPeriodTicks / 2);
 }
 
-/// Of rival insertions, the lowest rank wins. One that pedestrians hold up keeps winning, since it escalates only
-/// while it wins, and yields to the others once it has exhausted its escalation.
+/// Of rival insertions, the lowest rank wins. One that pedestrians hold up keeps winning, since it escalates
+/// only while it wins, and yields to the others once it has exhausted its escalation.
 constexpr uint8_t get_insertion_rank(uint8_t stall) {
   if (stall == 0) return 1;
   return stall < kDeadlockStallSeconds ? 0 : 2;

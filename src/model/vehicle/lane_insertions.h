@@ -20,7 +20,7 @@ bool is_safe_ahead_of(const Traffic& traffic, const LaneEntry* follower, int32_t
 
 /// A birth or a re-entry that traffic has room for in this second.
 struct Insertion {
-  /// The lowest goes first: whether pedestrians have prevented it, its due tick, the share of its flow that
+  /// The lowest goes first: its get_insertion_rank, its due tick, the share of its flow that
   /// is born, and its entity's ID.
   using Order = std::tuple<uint8_t, Tick, uint32_t, EntityId>;
 

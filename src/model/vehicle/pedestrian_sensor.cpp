@@ -69,8 +69,10 @@ class PedestrianSensor::PathScan {
     sighting_.is_lane_occupied |= distance_mm <= kLaneClaimMm;
     if (is_inside) return;
     // Unless it has closed the section already, the waiting pedestrian can enter in this step.
-    const bool is_yielding = distance_mm == 0 ? vehicle_.stall == 0 && (is_insertion() || (vehicle_.step_mm == 0 && !has_priority_))
-                                              : can_yield(distance_mm);
+    const bool is_yielding =
+        distance_mm == 0
+            ? vehicle_.stall == 0 && (is_insertion() || (vehicle_.step_mm == 0 && !has_priority_))
+            : can_yield(distance_mm);
     if (!use.has_pedestrian && !is_yielding) return;
     sighting_.is_body_occupied |= distance_mm == 0 && is_insertion();
     stop_before_contact(distance_mm);

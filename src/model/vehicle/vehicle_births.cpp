@@ -223,8 +223,8 @@ void add_birth_insertions(const Traffic& traffic, const Entity& spawn_point, Ins
   visit_birth_lanes(traffic, spawn_point, [&](const PendingBirth&, const Vehicle& vehicle) {
     std::optional<Insertion> insertion = plan_insertion(traffic, vehicle, min_delay_ticks);
     if (!insertion) return;
-    insertion->order = {get_insertion_rank(spawn_point.stall), cohort.get_due_tick(spawn_point.progress), share,
-                        spawn_point.id};
+    insertion->order = {get_insertion_rank(spawn_point.stall), cohort.get_due_tick(spawn_point.progress),
+                        share, spawn_point.id};
     insertions.add_insertion(*insertion);
   });
 }
