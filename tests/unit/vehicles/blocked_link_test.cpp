@@ -1,7 +1,6 @@
-// Trapped vehicles in the way of others: those that can leave do so, and all others count as trapped.
+// Trapped vehicles in the way of others: they park, so every vehicle with a route arrives.
 
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/compiled_world.h"
@@ -26,10 +25,10 @@ std::string make_blocked_trunk(std::string_view events) {
              events);
 }
 
-TEST(RoadClosures, VehiclesAvoidALinkThatATrappedOneBlocks) {
+TEST(RoadClosures, VehiclesPassATrappedOne) {
   TrafficRun run(make_blocked_trunk(""));
   run.enable_isolation_check(25);
-  run.run_to_end();
+  run.run_to_end([&](const Entity& vehicle) { EXPECT_GT(run.locate_entity(vehicle).y, -100); });
   EXPECT_EQ(run.count_unfinished(), 1);
 }
 
@@ -40,23 +39,23 @@ TEST(RoadClosures, ABlockageEndsWhenItsRoadOpens) {
   EXPECT_EQ(run.count_unfinished(), 0);
 }
 
-TEST(KnownIssueTest, VehiclesUseALinkAsSoonAsItsBlockageEnds) {
-  // The trapped vehicle has left `trunk` when the first of the others is born, at 40 s.
+TEST(RoadClosures, VehiclesUseALinkAsSoonAsItsBlockageEnds) {
   TrafficRun run(make_blocked_trunk("{time: 36, open: left}"));
   std::set<EntityId> detoured_ids;
   run.run_to_end([&](const Entity& vehicle) {
     if (run.locate_entity(vehicle).y < -100) detoured_ids.insert(vehicle.id);
   });
   EXPECT_EQ(run.count_unfinished(), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(detoured_ids.size(), 0), "detoured_ids");
+  EXPECT_EQ(detoured_ids.size(), 0);
 }
 
-TEST(BlockedLinks, VehiclesWhoseOnlyRouteIsBlockedAreTrapped) {
+TEST(BlockedLinks, VehiclesWhoseOnlyRoutePassesATrappedOneArrive) {
   TrafficRun run(make_blocked_trunk("{time: 0, close: bypass}"));
   run.enable_isolation_check(25);
   run.run_to_end();
   EXPECT_EQ(run.get_tally().active_count, 0);
-  EXPECT_EQ(run.get_tally().trapped_count, run.list_vehicles().size());
+  EXPECT_EQ(run.get_tally().trapped_count, 1);
+  EXPECT_EQ(run.count_unfinished(), 1);
 }
 
 TEST(BlockedLinks, ATableFromBeforeAnOpeningDoesNotEndTheRun) {
@@ -68,7 +67,7 @@ TEST(BlockedLinks, ATableFromBeforeAnOpeningDoesNotEndTheRun) {
   }
 }
 
-TEST(BlockedLinks, AVehicleDoesNotMakeWayForOneThatTheSameClosureTraps) {
+TEST(BlockedLinks, VehiclesThatAClosureTrapsNearAJunctionDoNotBlockIt) {
   for (const double close_time : {9.0, 9.5, 10.0}) {
     TrafficRun run(kRemoteLevel + fmt::format(R"yaml(
 duration: 900
@@ -91,7 +90,7 @@ events: [{{time: {}, close: east}}]
 
 /// A block of 60 m, with one-way roads: `feeder` enters it, and `trunk` and `north` leave it. The road to
 /// [300, 0] is closed, and the exits are at the ends of `right` and `north`.
-std::string make_block(bool is_oneway, std::string_view flows) {
+std::string make_block(bool is_oneway, std::string_view flows, double close_time) {
   return fmt::format(R"yaml(
 duration: 1500
 levels: [{{id: ground, walkable: {}}}]
@@ -105,36 +104,43 @@ roads:
   - {{id: left, line: [[160, 0], [300, 0]], oneway: true}}
   - {{id: right, line: [[160, 0], [160, -90]], oneway: true}}
 vehicles: [{}]
-events: [{{time: 0, close: left}}]
+events: [{{time: {}, close: left}}]
 )yaml",
                      format_rectangle(-500, -500, -490, -490), format_rectangle(156, -94, 164, -86),
-                     format_rectangle(56, 396, 64, 404), is_oneway, flows);
+                     format_rectangle(56, 396, 64, 404), is_oneway, flows, close_time);
 }
 
-/// Runs make_block, which must end without an active entity, and returns the number of arrivals.
+/// Runs make_block, which must end without an active entity, and returns the number of arrivals. It must not
+/// depend on whether the closure traps the first vehicles before their birth or on the road.
 uint64_t count_arrivals(bool is_oneway, const std::string& flows) {
-  TrafficRun run(make_block(is_oneway, flows));
-  run.enable_isolation_check(37);
-  run.run_to_end();
-  EXPECT_EQ(run.get_tally().active_count, 0) << flows;
-  return run.get_total_tally().removal_count;
+  std::set<uint64_t> counts;
+  for (const double close_time : {0.0, 3.5}) {
+    TrafficRun run(make_block(is_oneway, flows, close_time));
+    run.enable_isolation_check(97);
+    run.run_to_end();
+    EXPECT_EQ(run.get_tally().active_count, 0) << flows;
+    EXPECT_EQ(run.get_tally().trapped_count, run.count_unfinished()) << flows;
+    counts.insert(run.get_total_tally().removal_count);
+  }
+  EXPECT_EQ(counts.size(), 1) << flows;
+  return *counts.begin();
 }
 
 const std::string kFlowTrappedOnTrunk = "{id: trapped, count: 1, from: [100, 0], to: [300, 0]}, ";
 
-TEST(BlockedLinks, VehiclesWhoseExitIsBlockedTakeAnother) {
+TEST(BlockedLinks, VehiclesReachAnExitBehindATrappedOne) {
   for (const std::string destination : {"exits: [right-exit]}", "to: [160, -90]}"})
     EXPECT_EQ(count_arrivals(false, kFlowTrappedOnTrunk + "{id: cars, count: 30, from: [0, 30], start: 40, " +
                                         destination),
               30);
 }
 
-TEST(BlockedLinks, ADestinationOnABlockedLinkIsReachableOnlyBehindItsQueue) {
+TEST(BlockedLinks, ADestinationIsReachableBeforeAndBehindTrappedVehicles) {
   const std::string flows =
       "{id: trapped, count: 5, from: [100, 0], to: [300, 0]}, {id: cars, count: 30, from: [0, 30], start: "
       "60, ";
   EXPECT_EQ(count_arrivals(false, flows + "to: [100, 0]}"), 30);
-  EXPECT_EQ(count_arrivals(false, flows + "to: [140, 0]}"), 0);
+  EXPECT_EQ(count_arrivals(false, flows + "to: [140, 0]}"), 30);
 }
 
 TEST(BlockedLinks, TrappedVehiclesMakeWayAcrossSeveralFullLinks) {
@@ -175,17 +181,16 @@ TEST(BlockedLinks, TrappedVehiclesMakeWayAlongOneWayRoads) {
     EXPECT_EQ(count_arrivals(true, make_feeder_flows(trapped_count)), 5);
 }
 
-TEST(BlockedLinks, VehiclesBeforeABlockThatIsFullOfTrappedOnesAreTrapped) {
-  EXPECT_GT(count_arrivals(true, make_feeder_flows(80)), 0);
+TEST(BlockedLinks, MoreTrappedVehiclesThanABlockHoldsDoNotBlockIt) {
+  EXPECT_EQ(count_arrivals(true, make_feeder_flows(80)), 5);
 }
 
-TEST(KnownIssueTest, ARunEndsWhenTrappedVehiclesNearlyFillABlock) {
-  TrafficRun run(make_block(true,
-                            "{id: trapped, count: 30, from: [-150, 60], to: [300, 0]},"
-                            " {id: cars, count: 30, from: [-150, 60], to: [60, 400], start: 40},"
-                            " {id: vans, count: 30, from: [0, 0], to: [60, 400], start: 200}"));
-  run.run_to_end();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run.get_tally().active_count, 0), "active_count");
+TEST(BlockedLinks, ARunEndsWhenTrappedVehiclesNearlyFillABlock) {
+  EXPECT_EQ(count_arrivals(true,
+                           "{id: trapped, count: 30, from: [-150, 60], to: [300, 0]},"
+                           " {id: cars, count: 30, from: [-150, 60], to: [60, 400], start: 40},"
+                           " {id: vans, count: 30, from: [0, 0], to: [60, 400], start: 200}"),
+            60);
 }
 
 }  // namespace

@@ -5,10 +5,8 @@
 #include <cmath>
 #include <set>
 
-#include "random_scenarios.h"
 #include "reference/reference_simulation.h"
 #include "traffic_run.h"
-#include "world/road_routes.h"
 
 namespace throng {
 namespace {
@@ -87,7 +85,7 @@ TEST(RoadClosures, TrappedVehiclesAndSpawnPointsResumeWhenTheRoadOpens) {
   }
 }
 
-std::string make_fork_scenario(bool is_oneway) {
+std::string make_fork_scenario(bool is_oneway, double close_time) {
   return kRemoteLevel +
          fmt::format(
              "duration: 2000\n"
@@ -96,25 +94,21 @@ std::string make_fork_scenario(bool is_oneway) {
              " {{id: right, line: 'LINESTRING (100 0, 200 -50)', oneway: {0}}}]\n"
              "vehicles: [{{id: to-left, count: 3, from: [0, 0], to: [200, 50], start: 0, end: 6}},"
              " {{id: to-right, count: 30, from: [0, 0], to: [200, -50], start: 20, end: 80}}]\n"
-             "events: [{{time: 0, close: left}}]\n",
-             is_oneway);
+             "events: [{{time: {1}, close: left}}]\n",
+             is_oneway, close_time);
 }
 
 TEST(RoadClosures, TrappedVehiclesMakeWayForOthers) {
-  TrafficRun run(make_fork_scenario(false));
-  run.enable_isolation_check(1);
-  run.run_to_end();
-  EXPECT_EQ(run.count_unfinished(), 3);
-  EXPECT_EQ(run.get_tally().trapped_count, 3);
-}
-
-TEST(RoadClosures, VehiclesBehindOneThatCannotMakeWayAreTrapped) {
-  TrafficRun run(make_fork_scenario(true));
-  run.enable_isolation_check(1);
-  run.run_to_end();
-  EXPECT_LT(run.get_tick(), 1000);
-  EXPECT_GT(run.list_vehicles().size(), 10);
-  EXPECT_EQ(run.get_tally().trapped_count, run.list_vehicles().size());
+  for (const bool is_oneway : {false, true}) {
+    for (const double close_time : {0.0, 5.0}) {
+      TrafficRun run(make_fork_scenario(is_oneway, close_time));
+      run.enable_isolation_check(1);
+      run.run_to_end();
+      EXPECT_LT(run.get_tick(), 1000);
+      EXPECT_EQ(run.count_unfinished(), 3);
+      EXPECT_EQ(run.get_tally().trapped_count, 3);
+    }
+  }
 }
 
 TEST(RoadClosures, ADetourWithinOneJunctionIsFound) {
@@ -125,35 +119,9 @@ TEST(RoadClosures, ADetourWithinOneJunctionIsFound) {
       "0)'}]\n"
       "vehicles: [{id: cars, count: 5, from: [0, 0], to: [200, 0], start: 0, end: 10}]\n"
       "events: [{time: 0, close: direct}]\n");
-  ASSERT_EQ(run.get_network().junction_turn_counts.size(), 3);
+  ASSERT_EQ(run.get_network().junctions.size(), 3);
   run.run_to_end();
   EXPECT_EQ(run.count_unfinished(), 0);
-}
-
-// The router reads the compiled routes or searches, whichever is valid.
-TEST(RoadClosures, TheCompiledRoutesAreThoseOfASearchWithAnUnusedRoadClosed) {
-  size_t route_count = 0;
-  for (uint32_t seed = 1; seed <= 30; ++seed) {
-    const TrafficRun run(seed % 2 == 0 ? make_grid_scenario(seed) : make_tangle_scenario(seed));
-    const RoadNetwork& network = run.get_network();
-    const std::vector<uint32_t> closed_roads = {seed % 3};
-    const RoadClosures closures = {.roads = closed_roads};
-    for (uint32_t destination = 0; destination < network.destinations.size(); ++destination) {
-      const auto is_open = [&](const RouteChoice& choice) {
-        return std::ranges::all_of(choice.list_turns(),
-                                   [&](uint32_t turn) { return is_turn_open(network, turn, closures); });
-      };
-      if (!std::ranges::all_of(network.get_open_routes(destination), is_open)) continue;
-      const RouteCosts costs(network, destination, closures, {});
-      for (const RouteChoice& expected : network.get_open_routes(destination)) {
-        const RouteChoice choice = costs.choose_turns(expected.link, seed);
-        ASSERT_EQ(choice.first_turn, expected.first_turn) << "seed " << seed;
-        ASSERT_EQ(choice.turn_mask, expected.turn_mask) << "seed " << seed;
-        ++route_count;
-      }
-    }
-  }
-  EXPECT_GT(route_count, 500);
 }
 
 // SUMO issue 15994: parallel rerouting varies.

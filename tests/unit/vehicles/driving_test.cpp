@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/error.h"
-#include "model/vehicle/vehicle.h"
+#include "model/vehicle/car_following.h"
 #include "traffic_run.h"
 
 namespace throng {
@@ -51,9 +51,11 @@ TEST(Driving, TheSafeSpeedIsTheKraussFormula) {
   for (const double leader_speed : {0.0, 5.0, 13.9}) {
     for (const double gap : {2.0, 10.0, 35.0}) {
       const double expected_speed = -4.5 + std::sqrt(4.5 * 4.5 + leader_speed * leader_speed + 2 * 4.5 * gap);
-      const Vehicle leader = {.step_mm = static_cast<int32_t>(leader_speed * 100)};
-      EXPECT_NEAR(compute_following_step_mm(static_cast<int32_t>((7.5 + gap) * 1000), leader) / 100.0,
-                  expected_speed, 0.01);
+      const auto leader_step_mm = static_cast<int32_t>(leader_speed * 100);
+      EXPECT_NEAR(compute_safe_step_mm(static_cast<int32_t>(gap * 1000), leader_step_mm) / 100.0, expected_speed, 0.01);
+      // Behind a leader, it also keeps the standstill gap, and drives in one second at most to 0.5 m from its rear.
+      EXPECT_NEAR(compute_following_step_mm(static_cast<int32_t>((2.5 + gap) * 1000), leader_step_mm) / 100.0,
+                  std::min(expected_speed, gap + 2), 0.01);
     }
   }
 }
@@ -69,8 +71,9 @@ TEST(Driving, APlatoonBrakesSmoothlyForALowerLimitAndKeepsItsGaps) {
     for (const Entity& vehicle : run.list_vehicles()) {
       const int previous_speed =
           std::exchange(speeds.try_emplace(vehicle.id, vehicle.speed).first->second, vehicle.speed);
-      // 2.6 and 4.5 m/s2, and the random deceleration of up to 1.3 m/s2.
-      EXPECT_THAT(vehicle.speed - previous_speed, AllOf(Ge(-600), Le(260))) << "tick " << run.get_tick();
+      // 2.6 and 4.5 m/s2, once per second.
+      const int seconds = is_decision_tick(run.get_tick() - 1) ? 1 : 0;
+      EXPECT_THAT(vehicle.speed - previous_speed, AllOf(Ge(-4500 * seconds), Le(2600 * seconds))) << "tick " << run.get_tick();
       EXPECT_LE(vehicle.speed, run.locate_entity(vehicle).x > 200 ? 5000 : 20000);
     }
   }
