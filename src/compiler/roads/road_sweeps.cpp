@@ -86,8 +86,6 @@ class TurnSweep {
   /// same rear offset of `other`.
   std::optional<int32_t> find_clear_offset_mm(const TurnSweep& other,
                                               std::optional<int32_t> order_shift_mm) const {
-    // A follower keeps at least 0.5 m from its leader.
-    constexpr int32_t kMinOrderedDistanceMm = 2 * kVehicleHalfLengthMm + 500;
     for (size_t index = bodies_.size(); index-- > 0;) {
       const SweptRectangle& body = bodies_[index];
       for (size_t other_index = 0; other_index < other.bodies_.size(); ++other_index) {
@@ -99,7 +97,7 @@ class TurnSweep {
         }
         const bool is_excluded_by_order =
             order_shift_mm && std::abs(get_rear_offset_mm(index) + *order_shift_mm -
-                                       other.get_rear_offset_mm(other_index)) < kMinOrderedDistanceMm;
+                                       other.get_rear_offset_mm(other_index)) < kVehicleSpacingMm;
         if (!is_excluded_by_order && body.overlaps(other_body))
           return std::max(get_rear_offset_mm(index + 1), 0);
       }

@@ -10,8 +10,6 @@
 
 namespace throng {
 
-/// The gap that remains if the leader stops in the next tick.
-inline constexpr int32_t kMinGapMm = 500;
 /// A shorter step rounds to zero.
 inline constexpr int32_t kMinVehicleStepMm = 10;
 
@@ -25,13 +23,13 @@ inline int32_t compute_safe_step_mm(int32_t gap_mm, int32_t leader_step_mm = 0) 
   return static_cast<int32_t>(static_cast<int64_t>(std::sqrt(static_cast<double>(square))) - kReactionTerm);
 }
 
-/// `gap_mm` is from bumper to bumper.
+/// `gap_mm` is from bumper to bumper. The standstill gap remains even if the leader stops in the next tick.
 inline int32_t compute_following_step_mm(int32_t gap_mm, int32_t leader_step_mm) {
   // With the reaction time alone, a motorway lane would pass 2,800 vehicles per hour instead of 2,400.
   constexpr int32_t kMinHeadwayTicks = 15;
   const int32_t margin_mm =
       std::max(leader_step_mm * (kMinHeadwayTicks - kReactionTicks) - kVehicleSpacingMm, 0);
-  return std::clamp((gap_mm - kMinGapMm) / kTicksPerDecision, 0,
+  return std::clamp((gap_mm - kStandstillGapMm) / kTicksPerDecision, 0,
                     compute_safe_step_mm(gap_mm - kStandstillGapMm - margin_mm, leader_step_mm));
 }
 

@@ -205,11 +205,14 @@ void JunctionControls::grant_turn(const Traffic& traffic, const Head& head, Driv
   // The front stays off the next lane for this second, since a vehicle may be inserted there.
   int32_t step_mm = (head.distance_mm + turn.length_mm) / kTicksPerDecision;
   if (const std::span<const LaneEntry> entries = traffic.lanes.find_entries(turn.to_lane); !entries.empty()) {
-    const int32_t gap_mm = entries.back().offset_mm + turn.length_mm + head.distance_mm;
+    const LaneEntry& leader = entries.back();
+    const LaneEntry merging = {.front_mm = -turn.length_mm - head.distance_mm,
+                               .zipper_length_mm = turn.is_zipper != 0 ? turn.length_mm : 0};
+    const int32_t gap_mm = leader.offset_mm - merging.front_mm;
     if (gap_mm < (turn.is_zipper != 0 ? 1 - vehicle.length_mm : 0)) return;
     if (gap_mm < compute_leader_range_mm(entry.step_mm)) {
       const int32_t following_step_mm =
-          compute_merging_step_mm(gap_mm, entries.back().step_mm, turn.is_zipper != 0 ? head.distance_mm : 0);
+          compute_merging_step_mm(gap_mm, leader.step_mm, merging.measure_zipper_distance_mm(leader));
       if (following_step_mm < entry.step_mm - kDecisionDecelerationMm) return;
       step_mm = std::min(step_mm, following_step_mm);
     }

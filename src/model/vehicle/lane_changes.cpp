@@ -14,6 +14,8 @@ constexpr int32_t kMinStepGainMm = 150;
 /// Nobody slows down below this to open a gap. In a standing queue, a gap would take room that grants rely
 /// on.
 constexpr int32_t kCreepStepMm = 50;
+/// A vehicle that opens a gap stays this much further back than behind a leader, since it may accelerate.
+constexpr int32_t kGapMarginMm = kTicksPerDecision * kDecisionAccelerationMm;
 
 /// The number of lanes between `lane` and one that is meant for the planned turn of `vehicle`.
 uint32_t count_wrong_lanes(const RoadNetwork& network, const Vehicle& vehicle, uint32_t lane) {
@@ -64,7 +66,7 @@ void open_lane_gap(const Traffic& traffic, const Vehicle& vehicle, std::span<Dri
   const int32_t range_mm = compute_leader_range_mm(traffic.network.get_street(lane).max_step_mm);
   for (const LaneEntry& follower : traffic.lanes.find_followers(lane, vehicle.offset_mm)) {
     if (vehicle.offset_mm - follower.offset_mm >= range_mm) return;
-    const int32_t gap_mm = vehicle.offset_mm - follower.front_mm - 2 * kMinGapMm;
+    const int32_t gap_mm = vehicle.offset_mm - follower.front_mm - kGapMarginMm;
     const int32_t step_mm = compute_following_step_mm(gap_mm, vehicle.step_mm);
     if (follower.has_grant() || gap_mm < kStandstillGapMm ||
         step_mm < follower.step_mm - kDecisionDecelerationMm)

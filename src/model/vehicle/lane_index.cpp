@@ -23,14 +23,14 @@ void LaneIndex::load_vehicles(const RoadNetwork& network, std::span<const Vehicl
   entries_.clear();
   for (const Vehicle& vehicle : vehicles) {
     if (!vehicle.is_driving()) continue;
-    int32_t zipper_distance_mm = 0;
+    int32_t zipper_length_mm = 0;
     uint32_t path_index = 0;
     visit_path(network, vehicle, [&](const PathLane& part) {
       const int32_t front_mm = part.offset_mm + vehicle.length_mm;
-      entries_.push_back({part.lane, part.offset_mm, front_mm, vehicle.step_mm, part.turn, zipper_distance_mm,
+      entries_.push_back({part.lane, part.offset_mm, front_mm, vehicle.step_mm, part.turn, zipper_length_mm,
                           path_index++, &vehicle});
       const bool is_zipper = part.turn != kNoIndex && network.turns[part.turn].is_zipper != 0;
-      zipper_distance_mm = is_zipper ? network.lanes[part.lane].length_mm - front_mm : 0;
+      zipper_length_mm = is_zipper ? network.turns[part.turn].length_mm : 0;
     });
   }
   std::ranges::sort(entries_, [](const LaneEntry& first, const LaneEntry& second) {

@@ -17,11 +17,17 @@ struct LaneEntry {
   int32_t step_mm = 0;
   /// The granted turn from the lane, or kNoIndex.
   uint32_t turn = kNoIndex;
-  /// From the front to the stop line of a zipper that leads into the lane; otherwise not positive.
-  int32_t zipper_distance_mm = 0;
+  /// The length of the zipper's turn that leads into the lane; otherwise 0.
+  int32_t zipper_length_mm = 0;
   /// The number of lanes before this one in the vehicle's path.
   uint32_t path_index = 0;
   const Vehicle* vehicle = nullptr;
+
+  /// How far the front may drive beside `leader`; not positive without a zipper. It ends at the stop line, or
+  /// level with the leader's, so that the two cannot change their order within the junction.
+  int32_t measure_zipper_distance_mm(const LaneEntry& leader) const {
+    return zipper_length_mm == 0 ? 0 : -front_mm - std::max(zipper_length_mm, leader.zipper_length_mm);
+  }
 
   bool has_grant() const { return turn != kNoIndex; }
   /// Whether the vehicle stays on the lane until it gets a grant, and so holds up those behind it.

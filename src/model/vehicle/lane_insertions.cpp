@@ -36,7 +36,7 @@ bool is_safe_ahead_of(const Traffic& traffic, const LaneEntry* follower, int32_t
   }
   const int32_t gap_mm = offset_mm - follower->front_mm;
   return gap_mm >= compute_leader_range_mm(follower->step_mm) ||
-         (gap_mm >= kMinGapMm + kTicksPerDecision * (follower->step_mm + kDecisionAccelerationMm) &&
+         (gap_mm >= kStandstillGapMm + kTicksPerDecision * (follower->step_mm + kDecisionAccelerationMm) &&
           compute_following_step_mm(gap_mm - lag_mm, step_mm) >=
               follower->step_mm - kDecisionDecelerationMm / 2);
 }
@@ -49,7 +49,7 @@ std::optional<Insertion> plan_insertion(const Traffic& traffic, const Vehicle& v
   // Near the start of a lane, it must not take the room of a vehicle with a grant to enter.
   const int32_t room_start_mm =
       vehicle.offset_mm < kRoomHorizonMm ? 0 : vehicle.offset_mm - kRoomHorizonMm / 2;
-  if (gap_mm < kMinGapMm ||
+  if (gap_mm < kStandstillGapMm ||
       !traffic.lanes.has_room(vehicle.lane, vehicle.length_mm, kInsertionSpareCount, room_start_mm)) {
     return std::nullopt;
   }
@@ -63,7 +63,7 @@ std::optional<Insertion> plan_insertion(const Traffic& traffic, const Vehicle& v
     const int32_t step_mm =
         has_leader ? std::min(max_step_mm, compute_following_step_mm(gap_mm + lag_mm, gap.leader->step_mm))
                    : max_step_mm;
-    if (step_mm < min_step_mm || gap_mm + lag_mm < kStandstillGapMm) continue;
+    if (step_mm < min_step_mm) continue;
     if (!is_safe_ahead_of(traffic, gap.follower, vehicle.offset_mm, step_mm, lag_mm)) break;
     return Insertion{vehicle.lane, vehicle.offset_mm, step_mm, delay_ticks};
   }

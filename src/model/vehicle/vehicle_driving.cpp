@@ -140,10 +140,11 @@ void follow_leaders(const Traffic& traffic, std::span<DrivingLimits> limits) {
       if (is_behind_head && entry.has_grant())
         own.max_grant_count = std::min(own.max_grant_count, static_cast<uint8_t>(entry.path_index));
       const int32_t gap_mm = leader->offset_mm - entry.front_mm;
+      const int32_t zipper_distance_mm = entry.measure_zipper_distance_mm(*leader);
       if (gap_mm < compute_leader_range_mm(entry.step_mm))
-        own.limit_step(compute_merging_step_mm(gap_mm, leader->step_mm, entry.zipper_distance_mm));
+        own.limit_step(compute_merging_step_mm(gap_mm, leader->step_mm, zipper_distance_mm));
       own.is_queued |= entry.step_mm == 0 && leader->step_mm == 0 && gap_mm < compute_claim_mm(0) &&
-                       entry.zipper_distance_mm <= 0;
+                       zipper_distance_mm <= 0;
     }
     is_behind_head |= entry.needs_grant();
     leader = &entry;
