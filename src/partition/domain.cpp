@@ -17,12 +17,28 @@ constexpr double kMinStackedFloorCount = 4.5;
 constexpr int32_t kMinFloorDistanceMm = 2048;
 constexpr int32_t kFloorSamplesPerAxis = 4;
 
-template <typename Item>
-std::vector<Box2> build_tree_nodes(std::span<const Item> items, Box3 Item::* box) {
-  std::vector<Box2> footprints;
-  for (const Item& item : items) footprints.push_back((item.*box).get_footprint());
-  return BoxTree::build_nodes(std::move(footprints));
-}
+/// Zones, indexed by their readers.
+class ReadZoneIndex {
+ public:
+  explicit ReadZoneIndex(std::vector<VehicleReadZone> zones) : zones_(std::move(zones)) {
+    std::vector<Box2> footprints;
+    for (const VehicleReadZone& zone : zones_) footprints.push_back(zone.reader_box.get_footprint());
+    nodes_ = BoxTree::build_nodes(std::move(footprints));
+  }
+
+  /// Contains `box`, and what the entities in it read.
+  Box3 bound_reads(const Box3& box) const {
+    Box3 result = box;
+    BoxTree(nodes_, zones_.size()).visit_items(box.get_footprint(), 0, zones_.size(), [&](uint32_t zone) {
+      result = result.get_union(zones_[zone].bound_reads(box));
+    });
+    return result;
+  }
+
+ private:
+  std::vector<VehicleReadZone> zones_;
+  std::vector<Box2> nodes_;
+};
 
 class ModelDomain final : public Domain {
  public:
@@ -49,10 +65,13 @@ class ModelDomain final : public Domain {
     if (!model_.is_near_lanes(stepped_box)) return ranges;
     for (const Box3& lane : roads_.list_boxes(stepped_box))
       ranges.lane_bounds = ranges.lane_bounds.get_union(lane.get_intersection(stepped_box));
-    ranges.vehicle_read_box = bound_crossing_reads(bounds);
+    ranges.vehicle_read_box = crossing_zones_.bound_reads(bounds);
     if (!ranges.has_lanes()) return ranges;
-    ranges.vehicle_read_box = ranges.vehicle_read_box.get_union(bound_vehicle_reads(ranges.lane_bounds));
-    if (!narrow_sections_.empty()) ranges.pedestrian_read_box = bound_crossing_reads(ranges.lane_bounds);
+    ranges.pedestrian_read_box = crossing_zones_.bound_reads(ranges.lane_bounds);
+    // It also needs the vehicles that can read one of its pedestrians at the next tick.
+    ranges.vehicle_read_box =
+        ranges.vehicle_read_box.get_union(vehicle_zones_.bound_reads(ranges.lane_bounds))
+            .get_union(ranges.pedestrian_read_box.get_grown(reach_.max_wide_displacement_mm));
     return ranges;
   }
 
@@ -103,46 +122,14 @@ class ModelDomain final : public Domain {
     return result;
   }
 
-  /// Contains the vehicles that affect a pedestrian in `box`, and the pedestrians that affect a vehicle
-  /// there.
-  Box3 bound_crossing_reads(const Box3& box) const {
-    const Box3 near_box = box.get_grown(reach_.crossing_range_mm);
-    Box3 result = near_box;
-    narrow_tree_.visit_items(near_box.get_footprint(), 0, narrow_sections_.size(), [&](uint32_t section) {
-      const Box3& section_box = narrow_sections_[section].box;
-      if (section_box.intersects(near_box))
-        result = result.get_union(section_box.get_grown(reach_.crossing_range_mm));
-    });
-    return result.get_intersection(box.get_grown(reach_.wide_pedestrian_range_mm));
-  }
-
-  /// Contains the vehicles that those in `lane_bounds` read, and those that can read a pedestrian in it at
-  /// the next tick.
-  Box3 bound_vehicle_reads(const Box3& lane_bounds) const {
-    Box3 result = bound_crossing_reads(lane_bounds).get_grown(reach_.max_wide_displacement_mm);
-    zone_tree_.visit_items(lane_bounds.get_footprint(), 0, zones_.size(), [&](uint32_t index) {
-      const VehicleReadZone& zone = zones_[index];
-      if (!zone.reader_box.intersects(lane_bounds)) return;
-      Box3 range_box = zone.reader_box.get_intersection(lane_bounds).get_widened(zone.range_mm);
-      range_box.min.z = zone.read_box.min.z;
-      range_box.max.z = zone.read_box.max.z;
-      if (range_box.intersects(zone.read_box))
-        result = result.get_union(range_box.get_intersection(zone.read_box));
-    });
-    return result;
-  }
-
   const Model& model_;
   const Mesh& mesh_ = model_.get_world().get_mesh();
   Reach reach_ = model_.get_reach();
   RoadFootprint roads_{model_.get_world().get_file()};
-  std::vector<VehicleReadZone> zones_ =
-      list_vehicle_read_zones(view_road_network(model_.get_world().get_file()));
-  std::vector<Box2> zone_nodes_ = build_tree_nodes<VehicleReadZone>(zones_, &VehicleReadZone::reader_box);
-  BoxTree zone_tree_{zone_nodes_, zones_.size()};
-  std::span<const NarrowSection> narrow_sections_ = NarrowSections(model_.get_world().get_file()).sections;
-  std::vector<Box2> narrow_nodes_ = build_tree_nodes(narrow_sections_, &NarrowSection::box);
-  BoxTree narrow_tree_{narrow_nodes_, narrow_sections_.size()};
+  RoadNetwork network_ = view_road_network(model_.get_world().get_file());
+  ReadZoneIndex vehicle_zones_{list_vehicle_read_zones(network_)};
+  ReadZoneIndex crossing_zones_{
+      list_crossing_zones(network_, NarrowSections(model_.get_world().get_file()).sections)};
 };
 
 }  // namespace

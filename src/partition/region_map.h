@@ -19,7 +19,7 @@ struct RegionRanges {
   /// Contains the pedestrians above or below its bounds that it reads within kInteractionRangeMm.
   Box3 vertical_read_box = kEverywhere;
   /// Contains the pedestrians that its vehicles read. It is tighter than Reach::wide_pedestrian_range_mm away
-  /// from the world's longest narrow section.
+  /// from the world's fastest road and longest narrow section.
   Box3 pedestrian_read_box = kEverywhere;
 
   bool has_lanes() const { return !lane_bounds.is_empty(); }

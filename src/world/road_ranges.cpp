@@ -5,7 +5,9 @@
 #include <map>
 
 #include "spatial/box_tree.h"
+#include "world/crossing_parameters.h"
 #include "world/driving_parameters.h"
+#include "world/gait.h"
 
 namespace throng {
 namespace {
@@ -74,8 +76,19 @@ Box3 compute_approach_box(const RoadNetwork& network, uint32_t last_street, int3
   return box;
 }
 
+/// Contains the turns of `junction`, and the ends of the lanes that they join.
+Box3 compute_turns_box(const RoadNetwork& network, const Junction& junction) {
+  Box3 box = make_point_box(junction.position);
+  for (const Turn& turn : junction.turns.select_from(network.turns)) {
+    const Lane& from_lane = network.lanes[turn.from_lane];
+    box = box.get_union(compute_path_box(network.get_path(turn)))
+              .get_union(compute_path_box(network.get_path(from_lane), from_lane.length_mm))
+              .get_union(compute_path_box(network.get_path(network.lanes[turn.to_lane]), 0, 0));
+  }
+  return box;
+}
+
 struct JunctionBoxes {
-  /// Its turns and the ends of the lanes that they join.
   Box3 turns = kEmptyBox;
   /// Those, and its approaches.
   Box3 readers = kEmptyBox;
@@ -84,13 +97,7 @@ struct JunctionBoxes {
 };
 
 JunctionBoxes compute_junction_boxes(const RoadNetwork& network, const Junction& junction) {
-  JunctionBoxes boxes = {make_point_box(junction.position)};
-  for (const Turn& turn : junction.turns.select_from(network.turns)) {
-    const Lane& from_lane = network.lanes[turn.from_lane];
-    boxes.turns = boxes.turns.get_union(compute_path_box(network.get_path(turn)))
-                      .get_union(compute_path_box(network.get_path(from_lane), from_lane.length_mm))
-                      .get_union(compute_path_box(network.get_path(network.lanes[turn.to_lane]), 0, 0));
-  }
+  JunctionBoxes boxes = {compute_turns_box(network, junction)};
   boxes.readers = boxes.turns;
   for (const uint32_t index : junction.streets.list_indices()) {
     const Street& street = network.streets[index];
@@ -179,7 +186,41 @@ int32_t compute_birth_distance_mm(const RoadNetwork& network) {
   return distance_mm;
 }
 
+/// Bounds the distance between a pedestrian and a vehicle of `length_mm` on `street` or its turns that affect
+/// each other outside a narrow section.
+int32_t compute_crossing_range_mm(const RoadNetwork& network, const Street& street, int32_t length_mm) {
+  int32_t max_step_mm = street.max_step_mm;
+  for (const Lane& lane : street.lanes.select_from(network.lanes)) {
+    for (const Turn& turn : lane.turns.select_from(network.turns))
+      max_step_mm = std::max(max_step_mm, turn.max_step_mm);
+  }
+  // Covers the stretch of a lane, a lane change, and the distance from a parked vehicle to its lane.
+  const int32_t lateral_mm = static_cast<int32_t>(street.lanes.count) * kLaneWidthMm + kParkingShiftMm;
+  return std::max(compute_sight_distance_mm(max_step_mm), kLaneClaimMm + kLaneRetreatRangeMm) + lateral_mm +
+         compute_contact_radius_mm(length_mm);
+}
+
+/// For the vehicles in `box` and the pedestrians within `range_mm` of them.
+VehicleReadZone make_crossing_zone(const Box3& box, int32_t range_mm, int32_t height_mm) {
+  Box3 area = box.get_widened(range_mm);
+  area.min.z -= height_mm;
+  area.max.z += height_mm;
+  return {area, area, range_mm};
+}
+
 }  // namespace
+
+int32_t VehicleReadZone::compute_max_distance_mm() const {
+  return std::max(range_mm, compute_max_offset(reader_box, read_box).z);
+}
+
+Box3 VehicleReadZone::bound_reads(const Box3& box) const {
+  if (!reader_box.intersects(box)) return kEmptyBox;
+  Box3 range_box = reader_box.get_intersection(box).get_widened(range_mm);
+  range_box.min.z = read_box.min.z;
+  range_box.max.z = read_box.max.z;
+  return range_box.intersects(read_box) ? range_box.get_intersection(read_box) : kEmptyBox;
+}
 
 std::vector<VehicleReadZone> list_vehicle_read_zones(const RoadNetwork& network) {
   std::vector<VehicleReadZone> zones = list_lane_read_zones(network);
@@ -211,10 +252,8 @@ std::vector<VehicleReadZone> list_vehicle_read_zones(const RoadNetwork& network)
 
 RoadHeader compute_road_header(const RoadNetwork& network) {
   RoadHeader header = {.max_displacement_mm = compute_birth_distance_mm(network)};
-  for (const VehicleReadZone& zone : list_vehicle_read_zones(network)) {
-    header.wide_range_mm =
-        std::max({header.wide_range_mm, zone.range_mm, compute_max_offset(zone.reader_box, zone.read_box).z});
-  }
+  for (const VehicleReadZone& zone : list_vehicle_read_zones(network))
+    header.wide_range_mm = std::max(header.wide_range_mm, zone.compute_max_distance_mm());
   const auto add_displacement = [&](int32_t distance_mm) {
     header.max_displacement_mm = std::max(header.max_displacement_mm, distance_mm);
   };
@@ -225,7 +264,7 @@ RoadHeader compute_road_header(const RoadNetwork& network) {
     add_displacement(std::max(compute_lateral_move_mm(network, street), box.max.z - box.min.z));
   }
   for (const Junction& junction : network.junctions) {
-    const Box3 box = compute_junction_boxes(network, junction).turns;
+    const Box3 box = compute_turns_box(network, junction);
     add_displacement(box.max.z - box.min.z);
   }
   // A step on a stretched lane, together with a lane change.
@@ -234,11 +273,48 @@ RoadHeader compute_road_header(const RoadNetwork& network) {
   return header;
 }
 
-int32_t compute_stretch_margin_mm(const RoadNetwork& network) {
-  int32_t margin_mm = 0;
-  for (const Street& street : network.streets)
-    margin_mm = std::max(margin_mm, static_cast<int32_t>(street.lanes.count) * kLaneWidthMm);
-  return margin_mm;
+std::vector<VehicleReadZone> list_crossing_zones(const RoadNetwork& network,
+                                                 std::span<const NarrowSection> sections) {
+  if (network.flows.empty()) return {};
+  const int32_t length_mm =
+      std::ranges::max(network.flows, {}, &VehicleFlow::vehicle_length_mm).vehicle_length_mm;
+  // A granted path can lead through further junctions, and change its level in each.
+  int32_t climb_mm = 0;
+  for (const Junction& junction : network.junctions) {
+    const Box3 box = compute_turns_box(network, junction);
+    climb_mm = std::max(climb_mm, box.max.z - box.min.z);
+  }
+  const int32_t height_mm = std::max(kDeadlockRangeMm, 3 * climb_mm + kVehicleHeightMm + kMaxClimbMm);
+  std::vector<VehicleReadZone> zones;
+  for (const Street& street : network.streets) {
+    Box3 box = compute_street_box(network, street);
+    // The centre of a vehicle can be past the junction while its rear is in it.
+    if (street.end_junction != kNoIndex)
+      box = box.get_union(
+          compute_turns_box(network, network.junctions[street.end_junction]).get_widened(length_mm / 2));
+    zones.push_back(
+        make_crossing_zone(box, compute_crossing_range_mm(network, street, length_mm), height_mm));
+  }
+  for (const VehicleFlow& flow : network.flows) {
+    int32_t range_mm = 0;
+    for (const VehicleOrigin& origin : network.get_origins(flow))
+      range_mm = std::max(range_mm, zones[origin.street].range_mm);
+    const Box3 box = compute_origin_box(network, flow);
+    zones.push_back(make_crossing_zone(box, range_mm + get_horizontal_side_mm(box), height_mm));
+  }
+  // A pedestrian anywhere in a narrow section affects each vehicle that can see a part of it.
+  const size_t lane_zone_count = zones.size();
+  std::vector<Box2> footprints;
+  for (const VehicleReadZone& zone : zones) footprints.push_back(zone.reader_box.get_footprint());
+  const std::vector<Box2> nodes = BoxTree::build_nodes(std::move(footprints));
+  const BoxTree tree(nodes, lane_zone_count);
+  for (const NarrowSection& section : sections) {
+    Box3 area = section.box;
+    tree.visit_items(section.box.get_footprint(), 0, lane_zone_count,
+                     [&](uint32_t zone) { area = area.get_union(zones[zone].bound_reads(section.box)); });
+    zones.push_back({area, area, make_read_zone(section.box, area).range_mm});
+  }
+  return zones;
 }
 
 }  // namespace throng

@@ -21,8 +21,6 @@ struct Reach {
   /// At most `wide_range_mm`, and replaces it where the reader or the wide entity is a pedestrian or its
   /// spawn point. Only vehicles and their spawn points read a pedestrian beyond kInteractionRangeMm.
   int32_t wide_pedestrian_range_mm = 0;
-  /// At most `wide_pedestrian_range_mm`, and replaces it unless both are this near to one narrow section.
-  int32_t crossing_range_mm = 0;
 
   /// Raises each bound to at least that of `other`.
   void add_reach(const Reach& other) {
@@ -30,7 +28,6 @@ struct Reach {
     max_wide_displacement_mm = std::max(max_wide_displacement_mm, other.max_wide_displacement_mm);
     wide_range_mm = std::max(wide_range_mm, other.wide_range_mm);
     wide_pedestrian_range_mm = std::max(wide_pedestrian_range_mm, other.wide_pedestrian_range_mm);
-    crossing_range_mm = std::max(crossing_range_mm, other.crossing_range_mm);
   }
 };
 

@@ -17,10 +17,6 @@
 
 namespace throng {
 
-/// How far from its lane a vehicle that has long been blocked makes a crowd retreat.
-inline constexpr int32_t kLaneRetreatRangeMm = 10000;
-/// What a vehicle claims beyond its braking distance, and what must be free before it starts from rest.
-inline constexpr int32_t kLaneClaimMm = 8000;
 /// A vehicle that pedestrians keep below this step is held up.
 inline constexpr int32_t kHeldUpStepMm = 200;
 
@@ -35,7 +31,6 @@ inline constexpr uint8_t kRetreatStallSeconds = 92;
 /// Vehicles do not reverse, so walls and waiting vehicles can enclose a pedestrian. As a last resort, those
 /// within kDeadlockRangeMm of a vehicle with this count walk through standing ones.
 inline constexpr uint8_t kDeadlockStallSeconds = 252;
-inline constexpr int32_t kDeadlockRangeMm = 12000;
 
 /// Whether pedestrians leave the lane ahead. Blocked vehicles all pause at the same times, so that a crowd
 /// that cannot leave their lanes passes.
@@ -73,11 +68,6 @@ inline int32_t compute_guard_mm(const Vehicle& vehicle) {
   return kTicksPerDecision * (vehicle.step_mm + kDecisionAccelerationMm);
 }
 
-/// How far ahead of a vehicle at `step_mm` it and pedestrians affect each other.
-constexpr int32_t compute_sight_distance_mm(int32_t step_mm) {
-  return compute_stopping_distance_mm(step_mm + kDecisionAccelerationMm, kReactionTicks) + kLaneClaimMm;
-}
-
 /// What the rules of crossings read that is constant during a run.
 struct CrossingTables {
   /// `world` must outlive the tables. `max_pedestrian_step_mm` bounds the length of every pedestrian's step.
@@ -94,9 +84,7 @@ struct CrossingTables {
   PathProfile reach_profile;
   /// The lane; at least as wide as `reach_profile`.
   PathProfile lane_profile;
-  /// Bounds the distance between a pedestrian and a vehicle or spawn point that affect each other, outside
-  /// narrow sections, and with them.
-  int32_t crossing_range_mm = 0;
+  /// Bounds the distance between a pedestrian and a vehicle or spawn point that affect each other.
   int32_t pedestrian_range_mm = 0;
 };
 

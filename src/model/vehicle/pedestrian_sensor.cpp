@@ -176,9 +176,12 @@ PedestrianSighting PedestrianSensor::sight_ahead(const Vehicle& vehicle, Grants 
 }
 
 PedestrianSighting PedestrianSensor::sight_path(const Vehicle& vehicle, int32_t guard_mm) {
+  const int32_t limit_step_mm = tables_->network.get_street(vehicle.lane).max_step_mm;
+  const int32_t next_step_mm =
+      std::clamp(limit_step_mm, vehicle.step_mm, vehicle.step_mm + kDecisionAccelerationMm);
   sweeps_.clear();
   const Box2 box = append_sweeps(tables_->network, vehicle, tables_->clearance_mm,
-                                 compute_sight_distance_mm(vehicle.step_mm), sweeps_);
+                                 compute_sight_distance_mm(next_step_mm), sweeps_);
   PathScan scan(*tables_, tick_, vehicle, guard_mm, sweeps_);
   visit_narrow_entries(tables_->network, tables_->narrow_sections, sweeps_,
                        [&](uint32_t section, int32_t distance_mm) {

@@ -69,11 +69,4 @@ std::optional<FloatVector> NarrowSectionClaims::find_escape_direction(const Poin
   return std::nullopt;
 }
 
-int32_t compute_narrow_extent_mm(const NarrowSections& sections) {
-  int32_t extent_mm = 0;
-  for (const NarrowSection& section : sections.sections)
-    extent_mm = std::max(extent_mm, get_section_extent_mm(section));
-  return extent_mm;
-}
-
 }  // namespace throng

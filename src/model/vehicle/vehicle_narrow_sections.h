@@ -82,7 +82,4 @@ class NarrowSectionClaims {
   std::vector<uint32_t> cleared_sections_;
 };
 
-/// The longest side of any section's box.
-int32_t compute_narrow_extent_mm(const NarrowSections& sections);
-
 }  // namespace throng

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/vehicle/vehicle.h"
+#include "world/crossing_parameters.h"
 
 // The contact distance of a position is how far a vehicle can drive along its granted path before its body,
 // grown by the clearance of a pedestrian, covers the position.
@@ -51,19 +52,11 @@ struct PathProfile {
   int32_t height_mm = kVehicleHeightMm;
 };
 
-/// No PathProfile is wider.
-inline constexpr int32_t kMaxPathHalfWidthMm = 2000;
-
 /// Appends the sweeps of the next `length_mm` of the path of `vehicle`; at least one, which holds the body.
 /// Returns a box that contains every position in contact with them, in a profile of at most
 /// kMaxPathHalfWidthMm whose `extra_length_mm` is at most 500.
 Box2 append_sweeps(const RoadNetwork& network, const Vehicle& vehicle, int32_t clearance_mm,
                    int32_t length_mm, std::vector<Sweep>& sweeps);
-
-/// Bounds the distance from the centre of a vehicle of `length_mm` to a position in contact with its body.
-constexpr int32_t compute_contact_radius_mm(int32_t length_mm) {
-  return length_mm / 2 + kMaxPathHalfWidthMm;
-}
 
 /// The first contact of `position` with `sweeps` of one path.
 inline PathContact find_path_contact(std::span<const Sweep> sweeps, const Point3& position,
