@@ -44,7 +44,10 @@ void Crossings::load_vehicles(const CrossingTables& tables, Tick tick, std::span
   deadlock_positions_.clear();
   narrow_claims_.reset_claims(tables.narrow_sections);
   for (const Vehicle& vehicle : vehicles) {
-    if (vehicle.is_driving() || vehicle.stage == VehicleStage::kPendingBirth || vehicle.stall > 0)
+    // One that waits to appear has no body, and takes no space while its claim pauses.
+    const bool is_waiting =
+        vehicle.stall > 0 && (vehicle.stall < kClaimStallSeconds || is_claiming_lane(vehicle, tick));
+    if (vehicle.is_driving() || vehicle.stage == VehicleStage::kPendingBirth || is_waiting)
       add_claim(vehicle);
   }
   paths_.index_paths();
@@ -60,7 +63,6 @@ void Crossings::add_claim(const Vehicle& vehicle) {
         vehicle.is_driving() && is_decision_tick(tick_) ? compute_guard_mm(vehicle) : remaining_mm;
     claim.braking_mm = std::max(claim.travel_mm, remaining_mm + compute_braking_distance_mm(vehicle.step_mm));
   }
-  // A vehicle that has no stall count, and stands or is far from every narrow section, claims no more.
   const bool is_pressing = vehicle.step_mm > 0 || vehicle.stall > 0;
   const bool may_claim_lane = vehicle.stall > 0 || !tables_->narrow_sections.spans.empty();
   paths_.add_path(tables_->network, vehicle, tables_->clearance_mm,

@@ -224,6 +224,14 @@ TEST(Crossings, PedestriansThatVehiclesEncloseGetOut) {
   }
 }
 
+// The origin is just beyond the only mouth of the strip.
+TEST(Crossings, AWaitingBirthDoesNotSealAStrip) {
+  TrafficRun run(make_strip_scenario(117));
+  run.run_to_end();
+  EXPECT_EQ(run.count_unfinished(), 0);
+  EXPECT_FALSE(run.has_passed_through_vehicle());
+}
+
 // SUMO issue 5662: a deadlock at a crossing.
 TEST(Crossings, OneCarOnePedestrianAndTwentyOppositeAllFinish) {
   for (int seed = 1; seed <= 20; ++seed) {
