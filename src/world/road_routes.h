@@ -24,6 +24,8 @@ struct RoadDelays {
   std::vector<uint32_t> movement_delays_ms;
 
   bool is_empty() const { return street_delays_ms.empty(); }
+  uint32_t get_street_ms(uint32_t street) const { return is_empty() ? 0 : street_delays_ms[street]; }
+  uint32_t get_movement_ms(uint32_t movement) const { return is_empty() ? 0 : movement_delays_ms[movement]; }
 };
 
 /// The first open arrival of `destination` that a front at `front_mm` on `street` reaches before a closed

@@ -111,6 +111,22 @@ std::vector<uint32_t> list_lanes_on_cycles(std::span<const KeyedSums::Entry> sum
   return lanes;
 }
 
+/// The lane whose queue `vehicle` belongs to: the nearest one that is meant for its next movement. A queue
+/// for a narrow street fills all lanes before the fork, and would otherwise delay every movement alike.
+uint32_t find_queue_lane(const RoadNetwork& network, const Vehicle& vehicle) {
+  if (vehicle.grants.is_empty() && vehicle.planned_turn == kNoIndex) return vehicle.lane;
+  const uint32_t first_turn = network.lanes[vehicle.lane].turns.first;
+  const uint32_t index =
+      vehicle.grants.is_empty() ? vehicle.planned_turn - first_turn : vehicle.grants.get_first();
+  const uint32_t lane_count = network.turns[first_turn + index].wrong_lane_count;
+  for (const uint32_t lane : {vehicle.lane - lane_count, vehicle.lane + lane_count}) {
+    if (network.get_street(vehicle.lane).lanes.contains(lane) &&
+        network.turns[network.lanes[lane].turns.first + index].wrong_lane_count == 0)
+      return lane;
+  }
+  return vehicle.lane;
+}
+
 /// The longest delay of another street's lane whose vehicles cross `turn` or merge with it.
 uint32_t find_rival_delay_ms(const RoadNetwork& network, const std::vector<uint32_t>& lane_delays_ms,
                              const Turn& turn) {
@@ -124,7 +140,8 @@ uint32_t find_rival_delay_ms(const RoadNetwork& network, const std::vector<uint3
              (network.turns[other].to_lane == turn.to_lane ||
               std::ranges::binary_search(conflicts, other, {}, &TurnConflict::turn));
     };
-    if (std::ranges::any_of(network.lanes[lane].turns.list_indices(), is_rival)) delay_ms = lane_delays_ms[lane];
+    if (std::ranges::any_of(network.lanes[lane].turns.list_indices(), is_rival))
+      delay_ms = lane_delays_ms[lane];
   }
   return delay_ms;
 }
@@ -165,7 +182,8 @@ void add_queue_term(const RoadNetwork& network, const Vehicle& vehicle, KeyedSum
   const uint64_t millimetres_per_hour = uint64_t{3600} * kTicksPerSecond * vehicle.step_mm;
   const uint64_t flow_per_hour =
       remaining_mm < kFlowLengthMm ? millimetres_per_hour / std::min(kFlowLengthMm, street.length_mm) : 0;
-  sums.add_term(make_congestion_key(SubsystemId::kVehicles, vehicle.lane), size << 32 | flow_per_hour);
+  sums.add_term(make_congestion_key(SubsystemId::kVehicles, find_queue_lane(network, vehicle)),
+                size << 32 | flow_per_hour);
 }
 
 void add_birth_queue_term(uint32_t lane, uint32_t count, KeyedSums& sums) {

@@ -32,29 +32,35 @@ constexpr RandomPurpose kDetourPurpose = offset_purpose(RandomPurpose::kVehicleR
 
 }  // namespace
 
-/// The movements at the end of a street, for one vehicle and one destination.
+/// The movements at the end of a street, for one vehicle and one destination. Its times are from that end.
 class RouteChooser::Fork {
  public:
   /// The better of the two routes through a movement that the limit on detours allows.
   struct Option {
-    /// From the end of the street; kNoRouteMs if it allows neither.
+    /// kNoRouteMs if it allows neither.
     uint32_t time_ms = kNoRouteMs;
-    /// If it starts a long detour: the length of that.
-    uint32_t long_detour_ms = 0;
+    bool starts_long_detour = false;
   };
 
   Fork(const RouteChooser& chooser, uint32_t destination, const Vehicle& vehicle, const Street& street)
-      : chooser_(chooser),
+      : router_(chooser.routes_->get_router()),
         network_(*chooser.network_),
+        delays_(chooser.routes_->get_delays()),
         routes_(chooser.ensure_routes(destination)),
-        vehicle_(vehicle) {
-    for (const uint32_t movement : street.movements.list_indices())
-      free_ms_ = std::min(free_ms_, compute_free_time_ms(movement));
+        vehicle_(vehicle),
+        movements_(street.movements) {
+    for (uint32_t index = 0; index < movements_.count; ++index) {
+      const Movement& movement = network_.movements[movements_.first + index];
+      const uint32_t time_ms = routes_.free_routes->get_time_ms(movement.to_street);
+      const bool has_route = time_ms != kNoRouteMs && chooser.is_movement_open(movements_.first + index);
+      free_times_ms_[index] = has_route ? clamp_route_ms(uint64_t{time_ms} + movement.cost_ms) : kNoRouteMs;
+      free_ms_ = std::min(free_ms_, free_times_ms_[index]);
+      common_delay_ms_ = std::min(common_delay_ms_, delays_.get_movement_ms(movements_.first + index));
+    }
     if (!has_route()) return;
-    for (const uint32_t movement : street.movements.list_indices()) {
-      if (compute_free_time_ms(movement) != free_ms_) continue;
-      free_route_ms_ =
-          std::min(free_route_ms_, add_movement(movement, get_times(movement).free_route_time_ms));
+    for (uint32_t index = 0; index < movements_.count; ++index) {
+      if (free_times_ms_[index] == free_ms_)
+        free_route_ms_ = std::min(free_route_ms_, add_movement(index, get_times(index).free_route_time_ms));
     }
     const uint32_t unit_count = vehicle.detour & kMaxDetourUnitCount;
     if (is_on_long_detour()) {
@@ -67,55 +73,114 @@ class RouteChooser::Fork {
   }
 
   bool has_route() const { return free_ms_ != kNoRouteMs; }
-  bool is_on_long_detour() const { return (vehicle_.detour & kLongDetourFlag) != 0; }
-  /// From the end of the street, without queues.
-  uint32_t get_free_time_ms() const { return free_ms_; }
-  RouteTimes get_times(uint32_t movement) const {
-    return routes_.get_times(network_.movements[movement].to_street);
+  /// The part of the street's delay that all its movements have.
+  uint32_t get_common_delay_ms() const { return common_delay_ms_; }
+
+  /// The turn from `lane` that the driver judges to be the fastest. There is a route.
+  Route choose_turn(uint32_t lane) const {
+    std::array<uint32_t, kMaxMovementCount> times_ms{};
+    uint32_t best_ms = kNoRouteMs;
+    for (uint32_t index = 0; index < movements_.count; ++index) {
+      times_ms[index] = evaluate_movement(index).time_ms;
+      best_ms = std::min(best_ms, times_ms[index]);
+    }
+    const uint32_t delay_ms = best_ms - free_ms_;
+    const uint32_t max_error_ms = std::min(delay_ms / 2, kMaxMisjudgementMs);
+    const uint64_t driver_bits =
+        max_error_ms == 0 ? 0 : draw_random_bits(router_.get_seed(), vehicle_.id, kDriverPurpose);
+    const uint32_t planned_movement =
+        vehicle_.planned_turn == kNoIndex ? kNoIndex : network_.turns[vehicle_.planned_turn].movement;
+    const uint32_t hysteresis_ms =
+        movements_.contains(planned_movement) ? kMinHysteresisMs + delay_ms / kHysteresisDivisor : 0;
+    Route route;
+    for (uint32_t index = 0; index < movements_.count; ++index) {
+      if (times_ms[index] == kNoRouteMs || !leads_closer(index, times_ms[index] - best_ms)) continue;
+      const uint32_t movement = movements_.first + index;
+      const uint32_t turn = network_.lanes[lane].turns.first + index;
+      const uint32_t cost_ms = clamp_route_ms(
+          uint64_t{times_ms[index]} + uint64_t{network_.turns[turn].wrong_lane_count} * kWrongLanePenaltyMs +
+          reduce_random_bits(mix_bits(driver_bits + network_.movements[movement].to_street),
+                             max_error_ms + 1) +
+          (movement == planned_movement ? 0 : hysteresis_ms));
+      if (cost_ms < route.cost_ms) route = {turn, nullptr, cost_ms};
+    }
+    return route;
   }
 
-  /// From the end of the street through `movement`, without queues; kNoRouteMs without a route.
-  uint32_t compute_free_time_ms(uint32_t movement) const {
-    const uint32_t time_ms = routes_.free_routes->get_time_ms(network_.movements[movement].to_street);
-    return time_ms == kNoRouteMs || !chooser_.is_movement_open(movement) ? kNoRouteMs
-                                                                         : add_movement(movement, time_ms);
-  }
-
-  Option evaluate_movement(uint32_t movement) const {
-    const uint32_t free_ms = compute_free_time_ms(movement);
-    if (free_ms == kNoRouteMs) return {};
-    const RouteTimes times = get_times(movement);
-    const uint32_t time_ms = add_movement(movement, times.time_ms);
-    const uint32_t detour_ms = free_ms - free_ms_ + times.detour_ms;
-    if (detour_ms <= allowed_ms_) return {time_ms};
-    if (may_start_long_detour_ && time_ms + kLongDetourGain * detour_ms <= free_route_ms_)
-      return {time_ms, detour_ms};
-    if (free_ms - free_ms_ <= allowed_ms_) return {add_movement(movement, times.free_route_time_ms)};
-    return {};
+  /// Vehicle::detour after the movement `index`. `random_bits` round it, so that a detour that is shorter
+  /// than a unit counts too.
+  uint8_t charge_detour(uint32_t index, uint64_t random_bits) const {
+    if (free_times_ms_[index] == kNoRouteMs) return vehicle_.detour;
+    const uint32_t unit_count = vehicle_.detour & kMaxDetourUnitCount;
+    if (evaluate_movement(index).starts_long_detour ||
+        (is_on_long_detour() && unit_count == kMaxDetourUnitCount)) {
+      // The margin covers the rounding, and small changes of the route.
+      const uint32_t rest_ms = get_times(index).detour_ms;
+      return kLongDetourFlag | std::min((rest_ms + rest_ms / 8) / kDetourUnitMs + 3, kMaxDetourUnitCount);
+    }
+    const uint32_t charge_count =
+        (free_times_ms_[index] - free_ms_ + reduce_random_bits(random_bits, kDetourUnitMs)) / kDetourUnitMs;
+    if (is_on_long_detour()) return vehicle_.detour - std::min(charge_count, unit_count);
+    return std::min(unit_count + charge_count, kMaxDetourUnitCount);
   }
 
  private:
-  uint32_t add_movement(uint32_t movement, uint32_t time_ms) const {
-    return clamp_route_ms(uint64_t{time_ms} + network_.movements[movement].cost_ms);
+  bool is_on_long_detour() const { return (vehicle_.detour & kLongDetourFlag) != 0; }
+
+  RouteTimes get_times(uint32_t index) const {
+    return routes_.get_times(network_.movements[movements_.first + index].to_street);
+  }
+
+  /// `time_ms` is from the start of the next street. The queue of the movement counts in full even near its
+  /// head, since a vehicle that cuts in delays all who are in it.
+  uint32_t add_movement(uint32_t index, uint32_t time_ms) const {
+    const uint32_t movement = movements_.first + index;
+    return clamp_route_ms(uint64_t{time_ms} + network_.movements[movement].cost_ms +
+                          delays_.get_movement_ms(movement) - common_delay_ms_);
+  }
+
+  Option evaluate_movement(uint32_t index) const {
+    if (free_times_ms_[index] == kNoRouteMs) return {};
+    const RouteTimes times = get_times(index);
+    const uint32_t time_ms = add_movement(index, times.time_ms);
+    const uint32_t own_detour_ms = free_times_ms_[index] - free_ms_;
+    const uint32_t detour_ms = own_detour_ms + times.detour_ms;
+    if (detour_ms <= allowed_ms_) return {time_ms};
+    if (may_start_long_detour_ && time_ms + kLongDetourGain * detour_ms <= free_route_ms_)
+      return {time_ms, true};
+    if (own_detour_ms <= allowed_ms_) return {add_movement(index, times.free_route_time_ms)};
+    return {};
+  }
+
+  /// Whether the end of the next street is nearer than the end of this one, for a movement that takes
+  /// `excess_ms` longer than the best. A route of such movements has no loop.
+  bool leads_closer(uint32_t index, uint32_t excess_ms) const {
+    const Movement& movement = network_.movements[movements_.first + index];
+    return excess_ms < uint64_t{movement.cost_ms} + network_.streets[movement.to_street].cost_ms +
+                           delays_.get_street_ms(movement.to_street);
   }
 
   uint32_t compute_allowance_ms() const {
     uint32_t trip_ms = kNoRouteMs;
-    for (const VehicleOrigin& origin :
-         network_.get_origins(chooser_.routes_->get_router().get_flow(vehicle_.cohort)))
+    for (const VehicleOrigin& origin : network_.get_origins(router_.get_flow(vehicle_.cohort)))
       trip_ms = std::min(trip_ms, routes_.free_routes->get_time_ms(origin.street));
     // A closure has cut the origin off.
     if (trip_ms == kNoRouteMs) trip_ms = free_ms_;
     return std::min(kMinDetourAllowanceMs + trip_ms / 2, kMaxDetourUnitCount * kDetourUnitMs);
   }
 
-  const RouteChooser& chooser_;
+  const VehicleRouter& router_;
   const RoadNetwork& network_;
+  const RoadDelays& delays_;
   const DestinationRoutes& routes_;
   const Vehicle& vehicle_;
+  RoadSlice movements_;
+  /// Without queues: through each movement, and the least of these.
+  std::array<uint32_t, kMaxMovementCount> free_times_ms_{};
   uint32_t free_ms_ = kNoRouteMs;
   /// The time of the free route with its delays.
   uint32_t free_route_ms_ = kNoRouteMs;
+  uint32_t common_delay_ms_ = UINT32_MAX;
   /// The detours that the vehicle may still take.
   uint32_t allowed_ms_ = 0;
   bool may_start_long_detour_ = false;
@@ -149,55 +214,21 @@ Route RouteChooser::find_route_to(uint32_t destination, const Vehicle& vehicle, 
   const Street& street = network_->streets[street_index];
   const RoadDelays& delays = routes_->get_delays();
   const int32_t front_mm = offset_mm + vehicle.length_mm;
-  // The part of `time_ms`, which applies to the whole street, between the front and `end_mm`.
-  const auto scale_time = [&](uint64_t time_ms, int32_t end_mm) {
-    return time_ms * std::clamp(end_mm - front_mm, 0, end_mm) / street.length_mm;
+  // The time from the front to `end_mm`, if the whole street has `delay_ms`.
+  const auto compute_street_ms = [&](uint64_t delay_ms, int32_t end_mm) {
+    return (street.cost_ms + delay_ms) * std::clamp(end_mm - front_mm, 0, end_mm) / street.length_mm;
   };
   if (const Arrival* arrival =
           find_open_arrival(*network_, *closures_, destination, street_index, offset_mm, front_mm)) {
-    const uint64_t delay_ms = delays.is_empty() ? 0 : delays.street_delays_ms[street_index];
-    return {kNoIndex, arrival, clamp_route_ms(scale_time(street.cost_ms + delay_ms, arrival->offset_mm))};
+    return {kNoIndex, arrival,
+            clamp_route_ms(compute_street_ms(delays.get_street_ms(street_index), arrival->offset_mm))};
   }
   if (find_closed_offset_mm(lane, front_mm) != kUnlimitedMm) return {};
   const Fork fork(*this, destination, vehicle, street);
   if (!fork.has_route()) return {};
-
-  std::array<uint32_t, kMaxMovementCount> times_ms{};
-  uint32_t best_ms = kNoRouteMs;
-  for (uint32_t index = 0; index < street.movements.count; ++index) {
-    times_ms[index] = fork.evaluate_movement(street.movements.first + index).time_ms;
-    best_ms = std::min(best_ms, times_ms[index]);
-  }
-  const uint32_t delay_ms = best_ms - fork.get_free_time_ms();
-  const uint32_t max_error_ms = std::min(delay_ms / 2, kMaxMisjudgementMs);
-  const uint32_t hysteresis_ms = kMinHysteresisMs + delay_ms / kHysteresisDivisor;
-  const uint32_t planned_movement =
-      vehicle.planned_turn == kNoIndex ? kNoIndex : network_->turns[vehicle.planned_turn].movement;
-  const uint64_t driver_bits =
-      max_error_ms == 0 ? 0 : draw_random_bits(routes_->get_router().get_seed(), vehicle.id, kDriverPurpose);
-  Route route;
-  for (uint32_t index = 0; index < street.movements.count; ++index) {
-    if (times_ms[index] == kNoRouteMs) continue;
-    const uint32_t movement = street.movements.first + index;
-    const uint32_t to_street = network_->movements[movement].to_street;
-    // Only a movement after which the end of the next street is nearer than the end of this one; a route of
-    // such movements has no loop.
-    const uint64_t leg_ms = uint64_t{network_->movements[movement].cost_ms} +
-                            network_->streets[to_street].cost_ms +
-                            (delays.is_empty() ? 0 : delays.street_delays_ms[to_street]);
-    if (times_ms[index] >= best_ms + leg_ms) continue;
-    const uint32_t turn = network_->lanes[lane].turns.first + index;
-    const uint64_t queue_ms = delays.is_empty() ? 0 : delays.movement_delays_ms[movement];
-    const uint32_t cost_ms =
-        clamp_route_ms(scale_time(street.cost_ms + queue_ms, street.length_mm) + times_ms[index] +
-                       uint64_t{network_->turns[turn].wrong_lane_count} * kWrongLanePenaltyMs +
-                       reduce_random_bits(mix_bits(driver_bits + to_street), max_error_ms + 1) +
-                       (planned_movement == kNoIndex || movement == planned_movement ||
-                                !street.movements.contains(planned_movement)
-                            ? 0
-                            : hysteresis_ms));
-    if (cost_ms < route.cost_ms) route = {turn, nullptr, cost_ms};
-  }
+  Route route = fork.choose_turn(lane);
+  route.cost_ms =
+      clamp_route_ms(route.cost_ms + compute_street_ms(fork.get_common_delay_ms(), street.length_mm));
   return route;
 }
 
@@ -212,22 +243,9 @@ uint32_t RouteChooser::compute_turn_cost_ms(const Vehicle& vehicle, uint32_t tur
 uint8_t RouteChooser::compute_next_detour(const Vehicle& vehicle, uint32_t turn) const {
   const uint32_t movement = network_->turns[turn].movement;
   const Street& street = network_->streets[network_->movements[movement].from_street];
-  const Fork fork(*this, select_destination(vehicle, street), vehicle, street);
-  const uint32_t free_ms = fork.compute_free_time_ms(movement);
-  if (free_ms == kNoRouteMs) return vehicle.detour;
-  const uint32_t unit_count = vehicle.detour & kMaxDetourUnitCount;
-  if (fork.evaluate_movement(movement).long_detour_ms > 0 ||
-      (fork.is_on_long_detour() && unit_count == kMaxDetourUnitCount)) {
-    // The margin covers the random rounding below, and small changes of the route.
-    const uint32_t rest_ms = fork.get_times(movement).detour_ms;
-    return kLongDetourFlag | std::min((rest_ms + rest_ms / 8) / kDetourUnitMs + 3, kMaxDetourUnitCount);
-  }
-  // Random rounding also charges for detours that are shorter than a unit.
-  const uint64_t bits = draw_random_bits(routes_->get_router().get_seed(), vehicle.id, kDetourPurpose, tick_);
-  const uint32_t charge_count =
-      (free_ms - fork.get_free_time_ms() + reduce_random_bits(bits, kDetourUnitMs)) / kDetourUnitMs;
-  if (fork.is_on_long_detour()) return vehicle.detour - std::min(charge_count, unit_count);
-  return std::min(unit_count + charge_count, kMaxDetourUnitCount);
+  return Fork(*this, select_destination(vehicle, street), vehicle, street)
+      .charge_detour(movement - street.movements.first,
+                     draw_random_bits(routes_->get_router().get_seed(), vehicle.id, kDetourPurpose, tick_));
 }
 
 }  // namespace throng
