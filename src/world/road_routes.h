@@ -20,7 +20,7 @@ inline constexpr uint32_t kMaxRouteMs = (1U << 30) - 1;
 struct RoadDelays {
   /// By street: for its whole length, as the mean of its lanes.
   std::vector<uint32_t> street_delays_ms;
-  /// By movement: for the whole street before it, in the lanes that are meant for the movement.
+  /// By movement: for the whole street before it, in the fastest lane that is meant for the movement.
   std::vector<uint32_t> movement_delays_ms;
 
   bool is_empty() const { return street_delays_ms.empty(); }

@@ -27,7 +27,7 @@ constexpr uint64_t kBlockedKeyBit = uint64_t{1} << 32;
 constexpr uint64_t kMaxQueueDelayMs = 10 * kMillisecondsPerHour;
 
 /// The time constants of the two averages. That of the flow spans a cycle of a signal.
-constexpr Tick kSizeAverageTicks = 100;
+constexpr Tick kSizeAverageTicks = 200;
 constexpr Tick kFlowAverageTicks = 600;
 
 /// Each further this many streets times destinations lengthen the sampling period by one table.
@@ -38,12 +38,6 @@ struct LaneQueue {
   /// Each vehicle counts with the share by which it is below the speed limit.
   uint64_t size = 0;
   uint64_t flow_per_hour = kInitialFlowPerHour;
-
-  uint32_t compute_delay_ms() const {
-    return std::min(kDelayWeight * size * kMillisecondsPerHour / kQueueUnitsPerVehicle /
-                        std::max(flow_per_hour, kMinFlowPerHour),
-                    kMaxQueueDelayMs);
-  }
 };
 
 /// By lane.
@@ -146,20 +140,35 @@ uint32_t find_rival_delay_ms(const RoadNetwork& network, const std::vector<uint3
   return delay_ms;
 }
 
-/// The mean over the lanes that are meant for `movement`. A junction serves rival lanes in turn, so a vehicle
-/// from a shorter queue delays those in the longest, and is charged with their delay.
+/// The least over the lanes that are meant for `movement`. A junction serves rival lanes in turn, so a
+/// vehicle from a shorter queue delays those in the longest, and is charged with their delay.
 uint32_t compute_movement_delay_ms(const RoadNetwork& network, const std::vector<uint32_t>& lane_delays_ms,
                                    uint32_t movement) {
   const Street& street = network.streets[network.movements[movement].from_street];
-  uint64_t sum_ms = 0;
-  uint32_t lane_count = 0;
+  uint32_t delay_ms = kMaxQueueDelayMs;
   for (const uint32_t lane : street.lanes.list_indices()) {
     const Turn& turn = network.turns[network.lanes[lane].turns.first + movement - street.movements.first];
-    if (turn.wrong_lane_count > 0) continue;
-    sum_ms += std::max(lane_delays_ms[lane], find_rival_delay_ms(network, lane_delays_ms, turn));
-    ++lane_count;
+    if (turn.wrong_lane_count == 0)
+      delay_ms = std::min(delay_ms,
+                          std::max(lane_delays_ms[lane], find_rival_delay_ms(network, lane_delays_ms, turn)));
   }
-  return sum_ms / std::max(lane_count, 1U);
+  return delay_ms;
+}
+
+/// By lane. One that few vehicles use could pass more, so its flow counts as at least the mean of its street.
+std::vector<uint32_t> compute_lane_delays_ms(const RoadNetwork& network, ByteSpan queue_bytes) {
+  const std::map<uint64_t, LaneQueue> queues = decode_lane_queues(network, queue_bytes);
+  std::vector<uint64_t> street_flows(network.streets.size());
+  for (const auto& [lane, queue] : queues) street_flows[network.lanes[lane].street] += queue.flow_per_hour;
+  std::vector<uint32_t> delays_ms(network.lanes.size());
+  for (const auto& [lane, queue] : queues) {
+    const uint64_t mean_flow =
+        street_flows[network.lanes[lane].street] / network.get_street(lane).lanes.count;
+    delays_ms[lane] = std::min(kDelayWeight * queue.size * kMillisecondsPerHour / kQueueUnitsPerVehicle /
+                                   std::max({queue.flow_per_hour, mean_flow, kMinFlowPerHour}),
+                               kMaxQueueDelayMs);
+  }
+  return delays_ms;
 }
 
 }  // namespace
@@ -229,12 +238,10 @@ RoadDelays compute_road_delays(const RoadNetwork& network, ByteSpan queue_bytes)
   if (queue_bytes.empty()) return {};
   RoadDelays delays = {std::vector<uint32_t>(network.streets.size()),
                        std::vector<uint32_t>(network.movements.size())};
-  std::vector<uint32_t> lane_delays_ms(network.lanes.size());
-  for (const auto& [lane, queue] : decode_lane_queues(network, queue_bytes)) {
-    lane_delays_ms[lane] = queue.compute_delay_ms();
+  const std::vector<uint32_t> lane_delays_ms = compute_lane_delays_ms(network, queue_bytes);
+  for (uint32_t lane = 0; lane < network.lanes.size(); ++lane)
     delays.street_delays_ms[network.lanes[lane].street] +=
         lane_delays_ms[lane] / network.get_street(lane).lanes.count;
-  }
   for (uint32_t index = 0; index < network.movements.size(); ++index)
     delays.movement_delays_ms[index] = compute_movement_delay_ms(network, lane_delays_ms, index);
   return delays;
