@@ -86,8 +86,7 @@ class TurnSweep {
   /// same rear offset of `other`.
   std::optional<int32_t> find_clear_offset_mm(const TurnSweep& other,
                                               std::optional<int32_t> order_shift_mm) const {
-    // A follower keeps at least 0.5 m from its leader.
-    constexpr int32_t kMinOrderedDistanceMm = 2 * kVehicleHalfLengthMm + 500;
+    constexpr int32_t kMinOrderedDistanceMm = kVehicleSpacingMm - kPoseSpacingMm;
     for (size_t index = bodies_.size(); index-- > 0;) {
       const SweptRectangle& body = bodies_[index];
       for (size_t other_index = 0; other_index < other.bodies_.size(); ++other_index) {
