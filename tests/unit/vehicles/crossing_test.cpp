@@ -61,7 +61,7 @@ TEST(Crossings, APedestrianWaitsForAVehicleThatCannotStop) {
   const std::string walker = make_walker(-3.6, 6.2);
   const std::vector<Tick> ticks = list_removal_ticks(make_crosswalk(walker + kOneCar));
   EXPECT_GT(ticks[0], list_removal_ticks(make_crosswalk(walker))[0]);
-  EXPECT_EQ(ticks[1], 147);
+  EXPECT_EQ(ticks[1], list_removal_ticks(make_crosswalk(kOneCar))[0]);
 }
 
 TEST(Crossings, APedestrianCrossesASaturatedRoad) {
@@ -72,8 +72,8 @@ TEST(Crossings, APedestrianCrossesASaturatedRoad) {
 
 TEST(Crossings, AStandingPedestrianStepsAsideAfterTheVehicleHasWaited) {
   const std::vector<Tick> ticks = list_removal_ticks(make_crosswalk(make_walker(-1.75, 300) + kOneCar));
-  EXPECT_GT(ticks[1], 147 + 80);
-  EXPECT_LT(ticks[1], 147 + 160);
+  EXPECT_GT(ticks[1], list_removal_ticks(make_crosswalk(kOneCar))[0] + 80);
+  EXPECT_LT(ticks[1], list_removal_ticks(make_crosswalk(kOneCar))[0] + 160);
 }
 
 TEST(Crossings, BothSidesPassWhileTheOtherIsStillContinuous) {
@@ -94,9 +94,31 @@ TEST(Crossings, ACrowdOnAFootbridgeAndTheVehiclesBelowDoNotAffectEachOther) {
       "groups: [{id: crowd, level: walk, area: 'POLYGON ((-2 -15, 2 -15, 2 5, -2 5, -2 -15))', count: "
       "150}]\n";
   std::vector<Tick> ticks = list_removal_ticks(make_crosswalk(crowd + kOneCar, 2));
-  EXPECT_EQ(ticks.back(), 147);
+  EXPECT_EQ(ticks.back(), list_removal_ticks(make_crosswalk(kOneCar))[0]);
   ticks.pop_back();
   EXPECT_EQ(ticks, list_removal_ticks(make_crosswalk(crowd, 2)));
+}
+
+/// A road of 400 m with one lane and 40 vehicles, and a path along it from `min_y` to `max_y`.
+std::string make_road_with_path(double min_y, double max_y, int walker_count) {
+  return fmt::format(
+      "duration: 900\nlevels: [{{id: ground, walkable: {}}}]\nexits: [{{id: end, area: {}}}]\n"
+      "groups: [{{id: walkers, area: {}, count: {}, start_delay: {{uniform: [0, 60]}}}}]\n"
+      "roads: [{{id: road, line: [[-50, 0], [350, 0]], oneway: true}}]\n"
+      "vehicles: [{{id: cars, count: 40, from: [-50, 0], to: [350, 0], end: 100}}]\n",
+      format_rectangle(0, min_y, 300, max_y), format_rectangle(299, min_y, 300, max_y),
+      format_rectangle(0, min_y, 280, max_y), walker_count);
+}
+
+// The second path reaches 0.35 m into the lane, so its pedestrians can be at the lane's edge.
+TEST(Crossings, PedestriansBesideALaneDoNotSlowItsVehicles) {
+  const auto list_vehicle_ticks = [](const std::string& yaml) {
+    const std::vector<Tick> ticks = list_removal_ticks(yaml);
+    return std::vector(ticks.end() - 40, ticks.end());
+  };
+  const std::vector<Tick> expected_ticks = list_vehicle_ticks(make_road_with_path(20, 22, 120));
+  EXPECT_EQ(list_vehicle_ticks(make_road_with_path(1.75, 3.75, 120)), expected_ticks);
+  EXPECT_LE(list_vehicle_ticks(make_road_with_path(1.4, 3.4, 120)).back(), expected_ticks.back() + 50);
 }
 
 // A crowd on the second crosswalk makes the vehicles queue across the first.
