@@ -43,7 +43,7 @@ class Road:
 
 @dataclass(frozen=True)
 class Flow:
-    """It starts and ends 20 m from two dead ends."""
+    """It starts 20 m from the dead end `start`, and ends at the dead end `end`."""
 
     start: Point
     end: Point
@@ -208,7 +208,7 @@ def measure_throng_seconds(layout: Layout, directory: Path) -> float | None:
             {
                 "id": f"flow-{index}",
                 "from": find_inner_point(layout, flow.start),
-                "to": find_inner_point(layout, flow.end),
+                "to": flow.end,
                 "count": flow.count,
             }
             for index, flow in enumerate(layout.flows)
@@ -263,7 +263,7 @@ def write_sumo_input(layout: Layout, directory: Path) -> None:
         + [f'<roundabout edges="{ring}"/>'] * bool(ring),
         "routes": ['<vType id="DEFAULT_VEHTYPE" speedDev="0"/>']
         + [
-            f'<trip id="{index}" depart="0" from="{first}" to="{last}" departPos="20" arrivalPos="-20" '
+            f'<trip id="{index}" depart="0" from="{first}" to="{last}" departPos="20"  '
             'departLane="best" departSpeed="max"/>'
             for index, (_, first, last) in enumerate(trips)
         ],

@@ -29,11 +29,12 @@ class RoadValidator {
 
   void validate_network() const {
     THRONG_REQUIRE(are_indices(roads_.closables, closable_count_));
+    for (const JunctionDetour& detour : roads_.detours) validate_detour(detour);
     THRONG_REQUIRE(are_indices(roads_.incoming_movements, roads_.movements.size()));
     for (const Movement& movement : roads_.movements) {
       THRONG_REQUIRE(movement.from_street < roads_.streets.size() &&
                      movement.to_street < roads_.streets.size());
-      THRONG_REQUIRE(movement.cost_ms > 0 && is_slice_of(movement.closables, roads_.closables));
+      THRONG_REQUIRE(movement.cost_ms > 0 && is_condition(movement.closables));
     }
     for (uint32_t street = 0; street < roads_.streets.size(); ++street) validate_street(street);
     for (uint32_t lane = 0; lane < roads_.lanes.size(); ++lane) validate_lane(lane);
@@ -46,6 +47,21 @@ class RoadValidator {
   }
 
  private:
+  bool is_condition(const ClosableCondition& condition) const {
+    return is_slice_of(condition.direct, roads_.closables) &&
+           is_optional_index(condition.detour, roads_.detours.size());
+  }
+
+  void validate_detour(const JunctionDetour& detour) const {
+    THRONG_REQUIRE(is_slice_of(detour.closables, roads_.closables) &&
+                   is_slice_of(detour.arcs, roads_.junction_arcs));
+    THRONG_REQUIRE(std::max(detour.from_node, detour.to_node) / 2 < detour.arcs.count);
+    for (const JunctionArc& arc : detour.arcs.select_from(roads_.junction_arcs)) {
+      THRONG_REQUIRE(std::max(arc.from_node, arc.to_node) / 2 < detour.arcs.count &&
+                     is_slice_of(arc.closables, roads_.closables));
+    }
+  }
+
   void validate_path(const RoadSlice& segments, int32_t length_mm) const {
     THRONG_REQUIRE(is_slice_of(segments, roads_.segments) && length_mm > 0 && length_mm <= kMaxPathLengthMm);
     int64_t offset_mm = 0;
@@ -178,8 +194,7 @@ class RoadValidator {
   void validate_flows() const {
     const size_t exit_count = world_.get_closables().exit_count;
     for (const Arrival& arrival : roads_.arrivals) {
-      THRONG_REQUIRE(arrival.street < roads_.streets.size() &&
-                     is_slice_of(arrival.closables, roads_.closables));
+      THRONG_REQUIRE(arrival.street < roads_.streets.size() && is_condition(arrival.closables));
       THRONG_REQUIRE(arrival.offset_mm > 0 && arrival.offset_mm <= roads_.streets[arrival.street].length_mm);
       THRONG_REQUIRE(is_optional_index(arrival.exit, exit_count));
     }
@@ -202,8 +217,7 @@ class RoadValidator {
                      flow.origins.count <= kMaxOriginCount);
     }
     for (const VehicleOrigin& origin : roads_.origins) {
-      THRONG_REQUIRE(origin.street < roads_.streets.size() &&
-                     is_slice_of(origin.closables, roads_.closables));
+      THRONG_REQUIRE(origin.street < roads_.streets.size() && is_condition(origin.closables));
       THRONG_REQUIRE(origin.offset_mm >= 0 &&
                      origin.offset_mm <= roads_.streets[origin.street].length_mm - 2 * kVehicleHalfLengthMm);
     }

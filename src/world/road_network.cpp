@@ -1,6 +1,22 @@
 #include "world/road_network.h"
 
+#include <vector>
+
 namespace throng {
+
+bool RoadNetwork::is_open(const JunctionDetour& detour, const ClosureState& closures) const {
+  if (!are_open(detour.closables, closures)) return false;
+  std::vector<bool> is_reached(size_t{2} * detour.arcs.count);
+  is_reached[detour.from_node] = true;
+  for (bool has_changed = true; has_changed && !is_reached[detour.to_node];) {
+    has_changed = false;
+    for (const JunctionArc& arc : detour.arcs.select_from(junction_arcs)) {
+      if (is_reached[arc.from_node] && !is_reached[arc.to_node] && are_open(arc.closables, closures))
+        is_reached[arc.to_node] = has_changed = true;
+    }
+  }
+  return is_reached[detour.to_node];
+}
 
 uint32_t RoadNetwork::compute_travel_ms(const Street& street, int32_t offset_mm) const {
   int64_t time_ms = 0;

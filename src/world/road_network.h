@@ -50,6 +50,31 @@ struct RoadSlice {
   auto operator<=>(const RoadSlice&) const = default;
 };
 
+/// A way between two nodes of one junction. Its nodes are numbered within the junction.
+struct JunctionArc {
+  uint32_t from_node = 0;
+  uint32_t to_node = 0;
+  RoadSlice closables;
+};
+
+/// It is open while `closables` are, and the open `arcs` lead from `from_node` to `to_node`.
+struct JunctionDetour {
+  RoadSlice closables;
+  /// In RoadNetwork::junction_arcs. Their nodes are below twice their count.
+  RoadSlice arcs;
+  uint32_t from_node = 0;
+  uint32_t to_node = 0;
+};
+
+/// It is open while all of `direct` are, or else while `detour` is.
+struct ClosableCondition {
+  /// In RoadNetwork::closables.
+  RoadSlice direct;
+  /// Where the roads within a junction offer other paths: an index of RoadNetwork::detours. Otherwise
+  /// kNoIndex.
+  uint32_t detour = kNoIndex;
+};
+
 /// Applies to a vehicle's front from `offset_mm` to the next limit of the street.
 struct SpeedLimit {
   int32_t offset_mm = 0;
@@ -102,16 +127,15 @@ struct Lane {
   RoadSlice turns;
 };
 
-/// An edge of the route graph. A forbidden turn has none. Two movements of a street can lead to one street,
-/// over different roads within the junction.
+/// An edge of the route graph. A forbidden turn has none.
 struct Movement {
   uint32_t from_street = 0;
   uint32_t to_street = 0;
   /// The free-flow time from the end of `from_street` to the start of `to_street`, in the correct lane, with
   /// the penalty of a U-turn; at least 1.
   uint32_t cost_ms = 1;
-  /// The roads that it enters and the doors that it crosses. It is closed while one of them is.
-  RoadSlice closables;
+  /// The roads that it enters and the doors that it crosses.
+  ClosableCondition closables;
 };
 
 /// `turn` no longer obstructs the turn that lists this conflict once the rear of its holder is
@@ -194,8 +218,8 @@ struct Arrival {
   int32_t offset_mm = 0;
   /// The exit that it is in, or kNoIndex.
   uint32_t exit = kNoIndex;
-  /// Its exit, and the roads and doors between `offset_mm` and the target. It is closed while one of them is.
-  RoadSlice closables;
+  /// Its exit, and the roads and doors between `offset_mm` and the target.
+  ClosableCondition closables;
 };
 
 struct Destination {
@@ -212,8 +236,8 @@ struct VehicleOrigin {
   uint32_t street = 0;
   /// The offset of the rear. The body of a car is within the street.
   int32_t offset_mm = 0;
-  /// The road that it is on, and the roads and doors up to the front. Nothing is born while one is closed.
-  RoadSlice closables;
+  /// The road that it is on, and the roads and doors up to the front. Nothing is born while it is closed.
+  ClosableCondition closables;
 };
 
 struct VehicleFlow {
@@ -259,6 +283,8 @@ struct RoadSections {
   Array<StopLine> stop_lines;
   /// Indices of ClosableLayout.
   Array<uint32_t> closables;
+  Array<JunctionArc> junction_arcs;
+  Array<JunctionDetour> detours;
   Array<Arrival> arrivals;
   Array<Destination> destinations;
   Array<VehicleOrigin> origins;
@@ -283,6 +309,8 @@ void visit_road_sections(Visitor&& visit, Sections&... sections) {
   visit("road.speed_limits", sections.speed_limits...);
   visit("road.stop_lines", sections.stop_lines...);
   visit("road.closables", sections.closables...);
+  visit("road.junction_arcs", sections.junction_arcs...);
+  visit("road.detours", sections.detours...);
   visit("road.arrivals", sections.arrivals...);
   visit("road.destinations", sections.destinations...);
   visit("road.origins", sections.origins...);
@@ -333,8 +361,14 @@ struct RoadNetwork : RoadSections<RoadArrayView> {
     return flow.origins.select_from(origins);
   }
 
-  /// `closable_slice` belongs to a Movement, an Arrival or a VehicleOrigin.
-  bool is_open(const RoadSlice& closable_slice, const ClosureState& closures) const {
+  bool is_open(const ClosableCondition& condition, const ClosureState& closures) const {
+    return are_open(condition.direct, closures) ||
+           (condition.detour != kNoIndex && is_open(detours[condition.detour], closures));
+  }
+
+  bool is_open(const JunctionDetour& detour, const ClosureState& closures) const;
+
+  bool are_open(const RoadSlice& closable_slice, const ClosureState& closures) const {
     return std::ranges::none_of(closable_slice.select_from(closables),
                                 [&](uint32_t closable) { return closures.is_closed(closable); });
   }

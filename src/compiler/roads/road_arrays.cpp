@@ -20,10 +20,16 @@ uint32_t compute_duration_ms(int32_t length_mm, int32_t step_mm) {
 
 class ArrayBuilder {
  public:
-  ArrayBuilder(const RoadLayout& layout, std::span<const std::vector<MovementPlan>> movements)
-      : layout_(layout), map_(layout.get_map()), plans_(layout.get_streets()), movements_(movements) {}
+  ArrayBuilder(const RoadLayout& layout, std::span<const std::vector<MovementPlan>> movements,
+               ConditionBuilder& conditions, RoadArrays& arrays)
+      : layout_(layout),
+        map_(layout.get_map()),
+        plans_(layout.get_streets()),
+        movements_(movements),
+        conditions_(conditions),
+        arrays_(arrays) {}
 
-  RoadArrays build_arrays(ThreadPool& pool) && {
+  void add_arrays(ThreadPool& pool) {
     for (uint32_t street = 0; street < plans_.size(); ++street) add_street(street);
     for (uint32_t street = 0; street < plans_.size(); ++street) add_movements(street);
     add_incoming_movements();
@@ -32,7 +38,6 @@ class ArrayBuilder {
     const RoadNetwork network = arrays_.get_view();
     for (Street& street : arrays_.streets)
       street.cost_ms = std::max(network.compute_travel_ms(street, street.length_mm), 1U);
-    return std::move(arrays_);
   }
 
  private:
@@ -79,15 +84,14 @@ class ArrayBuilder {
     return step_mm;
   }
 
-  RoadSlice add_movement_closables(const JunctionPath& path) {
-    std::vector<uint32_t> closables;
-    map_.closables.append_closables(path.spans, closables);
+  ClosableCondition add_movement_closables(const JunctionPath& path) {
+    PassedRoads passed = {path.spans};
     // A car that waited at one of these stop lines would still be in the junction.
     for (const StopLine& line :
          arrays_.streets[path.to_street].stop_lines.select_from<StopLine>(arrays_.stop_lines)) {
-      if (line.offset_mm < kMinStreetLengthMm) closables.push_back(line.closable);
+      if (line.offset_mm < kMinStreetLengthMm) passed.closables.push_back(line.closable);
     }
-    return arrays_.add_closables(std::move(closables));
+    return conditions_.add_condition(passed);
   }
 
   void add_movements(uint32_t index) {
@@ -97,9 +101,8 @@ class ArrayBuilder {
     std::vector<int32_t> steps_mm;
     for (const MovementPlan& plan : plans) {
       const int32_t step_mm = steps_mm.emplace_back(compute_turn_step_mm(plan));
-      int32_t length_mm =
+      const int32_t length_mm =
           get_path_length_mm(std::ranges::min_element(plan.turns, {}, &TurnPlan::wrong_lane_count)->path);
-      if (plan.path.detour_mm > 0) length_mm += std::max(plan.path.detour_mm, kVehicleSpacingMm);
       arrays_.movements.push_back(
           {index, plan.path.to_street,
            std::max(compute_duration_ms(length_mm, step_mm), 1U) + (plan.is_u_turn() ? kUTurnCostMs : 0),
@@ -185,26 +188,15 @@ class ArrayBuilder {
   std::span<const StreetPlan> plans_;
   /// By street.
   std::span<const std::vector<MovementPlan>> movements_;
-  RoadArrays arrays_;
+  ConditionBuilder& conditions_;
+  RoadArrays& arrays_;
 };
 
 }  // namespace
 
-RoadNetwork RoadArrays::get_view() const {
-  RoadNetwork network;
-  visit_road_sections([](std::string_view, auto& view, const auto& array) { view = array; }, network, *this);
-  return network;
-}
-
-RoadSlice RoadArrays::add_closables(std::vector<uint32_t> values) {
-  std::ranges::sort(values);
-  values.erase(std::ranges::unique(values).begin(), values.end());
-  return append_slice(closables, values);
-}
-
-RoadArrays make_road_arrays(const RoadLayout& layout, std::span<const std::vector<MovementPlan>> movements,
-                            ThreadPool& pool) {
-  return ArrayBuilder(layout, movements).build_arrays(pool);
+void add_street_network(const RoadLayout& layout, std::span<const std::vector<MovementPlan>> movements,
+                        ConditionBuilder& conditions, ThreadPool& pool, RoadArrays& arrays) {
+  ArrayBuilder(layout, movements, conditions, arrays).add_arrays(pool);
 }
 
 }  // namespace throng

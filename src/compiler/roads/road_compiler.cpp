@@ -68,6 +68,7 @@ std::vector<RoadFootprint::Capsule> list_capsules(const RoadNetwork& network) {
 RoadArrays compile_roads(const RoadMap& map, CompileErrors& errors, ThreadPool& pool) {
   constexpr int kMaxRoundCount = 6;
   std::vector<WayOverlap> overlaps = list_lane_overlaps(map.graph, map.lanes, pool);
+  append_slice(overlaps, list_folded_lanes(map, pool));
   RoadLayout layout(map, find_junction_zones(map.graph, map.lanes, overlaps), pool);
   std::vector<std::vector<MovementPlan>> movements = plan_movements(layout, pool);
   for (int round = 1; round < kMaxRoundCount; ++round) {
@@ -78,12 +79,14 @@ RoadArrays compile_roads(const RoadMap& map, CompileErrors& errors, ThreadPool& 
     layout = RoadLayout(map, std::move(zones), pool);
     movements = plan_movements(layout, pool);
   }
-  check_turn_restrictions(layout, errors);
-  RoadArrays arrays = make_road_arrays(layout, movements, pool);
+  check_layout(layout, errors);
+  RoadArrays arrays;
+  ConditionBuilder conditions(layout, arrays);
+  add_street_network(layout, movements, conditions, pool, arrays);
   mark_feeders(movements, pool, arrays);
   add_small_rings(layout, arrays);
   add_junction_controls(layout, movements, locate_junction_specs(layout).junctions, errors, arrays);
-  add_vehicle_flows(layout, arrays);
+  add_vehicle_flows(layout, conditions, arrays);
   return arrays;
 }
 

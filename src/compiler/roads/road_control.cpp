@@ -102,7 +102,7 @@ class ControlBuilder {
         const std::vector<uint32_t> exit_roads = list_roads(exit);
         arm_turns_.push_back({static_cast<uint32_t>(arms_.size()), &movement,
                               compute_rank(exit.arc, exit_roads, exit_roads[0]),
-                              movement.is_regular() && movement.turns[lane].wrong_lane_count == 0});
+                              !movement.is_u_turn() && movement.turns[lane].wrong_lane_count == 0});
       }
     }
     arms_.push_back(std::move(arm));

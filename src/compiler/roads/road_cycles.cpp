@@ -23,7 +23,7 @@ uint32_t find_feeding_movement(const RoadNetwork& network,
     for (uint32_t choice = 0; choice < street.movements.count; ++choice) {
       const MovementPlan& plan = movements[index][choice];
       const int64_t total_mm = int64_t{length_mm} + street.length_mm + get_path_length_mm(plan.turns[0].path);
-      if (plan.is_regular() && total_mm < kMaxCycleLengthMm)
+      if (!plan.is_u_turn() && total_mm < kMaxCycleLengthMm)
         queue.emplace(total_mm, street.movements.first + choice);
     }
   };

@@ -18,14 +18,14 @@ struct ArrivalDraft {
   uint32_t street = 0;
   int32_t offset_mm = 0;
   uint32_t exit = kNoIndex;
-  std::vector<uint32_t> closables;
+  PassedRoads passed;
 
   auto operator<=>(const ArrivalDraft&) const = default;
 };
 
 struct OriginDraft {
   int32_t offset_mm = 0;
-  std::vector<uint32_t> closables;
+  PassedRoads passed;
 };
 
 /// By street.
@@ -36,10 +36,11 @@ class FlowBuilder {
   explicit FlowBuilder(const RoadLayout& layout)
       : layout_(layout), map_(layout.get_map()), graph_(map_.graph), streets_(layout.get_streets()) {}
 
-  void add_flows(RoadArrays& arrays) const {
+  void add_flows(ConditionBuilder& conditions, RoadArrays& arrays) const {
     const RoadEndpoints& endpoints = map_.endpoints;
     std::vector<RoadSlice> origin_slices;
-    for (const WayPosition& origin : endpoints.origins) origin_slices.push_back(add_origins(origin, arrays));
+    for (const WayPosition& origin : endpoints.origins)
+      origin_slices.push_back(add_origins(origin, conditions, arrays));
     std::vector<std::vector<ArrivalDraft>> target_arrivals;
     for (const WayPosition& target : endpoints.targets) target_arrivals.push_back(list_arrivals(target));
     std::vector<std::set<ArrivalDraft>> arrivals(endpoints.destinations.size());
@@ -61,7 +62,7 @@ class FlowBuilder {
       arrays.destinations.push_back({slice, targets.exit, targets.fallback});
       for (const ArrivalDraft& draft : arrivals[destination])
         arrays.arrivals.push_back(
-            {draft.street, draft.offset_mm, draft.exit, arrays.add_closables(draft.closables)});
+            {draft.street, draft.offset_mm, draft.exit, conditions.add_condition(draft.passed)});
     }
   }
 
@@ -94,13 +95,13 @@ class FlowBuilder {
     const ArcSpan& last = spans.back();
     OriginDraft draft = {std::clamp(lanes.convert_to_lane_offset_mm(last.end_mm) - kVehicleHalfLengthMm, 0,
                                     lanes.get_length_mm() - 2 * kVehicleHalfLengthMm)};
-    draft.closables = {map_.closables.find_road_closable(spans[0].arc, spans[0].begin_mm)};
+    draft.passed = {{spans.begin(), spans.end()}, true};
     const int32_t front_mm = lanes.convert_to_arc_offset_mm(draft.offset_mm + 2 * kVehicleHalfLengthMm);
     for (const ArcBarrier& barrier : map_.closables.get_barriers(last.arc)) {
       if (barrier.offset_mm > last.end_mm && barrier.stop_offset_mm < front_mm)
-        draft.closables.push_back(barrier.closable);
+        draft.passed.closables.push_back(barrier.closable);
     }
-    map_.closables.append_closables(spans, draft.closables);
+
     drafts.emplace(street, std::move(draft));
   }
 
@@ -143,10 +144,10 @@ class FlowBuilder {
     return drafts;
   }
 
-  RoadSlice add_origins(const WayPosition& position, RoadArrays& arrays) const {
+  RoadSlice add_origins(const WayPosition& position, ConditionBuilder& conditions, RoadArrays& arrays) const {
     std::vector<VehicleOrigin> origins;
-    for (auto& [street, draft] : list_origins(position))
-      origins.push_back({street, draft.offset_mm, arrays.add_closables(std::move(draft.closables))});
+    for (const auto& [street, draft] : list_origins(position))
+      origins.push_back({street, draft.offset_mm, conditions.add_condition(draft.passed)});
     return append_slice(arrays.origins, origins);
   }
 
@@ -170,10 +171,10 @@ class FlowBuilder {
     for (const uint32_t arc : {2 * target.way, 2 * target.way + 1}) {
       const int32_t offset_mm = graph_.convert_offset_mm(arc, target.offset_mm);
       const auto add_arrival = [&](uint32_t street, int32_t arc_offset_mm, std::span<const ArcSpan> spans) {
-        ArrivalDraft& draft = arrivals.emplace_back(
-            ArrivalDraft{street, std::max(streets_[street].lanes.convert_to_lane_offset_mm(arc_offset_mm), 1),
-                         target.exit, list_exit_closables(target, arc)});
-        map_.closables.append_closables(spans, draft.closables);
+        arrivals.push_back({street,
+                            std::max(streets_[street].lanes.convert_to_lane_offset_mm(arc_offset_mm), 1),
+                            target.exit,
+                            {{spans.begin(), spans.end()}, false, list_exit_closables(target, arc)}});
       };
       if (const uint32_t street = find_previous_street(arc, offset_mm); street != kNoIndex) {
         add_arrival(street, offset_mm,
@@ -207,8 +208,10 @@ class FlowBuilder {
       const JunctionZone* zone = find_zone(target);
       if (zone == nullptr || zone->junction != origin_zone->junction) continue;
       for (const VehicleOrigin& start : origins)
-        arrivals.insert(
-            {start.street, kMinStreetLengthMm, target.exit, list_exit_closables(target, 2 * target.way)});
+        arrivals.insert({start.street,
+                         kMinStreetLengthMm,
+                         target.exit,
+                         {.closables = list_exit_closables(target, 2 * target.way)}});
     }
   }
 
@@ -220,8 +223,8 @@ class FlowBuilder {
 
 }  // namespace
 
-void add_vehicle_flows(const RoadLayout& layout, RoadArrays& arrays) {
-  FlowBuilder(layout).add_flows(arrays);
+void add_vehicle_flows(const RoadLayout& layout, ConditionBuilder& conditions, RoadArrays& arrays) {
+  FlowBuilder(layout).add_flows(conditions, arrays);
 }
 
 }  // namespace throng

@@ -100,12 +100,14 @@ bool RoadLayout::is_forbidden(std::span<const ArcSpan> spans, uint32_t next_arc)
 }
 
 // Dijkstra's search over arcs. A path passes no node twice, and makes a U-turn only at its first node.
-std::vector<JunctionPath> RoadLayout::list_shortest_paths(const ArcSpan& first,
-                                                          std::span<const uint32_t> excluded_arcs) const {
+std::vector<JunctionPath> RoadLayout::list_paths(uint32_t first_arc, int32_t offset_mm) const {
   const WayGraph& graph = map_->graph;
+  const uint32_t street = find_next_street(first_arc, offset_mm);
+  const int32_t end_mm =
+      street == kNoIndex ? graph.get_way(first_arc).get_length_mm() : streets_[street].span.begin_mm;
   std::vector<JunctionPath> paths;
-  std::set<uint32_t> settled_arcs(excluded_arcs.begin(), excluded_arcs.end());
-  std::multimap<int32_t, JunctionPath> queue = {{0, {{first}}}};
+  std::set<uint32_t> settled_arcs;
+  std::multimap<int32_t, JunctionPath> queue = {{0, {{{first_arc, offset_mm, end_mm}}, street}}};
   while (!queue.empty()) {
     JunctionPath path = std::move(queue.extract(queue.begin()).mapped());
     const uint32_t arc = path.spans.back().arc;
@@ -130,35 +132,17 @@ std::vector<JunctionPath> RoadLayout::list_shortest_paths(const ArcSpan& first,
   return paths;
 }
 
-std::vector<JunctionPath> RoadLayout::list_paths(uint32_t arc, int32_t offset_mm) const {
-  constexpr size_t kMaxSearchCount = 24;
-  if (const uint32_t street = find_next_street(arc, offset_mm); street != kNoIndex)
-    return {{{{arc, offset_mm, streets_[street].span.begin_mm}}, street}};
-  const ArcSpan first = {arc, offset_mm, map_->graph.get_way(arc).get_length_mm()};
-  std::vector<JunctionPath> paths;
-  // By the last arc of a path.
-  std::map<uint32_t, int32_t> min_lengths_mm;
-  std::vector<std::vector<uint32_t>> exclusions = {{}};
-  for (size_t search = 0; search < std::min(exclusions.size(), kMaxSearchCount); ++search) {
-    for (JunctionPath& path : list_shortest_paths(first, exclusions[search])) {
-      if (std::ranges::find(paths, path.spans, &JunctionPath::spans) != paths.end()) continue;
-      const int32_t length_mm = measure_path_mm(path);
-      const auto [shortest, is_new] = min_lengths_mm.emplace(path.spans.back().arc, length_mm);
-      if (!is_new) path.detour_mm = std::max(length_mm - shortest->second, 1);
-      for (size_t span = 1; span + 1 < path.spans.size(); ++span) {
-        std::vector<uint32_t> arcs = exclusions[search];
-        arcs.insert(std::ranges::upper_bound(arcs, path.spans[span].arc), path.spans[span].arc);
-        if (exclusions.size() < kMaxSearchCount && std::ranges::find(exclusions, arcs) == exclusions.end())
-          exclusions.push_back(std::move(arcs));
-      }
-      paths.push_back(std::move(path));
-    }
-  }
-  return paths;
-}
-
-void check_turn_restrictions(const RoadLayout& layout, CompileErrors& errors) {
+void check_layout(const RoadLayout& layout, CompileErrors& errors) {
   const RoadMap& map = layout.get_map();
+  for (const StreetPlan& street : layout.get_streets()) {
+    if (!street.is_compressed || layout.get_entries(street.start_junction).count == 0 ||
+        map.graph.is_dead_end(map.graph.get_end_node(street.span.arc)) ||
+        map.graph.is_dead_end(map.graph.get_start_node(street.span.arc)))
+      continue;
+    errors.add_warning(map.scenario.roads[map.graph.get_way(street.span.arc).parts[0].road].name,
+                       "its junctions leave no room for a car between them, and are too many to be one "
+                       "junction; cars can overlap there");
+  }
   std::map<uint32_t, uint32_t> arcs_by_edge_arc;
   for (uint32_t arc = 0; arc < map.lanes.size() && !map.forbidden_paths.paths.empty(); ++arc) {
     for (const WayPart& part : map.graph.list_parts(arc)) arcs_by_edge_arc[part.edge_arc] = arc;

@@ -40,8 +40,6 @@ struct JunctionPath {
   std::vector<ArcSpan> spans;
   /// The street at whose start it ends; kNoIndex if it ends at a node.
   uint32_t to_street = kNoIndex;
-  /// How much longer it is than the shortest path to the same end; 0 only for that one.
-  int32_t detour_mm = 0;
 };
 
 /// The streets between the junctions, and the paths within them.
@@ -67,13 +65,11 @@ class RoadLayout {
   /// The first street of `arc` that starts at or after `offset_mm`, or kNoIndex.
   uint32_t find_next_street(uint32_t arc, int32_t offset_mm) const;
 
-  /// The legal paths from `offset_mm` along `arc`, which is in a junction, to each street and each node that
-  /// they reach: first the shortest ones, then detours that avoid some of their ways. `arc` needs no lanes.
-  std::vector<JunctionPath> list_paths(uint32_t arc, int32_t offset_mm) const;
+  /// The shortest legal path from `offset_mm` along `first_arc`, which is in a junction, to each street that
+  /// it reaches, and through each way within the junction. `first_arc` needs no lanes.
+  std::vector<JunctionPath> list_paths(uint32_t first_arc, int32_t offset_mm) const;
 
  private:
-  std::vector<JunctionPath> list_shortest_paths(const ArcSpan& first,
-                                                std::span<const uint32_t> excluded_arcs) const;
   bool is_forbidden(std::span<const ArcSpan> spans, uint32_t next_arc) const;
 
   const RoadMap* map_;
@@ -85,7 +81,8 @@ class RoadLayout {
   std::vector<std::vector<uint32_t>> arc_streets_;
 };
 
-/// Adds a warning for each turn restriction that no single junction of `layout` can enforce.
-void check_turn_restrictions(const RoadLayout& layout, CompileErrors& errors);
+/// Adds a warning for each turn restriction that no single junction of `layout` can enforce, and for each
+/// compressed street.
+void check_layout(const RoadLayout& layout, CompileErrors& errors);
 
 }  // namespace throng

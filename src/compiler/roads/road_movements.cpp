@@ -49,7 +49,6 @@ class MovementPlanner {
     for (JunctionPath& path : layout_.list_paths(span.arc, span.end_mm)) {
       if (path.to_street == kNoIndex) continue;
       if (movements.size() == kMaxMovementCount) {
-        if (path.detour_mm > 0) continue;
         const Point3 point = compute_end_point(get_last_segment(street));
         throw InputError("more than {} roads leave the junction at {}", kMaxMovementCount,
                          describe_point(map_.scenario, {point.x, point.y}));
@@ -77,7 +76,7 @@ class MovementPlanner {
     const int32_t lane_count = count_lanes(street);
     std::vector<const MovementPlan*> regular;
     for (const MovementPlan& other : movements_[street]) {
-      if (other.is_regular()) regular.push_back(&other);
+      if (!other.is_u_turn()) regular.push_back(&other);
     }
     if (regular.empty() || (regular.size() == 1 && !movement.is_u_turn())) return {0, lane_count};
     if (movement.is_u_turn()) return {lane_count - 1, 1};
@@ -160,7 +159,7 @@ class MovementPlanner {
         const bool is_long =
             !layout_.get_zones().way_zones[span.arc / 2][0].is_clustered &&
             (length_mm > kMaxCurveReachMm || std::min(curve_mm, remaining_mm + reach_mm) > kMaxCurveReachMm);
-        if (!is_long && path.detour_mm == 0) continue;
+        if (!is_long) continue;
         const int32_t cut_mm = std::min((length_mm - kMinFollowedMm) / 2, kMaxCurveReachMm / 2);
         if (cut_mm < 0) continue;
         span = {span.arc, cut_mm, length_mm - cut_mm};

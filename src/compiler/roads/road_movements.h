@@ -25,8 +25,6 @@ struct MovementPlan {
   bool is_straight() const { return std::abs(angle) <= convert_degrees(50); }
   bool is_u_turn() const { return std::abs(angle) > convert_degrees(150); }
   bool is_far_side() const { return is_u_turn() || (!is_straight() && angle > 0); }
-  /// The others get no lane of their own, and do not decide the control of a junction.
-  bool is_regular() const { return !is_u_turn() && path.detour_mm == 0; }
 };
 
 /// By street: the movements that leave it, with the lanes and paths of their turns. Throws InputError for a

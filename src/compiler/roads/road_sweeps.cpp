@@ -43,37 +43,55 @@ struct SweptRectangle {
   }
 };
 
+/// The body of a car whose centre is at `center_mm`. `find_pose(offset)` returns the segment that starts
+/// there.
+template <typename PoseFinder>
+SweptRectangle make_body(const PoseFinder& find_pose, int32_t center_mm) {
+  // A body is aligned with the chord between its axles.
+  constexpr int32_t kAxleOffsetMm = 1500;
+  const LaneSegment center = find_pose(center_mm);
+  const Point3 back = find_pose(center_mm - kAxleOffsetMm).start;
+  const Point3 front = find_pose(center_mm + kAxleOffsetMm).start;
+  const FloatVector chord = compute_offset({back.x, back.y}, {front.x, front.y});
+  return {center.start, compute_length(chord) > 1 ? normalize_vector(chord)
+                                                  : FloatVector{center.direction_x, center.direction_y}};
+}
+
+LaneSegment find_path_pose(LanePath path, int32_t offset_mm) {
+  LaneSegment pose = path[find_segment(path, offset_mm)];
+  pose.start = pose.compute_point(offset_mm);
+  return pose;
+}
+
+/// Whether two consecutive cars of a queue can touch with the vertex at `offset_mm` between their centres.
+bool is_folded(LanePath path, int32_t offset_mm) {
+  const auto find_pose = [&](int32_t pose_mm) { return find_path_pose(path, pose_mm); };
+  for (int32_t center_mm = offset_mm - kVehicleSpacingMm; center_mm <= offset_mm;
+       center_mm += 3 * kPoseSpacingMm) {
+    for (const int32_t distance_mm : {kVehicleSpacingMm, kVehicleSpacingMm + kVehicleHalfLengthMm}) {
+      if (make_body(find_pose, center_mm).overlaps(make_body(find_pose, center_mm + distance_mm)))
+        return true;
+    }
+  }
+  return false;
+}
+
 /// The bodies of a car on one turn, from its front at the stop line to its rear at the start of the next
 /// lane.
 class TurnSweep {
  public:
   TurnSweep(LanePath from, LanePath turn, LanePath to) : length_mm_(get_path_length_mm(turn)) {
-    // A body is aligned with the chord between its axles.
-    constexpr int32_t kAxleOffsetMm = 1500;
     const auto find_pose = [&](int32_t offset_mm) {
-      LanePath path = turn;
-      if (offset_mm < 0) {
-        path = from;
-        offset_mm += get_path_length_mm(from);
-      } else if (offset_mm > length_mm_) {
-        path = to;
-        offset_mm -= length_mm_;
-      }
-      LaneSegment pose = path[find_segment(path, offset_mm)];
-      pose.start = pose.compute_point(offset_mm);
-      return pose;
+      if (offset_mm < 0) return find_path_pose(from, get_path_length_mm(from) + offset_mm);
+      return offset_mm > length_mm_ ? find_path_pose(to, offset_mm - length_mm_)
+                                    : find_path_pose(turn, offset_mm);
     };
     for (int32_t rear_mm = get_rear_offset_mm(0); rear_mm < length_mm_ + kPoseSpacingMm;
          rear_mm += kPoseSpacingMm) {
-      const int32_t center_mm = std::min(rear_mm, length_mm_) + kVehicleHalfLengthMm;
-      const LaneSegment center = find_pose(center_mm);
-      const Point3 back = find_pose(center_mm - kAxleOffsetMm).start;
-      const Point3 front = find_pose(center_mm + kAxleOffsetMm).start;
-      const FloatVector chord = compute_offset({back.x, back.y}, {front.x, front.y});
-      bodies_.push_back({center.start, compute_length(chord) > 1
-                                           ? normalize_vector(chord)
-                                           : FloatVector{center.direction_x, center.direction_y}});
-      box_.add_point({center.start.x, center.start.y});
+      const Point3& center =
+          bodies_.emplace_back(make_body(find_pose, std::min(rear_mm, length_mm_) + kVehicleHalfLengthMm))
+              .center;
+      box_.add_point({center.x, center.y});
     }
     box_ = box_.get_grown(static_cast<int32_t>(kMaxTouchDistanceMm / 2));
   }
@@ -210,6 +228,22 @@ class SweepObstacles {
 };
 
 }  // namespace
+
+std::vector<WayOverlap> list_folded_lanes(const RoadMap& map, ThreadPool& pool) {
+  const auto add_arc_overlaps = [&](size_t index, std::vector<WayOverlap>& overlaps) {
+    const auto arc = static_cast<uint32_t>(index);
+    const LaneBundle& lanes = map.lanes[arc];
+    for (const LanePath path : lanes.paths) {
+      for (const LaneSegment& segment : path.subspan(1)) {
+        if (!is_folded(path, segment.offset_mm)) continue;
+        const ArcSpan span = {arc, lanes.convert_to_arc_offset_mm(segment.offset_mm - kVehicleHalfLengthMm),
+                              lanes.convert_to_arc_offset_mm(segment.offset_mm + kVehicleHalfLengthMm)};
+        overlaps.push_back(make_way_overlap(map.graph, span, arc, span.begin_mm));
+      }
+    }
+  };
+  return collect_in_parallel<WayOverlap>(pool, map.lanes.size(), add_arc_overlaps, 256);
+}
 
 std::vector<WayOverlap> list_swept_overlaps(const RoadLayout& layout,
                                             std::span<const std::vector<MovementPlan>> movements,

@@ -58,7 +58,7 @@ struct ArcSpan {
   int32_t begin_mm = 0;
   int32_t end_mm = 0;
 
-  bool operator==(const ArcSpan&) const = default;
+  auto operator<=>(const ArcSpan&) const = default;
 };
 
 struct WayGraph {

@@ -16,7 +16,7 @@ namespace {
 
 /// The greatest distance between two nodes of a junction that has no room for a street between them, and of
 /// one that only has a higher capacity than its parts.
-constexpr double kMaxJunctionDiameterMm = 100'000;
+constexpr double kMaxJunctionDiameterMm = 150'000;
 constexpr double kMaxClusterDiameterMm = 50'000;
 /// A longer way is never clustered.
 constexpr int32_t kMaxClusteredWayMm = 30'000;
@@ -55,6 +55,7 @@ class ZoneFinder {
     for (uint32_t way = 0; way < graph_.ways.size(); ++way) append_gaps(way, gaps);
     std::ranges::stable_sort(gaps, {},
                              [&](uint32_t gap) { return graph_.ways[zones_[gap].way].get_length_mm(); });
+    absorb_dense_areas(gaps);
     absorb_short_gaps(gaps);
     for (const WayOverlap& overlap : overlaps_) {
       try_unite_zones(
@@ -215,6 +216,19 @@ class ZoneFinder {
     std::vector<uint32_t> zones;
     for (const uint32_t gap : gaps) zones.insert(zones.end(), {gap, gap + 1});
     return try_unite_zones(std::move(zones), gaps, max_diameter_mm);
+  }
+
+  /// Absorbs each connected set of short gaps at once, since a part of it can have more streets than the
+  /// whole.
+  void absorb_dense_areas(std::span<const uint32_t> gaps) {
+    DisjointSets area_sets = sets_;
+    std::vector<uint32_t> short_gaps;
+    std::ranges::copy_if(gaps, std::back_inserter(short_gaps),
+                         [&](uint32_t gap) { return measure_spare_mm(gap) < 0; });
+    for (const uint32_t gap : short_gaps) area_sets.unite_sets(gap, gap + 1);
+    std::map<uint32_t, std::vector<uint32_t>> areas;
+    for (const uint32_t gap : short_gaps) areas[area_sets.find_root(gap)].push_back(gap);
+    for (const auto& [root, area_gaps] : areas) try_absorb_gaps(area_gaps, kMaxJunctionDiameterMm);
   }
 
   void absorb_short_gaps(std::span<const uint32_t> gaps) {
