@@ -30,8 +30,6 @@ const char* get_format_string(WaitReason reason) {
       return "the audit of the stored records";
     case WaitReason::kCrashPause:
       return "the end of a pause after repeated crashes of its nodes";
-    case WaitReason::kGenerationNumber:
-      return "generation numbers, which this cluster has exhausted; submit the run to a new cluster";
     case WaitReason::kPreparation:
       return "a node to load the world and list its records";
     case WaitReason::kSecondHost:

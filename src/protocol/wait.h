@@ -21,7 +21,6 @@ enum class WaitReason : uint8_t {
   kModel,
   kAudit,
   kCrashPause,
-  kGenerationNumber,
   // While a generation starts.
   kPreparation,
   kSecondHost,

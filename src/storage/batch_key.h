@@ -4,9 +4,9 @@
 
 namespace throng {
 
-/// Identifies a history batch of a run, and gives the order in which batches apply: the generation in the
-/// high half, and in the low half the sequence number, which counts from zero in each generation.
-using BatchKey = uint64_t;
+/// Identifies a history batch of a run, and gives the order in which batches apply: the generation, and
+/// in the low 32 bits the sequence number, which counts from zero in each generation.
+using BatchKey = __uint128_t;
 
 /// `sequence` is below kNoIndex.
 constexpr BatchKey make_batch_key(Generation generation, uint32_t sequence) {

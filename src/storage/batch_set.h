@@ -15,7 +15,7 @@ using BatchSet = boost::icl::interval_set<BatchKey, std::less, BatchInterval>;
 inline BatchSet select_last_batches(const BatchSet& keys, uint64_t max_count) {
   BatchSet selection;
   for (auto interval = keys.rbegin(); interval != keys.rend() && max_count > 0; ++interval) {
-    const uint64_t count = std::min(max_count, boost::icl::length(*interval));
+    const uint64_t count = std::min<BatchKey>(max_count, boost::icl::length(*interval));
     selection.add(BatchInterval(interval->upper() - count, interval->upper()));
     max_count -= count;
   }

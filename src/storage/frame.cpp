@@ -5,12 +5,15 @@
 namespace throng {
 namespace {
 
-uint64_t compute_prefix_checksum(const FramePrefix& prefix) {
-  return compute_checksum(view_array_bytes(std::span(&prefix, 1)).first(offsetof(FramePrefix, checksum)));
-}
-
 uint32_t compute_short_checksum(ByteSpan bytes) {
   return static_cast<uint32_t>(compute_checksum(bytes));
+}
+
+uint64_t compute_trailer(FramePrefix prefix, Incarnation incarnation) {
+  prefix.trailer = uint64_t{incarnation} << 32;
+  const ByteSpan bytes = view_array_bytes(std::span(&prefix, 1));
+  return prefix.version == 1 ? compute_checksum(bytes.first(offsetof(FramePrefix, trailer)))
+                             : prefix.trailer | compute_short_checksum(bytes);
 }
 
 /// Set in a directory entry's kind byte when the entry has a digest, which empty regions omit.
@@ -23,8 +26,12 @@ bool DirectoryEntry::verify_payload(ByteSpan payload) const {
 }
 
 Bytes encode_frame(const FrameHeader& header, std::span<const Record> records) {
-  FramePrefix prefix{
-      .generation = header.generation, .run = header.run, .epoch = header.epoch, .tick = header.tick};
+  const Incarnation incarnation = get_incarnation(header.generation);
+  FramePrefix prefix{.version = static_cast<uint8_t>(incarnation == 0 ? 1 : 2),
+                     .generation_counter = get_generation_counter(header.generation),
+                     .run = header.run,
+                     .epoch = header.epoch,
+                     .tick = header.tick};
   Bytes directory;
   for (const auto& [record, payload] : records) {
     const bool has_digest = record.digest != Hash128{};
@@ -38,7 +45,7 @@ Bytes encode_frame(const FrameHeader& header, std::span<const Record> records) {
   }
   prefix.directory_size = directory.size();
   prefix.directory_checksum = compute_short_checksum(directory);
-  prefix.checksum = compute_prefix_checksum(prefix);
+  prefix.trailer = compute_trailer(prefix, incarnation);
   Bytes frame;
   frame.reserve(prefix.get_frame_size());
   append_value(frame, prefix);
@@ -50,7 +57,8 @@ Bytes encode_frame(const FrameHeader& header, std::span<const Record> records) {
 std::optional<FramePrefix> parse_frame_prefix(ByteSpan bytes) {
   if (bytes.size() < sizeof(FramePrefix)) return std::nullopt;
   const auto prefix = ByteReader(bytes).read_value<FramePrefix>();
-  if (prefix.magic != FramePrefix::kMagic || prefix.checksum != compute_prefix_checksum(prefix))
+  if (prefix.magic != FramePrefix::kMagic || (prefix.version != 1 && prefix.version != 2) ||
+      prefix.trailer != compute_trailer(prefix, get_incarnation(prefix.get_generation())))
     return std::nullopt;
   return prefix;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -11,21 +12,26 @@
 namespace throng {
 
 struct FramePrefix {
-  /// "THF" and the format version.
-  static constexpr uint32_t kMagic = 0x01464854;
+  static constexpr std::array<char, 3> kMagic = {'T', 'H', 'F'};
 
-  uint32_t magic = kMagic;
-  Generation generation{};
+  std::array<char, 3> magic = kMagic;
+  /// 1 for a frame of incarnation zero, and otherwise 2.
+  uint8_t version = 1;
+  uint32_t generation_counter = 0;
   uint64_t run = 0;
   Epoch epoch{};
   Tick tick = 0;
   uint32_t directory_size = 0;
   uint32_t directory_checksum = 0;
   uint64_t payload_size = 0;
-  /// Of the fields above.
-  uint64_t checksum = 0;
+  /// In version 1, a checksum of the fields above. In version 2 the incarnation is the high half, and the low
+  /// half is a checksum of those fields and the incarnation.
+  uint64_t trailer = 0;
 
-  FrameHeader get_header() const { return {run, generation, epoch, tick}; }
+  Generation get_generation() const {
+    return make_generation(Incarnation(version == 1 ? 0 : trailer >> 32), generation_counter);
+  }
+  FrameHeader get_header() const { return {run, get_generation(), epoch, tick}; }
   uint64_t get_frame_size() const { return sizeof(FramePrefix) + directory_size + payload_size; }
 };
 

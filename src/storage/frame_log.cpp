@@ -27,8 +27,7 @@ std::pair<Generation, Tick> get_block_key(Generation generation, Tick tick) {
 /// The offset of the next possible frame after `offset`.
 uint64_t find_magic(ReadFile& file, uint64_t offset) {
   const Bytes chunk = file.read_range(offset + 1, kSearchChunkSize + sizeof(FramePrefix::kMagic));
-  const size_t index =
-      view_as_text(chunk).find(view_as_text(view_array_bytes(std::span(&FramePrefix::kMagic, 1))));
+  const size_t index = view_as_text(chunk).find(FramePrefix::kMagic.data(), 0, FramePrefix::kMagic.size());
   return offset + 1 + std::min<uint64_t>(index, kSearchChunkSize);
 }
 
@@ -132,11 +131,11 @@ std::ranges::subrange<std::vector<FrameLog::Extent>::iterator> FrameLog::find_ex
 void FrameLog::index_frame(uint32_t segment, const Location& location) {
   const auto& [prefix, offset] = location;
   const uint32_t number = frame_count_++;
-  const auto block = find_extents(prefix.generation, prefix.tick);
+  const auto block = find_extents(prefix.get_generation(), prefix.tick);
   if (block.empty() || block.back().segment != segment ||
       number - block.back().first_frame_number >= kMaxExtentFrameCount) {
     extents_.insert(block.end(),
-                    {prefix.generation, prefix.tick, prefix.tick, segment, offset, offset, number});
+                    {prefix.get_generation(), prefix.tick, prefix.tick, segment, offset, offset, number});
     return;
   }
   Extent& extent = block.back();
@@ -287,7 +286,7 @@ std::vector<FrameLog::Location> FrameLog::locate_frames(const Extent& extent, Ti
     std::vector<Location> locations;
     scan_segment(extent.segment, file, extent.first_offset, extent.last_offset,
                  [&](const Location& location) {
-                   if (location.prefix.generation == extent.generation) locations.push_back(location);
+                   if (location.prefix.get_generation() == extent.generation) locations.push_back(location);
                  });
     lock.lock();
     if (scanned_extents_.size() >= kMaxScannedExtentCount) scanned_extents_.clear();

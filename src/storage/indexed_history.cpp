@@ -34,8 +34,9 @@ Bytes IndexedHistory::encode_index(const History& history, std::span<const ByteS
     }
   }
   std::vector<TickSpan> spans;
-  for (size_t tick = 0; tick < keys.size(); ++tick) {
-    if (spans.empty() || spans.back().key != keys[tick]) spans.push_back({tick, keys[tick]});
+  for (Tick tick = 0; tick < keys.size(); ++tick) {
+    if (spans.empty() || spans.back().get_key() != keys[tick])
+      spans.push_back({tick, get_batch_sequence(keys[tick]), get_batch_generation(keys[tick])});
   }
   Bytes bytes;
   append_value(bytes,
@@ -58,7 +59,7 @@ IndexedHistory::~IndexedHistory() = default;
 BatchKey IndexedHistory::find_batch_key(Tick tick) const {
   const auto next = std::ranges::upper_bound(spans_, tick, {}, &TickSpan::first_tick);
   THRONG_CHECK(next != spans_.begin());
-  return std::prev(next)->key;
+  return std::prev(next)->get_key();
 }
 
 std::shared_ptr<const IndexedHistory::LoadedBatch> IndexedHistory::load_batch(BatchKey key) const {

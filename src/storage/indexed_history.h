@@ -44,8 +44,11 @@ class IndexedHistory {
   };
   /// The ticks up to the next span are in one batch.
   struct TickSpan {
-    uint64_t first_tick = 0;
-    BatchKey key = 0;
+    Tick first_tick = 0;
+    uint32_t sequence = 0;
+    Generation generation{};
+
+    BatchKey get_key() const { return make_batch_key(generation, sequence); }
   };
   struct LoadedBatch;
 

@@ -44,7 +44,7 @@ def find_last_stored_tick(directories, run_id):
         for path in Path(directory, "runs", run_id).glob("state-*.segment"):
             content = path.read_bytes()
             offset = 0
-            while (offset := content.find(b"THF\x01", offset)) >= 0:
+            while (offset := content.find(b"THF\x02", offset)) >= 0:
                 with contextlib.suppress(struct.error):
                     _, _, run, _, tick, *_ = FRAME_PREFIX.unpack_from(content, offset)
                     if run == int(run_id, 16):

@@ -163,7 +163,7 @@ SIMULATION_TEST(LastingFaultTest, ReplacesAHaltedLeaderByAStandbyThatReachesOthe
 SIMULATION_TEST(LastingFaultTest, NodesThatAcceptNoConnectionsCauseNoTakeover) {
   TestCluster cluster({4, 4, 3});
   cluster.start_run();
-  const uint32_t term = read_cluster_state(cluster).term();
+  const uint64_t term = read_cluster_state(cluster).term();
   for (const auto& [source, process] : cluster.get_system().processes)
     cluster.get_system().blocked_links.insert({{source, "node-2"}, {source, "node-3"}});
   cluster.run_for(60s);
@@ -182,7 +182,7 @@ SIMULATION_TEST(LastingFaultTest, ARunOfAnotherModelVersionDoesNotPreventATakeov
   cluster.get_system().metadata["state"] = state.SerializeAsString();
   for (Server& coordinator : cluster.get_coordinators()) cluster.start_server(coordinator);
   cluster.run_for(5s);
-  const uint32_t term = read_cluster_state(cluster).term();
+  const uint64_t term = read_cluster_state(cluster).term();
   cluster.run_for(20s);
   EXPECT_EQ(read_cluster_state(cluster).term(), term);
   const Address old_leader = cluster.find_leader()->address;

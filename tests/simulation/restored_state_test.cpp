@@ -1,7 +1,5 @@
 // The nodes restore the parts of a run's state that the metadata store has lost.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/metadata_loss_fixture.h"
 
 namespace throng {
@@ -109,7 +107,7 @@ SIMULATION_TEST(UnlistedRunsTest, AStaleManifestDoesNotRestoreTheWaitForTheMinim
   }
 }
 
-SIMULATION_TEST(KnownIssueTest, ANodeThatIsNewerThanARestoredBackupHidesNoTicks) {
+SIMULATION_TEST(UnlistedRunsTest, ANodeThatIsNewerThanARestoredBackupHidesNoTicks) {
   TestCluster cluster({2, 2, 1});
   auto& nodes = cluster.get_nodes();
   const auto wait_until_finished = [&] {
@@ -134,15 +132,27 @@ SIMULATION_TEST(KnownIssueTest, ANodeThatIsNewerThanARestoredBackupHidesNoTicks)
   wait_until_finished();
   cluster.start_server(late_node);
   cluster.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_status().under_replicated_record_count, 0),
-                          "under_replicated");
-  const auto failed_read_count = std::make_shared<int>();
-  for (Tick tick = 0; tick < cluster.reference.get_tick_count(); tick += 10) {
-    cluster.start_read(*cluster.find_leader(), kRun, tick, kEverywhere,
-                       [=](bool has_result) { *failed_read_count += has_result ? 0 : 1; });
+  EXPECT_EQ(cluster.get_status().under_replicated_record_count, 0);
+  // The cluster's own reads follow only the ticks that it has checked.
+  Coordinator& leader = cluster.find_leader()->get_coordinator();
+  std::vector<RecordQuery> queries;
+  leader.open_run(kRun, [&](const std::exception_ptr& error, const RunView& view) {
+    ASSERT_FALSE(error);
+    view.access_history([&](const History& history) {
+      for (Tick tick = 0; tick < cluster.reference.get_tick_count(); tick += 10)
+        queries.push_back(
+            {kRun, history.get_generation(tick), tick, history.get_layout(tick).regions, kEverywhere});
+    });
+  });
+  ASSERT_FALSE(queries.empty());
+  const auto result_count = std::make_shared<size_t>();
+  for (const RecordQuery& query : queries) {
+    leader.read_records(query, [=](const std::exception_ptr& error, const std::vector<Bytes>&) {
+      *result_count += error ? 0 : 1;
+    });
   }
   cluster.run_for(11s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*failed_read_count, 0), "failed_read_count");
+  EXPECT_EQ(*result_count, queries.size());
 }
 
 }  // namespace

@@ -26,16 +26,20 @@ std::vector<RecordSpan> parse_spans(const wire::Spans& spans) {
 wire::BatchKeys encode_batch_set(const BatchSet& keys) {
   wire::BatchKeys message;
   for (const BatchInterval& interval : keys) {
-    message.add_bounds(interval.lower());
-    message.add_bounds(interval.upper());
+    message.add_intervals(get_batch_generation(interval.lower()));
+    message.add_intervals(get_batch_sequence(interval.lower()));
+    message.add_intervals(get_batch_sequence(interval.upper()));
   }
   return message;
 }
 
 BatchSet parse_batch_set(const wire::BatchKeys& keys) {
   BatchSet set;
-  for (int index = 0; index + 1 < keys.bounds_size(); index += 2)
-    set.add(BatchInterval(keys.bounds(index), keys.bounds(index + 1)));
+  for (int index = 0; index + 2 < keys.intervals_size(); index += 3) {
+    const Generation generation{keys.intervals(index)};
+    set.add(BatchInterval(make_batch_key(generation, keys.intervals(index + 1)),
+                          make_batch_key(generation, keys.intervals(index + 2))));
+  }
   return set;
 }
 

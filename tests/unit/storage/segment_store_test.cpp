@@ -15,7 +15,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr uint64_t kRun = 7;
-constexpr Generation kGeneration{3};
+constexpr Generation kGeneration = make_generation(Incarnation{1'800'000'000}, 3);
 constexpr uint64_t kRegion = 42;
 constexpr Tick kTickCount = 12;
 constexpr Tick kSnapshotInterval = 5;
@@ -130,13 +130,26 @@ TEST_F(SegmentStoreTest, ListsHistoryBatchesAsIntervalsWithoutThoseThatFailVerif
   for (const uint32_t sequence : {3, 2, 0, 1})
     store.append_frame(encode_history_frame(kRun, encode_history_batch({kGeneration, sequence})));
   const BatchSet keys(BatchInterval(make_batch_key(kGeneration, 0), make_batch_key(kGeneration, 4)));
-  EXPECT_EQ(store.list_history_batches(), keys);
+  EXPECT_TRUE(store.list_history_batches() == keys);
   segment_path_.replace_filename("history-000001.segment");
   Bytes bytes = get_system_file_system().read_file(segment_path_);
   bytes.back() ^= 1;
   overwrite_segment(bytes);
   EXPECT_EQ(store.read_history_batches(keys).size(), 3);
-  EXPECT_EQ(store.list_history_batches(), keys - make_batch_key(kGeneration, 1));
+  EXPECT_TRUE(store.list_history_batches() == keys - make_batch_key(kGeneration, 1));
+}
+
+TEST_F(SegmentStoreTest, OrdersHistoryBatchesByIncarnationAndThenByCounter) {
+  const std::vector generations = {make_generation(Incarnation{0}, UINT32_MAX),
+                                   make_generation(Incarnation{1}, 9), make_generation(Incarnation{2}, 1)};
+  SegmentStore store = open_store();
+  for (const size_t index : {2, 0, 1})
+    store.append_frame(encode_history_frame(kRun, encode_history_batch({generations[index], 0})));
+  store.sync_frames();
+  std::vector<Generation> listed_generations;
+  for (const BatchInterval& interval : open_store().list_history_batches())
+    listed_generations.push_back(get_batch_generation(interval.lower()));
+  EXPECT_EQ(listed_generations, generations);
 }
 
 TEST_F(SegmentStoreTest, SpansOmitARecordThatFailedVerification) {

@@ -52,7 +52,6 @@ class RunArchive {
   void allocate_generation(std::function<void(Generation)> callback) {
     run_table_.allocate_generation(std::move(callback));
   }
-  bool has_spare_generations() const { return run_table_.has_spare_generations(); }
   void observe_generation(Generation generation) { run_table_.observe_generation(generation); }
   void report_allocation_failure() { run_table_.report_allocation_failure(); }
 

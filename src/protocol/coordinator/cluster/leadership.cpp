@@ -26,6 +26,9 @@ constexpr int kHaltedTakeoverPollCount = 200;
 /// The last digits of a generation are random, so that two leaders choose different ones even when the
 /// metadata store has lost the first one's write.
 constexpr uint32_t kGenerationStride = 1000;
+/// An incarnation is at least the Unix time in seconds, so that it also exceeds those that the restore of a
+/// backup has erased from all running processes. A wrong clock leaves 2^28 of them.
+constexpr int64_t kMaxClockIncarnation = 0xF000'0000;
 
 /// Whether a standby with `fitness` should replace the working leader of `state`. It holds both ways only
 /// while neither can compute.
@@ -67,10 +70,12 @@ void Leadership::observe_term(Term term) {
   if (is_leader_ && term > state_.term()) step_down();
 }
 
-uint32_t Leadership::count_remaining_generations() const {
-  constexpr uint32_t kMaxIndex = UINT32_MAX / kGenerationStride - 1;
+void Leadership::raise_incarnation() {
   const Generation previous = std::max(observed_generation_, Generation(state_.last_generation()));
-  return kMaxIndex - std::min(previous / kGenerationStride, kMaxIndex);
+  const int64_t clock_s = environment_.get_unix_time_us() / 1'000'000;
+  const auto incarnation =
+      std::max<int64_t>(get_incarnation(previous) + 1, std::min(clock_s, kMaxClockIncarnation));
+  observed_generation_ = make_generation(Incarnation(incarnation), get_generation_counter(previous));
 }
 
 Generation Leadership::increment_generation() {
@@ -109,11 +114,7 @@ void Leadership::examine_state(const MetadataStore::Value& value) {
   if (!has_seen_write_) state_.clear_leader_url();
   if (is_changed) lease_start_ = scheduler_.get_time() + kLeaseDuration + kLeaseMargin;
   if (!should_take_over(is_changed)) return;
-  if (count_remaining_generations() == 0) {
-    if (!std::exchange(has_logged_exhaustion_, true))
-      spdlog::error("cannot lead: the cluster has exhausted its term and generation numbers");
-    return;
-  }
+  if (!has_seen_write_ || observed_generation_ > state_.last_generation()) raise_incarnation();
   state_.set_leader_address(config_.address);
   state_.set_leader_url(config_.client_url);
   state_.set_term(increment_generation());

@@ -70,8 +70,8 @@ class Leadership {
   wire::ClusterState& edit_state() { return state_; }
   /// Notes a generation or term that was found outside the metadata store, which may have lost writes.
   void observe_generation(Generation generation);
-  /// How often increment_generation may still be called.
-  uint32_t count_remaining_generations() const;
+  void raise_incarnation();
+  /// An overflow of the counter carries into the incarnation.
   Generation increment_generation();
   void poll_state();
   void examine_state(const MetadataStore::Value& value);
@@ -110,7 +110,6 @@ class Leadership {
   bool is_leader_disconnected_ = false;
   bool has_read_state_ = false;
   bool has_seen_write_ = false;
-  bool has_logged_exhaustion_ = false;
   Scheduler scheduler_;
 };
 

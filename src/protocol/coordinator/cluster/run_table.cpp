@@ -191,14 +191,7 @@ void RunTable::set_awaited_nodes(const std::set<NodeId>& nodes) {
   leadership_.edit_state().mutable_awaited_nodes()->Assign(nodes.begin(), nodes.end());
 }
 
-bool RunTable::has_spare_generations() const {
-  constexpr uint32_t kReservedGenerationCount = 100'000;
-  return leadership_.count_remaining_generations() > kReservedGenerationCount;
-}
-
 void RunTable::allocate_generation(std::function<void(Generation)> callback) {
-  if (leadership_.count_remaining_generations() == 0)
-    return spdlog::error("cannot load a run: the cluster has exhausted its generation numbers");
   store_edits([callback = std::move(callback), generation = leadership_.increment_generation()] {
     callback(generation);
   });

@@ -94,12 +94,8 @@ class RunTable {
   /// Calls `callback` once the transitions so far are stored; never, if this leader is deposed first.
   void store_edits(std::function<void()> callback) { leadership_.store_state(std::move(callback)); }
 
-  /// Stores and then passes on a generation above all that were allocated or observed; never, if none
-  /// is left.
+  /// Stores and then passes on a generation above all that were allocated or observed.
   void allocate_generation(std::function<void(Generation)> callback);
-  /// Whether runs may compute. The last numbers are reserved for terms and for loading runs, so that stored
-  /// runs stay readable.
-  bool has_spare_generations() const;
   /// Notes a generation that was found outside the metadata store, which may have lost writes.
   void observe_generation(Generation generation) { leadership_.observe_generation(generation); }
   /// Lets a standby take over.

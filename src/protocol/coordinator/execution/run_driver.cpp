@@ -176,7 +176,6 @@ void RunDriver::choose_goal() {
 }
 
 void RunDriver::start_generation(Tick start_tick_count, Tick last_tick) {
-  if (!archive_.has_spare_generations()) return;
   is_busy_ = true;
   archive_.allocate_generation(scheduler_.guard_callback([=, this](Generation generation) {
     is_busy_ = false;
@@ -255,7 +254,6 @@ void RunDriver::describe_run(RunStatus& status) const {
   status.is_recovering = has_started_generation_ && !is_completed_;
   if (crash_guard_.is_paused()) return status.set_wait({WaitReason::kCrashPause});
   if (delayed_retry_) return status.set_wait(delayed_retry_->wait);
-  if (!archive_.has_spare_generations()) return status.set_wait({WaitReason::kGenerationNumber});
   status.set_wait(committer_.describe_wait().value_or(Wait{!planner_  ? WaitReason::kModel
                                                            : is_busy_ ? WaitReason::kMetadataStore
                                                                       : WaitReason::kAudit}));
