@@ -32,6 +32,7 @@ struct ClusterArguments {
   bool is_json = false;
   NodeId node{};
   bool is_undo = false;
+  bool is_lost = false;
   std::string run_url;
   /// "RUN=HASH".
   std::vector<std::string> worlds;
@@ -230,14 +231,16 @@ std::string describe_drain_wait(const ClusterStatus& status) {
     return fmt::format("copies of {} records; `throng cluster status` names any run that cannot be repaired",
                        status.under_replicated_record_count);
   if (!status.is_audit_pending && !status.removal_blockers.empty())
-    return "nodes or runs that may share its records; " + status.removal_blockers.front();
+    return "the operator: " + status.removal_blockers.front();
   return status.is_audit_pending ? "an audit of the copies" : "a committed tick without the node";
 }
 
 void execute_drain(const ClusterArguments& arguments) {
   ClusterClient client(arguments.get_running_url());
-  const std::string target =
-      fmt::format("/nodes/{}/{}", arguments.node, arguments.is_undo ? "undrain" : "drain");
+  const std::string target = fmt::format("/nodes/{}/{}", arguments.node,
+                                         arguments.is_undo   ? "undrain"
+                                         : arguments.is_lost ? "drain-lost"
+                                                             : "drain");
   client.post_with_retries(target);
   if (arguments.is_undo) return;
   spdlog::info("waiting until other hosts have the regions and records of node {}", arguments.node);
@@ -245,7 +248,7 @@ void execute_drain(const ClusterArguments& arguments) {
   for (;; std::this_thread::sleep_for(kDrainPollInterval)) {
     const ClusterStatus status = client.get_status();
     if (is_node_drained(status, arguments.node)) {
-      // The status does not say whether an unreachable node has records that a missing fork may share.
+      // The status does not say whether an unreachable node has records that await a collection.
       if (!status.removal_blockers.empty()) client.post_with_retries(target);
       break;
     }
@@ -331,8 +334,16 @@ void add_control_commands(CLI::App& cluster, const std::shared_ptr<ClusterArgume
   CLI::App& drain =
       add_command("drain", "Move a node's regions and records to other nodes, without a rollback");
   add_integer_option(drain, "--node", arguments->node, "The node's ID")->required();
-  drain.add_flag("--undo", arguments->is_undo, "Take the node back into service");
+  CLI::Option* const undo = drain.add_flag("--undo", arguments->is_undo, "Take the node back into service");
+  drain
+      .add_flag("--lost", arguments->is_lost,
+                "The node's disk is lost for good, with any run that only it had")
+      ->excludes(undo);
   drain.callback([arguments] { execute_drain(*arguments); });
+
+  add_command("collect", "After an upgrade, with all nodes up: release deleted and thinned records")
+      .callback(
+          [arguments] { ClusterClient(arguments->get_running_url()).post_with_retries("/runs/collect"); });
 
   const auto add_run_command = [&](const std::string& name, const std::string& description,
                                    const std::string& method, const std::string& suffix) {

@@ -164,7 +164,8 @@ struct ClusterStatus {
   bool is_confirmed = false;
   /// Runs that nodes hold and the metadata store does not know; see Coordinator::recover_runs.
   uint64_t unlisted_run_count = 0;
-  /// What else prevents the removal of deleted or thinned records; each message names the operator's step.
+  /// Why deleted or thinned records are retained without a listed fork; each message names the operator's
+  /// step.
   std::vector<std::string> removal_blockers;
   /// Whether the leader can write to the metadata store. Only the metrics report it.
   bool has_lease = false;
@@ -239,6 +240,11 @@ class Coordinator : public Machine {
   virtual void recover_runs(std::map<RunId, Hash128> world_hashes, Callback<RunRecovery> callback) = 0;
   /// Moves the node's regions and records elsewhere without a rollback, or takes it back into service.
   virtual void set_draining(NodeId node, bool is_draining, Callback<> callback) = 0;
+  /// Drains a node whose disk is lost for good, even if it has not reported its runs or no leader knows it.
+  virtual void drain_lost_node(NodeId node, Callback<> callback) = 0;
+  /// Releases the records that are retained because an earlier release stored no references to forks. The
+  /// caller asserts that every node with data is up; it is refused while a known one is not.
+  virtual void collect_records(Callback<> callback) = 0;
 
   /// Needs none of the nodes that hold the run.
   virtual void read_definition(RunId run, Callback<RunDefinition> callback) = 0;

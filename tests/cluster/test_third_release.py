@@ -60,6 +60,7 @@ def check_cluster(cluster: LocalCluster, release_directory: Path) -> None:
         check_run(cluster, release_directory, name)
     for name in DELETED_RUNS:
         assert call_throng("digest", f"{cluster.url}/runs/{run_ids[name]}").returncode == EXIT_BAD_INPUT
+    run_throng("cluster", "collect", "--cluster", cluster.url)
     wait_until(lambda: [node["state"] for node in cluster.get_status()["nodes"]][3:] == ["drained"])
 
 
@@ -69,6 +70,36 @@ def test_a_cluster_opens_whole_and_accepts_runs(release_directory: Path) -> None
             check_cluster(cluster, release_directory)
             cluster.wait_for_end(cluster.submit_run(release_directory / "hall.yaml"))
     assert not list(release_directory.glob("cluster/etcd/*/member.replaced"))
+
+
+def test_deleted_and_thinned_records_stay_until_a_collection(release_directory: Path) -> None:
+    run_ids = read_run_ids(release_directory)
+
+    def has_files(name: str) -> bool:
+        return any(release_directory.glob(f"cluster/nodes/*/runs/{run_ids[name]}"))
+
+    with start_cluster(release_directory / "cluster") as cluster:
+        for name in ("finished", "cancelled"):
+            run_throng("cluster", "delete", f"{cluster.url}/runs/{run_ids[name]}")
+        (blocker,) = wait_until(lambda: cluster.get_status()["removal_blockers"])
+        assert "throng cluster collect" in blocker
+        assert has_files("cancelled")
+
+        cluster.kill_processes(cluster.list_processes("node")[:1])
+        cluster.kill_processes([cluster.find_leader()])
+        refusal = call_throng("cluster", "collect", "--cluster", cluster.url)
+        assert (refusal.returncode, "nodes 0 have not reported" in refusal.stderr) == (EXIT_BAD_INPUT, True)
+        run_throng("cluster", "drain", "--cluster", cluster.url, "--node", 3, "--undo")
+        run_throng("cluster", "drain", "--cluster", cluster.url, "--node", 0, "--lost")
+        run_throng("cluster", "collect", "--cluster", cluster.url)
+        shutil.rmtree(release_directory / "cluster/nodes/0")
+        wait_until(lambda: not has_files("cancelled"))
+        for name in ("fork", "orphan", "thinned", "fork-of-thinned"):
+            check_run(cluster, release_directory, name)
+
+        for name in ("fork", "orphan"):
+            run_throng("cluster", "delete", f"{cluster.url}/runs/{run_ids[name]}")
+        wait_until(lambda: not any(map(has_files, ["finished", "fork", "deleted-parent", "orphan"])))
 
 
 def test_the_run_list_is_recovered_without_etcd(release_directory: Path) -> None:

@@ -39,6 +39,18 @@ inline std::string request_drain(TestCluster& cluster, NodeId node, bool is_drai
   });
 }
 
+/// Absent unless `node` has registered with the leader.
+inline std::optional<NodeState> find_node_state(TestCluster& cluster, NodeId node) {
+  const std::vector<NodeStatus> nodes = cluster.get_status().nodes;
+  const auto status = std::ranges::find(nodes, node, &NodeStatus::id);
+  return status == nodes.end() ? std::nullopt : std::optional(status->state);
+}
+
+inline void wait_until_drained(TestCluster& cluster, NodeId node) {
+  cluster.run_until("the node is drained",
+                    [&] { return find_node_state(cluster, node) == NodeState::kDrained; });
+}
+
 inline void request_cancellation(TestCluster& cluster, RunId run) {
   cluster.call_leader(
       [run](Coordinator& leader, const Callback<>& callback) { leader.cancel_run(run, callback); });

@@ -89,7 +89,7 @@ SIMULATION_TEST(UnlistedRunsTest, SilentHoldersAreNotDrainedAfterTheRestoreOfAnO
   EXPECT_THROW(open_run(cluster, 7), InputError);
 }
 
-SIMULATION_TEST(KnownIssueTest, HostsThatWereLostInTurnCanBeDrainedUnderANewLeader) {
+SIMULATION_TEST(UnlistedRunsTest, HostsThatWereLostInTurnCanBeDrainedUnderANewLeader) {
   TestCluster cluster({4, 4, 1});
   auto& nodes = cluster.get_nodes();
   cluster.start_run();
@@ -102,7 +102,11 @@ SIMULATION_TEST(KnownIssueTest, HostsThatWereLostInTurnCanBeDrainedUnderANewLead
   cluster.stop_server(cluster.get_coordinators().front());
   cluster.start_server(cluster.get_coordinators().front());
   cluster.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(request_drain(cluster, NodeId{2}), ""), "nodes 2, 3 have been down");
+  // The disks and the metadata store are the same if nodes 2 and 3 hold a run that a restore has lost.
+  EXPECT_THAT(request_drain(cluster, NodeId{2}), HasSubstr("add --lost"));
+  EXPECT_THAT(cluster.drain_lost_node(NodeId{1}), HasSubstr("is running"));
+  EXPECT_EQ(cluster.drain_lost_node(NodeId{2}), "");
+  EXPECT_EQ(request_drain(cluster, NodeId{3}), "");
 }
 
 SIMULATION_TEST(UnlistedRunsTest, TheNodesOfOneLostHostAreNotTheOnlyHoldersOfARun) {
@@ -274,11 +278,14 @@ SIMULATION_TEST(UnlistedRunsTest, ANodeThatOnlyALayoutNamesCanBeDrained) {
   EXPECT_THAT(request_drain(cluster, NodeId{3}), HasSubstr("no node 3"));
 }
 
-SIMULATION_TEST(KnownIssueTest, AnIdleNodeThatDiedBeforeTheUpgradeCanBeDrained) {
+SIMULATION_TEST(UnlistedRunsTest, AnIdleNodeThatDiedBeforeTheUpgradeCanBeDrained) {
   TestCluster cluster({3, 3, 1});
   cluster.run_for(5s);
   upgrade_without_last_node(cluster);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(request_drain(cluster, NodeId{2}), ""), "no node 2");
+  // Nothing tells this ID from a mistyped one.
+  EXPECT_THAT(request_drain(cluster, NodeId{2}), HasSubstr("add --lost"));
+  EXPECT_EQ(cluster.drain_lost_node(NodeId{2}), "");
+  EXPECT_THAT(read_cluster_state(cluster).draining_nodes(), ElementsAre(2));
 }
 
 SIMULATION_TEST(UnlistedRunsTest, NoNodeIsDrainedWhileARunIsUnlisted) {

@@ -146,22 +146,45 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "protocol/coordinator/term/run_submission.cpp",
         [
             (
-                "if (is_listed() && is_replicated()) return await_announcement(",
-                "return finish_submission(nullptr); (void)(",
+                "if (is_listed() && is_replicated()) { deadline =",
+                "return finish_submission(nullptr); { deadline =",
             )
         ],
     ),
     "deletion_removes_a_shared_world": (
-        "protocol/node/store/run_files.cpp",
+        "protocol/node/store/manifest_files.cpp",
         [("if (named_hashes.contains(", "if (false && named_hashes.contains(")],
     ),
     "deletion_removes_shared_records": (
-        "protocol/coordinator/term/run_sweeper.cpp",
-        [("used_runs && !used_runs->contains(run) &&", "used_runs &&")],
+        "protocol/node/store/record_removal.cpp",
+        [("shared_ranges.contains(run) ? kNone : kAll", "kAll")],
     ),
     "thinning_ignores_forks": (
-        "protocol/node/store/run_keeper.cpp",
-        [("thin_frames(request.tick_count(), ranges);", "thin_frames(request.tick_count(), {});")],
+        "protocol/node/store/record_removal.cpp",
+        [(", std::move(shared_ranges[run])}", "}")],
+    ),
+    "reference_is_not_durable": (
+        "protocol/node/store/lifecycle_file.cpp",
+        [
+            (
+                "file_system_.replace_file(path_, encode_message_file(stored));",
+                "auto copy = stored;"
+                "for (auto& entry : *copy.mutable_lifecycles()) entry.second.clear_ancestors();"
+                "file_system_.replace_file(path_, encode_message_file(copy));",
+            )
+        ],
+    ),
+    "copy_without_reference_counts": (
+        "protocol/coordinator/archive/repairer.cpp",
+        [("shared_ticks_.needs_references &&", "false &&")],
+    ),
+    "fork_confirmed_before_its_references": (
+        "protocol/coordinator/term/run_submission.cpp",
+        [("queue.get_sweeper().is_spread(request.run)", "true")],
+    ),
+    "earlier_release_counts_as_collected": (
+        "protocol/node/store/record_removal.cpp",
+        [("!lifecycle.are_forks_referenced()", "false")],
     ),
     "removed_files_stay_listed": (
         "protocol/node/store/record_stores.cpp",
@@ -226,6 +249,9 @@ TEST_FILTERS = {
     "slow_disk_is_tolerated": "SlowNodeTest.*",
     "slow_cluster_evicts_a_node": "SlowNodeTest.*",
     "slow_node_returns_unprobed": "SlowNodeTest.*",
+    "copy_without_reference_counts": "ForkReferencesTest.*",
+    "fork_confirmed_before_its_references": "ForkReferencesTest.*",
+    "earlier_release_counts_as_collected": "CollectionTest.*",
 }
 
 

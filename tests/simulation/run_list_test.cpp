@@ -304,8 +304,8 @@ SIMULATION_TEST(RunListTest, RecoversTheRunListFromTheNodes) {
       restored_tick = restored_tick.value_or(parse_message<wire::Start>(*message.payload).tick());
   };
   EXPECT_THAT(cluster.get_status().runs, IsEmpty());
-  // Node 0 has missed the deletion of kDeleted, which only the recovery finds out.
-  EXPECT_EQ(cluster.get_status().unlisted_run_count, 4);
+  // Node 0 has missed the deletion of kDeleted, which it learns from the other nodes.
+  EXPECT_EQ(cluster.get_status().unlisted_run_count, 3);
 
   const RunRecovery recovery = cluster.recover_runs();
   EXPECT_THAT(recovery.added_runs, ElementsAre(kFork, kCancelled, kRunning));

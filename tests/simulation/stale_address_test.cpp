@@ -38,7 +38,7 @@ SIMULATION_TEST(StaleAddressTest, ANodeAtTheAddressOfAnotherStoresNoneOfItsCopie
   std::vector<Message> requests;
   system.send_listener = [&](const Address&, const Address& target, const Message& message) {
     const auto envelope = parse_message<wire::Envelope>(message.envelope);
-    if (target == "node-0" && (envelope.has_store_frames_run() || envelope.has_keep_request()))
+    if (target == "node-0" && (envelope.has_store_frames_run() || envelope.has_store_manifest_request()))
       requests.push_back(message);
   };
   cluster.start_run(150);

@@ -113,8 +113,7 @@ SIMULATION_TEST(UnlistedRunsTest, ARecoveryRepeatsCallsThatTheMetadataStoreDoesN
   cluster.run_until("the leader answers", [&] { return answer->has_value(); });
   system.is_metadata_call_lost = nullptr;
   EXPECT_TRUE(*answer == std::exception_ptr());
-  // The fork's definition and the parent's tombstone.
-  EXPECT_EQ(failed_keys.size(), 2);
+  EXPECT_THAT(failed_keys, ElementsAre(fmt::format("runs/{:016x}", kFork)));
   for (const std::string& key : failed_keys) EXPECT_TRUE(system.metadata.contains(key));
 }
 

@@ -8,7 +8,7 @@
 #include "cli/daemon/daemon_options.h"
 #include "cli/number_options.h"
 #include "protocol/node.h"
-#include "protocol/node/store/run_files.h"
+#include "protocol/node/store/manifest_files.h"
 #include "runtime/process_environment.h"
 
 namespace throng {
@@ -52,7 +52,7 @@ void run_node(const NodeArguments& arguments) {
       config.retired_nodes.push_back(NodeId(*id));
   }
   config.world_directory = resolve_world_directory(arguments.daemon, arguments.member);
-  remove_abandoned_temporary_files(get_kept_directory(config.data_directory));
+  remove_abandoned_temporary_files(get_input_directory(config.data_directory));
   spdlog::info("node {} of host {} listens at {}", config.id, config.host, config.address);
   environment.run_machine(*make_node(std::move(config), environment));
 }

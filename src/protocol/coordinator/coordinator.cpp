@@ -8,6 +8,7 @@
 
 #include "protocol/common/compute_watchdog.h"
 #include "protocol/coordinator/standby/history_follower.h"
+#include "protocol/coordinator/term/removal_guards.h"
 #include "protocol/coordinator/term/run_recovery.h"
 #include "protocol/coordinator/term/run_submission.h"
 
@@ -125,8 +126,7 @@ class CoordinatorMachine final : public Coordinator {
       check_listed_run(run);
       if (run_table_.cancel_run(run)) term_->queue.stop_run(run);
       const auto is_on_nodes = [this, run] {
-        return !term_->queue.is_manifest_updating(run) &&
-               !term_->queue.get_sweeper().is_cancellation_pending(run);
+        return !term_->queue.is_manifest_updating(run) && term_->queue.get_sweeper().is_spread(run);
       };
       store_edits_on_nodes(is_on_nodes, answer);
     });
@@ -134,27 +134,45 @@ class CoordinatorMachine final : public Coordinator {
 
   void delete_run(RunId run, Callback<> callback) override {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
-      // A run that no recovery can list would otherwise hold up all removals for good.
+      // A run that no recovery can list would otherwise keep its records and its references for good.
       if (const RunSweeper& sweeper = term_->queue.get_sweeper();
           run_table_.find_entry(run) == nullptr && sweeper.get_unlisted_runs().contains(run) &&
           !sweeper.is_pending() && !sweeper.is_recoverable(run))
         run_table_.add_empty_entry(run);
-      if (const wire::RunEntry* const entry = run_table_.find_entry(run);
-          entry == nullptr || !entry->may_have_unlisted_fork())
-        check_listed_run(run);
+      check_listed_run(run);
       run_table_.delete_run(run);
-      run_table_.set_may_have_unlisted_fork(run, false);
-      store_edits_on_nodes([this, run] { return term_->queue.get_sweeper().has_spread_tombstone(run); },
-                           answer);
+      store_edits_on_nodes([this, run] { return term_->queue.get_sweeper().is_spread(run); }, answer);
     });
   }
 
   void set_draining(NodeId node, bool is_draining, Callback<> callback) override {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
       term_->queue.check_known_node(node);
-      if (is_draining) term_->queue.get_sweeper().check_drain(node);
+      if (is_draining) check_drain(term_->queue.get_sweeper(), node, membership_.find_member(node));
       run_table_.set_draining(node, is_draining, environment_.get_unix_time_us());
       store_edits(answer);
+    });
+  }
+
+  void drain_lost_node(NodeId node, Callback<> callback) override {
+    serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
+      if (const Member* const member = membership_.find_member(node);
+          member != nullptr && member->is_reachable)
+        throw InputError("node {} is running; drain it without --lost", node);
+      run_table_.set_draining(node, true, environment_.get_unix_time_us());
+      store_edits(answer);
+    });
+  }
+
+  void collect_records(Callback<> callback) override {
+    serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
+      RunSweeper& sweeper = term_->queue.get_sweeper();
+      check_collection(sweeper, term_->queue.get_archives());
+      const auto is_on_nodes = [&sweeper, runs = sweeper.collect_runs()] {
+        return std::ranges::all_of(runs, [&](RunId run) { return sweeper.is_spread(run); });
+      };
+      // The metadata store has no copy of the result, so a timeout is a failure.
+      await_nodes(is_on_nodes, Time::max(), answer);
     });
   }
 

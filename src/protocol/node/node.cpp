@@ -7,12 +7,12 @@
 #include "protocol/common/table_relay.h"
 #include "protocol/common/timing.h"
 #include "protocol/node/execution/stepper.h"
+#include "protocol/node/store/manifest_store.h"
 #include "protocol/node/store/read_watchdog.h"
 #include "protocol/node/store/record_comparator.h"
 #include "protocol/node/store/record_copier.h"
 #include "protocol/node/store/record_refiller.h"
 #include "protocol/node/store/record_scrubber.h"
-#include "protocol/node/store/run_keeper.h"
 
 namespace throng {
 namespace {
@@ -29,7 +29,7 @@ constexpr Duration kModelRetention = 30s;
 
 std::vector<std::filesystem::path> list_file_directories(const NodeConfig& config) {
   std::vector<std::filesystem::path> directories = {config.world_directory};
-  std::ranges::transform(list_data_directories(config), std::back_inserter(directories), get_kept_directory);
+  std::ranges::transform(list_data_directories(config), std::back_inserter(directories), get_input_directory);
   return directories;
 }
 
@@ -47,7 +47,7 @@ class NodeMachine final : public Machine {
         copier_(environment, messenger_, stores_),
         refiller_(environment, messenger_, files_, writer_),
         scrubber_(environment, stores_),
-        keeper_(config_, environment, files_, stores_),
+        manifests_(config_, environment, files_, stores_),
         watchdog_(environment),
         read_watchdog_(environment),
         reports_(environment, kMinReportInterval, [this] { send_heartbeat(leader_); }),
@@ -88,7 +88,7 @@ class NodeMachine final : public Machine {
       send_heartbeat(coordinator);
       environment_.open_stream(coordinator, Channel::kBulk);
     }
-    writer_.check_disk(keeper_.make_loss_check(), [this] { handle_file_loss(); });
+    writer_.check_disk(manifests_.make_loss_check(), [this] { handle_file_loss(); });
     if (stepper_) model_expiry_ = scheduler_.get_time() + kModelRetention;
     if (!stepper_ && scheduler_.get_time() > model_expiry_) {
       tables_.reset();
@@ -190,14 +190,15 @@ class NodeMachine final : public Machine {
         return probe_link(envelope, payload);
       case wire::Envelope::kChunkRequest:
         return files_.serve_chunk(envelope);
-      case wire::Envelope::kKeepRequest:
-        return keeper_.keep_run(envelope.keep_request(),
-                                messenger_.make_responder(envelope, Channel::kControl));
+      case wire::Envelope::kStoreManifestRequest:
+        return manifests_.store_manifest(envelope.store_manifest_request(),
+                                         messenger_.make_responder(envelope, Channel::kControl));
       case wire::Envelope::kSweepRequest:
-        return keeper_.sweep_runs(envelope.sweep_request(),
-                                  messenger_.make_responder(envelope, Channel::kControl));
-      case wire::Envelope::kThinRequest:
-        return keeper_.thin_run(envelope.thin_request());
+        return manifests_.sweep_runs(envelope.sweep_request(),
+                                     messenger_.make_responder(envelope, Channel::kControl));
+      case wire::Envelope::kRunInventoryRequest:
+        return manifests_.list_runs(envelope.run_inventory_request(),
+                                    messenger_.make_responder(envelope, Channel::kControl));
       default:
         throw CorruptDataError("a node expects no message of kind {}",
                                static_cast<int>(envelope.body_case()));
@@ -341,7 +342,7 @@ class NodeMachine final : public Machine {
   RecordCopier copier_;
   RecordRefiller refiller_;
   RecordScrubber scrubber_;
-  RunKeeper keeper_;
+  ManifestStore manifests_;
   ProcessWatchdog watchdog_;
   ReadWatchdog read_watchdog_;
   Throttle reports_;

@@ -307,6 +307,15 @@ void add_control_routes(HttpServer& server, const CoordinatorProxy& proxy) {
   add_route("DELETE", "/runs/*", bind_run(&Coordinator::delete_run));
   add_route("POST", "/nodes/*/drain", bind_node(true));
   add_route("POST", "/nodes/*/undrain", bind_node(false));
+  add_route("POST", "/nodes/*/drain-lost", [](const HttpRequest& request) {
+    return [node = parse_unsigned_parameter("node", request.wildcards.at(0))](Coordinator& coordinator,
+                                                                              const auto& callback) {
+      coordinator.drain_lost_node(NodeId(node), callback);
+    };
+  });
+  add_route("POST", "/runs/collect", [](const HttpRequest&) {
+    return [](Coordinator& coordinator, const auto& callback) { coordinator.collect_records(callback); };
+  });
 }
 
 void add_submission_routes(HttpServer& server, const CoordinatorProxy& proxy,

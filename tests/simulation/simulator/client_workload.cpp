@@ -22,9 +22,24 @@ size_t count_stopped_hosts(SimulatedCluster& cluster) {
   return hosts.size();
 }
 
+/// As `cluster status` says, collects the records of an earlier release.
 void wait_for_removal(SimulatedCluster& cluster, RunId run) {
-  cluster.run_until(fmt::format("the files of run {} are removed", run),
-                    [&] { return !cluster.has_files(run); });
+  const auto awaits_collection = [&] {
+    return std::ranges::any_of(cluster.get_status().removal_blockers, [](const std::string& message) {
+      return message.find("throng cluster collect") != std::string::npos;
+    });
+  };
+  const std::string description = fmt::format("the files of run {} are removed", run);
+  cluster.run_until(description, [&] { return !cluster.has_files(run) || awaits_collection(); });
+  if (!cluster.has_files(run)) return;
+  require_condition(cluster.has_lost_references || (cluster.has_lost_metadata() && cluster.has_damaged_disks),
+                    "run {} of this release awaits a collection", run);
+  for (const Server& node : cluster.get_nodes()) {
+    if (!node.process) cluster.drain_lost_node(node.id);
+  }
+  const std::string refusal = cluster.collect_records();
+  require_condition(refusal.empty(), "the collection was refused: {}", refusal);
+  cluster.run_until(description, [&] { return !cluster.has_files(run); });
 }
 
 /// As the runbook says, starts the destroyed nodes with empty disks if a recovery asks for them. One host is

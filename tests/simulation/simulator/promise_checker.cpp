@@ -1,6 +1,7 @@
 #include "simulation/simulator/promise_checker.h"
 
-#include "protocol/node/store/run_files.h"
+#include "protocol/node/store/lifecycle_file.h"
+#include "protocol/node/store/manifest_files.h"
 #include "storage/density.h"
 #include "storage/entity_codec.h"
 #include "storage/run_directory.h"
@@ -154,10 +155,9 @@ void PromiseChecker::check_inputs(RunId run, const std::vector<std::pair<std::st
   std::map<std::string, Hosts> hosts = {{"manifest", {}}, {"world file", {}}, {"catalog", {}}};
   for (const auto& [host, disk] : disks) {
     for (const std::string& node : disk->list_directory("/nodes")) {
-      const wire::Holdings holdings = RunFiles(*disk, {"/nodes/" + node}).list_holdings({});
-      if (holdings.runs().contains(run) && holdings.runs().at(run) != 0) hosts["manifest"].insert(host);
+      if (read_manifest(*disk, "/nodes/" + node, run)) hosts["manifest"].insert(host);
       for (const auto& [name, hash] : hashes) {
-        const std::filesystem::path path = get_cached_world_path(get_kept_directory("/nodes/" + node), hash);
+        const std::filesystem::path path = get_cached_world_path(get_input_directory("/nodes/" + node), hash);
         if (disk->has_path(path) && hash_bytes(disk->read_file(path)) == hash) hosts[name].insert(host);
       }
     }
@@ -178,7 +178,12 @@ void PromiseChecker::check_disks(RunId run_id,
   std::map<RecordId, Hosts> hosts;
   for (const auto& [host, disk] : disks) {
     for (const std::string& directory : disk->list_directory("/nodes")) {
+      // The second copy must not depend on a leader that knows the fork.
+      const bool counts_ancestors =
+          host_count < 2 ||
+          LifecycleFile(*disk, {"/nodes/" + directory}).get_referenced_forks().contains(run_id);
       for (const RunId id : run.lineage) {
+        if (id != run_id && !counts_ancestors) continue;
         const SegmentStore store(*disk, get_segment_directory("/nodes/" + directory, id), id);
         if (id == run_id) {
           for (Bytes& batch : store.read_history_batches(store.list_history_batches(tag), tag))

@@ -5,7 +5,7 @@
 
 #include "protocol/common/messenger.h"
 #include "protocol/node.h"
-#include "protocol/node/store/run_files.h"
+#include "protocol/node/store/manifest_files.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -191,7 +191,7 @@ void SimulatedCluster::upload_worlds() {
   for (const RunId run : submitted_runs_) {
     const Hash128 hash = checker_.get_reference(run).get_definition().world_hash;
     const auto has_copy = [&](Server& node) {
-      const auto path = get_cached_world_path(get_kept_directory(fmt::format("/nodes/{}", node.id)), hash);
+      const auto path = get_cached_world_path(get_input_directory(fmt::format("/nodes/{}", node.id)), hash);
       return node.disk.has_path(path) && hash_bytes(node.disk.read_file(path)) == hash;
     };
     if (confirmed_submissions_.contains(run) && (!has_damaged_disks || std::ranges::any_of(nodes_, has_copy)))
@@ -234,6 +234,16 @@ std::string SimulatedCluster::delete_run(RunId run) {
   forget_run(run);
   return call_leader(
       [run](Coordinator& leader, const Callback<>& callback) { leader.delete_run(run, callback); });
+}
+
+std::string SimulatedCluster::drain_lost_node(NodeId node) {
+  return call_leader(
+      [node](Coordinator& leader, const Callback<>& callback) { leader.drain_lost_node(node, callback); });
+}
+
+std::string SimulatedCluster::collect_records() {
+  return call_leader(
+      [](Coordinator& leader, const Callback<>& callback) { leader.collect_records(callback); });
 }
 
 RunRecovery SimulatedCluster::recover_runs() {

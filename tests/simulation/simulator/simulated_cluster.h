@@ -83,6 +83,8 @@ class SimulatedCluster {
   void forget_run(RunId run) { requests_.erase(run); }
   /// As call_leader.
   std::string delete_run(RunId run);
+  std::string drain_lost_node(NodeId node);
+  std::string collect_records();
   RunRecovery recover_runs();
   /// Whether a running node has a file in the directory of `run`.
   bool has_files(RunId run);
@@ -95,6 +97,8 @@ class SimulatedCluster {
 
   /// Whether stored data was destroyed, so that a committed tick may be absent until it is recomputed.
   bool has_damaged_disks = false;
+  /// Whether the stored data was converted to that of an earlier release.
+  bool has_lost_references = false;
 
   /// Reads a committed tick, or its density, through `coordinator`, and checks the result. `callback` learns
   /// whether there was one. A thinned tick stands for the retained one before it.

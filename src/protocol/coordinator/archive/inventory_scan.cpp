@@ -122,6 +122,7 @@ struct InventoryScanCall : std::enable_shared_from_this<InventoryScanCall> {
     for (const auto& [node, inventory] : inventories) {
       spans[node] = parse_spans(inventory.spans());
       if (inventory.has_disk_failed()) scan.failed_disk_nodes.insert(node);
+      if (inventory.lacks_reference()) scan.unreferenced_nodes.insert(node);
       const BatchSet keys = parse_batch_set(inventory.history_keys());
       if (keys.empty()) continue;
       scan.copies[node] = {scan.incarnations.at(node), keys & scan.assembled->batches.get_keys()};

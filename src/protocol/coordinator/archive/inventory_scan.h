@@ -19,6 +19,8 @@ struct InventoryScan {
   std::map<NodeId, int64_t> incarnations;
   /// The nodes whose records do not count as copies.
   std::set<NodeId> failed_disk_nodes;
+  /// The same, for a fork in a cluster; see Inventory.lacks_reference.
+  std::set<NodeId> unreferenced_nodes;
   /// Every node that was asked has answered.
   bool is_complete = true;
 };

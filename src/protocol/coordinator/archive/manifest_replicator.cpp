@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kKeepTimeout = 2min;
+constexpr Duration kStoreManifestTimeout = 2min;
 constexpr Duration kRetryDelay = 2s;
 /// Each search for a file asks all nodes.
 constexpr Duration kSearchInterval = 5s;
@@ -16,7 +16,7 @@ constexpr Duration kSearchInterval = 5s;
 
 ManifestReplicator::ManifestReplicator(Environment& environment, const NodeClient& node_client,
                                        wire::Manifest manifest,
-                                       std::function<void(const wire::Kept&)> handle_answer)
+                                       std::function<void(const wire::StoreManifestResponse&)> handle_answer)
     : environment_(environment),
       node_client_(node_client),
       manifest_(std::move(manifest)),
@@ -57,19 +57,19 @@ void ManifestReplicator::send_request(NodeId node, bool is_scrub) {
   holder.is_lacking_files = false;
   holder.scheduler = std::make_unique<Scheduler>(environment_);
   wire::Envelope envelope;
-  wire::KeepRequest& request = *envelope.mutable_keep_request();
+  wire::StoreManifestRequest& request = *envelope.mutable_store_manifest_request();
   *request.mutable_manifest() = manifest_;
   request.set_is_scrub(is_scrub);
   request.add_sources(node_client_.get_own_address());
   for (Address& source : node_client_.list_file_sources()) request.add_sources(std::move(source));
   if (!manifest_.spec().world_source().empty()) request.add_sources(manifest_.spec().world_source());
   node_client_.start_call(
-      node, Channel::kControl, std::move(envelope), nullptr, kKeepTimeout,
+      node, Channel::kControl, std::move(envelope), nullptr, kStoreManifestTimeout,
       holder.scheduler->guard_callback([this, node](const Reply& reply) { accept_reply(node, reply); }));
 }
 
 void ManifestReplicator::accept_reply(NodeId node, const Reply& reply) {
-  const auto answer = parse_reply<wire::Kept>(reply);
+  const auto answer = parse_reply<wire::StoreManifestResponse>(reply);
   if (!answer) {
     holders_.erase(node);
     ++seed_;

@@ -11,7 +11,7 @@ class ManifestReplicator {
  public:
   /// `handle_answer` is called when a holder has a tombstone of the run, or cannot obtain a file.
   ManifestReplicator(Environment& environment, const NodeClient& node_client, wire::Manifest manifest,
-                     std::function<void(const wire::Kept&)> handle_answer);
+                     std::function<void(const wire::StoreManifestResponse&)> handle_answer);
 
   const wire::Manifest& get_manifest() const { return manifest_; }
   void set_manifest(wire::Manifest manifest);
@@ -45,7 +45,7 @@ class ManifestReplicator {
   Environment& environment_;
   const NodeClient& node_client_;
   wire::Manifest manifest_;
-  const std::function<void(const wire::Kept&)> handle_answer_;
+  const std::function<void(const wire::StoreManifestResponse&)> handle_answer_;
   std::map<NodeId, Holder> holders_;
   /// Orders the candidates, alike for all runs of a world, which so share its copies. It changes after a
   /// failure.

@@ -77,15 +77,17 @@ void Repairer::start_round_if_due() {
              [this, tick_count, checkpoint_tick = checkpoint_tick_](TaskResult<InventoryScan>& scan) {
                if (scan.value.catalog) catalog_ = scan.value.catalog;
                if (!scan.error.empty() || !scan.value.is_complete) request_audit();
-               audit_catalog(tick_count, checkpoint_tick, scan.value.failed_disk_nodes);
+               audit_catalog(tick_count, checkpoint_tick, scan.value);
              });
 }
 
-void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick,
-                             const std::set<NodeId>& failed_disk_nodes) {
+void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick, const InventoryScan& scan) {
   AuditNodes nodes{{}, node_client_.get_membership().list_placement_nodes(), environment_.generate_random()};
+  bool awaits_reference = false;
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
-    if (!failed_disk_nodes.contains(id))
+    const bool lacks_reference = shared_ticks_.needs_references && scan.unreferenced_nodes.contains(id);
+    awaits_reference |= lacks_reference && member.can_store();
+    if (!scan.failed_disk_nodes.contains(id) && !lacks_reference)
       (member.is_draining ? nodes.draining_hosts : nodes.hosts)[id] = member.host;
     if (is_isolated(id)) nodes.isolated_nodes.insert(id);
   }
@@ -98,7 +100,7 @@ void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick,
       [history = committer_.get_shared_history(), tick_count,
        retention = committer_.get_history().get_retention(), catalog = catalog_,
        nodes = std::move(nodes)] { return audit_records(*history, tick_count, retention, *catalog, nodes); },
-      [this](TaskResult<Audit>& result) {
+      [this, awaits_reference](TaskResult<Audit>& result) {
         if (!result.error.empty()) {
           spdlog::error("cannot audit run {:016x}: {}", request_.lineage(0), result.error);
           request_audit();
@@ -106,6 +108,7 @@ void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick,
         is_auditing_ = false;
         audit_ = std::move(result.value);
         ++audit_number_;
+        if (awaits_reference && audit_.under_replicated_count > 0) request_audit();
         if (audit_.transfers.empty()) transfer_failures_.clear();
         loss_time_ = audit_.lost_ticks.empty() ? std::nullopt
                                                : std::optional(loss_time_.value_or(scheduler_.get_time()));

@@ -18,6 +18,8 @@ class Repairer {
     std::function<Repairer*()> find_ancestor;
     /// If so, shared ticks are copied into the parent's directory, where they count for all of its forks.
     std::function<bool()> is_parent_deleted;
+    /// Whether only nodes with the fork's reference count as holders. A run directory has no references.
+    bool needs_references = false;
   };
 
   Repairer(Environment& environment, const NodeClient& node_client, wire::InventoryRequest request,
@@ -70,7 +72,7 @@ class Repairer {
 
   void schedule_round(Duration delay);
   void start_round_if_due();
-  void audit_catalog(Tick tick_count, Tick checkpoint_tick, const std::set<NodeId>& failed_disk_nodes);
+  void audit_catalog(Tick tick_count, Tick checkpoint_tick, const InventoryScan& scan);
   /// Schedules a round once ticks are recomputed, unless another audit than `audit_number` has completed.
   void watch_recomputation(uint64_t audit_number);
   void start_transfers();

@@ -202,7 +202,7 @@ void RunArchive::finish_loading() {
   repairer_ = std::make_unique<Repairer>(
       environment_, node_client_, inventory_request_, *committer_, std::move(catalog_),
       Repairer::SharedTicks{get_spec().shared_tick_count(), [this] { return find_ancestor_repairer(); },
-                            [this] { return is_parent_deleted(); }});
+                            [this] { return is_parent_deleted(); }, !get_spec().has_run_directory()});
   if (const Tick tick = get_entry().checkpoint_tick(); tick != 0) repairer_->set_checkpoint_tick(tick);
   wire::ScrubRequest scrub;
   *scrub.mutable_runs() = get_lineage();

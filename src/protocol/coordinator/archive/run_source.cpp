@@ -142,14 +142,17 @@ void RunSource::update_manifest(const wire::RunEntry& stored_entry, uint32_t lis
   entry.set_marked_tick_count(tick_count);
   entry.clear_is_blocked();
   entry.clear_checkpoint_tick();
+  entry.clear_are_forks_referenced();
   if (!is_final) entry.clear_error();
   if (replicator_) return replicator_->set_manifest(std::move(manifest));
-  replicator_.emplace(environment_, node_client_, std::move(manifest), [this](const wire::Kept& answer) {
-    if (answer.is_deleted()) run_table_.restore_deletion(lineage_[0], answer.is_deletion_inherited());
-    if (answer.is_min_node_count_reached()) run_table_.set_min_node_count_reached(lineage_[0]);
-    has_cancelled_manifest_ |= answer.is_cancelled();
-    if (std::ranges::count(answer.missing_hashes(), get_entry().catalog_hash()) != 0) restore_catalog();
-  });
+  replicator_.emplace(environment_, node_client_, std::move(manifest),
+                      [this](const wire::StoreManifestResponse& answer) {
+                        if (answer.is_deleted()) run_table_.delete_run(lineage_[0]);
+                        if (answer.is_min_node_count_reached())
+                          run_table_.set_min_node_count_reached(lineage_[0]);
+                        if (std::ranges::count(answer.missing_hashes(), get_entry().catalog_hash()) != 0)
+                          restore_catalog();
+                      });
 }
 
 bool RunSource::is_replicated() const {

@@ -45,8 +45,6 @@ class RunSource {
   ManifestReplicator* find_replicator() { return replicator_ ? &*replicator_ : nullptr; }
   /// Whether the inputs survive the loss of any one host.
   bool is_replicated() const;
-  /// Whether a node's manifest says that the run was cancelled, which the metadata store may have lost.
-  bool has_cancelled_manifest() const { return has_cancelled_manifest_; }
   /// Whether a change of the manifest is on its way to the nodes.
   bool is_updating() const { return replicator_ && replicator_->is_updating(); }
 
@@ -72,7 +70,6 @@ class RunSource {
   bool is_world_requested_ = false;
   bool is_world_loading_ = false;
   bool is_restoring_catalog_ = false;
-  bool has_cancelled_manifest_ = false;
   std::shared_ptr<const World> world_;
   std::optional<ManifestReplicator> replicator_;
   Scheduler scheduler_;

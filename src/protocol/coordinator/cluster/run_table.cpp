@@ -134,12 +134,6 @@ void RunTable::delete_run(RunId run) {
   if (find_entry(run) != nullptr) edit_entry(run).set_is_deleted(true);
 }
 
-void RunTable::restore_deletion(RunId run, bool may_have_unlisted_fork) {
-  if (const wire::RunEntry* const entry = find_entry(run); entry == nullptr || entry->is_deleted()) return;
-  delete_run(run);
-  set_may_have_unlisted_fork(run, may_have_unlisted_fork);
-}
-
 void RunTable::forget_run(RunId run) {
   THRONG_CHECK(get_entry(run).is_deleted());
   Entries& entries = *leadership_.edit_state().mutable_runs();

@@ -72,8 +72,6 @@ class RunTable {
   bool cancel_run(RunId run);
   /// Marks the entry of `run`, if there is one.
   void delete_run(RunId run);
-  /// The same, for a deletion that a node reports. A deleted entry does not change.
-  void restore_deletion(RunId run, bool may_have_unlisted_fork);
   /// Removes the entry of a deleted run whose key holds a tombstone.
   void forget_run(RunId run);
   /// Neither count ever falls.
@@ -82,9 +80,6 @@ class RunTable {
   void set_catalog_hash(RunId run, const Hash128& hash);
   void set_checkpoint_tick(RunId run, Tick tick) { edit_entry(run).set_checkpoint_tick(tick); }
   void set_min_node_count_reached(RunId run) { edit_entry(run).set_is_min_node_count_reached(true); }
-  void set_may_have_unlisted_fork(RunId run, bool value) {
-    edit_entry(run).set_may_have_unlisted_fork(value);
-  }
   void add_known_node(NodeId node);
   void set_draining(NodeId node, bool is_draining, int64_t unix_time_us);
   /// Its nodes are no longer awaited. Ignores a `list` that is not later than the state's.

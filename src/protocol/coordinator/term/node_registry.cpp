@@ -1,7 +1,6 @@
 #include "protocol/coordinator/term/node_registry.h"
 
 #include <fmt/ranges.h>
-#include <spdlog/spdlog.h>
 
 namespace throng {
 namespace {
@@ -15,26 +14,26 @@ std::string describe_holders(const std::set<NodeId>& nodes, std::string_view eve
 
 }  // namespace
 
-void NodeRegistry::accept_holdings(NodeId node, const wire::Holdings& holdings) {
+void NodeRegistry::accept_node_list(NodeId node, const wire::NodeList& node_list) {
   reported_nodes_.insert(node);
-  for (const uint32_t id : holdings.retired_nodes()) reported_nodes_.insert(NodeId(id));
-  for (const uint32_t id : holdings.known_nodes()) remembered_nodes_.insert(NodeId(id));
-  for (const auto& [id, checksum] : holdings.host_checksums()) {
+  for (const uint32_t id : node_list.retired_nodes()) reported_nodes_.insert(NodeId(id));
+  for (const uint32_t id : node_list.known_nodes()) remembered_nodes_.insert(NodeId(id));
+  for (const auto& [id, checksum] : node_list.host_checksums()) {
     uint32_t& known_checksum = host_checksums_.try_emplace(NodeId(id), checksum).first->second;
     if (known_checksum != checksum) known_checksum = 0;
   }
 }
 
-uint64_t NodeRegistry::describe_nodes(wire::SweepRequest& request) const {
-  *request.mutable_drain_list() = run_table_.get_stored_drain_list();
-  uint64_t checksum = mix_bits(request.drain_list().version());
+uint64_t NodeRegistry::describe_nodes(wire::NodeList& node_list) const {
+  *node_list.mutable_drain_list() = run_table_.get_stored_drain_list();
+  uint64_t checksum = mix_bits(node_list.drain_list().version());
   std::vector<NodeId> nodes;
   std::ranges::set_union(run_table_.list_known_nodes(), run_table_.list_awaited_nodes(),
                          std::back_inserter(nodes));
   for (const NodeId node : nodes) {
-    request.add_known_nodes(node);
+    node_list.add_known_nodes(node);
     const uint32_t host_checksum = get_host_checksum(node);
-    if (host_checksum != 0) (*request.mutable_host_checksums())[node] = host_checksum;
+    if (host_checksum != 0) (*node_list.mutable_host_checksums())[node] = host_checksum;
     checksum = mix_bits(mix_bits(checksum + node + 1) + host_checksum);
   }
   return checksum;
@@ -54,9 +53,6 @@ void NodeRegistry::update_recovery() {
   const std::vector<NodeId> awaited_nodes = run_table_.list_awaited_nodes();
   std::erase_if(nodes, [&](NodeId node) { return !std::ranges::binary_search(awaited_nodes, node); });
   run_table_.set_awaited_nodes(nodes);
-  const std::optional<std::string> reason = describe_missing_holders();
-  if (std::exchange(logged_reason_, reason) != reason && reason)
-    spdlog::warn("no records are removed: {}", *reason);
 }
 
 std::optional<std::string> NodeRegistry::describe_missing_holders(
@@ -68,11 +64,16 @@ std::optional<std::string> NodeRegistry::describe_missing_holders(
 }
 
 std::optional<std::string> NodeRegistry::describe_silent_holders(NodeId node) const {
-  std::set<NodeId> nodes = list_expected_nodes();
+  std::set<NodeId> nodes = list_silent_nodes();
   nodes.insert(node);
-  std::erase_if(nodes, [this](NodeId id) { return !is_silent(id); });
-  if (!nodes.contains(node) || !may_span_two_hosts(nodes)) return std::nullopt;
+  if (!is_silent(node) || !may_span_two_hosts(nodes)) return std::nullopt;
   return describe_holders(nodes, "this leader was elected");
+}
+
+std::set<NodeId> NodeRegistry::list_silent_nodes() const {
+  std::set<NodeId> nodes = list_expected_nodes();
+  std::erase_if(nodes, [this](NodeId node) { return !is_silent(node); });
+  return nodes;
 }
 
 std::set<NodeId> NodeRegistry::list_expected_nodes() const {

@@ -15,10 +15,10 @@ class NodeRegistry {
   NodeRegistry(const Membership& membership, RunTable& run_table)
       : membership_(membership), run_table_(run_table) {}
 
-  void accept_holdings(NodeId node, const wire::Holdings& holdings);
+  void accept_node_list(NodeId node, const wire::NodeList& node_list);
   /// Sets the fields on nodes that the receiver stores, and returns their checksum. Remembered nodes may be
   /// those of another cluster, so only a recovery passes them on.
-  uint64_t describe_nodes(wire::SweepRequest& request) const;
+  uint64_t describe_nodes(wire::NodeList& node_list) const;
   /// Whether another node or a recovery has stored the ID of `node`.
   bool is_remembered(NodeId node) const;
 
@@ -34,10 +34,12 @@ class NodeRegistry {
   /// The same for the silent nodes, if `node` is one. Nothing else shows that the metadata store was restored
   /// from a backup.
   std::optional<std::string> describe_silent_holders(NodeId node) const;
-
- private:
   /// False for a node whose retired directory another one has reported.
   bool is_silent(NodeId node) const { return !reported_nodes_.contains(node); }
+  /// The silent nodes that are not draining.
+  std::set<NodeId> list_silent_nodes() const;
+
+ private:
   /// The known and remembered nodes that are not draining, and the awaited ones.
   std::set<NodeId> list_expected_nodes() const;
   std::set<NodeId> list_missing_nodes() const;
@@ -51,7 +53,6 @@ class NodeRegistry {
   /// The unions of the nodes' answers. A checksum is zero if they contradict each other.
   std::set<NodeId> remembered_nodes_;
   std::map<NodeId, uint32_t> host_checksums_;
-  std::optional<std::string> logged_reason_;
 };
 
 }  // namespace throng

@@ -4,7 +4,8 @@
 
 #include <algorithm>
 
-#include "protocol/common/inferred_entry.h"
+#include "protocol/conversion/earlier_releases.h"
+#include "protocol/coordinator/term/removal_guards.h"
 
 namespace throng {
 namespace {
@@ -125,20 +126,19 @@ void RunQueue::reload_run(RunId run) {
 
 bool RunQueue::restore_cancellation(const wire::RunEntry& entry) {
   const RunId run = get_run_id(entry);
-  const std::optional<Tick> tick_count = sweeper_.find_cancellation(run);
-  if (!tick_count || is_inferred(entry)) return false;
+  const wire::RunLifecycle& lifecycle = sweeper_.get_lifecycle(run);
+  if (!lifecycle.has_cancelled_tick_count() || is_inferred(entry)) return false;
+  const Tick tick_count = lifecycle.cancelled_tick_count();
   if (run_table_.cancel_run(run)) stop_run(run);
-  if (get_run_state(entry) != RunState::kCancelled || entry.marked_tick_count() >= *tick_count) return false;
-  run_table_.raise_watermark(run, *tick_count);
-  run_table_.raise_marked_tick_count(run, *tick_count);
+  if (get_run_state(entry) != RunState::kCancelled || entry.marked_tick_count() >= tick_count) return false;
+  run_table_.raise_watermark(run, tick_count);
+  run_table_.raise_marked_tick_count(run, tick_count);
   return true;
 }
 
 void RunQueue::update_state(const wire::RunEntry& entry, RunArchive& archive) {
   const RunId run = get_run_id(entry);
   RunSource& source = archive.get_source();
-  if (source.has_cancelled_manifest() && sweeper_.have_nodes_answered() && run_table_.cancel_run(run))
-    stop_run(run);
   if (get_run_state(entry) >= RunState::kCancelled && archive.is_loaded() &&
       !run_scheduler_.is_scheduled(run))
     archive.mark_durable_ticks();
@@ -268,7 +268,9 @@ void RunQueue::check_known_node(NodeId node) const {
   }
   if (is_pending)
     throw UnavailableError("node {} is not known yet: the leader is still reading the nodes' data", node);
-  throw InputError("the cluster has no node {}", node);
+  throw InputError(
+      "the cluster has no node {}; to drain one that an earlier release has left no trace of, add --lost",
+      node);
 }
 
 RunId RunQueue::find_next_run(RunId run) const {
@@ -348,7 +350,7 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
         return node_client_.get_membership().find_member(node.id)->is_draining;
       });
   status.unlisted_run_count = sweeper_.get_unlisted_runs().size();
-  status.removal_blockers = sweeper_.list_removal_blockers();
+  status.removal_blockers = list_removal_blockers(sweeper_);
   status.is_audit_pending = membership_version_ != node_client_.get_membership().get_version() ||
                             node_client_.get_membership().has_overdue_member() || sweeper_.is_pending();
   // Up to here, `is_confirmed` depends only on the lease.
@@ -368,7 +370,7 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
     // A node with a faulty disk may have records that no audit has found.
     const bool is_node_replicated = is_replicated &&
                                     (status.under_replicated_record_count == 0 || member.can_store()) &&
-                                    member.is_draining && !sweeper_.describe_spared_records(id);
+                                    member.is_draining && !sweeper_.may_have_uncollected_runs(member);
     NodeStatus& node = status.nodes.emplace_back(NodeStatus{id, member.host, member.address,
                                                             get_node_state(member, is_node_replicated),
                                                             member.available_disk_bytes});

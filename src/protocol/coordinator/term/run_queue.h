@@ -51,6 +51,7 @@ class RunQueue {
   /// Loads the run anew, from its entry and its key.
   void reload_run(RunId run);
   RunSweeper& get_sweeper() { return sweeper_; }
+  const RunArchives& get_archives() const { return archives_; }
 
   void describe_cluster(ClusterStatus& status) const;
 

@@ -2,8 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include "protocol/common/inferred_entry.h"
-#include "protocol/coordinator/term/manifest_inference.h"
+#include "protocol/conversion/earlier_releases.h"
+#include "protocol/conversion/manifest_inference.h"
 
 namespace throng {
 namespace {
@@ -48,10 +48,6 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   std::set<RunId> held_runs;
   std::set<RunId> announced_runs;
   std::set<RunId> tombstones;
-  /// The runs of which a node has both a tombstone and a directory, and the ancestors of the recovered runs.
-  std::set<RunId> kept_runs;
-  /// The runs that an earlier release deleted. It announced no forks, so nothing shows that all are found.
-  std::set<RunId> inherited_runs;
   std::set<NodeId> answered_nodes;
   struct ReportedDrainList {
     wire::DrainList list;
@@ -92,14 +88,13 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     return false;
   }
 
-  void list_holdings() {
+  void list_inventory() {
     if (node_client.get_membership().get_members().empty() && scheduler.get_time() >= registration_deadline)
       return fail_recovery("no node has registered");
     if (!node_client.get_membership().is_settled(0))
-      return scheduler.start_timer(kPollInterval, make_step([this] { list_holdings(); }));
+      return scheduler.start_timer(kPollInterval, make_step([this] { list_inventory(); }));
     wire::Envelope envelope;
-    envelope.mutable_sweep_request()->set_is_detailed(true);
-    envelope.mutable_sweep_request()->set_lists_all_tombstones(true);
+    envelope.mutable_run_inventory_request()->set_is_detailed(true);
     const auto barrier = std::make_shared<CompletionBarrier>(make_step([this] {
       restore_drain_list();
       queue.get_sweeper().get_registry().start_recovery();
@@ -108,9 +103,9 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     for (const auto& [id, member] : node_client.get_membership().get_members()) {
       barrier->add_operation();
       const auto accept_reply = make_step([this, barrier, node = id, host = member.host](const Reply& reply) {
-        if (const auto holdings = parse_reply<wire::Holdings>(reply)) {
+        if (const auto inventory = parse_reply<wire::RunInventory>(reply)) {
           answered_nodes.insert(node);
-          accept_holdings(host, *holdings);
+          accept_inventory(host, *inventory);
         } else {
           result.warnings.push_back(
               fmt::format("node {} did not answer; repeat the recovery when it is up", node));
@@ -147,19 +142,23 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     }
   }
 
-  void accept_holdings(const std::string& host, const wire::Holdings& holdings) {
+  void accept_inventory(const std::string& host, const wire::RunInventory& inventory) {
     answered_hosts.insert(host);
-    ReportedDrainList& report = drain_lists[holdings.drain_list().version()];
-    report.list = holdings.drain_list();
+    ReportedDrainList& report = drain_lists[inventory.node_list().drain_list().version()];
+    report.list = inventory.node_list().drain_list();
     report.hosts.insert(host);
-    for (const auto& [run, checksum] : holdings.runs()) held_runs.insert(run);
-    announced_runs.insert(holdings.announced_runs().begin(), holdings.announced_runs().end());
-    inference.deleted_runs.insert(holdings.deleted_runs().begin(), holdings.deleted_runs().end());
-    kept_runs.insert(holdings.deleted_runs().begin(), holdings.deleted_runs().end());
-    tombstones.insert(holdings.tombstones().begin(), holdings.tombstones().end());
-    inherited_runs.insert(holdings.inherited_runs().begin(), holdings.inherited_runs().end());
-    inference.cached_hashes.insert(holdings.cached_hashes().begin(), holdings.cached_hashes().end());
-    for (const wire::Manifest& manifest : holdings.manifests()) {
+    for (const auto& [run, lifecycle] : inventory.lifecycles()) {
+      if (lifecycle.is_deleted()) {
+        tombstones.insert(run);
+      } else if (is_persistent(lifecycle)) {
+        held_runs.insert(run);
+        announced_runs.insert(run);
+      }
+    }
+    for (const wire::RunInventory::Directory& directory : inventory.directories())
+      held_runs.insert(directory.run());
+    inference.cached_hashes.insert(inventory.cached_hashes().begin(), inventory.cached_hashes().end());
+    for (const wire::Manifest& manifest : inventory.manifests()) {
       if (!manifest.entry().lineage().empty()) add_manifest(manifest);
     }
   }
@@ -181,6 +180,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
         *manifest.mutable_spec() = archive->get_spec();
         add_manifest(manifest);
       }
+      if (tombstones.contains(run)) inference.deleted_runs.insert(run);
       if (tombstones.contains(run) || (entry != nullptr && (entry->is_deleted() || !manifests.contains(run))))
         continue;
       if (manifests.contains(run) && is_inferred(manifests.at(run).entry())) {
@@ -209,10 +209,8 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   }
 
   void list_next_run() {
-    if (pending_manifests.empty())
-      return run_table.store_edits(make_step([this] { write_next_tombstone(); }));
+    if (pending_manifests.empty()) return run_table.store_edits(make_step([this] { report_result(); }));
     const wire::Manifest& manifest = pending_manifests.back();
-    kept_runs.insert(manifest.spec().ancestors().begin(), manifest.spec().ancestors().end());
     if (const wire::RunEntry* const entry = run_table.find_entry(get_run_id(manifest.entry()));
         entry != nullptr && is_inferred(*entry))
       return replace_inferred_run(manifest);
@@ -276,42 +274,6 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     queue.update_runs();
   }
 
-  /// These let the nodes remove the records of deleted runs, so they follow the forks that share some.
-  void write_next_tombstone() {
-    if (tombstones.empty()) return run_table.store_edits(make_step([this] { report_result(); }));
-    const RunId run = *tombstones.begin();
-    if (inherited_runs.contains(run)) return restore_inherited_deletion(run);
-    if (run_table.find_entry(run) != nullptr) {
-      run_table.delete_run(run);
-      tombstones.erase(run);
-      return scheduler.defer_call(make_step([this] { write_next_tombstone(); }));
-    }
-    run_table.write_tombstone(run, make_step([this, run](bool is_written) {
-                                if (!check_store_answer(is_written, &Recovery::write_next_tombstone)) return;
-                                queue.get_sweeper().add_tombstone(run);
-                                tombstones.erase(run);
-                                write_next_tombstone();
-                              }));
-  }
-
-  /// Deletes `run` without releasing its records, unless the metadata store still has its tombstone.
-  void restore_inherited_deletion(RunId run) {
-    run_table.read_key(
-        run, make_step([this, run](MetadataStore::Outcome outcome, const MetadataStore::Value& value) {
-          if (!check_store_answer(outcome == MetadataStore::Outcome::kSucceeded,
-                                  &Recovery::write_next_tombstone))
-            return;
-          tombstones.erase(run);
-          const bool is_kept =
-              !RunTable::is_tombstone(value) && (kept_runs.contains(run) || held_runs.contains(run));
-          if (is_kept && run_table.find_entry(run) == nullptr) run_table.add_empty_entry(run);
-          run_table.restore_deletion(run, true);
-          if (is_kept && run_table.get_entry(run).may_have_unlisted_fork())
-            result.warnings.push_back(describe_kept_records(run));
-          write_next_tombstone();
-        }));
-  }
-
   void report_result() {
     if (std::optional<std::string> warning =
             queue.get_sweeper().get_registry().describe_missing_holders(answered_nodes))
@@ -326,7 +288,7 @@ void RunListRestorer::start_recovery(std::map<RunId, Hash128> world_hashes, Call
   recovery->callback = std::move(callback);
   for (const wire::RunEntry& entry : run_table_.get_entries())
     recovery->initially_listed_runs.insert(get_run_id(entry));
-  recovery->list_holdings();
+  recovery->list_inventory();
 }
 
 }  // namespace throng

@@ -199,6 +199,7 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
           listed == nullptr || listed->is_deleted()) {
         if (queue.get_sweeper().get_unlisted_runs().contains(request.run)) throw UnknownRunError(request.run);
         if (queue.get_sweeper().is_pending()) return false;
+        throw UnknownRunError(request.fork->ancestors.front());
       }
       RunArchive& parent = queue.get_archive(request.fork->ancestors.front());
       if (!parent.is_loaded()) return false;
@@ -284,6 +285,9 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
       // Since the first check, the parent may have been deleted or thinned. From here on, the entry protects
       // the records that the fork shares.
       if (!check_admission()) return retry_step(&Submission::list_run, "the fork's parent is loading");
+      // A run that the nodes already hold may be of an earlier release.
+      entry.set_are_forks_referenced(spec.has_run_directory() ||
+                                     !queue.get_sweeper().is_reported(request.run));
       run_table.add_run(entry, queue.find_next_run(request.run));
       queue.update_runs();
     }
@@ -298,8 +302,10 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
   bool is_replicated() const { return queue.get_archive(request.run).get_source().is_replicated(); }
 
   void await_replication() {
-    if (is_listed() && is_replicated())
-      return await_announcement(environment.get_time() + kAnnouncementTimeout);
+    if (is_listed() && is_replicated()) {
+      deadline = environment.get_time() + (request.fork ? kClusterTimeout : kAnnouncementTimeout);
+      return await_announcement();
+    }
     if (node_client.get_membership().list_placement_nodes().empty())
       deadline = std::min(deadline, environment.get_time() + kClusterTimeout);
     retry_step(&Submission::await_replication,
@@ -307,14 +313,15 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
                            request.run));
   }
 
-  /// Any node may have a tombstone of the ID that the metadata store has lost.
-  void await_announcement(Time announcement_deadline) {
-    if (is_listed() && (spec.has_run_directory() || queue.get_sweeper().has_announced_run(request.run) ||
-                        environment.get_time() >= announcement_deadline))
+  /// Any node may have a tombstone of the ID that the metadata store has lost, or ticks that a fork shares.
+  void await_announcement() {
+    if (is_listed() && (spec.has_run_directory() || queue.get_sweeper().is_spread(request.run) ||
+                        (!request.fork && environment.get_time() >= deadline)))
       return finish_submission(nullptr);
-    submitter.scheduler_.start_timer(kPollInterval, make_step([this, announcement_deadline] {
-                                       await_announcement(announcement_deadline);
-                                     }));
+    retry_step(
+        &Submission::await_announcement,
+        fmt::format("run {:016x} is queued, but not announced to the working nodes yet; repeat the request",
+                    request.run));
   }
 };
 

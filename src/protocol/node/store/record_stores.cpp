@@ -131,6 +131,10 @@ Bytes RecordStores::read_inventory(const wire::InventoryRequest& request) {
     if (!record_error(error)) throw;
   }
   inventory.set_has_disk_failed(has_disk_failed_);
+  if (request.lineage_size() > 1 && inventory.spans().ByteSizeLong() > 0) {
+    const std::lock_guard lock(mutex_);
+    inventory.set_lacks_reference(!referenced_forks_.contains(request.lineage(0)));
+  }
   return serialize_message(inventory);
 }
 
@@ -219,6 +223,17 @@ void RecordStores::remove_run(RunId run) {
       spdlog::debug("{}", error.what());
     }
   }
+}
+
+void RecordStores::restore_run(RunId run) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = stores_.find(run); entry != stores_.end() && entry->second.empty())
+    stores_.erase(entry);
+}
+
+void RecordStores::set_referenced_forks(const std::set<RunId>& forks) {
+  const std::lock_guard lock(mutex_);
+  referenced_forks_ = forks;
 }
 
 bool RecordStores::detect_loss() {

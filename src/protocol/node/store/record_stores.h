@@ -56,7 +56,11 @@ class RecordStores {
   /// unreadable.
   size_t copy_frames(const Lineage& lineage, const TickRecords& records, Bytes& output);
 
+  /// Later frames of `run` are refused, until restore_run.
   void remove_run(RunId run);
+  void restore_run(RunId run);
+  /// The forks whose references are durable on this node; see Inventory.lacks_reference.
+  void set_referenced_forks(const std::set<RunId>& forks);
 
   /// Whether earlier inventories are outdated: the disk has failed or works again, or segments were removed,
   /// truncated or have become unreadable. Their runs are then indexed again. For the appending thread.
@@ -88,6 +92,7 @@ class RecordStores {
   std::mutex mutex_;
   std::set<std::weak_ptr<SegmentStore>, std::owner_less<>> unverified_stores_;
   std::map<RunId, std::vector<std::shared_ptr<SegmentStore>>> stores_;
+  std::set<RunId> referenced_forks_;
 };
 
 }  // namespace throng

@@ -1,4 +1,4 @@
-#include "protocol/coordinator/term/manifest_inference.h"
+#include "protocol/conversion/manifest_inference.h"
 
 #include <fmt/ranges.h>
 
