@@ -144,6 +144,8 @@ struct SignalPhaseSpec {
   /// The roads whose vehicles have green; empty when all have red.
   std::vector<uint32_t> roads;
   uint32_t duration_seconds = 0;
+
+  bool operator==(const SignalPhaseSpec&) const = default;
 };
 
 /// Replaces the default control of the junction nearest to `at`.

@@ -28,6 +28,9 @@ inline constexpr size_t kMaxScenarioSectionSize = 1'000'000;
 /// Vertices and positions of all geometries, counted once for each use.
 inline constexpr size_t kMaxScenarioVertexCount = 50'000'000;
 inline constexpr uint32_t kMaxScenarioLaneCount = 8;
+/// Phases of one signal, and the duration of each.
+inline constexpr uint32_t kMaxScenarioPhaseCount = 64;
+inline constexpr uint32_t kMaxScenarioPhaseSeconds = 600;
 /// Bound on each world coordinate.
 inline constexpr int32_t kMaxOriginDistanceMm = 120'000'000;
 
@@ -39,6 +42,7 @@ inline constexpr ValueRange kBodyRadiusRange = {0.05, 0.5, " m"};
 inline constexpr ValueRange kShareRange = {0, 1, ""};
 inline constexpr ValueRange kBeltSpeedRange = {0, 2, " m/s"};
 inline constexpr ValueRange kSpeedLimitRange = {0.5, 45, " m/s"};
+inline constexpr ValueRange kRoadPriorityRange = {-100, 100, ""};
 inline constexpr ValueRange kFlowLimitRange = {0.01, 10, " persons/(m s)"};
 
 }  // namespace throng

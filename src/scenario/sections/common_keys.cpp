@@ -67,6 +67,14 @@ void read_exit_set(SectionParser& parser, MappingReader& reader, std::vector<uin
   });
 }
 
+void read_road_list(SectionParser& parser, MappingReader& reader, std::string_view key,
+                    std::vector<uint32_t>& roads, size_t max_size) {
+  reader.read_optional(key, [&](auto& list) {
+    visit_items(list, max_size,
+                [&](auto& item) { roads.push_back(parser.resolve_reference(item, {kRoadSection})); });
+  });
+}
+
 void read_population(SectionParser& parser, MappingReader& reader, CohortSpec& cohort) {
   reader.read_required("area", [&](auto& value) { cohort.area = parser.geometry.read_area(value); });
   read_count(reader, cohort.count);

@@ -24,6 +24,10 @@ void read_behavior(SectionParser& parser, MappingReader& reader, CohortSpec& coh
 /// `exits`, sorted and distinct.
 void read_exit_set(SectionParser& parser, MappingReader& reader, std::vector<uint32_t>& exits);
 
+/// The optional list `key` of road IDs, in file order.
+void read_road_list(SectionParser& parser, MappingReader& reader, std::string_view key,
+                    std::vector<uint32_t>& roads, size_t max_size = kMaxScenarioSectionSize);
+
 /// `area` and `count`.
 void read_population(SectionParser& parser, MappingReader& reader, CohortSpec& cohort);
 

@@ -17,13 +17,26 @@ void read_profiles(SectionParser& parser, MappingReader& root);
 void read_groups(SectionParser& parser, MappingReader& root);
 void read_sources(SectionParser& parser, MappingReader& root);
 void read_roads(SectionParser& parser, MappingReader& root);
+void read_junctions(SectionParser& parser, MappingReader& root);
+void read_turn_restrictions(SectionParser& parser, MappingReader& root);
 void read_vehicles(SectionParser& parser, MappingReader& root);
 void read_events(SectionParser& parser, MappingReader& root);
 
 /// In an order in which each section references only earlier ones.
 inline constexpr std::array kSectionReaders = {
-    read_levels, read_connectors, read_doors, read_exits,    read_zones,  read_profiles,
-    read_groups, read_sources,    read_roads, read_vehicles, read_events,
+    read_levels,
+    read_connectors,
+    read_doors,
+    read_exits,
+    read_zones,
+    read_profiles,
+    read_groups,
+    read_sources,
+    read_roads,
+    read_junctions,
+    read_turn_restrictions,
+    read_vehicles,
+    read_events,
 };
 
 }  // namespace throng

@@ -25,6 +25,8 @@ constexpr const char* kScenario = R"json({
   "groups": [{"id": "group", "area": "POLYGON ((0 5, 5 5, 5 9))", "count": 1, "via": [{"zone": "zone"}]}],
   "sources": [{"id": "source", "area": "POLYGON ((0 5, 5 5, 5 9))", "count": 1}],
   "roads": [{"id": "road", "line": [[0, -9], [50, -9]]}],
+  "junctions": [{"id": "signal", "at": [9, -9], "control": "signal", "phases": [{"duration": 9}]}],
+  "turn_restrictions": [{"id": "restriction", "from": "road", "to": "road"}],
   "vehicles": [{"id": "cars", "count": 1, "from": [0, -9], "to": [50, -9]}],
   "events": [{"time": 1, "close": "door"}]
 })json";
@@ -41,6 +43,9 @@ const std::map<std::string, std::string> kInstances = {{"level", "/levels/0"},
                                                        {"distribution", "/profiles/0/speed"},
                                                        {"source", "/sources/0"},
                                                        {"road", "/roads/0"},
+                                                       {"junction", "/junctions/0"},
+                                                       {"signalPhase", "/junctions/0/phases/0"},
+                                                       {"turnRestriction", "/turn_restrictions/0"},
                                                        {"vehicleFlow", "/vehicles/0"},
                                                        {"event", "/events/0"},
                                                        {"exit", "/exits/0"}};
