@@ -12,7 +12,5 @@
 - **Replaced check:** `tests/promises/check.py` no longer compares one audit with another. Each reads a directory of its own without another host, and
   no reader can make the two agree. An audit must still reach every count that a client was told, and every later client answer must still reach the
   audit's.
-- **Cost:** A read of an unfinished run may create one empty file, with its fsyncs. A reader without write permission cannot, and its count can still
-  fall by the last batch when that node is lost.
+- **Fixed for readers without write permission** by [one writer of the count](committed-count.md). The fix above remains for directories of earlier releases.
 - **Test:** `tests/cluster/test_single_host_mark.py`.
-  `test_ticks_that_a_read_only_reader_reports_survive_the_loss_of_a_node` is expected to fail.

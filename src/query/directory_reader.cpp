@@ -1,10 +1,11 @@
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
 #include <mutex>
 
 #include "base/thread_pool.h"
 #include "query/directory_cache.h"
-#include "query/reported_tick_count.h"
 #include "query/run_reader.h"
 #include "storage/chain.h"
 #include "storage/history_codec.h"
@@ -12,6 +13,7 @@
 #include "storage/indexed_history.h"
 #include "storage/run_directory.h"
 #include "storage/segment_store.h"
+#include "storage/stored_tick_count.h"
 
 namespace throng {
 namespace {
@@ -227,11 +229,26 @@ bool is_last_mark_replicated(const History& history, std::span<const ByteSpan> a
                                             }) >= 2;
 }
 
+/// A directory of an earlier release has no committed count, and its last mark may be on one node only. The
+/// other copy may have been lost after clients saw the ticks, so the reader stores a copy before it shows
+/// them.
+void store_reported_count(const StoredTickCount& reported_count, Tick tick_count) {
+  try {
+    reported_count.raise_count(tick_count);
+  } catch (const std::system_error& error) {
+    spdlog::debug("cannot store the reported tick count {}: {}", tick_count, error.what());
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& directory) {
   RunManifest manifest = read_run_manifest(directory);
   const bool has_finished = get_system_file_system().has_path(get_finished_marker_path(directory));
+  // The history is read later, so it has all of these ticks. That of a finished run must be complete by
+  // itself.
+  const std::optional<Tick> committed_count =
+      has_finished ? std::nullopt : StoredTickCount::locate_committed_count(directory).read_count();
   const auto source = std::make_shared<DirectoryRecordSource>(directory, manifest);
   Catalog catalog = parse_catalog(get_system_file_system().read_file(get_catalog_path(directory)));
   const DirectoryCache cache = source->locate_cache();
@@ -240,15 +257,18 @@ std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& direc
     return make_run_reader(std::move(manifest.definition), std::move(catalog), std::move(history), source,
                            cache);
 
-  const Tick reported_tick_count = read_reported_tick_count(directory, manifest.run);
+  const auto reported_count = StoredTickCount::locate_reported_count(directory, manifest.run);
+  const Tick stored_count = committed_count ? *committed_count : reported_count.read_count().value_or(0);
   const std::vector<SharedBytes> payloads = source->read_history_batches();
   std::vector<ByteSpan> applied_batches;
   const auto history = std::make_shared<History>(assemble_history(payloads, &applied_batches));
-  if (const Tick tick_count = history->get_committed_tick_count(); tick_count <= reported_tick_count) {
-    history->restore_commit_mark(reported_tick_count);
+  if (const Tick tick_count = history->get_committed_tick_count(); tick_count <= stored_count) {
+    history->restore_commit_mark(stored_count);
+  } else if (committed_count) {
+    history->limit_committed_ticks(*committed_count);
   } else if (!has_finished && !manifest.is_reference &&
              !is_last_mark_replicated(*history, applied_batches, payloads)) {
-    store_reported_tick_count(directory, manifest.run, tick_count);
+    store_reported_count(reported_count, tick_count);
   }
   if (has_finished && !history->is_finished()) {
     throw CorruptDataError("the history of the finished run {} is damaged in every copy from tick {}; {}",

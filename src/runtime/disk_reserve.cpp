@@ -57,6 +57,7 @@ class ReservingAppendFile final : public AppendFile {
   }
 
   void sync_file() override { file_->sync_file(); }
+  void truncate_file(uint64_t size) override { file_->truncate_file(size); }
 
  private:
   const fs::path path_;
@@ -84,6 +85,7 @@ class ReservingFileSystem final : public FileSystem {
   }
 
   void sync_file(const fs::path& path) override { system_.sync_file(path); }
+  void evict_cached_pages(const fs::path& path) override { system_.evict_cached_pages(path); }
   std::unique_ptr<ReadFile> open_file(const fs::path& path) override { return system_.open_file(path); }
   MappedBytes map_file(const fs::path& path) override { return system_.map_file(path); }
   MappedBytes map_file_copy(const fs::path& path) override { return system_.map_file_copy(path); }

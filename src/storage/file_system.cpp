@@ -71,6 +71,11 @@ class SystemAppendFile final : public AppendFile {
     is_name_durable_ = true;
   }
 
+  void truncate_file(uint64_t size) override {
+    if (file_.check_result(::lseek(file_.get(), 0, SEEK_END), "seek in") > size)
+      file_.check_result(::ftruncate(file_.get(), static_cast<off_t>(size)), "truncate");
+  }
+
  private:
   OpenFile file_;
   fs::path directory_;
@@ -130,6 +135,12 @@ class SystemFileSystem final : public FileSystem {
     const OpenFile file(path, O_RDONLY);
     file.check_result(::fdatasync(file.get()), "sync");
     sync_directory(fs::absolute(path).parent_path());
+  }
+
+  void evict_cached_pages(const fs::path& path) override {
+    const OpenFile file(path, O_RDONLY);
+    errno = ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+    file.check_result(errno == 0 ? 0 : -1, "evict the cached pages of");
   }
 
   std::unique_ptr<ReadFile> open_file(const fs::path& path) override {

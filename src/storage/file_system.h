@@ -16,6 +16,8 @@ class AppendFile {
   virtual void append_bytes(ByteSpan bytes) = 0;
   /// Makes the appended bytes durable, and the file's name too.
   virtual void sync_file() = 0;
+  /// Removes the bytes beyond `size`, if there are any.
+  virtual void truncate_file(uint64_t size) = 0;
 };
 
 class ReadFile {
@@ -42,6 +44,9 @@ class FileSystem {
   virtual void replace_file(const std::filesystem::path& path, ByteSpan bytes) = 0;
   /// Makes an existing file and its name durable.
   virtual void sync_file(const std::filesystem::path& path) = 0;
+  /// Makes later reads of a synced file return what the disk has. After a failed write-back, Linux keeps the
+  /// lost bytes in its page cache as if they were stored, and reports the error to only one sync.
+  virtual void evict_cached_pages(const std::filesystem::path& path) = 0;
   virtual std::unique_ptr<ReadFile> open_file(const std::filesystem::path& path) = 0;
   virtual MappedBytes map_file(const std::filesystem::path& path) = 0;
   /// As map_memory_copy.

@@ -168,11 +168,21 @@ void FrameLog::scan_segment(uint32_t segment, ReadFile& file, uint64_t first_off
   }
 }
 
+void FrameLog::discard_unsynced_frames() {
+  const std::unique_ptr<AppendFile> file = std::move(file_);
+  try {
+    file->truncate_file(synced_size_);
+  } catch (const std::system_error& error) {
+    // The next store of these files evicts their cached pages, so it finds only what the disk has.
+    spdlog::warn("{}", error.what());
+  }
+}
+
 void FrameLog::run_write(const std::function<void()>& write) {
   try {
     write();
   } catch (const std::system_error&) {
-    file_.reset();
+    discard_unsynced_frames();
     const auto lock = lock_index();
     std::erase_if(extents_, [this](const Extent& extent) {
       return extent.segment == last_segment_ && extent.first_offset >= synced_size_;

@@ -27,8 +27,8 @@ class FrameLog {
  public:
   FrameLog(FileSystem& file_system, std::filesystem::path directory, std::string name, uint64_t run);
 
-  /// `frame` must verify. If this or sync_frames throws, the frames since the last sync are dropped from the
-  /// index.
+  /// `frame` must verify. If this or sync_frames throws, the frames since the last sync are removed from the
+  /// index and from the file.
   void append_frame(ByteSpan frame);
   void sync_frames();
 
@@ -91,6 +91,8 @@ class FrameLog {
   std::filesystem::path get_segment_path(uint32_t segment) const;
   bool has_segment(uint32_t segment, uint64_t min_size) const;
   bool has_readable_frame(uint32_t segment, uint64_t first_offset);
+  /// Truncates the open segment to its synced size, and closes it.
+  void discard_unsynced_frames();
   /// Runs a write; after a failure the segment's unsynced contents are unknown, so it is never written again.
   void run_write(const std::function<void()>& write);
 

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/stop_signals.h"
+#include "storage/stored_tick_count.h"
 #include "world/world.h"
 
 namespace throng {
@@ -137,6 +138,7 @@ void create_run_directory(const fs::path& directory, const RunManifest& manifest
   file_system.replace_file(get_world_path(directory), world.get_file().get_bytes());
   for (const Ancestor& ancestor : manifest.ancestors)
     link_segments(parent_directory, directory, ancestor.run);
+  if (!manifest.is_reference) StoredTickCount::locate_committed_count(directory).raise_count(0);
   nlohmann::json document = {
       {"is_reference", manifest.is_reference},
       {"format_version", kFormatVersion},

@@ -29,11 +29,14 @@ def create_interrupted_run(scenario: Path, run: Path) -> str:
 
 
 @pytest.mark.parametrize("lost_node", ["0", "1"])
+@pytest.mark.parametrize("is_earlier_release", [False, True])
 def test_reported_ticks_survive_the_loss_of_either_node(
-    scenario: Path, tmp_path: Path, lost_node: str
+    scenario: Path, tmp_path: Path, lost_node: str, is_earlier_release: bool
 ) -> None:
     run = tmp_path / "run"
     digests = create_interrupted_run(scenario, run)
+    if is_earlier_release:
+        shutil.rmtree(run / "committed")
 
     assert run_throng("digest", run) == digests
     last_tick = run_throng("read", run, "--tick", 100)
@@ -41,18 +44,32 @@ def test_reported_ticks_survive_the_loss_of_either_node(
     assert run_throng("digest", run) == digests
     assert run_throng("read", run, "--tick", 100) == last_tick
     run_throng("run", "--resume", run)
-    shutil.rmtree(run / "reported")
+    if is_earlier_release:
+        shutil.rmtree(run / "reported")
     assert run_throng("digest", run) == digests
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README, known issue K1")
 def test_ticks_that_a_read_only_reader_reports_survive_the_loss_of_a_node(
     scenario: Path, tmp_path: Path
 ) -> None:
     run = tmp_path / "run"
     create_interrupted_run(scenario, run)
+    paths = sorted(run.rglob("*"))
     digests = run_throng("digest", run)
-    # A reader without write permission stores no count. Permissions do not restrict root.
-    shutil.rmtree(run / "reported")
+    # Permissions do not restrict root, so the test requires that the reader has stored nothing.
+    assert sorted(run.rglob("*")) == paths
     shutil.rmtree(run / "nodes/0")
+    assert run_throng("digest", run) == digests
+
+
+def test_a_mark_beyond_the_committed_count_is_shown_only_after_a_resume(
+    scenario: Path, tmp_path: Path
+) -> None:
+    run = tmp_path / "run"
+    digests = create_interrupted_run(scenario, run)
+    # As after a crash between the append of a mark and the store of its count.
+    (run / "committed/101").rename(run / "committed/90")
+    assert run_throng("digest", run).splitlines() == digests.splitlines()[:91]
+    run_throng("run", "--resume", run)
+    assert [path.name for path in (run / "committed").iterdir()] == ["101"]
     assert run_throng("digest", run) == digests

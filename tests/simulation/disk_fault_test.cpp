@@ -106,6 +106,31 @@ SIMULATION_TEST(DiskFaultTest, CopiesOnAFailedDiskCountAgainWhenItWorks) {
   cluster.check_disks(kRun, 2);
 }
 
+SIMULATION_TEST(DiskFaultTest, FramesWhoseSyncFailedAreNoCopiesInALaterProcess) {
+  for (const bool has_truncation_errors : {false, true}) {
+    TestCluster cluster({2, 2, 1});
+    cluster.start_run();
+    cluster.finish_run();
+    Server& node = cluster.get_nodes()[0];
+    cluster.stop_server(node);
+    std::erase_if(node.disk.files,
+                  [](const auto& entry) { return entry.first.find("/state-") != std::string::npos; });
+    node.disk.has_sync_errors = true;
+    node.disk.has_truncation_errors = has_truncation_errors;
+    cluster.start_server(node);
+    cluster.run_for(20s);
+    const auto files = find_files(node, "/state-");
+    EXPECT_EQ(std::ranges::all_of(files, [](const auto* file) { return file->bytes.empty(); }),
+              !has_truncation_errors);
+    cluster.stop_server(node);
+    node.disk.has_sync_errors = false;
+    cluster.start_server(node);
+    wait_for_repair(cluster);
+    node.disk.lose_power(cluster.get_system().random);
+    cluster.check_disks(kRun, 2);
+  }
+}
+
 SIMULATION_TEST(DiskFaultTest, SegmentsThatCouldNotBeOpenedAreIndexedLater) {
   TestCluster cluster({2, 2, 1});
   cluster.start_run();

@@ -194,6 +194,10 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "protocol/node/store/record_stores.cpp",
         [("file_system_.sync_file(directory / name);", "")],
     ),
+    "cached_frames_count_as_copies": (
+        "protocol/node/store/record_stores.cpp",
+        [("file_system_.evict_cached_pages(directory / name);", "")],
+    ),
     "checkpoint_without_a_third_host": (
         "protocol/coordinator/execution/checkpointer.cpp",
         [("chooser.choose_targets(holders, environment_.generate_random())", "{}")],
@@ -245,6 +249,7 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
 CROWD_BUGS = {"stale_congestion_table", "moved_snapshot_is_dropped", "relayed_table_has_the_wrong_index"}
 # Bugs that cost time and break no promise, each with the tests of simulation_test that must catch it.
 TEST_FILTERS = {
+    "cached_frames_count_as_copies": "DiskFaultTest.FramesWhoseSyncFailed*",
     "slow_link_is_tolerated": "SlowNodeTest.*",
     "slow_disk_is_tolerated": "SlowNodeTest.*",
     "slow_cluster_evicts_a_node": "SlowNodeTest.*",

@@ -7,6 +7,7 @@
 #include "runtime/etcd/etcd_client.h"
 #include "runtime/http/coordinator_api.h"
 #include "runtime/http/http_server.h"
+#include "runtime/local/count_storing_metadata_store.h"
 #include "runtime/process_environment.h"
 
 namespace throng {
@@ -19,6 +20,7 @@ struct CoordinatorArguments {
   std::string http_address = "127.0.0.1:7401";
   std::string shared_http_address;
   RunId only_run = 0;
+  std::string run_directory;
   uint32_t scrub_interval_seconds = CoordinatorConfig().scrub_interval / std::chrono::seconds(1);
 };
 
@@ -39,7 +41,11 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   remove_abandoned_temporary_files(config.world_directory);
   EtcdClient etcd_client(arguments.etcd_urls, credentials);
   EtcdMetadataStore metadata_store(environment.get_loop(), etcd_client);
-  const std::unique_ptr<Coordinator> coordinator = make_coordinator(config, environment, metadata_store);
+  CountStoringMetadataStore counting_store(environment, metadata_store,
+                                           StoredTickCount::locate_committed_count(arguments.run_directory));
+  const std::unique_ptr<Coordinator> coordinator = make_coordinator(
+      config, environment,
+      arguments.run_directory.empty() ? static_cast<MetadataStore&>(metadata_store) : counting_store);
   HttpServer server(credentials);
   add_coordinator_routes(
       server, {environment.get_loop(), *coordinator, environment.get_file_system(), config.world_directory,
@@ -70,6 +76,7 @@ void add_coordinator_command(CLI::App& app) {
       ->check(CLI::PositiveNumber);
   // For `throng run`. An empty group hides an option from --help.
   add_integer_option(command, "--only-run", arguments->only_run, "")->group("");
+  command.add_option("--run-directory", arguments->run_directory)->group("");
   command.callback([arguments] { run_coordinator(*arguments); });
 }
 

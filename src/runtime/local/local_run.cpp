@@ -198,7 +198,9 @@ bool run_until_disk_is_full(const fs::path& directory, const LocalClusterConfig&
                        get_cached_world_path(get_world_directory(directory), request.definition.world_hash));
     std::vector<LocalProcess> processes = list_local_processes(directory, config);
     for (LocalProcess& process : processes) {
-      if (process.role == "coordinator") process.command.push_back(fmt::format("--only-run={}", request.run));
+      if (process.role != "coordinator") continue;
+      process.command.insert(process.command.end(), {fmt::format("--only-run={}", request.run),
+                                                     "--run-directory", directory.string()});
     }
     Supervisor supervisor(processes);
     ClusterClient client(get_cluster_url(config), Clock::duration::zero());

@@ -36,6 +36,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, RunId run)
       {"remove_live_files", &FaultInjector::remove_live_files},
       {"truncate_live_files", &FaultInjector::truncate_live_files},
       {"fail_disk", &FaultInjector::fail_disk},
+      {"fail_syncs", &FaultInjector::fail_syncs},
       {"kill_copy_target", &FaultInjector::kill_copy_target},
       {"clear_caches", &FaultInjector::clear_caches},
       {"empty_disk", &FaultInjector::empty_disk},
@@ -269,6 +270,13 @@ void FaultInjector::fail_disk() {
     disk.write_error.reset();
     disk.has_read_errors = false;
   });
+}
+
+void FaultInjector::fail_syncs() {
+  SimulatedDisk& disk = draw_node().disk;
+  disk.has_sync_errors = true;
+  disk.has_truncation_errors = random_.draw_percent(50);
+  schedule_undo(20s, [&disk] { disk.has_sync_errors = disk.has_truncation_errors = false; });
 }
 
 void FaultInjector::kill_copy_target() {

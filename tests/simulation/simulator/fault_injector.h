@@ -59,6 +59,7 @@ class FaultInjector {
   void truncate_live_files();
   /// EIO on all operations or on writes, or EROFS.
   void fail_disk();
+  void fail_syncs();
   void clear_caches();
   void kill_copy_target();
   void restore_old_disk();

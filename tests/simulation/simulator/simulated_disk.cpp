@@ -29,9 +29,22 @@ class SimulatedDisk::Appender final : public AppendFile {
     disk_.check_writable(path_);
     if (disk_.drops_syncs || !disk_.files.contains(path_)) return;
     File& file = disk_.get_file(path_);
-    file.synced_size = file.bytes.size();
+    const size_t previous_size = std::exchange(file.synced_size, file.bytes.size());
+    if (disk_.has_sync_errors) {
+      file.lost_offset = file.lost_offset.value_or(previous_size);
+      throw_disk_error(std::errc::io_error, path_);
+    }
     if (disk_.sync_listener) disk_.sync_listener(unsynced_bytes_);
     unsynced_bytes_.clear();
+  }
+
+  void truncate_file(uint64_t size) override {
+    disk_.check_writable(path_);
+    if (disk_.has_truncation_errors) throw_disk_error(std::errc::io_error, path_);
+    if (!disk_.files.contains(path_)) return;
+    File& file = disk_.get_file(path_);
+    file.bytes.resize(std::min<size_t>(file.bytes.size(), size));
+    file.synced_size = std::min(file.synced_size, file.bytes.size());
   }
 
  private:
@@ -55,6 +68,11 @@ class SimulatedDisk::Reader final : public ReadFile {
  private:
   const File& file_;
 };
+
+void SimulatedDisk::File::evict_cached_pages() {
+  const size_t offset = std::exchange(lost_offset, std::nullopt).value_or(bytes.size());
+  std::ranges::fill(std::span(bytes).subspan(std::min(offset, bytes.size())), 0);
+}
 
 void SimulatedDisk::check_writable(const std::string& path) const {
   if (write_error) throw_disk_error(*write_error, path);
@@ -130,6 +148,7 @@ void SimulatedDisk::remove_path(const std::filesystem::path& path) {
 
 void SimulatedDisk::lose_power(Random& random) {
   for (auto& [path, file] : files) {
+    file.evict_cached_pages();
     if (file.synced_size == file.bytes.size()) continue;
     file.synced_size += random.draw_percent(50) ? 0 : random.draw_index(file.bytes.size() - file.synced_size);
     file.bytes.resize(file.synced_size);

@@ -15,12 +15,18 @@ class SimulatedDisk final : public FileSystem {
     size_t synced_size = 0;
     /// If present, a read that includes it fails.
     std::optional<uint64_t> bad_offset = std::nullopt;
+    /// If present, a sync has failed, and the bytes from this offset exist only in the page cache.
+    std::optional<size_t> lost_offset = std::nullopt;
+
+    /// Replaces the lost bytes by what the disk has: zeros.
+    void evict_cached_pages();
   };
   using Files = std::map<std::string, File>;
 
   std::unique_ptr<AppendFile> create_file(const std::filesystem::path& path) override;
   void replace_file(const std::filesystem::path& path, ByteSpan bytes) override;
   void sync_file(const std::filesystem::path& path) override;
+  void evict_cached_pages(const std::filesystem::path& path) override { get_file(path).evict_cached_pages(); }
   std::unique_ptr<ReadFile> open_file(const std::filesystem::path& path) override;
   MappedBytes map_file(const std::filesystem::path& path) override;
   MappedBytes map_file_copy(const std::filesystem::path& path) override { return map_file(path); }
@@ -46,6 +52,11 @@ class SimulatedDisk final : public FileSystem {
   bool is_full = false;
   /// Appends fail, as at a limit of the file size, although a probe of the disk succeeds.
   bool has_append_errors = false;
+  /// A sync of appended bytes fails and loses them. As on Linux, reads still return them, and a later sync
+  /// succeeds without storing them.
+  bool has_sync_errors = false;
+  /// Truncations fail, or the process dies before them.
+  bool has_truncation_errors = false;
   /// If present, every change of the disk fails with it, as EIO or EROFS do.
   std::optional<std::errc> write_error;
   /// If present, no path that contains it can be removed.

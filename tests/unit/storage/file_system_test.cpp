@@ -21,6 +21,19 @@ TEST(FileSystemTest, AnAppendAfterATruncationDoesNotRestoreTheSize) {
   EXPECT_FALSE(file_system.has_readable_file(directory.get_path() / "absent", 1));
 }
 
+TEST(FileSystemTest, ATruncationNeverExtendsAFile) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "file";
+  FileSystem& file_system = get_system_file_system();
+  const auto file = file_system.create_file(path);
+  file->append_bytes(Bytes(100, 1));
+  file->truncate_file(40);
+  file->truncate_file(70);
+  file->sync_file();
+  file_system.evict_cached_pages(path);
+  EXPECT_EQ(file_system.read_file(path), Bytes(40, 1));
+}
+
 TEST(ReadActivityTest, AReadabilityCheckDoesNotCountAsAFinishedRead) {
   const uint64_t read_count = get_system_read_activity().finished_count;
   ASSERT_TRUE(get_system_file_system().has_readable_file("/proc/self/exe", 1));

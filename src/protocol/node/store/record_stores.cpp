@@ -51,6 +51,7 @@ bool RecordStores::sync_segments(const std::filesystem::path& directory) {
     has_segments |= name.ends_with(".segment");
     try {
       file_system_.sync_file(directory / name);
+      file_system_.evict_cached_pages(directory / name);
     } catch (const std::system_error& error) {
       if (!record_error(error)) spdlog::warn("{}", error.what());
     }
