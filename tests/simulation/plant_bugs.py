@@ -146,22 +146,45 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "protocol/coordinator/term/run_submission.cpp",
         [
             (
-                "if (is_listed() && is_replicated()) return await_announcement(",
-                "return finish_submission(nullptr); (void)(",
+                "if (is_listed() && is_replicated()) { deadline =",
+                "return finish_submission(nullptr); { deadline =",
             )
         ],
     ),
     "deletion_removes_a_shared_world": (
-        "protocol/node/store/run_files.cpp",
+        "protocol/node/store/manifest_files.cpp",
         [("if (named_hashes.contains(", "if (false && named_hashes.contains(")],
     ),
     "deletion_removes_shared_records": (
-        "protocol/coordinator/term/run_sweeper.cpp",
-        [("used_runs && !used_runs->contains(run) &&", "used_runs &&")],
+        "protocol/node/store/record_removal.cpp",
+        [("shared_ranges.contains(run) ? kNone : kAll", "kAll")],
     ),
     "thinning_ignores_forks": (
-        "protocol/node/store/run_keeper.cpp",
-        [("thin_frames(request.tick_count(), ranges);", "thin_frames(request.tick_count(), {});")],
+        "protocol/node/store/record_removal.cpp",
+        [(", std::move(shared_ranges[run])}", "}")],
+    ),
+    "reference_is_not_durable": (
+        "protocol/node/store/lifecycle_file.cpp",
+        [
+            (
+                "file_system_.replace_file(path_, encode_message_file(stored));",
+                "auto copy = stored;"
+                "for (auto& entry : *copy.mutable_lifecycles()) entry.second.clear_ancestors();"
+                "file_system_.replace_file(path_, encode_message_file(copy));",
+            )
+        ],
+    ),
+    "copy_without_reference_counts": (
+        "protocol/coordinator/archive/repairer.cpp",
+        [("shared_ticks_.needs_references &&", "false &&")],
+    ),
+    "fork_confirmed_before_its_references": (
+        "protocol/coordinator/term/run_submission.cpp",
+        [("queue.get_sweeper().is_spread(request.run)", "true")],
+    ),
+    "earlier_release_counts_as_collected": (
+        "protocol/node/store/record_removal.cpp",
+        [("!lifecycle.are_forks_referenced()", "false")],
     ),
     "removed_files_stay_listed": (
         "protocol/node/store/record_stores.cpp",
@@ -170,6 +193,10 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     "unsynced_records_are_listed": (
         "protocol/node/store/record_stores.cpp",
         [("file_system_.sync_file(directory / name);", "")],
+    ),
+    "cached_frames_count_as_copies": (
+        "protocol/node/store/record_stores.cpp",
+        [("file_system_.evict_cached_pages(directory / name);", "")],
     ),
     "checkpoint_without_a_third_host": (
         "protocol/coordinator/execution/checkpointer.cpp",
@@ -222,10 +249,14 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
 CROWD_BUGS = {"stale_congestion_table", "moved_snapshot_is_dropped", "relayed_table_has_the_wrong_index"}
 # Bugs that cost time and break no promise, each with the tests of simulation_test that must catch it.
 TEST_FILTERS = {
+    "cached_frames_count_as_copies": "DiskFaultTest.FramesWhoseSyncFailed*",
     "slow_link_is_tolerated": "SlowNodeTest.*",
     "slow_disk_is_tolerated": "SlowNodeTest.*",
     "slow_cluster_evicts_a_node": "SlowNodeTest.*",
     "slow_node_returns_unprobed": "SlowNodeTest.*",
+    "copy_without_reference_counts": "ForkReferencesTest.*",
+    "fork_confirmed_before_its_references": "ForkReferencesTest.*",
+    "earlier_release_counts_as_collected": "CollectionTest.*",
 }
 
 
