@@ -1,7 +1,7 @@
 // Doors across roads.
 
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
+
 #include <gtest/gtest.h>
 
 #include "model/vehicle/vehicle.h"
@@ -217,12 +217,11 @@ TEST(RoadDoors, OnlyVehiclesThatAreNearADoorWhenItClosesPassItAndAllArrive) {
     TrafficRun run(make_gate_scenario(seed, GateUse::kClosing));
     run.enable_isolation_check(41);
     run.advance_to(kGateCloseTime * kTicksPerSecond);
-    // Those on its street, and those that are admitted to a junction at an end of it.
+    // Those on its street, and those that hold a grant for a junction at an end of it.
     std::set<EntityId> near_ids;
     std::map<EntityId, double> last_xs;
     for (const Entity& vehicle : run.list_vehicles()) {
-      if (std::abs(run.locate_entity(vehicle).y) < 11 ||
-          static_cast<VehicleStage>(vehicle.stage) == VehicleStage::kAdmitted)
+      if (std::abs(run.locate_entity(vehicle).y) < 11 || !run.decode_vehicle(vehicle).grants.is_empty())
         near_ids.insert(vehicle.id);
     }
     run.run_to_end([&](const Entity& vehicle) {
@@ -236,12 +235,11 @@ TEST(RoadDoors, OnlyVehiclesThatAreNearADoorWhenItClosesPassItAndAllArrive) {
   }
 }
 
-TEST(KnownIssueTest, TwoOpenDoorsOnAShortStreetDoNotSlowVehicles) {
-  const double slowdown = count_short_street_ticks({36, 36.5}) / count_short_street_ticks({-90});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowdown, 1.05), "slowdown");
+TEST(RoadDoors, TwoOpenDoorsOnAShortStreetDoNotSlowVehicles) {
+  EXPECT_EQ(count_short_street_ticks({36, 36.5}), count_short_street_ticks({-90}));
 }
 
-TEST(KnownIssueTest, ARingThatFillsBehindClosedDoorsEmptiesAfterTheyOpen) {
+TEST(RoadDoors, ARingThatFillsBehindClosedDoorsEmptiesAfterTheyOpen) {
   // The line of each door, and the times at which it closes and opens in turn.
   const std::vector<std::pair<std::string_view, std::vector<double>>> schedules = {
       {"[[-74.585, -1.000], [-74.585, 1.000]]", {20.7, 37.0, 38.9, 49.3, 51.8, 59.4, 73.9, 81.3}},
@@ -265,9 +263,8 @@ TEST(KnownIssueTest, ARingThatFillsBehindClosedDoorsEmptiesAfterTheyOpen) {
       "[{}]\nevents: [{}]\n",
       format_rectangle(-200, -200, 200, 200), format_rectangle(190, 190, 200, 200),
       ring.substr(begin, ring.find("events:") - begin), fmt::join(doors, ", "), fmt::join(events, ", ")));
-  run.advance_to(6000);
-  const uint64_t removal_count = run.get_total_tally().removal_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(removal_count, 0), "removal_count");
+  run.run_to_end();
+  EXPECT_EQ(run.count_unfinished(), 0);
 }
 
 }  // namespace

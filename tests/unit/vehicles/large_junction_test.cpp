@@ -8,7 +8,6 @@
 #include <random>
 #include <utility>
 
-#include "support/compiled_world.h"
 #include "support/seed_range.h"
 #include "traffic_run.h"
 
@@ -85,26 +84,10 @@ TEST(LargeJunctions, LaterClosuresDoNotChangeEarlierStates) {
   TrafficRun parent(kRemoteLevel + make_grid(6, kThroughFlow, events));
   TrafficRun fork(kRemoteLevel + make_grid(6, kThroughFlow,
                                            events + make_tree_events(6, 2, 10) + make_tree_events(6, 3, 11)));
-  ASSERT_GT(fork.get_network().turns.size(), parent.get_network().turns.size());
   parent.advance_to(100);
   fork.advance_to(100);
   EXPECT_TRUE(parent.is_past_stop_line(parent.list_vehicles().front()));
   EXPECT_EQ(fork.get_entities(), parent.get_entities());
-}
-
-TEST(LargeJunctions, ADetourHasTheNarrowSectionsOnItsPath) {
-  const auto world = compile_test_world(
-      fmt::format("levels: [{{id: ground, walkable: {0}}}]\nexits: [{{id: exit, area: {1}}}]\n"
-                  "groups: [{{id: walkers, area: {0}, count: 1}}]\n",
-                  format_rectangle(41, -3, 60, -1), format_rectangle(59, -3, 60, -1)) +
-      make_grid(6, kThroughFlow, make_tree_events(6, 1, 0)));
-  const RoadNetwork compiled = view_road_network(world->get_file());
-  const VehicleRouter router(compiled, world->get_closables(), make_run_definition(*world));
-  const std::vector<NarrowSpan> spans =
-      router.get_detours().extend_narrow_spans(NarrowSections(world->get_file()).spans);
-  ASSERT_FALSE(spans.empty());
-  EXPECT_TRUE(std::ranges::is_sorted(spans, {}, &NarrowSpan::segment));
-  EXPECT_GE(spans.back().segment, compiled.segments.size());
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <gtest/gtest-spi.h>
+
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -164,7 +164,7 @@ TEST(ShortRoads, AJoinedStreetTrapsNobodyWhoseRouteIsOpen) {
   measure_last_tick(make_two_roads(30, "count: 2, to: [15, 0]", "{time: 0, close: second}"));
 }
 
-TEST(KnownIssueTest, AShortRoadAroundAnOriginKeepsItsCapacity) {
+TEST(ShortRoads, AShortRoadAroundAnOriginKeepsItsCapacity) {
   const auto measure_street = [](int half_length) {
     return measure_last_tick(kRemoteLevel + fmt::format(R"yaml(
 roads:
@@ -177,11 +177,10 @@ vehicles:
 )yaml",
                                                         half_length));
   };
-  const double ratio = measure_street(8) / measure_street(100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 1, 0.15), "ratio");
+  EXPECT_EQ(measure_street(8), measure_street(100));
 }
 
-TEST(KnownIssueTest, ADenseGridIsNoSlowerThanOneWithLongerStreets) {
+TEST(ShortRoads, ADenseGridIsNoSlowerThanOneWithLongerStreets) {
   const auto measure_grid = [](int block_length) {
     const int side = 3 * block_length;
     std::string roads = fmt::format(
@@ -202,8 +201,7 @@ TEST(KnownIssueTest, ADenseGridIsNoSlowerThanOneWithLongerStreets) {
                                    " {{id: northbound, count: 40, from: [{0}, -100], to: [0, {1}]}}]\n",
                                    side, side + 100, roads));
   };
-  const double ratio = measure_grid(12) / measure_grid(45);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ratio, 1.15), "ratio");
+  EXPECT_LT(measure_grid(12) / measure_grid(45), 1.15);
 }
 
 // If no short road joins a longer one, the run takes 115 s.
@@ -235,7 +233,7 @@ TEST(ShortRoads, TheRemainderOfAChainDoesNotLengthenAJunction) {
     roads += fmt::format(", {{id: road{0}, line: [[{0}, 0], [{1}, 0]]}}", x, x + 10);
   const TrafficRun run(kRemoteLevel + fmt::format("roads: [{}]\n", roads) +
                        "vehicles: [{id: car, count: 1, from: [-80, 0], to: [140, 0]}]\n");
-  for (const Turn& turn : run.get_network().turns) EXPECT_LT(turn.lane.length_mm, 30000);
+  for (const Turn& turn : run.get_network().turns) EXPECT_LT(turn.length_mm, 30000);
 }
 
 TEST(ShortRoads, VehiclesOnAClosedRoadPassItsShortLastStreet) {
