@@ -68,7 +68,7 @@ std::vector<RoadFootprint::Capsule> list_capsules(const RoadNetwork& network) {
 RoadArrays compile_roads(const RoadMap& map, CompileErrors& errors, ThreadPool& pool) {
   constexpr int kMaxRoundCount = 6;
   std::vector<WayOverlap> overlaps = list_lane_overlaps(map.graph, map.lanes, pool);
-  append_slice(overlaps, list_folded_lanes(map, pool));
+  append_slice(overlaps, list_tight_bends(map, pool));
   RoadLayout layout(map, find_junction_zones(map.graph, map.lanes, overlaps), pool);
   std::vector<std::vector<MovementPlan>> movements = plan_movements(layout, pool);
   for (int round = 1; round < kMaxRoundCount; ++round) {

@@ -157,11 +157,17 @@ class FlowBuilder {
     constexpr int32_t kDoorRangeMm = kExitMarginMm + 500;
     if (target.exit == kNoIndex) return {};
     std::vector<uint32_t> closables = {ClosableLayout().get_exit_closable(target.exit)};
+    const auto add_doors = [&](uint32_t door_arc, int32_t offset_mm) {
+      for (const ArcBarrier& barrier : map_.closables.get_barriers(door_arc)) {
+        if (map_.closables.is_door(barrier.closable) &&
+            std::abs(barrier.offset_mm - offset_mm) <= kDoorRangeMm)
+          closables.push_back(barrier.closable);
+      }
+    };
     const int32_t offset_mm = graph_.convert_offset_mm(arc, target.offset_mm);
-    for (const ArcBarrier& barrier : map_.closables.get_barriers(arc)) {
-      if (map_.closables.is_door(barrier.closable) && std::abs(barrier.offset_mm - offset_mm) <= kDoorRangeMm)
-        closables.push_back(barrier.closable);
-    }
+    add_doors(arc, offset_mm);
+    for (const uint32_t next : graph_.node_arcs[graph_.get_end_node(arc)])
+      add_doors(next, offset_mm - graph_.get_way(arc).get_length_mm());
     return closables;
   }
 

@@ -103,29 +103,37 @@ class MovementPlanner {
     return {lane_count - center_count, center_count};
   }
 
-  /// Whether `movement` enters a wider street on the side of the centre of the road.
-  bool is_entering_at_center(uint32_t street, const MovementPlan& movement) const {
-    if (!movement.is_straight()) return movement.is_far_side();
+  /// The number of halves of the spare lanes of its street that `movement` leaves at the kerb. It keeps away
+  /// from the side on which another joins, and a straight one counts more than one that turns.
+  int32_t count_kerb_side_halves(uint32_t street, const MovementPlan& movement) const {
+    if (!movement.is_straight()) return movement.is_far_side() ? 2 : 0;
     const LaneSegment& target = get_first_segment(movement.path.to_street);
     const auto measure_center_offset_mm = [&](uint32_t source) {
       const LaneSegment& last = get_last_segment(source);
       return static_cast<float>(get_center_sign()) *
              target.compute_lateral_mm(last.compute_point(last.get_end_offset_mm() - kVehicleSpacingMm));
     };
-    return std::ranges::any_of(entries_.list_indices(), [&](uint32_t other_street) {
-      const auto is_merging = [&](const MovementPlan& other) {
-        return other.path.to_street == movement.path.to_street && other.is_straight();
-      };
-      return std::ranges::any_of(movements_[other_street], is_merging) &&
-             measure_center_offset_mm(other_street) < measure_center_offset_mm(street);
-    });
+    int32_t kerb_weight = 0;
+    int32_t center_weight = 0;
+    for (const uint32_t other_street : entries_.list_indices()) {
+      for (const MovementPlan& other : movements_[other_street]) {
+        if (other_street == street || other.path.to_street != movement.path.to_street || other.is_u_turn())
+          continue;
+        int32_t& weight = measure_center_offset_mm(other_street) < measure_center_offset_mm(street)
+                              ? kerb_weight
+                              : center_weight;
+        weight = std::max(weight, other.is_straight() ? 2 : 1);
+      }
+    }
+    if (kerb_weight == center_weight) return kerb_weight == 0 ? 0 : 1;
+    return kerb_weight > center_weight ? 2 : 0;
   }
 
   void add_turns(uint32_t street, MovementPlan& movement) const {
     const LaneRange source = choose_source_lanes(street, movement);
     const int32_t target_count = count_lanes(movement.path.to_street);
     const int32_t first_target =
-        is_entering_at_center(street, movement) ? std::max(target_count - source.count, 0) : 0;
+        std::max(target_count - source.count, 0) * count_kerb_side_halves(street, movement) / 2;
     for (int32_t lane = 0; lane < count_lanes(street); ++lane) {
       TurnPlan& turn = movement.turns.emplace_back();
       turn.to_lane = std::clamp(first_target + lane - source.first, 0, target_count - 1);

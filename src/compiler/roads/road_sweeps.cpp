@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/parallel.h"
+#include "world/driving_parameters.h"
 
 namespace throng {
 namespace {
@@ -63,14 +64,29 @@ LaneSegment find_path_pose(LanePath path, int32_t offset_mm) {
   return pose;
 }
 
-/// Whether two consecutive cars of a queue can touch with the vertex at `offset_mm` between their centres.
-bool is_folded(LanePath path, int32_t offset_mm) {
-  const auto find_pose = [&](int32_t pose_mm) { return find_path_pose(path, pose_mm); };
-  for (int32_t center_mm = offset_mm - kVehicleSpacingMm; center_mm <= offset_mm;
-       center_mm += 3 * kPoseSpacingMm) {
-    for (const int32_t distance_mm : {kVehicleSpacingMm, kVehicleSpacingMm + kVehicleHalfLengthMm}) {
-      if (make_body(find_pose, center_mm).overlaps(make_body(find_pose, center_mm + distance_mm)))
-        return true;
+SweptRectangle make_lane_body(LanePath path, int32_t center_mm) {
+  return make_body([&](int32_t offset_mm) { return find_path_pose(path, offset_mm); }, center_mm);
+}
+
+/// Whether a car with its centre at `center_mm` on `path`, a lane of `arc`, can touch another on the same
+/// way.
+bool touches_neighbor(const RoadMap& map, uint32_t arc, LanePath path, int32_t center_mm) {
+  constexpr int32_t kRangeMm = 2 * kVehicleSpacingMm;
+  const SweptRectangle body = make_lane_body(path, center_mm);
+  const int32_t way_offset_mm =
+      map.graph.convert_offset_mm(arc, map.lanes[arc].convert_to_arc_offset_mm(center_mm));
+  for (const uint32_t other_arc : {arc, arc ^ 1}) {
+    const LaneBundle& lanes = map.lanes[other_arc];
+    for (const LanePath other : lanes.paths) {
+      const int32_t beside_mm =
+          lanes.convert_to_lane_offset_mm(map.graph.convert_offset_mm(other_arc, way_offset_mm));
+      for (int32_t distance_mm = -kRangeMm; distance_mm <= kRangeMm; distance_mm += kVehicleSpacingMm / 8) {
+        const int32_t other_mm = beside_mm + distance_mm;
+        if (other_mm < 0 || other_mm > lanes.get_length_mm() ||
+            (other.data() == path.data() && std::abs(distance_mm) < kVehicleSpacingMm - kPoseSpacingMm))
+          continue;
+        if (body.overlaps(make_lane_body(other, other_mm))) return true;
+      }
     }
   }
   return false;
@@ -123,11 +139,14 @@ class TurnSweep {
     return std::nullopt;
   }
 
- private:
+  int32_t get_length_mm() const { return length_mm_; }
+
+  /// For the body with this index.
   int32_t get_rear_offset_mm(size_t index) const {
     return std::min(static_cast<int32_t>(index) * kPoseSpacingMm - 2 * kVehicleHalfLengthMm, length_mm_);
   }
 
+ private:
   int32_t length_mm_;
   std::vector<SweptRectangle> bodies_;
   Box2 box_;
@@ -149,18 +168,22 @@ class SweepObstacles {
     const ArcSpan own_point = get_inner_point(movement);
     index_.visit_items(sweep.get_box().get_grown(kLaneWidthMm / 2), 0, [&](const SegmentIndex::Item& item) {
       const Owner& owner = owners_[item.path];
-      if (owner.movement != nullptr ? streets_[owner.street].end_junction == streets_[street].end_junction
-                                    : (owner.street == street && owner.lane == lane) ||
-                                          (owner.street == to_street && owner.lane == turn.to_lane))
-        return;
-      const std::optional<std::pair<int32_t, int32_t>> swept_mm = find_swept_offsets_mm(sweep, *item.segment);
+      const bool is_lane = owner.movement == nullptr;
+      if (!is_lane && streets_[owner.street].end_junction == streets_[street].end_junction) return;
+      // A loop from a junction to itself is ordered at both of its ends.
+      if (is_lane && owner.street == street && street == to_street) return;
+      const std::optional<std::pair<int32_t, int32_t>> swept_mm =
+          find_swept_offsets_mm(sweep, *item.segment,
+                                is_lane && owner.street == street && owner.lane == lane
+                                    ? std::optional(streets_[street].lanes.get_length_mm())
+                                    : std::nullopt,
+                                is_lane && owner.street == to_street && owner.lane == turn.to_lane);
       if (!swept_mm) return;
       const StreetPlan& other = streets_[owner.street];
       const ArcSpan span =
-          owner.movement != nullptr
-              ? get_inner_point(*owner.movement)
-              : ArcSpan{other.span.arc, other.lanes.convert_to_arc_offset_mm(swept_mm->first),
-                        other.lanes.convert_to_arc_offset_mm(swept_mm->second)};
+          !is_lane ? get_inner_point(*owner.movement)
+                   : ArcSpan{other.span.arc, other.lanes.convert_to_arc_offset_mm(swept_mm->first),
+                             other.lanes.convert_to_arc_offset_mm(swept_mm->second)};
       overlaps.push_back(make_way_overlap(layout_.get_map().graph, span, own_point.arc, own_point.begin_mm));
     });
   }
@@ -181,17 +204,27 @@ class SweepObstacles {
     return {span.arc, offset_mm, offset_mm};
   }
 
-  /// The least and greatest offset of the path of `segment` at which a car on it is within `sweep`.
-  static std::optional<std::pair<int32_t, int32_t>> find_swept_offsets_mm(const TurnSweep& sweep,
-                                                                          const LaneSegment& segment) {
+  /// The least and greatest offset of the path of `segment` at which a car on it is within `sweep`. On the
+  /// lane before the turn, which has `source_length_mm`, and on the lane after it, cars keep their distance
+  /// from the one on the turn.
+  static std::optional<std::pair<int32_t, int32_t>> find_swept_offsets_mm(
+      const TurnSweep& sweep, const LaneSegment& segment, std::optional<int32_t> source_length_mm,
+      bool is_target) {
     constexpr float kClearanceMm = 300;
     const float scale = 1 + segment.stretch;
-    const SweptRectangle strip = {segment.compute_point(segment.offset_mm + segment.length_mm / 2),
-                                  {segment.direction_x, segment.direction_y},
-                                  static_cast<float>(segment.length_mm) * scale / 2};
     auto min_mm = static_cast<float>(segment.length_mm);
     float max_mm = -1;
-    for (const SweptRectangle& body : sweep.get_bodies()) {
+    for (size_t index = 0; index < sweep.get_bodies().size(); ++index) {
+      const int32_t rear_mm = sweep.get_rear_offset_mm(index);
+      int32_t begin_mm = segment.offset_mm;
+      int32_t end_mm = segment.get_end_offset_mm();
+      if (is_target) begin_mm = std::max(begin_mm, rear_mm - sweep.get_length_mm() + kVehicleSpacingMm);
+      if (source_length_mm) end_mm = std::min(end_mm, *source_length_mm + rear_mm - kStandstillGapMm);
+      if (begin_mm >= end_mm) continue;
+      const SweptRectangle strip = {segment.compute_point(std::midpoint(begin_mm, end_mm)),
+                                    {segment.direction_x, segment.direction_y},
+                                    static_cast<float>(end_mm - begin_mm) * scale / 2};
+      const SweptRectangle& body = sweep.get_bodies()[index];
       if (!strip.overlaps(body)) continue;
       const float along_mm = segment.compute_along_mm(body.center);
       const float extent_mm = (body.measure_extent_mm(strip.direction) + kClearanceMm) / scale;
@@ -229,16 +262,27 @@ class SweepObstacles {
 
 }  // namespace
 
-std::vector<WayOverlap> list_folded_lanes(const RoadMap& map, ThreadPool& pool) {
+std::vector<WayOverlap> list_tight_bends(const RoadMap& map, ThreadPool& pool) {
+  constexpr double kMinGentleCosine = 0.85;
   const auto add_arc_overlaps = [&](size_t index, std::vector<WayOverlap>& overlaps) {
     const auto arc = static_cast<uint32_t>(index);
     const LaneBundle& lanes = map.lanes[arc];
     for (const LanePath path : lanes.paths) {
+      int32_t center_mm = 0;
       for (const LaneSegment& segment : path.subspan(1)) {
-        if (!is_folded(path, segment.offset_mm)) continue;
-        const ArcSpan span = {arc, lanes.convert_to_arc_offset_mm(segment.offset_mm - kVehicleHalfLengthMm),
-                              lanes.convert_to_arc_offset_mm(segment.offset_mm + kVehicleHalfLengthMm)};
-        overlaps.push_back(make_way_overlap(map.graph, span, arc, span.begin_mm));
+        const int32_t end_mm = segment.offset_mm + kVehicleHalfLengthMm;
+        const LaneSegment before = find_path_pose(path, segment.offset_mm - kVehicleHalfLengthMm);
+        if (segment.stretch > -0.2F &&
+            std::min(compute_cosine(before, segment), compute_cosine(before, find_path_pose(path, end_mm))) >
+                kMinGentleCosine)
+          continue;
+        for (center_mm = std::max(center_mm, segment.offset_mm - 2 * kVehicleHalfLengthMm);
+             center_mm <= std::min(end_mm, lanes.get_length_mm()); center_mm += 2 * kPoseSpacingMm) {
+          if (!touches_neighbor(map, arc, path, center_mm)) continue;
+          const ArcSpan span = {arc, lanes.convert_to_arc_offset_mm(center_mm - kVehicleHalfLengthMm),
+                                lanes.convert_to_arc_offset_mm(center_mm + kVehicleHalfLengthMm)};
+          overlaps.push_back(make_way_overlap(map.graph, span, arc, span.begin_mm));
+        }
       }
     }
   };

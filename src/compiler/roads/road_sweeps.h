@@ -11,8 +11,8 @@
 
 namespace throng {
 
-/// The bends that are so tight that two cars which follow each other on one lane would touch.
-std::vector<WayOverlap> list_folded_lanes(const RoadMap& map, ThreadPool& pool);
+/// The bends that are so tight that two cars on the lanes of one way can touch, on one lane or on two.
+std::vector<WayOverlap> list_tight_bends(const RoadMap& map, ThreadPool& pool);
 
 /// The parts of streets and other junctions that a turn of `movements` sweeps. `movements` are by street.
 std::vector<WayOverlap> list_swept_overlaps(const RoadLayout& layout,

@@ -52,12 +52,13 @@ TEST(RoadCapacity, TwoStreetsFillTheLaneThatTheyMergeInto) {
   }
 }
 
-TEST(RoadCapacity, TwoStreetsFillTwoLanesAtAJunctionOfFour) {
+TEST(RoadCapacity, TwoStreetsFillTheTwoLanesThatTheyLeadInto) {
   for (const int side : {1, -1}) {
     EXPECT_GE(measure_capacity(
-                  "{id: west, line: [[-200, 0], [0, 0]]}, {id: east, line: [[0, 0], [200, 0]], lanes: 2},"
-                  "{id: across, line: [[0, -200], [0, 0], [0, 200]]},"
-                  "{id: bypass, line: [[0, 200], [-900, 900], [-900, -900], [0, -200]]}",
+                  fmt::format("{{id: west, line: [[-200, 0], [0, 0]], oneway: true}},"
+                              "{{id: side, line: [[0, {}], [0, 0]], oneway: true}},"
+                              "{{id: east, line: [[0, 0], [200, 0]], lanes: 2, oneway: true}}",
+                              200 * side),
                   {"from: [-190, 0], to: [190, 0]", fmt::format("from: [0, {}], to: [190, 0]", 100 * side)}),
               4600 * 4 / 5)
         << "side " << side;
