@@ -38,6 +38,26 @@ bool is_ring_entry(const RoadNetwork& network, const Turn& turn) {
   return ring != kNoIndex && network.get_street(turn.from_lane).ring != ring;
 }
 
+/// Whether a head has waited for a gap until the end of its green at a fixed-time signal. Its driver would be
+/// in the junction by then, and turns before the next stream starts.
+bool is_clearing_junction(const Traffic& traffic, const Junction& junction, const SignalState& signal,
+                          const Turn& turn, int32_t standing_seconds) {
+  constexpr uint32_t kMaxClearingSeconds = 8;
+  if (junction.control != JunctionControl::kFixedSignal ||
+      traffic.network.get_priority(turn, signal.phase) != kRedPriority) {
+    return false;
+  }
+  const uint32_t second = traffic.get_second();
+  const uint32_t max_seconds =
+      std::min({kMaxClearingSeconds, static_cast<uint32_t>(standing_seconds), second});
+  for (uint32_t seconds = 1; seconds <= max_seconds; ++seconds) {
+    const uint32_t phase = traffic.network.find_fixed_phase(junction, second - seconds).phase;
+    if (const uint8_t priority = traffic.network.get_priority(turn, phase); priority != kRedPriority)
+      return priority == kYieldingPriority;
+  }
+  return false;
+}
+
 bool do_turns_cross(const RoadNetwork& network, uint32_t first, uint32_t second) {
   return std::ranges::binary_search(network.get_conflicts(network.turns[first]), second, {},
                                     &TurnConflict::turn);
@@ -50,9 +70,8 @@ bool has_turn_room(const Traffic& traffic, const Vehicle& vehicle, const Turn& t
   if (traffic.network.get_street(turn.to_lane).ring != kNoIndex) {
     // The lanes of a small ring pool their room, and a vehicle that enters leaves room for a car.
     return !is_ring_entry(traffic.network, turn) ||
-           (traffic.lanes.has_room(turn.to_lane, vehicle.length_mm, 0) &&
-            measure_ring_room_mm(traffic, turn.to_lane) - ring_claim_mm >=
-                compute_claim_mm(vehicle.length_mm) + kCarClaimMm);
+           measure_ring_room_mm(traffic, turn.to_lane) - ring_claim_mm >=
+               compute_claim_mm(vehicle.length_mm) + kCarClaimMm;
   }
   // A vehicle that enters a cycle leaves room for one that is on it.
   if (turn.feeder != kNoIndex &&
@@ -90,7 +109,7 @@ void JunctionControls::decide_grants(const Traffic& traffic, std::span<SignalEnt
     if (heads_.empty()) continue;
     const std::optional<SignalState> signal = update_signal(traffic, junction, signals);
     if (!signal) continue;
-    sort_heads(traffic, *signal);
+    sort_heads(traffic, traffic.network.junctions[junction], *signal);
     for (const Head& head : heads_) {
       if (head.is_requesting && !head.is_obstructed && !must_yield(traffic, head))
         grant_turn(traffic, head, limits[traffic.get_index(*head.entry->vehicle)]);
@@ -158,25 +177,29 @@ std::optional<SignalState> JunctionControls::update_signal(const Traffic& traffi
   const auto signal = std::ranges::lower_bound(signals, junction_index, {}, &SignalEntity::junction);
   if (signal == signals.end() || signal->junction != junction_index) return std::nullopt;
   demands_.clear();
-  for (const Head& head : heads_)
-    demands_.push_back({head.turn, head.entry->vehicle->count_standing_seconds(second)});
+  for (const Head& head : heads_) demands_.push_back(head.turn);
   signal->state = advance_signal(traffic.network, junction, signal->state, second, demands_);
   return signal->state;
 }
 
-void JunctionControls::sort_heads(const Traffic& traffic, const SignalState& signal) {
+void JunctionControls::sort_heads(const Traffic& traffic, const Junction& junction,
+                                  const SignalState& signal) {
   const uint32_t second = traffic.get_second();
+  const auto phase_seconds = static_cast<int32_t>(second - signal.start_second);
   for (Head& head : heads_) {
     const Turn& turn = traffic.network.turns[head.turn];
+    const int32_t standing_seconds = head.entry->vehicle->count_standing_seconds(second);
     head.priority = traffic.network.get_priority(turn, signal.phase);
-    if (head.priority == kRedPriority) continue;
     head.order = head.distance_mm + turn.length_mm;
-    head.is_obstructed = head.is_requesting && find_conflict_holder(traffic, turn) != nullptr;
-    const int32_t waited_seconds = std::min(head.entry->vehicle->count_standing_seconds(second),
-                                            static_cast<int32_t>(second - signal.start_second));
-    if (waited_seconds < kYieldTimeoutSeconds) continue;
-    head.priority = kOverduePriority;
-    head.order = -waited_seconds;
+    const bool is_overdue =
+        head.priority != kRedPriority && std::min(standing_seconds, phase_seconds) >= kYieldTimeoutSeconds;
+    if (is_overdue ||
+        (head.is_requesting && is_clearing_junction(traffic, junction, signal, turn, standing_seconds))) {
+      head.priority = kOverduePriority;
+      head.order = -standing_seconds;
+    }
+    head.is_obstructed =
+        head.priority != kRedPriority && head.is_requesting && find_conflict_holder(traffic, turn) != nullptr;
   }
   std::erase_if(heads_, [](const Head& head) { return head.priority == kRedPriority; });
   std::ranges::sort(heads_, {},

@@ -56,14 +56,14 @@ class JunctionControls {
   /// The state for this decision. Empty if the signal is beyond the halo.
   std::optional<SignalState> update_signal(const Traffic& traffic, uint32_t junction_index,
                                            std::span<SignalEntity> signals);
-  void sort_heads(const Traffic& traffic, const SignalState& signal);
+  void sort_heads(const Traffic& traffic, const Junction& junction, const SignalState& signal);
   bool must_yield(const Traffic& traffic, const Head& head) const;
   void grant_turn(const Traffic& traffic, const Head& head, DrivingLimits& limits);
 
   /// Pairs of a small ring, or kNoIndex, and a junction; ascending.
   std::vector<std::pair<uint32_t, uint32_t>> junctions_;
   std::vector<Head> heads_;
-  std::vector<SignalDemand> demands_;
+  std::vector<uint32_t> demands_;
   /// The room that this decision has granted on the small ring of the current junction.
   int32_t ring_claim_mm_ = 0;
 };

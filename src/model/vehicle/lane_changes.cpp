@@ -57,7 +57,9 @@ void open_lane_gap(const Traffic& traffic, const Vehicle& vehicle, std::span<Dri
   const uint32_t lane = find_indicated_lane(traffic, vehicle);
   if (lane == kNoIndex) return;
   const LaneEntry* leader = traffic.lanes.find_gap(lane, vehicle.offset_mm).leader;
-  if (leader != nullptr && leader->offset_mm - vehicle.offset_mm < compute_leader_range_mm(vehicle.step_mm)) {
+  // Beside a queue, it drives on, and may have to turn from the wrong lane.
+  if (leader != nullptr && leader->step_mm >= kQueueStepMm &&
+      leader->offset_mm - vehicle.offset_mm < compute_leader_range_mm(vehicle.step_mm)) {
     const int32_t step_mm =
         compute_following_step_mm(leader->offset_mm - vehicle.get_front_mm(), leader->step_mm);
     limits[traffic.get_index(vehicle)].limit_step(

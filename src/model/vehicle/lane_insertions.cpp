@@ -1,6 +1,7 @@
 #include "model/vehicle/lane_insertions.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "model/vehicle/car_following.h"
 
@@ -12,6 +13,22 @@ constexpr int32_t kInsertionSpareCount = 1;
 
 std::pair<uint32_t, int32_t> get_insertion_site(const Insertion& insertion) {
   return {insertion.lane, insertion.offset_mm};
+}
+
+/// Whether the lane of `vehicle` has a queue between `start_mm` and kRoomHorizonMm further, other than one
+/// vehicle from its own origin. Insertions into queues would fill the cycles of a network until they hardly
+/// move.
+bool has_queue(const Traffic& traffic, const Vehicle& vehicle, int32_t start_mm) {
+  const RoadSlice& origins = traffic.codec.get_flow(vehicle.cohort).origins;
+  bool has_own_vehicle = false;
+  for (const LaneEntry& entry : traffic.lanes.find_followers(vehicle.lane, start_mm + kRoomHorizonMm)) {
+    if (start_mm > 0 && entry.offset_mm < start_mm) break;
+    if (entry.has_grant() || entry.step_mm >= kQueueStepMm) continue;
+    if (std::exchange(has_own_vehicle, true) ||
+        traffic.codec.get_flow(entry.vehicle->cohort).origins != origins)
+      return true;
+  }
+  return false;
 }
 
 /// The highest step that the street allows for a front at `front_mm`, without a grant.
@@ -49,7 +66,7 @@ std::optional<Insertion> plan_insertion(const Traffic& traffic, const Vehicle& v
   // Near the start of a lane, it must not take the room of a vehicle with a grant to enter.
   const int32_t room_start_mm =
       vehicle.offset_mm < kRoomHorizonMm ? 0 : vehicle.offset_mm - kRoomHorizonMm / 2;
-  if (gap_mm < kStandstillGapMm ||
+  if (gap_mm < kStandstillGapMm || has_queue(traffic, vehicle, room_start_mm) ||
       !traffic.lanes.has_room(vehicle.lane, vehicle.length_mm, kInsertionSpareCount, room_start_mm)) {
     return std::nullopt;
   }

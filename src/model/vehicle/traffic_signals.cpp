@@ -7,6 +7,10 @@ namespace {
 
 constexpr uint32_t kMinGreenSeconds = 5;
 constexpr uint32_t kMaxGreenSeconds = 45;
+/// A phase ends earlier if a street that waits would overflow, at this length of queue per second, but not
+/// before kShortStreetGreenSeconds.
+constexpr uint32_t kQueueGrowthMm = kVehicleSpacingMm / 2;
+constexpr uint32_t kShortStreetGreenSeconds = 15;
 
 }  // namespace
 
@@ -25,22 +29,27 @@ void create_signals(const RoadNetwork& network, const Box3& box, std::vector<Ent
 }
 
 SignalState advance_signal(const RoadNetwork& network, const Junction& junction, const SignalState& state,
-                           uint32_t second, std::span<const SignalDemand> demands) {
-  const auto get_priority = [&](const SignalDemand& demand, uint32_t phase) {
-    return network.get_priority(network.turns[demand.turn], phase);
+                           uint32_t second, std::span<const uint32_t> demands) {
+  const auto get_priority = [&](uint32_t turn, uint32_t phase) {
+    return network.get_priority(network.turns[turn], phase);
   };
-  const auto is_protected = [&](const SignalDemand& demand) {
-    return get_priority(demand, state.phase) >= kProtectedPriority;
+  const auto is_protected = [&](uint32_t turn) {
+    return get_priority(turn, state.phase) >= kProtectedPriority;
   };
   const uint32_t age_seconds = second - state.start_second;
-  if (age_seconds < kMinGreenSeconds ||
-      (age_seconds < kMaxGreenSeconds && std::ranges::any_of(demands, is_protected))) {
-    return state;
+  if (age_seconds < kMinGreenSeconds) return state;
+  uint32_t max_green_seconds = kMaxGreenSeconds;
+  for (const uint32_t turn : demands) {
+    if (is_protected(turn)) continue;
+    const auto length_mm = static_cast<uint32_t>(network.lanes[network.turns[turn].from_lane].length_mm);
+    max_green_seconds =
+        std::min(max_green_seconds, std::max(length_mm / kQueueGrowthMm, kShortStreetGreenSeconds));
   }
+  if (age_seconds < max_green_seconds && std::ranges::any_of(demands, is_protected)) return state;
   for (uint32_t distance = 1; distance < junction.phase_count; ++distance) {
     const uint32_t phase = (state.phase + distance) % junction.phase_count;
-    const auto is_raised = [&](const SignalDemand& demand) {
-      return get_priority(demand, phase) > get_priority(demand, state.phase);
+    const auto is_raised = [&](uint32_t turn) {
+      return get_priority(turn, phase) > get_priority(turn, state.phase);
     };
     if (std::ranges::any_of(demands, is_raised)) return {phase, second};
   }

@@ -21,12 +21,6 @@ struct SignalState {
   uint32_t start_second = 0;
 };
 
-/// A vehicle that waits at a signal or approaches it, and has room beyond it.
-struct SignalDemand {
-  uint32_t turn = 0;
-  int32_t standing_seconds = 0;
-};
-
 /// Appends the signals of tick 0 whose position is in `box`.
 void create_signals(const RoadNetwork& network, const Box3& box, std::vector<Entity>& entities);
 
@@ -43,8 +37,9 @@ inline void encode_signal(const SignalState& state, Entity& signal) {
   signal.timer = state.start_second;
 }
 
-/// The state of an actuated signal after the decision of `second`.
+/// The state of an actuated signal after the decision of `second`. `demands` are the planned turns of the
+/// heads that wait at it or approach it, and have room beyond it.
 SignalState advance_signal(const RoadNetwork& network, const Junction& junction, const SignalState& state,
-                           uint32_t second, std::span<const SignalDemand> demands);
+                           uint32_t second, std::span<const uint32_t> demands);
 
 }  // namespace throng

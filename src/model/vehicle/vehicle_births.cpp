@@ -15,8 +15,10 @@ namespace {
 constexpr uint64_t kBirthWaitMs = kDelayWeight * 2000;
 /// Once this many wait, vehicles also start in a slower direction.
 constexpr uint32_t kMinDivertingCount = 5;
-/// A route that passes the fastest origin within this many streets is no alternative to it.
+/// A route that passes another origin within this many streets is no alternative to that one.
 constexpr int kMaxReturnStreetCount = 8;
+/// Within this distance of its junction, a vehicle starts on a lane that is meant for its turn.
+constexpr int32_t kLaneChoiceDistanceMm = 500'000;
 /// Bounds the births of one spawn point in a step.
 constexpr uint32_t kMaxParkedBirthCount = 100;
 
@@ -37,30 +39,28 @@ int32_t compute_min_delay_ticks(const RoadConditions& conditions, const Entity& 
   return static_cast<int32_t>(std::clamp<int64_t>(delay_ticks, 1, kUnlimitedMm));
 }
 
-/// Calls `visit(PendingBirth)` for the first lane of each open origin that is not in `excluded_origins`.
-template <typename Visitor>
-void visit_open_origins(const RoadConditions& conditions, const Entity& spawn_point,
-                        uint32_t excluded_origins, const Visitor& visit) {
-  const RoadNetwork& network = conditions.network;
-  const auto origins = network.get_origins(conditions.codec.get_flow(spawn_point.cohort));
-  for (uint8_t index = 0; index < std::min<size_t>(origins.size(), SpawnState::kMaxIndexCount); ++index) {
-    if (((excluded_origins >> index) & 1) == 0 &&
-        network.is_open(origins[index].closables, conditions.routes.get_closures())) {
-      visit(PendingBirth{.origin = index});
-    }
-  }
+bool is_origin_open(const RoadConditions& conditions, const Entity& spawn_point, uint32_t origin) {
+  const VehicleFlow& flow = conditions.codec.get_flow(spawn_point.cohort);
+  return conditions.network.is_open(conditions.network.get_origins(flow)[origin].closables,
+                                    conditions.routes.get_closures());
 }
 
-/// Calls `visit(PendingBirth, Vehicle)` for each lane of the open origins that `spawn_point` uses.
+/// Calls `visit(PendingBirth, bit)` for each lane of an open origin whose bit is not in `excluded_lanes`.
 template <typename Visitor>
-void visit_birth_lanes(const RoadConditions& conditions, const Entity& spawn_point, const Visitor& visit) {
-  const uint32_t excluded_origins = decode_spawn_state(spawn_point).excluded_origins;
-  visit_open_origins(conditions, spawn_point, excluded_origins, [&](PendingBirth birth) {
-    Vehicle vehicle = conditions.codec.make_birth(spawn_point, birth);
+void visit_birth_lanes(const RoadConditions& conditions, const Entity& spawn_point, uint32_t excluded_lanes,
+                       const Visitor& visit) {
+  constexpr uint32_t kMaxCount = SpawnState::kMaxIndexCount;
+  const auto origins = conditions.network.get_origins(conditions.codec.get_flow(spawn_point.cohort));
+  uint32_t first_index = 0;
+  for (uint8_t origin = 0; origin < std::min<size_t>(origins.size(), kMaxCount); ++origin) {
     const uint32_t lane_count =
-        std::min(conditions.network.get_street(vehicle.lane).lanes.count, SpawnState::kMaxIndexCount);
-    for (; birth.lane < lane_count; ++birth.lane, ++vehicle.lane) visit(birth, vehicle);
-  });
+        std::min(conditions.network.streets[origins[origin].street].lanes.count, kMaxCount);
+    for (uint8_t lane = 0; lane < lane_count && is_origin_open(conditions, spawn_point, origin); ++lane) {
+      const uint32_t bit = 1U << std::min(first_index + lane, kMaxCount - 1);
+      if ((excluded_lanes & bit) == 0) visit(PendingBirth{origin, lane}, bit);
+    }
+    first_index += lane_count;
+  }
 }
 
 /// The vehicle of `birth`, with the ID of the next vehicle of `spawn_point`.
@@ -77,48 +77,75 @@ Route find_birth_route(const RoadConditions& conditions, const Entity& spawn_poi
   return conditions.routes.find_route(vehicle, vehicle.lane, vehicle.offset_mm);
 }
 
-/// Whether the route of `birth` soon enters the street of `other`.
-bool does_route_return(const RoadConditions& conditions, const Entity& spawn_point, const PendingBirth& birth,
-                       const PendingBirth& other) {
+/// Whether the route of `birth` soon passes another origin of its flow, as after a U-turn.
+bool does_route_return(const RoadConditions& conditions, const Entity& spawn_point,
+                       const PendingBirth& birth) {
   const RoadNetwork& network = conditions.network;
-  const Vehicle vehicle = make_next_vehicle(conditions, spawn_point, other);
-  Route route = find_birth_route(conditions, spawn_point, birth);
+  const Vehicle vehicle = make_next_vehicle(conditions, spawn_point, birth);
+  const auto origins = network.get_origins(conditions.codec.get_flow(spawn_point.cohort));
+  Route route = conditions.routes.find_route(vehicle, vehicle.lane, vehicle.offset_mm);
   for (int count = 0; count < kMaxReturnStreetCount && route.turn != kNoIndex; ++count) {
     const uint32_t lane = network.turns[route.turn].to_lane;
-    if (network.lanes[lane].street == network.lanes[vehicle.lane].street) return true;
     route = conditions.routes.find_route(vehicle, lane, -vehicle.length_mm);
+    const auto origin = std::ranges::find(origins, network.lanes[lane].street, &VehicleOrigin::street);
+    if (origin != origins.end() &&
+        (route.arrival == nullptr || route.arrival->offset_mm >= origin->offset_mm))
+      return true;
   }
   return false;
 }
 
-/// The origins that the flow does not use: all if none has a route. The last of the vehicles that are due
+/// The origins that the flow uses, as bits; none if none has a route. The last of the vehicles that are due
 /// gains by any origin that is slower by less than its wait.
-uint16_t choose_excluded_origins(const RoadConditions& conditions, const Entity& spawn_point) {
+uint32_t choose_origins(const RoadConditions& conditions, const Entity& spawn_point) {
   std::array<uint32_t, SpawnState::kMaxIndexCount> costs_ms{};
   costs_ms.fill(kNoRouteMs);
-  visit_open_origins(conditions, spawn_point, 0, [&](const PendingBirth& birth) {
-    costs_ms[birth.origin] = find_birth_route(conditions, spawn_point, birth).cost_ms;
+  uint32_t routed_origins = 0;
+  visit_birth_lanes(conditions, spawn_point, 0, [&](const PendingBirth& birth, uint32_t) {
+    const Route route = find_birth_route(conditions, spawn_point, birth);
+    costs_ms[birth.origin] = std::min(costs_ms[birth.origin], route.cost_ms);
+    if (route.has_route()) routed_origins |= 1U << birth.origin;
   });
-  const auto best = static_cast<uint8_t>(std::ranges::min_element(costs_ms) - costs_ms.begin());
-  const uint32_t due_count = count_due_vehicles(conditions, spawn_point, conditions.tick);
-  const uint64_t max_cost_ms =
-      costs_ms[best] + (due_count >= kMinDivertingCount ? kBirthWaitMs * due_count : 0);
-  uint32_t used_origins = 0;
+  if (std::popcount(routed_origins) <= 1) return routed_origins;
+  const auto fastest = std::ranges::min_element(costs_ms) - costs_ms.begin();
   for (uint8_t origin = 0; origin < costs_ms.size(); ++origin) {
-    if (costs_ms[origin] != kNoRouteMs && costs_ms[origin] <= max_cost_ms &&
-        (origin == best ||
-         !does_route_return(conditions, spawn_point, {.origin = origin}, {.origin = best}))) {
-      used_origins |= 1U << origin;
-    }
+    if (costs_ms[origin] != kNoRouteMs && does_route_return(conditions, spawn_point, {.origin = origin}))
+      costs_ms[origin] = kNoRouteMs;
   }
-  return static_cast<uint16_t>(~used_origins);
+  const uint64_t min_cost_ms = std::ranges::min(costs_ms);
+  if (min_cost_ms == kNoRouteMs) return 1U << fastest;
+  const uint32_t due_count = count_due_vehicles(conditions, spawn_point, conditions.tick);
+  const uint64_t max_cost_ms = min_cost_ms + (due_count >= kMinDivertingCount ? kBirthWaitMs * due_count : 0);
+  uint32_t used_origins = 0;
+  for (uint32_t origin = 0; origin < costs_ms.size(); ++origin) {
+    if (costs_ms[origin] != kNoRouteMs && costs_ms[origin] <= max_cost_ms) used_origins |= 1U << origin;
+  }
+  return used_origins;
 }
 
-/// The first open origin, if there is one.
-std::optional<PendingBirth> find_open_origin(const RoadConditions& conditions, const Entity& spawn_point,
-                                             uint32_t excluded_origins) {
+/// SpawnState::excluded_lanes.
+uint16_t choose_excluded_lanes(const RoadConditions& conditions, const Entity& spawn_point) {
+  const RoadNetwork& network = conditions.network;
+  const uint32_t origins = choose_origins(conditions, spawn_point);
+  uint32_t used_lanes = 0;
+  uint32_t wrong_lanes = 0;
+  visit_birth_lanes(conditions, spawn_point, 0, [&](const PendingBirth& birth, uint32_t bit) {
+    if (((origins >> birth.origin) & 1) == 0) return;
+    const Vehicle vehicle = conditions.codec.make_birth(spawn_point, birth);
+    const Street& street = network.get_street(vehicle.lane);
+    const uint32_t turn =
+        street.lanes.count > 1 && street.length_mm - vehicle.offset_mm < kLaneChoiceDistanceMm
+            ? find_birth_route(conditions, spawn_point, birth).turn
+            : kNoIndex;
+    (turn != kNoIndex && network.turns[turn].wrong_lane_count > 0 ? wrong_lanes : used_lanes) |= bit;
+  });
+  return static_cast<uint16_t>(~(used_lanes != 0 ? used_lanes : wrong_lanes));
+}
+
+/// The first lane of the first open origin, if there is one.
+std::optional<PendingBirth> find_open_origin(const RoadConditions& conditions, const Entity& spawn_point) {
   std::optional<PendingBirth> first;
-  visit_open_origins(conditions, spawn_point, excluded_origins, [&](const PendingBirth& birth) {
+  visit_birth_lanes(conditions, spawn_point, 0, [&](const PendingBirth& birth, uint32_t) {
     if (!first) first = birth;
   });
   return first;
@@ -132,7 +159,7 @@ void append_birth(const RoadConditions& conditions, const Vehicle& vehicle, Enti
 
 void append_parked_births(const RoadConditions& conditions, Entity& spawn_point,
                           std::vector<Entity>& births) {
-  const std::optional<PendingBirth> origin = find_open_origin(conditions, spawn_point, 0);
+  const std::optional<PendingBirth> origin = find_open_origin(conditions, spawn_point);
   if (!origin) return;
   const uint32_t due_count = count_due_vehicles(conditions, spawn_point, conditions.tick + 1);
   for (uint32_t index = 0; index < std::min(due_count, kMaxParkedBirthCount); ++index) {
@@ -152,9 +179,10 @@ struct BirthOption {
 };
 
 std::vector<BirthOption> list_birth_options(const Traffic& traffic, const InsertionSet& insertions,
-                                            const Entity& spawn_point) {
+                                            const Entity& spawn_point, uint32_t excluded_lanes) {
   std::vector<BirthOption> options;
-  visit_birth_lanes(traffic, spawn_point, [&](const PendingBirth& birth, const Vehicle& vehicle) {
+  visit_birth_lanes(traffic, spawn_point, excluded_lanes, [&](const PendingBirth& birth, uint32_t) {
+    const Vehicle vehicle = traffic.codec.make_birth(spawn_point, birth);
     const Insertion* insertion =
         insertions.find_winner(traffic.network, spawn_point.id, vehicle.lane, vehicle.offset_mm);
     if (insertion == nullptr) return;
@@ -174,11 +202,11 @@ uint8_t choose_pending_births(const Traffic& traffic, const InsertionSet& insert
   uint32_t count = 0;
   std::optional<PendingBirth> waiting;
   uint8_t stall = 0;
-  for (auto [birth, insertion, rank] : list_birth_options(traffic, insertions, spawn_point)) {
+  for (auto [birth, insertion, rank] :
+       list_birth_options(traffic, insertions, spawn_point, state.excluded_lanes)) {
     const int32_t delay_ticks =
         std::max(insertion->delay_ticks, compute_min_delay_ticks(traffic, spawn_point, count));
     if (count == state.births.size() || delay_ticks > kTicksPerDecision) break;
-    if (((state.excluded_origins >> birth.origin) & 1) != 0) continue;
     Vehicle vehicle = traffic.codec.make_birth(spawn_point, birth);
     vehicle.step_mm = insertion->step_mm;
     const PedestrianSighting sighting = traffic.sensor.sight_insertion(vehicle);
@@ -220,8 +248,10 @@ void add_birth_insertions(const Traffic& traffic, const Entity& spawn_point, Ins
   const Cohort& cohort = traffic.population.cohorts[spawn_point.cohort];
   // Flows that are due together progress at the same relative rate.
   const auto share = static_cast<uint32_t>((uint64_t{spawn_point.progress} << 32) / cohort.count);
-  visit_birth_lanes(traffic, spawn_point, [&](const PendingBirth&, const Vehicle& vehicle) {
-    std::optional<Insertion> insertion = plan_insertion(traffic, vehicle, min_delay_ticks);
+  const uint32_t excluded_lanes = decode_spawn_state(spawn_point).excluded_lanes;
+  visit_birth_lanes(traffic, spawn_point, excluded_lanes, [&](const PendingBirth& birth, uint32_t) {
+    std::optional<Insertion> insertion =
+        plan_insertion(traffic, traffic.codec.make_birth(spawn_point, birth), min_delay_ticks);
     if (!insertion) return;
     insertion->order = {get_insertion_rank(spawn_point.stall), cohort.get_due_tick(spawn_point.progress),
                         share, spawn_point.id};
@@ -231,20 +261,20 @@ void add_birth_insertions(const Traffic& traffic, const Entity& spawn_point, Ins
 
 void decide_births(const Traffic& traffic, const InsertionSet& insertions, Entity& spawn_point,
                    std::vector<Entity>& births) {
-  // Its rivals read the origins of its births from the state of the decision before.
+  // Its rivals read the lanes of its births from the state of the decision before.
   if (compute_min_delay_ticks(traffic, spawn_point, 0) > 2 * kTicksPerDecision) return;
-  SpawnState state = {.excluded_origins = choose_excluded_origins(traffic, spawn_point)};
+  SpawnState state = {.excluded_lanes = choose_excluded_lanes(traffic, spawn_point)};
   spawn_point.stall = choose_pending_births(traffic, insertions, spawn_point, state);
   encode_spawn_state(state, spawn_point);
   spawn_point.flags &= ~Entity::kTrappedFlag;
-  if (state.excluded_origins != UINT16_MAX) return;
-  if (!find_open_origin(traffic, spawn_point, 0)) spawn_point.flags |= Entity::kTrappedFlag;
+  if (state.excluded_lanes != UINT16_MAX) return;
+  if (!find_open_origin(traffic, spawn_point)) spawn_point.flags |= Entity::kTrappedFlag;
   append_parked_births(traffic, spawn_point, births);
 }
 
 void advance_spawn_point(const RoadConditions& conditions, Entity& spawn_point, std::vector<Entity>& births) {
   if (spawn_point.is_trapped() && conditions.routes.has_closure_change() &&
-      find_open_origin(conditions, spawn_point, 0)) {
+      find_open_origin(conditions, spawn_point)) {
     spawn_point.flags &= ~Entity::kTrappedFlag;
   }
   if (spawn_point.location == 0 && spawn_point.timer == 0) return;
@@ -253,23 +283,13 @@ void advance_spawn_point(const RoadConditions& conditions, Entity& spawn_point, 
     if (birth.delay_ticks != conditions.tick % kTicksPerDecision + 1) continue;
     Vehicle vehicle = make_next_vehicle(conditions, spawn_point, birth);
     // The origin may have closed since the decision.
-    if (find_open_origin(conditions, spawn_point, ~(1U << birth.origin))) {
+    if (is_origin_open(conditions, spawn_point, birth.origin)) {
       start_vehicle(conditions, vehicle);
       append_birth(conditions, vehicle, spawn_point, births);
     }
     birth = {};
   }
   encode_spawn_state(state, spawn_point);
-}
-
-void sample_birth_queue(const RoadConditions& conditions, const Entity& spawn_point, KeyedSums& sums) {
-  const uint32_t due_count = count_due_vehicles(conditions, spawn_point, conditions.tick);
-  if (due_count == 0) return;
-  std::vector<uint32_t> lanes;
-  visit_birth_lanes(conditions, spawn_point,
-                    [&](const PendingBirth&, const Vehicle& vehicle) { lanes.push_back(vehicle.lane); });
-  for (uint32_t index = 0; index < lanes.size(); ++index)
-    add_birth_queue_term(lanes[index], (due_count + index) / lanes.size(), sums);
 }
 
 }  // namespace throng

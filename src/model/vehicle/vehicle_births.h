@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "entity/keyed_sums.h"
 #include "model/vehicle/lane_insertions.h"
 #include "model/vehicle/traffic.h"
 
@@ -25,8 +24,5 @@ void decide_births(const Traffic& traffic, const InsertionSet& insertions, Entit
 
 /// The part of every step, after any decision: appends the births of the next tick.
 void advance_spawn_point(const RoadConditions& conditions, Entity& spawn_point, std::vector<Entity>& births);
-
-/// Adds the vehicles that wait to be born to the queue of a lane that they will start on.
-void sample_birth_queue(const RoadConditions& conditions, const Entity& spawn_point, KeyedSums& sums);
 
 }  // namespace throng

@@ -26,7 +26,7 @@ uint32_t find_first_arrival(const RoadNetwork& network, uint32_t destination, ui
 
 SpawnState decode_spawn_state(const Entity& spawn_point) {
   SpawnState state;
-  state.excluded_origins = static_cast<uint16_t>(spawn_point.heading | spawn_point.stage << 8);
+  state.excluded_lanes = static_cast<uint16_t>(spawn_point.heading | spawn_point.stage << 8);
   uint64_t words = uint64_t{spawn_point.timer} << 32 | spawn_point.location;
   uint32_t lanes = spawn_point.speed;
   for (PendingBirth& birth : state.births) {
@@ -48,8 +48,8 @@ void encode_spawn_state(const SpawnState& state, Entity& spawn_point) {
   spawn_point.location = static_cast<uint32_t>(words);
   spawn_point.timer = static_cast<uint32_t>(words >> 32);
   spawn_point.speed = static_cast<uint16_t>(lanes);
-  spawn_point.heading = static_cast<uint8_t>(state.excluded_origins);
-  spawn_point.stage = static_cast<uint8_t>(state.excluded_origins >> 8);
+  spawn_point.heading = static_cast<uint8_t>(state.excluded_lanes);
+  spawn_point.stage = static_cast<uint8_t>(state.excluded_lanes >> 8);
 }
 
 VehicleCodec::VehicleCodec(const World& world)

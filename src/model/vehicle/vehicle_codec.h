@@ -16,7 +16,7 @@
 //   progress         the index of its next vehicle
 //   location, timer  16 bits for each pending birth: its origin, delay and speed
 //   speed            4 bits for each pending birth: its lane
-//   heading, stage   SpawnState::excluded_origins
+//   heading, stage   SpawnState::excluded_lanes
 
 namespace throng {
 
@@ -40,8 +40,9 @@ struct SpawnState {
   static constexpr uint32_t kMaxIndexCount = 16;
 
   std::array<PendingBirth, 4> births;
-  /// Bit i is set if origin i is not on a route that the flow takes at present.
-  uint16_t excluded_origins = 0;
+  /// Bit i is set if the flow does not use lane i of its origins at present. The last bit stands for all
+  /// further lanes.
+  uint16_t excluded_lanes = 0;
 };
 
 SpawnState decode_spawn_state(const Entity& spawn_point);

@@ -21,6 +21,11 @@ constexpr int32_t kMinBlockedSeconds = 3;
 constexpr int32_t kEscapeTimeoutSeconds = 15;
 constexpr int32_t kParkingTimeoutSeconds = 60;
 
+bool ends_at_signal(const RoadNetwork& network, uint32_t lane) {
+  const uint32_t junction = network.get_street(lane).end_junction;
+  return junction != kNoIndex && network.junctions[junction].phase_count > 1;
+}
+
 /// Removes the grants from the first one that a closure has made useless, if the front is before its
 /// junction.
 void revoke_closed_grants(const Traffic& traffic, Vehicle& vehicle) {
@@ -132,9 +137,11 @@ uint32_t find_blocking_lane(const Traffic& traffic, const LaneEntry& entry) {
 void follow_leaders(const Traffic& traffic, std::span<DrivingLimits> limits) {
   const LaneEntry* leader = nullptr;
   bool is_behind_head = false;
+  int32_t headway_ticks = 0;
   for (const LaneEntry& entry : traffic.lanes.get_entries()) {
     if (leader == nullptr || leader->lane != entry.lane) {
       is_behind_head = false;
+      headway_ticks = ends_at_signal(traffic.network, entry.lane) ? kSignalHeadwayTicks : kMinHeadwayTicks;
     } else if (entry.vehicle->owned_index != kNoIndex) {
       DrivingLimits& own = limits[traffic.get_index(*entry.vehicle)];
       if (is_behind_head && entry.has_grant())
@@ -142,7 +149,7 @@ void follow_leaders(const Traffic& traffic, std::span<DrivingLimits> limits) {
       const int32_t gap_mm = leader->offset_mm - entry.front_mm;
       const int32_t zipper_distance_mm = entry.measure_zipper_distance_mm(*leader);
       if (gap_mm < compute_leader_range_mm(entry.step_mm))
-        own.limit_step(compute_merging_step_mm(gap_mm, leader->step_mm, zipper_distance_mm));
+        own.limit_step(compute_merging_step_mm(gap_mm, leader->step_mm, zipper_distance_mm, headway_ticks));
       own.is_queued |= entry.step_mm == 0 && leader->step_mm == 0 && gap_mm < compute_claim_mm(0) &&
                        zipper_distance_mm <= 0;
     }

@@ -134,7 +134,7 @@ TEST(RoadClosures, EqualDetoursGiveOneResultOnAnyThreadCount) {
     Hash128 digest_sum;
     for (; !simulation.is_finished(); simulation.advance_tick())
       digest_sum += simulation.get_summary().state.digest;
-    EXPECT_EQ(simulation.get_summary().state.entity_count, 0);
+    EXPECT_EQ(simulation.get_summary().state.agent_count, 0);
     digest_sums.insert(digest_sum);
   }
   EXPECT_EQ(digest_sums.size(), 1);

@@ -39,12 +39,14 @@ TEST(Driving, DrivesOnTheRightAtTheSpeedLimitBetweenTheNearestRoadPoints) {
   const TrafficRun::Trip& east = run.get_trips().at(0);
   EXPECT_EQ(east.birth_tick, 50);
   EXPECT_NEAR(run.locate_entity(east.first).x, 100, 0.01);
-  EXPECT_NEAR(run.locate_entity(east.last).x, 399.5, 0.5);
-  EXPECT_NEAR(east.removal_tick - east.birth_tick, 302, 2);
+  // It leaves when its front, 2.5 m ahead of its position, reaches the point.
+  EXPECT_NEAR(run.locate_entity(east.last).x, 397, 0.5);
+  EXPECT_NEAR(east.removal_tick - east.birth_tick, 298, 2);
+  // Its body is on the road.
   const TrafficRun::Trip& west = run.get_trips().at(1);
-  EXPECT_NEAR(run.locate_entity(west.first).x, 500, 0.01);
-  EXPECT_NEAR(run.locate_entity(west.last).x, 0.5, 0.5);
-  EXPECT_NEAR(west.removal_tick - west.birth_tick, 503, 3);
+  EXPECT_NEAR(run.locate_entity(west.first).x, 497.5, 0.01);
+  EXPECT_NEAR(run.locate_entity(west.last).x, 3, 0.5);
+  EXPECT_NEAR(west.removal_tick - west.birth_tick, 495, 3);
 }
 
 TEST(Driving, TheSafeSpeedIsTheKraussFormula) {
@@ -52,10 +54,11 @@ TEST(Driving, TheSafeSpeedIsTheKraussFormula) {
     for (const double gap : {2.0, 10.0, 35.0}) {
       const double expected_speed = -4.5 + std::sqrt(4.5 * 4.5 + leader_speed * leader_speed + 2 * 4.5 * gap);
       const auto leader_step_mm = static_cast<int32_t>(leader_speed * 100);
-      EXPECT_NEAR(compute_safe_step_mm(static_cast<int32_t>(gap * 1000), leader_step_mm) / 100.0, expected_speed, 0.01);
-      // Behind a leader, it also keeps the standstill gap, and drives in one second at most to 0.5 m from its rear.
+      EXPECT_NEAR(compute_safe_step_mm(static_cast<int32_t>(gap * 1000), leader_step_mm) / 100.0,
+                  expected_speed, 0.01);
+      // Behind a leader, it keeps the standstill gap even if that stops at once.
       EXPECT_NEAR(compute_following_step_mm(static_cast<int32_t>((2.5 + gap) * 1000), leader_step_mm) / 100.0,
-                  std::min(expected_speed, gap + 2), 0.01);
+                  std::min(expected_speed, gap), 0.01);
     }
   }
 }
@@ -73,7 +76,8 @@ TEST(Driving, APlatoonBrakesSmoothlyForALowerLimitAndKeepsItsGaps) {
           std::exchange(speeds.try_emplace(vehicle.id, vehicle.speed).first->second, vehicle.speed);
       // 2.6 and 4.5 m/s2, once per second.
       const int seconds = is_decision_tick(run.get_tick() - 1) ? 1 : 0;
-      EXPECT_THAT(vehicle.speed - previous_speed, AllOf(Ge(-4500 * seconds), Le(2600 * seconds))) << "tick " << run.get_tick();
+      EXPECT_THAT(vehicle.speed - previous_speed, AllOf(Ge(-4500 * seconds), Le(2600 * seconds)))
+          << "tick " << run.get_tick();
       EXPECT_LE(vehicle.speed, run.locate_entity(vehicle).x > 200 ? 5000 : 20000);
     }
   }
@@ -119,7 +123,9 @@ TEST(Driving, ArrivesWhenTheOriginIsTheDestination) {
                  " {id: end, count: 3, from: [200, 0], to: [200, 0], start: 0, end: 0}]\n");
   run.run_to_end();
   EXPECT_EQ(run.count_unfinished(), 0);
-  EXPECT_LT(run.get_tick(), 30);
+  for (const auto& [id, trip] : run.get_trips()) EXPECT_LE(trip.removal_tick - trip.birth_tick, 3) << id;
+  // Two of the origins are so near that they alternate, with one birth per second.
+  EXPECT_LT(run.get_tick(), 60);
 }
 
 TEST(Driving, RejectsAFlowWithoutARoute) {
@@ -132,15 +138,17 @@ TEST(Driving, RejectsAFlowWithoutARoute) {
           AllOf(HasSubstr("scenario.yaml:4: 'cars'"), HasSubstr("(400, 0)"), HasSubstr("one-way"))));
 }
 
-/// Two vehicles that reach the crossing of two roads `delay` seconds apart.
+/// Two vehicles that reach the crossing of two equal roads without a signal `delay` seconds apart.
 std::string make_crossing_roads(std::string_view crossing_vertex, double delay) {
   return kRemoteLevel +
          fmt::format(
              "roads: [{{id: a, line: 'LINESTRING (-100 0, {0} 100 0)', oneway: true}},"
              " {{id: b, line: 'LINESTRING (0 -100, {0} 0 100)', oneway: true}}]\n"
              "vehicles: [{{id: east, count: 1, from: [-100, 0], to: [100, 0], start: {1}, end: {1}}},"
-             " {{id: north, count: 1, from: [0, -100], to: [0, 100], start: 5, end: 5}}]\n",
-             crossing_vertex, 5 + delay);
+             " {{id: north, count: 1, from: [0, -100], to: [0, 100], start: 5, end: 5}}]\n"
+             "junctions: [{2}]\n",
+             crossing_vertex, 5 + delay,
+             crossing_vertex.empty() ? "" : "{id: j, at: [0, 0], control: priority}");
 }
 
 TEST(Junctions, TheFirstToArriveGoesFirstAndThenTheLowerId) {
