@@ -14,7 +14,7 @@ namespace throng {
 /// What every step of a vehicle may read. It contains no other entity.
 struct RoadConditions {
   RoadConditions(const VehicleRules::Tables& tables, const VehicleRoutes& vehicle_routes, Tick step_tick)
-      : network(tables.network),
+      : network(vehicle_routes.get_router().get_network()),
         population(tables.population),
         codec(tables.codec),
         routes(vehicle_routes, step_tick),
@@ -22,11 +22,6 @@ struct RoadConditions {
         tick(step_tick) {}
 
   uint32_t get_second() const { return tick / kTicksPerDecision; }
-
-  /// Whether the closures have changed in a step since the last decision before this one.
-  bool has_recent_closure_change() const {
-    return tick > 0 && routes.has_closure_change_since((tick - 1) / kTicksPerDecision * kTicksPerDecision);
-  }
 
   uint64_t draw_bits(EntityId id, RandomPurpose purpose) const {
     return draw_random_bits(seed, id, purpose, tick);

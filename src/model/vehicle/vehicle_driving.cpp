@@ -44,15 +44,22 @@ void revoke_closed_grants(const Traffic& traffic, Vehicle& vehicle) {
   vehicle.grants.keep_first(count);
 }
 
+/// Whether `turn`, which a junction has granted for the plan of the last decision, is still on the route.
+bool is_grant_on_route(const Traffic& traffic, const Vehicle& vehicle, uint32_t turn) {
+  const PathLane last = get_last_lane(traffic.network, vehicle);
+  return traffic.routes.is_on_blocked_cycle(last.lane) ||
+         traffic.routes.find_route(vehicle, last.lane, last.offset_mm).turn == turn;
+}
+
 void update_grants(const Traffic& traffic, const DrivingLimits& limits, Vehicle& vehicle) {
   const RoadNetwork& network = traffic.network;
-  if (limits.granted_turn != kNoIndex) {
+  if (limits.granted_turn != kNoIndex && is_grant_on_route(traffic, vehicle, limits.granted_turn)) {
     vehicle.detour = traffic.routes.compute_next_detour(vehicle, limits.granted_turn);
     vehicle.grants.append_turn(limits.granted_turn -
                                network.lanes[network.turns[limits.granted_turn].from_lane].turns.first);
   }
   vehicle.grants.keep_first(limits.max_grant_count);
-  if (traffic.has_recent_closure_change()) revoke_closed_grants(traffic, vehicle);
+  if (traffic.routes.get_closures() != ClosureState()) revoke_closed_grants(traffic, vehicle);
 }
 
 /// The step that the speed limits along its path and its acceleration allow.
@@ -162,8 +169,7 @@ bool can_skip_decision(const Traffic& traffic, const Vehicle& vehicle, const Dri
   return limits.is_queued && limits.granted_turn == kNoIndex && limits.max_grant_count == Grants::kMaxCount &&
          (2 * vehicle.id + traffic.get_second()) % kQueueCheckPeriodSeconds >= 2 && vehicle.stall == 0 &&
          (vehicle.planned_turn != kNoIndex || vehicle.planned_arrival != kNoIndex) &&
-         !traffic.has_recent_closure_change() && find_indicated_lane(traffic, vehicle) == kNoIndex &&
-         !traffic.sensor.is_lane_narrow(vehicle.lane);
+         find_indicated_lane(traffic, vehicle) == kNoIndex && !traffic.sensor.is_lane_narrow(vehicle.lane);
 }
 
 void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertions,

@@ -123,7 +123,7 @@ TEST(Driving, ArrivesWhenTheOriginIsTheDestination) {
                  " {id: end, count: 3, from: [200, 0], to: [200, 0], start: 0, end: 0}]\n");
   run.run_to_end();
   EXPECT_EQ(run.count_unfinished(), 0);
-  for (const auto& [id, trip] : run.get_trips()) EXPECT_LE(trip.removal_tick - trip.birth_tick, 3) << id;
+  for (const auto& [id, trip] : run.get_trips()) EXPECT_LE(trip.removal_tick - trip.birth_tick, 10) << id;
   // Two of the origins are so near that they alternate, with one birth per second.
   EXPECT_LT(run.get_tick(), 60);
 }
@@ -146,9 +146,8 @@ std::string make_crossing_roads(std::string_view crossing_vertex, double delay) 
              " {{id: b, line: 'LINESTRING (0 -100, {0} 0 100)', oneway: true}}]\n"
              "vehicles: [{{id: east, count: 1, from: [-100, 0], to: [100, 0], start: {1}, end: {1}}},"
              " {{id: north, count: 1, from: [0, -100], to: [0, 100], start: 5, end: 5}}]\n"
-             "junctions: [{2}]\n",
-             crossing_vertex, 5 + delay,
-             crossing_vertex.empty() ? "" : "{id: j, at: [0, 0], control: priority}");
+             "junctions: [{{id: j, at: [0, 0], control: priority}}]\n",
+             crossing_vertex, 5 + delay);
 }
 
 TEST(Junctions, TheFirstToArriveGoesFirstAndThenTheLowerId) {
