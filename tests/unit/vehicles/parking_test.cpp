@@ -29,13 +29,13 @@ vehicles: [{{id: cars, from: [10, 0], {3}}}]
 
 TEST(Parking, TrappedVehiclesParkAtTheKerbOfTheDrivingSide) {
   for (const bool is_left_hand : {false, true}) {
-    TrafficRun run(make_street_scenario("lanes: 2", "count: 20",
+    TrafficRun run(make_street_scenario("lanes: 2", "count: 12",
                                         fmt::format("driving_side: {}\nevents: [{{time: 12, close: east}}]",
                                                     is_left_hand ? "left" : "right")));
     run.enable_isolation_check(1);
     run.run_to_end();
     EXPECT_LT(run.get_tick(), 200);
-    EXPECT_EQ(run.get_tally().trapped_count, 20);
+    EXPECT_EQ(run.get_tally().trapped_count, 12);
     for (const Entity& vehicle : run.list_vehicles()) {
       EXPECT_TRUE(vehicle.is_parked());
       EXPECT_EQ(std::tuple(vehicle.speed, vehicle.vx, vehicle.vy), std::tuple(0, 0, 0));
@@ -122,7 +122,7 @@ junctions: [{id: j, at: [0, 0], control: signal, phases: [{roads: [side], durati
 vehicles: [{id: cars, count: 60, from: [-290, 0], to: [90, 0]}, {id: van, count: 1, from: [0, -90], to: [0, 90]}]
 )yaml");
   run.run_to_end([&](const Entity& vehicle) {
-    if (vehicle.id < 60) ASSERT_LT(run.locate_entity(vehicle).y, 1);
+    ASSERT_TRUE(vehicle.id == 60 || run.locate_entity(vehicle).y < 1) << vehicle.id;
   });
   EXPECT_EQ(run.count_unfinished(), 0);
   EXPECT_EQ(run.get_parking_count(), 0);

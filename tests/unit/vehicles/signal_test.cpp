@@ -90,7 +90,9 @@ TEST(Signals, AnActuatedSignalStaysGreenWithoutOtherDemandAndServesANewOneWithin
 }
 
 TEST(Signals, ASignalIsNoAgentAndDoesNotKeepARunGoing) {
-  TrafficRun run(make_signal_scenario("level: ground", "{id: north, count: 2, from: [0, -50], to: [0, 60]}"));
+  TrafficRun run(make_signal_scenario("level: ground",
+                                      "{id: north, count: 1, from: [0, -50], to: [0, 60]}, {id: east, count: "
+                                      "1, from: [-50, 0], to: [60, 0]}"));
   run.run_to_end();
   EXPECT_LT(run.get_tick(), 200);
   EXPECT_EQ(run.get_total_tally().birth_count, 2);
@@ -111,7 +113,7 @@ TEST(Signals, OnlyPositionsChangeBetweenDecisionsAndAQueueKeepsItsBytes) {
     run.advance_tick();
     const std::vector<Entity> vehicles = run.list_vehicles();
     ASSERT_EQ(vehicles.size(), 20);
-    if (run.get_tick() > 1000) ASSERT_EQ(vehicles, previous) << run.get_tick();
+    ASSERT_TRUE(run.get_tick() <= 1000 || vehicles == previous) << run.get_tick();
     for (size_t index = 0; index < vehicles.size() && !is_decision; ++index) {
       Entity expected = previous[index];
       std::tie(expected.position, expected.vx, expected.vy) =
