@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(throng VERSION 0.1.0 LANGUAGES C CXX)
 
 option(THRONG_BUILD_TESTS "Build the tests and benchmarks" ON)
+option(THRONG_UNITY_BUILD "Compile each source directory as one file: faster, but it hides missing includes" OFF)
 set(THRONG_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
 
 if(NOT CMAKE_BUILD_TYPE)
@@ -13,6 +14,11 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+find_program(CCACHE_PROGRAM ccache)
+if(CCACHE_PROGRAM)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
+endif()
 
 # Bit-identical results on every processor require -ffp-contract=off (journal/arithmetic.md).
 add_compile_options(-ffp-contract=off -fno-math-errno -Wall -Wextra -Wno-missing-field-initializers)

@@ -46,3 +46,11 @@ def pytest_runtest_makereport():
     if report.when == "call" and report.passed and (lines := list_crash_lines(report.capstderr)):
         report.outcome, report.longrepr = "failed", "\n".join(lines)
     return report
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Spreads the long tests of promises/ over the start of each worker's share under --dist worksteal."""
+    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    ordered = sorted(items, key=lambda item: item.path.parent.name != "promises")
+    items[:] = [item for worker in range(worker_count) for item in ordered[worker::worker_count]]

@@ -1,0 +1,28 @@
+# shellcheck shell=bash
+# Runs commands side by side. Each output line gets the name of its stage, and each stage reports its times.
+
+stage_names=()
+stage_process_ids=()
+
+# run_stage NAME COMMAND...
+run_stage() {
+  local name=$1 TIMEFORMAT='stage time: %0R s elapsed, %0U s user, %0S s system'
+  shift
+  { time (set -e && "$@"); } 2>&1 | sed -u "s/^/[$name] /"
+}
+
+# start_stage NAME COMMAND...
+start_stage() {
+  run_stage "$@" &
+  stage_names+=("$1")
+  stage_process_ids+=($!)
+}
+
+# Waits for all started stages, and fails if any has failed.
+wait_for_stages() {
+  local index failed_names=()
+  for index in "${!stage_process_ids[@]}"; do
+    wait "${stage_process_ids[index]}" || failed_names+=("${stage_names[index]}")
+  done
+  [ "${#failed_names[@]}" -eq 0 ] || { echo "FAILED stages: ${failed_names[*]}" >&2 && return 1; }
+}
