@@ -10,7 +10,7 @@ constexpr size_t kMaxScannedDestinationCount = 8;
 /// Bounds a thread's scratch memory when whole regions move.
 constexpr size_t kMaxSelectionSize = 4096;
 
-struct Scratch {
+struct RoutingScratch {
   ClassPositions selected;
   std::vector<uint32_t> outlier_indices;
   /// By the recursion depth of deliver_positions, which halves fewer than 2^32 destinations.
@@ -20,8 +20,8 @@ struct Scratch {
   PositionColumns owned;
 };
 
-Scratch& get_scratch() {
-  thread_local Scratch scratch;
+RoutingScratch& get_routing_scratch() {
+  thread_local RoutingScratch scratch;
   return scratch;
 }
 
@@ -68,7 +68,7 @@ size_t EntityRouter::deliver_selection(const Delivery& delivery, const ClassPosi
 }
 
 size_t EntityRouter::deliver_entities(const Delivery& delivery) const {
-  Scratch& scratch = get_scratch();
+  RoutingScratch& scratch = get_routing_scratch();
   size_t arrival_count = 0;
   for (size_t begin = 0; begin < delivery.entities.size(); begin += kMaxSelectionSize) {
     for (PositionColumns& columns : scratch.selected) columns.row_count = 0;
@@ -91,7 +91,7 @@ size_t EntityRouter::deliver_positions(const Delivery& delivery, const PositionC
     }
     return arrival_count;
   }
-  PositionColumns& matches = get_scratch().halves[depth];
+  PositionColumns& matches = get_routing_scratch().halves[depth];
   for (const auto half :
        {destinations.first(destinations.size() / 2), destinations.subspan(destinations.size() / 2)}) {
     Box3 box = kEmptyBox;
@@ -104,7 +104,7 @@ size_t EntityRouter::deliver_positions(const Delivery& delivery, const PositionC
 
 size_t EntityRouter::fill_transfer(const Delivery& delivery, const PositionColumns& positions,
                                    const Destination& destination) {
-  Scratch& scratch = get_scratch();
+  RoutingScratch& scratch = get_routing_scratch();
   scratch.read_boxes.clear();
   for (const ReadArea& area : destination.read_areas) {
     if (const Box3 box = area.compute_box(delivery.vehicles); !box.is_empty())

@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kMinSnapshotEntityCount = 256;
 
 /// One thread's scratch memory, which outlasts the shards that use it.
-struct Scratch {
+struct BatchScratch {
   StepWorkspace workspace;
   std::vector<Entity> owned;
   std::vector<Entity> ghosts;
@@ -23,8 +23,8 @@ struct Scratch {
   std::vector<uint32_t> departed_indices;
 };
 
-Scratch& get_scratch() {
-  thread_local Scratch scratch;
+BatchScratch& get_batch_scratch() {
+  thread_local BatchScratch scratch;
   return scratch;
 }
 
@@ -120,7 +120,7 @@ std::span<Entity> TickComputation::take_entities(std::span<const EntityExchange:
 }
 
 void TickComputation::step_batch(size_t batch_index) {
-  Scratch& scratch = get_scratch();
+  BatchScratch& scratch = get_batch_scratch();
   const RegionBatch& batch = plan_->sources->batches[batch_index];
   SourceBatchResult& result = source_results_[batch_index];
   const std::span<const Entity> owned = concatenate_entities(*plan_->sources, batch, scratch.owned);
@@ -161,7 +161,7 @@ void TickComputation::record_costs(const RegionBatch& batch, size_t ghost_count,
 }
 
 void TickComputation::route_output(const RegionBatch& batch, StepOutput& output) {
-  std::vector<uint32_t>& removed_indices = get_scratch().removed_indices;
+  std::vector<uint32_t>& removed_indices = get_batch_scratch().removed_indices;
   std::span<Entity> births = output.births;
   KnownVehicles vehicles;
   if (kind_ == Kind::kStepped) vehicles = output.vehicle_positions;
@@ -183,7 +183,7 @@ void TickComputation::route_output(const RegionBatch& batch, StepOutput& output)
 }
 
 void TickComputation::route_source(size_t source, const SourceEntities& stepped) {
-  Scratch& scratch = get_scratch();
+  BatchScratch& scratch = get_batch_scratch();
   const Region& region = plan_->sources->regions[source];
   RegionState& state = *plan_->sources->states[source];
   plan_->exchange.route_source(source, stepped, scratch.transfers, scratch.departed_indices);
@@ -249,7 +249,7 @@ void TickComputation::decode_message(size_t sender, ByteSpan payload) {
 
 std::vector<EntityTransfer> TickComputation::route_received_entities(size_t sender,
                                                                      std::span<const Entity> entities) const {
-  EntityTransferBuilder& builder = get_scratch().transfers;
+  EntityTransferBuilder& builder = get_batch_scratch().transfers;
   builder.clear_transfers();
   plan_->exchange.route_received_entities(sender, entities, builder);
   return builder.take_transfers(plan_->exchange.get_producer(source_results_.size() + sender).link_count);

@@ -13,7 +13,7 @@ constexpr Duration kPollInterval = 10ms;
 /// Bounds one batch of a fork's shared ticks, and so its time on the event loop. The size is an estimate of
 /// the decoded bytes.
 constexpr size_t kMaxSharedBatchSize = 1 << 20;
-constexpr Duration kRetryDelay = 300ms;
+constexpr Duration kLoadRetryDelay = 300ms;
 /// Lets a new leader load the running run before those that have stopped.
 constexpr Duration kStoppedRunDelay = 2s;
 /// How long to wait for the holders of committed history before recomputing it.
@@ -48,7 +48,7 @@ RunArchive::RunArchive(Environment& environment, NodeClient& node_client, RunTab
 }
 
 void RunArchive::retry_step(void (RunArchive::*step)()) {
-  scheduler_.start_timer(kRetryDelay, [this, step] { (this->*step)(); });
+  scheduler_.start_timer(kLoadRetryDelay, [this, step] { (this->*step)(); });
 }
 
 void RunArchive::handle_spec_load() {

@@ -3,7 +3,7 @@
 namespace throng {
 namespace {
 
-constexpr Duration kFetchTimeout = std::chrono::seconds(30);
+constexpr Duration kRefillFetchTimeout = std::chrono::seconds(30);
 /// Leaves the node's link to the running run.
 constexpr int kMaxPendingFetchCount = 4;
 
@@ -62,7 +62,7 @@ void RecordRefiller::fetch_frames(const std::shared_ptr<Refill>& refill) {
       refill->fetched.push_back(std::move(*answer));
       fetch_frames(refill);
     };
-    messenger_.start_call(fetch.address(), Channel::kBulk, std::move(envelope), nullptr, kFetchTimeout,
+    messenger_.start_call(fetch.address(), Channel::kBulk, std::move(envelope), nullptr, kRefillFetchTimeout,
                           scheduler_.guard_callback(accept_reply));
   }
 }

@@ -6,7 +6,7 @@ namespace throng {
 namespace {
 
 /// At most 4 MB per second.
-constexpr uint64_t kChunkSize = 1'000'000;
+constexpr uint64_t kScrubChunkSize = 1'000'000;
 constexpr Duration kChunkInterval = std::chrono::milliseconds(250);
 /// Between the chunks of an initial scrub on a node that computes.
 constexpr Duration kInitialChunkInterval = std::chrono::milliseconds(40);
@@ -24,7 +24,7 @@ bool has_record(const std::vector<RecordSpan>& spans, const RecordId& id) {
 /// Verifies the ticks of `sweep` until `size` reaches that of a chunk. Returns the count of damaged records.
 uint64_t verify_ticks(const SegmentStore& store, SpanSweep& sweep, uint64_t size) {
   std::vector<RecordId> missing_records;
-  for (; size < kChunkSize && !sweep.is_finished(); size += kTickCost) {
+  for (; size < kScrubChunkSize && !sweep.is_finished(); size += kTickCost) {
     TickRecords records = sweep.take_tick();
     for (const Frame& frame : store.take_whole_records(records.generation, records.tick, records.regions)) {
       for (const Record& record : frame.records) size += record.payload.size();
@@ -90,7 +90,7 @@ struct RecordScrubber::Scrub {
       history_keys = store.list_history_batches(history_tag);
     }
     uint64_t size = 0;
-    while (size < kChunkSize && !history_keys.empty()) {
+    while (size < kScrubChunkSize && !history_keys.empty()) {
       const BatchSet keys = select_last_batches(history_keys, 1);
       for (const Bytes& batch : store.read_history_batches(keys, history_tag))
         size += kTickCost + batch.size();
