@@ -10,4 +10,6 @@
   200,000 positions 0.9 s; 160 and 1,600 blocks take 0.5 and 6.8 s.
 - **Cost:** Overlaps beyond the first 1,000 of a level are not counted.
 - **Test:** `Placement.SearchForOverlapsIsBounded`. The times have no test, because it would depend on the machine.
-- **Open:** The import still grows faster than its input. On a loaded machine, 1,600 blocks took 7.3 to 8.6 CPU seconds, and up to 30 times as long as 160.
+- **Fixed later:** On a loaded machine, 1,600 blocks took 7.3 to 8.6 CPU seconds, and up to 30 times as long as 160. Confined to four cores, grids of 169, 1,600 and
+  6,400 blocks took 0.48, 3.6 and 15.6 s, which is linear. Cutting the floor into tiles was 45% of that: it ran twice, with a union at every level.
+  It now runs once, and unites only the tiles and nearly empty boxes. With origins, no area is compared with its neighbours. The grids take 0.30, 2.3 and 9.8 s.

@@ -38,6 +38,8 @@ void add_import_command(CLI::App& app) {
       ->required();
   CLI::Option* agents = add_integer_option(*command, "--agents", options->osm.agent_count,
                                            "Births in all; by default one per 50 m2 of walkable area");
+  add_integer_option(*command, "--vehicles", options->osm.vehicle_count,
+                     "Cars among the agents, by default 1%; or beside --population");
   CLI::Option* population =
       command->add_option("--population", options->osm.population_path, "GeoJSON areas with head counts")
           ->type_name("FILE")

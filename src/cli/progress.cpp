@@ -45,7 +45,7 @@ void ProgressLine::print_line(const Sample& start, bool is_last) {
   const double seconds = std::chrono::duration<double>(latest_.time - start.time).count();
   const double rate = seconds > 0 ? (static_cast<double>(latest_.tick) - start.tick) / seconds : 0;
   line_.print_text(
-      fmt::format("tick {}, {:.1f} ticks/s, {} agents left{}", latest_.tick, rate, latest_.agent_count,
+      fmt::format("tick {}, {:.1f} ticks/s, {} agents present{}", latest_.tick, rate, latest_.agent_count,
                   latest_.region_count > 0 ? fmt::format(", {} regions", latest_.region_count) : ""),
       is_last);
 }

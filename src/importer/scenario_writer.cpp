@@ -166,6 +166,7 @@ class ScenarioWriter {
     std::string text = fmt::format("{}, profile: {}{}", format_id_and_level(cohort),
                                    format_id(scenario_.profiles[cohort.profile]), format_period(cohort));
     if (cohort.start_delay.max > 0) text += ", start_delay: " + format_distribution(cohort.start_delay);
+    if (cohort.departure) text += ", departure: " + format_distribution(*cohort.departure);
     if (!cohort.via.empty()) text += ", via: [" + join_items(cohort.via, format_via) + "]";
     text += format_exits(cohort.exits);
     if (cohort.area.empty()) return text + ", positions: " + format_pairs(cohort.positions);

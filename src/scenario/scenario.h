@@ -100,7 +100,7 @@ struct ViaSpec {
   std::optional<Tick> until;
 };
 
-/// A group (present at tick 0) or a source (born between `start` and `end`).
+/// A group (present at tick 0) or a source (born between `start` and `end`, or at their `departure`).
 struct CohortSpec {
   ObjectName name;
   uint32_t level = 0;
@@ -116,6 +116,8 @@ struct CohortSpec {
   std::vector<ViaSpec> via;
   /// Sorted; empty means all exits.
   std::vector<uint32_t> exits;
+  /// Sources only. Its people wait indoors for this many seconds, and then come out at origins.
+  std::optional<Distribution> departure;
 };
 
 struct RoadSpec {

@@ -15,6 +15,7 @@ enum class EntityClass : uint8_t {
   kPedestrian,
   kVehicle,
   kPedestrianSpawnPoint,
+  kOrigin,
   kExitCounter,
   kVehicleSpawnPoint,
 };
@@ -33,6 +34,7 @@ inline constexpr std::array kEntityClasses = {
     EntityClassInfo{EntityClass::kPedestrian, "pedestrian", EntityKind::kPedestrian, 0},
     EntityClassInfo{EntityClass::kVehicle, "vehicle", EntityKind::kVehicle, 0},
     EntityClassInfo{EntityClass::kPedestrianSpawnPoint, "spawn point", EntityKind::kPedestrianSpawnPoint, 0},
+    EntityClassInfo{EntityClass::kOrigin, "origin", EntityKind::kPedestrianSpawnPoint, 0xC0000000},
     EntityClassInfo{EntityClass::kExitCounter, "exit counter", EntityKind::kPedestrianSpawnPoint, 0xE0000000},
     EntityClassInfo{EntityClass::kVehicleSpawnPoint, "vehicle spawn point", EntityKind::kVehicleSpawnPoint,
                     0xF0000000},

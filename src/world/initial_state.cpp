@@ -14,7 +14,7 @@ void place_spawn_points(const World& world, const PlacementBlock& block, const B
   for (uint32_t index = block.first_item; index < block.first_item + block.item_count; ++index) {
     const SpawnPoint& point = population.spawn_points[index];
     if (!box.contains(point.position)) continue;
-    entities.push_back({.id = population.agent_count + index,
+    entities.push_back({.id = population.get_spawn_point_id(index),
                         .position = point.position,
                         .location = point.cell,
                         .cohort = static_cast<uint16_t>(point.cohort),

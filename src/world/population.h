@@ -11,9 +11,13 @@
 #include "world/random.h"
 
 // Entity IDs: the agents of all cohorts are numbered from 0 in cohort order. Pedestrian spawn points follow
-// them, and vehicle spawn points start at kFirstVehicleSpawnPointId.
+// them, except that origins start at kFirstOriginId. Vehicle spawn points start at kFirstVehicleSpawnPointId.
 
 namespace throng {
+
+inline constexpr EntityId kFirstOriginId = get_class_info(EntityClass::kOrigin).first_id;
+/// The Entity::speed of an origin is the number of persons that are still indoors there.
+inline constexpr uint32_t kMaxOriginPersonCount = UINT16_MAX;
 
 inline constexpr EntityId kFirstVehicleSpawnPointId =
     get_class_info(EntityClass::kVehicleSpawnPoint).first_id;
@@ -56,6 +60,8 @@ struct Cohort {
   QuantileTable speed_mm_per_s;
   QuantileTable radius_mm;
   QuantileTable start_delay_ticks;
+  /// Only for a source with origins.
+  QuantileTable departure_ticks;
   uint32_t max_radius_mm = 0;
   uint32_t first_via = 0;
   uint32_t via_count = 0;
@@ -69,7 +75,15 @@ struct Cohort {
   }
 };
 
+/// The people of one area, who wait indoors as no agents, in households of one. They have consecutive IDs,
+/// and depart in that order. The origins of the area take them in turn.
+struct OriginRow {
+  EntityId first_id = 0;
+  uint32_t household_count = 0;
+};
+
 /// A fixed position at which the agents `first_index` + n * `index_stride` of a source are born, in order.
+/// For an origin, these are the households of its row.
 /// It is at least the cohort's maximum radius from walls. Bodies born at two points that are
 /// enabled in the same step never overlap.
 struct SpawnPoint {
@@ -83,8 +97,12 @@ struct SpawnPoint {
   /// Above 1 only where more sources share an area than it has room for spawn points.
   uint32_t period = 1;
   uint32_t phase = 0;
+  /// The OriginRow of an origin, otherwise kNoIndex.
+  uint32_t row = kNoIndex;
 
-  /// The index in the cohort of birth number `birth` (Entity::progress).
+  bool is_origin() const { return row != kNoIndex; }
+
+  /// The index in the cohort or the row of birth number `birth` (Entity::progress).
   uint32_t get_agent_index(uint32_t birth) const { return first_index + birth * index_stride; }
 
   /// Whether the point may give birth in the step from `tick`.
@@ -102,7 +120,8 @@ struct Population {
   std::span<const uint32_t> exit_set_offsets;
   std::span<const uint32_t> exit_set_members;
   std::span<const SpawnPoint> spawn_points;
-  /// The number of agents of all cohorts, which is also the ID of spawn_points[0].
+  std::span<const OriginRow> origin_rows;
+  /// The number of agents of all cohorts.
   uint32_t agent_count = 0;
   /// The cohort of vehicle flow 0.
   uint32_t first_vehicle_cohort = 0;
@@ -116,7 +135,31 @@ struct Population {
                                     exit_set_offsets[exit_set + 1] - exit_set_offsets[exit_set]);
   }
 
-  const SpawnPoint& get_spawn_point(EntityId id) const { return spawn_points[id - agent_count]; }
+  EntityId get_spawn_point_id(uint32_t index) const {
+    return (spawn_points[index].is_origin() ? kFirstOriginId : agent_count) + index;
+  }
+
+  const SpawnPoint& get_spawn_point(EntityId id) const {
+    return spawn_points[id - (id >= kFirstOriginId ? kFirstOriginId : agent_count)];
+  }
+
+  /// The ID of the agent of birth number `birth` at `point`.
+  EntityId get_newborn_id(const SpawnPoint& point, uint32_t birth) const {
+    return (point.is_origin() ? origin_rows[point.row].first_id : cohorts[point.cohort].first_id) +
+           point.get_agent_index(birth);
+  }
+
+  /// The first tick whose state may contain that agent. Household h of a row's H departs at the quantile
+  /// (h + u) / H, with u drawn from its ID, so even a small row follows the distribution closely.
+  Tick draw_due_tick(const SpawnPoint& point, uint32_t birth, uint64_t seed) const {
+    const Cohort& cohort = cohorts[point.cohort];
+    const uint32_t index = point.get_agent_index(birth);
+    if (!point.is_origin()) return cohort.get_due_tick(index);
+    const uint64_t fraction =
+        draw_random_bits(seed, get_newborn_id(point, birth), RandomPurpose::kDeparture) >> 32;
+    const uint64_t probability = (uint64_t{index} << 32 | fraction) / origin_rows[point.row].household_count;
+    return sample_table(cohort.departure_ticks, probability << 32);
+  }
 
   /// The value of `table` at the probability that the high 32 of `random_bits` give, rounded to nearest.
   int32_t sample_table(const QuantileTable& table, uint64_t random_bits) const {

@@ -12,6 +12,7 @@ enum class RandomPurpose : uint32_t {
   kSpeed,
   kRadius,
   kStartDelay,
+  kDeparture,
   /// The first of 256 values each for the rules of pedestrians, routing and vehicles.
   kPedestrianRules = 0x100,
   kRoutingRules = 0x200,

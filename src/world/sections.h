@@ -25,6 +25,7 @@ inline constexpr std::string_view kQuantilesSection = "population.quantiles";
 inline constexpr std::string_view kExitSetOffsetsSection = "population.exit_set_offsets";
 inline constexpr std::string_view kExitSetMembersSection = "population.exit_set_members";
 inline constexpr std::string_view kSpawnPointsSection = "population.spawn_points";
+inline constexpr std::string_view kOriginRowsSection = "population.origin_rows";
 inline constexpr std::string_view kPlacementRunsSection = "population.placement_runs";
 inline constexpr std::string_view kPlacementBlocksSection = "population.placement_blocks";
 

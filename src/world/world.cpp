@@ -17,6 +17,7 @@ Population view_population(const WorldFile& file) {
       .exit_set_offsets = file.get_section<uint32_t>(kExitSetOffsetsSection),
       .exit_set_members = file.get_section<uint32_t>(kExitSetMembersSection),
       .spawn_points = file.get_section<SpawnPoint>(kSpawnPointsSection),
+      .origin_rows = file.get_section<OriginRow>(kOriginRowsSection),
   };
   const std::span<const Cohort> cohorts = population.cohorts;
   if (!cohorts.empty()) population.agent_count = cohorts.back().first_id + cohorts.back().count;

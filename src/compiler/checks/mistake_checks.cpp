@@ -184,6 +184,10 @@ void check_times(const Scenario& scenario, CompileErrors& errors) {
     const auto delay = static_cast<Tick>(group.start_delay.min * kTicksPerSecond);
     check_time(group.name, "start_delay", delay, "none of its agents starts");
   }
+  for (const CohortSpec& source : scenario.sources) {
+    const auto delay = static_cast<Tick>(source.departure.value_or(Distribution()).min * kTicksPerSecond);
+    check_time(source.name, "departure", delay, "none of its agents is born");
+  }
   std::vector<const EventSpec*> events;
   for (const EventSpec& event : scenario.events) events.push_back(&event);
   std::ranges::stable_sort(events, {}, &EventSpec::tick);

@@ -142,6 +142,12 @@ CohortTables build_cohort_tables(const Scenario& scenario) {
         .uninformed_share = static_cast<float>(profile.uninformed_share),
     });
     cohort.max_radius_mm = tables.quantiles[cohort.radius_mm.first + cohort.radius_mm.interval_count];
+    if (spec.departure) {
+      const QuantileTable table = cohort.departure_ticks =
+          quantiles.add_table(*spec.departure, kTicksPerSecond);
+      cohort.start = tables.quantiles[table.first];
+      cohort.end = tables.quantiles[table.first + table.interval_count];
+    }
     for (const ViaSpec& via : spec.via) tables.vias.push_back({via.zone, via.until.value_or(kNoTick)});
     next_id += spec.count;
   }

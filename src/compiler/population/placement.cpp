@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "compiler/checks/mistake_checks.h"
 #include "compiler/population/cohort_tables.h"
+#include "compiler/population/origins.h"
 #include "compiler/population/row_packing.h"
 #include "routing/route_graph.h"
 #include "world/sections.h"
@@ -35,6 +36,14 @@ uint32_t count_spawn_points(const CohortSpec& source, size_t source_count) {
   const double for_rate = source.count * kBirthIntervalTicks / (source.end - source.start + 1);
   const double for_spread = std::min(measure_area(source.area) / kSpawnPointAreaM2, limit);
   return static_cast<uint32_t>(std::ceil(std::min<double>(source.count, std::max(for_rate, for_spread))));
+}
+
+/// The origins that `cohort` needs, so that none delays its births at the rate of the middle half.
+uint32_t count_required_origins(const Population& population, const Cohort& cohort) {
+  const int32_t middle_ticks = population.sample_table(cohort.departure_ticks, uint64_t{3} << 62) -
+                               population.sample_table(cohort.departure_ticks, uint64_t{1} << 62);
+  const double share = std::max(kBirthIntervalTicks / (2.0 * middle_ticks + 1), 1.0 / kMaxOriginPersonCount);
+  return static_cast<uint32_t>(std::ceil(cohort.count * std::min(share, 1.0)));
 }
 
 /// Calls `visit(run, index in the run, position)` for each position of `runs`, as seed 0 gives it.
@@ -80,11 +89,14 @@ class LevelPlacer {
   void place_cohorts(std::span<const uint32_t> cohorts, ThreadPool& pool) {
     std::vector<PackingRequest> groups;
     std::vector<PackingRequest> sources;
+    std::vector<PackingRequest> residents;
     for (const uint32_t index : cohorts) {
       const CohortSpec& spec = get_cohort_spec(scenario_, index);
       const PackingRequest request{index, &population_.cohorts[index], &spec.area,
                                    compute_area_box(spec.area), spec.count};
-      if (request.cohort->kind == Cohort::Kind::kSource) {
+      if (spec.departure) {
+        residents.emplace_back(request).count = count_required_origins(population_, *request.cohort);
+      } else if (request.cohort->kind == Cohort::Kind::kSource) {
         sources.emplace_back(request).count = count_spawn_points(spec, scenario_.sources.size());
       } else if (spec.positions.empty()) {
         groups.push_back(request);
@@ -97,8 +109,10 @@ class LevelPlacer {
     append_results(runs, groups, pool, [&](auto requests, ThreadPool& task_pool) {
       return place_groups(bodies, requests, task_pool);
     });
+    place_origins(residents, sources, pool);
     append_results(spawn_points, sources, pool,
                    [&](auto requests, ThreadPool& task_pool) { return place_sources(requests, task_pool); });
+    assign_origin_phases(spawn_points, population_, pool);
     sort_items(runs, [](const PlacementRun& run) { return get_box_center({run.start, run.end}); }, pool);
     sort_items(
         spawn_points, [](const SpawnPoint& point) { return Point2{point.position.x, point.position.y}; },
@@ -266,6 +280,25 @@ class LevelPlacer {
     return result;
   }
 
+  /// Those of `requests` whose area has no wall are added to `sources`, whose points are spread over their
+  /// area.
+  void place_origins(Requests requests, std::vector<PackingRequest>& sources, ThreadPool& pool) {
+    if (requests.empty()) return;
+    const OriginFinder finder(scenario_, mesh_, reachability_, level_, pool);
+    std::vector<Packing> packings(requests.size());
+    pool.run_loop(requests.size(),
+                  [&](size_t index, size_t) { packings[index] = finder.find_origins(requests[index]); });
+    for (size_t index = 0; index < requests.size(); ++index) {
+      if (packings[index].runs.empty()) {
+        sources.push_back(requests[index]);
+        continue;
+      }
+      report_outcomes(requests.subspan(index, 1), packings[index]);
+      add_spawn_points(requests.subspan(index, 1), packings[index], {}, spawn_points);
+    }
+    std::ranges::sort(sources, {}, &PackingRequest::cohort_index);
+  }
+
   /// When the sources cannot each have a point of their own, they take turns in `period` independent sets.
   std::vector<SpawnPoint> place_sources(Requests requests, ThreadPool& pool) const {
     const FixedBodies no_bodies({}, {}, pool);
@@ -307,6 +340,13 @@ class LevelPlacer {
           point.first_index =
               (run.first_id + index) * find_scattering_multiplier(point.index_stride) % point.index_stride;
           point.birth_count = (request->cohort->count - point.first_index - 1) / point.index_stride + 1;
+          const CohortSpec& spec = get_cohort_spec(scenario_, run.cohort);
+          point.row = spec.departure ? run.cohort - scenario_.groups.size() : kNoIndex;
+          if (point.is_origin() && point.first_index == 0 && point.birth_count > kMaxOriginPersonCount) {
+            errors_.add_error(spec.name,
+                              "its area has room for {} origins, which hold at most {} people each",
+                              point.index_stride, kMaxOriginPersonCount);
+          }
           points.push_back(point);
         });
   }
@@ -388,6 +428,11 @@ void add_placement_sections(const Scenario& scenario, const Mesh& mesh, const Po
     }
   }
   if (!errors.has_errors()) check_targets(scenario, reachability, starts, errors);
+  // Each source is one row.
+  std::vector<OriginRow> rows;
+  for (const Cohort& cohort : population.cohorts.subspan(scenario.groups.size(), scenario.sources.size()))
+    rows.push_back({cohort.first_id, cohort.count});
+  writer.add_section(kOriginRowsSection, rows);
   writer.add_section(kPlacementRunsSection, std::move(runs));
   writer.add_section(kSpawnPointsSection, std::move(spawn_points));
   writer.add_section(kPlacementBlocksSection, blocks);

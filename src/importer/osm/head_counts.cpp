@@ -42,7 +42,7 @@ std::string normalize_number(const std::string& text) {
   return text;
 }
 
-std::string trim_spaces(std::string_view text) {
+std::string trim_cell_text(std::string_view text) {
   const size_t start = std::min(text.find_first_not_of(" \t"), text.size());
   return std::string(text.substr(start, text.find_last_not_of(" \t") + 1 - start));
 }
@@ -63,14 +63,14 @@ std::optional<std::string> find_head_count_name(const std::set<std::string>& nam
 }
 
 bool is_numeric_text(std::string_view text) {
-  return try_parse_number(normalize_number(trim_spaces(text))).has_value();
+  return try_parse_number(normalize_number(trim_cell_text(text))).has_value();
 }
 
 double parse_head_count(const YamlNode& value) {
   static const std::regex kAmbiguousPattern(R"(\+?[1-9]\d{0,2}[.,]\d{3})");
   YamlNode number = value;
   if (value.is_json_string) {
-    const std::string text = trim_spaces(value.text);
+    const std::string text = trim_cell_text(value.text);
     if (matches_pattern(text, kAmbiguousPattern)) {
       throw LineError(value.line,
                       "the {} in the head count {} may separate thousands or decimals; write a number "

@@ -25,7 +25,7 @@ constexpr double kMaxMinorMarginM = 50;
 constexpr double kMinCarriagewayCosine = 0.7;
 constexpr double kExitDepthM = 3;
 constexpr double kMinExitDepthM = 0.05;
-constexpr double kLaneWidthM = 3.5;
+constexpr double kMinRoadExitWidthM = 3.5;
 constexpr double kTerminalSideM = 2;
 constexpr double kMaxTerminalDistanceMm = 200'000;
 constexpr const char* kCompassNames[] = {"east", "northeast", "north", "northwest",
@@ -270,7 +270,7 @@ class ExitChooser {
       const Vector2 offset = center - convert_to_vector(get_box_center(box_));
       const std::string side = *std::ranges::max_element(
           kCompassNames, {}, [&](auto& name) { return offset.dot(get_compass_direction(name)); });
-      const double reach_m = std::max(way.width_m, way.road ? kLaneWidthM : 0) / 2 + kMinPassageWidthM;
+      const double reach_m = std::max(way.width_m, way.road ? kMinRoadExitWidthM : 0) / 2 + kMinPassageWidthM;
       site =
           sites_.insert(site, {side + " " + way.name, entry.get_floor_point(),
                                make_exit_area({center, entry.get_inward_direction()}, reach_m, entry.floor)});

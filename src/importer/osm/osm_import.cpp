@@ -207,16 +207,27 @@ class MapImporter {
           std::floor(size * kMaxDensity), size);
     }
     summary_.add_note("assumed: an even population, without --population", fmt::format("{} agents", total));
-    scenario_.vehicles = plan_vehicle_flows(roads_, exits_, total / kVehicleDivisor);
-    assign_vehicle_routes(scenario_, exits_);
-    if (scenario_.vehicles.empty() && total >= kVehicleDivisor && !roads_.empty()) {
+    const uint32_t vehicle_count = options_.vehicle_count.value_or(total / kVehicleDivisor);
+    if (vehicle_count > total) {
+      throw InputError("--vehicles {} exceeds the {} agents in all; raise --agents, which includes them",
+                       vehicle_count, total);
+    }
+    add_vehicles(vehicle_count);
+    if (scenario_.vehicles.empty() && vehicle_count > 0 && !roads_.empty()) {
       summary_.add_note(
           "changed: pedestrians replace the cars, which have no road to start on that leads to an exit",
-          fmt::format("{} agents", total / kVehicleDivisor));
+          fmt::format("{} agents", vehicle_count));
     }
+    return spread_population(site, total - (scenario_.vehicles.empty() ? 0 : vehicle_count), summary_);
+  }
+
+  /// Adds none if no road leads to an exit, which is an error with --vehicles.
+  void add_vehicles(uint32_t count) {
+    scenario_.vehicles = plan_vehicle_flows(roads_, exits_, count);
+    assign_vehicle_routes(scenario_, exits_);
+    if (scenario_.vehicles.empty() && options_.vehicle_count > 0)
+      throw InputError("--vehicles {}: the extract has no road to start on that leads to an exit", count);
     for (VehicleFlowSpec& flow : scenario_.vehicles) flow.name.id = ids_.allocate_id("cars");
-    return spread_population(site, total - (scenario_.vehicles.empty() ? 0 : total / kVehicleDivisor),
-                             summary_);
   }
 
   /// Adds the pockets to `site.excluded_areas` whose way out is too narrow for a body, so that nobody starts
@@ -242,6 +253,7 @@ class MapImporter {
     for (const ExitSite& exit : exits_)
       append_area(site.excluded_areas[exit.center.floor], buffer_area({exit.area}, kExitMarginMm));
     exclude_unreachable_areas(site);
+    if (!options_.population_path.empty()) add_vehicles(options_.vehicle_count.value_or(0));
     const std::vector<OsmCohort> cohorts =
         options_.population_path.empty()
             ? plan_default_agents(site, size)
@@ -252,7 +264,7 @@ class MapImporter {
     uint64_t count = 0;
     for (const VehicleFlowSpec& flow : scenario_.vehicles) count += flow.count;
     for (const auto& [spec, floor] : cohorts) {
-      add_object(spec.end == 0 ? scenario_.groups : scenario_.sources, spec, spec.name.id, floor);
+      add_object(spec.departure ? scenario_.sources : scenario_.groups, spec, spec.name.id, floor);
       count += spec.count;
     }
     if (cohorts.size() > kMaxScenarioCohortCount || count > kMaxScenarioAgentCount) {

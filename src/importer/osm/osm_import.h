@@ -10,6 +10,8 @@ namespace throng {
 struct OsmImportOptions {
   /// Births in all; by default, a count that suits the walkable area.
   std::optional<uint32_t> agent_count;
+  /// The cars among `agent_count`, by default 1%; or beside the population, by default none.
+  std::optional<uint32_t> vehicle_count;
   /// GeoJSON areas with head counts, which replace `agent_count`.
   std::filesystem::path population_path;
   /// The property with the head count; empty to detect it.

@@ -17,15 +17,15 @@ constexpr double kMaxGroupDensity = 2;
 constexpr double kMaxPackingDensity = 6;
 /// At most one pedestrian in this many is a spectator, and as many are passengers.
 constexpr uint32_t kVenueDivisor = 4;
-constexpr Distribution kResidentDelay = {Distribution::Kind::kUniform, 30, 0, 0, 60};
+constexpr Distribution kResidentDeparture = {Distribution::Kind::kUniform, 30, 0, 0, 60};
 constexpr Distribution kVenueDelay = {Distribution::Kind::kUniform, 10, 0, 0, 20};
 /// Less walkable area than this holds no group, in square metres.
 constexpr double kMinGroupSize = 10;
 /// The margins by which a population area without a way grows, until it has one.
 constexpr double kSearchMarginsMm[] = {0, 25'000, 50'000, 100'000, 200'000};
-/// A strip along a wall holds nobody, so an area counts with at most this multiple of its part that is clear
-/// of walls.
-constexpr double kMaxClearSizeFactor = 4;
+/// A population area needs this much room for the centres of bodies, in square metres. A strip along a wall
+/// has none.
+constexpr double kMinClearSize = 2.5;
 
 /// The walkable part of `area` on `floor`, in square metres.
 double measure_walkable(const PopulationSite& site, const Area& area, Floor floor) {
@@ -43,14 +43,15 @@ Area subtract_excluded_areas(const PopulationSite& site, const Area& area, Floor
 /// Groups that share a number of pedestrians in proportion to their capacities.
 class GroupSet {
  public:
-  GroupSet(const PopulationSite& site, const Distribution& start_delay)
-      : site_(site), start_delay_(start_delay) {}
+  /// Each group is a copy of `timing`, with an ID, an area and a count.
+  GroupSet(const PopulationSite& site, CohortSpec timing) : site_(site), timing_(std::move(timing)) {}
 
   /// Returns false, and adds nothing, when too little of `area` is walkable.
   bool add_group(const std::string& name, const Area& area, Floor floor, double density,
                  std::optional<double> seat_count = std::nullopt) {
-    CohortSpec spec = {
-        .name = {name}, .area = subtract_excluded_areas(site_, area, floor), .start_delay = start_delay_};
+    CohortSpec spec = timing_;
+    spec.name.id = name;
+    spec.area = subtract_excluded_areas(site_, area, floor);
     const double size = measure_walkable(site_, spec.area, floor);
     if (size < kMinGroupSize) return false;
     capacity_ +=
@@ -73,20 +74,16 @@ class GroupSet {
 
  private:
   const PopulationSite& site_;
-  Distribution start_delay_;
+  CohortSpec timing_;
   std::vector<OsmCohort> cohorts_;
   std::vector<double> capacities_;
   double capacity_ = 0;
 };
 
-/// A cohort, with the walkable part of its area.
 struct CohortRoom {
   OsmCohort cohort;
-  Area walkable;
-  /// In square metres.
+  /// The part of its area in which the centre of a body can be, in square metres.
   double size = 0;
-
-  double get_density() const { return cohort.spec.count / size; }
 };
 
 /// Finds the ways on which the people of population areas start.
@@ -109,7 +106,7 @@ class RoomFinder {
           if ((candidate != floor) != is_other_floor) continue;
           if (CohortRoom room = measure_room(grown, candidate); room.size > best.size) best = std::move(room);
         }
-        if (best.size < kMinGroupSize) continue;
+        if (best.size < kMinClearSize) continue;
         if (margin_mm > 0)
           summary.add_note("assumed: the people of an area without a way start on the nearest ways",
                            quote_text(population.name));
@@ -127,7 +124,6 @@ class RoomFinder {
 
  private:
   struct FloorIndex {
-    TiledArea walkable;
     /// Where the centre of any body can be.
     TiledArea clear;
     TiledArea excluded;
@@ -137,56 +133,20 @@ class RoomFinder {
     if (!indices_.contains(floor)) {
       const Area& walkable = site_.floors.at(floor);
       indices_.emplace(
-          floor, FloorIndex{TiledArea(walkable),
-                            TiledArea(walkable, make_default_profile().radius.max * kMillimetresPerMetre),
+          floor, FloorIndex{TiledArea(walkable, make_default_profile().radius.max * kMillimetresPerMetre),
                             TiledArea(site_.excluded_areas.contains(floor) ? site_.excluded_areas.at(floor)
                                                                            : Area())});
     }
     const FloorIndex& index = indices_.at(floor);
     const Box2 box = compute_area_box(area);
     CohortRoom room = {{{.area = subtract_areas(area, index.excluded.list_polygons(box))}, floor}};
-    room.walkable = intersect_areas(index.walkable.list_polygons(box), room.cohort.spec.area);
-    room.size = std::min(measure_area(room.walkable),
-                         kMaxClearSizeFactor * measure_area(intersect_areas(index.clear.list_polygons(box),
-                                                                            room.cohort.spec.area)));
+    room.size = measure_area(intersect_areas(index.clear.list_polygons(box), room.cohort.spec.area));
     return room;
   }
 
   const PopulationSite& site_;
   std::map<Floor, FloorIndex> indices_;
 };
-
-/// For each of `rooms`, whether its mean density exceeds kMaxGroupDensity, with the people of the others that
-/// share its ways.
-std::vector<bool> find_crowded_rooms(std::span<const CohortRoom> rooms) {
-  std::vector<Box2> boxes;
-  for (const CohortRoom& room : rooms) boxes.push_back(compute_area_box(room.walkable));
-  ThreadPool pool(1);
-  const BoxIndex index(boxes, pool);
-  std::vector<bool> is_crowded;
-  for (size_t i = 0; i < rooms.size(); ++i) {
-    const CohortRoom& room = rooms[i];
-    double min_density = room.get_density();
-    double max_density = min_density;
-    std::vector<const CohortRoom*> neighbors;
-    index.visit_boxes(boxes[i], [&](uint32_t other) {
-      // A room that is crowded by itself is a source, which occupies nothing at the start.
-      if (other == i || rooms[other].cohort.floor != room.cohort.floor ||
-          rooms[other].get_density() > kMaxGroupDensity)
-        return;
-      max_density += neighbors.emplace_back(&rooms[other])->get_density();
-    });
-    for (const CohortRoom* other : neighbors) {
-      if (min_density > kMaxGroupDensity || max_density <= kMaxGroupDensity) break;
-      const double share =
-          measure_area(intersect_areas(room.walkable, other->cohort.spec.area)) / measure_area(room.walkable);
-      min_density += other->get_density() * share;
-      max_density -= other->get_density() * (1 - share);
-    }
-    is_crowded.push_back(min_density > kMaxGroupDensity);
-  }
-  return is_crowded;
-}
 
 /// Why the people of `population` start nowhere; `area` is its part within the bounds.
 std::string explain_omission(const PopulationSite& site, const PopulationArea& population, const Area& area) {
@@ -205,13 +165,13 @@ std::string explain_omission(const PopulationSite& site, const PopulationArea& p
 }  // namespace
 
 std::vector<OsmCohort> spread_population(const PopulationSite& site, uint32_t count, ImportSummary& summary) {
-  GroupSet spectators(site, kVenueDelay);
+  GroupSet spectators(site, {.start_delay = kVenueDelay});
   for (const WalledStadium& stadium : site.stadiums) {
     if (!spectators.add_group("spectators " + stadium.area->name, stadium.inside, 0, kStadiumDensity,
                               stadium.area->capacity))
       summary.add_note("left out: stadiums that are connected to no exit", quote_text(stadium.area->name));
   }
-  GroupSet passengers(site, kVenueDelay);
+  GroupSet passengers(site, {.start_delay = kVenueDelay});
   const auto add_platform = [&](const std::string& name, const Area& area, Floor floor) {
     if (!passengers.add_group("passengers platform " + name, area, floor, kPlatformDensity))
       summary.add_note("left out: platforms that are connected to no exit", quote_text(name));
@@ -225,7 +185,7 @@ std::vector<OsmCohort> spread_population(const PopulationSite& site, uint32_t co
                  buffer_line(way.points, way.properties.width_m / 2 * kMillimetresPerMetre, false),
                  way.properties.floors.min);
   }
-  GroupSet residents(site, kResidentDelay);
+  GroupSet residents(site, {.departure = kResidentDeparture});
   for (const auto& [floor, walkable] : site.floors) {
     // The floors between storeys are the landings of stairs.
     if (floor % kStoreyHeightMm != 0 && site.floors.size() > 1) continue;
@@ -263,8 +223,7 @@ std::vector<OsmCohort> spread_population(const PopulationSite& site, uint32_t co
 std::vector<OsmCohort> place_population(const PopulationSite& site, std::span<const PopulationArea> areas,
                                         ImportSummary& summary) {
   RoomFinder finder(site);
-  std::vector<CohortRoom> rooms;
-  std::vector<std::string_view> names;
+  std::vector<OsmCohort> cohorts;
   // Rounding the running total keeps the sum of fractional counts, as population grids have them.
   double total = 0;
   std::map<std::string, size_t> omission_counts;
@@ -291,21 +250,8 @@ std::vector<OsmCohort> place_population(const PopulationSite& site, std::span<co
     }
     room->cohort.spec.count = std::llround(total + count) - std::llround(total);
     total += count;
-    if (room->cohort.spec.count == 0) continue;
-    rooms.push_back(std::move(*room));
-    names.push_back(population.name);
-  }
-  const std::vector<bool> is_crowded = find_crowded_rooms(rooms);
-  std::vector<OsmCohort> cohorts;
-  for (size_t i = 0; i < rooms.size(); ++i) {
-    CohortSpec& spec = cohorts.emplace_back(std::move(rooms[i].cohort)).spec;
-    if (is_crowded[i]) {
-      summary.add_note("assumed: people who do not fit on the ways of their area come out as room frees up",
-                       quote_text(names[i]));
-      spec.end = static_cast<Tick>(kResidentDelay.max * kTicksPerSecond);
-    } else {
-      spec.start_delay = kResidentDelay;
-    }
+    room->cohort.spec.departure = kResidentDeparture;
+    if (room->cohort.spec.count > 0) cohorts.push_back(std::move(room->cohort));
   }
   if (cohorts.empty()) {
     std::string causes;

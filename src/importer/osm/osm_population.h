@@ -6,7 +6,7 @@
 
 namespace throng {
 
-/// A group, or a source if it has an `end`. Its level is not set, and its ID is not unique.
+/// A group, or a source if it has a `departure`. Its level is not set, and its ID is not unique.
 struct OsmCohort {
   CohortSpec spec;
   Floor floor = 0;

@@ -18,7 +18,7 @@ constexpr double kBarrierGapMm = 6000;
 constexpr double kStubLengthMm = 1000;
 constexpr double kStubLengthFactor = 0.8;
 /// The IDs of the points at which roads are cut count up from here.
-constexpr int64_t kFirstCutId = int64_t{1} << 62;
+constexpr int64_t kFirstRoadCutId = int64_t{1} << 62;
 
 constexpr uint32_t kVehiclesPerFlow = 10;
 constexpr uint32_t kMaxFlowCount = 1000;
@@ -102,7 +102,7 @@ std::unordered_set<int64_t> find_nodes_with_route(std::span<const OsmWay> roads,
 
 std::vector<OsmWay> list_roads(const OsmMap& map, ImportSummary& summary) {
   const auto is_barrier = [&](int64_t id) { return map.get_node_properties(id).blocks_vehicles; };
-  int64_t next_id = kFirstCutId;
+  int64_t next_id = kFirstRoadCutId;
   std::vector<OsmWay> open_roads;
   for (const OsmWay& way : map.ways) {
     if (way.properties.road) split_way(way, is_barrier, open_roads);

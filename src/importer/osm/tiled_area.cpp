@@ -10,6 +10,8 @@ namespace throng {
 namespace {
 
 constexpr int32_t kMaxTileSideMm = 100'000;
+/// A union of more holes costs more than it saves in the levels below.
+constexpr size_t kMaxUnitedHoleCount = 3;
 
 /// `ring` without its parts outside `box`.
 std::vector<Point2> clip_to_box(std::span<const Point2> ring, const Box2& box) {
@@ -50,15 +52,18 @@ TiledArea::TiledArea(const Area& area, double inset_mm) {
 }
 
 void TiledArea::add_tiles(const Area& area, const Box2& box, double inset_mm) {
+  Area nearby = clip_area(area, box.get_grown(kMillimetresPerMetre));
+  const auto is_simple = [](const Polygon& polygon) { return polygon.holes.size() <= kMaxUnitedHoleCount; };
+  const bool is_tile = std::max(box.max.x - box.min.x, box.max.y - box.min.y) <= kMaxTileSideMm;
   // The union is empty for a box that lies in a hole, which ends the recursion.
-  const Area nearby = unite_polygons(clip_area(area, box.get_grown(kMillimetresPerMetre)));
+  if (is_tile || std::ranges::all_of(nearby, is_simple)) nearby = unite_polygons(nearby);
   if (nearby.empty()) return;
-  const auto axis = box.max.x - box.min.x > box.max.y - box.min.y ? &Point2::x : &Point2::y;
-  if (box.max.*axis - box.min.*axis <= kMaxTileSideMm) {
+  if (is_tile) {
     Area tile = intersect_areas(inset_mm > 0 ? buffer_area(nearby, -inset_mm) : nearby, make_box_area(box));
     if (!tile.empty()) tiles_.push_back(std::move(tile));
     return;
   }
+  const auto axis = box.max.x - box.min.x > box.max.y - box.min.y ? &Point2::x : &Point2::y;
   Box2 halves[] = {box, box};
   halves[0].max.*axis = halves[1].min.*axis = std::midpoint(box.min.*axis, box.max.*axis);
   for (const Box2& half : halves) add_tiles(nearby, half, inset_mm);

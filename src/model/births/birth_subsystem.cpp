@@ -71,11 +71,19 @@ bool has_free_space(const PedestrianCall& call, const Entity& newborn) {
   });
 }
 
-/// Sets the Entity::timer of a spawn point to the due tick of its next birth.
-void schedule_birth(const Population& population, Entity& spawn_point) {
+/// Whether `entity` gives birth to pedestrians; counters have the same kind.
+bool is_birth_point(const Entity& entity) {
+  const EntityClass entity_class = get_entity_class(entity);
+  return entity_class == EntityClass::kPedestrianSpawnPoint || entity_class == EntityClass::kOrigin;
+}
+
+/// Sets the Entity::timer of a spawn point to the due tick of its next birth, and the remaining persons of an
+/// origin.
+void schedule_birth(const RunRules& rules, Entity& spawn_point) {
+  const Population& population = rules.world->get_population();
   const SpawnPoint& point = population.get_spawn_point(spawn_point.id);
-  spawn_point.timer =
-      population.cohorts[point.cohort].get_due_tick(point.get_agent_index(spawn_point.progress));
+  spawn_point.timer = population.draw_due_tick(point, spawn_point.progress, rules.definition.seed);
+  if (point.is_origin()) spawn_point.speed = static_cast<uint16_t>(point.birth_count - spawn_point.progress);
 }
 
 void find_clearances(const PedestrianCall& call) {
@@ -87,8 +95,7 @@ void find_clearances(const PedestrianCall& call) {
   clearances.clear();
   const auto max_radius_mm = static_cast<int32_t>(world.get_header().max_radius_mm);
   for (const Entity* entity : grid.get_spawn_points()) {
-    if (entity->timer >= call.tick || get_entity_class(*entity) != EntityClass::kPedestrianSpawnPoint)
-      continue;
+    if (entity->timer >= call.tick || !is_birth_point(*entity)) continue;
     const Cohort& cohort = population.cohorts[entity->cohort];
     const auto radius_mm = static_cast<int32_t>(cohort.max_radius_mm);
     const auto clearance_mm =
@@ -123,11 +130,10 @@ void step_spawn_point(const PedestrianCall& call, uint32_t index) {
   Entity& entity = call.output.next[index];
   if (entity.timer <= call.tick + 1) {
     const SpawnPoint& point = population.get_spawn_point(entity.id);
-    Entity newborn = {
-        .id = population.cohorts[point.cohort].first_id + point.get_agent_index(entity.progress),
-        .position = point.position,
-        .location = point.cell,
-        .cohort = entity.cohort};
+    Entity newborn = {.id = population.get_newborn_id(point, entity.progress),
+                      .position = point.position,
+                      .location = point.cell,
+                      .cohort = entity.cohort};
     if (point.is_enabled(call.tick) && has_free_space(call, newborn)) {
       initialize_pedestrian(call.rules, call.tick + 1, newborn);
       call.output.births.push_back(newborn);
@@ -135,7 +141,7 @@ void step_spawn_point(const PedestrianCall& call, uint32_t index) {
         call.remove_entity(index);
         return;
       }
-      schedule_birth(population, entity);
+      schedule_birth(call.rules, entity);
       entity.stall = 0;
     } else if (call.tick % kBlockedIntervalTicks == 0 && call.tick >= entity.timer + kBlockedIntervalTicks &&
                entity.stall < kMaxBlockedIntervalCount) {
@@ -149,7 +155,7 @@ void step_spawn_point(const PedestrianCall& call, uint32_t index) {
 
 void BirthSubsystem::create_entities(const Box3&, std::vector<Entity>& entities) const {
   for (Entity& entity : entities) {
-    if (get_entity_class(entity) == EntityClass::kPedestrianSpawnPoint) schedule_birth(population_, entity);
+    if (is_birth_point(entity)) schedule_birth(rules_, entity);
   }
 }
 
@@ -159,8 +165,9 @@ void BirthSubsystem::prepare_step(const StepCall& call) const {
 
 void BirthSubsystem::step_entities(const StepCall& step_call) const {
   const PedestrianCall call(step_call);
-  call.visit_owned(EntityClass::kPedestrianSpawnPoint,
-                   [&](uint32_t index) { step_spawn_point(call, index); });
+  for (const uint32_t index : call.workspace.non_pedestrian_indices) {
+    if (is_birth_point(call.owned[index])) step_spawn_point(call, index);
+  }
 }
 
 }  // namespace throng

@@ -4,12 +4,12 @@
 
 namespace throng {
 
-/// The spawn points of pedestrians.
+/// The spawn points of pedestrians, origins included.
 class BirthSubsystem : public Subsystem {
  public:
   static constexpr SubsystemId kId = SubsystemId::kBirths;
 
-  explicit BirthSubsystem(const RunRules& rules) : population_(rules.world->get_population()) {}
+  explicit BirthSubsystem(const RunRules& rules) : rules_(rules) {}
 
   /// Schedules the first birth of the spawn points that PedestrianSubsystem has placed.
   void create_entities(const Box3& box, std::vector<Entity>& entities) const override;
@@ -18,7 +18,7 @@ class BirthSubsystem : public Subsystem {
   void step_entities(const StepCall& call) const override;
 
  private:
-  const Population& population_;
+  const RunRules& rules_;
 };
 
 }  // namespace throng

@@ -74,6 +74,7 @@ double measure_walk_time(Scenario scenario, const std::string& level_id, double 
   const std::vector<std::string> level_ids = list_ids(scenario.levels);
   scenario.profiles[0].speed = {Distribution::Kind::kConstant, 1, 0, 1, 1};
   scenario.vehicles.clear();
+  scenario.sources.clear();
   scenario.groups = {
       {.name = {"probe"},
        .level = static_cast<uint32_t>(std::ranges::find(level_ids, level_id) - level_ids.begin()),
@@ -176,8 +177,9 @@ TEST_F(OsmImportTest, ImportsEachKindOfObject) {
   EXPECT_THAT(list_ids(scenario.exits),
               UnorderedElementsAre("exit-west-rue-de-l-\xC3\x89glise", "exit-east-rue-de-l-\xC3\x89glise",
                                    "exit-southwest", "exit-southeast"));
-  EXPECT_THAT(list_ids(scenario.groups), ElementsAre("spectators-town-park", "residents"));
-  EXPECT_EQ(scenario.groups[0].count + scenario.groups[1].count, 990);
+  EXPECT_THAT(list_ids(scenario.groups), ElementsAre("spectators-town-park"));
+  EXPECT_THAT(list_ids(scenario.sources), ElementsAre("residents"));
+  EXPECT_EQ(scenario.groups.at(0).count + scenario.sources.at(0).count, 990);
   EXPECT_EQ(scenario.vehicles.at(0).count, 10);
   EXPECT_THAT(list_ids(scenario.connectors), ElementsAre("steps-3"));
   // The steps divide the ground, and the stray path is left out.
@@ -238,7 +240,7 @@ TEST_F(OsmImportTest, RoadsOnTwoFloorsJoinInASharedNode) {
       format_way(1, {1, 2, 3}, "highway=primary#foot=no") +
       format_way(2, {4, 2, 5}, "highway=primary#tunnel=yes") + format_way(3, {6, 7}, "highway=footway");
   Scenario scenario = import_objects(roads);
-  scenario.groups.clear();
+  scenario.sources.clear();
   scenario.vehicles = {{{"car"}, 1, convert_to_world(scenario, 30, 0), convert_to_world(scenario, 170, 0)}};
   expect_complete_evacuation(scenario, 1);
 }
@@ -340,9 +342,10 @@ TEST_F(OsmImportTest, PopulationFilePlacesEveryHeadCount) {
                              format_feature(-150, -1, -144, 1, R"("name": "Tower", "POP": 50)") +
                              format_feature(5000, 0, 5100, 50, R"("name": "Farm", "POP": 7)"));
   const Scenario scenario = import_objects(format_crossing(""), {.population_path = path});
-  ASSERT_THAT(list_ids(scenario.groups), ElementsAre("residents-east", "residents-block"));
-  EXPECT_EQ(scenario.groups[0].count, 120);
-  EXPECT_EQ(scenario.sources.at(0).count, 50);
+  ASSERT_THAT(list_ids(scenario.sources),
+              ElementsAre("residents-east", "residents-block", "residents-tower"));
+  EXPECT_EQ(scenario.sources[0].count, 120);
+  EXPECT_EQ(scenario.sources[2].count, 50);
   EXPECT_THAT(summary_, HasSubstr("'Farm' with 7 people"));
   expect_complete_evacuation(scenario, 200);
 }
@@ -353,7 +356,7 @@ TEST_F(OsmImportTest, BadPopulationFileNamesTheCause) {
                                                 .population_property = property});
   };
   const std::string ambiguous = format_feature(0, -9, 90, 9, R"("day": 40, "night": 9)");
-  EXPECT_EQ(import_population(ambiguous, "night").groups.at(0).count, 9);
+  EXPECT_EQ(import_population(ambiguous, "night").sources.at(0).count, 9);
   EXPECT_THAT([&] { import_population(ambiguous); },
               ThrowsMessage<InputError>(HasSubstr("[day, night] with --population-property")));
   EXPECT_THAT([&] { import_population(format_feature(0, 0, 9, 9, R"("pop": -1)")); },

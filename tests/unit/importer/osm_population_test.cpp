@@ -22,7 +22,7 @@ class OsmPopulationTest : public OsmImportTest {
 
   std::string find_start_level(const std::string& feature) {
     const Scenario scenario = import_population(feature);
-    return scenario.levels[scenario.groups.at(0).level].name.id;
+    return scenario.levels[scenario.sources.at(0).level].name.id;
   }
 };
 
@@ -30,13 +30,13 @@ TEST_F(OsmPopulationTest, SummaryNamesAFeatureWithoutAGeometry) {
   const Scenario scenario = import_population(
       format_feature(-50, -9, 50, 9, R"("pop": 30, "<<": "")") +
       R"({"type": "Feature", "properties": {"name": "abroad", "pop": 7}, "geometry": null})");
-  EXPECT_EQ(scenario.groups.at(0).count, 30);
+  EXPECT_EQ(scenario.sources.at(0).count, 30);
   EXPECT_THAT(summary_, HasSubstr("without a geometry: 'abroad' with 7 persons"));
 }
 
 TEST_F(OsmPopulationTest, RefusesTextWhosePointMaySeparateThousands) {
   const auto import_count = [&](const std::string& value) {
-    return import_population(format_feature(-50, -9, 50, 9, R"("pop": )" + value)).groups.at(0).count;
+    return import_population(format_feature(-50, -9, 50, 9, R"("pop": )" + value)).sources.at(0).count;
   };
   for (const char* value : {R"("4.300")", R"("4.300",)", "'4.300'", R"("+4.300")"}) {
     EXPECT_THAT([&] { import_count(value); }, ThrowsMessage<InputError>(HasSubstr("may separate thousands")));
@@ -47,7 +47,7 @@ TEST_F(OsmPopulationTest, RefusesTextWhosePointMaySeparateThousands) {
 
 TEST_F(OsmPopulationTest, ReadsUnambiguousSeparators) {
   const auto import_count = [&](const std::string& value) {
-    return import_population(format_feature(-150, -9, 150, 9, R"("pop": )" + value)).groups.at(0).count;
+    return import_population(format_feature(-150, -9, 150, 9, R"("pop": )" + value)).sources.at(0).count;
   };
   for (const char* value : {R"("1 204")", "\"1\u00A0204\"", R"("1'204")", R"("1,204.0")", R"("1.204,0")",
                             R"("1204,2")", R"(" 1204 ")"})
@@ -59,7 +59,7 @@ TEST_F(OsmPopulationTest, ReadsUnambiguousSeparators) {
 
 TEST_F(OsmPopulationTest, HeadCountIsOnlyAPropertyThatNamesTheWholePopulation) {
   const auto import_count = [&](const std::string& properties) {
-    return import_population(format_feature(-50, -9, 50, 9, properties)).groups.at(0).count;
+    return import_population(format_feature(-50, -9, 50, 9, properties)).sources.at(0).count;
   };
   for (const char* name : {"TOTAL_POP", "TotPop", "POP20", "Population 2021", "Einwohner", "count"})
     EXPECT_EQ(import_count(fmt::format(R"("OBJECTID": 1, "pop_male": 20, "{}": "41")", name)), 41) << name;
@@ -95,8 +95,8 @@ TEST_F(OsmPopulationTest, GeoJsonMayHaveComments) {
       "// The ward's census {\n" +
       format_feature(-50, -9, 50, 9, "\"name\": \"a // b\", /* \"pop\": 3,\n */ \"pop\": 30 // it's [\n") +
       "# end");
-  EXPECT_EQ(scenario.groups.at(0).count, 30);
-  EXPECT_EQ(scenario.groups.at(0).name.id, "residents-a-b");
+  EXPECT_EQ(scenario.sources.at(0).count, 30);
+  EXPECT_EQ(scenario.sources.at(0).name.id, "residents-a-b");
 }
 
 TEST_F(OsmPopulationTest, AreaOfAnySizeKeepsItsShare) {
@@ -104,7 +104,7 @@ TEST_F(OsmPopulationTest, AreaOfAnySizeKeepsItsShare) {
   for (const double width_m : {50e3, 130e3, 900e3}) {
     const Scenario scenario = import_population(
         format_feature(-width_m, -5000, 0, 5000, fmt::format(R"("pop": {})", width_m * 10)));
-    EXPECT_NEAR(scenario.groups.at(0).count, 140, 1) << width_m;
+    EXPECT_NEAR(scenario.sources.at(0).count, 140, 1) << width_m;
   }
 }
 
@@ -131,9 +131,7 @@ TEST_F(OsmPopulationTest, AreasThatShareAWayCompile) {
   for (int index = 0; index < 30; ++index)
     features += format_feature(-100, 10 + 0.1 * index, -90, 15, R"("pop": 900)");
   const Scenario scenario = import_population(features);
-  // The two that are merely adjacent remain groups.
-  EXPECT_EQ(scenario.groups.size(), 2);
-  EXPECT_EQ(scenario.sources.size(), 30);
+  EXPECT_EQ(scenario.sources.size(), 32);
   EXPECT_NO_THROW(compile_test_world(scenario));
 }
 
@@ -146,10 +144,11 @@ TEST_F(OsmPopulationTest, OnlySpectatorsStartInAStadiumWithACapacity) {
                           format_way(1, {1, 2, 3, 4, 1}, "leisure=stadium#capacity=100") +
                           format_way(2, {5, 6}, "highway=footway");
   const Scenario scenario = import_objects(map, {600});
-  ASSERT_EQ(scenario.groups.size(), 2);
+  ASSERT_EQ(scenario.groups.size(), 1);
+  ASSERT_EQ(scenario.sources.size(), 1);
   EXPECT_EQ(scenario.groups[0].count, 100);
-  EXPECT_EQ(scenario.groups[1].count, 500);
-  EXPECT_LT(measure_area(intersect_areas(scenario.groups[0].area, scenario.groups[1].area)), 1);
+  EXPECT_EQ(scenario.sources[0].count, 500);
+  EXPECT_LT(measure_area(intersect_areas(scenario.groups[0].area, scenario.sources[0].area)), 1);
   EXPECT_THAT([&] { import_objects(map, {15'000}); }, ThrowsMessage<InputError>(HasSubstr("has room for")));
 }
 

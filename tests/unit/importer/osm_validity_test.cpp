@@ -44,7 +44,7 @@ TEST_F(OsmValidityTest, CarsDoNotLeaveThroughAStation) {
   ASSERT_EQ(scenario.exits.size(), 3);
   ASSERT_EQ(scenario.exits[2].name.id, "exit-station");
   EXPECT_THAT(scenario.vehicles.at(0).exits, testing::ElementsAre(0, 1));
-  scenario.groups.clear();
+  scenario.sources.clear();
   expect_complete_evacuation(scenario, 10);
 }
 
@@ -55,6 +55,22 @@ TEST_F(OsmValidityTest, SummaryNamesCarsWithoutARoute) {
   EXPECT_THAT(summary_, testing::HasSubstr("pedestrians replace the cars"));
 }
 
+TEST_F(OsmValidityTest, VehicleCountIsPartOfTheAgentsOrBesideThePopulation) {
+  const std::string nodes = format_nodes(1, {{-200, 0}, {200, 0}});
+  const std::string street = nodes + format_way(1, {1, 2}, "highway=residential");
+  Scenario scenario = import_objects(street, {.agent_count = 100, .vehicle_count = 30});
+  EXPECT_EQ(scenario.sources.at(0).count, 70);
+  expect_complete_evacuation(scenario, 100);
+  const auto census = write_file("census.geojson", format_feature(-50, -9, 50, 9, R"("pop": 20)"));
+  scenario = import_objects(street, {.vehicle_count = 30, .population_path = census});
+  EXPECT_EQ(scenario.sources.at(0).count, 20);
+  EXPECT_EQ(scenario.vehicles.at(0).count, 30);
+  EXPECT_THAT([&] { import_objects(street, {.agent_count = 10, .vehicle_count = 30}); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("exceeds the 10 agents")));
+  EXPECT_THAT([&] { import_objects(nodes + format_way(1, {1, 2}, "highway=footway"), {.vehicle_count = 3}); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("no road to start on")));
+}
+
 TEST_F(OsmValidityTest, RoadThatIsMappedTwiceJoinsAnotherFloor) {
   const Scenario scenario = import_objects(format_bounds(-40, -40, 120, 120) +
                                                format_nodes(1, {{-60, 0}, {60, 0}, {140, 0}, {20, 80}}) +
@@ -62,7 +78,7 @@ TEST_F(OsmValidityTest, RoadThatIsMappedTwiceJoinsAnotherFloor) {
                                                format_way(2, {2, 4, 2}, "highway=residential#level=-1"),
                                            {200});
   Scenario probe = scenario;
-  probe.groups.clear();
+  probe.sources.clear();
   probe.vehicles = {{{"car"}, 1, convert_to_world(scenario, 40, 40)}};
   expect_complete_evacuation(probe, 1);
   EXPECT_NO_THROW(compile_test_world(scenario));
