@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(throng VERSION 0.1.0 LANGUAGES C CXX)
+project(throng VERSION 0.2.0 LANGUAGES C CXX)
 
 option(THRONG_BUILD_TESTS "Build the tests and benchmarks" ON)
 option(THRONG_UNITY_BUILD "Compile each source directory as one file: faster, but it hides missing includes" OFF)

@@ -8,6 +8,13 @@ install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system COMPONENT throng)
 install(FILES throng.env DESTINATION share/throng COMPONENT throng)
 
+# The programs contain code of these header-only and bundled libraries.
+foreach(package libasio-dev libboost1.74-dev libcli11-dev libjs-three libosmium2-dev libprotozero-dev libxxhash-dev
+                nlohmann-json3-dev libfmt-dev libhwy-dev libspdlog-dev)
+  file(REAL_PATH /usr/share/doc/${package}/copyright notice)
+  install(FILES ${notice} DESTINATION share/doc/throng/notices RENAME ${package}.txt COMPONENT throng)
+endforeach()
+
 find_program(ETCD etcd REQUIRED)
 install(PROGRAMS ${ETCD} TYPE BIN COMPONENT dependencies)
 install(CODE [[
@@ -15,6 +22,19 @@ install(CODE [[
        EXECUTABLES "$<TARGET_FILE:throng>" "$<TARGET_FILE:throng-daemon>"
        PRE_EXCLUDE_REGEXES "^(libc|libm|libmvec|libdl|librt|libpthread|libresolv|ld-linux.*)\\.so")
   file(INSTALL ${libraries} DESTINATION "${CMAKE_INSTALL_PREFIX}/lib" FOLLOW_SYMLINK_CHAIN)
+  set(packages etcd-server)
+  foreach(library ${libraries})
+    # With a merged /usr, dpkg knows a library under only one of its paths.
+    get_filename_component(name ${library} NAME)
+    execute_process(COMMAND dpkg-query --search */${name} OUTPUT_VARIABLE owner COMMAND_ERROR_IS_FATAL ANY)
+    string(REGEX MATCH "^[^:,]+" package "${owner}")
+    list(APPEND packages ${package})
+  endforeach()
+  foreach(package ${packages})
+    file(REAL_PATH /usr/share/doc/${package}/copyright notice)
+    file(INSTALL ${notice} DESTINATION "${CMAKE_INSTALL_PREFIX}/share/doc/throng/notices" RENAME ${package}.txt)
+  endforeach()
+  file(INSTALL /usr/share/common-licenses DESTINATION "${CMAKE_INSTALL_PREFIX}/share/doc/throng/notices")
 ]] COMPONENT dependencies)
 
 set(CPACK_GENERATOR DEB TGZ)

@@ -18,6 +18,10 @@ def test_package_runs_the_demo_outside_the_checkout(tmp_path, generator, unpack_
     assert demo.with_name("etcd").exists() == is_self_contained
     libraries = subprocess.check_output(["ldd", demo.with_name("throng")], text=True)
     assert (f"{demo.parent}/../lib/libgeos" in libraries) == is_self_contained
+    (notice_directory,) = (tmp_path / "root").rglob("notices")
+    notices = {path.stem for path in notice_directory.glob("*.txt") if path.stat().st_size > 0}
+    assert {"libjs-three", "libosmium2-dev"} <= notices
+    assert ({"etcd-server", "libgeos-c1v5", "libjemalloc2"} <= notices) == is_self_contained
 
     environment = os.environ | {"PATH": "/usr/bin:/bin"}
     output = subprocess.check_output([demo], cwd=tmp_path, env=environment, text=True)
