@@ -8,9 +8,9 @@ install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system COMPONENT throng)
 install(FILES throng.env DESTINATION share/throng COMPONENT throng)
 
-# The programs contain code of these header-only and bundled libraries.
+# The programs contain code of these libraries, from their headers or their static archives.
 foreach(package libasio-dev libboost1.74-dev libcli11-dev libjs-three libosmium2-dev libprotozero-dev libxxhash-dev
-                nlohmann-json3-dev libfmt-dev libhwy-dev libspdlog-dev)
+                nlohmann-json3-dev libfmt-dev libhwy-dev libspdlog-dev libzstd-dev)
   file(REAL_PATH /usr/share/doc/${package}/copyright notice)
   install(FILES ${notice} DESTINATION share/doc/throng/notices RENAME ${package}.txt COMPONENT throng)
 endforeach()

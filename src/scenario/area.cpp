@@ -50,6 +50,13 @@ Geometry adopt_geometry(GEOSGeometry* geometry) {
   return Geometry(geometry);
 }
 
+bool intersects_geometry(const PreparedGeometry& index, const Geometry& geometry) {
+  constexpr char kGeosException = 2;
+  const char result = GEOSPreparedIntersects_r(context.handle, index.get(), geometry.get());
+  if (result == kGeosException) throw Error("intersection test failed: {}", context.error_message);
+  return result == 1;
+}
+
 std::vector<GEOSGeometry*> release_geometries(std::vector<Geometry> geometries) {
   std::vector<GEOSGeometry*> pointers;
   for (Geometry& geometry : geometries) pointers.push_back(geometry.release());
@@ -217,7 +224,7 @@ std::vector<bool> locate_points(const Area& area, std::span<const Point2> points
   std::vector<bool> is_inside;
   for (const Point2& point : points) {
     const Geometry probe = adopt_geometry(GEOSGeom_createPointFromXY_r(context.handle, point.x, point.y));
-    is_inside.push_back(GEOSPreparedIntersects_r(context.handle, index.get(), probe.get()) == 1);
+    is_inside.push_back(intersects_geometry(index, probe));
   }
   return is_inside;
 }
@@ -256,9 +263,7 @@ std::optional<Point2> find_misplaced_hole(const Polygon& polygon, double ignored
   if (polygon.holes.empty()) return std::nullopt;
   const Geometry shell = make_polygon(polygon.shell, {});
   const PreparedGeometry index(GEOSPrepare_r(context.handle, shell.get()));
-  const auto meets_shell = [&](const Geometry& geometry) {
-    return GEOSPreparedIntersects_r(context.handle, index.get(), geometry.get()) != 0;
-  };
+  const auto meets_shell = [&](const Geometry& geometry) { return intersects_geometry(index, geometry); };
   const double shell_size = std::abs(measure_ring(polygon.shell));
   for (const std::vector<Point2>& hole : polygon.holes) {
     if (hole.size() < 3) continue;

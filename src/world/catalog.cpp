@@ -4,9 +4,9 @@ namespace throng {
 namespace {
 
 constexpr uint64_t kFirstVersion = 1;
-/// Adds Catalog::exit_capacities, and is written only with them.
+/// Adds Catalog::exit_capacities.
 constexpr uint64_t kCapacityVersion = 2;
-/// Adds Catalog::projected_crs, and is written only with it.
+/// Adds Catalog::projected_crs.
 constexpr uint64_t kCrsVersion = 3;
 
 class CatalogWriter {
@@ -105,11 +105,8 @@ uint64_t Catalog::count_agents() const {
 
 Bytes serialize_catalog(const Catalog& catalog) {
   CatalogWriter writer;
-  const uint64_t version = catalog.projected_crs != 0        ? kCrsVersion
-                           : catalog.exit_capacities.empty() ? kFirstVersion
-                                                             : kCapacityVersion;
-  append_varint(writer.bytes, version);
-  transfer_header(writer, catalog, version);
+  append_varint(writer.bytes, kCrsVersion);
+  transfer_header(writer, catalog, kCrsVersion);
   transfer_shapes(writer, catalog);
   return std::move(writer.bytes);
 }

@@ -2,11 +2,13 @@
 
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 
 #include <array>
 #include <asio/connect.hpp>
 #include <asio/use_awaitable.hpp>
 #include <asio/write.hpp>
+#include <atomic>
 
 namespace throng {
 namespace {
@@ -51,8 +53,14 @@ void set_socket_options(tcp::socket& socket, const TcpOptions& options) {
   socket.set_option(tcp::no_delay(true));
   if (socket.remote_endpoint().address().is_loopback()) return;
   socket.set_option(tcp::socket::keep_alive(true));
-  for (const auto& [name, value] : options)
-    ::setsockopt(socket.native_handle(), IPPROTO_TCP, name, &value, sizeof(value));
+  static std::atomic_flag has_logged_failure;
+  for (const auto& [name, value] : options) {
+    if (::setsockopt(socket.native_handle(), IPPROTO_TCP, name, &value, sizeof(value)) == 0) continue;
+    const std::error_code error(errno, std::generic_category());
+    if (has_logged_failure.test_and_set()) continue;
+    spdlog::info("cannot set TCP option {}: {}; before Linux 6.15, a lost packet delays a run by 200 ms",
+                 name, error.message());
+  }
 }
 
 }  // namespace

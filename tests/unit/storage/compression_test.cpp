@@ -54,11 +54,12 @@ TEST(CompressionTest, AFailedAllocationThrowsBadAllocAndTheNextCallSucceeds) {
 }  // namespace
 }  // namespace throng
 
-// These replace the functions of the shared library in this executable.
-ZSTD_CCtx* ZSTD_createCCtx() {
+// NOLINTBEGIN(bugprone-reserved-identifier): the names of the linker's --wrap, which replace zstd's functions
+extern "C" ZSTD_CCtx* __wrap_ZSTD_createCCtx() {
   return ZSTD_createCCtx_advanced(throng::kLimitedAllocator);
 }
 
-ZSTD_DCtx* ZSTD_createDCtx() {
+extern "C" ZSTD_DCtx* __wrap_ZSTD_createDCtx() {
   return ZSTD_createDCtx_advanced(throng::kLimitedAllocator);
 }
+// NOLINTEND(bugprone-reserved-identifier)
