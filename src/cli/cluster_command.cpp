@@ -282,6 +282,20 @@ void execute_recover(const ClusterArguments& arguments) {
   fmt::print("{}\n", live_url);
 }
 
+void execute_cancel(const RunUrl& url) {
+  ClusterClient(url.cluster_url).send_request("POST", "/runs/" + url.run_id + "/cancel");
+}
+
+void execute_delete(const RunUrl& url) {
+  ClusterClient client(url.cluster_url);
+  client.send_request("DELETE", "/runs/" + url.run_id);
+  try {
+    for (const std::string& message : client.get_status().removal_blockers) spdlog::warn("{}", message);
+  } catch (const UnavailableError& error) {
+    spdlog::warn("the run is deleted, but its records may remain: {}", error.what());
+  }
+}
+
 void add_lifecycle_commands(CLI::App& cluster, const std::shared_ptr<ClusterArguments>& arguments) {
   LocalClusterConfig& config = arguments->config;
   const auto add_command = [&](const std::string& name, const std::string& description) -> CLI::App& {
@@ -346,17 +360,14 @@ void add_control_commands(CLI::App& cluster, const std::shared_ptr<ClusterArgume
           [arguments] { ClusterClient(arguments->get_running_url()).post_with_retries("/runs/collect"); });
 
   const auto add_run_command = [&](const std::string& name, const std::string& description,
-                                   const std::string& method, const std::string& suffix) {
+                                   void (*execute)(const RunUrl&)) {
     CLI::App& command = *cluster.add_subcommand(name, description);
     command.add_option("RUN", arguments->run_url, "The run's URL")->required();
-    command.callback([arguments, method, suffix] {
-      const RunUrl url = parse_run_url(arguments->run_url);
-      ClusterClient(url.cluster_url).send_request(method, "/runs/" + url.run_id + suffix);
-    });
+    command.callback([arguments, execute] { execute(parse_run_url(arguments->run_url)); });
   };
-  add_run_command("cancel", "Stop a queued or running run; its committed ticks stay readable", "POST",
-                  "/cancel");
-  add_run_command("delete", "Cancel a run and remove its records from the cluster", "DELETE", "");
+  add_run_command("cancel", "Stop a queued or running run; its committed ticks stay readable",
+                  execute_cancel);
+  add_run_command("delete", "Cancel a run and remove its records from the cluster", execute_delete);
 }
 
 void add_cluster_command(CLI::App& app) {

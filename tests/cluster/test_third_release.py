@@ -79,10 +79,11 @@ def test_deleted_and_thinned_records_stay_until_a_collection(release_directory: 
         return any(release_directory.glob(f"cluster/nodes/*/runs/{run_ids[name]}"))
 
     with start_cluster(release_directory / "cluster") as cluster:
-        for name in ("finished", "cancelled"):
-            run_throng("cluster", "delete", f"{cluster.url}/runs/{run_ids[name]}")
         (blocker,) = wait_until(lambda: cluster.get_status()["removal_blockers"])
         assert "throng cluster collect" in blocker
+        for name in ("finished", "cancelled"):
+            deletion = call_throng("cluster", "delete", f"{cluster.url}/runs/{run_ids[name]}")
+            assert (deletion.returncode, "throng cluster collect" in deletion.stderr) == (0, True)
         assert has_files("cancelled")
 
         cluster.kill_processes(cluster.list_processes("node")[:1])

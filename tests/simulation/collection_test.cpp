@@ -28,7 +28,6 @@ void remove_fork_directory(Server& node) {
 /// manifest. Only they have files of the fork.
 std::vector<Server*> convert_to_second_release(OrphanCluster& cluster) {
   convert_to_earlier_release(cluster, EarlierRelease::kSecond);
-  convert_to_earlier_release(cluster.metadata_before_fork);
   const std::vector<Server*> holders = list_manifest_holders(cluster, kFork);
   for (Server& node : cluster.get_nodes()) {
     if (std::ranges::count(holders, &node) == 0) remove_fork_directory(node);

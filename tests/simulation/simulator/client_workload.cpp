@@ -32,7 +32,8 @@ void wait_for_removal(SimulatedCluster& cluster, RunId run) {
   const std::string description = fmt::format("the files of run {} are removed", run);
   cluster.run_until(description, [&] { return !cluster.has_files(run) || awaits_collection(); });
   if (!cluster.has_files(run)) return;
-  require_condition(cluster.has_lost_references || (cluster.has_lost_metadata() && cluster.has_damaged_disks),
+  // The metadata store may have lost a run before any node had its lifecycle.
+  require_condition(cluster.has_lost_references || cluster.has_lost_metadata(),
                     "run {} of this release awaits a collection", run);
   for (const Server& node : cluster.get_nodes()) {
     if (!node.process) cluster.drain_lost_node(node.id);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/common/messenger.h"
+#include "simulation/simulator/earlier_release.h"
 
 namespace throng {
 namespace {
@@ -56,6 +57,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, RunId run)
       {"stop_metadata_store", &FaultInjector::stop_metadata_store},
       {"lose_metadata_writes", &FaultInjector::lose_metadata_writes},
       {"lose_metadata_store", &FaultInjector::lose_metadata_store},
+      {"hide_later_runs", &FaultInjector::hide_later_runs},
+      {"lose_references", &FaultInjector::lose_references},
       {"add_node", &FaultInjector::add_node},
       {"drain_node", &FaultInjector::drain_node},
   };
@@ -459,6 +462,35 @@ void FaultInjector::lose_metadata_store() {
     if (Server* const leader = cluster.find_leader())
       leader->get_coordinator().recover_runs({}, [](const std::exception_ptr&, const RunRecovery&) {});
   });
+}
+
+void FaultInjector::hide_later_runs() {
+  schedule_undo(20s, [this, metadata = system_.metadata] {
+    if (!is_active_) return;
+    spdlog::info("the cluster restarts with an earlier metadata store");
+    const auto is_later_manifest = [&](const auto& file) {
+      const std::filesystem::path path = file.first;
+      return path.filename() == "manifest" &&
+             !metadata.contains("runs/" + path.parent_path().filename().string());
+    };
+    for (std::deque<Server>* servers : {&cluster_.get_nodes(), &cluster_.get_coordinators()}) {
+      for (Server& server : *servers) {
+        if (!server.process) continue;
+        cluster_.stop_server(server);
+        std::ranges::any_of(server.disk.files, is_later_manifest) ? restart_later(server)
+                                                                  : cluster_.start_server(server);
+      }
+    }
+    cluster_.restore_metadata(metadata);
+  });
+}
+
+void FaultInjector::lose_references() {
+  convert_to_earlier_release(cluster_,
+                             random_.draw_percent(50) ? EarlierRelease::kSecond : EarlierRelease::kThird);
+  for (std::deque<Server>* servers : {&cluster_.get_nodes(), &cluster_.get_coordinators()}) {
+    for (Server& server : *servers) restart_later(server);
+  }
 }
 
 void FaultInjector::add_node() {

@@ -78,6 +78,11 @@ class FaultInjector {
   void stop_metadata_store();
   void lose_metadata_writes();
   void lose_metadata_store();
+  /// Restarts the cluster with an earlier metadata store, at first without the nodes that have the manifest
+  /// of a later run.
+  void hide_later_runs();
+  /// Restarts the cluster with the data of an earlier release.
+  void lose_references();
   void add_node();
   void drain_node();
 

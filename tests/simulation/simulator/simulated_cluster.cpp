@@ -6,6 +6,7 @@
 #include "protocol/common/messenger.h"
 #include "protocol/node.h"
 #include "protocol/node/store/manifest_files.h"
+#include "simulation/simulator/earlier_release.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -138,6 +139,8 @@ std::vector<NodeId> SimulatedCluster::list_holders(RunId run) {
 }
 
 void SimulatedCluster::restore_metadata(std::map<std::string, std::string> metadata) {
+  // A backup from before an upgrade is of the earlier release.
+  if (has_lost_references) convert_to_earlier_release(metadata);
   system_.metadata = std::move(metadata);
   metadata_loss_notice_time_ = get_time() + kMetadataLossNoticeDelay;
   checker_.reset_reported_tick_counts();
