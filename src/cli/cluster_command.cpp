@@ -32,6 +32,7 @@ struct ClusterArguments {
   bool is_json = false;
   NodeId node{};
   bool is_undo = false;
+  bool is_lost = false;
   std::string run_url;
   /// "RUN=HASH".
   std::vector<std::string> worlds;
@@ -230,14 +231,16 @@ std::string describe_drain_wait(const ClusterStatus& status) {
     return fmt::format("copies of {} records; `throng cluster status` names any run that cannot be repaired",
                        status.under_replicated_record_count);
   if (!status.is_audit_pending && !status.removal_blockers.empty())
-    return "nodes or runs that may share its records; " + status.removal_blockers.front();
+    return "the operator: " + status.removal_blockers.front();
   return status.is_audit_pending ? "an audit of the copies" : "a committed tick without the node";
 }
 
 void execute_drain(const ClusterArguments& arguments) {
   ClusterClient client(arguments.get_running_url());
-  const std::string target =
-      fmt::format("/nodes/{}/{}", arguments.node, arguments.is_undo ? "undrain" : "drain");
+  const std::string target = fmt::format("/nodes/{}/{}", arguments.node,
+                                         arguments.is_undo   ? "undrain"
+                                         : arguments.is_lost ? "drain-lost"
+                                                             : "drain");
   client.post_with_retries(target);
   if (arguments.is_undo) return;
   spdlog::info("waiting until other hosts have the regions and records of node {}", arguments.node);
@@ -245,7 +248,7 @@ void execute_drain(const ClusterArguments& arguments) {
   for (;; std::this_thread::sleep_for(kDrainPollInterval)) {
     const ClusterStatus status = client.get_status();
     if (is_node_drained(status, arguments.node)) {
-      // The status does not say whether an unreachable node has records that a missing fork may share.
+      // The status does not say whether an unreachable node has records that await a collection.
       if (!status.removal_blockers.empty()) client.post_with_retries(target);
       break;
     }
@@ -277,6 +280,20 @@ void execute_recover(const ClusterArguments& arguments) {
   spdlog::info("added {} runs to the list, which now has {}", result["runs"].size(),
                client.get_status().runs.size());
   fmt::print("{}\n", live_url);
+}
+
+void execute_cancel(const RunUrl& url) {
+  ClusterClient(url.cluster_url).send_request("POST", "/runs/" + url.run_id + "/cancel");
+}
+
+void execute_delete(const RunUrl& url) {
+  ClusterClient client(url.cluster_url);
+  client.send_request("DELETE", "/runs/" + url.run_id);
+  try {
+    for (const std::string& message : client.get_status().removal_blockers) spdlog::warn("{}", message);
+  } catch (const UnavailableError& error) {
+    spdlog::warn("the run is deleted, but its records may remain: {}", error.what());
+  }
 }
 
 void add_lifecycle_commands(CLI::App& cluster, const std::shared_ptr<ClusterArguments>& arguments) {
@@ -331,21 +348,26 @@ void add_control_commands(CLI::App& cluster, const std::shared_ptr<ClusterArgume
   CLI::App& drain =
       add_command("drain", "Move a node's regions and records to other nodes, without a rollback");
   add_integer_option(drain, "--node", arguments->node, "The node's ID")->required();
-  drain.add_flag("--undo", arguments->is_undo, "Take the node back into service");
+  CLI::Option* const undo = drain.add_flag("--undo", arguments->is_undo, "Take the node back into service");
+  drain
+      .add_flag("--lost", arguments->is_lost,
+                "The node's disk is lost for good, with any run that only it had")
+      ->excludes(undo);
   drain.callback([arguments] { execute_drain(*arguments); });
 
+  add_command("collect", "After an upgrade, with all nodes up: release deleted and thinned records")
+      .callback(
+          [arguments] { ClusterClient(arguments->get_running_url()).post_with_retries("/runs/collect"); });
+
   const auto add_run_command = [&](const std::string& name, const std::string& description,
-                                   const std::string& method, const std::string& suffix) {
+                                   void (*execute)(const RunUrl&)) {
     CLI::App& command = *cluster.add_subcommand(name, description);
     command.add_option("RUN", arguments->run_url, "The run's URL")->required();
-    command.callback([arguments, method, suffix] {
-      const RunUrl url = parse_run_url(arguments->run_url);
-      ClusterClient(url.cluster_url).send_request(method, "/runs/" + url.run_id + suffix);
-    });
+    command.callback([arguments, execute] { execute(parse_run_url(arguments->run_url)); });
   };
-  add_run_command("cancel", "Stop a queued or running run; its committed ticks stay readable", "POST",
-                  "/cancel");
-  add_run_command("delete", "Cancel a run and remove its records from the cluster", "DELETE", "");
+  add_run_command("cancel", "Stop a queued or running run; its committed ticks stay readable",
+                  execute_cancel);
+  add_run_command("delete", "Cancel a run and remove its records from the cluster", execute_delete);
 }
 
 void add_cluster_command(CLI::App& app) {

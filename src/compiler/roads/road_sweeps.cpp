@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/parallel.h"
+#include "world/driving_parameters.h"
 
 namespace throng {
 namespace {
@@ -43,37 +44,70 @@ struct SweptRectangle {
   }
 };
 
+/// The body of a car whose centre is at `center_mm`. `find_pose(offset)` returns the segment that starts
+/// there.
+template <typename PoseFinder>
+SweptRectangle make_body(const PoseFinder& find_pose, int32_t center_mm) {
+  // A body is aligned with the chord between its axles.
+  constexpr int32_t kAxleOffsetMm = 1500;
+  const LaneSegment center = find_pose(center_mm);
+  const Point3 back = find_pose(center_mm - kAxleOffsetMm).start;
+  const Point3 front = find_pose(center_mm + kAxleOffsetMm).start;
+  const FloatVector chord = compute_offset({back.x, back.y}, {front.x, front.y});
+  return {center.start, compute_length(chord) > 1 ? normalize_vector(chord)
+                                                  : FloatVector{center.direction_x, center.direction_y}};
+}
+
+LaneSegment find_path_pose(LanePath path, int32_t offset_mm) {
+  LaneSegment pose = path[find_segment(path, offset_mm)];
+  pose.start = pose.compute_point(offset_mm);
+  return pose;
+}
+
+SweptRectangle make_lane_body(LanePath path, int32_t center_mm) {
+  return make_body([&](int32_t offset_mm) { return find_path_pose(path, offset_mm); }, center_mm);
+}
+
+/// Whether a car with its centre at `center_mm` on `path`, a lane of `arc`, can touch another on the same
+/// way.
+bool touches_neighbor(const RoadMap& map, uint32_t arc, LanePath path, int32_t center_mm) {
+  constexpr int32_t kRangeMm = 2 * kVehicleSpacingMm;
+  const SweptRectangle body = make_lane_body(path, center_mm);
+  const int32_t way_offset_mm =
+      map.graph.convert_offset_mm(arc, map.lanes[arc].convert_to_arc_offset_mm(center_mm));
+  for (const uint32_t other_arc : {arc, arc ^ 1}) {
+    const LaneBundle& lanes = map.lanes[other_arc];
+    for (const LanePath other : lanes.paths) {
+      const int32_t beside_mm =
+          lanes.convert_to_lane_offset_mm(map.graph.convert_offset_mm(other_arc, way_offset_mm));
+      for (int32_t distance_mm = -kRangeMm; distance_mm <= kRangeMm; distance_mm += kVehicleSpacingMm / 8) {
+        const int32_t other_mm = beside_mm + distance_mm;
+        if (other_mm < 0 || other_mm > lanes.get_length_mm() ||
+            (other.data() == path.data() && std::abs(distance_mm) < kVehicleSpacingMm - kPoseSpacingMm))
+          continue;
+        if (body.overlaps(make_lane_body(other, other_mm))) return true;
+      }
+    }
+  }
+  return false;
+}
+
 /// The bodies of a car on one turn, from its front at the stop line to its rear at the start of the next
 /// lane.
 class TurnSweep {
  public:
   TurnSweep(LanePath from, LanePath turn, LanePath to) : length_mm_(get_path_length_mm(turn)) {
-    // A body is aligned with the chord between its axles.
-    constexpr int32_t kAxleOffsetMm = 1500;
     const auto find_pose = [&](int32_t offset_mm) {
-      LanePath path = turn;
-      if (offset_mm < 0) {
-        path = from;
-        offset_mm += get_path_length_mm(from);
-      } else if (offset_mm > length_mm_) {
-        path = to;
-        offset_mm -= length_mm_;
-      }
-      LaneSegment pose = path[find_segment(path, offset_mm)];
-      pose.start = pose.compute_point(offset_mm);
-      return pose;
+      if (offset_mm < 0) return find_path_pose(from, get_path_length_mm(from) + offset_mm);
+      return offset_mm > length_mm_ ? find_path_pose(to, offset_mm - length_mm_)
+                                    : find_path_pose(turn, offset_mm);
     };
     for (int32_t rear_mm = get_rear_offset_mm(0); rear_mm < length_mm_ + kPoseSpacingMm;
          rear_mm += kPoseSpacingMm) {
-      const int32_t center_mm = std::min(rear_mm, length_mm_) + kVehicleHalfLengthMm;
-      const LaneSegment center = find_pose(center_mm);
-      const Point3 back = find_pose(center_mm - kAxleOffsetMm).start;
-      const Point3 front = find_pose(center_mm + kAxleOffsetMm).start;
-      const FloatVector chord = compute_offset({back.x, back.y}, {front.x, front.y});
-      bodies_.push_back({center.start, compute_length(chord) > 1
-                                           ? normalize_vector(chord)
-                                           : FloatVector{center.direction_x, center.direction_y}});
-      box_.add_point({center.start.x, center.start.y});
+      const Point3& center =
+          bodies_.emplace_back(make_body(find_pose, std::min(rear_mm, length_mm_) + kVehicleHalfLengthMm))
+              .center;
+      box_.add_point({center.x, center.y});
     }
     box_ = box_.get_grown(static_cast<int32_t>(kMaxTouchDistanceMm / 2));
   }
@@ -105,11 +139,14 @@ class TurnSweep {
     return std::nullopt;
   }
 
- private:
+  int32_t get_length_mm() const { return length_mm_; }
+
+  /// For the body with this index.
   int32_t get_rear_offset_mm(size_t index) const {
     return std::min(static_cast<int32_t>(index) * kPoseSpacingMm - 2 * kVehicleHalfLengthMm, length_mm_);
   }
 
+ private:
   int32_t length_mm_;
   std::vector<SweptRectangle> bodies_;
   Box2 box_;
@@ -131,18 +168,22 @@ class SweepObstacles {
     const ArcSpan own_point = get_inner_point(movement);
     index_.visit_items(sweep.get_box().get_grown(kLaneWidthMm / 2), 0, [&](const SegmentIndex::Item& item) {
       const Owner& owner = owners_[item.path];
-      if (owner.movement != nullptr ? streets_[owner.street].end_junction == streets_[street].end_junction
-                                    : (owner.street == street && owner.lane == lane) ||
-                                          (owner.street == to_street && owner.lane == turn.to_lane))
-        return;
-      const std::optional<std::pair<int32_t, int32_t>> swept_mm = find_swept_offsets_mm(sweep, *item.segment);
+      const bool is_lane = owner.movement == nullptr;
+      if (!is_lane && streets_[owner.street].end_junction == streets_[street].end_junction) return;
+      // A loop from a junction to itself is ordered at both of its ends.
+      if (is_lane && owner.street == street && street == to_street) return;
+      const std::optional<std::pair<int32_t, int32_t>> swept_mm =
+          find_swept_offsets_mm(sweep, *item.segment,
+                                is_lane && owner.street == street && owner.lane == lane
+                                    ? std::optional(streets_[street].lanes.get_length_mm())
+                                    : std::nullopt,
+                                is_lane && owner.street == to_street && owner.lane == turn.to_lane);
       if (!swept_mm) return;
       const StreetPlan& other = streets_[owner.street];
       const ArcSpan span =
-          owner.movement != nullptr
-              ? get_inner_point(*owner.movement)
-              : ArcSpan{other.span.arc, other.lanes.convert_to_arc_offset_mm(swept_mm->first),
-                        other.lanes.convert_to_arc_offset_mm(swept_mm->second)};
+          !is_lane ? get_inner_point(*owner.movement)
+                   : ArcSpan{other.span.arc, other.lanes.convert_to_arc_offset_mm(swept_mm->first),
+                             other.lanes.convert_to_arc_offset_mm(swept_mm->second)};
       overlaps.push_back(make_way_overlap(layout_.get_map().graph, span, own_point.arc, own_point.begin_mm));
     });
   }
@@ -163,17 +204,27 @@ class SweepObstacles {
     return {span.arc, offset_mm, offset_mm};
   }
 
-  /// The least and greatest offset of the path of `segment` at which a car on it is within `sweep`.
-  static std::optional<std::pair<int32_t, int32_t>> find_swept_offsets_mm(const TurnSweep& sweep,
-                                                                          const LaneSegment& segment) {
+  /// The least and greatest offset of the path of `segment` at which a car on it is within `sweep`. On the
+  /// lane before the turn, which has `source_length_mm`, and on the lane after it, cars keep their distance
+  /// from the one on the turn.
+  static std::optional<std::pair<int32_t, int32_t>> find_swept_offsets_mm(
+      const TurnSweep& sweep, const LaneSegment& segment, std::optional<int32_t> source_length_mm,
+      bool is_target) {
     constexpr float kClearanceMm = 300;
     const float scale = 1 + segment.stretch;
-    const SweptRectangle strip = {segment.compute_point(segment.offset_mm + segment.length_mm / 2),
-                                  {segment.direction_x, segment.direction_y},
-                                  static_cast<float>(segment.length_mm) * scale / 2};
     auto min_mm = static_cast<float>(segment.length_mm);
     float max_mm = -1;
-    for (const SweptRectangle& body : sweep.get_bodies()) {
+    for (size_t index = 0; index < sweep.get_bodies().size(); ++index) {
+      const int32_t rear_mm = sweep.get_rear_offset_mm(index);
+      int32_t begin_mm = segment.offset_mm;
+      int32_t end_mm = segment.get_end_offset_mm();
+      if (is_target) begin_mm = std::max(begin_mm, rear_mm - sweep.get_length_mm() + kVehicleSpacingMm);
+      if (source_length_mm) end_mm = std::min(end_mm, *source_length_mm + rear_mm - kStandstillGapMm);
+      if (begin_mm >= end_mm) continue;
+      const SweptRectangle strip = {segment.compute_point(std::midpoint(begin_mm, end_mm)),
+                                    {segment.direction_x, segment.direction_y},
+                                    static_cast<float>(end_mm - begin_mm) * scale / 2};
+      const SweptRectangle& body = sweep.get_bodies()[index];
       if (!strip.overlaps(body)) continue;
       const float along_mm = segment.compute_along_mm(body.center);
       const float extent_mm = (body.measure_extent_mm(strip.direction) + kClearanceMm) / scale;
@@ -210,6 +261,33 @@ class SweepObstacles {
 };
 
 }  // namespace
+
+std::vector<WayOverlap> list_tight_bends(const RoadMap& map, ThreadPool& pool) {
+  constexpr double kMinGentleCosine = 0.85;
+  const auto add_arc_overlaps = [&](size_t index, std::vector<WayOverlap>& overlaps) {
+    const auto arc = static_cast<uint32_t>(index);
+    const LaneBundle& lanes = map.lanes[arc];
+    for (const LanePath path : lanes.paths) {
+      int32_t center_mm = 0;
+      for (const LaneSegment& segment : path.subspan(1)) {
+        const int32_t end_mm = segment.offset_mm + kVehicleHalfLengthMm;
+        const LaneSegment before = find_path_pose(path, segment.offset_mm - kVehicleHalfLengthMm);
+        if (segment.stretch > -0.2F &&
+            std::min(compute_cosine(before, segment), compute_cosine(before, find_path_pose(path, end_mm))) >
+                kMinGentleCosine)
+          continue;
+        for (center_mm = std::max(center_mm, segment.offset_mm - 2 * kVehicleHalfLengthMm);
+             center_mm <= std::min(end_mm, lanes.get_length_mm()); center_mm += 2 * kPoseSpacingMm) {
+          if (!touches_neighbor(map, arc, path, center_mm)) continue;
+          const ArcSpan span = {arc, lanes.convert_to_arc_offset_mm(center_mm - kVehicleHalfLengthMm),
+                                lanes.convert_to_arc_offset_mm(center_mm + kVehicleHalfLengthMm)};
+          overlaps.push_back(make_way_overlap(map.graph, span, arc, span.begin_mm));
+        }
+      }
+    }
+  };
+  return collect_in_parallel<WayOverlap>(pool, map.lanes.size(), add_arc_overlaps, 256);
+}
 
 std::vector<WayOverlap> list_swept_overlaps(const RoadLayout& layout,
                                             std::span<const std::vector<MovementPlan>> movements,

@@ -21,6 +21,11 @@ constexpr int32_t kMinBlockedSeconds = 3;
 constexpr int32_t kEscapeTimeoutSeconds = 15;
 constexpr int32_t kParkingTimeoutSeconds = 60;
 
+bool ends_at_signal(const RoadNetwork& network, uint32_t lane) {
+  const uint32_t junction = network.get_street(lane).end_junction;
+  return junction != kNoIndex && network.junctions[junction].phase_count > 1;
+}
+
 /// Removes the grants from the first one that a closure has made useless, if the front is before its
 /// junction.
 void revoke_closed_grants(const Traffic& traffic, Vehicle& vehicle) {
@@ -39,15 +44,22 @@ void revoke_closed_grants(const Traffic& traffic, Vehicle& vehicle) {
   vehicle.grants.keep_first(count);
 }
 
+/// Whether `turn`, which a junction has granted for the plan of the last decision, is still on the route.
+bool is_grant_on_route(const Traffic& traffic, const Vehicle& vehicle, uint32_t turn) {
+  const PathLane last = get_last_lane(traffic.network, vehicle);
+  return traffic.routes.is_on_blocked_cycle(last.lane) ||
+         traffic.routes.find_route(vehicle, last.lane, last.offset_mm).turn == turn;
+}
+
 void update_grants(const Traffic& traffic, const DrivingLimits& limits, Vehicle& vehicle) {
   const RoadNetwork& network = traffic.network;
-  if (limits.granted_turn != kNoIndex) {
+  if (limits.granted_turn != kNoIndex && is_grant_on_route(traffic, vehicle, limits.granted_turn)) {
     vehicle.detour = traffic.routes.compute_next_detour(vehicle, limits.granted_turn);
     vehicle.grants.append_turn(limits.granted_turn -
                                network.lanes[network.turns[limits.granted_turn].from_lane].turns.first);
   }
   vehicle.grants.keep_first(limits.max_grant_count);
-  if (traffic.has_recent_closure_change()) revoke_closed_grants(traffic, vehicle);
+  if (traffic.routes.get_closures() != ClosureState()) revoke_closed_grants(traffic, vehicle);
 }
 
 /// The step that the speed limits along its path and its acceleration allow.
@@ -132,9 +144,11 @@ uint32_t find_blocking_lane(const Traffic& traffic, const LaneEntry& entry) {
 void follow_leaders(const Traffic& traffic, std::span<DrivingLimits> limits) {
   const LaneEntry* leader = nullptr;
   bool is_behind_head = false;
+  int32_t headway_ticks = 0;
   for (const LaneEntry& entry : traffic.lanes.get_entries()) {
     if (leader == nullptr || leader->lane != entry.lane) {
       is_behind_head = false;
+      headway_ticks = ends_at_signal(traffic.network, entry.lane) ? kSignalHeadwayTicks : kMinHeadwayTicks;
     } else if (entry.vehicle->owned_index != kNoIndex) {
       DrivingLimits& own = limits[traffic.get_index(*entry.vehicle)];
       if (is_behind_head && entry.has_grant())
@@ -142,7 +156,7 @@ void follow_leaders(const Traffic& traffic, std::span<DrivingLimits> limits) {
       const int32_t gap_mm = leader->offset_mm - entry.front_mm;
       const int32_t zipper_distance_mm = entry.measure_zipper_distance_mm(*leader);
       if (gap_mm < compute_leader_range_mm(entry.step_mm))
-        own.limit_step(compute_merging_step_mm(gap_mm, leader->step_mm, zipper_distance_mm));
+        own.limit_step(compute_merging_step_mm(gap_mm, leader->step_mm, zipper_distance_mm, headway_ticks));
       own.is_queued |= entry.step_mm == 0 && leader->step_mm == 0 && gap_mm < compute_claim_mm(0) &&
                        zipper_distance_mm <= 0;
     }
@@ -155,8 +169,7 @@ bool can_skip_decision(const Traffic& traffic, const Vehicle& vehicle, const Dri
   return limits.is_queued && limits.granted_turn == kNoIndex && limits.max_grant_count == Grants::kMaxCount &&
          (2 * vehicle.id + traffic.get_second()) % kQueueCheckPeriodSeconds >= 2 && vehicle.stall == 0 &&
          (vehicle.planned_turn != kNoIndex || vehicle.planned_arrival != kNoIndex) &&
-         !traffic.has_recent_closure_change() && find_indicated_lane(traffic, vehicle) == kNoIndex &&
-         !traffic.sensor.is_lane_narrow(vehicle.lane);
+         find_indicated_lane(traffic, vehicle) == kNoIndex && !traffic.sensor.is_lane_narrow(vehicle.lane);
 }
 
 void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertions,

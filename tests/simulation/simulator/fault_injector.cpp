@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/common/messenger.h"
+#include "simulation/simulator/earlier_release.h"
 
 namespace throng {
 namespace {
@@ -36,6 +37,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, RunId run)
       {"remove_live_files", &FaultInjector::remove_live_files},
       {"truncate_live_files", &FaultInjector::truncate_live_files},
       {"fail_disk", &FaultInjector::fail_disk},
+      {"fail_syncs", &FaultInjector::fail_syncs},
       {"kill_copy_target", &FaultInjector::kill_copy_target},
       {"clear_caches", &FaultInjector::clear_caches},
       {"empty_disk", &FaultInjector::empty_disk},
@@ -55,6 +57,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, RunId run)
       {"stop_metadata_store", &FaultInjector::stop_metadata_store},
       {"lose_metadata_writes", &FaultInjector::lose_metadata_writes},
       {"lose_metadata_store", &FaultInjector::lose_metadata_store},
+      {"hide_later_runs", &FaultInjector::hide_later_runs},
+      {"lose_references", &FaultInjector::lose_references},
       {"add_node", &FaultInjector::add_node},
       {"drain_node", &FaultInjector::drain_node},
   };
@@ -271,6 +275,13 @@ void FaultInjector::fail_disk() {
   });
 }
 
+void FaultInjector::fail_syncs() {
+  SimulatedDisk& disk = draw_node().disk;
+  disk.has_sync_errors = true;
+  disk.has_truncation_errors = random_.draw_percent(50);
+  schedule_undo(20s, [&disk] { disk.has_sync_errors = disk.has_truncation_errors = false; });
+}
+
 void FaultInjector::kill_copy_target() {
   // The repair of the disk needs copies.
   if (!std::exchange(kills_copy_target_, true)) empty_disk();
@@ -451,6 +462,35 @@ void FaultInjector::lose_metadata_store() {
     if (Server* const leader = cluster.find_leader())
       leader->get_coordinator().recover_runs({}, [](const std::exception_ptr&, const RunRecovery&) {});
   });
+}
+
+void FaultInjector::hide_later_runs() {
+  schedule_undo(20s, [this, metadata = system_.metadata] {
+    if (!is_active_) return;
+    spdlog::info("the cluster restarts with an earlier metadata store");
+    const auto is_later_manifest = [&](const auto& file) {
+      const std::filesystem::path path = file.first;
+      return path.filename() == "manifest" &&
+             !metadata.contains("runs/" + path.parent_path().filename().string());
+    };
+    for (std::deque<Server>* servers : {&cluster_.get_nodes(), &cluster_.get_coordinators()}) {
+      for (Server& server : *servers) {
+        if (!server.process) continue;
+        cluster_.stop_server(server);
+        std::ranges::any_of(server.disk.files, is_later_manifest) ? restart_later(server)
+                                                                  : cluster_.start_server(server);
+      }
+    }
+    cluster_.restore_metadata(metadata);
+  });
+}
+
+void FaultInjector::lose_references() {
+  convert_to_earlier_release(cluster_,
+                             random_.draw_percent(50) ? EarlierRelease::kSecond : EarlierRelease::kThird);
+  for (std::deque<Server>* servers : {&cluster_.get_nodes(), &cluster_.get_coordinators()}) {
+    for (Server& server : *servers) restart_later(server);
+  }
 }
 
 void FaultInjector::add_node() {

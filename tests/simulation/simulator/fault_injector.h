@@ -59,6 +59,7 @@ class FaultInjector {
   void truncate_live_files();
   /// EIO on all operations or on writes, or EROFS.
   void fail_disk();
+  void fail_syncs();
   void clear_caches();
   void kill_copy_target();
   void restore_old_disk();
@@ -77,6 +78,11 @@ class FaultInjector {
   void stop_metadata_store();
   void lose_metadata_writes();
   void lose_metadata_store();
+  /// Restarts the cluster with an earlier metadata store, at first without the nodes that have the manifest
+  /// of a later run.
+  void hide_later_runs();
+  /// Restarts the cluster with the data of an earlier release.
+  void lose_references();
   void add_node();
   void drain_node();
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -164,7 +165,7 @@ TEST(ShortRoads, AJoinedStreetTrapsNobodyWhoseRouteIsOpen) {
   measure_last_tick(make_two_roads(30, "count: 2, to: [15, 0]", "{time: 0, close: second}"));
 }
 
-TEST(KnownIssueTest, AShortRoadAroundAnOriginKeepsItsCapacity) {
+TEST(ShortRoads, AShortRoadAroundAnOriginKeepsItsCapacity) {
   const auto measure_street = [](int half_length) {
     return measure_last_tick(kRemoteLevel + fmt::format(R"yaml(
 roads:
@@ -177,8 +178,7 @@ vehicles:
 )yaml",
                                                         half_length));
   };
-  const double ratio = measure_street(8) / measure_street(100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 1, 0.15), "ratio");
+  EXPECT_EQ(measure_street(8), measure_street(100));
 }
 
 TEST(KnownIssueTest, ADenseGridIsNoSlowerThanOneWithLongerStreets) {
@@ -235,7 +235,7 @@ TEST(ShortRoads, TheRemainderOfAChainDoesNotLengthenAJunction) {
     roads += fmt::format(", {{id: road{0}, line: [[{0}, 0], [{1}, 0]]}}", x, x + 10);
   const TrafficRun run(kRemoteLevel + fmt::format("roads: [{}]\n", roads) +
                        "vehicles: [{id: car, count: 1, from: [-80, 0], to: [140, 0]}]\n");
-  for (const Turn& turn : run.get_network().turns) EXPECT_LT(turn.lane.length_mm, 30000);
+  for (const Turn& turn : run.get_network().turns) EXPECT_LT(turn.length_mm, 30000);
 }
 
 TEST(ShortRoads, VehiclesOnAClosedRoadPassItsShortLastStreet) {

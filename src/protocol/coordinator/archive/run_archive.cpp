@@ -13,7 +13,7 @@ constexpr Duration kPollInterval = 10ms;
 /// Bounds one batch of a fork's shared ticks, and so its time on the event loop. The size is an estimate of
 /// the decoded bytes.
 constexpr size_t kMaxSharedBatchSize = 1 << 20;
-constexpr Duration kRetryDelay = 300ms;
+constexpr Duration kLoadRetryDelay = 300ms;
 /// Lets a new leader load the running run before those that have stopped.
 constexpr Duration kStoppedRunDelay = 2s;
 /// How long to wait for the holders of committed history before recomputing it.
@@ -48,7 +48,7 @@ RunArchive::RunArchive(Environment& environment, NodeClient& node_client, RunTab
 }
 
 void RunArchive::retry_step(void (RunArchive::*step)()) {
-  scheduler_.start_timer(kRetryDelay, [this, step] { (this->*step)(); });
+  scheduler_.start_timer(kLoadRetryDelay, [this, step] { (this->*step)(); });
 }
 
 void RunArchive::handle_spec_load() {
@@ -202,7 +202,7 @@ void RunArchive::finish_loading() {
   repairer_ = std::make_unique<Repairer>(
       environment_, node_client_, inventory_request_, *committer_, std::move(catalog_),
       Repairer::SharedTicks{get_spec().shared_tick_count(), [this] { return find_ancestor_repairer(); },
-                            [this] { return is_parent_deleted(); }});
+                            [this] { return is_parent_deleted(); }, !get_spec().has_run_directory()});
   if (const Tick tick = get_entry().checkpoint_tick(); tick != 0) repairer_->set_checkpoint_tick(tick);
   wire::ScrubRequest scrub;
   *scrub.mutable_runs() = get_lineage();

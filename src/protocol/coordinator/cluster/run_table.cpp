@@ -134,12 +134,6 @@ void RunTable::delete_run(RunId run) {
   if (find_entry(run) != nullptr) edit_entry(run).set_is_deleted(true);
 }
 
-void RunTable::restore_deletion(RunId run, bool may_have_unlisted_fork) {
-  if (const wire::RunEntry* const entry = find_entry(run); entry == nullptr || entry->is_deleted()) return;
-  delete_run(run);
-  set_may_have_unlisted_fork(run, may_have_unlisted_fork);
-}
-
 void RunTable::forget_run(RunId run) {
   THRONG_CHECK(get_entry(run).is_deleted());
   Entries& entries = *leadership_.edit_state().mutable_runs();
@@ -191,14 +185,7 @@ void RunTable::set_awaited_nodes(const std::set<NodeId>& nodes) {
   leadership_.edit_state().mutable_awaited_nodes()->Assign(nodes.begin(), nodes.end());
 }
 
-bool RunTable::has_spare_generations() const {
-  constexpr uint32_t kReservedGenerationCount = 100'000;
-  return leadership_.count_remaining_generations() > kReservedGenerationCount;
-}
-
 void RunTable::allocate_generation(std::function<void(Generation)> callback) {
-  if (leadership_.count_remaining_generations() == 0)
-    return spdlog::error("cannot load a run: the cluster has exhausted its generation numbers");
   store_edits([callback = std::move(callback), generation = leadership_.increment_generation()] {
     callback(generation);
   });
