@@ -38,6 +38,13 @@ bool is_ring_entry(const RoadNetwork& network, const Turn& turn) {
   return ring != kNoIndex && network.get_street(turn.from_lane).ring != ring;
 }
 
+/// Whether a vehicle that stands on `turn` keeps one on a small ring from getting a grant.
+bool obstructs_ring(const RoadNetwork& network, const Turn& turn) {
+  return std::ranges::any_of(network.get_conflicts(turn), [&](const TurnConflict& conflict) {
+    return network.get_street(network.turns[conflict.turn].from_lane).ring != kNoIndex;
+  });
+}
+
 /// Whether a head has waited for a gap until the end of its green at a fixed-time signal. Its driver would be
 /// in the junction by then, and turns before the next stream starts.
 bool is_clearing_junction(const Traffic& traffic, const Junction& junction, const SignalState& signal,
@@ -69,9 +76,11 @@ bool has_turn_room(const Traffic& traffic, const Vehicle& vehicle, const Turn& t
                    int32_t ring_claim_mm) {
   if (traffic.network.get_street(turn.to_lane).ring != kNoIndex) {
     // The lanes of a small ring pool their room, and a vehicle that enters leaves room for a car.
-    return !is_ring_entry(traffic.network, turn) ||
-           measure_ring_room_mm(traffic, turn.to_lane) - ring_claim_mm >=
-               compute_claim_mm(vehicle.length_mm) + kCarClaimMm;
+    return (!obstructs_ring(traffic.network, turn) ||
+            traffic.lanes.has_room(turn.to_lane, vehicle.length_mm, 0)) &&
+           (!is_ring_entry(traffic.network, turn) ||
+            measure_ring_room_mm(traffic, turn.to_lane) - ring_claim_mm >=
+                compute_claim_mm(vehicle.length_mm) + kCarClaimMm);
   }
   // A vehicle that enters a cycle leaves room for one that is on it.
   if (turn.feeder != kNoIndex &&
@@ -134,11 +143,8 @@ void JunctionControls::list_junctions(const Traffic& traffic, std::span<const Si
   for (const LaneEntry& entry : traffic.lanes.get_entries()) {
     if (entry.lane == head_lane || !entry.needs_grant()) continue;
     head_lane = entry.lane;
-    const Street& street = network.get_street(entry.lane);
-    if (entry.vehicle->owned_index != kNoIndex && entry.vehicle->planned_turn != kNoIndex &&
-        street.length_mm - entry.front_mm <= traffic.compute_request_mm(street, entry.step_mm)) {
-      add_junction(street.end_junction);
-    }
+    if (entry.vehicle->owned_index != kNoIndex && traffic.is_requesting(entry))
+      add_junction(network.get_street(entry.lane).end_junction);
   }
   std::ranges::sort(junctions_);
   junctions_.erase(std::ranges::unique(junctions_).begin(), junctions_.end());
@@ -160,8 +166,7 @@ void JunctionControls::collect_heads(const Traffic& traffic, const Junction& jun
       continue;
     }
     heads_.push_back({entry, vehicle.planned_turn, distance_mm,
-                      distance_mm <= traffic.compute_request_mm(street, entry->step_mm) &&
-                          vehicle.grants.get_count() < Grants::kMaxCount});
+                      traffic.is_requesting(*entry) && vehicle.grants.get_count() < Grants::kMaxCount});
   }
 }
 

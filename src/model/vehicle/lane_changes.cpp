@@ -103,7 +103,7 @@ std::optional<LaneChange> choose_lane_change(const Traffic& traffic, const Inser
           (is_required ? vehicle.step_mm - kDecisionDecelerationMm / 2 : step_mm + kMinStepGainMm) ||
       !is_safe_ahead_of(traffic, gap.follower, vehicle.offset_mm, std::min(vehicle.step_mm, max_step_mm)) ||
       !insertions.find_rivals(network, lane, vehicle.offset_mm).empty() ||
-      (vehicle.offset_mm < kRoomHorizonMm && !traffic.lanes.has_room(lane, vehicle.length_mm, 1))) {
+      (vehicle.offset_mm < kRoomHorizonMm && !has_insertion_room(traffic, vehicle, lane))) {
     return std::nullopt;
   }
   return LaneChange{lane, max_step_mm};

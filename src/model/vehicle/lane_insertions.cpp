@@ -8,9 +8,6 @@
 namespace throng {
 namespace {
 
-/// An insertion leaves room for this many cars, so that it never fills a cycle.
-constexpr int32_t kInsertionSpareCount = 1;
-
 std::pair<uint32_t, int32_t> get_insertion_site(const Insertion& insertion) {
   return {insertion.lane, insertion.offset_mm};
 }
@@ -29,6 +26,26 @@ bool has_queue(const Traffic& traffic, const Vehicle& vehicle, int32_t start_mm)
       return true;
   }
   return false;
+}
+
+/// Whether a head may get a grant into `lane` in this decision.
+bool is_lane_requested(const Traffic& traffic, uint32_t lane) {
+  const RoadNetwork& network = traffic.network;
+  for (const uint32_t movement : network.get_incoming_movements(network.get_street(lane))) {
+    const Street& street = network.streets[network.movements[movement].from_street];
+    for (const uint32_t from_lane : street.lanes.list_indices()) {
+      const LaneEntry* head = traffic.lanes.find_head(from_lane);
+      if (head != nullptr && traffic.is_requesting(*head) &&
+          network.turns[head->vehicle->planned_turn].to_lane == lane)
+        return true;
+    }
+  }
+  return false;
+}
+
+/// Near the start of a lane, room counts from there, since vehicles with a grant to enter rely on it.
+int32_t compute_room_start_mm(int32_t offset_mm) {
+  return offset_mm < kRoomHorizonMm ? 0 : offset_mm - kRoomHorizonMm / 2;
 }
 
 /// The highest step that the street allows for a front at `front_mm`, without a grant.
@@ -58,16 +75,21 @@ bool is_safe_ahead_of(const Traffic& traffic, const LaneEntry* follower, int32_t
               follower->step_mm - kDecisionDecelerationMm / 2);
 }
 
+bool has_insertion_room(const Traffic& traffic, const Vehicle& vehicle, uint32_t lane) {
+  const int32_t start_mm = compute_room_start_mm(vehicle.offset_mm);
+  return traffic.lanes.has_room(lane, vehicle.length_mm, 1, start_mm) &&
+         (start_mm > 0 ||
+          traffic.lanes.measure_room_mm(lane) >= compute_claim_mm(vehicle.length_mm) + kCarClaimMm ||
+          !is_lane_requested(traffic, lane));
+}
+
 std::optional<Insertion> plan_insertion(const Traffic& traffic, const Vehicle& vehicle,
                                         int32_t min_delay_ticks) {
   const LaneGap gap = traffic.lanes.find_gap(vehicle.lane, vehicle.offset_mm);
   const int32_t gap_mm =
       gap.leader != nullptr ? gap.leader->offset_mm - vehicle.get_front_mm() : kUnlimitedMm;
-  // Near the start of a lane, it must not take the room of a vehicle with a grant to enter.
-  const int32_t room_start_mm =
-      vehicle.offset_mm < kRoomHorizonMm ? 0 : vehicle.offset_mm - kRoomHorizonMm / 2;
-  if (gap_mm < kStandstillGapMm || has_queue(traffic, vehicle, room_start_mm) ||
-      !traffic.lanes.has_room(vehicle.lane, vehicle.length_mm, kInsertionSpareCount, room_start_mm)) {
+  if (gap_mm < kStandstillGapMm || has_queue(traffic, vehicle, compute_room_start_mm(vehicle.offset_mm)) ||
+      !has_insertion_room(traffic, vehicle, vehicle.lane)) {
     return std::nullopt;
   }
   const int32_t max_step_mm = compute_insertion_step_mm(traffic, vehicle.lane, vehicle.get_front_mm());

@@ -18,6 +18,10 @@ namespace throng {
 bool is_safe_ahead_of(const Traffic& traffic, const LaneEntry* follower, int32_t offset_mm, int32_t step_mm,
                       int32_t lag_mm = 0);
 
+/// Whether `lane` has room for `vehicle` at its offset, and for a car that a junction admits in the same
+/// decision. So an insertion never fills a cycle.
+bool has_insertion_room(const Traffic& traffic, const Vehicle& vehicle, uint32_t lane);
+
 /// A birth or a re-entry that traffic has room for in this second.
 struct Insertion {
   /// The lowest goes first: its get_insertion_rank, its due tick, the share of its flow that

@@ -47,6 +47,13 @@ struct RoadConditions {
 struct Traffic : RoadConditions {
   size_t get_index(const Vehicle& vehicle) const { return &vehicle - vehicles.data(); }
 
+  /// Whether `head` plans a turn, and is near enough to request it.
+  bool is_requesting(const LaneEntry& head) const {
+    const Street& street = network.get_street(head.lane);
+    return head.vehicle->planned_turn != kNoIndex &&
+           street.length_mm - head.front_mm <= compute_request_mm(street, head.step_mm);
+  }
+
   /// The owned ones and those of the halo, without births.
   std::span<const Vehicle> vehicles;
   const LaneIndex& lanes;
@@ -60,8 +67,8 @@ struct DrivingLimits {
   uint32_t granted_turn = kNoIndex;
   /// It loses the grants after this many, because a vehicle ahead of it has lost one.
   uint8_t max_grant_count = Grants::kMaxCount;
-  /// It stands right behind a standing vehicle, and nothing before that one has made room.
-  bool is_queued = false;
+  /// A lane on which it stands right behind a standing vehicle, or kNoIndex.
+  uint32_t blocking_lane = kNoIndex;
 
   void limit_step(int32_t step_mm) { max_step_mm = std::min(max_step_mm, step_mm); }
 };

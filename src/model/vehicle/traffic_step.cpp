@@ -58,6 +58,8 @@ void TrafficStep::step_traffic(const StepCall& call, const VehicleRules::Tables&
     lanes_.load_vehicles(tables.network, vehicles_);
     sensor_.load_pedestrians(tables.crossings, call.tick, pedestrians_);
     const Traffic traffic = {conditions, vehicles_, lanes_, sensor_};
+    limits_.assign(vehicles_.size(), {});
+    follow_leaders(traffic, limits_);
     if (is_congestion_sample_due(call.tick)) sample_congestion(call, traffic);
     decide_all(call, traffic);
   }
@@ -94,8 +96,6 @@ bool TrafficStep::load_entities(const StepCall& call, const VehicleCodec& codec)
 }
 
 void TrafficStep::decide_all(const StepCall& call, const Traffic& traffic) {
-  limits_.assign(vehicles_.size(), {});
-  follow_leaders(traffic, limits_);
   junctions_.decide_grants(traffic, signals_, limits_);
   insertions_.clear();
   for (const Vehicle& vehicle : vehicles_) {
@@ -132,7 +132,7 @@ void TrafficStep::decide_all(const StepCall& call, const Traffic& traffic) {
 }
 
 void TrafficStep::sample_congestion(const StepCall& call, const Traffic& traffic) const {
-  sample_blocked_lanes(traffic, call.output.congestion_sums);
+  sample_blocked_lanes(traffic, limits_, call.output.congestion_sums);
   if (!is_queue_sample_due(traffic.network, call.tick)) return;
   for (const Vehicle& vehicle : vehicles_) {
     if (vehicle.owned_index != kNoIndex && vehicle.is_driving())

@@ -121,18 +121,19 @@ int32_t change_lane(const Traffic& traffic, const InsertionSet& insertions, int3
   return std::min(step_mm, change->max_step_mm);
 }
 
-/// The lane that must gain room before the first vehicle of a lane, at `entry`, can move; or kNoIndex.
-uint32_t find_blocking_lane(const Traffic& traffic, const LaneEntry& entry) {
+/// The lane whose vehicles must move before the standing `vehicle` can; or kNoIndex.
+uint32_t find_blocking_lane(const Traffic& traffic, const Vehicle& vehicle, const DrivingLimits& limits) {
+  if (limits.blocking_lane != kNoIndex) return limits.blocking_lane;
   const RoadNetwork& network = traffic.network;
-  const Vehicle& vehicle = *entry.vehicle;
-  if (entry.has_grant()) return network.turns[entry.turn].to_lane;
+  const PathLane last = get_last_lane(network, vehicle);
   if (vehicle.planned_turn == kNoIndex ||
-      network.lanes[entry.lane].length_mm - entry.front_mm > kStandstillGapMm)
+      network.lanes[last.lane].length_mm - last.offset_mm - vehicle.length_mm > kStandstillGapMm) {
     return kNoIndex;
+  }
   const Turn& turn = network.turns[vehicle.planned_turn];
   if (!has_turn_room(traffic, vehicle, turn)) return turn.to_lane;
   const LaneEntry* holder = find_conflict_holder(traffic, turn);
-  if (holder != nullptr && holder->step_mm == 0) return network.turns[holder->turn].to_lane;
+  if (holder != nullptr && holder->step_mm == 0) return holder->lane;
   // A vehicle that has a grant for the same lane may stand behind it.
   const std::span<const LaneEntry> entries = traffic.lanes.find_entries(turn.to_lane);
   return !entries.empty() && entries.back().offset_mm < 0 && entries.back().step_mm == 0 ? turn.to_lane
@@ -155,10 +156,13 @@ void follow_leaders(const Traffic& traffic, std::span<DrivingLimits> limits) {
         own.max_grant_count = std::min(own.max_grant_count, static_cast<uint8_t>(entry.path_index));
       const int32_t gap_mm = leader->offset_mm - entry.front_mm;
       const int32_t zipper_distance_mm = entry.measure_zipper_distance_mm(*leader);
-      if (gap_mm < compute_leader_range_mm(entry.step_mm))
-        own.limit_step(compute_merging_step_mm(gap_mm, leader->step_mm, zipper_distance_mm, headway_ticks));
-      own.is_queued |= entry.step_mm == 0 && leader->step_mm == 0 && gap_mm < compute_claim_mm(0) &&
-                       zipper_distance_mm <= 0;
+      const int32_t step_mm =
+          gap_mm < compute_leader_range_mm(entry.step_mm)
+              ? compute_merging_step_mm(gap_mm, leader->step_mm, zipper_distance_mm, headway_ticks)
+              : kUnlimitedMm;
+      own.limit_step(step_mm);
+      if (step_mm < kMinVehicleStepMm && entry.step_mm == 0 && leader->step_mm == 0)
+        own.blocking_lane = entry.lane;
     }
     is_behind_head |= entry.needs_grant();
     leader = &entry;
@@ -166,7 +170,8 @@ void follow_leaders(const Traffic& traffic, std::span<DrivingLimits> limits) {
 }
 
 bool can_skip_decision(const Traffic& traffic, const Vehicle& vehicle, const DrivingLimits& limits) {
-  return limits.is_queued && limits.granted_turn == kNoIndex && limits.max_grant_count == Grants::kMaxCount &&
+  return limits.blocking_lane != kNoIndex && limits.granted_turn == kNoIndex &&
+         limits.max_grant_count == Grants::kMaxCount &&
          (2 * vehicle.id + traffic.get_second()) % kQueueCheckPeriodSeconds >= 2 && vehicle.stall == 0 &&
          (vehicle.planned_turn != kNoIndex || vehicle.planned_arrival != kNoIndex) &&
          find_indicated_lane(traffic, vehicle) == kNoIndex && !traffic.sensor.is_lane_narrow(vehicle.lane);
@@ -188,8 +193,8 @@ void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertio
     vehicle.planned_turn = choose_escape_turn(traffic, vehicle);
 
   const int32_t free_step_mm = compute_free_step_mm(traffic, vehicle);
-  int32_t step_mm = std::min({free_step_mm, limits.is_queued ? 0 : limits.max_step_mm,
-                              compute_safe_step_mm(measure_open_distance_mm(traffic, vehicle))});
+  int32_t step_mm = std::min(
+      {free_step_mm, limits.max_step_mm, compute_safe_step_mm(measure_open_distance_mm(traffic, vehicle))});
   if (!has_route && is_on_lane) {
     step_mm = std::clamp(vehicle.step_mm - kDecisionDecelerationMm, 0, step_mm);
   } else if (committed.grants.is_empty()) {
@@ -207,15 +212,16 @@ void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertio
   vehicle.step_mm = step_mm;
 }
 
-void sample_blocked_lanes(const Traffic& traffic, KeyedSums& sums) {
+void sample_blocked_lanes(const Traffic& traffic, std::span<const DrivingLimits> limits, KeyedSums& sums) {
   uint32_t previous_lane = kNoIndex;
   for (const LaneEntry& entry : traffic.lanes.get_entries()) {
     if (std::exchange(previous_lane, entry.lane) == entry.lane || entry.vehicle->owned_index == kNoIndex ||
         entry.vehicle->count_standing_seconds(traffic.get_second()) < kMinBlockedSeconds) {
       continue;
     }
-    if (const uint32_t lane = find_blocking_lane(traffic, entry); lane != kNoIndex)
-      add_blocked_term(entry.lane, lane, sums);
+    const uint32_t lane =
+        find_blocking_lane(traffic, *entry.vehicle, limits[traffic.get_index(*entry.vehicle)]);
+    if (lane != kNoIndex) add_blocked_term(entry.lane, lane, sums);
   }
 }
 
