@@ -31,8 +31,11 @@ struct RoadConditions {
   /// there is no junction.
   int32_t compute_request_mm(const Street& street, int32_t step_mm) const {
     if (street.end_junction == kNoIndex) return -1;
-    return compute_request_distance_mm(network.junctions[street.end_junction].control, street.max_step_mm,
-                                       step_mm);
+    const Junction& junction = network.junctions[street.end_junction];
+    // Before a small ring, it requests a little earlier, so that a second vehicle can follow into the same
+    // gap.
+    const int32_t margin_mm = junction.ring != street.ring ? kDecisionAccelerationMm / 2 : 0;
+    return compute_request_distance_mm(junction.control, street.max_step_mm, step_mm + margin_mm);
   }
 
   const RoadNetwork& network;

@@ -138,6 +138,9 @@ void TrafficStep::sample_congestion(const StepCall& call, const Traffic& traffic
     if (vehicle.owned_index != kNoIndex && vehicle.is_driving())
       add_queue_term(traffic.network, vehicle, call.output.congestion_sums);
   }
+  call.visit_owned(EntityClass::kVehicleSpawnPoint, [&](uint32_t index) {
+    sample_birth_queue(traffic, call.owned[index], call.output.congestion_sums);
+  });
 }
 
 }  // namespace throng

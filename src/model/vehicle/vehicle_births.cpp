@@ -4,6 +4,7 @@
 #include <bit>
 #include <ranges>
 
+#include "model/vehicle/car_following.h"
 #include "model/vehicle/road_queues.h"
 #include "model/vehicle/vehicle_advance.h"
 #include "model/vehicle/vehicle_parking.h"
@@ -19,6 +20,8 @@ constexpr uint32_t kMinDivertingCount = 5;
 constexpr int kMaxReturnStreetCount = 8;
 /// Within this distance of its junction, a vehicle starts on a lane that is meant for its turn.
 constexpr int32_t kLaneChoiceDistanceMm = 500'000;
+/// The waiting vehicles that count as a queue on a lane. More would outweigh the queues of other lanes.
+constexpr uint32_t kMaxSampledBirthCount = 3;
 /// Bounds the births of one spawn point in a step.
 constexpr uint32_t kMaxParkedBirthCount = 100;
 
@@ -290,6 +293,24 @@ void advance_spawn_point(const RoadConditions& conditions, Entity& spawn_point, 
     birth = {};
   }
   encode_spawn_state(state, spawn_point);
+}
+
+void sample_birth_queue(const Traffic& traffic, const Entity& spawn_point, KeyedSums& sums) {
+  const uint32_t due_count = count_due_vehicles(traffic, spawn_point, traffic.tick);
+  if (due_count == 0) return;
+  const uint16_t excluded_lanes = decode_spawn_state(spawn_point).excluded_lanes;
+  const uint32_t lane_count = std::popcount(static_cast<uint16_t>(~excluded_lanes));
+  visit_birth_lanes(traffic, spawn_point, excluded_lanes, [&](const PendingBirth& birth, uint32_t) {
+    const Vehicle vehicle = traffic.codec.make_birth(spawn_point, birth);
+    const int32_t max_step_mm = compute_limit_step_mm(
+        traffic.network, traffic.network.get_street(vehicle.lane), vehicle.get_front_mm());
+    const LaneEntry* leader = traffic.lanes.find_gap(vehicle.lane, vehicle.offset_mm).leader;
+    const bool is_saturated =
+        leader != nullptr && leader->step_mm >= max_step_mm * 3 / 4 &&
+        leader->offset_mm - vehicle.get_front_mm() < compute_leader_range_mm(max_step_mm);
+    if (is_saturated)
+      add_birth_queue_term(vehicle.lane, std::min(due_count / lane_count, kMaxSampledBirthCount), sums);
+  });
 }
 
 }  // namespace throng
