@@ -1,5 +1,7 @@
 # R9: a street of short roads ran at its lowest speed limit
 
+**Fixed** by the [network of continuous lanes](road-network.md). No joint is a junction any more, and `join_short_streets` is gone. A grid that is one junction is still slower than one with longer streets.
+
 - **Found by** the planner tester (a model).
 - **Symptom.** On 600 m of street in roads of 10 m, one car took 240 s for 78 s, and 100 cars 446 s for 211 s.
 - **Cause.** No road was long enough for a link, so the chain was one junction. A turn has one speed limit, and each vehicle on it

@@ -1,4 +1,6 @@
-# V3: five random road networks took up to twice the time of 4fdbb1b (partly fixed)
+# V3: five random road networks took up to twice the time of 4fdbb1b
+
+**Fixed** by the [network of continuous lanes](road-network.md). Links and their absorption are gone. A grid that is one junction is still slower than one with longer streets.
 
 **Found by** the model tester (a model). The times are the ranges over eight seeds, in seconds.
 

@@ -1,4 +1,6 @@
-# An open door across a road slowed vehicles (mostly fixed)
+# An open door across a road slowed vehicles
+
+**Fixed** by the [network of continuous lanes](road-network.md). A door is an offset on a street, and `add_door_stops` is gone.
 
 - **Found by** the model tester (a model), as a regression of the fix for [closed doors](bug-vehicles-pass-closed-door.md).
 - **Symptom.** With an open door 5 m after their origin, 200 cars on three lanes took 320 s instead of 124 s. In the middle of a street of 72 m with six lanes,

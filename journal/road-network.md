@@ -1,0 +1,35 @@
+# A road network of continuous lanes
+
+**Problem.** Capacity depended on how a road was drawn. Each joint of two roads, and each door without room for a stop, was a junction, and a short link
+throttled the stream through it. About 1,200 lines joined, extended and absorbed links to hide that, and results still jumped: crossing carriageways
+18, 20 and 22 m apart took 479, 2,328 and 823 s. Junctions had no signals, priorities, restrictions or driving side.
+
+**Design.** Edges are joined into ways wherever nothing forks and the lanes stay equal. Collinear vertices are dropped, and ways are oriented and sorted by
+geometry, so a cut road compiles to the same bytes. Everything else is an offset. The stages are in `src/compiler/roads`: ways, lanes, overlaps, zones
+(junctions), layout (streets), movements, sweeps (conflicts), control, flows.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| Offsets of parallel lanes | Each lane its own length; or one scale per street | One scale, that of the shortest lane, with a `stretch` per segment. Stop lines, limits and lane changes need no conversion, and a queue on the inner lane cannot overlap |
+| Route graph | Turns; or streets and movements | Movements. Every lane has a turn for each, so a route is an index of 4 bits, and the graph does not grow with the lanes |
+| Conflicts | Interleaved ends plus a distance rule, as in the prototype; or overlap of swept bodies | Swept bodies. Interleaved turns always overlap. The false conflicts of the old model came from its lanes converging at a vertex; here the lanes end before that |
+| Where streets end | A fixed setback; or where the lanes are 2.4 m clear, grown until no turn sweeps a street | The second, in up to six rounds. It also covers single tracks, crossings without a vertex and shallow merges, with no rule of their own |
+| Two vertices too close for a street | Shorter streets; or one junction | One junction, up to 150 m. On two opposite streets shorter than a car, two waiting cars would each hold the junction that the other needs |
+| Roads that no flow uses | Keep them, so that the network does not depend on the flows; or drop them | Drop them, as before. Dead ends every 15 m would otherwise chain a street into long junctions |
+| A roundabout without its key | A closed one-way line; or a round cycle | A round cycle, since a cut would change the first |
+
+## What failed
+
+- **Bodies 5.5 m apart for turns that one lane orders.** With the sweep's margin, 23,958 of Porto Alegre's 48,605 turns conflicted with themselves, and the roundabout
+  of 8 m took 1,641 s. At the spacing of a queue, 41 do, and it took 1,309 s. The driving rules now guarantee that spacing.
+- **Detours within a junction as further movements.** A street has at most 15, and a grid of 6 by 6 close vertices has far more paths, so closures could trap a car that
+  had a way. A movement now has one curve, and a search over the junction's roads decides whether it is open. The cost: a car can cross a closed road within a junction.
+- **Merging close vertices pair by pair under the limit of 15 streets.** Half of a dense grid has more streets than the whole, which has two. A connected set is tried first.
+- **Checking only the distance between lanes.** Of 40 random tangles, 2 had overlaps: a hairpin turn that folded back over its own lane, and bodies that swung out on the inside of a
+  bend tighter than the road's width. Both are now found with bodies, and become a part of a junction.
+
+## Figures
+
+FIGURES
