@@ -57,6 +57,15 @@ void add_import_command(CLI::App& app) {
       ->add_option("--ferry-exits", options->osm.ferry_flow,
                    "Make each ferry terminal an exit for FLOW persons/s")
       ->type_name("FLOW");
+  command
+      ->add_option_function<std::string>(
+          "--driving-side",
+          [options](const std::string& side) {
+            options->osm.driving_side = side == "left" ? DrivingSide::kLeft : DrivingSide::kRight;
+          },
+          "The side to which traffic keeps; by default, as the map shows")
+      ->transform(CLI::IsMember({"left", "right"}, CLI::ignore_case))
+      ->type_name("SIDE");
   command->callback([options] { run_import(*options); });
 }
 

@@ -50,6 +50,7 @@ class ScenarioWriter {
     text_ = fmt::format("version: 1\nname: {}\nseed: {}\nduration: {}\n{}", quote_string(scenario_.name),
                         scenario_.seed, convert_ticks_to_seconds(scenario_.duration),
                         scenario_.frame.is_geographic != 0 ? "crs: EPSG:4326\n" : "");
+    if (scenario_.driving_side == DrivingSide::kLeft) text_ += "driving_side: left\n";
     append_section("profiles", scenario_.profiles);
     append_section("exits", scenario_.exits);
     append_section("zones", scenario_.zones);
@@ -59,6 +60,8 @@ class ScenarioWriter {
     append_section("events", scenario_.events);
     append_section("doors", scenario_.doors);
     append_section("connectors", scenario_.connectors);
+    append_section("junctions", scenario_.junctions);
+    append_section("turn_restrictions", scenario_.turn_restrictions);
     append_section("roads", scenario_.roads);
     append_section("levels", scenario_.levels);
     return std::move(text_);
@@ -184,9 +187,39 @@ class ScenarioWriter {
     std::string lanes = fmt::format("lanes: {}", road.lane_count);
     if (road.backward_lane_count) lanes += fmt::format(", lanes_backward: {}", *road.backward_lane_count);
     if (road.is_single_track) lanes += ", single_track: true";
+    if (road.priority != 0) lanes += fmt::format(", priority: {}", road.priority);
+    if (road.is_roundabout) lanes += ", roundabout: true";
     return fmt::format("{}, {}, speed_limit: {}, oneway: {}, line: \"{}\"", format_id_and_level(road), lanes,
                        road.speed_limit, road.is_oneway,
                        road.lines.size() == 1 ? "LINESTRING " + lines : "MULTILINESTRING (" + lines + ")");
+  }
+
+  /// Empty without `roads`.
+  std::string format_roads(std::string_view key, const std::vector<uint32_t>& roads) const {
+    const auto format_road = [&](uint32_t road) { return format_id(scenario_.roads[road]); };
+    return roads.empty() ? "" : fmt::format(", {}: [{}]", key, join_items(roads, format_road));
+  }
+
+  std::string format_fields(const JunctionSpec& junction) const {
+    constexpr const char* kControls[] = {"signal", "priority", "zipper"};
+    const auto format_phase = [&](const SignalPhaseSpec& phase) {
+      return fmt::format("{{duration: {}{}}}", phase.duration_seconds, format_roads("roads", phase.roads));
+    };
+    const std::string phases = fmt::format(", offset: {}, phases: [{}]", junction.offset_seconds,
+                                           join_items(junction.phases, format_phase));
+    return fmt::format("{}, at: {}, control: {}{}{}{}", format_id_and_level(junction),
+                       format_pair(junction.at), kControls[static_cast<int>(junction.control)],
+                       format_roads("major", junction.major_roads),
+                       format_roads("minor", junction.minor_roads), junction.phases.empty() ? "" : phases);
+  }
+
+  std::string format_fields(const TurnRestrictionSpec& restriction) const {
+    return fmt::format("id: {}, from: {}{}, to: {}{}{}", format_id(restriction),
+                       format_id(scenario_.roads[restriction.from_road]),
+                       format_roads("via", restriction.via_roads),
+                       format_id(scenario_.roads[restriction.to_road]),
+                       restriction.at ? ", at: " + format_pair(*restriction.at) : "",
+                       restriction.is_only ? ", only: true" : "");
   }
 
   std::string format_fields(const VehicleFlowSpec& flow) const {

@@ -270,7 +270,8 @@ class ExitChooser {
       const Vector2 offset = center - convert_to_vector(get_box_center(box_));
       const std::string side = *std::ranges::max_element(
           kCompassNames, {}, [&](auto& name) { return offset.dot(get_compass_direction(name)); });
-      const double reach_m = std::max(way.width_m, way.road ? kMinRoadExitWidthM : 0) / 2 + kMinPassageWidthM;
+      const double reach_m = std::max(way.width_m, way.road ? kMinRoadExitWidthM : 0) / 2 +
+                             std::abs(way.offset_m) + kMinPassageWidthM;
       site =
           sites_.insert(site, {side + " " + way.name, entry.get_floor_point(),
                                make_exit_area({center, entry.get_inward_direction()}, reach_m, entry.floor)});

@@ -7,9 +7,11 @@
 #include "base/error.h"
 #include "compiler/checks/mistake_checks.h"
 #include "compiler/compiler.h"
+#include "importer/osm/driving_side.h"
 #include "importer/osm/osm_exits.h"
 #include "importer/osm/osm_population.h"
 #include "importer/osm/osm_roads.h"
+#include "importer/osm/road_rules.h"
 #include "importer/planar.h"
 #include "scenario/scenario_limits.h"
 #include "scenario/text.h"
@@ -78,9 +80,7 @@ class MapImporter {
     add_connectors(parts);
     add_gates(parts);
     add_exits();
-    for (const OsmWay& road : roads_)
-      add_object(scenario_.roads, make_road_spec(road),
-                 fmt::format("road {} {}", road.id, road.properties.name), road.properties.floors.min);
+    add_roads();
     double size = 0;
     for (const auto& [floor, area] : floors_) size += measure_area(area);
     const uint64_t agent_count = add_agents(size);
@@ -177,6 +177,20 @@ class MapImporter {
     for (const ExitSite& site : exits_)
       add_object(scenario_.exits, {.area = {site.area}, .flow_limit = site.flow_limit}, "exit " + site.name,
                  site.center.floor);
+  }
+
+  void add_roads() {
+    for (const OsmWay& road : roads_) {
+      add_object(scenario_.roads, make_road_spec(road),
+                 fmt::format("road {} {}", road.id, road.properties.name), road.properties.floors.min);
+    }
+    scenario_.driving_side =
+        options_.driving_side ? *options_.driving_side : infer_driving_side(roads_, summary_);
+    for (const auto& [spec, floor] : list_junction_controls(map_, roads_, summary_))
+      add_object(scenario_.junctions, spec, spec.name.id, floor);
+    scenario_.turn_restrictions = list_turn_restrictions(map_, roads_, summary_);
+    for (TurnRestrictionSpec& spec : scenario_.turn_restrictions)
+      spec.name.id = ids_.allocate_id(spec.name.id);
   }
 
   /// An exit that reaches into a junction or a bend would pass more people than the way that it ends.

@@ -20,6 +20,8 @@ struct OsmImportOptions {
   std::optional<double> station_flow;
   /// Likewise for each ferry terminal.
   std::optional<double> ferry_flow;
+  /// By default, the side that the map shows.
+  std::optional<DrivingSide> driving_side;
 };
 
 struct OsmImportResult {

@@ -15,6 +15,7 @@
 #include "importer/osm/osm_bounds.h"
 #include "importer/osm/osm_tags.h"
 #include "importer/osm/overpass_xml.h"
+#include "importer/osm/restriction_tags.h"
 #include "scenario/coordinate_converter.h"
 #include "scenario/scenario_limits.h"
 #include "scenario/text.h"
@@ -107,7 +108,7 @@ class MapReader {
 
   void keep_relation(const osmium::Relation& relation) {
     const TagReader tags = read_tags(relation);
-    if (tags.has_value("type", {"restriction"})) tags.add_note("ignored: turn restrictions");
+    std::ranges::copy(parse_restriction(relation, tags), std::back_inserter(map_.restrictions));
     if (!tags.has_value("type", {"multipolygon"}) || !get_area_kind(tags)) return;
     keep_object(relation);
     for (const osmium::RelationMember& member : relation.members()) {

@@ -42,6 +42,11 @@ struct RoadProperties {
   bool is_single_track = false;
   /// In m/s.
   double speed_limit = 0;
+  /// RoadSpec::priority.
+  int32_t priority = 0;
+  /// Part of a roundabout or of another traffic circle; only a roundabout has right of way.
+  bool is_ring = false;
+  bool is_roundabout = false;
 };
 
 /// What the tags of a way say about its use.
@@ -57,6 +62,8 @@ struct WayProperties {
   bool is_pier = false;
   /// Sidewalks included.
   double width_m = 0;
+  /// How far the middle of that width lies to the left of the nodes, as with a sidewalk on one side.
+  double offset_m = 0;
   bool is_width_tagged = false;
   FloorRange floors;
   /// 1 when the way rises in the order of its nodes, -1 when it falls, 0 when that is unknown.
@@ -68,6 +75,10 @@ struct WayProperties {
 
 /// What the tags of a node say about passing it.
 struct NodeProperties {
+  enum class Control : uint8_t { kNone, kSignal, kGiveWay };
+  Control control = Control::kNone;
+  /// 1 when `control` applies in the order of the way's nodes, -1 when against it, 0 when that is unknown.
+  int control_direction = 0;
   bool blocks_pedestrians = false;
   bool blocks_vehicles = false;
   bool is_elevator = false;
@@ -126,6 +137,17 @@ struct OsmTerminal {
   Point2 point;
 };
 
+struct OsmRestriction {
+  /// The ID of its relation; the others are those of the members.
+  int64_t id = 0;
+  int64_t from_way = 0;
+  std::optional<int64_t> via_node;
+  std::vector<int64_t> via_ways;
+  int64_t to_way = 0;
+  /// Forbids every other turn instead.
+  bool is_only = false;
+};
+
 /// The parts of an extract that concern an evacuation, in world millimetres.
 struct OsmMap {
   CoordinateFrame frame;
@@ -141,6 +163,7 @@ struct OsmMap {
   std::vector<OsmArea> stadiums;
   std::vector<OsmFence> fences;
   std::vector<OsmTerminal> terminals;
+  std::vector<OsmRestriction> restrictions;
   /// The tagged nodes of the ways, the fences and the stadiums.
   std::unordered_map<int64_t, NodeProperties> nodes;
   /// The new floor for each that replace_floor has moved.

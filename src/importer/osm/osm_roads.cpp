@@ -156,6 +156,8 @@ RoadSpec make_road_spec(const OsmWay& road) {
   if (!spec.is_oneway && backward_count != forward_count) spec.backward_lane_count = backward_count;
   spec.is_single_track = properties.is_single_track;
   spec.speed_limit = properties.speed_limit;
+  spec.priority = properties.priority;
+  spec.is_roundabout = properties.is_roundabout;
   return spec;
 }
 

@@ -12,6 +12,10 @@ namespace {
 
 constexpr double kEscalatorWidthM = 1;
 constexpr double kTurnstileWidthM = 0.6;
+/// A slip road gives way to the roads that it joins, from tertiary upwards.
+constexpr int32_t kLinkPriority = 20;
+/// A signed priority road precedes the others of its class.
+constexpr int32_t kSignedPriorityBonus = 5;
 constexpr const char* kClosedNote = "left out: ways and areas that are closed to pedestrians";
 
 /// The defaults for a value of `highway`, a platform or a pier.
@@ -22,17 +26,18 @@ struct HighwayClass {
   double width_m = 0;
   /// Zero when the way is not imported as a road.
   double speed_km_per_h = 0;
+  int32_t priority = 0;
 };
 
 constexpr HighwayClass kHighwayClasses[] = {
-    {"motorway", 3, 0, 100},
-    {"trunk", 3, 0, 80},
-    {"primary", 3, 0, 50},
-    {"secondary", 3, 0, 50},
-    {"tertiary", 2, 0, 50},
-    {"residential", 2, 0, 30},
-    {"unclassified", 2, 0, 30},
-    {"road", 2, 0, 30},
+    {"motorway", 3, 0, 100, 70},
+    {"trunk", 3, 0, 80, 60},
+    {"primary", 3, 0, 50, 50},
+    {"secondary", 3, 0, 50, 40},
+    {"tertiary", 2, 0, 50, 30},
+    {"residential", 2, 0, 30, 10},
+    {"unclassified", 2, 0, 30, 10},
+    {"road", 2, 0, 30, 10},
     {"living_street", 2, 0, 10},
     {"service", 1, 4},
     {"busway", 1, 4},
@@ -85,6 +90,27 @@ int read_incline(const TagReader& tags) {
   return incline == "up" || incline.find_first_of("123456789") != std::string_view::npos ? 1 : 0;
 }
 
+int32_t read_priority(const TagReader& tags, const HighwayClass& highway) {
+  return (tags.get_value("highway").ends_with("_link") ? kLinkPriority : highway.priority) +
+         (tags.has_value("priority_road", {"designated", "yes", "yes_unposted"}) ? kSignedPriorityBonus : 0);
+}
+
+void parse_control_tags(const TagReader& tags, NodeProperties& node) {
+  if (tags.has_value("highway", {"mini_roundabout"}))
+    tags.add_note("assumed: a plain junction for a mini-roundabout");
+  if (tags.has_value("highway", {"stop", "give_way"})) node.control = NodeProperties::Control::kGiveWay;
+  if (tags.has_value("highway", {"traffic_signals"}) &&
+      !tags.has_value("traffic_signals", {"blinker", "continuous_green", "crossing", "emergency",
+                                          "level_crossing", "pedestrian_crossing", "ramp_meter"})) {
+    node.control = NodeProperties::Control::kSignal;
+  } else if (tags.has_value("highway", {"traffic_signals"}) ||
+             tags.has_value("crossing", {"traffic_signals"})) {
+    tags.add_note("ignored: traffic signals for pedestrians or other purposes");
+  }
+  const std::string key = tags.find_key({"traffic_signals:direction", "stop:direction", "direction"});
+  node.control_direction = tags.has_value(key, {"forward"}) ? 1 : tags.has_value(key, {"backward"}) ? -1 : 0;
+}
+
 void parse_path_tags(const TagReader& tags, const HighwayClass& highway, WayProperties& way) {
   if (highway.name == "steps") way.kind = WayProperties::Kind::kSteps;
   if (highway.name == "steps" && tags.has_value("conveying", {"forward", "backward"})) {
@@ -128,6 +154,7 @@ std::optional<WayProperties> parse_way_tags(const TagReader& tags) {
   if (!way.is_walkable) tags.add_note(kClosedNote);
   if (highway->speed_km_per_h > 0) {
     parse_road_tags(tags, highway->speed_km_per_h, way);
+    if (way.road) way.road->priority = read_priority(tags, *highway);
   } else if (way.is_walkable) {
     parse_path_tags(tags, *highway, way);
   }
@@ -142,6 +169,7 @@ std::optional<WayProperties> parse_way_tags(const TagReader& tags) {
 
 NodeProperties parse_node_tags(const TagReader& tags) {
   NodeProperties node;
+  parse_control_tags(tags, node);
   node.is_elevator = tags.has_value("highway", {"elevator"});
   node.is_dead_end = tags.is_set("noexit") || tags.has_value("highway", {"turning_circle", "turning_loop"});
   node.is_entrance = tags.is_set("entrance") || tags.has_value("barrier", {"gate", "entrance", "turnstile"});

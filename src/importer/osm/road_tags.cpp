@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "importer/osm/osm_values.h"
@@ -13,6 +14,8 @@ namespace {
 
 constexpr double kLaneWidthM = 3.5;
 constexpr double kSidewalkWidthM = 1.5;
+/// Pedestrians take a strip beside the lanes for a sidewalk from 0.75 m on.
+constexpr double kMinClearSidewalkWidthM = 0.85;
 /// Two cars cannot pass each other on a narrower carriageway.
 constexpr double kMinTwoLaneWidthM = 4.1;
 constexpr double kUnlimitedSpeedKmPerH = 130;
@@ -171,24 +174,45 @@ double read_speed_limit(const TagReader& tags, double default_speed_km_per_h, co
   return clamped;
 }
 
-/// The width of both sidewalks together; absent when no tag mentions them. A sidewalk that is mapped as a way
-/// of its own adds nothing.
-std::optional<double> read_sidewalk_width(const TagReader& tags) {
-  std::optional<double> total;
+/// The widths of the left and the right sidewalk; absent when no tag mentions them. A sidewalk that is mapped
+/// as a way of its own has none.
+std::optional<std::array<double, 2>> read_sidewalk_widths(const TagReader& tags) {
+  std::optional<std::array<double, 2>> widths;
   for (const std::string side : {"left", "right"}) {
     const std::string key = tags.find_key({"sidewalk:" + side, "sidewalk:both", "sidewalk"});
     const std::optional<double> width =
         tags.read_width({"sidewalk:" + side + ":width", "sidewalk:both:width", "sidewalk:width"});
     if (key.empty() && !width) continue;
-    total = total.value_or(0);
+    if (!widths) widths.emplace();
     if (tags.has_value(key, {"", "yes", "both", "lane", side})) {
       if (!width) tags.add_note(fmt::format("assumed: {} m for a sidewalk without a width", kSidewalkWidthM));
-      *total += width.value_or(kSidewalkWidthM);
+      (*widths)[side == "left" ? 0 : 1] = width.value_or(kSidewalkWidthM);
     } else if (!tags.has_value(key, {"no", "none", "separate", "left", "right"})) {
       tags.add_note("ignored: values that are not understood", key);
     }
   }
-  return total;
+  return widths;
+}
+
+/// Sets the width and the offset of a street. Lanes have one width, whatever the carriageway's.
+void set_street_width(const TagReader& tags, double carriageway_width_m,
+                      std::array<double, 2> sidewalk_widths_m, WayProperties& way) {
+  const uint32_t lane_count = !way.road ? 0
+                              : way.road->is_single_track
+                                  ? 1
+                                  : way.road->lane_counts[0] + way.road->lane_counts[1];
+  std::array<double, 2> extents_m = {};
+  for (const int side : {0, 1}) {
+    extents_m[side] = carriageway_width_m / 2 + sidewalk_widths_m[side];
+    const double min_m =
+        lane_count * kLaneWidthM / 2 + std::min(sidewalk_widths_m[side], kMinClearSidewalkWidthM);
+    if (!way.is_walkable || sidewalk_widths_m[side] == 0 || extents_m[side] >= min_m) continue;
+    tags.add_note(fmt::format(
+        "changed: streets are widened, so that their sidewalks lie beside lanes of {} m", kLaneWidthM));
+    extents_m[side] = min_m;
+  }
+  way.width_m = extents_m[0] + extents_m[1];
+  way.offset_m = (extents_m[0] - extents_m[1]) / 2;
 }
 
 }  // namespace
@@ -210,32 +234,37 @@ void parse_road_tags(const TagReader& tags, double default_speed_km_per_h, WayPr
   RoadProperties road;
   const uint32_t lane_count = read_lanes(tags, carriageway_width_m, road);
   road.speed_limit = read_speed_limit(tags, default_speed_km_per_h, road);
+  road.is_ring = tags.has_value("junction", {"roundabout", "circular"});
+  road.is_roundabout = tags.has_value("junction", {"roundabout"}) && std::ranges::min(road.lane_counts) == 0;
+  if (tags.is_set("driving_side")) tags.add_note("ignored: the driving side of single ways", "driving_side");
   if (read_vehicle_access(tags) != false) {
     way.road = road;
   } else {
     tags.add_note("left out: roads that are closed to cars");
   }
 
-  std::optional<double> sidewalk_width_m = read_sidewalk_width(tags);
+  std::optional<std::array<double, 2>> sidewalk_widths_m = read_sidewalk_widths(tags);
+  const bool has_sidewalk = sidewalk_widths_m && std::ranges::max(*sidewalk_widths_m) > 0;
   const bool is_tunnel = !tags.has_value("tunnel", {"", "no", "building_passage"});
   const bool is_motorway = tags.get_value("highway").starts_with("motorway") || tags.is_set("motorroad");
-  if ((is_tunnel || is_motorway) && !(sidewalk_width_m > 0) && tags.read_access({"foot"}) != true) {
+  if ((is_tunnel || is_motorway) && !has_sidewalk && tags.read_access({"foot"}) != true) {
     if (way.is_walkable && !is_motorway)
       tags.add_note("assumed: no pedestrians in a road tunnel without a sidewalk");
     way.is_walkable = false;
   }
   if (way.is_walkable && !carriageway_width_m) {
     tags.add_note(fmt::format("assumed: {} m for each lane of a street without 'width'", kLaneWidthM));
-    if (!sidewalk_width_m) {
+    if (!sidewalk_widths_m) {
       tags.add_note(fmt::format("assumed: two sidewalks of {} m on a street without 'width' and 'sidewalk'",
                                 kSidewalkWidthM));
-      sidewalk_width_m = 2 * kSidewalkWidthM;
+      sidewalk_widths_m = {kSidewalkWidthM, kSidewalkWidthM};
     }
-  } else if (way.is_walkable && !sidewalk_width_m) {
+  } else if (way.is_walkable && !sidewalk_widths_m) {
     tags.add_note("assumed: no sidewalk on a street with 'width' and without 'sidewalk'");
   }
   way.is_width_tagged = carriageway_width_m.has_value();
-  way.width_m = carriageway_width_m.value_or(lane_count * kLaneWidthM) + sidewalk_width_m.value_or(0);
+  set_street_width(tags, carriageway_width_m.value_or(lane_count * kLaneWidthM),
+                   sidewalk_widths_m.value_or(std::array<double, 2>()), way);
 }
 
 }  // namespace throng

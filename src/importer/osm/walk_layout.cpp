@@ -372,8 +372,7 @@ class LayoutBuilder {
       const Floor floor = previous.floor;
       const std::vector<Point2> points = extract_line(edge.points, previous.end_m, change.start_m);
       if (points.size() > 1) {
-        append_area(layout_.floors[floor].strips,
-                    buffer_line(points, edge.width_m / 2 * kMillimetresPerMetre, false));
+        append_area(layout_.floors[floor].strips, edge.make_strip(points));
         add_fence_gaps(index, previous.end_m, change.start_m, floor);
       }
       if (get_kind(index) != Kind::kPath) add_flat_flights(index, previous.end_m, change.start_m, floor);
@@ -443,14 +442,15 @@ class LayoutBuilder {
       const WalkEdge& edge = network_.edges[index];
       const Vector2 axis =
           (convert_to_vector(edge.points[end == 0 ? 1 : edge.points.size() - 2]) - center).get_unit();
-      const double half_width_m = edge.width_m / 2;
-      for (const double side_m : {-half_width_m, half_width_m}) corners.push_back(axis.get_left() * side_m);
+      const double left_m = edge.get_extent(end == 0);
+      const double right_m = -edge.get_extent(end == 1);
+      for (const double side_m : {right_m, left_m}) corners.push_back(axis.get_left() * side_m);
       if ((node.ends.size() > 1 && !node.is_on_area) || node.is_closed_end ||
           map_.get_node_properties(node.id).is_elevator)
         continue;
-      const double depth_m = std::min(half_width_m, kMaxCapLengthM);
-      strips.push_back({round_to_millimetres(
-          Pose{center, axis}.make_rectangle(-depth_m, -half_width_m, 0, half_width_m))});
+      const double depth_m = std::min(edge.width_m / 2, kMaxCapLengthM);
+      strips.push_back(
+          {round_to_millimetres(Pose{center, axis}.make_rectangle(-depth_m, right_m, 0, left_m))});
     }
     // This key grows with the angle from the x axis.
     std::ranges::sort(corners, {}, [](const Vector2& corner) {

@@ -114,7 +114,7 @@ class NetworkBuilder {
                        {way.points.begin() + first, way.points.begin() + last + 1},
                        {get_node(way, first), get_node(way, last)}};
       edge.length_m = measure_line(edge.points).back();
-      edge.width_m = way.properties.width_m;
+      edge.width_m = way.properties.width_m + 2 * std::abs(way.properties.offset_m);
       edge.floor = floor;
       for (const int end : {0, 1})
         network_.nodes[edge.nodes[end]].ends.push_back({static_cast<uint32_t>(network_.edges.size()), end});
@@ -321,6 +321,29 @@ class NetworkBuilder {
 };
 
 }  // namespace
+
+double WalkEdge::get_extent(bool is_left) const {
+  return width_m / 2 + std::min(0.0, (is_left ? 2 : -2) * way->properties.offset_m);
+}
+
+Area WalkEdge::make_strip(std::span<const Point2> part) const {
+  const double narrow_m = std::min(get_extent(true), get_extent(false));
+  Area strip = buffer_line(part, narrow_m * kMillimetresPerMetre, false);
+  if (way->properties.offset_m == 0) return strip;
+  // The wider side is a rectangle for each segment, and a triangle for each bend.
+  const double wide_m = std::copysign(width_m / 2, way->properties.offset_m);
+  std::optional<Vector2> previous_corner;
+  for (size_t i = 1; i < part.size(); ++i) {
+    const Vector2 start = convert_to_vector(part[i - 1]);
+    const Vector2 end = convert_to_vector(part[i]);
+    const Vector2 side = (end - start).get_unit().get_left() * wide_m;
+    strip.push_back({round_to_millimetres(VectorRing{start, end, end + side, start + side})});
+    if (previous_corner)
+      strip.push_back({round_to_millimetres(VectorRing{start, *previous_corner, start + side})});
+    previous_corner = end + side;
+  }
+  return strip;
+}
 
 WalkNetwork build_walk_network(const OsmMap& map, ImportSummary& summary) {
   return NetworkBuilder(map, summary).build_network();

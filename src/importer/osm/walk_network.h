@@ -31,10 +31,17 @@ struct WalkEdge {
   std::vector<Point2> points;
   uint32_t nodes[2] = {};
   double length_m = 0;
+  /// Twice the distance from its line to its further side.
   double width_m = 0;
   /// Where a node's floor differs, a ramp near the node leads to this one. Absent for steps and ramps, which
   /// lead from one node's floor to the other's.
   std::optional<Floor> floor;
+
+  /// The distance from its line to its left or its right side.
+  double get_extent(bool is_left) const;
+
+  /// The walkable area along `part` of its line.
+  Area make_strip(std::span<const Point2> part) const;
 };
 
 /// The graph of the walkable ways. Ways meet only in the nodes that they share.

@@ -59,7 +59,7 @@ TEST_F(OsmTagsTest, ReadsWidths) {
            {"highway=residential#width=3#lanes=1#sidewalk=no", 3},
            {"highway=residential#width=6", 6},
            {"highway=residential#width=6#sidewalk=left", 7.5},
-           {"highway=residential#width=9#width:carriageway=5#sidewalk:both=yes#sidewalk:right:width=3", 9.5},
+           {"highway=residential#width=9#width:carriageway=5#sidewalk:both=yes#sidewalk:right:width=3", 9.85},
            {"highway=primary#lanes=3#sidewalk=separate", 10.5},
        }) {
     EXPECT_NEAR(measure_width(tags), width, 0.01) << tags;
