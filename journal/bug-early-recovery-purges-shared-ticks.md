@@ -1,4 +1,4 @@
-# An early recovery of 6e5e9a0's data removed a fork's shared ticks
+# An early recovery of 6e5e9a0's data removed a fork's shared ticks (fixed)
 
 - **Found by:** an operator tester (a model).
 - **How it showed:** etcd was lost before the upgrade, and `cluster recover` ran while all nodes with the fork's files were down. The other nodes
@@ -17,5 +17,5 @@
   until a client repeats the deletion, and their nodes cannot be drained. Likewise, no records are removed or thinned while nodes of two hosts are missing.
   `SharedRecordsOfAnEarlierReleaseStayForASecondFork` and `NoRecordsAreRemovedUntilARecoveryIsComplete` test it.
 - **Cost:** After a recovery, the IDs of lost, undrained nodes of two hosts must start once before space is freed. The simulator's clients now take that step when the recovery asks for it.
-- **Open:** Deleting a recovered run of 6e5e9a0 removes its records, although a fork may have files only on nodes that are down:
-  `KnownIssueTest.DeletingARecoveredRunOfAnEarlierReleaseSparesAnUnreachableFork`. The reachable disks are the same as without that fork.
+- **Fourth fix:** Deleting a recovered run of 6e5e9a0 still removed its records, although a fork might have files only on nodes that were down. [References](fork-references.md) replaced
+  all the guards above. Runs of earlier releases keep their records until `throng cluster collect`: `CollectionTest.*`.

@@ -1,4 +1,4 @@
-# Two machines that were lost in turn block drains and removals
+# Two machines that were lost in turn block drains and removals (fixed)
 
 - **Found by:** the recovery tester (a model). It is a cost of 7aca3a7.
 - **How it showed:** Two machines died, each after the other's repair, and were replaced under new IDs. Under the next leader they could not be drained.
@@ -7,7 +7,8 @@
 - **Fix of the silence:** `cluster status` and `removal_blockers` of `/status` name each cause with the operator's step: missing nodes, an unlisted run
   without a reachable manifest, and records that are kept for a fork. `NoRecordsAreRemovedUntilARecoveryIsComplete` and
   `SharedRecordsOfAnEarlierReleaseStayForASecondFork` test it.
-- **Open:** The IDs must start once, with empty directories: `KnownIssueTest.HostsThatWereLostInTurnCanBeDrainedUnderANewLeader`.
+- **Fix:** With [references](fork-references.md), silent nodes delay no removal: `ForkReferencesTest.SilentNodesDelayNoRemovalAndNoDrain`. Their own drain stays undecidable, and needs `--lost`:
+  `HostsThatWereLostInTurnCanBeDrainedUnderANewLeader`. The argument below holds for a leader without references.
 
 ## Why no safe leader removes these records
 
