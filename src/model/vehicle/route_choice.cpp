@@ -16,9 +16,12 @@ constexpr uint8_t kLongDetourFlag = 0x80;
 /// With kLongDetourFlag, it stands for any longer rest.
 constexpr uint32_t kMaxDetourUnitCount = 0x7F;
 /// The allowance is this plus half of the free-flow time from the origin.
-constexpr uint32_t kMinDetourAllowanceMs = 60'000;
+constexpr uint32_t kMinDetourAllowanceMs = 30'000;
 /// A long detour must save this many times its length in weighted delay.
 constexpr uint64_t kLongDetourGain = 3;
+/// Its own delay is at most that of the free route over this. One with more only joins the same queue
+/// elsewhere.
+constexpr uint64_t kLongDetourDelayDivisor = 4;
 
 /// A driver misjudges a route by up to half of its delay, and at most by this.
 constexpr uint32_t kMaxMisjudgementMs = 60'000;
@@ -146,10 +149,16 @@ class RouteChooser::Fork {
     const uint32_t own_detour_ms = free_times_ms_[index] - free_ms_;
     const uint32_t detour_ms = own_detour_ms + times.detour_ms;
     if (detour_ms <= allowed_ms_) return {time_ms};
-    if (may_start_long_detour_ && time_ms + kLongDetourGain * detour_ms <= free_route_ms_)
-      return {time_ms, true};
+    if (may_start_long_detour_ && is_long_detour_justified(time_ms, detour_ms)) return {time_ms, true};
     if (own_detour_ms <= allowed_ms_) return {add_movement(index, times.free_route_time_ms)};
     return {};
+  }
+
+  /// For a route of `time_ms`, of which `detour_ms` is detour.
+  bool is_long_detour_justified(uint32_t time_ms, uint32_t detour_ms) const {
+    const uint64_t delay_ms = time_ms - std::min(time_ms, free_ms_ + detour_ms);
+    return time_ms + kLongDetourGain * detour_ms <= free_route_ms_ &&
+           kLongDetourDelayDivisor * delay_ms <= free_route_ms_ - free_ms_;
   }
 
   /// Whether the end of the next street is nearer than the end of this one, for a movement that takes
