@@ -22,12 +22,13 @@ double get_cpu_seconds() {
 void measure_compilation(const Scenario& scenario, ThreadPool& pool) {
   WorldFileWriter writer;
   const double start_seconds = get_cpu_seconds();
-  add_road_sections(scenario, pool, writer);
+  CompileErrors errors(scenario);
+  add_road_sections(scenario, errors, pool, writer);
   const double cpu_seconds = get_cpu_seconds() - start_seconds;
   const RoadNetwork network = view_road_network(writer.get_view());
   fmt::print(
-      "{} roads, {} flows: {} links, {} junctions, {} turns, {:.1f} MB, range {:.0f} m, {:.2f} CPU s\n",
-      scenario.roads.size(), network.flows.size(), network.links.size(), network.junction_turn_counts.size(),
+      "{} roads, {} flows: {} lanes, {} junctions, {} turns, {:.1f} MB, range {:.0f} m, {:.2f} CPU s\n",
+      scenario.roads.size(), network.flows.size(), network.lanes.size(), network.junctions.size(),
       network.turns.size(), writer.serialize().size() / 1e6, network.header.wide_range_mm / 1e3, cpu_seconds);
 }
 
@@ -44,7 +45,8 @@ void measure_steps(const std::shared_ptr<const World>& world, Tick tick_limit) {
   double cpu_seconds = 0;
   double worst_tick_seconds = 0;
   Tick tick = 0;
-  for (; tick < tick_limit && !entities.empty(); ++tick) {
+  for (output.tally = tally_initial_entities(entities);
+       tick < tick_limit && !model.is_finished(tick, output.tally); ++tick) {
     const double start_seconds = get_cpu_seconds();
     model.step_entities(tick, *feedback.load_table(tick), entities, {}, workspace, output);
     max_table_size = std::max(max_table_size, feedback.add_step(tick, output.congestion_sums).size());
@@ -61,9 +63,10 @@ void measure_steps(const std::shared_ptr<const World>& world, Tick tick_limit) {
     entities.insert(entities.end(), output.births.begin(), output.births.end());
   }
   fmt::print(
-      "{} ticks, {} entities left, at most {} vehicles, {:.0f} ns per vehicle-step, worst tick {:.1f} ms, "
+      "{} ticks, {} active entities left, at most {} vehicles, {:.0f} ns per vehicle-step, worst tick {:.1f} "
+      "ms, "
       "largest table {} bytes\n",
-      tick, entities.size(), peak_count, cpu_seconds * 1e9 / step_count, worst_tick_seconds * 1e3,
+      tick, output.tally.active_count, peak_count, cpu_seconds * 1e9 / step_count, worst_tick_seconds * 1e3,
       max_table_size);
 }
 

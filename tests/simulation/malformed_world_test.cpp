@@ -72,7 +72,7 @@ TEST(MalformedWorldTest, AnIndexBeyondItsSectionIsRefused) {
        {&mesh.surfaces[0].cell_count, &mesh.cells[0].first_edge, &mesh.edges[0].neighbor_cell,
         &world.get_population().cohorts[0].speed_mm_per_s.first, &graph.cell_slots[0].patch,
         &graph.patches[0].first_anchor_cost, &graph.ports[0].twin, &graph.anchors[0].edge,
-        &roads.links[0].lane.first_segment, &roads.turns[0].to_link, &roads.flows[0].destination})
+        &roads.lanes[0].segments.first, &roads.turns[0].to_lane, &roads.flows[0].destination})
     EXPECT_THROW(validate_world(*replace_field(world, *field, 1 << 28)), CorruptDataError);
 }
 
@@ -93,9 +93,9 @@ TEST(MalformedWorldTest, AValueBeyondItsRangeIsRefused) {
         replace_field(world, graph.anchors[graph.passage_anchors[0]].passage, kNoIndex),
         replace_field(world, roads.segments[0].length_mm, INT32_MIN),
         replace_field(world, roads.segments[0].direction_x, kNan),
-        replace_field(world, roads.links[0].lane.length_mm, INT32_MAX),
-        replace_field(world, roads.incoming_turns[0].cost_ms, 0),
-        replace_field(world, roads.turns[roads.incoming_turns[0].turn].to_link, kNoIndex),
+        replace_field(world, roads.lanes[0].length_mm, INT32_MAX),
+        replace_field(world, roads.movements[0].cost_ms, 0),
+        replace_field(world, roads.movements[roads.incoming_movements[0]].to_street, kNoIndex),
         replace_field(world, RoadFootprint(world.get_file()).get_capsule(0).axis.length_mm, -1)}) {
     EXPECT_THROW(validate_world(*malformed), CorruptDataError) << index;
     ++index;
