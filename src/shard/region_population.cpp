@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "model/vehicle/vehicle.h"
 #include "partition/domain.h"
 #include "shard/entity_router.h"
 
@@ -42,7 +43,7 @@ PreviousState infer_previous_state(std::span<const Region> regions, const Reach&
     const Region& region = regions[index];
     for (const EntitySlice& slice : {transfers[index].arrivals, transfers[index].ghosts}) {
       for (const Entity& entity : slice.entities) {
-        if (get_range_class(entity) == RangeClass::kVehicle) {
+        if (is_vehicle_or_its_spawn_point(entity)) {
           state.vehicle_positions[region.owner].push_back(entity.position);
         } else if (region.bounds.contains(entity.position)) {
           state.pedestrian_owners[entity.id] = region.owner;

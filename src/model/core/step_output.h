@@ -27,7 +27,7 @@ struct StepOutput {
   KeyedSums congestion_sums;
   /// Neighbour pairs examined: a cost measure, which depends on how the entities were grouped.
   uint64_t candidate_count = 0;
-  /// Before the step, of the entities of both spans that are wide and not pedestrians.
+  /// Before the step, of the vehicles and their spawn points in both spans.
   std::vector<Point3> vehicle_positions;
 };
 

@@ -6,7 +6,7 @@
 
 #include "spatial/plane.h"
 #include "world/driving_parameters.h"
-#include "world/entity.h"
+#include "world/entity_class.h"
 #include "world/random.h"
 #include "world/road_network.h"
 
@@ -38,6 +38,12 @@ inline constexpr RandomPurpose kDriverPurpose = offset_purpose(RandomPurpose::kV
 
 /// Exceeds every distance and step, and can be added to one without overflow.
 inline constexpr int32_t kUnlimitedMm = std::numeric_limits<int32_t>::max() / 2;
+
+/// These read pedestrians beyond kInteractionRangeMm. A signal reads none.
+inline bool is_vehicle_or_its_spawn_point(const Entity& entity) {
+  const EntityClass entity_class = get_entity_class(entity);
+  return entity_class == EntityClass::kVehicle || entity_class == EntityClass::kVehicleSpawnPoint;
+}
 
 /// The turns that a vehicle may take, nearest first. Each is an index in Lane::turns of the lane before it.
 class Grants {

@@ -2,6 +2,7 @@
 
 #include "model/core/step_call.h"
 #include "model/pedestrian/pedestrian_subsystem.h"
+#include "model/vehicle/vehicle.h"
 
 namespace throng {
 
@@ -26,8 +27,7 @@ void VehicleSubsystem::prepare_step(const StepCall& call) const {
   const std::span<const Entity> owned = call.owned;
   for (const uint32_t index : call.workspace.wide_indices) {
     const Entity& entity = index < owned.size() ? owned[index] : call.halo[index - owned.size()];
-    if (entity.get_kind() != EntityKind::kPedestrian)
-      call.output.vehicle_positions.push_back(entity.position);
+    if (is_vehicle_or_its_spawn_point(entity)) call.output.vehicle_positions.push_back(entity.position);
   }
 }
 
