@@ -1,0 +1,45 @@
+# Vehicle routes: hysteresis and a limit on detours
+
+## Problem
+
+Of 1,600 cars that queued for the only road out of a grid, 186 drove over twice the longest shortest route, up to 13.9 km. Routes have no loops within one congestion
+table, but the table changes every 5 s, and a vehicle remembered nothing.
+
+## Options
+
+"Circling" counts those cars. "Mean" is the geometric mean of the open times of seeds 1 to 30 of `road_closure_sweep.py`; it varies by about 1% with any change. Rows of different groups are not comparable, since the
+driving rules changed in between.
+
+| Variant | Circling | Mean, s |
+| --- | --- | --- |
+| Only movements that reduce the free-flow time | Not built: a route to a second exit starts by increasing it | |
+| Hysteresis and slower averages, with an allowance of 15 minutes | 363 | |
+| An allowance of 60 s plus half the trip, and one long detour that saves three times its length | 12 | |
+| The same without the long detour | 0 | |
+| After the calibration of the junctions: that allowance and the long detour | 37 | 981 |
+| The long detour must also have at most half the delay of the direct route | 4 | |
+| At most a quarter | 0 | 983 |
+| That, with 30 s plus half the trip; kept | 0 | 983 |
+
+So hysteresis alone does nothing against circling, and the limit costs no time. The long detour stays, because without it no queue sends anybody to an exit that is minutes further away.
+What separates it from circling is not its saving, which a long queue makes arbitrarily large, but that it does not end in the same queue.
+
+The best movement within the limit cannot be judged by the next street's time, which assumes no limit. The search therefore also yields the delay along the free route.
+
+## The delay of a movement
+
+| Change | A fork into one lane or three, s (549 with the one lane closed) | Mean, s |
+| --- | --- | --- |
+| Queues by lane; a movement has the mean of its lanes | 1,117 | |
+| A vehicle counts for the lane that is meant for its movement | 1,010 | 937 |
+| A movement has the least delay of its lanes | 619 | 933 |
+| From there: sizes averaged over 30 s instead of 10 s | 588 | 928 |
+| Flows averaged over 20 s instead of 60 s | 1,107 | 938 |
+| No hysteresis by delay; a third of the delay | 646; 607 | 918; 926 |
+| No misjudgement | 612 | 921 |
+| Waiting births do not count | 713 | 1,028 |
+
+A queue for the narrow street fills all lanes before the fork, so by lane it delays both movements alike. Births that were spread over lanes without flow gave those lanes delays of many minutes, which
+made the fork bistable; a lane's flow is now at least the mean of its street.
+
+The charge for the longest queue at a junction made two routes that merge without a conflict equally slow. It now applies only to lanes that cross or merge. Without it, the mean of 20 networks rose from 876 to 909 s.
