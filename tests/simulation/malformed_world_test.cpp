@@ -105,15 +105,17 @@ TEST(MalformedWorldTest, AValueBeyondItsRangeIsRefused) {
 TEST(MalformedWorldTest, AWorldWhoseDestinationHasNoArrivalIsRefused) {
   const World& world = *get_test_run(2).get_world();
   const std::shared_ptr<const World> malformed =
-      replace_field(world, view_road_network(world.get_file()).destinations[0].arrival_count, 0);
+      replace_field(world, view_road_network(world.get_file()).destinations[0].arrivals.count, 0);
   EXPECT_THROW(validate_world(*malformed), CorruptDataError);
 }
 
-TEST(MalformedWorldTest, AnArrivalAtTheEndOfATurnToALinkIsRefused) {
+TEST(MalformedWorldTest, AnArrivalBeyondTheEndOfItsStreetIsRefused) {
   const World& world = *get_test_run(2).get_world();
   const RoadNetwork roads = view_road_network(world.get_file());
-  EXPECT_THROW(validate_world(*replace_field(world, roads.arrivals[0].turn, roads.incoming_turns[0].turn)),
-               CorruptDataError);
+  const Arrival& arrival = roads.arrivals[0];
+  EXPECT_THROW(
+      validate_world(*replace_field(world, arrival.offset_mm, roads.streets[arrival.street].length_mm + 1)),
+      CorruptDataError);
 }
 
 TEST(MalformedWorldTest, AWalkThroughACycleOfOverlappingCellsEnds) {

@@ -10,6 +10,8 @@ namespace {
 
 /// A head that has stood for this long in one phase precedes all others.
 constexpr int32_t kYieldTimeoutSeconds = 30;
+/// The same at a fixed-time signal, where it can also turn after its green.
+constexpr int32_t kFixedYieldTimeoutSeconds = 90;
 constexpr int32_t kOverduePriority = kMaxTurnPriority + 1;
 
 /// Whether the head before `turn` is near the stop line, and plans to take it.
@@ -191,13 +193,15 @@ void JunctionControls::sort_heads(const Traffic& traffic, const Junction& juncti
                                   const SignalState& signal) {
   const uint32_t second = traffic.get_second();
   const auto phase_seconds = static_cast<int32_t>(second - signal.start_second);
+  const int32_t timeout_seconds =
+      junction.control == JunctionControl::kFixedSignal ? kFixedYieldTimeoutSeconds : kYieldTimeoutSeconds;
   for (Head& head : heads_) {
     const Turn& turn = traffic.network.turns[head.turn];
     const int32_t standing_seconds = head.entry->vehicle->count_standing_seconds(second);
     head.priority = traffic.network.get_priority(turn, signal.phase);
     head.order = head.distance_mm + turn.length_mm;
     const bool is_overdue =
-        head.priority != kRedPriority && std::min(standing_seconds, phase_seconds) >= kYieldTimeoutSeconds;
+        head.priority != kRedPriority && std::min(standing_seconds, phase_seconds) >= timeout_seconds;
     if (is_overdue ||
         (head.is_requesting && is_clearing_junction(traffic, junction, signal, turn, standing_seconds))) {
       head.priority = kOverduePriority;

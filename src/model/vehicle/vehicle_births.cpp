@@ -126,23 +126,30 @@ uint32_t choose_origins(const RoadConditions& conditions, const Entity& spawn_po
   return used_origins;
 }
 
-/// SpawnState::excluded_lanes.
-uint16_t choose_excluded_lanes(const RoadConditions& conditions, const Entity& spawn_point) {
-  const RoadNetwork& network = conditions.network;
-  const uint32_t origins = choose_origins(conditions, spawn_point);
+/// Whether `birth` would be on a wrong lane for a near junction. Once several vehicles wait, they also take
+/// such a lane if no other flow uses it, and it does not end at a signal.
+bool is_lane_avoided(const Traffic& traffic, const Entity& spawn_point, const PendingBirth& birth) {
+  const Vehicle vehicle = traffic.codec.make_birth(spawn_point, birth);
+  const Street& street = traffic.network.get_street(vehicle.lane);
+  if (street.lanes.count == 1 || street.length_mm - vehicle.offset_mm >= kLaneChoiceDistanceMm) return false;
+  const uint32_t turn = find_birth_route(traffic, spawn_point, birth).turn;
+  if (turn == kNoIndex || traffic.network.turns[turn].wrong_lane_count == 0) return false;
+  if (traffic.network.junctions[street.end_junction].phase_count > 1) return true;
+  const LaneEntry* leader = traffic.lanes.find_gap(vehicle.lane, vehicle.offset_mm).leader;
+  return count_due_vehicles(traffic, spawn_point, traffic.tick) < kMinDivertingCount ||
+         (leader != nullptr && leader->offset_mm - vehicle.offset_mm < kRoomHorizonMm &&
+          leader->vehicle->cohort != spawn_point.cohort);
+}
+
+uint16_t choose_excluded_lanes(const Traffic& traffic, const Entity& spawn_point) {
+  const uint32_t origins = choose_origins(traffic, spawn_point);
   uint32_t used_lanes = 0;
-  uint32_t wrong_lanes = 0;
-  visit_birth_lanes(conditions, spawn_point, 0, [&](const PendingBirth& birth, uint32_t bit) {
-    if (((origins >> birth.origin) & 1) == 0) return;
-    const Vehicle vehicle = conditions.codec.make_birth(spawn_point, birth);
-    const Street& street = network.get_street(vehicle.lane);
-    const uint32_t turn =
-        street.lanes.count > 1 && street.length_mm - vehicle.offset_mm < kLaneChoiceDistanceMm
-            ? find_birth_route(conditions, spawn_point, birth).turn
-            : kNoIndex;
-    (turn != kNoIndex && network.turns[turn].wrong_lane_count > 0 ? wrong_lanes : used_lanes) |= bit;
+  uint32_t avoided_lanes = 0;
+  visit_birth_lanes(traffic, spawn_point, 0, [&](const PendingBirth& birth, uint32_t bit) {
+    if (((origins >> birth.origin) & 1) != 0)
+      (is_lane_avoided(traffic, spawn_point, birth) ? avoided_lanes : used_lanes) |= bit;
   });
-  return static_cast<uint16_t>(~(used_lanes != 0 ? used_lanes : wrong_lanes));
+  return static_cast<uint16_t>(~(used_lanes != 0 ? used_lanes : avoided_lanes));
 }
 
 /// The first lane of the first open origin, if there is one.
