@@ -26,13 +26,21 @@ void finish_vehicle_step(const StepCall& call, const RoadConditions& conditions,
 void continue_vehicle(const StepCall& call, const RoadConditions& conditions, bool has_closure_change,
                       uint32_t index) {
   const Entity& entity = call.owned[index];
-  if (entity.speed == 0 && !has_closure_change &&
-      entity.stage != static_cast<uint8_t>(VehicleStage::kPendingBirth)) {
-    call.tally_remaining_entity(entity);
-    return;
+  const bool is_uniform =
+      (entity.flags & kStraightFlag) != 0 ||
+      (entity.speed == 0 && entity.stage != static_cast<uint8_t>(VehicleStage::kPendingBirth));
+  if (!is_uniform || has_closure_change) {
+    Vehicle vehicle = conditions.codec.decode_vehicle(entity, call.tick);
+    // A closure that does not affect it must not even change the rounding of its position.
+    if ((has_closure_change && react_to_closures(conditions, vehicle)) || !is_uniform) {
+      finish_vehicle_step(call, conditions, index, vehicle);
+      return;
+    }
   }
-  Vehicle vehicle = conditions.codec.decode_vehicle(entity, call.tick);
-  finish_vehicle_step(call, conditions, index, vehicle);
+  Entity& next = call.output.next[index];
+  next.position.x += entity.vx;
+  next.position.y += entity.vy;
+  call.tally_remaining_entity(next);
 }
 
 void finish_spawn_point_step(const StepCall& call, const RoadConditions& conditions, uint32_t index) {

@@ -27,8 +27,8 @@ enum class VehicleStage : uint8_t {
 
 /// It was born without a route, and has not driven yet. It can start at any origin of its flow.
 inline constexpr uint8_t kAtOriginFlag = 0x10;
-/// The bits 0x40 and 0x80 of Vehicle::flags belong to the route choice.
-inline constexpr uint8_t kRouteFlagMask = 0xC0;
+/// Until the next decision, it stays on one segment and does not arrive, so each step adds its velocity.
+inline constexpr uint8_t kStraightFlag = 0x20;
 
 inline constexpr RandomPurpose kAccelerationPurpose = offset_purpose(RandomPurpose::kVehicleRules, 0);
 inline constexpr RandomPurpose kLaneChangePurpose = offset_purpose(RandomPurpose::kVehicleRules, 1);
@@ -141,6 +141,13 @@ PathLane visit_path(const RoadNetwork& network, const Vehicle& vehicle, Visitor&
 
 inline PathLane get_last_lane(const RoadNetwork& network, const Vehicle& vehicle) {
   return visit_path(network, vehicle, [](const PathLane&) {});
+}
+
+/// From the front to the planned arrival; kUnlimitedMm without one.
+inline int32_t measure_arrival_distance_mm(const RoadNetwork& network, const Vehicle& vehicle) {
+  if (vehicle.planned_arrival == kNoIndex) return kUnlimitedMm;
+  return network.arrivals[vehicle.planned_arrival].offset_mm - get_last_lane(network, vehicle).offset_mm -
+         vehicle.length_mm;
 }
 
 /// A point of a path: `offset_mm` is along the lane or the turn of `segment`.

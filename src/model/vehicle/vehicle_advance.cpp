@@ -1,6 +1,7 @@
 #include "model/vehicle/vehicle_advance.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "model/vehicle/vehicle_parking.h"
 
@@ -80,22 +81,28 @@ void start_vehicle(const RoadConditions& conditions, Vehicle& vehicle) {
   stop_for_closures(conditions, count_remaining_ticks(conditions.tick + 1), vehicle);
 }
 
-const Arrival* advance_vehicle(const RoadConditions& conditions, Vehicle& vehicle) {
-  // A decision has already taken the closures of its tick into account.
-  const bool has_closure_change =
-      !is_decision_tick(conditions.tick) && conditions.routes.has_closure_change();
-  if (!vehicle.is_driving()) {
-    if (has_closure_change) update_trapped_flag(conditions, vehicle);
+bool react_to_closures(const RoadConditions& conditions, Vehicle& vehicle) {
+  const auto get_reaction = [&] {
+    return std::tuple(vehicle.step_mm, vehicle.planned_arrival, vehicle.flags);
+  };
+  const auto previous = get_reaction();
+  if (vehicle.is_driving()) {
+    stop_for_closures(conditions, count_remaining_ticks(conditions.tick), vehicle);
+  } else {
+    update_trapped_flag(conditions, vehicle);
     if (vehicle.is_birth() && vehicle.has_flag(Entity::kTrappedFlag)) park_vehicle(conditions, vehicle);
+  }
+  return get_reaction() != previous;
+}
+
+const Arrival* advance_vehicle(const RoadConditions& conditions, Vehicle& vehicle) {
+  if (!vehicle.is_driving()) {
     if (vehicle.delay_ticks == conditions.tick % kTicksPerDecision + 1) start_vehicle(conditions, vehicle);
     return nullptr;
   }
-  if (has_closure_change) stop_for_closures(conditions, count_remaining_ticks(conditions.tick), vehicle);
   vehicle.offset_mm += vehicle.step_mm;
-  if (vehicle.planned_arrival == kNoIndex) return nullptr;
-  const Arrival& arrival = conditions.network.arrivals[vehicle.planned_arrival];
-  const int32_t front_mm = get_last_lane(conditions.network, vehicle).offset_mm + vehicle.length_mm;
-  return front_mm >= arrival.offset_mm ? &arrival : nullptr;
+  if (measure_arrival_distance_mm(conditions.network, vehicle) > 0) return nullptr;
+  return &conditions.network.arrivals[vehicle.planned_arrival];
 }
 
 }  // namespace throng

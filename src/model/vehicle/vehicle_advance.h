@@ -18,6 +18,10 @@ int32_t measure_open_distance_mm(const RoadConditions& conditions, const Vehicle
 /// Puts a pending birth on its lane, for the state of the next tick.
 void start_vehicle(const RoadConditions& conditions, Vehicle& vehicle);
 
+/// For a change of the closures between decisions: stops `vehicle` before what has closed, or updates whether
+/// it is trapped. Returns whether that changed it.
+bool react_to_closures(const RoadConditions& conditions, Vehicle& vehicle);
+
 /// Moves `vehicle` to the next tick. Returns the arrival that it reaches, or null.
 const Arrival* advance_vehicle(const RoadConditions& conditions, Vehicle& vehicle);
 

@@ -127,7 +127,6 @@ Vehicle VehicleCodec::decode_vehicle(const Entity& entity, Tick tick) const {
 void VehicleCodec::encode_vehicle(const Vehicle& vehicle, Tick tick, Entity& entity) const {
   const int32_t travel_mm = vehicle.is_driving() ? vehicle.step_mm * count_elapsed_ticks(tick) : 0;
   entity = {.id = vehicle.id,
-            .position = compute_position(vehicle),
             .location = vehicle.lane | encode_plan(vehicle) << kLaneBitCount,
             .progress = static_cast<uint32_t>(vehicle.offset_mm - travel_mm),
             .timer = uint32_t{vehicle.stop_second} << 16 | vehicle.grants.get_bits() | vehicle.delay_ticks,
@@ -136,18 +135,31 @@ void VehicleCodec::encode_vehicle(const Vehicle& vehicle, Tick tick, Entity& ent
             .heading = vehicle.detour,
             .stall = vehicle.stall,
             .stage = static_cast<uint8_t>(vehicle.stage),
-            .flags = vehicle.flags};
-  if (travel_mm == 0) return;
+            .flags = static_cast<uint8_t>(vehicle.flags & ~kStraightFlag)};
+  if (!vehicle.is_driving()) {
+    entity.position = compute_parked_position(vehicle);
+    return;
+  }
+  const PathPoint center = find_path_point(network_, vehicle, vehicle.length_mm / 2);
+  entity.position = center.compute_position();
+  if (vehicle.step_mm == 0) return;
   // The velocity is along the path, also in the tick of a lane change or a birth.
+  const bool was_on_segment = center.offset_mm - vehicle.step_mm >= center.segment->offset_mm;
   const Point3 previous =
-      find_path_point(network_, vehicle, vehicle.length_mm / 2 - vehicle.step_mm).compute_position();
+      was_on_segment
+          ? center.segment->compute_point(center.offset_mm - vehicle.step_mm)
+          : find_path_point(network_, vehicle, vehicle.length_mm / 2 - vehicle.step_mm).compute_position();
   entity.vx = static_cast<int16_t>(entity.position.x - previous.x);
   entity.vy = static_cast<int16_t>(entity.position.y - previous.y);
+  const int32_t rest_mm = vehicle.step_mm * count_remaining_ticks(tick);
+  if (is_decision_tick(tick - 1) && was_on_segment &&
+      center.offset_mm + rest_mm <= center.segment->get_end_offset_mm() &&
+      measure_arrival_distance_mm(network_, vehicle) > rest_mm) {
+    entity.flags |= kStraightFlag;
+  }
 }
 
-Point3 VehicleCodec::compute_position(const Vehicle& vehicle) const {
-  if (vehicle.is_driving())
-    return find_path_point(network_, vehicle, vehicle.length_mm / 2).compute_position();
+Point3 VehicleCodec::compute_parked_position(const Vehicle& vehicle) const {
   Vehicle at_kerb = vehicle;
   at_kerb.lane = network_.get_street(vehicle.lane).lanes.first;
   const PathPoint point = find_path_point(network_, at_kerb, vehicle.length_mm / 2);

@@ -61,9 +61,6 @@ class VehicleCodec {
   /// Writes every field of `entity`.
   void encode_vehicle(const Vehicle& vehicle, Tick tick, Entity& entity) const;
 
-  /// The centre of the body; beside the kerb lane unless the vehicle is driving.
-  Point3 compute_position(const Vehicle& vehicle) const;
-
   /// The vehicle that `birth` of `spawn_point` creates, with the spawn point's ID.
   Vehicle make_birth(const Entity& spawn_point, const PendingBirth& birth) const;
 
@@ -71,6 +68,7 @@ class VehicleCodec {
   void append_vehicles(const Entity& entity, Tick tick, std::vector<Vehicle>& vehicles) const;
 
  private:
+  Point3 compute_parked_position(const Vehicle& vehicle) const;
   uint32_t encode_plan(const Vehicle& vehicle) const;
   void decode_plan(uint32_t plan, Vehicle& vehicle) const;
 
