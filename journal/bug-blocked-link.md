@@ -1,4 +1,6 @@
-# Trapped vehicles kept others from leaving, or from counting as trapped (fixed, but for nearly full cycles)
+# Trapped vehicles kept others from leaving, or from counting as trapped (fixed)
+
+**Fixed** by [parking](vehicle-driving.md): a vehicle without a route leaves its lane. The rules below are gone, and nearly full cycles empty too.
 
 - **Found by** the developers; all but the first two symptoms with 1,800 random blocks that have one-way feeders and forks, and permanent closures.
 - **Symptoms, causes and fixes.**
