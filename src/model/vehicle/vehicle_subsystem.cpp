@@ -1,8 +1,10 @@
 #include "model/vehicle/vehicle_subsystem.h"
 
+#include <algorithm>
+
 #include "model/core/step_call.h"
 #include "model/pedestrian/pedestrian_subsystem.h"
-#include "model/vehicle/vehicle.h"
+#include "model/vehicle/vehicle_tables.h"
 
 namespace throng {
 
@@ -15,6 +17,11 @@ Reach VehicleSubsystem::get_reach() const {
 
 bool VehicleSubsystem::has_wide_reads(const Box3& box) const {
   return vehicles_.has_lanes() && vehicles_.is_near_lanes(box);
+}
+
+uint64_t VehicleSubsystem::get_max_wait_ticks() const {
+  const std::span<const uint32_t> end_seconds = vehicles_.get_tables().network.phase_end_seconds;
+  return end_seconds.empty() ? 0 : uint64_t{std::ranges::max(end_seconds)} * kTicksPerSecond;
 }
 
 void VehicleSubsystem::create_entities(const Box3& box, std::vector<Entity>& entities) const {

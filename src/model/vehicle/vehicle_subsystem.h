@@ -18,6 +18,8 @@ class VehicleSubsystem : public Subsystem {
 
   Reach get_reach() const override;
   bool has_wide_reads(const Box3& box) const override;
+  /// The longest cycle of a fixed-time signal.
+  uint64_t get_max_wait_ticks() const override;
   void create_entities(const Box3& box, std::vector<Entity>& entities) const override;
   /// Indexes the wide entities, which pedestrians and births query.
   void prepare_step(const StepCall& call) const override;

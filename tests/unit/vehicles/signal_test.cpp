@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "reference/reference_simulation.h"
 #include "traffic_run.h"
 
 namespace throng {
@@ -101,6 +102,14 @@ TEST(Signals, ASignalIsNoAgentAndDoesNotKeepARunGoing) {
   ASSERT_EQ(run.get_entities().size(), 1);
   EXPECT_EQ(get_entity_class(run.get_entities()[0]), EntityClass::kSignal);
   EXPECT_FALSE(run.get_entities()[0].is_agent());
+}
+
+TEST(Signals, ARunDoesNotStallAtALongRed) {
+  const TrafficRun run(make_signal_scenario(format_phases(1500), "{id: north, count: 1, from: [0, -50], to: [0, 60]}"));
+  ThreadPool pool(1);
+  ReferenceSimulation simulation(run.get_model(), pool);
+  while (!simulation.is_finished()) simulation.advance_tick();
+  EXPECT_EQ(simulation.get_summary().state.agent_count, 0);
 }
 
 TEST(Signals, OnlyPositionsChangeBetweenDecisionsAndAQueueKeepsItsBytes) {
