@@ -1,4 +1,4 @@
-# K23: a trapped vehicle sealed its passage (partly fixed)
+# K23: a trapped vehicle sealed its passage (fixed)
 
 - **Found by** the developers; the planner tester (a model) wrote a case.
 - **Symptom.** Pedestrians with an open exit stayed behind a trapped vehicle in a passage of 2.2 m, and the run ended as `stalled`.
@@ -9,7 +9,7 @@
 - **Regression.** That tester also showed that a crowd inside a queue, whose road then opened, needed one last resort per vehicle: 907 to 1,594 s for 354 to 405 s.
   The last resort now spreads to each vehicle that is entered, and lasts through the section: 353 to 373 s.
 - **Test.** `SealedPassages.*`: widths of 1.2 to 3 m with one and four vehicles, and no overlap at 3.2 m.
-- **Open.** The last resort lets pedestrians walk through standing vehicles, here after 160 s: `KnownIssueTest.NoPedestrianWalksThroughAVehicle`.
+- **Final fix.** A trapped vehicle now parks and has no body, so the rules above are gone: `SealedPassages.NoPedestrianWalksThroughATrappedVehicle`.
   In that test, the car and the pedestrians are in one strip that is nowhere wide enough for both, so they can only overlap or stay.
 - **Attempts.** Ten of 8,000 random strips use the last resort. Without it, five of them never end. With a clearance of 5 mm for 100 mm beside
   vehicles, three never end. All ten end when standing vehicles back up by up to 10 m and then wait for 40 s. That prototype moved all vehicles

@@ -7,3 +7,4 @@
 - **Fix.** A vehicle blocks a section up to a gap of one diameter and 0.35 m. While its inner end is outside by less, nobody counts as passing.
 - **Cost.** At those positions the last resort starts after 160 s of use even if the alley is wide enough to walk round the vehicle.
 - **Test.** `SealedPassages.PedestriansGetPastATrappedVehicleJustOutsideTheMouth`.
+- **Superseded.** A trapped vehicle now parks and has no body, so this rule and its cost are gone.
