@@ -43,3 +43,20 @@ A queue for the narrow street fills all lanes before the fork, so by lane it del
 made the fork bistable; a lane's flow is now at least the mean of its street.
 
 The charge for the longest queue at a junction made two routes that merge without a conflict equally slow. It now applies only to lanes that cross or merge. Without it, the mean of 20 networks rose from 876 to 909 s.
+
+## A fork into one lane or three
+
+After vehicles started only on the lane of their turn, the fork regressed: all took the one lane, and nothing queued on the road. The two columns are detours of 2 s and 38 s; with the one lane closed, they take 465 and 592 s.
+
+| Change | Short detour, s | Long detour, s | Mean, s |
+| --- | --- | --- | --- |
+| Before | 555 | 863 | 984 |
+| 30 waiting births count on each lane in use | | 792 | 945 |
+| Waiting births also start on the lanes of slower routes | 710 | 722 | 946 |
+| A wrong lane costs the street's delay | 658 | 684 | 928 |
+| "Nearer to the destination" is tested at the next fork, not at the end of the next street, which a sharp bend had cut short | 613 | 558 | 930 |
+| 15 waiting births | 535 | 462 | 932 |
+| The delay of any rival lane is added, instead of taking the maximum; not kept | 511 | 464 | 962 |
+| Twice the delay of a rival lane of the same street is added | 471 | 462 | 938 |
+
+In the short detour, the bodies on two diverging turns can touch, so the two lanes alternate. With a weight of 1 in the last row it took 507 s; the weight was chosen on this layout, and changes the mean by less than its noise.

@@ -121,36 +121,46 @@ uint32_t find_queue_lane(const RoadNetwork& network, const Vehicle& vehicle) {
   return vehicle.lane;
 }
 
-/// The longest delay of another street's lane whose vehicles cross `turn` or merge with it.
-uint32_t find_rival_delay_ms(const RoadNetwork& network, const std::vector<uint32_t>& lane_delays_ms,
-                             const Turn& turn) {
+/// Whether `turn` crosses or merges with a turn for which `lane` is meant. On the turn's own street, only
+/// another movement counts, and no U-turn.
+bool is_rival_lane(const RoadNetwork& network, const Turn& turn, uint32_t lane) {
   const Street& street = network.get_street(turn.from_lane);
-  const std::span<const TurnConflict> conflicts = network.get_conflicts(turn);
-  uint32_t delay_ms = 0;
-  for (const uint32_t lane : network.junctions[street.end_junction].lanes.list_indices()) {
-    if (lane_delays_ms[lane] <= delay_ms || street.lanes.contains(lane)) continue;
-    const auto is_rival = [&](uint32_t other) {
-      return network.turns[other].wrong_lane_count == 0 &&
-             (network.turns[other].to_lane == turn.to_lane ||
-              std::ranges::binary_search(conflicts, other, {}, &TurnConflict::turn));
-    };
-    if (std::ranges::any_of(network.lanes[lane].turns.list_indices(), is_rival))
-      delay_ms = lane_delays_ms[lane];
-  }
-  return delay_ms;
+  return std::ranges::any_of(network.lanes[lane].turns.list_indices(), [&](uint32_t index) {
+    const Turn& other = network.turns[index];
+    const bool is_ignored =
+        street.lanes.contains(lane) &&
+        (other.movement == turn.movement || network.lanes[other.to_lane].street == street.opposite);
+    return other.wrong_lane_count == 0 && !is_ignored &&
+           (other.to_lane == turn.to_lane ||
+            std::ranges::binary_search(network.get_conflicts(turn), index, {}, &TurnConflict::turn));
+  });
 }
 
-/// The least over the lanes that are meant for `movement`. A junction serves rival lanes in turn, so a
-/// vehicle from a shorter queue delays those in the longest, and is charged with their delay.
+/// A junction serves rival lanes in turn, so a vehicle from a shorter queue delays those in the longest, and
+/// is charged with their delay. Rival lanes of one street also block each other's lane changes.
+uint32_t compute_turn_delay_ms(const RoadNetwork& network, const std::vector<uint32_t>& lane_delays_ms,
+                               const Turn& turn) {
+  constexpr uint32_t kOwnStreetWeight = 2;
+  const Street& street = network.get_street(turn.from_lane);
+  uint32_t own_street_ms = 0;
+  uint32_t other_street_ms = 0;
+  for (const uint32_t lane : network.junctions[street.end_junction].lanes.list_indices()) {
+    uint32_t& rival_ms = street.lanes.contains(lane) ? own_street_ms : other_street_ms;
+    if (lane_delays_ms[lane] > rival_ms && lane != turn.from_lane && is_rival_lane(network, turn, lane))
+      rival_ms = lane_delays_ms[lane];
+  }
+  return std::max(lane_delays_ms[turn.from_lane] + kOwnStreetWeight * own_street_ms, other_street_ms);
+}
+
+/// The least over the lanes that are meant for `movement`.
 uint32_t compute_movement_delay_ms(const RoadNetwork& network, const std::vector<uint32_t>& lane_delays_ms,
                                    uint32_t movement) {
   const Street& street = network.streets[network.movements[movement].from_street];
   uint32_t delay_ms = kMaxQueueDelayMs;
-  for (const uint32_t lane : street.lanes.list_indices()) {
-    const Turn& turn = network.turns[network.lanes[lane].turns.first + movement - street.movements.first];
+  for (const Lane& lane : street.lanes.select_from(network.lanes)) {
+    const Turn& turn = network.turns[lane.turns.first + movement - street.movements.first];
     if (turn.wrong_lane_count == 0)
-      delay_ms = std::min(delay_ms,
-                          std::max(lane_delays_ms[lane], find_rival_delay_ms(network, lane_delays_ms, turn)));
+      delay_ms = std::min(delay_ms, compute_turn_delay_ms(network, lane_delays_ms, turn));
   }
   return delay_ms;
 }
@@ -196,7 +206,7 @@ void add_queue_term(const RoadNetwork& network, const Vehicle& vehicle, KeyedSum
 }
 
 void add_birth_queue_term(uint32_t lane, uint32_t count, KeyedSums& sums) {
-  constexpr uint32_t kMaxCount = 30;
+  constexpr uint32_t kMaxCount = 15;
   sums.add_term(make_congestion_key(SubsystemId::kVehicles, lane),
                 kQueueUnitsPerVehicle * std::min(count, kMaxCount) << 32);
 }

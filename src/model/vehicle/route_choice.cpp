@@ -29,6 +29,11 @@ constexpr uint32_t kMaxMisjudgementMs = 60'000;
 constexpr uint32_t kMinHysteresisMs = 1000;
 constexpr uint32_t kHysteresisDivisor = 8;
 
+/// A wrong lane also costs the delay of its street, up to this.
+constexpr uint32_t kMaxLaneChangeDelayMs = 180'000;
+
+using MovementTimes = std::array<uint32_t, kMaxMovementCount>;
+
 constexpr uint32_t kFallbackPenaltyMs = kMaxRouteMs + 1;
 
 constexpr RandomPurpose kDetourPurpose = offset_purpose(RandomPurpose::kVehicleRules, 16);
@@ -79,14 +84,24 @@ class RouteChooser::Fork {
   /// The part of the street's delay that all its movements have.
   uint32_t get_common_delay_ms() const { return common_delay_ms_; }
 
+  /// By movement; kNoRouteMs for one that the driver does not consider. There is a route.
+  MovementTimes list_candidate_times() const {
+    MovementTimes times_ms;
+    times_ms.fill(kNoRouteMs);
+    for (uint32_t index = 0; index < movements_.count; ++index)
+      times_ms[index] = evaluate_movement(index).time_ms;
+    const uint32_t best_ms = std::ranges::min(times_ms);
+    for (uint32_t index = 0; index < movements_.count; ++index) {
+      if (times_ms[index] != kNoRouteMs && !leads_closer(index, times_ms[index] - best_ms))
+        times_ms[index] = kNoRouteMs;
+    }
+    return times_ms;
+  }
+
   /// The turn from `lane` that the driver judges to be the fastest. There is a route.
   Route choose_turn(uint32_t lane) const {
-    std::array<uint32_t, kMaxMovementCount> times_ms{};
-    uint32_t best_ms = kNoRouteMs;
-    for (uint32_t index = 0; index < movements_.count; ++index) {
-      times_ms[index] = evaluate_movement(index).time_ms;
-      best_ms = std::min(best_ms, times_ms[index]);
-    }
+    const MovementTimes times_ms = list_candidate_times();
+    const uint32_t best_ms = std::ranges::min(times_ms);
     const uint32_t delay_ms = best_ms - free_ms_;
     const uint32_t max_error_ms = std::min(delay_ms / 2, kMaxMisjudgementMs);
     const uint64_t driver_bits =
@@ -95,13 +110,17 @@ class RouteChooser::Fork {
         vehicle_.planned_turn == kNoIndex ? kNoIndex : network_.turns[vehicle_.planned_turn].movement;
     const uint32_t hysteresis_ms =
         movements_.contains(planned_movement) ? kMinHysteresisMs + delay_ms / kHysteresisDivisor : 0;
+    // Changing lanes in a queue is slow, and slows the others.
+    const uint32_t wrong_lane_ms =
+        kWrongLanePenaltyMs +
+        std::min(delays_.get_street_ms(network_.lanes[lane].street), kMaxLaneChangeDelayMs);
     Route route;
     for (uint32_t index = 0; index < movements_.count; ++index) {
-      if (times_ms[index] == kNoRouteMs || !leads_closer(index, times_ms[index] - best_ms)) continue;
+      if (times_ms[index] == kNoRouteMs) continue;
       const uint32_t movement = movements_.first + index;
       const uint32_t turn = network_.lanes[lane].turns.first + index;
       const uint32_t cost_ms = clamp_route_ms(
-          uint64_t{times_ms[index]} + uint64_t{network_.turns[turn].wrong_lane_count} * kWrongLanePenaltyMs +
+          uint64_t{times_ms[index]} + uint64_t{network_.turns[turn].wrong_lane_count} * wrong_lane_ms +
           reduce_random_bits(mix_bits(driver_bits + network_.movements[movement].to_street),
                              max_error_ms + 1) +
           (movement == planned_movement ? 0 : hysteresis_ms));
@@ -161,12 +180,23 @@ class RouteChooser::Fork {
            kLongDetourDelayDivisor * delay_ms <= free_route_ms_ - free_ms_;
   }
 
-  /// Whether the end of the next street is nearer than the end of this one, for a movement that takes
-  /// `excess_ms` longer than the best. A route of such movements has no loop.
+  /// Whether the next fork is nearer to the destination than this one, for a movement that takes `excess_ms`
+  /// longer than the best. A route of such movements has no loop.
   bool leads_closer(uint32_t index, uint32_t excess_ms) const {
-    const Movement& movement = network_.movements[movements_.first + index];
-    return excess_ms < uint64_t{movement.cost_ms} + network_.streets[movement.to_street].cost_ms +
-                           delays_.get_street_ms(movement.to_street);
+    constexpr int kMaxStreetCount = 8;
+    const Movement* movement = &network_.movements[movements_.first + index];
+    uint64_t leg_ms = 0;
+    for (int count = 0; count < kMaxStreetCount; ++count) {
+      const Street& street = network_.streets[movement->to_street];
+      leg_ms += uint64_t{movement->cost_ms} + street.cost_ms + delays_.get_street_ms(movement->to_street);
+      if (excess_ms < leg_ms) return true;
+      // The only movement can be the U-turn of a dead end.
+      if (street.movements.count != 1 ||
+          network_.movements[street.movements.first].to_street == street.opposite)
+        break;
+      movement = &network_.movements[street.movements.first];
+    }
+    return false;
   }
 
   uint32_t compute_allowance_ms() const {
@@ -185,7 +215,7 @@ class RouteChooser::Fork {
   const Vehicle& vehicle_;
   RoadSlice movements_;
   /// Without queues: through each movement, and the least of these.
-  std::array<uint32_t, kMaxMovementCount> free_times_ms_{};
+  MovementTimes free_times_ms_{};
   uint32_t free_ms_ = kNoRouteMs;
   /// The time of the free route with its delays.
   uint32_t free_route_ms_ = kNoRouteMs;
@@ -239,6 +269,17 @@ Route RouteChooser::find_route_to(uint32_t destination, const Vehicle& vehicle, 
   route.cost_ms =
       clamp_route_ms(route.cost_ms + compute_street_ms(fork.get_common_delay_ms(), street.length_mm));
   return route;
+}
+
+bool RouteChooser::is_lane_on_route(const Vehicle& vehicle, uint32_t lane) const {
+  const Street& street = network_->get_street(lane);
+  const Fork fork(*this, select_destination(vehicle, street), vehicle, street);
+  if (!fork.has_route()) return false;
+  const MovementTimes times_ms = fork.list_candidate_times();
+  const RoadSlice& turns = network_->lanes[lane].turns;
+  return std::ranges::any_of(turns.list_indices(), [&](uint32_t turn) {
+    return times_ms[turn - turns.first] != kNoRouteMs && network_->turns[turn].wrong_lane_count == 0;
+  });
 }
 
 uint32_t RouteChooser::compute_turn_cost_ms(const Vehicle& vehicle, uint32_t turn) const {

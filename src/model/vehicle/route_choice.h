@@ -56,6 +56,9 @@ class RouteChooser {
   /// The route of `vehicle` if its rear were at `offset_mm` of `lane`.
   Route find_route(const Vehicle& vehicle, uint32_t lane, int32_t offset_mm) const;
 
+  /// Whether `lane` is meant for any movement that `vehicle` considers, which need not be the fastest.
+  bool is_lane_on_route(const Vehicle& vehicle, uint32_t lane) const;
+
   /// The expected time from the start of `turn`, without the limit on detours; kNoRouteMs if the turn is
   /// closed or has no route.
   uint32_t compute_turn_cost_ms(const Vehicle& vehicle, uint32_t turn) const;

@@ -4,7 +4,6 @@
 #include <bit>
 #include <ranges>
 
-#include "model/vehicle/car_following.h"
 #include "model/vehicle/road_queues.h"
 #include "model/vehicle/vehicle_advance.h"
 #include "model/vehicle/vehicle_parking.h"
@@ -20,8 +19,6 @@ constexpr uint32_t kMinDivertingCount = 5;
 constexpr int kMaxReturnStreetCount = 8;
 /// Within this distance of its junction, a vehicle starts on a lane that is meant for its turn.
 constexpr int32_t kLaneChoiceDistanceMm = 500'000;
-/// The waiting vehicles that count as a queue on a lane. More would outweigh the queues of other lanes.
-constexpr uint32_t kMaxSampledBirthCount = 3;
 /// Bounds the births of one spawn point in a step.
 constexpr uint32_t kMaxParkedBirthCount = 100;
 
@@ -127,18 +124,15 @@ uint32_t choose_origins(const RoadConditions& conditions, const Entity& spawn_po
 }
 
 /// Whether `birth` would be on a wrong lane for a near junction. Once several vehicles wait, they also take
-/// such a lane if no other flow uses it, and it does not end at a signal.
+/// such a lane if it is meant for a slower route.
 bool is_lane_avoided(const Traffic& traffic, const Entity& spawn_point, const PendingBirth& birth) {
   const Vehicle vehicle = traffic.codec.make_birth(spawn_point, birth);
   const Street& street = traffic.network.get_street(vehicle.lane);
   if (street.lanes.count == 1 || street.length_mm - vehicle.offset_mm >= kLaneChoiceDistanceMm) return false;
   const uint32_t turn = find_birth_route(traffic, spawn_point, birth).turn;
   if (turn == kNoIndex || traffic.network.turns[turn].wrong_lane_count == 0) return false;
-  if (traffic.network.junctions[street.end_junction].phase_count > 1) return true;
-  const LaneEntry* leader = traffic.lanes.find_gap(vehicle.lane, vehicle.offset_mm).leader;
   return count_due_vehicles(traffic, spawn_point, traffic.tick) < kMinDivertingCount ||
-         (leader != nullptr && leader->offset_mm - vehicle.offset_mm < kRoomHorizonMm &&
-          leader->vehicle->cohort != spawn_point.cohort);
+         !traffic.routes.is_lane_on_route(vehicle, vehicle.lane);
 }
 
 uint16_t choose_excluded_lanes(const Traffic& traffic, const Entity& spawn_point) {
@@ -308,15 +302,7 @@ void sample_birth_queue(const Traffic& traffic, const Entity& spawn_point, Keyed
   const uint16_t excluded_lanes = decode_spawn_state(spawn_point).excluded_lanes;
   const uint32_t lane_count = std::popcount(static_cast<uint16_t>(~excluded_lanes));
   visit_birth_lanes(traffic, spawn_point, excluded_lanes, [&](const PendingBirth& birth, uint32_t) {
-    const Vehicle vehicle = traffic.codec.make_birth(spawn_point, birth);
-    const int32_t max_step_mm = compute_limit_step_mm(
-        traffic.network, traffic.network.get_street(vehicle.lane), vehicle.get_front_mm());
-    const LaneEntry* leader = traffic.lanes.find_gap(vehicle.lane, vehicle.offset_mm).leader;
-    const bool is_saturated =
-        leader != nullptr && leader->step_mm >= max_step_mm * 3 / 4 &&
-        leader->offset_mm - vehicle.get_front_mm() < compute_leader_range_mm(max_step_mm);
-    if (is_saturated)
-      add_birth_queue_term(vehicle.lane, std::min(due_count / lane_count, kMaxSampledBirthCount), sums);
+    add_birth_queue_term(traffic.codec.make_birth(spawn_point, birth).lane, due_count / lane_count, sums);
   });
 }
 

@@ -26,8 +26,7 @@ void decide_births(const Traffic& traffic, const InsertionSet& insertions, Entit
 /// The part of every step, after any decision: appends the births of the next tick.
 void advance_spawn_point(const RoadConditions& conditions, Entity& spawn_point, std::vector<Entity>& births);
 
-/// Adds the vehicles that wait to be born to the queues of those of their lanes that flow at capacity, so
-/// that others avoid these. Where a queue prevents the births, they would only hide it.
+/// Adds the vehicles that wait to be born to the queues of their lanes, so that others avoid these.
 void sample_birth_queue(const Traffic& traffic, const Entity& spawn_point, KeyedSums& sums);
 
 }  // namespace throng
