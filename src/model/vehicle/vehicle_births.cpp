@@ -108,7 +108,7 @@ uint32_t choose_origins(const RoadConditions& conditions, const Entity& spawn_po
   });
   if (std::popcount(routed_origins) <= 1) return routed_origins;
   const auto fastest = std::ranges::min_element(costs_ms) - costs_ms.begin();
-  for (uint8_t origin = 0; origin < costs_ms.size(); ++origin) {
+  for (uint8_t origin = 0; origin < uint8_t{SpawnState::kMaxIndexCount}; ++origin) {
     if (costs_ms[origin] != kNoRouteMs && does_route_return(conditions, spawn_point, {.origin = origin}))
       costs_ms[origin] = kNoRouteMs;
   }

@@ -105,7 +105,9 @@ TEST(Signals, ASignalIsNoAgentAndDoesNotKeepARunGoing) {
 }
 
 TEST(Signals, ARunDoesNotStallAtALongRed) {
-  const TrafficRun run(make_signal_scenario(format_phases(1500), "{id: north, count: 1, from: [0, -50], to: [0, 60]}"));
+  const TrafficRun run(make_signal_scenario(
+      "phases: [{roads: [a], duration: 600}, {duration: 600}, {roads: [b], duration: 60}]",
+      "{id: north, count: 1, from: [0, -50], to: [0, 60]}"));
   ThreadPool pool(1);
   ReferenceSimulation simulation(run.get_model(), pool);
   while (!simulation.is_finished()) simulation.advance_tick();
