@@ -93,13 +93,13 @@ bool has_turn_room(const Traffic& traffic, const Vehicle& vehicle, const Turn& t
   return traffic.lanes.has_room(turn.to_lane, vehicle.length_mm, spare_count);
 }
 
-const LaneEntry* find_conflict_holder(const Traffic& traffic, const Turn& turn) {
+const LaneEntry* find_conflict_holder(const Traffic& traffic, const Vehicle& vehicle, const Turn& turn) {
   const RoadNetwork& network = traffic.network;
   for (const TurnConflict& conflict : network.get_conflicts(turn)) {
     const uint32_t lane = network.turns[conflict.turn].from_lane;
     for (const LaneEntry& entry : traffic.lanes.find_entries(lane)) {
       if (entry.needs_grant()) break;
-      if (entry.turn == conflict.turn &&
+      if (entry.turn == conflict.turn && entry.vehicle != &vehicle &&
           entry.offset_mm < network.lanes[lane].length_mm + conflict.clear_offset_mm) {
         return &entry;
       }
@@ -207,8 +207,8 @@ void JunctionControls::sort_heads(const Traffic& traffic, const Junction& juncti
       head.priority = kOverduePriority;
       head.order = -standing_seconds;
     }
-    head.is_obstructed =
-        head.priority != kRedPriority && head.is_requesting && find_conflict_holder(traffic, turn) != nullptr;
+    head.is_obstructed = head.priority != kRedPriority && head.is_requesting &&
+                         find_conflict_holder(traffic, *head.entry->vehicle, turn) != nullptr;
   }
   std::erase_if(heads_, [](const Head& head) { return head.priority == kRedPriority; });
   std::ranges::sort(heads_, {},

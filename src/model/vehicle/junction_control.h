@@ -18,8 +18,9 @@ namespace throng {
 bool has_turn_room(const Traffic& traffic, const Vehicle& vehicle, const Turn& turn, int32_t spare_count = 0,
                    int32_t ring_claim_mm = 0);
 
-/// A vehicle that holds a grant for a turn in conflict with `turn`, and has not cleared it; or null.
-const LaneEntry* find_conflict_holder(const Traffic& traffic, const Turn& turn);
+/// Another vehicle than `vehicle` that holds a grant for a turn in conflict with `turn`, and has not cleared
+/// it; or null.
+const LaneEntry* find_conflict_holder(const Traffic& traffic, const Vehicle& vehicle, const Turn& turn);
 
 struct SignalEntity {
   uint32_t junction = 0;

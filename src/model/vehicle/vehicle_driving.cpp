@@ -132,7 +132,7 @@ uint32_t find_blocking_lane(const Traffic& traffic, const Vehicle& vehicle, cons
   }
   const Turn& turn = network.turns[vehicle.planned_turn];
   if (!has_turn_room(traffic, vehicle, turn)) return turn.to_lane;
-  const LaneEntry* holder = find_conflict_holder(traffic, turn);
+  const LaneEntry* holder = find_conflict_holder(traffic, vehicle, turn);
   if (holder != nullptr && holder->step_mm == 0) return holder->lane;
   // A vehicle that has a grant for the same lane may stand behind it.
   const std::span<const LaneEntry> entries = traffic.lanes.find_entries(turn.to_lane);
