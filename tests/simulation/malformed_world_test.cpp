@@ -105,14 +105,15 @@ TEST(MalformedWorldTest, AValueBeyondItsRangeIsRefused) {
 TEST(MalformedWorldTest, AWorldWhoseDestinationHasNoArrivalIsRefused) {
   const World& world = *get_test_run(2).get_world();
   const std::shared_ptr<const World> malformed =
-      replace_field(world, view_road_network(world.get_file()).destinations[0].arrival_count, 0);
+      replace_field(world, view_road_network(world.get_file()).destinations[0].arrivals.count, 0);
   EXPECT_THROW(validate_world(*malformed), CorruptDataError);
 }
 
-TEST(MalformedWorldTest, AnArrivalAtTheEndOfATurnToALinkIsRefused) {
+TEST(MalformedWorldTest, AnArrivalBeyondTheEndOfItsStreetIsRefused) {
   const World& world = *get_test_run(2).get_world();
   const RoadNetwork roads = view_road_network(world.get_file());
-  EXPECT_THROW(validate_world(*replace_field(world, roads.arrivals[0].turn, roads.incoming_turns[0].turn)),
+  EXPECT_THROW(validate_world(*replace_field(world, roads.arrivals[0].offset_mm,
+                                             roads.streets[roads.arrivals[0].street].length_mm + 1)),
                CorruptDataError);
 }
 

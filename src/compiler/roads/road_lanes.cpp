@@ -251,7 +251,7 @@ LaneBundle LaneBundle::cut_bundle(int32_t begin_mm, int32_t end_mm, int32_t min_
     }
     return bundle;
   };
-  const LaneBundle bundle = make_bundle(1);
+  LaneBundle bundle = make_bundle(1);
   if (bundle.get_length_mm() >= min_length_mm) return bundle;
   // Each length has been rounded up by less than 1 mm.
   const auto rounding_mm = static_cast<int32_t>(cuts_mm.size());

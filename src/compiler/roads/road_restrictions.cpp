@@ -80,7 +80,7 @@ class RestrictionResolver {
 
   /// From a road to itself is its U-turn, except that "only" means straight on where the road continues.
   std::vector<uint32_t> list_last_arcs(const TurnRestrictionSpec& spec, const EdgePath& path) const {
-    const std::vector<uint32_t> arcs = list_next_arcs(path.back(), spec.to_road);
+    std::vector<uint32_t> arcs = list_next_arcs(path.back(), spec.to_road);
     if (get_road(path.back()) != spec.to_road || (spec.is_only && !arcs.empty())) return arcs;
     return {path.back() ^ 1};
   }

@@ -128,6 +128,7 @@ class EdgeGraphBuilder {
                                 road.is_oneway ? 0 : road.backward_lane_count.value_or(road.lane_count)},
                 .is_single_track = road.is_single_track && !road.is_oneway,
                 .is_roundabout = road.is_roundabout};
+    LaneSegment whole_line;
     for (size_t index = 0; index < line.size(); ++index) {
       const Point3 point = {line[index].x, line[index].y, get_elevation_mm(scenario_, road_index)};
       RoadVertex& vertex = *std::ranges::lower_bound(vertices_, point, {}, &RoadVertex::point);
@@ -140,6 +141,8 @@ class EdgeGraphBuilder {
       if (index == 0) continue;
       edge.parts = {{road_index, static_cast<uint32_t>(2 * graph_.ways.size())}};
       compute_center(scenario_, graph_.ways.emplace_back(edge));
+      whole_line.length_mm += graph_.ways.back().get_length_mm();
+      check_path_length({&whole_line, 1});
       edge.points = {line[index]};
     }
   }
