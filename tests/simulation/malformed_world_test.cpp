@@ -112,9 +112,10 @@ TEST(MalformedWorldTest, AWorldWhoseDestinationHasNoArrivalIsRefused) {
 TEST(MalformedWorldTest, AnArrivalBeyondTheEndOfItsStreetIsRefused) {
   const World& world = *get_test_run(2).get_world();
   const RoadNetwork roads = view_road_network(world.get_file());
-  EXPECT_THROW(validate_world(*replace_field(world, roads.arrivals[0].offset_mm,
-                                             roads.streets[roads.arrivals[0].street].length_mm + 1)),
-               CorruptDataError);
+  const Arrival& arrival = roads.arrivals[0];
+  EXPECT_THROW(
+      validate_world(*replace_field(world, arrival.offset_mm, roads.streets[arrival.street].length_mm + 1)),
+      CorruptDataError);
 }
 
 TEST(MalformedWorldTest, AWalkThroughACycleOfOverlappingCellsEnds) {
