@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "spatial/plane.h"
-
 namespace throng {
 namespace {
 
@@ -16,14 +14,6 @@ constexpr size_t kMaxTestedCount = 4 * kMaxOptionCount;
 constexpr float kMaxReturnMm = 25000;
 
 }  // namespace
-
-float measure_box_distance(const Box2& first, const Box2& second) {
-  const auto measure_gap = [&](int32_t Point2::* axis) {
-    return static_cast<float>(
-        std::max({first.min.*axis - second.max.*axis, second.min.*axis - first.max.*axis, 0}));
-  };
-  return compute_length({measure_gap(&Point2::x), measure_gap(&Point2::y)});
-}
 
 OnwardRoutes::OnwardRoutes(const World& world, const RouteQuery& query,
                            std::shared_ptr<const EntryCosts> free_costs)
@@ -53,7 +43,8 @@ uint32_t OnwardRoutes::find_best_anchor(uint32_t passage) const {
 }
 
 bool OnwardRoutes::is_returning(uint32_t anchor) const {
-  const uint32_t crossing = field_.find_crossing(field_.find_next_anchor(anchor));
+  if (field_.is_turning_back(anchor)) return true;
+  const uint32_t crossing = field_.find_next_crossing(anchor);
   if (crossing == kNoIndex) return false;
   const Passage& passage = graph_.passages[graph_.anchors[anchor].passage];
   const uint32_t next = graph_.anchors[crossing].passage;

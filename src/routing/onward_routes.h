@@ -21,9 +21,6 @@ struct PassageOption {
   Box2 bounds;
 };
 
-/// The straight distance between two boxes.
-float measure_box_distance(const Box2& first, const Box2& second);
-
 /// The routes to one destination under one set of tolls and closures. Thread-safe.
 class OnwardRoutes {
  public:

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "routing/route_queues.h"
+
 namespace throng {
 namespace {
 
@@ -14,6 +16,8 @@ constexpr float kMinGainShare = 0.1F;
 constexpr float kDivertedWaitBias = 0.1F;
 /// Turning back through the passage that was just crossed doubles its delays, up to this much.
 constexpr float kMaxReversalCost = 20000;
+/// A route whose walk is longer than that of the free route by this much is a detour.
+constexpr float kMinDetourCost = 10000;
 /// The probability of leaving in one review, per share of its remaining time that a walker would gain.
 constexpr float kSwitchRate = 2.4F;
 constexpr size_t kMaxCandidateCount = 10;
@@ -76,27 +80,46 @@ PassageChooser::PassageChooser(RouteView& view, const RouteTarget& destination, 
       walker_(walker),
       free_route_(free_route),
       routes_(view.get_onward_routes(destination, attitude.is_informed)),
-      speed_ratio_(attitude.speed_ratio) {}
+      attitude_(attitude) {}
 
 PassageChooser::Candidate PassageChooser::make_candidate(uint32_t passage, float distance, float onward_cost,
                                                          float onward_delay) const {
   // A queue also shrinks during the extra time that a slow walker needs to reach it.
-  const float wait = std::max(speed_ratio_ * view_.get_table().compute_wait(passage, distance) -
-                                  std::max(1 - speed_ratio_, 0.0F) * distance,
+  const float wait = std::max(attitude_.speed_ratio * view_.get_table().compute_wait(passage, distance) -
+                                  std::max(1 - attitude_.speed_ratio, 0.0F) * distance,
                               0.0F);
-  const float delay = speed_ratio_ * onward_delay;
+  const float delay = attitude_.speed_ratio * onward_delay;
   // No route is shorter than the free one, although the sampling of gates can make it seem so.
   const float walking_cost =
       std::max(distance + onward_cost - onward_delay, static_cast<float>(free_route_.cost));
   const float bias = passage == free_route_.passage ? 0 : kDivertedWaitBias * wait;
-  return {passage, walking_cost + wait + bias + delay, distance + wait, delay};
+  return {passage,
+          walking_cost + wait + bias + delay,
+          distance + wait,
+          delay,
+          wait,
+          walking_cost > static_cast<float>(free_route_.cost) + kMinDetourCost};
+}
+
+PassageChooser::Candidate PassageChooser::evaluate_anchor(uint32_t anchor, float distance,
+                                                          float onward_cost) const {
+  Candidate candidate = make_candidate(graph_.anchors[anchor].passage, distance, onward_cost,
+                                       static_cast<float>(routes_.compute_delay(anchor)));
+  candidate.anchor = anchor;
+  if (attitude_.is_informed) return candidate;
+  // The state has no room for the queues that the walker has left, so tolls stand for them. They count
+  // where it could return to one: on another detour, and on any change of the present one.
+  const bool is_room_only = !attitude_.has_left_queue || !(candidate.is_detour || attitude_.is_diverted);
+  candidate.onward_delay =
+      attitude_.speed_ratio *
+      sum_onward_tolls(routes_.get_field(), view_.get_table().tolls, anchor, is_room_only);
+  candidate.cost += candidate.onward_delay;
+  return candidate;
 }
 
 PassageChooser::Candidate PassageChooser::evaluate_passage(uint32_t passage) const {
-  if (passage == free_route_.passage) {
-    return make_candidate(passage, static_cast<float>(free_route_.distance), 0,
-                          static_cast<float>(routes_.compute_delay(free_route_.anchor)));
-  }
+  if (passage == free_route_.passage)
+    return evaluate_anchor(free_route_.anchor, static_cast<float>(free_route_.distance), 0);
   float nearest_mm = kNoCost;
   float best_cost = kNoCost;
   uint32_t best_anchor = kNoIndex;
@@ -113,8 +136,7 @@ PassageChooser::Candidate PassageChooser::evaluate_passage(uint32_t passage) con
   if (best_anchor == kNoIndex) return {passage, kNoCost};
   const uint32_t distance = compute_route_cost(view_, make_passage_target(destination_, passage), walker_);
   if (distance == kInfiniteCost) return {passage, kNoCost};
-  return make_candidate(passage, static_cast<float>(distance), best_cost - nearest_mm,
-                        static_cast<float>(routes_.compute_delay(best_anchor)));
+  return evaluate_anchor(best_anchor, static_cast<float>(distance), best_cost - nearest_mm);
 }
 
 std::vector<PassageChooser::Candidate> PassageChooser::list_candidates(uint32_t excluded,
@@ -132,31 +154,46 @@ std::vector<PassageChooser::Candidate> PassageChooser::list_candidates(uint32_t 
     const float distance_mm = measure_box_distance(option.bounds, {walker_.position, walker_.position});
     const auto onward_cost = static_cast<float>(option.onward_cost);
     const auto delay = static_cast<float>(option.onward_delay);
-    if (distance_mm + onward_cost + (speed_ratio_ - 1) * delay < max_cost)
+    if (distance_mm + onward_cost + (attitude_.speed_ratio - 1) * delay < max_cost)
       add_candidate(make_candidate(option.passage, distance_mm, onward_cost, delay));
   }
   candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
   return candidates;
 }
 
-uint32_t PassageChooser::choose_passage(uint32_t previous) {
+bool PassageChooser::rejoins_queue(const Candidate& own, const Candidate& other) const {
+  if (!other.is_detour) return false;
+  // With tolls, the route beyond the free passage can itself avoid the queue that delays the free route.
+  const OnwardRoutes& own_routes =
+      own.passage == free_route_.passage ? view_.get_onward_routes(destination_, false) : routes_;
+  const uint32_t bottleneck =
+      find_bottleneck(own_routes.get_field(), view_.get_table().tolls, own.anchor, own.wait);
+  return leads_to_bottleneck(routes_.get_field(), other.anchor, bottleneck);
+}
+
+PassageChooser::Choice PassageChooser::make_choice(const Candidate& candidate) const {
+  return {candidate.passage, candidate.is_detour && !attitude_.is_informed};
+}
+
+PassageChooser::Choice PassageChooser::choose_passage(uint32_t previous) {
   const uint32_t way_back = previous == kNoIndex ? kNoIndex : graph_.passages[previous].reverse;
-  Candidate best = evaluate_passage(free_route_.passage);
+  const Candidate free_candidate = evaluate_passage(free_route_.passage);
+  Candidate best = free_candidate;
   // Without queues the free route always wins, so that nobody can circle for ever.
   if (best.passage == way_back)
     best.cost += std::min(kMaxReversalCost, best.cost - static_cast<float>(free_route_.cost));
   best.cost -= kMinGain;
-  if (best.cost <= static_cast<float>(free_route_.cost)) return best.passage;
+  if (best.cost <= static_cast<float>(free_route_.cost)) return make_choice(best);
   for (const Candidate& estimate : list_candidates(free_route_.passage, best.cost)) {
     if (estimate.cost >= best.cost) break;
     if (estimate.passage == way_back || estimate.passage == previous) continue;
     const Candidate candidate = evaluate_passage(estimate.passage);
-    if (candidate.cost < best.cost) best = candidate;
+    if (candidate.cost < best.cost && !rejoins_queue(free_candidate, candidate)) best = candidate;
   }
-  return best.passage;
+  return make_choice(best);
 }
 
-uint32_t PassageChooser::review_passage(uint32_t current, float random_share) {
+PassageChooser::Choice PassageChooser::review_passage(uint32_t current, float random_share) {
   const Candidate own = evaluate_passage(current);
   if (own.cost == kNoCost) return choose_passage(kNoIndex);
   // A walker leaves with the probability gain / full_gain, and those who leave divide by capacity.
@@ -164,10 +201,12 @@ uint32_t PassageChooser::review_passage(uint32_t current, float random_share) {
   const float max_cost = own.cost - kMinGain - kMinGainShare * own.local_cost;
   // Most reviews end here: no passage can gain enough for `random_share`, even with all of the capacity.
   if (list_candidates(current, std::min(max_cost, own.cost - random_share * full_gain)).empty())
-    return current;
+    return {current};
   std::vector<Candidate> candidates = list_candidates(current, max_cost);
   for (Candidate& candidate : candidates) candidate = evaluate_passage(candidate.passage);
-  std::erase_if(candidates, [&](const Candidate& candidate) { return candidate.cost >= max_cost; });
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return candidate.cost >= max_cost || rejoins_queue(own, candidate);
+  });
   float total_capacity = view_.get_capacity(current);
   for (const Candidate& candidate : candidates) total_capacity += view_.get_capacity(candidate.passage);
   const auto get_probability = [&](const Candidate& candidate) {
@@ -179,9 +218,9 @@ uint32_t PassageChooser::review_passage(uint32_t current, float random_share) {
   random_share *= std::max(total_probability, 1.0F);
   for (const Candidate& candidate : candidates) {
     random_share -= get_probability(candidate);
-    if (random_share < 0) return candidate.passage;
+    if (random_share < 0) return make_choice(candidate);
   }
-  return current;
+  return {current};
 }
 
 }  // namespace throng

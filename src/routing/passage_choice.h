@@ -41,6 +41,15 @@ class PassageChooser {
     /// Its free speed over kTypicalSpeedMmPerS. A wait costs a slow walker less, in metres of its own
     /// walking.
     float speed_ratio = 1;
+    /// As in RouteState.
+    bool has_left_queue = false;
+    bool is_diverted = false;
+  };
+
+  struct Choice {
+    uint32_t passage = kNoIndex;
+    /// Whether an uninformed walker sets out on a detour.
+    bool leaves_queue = false;
   };
 
   /// `free_route` has a passage.
@@ -48,10 +57,10 @@ class PassageChooser {
                  const FreeRoute& free_route, Attitude attitude);
 
   /// The cheapest passage, for a walker that has just crossed `previous`, which may be kNoIndex.
-  uint32_t choose_passage(uint32_t previous);
+  Choice choose_passage(uint32_t previous);
 
   /// `current`, or with some probability a cheaper passage. `random_share` is uniform in [0, 1].
-  uint32_t review_passage(uint32_t current, float random_share);
+  Choice review_passage(uint32_t current, float random_share);
 
  private:
   struct Candidate {
@@ -61,14 +70,25 @@ class PassageChooser {
     /// The part of it up to the passage, and the part that queues beyond the passage cause.
     float local_cost = 0;
     float onward_delay = 0;
+    /// The part of `local_cost` that the queue at the passage causes.
+    float wait = 0;
+    /// Whether its walk is much longer than that of the free route.
+    bool is_detour = false;
+    /// Where the route crosses the passage; kNoIndex in an estimate.
+    uint32_t anchor = kNoIndex;
   };
 
   /// `onward_cost` includes `onward_delay`, and both are those of the typical speed.
   Candidate make_candidate(uint32_t passage, float distance, float onward_cost, float onward_delay) const;
+  /// The candidate that crosses its passage at `anchor`, with the queues beyond that the walker knows.
+  Candidate evaluate_anchor(uint32_t anchor, float distance, float onward_cost) const;
   /// The cost is infinite if the passage is out of reach or does not lead to the destination.
   Candidate evaluate_passage(uint32_t passage) const;
   /// The options other than `excluded` whose cost may be below `max_cost`, by their lower bounds.
   std::vector<Candidate> list_candidates(uint32_t excluded, float max_cost) const;
+  /// Whether `other` is a detour that leads to the queue that delays `own`.
+  bool rejoins_queue(const Candidate& own, const Candidate& other) const;
+  Choice make_choice(const Candidate& candidate) const;
 
   RouteView& view_;
   const RouteGraph& graph_;
@@ -76,7 +96,7 @@ class PassageChooser {
   const Walker& walker_;
   const FreeRoute& free_route_;
   const OnwardRoutes& routes_;
-  float speed_ratio_;
+  Attitude attitude_;
 };
 
 }  // namespace throng

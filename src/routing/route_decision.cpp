@@ -168,11 +168,12 @@ bool RouteDecision::review_passage(uint32_t counter) {
   const uint32_t current = state_.is_diverted != 0 ? get_passage() : free_route.passage;
   const float random_share = convert_to_share(draw_random_bits(seed_, agent_.id, kReviewPurpose, counter));
   const bool is_free = state_.is_diverted == 0 && view_.get_table().is_empty();
-  const uint32_t passage =
-      is_free ? current : make_chooser(destination, free_route).review_passage(current, random_share);
-  set_passage(passage, free_route);
+  const PassageChooser::Choice choice =
+      is_free ? PassageChooser::Choice{current}
+              : make_chooser(destination, free_route).review_passage(current, random_share);
+  set_passage(choice, free_route);
   set_route_state(agent_, state_);
-  return passage != current;
+  return choice.passage != current;
 }
 
 void RouteDecision::sample_queue(uint32_t weight, KeyedSums& sums) const {
@@ -284,7 +285,8 @@ bool RouteDecision::update_passage(const RouteTarget& destination) {
   if (free_route.cost == kInfiniteCost) return false;
   const bool is_free =
       free_route.passage == kNoIndex || (state_.is_diverted == 0 && view_.get_table().is_empty());
-  set_passage(is_free ? free_route.passage : make_chooser(destination, free_route).choose_passage(previous),
+  set_passage(is_free ? PassageChooser::Choice{free_route.passage}
+                      : make_chooser(destination, free_route).choose_passage(previous),
               free_route);
   return true;
 }
@@ -297,12 +299,14 @@ PassageChooser RouteDecision::make_chooser(const RouteTarget& destination,
           destination,
           walker_,
           free_route,
-          {is_informed, static_cast<float>(agent_.speed) / kTypicalSpeedMmPerS}};
+          {is_informed, static_cast<float>(agent_.speed) / kTypicalSpeedMmPerS, state_.has_left_queue != 0,
+           state_.is_diverted != 0}};
 }
 
-void RouteDecision::set_passage(uint32_t passage, const FreeRoute& free_route) {
-  state_.set_option(passage);
-  state_.is_diverted = passage != free_route.passage ? 1 : 0;
+void RouteDecision::set_passage(PassageChooser::Choice choice, const FreeRoute& free_route) {
+  state_.set_option(choice.passage);
+  state_.is_diverted = choice.passage != free_route.passage ? 1 : 0;
+  state_.has_left_queue |= choice.leaves_queue ? 1 : 0;
 }
 
 bool RouteDecision::is_slower_than(int32_t speed_percent) const {

@@ -67,7 +67,7 @@ class RouteDecision {
   /// Chooses a passage if it has none or has crossed it. Returns false when there is no route.
   bool update_passage(const RouteTarget& destination);
   PassageChooser make_chooser(const RouteTarget& destination, const FreeRoute& free_route) const;
-  void set_passage(uint32_t passage, const FreeRoute& free_route);
+  void set_passage(PassageChooser::Choice choice, const FreeRoute& free_route);
 
   bool is_slowed_by_crowd(int32_t speed_percent) const;
 

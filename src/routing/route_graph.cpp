@@ -35,6 +35,14 @@ Point2 interpolate_edge(const Edge& edge, int64_t fraction) {
   return {interpolate(edge.start.x, edge.end.x), interpolate(edge.start.y, edge.end.y)};
 }
 
+float measure_box_distance(const Box2& first, const Box2& second) {
+  const auto measure_gap = [&](int32_t Point2::* axis) {
+    return static_cast<float>(
+        std::max({first.min.*axis - second.max.*axis, second.min.*axis - first.max.*axis, 0}));
+  };
+  return compute_length({measure_gap(&Point2::x), measure_gap(&Point2::y)});
+}
+
 EdgeClearances measure_edge_clearances(const Mesh& mesh, const Edge& edge, float limit_mm) {
   const uint32_t cell = mesh.edges[edge.twin_edge].neighbor_cell;
   EdgeClearances distances_mm{};

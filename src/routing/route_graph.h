@@ -124,6 +124,8 @@ struct Passage {
   uint32_t reverse = kNoIndex;
   /// In persons per second, whatever lies beyond it.
   float capacity = 0;
+  /// 1 for the cross-section of a street that has one room on both sides.
+  uint32_t is_inner_cross_section = 0;
 };
 
 /// The patch of a cell, and the cell's index among the cells of the patch.
@@ -194,6 +196,9 @@ struct RouteGraph {
 
 /// The point at `fraction` / kPortFractionScale of `edge`; the same point for its twin.
 Point2 interpolate_edge(const Edge& edge, int64_t fraction);
+
+/// The straight distance between two boxes.
+float measure_box_distance(const Box2& first, const Box2& second);
 
 using EdgeClearances = std::array<float, kPortFractionScale + 1>;
 

@@ -24,23 +24,35 @@ constexpr size_t kPatchBatchSize = 32;
 /// Patch::max_cost does not bound the way along a gate, which this covers.
 constexpr uint32_t kGateMarginCost = 30000;
 
+/// The cost of an inner cross-section on the route to another passage. Were it impassable, those whom a crowd
+/// pushes over it would walk all the way round its obstacle.
+constexpr uint32_t kInnerCrossSectionCost = 25000;
+
 uint32_t add_costs(uint32_t first, uint32_t second) {
   return std::min(first + second, kInfiniteCost);
+}
+
+/// Whether `query` is for a passage, and `anchor` is part of another barrier. `entry_cost` is that of its
+/// twin.
+inline bool is_other_barrier(const RouteQuery& query, const Anchor& anchor, uint32_t entry_cost) {
+  return query.destination.kind == RouteTarget::Kind::kPassage && entry_cost != 0 &&
+         query.graph.is_barrier(anchor.passage);
 }
 
 /// `entry_cost` is that of the twin of `anchor`.
 inline bool is_passable(const RouteQuery& query, const Anchor& anchor, uint32_t entry_cost) {
   const RouteTarget& destination = query.destination;
-  if (destination.kind == RouteTarget::Kind::kPassage && entry_cost != 0 &&
-      query.graph.is_barrier(anchor.passage))
+  if (is_other_barrier(query, anchor, entry_cost) &&
+      query.graph.passages[anchor.passage].is_inner_cross_section == 0)
     return false;
   return (destination.is_squeezing ? anchor.squeeze_gap_mm : anchor.gap_mm) >= destination.min_gap_mm &&
          !query.state.is_closed(anchor.connector_closable);
 }
 
 /// `entry_cost` is that beyond the gate of `anchor`; 0 stands for an arrival, and is kept.
-inline uint32_t add_penalty(const Anchor& anchor, uint32_t entry_cost) {
-  return entry_cost == 0 ? 0 : add_costs(entry_cost, anchor.penalty_cost);
+inline uint32_t add_penalty(const RouteQuery& query, const Anchor& anchor, uint32_t entry_cost) {
+  const uint32_t barrier_cost = is_other_barrier(query, anchor, entry_cost) ? kInnerCrossSectionCost : 0;
+  return entry_cost == 0 ? 0 : add_costs(entry_cost, anchor.penalty_cost + barrier_cost);
 }
 
 /// The cost on leaving through `anchor`, given the `entry_cost` of its twin.
@@ -48,7 +60,8 @@ inline uint32_t compute_exit_cost(const RouteQuery& query, const Anchor& anchor,
   if (!is_passable(query, anchor, entry_cost)) return kInfiniteCost;
   const bool has_toll = !query.tolls.empty() && anchor.passage != kNoIndex &&
                         (entry_cost == 0 || query.graph.is_barrier(anchor.passage));
-  return add_costs(add_penalty(anchor, entry_cost), kGateCost + (has_toll ? query.tolls[anchor.passage] : 0));
+  return add_costs(add_penalty(query, anchor, entry_cost),
+                   kGateCost + (has_toll ? query.tolls[anchor.passage] : 0));
 }
 
 /// The costs between the anchors of `patch`, in the layout of RouteGraph::anchor_costs.
@@ -361,7 +374,12 @@ std::vector<PortRoute> find_routes_to_passage(const RouteQuery& query, uint32_t 
 uint32_t RouteField::get_onward_cost(uint32_t anchor) const {
   const Anchor& record = query_.graph.anchors[anchor];
   const uint32_t entry_cost = entry_costs_[record.twin] & ~kPassedBit;
-  return is_passable(query_, record, entry_cost) ? add_penalty(record, entry_cost) : kInfiniteCost;
+  return is_passable(query_, record, entry_cost) ? add_penalty(query_, record, entry_cost) : kInfiniteCost;
+}
+
+bool RouteField::is_turning_back(uint32_t anchor) const {
+  const uint32_t twin = query_.graph.anchors[anchor].twin;
+  return compute_exit_cost(query_, query_.graph.anchors[twin], entry_costs_[anchor]) < entry_costs_[twin];
 }
 
 bool RouteField::is_crossing(uint32_t anchor) const {
@@ -392,7 +410,8 @@ uint32_t RouteField::find_next_anchor(uint32_t anchor) const {
       .anchor;
 }
 
-uint32_t RouteField::find_crossing(uint32_t anchor) const {
+uint32_t RouteField::find_next_crossing(uint32_t anchor) const {
+  anchor = find_next_anchor(anchor);
   while (anchor != kNoIndex && !is_crossing(anchor)) anchor = find_next_anchor(anchor);
   return anchor;
 }
@@ -422,7 +441,7 @@ std::vector<PortRoute> RouteField::list_port_routes(uint32_t patch) const {
     if (exit.cost == kInfiniteCost) continue;
     if (port.is_anchor == 0 && exit.cost != 0) {
       exit = find_next_exit(port);
-      exit.cost = add_penalty(query_.graph.anchors[port.anchor], exit.cost);
+      exit.cost = add_penalty(query_, query_.graph.anchors[port.anchor], exit.cost);
     }
     PortRoute& route = routes[index];
     route.cost = add_costs(exit.cost, kGateCost);

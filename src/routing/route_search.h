@@ -42,7 +42,7 @@ struct PortRoute {
 };
 
 /// The routes from the ports of `patch` to the passage that is the destination of `query`. They cross no
-/// other barrier. It searches only as far as `patch` needs.
+/// other barrier, except an inner cross-section at a high cost. It searches only as far as `patch` needs.
 std::vector<PortRoute> find_routes_to_passage(const RouteQuery& query, uint32_t patch);
 
 /// Reads the routes that solved entry costs describe.
@@ -51,8 +51,14 @@ class RouteField {
   RouteField(const RouteQuery& query, std::span<const uint32_t> entry_costs)
       : query_(query), entry_costs_(entry_costs) {}
 
+  const RouteGraph& get_graph() const { return query_.graph; }
+
   /// The cost from beyond `anchor`, without its toll; kInfiniteCost if it is impassable.
   uint32_t get_onward_cost(uint32_t anchor) const;
+
+  /// Whether the cheapest route from just beyond `anchor` turns round and crosses the gate again. The graph
+  /// has no such leg, so get_onward_cost is then that of a dearer route.
+  bool is_turning_back(uint32_t anchor) const;
 
   /// Whether leaving through `anchor` crosses a barrier or enters the destination.
   bool is_crossing(uint32_t anchor) const;
@@ -60,8 +66,8 @@ class RouteField {
   /// The anchor through which the route from beyond `anchor` leaves the next patch, or kNoIndex.
   uint32_t find_next_anchor(uint32_t anchor) const;
 
-  /// The first crossing of the route that leaves through `anchor`, or kNoIndex. `anchor` may be kNoIndex.
-  uint32_t find_crossing(uint32_t anchor) const;
+  /// The first crossing of the route from beyond `anchor`, or kNoIndex.
+  uint32_t find_next_crossing(uint32_t anchor) const;
 
   /// By port of `patch`.
   std::vector<PortRoute> list_port_routes(uint32_t patch) const;

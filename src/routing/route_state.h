@@ -32,12 +32,14 @@ struct RouteState {
   uint32_t is_enclosed : 1;
   /// Its next passage is not that of its fastest route without queues.
   uint32_t is_diverted : 1;
+  /// It does not know distant queues, and has taken a detour to avoid a queue in its room.
+  uint32_t has_left_queue : 1;
   /// One more than its next passage modulo kOptionCount or, in a zone, than its candidate position; 0 for
   /// none.
-  uint32_t option : 21;
+  uint32_t option : 20;
 
   static constexpr uint32_t kMaxCrowding = 3;
-  static constexpr uint32_t kOptionCount = (1U << 21) - 1;
+  static constexpr uint32_t kOptionCount = (1U << 20) - 1;
 
   bool is_initialized() const { return interval_exponent != 0; }
   uint32_t get_option() const { return option - 1U; }

@@ -69,8 +69,10 @@ std::vector<PassageGate> list_gates(const Mesh& mesh, const MeshPartition& parti
     const bool is_border = partition.is_barrier[anchor.edge] == 0;
     if (is_border && !enters_area(mesh, edge)) continue;
     if (index == 0 || anchors[index - 1].edge != anchor.edge) {
+      // The sides of an exit have different shares of its limit, but one queue.
+      const uint32_t flow_limit_milli = enters_area(mesh, edge) ? 0 : edge.flow_limit_milli;
       gates.push_back({{is_border, patches[anchor.patch].room, partition.cell_rooms[edge.neighbor_cell],
-                        mesh.cells[edge.neighbor_cell].area_set, edge.flow_limit_milli},
+                        mesh.cells[edge.neighbor_cell].area_set, flow_limit_milli},
                        edge.start,
                        edge.end,
                        anchor.edge,
@@ -129,6 +131,8 @@ PassageTables build_passages(const Mesh& mesh, const MeshPartition& partition, s
       tables.passages.push_back({.source_room = gate.kind.source_room,
                                  .target_room = gate.kind.target_room,
                                  .first_anchor = static_cast<uint32_t>(tables.anchors.size())});
+      tables.passages.back().is_inner_cross_section =
+          gate.kind.source_room == gate.kind.target_room ? partition.is_cross_section[gate.edge] : 0;
       tables.room_offsets[gate.kind.source_room + 1] += gate.kind.is_border ? 0 : 1;
     }
     Passage& passage = tables.passages.back();

@@ -68,8 +68,11 @@ void classify_portal(const World& world, CellEdge side, Resolution resolution, M
       partition.gaps_mm[side.edge] = static_cast<uint16_t>(gap_mm);
       is_barrier = true;
     }
-    is_barrier = is_barrier || (has_walls && is_cross_section_end(mesh, side, start_wall) &&
-                                is_cross_section_end(mesh, twin, end_wall));
+    if (!is_barrier && has_walls && is_cross_section_end(mesh, side, start_wall) &&
+        is_cross_section_end(mesh, twin, end_wall)) {
+      partition.is_cross_section[side.edge] = 1;
+      is_barrier = true;
+    }
   }
   partition.is_barrier[side.edge] = is_barrier ? 1 : 0;
 }
@@ -124,6 +127,7 @@ MeshPartition partition_at_resolution(const World& world, Resolution resolution,
   };
   MeshPartition partition;
   partition.is_barrier.resize(mesh.edges.size());
+  partition.is_cross_section.resize(mesh.edges.size());
   partition.gaps_mm.resize(mesh.edges.size(), Anchor::kUnlimitedGap);
   pool.run_loop(mesh.cells.size() / kCellsPerTask + 1, [&](size_t task, size_t) {
     visit_portals(task * kCellsPerTask, (task + 1) * kCellsPerTask,

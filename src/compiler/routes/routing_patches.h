@@ -13,6 +13,8 @@ namespace throng {
 struct MeshPartition {
   /// By edge: whether it is a gate, even where both of its cells are in one patch.
   std::vector<uint8_t> is_barrier;
+  /// By edge: whether it is a barrier only because it is the cross-section of a street.
+  std::vector<uint8_t> is_cross_section;
   /// By edge: Anchor::gap_mm, apart from escalators.
   std::vector<uint16_t> gaps_mm;
   std::vector<uint32_t> cell_patches;
