@@ -138,6 +138,12 @@ def make_priority_layouts() -> dict[str, Layout]:
 def make_layouts() -> dict[str, Layout]:
     street = Road(((-400, 0), CENTER, (400, 0)), oneway=True)
     island: tuple[Point, ...] = ((-30, 0), (-15, -3), (15, -3), (30, 0))
+    crossroads = [
+        ("1 lane", 1, 0),
+        ("1 lane, left turns", 1, 50),
+        ("2 lanes", 2, 0),
+        ("2 lanes, left turns", 2, 50),
+    ]
     return {
         "one lane": Layout([street], [Flow((-400, 0), (400, 0), 600)]),
         "zipper, two streets": Layout(
@@ -156,11 +162,9 @@ def make_layouts() -> dict[str, Layout]:
         "zipper, 3 lanes to 2 at 100 km/h": make_lane_drop(3, 2, 27.8),
         "zipper, 3 lanes to 1": make_lane_drop(3, 1, 13.9),
         **{
-            f"{control} signal, {lanes} lane{'s' * (lanes > 1)}{', left turns' * (count > 0)}": make_crossroads(
-                control, lanes, count
-            )
+            f"{control} signal, {name}": make_crossroads(control, lanes, count)
             for control in ("actuated", "fixed")
-            for lanes, count in itertools.product((1, 2), (0, 50))
+            for name, lanes, count in crossroads
         },
         "dual carriageways 20 m apart": make_dual_carriageways(20),
         **make_priority_layouts(),
@@ -254,8 +258,9 @@ def write_sumo_input(layout: Layout, directory: Path) -> None:
             for point, index in nodes.items()
         ],
         "edges": [
-            f'<edge id="{index}" from="{nodes[edge.line[0]]}" to="{nodes[edge.line[-1]]}" numLanes="{edge.lanes}" '
-            f'speed="{edge.speed_limit}" priority="{edge.priority + edge.roundabout}" width="3.5" '
+            f'<edge id="{index}" from="{nodes[edge.line[0]]}" to="{nodes[edge.line[-1]]}" '
+            f'numLanes="{edge.lanes}" speed="{edge.speed_limit}" '
+            f'priority="{edge.priority + edge.roundabout}" width="3.5" '
             f'spreadType="{"center" if edge.oneway else "right"}" '
             f'shape="{" ".join(f"{x},{y}" for x, y in edge.line)}"/>'
             for index, edge in enumerate(edges)

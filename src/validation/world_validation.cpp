@@ -154,6 +154,7 @@ class WorldValidator {
   }
 
   void validate_placement() const {
+THRONG_REQUIRE(std::ssize(population_.origin_rows) == std::ranges::count(population_.cohorts, Cohort::Kind::kSource, &Cohort::kind));
     for (const SpawnPoint& point : population_.spawn_points) {
       THRONG_REQUIRE(point.cell < mesh_.cells.size() && point.cohort < population_.first_vehicle_cohort);
       THRONG_REQUIRE(point.period > 0 && point.index_stride > 0);
