@@ -32,4 +32,13 @@ geometry, so a cut road compiles to the same bytes. Everything else is an offset
 
 ## Figures
 
-FIGURES
+| Map | Lanes | Turns | Junctions | Longest turn | Streets shorter than their offsets | CPU time to compile the roads |
+| --- | --- | --- | --- | --- | --- | --- |
+| Monaco | 1,645 | 3,902 | 617 | 94 m | 0 | 0.6 s |
+| Porto Alegre | 18,405 | 48,605 | 5,773 | 113 m | 0 | 6 s |
+
+These are from the first complete version, on a machine with a load of 60 on 32 cores. The conflicts take a third of the time, and most stages run in parallel.
+Porto Alegre with 30,000 cars from 100 origins ended as `evacuated` at 3,693 s.
+
+The first comparison with SUMO, before the driving rules were calibrated, missed 25% in four of 26 layouts: two lanes with left turns at an actuated (1,142 s for 868 s)
+and a fixed signal (1,249 s for 865 s), the roundabout of 8 m (1,309 s for 992 s), and that of two lanes (485 s for 660 s). The last remains, at 492 s; its cause was not isolated.

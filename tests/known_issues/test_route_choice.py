@@ -9,7 +9,6 @@ from road_closure_sweep import MAX_RATIO, MEASURED_SEEDS, make_scenario, measure
 from route_choice_sweep import compare_closures, write_layout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="drivers minimize their own time")
 def test_closing_a_road_does_not_shorten_an_evacuation(tmp_path: Path) -> None:
     path = tmp_path / "scenario.json"
     path.write_text(json.dumps(make_scenario(225)))
