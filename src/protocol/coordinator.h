@@ -38,6 +38,10 @@ struct CoordinatorConfig {
   Tick max_rollback_tick_count = 600;
   /// Nodes relay a congestion table if the leader would otherwise send more of it than this.
   size_t max_table_send_bytes = kMaxTableSendBytes;
+  /// Holds the cluster's ID.
+  std::filesystem::path data_directory;
+  /// The cluster serves one run directory, which may be copied and forked, so it draws no ID.
+  bool is_transient = false;
 };
 
 struct RunOptions {
@@ -160,7 +164,7 @@ struct ClusterStatus {
   /// The count predates a change of the nodes, and is about to be updated.
   bool is_audit_pending = false;
   /// False while the leader cannot write to the metadata store, so that a successor may have more ticks, and
-  /// while it loads a run of which the disks may have more.
+  /// while it loads a run of which the disks may have more, and while it lists runs that the store has lost.
   bool is_confirmed = false;
   /// Runs that nodes hold and the metadata store does not know; see Coordinator::recover_runs.
   uint64_t unlisted_run_count = 0;
@@ -235,7 +239,8 @@ class Coordinator : public Machine {
   virtual void cancel_run(RunId run, Callback<> callback) = 0;
   /// Cancels a run and removes its records, except while a fork shares them. Its ID cannot be used again.
   virtual void delete_run(RunId run, Callback<> callback) = 0;
-  /// Lists the runs that the nodes hold and the metadata store has lost. Runs of the first release have no
+  /// Lists the runs that the nodes hold and the metadata store has lost, as a leader does by itself for those
+  /// with a manifest. Also admits the directories that have no cluster ID. Runs of the first release have no
   /// definition on the nodes; `world_hashes` names the world of any whose history fits several.
   virtual void recover_runs(std::map<RunId, Hash128> world_hashes, Callback<RunRecovery> callback) = 0;
   /// Moves the node's regions and records elsewhere without a rollback, or takes it back into service.

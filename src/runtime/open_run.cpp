@@ -65,7 +65,7 @@ class HttpRunReader final : public RunReader {
             fetch_resource(fmt::format("/ticks/{}/difference.bin?other={}", tick, peer->run_id_))));
       }
     } catch (const InputError& error) {
-      // `throng view` and coordinators of the first release lack these routes.
+      // `throng view` lacks these routes.
       spdlog::debug("{}", error.what());
     }
     return RunReader::find_difference(other, tick);

@@ -1,7 +1,5 @@
 // Unknown runs and drains, while nodes that may know more than the metadata store are silent.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/metadata_loss_fixture.h"
 
 namespace throng {
@@ -47,10 +45,10 @@ SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownBeforeTheNodesCouldRegisterWithA
   EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
 }
 
-SIMULATION_TEST(KnownIssueTest, NoRunIsUnknownWhileAllNodesThatKnowItAreDown) {
+SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownWhileAllNodesThatKnowItAreDown) {
   TestCluster cluster({3, 3, 1});
   elect_leader_of_empty_node(cluster);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(open_run(cluster, kRun), UnavailableError), "has no run");
+  EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
 }
 
 /// Submits run 6 while nodes 0 and 1 are down, and returns the metadata store of before. Run 5 is deleted.
@@ -73,18 +71,19 @@ SIMULATION_TEST(UnlistedRunsTest, SilentHoldersAreNotDrainedAfterTheRestoreOfAnO
   restore_metadata(cluster, submit_without_first_nodes(cluster, *reference), {&nodes[2], &nodes[3]});
   for (const NodeId node : {NodeId{2}, NodeId{3}})
     EXPECT_THAT(request_drain(cluster, node), HasSubstr("nodes 2, 3 have been down"));
-  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("nodes 2, 3 have been down")));
   EXPECT_THROW(open_run(cluster, 6), UnavailableError);
+  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("nodes 2, 3 do not answer")));
 
-  // An answer to an earlier leader does not count while its run is unlisted.
+  // An answer to an earlier leader does not count.
+  const auto metadata = cluster.get_system().metadata;
   cluster.start_server(nodes[2]);
   cluster.run_for(5s);
-  restore_metadata(cluster, std::map(cluster.get_system().metadata), {&nodes[2], &nodes[3]});
+  restore_metadata(cluster, metadata, {&nodes[2], &nodes[3]});
   EXPECT_THROW(open_run(cluster, 6), UnavailableError);
 
   cluster.start_server(nodes[2]);
   cluster.run_for(5s);
-  EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(6));
+  EXPECT_TRUE(cluster.find_run_status(6));
   EXPECT_EQ(request_drain(cluster, NodeId{3}), "");
   EXPECT_THROW(open_run(cluster, 7), InputError);
 }
@@ -148,25 +147,9 @@ SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownUntilTheNodesThatOthersRememberR
   EXPECT_THROW(open_run(cluster, 6), UnavailableError);
   for (const NodeId node : {NodeId{2}, NodeId{3}})
     EXPECT_THAT(request_drain(cluster, node), HasSubstr("nodes 2, 3 have been down"));
-  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("nodes 2, 3 have been down")));
+  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("nodes 2, 3 do not answer")));
   for (const size_t index : {2, 3}) cluster.start_server(nodes[index]);
   cluster.run_for(5s);
-  EXPECT_THROW(open_run(cluster, 7), InputError);
-}
-
-SIMULATION_TEST(UnlistedRunsTest, TheNodesOfAnotherClusterAreForgottenWithItsDirectory) {
-  Bytes foreign_file;
-  {
-    TestCluster other({6, 6, 1});
-    other.start_run();
-    other.run_for(5s);
-    foreign_file = other.get_nodes()[2].disk.read_file("/nodes/2/tombstones");
-  }
-  TestCluster cluster({3, 3, 1});
-  cluster.start_run();
-  SimulatedDisk& disk = cluster.get_nodes()[2].disk;
-  restart_cluster(cluster, [&] { disk.replace_file("/nodes/2/tombstones", foreign_file); });
-  restart_cluster(cluster, [&] { disk.remove_path("/nodes/2/tombstones"); });
   EXPECT_THROW(open_run(cluster, 7), InputError);
 }
 
@@ -183,6 +166,8 @@ void add_foreign_drain_list(TestCluster& cluster, const Bytes& foreign_file,
 
 Bytes make_foreign_drain_file() {
   TestCluster other({3, 3, 1});
+  // The clusters of a test have one seed, and would draw the same ID.
+  other.get_system().random = Random(77);
   other.start_run();
   other.finish_run();
   EXPECT_EQ(request_drain(other, NodeId{0}), "");
@@ -190,22 +175,15 @@ Bytes make_foreign_drain_file() {
   return other.get_nodes()[2].disk.read_file("/nodes/2/tombstones");
 }
 
-SIMULATION_TEST(UnlistedRunsTest, ARecoveryIgnoresTheDrainListOfOneForeignHost) {
+SIMULATION_TEST(UnlistedRunsTest, ARecoveryIgnoresTheDrainListOfForeignHosts) {
   const Bytes foreign_file = make_foreign_drain_file();
-  TestCluster cluster({4, 4, 1});
-  add_foreign_drain_list(cluster, foreign_file, {3});
-  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("draining nodes [0] is not restored")));
-  cluster.run_for(5s);
-  EXPECT_EQ(cluster.get_node_status(NodeId{0}).state, NodeState::kLive);
-}
-
-SIMULATION_TEST(KnownIssueTest, ARecoveryIgnoresTheDrainListOfTwoForeignHosts) {
-  const Bytes foreign_file = make_foreign_drain_file();
-  TestCluster cluster({4, 4, 1});
-  add_foreign_drain_list(cluster, foreign_file, {2, 3});
-  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("from [] to [0]")));
-  cluster.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_node_status(NodeId{0}).state, NodeState::kLive), "kLive");
+  for (const std::vector<size_t>& receivers : {std::vector<size_t>{3}, {2, 3}}) {
+    TestCluster cluster({4, 4, 1});
+    add_foreign_drain_list(cluster, foreign_file, receivers);
+    cluster.recover_runs();
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.get_node_status(NodeId{0}).state, NodeState::kLive);
+  }
 }
 
 SIMULATION_TEST(UnlistedRunsTest, ARecoveryStopsAwaitingTheNodesWhoseDrainItRestores) {
@@ -222,7 +200,7 @@ SIMULATION_TEST(UnlistedRunsTest, ARecoveryStopsAwaitingTheNodesWhoseDrainItRest
   cluster.recover_runs();
   for (const size_t index : {1, 2}) cluster.start_server(nodes[index]);
   cluster.run_for(5s);
-  EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("from [] to [3, 4]")));
+  EXPECT_THAT(read_cluster_state(cluster).draining_nodes(), ElementsAre(3, 4));
   EXPECT_THROW(open_run(cluster, 7), InputError);
   EXPECT_EQ(cluster.delete_run(kRun), "");
   cluster.run_for(10s);
@@ -293,11 +271,12 @@ SIMULATION_TEST(UnlistedRunsTest, NoNodeIsDrainedWhileARunIsUnlisted) {
   cluster.start_run();
   cluster.finish_run();
   cluster.forget_run(kRun);
+  block_listing(cluster, kRun);
   restore_metadata(cluster, {});
   request_drain(cluster, NodeId{0});
   cluster.run_for(20s);
   EXPECT_EQ(cluster.get_node_status(NodeId{0}).state, NodeState::kDraining);
-  cluster.recover_runs();
+  cluster.get_system().is_metadata_call_lost = nullptr;
   cluster.run_until("the node is drained",
                     [&] { return cluster.get_node_status(NodeId{0}).state == NodeState::kDrained; });
   cluster.stop_server(cluster.get_nodes()[0]);

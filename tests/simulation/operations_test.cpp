@@ -134,8 +134,10 @@ SIMULATION_TEST(OperationsTest, DeletingARunRemovesItsFilesOnNodesThatReturnLate
   EXPECT_TRUE(cluster.has_files(kRun));
   cluster.run_for(2s);
   for (const Server& server : cluster.get_nodes())
-    EXPECT_THAT(server.disk.files, testing::ElementsAre(testing::Key(testing::EndsWith("/tombstones"))));
-  for (const Server& server : cluster.get_coordinators()) EXPECT_THAT(server.disk.files, testing::IsEmpty());
+    EXPECT_THAT(server.disk.files, testing::ElementsAre(testing::Key(testing::EndsWith("/identity")),
+                                                        testing::Key(testing::EndsWith("/tombstones"))));
+  for (const Server& server : cluster.get_coordinators())
+    EXPECT_THAT(server.disk.files, testing::ElementsAre(testing::Key("/coordinator/identity")));
   cluster.submit_run(cluster.reference, cluster.reference.make_request(kSecondRun, cluster.options));
   cluster.finish_run(kSecondRun);
 }

@@ -34,6 +34,13 @@ inline void lose_metadata_store(TestCluster& cluster) {
   restart_cluster(cluster, [&] { cluster.restore_metadata({}); });
 }
 
+/// Loses the calls for the key of `run`, so that no leader can list it.
+inline void block_listing(TestCluster& cluster, RunId run) {
+  cluster.get_system().is_metadata_call_lost = [run](const std::string& key) {
+    return key == fmt::format("runs/{:016x}", run);
+  };
+}
+
 /// Opens `run` on the leader, and throws its error.
 inline void open_run(TestCluster& cluster, RunId run) {
   const auto answer = std::make_shared<std::optional<std::exception_ptr>>();

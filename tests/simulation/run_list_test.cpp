@@ -175,6 +175,7 @@ SIMULATION_TEST(RunListTest, RecordsOfAnotherDefinitionAreNeverServed) {
   restart_cluster(cluster, [&] {
     for (Server& node : cluster.get_nodes())
       std::erase_if(node.disk.files, [](const auto& file) { return file.first.ends_with("manifest"); });
+    cluster.restore_metadata({});
   });
   submit_and_wait(cluster, *second, kRun);
   cluster.finish_run();
@@ -298,19 +299,18 @@ SIMULATION_TEST(RunListTest, RecoversTheRunListFromTheNodes) {
   const Tick cancelled_count = cluster.find_run_status(kCancelled)->committed_tick_count;
   for (const RunId run : {kFork, kCancelled, kRunning}) cluster.forget_run(run);
   std::optional<Tick> restored_tick;
-  lose_metadata_store(cluster);
   cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
     if (parse_message<wire::Envelope>(message.envelope).has_start_generation())
       restored_tick = restored_tick.value_or(parse_message<wire::Start>(*message.payload).tick());
   };
-  EXPECT_THAT(cluster.get_status().runs, IsEmpty());
+  lose_metadata_store(cluster);
   // Node 0 has missed the deletion of kDeleted, which it learns from the other nodes.
-  EXPECT_EQ(cluster.get_status().unlisted_run_count, 3);
+  const auto has_id = [](RunId run) { return testing::Field(&RunStatus::run, run); };
+  EXPECT_THAT(cluster.get_status().runs, ElementsAre(has_id(kFork), has_id(kCancelled), has_id(kRunning)));
 
   const RunRecovery recovery = cluster.recover_runs();
-  EXPECT_THAT(recovery.added_runs, ElementsAre(kFork, kCancelled, kRunning));
+  EXPECT_THAT(recovery.added_runs, IsEmpty());
   EXPECT_THAT(recovery.warnings, IsEmpty());
-  EXPECT_THAT(cluster.recover_runs().added_runs, IsEmpty());
   cluster.submit_run(*fork, fork->make_fork_request(kFork, cluster.options, kDeletedParent, 5));
   submit_and_wait(cluster, cluster.reference, kRunning);
   cluster.finish_run(kFork);
@@ -338,7 +338,7 @@ void expect_shared_ticks_to_survive(TestCluster& cluster, const std::function<vo
   change();
   cluster.forget_run(kFork);
   restart_cluster(cluster, [&] { cluster.restore_metadata(metadata); });
-  EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(kFork));
+  EXPECT_TRUE(cluster.find_run_status(kFork));
   cluster.check_disks(kFork, 2);
 }
 
@@ -368,11 +368,11 @@ SIMULATION_TEST(RunListTest, ARunThatTheNodesHoldIsUnavailableAndNotUnknown) {
   cluster.run_for(2s);
   for (Server& node : cluster.get_nodes()) cluster.start_server(node);
   cluster.run_until("the leader refuses", [&] { return answer != nullptr; });
-  EXPECT_THAT([&] { std::rethrow_exception(answer); },
-              testing::ThrowsMessage<UnavailableError>(HasSubstr("throng cluster recover")));
+  EXPECT_THAT([&] { std::rethrow_exception(answer); }, testing::Throws<UnavailableError>());
   EXPECT_THAT(cluster.delete_run(2), HasSubstr("has no run"));
   for (Server& node : cluster.get_nodes()) cluster.stop_server(node);
-  cluster.run_for(2s);
+  cluster.restore_metadata({});
+  cluster.run_for(5s);
   EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
 }
 

@@ -23,14 +23,15 @@ void submit_refused_request(TestCluster& cluster, const RunRequest& request) {
   std::rethrow_exception(*answer);
 }
 
-SIMULATION_TEST(UnlistedRunsTest, ARepeatedForkOfADeletedParentIsUnavailableUntilTheRecovery) {
+SIMULATION_TEST(UnlistedRunsTest, ARepeatedForkOfADeletedParentIsNeverRefusedForGood) {
   OrphanCluster cluster;
   const RunRequest request = cluster.fork->make_fork_request(kFork, cluster.options, kRun, 100);
   // The older store lists the parent, which the nodes' tombstones then delete.
   for (const auto& metadata : {{}, cluster.metadata_before_fork}) {
     for (const Duration duration : {0s, 10s}) {
       restore_metadata(cluster, metadata, {}, duration);
-      EXPECT_THROW(submit_refused_request(cluster, request), UnavailableError);
+      EXPECT_EQ(cluster.submit_request(request), "");
+      EXPECT_EQ(cluster.find_run_status(kFork).value().state, RunState::kFinished);
     }
   }
 }
@@ -76,12 +77,11 @@ SIMULATION_TEST(UnlistedRunsTest, AParentIsUnlistedAlthoughItsForkIsListed) {
   // As after a recovery during which the parent's manifest holders were down.
   auto metadata =
       edit_metadata(cluster, [](wire::ClusterState& state) { state.mutable_runs()->DeleteSubrange(0, 1); });
-  for (const auto& absent_nodes : {list_manifest_holders(cluster, kRun), {}}) {
-    restore_metadata(cluster, metadata, absent_nodes);
-    EXPECT_EQ(cluster.get_status().unlisted_run_count, 1);
-    EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
-  }
-  EXPECT_THAT(cluster.recover_runs().added_runs, ElementsAre(kRun));
+  restore_metadata(cluster, metadata, list_manifest_holders(cluster, kRun));
+  EXPECT_EQ(cluster.get_status().unlisted_run_count, 1);
+  EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
+  restore_metadata(cluster, metadata);
+  EXPECT_NO_THROW(open_run(cluster, kRun));
 }
 
 SIMULATION_TEST(UnlistedRunsTest, ARecoveryAwaitsTheFirstRegistration) {
@@ -98,16 +98,16 @@ SIMULATION_TEST(UnlistedRunsTest, ARecoveryAwaitsTheFirstRegistration) {
 
 SIMULATION_TEST(UnlistedRunsTest, ARecoveryRepeatsCallsThatTheMetadataStoreDoesNotAnswer) {
   OrphanCluster cluster;
-  restore_metadata(cluster, {});
   SimulatedSystem& system = cluster.get_system();
   std::set<std::string> failed_keys;
   system.is_metadata_call_lost = [&](const std::string& key) {
     return key != "state" && failed_keys.insert(key).second;
   };
+  restore_metadata(cluster, {}, {}, 0s);
   const auto answer = std::make_shared<std::optional<std::exception_ptr>>();
   cluster.find_leader()->get_coordinator().recover_runs(
-      {}, [answer](const std::exception_ptr& error, const RunRecovery& recovery) {
-        EXPECT_THAT(recovery.added_runs, ElementsAre(kFork));
+      {}, [&cluster, answer](const std::exception_ptr& error, const RunRecovery&) {
+        EXPECT_TRUE(cluster.find_run_status(kFork));
         *answer = error;
       });
   cluster.run_until("the leader answers", [&] { return answer->has_value(); });
@@ -117,14 +117,14 @@ SIMULATION_TEST(UnlistedRunsTest, ARecoveryRepeatsCallsThatTheMetadataStoreDoesN
   for (const std::string& key : failed_keys) EXPECT_TRUE(system.metadata.contains(key));
 }
 
-/// Three nodes whose runs 7, 5 and 8 the metadata store has lost.
+/// Three nodes whose runs 7, 5 and 8 the metadata store has just lost.
 struct UnlistedCluster : TestCluster {
   UnlistedCluster() : TestCluster({3, 3, 1}) {
     for (const RunId run : {7, 5, 8}) {
       submit_and_wait(*this, *short_run, run);
       forget_run(run);
     }
-    throng::restore_metadata(*this, {});
+    throng::restore_metadata(*this, {}, {}, 0s);
   }
 
   std::vector<RunId> list_run_ids() {
@@ -155,7 +155,7 @@ SIMULATION_TEST(UnlistedRunsTest, RecoveredRunsPrecedeLaterSubmissions) {
 SIMULATION_TEST(UnlistedRunsTest, RecoveredRunsPrecedeASubmissionDuringTheRecovery) {
   UnlistedCluster cluster;
   SimulatedSystem& system = cluster.get_system();
-  system.is_metadata_call_lost = [](const std::string& key) { return key == fmt::format("runs/{:016x}", 5); };
+  block_listing(cluster, 5);
   cluster.find_leader()->get_coordinator().recover_runs({},
                                                         [](const std::exception_ptr&, const RunRecovery&) {});
   cluster.run_until("the first run is listed", [&] { return !cluster.list_run_ids().empty(); });
@@ -218,7 +218,7 @@ SIMULATION_TEST(UnlistedRunsTest, RunsWithoutASubmissionTimeKeepTheirOrderWhenDe
   }
   // The last run loads only after the leader has dropped some deleted entries.
   SimulatedSystem& system = cluster.get_system();
-  system.is_metadata_call_lost = [](const std::string& key) { return key == fmt::format("runs/{:016x}", 8); };
+  block_listing(cluster, 8);
   restore_metadata(cluster, metadata);
   system.is_metadata_call_lost = nullptr;
   cluster.run_for(10s);

@@ -37,7 +37,9 @@ void run_coordinator(const CoordinatorArguments& arguments) {
       .client_url = (credentials ? "https://" : "http://") +
                     get_advertised_address(arguments.member, http_endpoint.port),
       .world_directory = resolve_world_directory(arguments.daemon, arguments.member),
-      .scrub_interval = std::chrono::seconds(arguments.scrub_interval_seconds)};
+      .scrub_interval = std::chrono::seconds(arguments.scrub_interval_seconds),
+      .data_directory = arguments.daemon.data_directory,
+      .is_transient = arguments.only_run != 0};
   remove_abandoned_temporary_files(config.world_directory);
   EtcdClient etcd_client(arguments.etcd_urls, credentials);
   EtcdMetadataStore metadata_store(environment.get_loop(), etcd_client);

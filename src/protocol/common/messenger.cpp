@@ -51,12 +51,14 @@ void Messenger::send_envelope(const Address& address, Channel channel, wire::Env
   envelope.set_sender(address_);
   envelope.set_receiver(address);
   envelope.set_wire_version(kWireVersion);
+  envelope.set_cluster_id(cluster_id_);
   envelope.set_sender_process(process_id_);
   envelope.set_connection_number(connection_number_);
   envelope.set_is_bulk(channel == Channel::kBulk);
   if (channel == Channel::kControl) round_trips_.stamp_envelope(address, environment_.get_time(), envelope);
   if (term_ != 0) {
     envelope.set_term(term_);
+    envelope.set_has_lease(has_lease_);
     envelope.set_stamp_us(environment_.get_time().count());
   }
   environment_.send_message(address, channel, {serialize_message(envelope), std::move(payload)});
@@ -137,6 +139,13 @@ std::optional<wire::Envelope> Messenger::receive_message(Message& message) {
   if (envelope.wire_version() != kWireVersion) {
     log_refusal(envelope, fmt::format("its build has wire version {}, and this one {}",
                                       envelope.wire_version(), kWireVersion));
+    return std::nullopt;
+  }
+  if (cluster_id_ != 0 && envelope.cluster_id() != 0 && envelope.cluster_id() != cluster_id_) {
+    log_refusal(envelope,
+                fmt::format("it is of cluster {:016x}, and this process of cluster {:016x}; correct the "
+                            "foreign one's --data-dir or --coordinators, or empty its data directory",
+                            envelope.cluster_id(), cluster_id_));
     return std::nullopt;
   }
   if (!accept_receiver(envelope) || !accept_connection(envelope)) return std::nullopt;

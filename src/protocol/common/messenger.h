@@ -72,6 +72,10 @@ class Messenger {
   /// Later envelopes carry `term` and a stamp; zero ends that.
   void set_term(Term term) { term_ = term; }
 
+  /// As in wire::Envelope, for later envelopes.
+  void set_cluster_id(uint64_t cluster_id) { cluster_id_ = cluster_id; }
+  void set_has_lease(bool has_lease) { has_lease_ = has_lease; }
+
   void send_envelope(const Address& address, Channel channel, wire::Envelope envelope,
                      SharedBytes payload = nullptr);
 
@@ -85,9 +89,9 @@ class Messenger {
   /// As in Environment. The receiver ignores their remaining messages once it has one of a later stream.
   void close_streams(const Address& address);
 
-  /// Returns the envelope of `message`, unless it is malformed, of another wire version, meant for another
-  /// node, from a superseded connection, or a response, which goes to its handler. Afterwards the message's
-  /// payload is not null.
+  /// Returns the envelope of `message`, unless it is malformed, of another wire version or cluster, meant for
+  /// another node, from a superseded connection, or a response, which goes to its handler. Afterwards the
+  /// message's payload is not null.
   std::optional<wire::Envelope> receive_message(Message& message);
 
   Responder make_responder(const wire::Envelope& request, Channel channel) {
@@ -122,6 +126,8 @@ class Messenger {
   Address address_;
   const std::optional<NodeId> node_;
   Term term_{};
+  uint64_t cluster_id_ = 0;
+  bool has_lease_ = false;
   uint64_t next_call_id_;
   const uint64_t process_id_ = next_call_id_;
   uint64_t connection_number_ = 0;

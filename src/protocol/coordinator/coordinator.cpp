@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "protocol/common/compute_watchdog.h"
+#include "protocol/coordinator/cluster/cluster_fence.h"
 #include "protocol/coordinator/standby/history_follower.h"
 #include "protocol/coordinator/term/removal_guards.h"
 #include "protocol/coordinator/term/run_recovery.h"
@@ -71,6 +72,7 @@ class CoordinatorMachine final : public Coordinator {
                      [this] { return membership_.get_members().size(); }}),
         node_client_(messenger_, membership_, config.max_table_send_bytes),
         run_table_(leadership_, metadata_store),
+        fence_(environment, config, messenger_, leadership_, run_table_),
         follower_(environment, leadership_, messenger_, files_),
         updates_(environment, 1ms, [this] { update_runs(); }),
         scheduler_(environment) {
@@ -105,7 +107,10 @@ class CoordinatorMachine final : public Coordinator {
     if (term_ && !can_report_status()) return {};
     ClusterStatus status{leadership_.is_leader(), leadership_.get_state().leader_url()};
     status.is_confirmed = leadership_.has_lease();
-    if (term_) term_->queue.describe_cluster(status);
+    if (!term_) return status;
+    status.has_lease = status.is_confirmed;
+    status.is_confirmed &= !term_->is_awaiting_inventories && !term_->restorer.has_lost_runs();
+    term_->queue.describe_cluster(status);
     return status;
   }
 
@@ -117,7 +122,12 @@ class CoordinatorMachine final : public Coordinator {
 
   void recover_runs(std::map<RunId, Hash128> world_hashes, Callback<RunRecovery> callback) override {
     serve_call(std::move(callback), kTransferTimeout, [&](const auto& answer) {
-      term_->restorer.start_recovery(std::move(world_hashes), confirm_success(answer));
+      // The nodes that are admitted now register with their next heartbeat.
+      term_->scheduler.start_timer(
+          fence_.admit_unidentified_nodes() ? timing::kRegistrationTimeout : Duration(),
+          [this, world_hashes = std::move(world_hashes), answer] {
+            term_->restorer.start_recovery(world_hashes, confirm_success(answer));
+          });
     });
   }
 
@@ -140,6 +150,9 @@ class CoordinatorMachine final : public Coordinator {
           !sweeper.is_pending() && !sweeper.is_recoverable(run))
         run_table_.add_empty_entry(run);
       check_listed_run(run);
+      if (const auto reason = term_->queue.get_sweeper().get_registry().describe_absent_holders();
+          reason && membership_.count_hosts() < 2)
+        throw UnavailableError("cannot delete run {:016x} while at most one host answers: {}", run, *reason);
       run_table_.delete_run(run);
       store_edits_on_nodes([this, run] { return term_->queue.get_sweeper().is_spread(run); }, answer);
     });
@@ -219,11 +232,14 @@ class CoordinatorMachine final : public Coordinator {
                 [&process](RunId run) { return process.make_archive(run); }),
           submitter(process.environment_, process.node_client_, process.run_table_, process.files_, queue),
           restorer(process.environment_, process.node_client_, process.run_table_, process.files_, queue),
+          is_awaiting_inventories(process.leadership_.has_lost_writes()),
           scheduler(process.environment_) {}
 
     RunQueue queue;
     RunSubmitter submitter;
     RunListRestorer restorer;
+    /// The metadata store has lost writes, and the nodes have not said yet which runs it lacks.
+    bool is_awaiting_inventories;
     Scheduler scheduler;
   };
 
@@ -383,6 +399,7 @@ class CoordinatorMachine final : public Coordinator {
 
   void change_role() {
     term_.reset();
+    fence_.update_identity();
     membership_.set_term(leadership_.is_leader() ? Term(leadership_.get_state().term()) : Term{});
     if (!leadership_.is_leader()) return;
     drain_version_.reset();
@@ -400,8 +417,16 @@ class CoordinatorMachine final : public Coordinator {
 
   void check_members() {
     call_checks_.remove_if([now = scheduler_.get_time()](const auto& check) { return check(now); });
+    fence_.update_identity();
+    messenger_.set_has_lease(leadership_.has_lease());
     membership_.check_members();
     update_runs();
+    if (term_) {
+      term_->is_awaiting_inventories =
+          fence_.has_waiting_nodes() ||
+          (term_->is_awaiting_inventories && term_->queue.get_sweeper().is_pending());
+      term_->restorer.list_lost_runs();
+    }
     scheduler_.start_timer(timing::kCheckInterval, [this] { check_members(); });
   }
 
@@ -430,7 +455,8 @@ class CoordinatorMachine final : public Coordinator {
 
   void handle_heartbeat(wire::Envelope& envelope) {
     wire::Heartbeat& heartbeat = *envelope.mutable_heartbeat();
-    leadership_.observe_term(Term(heartbeat.term()));
+    if (!fence_.admit_node(envelope)) return;
+    leadership_.observe_term(Term(heartbeat.term()), heartbeat.has_confirmed_leader());
     // Only a heartbeat to the leader's advertised address has an echo and the node's health. One to an alias
     // of that address is only a registration, as is one without a term.
     if (heartbeat.echoed_stamp_us() == 0) heartbeat.clear_term();
@@ -454,6 +480,7 @@ class CoordinatorMachine final : public Coordinator {
   Leadership leadership_;
   NodeClient node_client_;
   RunTable run_table_;
+  ClusterFence fence_;
   HistoryFollower follower_;
   std::unique_ptr<TermState> term_;
   /// Each applies the timeout of a client's call, and returns whether the call has ended. A timer would hold

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/common/compute_watchdog.h"
+#include "protocol/common/identity_file.h"
 #include "protocol/common/region_results.h"
 #include "protocol/common/table_relay.h"
 #include "protocol/common/timing.h"
@@ -13,6 +14,7 @@
 #include "protocol/node/store/record_copier.h"
 #include "protocol/node/store/record_refiller.h"
 #include "protocol/node/store/record_scrubber.h"
+#include "storage/run_directory.h"
 
 namespace throng {
 namespace {
@@ -26,11 +28,38 @@ constexpr Duration kProbeTimeout = 10s;
 constexpr uint32_t kMaxProbeBytes = 16 << 20;
 /// How long a model is kept for a next generation, such as a new leader's.
 constexpr Duration kModelRetention = 30s;
+/// The leader counts as confirmed for this long after a message that it has sent under a lease. It pings an
+/// idle node at least every third interval.
+constexpr Duration kLeaderConfirmationTime = 4 * timing::kIdlePingInterval;
 
 std::vector<std::filesystem::path> list_file_directories(const NodeConfig& config) {
   std::vector<std::filesystem::path> directories = {config.world_directory};
   std::ranges::transform(list_data_directories(config), std::back_inserter(directories), get_input_directory);
   return directories;
+}
+
+/// Zero if no directory of the node has one. Throws InputError if they have different ones.
+uint64_t read_cluster_id(FileSystem& file_system, const NodeConfig& config) {
+  uint64_t cluster_id = 0;
+  for (const std::filesystem::path& directory : list_data_directories(config)) {
+    const uint64_t id = read_identity(file_system, directory).cluster_id();
+    if (id != 0 && cluster_id != 0 && id != cluster_id) {
+      throw InputError("--retired-dir {} is of cluster {:016x}, and this node of cluster {:016x}",
+                       directory.string(), id, cluster_id);
+    }
+    if (id != 0) cluster_id = id;
+  }
+  return cluster_id;
+}
+
+/// False for a directory that cannot be read.
+bool has_stored_runs(FileSystem& file_system, const NodeConfig& config) {
+  try {
+    return file_system.has_path(config.data_directory / "tombstones") ||
+           !file_system.list_directory(get_segment_directory(config.data_directory, 0).parent_path()).empty();
+  } catch (const std::system_error&) {
+    return false;
+  }
 }
 
 class NodeMachine final : public Machine {
@@ -39,6 +68,9 @@ class NodeMachine final : public Machine {
       : config_(std::move(config)),
         environment_(environment),
         incarnation_(environment.get_unix_time_us()),
+        identity_(environment, config_.data_directory),
+        cluster_id_(read_cluster_id(environment.get_file_system(), config_)),
+        has_started_with_runs_(has_stored_runs(environment.get_file_system(), config_)),
         messenger_(environment, config_.address, config_.id),
         files_(environment, messenger_, list_file_directories(config_), config_.host),
         stores_(
@@ -53,7 +85,9 @@ class NodeMachine final : public Machine {
         reports_(environment, kMinReportInterval, [this] { send_heartbeat(leader_); }),
         context_{config_.id, environment, messenger_, stores_,
                  writer_,    maps_,       addresses_, [this] { reports_.request_call(); }},
+        term_(Term(make_generation(Incarnation(identity_.get_identity().incarnation()), 0))),
         scheduler_(environment) {
+    messenger_.set_cluster_id(cluster_id_);
     scheduler_.defer_call([this] { register_node(kMinRegistrationInterval); });
   }
 
@@ -78,7 +112,10 @@ class NodeMachine final : public Machine {
 
   void handle_connection_loss(const Address& address) override {
     messenger_.fail_calls(address);
-    if (address == leader_) ++connection_loss_count_;
+    if (address == leader_) {
+      ++connection_loss_count_;
+      leader_confirmation_end_ = {};
+    }
     if (stepper_) stepper_->handle_connection_loss(address);
   }
 
@@ -106,6 +143,8 @@ class NodeMachine final : public Machine {
     heartbeat.set_incarnation(incarnation_);
     heartbeat.set_thread_count(environment_.get_compute_pool().get_thread_count());
     heartbeat.set_term(term_);
+    heartbeat.set_has_confirmed_leader(scheduler_.get_time() < leader_confirmation_end_);
+    heartbeat.set_has_unidentified_data(cluster_id_ == 0 && has_started_with_runs_);
     heartbeat.set_cpu_seconds(environment_.get_process_cpu_seconds());
     if (coordinator == leader_) {
       heartbeat.set_echoed_stamp_us(leader_stamp_us_);
@@ -120,9 +159,11 @@ class NodeMachine final : public Machine {
     messenger_.send_envelope(coordinator, Channel::kControl, std::move(envelope), std::move(padding));
   }
 
-  /// Follows the leader of the highest term, and returns false for a message of an earlier one.
+  /// Follows the leader of the highest term, and returns false for a message of an earlier one, or of one
+  /// that lacks this node's cluster ID.
   bool accept_term(const wire::Envelope& envelope) {
     if (envelope.term() == 0) return true;
+    if (cluster_id_ != 0 && envelope.cluster_id() != cluster_id_) return false;
     if (envelope.term() < term_) {
       if (envelope.has_ping()) send_heartbeat(envelope.sender());
       return false;
@@ -131,13 +172,28 @@ class NodeMachine final : public Machine {
       term_ = Term(envelope.term());
       leader_ = envelope.sender();
       leader_stamp_us_ = 0;
+      leader_confirmation_end_ = {};
       stepper_.reset();
       scrubber_.drop_queued_scrubs();
       copier_.cancel_copies();
     }
+    if (envelope.has_lease()) leader_confirmation_end_ = scheduler_.get_time() + kLeaderConfirmationTime;
+    adopt_identity(envelope.cluster_id());
     // Only the control channel's stamps are echoed, because the leader depends on that stream.
     if (envelope.has_ping() || envelope.has_grant_generation()) leader_stamp_us_ = envelope.stamp_us();
     return true;
+  }
+
+  void adopt_identity(uint64_t cluster_id) {
+    const wire::Identity& stored = identity_.get_identity();
+    if (cluster_id == 0 || (stored.cluster_id() != 0 && stored.incarnation() == get_incarnation(term_)))
+      return;
+    cluster_id_ = cluster_id;
+    messenger_.set_cluster_id(cluster_id);
+    wire::Identity identity;
+    identity.set_cluster_id(cluster_id);
+    identity.set_incarnation(get_incarnation(term_));
+    identity_.set_identity(std::move(identity));
   }
 
   bool is_in_generation(Generation generation) const {
@@ -329,12 +385,16 @@ class NodeMachine final : public Machine {
     spdlog::warn("files in {} were removed or truncated", config_.data_directory.string());
     incarnation_ = std::max(incarnation_ + 1, environment_.get_unix_time_us());
     stepper_.reset();
+    identity_.write_file();
     if (!leader_.empty()) reports_.request_call();
   }
 
   const NodeConfig config_;
   Environment& environment_;
   int64_t incarnation_;
+  IdentityFile identity_;
+  uint64_t cluster_id_;
+  const bool has_started_with_runs_;
   Messenger messenger_;
   FileCache files_;
   std::shared_ptr<RecordStores> stores_;
@@ -350,8 +410,9 @@ class NodeMachine final : public Machine {
   AddressBook addresses_;
   NodeContext context_;
 
-  Term term_{};
+  Term term_;
   Address leader_;
+  Time leader_confirmation_end_{};
   int64_t leader_stamp_us_ = 0;
   uint32_t connection_loss_count_ = 0;
   /// With the model of the last generation.

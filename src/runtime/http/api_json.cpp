@@ -95,8 +95,8 @@ void from_json(const json& input, RunStatus& status) {
             .committed_tick_count = input.at("committed_tick_count"),
             .error = input.at("error"),
             .labels = parse_labels(input),
-            .submit_unix_time_us = input.value("submit_unix_time_us", int64_t{0}),
-            .is_confirmed = input.value("is_confirmed", true),
+            .submit_unix_time_us = input.at("submit_unix_time_us"),
+            .is_confirmed = input.at("is_confirmed"),
             .agent_count = input.at("agent_count"),
             .region_count = input.at("region_count"),
             .generation = make_generation(input.at("incarnation"), input.at("generation")),
@@ -128,9 +128,8 @@ void from_json(const json& input, ClusterStatus& status) {
   input.at("under_replicated_record_count").get_to(status.under_replicated_record_count);
   input.at("is_audit_pending").get_to(status.is_audit_pending);
   input.at("is_confirmed").get_to(status.is_confirmed);
-  // The first release lacks it.
-  status.unlisted_run_count = input.value("unlisted_run_count", uint64_t{0});
-  status.removal_blockers = input.value("removal_blockers", std::vector<std::string>());
+  status.unlisted_run_count = input.at("unlisted_run_count");
+  status.removal_blockers = input.at("removal_blockers");
 }
 
 void to_json(json& output, const RunRequest& request) {

@@ -132,7 +132,9 @@ void ClientWorkload::check_runs() {
   }
   for (const auto& [run, reference] : references_) cluster_.forget_run(run);
   if (references_.empty()) return;
-  if (!cluster_.has_lost_metadata() && count_stopped_hosts(cluster_) >= 2) {
+  // While two hosts are down, a run that was never accepted is unavailable, not unknown.
+  if (!cluster_.has_lost_metadata() && count_stopped_hosts(cluster_) >= 2 &&
+      is_listed(references_.rbegin()->first)) {
     // Until a recovery, no removal awaits the destroyed nodes. The last run has no fork.
     cluster_.delete_run(references_.rbegin()->first);
     wait_for_removal(cluster_, references_.rbegin()->first);

@@ -1,8 +1,8 @@
 #include "simulation/simulator/earlier_release.h"
 
+#include "protocol/common/message_file.h"
 #include "protocol/common/messenger.h"
 #include "protocol/conversion/earlier_releases.h"
-#include "protocol/node/store/message_file.h"
 
 namespace throng {
 namespace {

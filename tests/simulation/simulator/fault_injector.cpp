@@ -59,6 +59,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, RunId run)
       {"lose_metadata_store", &FaultInjector::lose_metadata_store},
       {"hide_later_runs", &FaultInjector::hide_later_runs},
       {"lose_references", &FaultInjector::lose_references},
+      {"start_second_store", &FaultInjector::start_second_store},
+      {"start_foreign_node", &FaultInjector::start_foreign_node},
       {"add_node", &FaultInjector::add_node},
       {"drain_node", &FaultInjector::drain_node},
   };
@@ -457,7 +459,8 @@ void FaultInjector::lose_metadata_writes() {
 
 void FaultInjector::lose_metadata_store() {
   cluster_.restore_metadata({});
-  // The recovery races with the clients' repeated submissions.
+  if (random_.draw_percent(50)) return;
+  // The operator's recovery races with the leader's own, and with the clients' repeated submissions.
   system_.events.schedule_event(random_.draw_log_duration(50ms, 3s), [&cluster = cluster_] {
     if (Server* const leader = cluster.find_leader())
       leader->get_coordinator().recover_runs({}, [](const std::exception_ptr&, const RunRecovery&) {});
@@ -491,6 +494,28 @@ void FaultInjector::lose_references() {
   for (std::deque<Server>* servers : {&cluster_.get_nodes(), &cluster_.get_coordinators()}) {
     for (Server& server : *servers) restart_later(server);
   }
+}
+
+void FaultInjector::start_second_store() {
+  const Server& coordinator = random_.draw_element(cluster_.get_coordinators());
+  if (system_.second_metadata.contains(coordinator.address)) return;
+  cluster_.start_second_store(coordinator,
+                              random_.draw_percent(50) ? system_.metadata : decltype(system_.metadata)());
+  schedule_undo(20s, [this, &coordinator, prevails = random_.draw_percent(50)] {
+    spdlog::info("the {} store prevails", prevails ? "second" : "first");
+    cluster_.stop_second_store(coordinator, prevails);
+  });
+}
+
+void FaultInjector::start_foreign_node() {
+  // A coordinator without an ID cannot tell it from a node of its own cluster.
+  if (!std::ranges::all_of(cluster_.get_coordinators(), [](const Server& coordinator) {
+        return coordinator.disk.files.contains("/coordinator/identity");
+      }))
+    return;
+  const Server& node = draw_node();
+  cluster_.set_foreign_node_running(node, true);
+  schedule_undo(20s, [this, &node] { cluster_.set_foreign_node_running(node, false); });
 }
 
 void FaultInjector::add_node() {

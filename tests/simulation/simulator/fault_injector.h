@@ -83,6 +83,8 @@ class FaultInjector {
   void hide_later_runs();
   /// Restarts the cluster with the data of an earlier release.
   void lose_references();
+  void start_second_store();
+  void start_foreign_node();
   void add_node();
   void drain_node();
 

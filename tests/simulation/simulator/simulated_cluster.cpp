@@ -3,6 +3,7 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "protocol/common/message_file.h"
 #include "protocol/common/messenger.h"
 #include "protocol/node.h"
 #include "protocol/node/store/manifest_files.h"
@@ -15,6 +16,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kClientPollInterval = 100ms;
+constexpr Duration kClientTimeout = 10min;
+constexpr const char* kForeignHost = "foreign";
 /// Longer than a leader's lease.
 constexpr Duration kMetadataLossNoticeDelay = 1s;
 
@@ -55,7 +58,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterShape& shape, boo
 }
 
 SimulatedCluster::~SimulatedCluster() {
-  for (std::deque<Server>* servers : {&nodes_, &coordinators_}) {
+  for (std::deque<Server>* servers : {&nodes_, &foreign_nodes_, &coordinators_}) {
     for (Server& server : *servers) {
       server.disk.sync_listener = nullptr;
       stop_server(server, true);
@@ -83,7 +86,7 @@ void SimulatedCluster::start_server(Server& server) {
   if (!server.is_node) {
     server.process->machine =
         make_coordinator({server.address, server.address, "/worlds", shape_.scrub_interval,
-                          shape_.max_rollback_tick_count, shape_.max_table_send_bytes},
+                          shape_.max_rollback_tick_count, shape_.max_table_send_bytes, "/coordinator"},
                          *server.process, *server.process);
     return;
   }
@@ -146,12 +149,38 @@ void SimulatedCluster::restore_metadata(std::map<std::string, std::string> metad
   checker_.reset_reported_tick_counts();
 }
 
+void SimulatedCluster::start_second_store(const Server& coordinator,
+                                          std::map<std::string, std::string> metadata) {
+  system_.second_metadata[coordinator.address] = std::move(metadata);
+}
+
+void SimulatedCluster::stop_second_store(const Server& coordinator, bool prevails) {
+  if (const auto entry = system_.second_metadata.extract(coordinator.address))
+    restore_metadata(prevails ? entry.mapped() : system_.metadata);
+}
+
+void SimulatedCluster::set_foreign_node_running(const Server& node, bool is_running) {
+  auto server = std::ranges::find(foreign_nodes_, node.id, &Server::id);
+  if (server == foreign_nodes_.end()) {
+    server = foreign_nodes_.insert(server, Server{true, node.id, kForeignHost, "foreign-" + node.address});
+    wire::Identity identity;
+    identity.set_cluster_id(2);
+    identity.set_incarnation(UINT32_MAX);
+    server->disk.replace_file(fmt::format("/nodes/{}/identity", node.id), encode_message_file(identity));
+  }
+  is_running ? start_server(*server) : stop_server(*server);
+}
+
 void SimulatedCluster::check_metadata() {
-  if (!system_.metadata.contains("state")) return;
-  const auto state = parse_message<wire::ClusterState>(view_as_bytes(system_.metadata.at("state")));
-  leader_address_ = state.leader_address();
-  for (const wire::RunEntry& entry : state.runs())
-    checker_.check_watermark(entry.lineage(0), entry.watermark_tick_count());
+  const auto check_state = [this](const std::map<std::string, std::string>& metadata) {
+    if (!metadata.contains("state")) return;
+    const auto state = parse_message<wire::ClusterState>(view_as_bytes(metadata.at("state")));
+    if (&metadata == &system_.metadata) leader_address_ = state.leader_address();
+    for (const wire::RunEntry& entry : state.runs())
+      checker_.check_watermark(entry.lineage(0), entry.watermark_tick_count());
+  };
+  check_state(system_.metadata);
+  for (const auto& [address, metadata] : system_.second_metadata) check_state(metadata);
 }
 
 Server* SimulatedCluster::find_leader() {
@@ -217,7 +246,7 @@ void SimulatedCluster::submit_run(const ReferenceRun& reference, const RunReques
 }
 
 std::string SimulatedCluster::call_leader(const std::function<void(Coordinator&, const Callback<>&)>& call) {
-  for (;; run_for(kClientPollInterval)) {
+  for (const Time deadline = get_time() + kClientTimeout;; run_for(kClientPollInterval)) {
     run_until("a coordinator leads", [this] { return get_status().is_leader; });
     const auto answer = std::make_shared<std::optional<std::exception_ptr>>();
     call(find_leader()->get_coordinator(), [answer](const std::exception_ptr& error) { *answer = error; });
@@ -228,6 +257,7 @@ std::string SimulatedCluster::call_leader(const std::function<void(Coordinator&,
     } catch (const InputError& error) {
       return error.what();
     } catch (const UnavailableError& error) {
+      require_condition(get_time() < deadline, "a call stays unavailable: {}", error.what());
       spdlog::info("repeating a call: {}", error.what());
     }
   }
@@ -306,6 +336,7 @@ void SimulatedCluster::accept_answer(RunId run, const std::exception_ptr& error)
   try {
     if (error) std::rethrow_exception(error);
     confirmed_submissions_.insert(run);
+    confirmed_runs_.insert(run);
     if (are_checks_enabled_ && !has_damaged_disks) checker_.check_inputs(run, list_disks(true), 2);
   } catch (const InputError& refusal) {
     // The parent of a fork may be lost with all its copies, deleted or thinned meanwhile.
@@ -325,6 +356,8 @@ void SimulatedCluster::observe_run(Server& coordinator, RunId run) {
   if (!coordinator.process || coordinator.process->is_paused()) return;
   const Tick earlier_count = checker_.get_reported_tick_count(run);
   const ClusterStatus status = coordinator.get_coordinator().get_status();
+  require_condition(std::ranges::count(status.nodes, kForeignHost, &NodeStatus::host) == 0,
+                    "{} has admitted a foreign node", coordinator.address);
   // A leader without a lease may not have noticed a loss of metadata, however long ago.
   const bool may_predate_loss = has_lost_metadata(status.is_confirmed ? get_time() : Time());
   for (const RunStatus& run_status : status.runs) {
@@ -333,9 +366,9 @@ void SimulatedCluster::observe_run(Server& coordinator, RunId run) {
                                          status.is_confirmed ? earlier_count : 0);
   }
   coordinator.get_coordinator().open_run(
-      run, [this, &coordinator, run, earlier_count, start_time = get_time()](const std::exception_ptr& error,
-                                                                             RunView view) {
-        if (error) return;
+      run, [this, &coordinator, run, earlier_count, start_time = get_time(),
+            is_confirmed = confirmed_runs_.contains(run)](const std::exception_ptr& error, RunView view) {
+        if (error) return is_confirmed ? check_refusal(run, error) : void();
         view.access_history([&](const History& history) {
           if (are_checks_enabled_ && !has_lost_metadata(start_time))
             checker_.check_reported_tick_count(run, history.get_committed_tick_count(), earlier_count);
@@ -350,6 +383,18 @@ void SimulatedCluster::observe_run(Server& coordinator, RunId run) {
         Observer& observer = observers_[{coordinator.address, run}];
         if (get_identity(observer.view) != get_identity(view)) observer = {std::move(view)};
       });
+}
+
+void SimulatedCluster::check_refusal(RunId run, const std::exception_ptr& error) {
+  try {
+    std::rethrow_exception(error);
+  } catch (const InputError& refusal) {
+    // The coordinator may be in its destructor, which a Violation must not leave.
+    if (requests_.contains(run) && !has_damaged_disks && !has_lost_references && logged_error_.empty())
+      logged_error_ = fmt::format("P1: the confirmed run {} is denied: {}", run, refusal.what());
+  } catch (const Error& failure) {
+    spdlog::debug("run {} is unavailable: {}", run, failure.what());
+  }
 }
 
 void SimulatedCluster::check_observers() {

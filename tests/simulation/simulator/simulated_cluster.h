@@ -92,8 +92,17 @@ class SimulatedCluster {
 
   /// Makes the metadata store lose acknowledged writes.
   void restore_metadata(std::map<std::string, std::string> metadata);
-  /// Whether it has since `time`, or so shortly before that a leader with a lease had not noticed.
-  bool has_lost_metadata(Time time = {}) const { return time < metadata_loss_notice_time_; }
+  /// Gives `coordinator` a store of its own, as after the recovery of an etcd member behind a partition.
+  void start_second_store(const Server& coordinator, std::map<std::string, std::string> metadata);
+  /// All coordinators continue with that store if it `prevails`, and else with the first.
+  void stop_second_store(const Server& coordinator, bool prevails);
+  /// Starts a node of another cluster under the ID of `node`, or stops it. No leader may admit it.
+  void set_foreign_node_running(const Server& node, bool is_running);
+  /// Whether the store has lost writes since `time`, or so shortly before that a leader with a lease had not
+  /// noticed.
+  bool has_lost_metadata(Time time = {}) const {
+    return time < metadata_loss_notice_time_ || !system_.second_metadata.empty();
+  }
 
   /// Whether stored data was destroyed, so that a committed tick may be absent until it is recomputed.
   bool has_damaged_disks = false;
@@ -141,6 +150,8 @@ class SimulatedCluster {
   void send_submission(Server& leader, const RunRequest& request);
   void accept_answer(RunId run, const std::exception_ptr& error);
   void observe_run(Server& coordinator, RunId run);
+  /// For a run that a leader has confirmed, whatever the metadata store has lost since.
+  void check_refusal(RunId run, const std::exception_ptr& error);
   void check_observers();
   void check_metadata();
   std::string describe_waits();
@@ -151,11 +162,14 @@ class SimulatedCluster {
   std::shared_ptr<spdlog::logger> previous_logger_;
   std::deque<Server> coordinators_;
   std::deque<Server> nodes_;
+  std::deque<Server> foreign_nodes_;
   std::map<RunId, RunRequest> requests_;
   /// Forgotten runs too.
   std::set<RunId> submitted_runs_;
   std::set<RunId> pending_submissions_;
   std::set<RunId> confirmed_submissions_;
+  /// The runs that were ever among those.
+  std::set<RunId> confirmed_runs_;
   /// When each run was last submitted.
   std::map<RunId, Time> submission_times_;
   Time metadata_loss_notice_time_{};

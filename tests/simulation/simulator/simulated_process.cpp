@@ -236,6 +236,10 @@ void SimulatedProcess::finish_task(Executor executor, Time start_time) {
   task.completion(get_time() - start_time);
 }
 
+std::map<std::string, std::string>& SimulatedProcess::get_metadata() {
+  return system_.second_metadata.contains(address_) ? system_.second_metadata.at(address_) : system_.metadata;
+}
+
 void SimulatedProcess::call_metadata_store(const std::string& key, std::function<void()> operation,
                                            std::function<void(bool)> callback) {
   const auto is_answered = std::make_shared<bool>(false);
@@ -269,7 +273,7 @@ void SimulatedProcess::get_value(const std::string& key, std::function<void(Outc
   call_metadata_store(
       key,
       [this, key, value] {
-        if (system_.metadata.contains(key)) *value = system_.metadata.at(key);
+        if (get_metadata().contains(key)) *value = get_metadata().at(key);
       },
       [value, callback = std::move(callback)](bool has_result) {
         callback(has_result ? Outcome::kSucceeded : Outcome::kUnavailable,
@@ -283,11 +287,10 @@ void SimulatedProcess::compare_and_swap(const std::string& key, const Value& exp
   call_metadata_store(
       key,
       [this, key, expected, desired, outcome] {
-        if ((system_.metadata.contains(key) ? Value(system_.metadata.at(key)) : std::nullopt) != expected)
-          return;
+        if ((get_metadata().contains(key) ? Value(get_metadata().at(key)) : std::nullopt) != expected) return;
         *outcome = Outcome::kSucceeded;
-        system_.metadata.erase(key);
-        if (desired) system_.metadata[key] = *desired;
+        get_metadata().erase(key);
+        if (desired) get_metadata()[key] = *desired;
         if (system_.metadata_listener) system_.metadata_listener();
       },
       [outcome, callback = std::move(callback)](bool has_result) {

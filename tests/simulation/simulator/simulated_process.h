@@ -50,6 +50,8 @@ struct SimulatedSystem {
   /// By a process and an address: the process that its new streams to that address reach instead.
   std::map<std::pair<Address, Address>, Address> stale_addresses;
   std::map<std::string, std::string> metadata;
+  /// By the address of a coordinator that reaches a second store instead.
+  std::map<Address, std::map<std::string, std::string>> second_metadata;
   int metadata_outage_count = 0;
   /// Selects by their key the calls that do not reach the metadata store.
   std::function<bool(const std::string&)> is_metadata_call_lost;
@@ -157,6 +159,7 @@ class SimulatedProcess final : public Environment,
   void deliver_late_messages(const Stream& stream);
   void start_task(Executor executor);
   void finish_task(Executor executor, Time start_time);
+  std::map<std::string, std::string>& get_metadata();
   /// Applies `operation` to the metadata store, if it is reachable, and passes on whether an answer came.
   void call_metadata_store(const std::string& key, std::function<void()> operation,
                            std::function<void(bool)> callback);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/common/timing.h"
+
 namespace throng {
 namespace {
 
@@ -11,6 +13,7 @@ using Outcome = MetadataStore::Outcome;
 constexpr Duration kRenewalInterval = 200ms;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kForeignStoreWarningInterval = 30s;
 /// The leader counts from the start of its write, and a standby from when it has read the value.
 constexpr Duration kLeaseDuration = 800ms;
 constexpr Duration kLeaseMargin = 50ms;
@@ -64,10 +67,20 @@ void Leadership::observe_generation(Generation generation) {
   observed_generation_ = std::max(observed_generation_, generation);
 }
 
-void Leadership::observe_term(Term term) {
+void Leadership::observe_term(Term term, bool is_confirmed) {
+  if (is_confirmed && term != own_term_ && (term >= rival_term_ || scheduler_.get_time() >= rival_end_)) {
+    rival_term_ = term;
+    rival_end_ = scheduler_.get_time() + timing::kRegistrationTimeout;
+  }
   // Terms and generations are drawn from one counter.
   observe_generation(Generation(term));
   if (is_leader_ && term > state_.term()) step_down();
+}
+
+void Leadership::assign_cluster_id(uint64_t cluster_id, bool is_new_cluster) {
+  state_.set_cluster_id(cluster_id);
+  if (is_new_cluster) state_.clear_admits_unknown_directories();
+  store_state([] {});
 }
 
 void Leadership::raise_incarnation() {
@@ -107,17 +120,46 @@ void Leadership::examine_state(const MetadataStore::Value& value) {
     spdlog::error("the value of '{}' in the metadata store is malformed", kStateKey);
     return;
   }
+  if (!accept_cluster_id()) return;
   const bool is_changed = std::exchange(stored_value_, value) != value;
   // The first value may be of a copy of another cluster's store, whose leader still runs. Only a leader that
   // changes the value is known to be of this cluster.
   has_seen_write_ |= std::exchange(has_read_state_, true) && is_changed;
   if (!has_seen_write_) state_.clear_leader_url();
   if (is_changed) lease_start_ = scheduler_.get_time() + kLeaseDuration + kLeaseMargin;
-  if (!should_take_over(is_changed)) return;
-  if (!has_seen_write_ || observed_generation_ > state_.last_generation()) raise_incarnation();
+  observe_generation(Generation(state_.last_generation()));
+  if (rival_term_ > state_.last_generation() && scheduler_.get_time() < rival_end_) {
+    // The nodes follow the leader of a second store, so this one's leader is not the cluster's.
+    state_.clear_leader_url();
+  } else if (should_take_over(is_changed)) {
+    begin_term();
+  }
+}
+
+bool Leadership::accept_cluster_id() {
+  if (own_cluster_id_ == 0 || state_.cluster_id() == 0 || state_.cluster_id() == own_cluster_id_) return true;
+  if (const Time now = scheduler_.get_time(); now >= next_warning_time_) {
+    next_warning_time_ = now + kForeignStoreWarningInterval;
+    spdlog::warn(
+        "cannot lead: etcd has the data of cluster {:016x}, and this coordinator is of cluster {:016x}; "
+        "correct "
+        "--etcd or --data-dir, or replace etcd's data with `throng etcd --recover`",
+        state_.cluster_id(), own_cluster_id_);
+  }
+  state_.Clear();
+  return false;
+}
+
+void Leadership::begin_term() {
+  has_lost_writes_ =
+      state_.cluster_id() != get_cluster_id() || observed_generation_ > state_.last_generation();
+  if (has_lost_writes_ || !has_seen_write_) raise_incarnation();
+  if (state_.cluster_id() == 0 && state_.known_nodes().empty()) state_.set_admits_unknown_directories(true);
+  state_.set_cluster_id(get_cluster_id());
+  own_term_ = Term(increment_generation());
   state_.set_leader_address(config_.address);
   state_.set_leader_url(config_.client_url);
-  state_.set_term(increment_generation());
+  state_.set_term(own_term_);
   start_write();
 }
 

@@ -51,8 +51,20 @@ class Leadership {
   /// Calls `callback` once the edits so far are stored; never, if this leader is deposed first.
   void store_state(std::function<void()> callback);
 
-  /// Steps down if a node has seen a higher term.
-  void observe_term(Term term);
+  /// Steps down if a node has seen a higher term. While the leader of such a term `is_confirmed` by a second
+  /// metadata store, this process does not take over.
+  void observe_term(Term term, bool is_confirmed);
+  /// For the leader: whether the store lacked writes or the cluster's ID when this term began.
+  bool has_lost_writes() const { return has_lost_writes_; }
+
+  /// That of this process, or else that of the metadata store, or zero.
+  uint64_t get_cluster_id() const {
+    return own_cluster_id_ != 0 ? own_cluster_id_ : (is_leader_ ? stored_state_ : state_).cluster_id();
+  }
+  /// This process neither leads nor follows a store with another ID.
+  void set_own_cluster_id(uint64_t cluster_id) { own_cluster_id_ = cluster_id; }
+  /// For the leader of a store without an ID. If `is_new_cluster`, no node has started with data.
+  void assign_cluster_id(uint64_t cluster_id, bool is_new_cluster);
 
   /// Whether this process has lately lacked the memory for a run. That lasts long enough for each other
   /// coordinator to try the run once.
@@ -75,6 +87,9 @@ class Leadership {
   Generation increment_generation();
   void poll_state();
   void examine_state(const MetadataStore::Value& value);
+  /// Logs the refusal of a foreign store.
+  bool accept_cluster_id();
+  void begin_term();
   bool should_take_over(bool is_changed);
   void start_write();
   void send_write();
@@ -95,6 +110,14 @@ class Leadership {
   wire::ClusterState state_;
   wire::ClusterState stored_state_;
   Generation observed_generation_{};
+  uint64_t own_cluster_id_ = 0;
+  /// The last term that this process has drawn.
+  Term own_term_{};
+  /// The last term of another process that a node has reported as confirmed, and until when that counts.
+  Term rival_term_{};
+  Time rival_end_{};
+  Time next_warning_time_{};
+  bool has_lost_writes_ = false;
   /// The last value that was read or written.
   MetadataStore::Value stored_value_;
   /// The write in progress.

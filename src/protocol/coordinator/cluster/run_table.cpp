@@ -55,11 +55,8 @@ wire::DrainList RunTable::get_stored_drain_list() const {
   wire::DrainList list;
   *list.mutable_nodes() = leadership_.get_stored_state().draining_nodes();
   list.set_version(leadership_.get_stored_state().drain_version());
+  list.set_cluster_id(leadership_.get_stored_state().cluster_id());
   return list;
-}
-
-std::vector<NodeId> RunTable::list_awaited_nodes() const {
-  return list_node_ids(leadership_.get_state().awaited_nodes());
 }
 
 std::vector<NodeId> RunTable::list_known_nodes() const {
@@ -169,20 +166,14 @@ void RunTable::set_draining(NodeId node, bool is_draining, int64_t unix_time_us)
   if (is_draining) nodes.Add(node);
 }
 
-void RunTable::restore_drain_list(const wire::DrainList& list) {
+bool RunTable::restore_drain_list(const wire::DrainList& list) {
   wire::ClusterState& state = leadership_.edit_state();
-  if (list.version() <= state.drain_version()) return;
+  const bool is_own =
+      list.cluster_id() == 0 ? state.admits_unknown_directories() : list.cluster_id() == state.cluster_id();
+  if (!is_own || list.version() <= state.drain_version()) return false;
   *state.mutable_draining_nodes() = list.nodes();
   state.set_drain_version(list.version());
-  std::set<NodeId> awaited_nodes;
-  for (const NodeId node : list_awaited_nodes()) {
-    if (std::ranges::count(list.nodes(), node) == 0) awaited_nodes.insert(node);
-  }
-  set_awaited_nodes(awaited_nodes);
-}
-
-void RunTable::set_awaited_nodes(const std::set<NodeId>& nodes) {
-  leadership_.edit_state().mutable_awaited_nodes()->Assign(nodes.begin(), nodes.end());
+  return true;
 }
 
 void RunTable::allocate_generation(std::function<void(Generation)> callback) {

@@ -42,7 +42,6 @@ class RunTable {
   std::vector<NodeId> list_draining_nodes() const;
   int64_t get_drain_version() const { return leadership_.get_state().drain_version(); }
   wire::DrainList get_stored_drain_list() const;
-  std::vector<NodeId> list_awaited_nodes() const;
   /// Whether `node` has registered with any leader.
   bool is_node_known(NodeId node) const;
   /// Those nodes, in ascending order.
@@ -82,9 +81,9 @@ class RunTable {
   void set_min_node_count_reached(RunId run) { edit_entry(run).set_is_min_node_count_reached(true); }
   void add_known_node(NodeId node);
   void set_draining(NodeId node, bool is_draining, int64_t unix_time_us);
-  /// Its nodes are no longer awaited. Ignores a `list` that is not later than the state's.
-  void restore_drain_list(const wire::DrainList& list);
-  void set_awaited_nodes(const std::set<NodeId>& nodes);
+  /// Returns false, and changes nothing, unless `list` is later than the state's and of this cluster. A list
+  /// without an ID counts only for a store that lacked the nodes.
+  bool restore_drain_list(const wire::DrainList& list);
 
   /// Calls `callback` once the transitions so far are stored; never, if this leader is deposed first.
   void store_edits(std::function<void()> callback) { leadership_.store_state(std::move(callback)); }

@@ -22,7 +22,7 @@ constexpr Duration kYieldTimeout = std::chrono::seconds(5);
 constexpr Duration kBlockTimeout = std::chrono::seconds(30);
 
 constexpr Duration kHoldingsTimeout = std::chrono::seconds(8);
-constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kInventoryPollInterval = std::chrono::milliseconds(10);
 
 /// A fork lets an ancestor among `scheduled_archives` go first, because that one's refills count for both.
 bool needs_recomputation(RunArchive& archive, std::span<RunArchive* const> scheduled_archives) {
@@ -239,23 +239,25 @@ void RunQueue::await_holdings(RunId run, Time deadline, const Callback<>& callba
   if (entry != nullptr && !entry->is_deleted()) return refuse("it is being added");
   if (entry == nullptr && sweeper_.is_pending()) {
     if (scheduler_.get_time() >= deadline) return refuse("the nodes have not reported their runs");
-    return scheduler_.start_timer(kPollInterval, [=, this] { await_holdings(run, deadline, callback); });
+    return scheduler_.start_timer(kInventoryPollInterval,
+                                  [=, this] { await_holdings(run, deadline, callback); });
   }
   if (entry == nullptr && sweeper_.is_recoverable(run))
-    return refuse("the nodes hold it, and `throng cluster recover` lists it again");
+    return refuse(
+        "the metadata store has lost it, and it is being listed again; `throng cluster recover` says why if "
+        "that lasts");
   if (entry == nullptr && sweeper_.get_unlisted_runs().contains(run))
     return refuse(
         "no reachable node has its manifest; start all nodes and run `throng cluster recover`, or delete it");
-  if (const std::optional<std::string> reason = sweeper_.get_registry().describe_missing_holders();
+  if (const std::optional<std::string> reason = sweeper_.get_registry().describe_absent_holders();
       entry == nullptr && reason && !sweeper_.has_tombstone(run))
-    return refuse(*reason);
+    return refuse(*reason + ", or drain them");
   callback(std::make_exception_ptr(UnknownRunError(run)));
 }
 
 void RunQueue::check_known_node(NodeId node) const {
   if (node_client_.get_membership().find_member(node) != nullptr || run_table_.is_node_known(node) ||
-      std::ranges::count(run_table_.list_draining_nodes(), node) > 0 ||
-      sweeper_.get_registry().is_remembered(node))
+      std::ranges::count(run_table_.list_draining_nodes(), node) > 0)
     return;
   bool is_pending = !sweeper_.have_nodes_reported();
   // Earlier releases stored node IDs only in the layouts.
@@ -353,8 +355,6 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
   status.removal_blockers = list_removal_blockers(sweeper_);
   status.is_audit_pending = membership_version_ != node_client_.get_membership().get_version() ||
                             node_client_.get_membership().has_overdue_member() || sweeper_.is_pending();
-  // Up to here, `is_confirmed` depends only on the lease.
-  status.has_lease = status.is_confirmed;
   for (const auto& [run, archive] : archives_) {
     status.is_audit_pending |=
         archive->is_audit_pending() || (!run_scheduler_.is_admitted(run) && archive->has_unknown_batches());

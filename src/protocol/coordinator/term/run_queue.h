@@ -34,7 +34,8 @@ class RunQueue {
 
   /// Throws UnknownRunError for a run that is not listed, and Error for one that cannot be loaded.
   RunArchive& get_archive(RunId run);
-  /// Answers with UnknownRunError if `run` is deleted or no node knows of it, and else with UnavailableError.
+  /// Answers with UnknownRunError if `run` is deleted, or if the nodes of all hosts but one answer and none
+  /// knows of it. Otherwise it answers with UnavailableError.
   void confirm_absence(RunId run, const Callback<>& callback);
   /// Throws InputError if nothing shows that `node` has been in the cluster, and UnavailableError while
   /// something still may.

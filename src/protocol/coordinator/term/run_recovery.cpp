@@ -1,17 +1,20 @@
 #include "protocol/coordinator/term/run_recovery.h"
 
-#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include "protocol/conversion/earlier_releases.h"
-#include "protocol/conversion/manifest_inference.h"
 
 namespace throng {
 namespace {
 
-constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kRecoveryPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kFirstRegistrationTimeout = std::chrono::seconds(5);
 /// The metadata store answers no call during its elections, as while its members join after their recovery.
 constexpr Duration kStoreTimeout = std::chrono::seconds(20);
+
+/// Between two automatic recoveries: while runs are unlisted, and while a listed run lacks its definition.
+constexpr Duration kListingInterval = std::chrono::milliseconds(200);
+constexpr Duration kDefinitionSearchInterval = std::chrono::seconds(5);
 
 /// Of two manifests of a run, the one that was not inferred, and then the one that was written later, has the
 /// higher rank.
@@ -44,18 +47,11 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   const Time registration_deadline = scheduler.get_time() + kFirstRegistrationTimeout;
   Callback<RunRecovery> callback;
   InferenceRequest inference;
+  bool infers_manifests = false;
   std::set<RunId> initially_listed_runs;
   std::set<RunId> held_runs;
   std::set<RunId> announced_runs;
   std::set<RunId> tombstones;
-  std::set<NodeId> answered_nodes;
-  struct ReportedDrainList {
-    wire::DrainList list;
-    std::set<std::string> hosts;
-  };
-  /// By version, the latest first.
-  std::map<int64_t, ReportedDrainList, std::greater<>> drain_lists;
-  std::set<std::string> answered_hosts;
   std::map<RunId, wire::Manifest> manifests;
   /// The last is next.
   std::vector<wire::Manifest> pending_manifests;
@@ -83,7 +79,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     if (scheduler.get_time() >= *store_deadline) {
       fail_recovery("the metadata store does not answer");
     } else {
-      scheduler.start_timer(kPollInterval, make_step([this, step] { (this->*step)(); }));
+      scheduler.start_timer(kRecoveryPollInterval, make_step([this, step] { (this->*step)(); }));
     }
     return false;
   }
@@ -92,23 +88,19 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     if (node_client.get_membership().get_members().empty() && scheduler.get_time() >= registration_deadline)
       return fail_recovery("no node has registered");
     if (!node_client.get_membership().is_settled(0))
-      return scheduler.start_timer(kPollInterval, make_step([this] { list_inventory(); }));
+      return scheduler.start_timer(kRecoveryPollInterval, make_step([this] { list_inventory(); }));
     wire::Envelope envelope;
     envelope.mutable_run_inventory_request()->set_is_detailed(true);
-    const auto barrier = std::make_shared<CompletionBarrier>(make_step([this] {
-      restore_drain_list();
-      queue.get_sweeper().get_registry().start_recovery();
-      infer_missing_manifests();
-    }));
+    const auto barrier =
+        std::make_shared<CompletionBarrier>(make_step([this] { infer_missing_manifests(); }));
     for (const auto& [id, member] : node_client.get_membership().get_members()) {
       barrier->add_operation();
-      const auto accept_reply = make_step([this, barrier, node = id, host = member.host](const Reply& reply) {
+      const auto accept_reply = make_step([this, barrier, node = id](const Reply& reply) {
         if (const auto inventory = parse_reply<wire::RunInventory>(reply)) {
-          answered_nodes.insert(node);
-          accept_inventory(host, *inventory);
+          accept_inventory(*inventory);
         } else {
           result.warnings.push_back(
-              fmt::format("node {} did not answer; repeat the recovery when it is up", node));
+              fmt::format("node {} did not answer; its runs are listed when it returns", node));
         }
         barrier->finish_operation();
       });
@@ -118,35 +110,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
     barrier->finish_operation();
   }
 
-  /// A leader sends its list to all nodes, so one that only one of three or more hosts has may be that of
-  /// another cluster.
-  void restore_drain_list() {
-    const std::vector<NodeId> previous_nodes = run_table.list_draining_nodes();
-    for (const auto& [version, report] : drain_lists) {
-      if (version <= run_table.get_drain_version()) break;
-      if (report.hosts.size() >= 2 || answered_hosts.size() <= 2) {
-        run_table.restore_drain_list(report.list);
-      } else if (!std::ranges::is_permutation(report.list.nodes(), previous_nodes)) {
-        result.warnings.push_back(fmt::format(
-            "the list of draining nodes [{}] is not restored: only host {} has it, and it may be that of "
-            "another cluster; if it is right, apply it with `throng cluster drain`",
-            fmt::join(report.list.nodes(), ", "), *report.hosts.begin()));
-      }
-    }
-    if (const std::vector<NodeId> nodes = run_table.list_draining_nodes();
-        !std::ranges::is_permutation(nodes, previous_nodes)) {
-      result.warnings.push_back(fmt::format(
-          "the list of draining nodes has changed from [{}] to [{}], as stored on the nodes; `throng cluster "
-          "drain --undo` takes a node back into service",
-          fmt::join(previous_nodes, ", "), fmt::join(nodes, ", ")));
-    }
-  }
-
-  void accept_inventory(const std::string& host, const wire::RunInventory& inventory) {
-    answered_hosts.insert(host);
-    ReportedDrainList& report = drain_lists[inventory.node_list().drain_list().version()];
-    report.list = inventory.node_list().drain_list();
-    report.hosts.insert(host);
+  void accept_inventory(const wire::RunInventory& inventory) {
     for (const auto& [run, lifecycle] : inventory.lifecycles()) {
       if (lifecycle.is_deleted()) {
         tombstones.insert(run);
@@ -190,15 +154,16 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
       } else if (manifests.contains(run)) {
         pending_manifests.push_back(manifests.at(run));
       } else if (announced_runs.contains(run) && !inference.world_hashes.contains(run)) {
-        result.warnings.push_back(fmt::format(
-            "run {:016x} is not recovered: no reachable node has its manifest; repeat the recovery when all "
-            "nodes are up. If its manifests are lost, submit it again with this ID, name its world, or "
-            "delete it",
-            run));
+        result.warnings.push_back(
+            fmt::format("run {:016x} is not recovered: no reachable node has its manifest; start all "
+                        "nodes. If its manifests are lost, submit it again with this ID, name its world, or "
+                        "delete it",
+                        run));
       } else {
         inference.runs.push_back(run);
       }
     }
+    if (!infers_manifests) inference.runs.clear();
     infer_manifests(restorer.file_system_, node_client, restorer.files_, scheduler, std::move(inference),
                     make_step([this](Inference& inferred) {
                       std::ranges::move(inferred.manifests, std::back_inserter(pending_manifests));
@@ -275,16 +240,49 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   }
 
   void report_result() {
-    if (std::optional<std::string> warning =
-            queue.get_sweeper().get_registry().describe_missing_holders(answered_nodes))
-      result.warnings.push_back(*warning + ", and repeat the recovery");
+    for (const auto& [run, manifest] : manifests) {
+      if (run_table.find_entry(run) == nullptr)
+        restorer.skipped_manifests_.emplace(run, manifest.entry().definition_checksum());
+    }
+    if (std::optional<std::string> warning = queue.get_sweeper().get_registry().describe_absent_holders())
+      result.warnings.push_back(std::move(*warning));
     callback(nullptr, std::move(result));
   }
 };
 
 void RunListRestorer::start_recovery(std::map<RunId, Hash128> world_hashes, Callback<RunRecovery> callback) {
+  start_listing({.world_hashes = std::move(world_hashes)}, true, std::move(callback));
+}
+
+bool RunListRestorer::has_lost_runs() const {
+  const RunSweeper& sweeper = queue_.get_sweeper();
+  return std::ranges::any_of(sweeper.get_unlisted_runs(), [&](const auto& entry) {
+    return run_table_.find_stored_entry(entry.first) == nullptr && sweeper.is_recoverable(entry.first) &&
+           !skipped_manifests_.contains(entry);
+  });
+}
+
+void RunListRestorer::list_lost_runs() {
+  const auto lacks_definition = [](const auto& entry) {
+    const RunSource& source = entry.second->get_source();
+    return source.is_resolved() && !source.has_spec();
+  };
+  if (scheduler_.get_time() < next_listing_time_) return;
+  const bool is_urgent = has_lost_runs();
+  if (!is_urgent && std::ranges::none_of(queue_.get_archives(), lacks_definition)) return;
+  next_listing_time_ = Time::max();
+  start_listing({}, false, [this, is_urgent](const std::exception_ptr&, const RunRecovery& recovery) {
+    if (!recovery.added_runs.empty())
+      spdlog::warn("listed {} runs again from the nodes' manifests", recovery.added_runs.size());
+    next_listing_time_ = scheduler_.get_time() + (is_urgent ? kListingInterval : kDefinitionSearchInterval);
+  });
+}
+
+void RunListRestorer::start_listing(InferenceRequest inference, bool infers_manifests,
+                                    Callback<RunRecovery> callback) {
   const auto recovery = std::make_shared<Recovery>(*this);
-  recovery->inference.world_hashes = std::move(world_hashes);
+  recovery->inference = std::move(inference);
+  recovery->infers_manifests = infers_manifests;
   recovery->callback = std::move(callback);
   for (const wire::RunEntry& entry : run_table_.get_entries())
     recovery->initially_listed_runs.insert(get_run_id(entry));

@@ -63,7 +63,6 @@ void RunSweeper::sweep_runs() {
   for (const std::string& hash : list_unused_files(run_table_)) request.add_evicted_hashes(hash);
   const uint64_t node_list_checksum =
       has_persistent_lifecycle_ ? registry_.describe_nodes(*request.mutable_node_list()) : 0;
-  if (!is_pending() && unlisted_runs_.empty()) registry_.update_recovery();
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
     if (member.is_reachable) sweep_node(member, request, node_list_checksum);
   }
@@ -199,9 +198,7 @@ void RunSweeper::find_unlisted_runs() {
       unlisted_runs[run] = report.definition_checksum;
   }
   if (unlisted_runs.size() > unlisted_runs_.size()) {
-    spdlog::warn(
-        "the nodes hold {} runs that the metadata store does not list; `throng cluster recover` lists them",
-        unlisted_runs.size());
+    spdlog::warn("the nodes hold {} runs that the metadata store does not list", unlisted_runs.size());
   }
   unlisted_runs_ = std::move(unlisted_runs);
 }

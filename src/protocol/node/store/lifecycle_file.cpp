@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/common/message_file.h"
 #include "protocol/conversion/earlier_releases.h"
-#include "protocol/node/store/message_file.h"
 
 namespace throng {
 

@@ -4,8 +4,8 @@
 
 #include "base/number_text.h"
 #include "base/stream_hasher.h"
+#include "protocol/common/message_file.h"
 #include "protocol/conversion/earlier_releases.h"
-#include "protocol/node/store/message_file.h"
 #include "storage/run_directory.h"
 
 namespace throng {

@@ -50,6 +50,8 @@ void ManifestStore::store_next_file(const std::shared_ptr<StoreCall>& call) {
 
 void ManifestStore::fetch_file(const std::shared_ptr<StoreCall>& call, const Hash128& hash) {
   const auto store_file = [this, call, hash](const FileCache::FileResult& file) {
+    // The request may be older than the run's deletion.
+    if (evicted_hashes_.contains(format_hash(hash))) cache_.evict_file(hash);
     if (!file.value) {
       call->response.add_missing_hashes(format_hash(hash));
       return store_next_file(call);
@@ -77,7 +79,8 @@ void ManifestStore::list_runs(const wire::RunInventoryRequest& request,
 }
 
 void ManifestStore::sweep_runs(const wire::SweepRequest& request, const Messenger::Responder& responder) {
-  for (const std::string& hash : request.evicted_hashes()) cache_.evict_file(parse_hash(hash));
+  evicted_hashes_ = {request.evicted_hashes().begin(), request.evicted_hashes().end()};
+  for (const std::string& hash : evicted_hashes_) cache_.evict_file(parse_hash(hash));
   scheduler_.run_task(
       Executor::kDisk,
       [directories = directories_, request] { return serialize_message(directories->sweep_runs(request)); },

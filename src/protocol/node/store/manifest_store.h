@@ -25,6 +25,8 @@ class ManifestStore {
   FileCache& cache_;
   const std::shared_ptr<ManifestFiles> files_;
   const std::shared_ptr<RunDirectories> directories_;
+  /// SweepRequest.evicted_hashes of the last sweep.
+  std::set<std::string> evicted_hashes_;
   Scheduler scheduler_;
 };
 

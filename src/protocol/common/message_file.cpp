@@ -1,4 +1,4 @@
-#include "protocol/node/store/message_file.h"
+#include "protocol/common/message_file.h"
 
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <spdlog/spdlog.h>

@@ -1,0 +1,112 @@
+#include "protocol/coordinator/cluster/cluster_fence.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/common/timing.h"
+
+namespace throng {
+
+ClusterFence::ClusterFence(Environment& environment, const CoordinatorConfig& config, Messenger& messenger,
+                           Leadership& leadership, RunTable& run_table)
+    : environment_(environment),
+      is_transient_(config.is_transient),
+      messenger_(messenger),
+      leadership_(leadership),
+      run_table_(run_table),
+      file_(environment, config.data_directory) {
+  leadership_.set_own_cluster_id(file_.get_identity().cluster_id());
+  messenger_.set_cluster_id(leadership_.get_cluster_id());
+}
+
+bool ClusterFence::admit_node(const wire::Envelope& envelope) {
+  const NodeId node{envelope.heartbeat().node()};
+  const uint64_t cluster_id = leadership_.get_cluster_id();
+  const bool has_unidentified_data = envelope.heartbeat().has_unidentified_data();
+  if (cluster_id == 0) {
+    if (seen_nodes_.insert(node).second) last_arrival_time_ = environment_.get_time();
+    if (envelope.cluster_id() != 0 || has_unidentified_data) reported_ids_[node] = envelope.cluster_id();
+  }
+  if (envelope.cluster_id() != 0) {
+    // The metadata store alone may be another cluster's, so its ID becomes this process's only now.
+    if (envelope.cluster_id() == cluster_id && file_.get_identity().cluster_id() == 0)
+      store_identity(cluster_id);
+    return envelope.cluster_id() == cluster_id;
+  }
+  if (!has_unidentified_data || is_transient_ || run_table_.is_node_known(node) ||
+      leadership_.get_state().admits_unknown_directories()) {
+    refused_nodes_.erase(node);
+    return true;
+  }
+  if (leadership_.is_leader() && refused_nodes_.insert(node).second) {
+    spdlog::warn(
+        "ignoring node {} at {}: its directory has runs but no cluster ID, and the cluster does not know "
+        "that "
+        "node; if the data is this cluster's, run `throng cluster recover`, and otherwise empty the "
+        "directory",
+        node, envelope.sender());
+  }
+  return false;
+}
+
+bool ClusterFence::admit_unidentified_nodes() {
+  for (const NodeId node : refused_nodes_) run_table_.add_known_node(node);
+  return !std::exchange(refused_nodes_, {}).empty();
+}
+
+bool ClusterFence::has_waiting_nodes() const {
+  return leadership_.get_cluster_id() == 0 &&
+         std::ranges::any_of(reported_ids_, [](const auto& entry) { return entry.second != 0; });
+}
+
+void ClusterFence::update_identity() {
+  if (leadership_.is_leader() && leadership_.get_state().cluster_id() == 0) choose_cluster_id();
+  messenger_.set_cluster_id(leadership_.get_cluster_id());
+  const wire::Identity& identity = file_.get_identity();
+  const wire::ClusterState& state = leadership_.get_state();
+  if (identity.cluster_id() == 0 || state.cluster_id() != identity.cluster_id() ||
+      std::ranges::equal(identity.known_nodes(), state.known_nodes()))
+    return;
+  if (leadership_.is_leader()) {
+    for (const uint32_t node : identity.known_nodes()) run_table_.add_known_node(NodeId(node));
+  }
+  store_identity(identity.cluster_id());
+}
+
+void ClusterFence::choose_cluster_id() {
+  if (leadership_.get_cluster_id() != 0)
+    return leadership_.assign_cluster_id(leadership_.get_cluster_id(), false);
+  if (seen_nodes_.empty() || environment_.get_time() < last_arrival_time_ + timing::kRegistrationTimeout)
+    return;
+  std::map<uint64_t, size_t> node_counts;
+  for (const auto& [node, cluster_id] : reported_ids_) ++node_counts[cluster_id];
+  // Without an ID, data is of an earlier release or of this cluster's first seconds. It wins no tie.
+  const auto get_rank = [](const auto& entry) { return std::pair(entry.second, entry.first != 0); };
+  const auto winner = std::ranges::max_element(node_counts, {}, get_rank);
+  uint64_t cluster_id = winner == node_counts.end() ? 0 : winner->first;
+  if (cluster_id != 0 && std::ranges::count(node_counts, get_rank(*winner), get_rank) > 1) {
+    if (!std::exchange(has_logged_tie_, true)) {
+      spdlog::warn(
+          "the metadata store has no cluster ID, and equally many nodes have different ones; start this "
+          "cluster's other nodes, or stop the foreign ones and restart the coordinators");
+    }
+    return;
+  }
+  if (cluster_id == 0) {
+    // Until the cluster stores something, a node that returns late may still bring the ID.
+    if (is_transient_ || (run_table_.get_entries().empty() && run_table_.get_drain_version() == 0)) return;
+    cluster_id = environment_.generate_random() | 1;
+  }
+  spdlog::info("the cluster has ID {:016x}", cluster_id);
+  leadership_.assign_cluster_id(cluster_id, node_counts.empty());
+}
+
+void ClusterFence::store_identity(uint64_t cluster_id) {
+  wire::Identity identity;
+  identity.set_cluster_id(cluster_id);
+  std::ranges::set_union(file_.get_identity().known_nodes(), leadership_.get_state().known_nodes(),
+                         google::protobuf::RepeatedFieldBackInserter(identity.mutable_known_nodes()));
+  file_.set_identity(std::move(identity));
+  leadership_.set_own_cluster_id(cluster_id);
+}
+
+}  // namespace throng

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "protocol/common/identity_file.h"
+#include "protocol/coordinator/cluster/run_table.h"
+
+namespace throng {
+
+/// Determines the cluster's ID, stores it on the coordinator's disk, and decides which nodes may register
+/// (docs/protocol.md#cluster-id).
+class ClusterFence {
+ public:
+  /// The references must outlive the fence.
+  ClusterFence(Environment& environment, const CoordinatorConfig& config, Messenger& messenger,
+               Leadership& leadership, RunTable& run_table);
+
+  /// Whether the sender of a heartbeat may register.
+  bool admit_node(const wire::Envelope& envelope);
+  /// For the leader: admits the nodes that were refused for data without an ID. Returns whether there are
+  /// any.
+  bool admit_unidentified_nodes();
+  /// Whether nodes that belong to a cluster wait for this one to adopt an ID.
+  bool has_waiting_nodes() const;
+  /// Call it periodically.
+  void update_identity();
+
+ private:
+  /// For the leader of a cluster without an ID: adopts the ID that most nodes with data have, or draws one.
+  void choose_cluster_id();
+  void store_identity(uint64_t cluster_id);
+
+  Environment& environment_;
+  const bool is_transient_;
+  Messenger& messenger_;
+  Leadership& leadership_;
+  RunTable& run_table_;
+  IdentityFile file_;
+  /// While the cluster has no ID: that of each node with an ID or with data, and when the last node came.
+  std::map<NodeId, uint64_t> reported_ids_;
+  std::set<NodeId> seen_nodes_;
+  Time last_arrival_time_{};
+  std::set<NodeId> refused_nodes_;
+  bool has_logged_tie_ = false;
+};
+
+}  // namespace throng
