@@ -105,7 +105,6 @@ def test_a_member_with_intact_data_refuses_a_wrong_listen_address(tmp_path):
         assert wait_for_start_status(machines.start_member(0, 0)) == EXIT_BAD_INPUT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README, known issue recover-of-foreign-data")
 def test_a_sole_member_refuses_the_data_of_another_cluster(tmp_path):
     with contextlib.ExitStack() as stack:
         bootstrap_and_kill_sole_member(stack, tmp_path / "foreign")
@@ -266,8 +265,13 @@ def test_run_list_is_recovered_from_the_nodes(tmp_path, scenario, reference_dige
         assert run_throng("digest", cluster.submit_run(scenario, "--wait")) == reference_digests
 
 
-@pytest.mark.parametrize(("damaged_members", "command"), [([0], "up"), ([0, 1], "recover")])
-def test_cluster_starts_with_damaged_etcd_data(tmp_path, scenario, damaged_members, command):
+@pytest.mark.parametrize(
+    ("damaged_members", "command", "moved_name", "moved_count"),
+    [([0], "up", "member.replaced", 1), ([0, 1], "recover", "member.before-recovery-1", 3)],
+)
+def test_cluster_starts_with_damaged_etcd_data(
+    tmp_path, scenario, damaged_members, command, moved_name, moved_count
+):
     with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
         run = cluster.submit_run(scenario, "--ticks", 5, "--wait")
         run_throng("cluster", "down", "--dir", cluster.directory)
@@ -275,9 +279,7 @@ def test_cluster_starts_with_damaged_etcd_data(tmp_path, scenario, damaged_membe
             (cluster.directory / f"etcd/{member}/member/snap/db").write_bytes(b"x" * 70_000)
         run_throng("cluster", command, "--dir", cluster.directory)
         cluster.wait_for_end(run)
-        wait_until(
-            lambda: len(list(cluster.directory.glob("etcd/*/member.replaced"))) == len(damaged_members)
-        )
+        wait_until(lambda: len(list(cluster.directory.glob(f"etcd/*/{moved_name}"))) == moved_count)
 
 
 @pytest.mark.parametrize("is_member_lost", [False, True])

@@ -30,8 +30,9 @@ void add_etcd_command(CLI::App& app) {
   CLI::Option* bootstrap =
       command.add_flag("--bootstrap", config.is_bootstrap, "Form a new cluster; only for the first start");
   command
-      .add_flag("--recover", arguments->is_recovery,
-                "After the loss of most members' data: make this member the only one, and exit")
+      .add_flag(
+          "--recover", arguments->is_recovery,
+          "After the loss of most members' data: make this member the only one of an empty store, and exit")
       ->excludes(bootstrap);
   command.add_option("--listen", config.listen_host, "The IP address to bind")->capture_default_str();
   add_daemon_options(command, arguments->daemon);
@@ -42,9 +43,7 @@ void add_etcd_command(CLI::App& app) {
     arguments->config.listen_host = parse_host(arguments->config.listen_host);
     if (!arguments->is_recovery) execute_etcd_member(arguments->config);
     recover_etcd_member(arguments->config);
-    spdlog::info(
-        "recovered; start this member without --recover, then the others, and then run `throng cluster "
-        "recover`");
+    spdlog::info("recovered; start this member without --recover, and then the others");
   });
 }
 

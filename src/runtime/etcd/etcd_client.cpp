@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <asio/post.hpp>
+#include <set>
 #include <thread>
 
 #include "runtime/etcd/etcd_values.h"
@@ -112,13 +113,19 @@ std::optional<EtcdClient::MemberResponse> EtcdClient::call_member(const std::str
 
 std::optional<MetadataStore::Value> EtcdClient::read_value(const std::string& key,
                                                            Clock::time_point deadline) {
+  std::set<size_t> damaged_members;
   for (size_t attempt = 0; attempt < urls_.size(); ++attempt) {
     const std::optional<MemberResponse> response = call_member("kv/txn", make_read_request(key), deadline);
     if (!response) break;
-    const auto [value, integrity] = parse_read_response(key, response->body);
+    const auto [value, integrity, revision] = parse_read_response(key, response->body);
     if (integrity == EtcdValue::Integrity::kVerified) return std::make_optional(value);
     if (integrity == EtcdValue::Integrity::kDamaged) {
       record_failure(response->member_index, fmt::format("its value of '{}' fails its checksum", key));
+      damaged_members.insert(response->member_index);
+      if (damaged_members.size() < urls_.size()) continue;
+      spdlog::warn("deleting the value of '{}', which is damaged on all etcd members; the nodes restore it",
+                   key);
+      call_method("kv/txn", make_delete_request(key, revision), deadline);
     } else if (!confirm_value(key, value, response->member_index, deadline)) {
       record_failure(response->member_index, fmt::format("no other member confirms its value of '{}'", key));
     } else {

@@ -23,9 +23,9 @@ class EtcdClient {
   std::optional<nlohmann::json> call_method(const std::string& method, const nlohmann::json& request,
                                             Clock::time_point deadline);
 
-  /// A linearizable read. It skips members whose value is damaged. A value without a checksum, or its
-  /// absence, counts once a second member confirms it, or if no other accepts connections. Empty without such
-  /// a value.
+  /// A linearizable read. It skips members whose value is damaged, and deletes a value that is damaged on
+  /// all. A value without a checksum, or its absence, counts once a second member confirms it, or if no other
+  /// accepts connections. Empty without such a value.
   std::optional<MetadataStore::Value> read_value(const std::string& key, Clock::time_point deadline);
 
   /// The revision of a linearizable read; empty unless that succeeds within half a second.

@@ -1,9 +1,14 @@
 #include "runtime/etcd/etcd_data.h"
 
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <fstream>
-#include <numeric>
+#include <nlohmann/json.hpp>
 
+#include "base/file_descriptor.h"
 #include "storage/file_system.h"
 
 namespace throng {
@@ -11,8 +16,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// A database that is further ahead of its log has a damaged index.
-constexpr uint64_t kMaxMissingEntryCount = 1'000'000;
+/// What etcd and any release of Throng write in the directory `member`. A directory of credentials has that
+/// name too.
+constexpr std::array kMemberEntries = {"snap", "wal", "wal.tmp", "rejected", "superseded", "throng.json"};
+
+fs::path get_descriptor_path(const fs::path& data_directory) {
+  return data_directory / "member" / "throng.json";
+}
 
 fs::path get_rejection_path(const fs::path& data_directory) {
   return data_directory / "member" / "rejected";
@@ -22,35 +32,84 @@ fs::path get_join_path(const fs::path& data_directory) {
   return data_directory / "throng-join-pending";
 }
 
-std::vector<std::optional<EtcdData>> read_all_data(const std::vector<fs::path>& data_directories) {
-  std::vector<std::optional<EtcdData>> members(data_directories.size());
-  std::ranges::transform(data_directories, members.begin(), read_etcd_data);
-  return members;
+/// No tool that copies files preserves it.
+int64_t read_creation_time_ns(const fs::path& data_directory) {
+  return read_file_times(data_directory / "member").first.count();
 }
 
-size_t count_cluster_members(const std::vector<std::optional<EtcdData>>& members, const EtcdData& member) {
-  return std::ranges::count_if(members, [&](const std::optional<EtcdData>& other) {
-    return other && other->log.metadata.cluster_id() == member.log.metadata.cluster_id();
-  });
+void rename_member_directory(const fs::path& data_directory, const fs::path& target) {
+  const fs::path path = data_directory / "member";
+  std::vector<std::string> foreign_names = get_system_file_system().list_directory(path);
+  const auto is_own_entry = [](const std::string& name) {
+    return std::ranges::count(kMemberEntries, name) > 0;
+  };
+  std::erase(foreign_names, get_descriptor_path({}).filename());
+  if (std::erase_if(foreign_names, is_own_entry) == 0) return;
+  fs::remove_all(target);
+  fs::rename(path, target);
+  for (const std::string& name : foreign_names) {
+    fs::create_directory(path, target);
+    fs::rename(target / name, path / name);
+  }
+  spdlog::warn("the previous etcd data was moved to {}", target.string());
 }
 
 }  // namespace
 
-std::optional<EtcdData> read_etcd_data(const fs::path& data_directory) {
-  const std::optional<EtcdLog> log = read_etcd_log(data_directory);
-  if (!log) return std::nullopt;
-  EtcdData data{*log, read_etcd_database(data_directory).value_or(EtcdDatabase())};
-  if (data.database.applied_index > log->last_index + kMaxMissingEntryCount) return std::nullopt;
-  return data;
+std::optional<EtcdDescriptor> read_etcd_descriptor(const fs::path& data_directory) {
+  if (!has_etcd_data(data_directory)) return std::nullopt;
+  try {
+    const auto stored = nlohmann::json::parse(std::ifstream(get_descriptor_path(data_directory)));
+    return EtcdDescriptor{stored.at("peer_url"), stored.at("peer_urls"), stored.at("store_id"),
+                          stored.at("creation_time_ns") != read_creation_time_ns(data_directory)};
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  }
+}
+
+void write_etcd_descriptor(const fs::path& data_directory, const EtcdDescriptor& descriptor) {
+  try {
+    fs::create_directory(data_directory / "member", data_directory);
+    const nlohmann::json stored = {{"peer_url", descriptor.peer_url},
+                                   {"peer_urls", descriptor.peer_urls},
+                                   {"store_id", descriptor.store_id},
+                                   {"creation_time_ns", read_creation_time_ns(data_directory)}};
+    get_system_file_system().replace_file(get_descriptor_path(data_directory), view_as_bytes(stored.dump()));
+  } catch (const std::system_error& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
+
+bool has_etcd_data(const fs::path& data_directory) {
+  return std::ranges::any_of(get_system_file_system().list_directory(data_directory / "member" / "wal"),
+                             [](const std::string& name) { return name.ends_with(".wal"); });
+}
+
+fs::file_time_type read_etcd_write_time(const fs::path& data_directory) {
+  fs::file_time_type time = fs::file_time_type::min();
+  // etcd may remove a file meanwhile, which then has the minimum time.
+  std::error_code error;
+  for (const char* name : {"member/wal", "member/snap"}) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(data_directory / name, error))
+      time = std::max(time, entry.last_write_time(error));
+  }
+  return time;
+}
+
+void move_etcd_data_aside(const fs::path& data_directory) {
+  rename_member_directory(data_directory, data_directory / "member.replaced");
+}
+
+void archive_etcd_data(const fs::path& data_directory) {
+  for (int number = 1;; ++number) {
+    const fs::path target = data_directory / fmt::format("member.before-recovery-{}", number);
+    if (!fs::exists(target)) return rename_member_directory(data_directory, target);
+  }
 }
 
 void mark_etcd_data_rejected(const fs::path& data_directory) {
   // Without the mark, as on a full disk, the next start finds the cause again.
   const std::ofstream file(get_rejection_path(data_directory));
-}
-
-void clear_etcd_data_rejection(const fs::path& data_directory) {
-  fs::remove(get_rejection_path(data_directory));
 }
 
 bool is_etcd_data_marked_rejected(const fs::path& data_directory) {
@@ -66,37 +125,14 @@ bool is_etcd_join_pending(const fs::path& data_directory) {
   return fs::exists(get_join_path(data_directory));
 }
 
-std::vector<size_t> sort_etcd_data_by_recency(const std::vector<fs::path>& data_directories) {
-  const std::vector<std::optional<EtcdData>> members = read_all_data(data_directories);
-  uint64_t applied_index = 0;
-  for (const auto& member : members)
-    applied_index = std::max(applied_index, member ? member->database.applied_index : 0);
-  // Raft's order of logs, among the members that have every applied entry.
-  const auto get_rank = [&](size_t index) -> std::tuple<bool, size_t, bool, uint64_t, uint64_t> {
-    const std::optional<EtcdData>& member = members[index];
-    if (!member) return {};
-    return {!is_etcd_data_marked_rejected(data_directories[index]), count_cluster_members(members, *member),
-            member->get_end_index() >= applied_index, member->log.last_term, member->get_end_index()};
+std::pair<std::chrono::nanoseconds, std::chrono::nanoseconds> read_file_times(const fs::path& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &status) != 0)
+    throw_system_error("cannot read the times of " + path.string());
+  const auto convert_time = [](const statx_timestamp& time) {
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
   };
-  std::vector<size_t> indices(members.size());
-  std::iota(indices.begin(), indices.end(), 0);
-  std::ranges::sort(indices, std::greater(), get_rank);
-  return indices;
-}
-
-bool is_inconsistent_etcd_backup(const std::vector<fs::path>& data_directories) {
-  const std::vector<std::optional<EtcdData>> members = read_all_data(data_directories);
-  if (members.empty() || !members[0] || count_cluster_members(members, *members[0]) < members.size())
-    return false;
-  const auto is_majority = [&](const auto& predicate) {
-    return 2 * std::ranges::count_if(members, predicate) > std::ssize(members);
-  };
-  return !is_majority([](const auto& member) { return !member->is_log_behind(); }) ||
-         std::ranges::any_of(members, [&](const auto& member) {
-           // An entry is applied only once a majority has stored it.
-           const uint64_t index = member->database.applied_index;
-           return !is_majority([&](const auto& other) { return other->log.last_index >= index; });
-         });
+  return {convert_time(status.stx_btime), convert_time(status.stx_mtime)};
 }
 
 }  // namespace throng

@@ -1,34 +1,45 @@
 #pragma once
 
-#include "runtime/etcd/etcd_database.h"
-#include "runtime/etcd/etcd_log.h"
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
 
-// What the data directories of stopped etcd members show (journal/bug-E3-restored-live-backup.md).
+// An etcd member's data directory. Throng reads none of etcd's files; it keeps a descriptor beside them.
 
 namespace throng {
 
-struct EtcdData {
-  EtcdLog log;
-  EtcdDatabase database;
+struct EtcdDescriptor {
+  /// The peer URL of this member, and those of all members of its store.
+  std::string peer_url;
+  std::vector<std::string> peer_urls;
+  /// etcd's cluster ID; empty until the member has served.
+  std::string store_id;
+  /// Whether the files were copied since the descriptor was written, as by the restore of a backup.
+  bool is_copy = false;
 
-  /// Whether the database has applied entries that the log lacks, as in a copy of a running member. etcd
-  /// would skip the next entries, and vote as if it had never stored those.
-  bool is_log_behind() const { return database.applied_index > log.last_index; }
-  /// Whether the data names no other member, as after a recovery.
-  bool is_sole_member() const {
-    return database.peer_urls.size() == 1 && database.peer_urls.contains(log.metadata.member_id());
-  }
-  /// The last entry that the log or the database has.
-  uint64_t get_end_index() const { return std::max(database.applied_index, log.last_index); }
+  bool operator==(const EtcdDescriptor&) const = default;
 };
 
-/// Absent without a log, or if it is damaged. A database that cannot be read counts as empty; etcd then
-/// rebuilds or rejects it.
-std::optional<EtcdData> read_etcd_data(const std::filesystem::path& data_directory);
+/// Absent without data, and for data of an earlier release.
+std::optional<EtcdDescriptor> read_etcd_descriptor(const std::filesystem::path& data_directory);
+/// Logs a failure, because a member must start on a full disk too.
+void write_etcd_descriptor(const std::filesystem::path& data_directory, const EtcdDescriptor& descriptor);
+
+/// Whether a member has started in `data_directory`.
+bool has_etcd_data(const std::filesystem::path& data_directory);
+
+/// When the member last wrote to its log, or to a snapshot that it is receiving.
+std::filesystem::file_time_type read_etcd_write_time(const std::filesystem::path& data_directory);
+
+/// Renames the member's data to `member.replaced`, in place of earlier such data. Other files stay.
+void move_etcd_data_aside(const std::filesystem::path& data_directory);
+/// The same for a recovery, to the first unused `member.before-recovery-N`, which is never removed.
+void archive_etcd_data(const std::filesystem::path& data_directory);
 
 /// Records that the member's data must not be used if the other members have a quorum.
 void mark_etcd_data_rejected(const std::filesystem::path& data_directory);
-void clear_etcd_data_rejection(const std::filesystem::path& data_directory);
 bool is_etcd_data_marked_rejected(const std::filesystem::path& data_directory);
 
 /// Durably records whether the member's next ID has never been used. A member that has lost its disk cannot
@@ -36,11 +47,8 @@ bool is_etcd_data_marked_rejected(const std::filesystem::path& data_directory);
 void set_etcd_join_pending(const std::filesystem::path& data_directory, bool is_pending);
 bool is_etcd_join_pending(const std::filesystem::path& data_directory);
 
-/// The indices of `data_directories`, the member with the most recent writes first.
-std::vector<size_t> sort_etcd_data_by_recency(const std::vector<std::filesystem::path>& data_directories);
-
-/// Whether the directories of all members were copied while they ran, so that a majority of them lacks
-/// entries that one has applied, or cannot vote. No crash has that effect.
-bool is_inconsistent_etcd_backup(const std::vector<std::filesystem::path>& data_directories);
+/// The times of a file's creation and last modification. The first is zero if the file system lacks it.
+std::pair<std::chrono::nanoseconds, std::chrono::nanoseconds> read_file_times(
+    const std::filesystem::path& path);
 
 }  // namespace throng

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/etcd/etcd_client.h"
-#include "runtime/etcd/etcd_values.h"
 
 namespace throng {
 namespace {
@@ -37,25 +36,6 @@ void clear_space_alarms(const std::vector<std::string>& urls) {
     }
     return;
   }
-}
-
-bool is_value_damaged_on_all_members(const std::vector<std::string>& urls) {
-  std::map<std::string, size_t> damage_counts;
-  std::map<std::pair<std::string, std::string>, size_t> value_counts;
-  for (const std::string& url : urls) {
-    const std::optional<nlohmann::json> scan =
-        EtcdClient({url}, std::nullopt)
-            .call_method("kv/range", make_scan_request(), Clock::now() + kRequestTimeout);
-    if (!scan) continue;
-    for (const std::string& key : list_damaged_keys(*scan)) {
-      std::string value;
-      for (const nlohmann::json& entry : scan->at("kvs")) {
-        if (entry.at("key") == encode_etcd_key(key)) value = entry.value("value", "");
-      }
-      if (++damage_counts[key] == urls.size() || 2 * ++value_counts[{key, value}] > urls.size()) return true;
-    }
-  }
-  return false;
 }
 
 }  // namespace throng

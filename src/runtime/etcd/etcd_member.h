@@ -13,7 +13,7 @@ struct EtcdMemberConfig {
   /// The client URLs of all members: https://HOST:PORT, or unix://DIRECTORY/NAME:PORT with one DIRECTORY. A
   /// member's peer URL has the next port.
   std::vector<std::string> member_urls;
-  /// Of this member in `member_urls`.
+  /// The index of this member in `member_urls`.
   size_t index = 0;
   /// The IP address that an https member binds.
   std::string listen_host;
@@ -25,23 +25,22 @@ struct EtcdMemberConfig {
   std::filesystem::path lock_path;
 };
 
-/// Exists once a recovered member has found a quorum of the others, which may be down at its next start.
-std::filesystem::path get_refusal_path(const EtcdMemberConfig& config);
+/// Checks the options, creates the data directory and claims the addresses. Throws InputError.
+void prepare_etcd_member(const EtcdMemberConfig& config);
 
-/// Whether a member has started in `data_directory`.
-bool has_etcd_data(const std::filesystem::path& data_directory);
-
-/// Renames the member's data, and removes the data that an earlier call renamed. Other files stay.
-void move_etcd_data_aside(const std::filesystem::path& data_directory);
+/// Throws InputError if etcd exits even without data, so that its options do not count against the data.
+void check_etcd_options(const EtcdMemberConfig& config);
 
 /// Replaces this process with etcd. A member keeps its ID and data unless etcd or EtcdMonitor rejects them.
 /// Otherwise, and without data, it joins under a new ID once the other members have a quorum, because its
-/// vote could elect a leader that lacks acknowledged writes (journal/etcd-membership.md). Throws InputError
-/// instead of replacing a member whose URL does not lead to this process, and for another member's data.
+/// vote could elect a leader that lacks acknowledged writes (journal/etcd-membership.md). Copied data counts
+/// as none, but a majority of copies of one store forms an empty one. Throws InputError instead of replacing
+/// a member whose URL does not lead to this process, and for another member's data.
 [[noreturn]] void execute_etcd_member(const EtcdMemberConfig& config);
 
-/// Rewrites the data of a stopped member, which may have none, so that it is the only member. The others
-/// then join it. Throws InputError while another member runs with data.
+/// Archives the data of a stopped member, and makes it the only member of an empty store, which the others
+/// then join. The values of an earlier release are imported. Throws InputError while another member runs with
+/// data.
 void recover_etcd_member(const EtcdMemberConfig& config);
 
 /// Frees the disk space that the member in `data_directory` holds back for a start on a full disk, if the

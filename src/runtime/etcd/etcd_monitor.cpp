@@ -7,7 +7,6 @@
 
 #include <array>
 #include <csignal>
-#include <fstream>
 #include <thread>
 
 #include "runtime/etcd/etcd_address.h"
@@ -17,15 +16,12 @@
 namespace throng {
 namespace {
 
-namespace fs = std::filesystem;
-
 /// A value may have 256 KiB.
 constexpr int kPageKeyCount = 32;
 constexpr auto kScanTimeout = std::chrono::seconds(5);
-/// Longer than the 6 s after which a starting member repeats its first proposal.
-constexpr auto kConflictStallTimeout = std::chrono::seconds(8);
-/// Without evidence of a conflict. etcd may need 10 s to reconnect after a link has returned.
-constexpr auto kStallTimeout = std::chrono::seconds(60);
+/// etcd may need 10 s to reconnect after a link has returned, and a starting member repeats its first
+/// proposal after 6 s.
+constexpr auto kStallTimeout = std::chrono::seconds(18);
 /// A pause of the machine makes time pass without a check.
 constexpr int kMinStalledCheckCount = 5;
 constexpr auto kWarningInterval = std::chrono::seconds(30);
@@ -59,24 +55,12 @@ std::optional<bool> compare_members(EtcdClient& first, EtcdClient& second) {
   return std::nullopt;
 }
 
-/// When the member last wrote to its log, or to a snapshot that it is receiving.
-fs::file_time_type get_last_write_time(const fs::path& data_directory) {
-  fs::file_time_type time = fs::file_time_type::min();
-  // etcd may remove a file meanwhile, which then has the minimum time.
-  std::error_code error;
-  for (const char* name : {"member/wal", "member/snap"}) {
-    for (const fs::directory_entry& entry : fs::directory_iterator(data_directory / name, error))
-      time = std::max(time, entry.last_write_time(error));
-  }
-  return time;
-}
-
-void wait_for_rejection(const EtcdMemberConfig& config, const std::optional<EtcdData>& data) {
+void wait_for_rejection(const EtcdMemberConfig& config) {
   std::optional<EtcdMonitor> monitor;
   for (Clock::duration interval = kMinCheckInterval;; std::this_thread::sleep_for(interval)) {
     try {
       const Clock::time_point start_time = Clock::now();
-      const EtcdMonitor::Health health = (monitor ? *monitor : monitor.emplace(config, data)).check_member();
+      const EtcdMonitor::Health health = (monitor ? *monitor : monitor.emplace(config)).check_member();
       if (health == EtcdMonitor::Health::kRejected) return;
       if (health == EtcdMonitor::Health::kServing) {
         const Clock::duration duration = std::min(Clock::now() - start_time, kMaxCheckInterval);
@@ -100,94 +84,94 @@ void end_with_pipe(const FileDescriptor& read_end) {
 
 }  // namespace
 
-EtcdMonitor::EtcdMonitor(const EtcdMemberConfig& config, std::optional<EtcdData> data)
-    : config_(config),
-      data_(std::move(data)),
-      peers_(config),
-      warning_time_(Clock::now() + kWarningInterval) {
-  for (const std::string& url : config.member_urls)
-    clients_.push_back(std::make_unique<EtcdClient>(std::vector{url}, config.credentials));
-}
+EtcdMonitor::EtcdMonitor(const EtcdMemberConfig& config)
+    : config_(config), peers_(config), warning_time_(Clock::now() + kWarningInterval) {}
 
 EtcdMonitor::Health EtcdMonitor::check_member() {
+  const auto reject = [this](std::string_view reason) {
+    spdlog::error("etcd member {} {}", config_.index, reason);
+    return Health::kRejected;
+  };
+  const std::optional<EtcdMemberView> own = peers_.fetch_view(config_.index);
   // etcd serves clients only once it has applied a write of its own.
-  has_served_ = has_served_ || clients_[config_.index]->probe_read();
-  if (!has_served_ && Clock::now() > warning_time_) {
+  const bool is_serving = peers_.get_client(config_.index).probe_read();
+  has_served_ |= is_serving;
+  if (own && is_superseded(*own, is_serving))
+    return reject("is of another store than the members that serve, as after a recovery or a restore");
+  if (has_served_) {
+    if (own && is_serving) update_descriptor(*own);
+    return is_outvoted() ? reject("has other values than most members: its data is damaged")
+                         : Health::kServing;
+  }
+  if (Clock::now() > warning_time_) {
     warning_time_ = Clock::now() + kWarningInterval;
     spdlog::error(
-        "etcd member {} has no quorum yet; check its links to the others. If none has a quorum, although "
-        "most run and were restored from backups, stop "
-        "them, run `throng etcd --recover` on the one with the latest backup, and delete the data of the "
-        "others",
+        "etcd member {} has no quorum yet; check its links to the others. If none has a quorum although most "
+        "run, stop them and run `throng etcd --recover` on one",
         config_.index);
   }
-  if (has_served_ && data_ && data_->is_sole_member() && has_competing_store(*data_)) {
-    spdlog::error(
-        "etcd member {} was recovered, but another member serves without it; run --recover on one member "
-        "only",
-        config_.index);
-    const std::ofstream refusal(get_refusal_path(config_));
-    return Health::kRejected;
+  return own && is_log_stalled() ? reject("stores none of the writes that the others commit")
+                                 : Health::kStarting;
+}
+
+bool EtcdMonitor::is_superseded(const EtcdMemberView& own, bool is_serving) {
+  const std::vector<EtcdMemberView> views = peers_.list_running_members();
+  if (std::ranges::all_of(views, [&](const auto& view) { return view.store_id == own.store_id; }))
+    return false;
+  for (const EtcdMemberView& view : views) {
+    if (is_serving && own.outranks(view)) break;
+    if (peers_.get_client(view.index).probe_read()) return view.store_id != own.store_id;
   }
-  if (has_served_ ? !is_outvoted() : !is_log_stalled())
-    return has_served_ ? Health::kServing : Health::kStarting;
-  spdlog::error("etcd member {} {}", config_.index,
-                has_served_ ? "has other values than most members: its data is damaged"
-                            : "stores none of the writes that the others commit: its data is of another "
-                              "cluster, or of a backup that theirs lacks");
-  return Health::kRejected;
+  return false;
 }
 
 bool EtcdMonitor::is_log_stalled() {
-  const bool is_expected_to_write = !list_etcd_log_files(config_.data_directory).empty() &&
-                                    peers_.is_own_member_running() && peers_.commit_barrier() &&
-                                    peers_.is_leader_reachable();
-  if (is_expected_to_write && data_ && !has_conflict_)
-    has_conflict_ =
-        peers_.is_data_foreign(*data_) || peers_.is_id_removed(*data_) || peers_.is_data_ahead(*data_);
-  const fs::file_time_type write_time = get_last_write_time(config_.data_directory);
+  const std::optional<EtcdMemberView> serving_member = peers_.commit_barrier();
+  const bool is_expected_to_write = serving_member && peers_.is_leader_reachable(*serving_member);
+  const std::filesystem::file_time_type write_time = read_etcd_write_time(config_.data_directory);
   if (std::exchange(log_write_time_, write_time) != write_time || !is_expected_to_write) {
     stall_start_time_.reset();
     stalled_check_count_ = 0;
     return false;
   }
   if (!stall_start_time_) stall_start_time_ = Clock::now();
-  return ++stalled_check_count_ >= kMinStalledCheckCount &&
-         Clock::now() - *stall_start_time_ > (has_conflict_ ? kConflictStallTimeout : kStallTimeout);
-}
-
-bool EtcdMonitor::has_competing_store(const EtcdData& data) {
-  size_t own_store_member_count = 1;
-  bool has_other_store = false;
-  for (size_t index = 0; index < clients_.size(); ++index) {
-    // After a read, the member has applied every change of its store's members.
-    if (index == config_.index || !clients_[index]->probe_read()) continue;
-    const std::optional<bool> is_listed = peers_.is_listed_by_member(index, data);
-    own_store_member_count += is_listed.value_or(false) ? 1 : 0;
-    has_other_store = has_other_store || !is_listed.value_or(true);
-  }
-  return has_other_store && 2 * own_store_member_count <= clients_.size();
+  return ++stalled_check_count_ >= kMinStalledCheckCount && Clock::now() - *stall_start_time_ > kStallTimeout;
 }
 
 bool EtcdMonitor::is_outvoted() {
+  const size_t member_count = config_.member_urls.size();
   // The members that differ from this one, and equal the first of them.
   std::vector<EtcdClient*> majority;
   size_t equal_count = 1;
-  for (size_t index = 0; index < clients_.size(); ++index) {
+  for (size_t index = 0; index < member_count; ++index) {
     if (index == config_.index) continue;
-    const std::optional<bool> is_equal = compare_members(*clients_[config_.index], *clients_[index]);
+    EtcdClient& other = peers_.get_client(index);
+    const std::optional<bool> is_equal = compare_members(peers_.get_client(config_.index), other);
     if (!is_equal.has_value()) continue;
-    if (*is_equal && 2 * ++equal_count >= clients_.size()) return false;
-    if (!*is_equal &&
-        (majority.empty() || compare_members(*majority.front(), *clients_[index]).value_or(false)))
-      majority.push_back(clients_[index].get());
+    if (*is_equal && 2 * ++equal_count >= member_count) return false;
+    if (!*is_equal && (majority.empty() || compare_members(*majority.front(), other).value_or(false)))
+      majority.push_back(&other);
   }
-  return 2 * majority.size() > clients_.size();
+  return 2 * majority.size() > member_count;
+}
+
+void EtcdMonitor::update_descriptor(const EtcdMemberView& own) {
+  const std::optional<nlohmann::json> status =
+      peers_.get_client(config_.index)
+          .call_method("maintenance/status", nlohmann::json::object(), Clock::now() + kScanTimeout);
+  if (!status) return;
+  EtcdDescriptor descriptor{.store_id = own.store_id};
+  for (const nlohmann::json& member : own.members) {
+    descriptor.peer_urls.push_back(member.at("peerURLs").at(0));
+    if (member.at("id").dump() == status->at("header").value("member_id", ""))
+      descriptor.peer_url = descriptor.peer_urls.back();
+  }
+  if (!descriptor.peer_url.empty() && read_etcd_descriptor(config_.data_directory) != descriptor)
+    write_etcd_descriptor(config_.data_directory, descriptor);
 }
 
 void fork_etcd_monitor(const EtcdMemberConfig& config) {
   const pid_t member = ::getpid();
-  const std::optional<EtcdData> data = read_etcd_data(config.data_directory);
   std::array<int, 2> pipe{};
   if (::pipe(pipe.data()) != 0) throw_system_error("cannot create a pipe");
   const FileDescriptor read_end(pipe[0], "cannot create a pipe");
@@ -206,11 +190,10 @@ void fork_etcd_monitor(const EtcdMemberConfig& config) {
     spdlog::set_level(spdlog::level::err);
     if (get_etcd_socket_directory(config) && !config.lock_path.empty())
       watch_lock_file(config.lock_path, member);
-    wait_for_rejection(config, data);
-    const bool is_refused = fs::exists(get_refusal_path(config));
-    if (!is_refused) mark_etcd_data_rejected(config.data_directory);
-    spdlog::error("stopping etcd member {}; start it again, and it {}", config.index,
-                  is_refused ? "names the next step" : "copies the data of the others");
+    wait_for_rejection(config);
+    mark_etcd_data_rejected(config.data_directory);
+    spdlog::error("stopping etcd member {}; start it again, and it copies the data of the others",
+                  config.index);
     ::kill(member, SIGKILL);
   } catch (const std::exception& error) {
     spdlog::error("{}", error.what());

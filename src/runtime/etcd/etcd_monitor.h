@@ -11,31 +11,29 @@ class EtcdMonitor {
     /// It has not served a read yet.
     kStarting,
     kServing,
-    /// Its values differ from those of a majority, or it stores none of their writes. The cause is logged.
+    /// Another store prevails, its values differ from those of a majority, or it stores none of their writes.
+    /// The cause is logged.
     kRejected,
   };
 
-  /// `config` has several members, and outlives this object. `data` was read before the member's start.
-  EtcdMonitor(const EtcdMemberConfig& config, std::optional<EtcdData> data);
+  /// `config` has several members, and outlives this object.
+  explicit EtcdMonitor(const EtcdMemberConfig& config);
 
-  /// Blocks for some requests. A member that is paused, cut off or without a quorum is not rejected.
+  /// Blocks for some requests. A member that is paused, cut off or without a quorum is not rejected. Updates
+  /// the descriptor of a member that serves.
   Health check_member();
 
  private:
-  /// Whether a member serves a store without the ID of `data`, while no majority serves this member's.
-  bool has_competing_store(const EtcdData& data);
+  /// Whether another store serves, and this member's does not or has a lower rank.
+  bool is_superseded(const EtcdMemberView& own, bool is_serving);
   bool is_log_stalled();
   bool is_outvoted();
+  void update_descriptor(const EtcdMemberView& own);
 
   const EtcdMemberConfig& config_;
-  const std::optional<EtcdData> data_;
   EtcdPeers peers_;
-  /// By member index.
-  std::vector<std::unique_ptr<EtcdClient>> clients_;
   Clock::time_point warning_time_;
   bool has_served_ = false;
-  /// A quorum was of another cluster than `data_`, or lacked its ID or entries.
-  bool has_conflict_ = false;
   std::filesystem::file_time_type log_write_time_;
   /// Since then the others have committed writes, and the log has not changed.
   std::optional<Clock::time_point> stall_start_time_;

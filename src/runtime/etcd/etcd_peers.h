@@ -1,72 +1,69 @@
 #pragma once
 
 #include "runtime/etcd/etcd_client.h"
-#include "runtime/etcd/etcd_data.h"
 #include "runtime/etcd/etcd_process.h"
 
 namespace throng {
 
-/// The peer URL of another member that `data` names and that answers, whether or not `config` lists it.
-std::optional<std::string> find_running_stored_peer(const EtcdMemberConfig& config, const EtcdData& data);
+/// What a running member reports on its peer port, with or without a quorum.
+struct EtcdMemberView {
+  /// In --members.
+  size_t index = 0;
+  /// etcd's cluster ID. Members with different ones exchange no entries.
+  std::string store_id;
+  /// etcd's list of the members of that store.
+  nlohmann::json members;
 
-/// The other members of an etcd cluster, as a member that is not running yet sees them.
+  /// Of two stores that serve, the one with more members prevails, and then the one with the lowest index.
+  bool outranks(const EtcdMemberView& other) const {
+    return std::pair(members.size(), other.index) > std::pair(other.members.size(), index);
+  }
+};
+
+/// Whether an etcd answers at the advertised `peer_url`, which `config` need not list.
+bool is_etcd_peer_running(const EtcdMemberConfig& config, const std::string& peer_url);
+
+/// The other members of --members, as one member sees them.
 class EtcdPeers {
  public:
-  /// `config` has several members, and outlives this object.
+  /// `config` outlives this object.
   explicit EtcdPeers(const EtcdMemberConfig& config);
 
-  /// The other members whose etcd answers, with or without a quorum.
-  std::vector<size_t> list_running_members() const;
+  /// Absent unless the etcd of member `index`, which may be this one, answers.
+  std::optional<EtcdMemberView> fetch_view(size_t index) const;
+  /// The other members whose etcd answers, the highest rank first.
+  std::vector<EtcdMemberView> list_running_members() const;
+  EtcdClient& get_client(size_t index) { return *clients_[index]; }
 
-  /// Whether this member's own etcd answers, with or without a quorum.
-  bool is_own_member_running() const;
+  /// Commits an empty write through another member, and returns that member. If this one is not running,
+  /// every later quorum then includes a member with all earlier writes, whatever this one has forgotten.
+  /// Absent when the others have no quorum.
+  std::optional<EtcdMemberView> commit_barrier();
 
-  /// Whether the peer port of the others' leader answers. A member receives its entries from that port.
-  bool is_leader_reachable();
+  /// Whether the peer port of the leader of `member` answers. A member receives its entries from that port.
+  bool is_leader_reachable(const EtcdMemberView& member);
 
   /// The current members, for a start that another member's addition has outdated.
   std::optional<InitialCluster> fetch_current_cluster() const;
 
-  /// Commits an empty write without this member. Every later quorum then includes a member that has all
-  /// earlier writes, whatever this one has forgotten. False when the others have no quorum.
-  bool commit_barrier();
-
-  /// After commit_barrier: whether `data` has entries that the others have lost, as when their backups are
-  /// older. Such a member could depose their leader, and no write would commit any more.
-  bool is_data_ahead(const EtcdData& data);
-
-  /// Whether member `index` lists the ID of `data`; absent if it does not answer.
-  std::optional<bool> is_listed_by_member(size_t index, const EtcdData& data) const;
-
-  /// Whether a running member, with or without a quorum, lists the ID of `data`.
-  bool is_listed_by_any_member(const EtcdData& data) const;
-
-  /// Whether every running member does.
-  bool is_listed_by_all_members(const EtcdData& data) const;
-
-  /// After commit_barrier: whether the cluster has no member with the ID of `data`.
-  bool is_id_removed(const EtcdData& data);
-
-  /// Whether `data` has another cluster ID than the others.
-  bool is_data_foreign(const EtcdData& data);
-
   /// How this member starts if its ID is registered and has never been used, so that it has forgotten
-  /// nothing.
-  std::optional<InitialCluster> find_unused_registration();
+  /// nothing. The registration of a bootstrap counts only with `bootstrap_token`.
+  std::optional<InitialCluster> find_unused_registration(const std::optional<std::string>& bootstrap_token);
 
-  /// Removes this member's ID, calls `discard_data` and registers a new ID. Empty when a request fails.
-  /// Throws InputError when the options do not describe this member and cluster.
-  std::optional<InitialCluster> replace_member(const std::function<void()>& discard_data);
+  /// Removes this member's ID from the store of `member`, moves its data aside and registers a new ID. Empty
+  /// when a request fails. Throws InputError when the options do not describe this member and cluster.
+  std::optional<InitialCluster> replace_member(const EtcdMemberView& member);
 
  private:
-  std::optional<nlohmann::json> fetch_status();
-  std::optional<nlohmann::json> call_membership(const std::string& method, const nlohmann::json& request);
+  std::optional<nlohmann::json> call_method(const EtcdMemberView& member, const std::string& method,
+                                            const nlohmann::json& request = nlohmann::json::object());
   /// The index in --members of an entry of etcd's member list.
   size_t get_member_index(const nlohmann::json& member) const;
-  InitialCluster make_initial_cluster(const nlohmann::json& members, bool is_existing) const;
+  InitialCluster make_initial_cluster(const nlohmann::json& members) const;
 
   const EtcdMemberConfig& config_;
-  EtcdClient client_;
+  /// By member index.
+  std::vector<std::unique_ptr<EtcdClient>> clients_;
 };
 
 }  // namespace throng

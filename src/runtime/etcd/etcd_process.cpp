@@ -7,6 +7,8 @@
 #include <csignal>
 
 #include "runtime/etcd/etcd_address.h"
+#include "runtime/etcd/etcd_data.h"
+#include "storage/run_directory.h"
 
 namespace throng {
 namespace {
@@ -60,6 +62,19 @@ pid_t fork_etcd(const EtcdMemberConfig& config, const CommandLine& command) {
 
 }  // namespace
 
+InitialCluster make_sole_member_cluster(const EtcdMemberConfig& config) {
+  return {{config.index}, format_run_id(generate_run_id())};
+}
+
+void initialize_etcd_directory(const EtcdMemberConfig& config, const InitialCluster& cluster) {
+  // A database without its log must not be the base of a new log.
+  move_etcd_data_aside(config.data_directory);
+  EtcdDescriptor descriptor{get_advertised_urls(config, config.index).peer};
+  for (const size_t index : cluster.members)
+    descriptor.peer_urls.push_back(get_advertised_urls(config, index).peer);
+  write_etcd_descriptor(config.data_directory, descriptor);
+}
+
 CommandLine make_etcd_command(const EtcdMemberConfig& config, const InitialCluster& cluster) {
   std::vector<std::string> members;
   for (const size_t index : cluster.members)
@@ -75,7 +90,7 @@ CommandLine make_etcd_command(const EtcdMemberConfig& config, const InitialClust
                          "--advertise-client-urls=" + advertised_urls.client,
                          "--initial-advertise-peer-urls=" + advertised_urls.peer,
                          fmt::format("--initial-cluster={}", fmt::join(members, ",")),
-                         fmt::format("--initial-cluster-state={}", cluster.is_existing ? "existing" : "new"),
+                         fmt::format("--initial-cluster-state={}", cluster.token ? "new" : "existing"),
                          fmt::format("--heartbeat-interval={}", heartbeat_ms),
                          fmt::format("--election-timeout={}", 10 * heartbeat_ms), "--pre-vote",
                          // This check refuses to add a member while any other is down. verify_own_url proves
@@ -85,6 +100,7 @@ CommandLine make_etcd_command(const EtcdMemberConfig& config, const InitialClust
                          "--auto-compaction-retention=10s",
                          // etcd keeps the log since its last snapshot, and an entry has the run list twice.
                          "--snapshot-count=100", "--max-wals=1", "--logger=zap", "--log-level=error"};
+  if (cluster.token) command.push_back("--initial-cluster-token=" + *cluster.token);
   if (!get_etcd_socket_directory(config))
     std::ranges::move(make_tls_arguments(config.credentials.value()), std::back_inserter(command));
   return command;

@@ -12,8 +12,15 @@ namespace throng {
 struct InitialCluster {
   /// Indices into EtcdMemberConfig::member_urls.
   std::vector<size_t> members;
-  bool is_existing = false;
+  /// With the members' URLs, it determines the IDs of a new store. Absent to join an existing one.
+  std::optional<std::string> token;
 };
+
+/// A new store with a random token, whose only member is that of `config`.
+InitialCluster make_sole_member_cluster(const EtcdMemberConfig& config);
+
+/// Prepares the data directory, which has no log, for the member's first start in `cluster`.
+void initialize_etcd_directory(const EtcdMemberConfig& config, const InitialCluster& cluster);
 
 CommandLine make_etcd_command(const EtcdMemberConfig& config, const InitialCluster& cluster);
 

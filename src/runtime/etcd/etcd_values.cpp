@@ -57,14 +57,12 @@ std::string format_checksum(const std::string& key, const std::string& value) {
 EtcdValue verify_value(const StoredKeys& keys, const std::string& key) {
   const auto value = keys.find(kValuePrefix + key);
   const auto checksum = keys.find(kChecksumPrefix + key);
-  if (value == keys.end())
-    return {std::nullopt, checksum == keys.end() ? Integrity::kUnverified : Integrity::kDamaged};
-  const auto& [text, revision] = value->second;
-  if (checksum != keys.end() && checksum->second.value == format_checksum(key, text))
-    return {text, Integrity::kVerified};
-  // During an upgrade, an earlier release may write the value after the checksum.
-  const bool has_checksum = checksum != keys.end() && checksum->second.revision >= revision;
-  return {text, has_checksum ? Integrity::kDamaged : Integrity::kUnverified};
+  EtcdValue result;
+  if (value != keys.end()) result = {value->second.value, Integrity::kUnverified, value->second.revision};
+  if (checksum == keys.end()) return result;
+  const bool is_intact = result.value && checksum->second.value == format_checksum(key, *result.value);
+  result.integrity = is_intact ? Integrity::kVerified : Integrity::kDamaged;
+  return result;
 }
 
 json make_comparison(const std::string& full_key, const std::optional<std::string>& expected) {
@@ -109,7 +107,8 @@ EtcdValue parse_read_response(const std::string& key, const json& response) {
 
 json make_swap_request(const std::string& key, const std::optional<std::string>& expected,
                        const std::optional<std::string>& desired) {
-  json request = desired ? make_checksum_request(key, *desired) : make_delete_request(key);
+  json request =
+      desired ? make_checksum_request(key, *desired) : make_transaction("request_delete_range", key);
   if (desired) request["success"].push_back(make_put(kValuePrefix + key, *desired));
   request["compare"] = json::array({make_comparison(kValuePrefix + key, expected)});
   // A member with a damaged key has only its checksum.
@@ -122,8 +121,13 @@ json make_checksum_request(const std::string& key, const std::string& value) {
           {"success", json::array({make_put(kChecksumPrefix + key, format_checksum(key, value))})}};
 }
 
-json make_delete_request(const std::string& key) {
-  return make_transaction("request_delete_range", key);
+json make_delete_request(const std::string& key, int64_t revision) {
+  json request = make_transaction("request_delete_range", key);
+  request["compare"] = json::array({{{"key", encode_etcd_key(key)},
+                                     {"target", "MOD"},
+                                     {"result", "EQUAL"},
+                                     {"mod_revision", std::to_string(revision)}}});
+  return request;
 }
 
 json make_scan_request() {
@@ -136,15 +140,15 @@ json make_next_page_request(json request, const json& response) {
   return request;
 }
 
-std::vector<std::string> list_damaged_keys(const json& response) {
+std::map<std::string, std::string> list_intact_values(const json& response) {
   const StoredKeys keys = parse_range(response);
-  std::vector<std::string> damaged_keys;
+  std::map<std::string, std::string> values;
   for (const auto& [full_key, stored] : keys) {
-    if (!full_key.starts_with(kChecksumPrefix)) continue;
-    const std::string key = full_key.substr(std::strlen(kChecksumPrefix));
-    if (verify_value(keys, key).integrity == Integrity::kDamaged) damaged_keys.push_back(key);
+    if (!full_key.starts_with(kValuePrefix)) continue;
+    const std::string key = full_key.substr(std::strlen(kValuePrefix));
+    if (verify_value(keys, key).integrity != Integrity::kDamaged) values[key] = stored.value;
   }
-  return damaged_keys;
+  return values;
 }
 
 bool are_scans_equal(const json& first, const json& second) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
@@ -19,6 +20,8 @@ struct EtcdValue {
 
   std::optional<std::string> value;
   Integrity integrity = Integrity::kUnverified;
+  /// The revision of the value's last write; zero if it is absent.
+  int64_t revision = 0;
 };
 
 /// As a request names it.
@@ -35,16 +38,16 @@ nlohmann::json make_swap_request(const std::string& key, const std::optional<std
 /// For kv/txn: adds the checksum if `key` has `value`.
 nlohmann::json make_checksum_request(const std::string& key, const std::string& value);
 
-/// For kv/txn: deletes `key`, whatever its value.
-nlohmann::json make_delete_request(const std::string& key);
+/// For kv/txn: deletes `key`, whatever its value, if it was last written at `revision`.
+nlohmann::json make_delete_request(const std::string& key, int64_t revision);
 
 /// For kv/range: all keys.
 nlohmann::json make_scan_request();
 /// The range `request` for the keys after those of its `response`, which has "more".
 nlohmann::json make_next_page_request(nlohmann::json request, const nlohmann::json& response);
 
-/// The keys in the response to a scan whose values are damaged.
-std::vector<std::string> list_damaged_keys(const nlohmann::json& response);
+/// The values in the response to a scan that are not damaged, by key.
+std::map<std::string, std::string> list_intact_values(const nlohmann::json& response);
 
 /// Whether the responses to two scans have the same keys and values.
 bool are_scans_equal(const nlohmann::json& first, const nlohmann::json& second);

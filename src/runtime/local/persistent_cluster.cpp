@@ -1,8 +1,6 @@
 #include "runtime/local/persistent_cluster.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -60,17 +58,6 @@ void write_cluster_config(const fs::path& directory, const LocalClusterConfig& c
   // A start with the same configuration must work on a full disk.
   if (fs::exists(path) && view_as_text(file_system.read_file(path)) == text) return;
   file_system.replace_file(path, view_as_bytes(text));
-}
-
-/// The times of a file's creation and last modification. The first is zero if the file system lacks it.
-std::pair<std::chrono::nanoseconds, std::chrono::nanoseconds> read_file_times(const fs::path& path) {
-  struct statx status{};
-  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &status) != 0)
-    throw_system_error("cannot read the times of " + path.string());
-  const auto convert_time = [](const statx_timestamp& time) {
-    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-  };
-  return {convert_time(status.stx_btime), convert_time(status.stx_mtime)};
 }
 
 /// `cp -a`, `rsync -a` and `tar` create a file after its modification time. `cp -r` writes one file after the
@@ -145,9 +132,10 @@ LocalClusterConfig merge_config(LocalClusterConfig config, const LocalClusterCon
 
 bool are_nodes_registered(ClusterClient& client, uint32_t node_count) {
   try {
-    return std::ranges::count_if(client.get_status().nodes, [&](const NodeStatus& node) {
-             return node.id < node_count && node.state != NodeState::kUnreachable;
-           }) == node_count;
+    const ClusterStatus status = client.get_status();
+    return status.is_confirmed && std::ranges::count_if(status.nodes, [&](const NodeStatus& node) {
+                                    return node.id < node_count && node.state != NodeState::kUnreachable;
+                                  }) == node_count;
   } catch (const UnavailableError&) {
     return false;
   }
@@ -162,12 +150,6 @@ std::vector<LocalProcess> list_etcd_members_with_data(const fs::path& directory,
   return members;
 }
 
-std::vector<fs::path> list_data_directories(const std::vector<LocalProcess>& processes) {
-  std::vector<fs::path> directories(processes.size());
-  std::ranges::transform(processes, directories.begin(), &LocalProcess::data_directory);
-  return directories;
-}
-
 bool has_stored_runs(const fs::path& directory) {
   FileSystem& file_system = get_system_file_system();
   const fs::path nodes_directory = get_nodes_directory(directory);
@@ -177,8 +159,7 @@ bool has_stored_runs(const fs::path& directory) {
 }
 
 /// Starts the processes that are not running, and ends them again if the cluster does not become ready.
-void start_missing_processes(const fs::path& directory, const LocalClusterConfig& config, bool is_bootstrap,
-                             bool checks_values = false) {
+void start_missing_processes(const fs::path& directory, const LocalClusterConfig& config, bool is_bootstrap) {
   const std::vector<LocalProcess> processes = list_local_processes(directory, config);
   std::map<pid_t, const LocalProcess*> children;
   try {
@@ -189,15 +170,10 @@ void start_missing_processes(const fs::path& directory, const LocalClusterConfig
     }
     ClusterClient client(get_cluster_url(config), Clock::duration::zero());
     const std::vector<std::string> etcd_urls = list_etcd_urls(directory, config);
-    const auto check_etcd = [&] {
-      clear_space_alarms(etcd_urls);
-      if (checks_values && is_value_damaged_on_all_members(etcd_urls))
-        throw EtcdStartError("a value fails its checksum on most etcd members");
-    };
     Clock::time_point etcd_check_time = Clock::now() + kEtcdCheckInterval;
     const auto is_ready = [&] {
       if (Clock::now() > etcd_check_time) {
-        if (EtcdClient(etcd_urls, std::nullopt).probe_read()) check_etcd();
+        if (EtcdClient(etcd_urls, std::nullopt).probe_read()) clear_space_alarms(etcd_urls);
         etcd_check_time = Clock::now() + kEtcdCheckInterval;
       }
       int wait_status = 0;
@@ -218,7 +194,7 @@ void start_missing_processes(const fs::path& directory, const LocalClusterConfig
       throw Error("the cluster was not ready within {} s; see {}", kStartTimeout.count(),
                   (directory / "logs").string());
     }
-    check_etcd();
+    clear_space_alarms(etcd_urls);
   } catch (...) {
     for (const auto& [pid, process] : children) ::kill(pid, SIGKILL);
     throw;
@@ -253,30 +229,24 @@ void kill_reassigned_nodes(const fs::path& directory, const LocalClusterConfig& 
   }
 }
 
-/// Starts the cluster from the most recent etcd data that is usable, or else from none.
-void start_with_newest_etcd_data(const fs::path& directory, const LocalClusterConfig& config) {
+/// Starts the cluster with a new etcd store. That imports the values of an earlier release from the member
+/// that wrote last and is readable.
+void start_with_new_store(const fs::path& directory, const LocalClusterConfig& config) {
   kill_all_processes(directory);
-  const std::vector<LocalProcess> members = list_etcd_members_with_data(directory, config);
-  const LocalProcess* source = nullptr;
-  for (const size_t index : sort_etcd_data_by_recency(list_data_directories(members))) {
-    const LocalProcess& member = members[index];
-    clear_etcd_data_rejection(member.data_directory);
+  std::vector<LocalProcess> members = list_etcd_members_with_data(directory, config);
+  std::ranges::sort(members, std::greater(),
+                    [](const LocalProcess& member) { return read_etcd_write_time(member.data_directory); });
+  const auto source = std::ranges::find_if(members, [](const LocalProcess& member) {
     int wait_status = 0;
     ::waitpid(start_local_process(member, false, {"--recover"}), &wait_status, 0);
-    if (wait_status == 0) {
-      source = &member;
-      break;
-    }
-    // A cause outside the data, such as a full disk, is no reason to use older data.
-    const std::string description = describe_process_exit(member, wait_status);
-    if (!is_etcd_data_marked_rejected(member.data_directory)) throw Error("{}", description);
-    spdlog::warn("{}", description);
-  }
+    if (wait_status != 0) spdlog::warn("{}", describe_process_exit(member, wait_status));
+    return wait_status == 0;
+  });
   // The others must not form a quorum of their own.
-  for (const LocalProcess& member : members) {
-    if (&member != source) move_etcd_data_aside(member.data_directory);
+  for (auto member = members.begin(); member != members.end(); ++member) {
+    if (member != source) archive_etcd_data(member->data_directory);
   }
-  start_missing_processes(directory, config, source == nullptr);
+  start_missing_processes(directory, config, source == members.end());
   // The recovered member serves alone at first, and loses its quorum when the second one is added.
   const std::vector<std::string> etcd_urls = list_etcd_urls(directory, config);
   const auto is_serving = [](const std::string& url) { return EtcdClient({url}, std::nullopt).probe_read(); };
@@ -284,15 +254,15 @@ void start_with_newest_etcd_data(const fs::path& directory, const LocalClusterCo
     spdlog::warn("not all etcd members have joined; see {}", (directory / "logs").string());
 }
 
-/// Starts the cluster from the etcd data of any majority, or else as start_with_newest_etcd_data.
+/// Starts the cluster from the etcd data of any majority, or else as start_with_new_store.
 void start_with_recovered_etcd(const fs::path& directory, const LocalClusterConfig& config) {
   try {
     if (2 * list_etcd_members_with_data(directory, config).size() > config.coordinator_count)
-      return start_missing_processes(directory, config, false, true);
+      return start_missing_processes(directory, config, false);
   } catch (const EtcdStartError& error) {
     spdlog::warn("{}", error.what());
   }
-  start_with_newest_etcd_data(directory, config);
+  start_with_new_store(directory, config);
 }
 
 /// Throws InputError if etcd members of a directory that had this path before keep running.
@@ -338,11 +308,7 @@ LocalClusterConfig start_existing_cluster(const fs::path& cluster_directory,
   }
   if (is_running) kill_reassigned_nodes(directory, config);
   write_cluster_config(directory, config);
-  if (!is_running && members.size() == config.coordinator_count &&
-      is_inconsistent_etcd_backup(list_data_directories(members))) {
-    spdlog::warn("the etcd members' data was copied while they ran; all continue from the most recent copy");
-    start_with_newest_etcd_data(directory, config);
-  } else if (is_recovery) {
+  if (is_recovery) {
     start_with_recovered_etcd(directory, config);
   } else {
     start_missing_processes(directory, config, is_new);

@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "runtime/etcd/etcd_data.h"
 #include "runtime/etcd/etcd_peers.h"
 #include "runtime/etcd/etcd_values.h"
 #include "storage/file_system.h"
@@ -25,7 +26,7 @@ class EtcdTest : public testing::Test {
   static constexpr size_t kMemberCount = 3;
   static constexpr auto kTimeout = std::chrono::seconds(30);
   /// Longer than the monitor takes to reject a member that stores nothing.
-  static constexpr auto kRejectionDelay = std::chrono::seconds(14);
+  static constexpr auto kRejectionDelay = std::chrono::seconds(22);
 
   void SetUp() override {
     for (size_t index = 0; index < kMemberCount; ++index) {
@@ -34,6 +35,7 @@ class EtcdTest : public testing::Test {
     for (size_t index = 0; index < kMemberCount; ++index) start_member(index, true);
     for (size_t index = 0; index < kMemberCount; ++index)
       ASSERT_EQ(get_value(index).first, Outcome::kSucceeded);
+    for (size_t index = 0; index < kMemberCount; ++index) wait_for_descriptor(index);
   }
 
   void TearDown() override {
@@ -97,13 +99,28 @@ class EtcdTest : public testing::Test {
     start_member(make_config(index, is_bootstrap));
   }
 
-  /// Starts the recovered member 0, and the others before it has elected itself. If they were first, they
-  /// could form a quorum, and it would refuse to start.
-  void start_with_recovered_member() {
-    const EtcdMemberConfig config = make_config(0);
-    start_member(config);
-    ASSERT_TRUE(wait_until([&] { return EtcdPeers(config).is_own_member_running(); }, kTimeout));
-    for (const size_t index : {1, 2}) start_member(index);
+  /// Waits until the member's monitor has described its store.
+  void wait_for_descriptor(size_t index) const {
+    const auto is_described = [&] {
+      const std::optional<EtcdDescriptor> descriptor = read_etcd_descriptor(get_data_directory(index));
+      return descriptor && !descriptor->store_id.empty();
+    };
+    ASSERT_TRUE(wait_until(is_described, kTimeout));
+  }
+
+  /// In the order of their records.
+  std::vector<std::filesystem::path> list_log_files(size_t index) const {
+    std::vector<std::filesystem::path> paths;
+    const std::filesystem::path directory = get_data_directory(index) / "member/wal";
+    for (const std::string& name : get_system_file_system().list_directory(directory)) {
+      if (name.ends_with(".wal")) paths.push_back(directory / name);
+    }
+    return paths;
+  }
+
+  /// Makes the stopped member's data look as an earlier release wrote it.
+  void remove_descriptor(size_t index) const {
+    std::filesystem::remove(get_data_directory(index) / "member/throng.json");
   }
 
   /// Renames the first `member_count` members, which are stopped.
@@ -238,6 +255,21 @@ class EtcdTest : public testing::Test {
       return std::filesystem::exists(get_data_directory(index) / "member.replaced");
     };
     ASSERT_TRUE(wait_until(is_replaced, 4 * kTimeout));
+  }
+
+  /// Restarts the members that exit, until all serve one store.
+  void wait_for_one_store() {
+    const auto is_joined = [&](size_t index) {
+      if (has_member_ended(index)) start_member(index);
+      const EtcdMemberConfig config = make_config(index);
+      EtcdPeers peers(config);
+      const std::optional<EtcdMemberView> own = peers.fetch_view(index);
+      const std::vector<EtcdMemberView> views = peers.list_running_members();
+      return own && is_process_etcd(index) && peers.get_client(index).probe_read() &&
+             std::ranges::count(views, own->store_id, &EtcdMemberView::store_id) == kMemberCount - 1;
+    };
+    ASSERT_TRUE(wait_until(
+        [&] { return std::ranges::count_if(std::array{0, 1, 2}, is_joined) == kMemberCount; }, 4 * kTimeout));
   }
 
   void expect_value_on_all_members(const Value& value) {

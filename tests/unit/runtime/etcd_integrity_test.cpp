@@ -44,46 +44,40 @@ TEST_F(EtcdTest, DamagedMemberIsReplacedAtItsStart) {
   expect_value_on_all_members("seed 4242");
 }
 
-TEST_F(EtcdTest, MemberWhoseBackupIsNewerThanTheOthersAdoptsTheirValues) {
-  ASSERT_TRUE(write_value(std::nullopt, "old"));
+TEST_F(EtcdTest, ValueThatIsDamagedOnAllMembersIsDeleted) {
+  ASSERT_TRUE(write_value(std::nullopt, "seed 4242"));
+  for (size_t index = 0; index < kMemberCount; ++index) wait_for_database(index);
   kill_all_members();
-  for (const size_t index : {1, 2})
-    fs::copy(get_data_directory(index), get_data_directory(kMemberCount + index),
-             fs::copy_options::recursive);
+  for (size_t index = 0; index < kMemberCount; ++index) flip_database_bit(index, "seed 4242");
   for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
-  // More entries than the others commit after their restore.
-  for (int count = 0; count < 50; ++count) call_method("kv/put", {{"key", encode_etcd_key("other")}});
-  ASSERT_TRUE(write_value("old", "only in one backup"));
-  wait_for_database(0);
-  kill_all_members();
-  const std::vector directories = {get_data_directory(1), get_data_directory(0), get_data_directory(2)};
-  EXPECT_FALSE(is_inconsistent_etcd_backup(directories));
-  for (const size_t index : {1, 2}) restore_member(index, get_data_directory(kMemberCount + index));
-  EXPECT_TRUE(is_inconsistent_etcd_backup(directories));
-  EXPECT_EQ(sort_etcd_data_by_recency(directories).front(), 1);
-  for (const size_t index : {1, 2}) start_member(index);
-  ASSERT_TRUE(write_value("old", "new"));
-  start_member(0);
-  wait_for_replacement(0);
-  expect_value_on_all_members("new");
+  EXPECT_EQ(get_value(), std::pair(Outcome::kSucceeded, Value()));
+  EXPECT_TRUE(write_value(std::nullopt, "restored"));
 }
 
-TEST_F(EtcdTest, MemberIsNotRejectedWhileASnapshotArrives) {
-  // As a member of another cluster, member 2 appends nothing to its log.
-  kill_all_members();
-  fs::remove_all(get_data_directory(0));
-  ASSERT_TRUE(recover_member(0));
+TEST_F(EtcdTest, StalledMemberIsRejectedUnlessASnapshotArrives) {
   const EtcdMemberConfig config = make_config(2);
-  start_member(config);
-  ASSERT_TRUE(wait_until([&] { return EtcdPeers(config).is_own_member_running(); }, kTimeout));
-  start_member(0);
-  ASSERT_TRUE(write_value(std::nullopt, "new"));
-  for (const auto end_time = Clock::now() + kRejectionDelay; Clock::now() < end_time;) {
+  const EtcdMemberView view = EtcdPeers(config).fetch_view(2).value();
+  kill_member(2);
+  // It stands for a member that runs and appends nothing to its log.
+  httplib::Server peer_port;
+  peer_port.Get("/members", [&](const httplib::Request&, httplib::Response& response) {
+    response.set_header("X-Etcd-Cluster-ID", view.store_id);
+    response.set_content(view.members.dump(), "application/json");
+  });
+  const fs::path socket_path = get_data_directory(0).parent_path() / "a/b/etcd-2:1";
+  fs::remove(socket_path);
+  peer_port.set_address_family(AF_UNIX).set_keep_alive_max_count(1);
+  ASSERT_TRUE(peer_port.bind_to_port(socket_path.string(), 1));
+  const std::jthread thread([&] { peer_port.listen_after_bind(); });
+  EtcdMonitor monitor(config);
+  const auto is_rejected = [&] { return monitor.check_member() == EtcdMonitor::Health::kRejected; };
+  const auto is_rejected_during_transfer = [&] {
     std::ofstream(get_data_directory(2) / "member/snap/tmp1", std::ios::app) << 'x';
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
-  }
-  EXPECT_FALSE(fs::exists(get_data_directory(2) / "member.replaced"));
-  wait_for_replacement(2);
+    return is_rejected();
+  };
+  EXPECT_FALSE(wait_until(is_rejected_during_transfer, kRejectionDelay));
+  EXPECT_TRUE(wait_until(is_rejected, 2 * kTimeout));
+  peer_port.stop();
 }
 
 TEST_F(EtcdTest, MemberThatStartsWithoutALinkToTheLeaderKeepsItsData) {
@@ -119,6 +113,7 @@ TEST_F(EtcdTest, MemberThatStartsWithoutALinkToTheLeaderKeepsItsData) {
 }
 
 TEST(EtcdMonitorTest, LimitsTheKeysOfEachScanRequest) {
+  const TemporaryDirectory directory;
   httplib::Server server;
   std::atomic<int> limit = 0;
   server.Post("/v3/kv/range", [&](const httplib::Request& request, httplib::Response& response) {
@@ -126,13 +121,14 @@ TEST(EtcdMonitorTest, LimitsTheKeysOfEachScanRequest) {
       limit = body.value("limit", INT_MAX);
     response.set_content(R"({"header": {}})", "application/json");
   });
-  const std::string url = fmt::format("http://127.0.0.1:{}", server.bind_to_any_port("127.0.0.1"));
+  const std::string socket_path = directory.get_path() / "etcd:0";
+  const std::string url = "unix://" + socket_path;
+  ASSERT_TRUE(server.set_address_family(AF_UNIX).bind_to_port(socket_path, 1));
   const std::jthread thread([&] { server.listen_after_bind(); });
   ASSERT_TRUE(wait_until([&] { return server.is_running(); }, std::chrono::seconds(30)));
-  const TemporaryDirectory directory;
   const EtcdMemberConfig config{.member_urls = {url, url}, .data_directory = directory.get_path()};
   const auto has_scanned = [&] {
-    return EtcdMonitor(config, std::nullopt).check_member() == EtcdMonitor::Health::kServing && limit > 0;
+    return EtcdMonitor(config).check_member() == EtcdMonitor::Health::kServing && limit > 0;
   };
   EXPECT_TRUE(wait_until(has_scanned, std::chrono::seconds(30)));
   EXPECT_LE(limit, 32);

@@ -38,6 +38,36 @@ TEST_F(EtcdTest, MemberWithAnOldDiskRejoinsWithTheCurrentData) {
   EXPECT_EQ(get_value(0).second, "new");
 }
 
+TEST_F(EtcdTest, MemberWithAnOldDiskThatIsNoEvidentCopyCatchesUp) {
+  ASSERT_TRUE(write_value(std::nullopt, "old"));
+  kill_member(0);
+  const fs::path backup = get_data_directory(kMemberCount);
+  fs::copy(get_data_directory(0), backup, fs::copy_options::recursive);
+  start_member(0);
+  ASSERT_TRUE(write_value("old", "new"));
+  ASSERT_EQ(get_value(0).second, "new");
+  kill_member(0);
+  restore_member(0, backup);
+  remove_descriptor(0);
+  start_member(0);
+  EXPECT_EQ(get_value(0).second, "new");
+  wait_for_descriptor(0);
+}
+
+TEST_F(EtcdTest, CopiedMemberFormsNoQuorumWithALaggingMember) {
+  ASSERT_TRUE(write_value(std::nullopt, "old"));
+  kill_all_members();
+  fs::copy(get_data_directory(0), get_data_directory(kMemberCount), fs::copy_options::recursive);
+  for (const size_t index : {0, 1}) start_member(index);
+  ASSERT_TRUE(write_value("old", "new"));
+  kill_all_members();
+  restore_member(0, get_data_directory(kMemberCount));
+  for (const size_t index : {0, 2}) start_member(index);
+  EXPECT_EQ(get_value(std::nullopt, std::chrono::seconds(3)).first, Outcome::kUnavailable);
+  start_member(1);
+  expect_value_on_all_members("new");
+}
+
 TEST_F(EtcdTest, MemberWithDamagedDataIsReplacedAndTheDataKept) {
   ASSERT_TRUE(write_value(std::nullopt, "value"));
   kill_member(0);
@@ -88,8 +118,7 @@ TEST_F(EtcdTest, MemberWithoutLogFilesFormsNoQuorumWithALaggingMember) {
   kill_member(2);
   ASSERT_TRUE(write_value("old", "new"));
   kill_all_members();
-  for (const fs::path& path : list_etcd_log_files(get_data_directory(0)))
-    fs::rename(path, path.parent_path() / "0.tmp");
+  for (const fs::path& path : list_log_files(0)) fs::rename(path, path.parent_path() / "0.tmp");
   start_member(0);
   start_member(2);
   EXPECT_EQ(get_value(std::nullopt, std::chrono::seconds(3)).first, Outcome::kUnavailable);
@@ -113,7 +142,11 @@ TEST_F(EtcdTest, MemberWhoseJoinWasInterruptedCompletesAQuorum) {
   {
     const EtcdMemberConfig config = make_config(0);
     EtcdPeers peers(config);
-    ASSERT_TRUE(wait_until([&] { return peers.commit_barrier() && peers.replace_member([] {}); }, kTimeout));
+    const auto is_registered = [&] {
+      const std::optional<EtcdMemberView> member = peers.commit_barrier();
+      return member && peers.replace_member(*member);
+    };
+    ASSERT_TRUE(wait_until(is_registered, kTimeout));
   }
   kill_member(1);
   start_member(0);
@@ -121,10 +154,10 @@ TEST_F(EtcdTest, MemberWhoseJoinWasInterruptedCompletesAQuorum) {
 }
 
 TEST_F(EtcdTest, RemovesALogFileSoonAfterItIsFull) {
-  const fs::path first_path = list_etcd_log_files(get_data_directory(0)).at(0);
+  const fs::path first_path = list_log_files(0).at(0);
   // The comparison fails, so that only the log grows.
   const nlohmann::json request = make_swap_request("key", std::string(1'000'000, 'x'), "value");
-  while (list_etcd_log_files(get_data_directory(0)).back() == first_path) call_method("kv/txn", request);
+  while (list_log_files(0).back() == first_path) call_method("kv/txn", request);
   for (int count = 0; count < 200; ++count) call_method("kv/put", {{"key", encode_etcd_key("other")}});
   // etcd looks for such files every 30 s.
   EXPECT_TRUE(wait_until([&] { return !fs::exists(first_path); }, 4 * kTimeout));

@@ -1,4 +1,4 @@
-// `throng etcd --recover`, and the members that return after it.
+// `throng etcd --recover`, restored backups, and the members that return after either.
 
 #include "unit/runtime/etcd_fixture.h"
 
@@ -8,9 +8,8 @@ namespace {
 namespace fs = std::filesystem;
 
 TEST_F(EtcdTest, RecoversFromOneMemberOnlyWhenNoOtherRuns) {
-  ASSERT_TRUE(write_value(std::nullopt, "value"));
-  ASSERT_TRUE(write_value("value", "last"));
-  ASSERT_EQ(get_value(1).second, "last");
+  ASSERT_TRUE(write_value(std::nullopt, "archived value"));
+  wait_for_database(1);
   kill_member(0);
   kill_member(1);
   EXPECT_FALSE(recover_member(1));
@@ -19,37 +18,43 @@ TEST_F(EtcdTest, RecoversFromOneMemberOnlyWhenNoOtherRuns) {
     fs::remove_all(get_data_directory(index));
     start_member(index);
   }
-  ASSERT_TRUE(recover_member(1));
+  const std::string database = read_database(1);
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(recover_member(1));
+  const Bytes archived =
+      get_system_file_system().read_file(get_data_directory(1) / "member.before-recovery-1/snap/db");
+  EXPECT_TRUE(view_as_text(archived) == database);
   start_member(1);
-  for (const size_t index : {1, 0, 2}) EXPECT_EQ(get_value(index).second, "last");
-  EXPECT_TRUE(write_value("last", "next"));
-  for (size_t index = 0; index < kMemberCount; ++index) EXPECT_EQ(get_value(index).second, "next");
+  for (const size_t index : {1, 0, 2}) EXPECT_EQ(get_value(index), std::pair(Outcome::kSucceeded, Value()));
+  EXPECT_TRUE(write_value(std::nullopt, "next"));
+  expect_value_on_all_members("next");
   EXPECT_EQ(list_member_ids().size(), kMemberCount);
 }
 
-TEST_F(EtcdTest, RecoveryOfRenamedMembersRequiresThePreviousUrlOfAnother) {
-  ASSERT_TRUE(write_value(std::nullopt, "value"));
+TEST_F(EtcdTest, RecoveryImportsTheValuesOfAnEarlierRelease) {
+  // The value is "seed 4242", without a checksum.
+  call_method("kv/put", {{"key", encode_etcd_key("key")}, {"value", "c2VlZCA0MjQy"}});
   wait_for_database(1);
   kill_all_members();
-  const std::string previous_url = make_config(0).member_urls[0];
+  remove_descriptor(1);
   rename_members();
-  // This is also what the data of another cluster looks like.
-  EXPECT_FALSE(recover_member(1));
-  EXPECT_TRUE(is_start_refused(make_config(1)));
-  EtcdMemberConfig config = make_config(1);
-  config.member_urls = {config.member_urls[1]};
-  config.index = 0;
-  EXPECT_FALSE(has_process_succeeded(fork_process([&] { recover_etcd_member(config); })));
-  config.member_urls.push_back(previous_url);
-  ASSERT_TRUE(has_process_succeeded(fork_process([&] { recover_etcd_member(config); })));
+  ASSERT_TRUE(recover_member(1));
   for (const size_t index : {0, 2}) fs::remove_all(get_data_directory(index));
   for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
-  expect_value_on_all_members("value");
+  expect_value_on_all_members("seed 4242");
+}
+
+TEST_F(EtcdTest, RecoveryImportsNoDamagedValue) {
+  ASSERT_TRUE(write_value(std::nullopt, "seed 4242"));
+  wait_for_database(0);
+  kill_all_members();
+  remove_descriptor(0);
+  flip_database_bit(0, "seed 4242");
+  ASSERT_TRUE(recover_member(0));
+  start_member(0);
+  EXPECT_EQ(get_value(0), std::pair(Outcome::kSucceeded, Value()));
 }
 
 TEST_F(EtcdTest, RecoveryIsRefusedWhileAMemberThatOnlyTheDataNamesRuns) {
-  ASSERT_TRUE(write_value(std::nullopt, "value"));
-  wait_for_database(0);
   kill_member(0);
   kill_member(1);
   EtcdMemberConfig config = make_config(0);
@@ -63,24 +68,26 @@ TEST_F(EtcdTest, RecoveryIsRefusedWhileAMemberThatOnlyTheDataNamesRuns) {
   kill_member(2);
   ASSERT_TRUE(recover_with_config());
   start_member(config);
-  EXPECT_EQ(get_value(0).second, "value");
+  EXPECT_EQ(get_value(0).first, Outcome::kSucceeded);
 }
 
 TEST_F(EtcdTest, RecoveryGivesMembersNewNames) {
-  ASSERT_TRUE(write_value(std::nullopt, "value"));
-  wait_for_database(0);
   kill_all_members();
-  rename_members(2);
-  EXPECT_TRUE(is_start_refused(make_config(0)));
-  for (const size_t index : {1, 2}) fs::remove_all(get_data_directory(index));
-  ASSERT_TRUE(recover_member(0));
+  const std::string previous_url = make_config(0).member_urls[0];
+  rename_members();
+  EXPECT_TRUE(is_start_refused(make_config(1)));
+  // The runbook of earlier releases named another member's previous URL.
+  EtcdMemberConfig config = make_config(1);
+  config.member_urls = {config.member_urls[1], previous_url};
+  config.index = 0;
+  ASSERT_TRUE(has_process_succeeded(fork_process([&] { recover_etcd_member(config); })));
+  for (const size_t index : {0, 2}) fs::remove_all(get_data_directory(index));
   for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  ASSERT_TRUE(write_value(std::nullopt, "value"));
   expect_value_on_all_members("value");
 }
 
 TEST_F(EtcdTest, MemberWhoseDataHasTheOldNameOfAnotherDoesNotStart) {
-  ASSERT_TRUE(write_value(std::nullopt, "value"));
-  wait_for_database(1);
   kill_all_members();
   EtcdMemberConfig config = make_config(1);
   rename_members();
@@ -89,96 +96,45 @@ TEST_F(EtcdTest, MemberWhoseDataHasTheOldNameOfAnotherDoesNotStart) {
   EXPECT_TRUE(has_etcd_data(config.data_directory));
 }
 
-TEST_F(EtcdTest, RecoveryDeletesADamagedValue) {
-  ASSERT_TRUE(write_value(std::nullopt, "seed 4242"));
-  wait_for_database(0);
-  kill_all_members();
-  flip_database_bit(0, "seed 4242");
-  ASSERT_TRUE(recover_member(0));
-  start_member(0);
-  EXPECT_EQ(get_value(0), std::pair(Outcome::kSucceeded, Value()));
-}
-
-TEST_F(EtcdTest, MemberWhoseLogIsOlderThanItsDatabaseDoesNotVoteButCanBeRecovered) {
+TEST_F(EtcdTest, IntactMembersThatStartAfterARecoveredOneJoinIt) {
   ASSERT_TRUE(write_value(std::nullopt, "old"));
-  kill_member(2);
-  const fs::path log_directory = get_data_directory(0) / "member/wal";
-  fs::copy(log_directory, get_data_directory(kMemberCount));
-  ASSERT_TRUE(write_value("old", "only in the database"));
-  wait_for_database(0);
-  kill_all_members();
-  fs::remove_all(log_directory);
-  fs::rename(get_data_directory(kMemberCount), log_directory);
-  start_member(0);
-  start_member(2);
-  EXPECT_EQ(get_value(std::nullopt, std::chrono::seconds(3)).first, Outcome::kUnavailable);
   kill_all_members();
   ASSERT_TRUE(recover_member(0));
-  start_with_recovered_member();
-  expect_value_on_all_members("only in the database");
-  ASSERT_TRUE(write_value("only in the database", "new"));
+  start_member(0);
+  ASSERT_EQ(get_value(0).first, Outcome::kSucceeded);
+  // A member that has answered is not restarted.
+  EXPECT_TRUE(is_process_etcd(0));
+  ASSERT_TRUE(write_value(std::nullopt, "new"));
+  for (const size_t index : {1, 2}) {
+    start_member(index);
+    wait_for_replacement(index);
+  }
   expect_value_on_all_members("new");
 }
 
-TEST_F(EtcdTest, IntactMembersThatStartWithARecoveredOneJoinIt) {
-  ASSERT_TRUE(write_value(std::nullopt, "value"));
-  wait_for_database(0);
-  kill_all_members();
-  ASSERT_TRUE(recover_member(0));
-  start_with_recovered_member();
-  // A member that has answered is not restarted.
-  EXPECT_TRUE(is_process_etcd(0));
-  ASSERT_TRUE(wait_until(
-      [&] {
-        return fs::exists(get_data_directory(1) / "member.replaced") &&
-               fs::exists(get_data_directory(2) / "member.replaced");
-      },
-      4 * kTimeout));
-  expect_value_on_all_members("value");
-}
-
-TEST_F(EtcdTest, RecoveredMemberDoesNotRemoveARunningQuorum) {
+TEST_F(EtcdTest, RecoveredMemberJoinsAQuorumThatFormedWithoutIt) {
   ASSERT_TRUE(write_value(std::nullopt, "old"));
-  wait_for_database(0);
   kill_all_members();
   ASSERT_TRUE(recover_member(0));
   for (const size_t index : {1, 2}) start_member(index);
-  // More entries than the recovery has written.
-  for (int count = 0; count < 100; ++count) call_method("kv/put", {{"key", encode_etcd_key("other")}});
   ASSERT_TRUE(write_value("old", "new"));
   // Their trial starts have ended, so they keep the quorum.
   for (const size_t index : {1, 2}) {
     ASSERT_TRUE(wait_until([&] { return is_process_etcd(index); }, kTimeout));
   }
   for (const size_t index : {1, 2}) ASSERT_EQ(get_value(index).second, "new");
-  EXPECT_TRUE(is_start_refused(make_config(0)));
-  for (const size_t index : {1, 2}) EXPECT_EQ(get_value(index).second, "new");
-  kill_all_members();
-  EXPECT_TRUE(is_start_refused(make_config(0)));
-  ASSERT_TRUE(recover_member(0));
   start_member(0);
-  EXPECT_EQ(get_value(0).second, "old");
+  wait_for_replacement(0);
+  expect_value_on_all_members("new");
 }
 
-TEST_F(EtcdTest, RecoveredMembersThatStartAtOnceLeaveAtMostOneStore) {
-  ASSERT_TRUE(write_value(std::nullopt, "value"));
-  expect_value_on_all_members("value");
+TEST_F(EtcdTest, RecoveredMembersThatStartAtOnceEndInOneStore) {
   kill_all_members();
   for (size_t index = 0; index < kMemberCount; ++index) ASSERT_TRUE(recover_member(index));
   for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
-  std::set<size_t> ended_members;
-  const auto have_members_ended = [&] {
-    for (size_t index = 0; index < kMemberCount; ++index) {
-      if (has_member_ended(index)) ended_members.insert(index);
-    }
-    return ended_members.size() + 1 >= kMemberCount;
-  };
-  ASSERT_TRUE(wait_until(have_members_ended, kTimeout));
-  kill_all_members();
-  for (const size_t index : ended_members) EXPECT_TRUE(is_start_refused(make_config(index))) << index;
-  ASSERT_TRUE(recover_member(*ended_members.begin()));
-  start_member(*ended_members.begin());
-  EXPECT_EQ(get_value().second, "value");
+  wait_for_one_store();
+  ASSERT_TRUE(write_value(std::nullopt, "value"));
+  expect_value_on_all_members("value");
 }
 
 TEST_F(EtcdTest, MemberThatMissedARecoveryRejoins) {
@@ -194,30 +150,10 @@ TEST_F(EtcdTest, MemberThatMissedARecoveryRejoins) {
   expect_value_on_all_members("new");
 }
 
-TEST_F(EtcdTest, RecoveryKeepsAWriteWhoseCommitTheLogDoesNotRecord) {
-  ASSERT_TRUE(write_value(std::nullopt, "old"));
-  wait_for_database(0);
-  const fs::path database = get_data_directory(0) / "member/snap/db";
-  kill_member(0);
-  fs::copy(database, get_data_directory(kMemberCount));
-  start_member(0);
-  ASSERT_EQ(get_value(0).second, "old");
-  ASSERT_TRUE(write_value("old", "last"));
-  ASSERT_EQ(get_value(0).second, "last");
-  kill_all_members();
-  // As after a crash before the database has stored the write.
-  fs::rename(get_data_directory(kMemberCount), database);
-  ASSERT_TRUE(recover_member(0));
-  start_member(0);
-  EXPECT_EQ(get_value(0).second, "last");
-}
-
 TEST_F(EtcdTest, RemovedMemberWithAnEmptyLogRejoins) {
-  ASSERT_TRUE(write_value(std::nullopt, "value"));
-  ASSERT_EQ(get_value(1).second, "value");
   kill_all_members();
   // As after a join that ended before the first entry: the records of the checksum, the IDs and a snapshot.
-  const fs::path path = list_etcd_log_files(get_data_directory(0)).at(0);
+  const fs::path path = list_log_files(0).at(0);
   const Bytes start = get_system_file_system().open_file(path)->read_range(0, 256);
   size_t size = 0;
   for (int record = 0; record < 3; ++record) size += 8 + (start.at(size) + 7) / 8 * 8;
@@ -225,11 +161,40 @@ TEST_F(EtcdTest, RemovedMemberWithAnEmptyLogRejoins) {
   fs::remove(get_data_directory(0) / "member/snap/db");
   ASSERT_TRUE(recover_member(1));
   start_member(1);
-  ASSERT_EQ(get_value(1).second, "value");
+  ASSERT_TRUE(write_value(std::nullopt, "value"));
   start_member(0);
   wait_for_replacement(0);
   EXPECT_EQ(get_value(0).second, "value");
 }
+
+/// The parameter is the number of members that are restored from copies.
+class EtcdBackupTest : public EtcdTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(EtcdBackupTest, AMajorityOfCopiesFormsAnEmptyStoreThatTheRestJoins) {
+  // Each copy's database is ahead of its log, as when a running member is copied.
+  for (size_t index = 0; index < GetParam(); ++index) {
+    fs::create_directories(get_data_directory(kMemberCount + index) / "member");
+    for (const char* name : {"member/wal", "member/throng.json"})
+      fs::copy(get_data_directory(index) / name, get_data_directory(kMemberCount + index) / name);
+  }
+  ASSERT_TRUE(write_value(std::nullopt, "only in the databases"));
+  for (size_t index = 0; index < GetParam(); ++index) wait_for_database(index);
+  kill_all_members();
+  for (size_t index = 0; index < GetParam(); ++index) {
+    fs::copy(get_data_directory(index) / "member/snap",
+             get_data_directory(kMemberCount + index) / "member/snap");
+    restore_member(index, get_data_directory(kMemberCount + index));
+  }
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  ASSERT_TRUE(write_value(std::nullopt, "new"));
+  expect_value_on_all_members("new");
+  for (size_t index = 0; index < kMemberCount; ++index) {
+    EXPECT_FALSE(has_member_ended(index));
+    EXPECT_TRUE(fs::exists(get_data_directory(index) / "member.replaced/snap/db"));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Copies, EtcdBackupTest, testing::Values(2, 3));
 
 }  // namespace
 }  // namespace throng

@@ -1,0 +1,90 @@
+#include <spdlog/spdlog.h>
+
+#include "runtime/etcd/etcd_address.h"
+#include "runtime/etcd/etcd_data.h"
+#include "runtime/etcd/etcd_peers.h"
+#include "runtime/etcd/etcd_values.h"
+#include "storage/run_directory.h"
+
+namespace throng {
+namespace {
+
+namespace fs = std::filesystem;
+using EtcdValues = std::map<std::string, std::string>;
+
+constexpr auto kRecoveryTimeout = std::chrono::seconds(60);
+
+/// Throws InputError if a member of --members, or of the data's previous store, is running.
+void check_no_member_runs(const EtcdMemberConfig& config, const std::optional<EtcdDescriptor>& descriptor) {
+  std::vector<std::string> peer_urls = descriptor ? descriptor->peer_urls : std::vector<std::string>();
+  for (size_t index = 0; index < config.member_urls.size(); ++index)
+    peer_urls.push_back(get_advertised_urls(config, index).peer);
+  for (const std::string& peer_url : peer_urls) {
+    if (is_etcd_peer_running(config, peer_url)) {
+      throw InputError(
+          "the etcd member with peer URL {} is running; --recover requires that no member with data runs",
+          peer_url);
+    }
+  }
+}
+
+/// The values in the data of an earlier release, read from a copy. The first release stored the definitions
+/// of its runs nowhere else.
+EtcdValues read_earlier_release_values(const EtcdMemberConfig& config) {
+  const fs::path socket_directory =
+      fmt::format("/tmp/throng-{}/import-{}", ::geteuid(), format_run_id(generate_run_id()));
+  const EtcdMemberConfig copy{.member_urls = {fmt::format("unix://{}/etcd:0", socket_directory.string())},
+                              .data_directory = config.data_directory / "throng-import"};
+  claim_listen_addresses(copy);
+  fs::remove_all(copy.data_directory);
+  fs::create_directory(copy.data_directory, config.data_directory);
+  fs::copy(config.data_directory / "member", copy.data_directory / "member", fs::copy_options::recursive);
+  CommandLine command = make_etcd_command(copy, make_sole_member_cluster(copy));
+  command.emplace_back("--force-new-cluster");
+  std::optional<nlohmann::json> scan;
+  run_etcd_trial(copy, command, kRecoveryTimeout, [&](EtcdClient& member) {
+    if (member.probe_read())
+      scan = member.call_method("kv/range", make_scan_request(), Clock::now() + kRecoveryTimeout);
+    return scan.has_value();
+  });
+  for (const fs::path& path : {copy.data_directory, socket_directory}) fs::remove_all(path);
+  if (!scan) {
+    throw Error("etcd did not start from {}; if its data is damaged, move that directory away and repeat",
+                (config.data_directory / "member").string());
+  }
+  return list_intact_values(*scan);
+}
+
+}  // namespace
+
+void recover_etcd_member(const EtcdMemberConfig& config) {
+  prepare_etcd_member(config);
+  verify_own_url(config);
+  check_etcd_options(config);
+  const std::optional<EtcdDescriptor> descriptor = read_etcd_descriptor(config.data_directory);
+  check_no_member_runs(config, descriptor);
+  EtcdValues values;
+  if (has_etcd_data(config.data_directory) && !descriptor) values = read_earlier_release_values(config);
+  archive_etcd_data(config.data_directory);
+  const InitialCluster cluster = make_sole_member_cluster(config);
+  initialize_etcd_directory(config, cluster);
+  CommandLine command = make_etcd_command(config, cluster);
+  // No waiting member finds this one before its real start.
+  command.push_back(fmt::format("--listen-peer-urls={}", get_etcd_socket_directory(config)
+                                                             ? "unix://recovery:0"
+                                                             : "https://127.0.0.1:0"));
+  const auto has_stored_values = [&](EtcdClient& member) {
+    if (!member.probe_write()) return false;
+    std::erase_if(values, [&](const auto& entry) {
+      nlohmann::json request = make_swap_request(entry.first, std::nullopt, entry.second);
+      // A running coordinator may have written its state.
+      request.erase("compare");
+      return member.call_method("kv/txn", request, Clock::now() + kRecoveryTimeout).has_value();
+    });
+    return values.empty();
+  };
+  if (run_etcd_trial(config, command, kRecoveryTimeout, has_stored_values) != TrialOutcome::kHealthy)
+    throw Error("etcd did not start in {}; see its message above", config.data_directory.string());
+}
+
+}  // namespace throng
