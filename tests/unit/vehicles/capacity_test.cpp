@@ -150,18 +150,11 @@ Tick measure_two_bridges(int detour, std::string_view events) {
   return run.get_tick();
 }
 
-double measure_closure_gain(int detour) {
-  return static_cast<double>(measure_two_bridges(detour, "")) /
-         measure_two_bridges(detour, "{time: 0, close: narrow}");
-}
-
 TEST(VehicleRouteChoice, ClosingANarrowShortcutGainsLittle) {
-  EXPECT_LE(measure_closure_gain(30), 1.1);
-}
-
-TEST(KnownIssueTest, ClosingANarrowShortcutBesideALongDetourGainsLittle) {
-  const double gain = measure_closure_gain(300);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(gain, 1.1), "gain");
+  for (const int detour : {30, 300}) {
+    EXPECT_LE(measure_two_bridges(detour, ""), measure_two_bridges(detour, "{time: 0, close: narrow}") * 1.1)
+        << "detour " << detour;
+  }
 }
 
 // The bottlenecks are 40 s after the fork, so every vehicle chooses long before it adds to a queue.
@@ -200,7 +193,7 @@ TEST(KnownIssueTest, TwoEqualDistantBottlenecksEachGetAFifthOfTheVehiclesOfEvery
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_route_count, 9), "min_route_count");
 }
 
-TEST(KnownIssueTest, ARouteWithTwoBottlenecksIsNotOverloaded) {
+TEST(VehicleRouteChoice, ARouteWithTwoBottlenecksIsNotOverloaded) {
   TrafficRun run(R"yaml(
 roads:
   - {id: trunk, line: [[-200, 0], [0, 0]], lanes: 2, oneway: true}
@@ -219,7 +212,7 @@ vehicles: [{id: cars, count: 200, from: [-200, 0]}]
 )yaml");
   run.run_to_end();
   const double time_s = static_cast<double>(run.get_tick()) / kTicksPerSecond;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(time_s, 1.1 * 400), "time_s");
+  EXPECT_LT(time_s, 1.1 * 400);
 }
 
 TEST(VehicleRouteChoice, VehiclesThatWaitToBeBornUseBothDirections) {
