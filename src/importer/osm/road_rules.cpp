@@ -147,7 +147,8 @@ class RestrictionBuilder {
   bool complete_path(const OsmRestriction& restriction, int64_t node_id, TurnRestrictionSpec& spec) const {
     std::vector<uint32_t> remaining;
     for (const int64_t way_id : restriction.via_ways) {
-      if (get_roads(way_id).empty()) return false;
+      if (get_roads(way_id).empty() || way_id == restriction.from_way || way_id == restriction.to_way)
+        return false;
       std::ranges::copy(get_roads(way_id), std::back_inserter(remaining));
     }
     if (remaining.size() > kMaxScenarioViaCount) return false;
@@ -218,6 +219,9 @@ std::vector<TurnRestrictionSpec> list_turn_restrictions(const OsmMap& map, std::
     } else if (builder.has_two_approaches(*spec)) {
       summary.add_note("left out: turn restrictions whose 'from' way arrives from both sides", name);
     } else {
+      if (!restriction.via_ways.empty())
+        summary.add_note("assumed: turn restrictions apply only if their 'via' ways lie within one junction",
+                         name);
       specs.push_back(std::move(*spec));
     }
   }
