@@ -47,6 +47,9 @@ lost the fork. The fork then recomputes those ticks, as it does after 30 s anywa
 - A node refuses frames of a run that it has removed, so that late ones create no directory. Repair copies an orphan's ticks into its parent's directory, so a node that removed the parent before it knew the fork
   would have refused them until its restart. A new reference lifts the refusal.
 - Seed 608 killed the nodes after they had stored a manifest and before the first sweep, and then restored etcd. That unacknowledged run had lost its mark, and needed a collection. This is conservative, and stays.
+- The first version awaited every working node before it acknowledged a fork. A node whose disk cannot be read is not quarantined, so it blocked all forks. No seed had that fault for long enough; a review found it.
+  A node that answers with errors is no longer awaited, and its copies do not count.
+- A node that was fetching a run's world when the run was deleted kept it in its cache. The deletion used to take two requests, and the second had mostly hidden that. A fetch that ends after the eviction now repeats it.
 - A collection directly after a recovery was refused for a run that had just been listed, because the set of unlisted runs lagged by one sweep.
 
 ## Checks

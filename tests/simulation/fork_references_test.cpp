@@ -58,6 +58,19 @@ SIMULATION_TEST(ForkReferencesTest, ACopyWithoutAReferenceDoesNotCountForTheFork
   cluster.check_disks(kFork, 2);
 }
 
+SIMULATION_TEST(ForkReferencesTest, ANodeWhoseDiskCannotBeReadDelaysNoFork) {
+  ParentCluster cluster({4, 4, 1});
+  SimulatedDisk& disk = cluster.get_nodes()[0].disk;
+  disk.has_read_errors = true;
+  disk.write_error = std::errc::io_error;
+  cluster.has_damaged_disks = true;
+  cluster.run_for(5s);
+  const Time start_time = cluster.get_time();
+  cluster.submit_fork();
+  EXPECT_LT(cluster.get_time() - start_time, 2s);
+  cluster.run_until_finished(kFork);
+}
+
 SIMULATION_TEST(ForkReferencesTest, ARunningNodeReplacesADamagedReference) {
   OrphanCluster cluster;
   Server& node = cluster.get_nodes()[0];

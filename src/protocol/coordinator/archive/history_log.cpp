@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kDurableHostCount = 2;
 constexpr size_t kMaxMessageSize = 1 << 20;
 /// After it, a new holder gets all batches.
-constexpr Duration kInventoryTimeout = std::chrono::seconds(10);
+constexpr Duration kBatchListTimeout = std::chrono::seconds(10);
 constexpr Duration kStoreTimeout = std::chrono::seconds(60);
 
 }  // namespace
@@ -62,7 +62,7 @@ void HistoryLog::list_stored_batches(const Member& member) {
   request.mutable_inventory_request()->set_history_run(run_);
   request.mutable_inventory_request()->set_history_tag(tag_);
   node_client_.start_call(
-      member.id, Channel::kControl, std::move(request), nullptr, kInventoryTimeout,
+      member.id, Channel::kControl, std::move(request), nullptr, kBatchListTimeout,
       holder.scheduler->guard_callback([this, &member, &holder, keys](const Reply& reply) {
         if (member.session != holder.session) return;
         holder.is_storing = false;

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kStoreManifestTimeout = 2min;
-constexpr Duration kRetryDelay = 2s;
+constexpr Duration kHolderRetryDelay = 2s;
 /// Each search for a file asks all nodes.
 constexpr Duration kSearchInterval = 5s;
 
@@ -73,7 +73,7 @@ void ManifestReplicator::accept_reply(NodeId node, const Reply& reply) {
   if (!answer) {
     holders_.erase(node);
     ++seed_;
-    return scheduler_.start_timer(kRetryDelay, [this] { update_holders(); });
+    return scheduler_.start_timer(kHolderRetryDelay, [this] { update_holders(); });
   }
   Holder& holder = holders_.at(node);
   holder.is_updating = false;

@@ -5,8 +5,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRetryDelay = 300ms;
-constexpr Duration kSearchInterval = 2s;
+constexpr Duration kSpecRetryDelay = 300ms;
+constexpr Duration kWorldSearchInterval = 2s;
 constexpr Duration kCatalogHoldTime = 10s;
 
 /// Whether the run's state and tick counts are final.
@@ -30,7 +30,7 @@ void RunSource::load_spec() {
   run_table_.read_key(lineage_[0], scheduler_.guard_callback([this](MetadataStore::Outcome outcome,
                                                                     const MetadataStore::Value& value) {
     if (outcome != MetadataStore::Outcome::kSucceeded)
-      return scheduler_.start_timer(kRetryDelay, [this] { load_spec(); });
+      return scheduler_.start_timer(kSpecRetryDelay, [this] { load_spec(); });
     try {
       if (!value) throw CorruptDataError("the key is missing; submit the run again, or delete it");
       spec_ = parse_message<wire::RunSpec>(view_as_bytes(*value));
@@ -38,7 +38,7 @@ void RunSource::load_spec() {
       definition_ = parse_run_definition(spec_.definition());
     } catch (const CorruptDataError& error) {
       set_blocker(Wait{.reason = WaitReason::kStoredDefinition, .error = error.what()});
-      return scheduler_.start_timer(kRetryDelay, [this] { load_spec(); });
+      return scheduler_.start_timer(kSpecRetryDelay, [this] { load_spec(); });
     }
     lineage_.MergeFrom(spec_.ancestors());
     has_spec_ = true;
@@ -75,7 +75,7 @@ void RunSource::load_world() {
       if (is_world_requested_) world_ = world;
     } catch (const Error& error) {
       set_blocker(Wait{.reason = WaitReason::kWorldFile, .error = error.what()});
-      return scheduler_.start_timer(kSearchInterval, [this] { load_world(); });
+      return scheduler_.start_timer(kWorldSearchInterval, [this] { load_world(); });
     }
     is_world_loading_ = false;
     set_blocker({});

@@ -13,7 +13,7 @@ using Outcome = MetadataStore::Outcome;
 
 constexpr size_t kMaxActiveSubmissionCount = 4;
 constexpr size_t kMaxLabelSize = 256;
-constexpr Duration kPollInterval = 5ms;
+constexpr Duration kSubmissionPollInterval = 5ms;
 /// For nodes of two hosts to register, and for the parent of a fork to load.
 constexpr Duration kClusterTimeout = 20s;
 constexpr Duration kReplicationTimeout = 2min;
@@ -165,7 +165,7 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
   /// Repeats `step` shortly, or after the deadline throws UnavailableError with `reason`.
   void retry_step(void (Submission::*step)(), const std::string& reason) {
     if (environment.get_time() >= deadline) throw UnavailableError("{}", reason);
-    submitter.scheduler_.start_timer(kPollInterval, make_step([this, step] { (this->*step)(); }));
+    submitter.scheduler_.start_timer(kSubmissionPollInterval, make_step([this, step] { (this->*step)(); }));
   }
 
   void finish_submission(const std::exception_ptr& error) {
@@ -228,7 +228,7 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
     if (!is_listed() && !spec.has_run_directory() && !queue.get_sweeper().have_nodes_answered() &&
         environment.get_time() < answer_deadline) {
       return submitter.scheduler_.start_timer(
-          kPollInterval, make_step([this, answer_deadline] { await_tombstones(answer_deadline); }));
+          kSubmissionPollInterval, make_step([this, answer_deadline] { await_tombstones(answer_deadline); }));
     }
     // A recovery orders the runs by this time.
     if (const std::optional<int64_t> time_us = queue.get_sweeper().find_submit_unix_time_us(request.run))

@@ -13,7 +13,7 @@ using Outcome = MetadataStore::Outcome;
 
 constexpr Duration kSweepInterval = 50ms;
 constexpr Duration kSweepTimeout = 5min;
-constexpr Duration kRetryDelay = 1s;
+constexpr Duration kSweepRetryDelay = 1s;
 /// Standbys and absent nodes learn from these which cached files to evict.
 constexpr int kMaxDeletedEntryCount = 32;
 
@@ -109,7 +109,7 @@ void RunSweeper::sweep_node(const Member& member, const wire::SweepRequest& comm
   const NodeId node = member.id;
   NodeSession& session = sessions_[node];
   if (session.session != member.session) session = {.session = member.session};
-  if (session.is_calling || scheduler_.get_time() < session.retry_time) return;
+  if (session.is_calling || scheduler_.get_time() < session.retry_time.value_or(Time())) return;
   wire::Envelope envelope;
   if (!session.has_inventory) {
     envelope.mutable_run_inventory_request();
@@ -144,10 +144,11 @@ void RunSweeper::call_node(NodeId node, wire::Envelope envelope,
                              accept = std::move(accept)](const Reply& reply) {
     if (session.session != number) return;
     session.is_calling = false;
+    session.retry_time.reset();
     if (const std::optional<Response> response = parse_reply<Response>(reply)) return accept(*response);
     session.pending_runs.merge(std::exchange(session.sent_runs, {}));
     session.may_remove_records = false;
-    session.retry_time = scheduler_.get_time() + kRetryDelay;
+    session.retry_time = scheduler_.get_time() + kSweepRetryDelay;
   };
   node_client_.start_call(node, Channel::kControl, std::move(envelope), nullptr, kSweepTimeout,
                           scheduler_.guard_callback(accept_reply));
@@ -265,9 +266,11 @@ bool RunSweeper::is_spread(RunId run) const {
   }
   return std::ranges::all_of(node_client_.get_membership().get_members(), [&](const auto& entry) {
     const auto session = sessions_.find(entry.first);
-    return !entry.second.can_compute() ||
-           (session != sessions_.end() && session->second.has_inventory &&
-            !session->second.pending_runs.contains(run) && !session->second.sent_runs.contains(run));
+    if (!entry.second.can_compute()) return true;
+    if (session == sessions_.end()) return false;
+    const NodeSession& state = session->second;
+    return state.retry_time.has_value() ||
+           (state.has_inventory && !state.pending_runs.contains(run) && !state.sent_runs.contains(run));
   });
 }
 

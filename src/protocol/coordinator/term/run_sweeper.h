@@ -28,7 +28,7 @@ class RunSweeper {
   /// What the stored run list and the nodes have said of `run` in this term.
   const wire::RunLifecycle& get_lifecycle(RunId run) const { return throng::get_lifecycle(lifecycles_, run); }
   bool has_tombstone(RunId run) const { return get_lifecycle(run).is_deleted(); }
-  /// Whether every working node has all that this leader knows of `run`.
+  /// Whether every working node has all that this leader knows of `run`, or answers with errors.
   bool is_spread(RunId run) const;
 
   /// Whether every working node has reported its inventory in this session.
@@ -58,7 +58,8 @@ class RunSweeper {
   struct NodeSession {
     uint64_t session = 0;
     bool is_calling = false;
-    Time retry_time{};
+    /// Present if the last call has failed.
+    std::optional<Time> retry_time;
     bool has_inventory = false;
     /// The runs whose lifecycles the node lacks, and those in the request in progress.
     std::set<RunId> pending_runs;
