@@ -1,4 +1,4 @@
-# Members did not join a recovered etcd (partly fixed)
+# Members did not join a recovered etcd (fixed)
 
 **Found by** the operator tester (a model). A member that was off during `--recover` ran forever without joining, and members that joined at once exited. The second operator tester (a model) found that
 interrupted joins of five members lose the quorum for good.
@@ -30,3 +30,5 @@ discards their writes. This is open. Its etcd tells them that they are removed b
 **Tests.** `EtcdTest.MemberThatMissedARecoveryRejoins`, `MemberWhoseJoinWasInterruptedCompletesAQuorum`, `RemovedMemberWithAnEmptyLogRejoins`,
 `IntactMembersThatStartWithARecoveredOneJoinIt`, `JoiningMemberServesOnlyAfterItsLastRestart`, `test_members_that_join_at_once_keep_running`,
 `test_a_second_survivor_of_a_recovery_joins_although_it_starts_first`.
+
+**Final fix:** [the cluster ID and the incarnation](cluster-id-and-incarnation.md). A quorum's runs no longer depend on which store prevails: `test_a_run_survives_the_return_of_a_store_that_lacks_it`.

@@ -16,3 +16,5 @@ etcd's own corruption checks were not used: the initial one needs running peers,
 **Cost.** One more key per write; one more process per member; a scan of all keys about every 15 s. A local cluster's stopped member stays down until the next `cluster up`.
 
 **Tests.** `EtcdTest.DamagedValueIsNotReadAndItsMemberExitsAndRejoins`, `DamagedValueWithoutAChecksumIsNotRead`, `DamagedMemberIsReplacedAtItsStart`, `RecoveryDeletesADamagedValue`.
+
+The recovery that this entry describes was replaced; see [cluster-id-and-incarnation.md](cluster-id-and-incarnation.md).

@@ -19,3 +19,5 @@ other entries of an equal term serves until the monitor's first comparison.
 **Cost.** Throng depends on etcd's file formats, and appends to its log. A start reads the whole log.
 
 **Tests.** `EtcdTest.MemberWhoseBackupIsNewerThanTheOthersAdoptsTheirValues`, `MemberWhoseLogIsOlderThanItsDatabaseDoesNotVoteButCanBeRecovered`, `test_a_backup_of_running_members_starts_from_the_most_recent_one`.
+
+The recovery that this entry describes was replaced; see [cluster-id-and-incarnation.md](cluster-id-and-incarnation.md).

@@ -10,3 +10,5 @@ older one only if etcd rejects the newer one's data.
 **Cost.** None.
 
 **Tests.** `EtcdTest.MemberWithoutLogFilesFormsNoQuorumWithALaggingMember`, `test_recovery_keeps_etcd_when_a_node_does_not_start`.
+
+The recovery that this entry describes was replaced; see [cluster-id-and-incarnation.md](cluster-id-and-incarnation.md).

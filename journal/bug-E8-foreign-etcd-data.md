@@ -11,3 +11,5 @@ it needs `--bootstrap`. Before a replacement, etcd must start with the same opti
 **Cost.** The first start of a sole member needs `--bootstrap`, as the documentation already said.
 
 **Tests.** `EtcdTest.DataOfAnotherMemberAndASingleUrlAreRefused`, `test_a_certificate_that_etcd_refuses_changes_no_member`.
+
+The recovery that this entry describes was replaced; see [cluster-id-and-incarnation.md](cluster-id-and-incarnation.md).

@@ -1,4 +1,4 @@
-# Generation numbers wrapped around
+# Generation numbers wrapped around (fixed)
 
 - **Found by:** a review of the code (by a model).
 - **How it showed:** In the simulator, the term after 4,294,967,295 was 3,331. Nodes ignore such a leader, and its history batches would sort before
@@ -11,3 +11,5 @@
 - **Limit:** A cluster computes for 4.19 million starts, recoveries and changes of leader: eight years at one per minute. After ten generations without
   a commit a run starts at most one per second.
 - **Test:** `GenerationLimitTest`; open: `KnownIssueTest.ARunFinishesAfterFourMillionGenerations`.
+
+**Final fix:** [the cluster ID and the incarnation](cluster-id-and-incarnation.md). The counter now carries into the incarnation: `GenerationLimitTest.*`.

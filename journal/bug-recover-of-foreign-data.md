@@ -1,4 +1,4 @@
-# `etcd --recover` accepted another cluster's data
+# `etcd --recover` accepted another cluster's data (fixed)
 
 - **Found by:** the final cluster tester (a model).
 - **How it showed:** With the data directory of another cluster's member, `--recover` exited with 0, and the cluster listed that cluster's runs.
@@ -11,3 +11,5 @@
 - **Limit:** A cluster of one member takes the data of any sole member, because that URL may change. A member with other credentials does not count as running.
 - **Tests:** `EtcdTest.RecoveryOfRenamedMembersRequiresThePreviousUrlOfAnother`, `RecoveryIsRefusedWhileAMemberThatOnlyTheDataNamesRuns`.
   `test_a_sole_member_refuses_the_data_of_another_cluster` is expected to fail. It uses a plain start, which has the same exemption as `--recover`.
+
+**Final fix:** [the cluster ID and the incarnation](cluster-id-and-incarnation.md). No coordinator leads a store with another cluster ID: `ClusterIdTest.NoCoordinatorLeadsAForeignStore`.

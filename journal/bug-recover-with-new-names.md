@@ -6,3 +6,5 @@
 - **Fix:** A recovery accepts a stored URL that is none of `--members`, and updates it. That also took [another cluster's data](bug-recover-of-foreign-data.md),
   so new names for all members now need a recovery with one URL.
 - **Test:** `EtcdTest.RecoveryGivesMembersNewNames`.
+
+The recovery that this entry describes was replaced; see [cluster-id-and-incarnation.md](cluster-id-and-incarnation.md).

@@ -1,4 +1,4 @@
-# Members that were each recovered served separate stores
+# Members that were each recovered served separate stores (fixed)
 
 - **Found by:** the operator tester (a model).
 - **How it showed:** After `etcd --recover` on two or three members and a simultaneous start, each served its own store. With two, the list lost 35
@@ -9,3 +9,5 @@
 - **Cost:** Both members may stop. Recovered members that cannot reach each other serve until they can.
 - **Test:** `EtcdTest.RecoveredMembersThatStartAtOnceLeaveAtMostOneStore`.
   `EtcdKnownIssueTest.TwoRecoveredMembersDoNotServeSeparateStores` shows the members that cannot reach each other.
+
+**Final fix:** [the cluster ID and the incarnation](cluster-id-and-incarnation.md). One store prevails, and the leader lists the other's runs from the nodes: `test_a_run_survives_the_return_of_a_store_that_lacks_it`.

@@ -47,3 +47,5 @@ writes until etcd has taken a snapshot, so that the others copy the database.
 Nodes stopped at 4 MiB, and etcd exits when it cannot grow a file, so a run could not be deleted. Polling the free space would
 race with fast writers, so the daemons' file system checks a reserve at every append (one `statvfs`). Against other programs,
 each member holds a 16 MB file that it deletes when it starts on a full disk.
+
+The recovery that this entry describes was replaced; see [cluster-id-and-incarnation.md](cluster-id-and-incarnation.md).

@@ -12,6 +12,7 @@ STATUS = {
     "is_leader": True,
     "is_confirmed": True,
     "is_audit_pending": False,
+    "unlisted_run_count": 0,
     "under_replicated_record_count": 0,
     "removal_blockers": ["no records are removed"],
     "runs": [],

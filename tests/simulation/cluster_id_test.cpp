@@ -198,6 +198,19 @@ SIMULATION_TEST(ClusterIdTest, NoConfirmedStatusLacksARunAfterALossOfTheStore) {
   cluster.expect_only_own_data();
 }
 
+SIMULATION_TEST(ClusterIdTest, NoConfirmedCountFallsAfterALossOfTheStore) {
+  TestCluster cluster({3, 3, 2});
+  cluster.options.ticks_per_second = 2;
+  cluster.start_run();
+  cluster.forget_run(kRun);
+  const Tick tick_count = cluster.find_run_status(kRun).value().committed_tick_count;
+  // A run then takes longer to load than the leader takes to list it.
+  cluster.get_system().timing.disk = 100ms;
+  restore_metadata(cluster, {}, {}, 0s);
+  cluster.run_until("the leader is confirmed", [&] { return cluster.get_status().is_confirmed; });
+  EXPECT_GE(cluster.find_run_status(kRun).value().committed_tick_count, tick_count);
+}
+
 SIMULATION_TEST(ClusterIdTest, ALostDefinitionIsRestoredFromAManifest) {
   IdentifiedCluster cluster({3, 3, 1});
   auto metadata = cluster.get_system().metadata;

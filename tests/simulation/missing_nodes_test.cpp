@@ -42,7 +42,7 @@ SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownBeforeTheNodesCouldRegisterWithA
   elect_leader_of_empty_node(cluster);
   cluster.get_system().events.schedule_event(
       800ms, [&] { visit_servers(cluster, [&](Server& server) { cluster.start_server(server); }); });
-  EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
+  EXPECT_NO_THROW(open_run(cluster, kRun));
 }
 
 SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownWhileAllNodesThatKnowItAreDown) {
@@ -150,6 +150,22 @@ SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownUntilTheNodesThatOthersRememberR
   EXPECT_THAT(cluster.recover_runs().warnings, ElementsAre(HasSubstr("nodes 2, 3 do not answer")));
   for (const size_t index : {2, 3}) cluster.start_server(nodes[index]);
   cluster.run_for(5s);
+  EXPECT_THROW(open_run(cluster, 7), InputError);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, TheNodesOfAnotherClusterAreForgottenWithItsDirectory) {
+  Bytes foreign_file;
+  {
+    TestCluster other({6, 6, 1});
+    other.start_run();
+    other.run_for(5s);
+    foreign_file = other.get_nodes()[2].disk.read_file("/nodes/2/tombstones");
+  }
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  SimulatedDisk& disk = cluster.get_nodes()[2].disk;
+  restart_cluster(cluster, [&] { disk.replace_file("/nodes/2/tombstones", foreign_file); });
+  restart_cluster(cluster, [&] { disk.remove_path("/nodes/2/tombstones"); });
   EXPECT_THROW(open_run(cluster, 7), InputError);
 }
 

@@ -22,6 +22,8 @@ using namespace std::chrono_literals;
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kTransferTimeout = 150s;
 constexpr Duration kTombstoneTimeout = 2s;
+/// How long a read waits for the leader to list a run that the metadata store may have lost.
+constexpr Duration kListingTimeout = 4s;
 constexpr Duration kDefinitionPollInterval = 20ms;
 constexpr Duration kCacheCheckInterval = 500ms;
 constexpr Duration kCacheCheckTimeout = 10s;
@@ -109,7 +111,7 @@ class CoordinatorMachine final : public Coordinator {
     status.is_confirmed = leadership_.has_lease();
     if (!term_) return status;
     status.has_lease = status.is_confirmed;
-    status.is_confirmed &= !term_->is_awaiting_inventories && !term_->restorer.has_lost_runs();
+    status.is_confirmed &= !term_->is_catching_up && !term_->restorer.has_lost_runs();
     term_->queue.describe_cluster(status);
     return status;
   }
@@ -232,14 +234,14 @@ class CoordinatorMachine final : public Coordinator {
                 [&process](RunId run) { return process.make_archive(run); }),
           submitter(process.environment_, process.node_client_, process.run_table_, process.files_, queue),
           restorer(process.environment_, process.node_client_, process.run_table_, process.files_, queue),
-          is_awaiting_inventories(process.leadership_.has_lost_writes()),
+          is_catching_up(process.leadership_.has_lost_writes()),
           scheduler(process.environment_) {}
 
     RunQueue queue;
     RunSubmitter submitter;
     RunListRestorer restorer;
-    /// The metadata store has lost writes, and the nodes have not said yet which runs it lacks.
-    bool is_awaiting_inventories;
+    /// The metadata store has lost writes, and may still lack runs or committed ticks that the nodes have.
+    bool is_catching_up;
     Scheduler scheduler;
   };
 
@@ -364,7 +366,15 @@ class CoordinatorMachine final : public Coordinator {
 
   /// Passes `use` the archive of `run`, loaded or not, once this leader is confirmed.
   template <typename Result, typename Use>
-  void confirm_archive(RunId run, const Callback<Result>& answer, const Use& use) {
+  void confirm_archive(RunId run, const Callback<Result>& answer, const Use& use, Duration wait_time = {}) {
+    if (const RunSweeper& sweeper = term_->queue.get_sweeper();
+        wait_time < kListingTimeout && run_table_.find_stored_entry(run) == nullptr &&
+        !sweeper.has_tombstone(run) &&
+        (sweeper.is_pending() || sweeper.is_recoverable(run) || run_table_.find_entry(run) != nullptr)) {
+      return term_->scheduler.start_timer(kDefinitionPollInterval, [=, this] {
+        confirm_archive(run, answer, use, wait_time + kDefinitionPollInterval);
+      });
+    }
     // Even a finished run needs the confirmation, because a successor may have deleted it.
     leadership_.confirm_leadership([this, run, use, answer] {
       try {
@@ -421,13 +431,16 @@ class CoordinatorMachine final : public Coordinator {
     messenger_.set_has_lease(leadership_.has_lease());
     membership_.check_members();
     update_runs();
-    if (term_) {
-      term_->is_awaiting_inventories =
-          fence_.has_waiting_nodes() ||
-          (term_->is_awaiting_inventories && term_->queue.get_sweeper().is_pending());
-      term_->restorer.list_lost_runs();
-    }
+    if (term_) catch_up_with_nodes();
     scheduler_.start_timer(timing::kCheckInterval, [this] { check_members(); });
+  }
+
+  void catch_up_with_nodes() {
+    RunQueue& queue = term_->queue;
+    term_->is_catching_up =
+        fence_.has_waiting_nodes() || term_->restorer.has_lost_runs() ||
+        (term_->is_catching_up && (queue.get_sweeper().is_pending() || queue.is_loading_unfinished_run()));
+    term_->restorer.list_lost_runs();
   }
 
   /// Tells the membership when no record depends on the unreachable nodes any more.

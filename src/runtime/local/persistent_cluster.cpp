@@ -6,6 +6,7 @@
 #include <csignal>
 #include <set>
 
+#include "protocol/common/identity_file.h"
 #include "runtime/etcd/etcd_address.h"
 #include "runtime/etcd/etcd_client.h"
 #include "runtime/etcd/etcd_data.h"
@@ -32,6 +33,7 @@ constexpr auto kStartTimeout = std::chrono::seconds(120);
 constexpr auto kQuorumTimeout = std::chrono::seconds(10);
 constexpr auto kEtcdCheckInterval = std::chrono::seconds(3);
 constexpr auto kEtcdJoinTimeout = std::chrono::seconds(30);
+constexpr auto kConfirmationTimeout = std::chrono::seconds(20);
 constexpr auto kExitTimeout = std::chrono::seconds(10);
 constexpr auto kStopTimeout = std::chrono::seconds(60);
 
@@ -132,10 +134,17 @@ LocalClusterConfig merge_config(LocalClusterConfig config, const LocalClusterCon
 
 bool are_nodes_registered(ClusterClient& client, uint32_t node_count) {
   try {
-    const ClusterStatus status = client.get_status();
-    return status.is_confirmed && std::ranges::count_if(status.nodes, [&](const NodeStatus& node) {
-                                    return node.id < node_count && node.state != NodeState::kUnreachable;
-                                  }) == node_count;
+    return std::ranges::count_if(client.get_status().nodes, [&](const NodeStatus& node) {
+             return node.id < node_count && node.state != NodeState::kUnreachable;
+           }) == node_count;
+  } catch (const UnavailableError&) {
+    return false;
+  }
+}
+
+bool is_leader_confirmed(ClusterClient& client) {
+  try {
+    return client.get_status().is_confirmed;
   } catch (const UnavailableError&) {
     return false;
   }
@@ -158,6 +167,26 @@ bool has_stored_runs(const fs::path& directory) {
   });
 }
 
+/// Throws EtcdStartError if etcd has another cluster ID than a coordinator, which then does not lead.
+void check_store_identity(const std::vector<LocalProcess>& processes,
+                          const std::vector<std::string>& etcd_urls) {
+  const auto value =
+      EtcdClient(etcd_urls, std::nullopt).read_value(kStateKey, Clock::now() + kEtcdCheckInterval);
+  wire::ClusterState state;
+  if (!value || !state.ParseFromString(value->value_or("")) || state.cluster_id() == 0) return;
+  for (const LocalProcess& process : processes) {
+    if (process.role != "coordinator") continue;
+    if (const uint64_t id = read_identity(get_system_file_system(), process.data_directory).cluster_id();
+        id != 0 && id != state.cluster_id()) {
+      throw EtcdStartError(
+          "etcd has the data of cluster {:016x}, and {} is of cluster {:016x}; `throng cluster recover` "
+          "replaces "
+          "etcd's data",
+          state.cluster_id(), process.data_directory.string(), id);
+    }
+  }
+}
+
 /// Starts the processes that are not running, and ends them again if the cluster does not become ready.
 void start_missing_processes(const fs::path& directory, const LocalClusterConfig& config, bool is_bootstrap) {
   const std::vector<LocalProcess> processes = list_local_processes(directory, config);
@@ -173,7 +202,10 @@ void start_missing_processes(const fs::path& directory, const LocalClusterConfig
     Clock::time_point etcd_check_time = Clock::now() + kEtcdCheckInterval;
     const auto is_ready = [&] {
       if (Clock::now() > etcd_check_time) {
-        if (EtcdClient(etcd_urls, std::nullopt).probe_read()) clear_space_alarms(etcd_urls);
+        if (EtcdClient(etcd_urls, std::nullopt).probe_read()) {
+          clear_space_alarms(etcd_urls);
+          check_store_identity(processes, etcd_urls);
+        }
         etcd_check_time = Clock::now() + kEtcdCheckInterval;
       }
       int wait_status = 0;
@@ -195,6 +227,8 @@ void start_missing_processes(const fs::path& directory, const LocalClusterConfig
                   (directory / "logs").string());
     }
     clear_space_alarms(etcd_urls);
+    // The leader may be listing runs that etcd has lost. On a full disk it may stay unconfirmed.
+    wait_until([&] { return is_leader_confirmed(client); }, kConfirmationTimeout);
   } catch (...) {
     for (const auto& [pid, process] : children) ::kill(pid, SIGKILL);
     throw;

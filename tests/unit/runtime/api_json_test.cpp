@@ -5,12 +5,12 @@
 namespace throng {
 namespace {
 
-TEST(ApiJsonTest, ReadsTheClusterStatusOfTheFirstRelease) {
-  const auto status = nlohmann::json::parse(R"({"is_audit_pending": false, "is_confirmed": true,
-      "is_leader": true, "leader_url": "", "nodes": [], "runs": [], "under_replicated_record_count": 7})")
-                          .get<ClusterStatus>();
-  EXPECT_EQ(status.under_replicated_record_count, 7);
-  EXPECT_EQ(status.unlisted_run_count, 0);
+TEST(ApiJsonTest, SplitsAGenerationIntoNumbersThatJavaScriptRepresents) {
+  const Generation generation = make_generation(Incarnation{1'800'000'000}, 4'000'000'001);
+  const nlohmann::json status = ClusterStatus{.runs = {{.run = 1, .generation = generation}}};
+  EXPECT_EQ(status.at("runs").at(0).at("incarnation"), 1'800'000'000);
+  EXPECT_EQ(status.at("runs").at(0).at("generation"), 4'000'000'001);
+  EXPECT_EQ(status.get<ClusterStatus>().runs.at(0).generation, generation);
 }
 
 TEST(ApiJsonTest, RefusesARunIdOfZero) {

@@ -8,7 +8,7 @@ namespace throng {
 void NodeRegistry::accept_node_list(NodeId node, const wire::NodeList& node_list) {
   reporters_[node] = node;
   for (const uint32_t id : node_list.retired_nodes()) reporters_.try_emplace(NodeId(id), node);
-  for (const uint32_t id : node_list.known_nodes()) run_table_.add_known_node(NodeId(id));
+  for (const uint32_t id : node_list.known_nodes()) remembered_nodes_.insert(NodeId(id));
   for (const auto& [id, checksum] : node_list.host_checksums()) {
     uint32_t& known_checksum = host_checksums_.try_emplace(NodeId(id), checksum).first->second;
     if (known_checksum != checksum) known_checksum = 0;
@@ -53,8 +53,8 @@ std::set<NodeId> NodeRegistry::list_silent_nodes() const {
 }
 
 std::set<NodeId> NodeRegistry::list_expected_nodes() const {
-  const std::vector<NodeId> known_nodes = run_table_.list_known_nodes();
-  std::set<NodeId> nodes(known_nodes.begin(), known_nodes.end());
+  std::set<NodeId> nodes = remembered_nodes_;
+  for (const NodeId node : run_table_.list_known_nodes()) nodes.insert(node);
   for (const NodeId node : run_table_.list_draining_nodes()) nodes.erase(node);
   return nodes;
 }

@@ -7,9 +7,9 @@
 
 namespace throng {
 
-/// Merges the nodes' lists of known and draining nodes into the metadata store, and finds the nodes that may
-/// be the only holders of a run that the store lacks. A node is silent until it has reported its inventory in
-/// this term.
+/// Merges what the metadata store and the nodes know of the cluster's nodes, and finds those that may be the
+/// only holders of a run that the store lacks. A node is silent until it has reported its inventory in this
+/// term.
 class NodeRegistry {
  public:
   NodeRegistry(const Membership& membership, RunTable& run_table)
@@ -18,6 +18,8 @@ class NodeRegistry {
   void accept_node_list(NodeId node, const wire::NodeList& node_list);
   /// Sets the fields that a node stores, and returns their checksum.
   uint64_t describe_nodes(wire::NodeList& node_list) const;
+  /// Whether another node has stored the ID of `node`.
+  bool is_remembered(NodeId node) const { return remembered_nodes_.contains(node); }
 
   /// A message for the operator, if the undrained nodes that are silent or unreachable may span two hosts.
   /// They may then hold a run that the store has lost, or that the leader of a second store has acknowledged.
@@ -30,7 +32,7 @@ class NodeRegistry {
   std::set<NodeId> list_silent_nodes() const;
 
  private:
-  /// The known nodes that are not draining.
+  /// The known and remembered nodes that are not draining.
   std::set<NodeId> list_expected_nodes() const;
   /// Zero if it is unknown.
   uint32_t get_host_checksum(NodeId node) const;
@@ -41,6 +43,8 @@ class NodeRegistry {
   RunTable& run_table_;
   /// For each node that is not silent, the node that has reported its directory.
   std::map<NodeId, NodeId> reporters_;
+  /// These are not passed on, because a directory of an earlier release may be another cluster's.
+  std::set<NodeId> remembered_nodes_;
   /// From the nodes' lists. A checksum is zero if they contradict each other.
   std::map<NodeId, uint32_t> host_checksums_;
 };

@@ -257,7 +257,8 @@ void RunQueue::await_holdings(RunId run, Time deadline, const Callback<>& callba
 
 void RunQueue::check_known_node(NodeId node) const {
   if (node_client_.get_membership().find_member(node) != nullptr || run_table_.is_node_known(node) ||
-      std::ranges::count(run_table_.list_draining_nodes(), node) > 0)
+      std::ranges::count(run_table_.list_draining_nodes(), node) > 0 ||
+      sweeper_.get_registry().is_remembered(node))
     return;
   bool is_pending = !sweeper_.have_nodes_reported();
   // Earlier releases stored node IDs only in the layouts.
@@ -292,6 +293,14 @@ RunId RunQueue::find_next_run(RunId run) const {
 RunArchive* RunQueue::find_loaded_archive(RunId run) {
   const auto entry = archives_.find(run);
   return entry != archives_.end() && entry->second->is_loaded() ? entry->second.get() : nullptr;
+}
+
+bool RunQueue::is_loading_unfinished_run() const {
+  return std::ranges::any_of(archives_, [](const auto& entry) {
+    RunArchive& archive = *entry.second;
+    return !archive.is_loaded() && get_run_state(archive.get_entry()) <= RunState::kRunning &&
+           archive.get_error().empty() && !archive.get_source().get_blocker();
+  });
 }
 
 void RunQueue::track_draining_nodes() {

@@ -47,6 +47,8 @@ class RunQueue {
   bool is_manifest_updating(RunId run) const {
     return archives_.contains(run) && archives_.at(run)->get_source().is_updating();
   }
+  /// Whether a run that has not ended is loading, and lacks neither its definition nor its world file.
+  bool is_loading_unfinished_run() const;
   /// Stops the run's generation, if it has one, at once.
   void stop_run(RunId run) { run_scheduler_.stop_run(run); }
   /// Loads the run anew, from its entry and its key.
