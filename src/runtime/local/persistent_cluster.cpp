@@ -1,13 +1,12 @@
 #include "runtime/local/persistent_cluster.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <set>
 
+#include "protocol/common/identity_file.h"
 #include "runtime/etcd/etcd_address.h"
 #include "runtime/etcd/etcd_client.h"
 #include "runtime/etcd/etcd_data.h"
@@ -34,6 +33,7 @@ constexpr auto kStartTimeout = std::chrono::seconds(120);
 constexpr auto kQuorumTimeout = std::chrono::seconds(10);
 constexpr auto kEtcdCheckInterval = std::chrono::seconds(3);
 constexpr auto kEtcdJoinTimeout = std::chrono::seconds(30);
+constexpr auto kConfirmationTimeout = std::chrono::seconds(20);
 constexpr auto kExitTimeout = std::chrono::seconds(10);
 constexpr auto kStopTimeout = std::chrono::seconds(60);
 
@@ -60,17 +60,6 @@ void write_cluster_config(const fs::path& directory, const LocalClusterConfig& c
   // A start with the same configuration must work on a full disk.
   if (fs::exists(path) && view_as_text(file_system.read_file(path)) == text) return;
   file_system.replace_file(path, view_as_bytes(text));
-}
-
-/// The times of a file's creation and last modification. The first is zero if the file system lacks it.
-std::pair<std::chrono::nanoseconds, std::chrono::nanoseconds> read_file_times(const fs::path& path) {
-  struct statx status{};
-  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &status) != 0)
-    throw_system_error("cannot read the times of " + path.string());
-  const auto convert_time = [](const statx_timestamp& time) {
-    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-  };
-  return {convert_time(status.stx_btime), convert_time(status.stx_mtime)};
 }
 
 /// `cp -a`, `rsync -a` and `tar` create a file after its modification time. `cp -r` writes one file after the
@@ -153,6 +142,14 @@ bool are_nodes_registered(ClusterClient& client, uint32_t node_count) {
   }
 }
 
+bool is_leader_confirmed(ClusterClient& client) {
+  try {
+    return client.get_status().is_confirmed;
+  } catch (const UnavailableError&) {
+    return false;
+  }
+}
+
 std::vector<LocalProcess> list_etcd_members_with_data(const fs::path& directory,
                                                       const LocalClusterConfig& config) {
   std::vector<LocalProcess> members = list_local_processes(directory, config);
@@ -160,12 +157,6 @@ std::vector<LocalProcess> list_etcd_members_with_data(const fs::path& directory,
     return process.role != "etcd" || !has_etcd_data(process.data_directory);
   });
   return members;
-}
-
-std::vector<fs::path> list_data_directories(const std::vector<LocalProcess>& processes) {
-  std::vector<fs::path> directories(processes.size());
-  std::ranges::transform(processes, directories.begin(), &LocalProcess::data_directory);
-  return directories;
 }
 
 bool has_stored_runs(const fs::path& directory) {
@@ -176,9 +167,28 @@ bool has_stored_runs(const fs::path& directory) {
   });
 }
 
+/// Throws EtcdStartError if etcd has another cluster ID than a coordinator, which then does not lead.
+void check_store_identity(const std::vector<LocalProcess>& processes,
+                          const std::vector<std::string>& etcd_urls) {
+  const auto value =
+      EtcdClient(etcd_urls, std::nullopt).read_value(kStateKey, Clock::now() + kEtcdCheckInterval);
+  wire::ClusterState state;
+  if (!value || !state.ParseFromString(value->value_or("")) || state.cluster_id() == 0) return;
+  for (const LocalProcess& process : processes) {
+    if (process.role != "coordinator") continue;
+    if (const uint64_t id = read_identity(get_system_file_system(), process.data_directory).cluster_id();
+        id != 0 && id != state.cluster_id()) {
+      throw EtcdStartError(
+          "etcd has the data of cluster {:016x}, and {} is of cluster {:016x}; `throng cluster recover` "
+          "replaces "
+          "etcd's data",
+          state.cluster_id(), process.data_directory.string(), id);
+    }
+  }
+}
+
 /// Starts the processes that are not running, and ends them again if the cluster does not become ready.
-void start_missing_processes(const fs::path& directory, const LocalClusterConfig& config, bool is_bootstrap,
-                             bool checks_values = false) {
+void start_missing_processes(const fs::path& directory, const LocalClusterConfig& config, bool is_bootstrap) {
   const std::vector<LocalProcess> processes = list_local_processes(directory, config);
   std::map<pid_t, const LocalProcess*> children;
   try {
@@ -189,15 +199,13 @@ void start_missing_processes(const fs::path& directory, const LocalClusterConfig
     }
     ClusterClient client(get_cluster_url(config), Clock::duration::zero());
     const std::vector<std::string> etcd_urls = list_etcd_urls(directory, config);
-    const auto check_etcd = [&] {
-      clear_space_alarms(etcd_urls);
-      if (checks_values && is_value_damaged_on_all_members(etcd_urls))
-        throw EtcdStartError("a value fails its checksum on most etcd members");
-    };
     Clock::time_point etcd_check_time = Clock::now() + kEtcdCheckInterval;
     const auto is_ready = [&] {
       if (Clock::now() > etcd_check_time) {
-        if (EtcdClient(etcd_urls, std::nullopt).probe_read()) check_etcd();
+        if (EtcdClient(etcd_urls, std::nullopt).probe_read()) {
+          clear_space_alarms(etcd_urls);
+          check_store_identity(processes, etcd_urls);
+        }
         etcd_check_time = Clock::now() + kEtcdCheckInterval;
       }
       int wait_status = 0;
@@ -218,7 +226,9 @@ void start_missing_processes(const fs::path& directory, const LocalClusterConfig
       throw Error("the cluster was not ready within {} s; see {}", kStartTimeout.count(),
                   (directory / "logs").string());
     }
-    check_etcd();
+    clear_space_alarms(etcd_urls);
+    // The leader may be listing runs that etcd has lost. On a full disk it may stay unconfirmed.
+    wait_until([&] { return is_leader_confirmed(client); }, kConfirmationTimeout);
   } catch (...) {
     for (const auto& [pid, process] : children) ::kill(pid, SIGKILL);
     throw;
@@ -253,30 +263,24 @@ void kill_reassigned_nodes(const fs::path& directory, const LocalClusterConfig& 
   }
 }
 
-/// Starts the cluster from the most recent etcd data that is usable, or else from none.
-void start_with_newest_etcd_data(const fs::path& directory, const LocalClusterConfig& config) {
+/// Starts the cluster with a new etcd store. That imports the values of an earlier release from the member
+/// that wrote last and is readable.
+void start_with_new_store(const fs::path& directory, const LocalClusterConfig& config) {
   kill_all_processes(directory);
-  const std::vector<LocalProcess> members = list_etcd_members_with_data(directory, config);
-  const LocalProcess* source = nullptr;
-  for (const size_t index : sort_etcd_data_by_recency(list_data_directories(members))) {
-    const LocalProcess& member = members[index];
-    clear_etcd_data_rejection(member.data_directory);
+  std::vector<LocalProcess> members = list_etcd_members_with_data(directory, config);
+  std::ranges::sort(members, std::greater(),
+                    [](const LocalProcess& member) { return read_etcd_write_time(member.data_directory); });
+  const auto source = std::ranges::find_if(members, [](const LocalProcess& member) {
     int wait_status = 0;
     ::waitpid(start_local_process(member, false, {"--recover"}), &wait_status, 0);
-    if (wait_status == 0) {
-      source = &member;
-      break;
-    }
-    // A cause outside the data, such as a full disk, is no reason to use older data.
-    const std::string description = describe_process_exit(member, wait_status);
-    if (!is_etcd_data_marked_rejected(member.data_directory)) throw Error("{}", description);
-    spdlog::warn("{}", description);
-  }
+    if (wait_status != 0) spdlog::warn("{}", describe_process_exit(member, wait_status));
+    return wait_status == 0;
+  });
   // The others must not form a quorum of their own.
-  for (const LocalProcess& member : members) {
-    if (&member != source) move_etcd_data_aside(member.data_directory);
+  for (auto member = members.begin(); member != members.end(); ++member) {
+    if (member != source) archive_etcd_data(member->data_directory);
   }
-  start_missing_processes(directory, config, source == nullptr);
+  start_missing_processes(directory, config, source == members.end());
   // The recovered member serves alone at first, and loses its quorum when the second one is added.
   const std::vector<std::string> etcd_urls = list_etcd_urls(directory, config);
   const auto is_serving = [](const std::string& url) { return EtcdClient({url}, std::nullopt).probe_read(); };
@@ -284,15 +288,15 @@ void start_with_newest_etcd_data(const fs::path& directory, const LocalClusterCo
     spdlog::warn("not all etcd members have joined; see {}", (directory / "logs").string());
 }
 
-/// Starts the cluster from the etcd data of any majority, or else as start_with_newest_etcd_data.
+/// Starts the cluster from the etcd data of any majority, or else as start_with_new_store.
 void start_with_recovered_etcd(const fs::path& directory, const LocalClusterConfig& config) {
   try {
     if (2 * list_etcd_members_with_data(directory, config).size() > config.coordinator_count)
-      return start_missing_processes(directory, config, false, true);
+      return start_missing_processes(directory, config, false);
   } catch (const EtcdStartError& error) {
     spdlog::warn("{}", error.what());
   }
-  start_with_newest_etcd_data(directory, config);
+  start_with_new_store(directory, config);
 }
 
 /// Throws InputError if etcd members of a directory that had this path before keep running.
@@ -338,11 +342,7 @@ LocalClusterConfig start_existing_cluster(const fs::path& cluster_directory,
   }
   if (is_running) kill_reassigned_nodes(directory, config);
   write_cluster_config(directory, config);
-  if (!is_running && members.size() == config.coordinator_count &&
-      is_inconsistent_etcd_backup(list_data_directories(members))) {
-    spdlog::warn("the etcd members' data was copied while they ran; all continue from the most recent copy");
-    start_with_newest_etcd_data(directory, config);
-  } else if (is_recovery) {
+  if (is_recovery) {
     start_with_recovered_etcd(directory, config);
   } else {
     start_missing_processes(directory, config, is_new);

@@ -34,7 +34,8 @@ class RunQueue {
 
   /// Throws UnknownRunError for a run that is not listed, and Error for one that cannot be loaded.
   RunArchive& get_archive(RunId run);
-  /// Answers with UnknownRunError if `run` is deleted or no node knows of it, and else with UnavailableError.
+  /// Answers with UnknownRunError if `run` is deleted, or if the nodes of all hosts but one answer and none
+  /// knows of it. Otherwise it answers with UnavailableError.
   void confirm_absence(RunId run, const Callback<>& callback);
   /// Throws InputError if nothing shows that `node` has been in the cluster, and UnavailableError while
   /// something still may.
@@ -46,6 +47,8 @@ class RunQueue {
   bool is_manifest_updating(RunId run) const {
     return archives_.contains(run) && archives_.at(run)->get_source().is_updating();
   }
+  /// Whether a run that has not ended is loading, and lacks neither its definition nor its world file.
+  bool is_loading_unfinished_run() const;
   /// Stops the run's generation, if it has one, at once.
   void stop_run(RunId run) { run_scheduler_.stop_run(run); }
   /// Loads the run anew, from its entry and its key.
