@@ -7,8 +7,7 @@ namespace throng {
 std::string describe_records_retained_for_forks(const std::set<RunId>& runs) {
   return fmt::format(
       "the records of {} deleted or thinned runs, such as {:016x}, are retained for forks of which an "
-      "earlier "
-      "release stored no references; with all nodes up, run `throng cluster collect`",
+      "earlier release stored no references; with all nodes up, run `throng cluster collect`",
       runs.size(), *runs.begin());
 }
 
