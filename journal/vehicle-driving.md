@@ -50,6 +50,17 @@ A first version re-planned all queued vehicles at a closure, so closing an unuse
 Side streets every 15 m needed no change: 1,041 when empty and 1,334 when used, for SUMO's 1,071 and 1,138. The prototype had 1,280 and 1,314.
 
 Waiting births must still count where they fill a free lane, or cars turn round and come back through their own origin: a ring passed 2,720 vehicles per hour instead of over 4,000.
+With up to 15 of them per flow, and the geometric mean time of 60 networks of the closure sweep:
+
+| They count | Three one-way grids | Sweep |
+| --- | --- | --- |
+| Always | 4,723, 6,453, 4,899 | 983 |
+| Unless a car from another origin is queued nearby | 3,274, 4,169, 3,561 | 986 |
+| Unless any car is queued nearby. In one of ten two-way grids with a single exit, 11 of 600 cars then circle, and at most 1 otherwise | 2,882, 2,875, 3,660 | 978 |
+| That on one-way streets, and always on two-way streets (chosen) | 3,425, 3,685, 3,465, with another seed | 983 |
+| Never | 3,238, 2,588, 3,396 | 1,022 |
+
+The earlier rules took 2,917, 3,074 and 2,222 on those grids.
 
 ## Gridlock
 
@@ -79,6 +90,11 @@ On small rings whose entries lie within one junction, cars that skipped the room
 | A second vehicle clears a fixed signal | 1,206 for 1,210 |
 | A critical gap of 2.5 or 3 s to merge | No gain on small rings, where circulating cars request before that |
 
+## Buses
+
+With a length of 12 m written into every fifth flow of the world file, 280 random layouts all empty. At first 7 did not: a bus that is longer than its lane waited for its own hold on the junction.
+Their overlaps were not checked, because the compiler sweeps only cars.
+
 ## Open
 
-Overloaded two-way grids take 1.2 to 1.6 times as long as with the earlier rules, which interleaved crossing streams without any signal. SUMO locks up on them, so there is no reference.
+Overloaded two-way grids take 1,402, 1,365 and 1,776 s (means of four seeds), which is 1.3 to 1.7 times as long as with the earlier rules, which interleaved crossing streams without any signal. SUMO locks up on them, so there is no reference.

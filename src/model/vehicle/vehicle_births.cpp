@@ -4,6 +4,7 @@
 #include <bit>
 #include <ranges>
 
+#include "model/vehicle/car_following.h"
 #include "model/vehicle/road_queues.h"
 #include "model/vehicle/vehicle_advance.h"
 #include "model/vehicle/vehicle_parking.h"
@@ -174,6 +175,15 @@ void append_parked_births(const RoadConditions& conditions, Entity& spawn_point,
   }
 }
 
+/// Whether no vehicle within kRoomHorizonMm of `birth` on its lane is in a queue.
+bool is_flowing_near(const Traffic& traffic, const Vehicle& birth) {
+  for (const LaneEntry& entry : traffic.lanes.find_followers(birth.lane, birth.offset_mm + kRoomHorizonMm)) {
+    if (entry.offset_mm < birth.offset_mm - kRoomHorizonMm) break;
+    if (entry.step_mm < kQueueStepMm) return false;
+  }
+  return true;
+}
+
 /// A lane on which a spawn point precedes all other insertions, and has a route.
 struct BirthOption {
   PendingBirth birth;
@@ -302,7 +312,9 @@ void sample_birth_queue(const Traffic& traffic, const Entity& spawn_point, Keyed
   const uint16_t excluded_lanes = decode_spawn_state(spawn_point).excluded_lanes;
   const uint32_t lane_count = std::popcount(static_cast<uint16_t>(~excluded_lanes));
   visit_birth_lanes(traffic, spawn_point, excluded_lanes, [&](const PendingBirth& birth, uint32_t) {
-    add_birth_queue_term(traffic.codec.make_birth(spawn_point, birth).lane, due_count / lane_count, sums);
+    const Vehicle vehicle = traffic.codec.make_birth(spawn_point, birth);
+    if (traffic.network.get_street(vehicle.lane).opposite != kNoIndex || is_flowing_near(traffic, vehicle))
+      add_birth_queue_term(vehicle.lane, due_count / lane_count, sums);
   });
 }
 

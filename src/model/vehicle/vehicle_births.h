@@ -27,6 +27,8 @@ void decide_births(const Traffic& traffic, const InsertionSet& insertions, Entit
 void advance_spawn_point(const RoadConditions& conditions, Entity& spawn_point, std::vector<Entity>& births);
 
 /// Adds the vehicles that wait to be born to the queues of their lanes, so that others avoid these.
+/// It omits a one-way street with a queue at the origin. They would outweigh the differences between the
+/// queues of a one-way grid, which then locks often.
 void sample_birth_queue(const Traffic& traffic, const Entity& spawn_point, KeyedSums& sums);
 
 }  // namespace throng
