@@ -54,6 +54,10 @@ has a lease. A validity of 2 s for that report failed in the simulator, because 
 An ID that is drawn at the first election would split a cluster whose control machines are all replaced: the new leader would refuse every node. So the ID is drawn only with the first
 run or drain, and until then the nodes' ID is adopted. A coordinator stores the ID only when a node shows it, so that a foreign store cannot mark it.
 
+At first the leader stored the ID before it told the nodes. In the simulator, a second store then drew another ID in the cluster's first seconds and prevailed, although no node had that ID,
+and nothing led the nodes again. A store now holds only a proposal until a node shows it. Two stores that each give their proposal to some nodes, behind a partition and before the cluster has
+any ID, are two clusters; the log names the step that merges them.
+
 ## Copies of etcd's directories
 
 `etcd-membership.md` rejected a marker with the directory's creation time, because a cluster that moves to another file system would have no member left that may vote. That objection

@@ -191,6 +191,33 @@ SIMULATION_TEST(SecondStoreTest, NeitherSideOfAPartitionDeniesOrLosesTheRunsOfTh
   }
 }
 
+SIMULATION_TEST(SecondStoreTest, ItsProposedIdYieldsToTheIdThatTheNodesHaveTaken) {
+  TestCluster cluster({3, 3, 2});
+  cluster.run_for(3s);
+  Server& first = *cluster.find_leader();
+  Server& second = cluster.get_coordinators()[first.id == 0 ? 1 : 0];
+  // The second coordinator has heard of the nodes, and its store has a drain, so it offers its proposal.
+  cluster.block_links({second.address}, {first.address, "node-0", "node-1", "node-2"});
+  cluster.run_for(2s);
+  cluster.start_second_store(second, edit_metadata(cluster, [](wire::ClusterState& state) {
+                               state.set_proposed_cluster_id(2);
+                               state.set_drain_version(1);
+                             }));
+  cluster.start_run();
+  cluster.run_for(5s);
+  const uint64_t cluster_id = read_cluster_state(cluster).cluster_id();
+  ASSERT_NE(cluster_id, 0);
+  ASSERT_EQ(parse_message<wire::ClusterState>(
+                view_as_bytes(cluster.get_system().second_metadata.at(second.address).at("state")))
+                .leader_address(),
+            second.address);
+  cluster.stop_server(first);
+  cluster.stop_second_store(second, true);
+  cluster.get_system().blocked_links.clear();
+  cluster.finish_run();
+  EXPECT_EQ(read_cluster_state(cluster).cluster_id(), cluster_id);
+}
+
 SIMULATION_TEST(ClusterIdTest, NoConfirmedStatusLacksARunAfterALossOfTheStore) {
   IdentifiedCluster cluster({3, 3, 2});
   restore_metadata(cluster, {}, {}, 0s);

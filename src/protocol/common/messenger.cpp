@@ -51,7 +51,7 @@ void Messenger::send_envelope(const Address& address, Channel channel, wire::Env
   envelope.set_sender(address_);
   envelope.set_receiver(address);
   envelope.set_wire_version(kWireVersion);
-  envelope.set_cluster_id(cluster_id_);
+  envelope.set_cluster_id(cluster_id_ != 0 ? cluster_id_ : proposed_cluster_id_);
   envelope.set_sender_process(process_id_);
   envelope.set_connection_number(connection_number_);
   envelope.set_is_bulk(channel == Channel::kBulk);

@@ -74,6 +74,8 @@ class Messenger {
 
   /// As in wire::Envelope, for later envelopes.
   void set_cluster_id(uint64_t cluster_id) { cluster_id_ = cluster_id; }
+  /// Later envelopes carry it while there is no cluster ID. It causes no refusals.
+  void set_proposed_cluster_id(uint64_t cluster_id) { proposed_cluster_id_ = cluster_id; }
   void set_has_lease(bool has_lease) { has_lease_ = has_lease; }
 
   void send_envelope(const Address& address, Channel channel, wire::Envelope envelope,
@@ -127,6 +129,7 @@ class Messenger {
   const std::optional<NodeId> node_;
   Term term_{};
   uint64_t cluster_id_ = 0;
+  uint64_t proposed_cluster_id_ = 0;
   bool has_lease_ = false;
   uint64_t next_call_id_;
   const uint64_t process_id_ = next_call_id_;

@@ -20,6 +20,9 @@ ClusterFence::ClusterFence(Environment& environment, const CoordinatorConfig& co
 
 bool ClusterFence::admit_node(const wire::Envelope& envelope) {
   const NodeId node{envelope.heartbeat().node()};
+  if (leadership_.is_leader() && leadership_.get_cluster_id() == 0 && envelope.cluster_id() != 0 &&
+      envelope.cluster_id() == leadership_.get_state().proposed_cluster_id())
+    adopt_cluster_id(envelope.cluster_id());
   const uint64_t cluster_id = leadership_.get_cluster_id();
   const bool has_unidentified_data = envelope.heartbeat().has_unidentified_data();
   if (cluster_id == 0) {
@@ -59,6 +62,7 @@ bool ClusterFence::has_waiting_nodes() const {
 }
 
 void ClusterFence::update_identity() {
+  messenger_.set_proposed_cluster_id(0);
   if (leadership_.is_leader() && leadership_.get_state().cluster_id() == 0) choose_cluster_id();
   messenger_.set_cluster_id(leadership_.get_cluster_id());
   const wire::Identity& identity = file_.get_identity();
@@ -73,8 +77,6 @@ void ClusterFence::update_identity() {
 }
 
 void ClusterFence::choose_cluster_id() {
-  if (leadership_.get_cluster_id() != 0)
-    return leadership_.assign_cluster_id(leadership_.get_cluster_id(), false);
   if (seen_nodes_.empty() || environment_.get_time() < last_arrival_time_ + timing::kRegistrationTimeout)
     return;
   std::map<uint64_t, size_t> node_counts;
@@ -82,7 +84,7 @@ void ClusterFence::choose_cluster_id() {
   // Without an ID, data is of an earlier release or of this cluster's first seconds. It wins no tie.
   const auto get_rank = [](const auto& entry) { return std::pair(entry.second, entry.first != 0); };
   const auto winner = std::ranges::max_element(node_counts, {}, get_rank);
-  uint64_t cluster_id = winner == node_counts.end() ? 0 : winner->first;
+  const uint64_t cluster_id = winner == node_counts.end() ? 0 : winner->first;
   if (cluster_id != 0 && std::ranges::count(node_counts, get_rank(*winner), get_rank) > 1) {
     if (!std::exchange(has_logged_tie_, true)) {
       spdlog::warn(
@@ -91,13 +93,17 @@ void ClusterFence::choose_cluster_id() {
     }
     return;
   }
-  if (cluster_id == 0) {
-    // Until the cluster stores something, a node that returns late may still bring the ID.
-    if (is_transient_ || (run_table_.get_entries().empty() && run_table_.get_drain_version() == 0)) return;
-    cluster_id = environment_.generate_random() | 1;
-  }
+  if (cluster_id != 0) return adopt_cluster_id(cluster_id);
+  // Until the cluster stores something, a node that returns late may still bring the ID.
+  if (!is_transient_ && (!run_table_.get_entries().empty() || run_table_.get_drain_version() != 0))
+    messenger_.set_proposed_cluster_id(leadership_.get_state().proposed_cluster_id());
+}
+
+void ClusterFence::adopt_cluster_id(uint64_t cluster_id) {
   spdlog::info("the cluster has ID {:016x}", cluster_id);
-  leadership_.assign_cluster_id(cluster_id, node_counts.empty());
+  leadership_.assign_cluster_id(cluster_id, reported_ids_.empty());
+  store_identity(cluster_id);
+  messenger_.set_cluster_id(cluster_id);
 }
 
 void ClusterFence::store_identity(uint64_t cluster_id) {

@@ -24,8 +24,10 @@ class ClusterFence {
   void update_identity();
 
  private:
-  /// For the leader of a cluster without an ID: adopts the ID that most nodes with data have, or draws one.
+  /// For the leader of a cluster without an ID: adopts the ID that most nodes with data have, or offers them
+  /// the proposed one.
   void choose_cluster_id();
+  void adopt_cluster_id(uint64_t cluster_id);
   void store_identity(uint64_t cluster_id);
 
   Environment& environment_;

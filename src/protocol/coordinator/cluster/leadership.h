@@ -58,9 +58,7 @@ class Leadership {
   bool has_lost_writes() const { return has_lost_writes_; }
 
   /// That of this process, or else that of the metadata store, or zero.
-  uint64_t get_cluster_id() const {
-    return own_cluster_id_ != 0 ? own_cluster_id_ : (is_leader_ ? stored_state_ : state_).cluster_id();
-  }
+  uint64_t get_cluster_id() const { return own_cluster_id_ != 0 ? own_cluster_id_ : state_.cluster_id(); }
   /// This process neither leads nor follows a store with another ID.
   void set_own_cluster_id(uint64_t cluster_id) { own_cluster_id_ = cluster_id; }
   /// For the leader of a store without an ID. If `is_new_cluster`, no node has started with data.
