@@ -60,3 +60,11 @@ After vehicles started only on the lane of their turn, the fork regressed: all t
 | Twice the delay of a rival lane of the same street is added | 471 | 462 | 938 |
 
 In the short detour, the bodies on two diverging turns can touch, so the two lanes alternate. With a weight of 1 in the last row it took 507 s; the weight was chosen on this layout, and changes the mean by less than its noise.
+
+## The closure sweep
+
+Of seeds 201 to 400, 179 have a ratio of at most 1.1, with a maximum of 1.59; the earlier vehicle model had 186 and 1.20. The geometric mean of the open times rose from 783 to 971 s; nearly all of that
+was present before any tuning of the routes, and comes with signals, priorities and slower bends. So the sweep is worse, and this is open.
+
+- Seed 349 (1.59; before 1.15): three lanes of one approach alternate into one lane, each vehicle from rest, so that lane carries 700 to 1,000 vehicles per hour instead of 1,700. It is a fault of the junction.
+- Seed 253 (1.25; before 0.89): vehicles of other flows pass an origin, whose 300 waiting births count as only 15. A higher cap lowered the mean by at most 1%, and slowed the fork above from 462 to 558 s.
