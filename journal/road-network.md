@@ -15,7 +15,7 @@ geometry, so a cut road compiles to the same bytes. Everything else is an offset
 | Offsets of parallel lanes | Each lane its own length; or one scale per street | One scale, that of the shortest lane, with a `stretch` per segment. Stop lines, limits and lane changes need no conversion, and a queue on the inner lane cannot overlap |
 | Route graph | Turns; or streets and movements | Movements. Every lane has a turn for each, so a route is an index of 4 bits, and the graph does not grow with the lanes |
 | Conflicts | Interleaved ends plus a distance rule, as in the prototype; or overlap of swept bodies | Swept bodies. Interleaved turns always overlap. The false conflicts of the old model came from its lanes converging at a vertex; here the lanes end before that |
-| Where streets end | A fixed setback; or where the lanes are 2.4 m clear, grown until no turn sweeps a street | The second, in up to six rounds. It also covers single tracks, crossings without a vertex and shallow merges, with no rule of their own |
+| Where streets end | A fixed setback; or where the lanes are 2.4 m clear, grown until no turn sweeps a street | The second, in up to eight rounds. It also covers single tracks, crossings without a vertex and shallow merges, with no rule of their own |
 | Two vertices too close for a street | Shorter streets; or one junction | One junction, up to 150 m. On two opposite streets shorter than a car, two waiting cars would each hold the junction that the other needs |
 | Roads that no flow uses | Keep them, so that the network does not depend on the flows; or drop them | Drop them, as before. Dead ends every 15 m would otherwise chain a street into long junctions |
 | A roundabout without its key | A closed one-way line; or a round cycle | A round cycle, since a cut would change the first |
@@ -29,6 +29,9 @@ geometry, so a cut road compiles to the same bytes. Everything else is an offset
 - **Merging close vertices pair by pair under the limit of 15 streets.** Half of a dense grid has more streets than the whole, which has two. A connected set is tried first.
 - **Checking only the distance between lanes.** Of 40 random tangles, 2 had overlaps: a hairpin turn that folded back over its own lane, and bodies that swung out on the inside of a
   bend tighter than the road's width. Both are now found with bodies, and become a part of a junction.
+
+- **One bound for all merges.** In 4 of 400 further tangles, two large junctions overlapped and stayed apart. Overlapping turns now unite junctions up to 400 m, whatever their
+  streets, since that adds no movement. One of the four remains, and gets a warning.
 
 ## Figures
 

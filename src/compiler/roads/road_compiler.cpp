@@ -66,20 +66,22 @@ std::vector<RoadFootprint::Capsule> list_capsules(const RoadNetwork& network) {
 /// A turn cuts corners, so it can sweep a street that the lanes as drawn leave clear. Its junction then
 /// grows, which changes its turns, so this repeats until the junctions are stable.
 RoadArrays compile_roads(const RoadMap& map, CompileErrors& errors, ThreadPool& pool) {
-  constexpr int kMaxRoundCount = 6;
+  constexpr int kMaxRoundCount = 8;
   std::vector<WayOverlap> overlaps = list_lane_overlaps(map.graph, map.lanes, pool);
   append_slice(overlaps, list_tight_bends(map, pool));
   RoadLayout layout(map, find_junction_zones(map.graph, map.lanes, overlaps), pool);
   std::vector<std::vector<MovementPlan>> movements = plan_movements(layout, pool);
+  std::vector<WayOverlap> swept_overlaps = list_swept_overlaps(layout, movements, pool);
   for (int round = 1; round < kMaxRoundCount; ++round) {
-    append_slice(overlaps, list_swept_overlaps(layout, movements, pool));
+    append_slice(overlaps, swept_overlaps);
     append_slice(overlaps, locate_junction_specs(layout).missing_junctions);
     JunctionZones zones = find_junction_zones(map.graph, map.lanes, overlaps);
     if (zones == layout.get_zones()) break;
     layout = RoadLayout(map, std::move(zones), pool);
     movements = plan_movements(layout, pool);
+    swept_overlaps = list_swept_overlaps(layout, movements, pool);
   }
-  check_layout(layout, errors);
+  check_layout(layout, swept_overlaps, errors);
   RoadArrays arrays;
   ConditionBuilder conditions(layout, arrays);
   add_street_network(layout, movements, conditions, pool, arrays);

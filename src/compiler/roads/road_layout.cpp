@@ -132,16 +132,18 @@ std::vector<JunctionPath> RoadLayout::list_paths(uint32_t first_arc, int32_t off
   return paths;
 }
 
-void check_layout(const RoadLayout& layout, CompileErrors& errors) {
+void check_layout(const RoadLayout& layout, std::span<const WayOverlap> overlaps, CompileErrors& errors) {
   const RoadMap& map = layout.get_map();
-  for (const StreetPlan& street : layout.get_streets()) {
-    if (!street.is_compressed || layout.get_entries(street.start_junction).count == 0 ||
-        map.graph.is_dead_end(map.graph.get_end_node(street.span.arc)) ||
-        map.graph.is_dead_end(map.graph.get_start_node(street.span.arc)))
-      continue;
-    errors.add_warning(map.scenario.roads[map.graph.get_way(street.span.arc).parts[0].road].name,
-                       "its junctions leave no room for a car between them, and are too many to be one "
+  const auto add_overlap_warning = [&](const Way& way) {
+    errors.add_warning(map.scenario.roads[way.parts[0].road].name,
+                       "its junctions leave no room for a car between them, and are too large to be one "
                        "junction; cars can overlap there");
+  };
+  for (const WayOverlap& overlap : overlaps) add_overlap_warning(map.graph.ways[overlap.way]);
+  for (const StreetPlan& street : layout.get_streets()) {
+    const Way& way = map.graph.get_way(street.span.arc);
+    if (street.is_compressed && !map.graph.is_dead_end(way.nodes[0]) && !map.graph.is_dead_end(way.nodes[1]))
+      add_overlap_warning(way);
   }
   std::map<uint32_t, uint32_t> arcs_by_edge_arc;
   for (uint32_t arc = 0; arc < map.lanes.size() && !map.forbidden_paths.paths.empty(); ++arc) {

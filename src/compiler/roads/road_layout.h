@@ -82,7 +82,7 @@ class RoadLayout {
 };
 
 /// Adds a warning for each turn restriction that no single junction of `layout` can enforce, and for each
-/// compressed street.
-void check_layout(const RoadLayout& layout, CompileErrors& errors);
+/// compressed street and each of `overlaps`, which the junctions do not contain.
+void check_layout(const RoadLayout& layout, std::span<const WayOverlap> overlaps, CompileErrors& errors);
 
 }  // namespace throng

@@ -18,6 +18,8 @@ namespace {
 /// one that only has a higher capacity than its parts.
 constexpr double kMaxJunctionDiameterMm = 150'000;
 constexpr double kMaxClusterDiameterMm = 50'000;
+/// Likewise for junctions that overlap without a street between them.
+constexpr double kMaxOverlapDiameterMm = 400'000;
 /// A longer way is never clustered.
 constexpr int32_t kMaxClusteredWayMm = 30'000;
 /// The least extent of a node along each of its ways.
@@ -40,6 +42,8 @@ struct ZoneCluster {
   /// The number of streets that leave it.
   uint32_t exit_count = 0;
   bool has_roundabout = false;
+  /// Overlaps have united parts that together have too many streets to be connected.
+  bool is_oversized = false;
 };
 
 /// A gap is named by the zone before it.
@@ -60,7 +64,7 @@ class ZoneFinder {
     for (const WayOverlap& overlap : overlaps_) {
       try_unite_zones(
           {find_zone(overlap.way, overlap.begin_mm), find_zone(overlap.other_way, overlap.other_offset_mm)},
-          {}, kMaxJunctionDiameterMm);
+          {}, kMaxOverlapDiameterMm);
     }
     absorb_short_gaps(gaps);
     cluster_short_cycles();
@@ -178,7 +182,7 @@ class ZoneFinder {
   int32_t get_padding_mm(uint32_t gap) const { return zones_[gap].padding_mm + zones_[gap + 1].padding_mm; }
 
   /// Unites the clusters of `zones` and absorbs `gaps`, unless the result would have no street to leave it,
-  /// or would join nodes that are too far apart or have too many streets.
+  /// or would join nodes that are too far apart, or connect too many streets.
   bool try_unite_zones(std::vector<uint32_t> zones, std::span<const uint32_t> gaps, double max_diameter_mm) {
     for (uint32_t& zone : zones) zone = sets_.find_root(zone);
     std::ranges::sort(zones);
@@ -198,12 +202,13 @@ class ZoneFinder {
                                 cluster.node_points.end());
       united.exit_count += cluster.exit_count;
       united.has_roundabout |= cluster.has_roundabout;
+      united.is_oversized |= cluster.is_oversized;
       node_cluster_count += cluster.node_points.empty() ? 0 : 1;
     }
     for (const uint32_t gap : gaps) united.exit_count -= graph_.ways[zones_[gap].way].is_oneway() ? 1 : 2;
-    if ((united.exit_count == 0 && !gaps.empty()) ||
-        (node_cluster_count > 1 && united.exit_count > kMaxMovementCount))
-      return false;
+    united.is_oversized =
+        (united.is_oversized || node_cluster_count > 1) && united.exit_count > kMaxMovementCount;
+    if (!gaps.empty() && (united.exit_count == 0 || united.is_oversized)) return false;
     for (const uint32_t root : zones) sets_.unite_sets(zones[0], root);
     clusters_[zones[0]] = std::move(united);
     for (const uint32_t gap : gaps) zones_[gap].is_gap_absorbed = true;
