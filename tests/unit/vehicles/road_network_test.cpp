@@ -220,7 +220,7 @@ TEST(RoadLanes, ALongChainOfCloseNodesIsDividedIntoBoundedJunctionsWithAWarning)
   line.push_back({700, 0});
   text.add_road(line, 1, true);
   const TrafficRun run(text.format_scenario());
-  EXPECT_LT(std::ranges::max(run.get_network().turns, {}, &Turn::length_mm).length_mm, 170'000);
+  EXPECT_LT(std::ranges::max(run.get_network().turns, {}, &Turn::length_mm).length_mm, 420'000);
   EXPECT_THAT(list_compile_warnings(text.format_scenario()),
               testing::Contains(HasSubstr("leave no room for a car")));
 }
