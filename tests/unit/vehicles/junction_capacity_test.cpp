@@ -36,6 +36,7 @@ class MirroredLayout {
     text_.add_junction({0, 0}, fmt::format("control: signal, phases: [{}]", phases));
   }
 
+  bool is_left_hand() const { return text_.is_left_hand(); }
   std::string format_scenario() const { return text_.format_scenario(); }
 
   static PlanePosition rotate_quarter(const PlanePosition& point) { return {-point[1], point[0]}; }
@@ -226,6 +227,19 @@ TEST(JunctionCapacity, RoundaboutsToTheThirdExit) {
 
 TEST(JunctionCapacity, RoundaboutToTheFirstExit) {
   expect_time_near_sumo(350, make_roundabout(15, {0, 400}));
+}
+
+TEST(JunctionCapacity, ARoundaboutIsAsFastWithLeftHandTrafficAsItsMirrorImage) {
+  std::map<bool, double> ticks_by_side;
+  for (uint32_t seed = 1; ticks_by_side.size() < 2; ++seed) {
+    MirroredLayout layout(seed);
+    if (ticks_by_side.contains(layout.is_left_hand())) continue;
+    make_roundabout(15, {0, 400})(layout);
+    TrafficRun run(layout.format_scenario());
+    run.run_to_end();
+    ticks_by_side[layout.is_left_hand()] = run.get_tick();
+  }
+  EXPECT_NEAR(ticks_by_side[true] / ticks_by_side[false], 1, 0.05);
 }
 
 TEST(JunctionCapacity, ALaneDischarges1800To2200VehiclesPerHourOfGreen) {
