@@ -19,7 +19,8 @@
 
 namespace throng {
 
-/// A hash of the source files of the model and of each module that it links, computed by the build (model/CMakeLists.txt).
+/// A hash of the source files of the model and of each module that it links, computed by the build
+/// (model/CMakeLists.txt).
 extern const uint32_t kModelVersion;
 
 /// Throws InputError unless this program's rules are those of `definition`.
