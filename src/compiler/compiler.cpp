@@ -6,7 +6,6 @@
 #include "compiler/checks/area_checks.h"
 #include "compiler/checks/connector_checks.h"
 #include "compiler/checks/mistake_checks.h"
-#include "compiler/doors/exit_tiles.h"
 #include "compiler/population/cohort_tables.h"
 #include "compiler/population/placement.h"
 #include "compiler/roads/road_compiler.h"
@@ -71,7 +70,6 @@ void add_core_sections(const Scenario& scenario, WorldFileWriter& writer, Compil
   check_connector_slopes(scenario, mesh, header, errors);
   check_exits_and_zones(scenario, mesh, header.min_radius_mm, errors);
   add_placement_sections(scenario, mesh, tables.get_view(), writer, errors, pool);
-  writer.add_section(kExitCountersSection, build_exit_counters(scenario, header, mesh, errors));
   errors.throw_if_any();
   check_likely_mistakes(scenario, mesh, header.min_radius_mm, errors, pool);
   writer.add_section(kHeaderSection, std::vector{header});

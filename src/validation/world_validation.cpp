@@ -5,14 +5,15 @@
 #include "validation/road_validation.h"
 #include "world/barriers.h"
 #include "world/doors.h"
-#include "world/exit_counters.h"
 #include "world/placement_run.h"
 #include "world/sections.h"
+#include "world/token_counters.h"
 
 namespace throng {
 namespace {
 
-constexpr size_t kMaxEmptyPoolCount = 1 << 20;
+/// In persons per second; the tokens of a whole run then fit in 64 bits.
+constexpr float kMaxCounterFlow = 1e6F;
 constexpr uint32_t kMaxBodyRadiusMm = 500;
 constexpr uint32_t kMaxWalkingSpeedMmPerS = 5000;
 constexpr float kMaxCostFactor = 100;
@@ -26,6 +27,7 @@ class WorldValidator {
     validate_header();
     validate_mesh();
     validate_doors();
+    validate_token_counters();
     validate_cohorts();
     validate_placement();
     validate_patches();
@@ -102,7 +104,7 @@ class WorldValidator {
       THRONG_REQUIRE(is_optional_index(segment.closable, closable_count_));
       THRONG_REQUIRE(is_optional_index(segment.exit_cell, mesh_.cells.size()));
       THRONG_REQUIRE(segment.scope == DoorSegment::Scope::kEveryone || segment.exit_cell != kNoIndex);
-      THRONG_REQUIRE(is_optional_index(segment.pool, doors.segments.size() + kMaxEmptyPoolCount));
+      THRONG_REQUIRE(is_optional_index(segment.bucket, TokenCounters(file_).buckets.size()));
       THRONG_REQUIRE(is_optional_index(segment.source_cell, mesh_.cells.size()));
       THRONG_REQUIRE(is_optional_index(segment.exit, closables_.exit_count));
       THRONG_REQUIRE(is_range(segment.first_surface, segment.surface_count, doors.surfaces.size()));
@@ -115,11 +117,27 @@ class WorldValidator {
     const auto barrier_offsets = file_.get_section<uint32_t>(BarrierIndex::kOffsetSection);
     THRONG_REQUIRE(are_offsets(barrier_offsets, mesh_.surfaces.size(), barriers.size()));
     validate_tree(BarrierIndex::kTreeSection, barriers.size());
-    const std::span<const ExitCounter> counters = view_exit_counters(file_);
-    for (const ExitCounter& counter : counters) {
-      THRONG_REQUIRE(counter.cell < mesh_.cells.size() && counter.exit < closables_.exit_count);
-      for (const uint32_t neighbor : counter.neighbors)
-        THRONG_REQUIRE(is_optional_index(neighbor, counters.size()));
+  }
+
+  void validate_token_counters() const {
+    const TokenCounters tokens(file_);
+    for (const TokenBucket& bucket : tokens.buckets) {
+      THRONG_REQUIRE(is_optional_index(bucket.exit, closables_.exit_count));
+      THRONG_REQUIRE(bucket.flow >= 0 && bucket.opening_width_mm >= 0 &&
+                     bucket.color < DoorSegment::kColorCount);
+    }
+    const std::span<const DoorSegment> segments = Doors(file_).segments;
+    for (const TokenCounter& counter : tokens.counters) {
+      THRONG_REQUIRE(counter.cell < mesh_.cells.size() && counter.bucket < tokens.buckets.size());
+      THRONG_REQUIRE(counter.flow >= 0 && counter.flow <= kMaxCounterFlow);
+      THRONG_REQUIRE(is_range(counter.first_neighbor, counter.neighbor_count, tokens.links.size()));
+      THRONG_REQUIRE(is_range(counter.first_segment, counter.segment_count, tokens.links.size()));
+      THRONG_REQUIRE(is_range(counter.first_surface, counter.surface_count, tokens.links.size()));
+      THRONG_REQUIRE(are_indices(tokens.get_surfaces(counter), mesh_.surfaces.size()));
+      THRONG_REQUIRE(are_indices(tokens.get_neighbors(counter), tokens.counters.size()));
+      THRONG_REQUIRE(are_indices(tokens.get_segments(counter), segments.size()));
+      for (const uint32_t segment : tokens.get_segments(counter))
+        THRONG_REQUIRE(segments[segment].is_limited());
     }
   }
 
@@ -150,7 +168,8 @@ class WorldValidator {
       THRONG_REQUIRE(has_positive_quantiles(cohort.radius_mm, kMaxBodyRadiusMm));
       THRONG_REQUIRE(cohort.max_radius_mm <= kMaxBodyRadiusMm);
     }
-    THRONG_REQUIRE(agent_count + population_.spawn_points.size() <= kFirstExitCounterId);
+    THRONG_REQUIRE(agent_count + population_.spawn_points.size() <=
+                   get_class_info(EntityClass::kExitCounter).first_id);
   }
 
   void validate_placement() const {

@@ -28,18 +28,13 @@ struct DoorSegment {
   };
 
   /// Segments within kColorRangeMm of each other have different colors, unless they act as one.
-  static constexpr int kColorCount = 16;
+  static constexpr int kColorCount = 15;
   static constexpr int32_t kColorRangeMm = 3500;
 
   Point2 start;
   Point2 end;
-  /// The part along which permits are issued.
-  std::array<Point2, 2> permit_line;
-  /// In persons per second; it may be 0 on a limited segment that no centre can reach.
-  float max_flow = 0;
-  /// Positive if the limit is the capacity of an opening of this width at an exit. Then `max_flow` is scaled
-  /// for each pedestrian by compute_opening_flow_share.
-  float opening_width_mm = 0;
+  /// The part that bodies cover when they cross it; it may be empty.
+  std::array<Point2, 2> usable_line;
   uint32_t level = 0;
   /// The door of the scenario and its index among the closables; kNoIndex for a connector or an exit.
   uint32_t door = kNoIndex;
@@ -50,31 +45,23 @@ struct DoorSegment {
   /// The exit whose `flow_limit` it is; it does not act on those whom another exit removes. Otherwise
   /// kNoIndex.
   uint32_t exit = kNoIndex;
-  /// Segments on one border share their `max_flow` by demand if they have an equal index other than kNoIndex.
-  uint32_t pool = kNoIndex;
+  /// The element of TokenCounters::buckets that limits its flow, or kNoIndex.
+  uint32_t bucket = kNoIndex;
   /// A range of Doors::surfaces: its level, and the connectors that end near it.
   uint32_t first_surface = 0;
   uint32_t surface_count = 0;
   Scope scope = Scope::kEveryone;
-  /// Whether the segments with Scope::kLeaving and those with Scope::kPassing, which each have the whole
-  /// `max_flow` of their part of a door, divide it by demand.
-  bool is_flow_divided = false;
-  uint16_t color = 0;
-  /// A bit for the color of each limit that continues this one in the same opening. A pedestrian may take
-  /// either.
-  uint16_t adjacent_colors = 0;
-  /// The bits of `adjacent_colors` whose limit also overlaps this one, as those of two exits behind one door
-  /// do. A pedestrian may need both permits.
-  uint16_t series_colors = 0;
-  bool is_limited = false;
+  uint8_t color = 0;
   /// Whether both ends are on walls.
   bool is_between_walls = false;
   /// Whether agents can walk round its door, and the segment is more than a radius in front of that door.
   bool has_free_end = false;
-  /// BorderPortal::is_shared, for a segment on the border of an exit.
-  bool is_shared = false;
+
+  bool is_limited() const { return bucket != kNoIndex; }
 
   uint16_t get_color_bit() const { return static_cast<uint16_t>(1U << color); }
+
+  Box2 get_box() const { return make_segment_box(start, end); }
 
   Point2 get_midpoint() const { return interpolate_point(start, end, 0.5); }
 

@@ -17,6 +17,7 @@ enum class EntityClass : uint8_t {
   kPedestrianSpawnPoint,
   kOrigin,
   kExitCounter,
+  kFlowCounter,
   kVehicleSpawnPoint,
   kSignal,
 };
@@ -37,6 +38,7 @@ inline constexpr std::array kEntityClasses = {
     EntityClassInfo{EntityClass::kPedestrianSpawnPoint, "spawn point", EntityKind::kPedestrianSpawnPoint, 0},
     EntityClassInfo{EntityClass::kOrigin, "origin", EntityKind::kPedestrianSpawnPoint, 0xC0000000},
     EntityClassInfo{EntityClass::kExitCounter, "exit counter", EntityKind::kPedestrianSpawnPoint, 0xE0000000},
+    EntityClassInfo{EntityClass::kFlowCounter, "flow counter", EntityKind::kPedestrianSpawnPoint, 0xE8000000},
     EntityClassInfo{EntityClass::kVehicleSpawnPoint, "vehicle spawn point", EntityKind::kVehicleSpawnPoint,
                     0xF0000000},
     EntityClassInfo{EntityClass::kSignal, "signal", EntityKind::kVehicleSpawnPoint, 0xF8000000},

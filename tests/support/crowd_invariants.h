@@ -7,6 +7,7 @@
 
 #include "support/crowd_simulation.h"
 #include "world/doors.h"
+#include "world/entity_class.h"
 
 // Brute-force checks of what the pedestrian rules promise. They read the compiled world, and share no code
 // with the rules.
@@ -245,10 +246,13 @@ inline std::string run_inspected(CrowdSimulation& simulation) {
     simulation.advance_tick();
     if (std::string violation = inspector.find_violation(); !violation.empty()) return violation;
   }
-  if (simulation.get_entities().empty()) return "";
-  const Entity& first = simulation.get_entities().front();
+  std::vector<Entity> remaining = simulation.get_entities();
+  std::erase_if(remaining,
+                [](const Entity& entity) { return get_entity_class(entity) == EntityClass::kFlowCounter; });
+  if (remaining.empty()) return "";
+  const Point3& first = remaining.front().position;
   return fmt::format("tick {}: {} entities remain, the first at ({}, {}, {})", simulation.get_tick(),
-                     simulation.get_entities().size(), first.position.x, first.position.y, first.position.z);
+                     remaining.size(), first.x, first.y, first.z);
 }
 
 }  // namespace throng

@@ -14,6 +14,7 @@ namespace throng {
 namespace {
 
 using Scope = DoorSegment::Scope;
+using DoorPieces = std::vector<DoorPiece>;
 
 /// A door acts on the border of an exit up to this far in front of it, and up to this far beside a wall at
 /// which it ends.
@@ -28,47 +29,49 @@ constexpr double kRoundingMm = 3;
 /// The weight of a border between two exits, which agents cross only if the first does not remove them.
 constexpr double kSharedBorderWeight = 0.25;
 
-double compute_permit_weight(const DoorSegment& segment) {
-  return measure_line(segment.permit_line) * (segment.is_shared ? kSharedBorderWeight : 1);
-}
-
-/// Spreads `flow_limit` times `width_mm` over the permit lines of `segments`.
-void spread_flow(std::span<DoorSegment> segments, const std::optional<double>& flow_limit, double width_mm) {
-  if (!flow_limit) return;
+/// The length of the usable lines of `segments` that are not on a border between two exits.
+double measure_outer_length(std::span<const DoorPiece> segments) {
   double length_mm = 0;
-  for (const DoorSegment& segment : segments) length_mm += compute_permit_weight(segment);
-  for (DoorSegment& segment : segments) {
-    const double share = compute_permit_weight(segment) / std::max(length_mm, 1.0);
-    segment.max_flow = static_cast<float>(*flow_limit * width_mm / kMillimetresPerMetre * share);
-    segment.is_limited = true;
-  }
+  for (const DoorPiece& segment : segments)
+    length_mm += segment.is_shared ? 0 : measure_line(segment.usable_line);
+  return length_mm;
 }
 
-/// The range along `frame` that the permit lines of `segments` cover.
-Range project_permit_lines(std::span<const DoorSegment> segments, const LineFrame& frame) {
+/// The persons per second that `flow_limit` allows on `width_mm`.
+std::optional<double> compute_flow(const std::optional<double>& flow_limit, double width_mm) {
+  return flow_limit ? std::optional(*flow_limit * width_mm / kMillimetresPerMetre) : std::nullopt;
+}
+
+/// Spreads `flow` over the usable lines of `pieces`, and appends them to `group`.
+void append_pieces(DoorPieces pieces, const std::optional<double>& flow, DoorGroup& group) {
+  const auto get_weight = [](const DoorPiece& piece) {
+    return measure_line(piece.usable_line) * (piece.is_shared ? kSharedBorderWeight : 1);
+  };
+  double length_mm = measure_outer_length(pieces);
+  if (length_mm == 0)
+    for (const DoorPiece& piece : pieces) length_mm += get_weight(piece);
+  for (DoorPiece& piece : pieces)
+    piece.flow = flow.value_or(0) * get_weight(piece) / std::max(length_mm, 1.0);
+  group.pieces.insert(group.pieces.end(), pieces.begin(), pieces.end());
+}
+
+/// The range along `frame` that the usable lines of `segments` cover.
+Range project_usable_lines(std::span<const DoorPiece> segments, const LineFrame& frame) {
   Range range = {kMaxCoordinateMm, -kMaxCoordinateMm};
-  for (const DoorSegment& segment : segments) {
-    if (segment.permit_line[0] == segment.permit_line[1]) continue;
-    for (const Point2& point : segment.permit_line) range.add_value(frame.measure_along(point));
+  for (const DoorPiece& segment : segments) {
+    if (segment.usable_line[0] == segment.usable_line[1]) continue;
+    for (const Point2& point : segment.usable_line) range.add_value(frame.measure_along(point));
   }
   return range;
 }
 
-/// The length of the permit lines of `segments` that are not on a border between two exits.
-double measure_outer_length(std::span<const DoorSegment> segments) {
-  double length_mm = 0;
-  for (const DoorSegment& segment : segments)
-    length_mm += segment.is_shared ? 0 : measure_line(segment.permit_line);
-  return length_mm;
-}
-
 /// The rectangle between the door `line`, which agents approach from its left, and those of its `segments` on
 /// a border that are in front of it.
-std::array<Point2, 4> compute_front_corners(const Line& line, std::span<const DoorSegment> segments) {
+std::array<Point2, 4> compute_front_corners(const Line& line, std::span<const DoorPiece> segments) {
   const LineFrame frame(line);
   Range along = {0, frame.get_length()};
   Range across = {0, 0};
-  for (const DoorSegment& segment : segments) {
+  for (const DoorPiece& segment : segments) {
     for (const Point2& point : {segment.start, segment.end}) {
       along.add_value(frame.measure_along(point));
       across.add_value(std::max(frame.measure_across(point), -2 * kRoundingMm));
@@ -116,40 +119,28 @@ class GroupBuilder {
         errors_(errors),
         borders_(scenario, mesh, header.min_radius_mm) {}
 
-  void add_door(std::span<const DoorLine> lines) {
-    const DoorSpec& spec = scenario_.doors[lines[0].door];
+  void add_door_line(const DoorLine& line) {
+    const DoorSpec& spec = scenario_.doors[line.door];
+    // A line that its ends have turned is no wider for that.
     const LineFrame drawn({spec.line[0], spec.line[1]});
-    const size_t first_group = groups.size();
-    groups.emplace_back();
-    for (const DoorLine& line : lines) {
-      for (const DoorPart& part : split_at_exits(line)) {
-        // A line that its ends have turned is no wider for that.
-        const double width_mm = drawn.measure_extent(part.line.line);
-        std::vector<DoorGroup> borders = list_door_borders(part, line);
-        DoorGroup segments = split_line(spec.level, part.line);
-        for (DoorSegment& segment : segments) {
-          if (borders.empty() || part.exit_cell == kNoIndex) continue;
-          segment.scope = Scope::kPassing;
-          segment.exit_cell = part.exit_cell;
-          segment.is_flow_divided = true;
-        }
-        spread_flow(segments, line.flow_limit, width_mm);
-        for (DoorGroup& border : borders) {
-          pool_flow(border, line.flow_limit, width_mm);
-          for (DoorSegment& segment : border) segment.is_flow_divided = part.exit_cell != kNoIndex;
-        }
-        if (!borders.empty()) segments.insert(segments.end(), borders[0].begin(), borders[0].end());
-        groups[first_group].insert(groups[first_group].end(), segments.begin(), segments.end());
-        // Its permits must not admit those who come from the other side.
-        if (borders.size() > 1) groups.push_back(borders[1]);
+    DoorGroup group = {.flow = compute_flow(line.flow_limit, drawn.measure_extent(line.line))};
+    for (const DoorPart& part : split_at_exits(line)) {
+      const std::optional<double> flow = compute_flow(line.flow_limit, drawn.measure_extent(part.line.line));
+      const std::vector<DoorPieces> borders = list_door_borders(part, line);
+      DoorPieces pieces = split_line(spec.level, part.line);
+      for (DoorPiece& piece : pieces) {
+        if (borders.empty() || part.exit_cell == kNoIndex) continue;
+        piece.scope = Scope::kPassing;
+        piece.exit_cell = part.exit_cell;
       }
+      append_pieces(std::move(pieces), flow, group);
+      for (const DoorPieces& border : borders) append_pieces(border, flow, group);
     }
-    for (DoorGroup& group : std::span(groups).subspan(first_group)) {
-      for (DoorSegment& segment : group) {
-        segment.door = lines[0].door;
-        segment.closable = header_.closables.get_door_closable(segment.door);
-      }
+    for (DoorPiece& piece : group.pieces) {
+      piece.door = line.door;
+      piece.closable = header_.closables.get_door_closable(line.door);
     }
+    groups.push_back(std::move(group));
   }
 
   void add_connector(uint32_t connector) {
@@ -159,7 +150,7 @@ class GroupBuilder {
     for (const bool is_to_end : {false, true}) {
       // People cannot wait on a belt.
       if (is_to_end && surface.kind == Surface::Kind::kEscalator) continue;
-      DoorGroup& group = groups.emplace_back();
+      DoorPieces pieces;
       double width_mm = 0;
       for (uint32_t cell = surface.first_cell; cell < surface.first_cell + surface.cell_count; ++cell) {
         for (const Edge& edge : mesh_.get_edges(cell)) {
@@ -167,27 +158,28 @@ class GroupBuilder {
               is_at_to_end(surface, edge) != is_to_end) {
             continue;
           }
-          group.push_back(make_segment(is_to_end ? spec.to.level : spec.from.level, {edge.start, edge.end}));
+          pieces.push_back(make_segment(is_to_end ? spec.to.level : spec.from.level, {edge.start, edge.end}));
           width_mm += compute_distance(edge.start, edge.end);
         }
       }
-      spread_flow(group, spec.flow_limit, width_mm);
+      add_limit(std::move(pieces), compute_flow(spec.flow_limit, width_mm));
     }
   }
 
   void add_exit(uint32_t exit) {
     for (const ExitBorder& border : borders_.get_borders(exit)) {
-      DoorGroup& group = groups.emplace_back(make_border_group(border));
-      for (DoorSegment& segment : group) segment.exit = exit;
+      DoorPieces pieces = make_border_pieces(border);
+      for (DoorPiece& segment : pieces) segment.exit = exit;
       // A side that it shares with another exit is not part of its width, unless it has no other.
-      DoorGroup sides = group;
+      DoorPieces sides = pieces;
       if (measure_outer_length(sides) > 0)
-        std::erase_if(sides, [](const DoorSegment& segment) { return segment.is_shared; });
-      const Line longest = std::ranges::max(sides, {}, [](const DoorSegment& segment) {
-                             return measure_line(segment.permit_line);
-                           }).permit_line;
-      pool_flow(group, scenario_.exits[exit].flow_limit,
-                longest[0] == longest[1] ? 0 : project_permit_lines(sides, LineFrame(longest)).get_length());
+        std::erase_if(sides, [](const DoorPiece& segment) { return segment.is_shared; });
+      const Line longest = std::ranges::max(sides, {}, [](const DoorPiece& segment) {
+                             return measure_line(segment.usable_line);
+                           }).usable_line;
+      const double width_mm =
+          longest[0] == longest[1] ? 0 : project_usable_lines(sides, LineFrame(longest)).get_length();
+      add_limit(std::move(pieces), compute_flow(scenario_.exits[exit].flow_limit, width_mm));
     }
   }
 
@@ -195,17 +187,13 @@ class GroupBuilder {
     ExitBorders merged_borders(scenario_, mesh_, header_.min_radius_mm);
     merged_borders.merge_unlimited_exits();
     for (const ExitOpening& opening : list_exit_openings(scenario_, mesh_, doors, merged_borders, errors_)) {
-      DoorGroup& group =
-          groups.emplace_back(opening.border != nullptr ? make_border_group(*opening.border)
-                                                        : split_line(opening.level, {.line = opening.line}));
-      spread_flow(group, compute_max_opening_flow(opening.width_mm) * opening.flow_factor, opening.width_mm);
-      for (DoorSegment segment : list_inner_segments(opening.border, merged_borders)) {
-        // At the rate per metre of the opening's own width.
-        spread_flow({&segment, 1}, compute_max_opening_flow(opening.width_mm) * opening.flow_factor,
-                    measure_line(segment.permit_line));
-        group.push_back(segment);
-      }
-      for (DoorSegment& segment : group) segment.opening_width_mm = static_cast<float>(opening.width_mm);
+      const double flow_limit = compute_max_opening_flow(opening.width_mm) * opening.flow_factor;
+      add_limit(opening.border != nullptr ? make_border_pieces(*opening.border)
+                                          : split_line(opening.level, {.line = opening.line}),
+                compute_flow(flow_limit, opening.width_mm));
+      groups.back().opening_width_mm = opening.width_mm;
+      for (const DoorPiece& piece : list_inner_segments(opening.border, merged_borders))
+        append_pieces({piece}, compute_flow(flow_limit, measure_line(piece.usable_line)), groups.back());
     }
   }
 
@@ -215,7 +203,7 @@ class GroupBuilder {
     uint32_t group = 0;
     for (const auto& [key, covers] : border_covers_) {
       const ExitBorder* border = key.second;
-      const double length_mm = measure_outer_length(make_border_group(*border)) - kMaxUncoveredMm;
+      const double length_mm = measure_outer_length(make_border_pieces(*border)) - kMaxUncoveredMm;
       std::map<uint32_t, double> door_lengths_mm;
       for (const BorderCover& cover : covers) door_lengths_mm[cover.door] += cover.length_mm;
       const auto add_group = [&](const auto& is_member) {
@@ -245,17 +233,15 @@ class GroupBuilder {
     std::array<Point2, 4> corners;
   };
 
-  /// spread_flow for `segments` on a border, which also share their permits by demand.
-  void pool_flow(std::span<DoorSegment> segments, const std::optional<double>& flow_limit, double width_mm) {
-    spread_flow(segments, flow_limit, width_mm);
-    for (DoorSegment& segment : segments) segment.pool = segment.max_flow > 0 ? pool_count_ : kNoIndex;
-    pool_count_ += flow_limit ? 1 : 0;
+  void add_limit(DoorPieces pieces, const std::optional<double>& flow) {
+    groups.push_back({.flow = flow});
+    append_pieces(std::move(pieces), flow, groups.back());
   }
 
   /// The segments between the exits that are merged behind `border`, which may be null. Agents reach them
   /// through an exit that is closed, or not theirs.
-  DoorGroup list_inner_segments(const ExitBorder* border, const ExitBorders& merged_borders) {
-    DoorGroup segments;
+  DoorPieces list_inner_segments(const ExitBorder* border, const ExitBorders& merged_borders) {
+    DoorPieces segments;
     if (border == nullptr) return segments;
     std::vector<uint32_t> exits;
     const auto add_exits = [&](uint32_t cell, bool is_on_border) {
@@ -289,13 +275,13 @@ class GroupBuilder {
     });
   }
 
-  static DoorSegment make_segment(uint32_t level, const Line& line) {
-    return {.start = line[0], .end = line[1], .permit_line = line, .level = level};
+  static DoorPiece make_segment(uint32_t level, const Line& line) {
+    return {{.start = line[0], .end = line[1], .usable_line = line, .level = level}};
   }
 
-  DoorSegment make_border_segment(const BorderPortal& portal) const {
-    DoorSegment segment = make_segment(mesh_.cells[portal.exit_cell].surface, portal.line);
-    segment.permit_line = portal.usable_line;
+  DoorPiece make_border_segment(const BorderPortal& portal) const {
+    DoorPiece segment = make_segment(mesh_.cells[portal.exit_cell].surface, portal.line);
+    segment.usable_line = portal.usable_line;
     segment.exit_cell = portal.exit_cell;
     segment.source_cell = portal.source_cell;
     segment.is_shared = portal.is_shared;
@@ -303,15 +289,15 @@ class GroupBuilder {
     return segment;
   }
 
-  DoorGroup make_border_group(const ExitBorder& border) const {
-    DoorGroup group;
+  DoorPieces make_border_pieces(const ExitBorder& border) const {
+    DoorPieces group;
     for (const BorderPortal& portal : border.portals) group.push_back(make_border_segment(portal));
     return group;
   }
 
-  static DoorGroup split_line(uint32_t level, const DoorLine& line) {
+  static DoorPieces split_line(uint32_t level, const DoorLine& line) {
     const int count = static_cast<int>(measure_line(line.line) / kMaxConstraintLengthMm) + 1;
-    DoorGroup segments;
+    DoorPieces segments;
     for (int index = 0; index < count; ++index) {
       const Range fractions = {static_cast<double>(index) / count, (index + 1.0) / count};
       segments.push_back(make_segment(level, slice_line(line.line, fractions)));
@@ -418,7 +404,7 @@ class GroupBuilder {
   }
 
   /// The segments of the border of `hit` whose coordinate along `frame` is in `span`.
-  DoorGroup clip_border(const BorderHit& hit, const LineFrame& frame, const Range& span) const {
+  DoorPieces clip_border(const BorderHit& hit, const LineFrame& frame, const Range& span) const {
     const LineFrame door(hit.line);
     // `sign` is 1 for the part in front of the door, and -1 for that behind it.
     const auto clip_line = [&](const Line& line, double sign) {
@@ -431,13 +417,13 @@ class GroupBuilder {
                                  sign * (door.measure_across(line[1]) + 2 * kRoundingMm));
       return fractions.get_length() > 0 ? slice_line(line, fractions) : Line{};
     };
-    DoorGroup segments;
+    DoorPieces segments;
     for (const auto& [line, usable_line, exit_cell, source_cell, is_shared] : hit.border->portals) {
       for (const double sign : {1.0, -1.0}) {
         const BorderPortal clipped = {clip_line(line, sign), clip_line(usable_line, sign), exit_cell,
                                       source_cell, is_shared};
         if (clipped.line[0] == clipped.line[1] || (sign < 0 && !hit.includes_sides)) continue;
-        DoorSegment& segment = segments.emplace_back(make_border_segment(clipped));
+        DoorPiece& segment = segments.emplace_back(make_border_segment(clipped));
         // No body can enter the exit within its radius of a closed door, so routes must not end there.
         segment.has_free_end = hit.has_free_end && door.measure_across(segment.get_midpoint()) >
                                                        header_.max_radius_mm + kArrivalMarginMm;
@@ -448,7 +434,7 @@ class GroupBuilder {
 
   /// The segments that `part` gets on the borders of an exit, for each side from which agents come.
   /// It is a part of `line`.
-  std::vector<DoorGroup> list_door_borders(const DoorPart& part, const DoorLine& line) {
+  std::vector<DoorPieces> list_door_borders(const DoorPart& part, const DoorLine& line) {
     const LineFrame frame(part.line.line);
     std::vector<BorderHit> hits = find_border_hits(part);
     if (2 * frame.get_length() < measure_line(line.line)) {
@@ -463,16 +449,16 @@ class GroupBuilder {
       hit.includes_sides =
           !is_divided && (line.has_free_end || measure_depth_behind(hit) <= kMaxBorderOverhangMm);
     }
-    std::vector<DoorGroup> borders;
-    const auto add_border = [&](const BorderHit& hit, DoorGroup segments) {
+    std::vector<DoorPieces> borders;
+    const auto add_border = [&](const BorderHit& hit, DoorPieces segments) {
       border_covers_[{hit.border->exit, hit.border}].push_back(
           {part.line.door, measure_outer_length(segments), compute_front_corners(hit.line, segments)});
       borders.push_back(std::move(segments));
     };
     for (const BorderHit& hit : hits) {
       const Range span = compute_border_span(part, *hit.border, kMaxBorderOverhangMm);
-      DoorGroup segments = clip_border(hit, frame, compute_border_span(part, *hit.border, kMaxCoordinateMm));
-      const Range usable = project_permit_lines(segments, frame);
+      DoorPieces segments = clip_border(hit, frame, compute_border_span(part, *hit.border, kMaxCoordinateMm));
+      const Range usable = project_usable_lines(segments, frame);
       if (usable.begin >= span.begin - kRoundingMm && usable.end <= span.end + kRoundingMm)
         add_border(hit, std::move(segments));
     }
@@ -504,7 +490,6 @@ class GroupBuilder {
   ExitBorders borders_;
   /// By exit and border; the borders of one exit are in one array.
   std::map<std::pair<uint32_t, const ExitBorder*>, std::vector<BorderCover>> border_covers_;
-  uint32_t pool_count_ = 0;
 };
 
 }  // namespace
@@ -512,11 +497,7 @@ class GroupBuilder {
 DoorGroups list_door_groups(const Scenario& scenario, const WorldHeader& header, const Mesh& mesh,
                             std::span<const DoorLine> lines, CompileErrors& errors) {
   GroupBuilder builder(scenario, header, mesh, errors);
-  for (std::span<const DoorLine> remaining = lines; !remaining.empty();) {
-    const auto door_lines = std::ranges::equal_range(remaining, remaining[0].door, {}, &DoorLine::door);
-    builder.add_door(door_lines);
-    remaining = remaining.subspan(door_lines.size());
-  }
+  for (const DoorLine& line : lines) builder.add_door_line(line);
   for (uint32_t connector = 0; connector < scenario.connectors.size(); ++connector) {
     if (scenario.connectors[connector].flow_limit) builder.add_connector(connector);
   }
@@ -524,7 +505,7 @@ DoorGroups list_door_groups(const Scenario& scenario, const WorldHeader& header,
     if (scenario.exits[exit].flow_limit) builder.add_exit(exit);
   }
   builder.add_exit_openings(lines);
-  std::erase_if(builder.groups, [](const DoorGroup& group) { return group.empty(); });
+  std::erase_if(builder.groups, [](const DoorGroup& group) { return group.pieces.empty(); });
   return {std::move(builder.groups), builder.list_fronts()};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -9,8 +10,23 @@
 
 namespace throng {
 
-/// Segments that act as one: a permit is valid for all of them, and crossing several counts once.
-using DoorGroup = std::vector<DoorSegment>;
+/// A DoorSegment with what only the compiler needs to know of it.
+struct DoorPiece : DoorSegment {
+  /// In persons per second: the part of a limit that routes expect here. The tokens move to the demand.
+  double flow = 0;
+  /// BorderPortal::is_shared, for a piece on the border of an exit.
+  bool is_shared = false;
+};
+
+/// One opening. Its pieces have one limit, a token is valid for all of them, and crossing several counts
+/// once.
+struct DoorGroup {
+  std::vector<DoorPiece> pieces;
+  /// TokenBucket::flow; absent without a limit.
+  std::optional<double> flow;
+  /// TokenBucket::opening_width_mm.
+  double opening_width_mm = 0;
+};
 
 struct DoorGroups {
   std::vector<DoorGroup> groups;
@@ -19,7 +35,7 @@ struct DoorGroups {
 };
 
 /// The segments of the doors, whose `lines` are given, and of the flow limits of connectors and exits. Their
-/// colors and surfaces are not set.
+/// buckets, colors and surfaces are not set.
 ///
 /// An exit would remove agents before they reach a door in or just behind it, so such a door gets segments on
 /// the border of the exit too.

@@ -10,7 +10,7 @@ namespace throng {
 namespace {
 
 /// Exceeds the rounding error of a point on a wall.
-constexpr double kRoundingMm = 2;
+constexpr double kWallRoundingMm = 2;
 /// The part of a door that runs at most this far in front of a wall spans no opening.
 constexpr double kMaxWallOffsetMm = 300;
 /// Exceeds kMaxWallOffsetMm, so that a back wall at about that distance removes no part of a door.
@@ -58,7 +58,7 @@ class WallFitter {
 
   /// The parts of `line` that are on the level and not along a wall, as they are.
   std::vector<Line> list_walkable_parts(const Line& line) const {
-    std::vector<Line> parts = list_open_parts(line, kRoundingMm, kRoundingMm);
+    std::vector<Line> parts = list_open_parts(line, kWallRoundingMm, kWallRoundingMm);
     std::erase_if(parts,
                   [&](const Line& part) { return mesh_.find_cell(level_, get_midpoint(part)) == kNoIndex; });
     return parts;
@@ -66,7 +66,7 @@ class WallFitter {
 
   /// Appends the openings of `source` to `lines`.
   void append_openings(const DoorLine& source, std::vector<DoorLine>& lines) const {
-    for (const Line& piece : list_open_parts(source.line, kRoundingMm)) {
+    for (const Line& piece : list_open_parts(source.line, kWallRoundingMm)) {
       std::vector<Line> openings = list_open_parts(piece, kMaxWallOffsetMm);
       // As in a shallow recess, whose back wall is behind the whole door.
       if (list_open_parts(piece, kMaxRecessDepthMm).empty()) openings = {piece};
@@ -195,7 +195,7 @@ class DoorFitter {
     std::vector<Line> neighbors;
     visit_neighbors(door, [&](uint32_t other) {
       neighbors.push_back(get_drawn_line(scenario_.doors[other]));
-      const Range overlap = frame.project_near_part(neighbors.back(), kRoundingMm);
+      const Range overlap = frame.project_near_part(neighbors.back(), kWallRoundingMm);
       if (other > door || overlap.get_length() <= 2 * kToleranceMm) return;
       const Point2 point = frame.make_point((overlap.begin + overlap.end) / 2);
       if (mesh_.find_cell(spec.level, point) == kNoIndex) return;
@@ -238,7 +238,7 @@ class DoorFitter {
     });
   }
 
-  /// Waiting for the permits of two doors at once would leave some of each unused.
+  /// Only the stricter of two limits in one opening has an effect, so the other needs no counters.
   std::optional<double> select_flow_limit(const DoorLine& line) const {
     std::optional<double> limit = scenario_.doors[line.door].flow_limit;
     const auto get_strictness = [&](const DoorLine& source) {

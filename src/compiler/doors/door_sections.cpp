@@ -1,10 +1,11 @@
 #include "compiler/doors/door_sections.h"
 
-#include <bit>
+#include <array>
 
 #include "base/units.h"
-#include "compiler/doors/adjacent_limits.h"
 #include "compiler/doors/door_groups.h"
+#include "compiler/doors/exit_tiles.h"
+#include "compiler/doors/limit_counters.h"
 #include "compiler/space/surface_outlines.h"
 #include "spatial/box_index.h"
 
@@ -14,10 +15,6 @@ namespace {
 constexpr int32_t kPortalToleranceMm = 3;
 /// A segment acts on the pedestrians of a connector whose edge is this near.
 constexpr int32_t kConnectorRangeMm = 1500;
-
-Box2 get_door_box(const DoorSegment& segment) {
-  return make_segment_box(segment.start, segment.end);
-}
 
 /// Calls `visit(edge index, common length in mm)` for each side of each portal of `level` along `line`.
 template <typename Visitor>
@@ -36,16 +33,36 @@ void visit_portals_along(const Mesh& mesh, uint32_t level, const Line& line, con
                    });
 }
 
-/// Sets Edge::flow_limit_milli of the portals under `segment`.
-void limit_portals(const DoorSegment& segment, const Mesh& mesh, std::span<Edge> edges) {
-  const Line line = {segment.start, segment.end};
-  const double limit_milli = segment.max_flow * 1000 * kMillimetresPerMetre / measure_line(line);
-  visit_portals_along(mesh, segment.level, line, [&](uint32_t index, double length_mm) {
-    Edge& edge = edges[index];
-    if (2 * length_mm < compute_distance(edge.start, edge.end)) return;
-    const auto limit = static_cast<uint32_t>(std::max(std::round(limit_milli), 1.0));
-    edge.flow_limit_milli = edge.flow_limit_milli == 0 ? limit : std::min(edge.flow_limit_milli, limit);
-  });
+/// Sets Edge::flow_limit_milli of the portals under the limited `pieces`. The lines of one row all get its
+/// mean, which makes them one passage: routes to a single leaf would lead people past the others.
+void limit_portals(std::span<const DoorPiece> pieces, std::span<const TokenBucket> buckets, const Mesh& mesh,
+                   std::span<Edge> edges) {
+  struct FlowSum {
+    double flow = 0;
+    double length_mm = 0;
+  };
+  const auto get_row = [&](const DoorPiece& piece) {
+    return buckets[piece.bucket].row != kNoIndex ? buckets[piece.bucket].row : piece.bucket;
+  };
+  std::vector<FlowSum> row_sums(buckets.size());
+  for (const DoorPiece& piece : pieces) {
+    if (!piece.is_limited() || piece.scope == DoorSegment::Scope::kLeaving) continue;
+    row_sums[get_row(piece)].flow += piece.flow;
+    row_sums[get_row(piece)].length_mm += compute_distance(piece.start, piece.end);
+  }
+  for (const DoorPiece& piece : pieces) {
+    if (!piece.is_limited()) continue;
+    const Line line = {piece.start, piece.end};
+    const FlowSum sum = piece.scope == DoorSegment::Scope::kLeaving ? FlowSum{piece.flow, measure_line(line)}
+                                                                    : row_sums[get_row(piece)];
+    const double limit_milli = sum.flow * 1000 * kMillimetresPerMetre / sum.length_mm;
+    visit_portals_along(mesh, piece.level, line, [&](uint32_t index, double length_mm) {
+      Edge& edge = edges[index];
+      if (2 * length_mm < compute_distance(edge.start, edge.end)) return;
+      const auto limit = static_cast<uint32_t>(std::max(std::round(limit_milli), 1.0));
+      edge.flow_limit_milli = edge.flow_limit_milli == 0 ? limit : std::min(edge.flow_limit_milli, limit);
+    });
+  }
 }
 
 /// Sets Edge::opposes_door of the portals under `line`, which is a fitted part of the one-way `door`.
@@ -70,7 +87,7 @@ bool is_in_front(const DoorSegment& segment, const Point2 (&edge)[2], const Poin
 }
 
 /// Sets the range of each of `segments` in the result.
-std::vector<uint32_t> list_segment_surfaces(const Scenario& scenario, std::span<DoorSegment> segments,
+std::vector<uint32_t> list_segment_surfaces(const Scenario& scenario, std::span<DoorPiece> segments,
                                             ThreadPool& pool) {
   std::vector<Box2> boxes;
   for (const ConnectorSpec& connector : scenario.connectors) {
@@ -82,7 +99,7 @@ std::vector<uint32_t> list_segment_surfaces(const Scenario& scenario, std::span<
   for (DoorSegment& segment : segments) {
     segment.first_surface = surfaces.size();
     surfaces.push_back(segment.level);
-    index.visit_boxes(get_door_box(segment).get_grown(kConnectorRangeMm), [&](uint32_t end) {
+    index.visit_boxes(segment.get_box().get_grown(kConnectorRangeMm), [&](uint32_t end) {
       const ConnectorSpec::End& near_end = get_connector_end(scenario, end);
       const uint32_t surface = scenario.levels.size() + end / 2;
       if (near_end.level == segment.level &&
@@ -96,16 +113,27 @@ std::vector<uint32_t> list_segment_surfaces(const Scenario& scenario, std::span<
   return surfaces;
 }
 
-/// Joins `groups`, and gives each the first color that no earlier one in range has.
-std::vector<DoorSegment> color_groups(const Scenario& scenario, std::vector<DoorGroup> groups,
-                                      ThreadPool& pool) {
-  // A door that only counts must not change the permits of others.
-  std::ranges::stable_partition(
-      groups, [](const DoorGroup& group) { return std::ranges::any_of(group, &DoorSegment::is_limited); });
-  std::vector<DoorSegment> segments;
-  for (const DoorGroup& group : groups) segments.insert(segments.end(), group.begin(), group.end());
+/// Appends a bucket for each of `groups` that has a limit, and refers its pieces to it.
+void add_limit_buckets(std::span<DoorGroup> groups, std::vector<TokenBucket>& buckets) {
+  for (DoorGroup& group : groups) {
+    if (!group.flow) continue;
+    for (DoorPiece& piece : group.pieces) piece.bucket = buckets.size();
+    buckets.push_back({.flow = static_cast<float>(*group.flow),
+                       .opening_width_mm = static_cast<float>(group.opening_width_mm)});
+  }
+}
+
+/// Joins `groups`, and gives each the first color that no earlier one in range has, or else the color that is
+/// farthest from it.
+std::vector<DoorPiece> color_groups(const Scenario& scenario, std::vector<DoorGroup> groups,
+                                    ThreadPool& pool) {
+  // A door that only counts must not change the colors of the limits.
+  std::ranges::stable_partition(groups, [](const DoorGroup& group) { return group.flow.has_value(); });
+  std::vector<DoorPiece> segments;
+  for (const DoorGroup& group : groups)
+    segments.insert(segments.end(), group.pieces.begin(), group.pieces.end());
   std::vector<Box2> boxes(segments.size());
-  std::ranges::transform(segments, boxes.begin(), get_door_box);
+  std::ranges::transform(segments, boxes.begin(), &DoorSegment::get_box);
   const BoxIndex index(boxes, pool);
   const auto get_elevation = [&](const DoorSegment& segment) {
     return scenario.levels[segment.level].elevation_mm;
@@ -121,19 +149,23 @@ std::vector<DoorSegment> color_groups(const Scenario& scenario, std::vector<Door
            std::ranges::find_first_of(own_surfaces, get_surfaces(other)) != own_surfaces.end();
   };
   for (size_t first = 0; const DoorGroup& group : groups) {
-    uint32_t used_colors = 0;
-    for (const DoorSegment& segment : std::span(segments).subspan(first, group.size())) {
-      index.visit_boxes(get_door_box(segment).get_grown(DoorSegment::kColorRangeMm), [&](uint32_t other) {
-        if (other < first && is_in_vertical_range(segment, segments[other]))
-          used_colors |= 1U << segments[other].color;
+    const std::span<DoorPiece> members = std::span(segments).subspan(first, group.pieces.size());
+    std::array<int64_t, DoorSegment::kColorCount> squared_distances{};
+    squared_distances.fill(INT64_MAX);
+    for (const DoorSegment& segment : members) {
+      index.visit_boxes(segment.get_box().get_grown(DoorSegment::kColorRangeMm), [&](uint32_t other) {
+        if (other >= first || !is_in_vertical_range(segment, segments[other])) return;
+        int64_t& nearest = squared_distances[segments[other].color];
+        nearest = std::min(nearest,
+                           compute_squared_distance(segment.get_midpoint(), segments[other].get_midpoint()));
       });
     }
-    const size_t color = std::countr_one(used_colors);
-    for (DoorSegment& segment : std::span(segments).subspan(first, group.size()))
-      segment.color = color < DoorSegment::kColorCount ? color : first % DoorSegment::kColorCount;
-    first += group.size();
+    const auto color =
+        static_cast<uint8_t>(std::ranges::max_element(squared_distances) - squared_distances.begin());
+    for (DoorSegment& segment : members) segment.color = color;
+    first += members.size();
   }
-  std::vector<DoorSegment> sorted;
+  std::vector<DoorPiece> sorted;
   for (const uint32_t segment : index.get_curve_order()) sorted.push_back(segments[segment]);
   return sorted;
 }
@@ -163,18 +195,23 @@ void add_door_sections(const Scenario& scenario, const WorldHeader& header, std:
                        MeshArrays& arrays, WorldFileWriter& writer, CompileErrors& errors, ThreadPool& pool) {
   const Mesh mesh = arrays.get_view();
   auto [groups, fronts] = list_door_groups(scenario, header, mesh, lines, errors);
-  std::vector<DoorSegment> segments = color_groups(scenario, std::move(groups), pool);
-  mark_adjacent_limits(mesh, segments, pool);
-  for (const DoorSegment& segment : segments) {
-    if (segment.is_limited) limit_portals(segment, mesh, arrays.edges);
-  }
+  TokenTables tokens;
+  add_limit_buckets(groups, tokens.buckets);
+  std::vector<DoorPiece> pieces = color_groups(scenario, std::move(groups), pool);
+  std::vector<uint32_t> surfaces = list_segment_surfaces(scenario, pieces, pool);
+  add_limit_counters(mesh, pieces, surfaces, tokens, pool);
+  add_capacity_counters(scenario, header, mesh, tokens, errors);
+  limit_portals(pieces, tokens.buckets, mesh, arrays.edges);
   for (const DoorLine& line : lines) {
     const DoorSpec& door = scenario.doors[line.door];
     if (door.is_oneway) mark_opposed_portals(door, line.line, mesh, arrays.edges);
   }
-  writer.add_section(Doors::kSurfaceSection, list_segment_surfaces(scenario, segments, pool));
-  writer.add_section(Doors::kSegmentSection, std::move(segments));
+  writer.add_section(Doors::kSurfaceSection, std::move(surfaces));
+  writer.add_section(Doors::kSegmentSection, std::vector<DoorSegment>(pieces.begin(), pieces.end()));
   writer.add_section(Doors::kFrontSection, std::move(fronts));
+  writer.add_section(TokenCounters::kBucketSection, std::move(tokens.buckets));
+  writer.add_section(TokenCounters::kCounterSection, std::move(tokens.counters));
+  writer.add_section(TokenCounters::kLinkSection, std::move(tokens.links));
 }
 
 }  // namespace throng

@@ -14,7 +14,8 @@ namespace throng {
 std::vector<std::vector<Segment>> list_missing_portals(const Scenario& scenario, const Mesh& mesh,
                                                        std::span<const DoorLine> lines);
 
-/// Adds the sections that Doors reads, and marks the limited and the one-way portals of `arrays`.
+/// Adds the sections that Doors and TokenCounters read, and marks the limited and the one-way portals of
+/// `arrays`.
 void add_door_sections(const Scenario& scenario, const WorldHeader& header, std::span<const DoorLine> lines,
                        MeshArrays& arrays, WorldFileWriter& writer, CompileErrors& errors, ThreadPool& pool);
 

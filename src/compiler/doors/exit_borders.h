@@ -52,6 +52,8 @@ class ExitBorders {
   /// The exit that `exit` is merged into, or itself.
   uint32_t get_merged_exit(uint32_t exit) const { return merged_exits_[exit]; }
 
+  bool is_in_merged_exit(uint32_t cell, uint32_t exit) const;
+
   std::span<const ExitBorder> get_borders(uint32_t exit);
 
   /// Whether some group or source can walk to `cell` without entering an exit.
@@ -63,7 +65,6 @@ class ExitBorders {
 
  private:
   bool is_in_exit(uint32_t cell) const { return mesh_.is_in_exit(cell, scenario_.exits.size()); }
-  bool is_in_merged_exit(uint32_t cell, uint32_t exit) const;
   /// BorderPortal::is_shared of `edge`, which leads out of an exit.
   bool is_shared_edge(const Edge& edge) const;
   /// The ranges along `edge` of `cell`, in millimetres, at which walls let a centre cross it.

@@ -16,13 +16,13 @@ struct ExitOpening {
   const ExitBorder* border = nullptr;
   Line line;
   double width_mm = 0;
-  /// From 1. It rises with the distance by which the exit reaches into the room, so that an opening turns
-  /// into an area without a jump in the flow.
+  /// From 1. Without a doorway it rises with the distance by which the exit reaches into the room, so that an
+  /// opening turns into an area without a jump in the flow.
   double flow_factor = 1;
 };
 
 /// The openings of the exits that have no `flow_limit`, except those in which one of `doors` has one. Warns
-/// of an exit that covers a doorway and is too large to keep its capacity.
+/// of an exit that is much wider than a doorway that it covers.
 std::vector<ExitOpening> list_exit_openings(const Scenario& scenario, const Mesh& mesh,
                                             std::span<const DoorLine> doors, ExitBorders& borders,
                                             CompileErrors& errors);

@@ -81,8 +81,9 @@ class ExitTiling {
     return weights_.size() <= kMaxTileCount;
   }
 
-  /// The tickets start along the border through which pedestrians enter, or else in the first tile.
-  void append_counters(uint64_t capacity, std::vector<ExitCounter>& counters) {
+  /// The tokens start along the border through which pedestrians enter, or else in the first tile.
+  void append_counters(uint64_t capacity, TokenTables& tables) {
+    std::vector<TokenCounter>& counters = tables.counters;
     std::map<Point2, uint32_t> indices;
     uint64_t total_weight = 0;
     for (const auto& [tile, weight] : weights_) {
@@ -92,26 +93,30 @@ class ExitTiling {
     if (total_weight == 0) total_weight = weights_.begin()->second = 1;
     uint64_t weight_sum = 0;
     for (const auto& [tile, weight] : weights_) {
-      ExitCounter& counter = counters.emplace_back(place_counter(tile).value_or(ExitCounter()));
-      const uint64_t first_ticket = capacity * weight_sum / total_weight;
+      TokenCounter& counter = counters.emplace_back(place_counter(tile).value_or(TokenCounter()));
+      const uint64_t first_token = capacity * weight_sum / total_weight;
       weight_sum += weight;
-      counter.initial_count = static_cast<uint32_t>(capacity * weight_sum / total_weight - first_ticket);
-      for (size_t side = 0; side < counter.neighbors.size(); ++side) {
-        const auto neighbor = indices.find(add_offset(tile, kNeighborOffsets[side]));
-        counter.neighbors[side] = neighbor == indices.end() ? kNoIndex : neighbor->second;
+      counter.initial_count = static_cast<uint32_t>(capacity * weight_sum / total_weight - first_token);
+      counter.bucket = tables.buckets.size();
+      counter.first_neighbor = tables.links.size();
+      for (const Point2& offset : kNeighborOffsets) {
+        const auto neighbor = indices.find(add_offset(tile, offset));
+        if (neighbor != indices.end()) tables.links.push_back(neighbor->second);
       }
+      counter.neighbor_count = tables.links.size() - counter.first_neighbor;
     }
+    tables.buckets.push_back({.exit = exit_});
   }
 
  private:
   /// Absent if `tile` has no walkable space.
-  std::optional<ExitCounter> place_counter(const Point2& tile) const {
+  std::optional<TokenCounter> place_counter(const Point2& tile) const {
     const Box2 box = get_exit_tile_box(tile);
-    std::optional<ExitCounter> counter;
+    std::optional<TokenCounter> counter;
     mesh_.visit_cells(level_, box, [&](uint32_t cell) {
       if (counter) return;
       const Point3 corner = mesh_.get_cell_box(cell).min;
-      counter = {{std::max(corner.x, box.min.x), std::max(corner.y, box.min.y), corner.z}, cell, exit_};
+      counter = {{std::max(corner.x, box.min.x), std::max(corner.y, box.min.y), corner.z}, cell};
     });
     return counter;
   }
@@ -142,17 +147,16 @@ std::map<uint32_t, std::vector<uint32_t>> list_exit_cells(const Scenario& scenar
 
 }  // namespace
 
-std::vector<ExitCounter> build_exit_counters(const Scenario& scenario, const WorldHeader& header,
-                                             const Mesh& mesh, CompileErrors& errors) {
+void add_capacity_counters(const Scenario& scenario, const WorldHeader& header, const Mesh& mesh,
+                           TokenTables& tables, CompileErrors& errors) {
   // One step can carry a pedestrian across a thin exit.
   const auto margin_mm = static_cast<int32_t>(header.max_speed_mm_per_s / kTicksPerSecond) + kStepMarginMm;
-  std::vector<ExitCounter> counters;
   for (const auto& [exit, cells] : list_exit_cells(scenario, mesh)) {
     const AreaSpec& spec = scenario.exits[exit];
     ExitTiling tiling(mesh, exit, spec.level);
     if (std::ranges::all_of(cells, [&](uint32_t cell) { return tiling.add_cell(cell, margin_mm); }) &&
         tiling.connect_parts()) {
-      tiling.append_counters(spec.capacity.value_or(0), counters);
+      tiling.append_counters(spec.capacity.value_or(0), tables);
       continue;
     }
     errors.add_error(spec.name,
@@ -160,7 +164,6 @@ std::vector<ExitCounter> build_exit_counters(const Scenario& scenario, const Wor
                      "with the ways between its parts; draw only its entrance, or one exit for each part",
                      kMaxTileCount, kExitTileMm / 1000.0);
   }
-  return counters;
 }
 
 }  // namespace throng

@@ -1,15 +1,14 @@
 #pragma once
 
-#include <vector>
-
 #include "compiler/compile_errors.h"
-#include "world/exit_counters.h"
+#include "compiler/doors/token_tables.h"
 #include "world/world.h"
 
 namespace throng {
 
-/// The counters of the exits with a capacity. Adds an error for one that is too large or not connected.
-std::vector<ExitCounter> build_exit_counters(const Scenario& scenario, const WorldHeader& header,
-                                             const Mesh& mesh, CompileErrors& errors);
+/// Appends the buckets and the counters of the exits with a capacity. Adds an error for one that is too large
+/// or not connected.
+void add_capacity_counters(const Scenario& scenario, const WorldHeader& header, const Mesh& mesh,
+                           TokenTables& tables, CompileErrors& errors);
 
 }  // namespace throng

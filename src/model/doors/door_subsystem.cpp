@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "model/doors/flow_limits.h"
+#include "model/doors/metered_queues.h"
+
 namespace throng {
 namespace {
 
@@ -23,27 +26,22 @@ std::set<std::pair<uint32_t, uint32_t>> list_exit_zones(const World& world) {
 }  // namespace
 
 DoorSubsystem::DoorSubsystem(const RunRules& rules)
-    : rules_(rules), permit_pools_(rules.doors), exit_zones_(list_exit_zones(*rules.world)) {}
+    : admission_(*rules.world, EntityClass::kFlowCounter),
+      has_stated_limits_(std::ranges::any_of(admission_.get_tables().buckets, &TokenBucket::is_stated_limit)),
+      exit_zones_(list_exit_zones(*rules.world)) {}
 
-uint64_t DoorSubsystem::get_max_wait_ticks() const {
-  uint64_t max_passage_ticks = 0;
-  for (const DoorSegment& segment : rules_.doors.segments) {
-    if (segment.max_flow == 0) continue;
-    // A segment that is narrower than a body shares its permits with those beside it.
-    const double length_mm = compute_distance(segment.permit_line[0], segment.permit_line[1]);
-    const double flow =
-        segment.max_flow * std::max(1.0, 2 * rules_.world->get_header().min_radius_mm / length_mm);
-    max_passage_ticks = std::max(max_passage_ticks, static_cast<uint64_t>(kTicksPerSecond / flow));
-  }
-  return max_passage_ticks;
+void DoorSubsystem::create_entities(const Box3& box, std::vector<Entity>& entities) const {
+  admission_.create_counters(box, entities);
 }
 
-Bytes DoorSubsystem::encode_section(const SectionEncodeCall& call) const {
-  return PermitPools::encode_table(call.sums);
-}
-
-std::shared_ptr<const void> DoorSubsystem::load_section(const SectionLoadCall& call) const {
-  return std::make_shared<const Table>(permit_pools_.load_table(call.bytes));
+void DoorSubsystem::prepare_step(const StepCall& step_call) const {
+  const PedestrianCall call(step_call);
+  Buffers& buffers = call.get_buffers<DoorSubsystem>();
+  admission_.list_counters(call, buffers.counters);
+  step_flow_counters(call, admission_, buffers.counters, buffers.waiting_slots);
+  choose_leaves(call, admission_, buffers.counters, buffers.leaf_directions);
+  if (has_stated_limits_ && is_metered_level_due(call.tick))
+    update_metered_levels(call, buffers.waiting_slots);
 }
 
 }  // namespace throng

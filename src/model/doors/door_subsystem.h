@@ -2,32 +2,37 @@
 
 #include <set>
 #include <utility>
+#include <vector>
 
-#include "model/core/run_rules.h"
-#include "model/doors/permit_pools.h"
+#include "model/admission/admission_rule.h"
+#include "model/doors/leaf_choice.h"
 
 namespace throng {
 
-/// The run-wide data of doors and flow limits. The pedestrians' step applies it through DoorStep.
+/// The counters of the flow limits. The pedestrians' step applies their grants through DoorStep.
 class DoorSubsystem : public Subsystem {
  public:
   static constexpr SubsystemId kId = SubsystemId::kDoors;
-  using Table = PermitPools::Table;
+
+  struct Buffers {
+    std::vector<const Entity*> counters;
+    std::vector<uint32_t> waiting_slots;
+    /// Sorted by slot.
+    std::vector<LeafDirection> leaf_directions;
+  };
 
   explicit DoorSubsystem(const RunRules& rules);
 
-  const PermitPools& get_permit_pools() const { return permit_pools_; }
-
   bool is_zone_in_exit(uint32_t zone, uint32_t exit) const { return exit_zones_.contains({exit, zone}); }
 
-  /// The longest interval between two permits of one door.
-  uint64_t get_max_wait_ticks() const override;
-  Bytes encode_section(const SectionEncodeCall& call) const override;
-  std::shared_ptr<const void> load_section(const SectionLoadCall& call) const override;
+  uint64_t get_max_wait_ticks() const override { return admission_.get_max_wait_ticks(); }
+  void create_entities(const Box3& box, std::vector<Entity>& entities) const override;
+  /// Steps the owned counters, and updates the DoorState and the leaf of each owned pedestrian.
+  void prepare_step(const StepCall& call) const override;
 
  private:
-  const RunRules& rules_;
-  PermitPools permit_pools_;
+  AdmissionRule admission_;
+  bool has_stated_limits_;
   /// Each exit with each zone that overlaps it.
   std::set<std::pair<uint32_t, uint32_t>> exit_zones_;
 };

@@ -1,11 +1,8 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
-#include "model/core/run_rules.h"
-#include "world/exit_counters.h"
-#include "world/world.h"
+#include "model/admission/admission_rule.h"
 
 // The rules of exits with a capacity (docs/model.md#exits-with-a-capacity).
 
@@ -31,20 +28,19 @@ class ExitCapacities : public Subsystem {
 
   bool has_capacity(uint32_t exit) const { return std::ranges::binary_search(exits_, exit); }
 
-  /// A ticket passes one counter per tick.
-  uint64_t get_max_wait_ticks() const override { return counters_.size(); }
+  uint64_t get_max_wait_ticks() const override { return admission_.get_max_wait_ticks(); }
   void create_entities(const Box3& box, std::vector<Entity>& entities) const override;
   /// Steps the owned counters, and lists the admissions.
   void prepare_step(const StepCall& call) const override;
   /// Removes the admitted pedestrians.
   void step_entities(const StepCall& call) const override;
-  /// The previous section, and the exits that have no ticket left in the whole world.
+  /// The previous section, and the exits that have no token left in the whole world.
   Bytes encode_section(const SectionEncodeCall& call) const override;
   /// The events that close the full exits.
   std::vector<Event> list_section_events(ByteSpan bytes) const override;
 
  private:
-  std::span<const ExitCounter> counters_;
+  AdmissionRule admission_;
   /// Those with a capacity, ascending.
   std::vector<uint32_t> exits_;
 };

@@ -51,6 +51,11 @@ inline constexpr float kBrakingMm = 1.26F;
 inline constexpr float kQueuedStepMm = 30;
 inline constexpr float kQueuedWeight = 2.17F;
 
+/// In the queue of a stated flow limit, the forward step falls to zero as the front weight rises between
+/// these two values.
+inline constexpr float kMeteredFreeWeight = 4;
+inline constexpr float kMeteredJamWeight = 4.5F;
+
 /// With at least kQuantizedNeighborCount neighbours and a free step of kQuantizedFreeStepMm, a step changes
 /// by multiples of kStepQuantumMm per axis, which keeps deltas small.
 inline constexpr float kStepQuantumMm = 5;

@@ -10,9 +10,9 @@
 
 namespace throng {
 
-/// Entity::timer holds the permits and recent crossings of nearby doors (doors.h). Without this flag,
+/// Entity::timer holds a DoorState. Without this flag,
 /// Entity::timer is the tick at which pre-movement ends.
-inline constexpr uint8_t kDoorMemoryFlag = kTimerReusedFlag;
+inline constexpr uint8_t kDoorStateFlag = kTimerReusedFlag;
 
 /// The pedestrian steps backwards to let an opposed stream pass.
 inline constexpr uint8_t kRetreatingFlag = 0x40;

@@ -149,7 +149,7 @@ class PedestrianStepper {
     const size_t count = block.agent_count;
     context_.surroundings.load_barriers(*context_.terrain, block, call_.pedestrians.obstacle_range_mm,
                                         call_.pedestrians.near_range_mm + kRangeMarginMm);
-    if (!context_.surroundings.get_doors().empty()) doors_.grant_permits(block);
+    if (block.flagged_lanes != 0 || !context_.surroundings.get_doors().empty()) doors_.apply_limits(block);
     if (!clearances_.empty() && clearances_.front().slot <= block.slots[count - 1]) apply_clearances();
     backing_simd_lanes_ = 0;
     const bool has_wide_agents = block.wide_lanes != 0;
@@ -360,7 +360,7 @@ class PedestrianStepper {
 
     const uint32_t exit =
         is_in_exit || walk.exit_cell_count != 0 ? call_.find_reached_exit(agent, walk) : kNoIndex;
-    if (has_lane(context_.surroundings.get_door_lanes(), simd_lane) || (agent.flags & kDoorMemoryFlag) != 0)
+    if (has_lane(context_.surroundings.get_door_lanes(), simd_lane) || (agent.flags & kDoorStateFlag) != 0)
       doors_.record_step(agent, origin, exit != kNoIndex, call_.output.tally.door_counts);
     // The counters of an exit with a capacity admit it in a later step.
     if (exit == kNoIndex || rules_.get_subsystem<ExitCapacities>().has_capacity(exit)) return;

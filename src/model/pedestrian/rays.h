@@ -3,7 +3,7 @@
 #include "model/pedestrian/terrain.h"
 #include "spatial/heading.h"
 
-// Straight lines through the walkable space. They pass every edge that a pedestrian could, with a permit.
+// Straight lines through the walkable space. They pass every edge that a pedestrian could, with a grant.
 
 namespace throng {
 

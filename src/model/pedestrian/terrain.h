@@ -15,7 +15,7 @@ namespace throng {
 /// How a barrier acts on a pedestrian on its left.
 enum class Passability : uint8_t {
   kOpen,
-  /// A door segment with a flow limit: passable with a permit.
+  /// A door segment with a flow limit: passable with a grant.
   kLimited,
   /// Impassable but transparent: the entry of a closed connector, or an escalator against its direction.
   kBlocked,
@@ -48,13 +48,15 @@ class Terrain {
 
   bool is_in_exit(uint32_t cell) const { return mesh_.is_in_exit(cell, exit_count_); }
 
+  bool is_wall(const DoorSegment& segment) const { return doors_.is_wall(mesh_, closures_, segment); }
+
   /// `barrier` belongs to `surface`.
   Passability classify_barrier(uint32_t surface, const Barrier& barrier) const {
     if (barrier.portal_edge != kNoIndex) return classify_edge(surface, mesh_.edges[barrier.portal_edge]);
     if (barrier.door_segment == kNoIndex) return Passability::kWall;
     const DoorSegment& segment = doors_.segments[barrier.door_segment];
-    if (doors_.is_wall(mesh_, closures_, segment)) return Passability::kWall;
-    return segment.is_limited ? Passability::kLimited : Passability::kOpen;
+    if (is_wall(segment)) return Passability::kWall;
+    return segment.is_limited() ? Passability::kLimited : Passability::kOpen;
   }
 
   /// `edge` belongs to a cell of `surface`. Doors are no edges.
@@ -72,8 +74,7 @@ class Terrain {
     barriers_.visit_barriers(surface, make_segment_box(from, to), [&](const Barrier& barrier) {
       if (barrier.door_segment == kNoIndex) return;
       const DoorSegment& door = doors_.segments[barrier.door_segment];
-      if (barrier.start == door.start && doors_.is_wall(mesh_, closures_, door) && door.is_crossed(from, to))
-        visit(door);
+      if (barrier.start == door.start && is_wall(door) && door.is_crossed(from, to)) visit(door);
     });
   }
 

@@ -21,7 +21,7 @@ static_assert(is_progress_sampled(kWindowTicks) && 4 * uint64_t{kWindowTicks} < 
 constexpr float kMinWalkingFraction = 0.1F;
 /// Set in the Entity::flags of a pedestrian that was impeded in a sample of the current window.
 constexpr uint8_t kImpededFlag = 0x20;
-static_assert((kImpededFlag & (kDoorMemoryFlag | kRetreatingFlag | kPassingFlag)) == 0);
+static_assert((kImpededFlag & (kDoorStateFlag | kRetreatingFlag | kPassingFlag)) == 0);
 
 /// Whether `agent` counts for StepTally::active_count.
 bool is_active(const Entity& agent) {

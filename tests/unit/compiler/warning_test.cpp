@@ -7,6 +7,7 @@
 namespace throng {
 namespace {
 
+using testing::AllOf;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
@@ -84,14 +85,20 @@ TEST(Warnings, DoorThatAnExitBypasses) {
 }
 
 TEST(Warnings, ExitThatReachesThroughItsDoorway) {
-  const auto list_exit_warnings = [&](double min_x) {
+  const auto list_exit_warnings = [&](double min_x, double overlap = 0, double max_x = 21) {
     return list_warnings(
         {{"levels", make_level("POLYGON ((0 0, 20 0, 20 4, 21 4, 21 5, 20 5, 20 10, 0 10))")},
-         {"exits", fmt::format("[{{id: e, area: {}}}]", format_rectangle(min_x, 4, 21, 5))}});
+         {"exits",
+          fmt::format("[{{id: e, area: {}}}]", format_rectangle(min_x, 4 - overlap, max_x, 5 + overlap))}});
   };
-  for (const double min_x : {20.5, 20.0, 19.9, 19.5}) EXPECT_THAT(list_exit_warnings(min_x), IsEmpty());
-  EXPECT_THAT(list_exit_warnings(19.2),
-              ElementsAre(HasSubstr("'e': the exit reaches 0.8 m in front of the doorway")));
+  for (const double min_x : {20.5, 20.0, 19.9, 19.5, 19.2, 18.0})
+    EXPECT_THAT(list_exit_warnings(min_x), IsEmpty());
+  EXPECT_THAT(list_exit_warnings(18, 1),
+              ElementsAre(AllOf(HasSubstr("'e': the exit reaches 2.0 m in front of the doorway"),
+                                HasSubstr("has the capacity of the doorway's 1.0 m"))));
+  EXPECT_THAT(list_exit_warnings(19.2, 1, 20),
+              ElementsAre(AllOf(HasSubstr("'e': the exit reaches 0.8 m in front of the doorway"),
+                                HasSubstr("more agents leave than the doorway's 1.0 m would pass"))));
 }
 
 TEST(Warnings, PillarDrawnAsAPolygon) {

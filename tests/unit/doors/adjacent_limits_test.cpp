@@ -1,7 +1,6 @@
-#include <gtest/gtest-spi.h>
-
 #include "random_sketch.h"
 #include "support/new_model_check.h"
+#include "world/token_counters.h"
 
 // Limited doors or exits side by side pass their sum, and each at most its own limit.
 
@@ -56,8 +55,7 @@ TEST(AdjacentLimits, BackWallOfARecessRemovesNoPartOfADoor) {
   for (const uint32_t seed : list_test_seeds(30)) {
     const auto world = compile_test_world(make_divided_doorway(seed, true, 0.4).format_scenario(600));
     double flow = 0;
-    for (const DoorSegment& segment : Doors(world->get_file()).segments)
-      flow += segment.scope == DoorSegment::Scope::kLeaving ? segment.max_flow : 0;
+    for (const TokenCounter& counter : TokenCounters(world->get_file()).counters) flow += counter.flow;
     EXPECT_NEAR(flow, 0.96, 0.01) << "seed " << seed;
   }
 }
@@ -130,9 +128,9 @@ TEST(AdjacentLimits, DoorOnAnExitKeepsItsLimitIfOneGroupWalksThroughThatExit) {
   EXPECT_GE(ratio, 0.85);
 }
 
-TEST(KnownIssueTest, DoorAtTheFarEdgeOfADeepExitKeepsItsLimitIfOneGroupWalksThroughThatExit) {
+TEST(AdjacentLimits, DoorAtTheFarEdgeOfADeepExitKeepsItsLimitIfOneGroupWalksThroughThatExit) {
   const double ratio = measure_divided_flow_ratio(7.5, 7.5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(ratio, 1.05), "ratio");
+  EXPECT_NEAR(ratio, 1, 0.05);
 }
 
 TEST(AdjacentLimits, QueueBehindAWallDoesNotLowerTheFlowOfADoorOnAnExit) {
@@ -163,14 +161,14 @@ TEST(AdjacentLimits, QueueBehindAWallDoesNotLowerTheFlowOfADoorOnAnExit) {
   check_steps_with_new_models(world, make_run_definition(*world), 200);
 }
 
-TEST(KnownIssueTest, TwoLimitedExitsSideBySidePassTheirSumToACrowdFromOneSide) {
+TEST(AdjacentLimits, TwoLimitedExitsSideBySidePassTheirSumToACrowdFromOneSide) {
   ScenarioSketch sketch;
   sketch.add_level("floor", 0, {make_box(0, -2, 20, 10), make_box(-1, -3, 8, 0), make_box(12, -3, 21, 0)});
   sketch.add_area("exits", "west", "floor", make_box(8, -2, 10, 0), "flow_limit: 1.33");
   sketch.add_area("exits", "east", "floor", make_box(10, -2, 12, 0), "flow_limit: 1.33");
   sketch.add_area("groups", "crowd", "floor", make_box(13, 1, 20, 10), "count: 100");
   const double ratio = run_sketch(sketch).get_flow() / (4 * 1.33);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(ratio, 0.9), "ratio");
+  EXPECT_NEAR(ratio, 1, 0.05);
 }
 
 }  // namespace

@@ -161,6 +161,7 @@ TEST(RandomBuildings, OnlyPedestriansWithoutAnOpenRouteRemain) {
     const CoordinateFrame frame = parse_catalog(simulation.get_model().get_world().get_catalog_bytes()).frame;
     std::string violations;
     for (const Entity& agent : simulation.get_entities()) {
+      if (!agent.is_agent()) continue;
       const auto [x, y] = building.get_sketch().undo_rotation(
           {static_cast<double>(frame.origin_x_mm + agent.position.x) / kMillimetresPerMetre,
            static_cast<double>(frame.origin_y_mm + agent.position.y) / kMillimetresPerMetre});

@@ -54,7 +54,7 @@ TEST(ConnectorSlope, ALimitedDoorAtTheEndOfANearlyVerticalConnectorIsPassed) {
         const SketchOutcome outcome = run_sketch(sketch);
         ASSERT_EQ(outcome.removal_ticks.size(), 3);
         EXPECT_EQ(outcome.count_door_crossings(), 3);
-        // Two intervals between permits are 17 s.
+        // Two intervals between grants are 17 s.
         EXPECT_GT(outcome.removal_ticks.back() - outcome.removal_ticks.front(), 12 * kTicksPerSecond);
       }
     }

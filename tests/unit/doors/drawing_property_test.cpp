@@ -53,7 +53,7 @@ Outcome run_scenario(const std::string& scenario, uint32_t door_count = 1) {
 }
 
 /// Checks that the flow is at least 85% of the limit, and that no interval has more than its share and the
-/// few who hold a permit at its start.
+/// few who hold a grant at its start.
 void expect_flow_at_limit(std::span<const Tick> ticks, double width) {
   constexpr double kBurstCount = 4;
   ASSERT_EQ(ticks.size(), kAgentCount);

@@ -2,6 +2,7 @@
 
 #include "random_sketch.h"
 #include "support/new_model_check.h"
+#include "world/token_counters.h"
 
 // An exit passes its stated or implied flow, whatever else is drawn near it.
 
@@ -121,7 +122,7 @@ TEST(ExitFlow, LimitIsReachedFromOneSide) {
   }
 }
 
-TEST(ExitFlow, DemandForPermitsDependsOnlyOnCommittedState) {
+TEST(ExitFlow, TokensDependOnlyOnCommittedState) {
   const auto world = compile_test_world(make_island(1).format_scenario(600));
   check_steps_with_new_models(world, make_run_definition(*world), 260);
 }
@@ -223,10 +224,9 @@ TEST(ExitFlow, PillarOnTheBorderLeavesItOneOpening) {
     const double x = -sketch.draw_length(0.6, 0.9);
     add_hall(sketch, {make_box(x, 1.4, x + 0.3, 1.7)});
     const auto world = compile_test_world(sketch.format_scenario(600));
-    const Doors doors(world->get_file());
-    ASSERT_FALSE(doors.segments.empty());
-    for (const DoorSegment& segment : doors.segments)
-      EXPECT_NEAR(segment.opening_width_mm, 4000, 10) << "seed " << seed;
+    const TokenCounters tokens(world->get_file());
+    ASSERT_EQ(tokens.buckets.size(), 1) << "seed " << seed;
+    EXPECT_NEAR(tokens.buckets[0].opening_width_mm, 4000, 10) << "seed " << seed;
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include "support/crowd_scenarios.h"
 #include "support/crowd_simulation.h"
-#include "world/doors.h"
+#include "world/token_counters.h"
 
 // A doorway keeps its capacity wherever its exit is drawn.
 
@@ -90,7 +90,7 @@ TEST(ExitOpening, FiveCentimetresOfDepthRaiseTheLimitByUnderAQuarter) {
     sketch.add_individuals("visitor", "floor", {{-5, 0}});
     const auto world = compile_test_world(sketch.format_scenario(600));
     double flow = 0;
-    for (const DoorSegment& segment : Doors(world->get_file()).segments) flow += segment.max_flow;
+    for (const TokenCounter& counter : TokenCounters(world->get_file()).counters) flow += counter.flow;
     return flow;
   };
   for (int depth_cm = 50; depth_cm < 95; depth_cm += 5)

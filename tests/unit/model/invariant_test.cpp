@@ -17,7 +17,9 @@ TEST_P(RandomBuilding, EveryoneLeavesWithoutPassingThroughAnything) {
   EXPECT_EQ(run_inspected(simulation), "");
   EXPECT_EQ(simulation.get_total().removal_count,
             simulation.get_model().get_world().get_population().agent_count);
-  EXPECT_EQ(simulation.get_total().id_hash_change, 0);
+  uint64_t counter_hash = 0;
+  for (const Entity& counter : simulation.get_entities()) counter_hash += hash_entity_id(counter.id);
+  EXPECT_EQ(simulation.get_total().id_hash_change, counter_hash);
 }
 
 // The kernel resolves the range to within 1 mm, and never exceeds it.

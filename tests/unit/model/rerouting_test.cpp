@@ -17,6 +17,7 @@ void expect_only_enclosed_pedestrians_to_remain(const PartitionedHall& hall) {
   while (!simulation.is_finished() && simulation.get_tick() < kMaxEvacuationTicks) simulation.advance_tick();
   const CoordinateFrame frame = parse_catalog(simulation.get_model().get_world().get_catalog_bytes()).frame;
   const auto is_misjudged = [&](const Entity& entity) {
+    if (!entity.is_agent()) return false;
     return !entity.is_trapped() ||
            hall.has_open_route(
                static_cast<double>(frame.origin_x_mm + entity.position.x) / kMillimetresPerMetre,

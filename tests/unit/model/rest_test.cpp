@@ -63,7 +63,7 @@ TEST(Rest, UndisturbedBystanderIsTalliedWithoutNeighborSearch) {
   EXPECT_EQ(output.candidate_count, 0);
 }
 
-// Others count it as a rival for door permits, so it must be able to receive one.
+// Others count it as a rival for the tokens of a door, so it must be able to receive them.
 TEST(Rest, PedestrianIsSteppedInTheTickInWhichItBecomesTrapped) {
   ScenarioSketch sketch = make_two_floors();
   sketch.add_individuals("walker", "lower", {{1, 4}});

@@ -43,6 +43,8 @@ struct Block {
   LaneSet passing_lanes = 0;
   /// Some of them, which take no forward step.
   LaneSet yielding_lanes = 0;
+  /// The lanes that queue for a stated flow limit, and keep their distance. DoorStep sets them.
+  LaneSet metered_lanes = 0;
 
   /// An idle lane in the last part has the position of the last pedestrian.
   LaneArray<int32_t> x;

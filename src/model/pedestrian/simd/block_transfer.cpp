@@ -63,7 +63,7 @@ HWY_INLINE void load_part_agents(const BlockContext& context, Block& block, size
             block.direction_y.data() + first_lane);
   block.wide_lanes |= get_lane_set(kI32, status.test_flags(Entity::kWideFlag)) << first_lane;
   block.flagged_lanes |=
-      get_lane_set(kI32, status.test_flags(kDoorMemoryFlag | kRetreatingFlag | kPassingFlag)) << first_lane;
+      get_lane_set(kI32, status.test_flags(kDoorStateFlag | kRetreatingFlag | kPassingFlag)) << first_lane;
   block.passing_lanes |= get_lane_set(kI32, hn::And(is_under_way, status.test_flags(kPassingFlag)))
                          << first_lane;
   if (has_ranks) draw_noise(context, block, first_lane, status.get_stalls(), load_ids(get_agent));
@@ -98,6 +98,7 @@ void load_agents(const BlockContext& context, Entity* steered, std::span<const u
   block.flagged_lanes = 0;
   block.passing_lanes = 0;
   block.yielding_lanes = 0;
+  block.metered_lanes = 0;
   block.retreating_lanes = 0;
   for (size_t lane = 0; lane < count; lane += kPartLaneCount)
     load_part_agents(context, block, lane, all_bodies >> 16 != 0);

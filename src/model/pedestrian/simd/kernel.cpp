@@ -170,6 +170,13 @@ HWY_INLINE F32 compute_forward_step(const Block& block, const PairSums& sums, si
   return hn::Min(step * (one + urge * full_urge), free_step);
 }
 
+/// `step` of a pedestrian in the queue of a stated flow limit.
+HWY_INLINE F32 compute_metered_step(const PairSums& sums, F32 step) {
+  const F32 share = (set_f32(kMeteredJamWeight) - sums.front_weight) *
+                    set_f32(1 / (kMeteredJamWeight - kMeteredFreeWeight));
+  return step * clamp_lanes(share, hn::Zero(kF32), set_f32(1));
+}
+
 /// The target step to the right of `direction`.
 HWY_INLINE F32 compute_sidestep(const Block& block, const PairSums& sums, size_t lane,
                                 const PartVector& direction) {
@@ -194,6 +201,10 @@ HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& su
   const F32 rank = load_part(block.rank, lane);
   const auto is_ranked = rank > set_f32(kFlagRanks);
   F32 forward = compute_forward_step(block, sums, lane, crowding);
+  if (block.metered_lanes != 0) [[unlikely]] {
+    forward = hn::IfThenElse(make_mask(kF32, block.metered_lanes >> lane),
+                             compute_metered_step(sums, forward), forward);
+  }
   forward = hn::IfThenElse(is_ranked, hn::Max(forward, set_f32(kRankedStepMm)), forward);
   forward = hn::IfThenElse(make_mask(kF32, block.retreating_lanes >> lane), set_f32(-kRankedStepMm), forward);
   const auto is_detouring = hn::And(hn::And(is_ranked, rank < set_f32(kDominantRank)),

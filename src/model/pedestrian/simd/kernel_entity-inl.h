@@ -27,7 +27,7 @@ HWY_INLINE Mask32 test_under_way(const StatusLanes& status, Tick tick) {
   constexpr hn::RebindToUnsigned<decltype(kI32)> kU32;
   const I32 min_tick = hn::BitCast(kI32, hn::Min(hn::BitCast(kU32, status.timer), hn::Set(kU32, tick)));
   return hn::And(hn::TestBit(status.progress, set_i32(kWalkingBit)),
-                 hn::Or(status.test_flags(kDoorMemoryFlag), min_tick == status.timer));
+                 hn::Or(status.test_flags(kDoorStateFlag), min_tick == status.timer));
 }
 
 /// 32 uniform bits for each ID. `key` is a result of draw_random_bits, which selects the stream.

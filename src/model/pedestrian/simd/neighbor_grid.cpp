@@ -159,12 +159,12 @@ class EntityReader {
     return hn::Or(hn::IfThenElseZero(stalls > set_i32(kRankedStall - 1), rank), flag_ranks);
   }
 
-  /// Shifted by kActivityShift. One that was under way before it was steered can still win a door permit.
+  /// Shifted by kActivityShift. One that was under way before it was steered can still get a grant.
   HWY_INLINE static I32 compute_activities(const StatusLanes& status, const StatusLanes& steered,
                                            I32 last_step, I32 classes, Tick tick) {
     const Mask32 is_busy =
         hn::Or(hn::Or(test_under_way(status, tick), test_under_way(steered, tick)),
-               steered.test_bits(0xFF, Entity::kWideFlag | kDoorMemoryFlag | kRetreatingFlag | kPassingFlag));
+               steered.test_bits(0xFF, Entity::kWideFlag | kDoorStateFlag | kRetreatingFlag | kPassingFlag));
     const Mask32 is_idle =
         hn::AndNot(is_busy, hn::And(last_step == hn::Zero(kI32), hn::TestBit(classes, set_i32(1))));
     return hn::IfThenElse(is_idle, set_i32(kIdleActivity << kActivityShift),
