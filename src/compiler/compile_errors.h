@@ -33,11 +33,8 @@ class CompileErrors {
 
   bool has_errors() const { return !errors_.empty(); }
 
-  bool has_warning(const ObjectName& name) const {
-    const std::string prefix = describe_object(scenario_, name) + ": ";
-    return std::ranges::any_of(warnings_,
-                               [&](const auto& entry) { return entry.second.starts_with(prefix); });
-  }
+  bool has_error(const ObjectName& name) const { return has_message(errors_, name); }
+  bool has_warning(const ObjectName& name) const { return has_message(warnings_, name); }
 
   /// Throws an InputError with a line for each error, in file order, if there is any.
   void throw_if_any() const {
@@ -57,6 +54,11 @@ class CompileErrors {
  private:
   /// Distinct messages, by line.
   using Messages = std::set<std::pair<uint32_t, std::string>>;
+
+  bool has_message(const Messages& messages, const ObjectName& name) const {
+    const std::string prefix = describe_object(scenario_, name) + ": ";
+    return std::ranges::any_of(messages, [&](const auto& entry) { return entry.second.starts_with(prefix); });
+  }
 
   void add_message(Messages& messages, const ObjectName& name, const std::string& message) {
     const std::lock_guard lock(mutex_);

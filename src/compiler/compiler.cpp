@@ -69,7 +69,12 @@ void add_core_sections(const Scenario& scenario, WorldFileWriter& writer, Compil
   const Mesh mesh = view_mesh(writer.get_view());
   check_connector_slopes(scenario, mesh, header, errors);
   check_exits_and_zones(scenario, mesh, header.min_radius_mm, errors);
+  const std::vector<ShallowExit> shallow_exits =
+      list_shallow_exits(scenario, mesh, tables.get_view(), errors);
+  report_shallow_exits(scenario, shallow_exits, errors);
   add_placement_sections(scenario, mesh, tables.get_view(), writer, errors, pool);
+  // A cohort's other exits may have turned out to be unreachable.
+  report_shallow_exits(scenario, shallow_exits, errors);
   errors.throw_if_any();
   check_likely_mistakes(scenario, mesh, header.min_radius_mm, errors, pool);
   writer.add_section(kHeaderSection, std::vector{header});

@@ -162,20 +162,24 @@ class WorldValidator {
       THRONG_REQUIRE(cohort.exit_set < exit_set_count);
       if (cohort.kind == Cohort::Kind::kVehicleFlow) continue;
       THRONG_REQUIRE(cohort.level < header_.level_count);
-      for (const QuantileTable& table : {cohort.speed_mm_per_s, cohort.radius_mm, cohort.start_delay_ticks})
+      for (const QuantileTable& table :
+           {cohort.speed_mm_per_s, cohort.radius_mm, cohort.start_delay_ticks, cohort.departure_ticks})
         THRONG_REQUIRE(uint64_t{table.first} + table.interval_count < population_.quantiles.size());
       THRONG_REQUIRE(has_positive_quantiles(cohort.speed_mm_per_s, kMaxWalkingSpeedMmPerS));
       THRONG_REQUIRE(has_positive_quantiles(cohort.radius_mm, kMaxBodyRadiusMm));
       THRONG_REQUIRE(cohort.max_radius_mm <= kMaxBodyRadiusMm);
     }
-    THRONG_REQUIRE(agent_count + population_.spawn_points.size() <=
-                   get_class_info(EntityClass::kExitCounter).first_id);
+    THRONG_REQUIRE(agent_count + population_.spawn_points.size() <= kFirstOriginId);
+    THRONG_REQUIRE(population_.spawn_points.size() <=
+                   get_class_info(EntityClass::kExitCounter).first_id - kFirstOriginId);
   }
 
   void validate_placement() const {
 THRONG_REQUIRE(std::ssize(population_.origin_rows) == std::ranges::count(population_.cohorts, Cohort::Kind::kSource, &Cohort::kind));
     for (const SpawnPoint& point : population_.spawn_points) {
       THRONG_REQUIRE(point.cell < mesh_.cells.size() && point.cohort < population_.first_vehicle_cohort);
+      THRONG_REQUIRE(!point.is_origin() || (point.row < population_.origin_rows.size() &&
+                                            population_.origin_rows[point.row].household_count > 0));
       THRONG_REQUIRE(point.period > 0 && point.index_stride > 0);
       THRONG_REQUIRE(point.first_index < population_.cohorts[point.cohort].count);
     }

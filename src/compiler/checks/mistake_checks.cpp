@@ -86,11 +86,34 @@ void check_connectors(const Scenario& scenario, uint32_t min_radius_mm, CompileE
   }
 }
 
-/// Warns of an exit that lies wholly in another, unless cohorts choose their exits.
+/// Whether the events leave `exit` closed at `tick`.
+bool is_closed_at(const Scenario& scenario, const AreaSpec& exit, Tick tick) {
+  const EventSpec* last = nullptr;
+  for (const EventSpec& event : scenario.events) {
+    if (event.target_id == exit.name.id && event.tick <= tick &&
+        (last == nullptr || event.tick >= last->tick))
+      last = &event;
+  }
+  return last != nullptr && last->is_close;
+}
+
+/// Whether `cover`, which has all cells of `exit`, takes everybody in the same way whenever `exit` is closed.
+bool is_replaced_by(const Scenario& scenario, const AreaSpec& exit, const AreaSpec& cover) {
+  const auto is_cover_closed = [&](const EventSpec& event) {
+    return event.is_close && event.target_id == cover.name.id;
+  };
+  return !exit.capacity && !exit.flow_limit && !cover.capacity && !cover.flow_limit &&
+         std::ranges::none_of(scenario.events, is_cover_closed) &&
+         // Vehicles also leave by the parts that are not walkable.
+         (scenario.vehicles.empty() || subtract_areas(exit.area, cover.area).empty());
+}
+
+/// Warns of an exit that lies wholly in another which replaces it, unless cohorts choose their exits.
 void check_covered_exits(const Scenario& scenario, const Mesh& mesh, CompileErrors& errors) {
   const auto has_own_exits = [](const auto& spec) { return !spec.exits.empty(); };
   if (std::ranges::any_of(scenario.groups, has_own_exits) ||
-      std::ranges::any_of(scenario.sources, has_own_exits))
+      std::ranges::any_of(scenario.sources, has_own_exits) ||
+      std::ranges::any_of(scenario.vehicles, has_own_exits))
     return;
   // By exit: the other exits that contain all of its cells so far.
   std::map<uint32_t, std::vector<uint32_t>> covers;
@@ -104,10 +127,12 @@ void check_covered_exits(const Scenario& scenario, const Mesh& mesh, CompileErro
     }
   }
   for (const auto& [exit, others] : covers) {
-    if (others.empty()) continue;
-    errors.add_warning(scenario.exits[exit].name,
-                       "the exit lies inside the exit '{}', so closing it changes nothing",
-                       scenario.exits[others[0]].name.id);
+    const AreaSpec& spec = scenario.exits[exit];
+    const auto cover = std::ranges::find_if(
+        others, [&](uint32_t other) { return is_replaced_by(scenario, spec, scenario.exits[other]); });
+    if (cover == others.end()) continue;
+    errors.add_warning(spec.name, "the exit lies inside the exit '{}', so closing it changes nothing",
+                       scenario.exits[*cover].name.id);
   }
 }
 
@@ -130,7 +155,7 @@ void check_cohorts_in_exits(const Scenario& scenario, CompileErrors& errors, Thr
               ? measure_area(intersect_areas(spec.area, exit_spec.area)) / measure_area(spec.area)
               : static_cast<double>(std::ranges::count(locate_points(exit_spec.area, spec.positions), true)) /
                     spec.count;
-      if (share <= kMaxExitShare) return;
+      if (share <= kMaxExitShare || is_closed_at(scenario, exit_spec, spec.start)) return;
       errors.add_warning(
           spec.name, "{:.0f}% of the {} inside the exit '{}', which removes the agents there at once",
           100 * share, spec.positions.empty() ? "area is" : "positions are", exit_spec.name.id);

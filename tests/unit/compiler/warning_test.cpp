@@ -157,6 +157,61 @@ TEST(Warnings, ExitInsideAnother) {
               ElementsAre(HasSubstr("'a': the exit lies inside the exit 'b'")));
 }
 
+TEST(Warnings, NoneForAnExitInsideOneThatDoesNotReplaceIt) {
+  const auto list_train_warnings = [](const std::string& first_fields, const std::string& second_fields,
+                                      const std::string& events) {
+    return list_warnings(
+        {{"exits", fmt::format("[{{id: first, area: {0}, {1}}}, {{id: second, area: {0}, {2}}}]",
+                               format_rectangle(19, 0, 20, 10), first_fields, second_fields)},
+         {"events", events}});
+  };
+  EXPECT_THAT(list_train_warnings("", "", "[]"), testing::SizeIs(2));
+  for (const char* fields : {"capacity: 60", "flow_limit: 1"}) {
+    EXPECT_THAT(list_train_warnings(fields, fields, "[]"), IsEmpty());
+    EXPECT_THAT(list_train_warnings(fields, "", "[]"), IsEmpty());
+  }
+  EXPECT_THAT(list_train_warnings(
+                  "", "", "[{time: 0, close: second}, {time: 60, close: first}, {time: 240, open: second}]"),
+              IsEmpty());
+  EXPECT_THAT(list_train_warnings("", "", "[{time: 60, close: first}]"),
+              ElementsAre(HasSubstr("'first': the exit lies inside the exit 'second'")));
+}
+
+TEST(Warnings, NoneForAGroupInsideAnExitThatOpensLater) {
+  EXPECT_THAT(list_warnings({{"groups", "[{id: crowd, positions: [[19.5, 5]]}]"},
+                             {"events", "[{time: 0, close: east}, {time: 60, open: east}]"}}),
+              IsEmpty());
+}
+
+TEST(Warnings, ExitThatIsTooShallowForSomeBodies) {
+  const auto list_exit_warnings = [](const std::string& walkable, double depth, const std::string& fields) {
+    return list_warnings(
+        {{"levels", make_level(walkable)},
+         {"profiles", "[{id: wheelchair-user, radius: 0.4}]"},
+         {"exits", fmt::format("[{{id: train, area: {}}}, {{id: street, area: {}}}]",
+                               format_rectangle(2, 10 - depth, 8, 10), format_rectangle(18, 0, 20, 10))},
+         {"groups",
+          fmt::format("[{{id: adults, positions: [[1, 1]]}}, {{id: seated, profile: wheelchair-user, {}}}]",
+                      fields)}});
+  };
+  const std::string hall = "POLYGON ((0 0, 20 0, 20 10, 0 10))";
+  // The door in its wall is too narrow for a wheelchair.
+  const std::string rooms =
+      "POLYGON ((0 0, 12 0, 12 4, 12.3 4, 12.3 0, 20 0, 20 10, 12.3 10, 12.3 4.7, 12 4.7, 12 10, 0 10))";
+  const auto names_exit = HasSubstr("'train': the bodies of 'seated' cannot enter the exit");
+  for (const std::string& fields :
+       {std::string("positions: [[5, 5]]"), "count: 3, area: " + format_rectangle(2, 2, 8, 6)}) {
+    EXPECT_THAT(list_exit_warnings(hall, 0.42, fields + ", exits: [train]"), IsEmpty());
+    for (const double depth : {0.3, 0.405}) {
+      EXPECT_THAT(list_exit_warnings(hall, depth, fields), ElementsAre(names_exit));
+      EXPECT_THAT([&] { list_exit_warnings(hall, depth, fields + ", exits: [train]"); },
+                  testing::ThrowsMessage<InputError>(AllOf(names_exit, testing::Not(HasSubstr("no route")))));
+      EXPECT_THAT([&] { list_exit_warnings(rooms, depth, fields); },
+                  testing::ThrowsMessage<InputError>(names_exit));
+    }
+  }
+}
+
 TEST(Warnings, GroupInsideAnExit) {
   const auto list_group_warnings = [](const std::string& fields) {
     return list_warnings({{"groups", fmt::format("[{{id: crowd, {}}}]", fields)}});

@@ -101,6 +101,8 @@ class EntityReader {
   HWY_NOINLINE void add_other_entity(const Entity& entity) {
     if constexpr (kIsOwned) data_.other_indices.push_back(&entity - input_.owned.data());
     if (entity.get_kind() != EntityKind::kPedestrianSpawnPoint) return;
+    // An origin that is not due reads nothing.
+    if (entity.timer > input_.tick + 1 && get_entity_class(entity) == EntityClass::kOrigin) return;
     const Point2 position = get_plane_position(entity);
     if constexpr (kIsOwned) bounds_.add_point(position);
     if (bounds_.intersects({position, position})) data_.spawn_points.push_back(&entity);
