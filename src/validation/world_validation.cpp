@@ -126,6 +126,12 @@ class WorldValidator {
       THRONG_REQUIRE(bucket.flow >= 0 && bucket.opening_width_mm >= 0 &&
                      bucket.color < DoorSegment::kColorCount);
     }
+    const auto has_tokens = [](const TokenBucket& bucket) {
+      return bucket.flow > 0 || !bucket.is_flow_limit();
+    };
+    THRONG_REQUIRE(!tokens.counters.empty() || std::ranges::none_of(tokens.buckets, has_tokens));
+    THRONG_REQUIRE(std::ranges::is_partitioned(tokens.buckets, &TokenBucket::is_flow_limit));
+    THRONG_REQUIRE(std::ranges::is_sorted(tokens.counters, {}, &TokenCounter::bucket));
     const std::span<const DoorSegment> segments = Doors(file_).segments;
     for (const TokenCounter& counter : tokens.counters) {
       THRONG_REQUIRE(counter.cell < mesh_.cells.size() && counter.bucket < tokens.buckets.size());
