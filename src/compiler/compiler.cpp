@@ -6,7 +6,6 @@
 #include "compiler/checks/area_checks.h"
 #include "compiler/checks/connector_checks.h"
 #include "compiler/checks/mistake_checks.h"
-#include "compiler/doors/exit_tiles.h"
 #include "compiler/population/cohort_tables.h"
 #include "compiler/population/placement.h"
 #include "compiler/roads/road_compiler.h"
@@ -70,8 +69,12 @@ void add_core_sections(const Scenario& scenario, WorldFileWriter& writer, Compil
   const Mesh mesh = view_mesh(writer.get_view());
   check_connector_slopes(scenario, mesh, header, errors);
   check_exits_and_zones(scenario, mesh, header.min_radius_mm, errors);
+  const std::vector<ShallowExit> shallow_exits =
+      list_shallow_exits(scenario, mesh, tables.get_view(), errors);
+  report_shallow_exits(scenario, shallow_exits, errors);
   add_placement_sections(scenario, mesh, tables.get_view(), writer, errors, pool);
-  writer.add_section(kExitCountersSection, build_exit_counters(scenario, header, mesh, errors));
+  // A cohort's other exits may have turned out to be unreachable.
+  report_shallow_exits(scenario, shallow_exits, errors);
   errors.throw_if_any();
   check_likely_mistakes(scenario, mesh, header.min_radius_mm, errors, pool);
   writer.add_section(kHeaderSection, std::vector{header});
