@@ -101,6 +101,8 @@ class EntityReader {
   HWY_NOINLINE void add_other_entity(const Entity& entity) {
     if constexpr (kIsOwned) data_.other_indices.push_back(&entity - input_.owned.data());
     if (entity.get_kind() != EntityKind::kPedestrianSpawnPoint) return;
+    // An origin that is not due reads nothing.
+    if (entity.timer > input_.tick + 1 && get_entity_class(entity) == EntityClass::kOrigin) return;
     const Point2 position = get_plane_position(entity);
     if constexpr (kIsOwned) bounds_.add_point(position);
     if (bounds_.intersects({position, position})) data_.spawn_points.push_back(&entity);
@@ -159,12 +161,12 @@ class EntityReader {
     return hn::Or(hn::IfThenElseZero(stalls > set_i32(kRankedStall - 1), rank), flag_ranks);
   }
 
-  /// Shifted by kActivityShift. One that was under way before it was steered can still win a door permit.
+  /// Shifted by kActivityShift. One that was under way before it was steered can still get a grant.
   HWY_INLINE static I32 compute_activities(const StatusLanes& status, const StatusLanes& steered,
                                            I32 last_step, I32 classes, Tick tick) {
     const Mask32 is_busy =
         hn::Or(hn::Or(test_under_way(status, tick), test_under_way(steered, tick)),
-               steered.test_bits(0xFF, Entity::kWideFlag | kDoorMemoryFlag | kRetreatingFlag | kPassingFlag));
+               steered.test_bits(0xFF, Entity::kWideFlag | kDoorStateFlag | kRetreatingFlag | kPassingFlag));
     const Mask32 is_idle =
         hn::AndNot(is_busy, hn::And(last_step == hn::Zero(kI32), hn::TestBit(classes, set_i32(1))));
     return hn::IfThenElse(is_idle, set_i32(kIdleActivity << kActivityShift),
