@@ -68,3 +68,4 @@ was present before any tuning of the routes, and comes with signals, priorities 
 
 - Seed 349 (1.59; before 1.15): three lanes of one approach alternate into one lane, each vehicle from rest, so that lane carries 700 to 1,000 vehicles per hour instead of 1,700. It is a fault of the junction.
 - Seed 253 (1.25; before 0.89): vehicles of other flows pass an origin, whose 300 waiting births count as only 15. A higher cap lowered the mean by at most 1%, and slowed the fork above from 462 to 558 s.
+  On 18 networks over 1.1, caps of 30 and 60 lowered the open times by 4 and 5%, which includes regression to the mean; a whole sweep with them is left to try.
