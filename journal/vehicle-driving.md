@@ -41,6 +41,7 @@ A first version re-planned all queued vehicles at a closure, so closing an unuse
 | Its entries request as if 1.3 m/s faster (2.6 m/s: 1,237) | The same | 1,283 | 1,150 | 1,002 |
 | At a fixed signal, a far-side turn is overdue after 90 s, not 30 s, and clears after its green | Two lanes; one lane | 1,210; 1,923 | 1,168; 1,886 | 865; 1,654 |
 | Waiting births take no wrong lane before a signal | Two lanes | 1,168 | 985 | 865 |
+| Standing queues of equal priority merge in platoons of 12 s; at zippers too, a lane drop missed SUMO by over 25% | The slowest network of the closure sweep; the mean of 60 | 1,079; 983 | 1,005; 961 | |
 | No birth into a queue | Three two-way grids | 1,718, 1,786, 1,878 | 1,224, 1,353, 1,483 | Gridlock |
 | | Three one-way grids | 3,901, 4,579, 4,334 | 2,978, 3,225, 3,534 | Gridlock |
 | Waiting births no longer count as a queue on their lane | Three one-way grids | 7,099, 7,115, 5,629 | 2,978, 3,225, 3,534 | |

@@ -12,6 +12,8 @@ namespace {
 constexpr int32_t kYieldTimeoutSeconds = 30;
 /// The same at a fixed-time signal, where it can also turn after its green.
 constexpr int32_t kFixedYieldTimeoutSeconds = 90;
+/// A head waits this long for a platoon of equal priority that merges into the same lane.
+constexpr int32_t kPlatoonTimeoutSeconds = 12;
 constexpr int32_t kOverduePriority = kMaxTurnPriority + 1;
 
 /// Whether the head before `turn` is near the stop line, and plans to take it.
@@ -65,6 +67,14 @@ bool is_clearing_junction(const Traffic& traffic, const Junction& junction, cons
       return priority == kYieldingPriority;
   }
   return false;
+}
+
+/// Whether `head` closely follows a vehicle with a grant for its own `turn`. Standing queues that took turns
+/// car by car would need 3 to 4 s per car, since each would start from rest.
+bool is_in_platoon(const Traffic& traffic, const LaneEntry& head, uint32_t turn) {
+  const LaneEntry* leader = traffic.lanes.find_gap(head.lane, head.offset_mm).leader;
+  return leader != nullptr && leader->turn == turn &&
+         leader->offset_mm - head.front_mm < kVehicleSpacingMm + kMinHeadwayTicks * head.step_mm;
 }
 
 bool do_turns_cross(const RoadNetwork& network, uint32_t first, uint32_t second) {
@@ -200,19 +210,27 @@ void JunctionControls::sort_heads(const Traffic& traffic, const Junction& juncti
     const int32_t standing_seconds = head.entry->vehicle->count_standing_seconds(second);
     head.priority = traffic.network.get_priority(turn, signal.phase);
     head.order = head.distance_mm + turn.length_mm;
+    // A zipper interleaves its queues before they stand.
+    if (junction.control != JunctionControl::kZipper) {
+      if (is_in_platoon(traffic, *head.entry, head.turn)) head.sequence = Sequence::kPlatoon;
+      if (std::min(standing_seconds, phase_seconds) >= kPlatoonTimeoutSeconds)
+        head.sequence = Sequence::kWaited;
+    }
     const bool is_overdue =
         head.priority != kRedPriority && std::min(standing_seconds, phase_seconds) >= timeout_seconds;
     if (is_overdue ||
         (head.is_requesting && is_clearing_junction(traffic, junction, signal, turn, standing_seconds))) {
       head.priority = kOverduePriority;
+      head.sequence = Sequence::kWaited;
       head.order = -standing_seconds;
     }
     head.is_obstructed = head.priority != kRedPriority && head.is_requesting &&
                          find_conflict_holder(traffic, *head.entry->vehicle, turn) != nullptr;
   }
   std::erase_if(heads_, [](const Head& head) { return head.priority == kRedPriority; });
-  std::ranges::sort(heads_, {},
-                    [](const Head& head) { return std::tuple(-head.priority, head.order, head.turn); });
+  std::ranges::sort(heads_, {}, [](const Head& head) {
+    return std::tuple(-head.priority, head.sequence, head.order, head.turn);
+  });
 }
 
 bool JunctionControls::must_yield(const Traffic& traffic, const Head& head) const {
@@ -224,6 +242,7 @@ bool JunctionControls::must_yield(const Traffic& traffic, const Head& head) cons
       return other.is_requesting ||
              other.distance_mm < (is_merge ? kMergeGapTicks : kCrossingGapTicks) * other.entry->step_mm;
     }
+    if (is_merge && other.sequence == Sequence::kPlatoon && !other.is_obstructed) return true;
     // Streams of equal priority cross in platoons, until the one that waits is overdue.
     return other.is_requesting && (!other.is_obstructed || other.priority == kOverduePriority);
   });

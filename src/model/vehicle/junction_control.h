@@ -38,6 +38,9 @@ class JunctionControls {
                      std::span<DrivingLimits> limits);
 
  private:
+  /// A head that has waited for a platoon, one that continues a platoon, and any other.
+  enum class Sequence : uint8_t { kWaited, kPlatoon, kOther };
+
   /// The first vehicle of an approach that needs a grant, if it is near and has room beyond the junction.
   struct Head {
     const LaneEntry* entry = nullptr;
@@ -48,7 +51,8 @@ class JunctionControls {
     /// A vehicle on a conflicting turn is in its way.
     bool is_obstructed = false;
     int32_t priority = 0;
-    /// Orders equal priorities; the lowest is first.
+    /// These two order equal priorities; the lowest is first.
+    Sequence sequence = Sequence::kOther;
     int32_t order = 0;
   };
 

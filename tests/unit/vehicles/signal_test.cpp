@@ -104,6 +104,22 @@ TEST(Signals, ASignalIsNoAgentAndDoesNotKeepARunGoing) {
   EXPECT_FALSE(run.get_entities()[0].is_agent());
 }
 
+TEST(Signals, QueuesThatMergeIntoOneLaneDischargeInPlatoons) {
+  TrafficRun run(kRemoteLevel + R"yaml(
+roads:
+  - {id: a, line: [[-700, 0], [-300, 0]], lanes: 3, oneway: true}
+  - {id: b, line: [[-300, 0], [0, 0]], lanes: 3, oneway: true}
+  - {id: c, line: [[0, 0], [100, 0]], oneway: true}
+junctions: [{id: j, at: [0, 0], control: signal, phases: [{duration: 45}, {roads: [b], duration: 45}]}]
+vehicles: [{id: cars, count: 400, from: [-690, 0], to: [60, 0]}]
+)yaml");
+  run.enable_isolation_check(499);
+  const auto ticks = list_crossing_ticks(run, 5400);
+  const auto count = std::ranges::count_if(ticks, [](const auto& entry) { return entry.second >= 1800; });
+  // Half of those 360 s is green.
+  EXPECT_GE(count * 3600 / 180, 1500);
+}
+
 TEST(Signals, ARunDoesNotStallAtALongRed) {
   const TrafficRun run(make_signal_scenario(
       "phases: [{roads: [a], duration: 600}, {duration: 600}, {roads: [b], duration: 60}]",
