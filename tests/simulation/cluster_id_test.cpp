@@ -144,6 +144,27 @@ SIMULATION_TEST(ClusterIdTest, ARestartedNodeReportsItsIncarnation) {
   EXPECT_EQ(first_term, make_generation(incarnation, 0));
 }
 
+SIMULATION_TEST(ClusterIdTest, ANodeAcceptsACommandWithoutAnIdOnlyFromItsCurrentLeader) {
+  IdentifiedCluster cluster({3, 3, 1});
+  const Server& node = cluster.get_nodes()[0];
+  std::vector<uint64_t> answered_calls;
+  cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
+    answered_calls.push_back(parse_message<wire::Envelope>(message.envelope).call_id());
+  };
+  for (const uint64_t term_offset : {1, 0}) {
+    wire::Envelope probe;
+    probe.set_wire_version(kWireVersion);
+    probe.set_sender(cluster.find_leader()->address);
+    probe.set_receiver(node.address);
+    probe.set_term(read_cluster_state(cluster).term() + term_offset);
+    probe.set_call_id(100 + term_offset);
+    probe.set_probe_address("");
+    node.process->machine->handle_message({serialize_message(probe)});
+  }
+  cluster.get_system().send_listener = nullptr;
+  EXPECT_THAT(answered_calls, ElementsAre(100));
+}
+
 SIMULATION_TEST(SecondStoreTest, ItsCoordinatorDoesNotDeposeAWorkingLeader) {
   IdentifiedCluster cluster({3, 3, 2});
   const auto metadata = cluster.get_system().metadata;

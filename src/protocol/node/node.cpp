@@ -163,7 +163,8 @@ class NodeMachine final : public Machine {
   /// that lacks this node's cluster ID.
   bool accept_term(const wire::Envelope& envelope) {
     if (envelope.term() == 0) return true;
-    if (cluster_id_ != 0 && envelope.cluster_id() != cluster_id_) return false;
+    // What the current leader sent before it had an ID may arrive later, on the other channel.
+    if (cluster_id_ != 0 && envelope.cluster_id() != cluster_id_ && envelope.term() != term_) return false;
     if (envelope.term() < term_) {
       if (envelope.has_ping()) send_heartbeat(envelope.sender());
       return false;

@@ -155,7 +155,7 @@ InitialCluster replace_copied_data(const EtcdMemberConfig& config, const EtcdDes
   check_etcd_options(config);
   if (!peers.find_unused_registration(token) && peers.commit_barrier())
     return register_member(config, peers, std::nullopt);
-  const InitialCluster successor = make_bootstrap_cluster(config, token);
+  InitialCluster successor = make_bootstrap_cluster(config, token);
   initialize_etcd_directory(config, successor);
   if (!is_trial_rejected(config, successor, peers, false)) return successor;
   // `member.replaced` keeps the copy.

@@ -25,33 +25,23 @@ TEST_F(EtcdTest, RestartedMemberKeepsItsIdAndCompletesAQuorum) {
 }
 
 TEST_F(EtcdTest, MemberWithAnOldDiskRejoinsWithTheCurrentData) {
-  ASSERT_TRUE(write_value(std::nullopt, "old"));
-  kill_member(0);
-  const fs::path backup = get_data_directory(kMemberCount);
-  fs::copy(get_data_directory(0), backup, fs::copy_options::recursive);
-  start_member(0);
-  ASSERT_TRUE(write_value("old", "new"));
-  ASSERT_EQ(get_value(0).second, "new");
-  kill_member(0);
-  restore_member(0, backup);
-  start_member(0);
-  EXPECT_EQ(get_value(0).second, "new");
-}
-
-TEST_F(EtcdTest, MemberWithAnOldDiskThatIsNoEvidentCopyCatchesUp) {
-  ASSERT_TRUE(write_value(std::nullopt, "old"));
-  kill_member(0);
-  const fs::path backup = get_data_directory(kMemberCount);
-  fs::copy(get_data_directory(0), backup, fs::copy_options::recursive);
-  start_member(0);
-  ASSERT_TRUE(write_value("old", "new"));
-  ASSERT_EQ(get_value(0).second, "new");
-  kill_member(0);
-  restore_member(0, backup);
-  remove_descriptor(0);
-  start_member(0);
-  EXPECT_EQ(get_value(0).second, "new");
-  wait_for_descriptor(0);
+  Value current;
+  // Without its descriptor, the data is no evident copy.
+  for (const bool has_descriptor : {true, false}) {
+    kill_member(0);
+    const fs::path backup = get_data_directory(kMemberCount);
+    fs::copy(get_data_directory(0), backup, fs::copy_options::recursive);
+    start_member(0);
+    const Value previous = std::exchange(current, has_descriptor ? "first" : "second");
+    ASSERT_TRUE(write_value(previous, current));
+    ASSERT_EQ(get_value(0).second, current);
+    kill_member(0);
+    restore_member(0, backup);
+    if (!has_descriptor) remove_descriptor(0);
+    start_member(0);
+    EXPECT_EQ(get_value(0).second, current);
+    wait_for_descriptor(0);
+  }
 }
 
 TEST_F(EtcdTest, CopiedMemberFormsNoQuorumWithALaggingMember) {
