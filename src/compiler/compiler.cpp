@@ -11,6 +11,8 @@
 #include "compiler/roads/road_compiler.h"
 #include "compiler/roads/road_narrow_sections.h"
 #include "compiler/routes/routing_compiler.h"
+#include "compiler/routes/sidewalk_compiler.h"
+#include "compiler/space/carriageways.h"
 #include "compiler/space/space_compiler.h"
 #include "compiler/space/visibility_compiler.h"
 #include "world/sections.h"
@@ -72,6 +74,7 @@ void add_core_sections(const Scenario& scenario, WorldFileWriter& writer, Compil
   const std::vector<ShallowExit> shallow_exits =
       list_shallow_exits(scenario, mesh, tables.get_view(), errors);
   report_shallow_exits(scenario, shallow_exits, errors);
+  add_carriageway_sections(scenario, writer, pool);
   add_placement_sections(scenario, mesh, tables.get_view(), writer, errors, pool);
   // A cohort's other exits may have turned out to be unreachable.
   report_shallow_exits(scenario, shallow_exits, errors);
@@ -98,6 +101,7 @@ Bytes compile_world(const Scenario& scenario, ThreadPool& pool, std::vector<std:
   add_narrow_sections(world, view_road_network(writer.get_view()), pool, writer);
   add_visibility_sections(world.get_mesh(), writer);
   add_routing_sections(world, writer, pool);
+  add_sidewalk_sections(scenario, world, writer, errors, pool);
   warnings = errors.list_warnings();
   return writer.serialize();
 }

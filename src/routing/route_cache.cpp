@@ -31,7 +31,10 @@ std::shared_ptr<const Value> RouteCache::StateValues<Value>::ensure_value(const 
 }
 
 RouteCache::RouteCache(const World& world)
-    : id_(allocate_cache_id()), world_(world), graph_(read_route_graph(world.get_file())) {}
+    : id_(allocate_cache_id()),
+      world_(world),
+      graph_(read_route_graph(world.get_file())),
+      sidewalks_(world.get_file()) {}
 
 const ClosureState& RouteCache::intern_state(const ClosureState& state) {
   const std::scoped_lock lock(mutex_);

@@ -11,6 +11,7 @@
 #include "routing/onward_routes.h"
 #include "routing/patch_routes.h"
 #include "routing/queue_table.h"
+#include "routing/sidewalk_graph.h"
 #include "world/world.h"
 
 namespace throng {
@@ -27,6 +28,7 @@ class RouteCache {
   const World& get_world() const { return world_; }
   /// As compiled; ClosedDoors::get_graph has the anchors of a closure state.
   const RouteGraph& get_graph() const { return graph_; }
+  const SidewalkGraph& get_sidewalks() const { return sidewalks_; }
 
   /// The one copy of `state` that lives as long as the cache.
   const ClosureState& intern_state(const ClosureState& state);
@@ -80,6 +82,7 @@ class RouteCache {
   uint64_t id_;
   const World& world_;
   RouteGraph graph_;
+  SidewalkGraph sidewalks_;
   /// Each Anchor::gap_mm and squeeze_gap_mm, sorted.
   LazyPointer<std::vector<uint16_t>> gaps_mm_;
   ExpiringMap<RoutesKey, PatchLayout, 300> layouts_;

@@ -5,6 +5,7 @@
 #include <bit>
 #include <optional>
 
+#include "routing/sidewalk_steering.h"
 #include "routing/zone_position.h"
 #include "world/gait.h"
 #include "world/random.h"
@@ -229,11 +230,7 @@ std::pair<RouteTarget, uint32_t> RouteDecision::select_destination(RouteView& vi
 }
 
 bool RouteDecision::is_inside(const RouteView& view, const RouteTarget& destination) const {
-  return destination.kind == RouteTarget::Kind::kZone
-             ? is_in_area(world_.get_mesh(), walker_.cell,
-                          world_.get_closables().exit_count + destination.index)
-             : find_open_exit(world_, view.get_doors(), view.get_state(), agent_, destination.index) !=
-                   kNoIndex;
+  return is_in_destination(view, destination, walker_.cell, walker_.position);
 }
 
 uint32_t RouteDecision::compute_cost(RouteView& view, const RouteTarget& destination) const {
@@ -266,12 +263,18 @@ bool RouteDecision::walk_to(const RouteTarget& destination) {
   }
   std::optional<Steering> steering;
   if (state_.is_diverted != 0) {
-    steering = compute_steering(view_, make_passage_target(destination, get_passage()), walker_);
+    steering = steer_towards(make_passage_target(destination, get_passage()));
     if (!steering) drop_passage();
   }
-  if (!steering) steering = compute_steering(view_, destination, walker_);
+  if (!steering) steering = steer_towards(destination);
   if (steering) apply_steering(*steering);
   return steering.has_value();
+}
+
+std::optional<Steering> RouteDecision::steer_towards(const RouteTarget& target) {
+  const std::optional<Steering> steering = compute_steering(view_, target, walker_);
+  if (!steering) return std::nullopt;
+  return keep_to_sidewalk(view_, target, tick_, agent_, walker_, state_, *steering);
 }
 
 bool RouteDecision::update_passage(const RouteTarget& destination) {
@@ -309,13 +312,8 @@ void RouteDecision::set_passage(PassageChooser::Choice choice, const FreeRoute& 
   state_.has_left_queue |= choice.leaves_queue ? 1 : 0;
 }
 
-bool RouteDecision::is_slower_than(int32_t speed_percent) const {
-  const int32_t step_mm = agent_.speed * speed_percent / (100 * kTicksPerSecond);
-  return compute_squared_speed(agent_) <= step_mm * step_mm;
-}
-
 bool RouteDecision::is_slowed_by_crowd(int32_t speed_percent) const {
-  return state_.crowding == RouteState::kMaxCrowding && is_slower_than(speed_percent);
+  return state_.crowding == RouteState::kMaxCrowding && is_slower_than(agent_, speed_percent);
 }
 
 void RouteDecision::wait_in_zone(uint32_t zone) {
@@ -346,8 +344,8 @@ void RouteDecision::wait_in_zone(uint32_t zone) {
 
 bool RouteDecision::is_queued_without_exit() const {
   if (state_.has_zone == 0 || state_.is_in_zone != 0 || view_.get_state() == ClosureState{}) return false;
-  const bool is_queued = agent_.stall >= kLaneStall ||
-                         (state_.crowding > 0 && is_accelerated() && is_slower_than(kQueuedSpeedPercent));
+  const bool is_queued = agent_.stall >= kLaneStall || (state_.crowding > 0 && is_accelerated() &&
+                                                        is_slower_than(agent_, kQueuedSpeedPercent));
   return (is_queued || agent_.is_trapped()) && !can_reach_exit();
 }
 
@@ -396,21 +394,6 @@ void RouteDecision::apply_steering(const Steering& steering) {
                                                     std::max<float>(agent_.speed, 1));
   state_.interval_exponent = std::clamp(static_cast<int>(std::bit_width(straight_ticks)) - 1,
                                         kMinIntervalExponent, kMaxIntervalExponent);
-}
-
-uint32_t find_open_exit(const World& world, const Doors& doors, const ClosureState& state,
-                        const Entity& agent, uint32_t exit_set) {
-  const Mesh& mesh = world.get_mesh();
-  for (const uint32_t area : mesh.get_areas(agent.location)) {
-    if (area < world.get_closables().exit_count &&
-        !state.is_closed(world.get_closables().get_exit_closable(area)) &&
-        std::ranges::binary_search(world.get_population().get_exits(exit_set), area)) {
-      return doors.is_in_closed_front(mesh, state, agent.location, {agent.position.x, agent.position.y})
-                 ? kNoIndex
-                 : area;
-    }
-  }
-  return kNoIndex;
 }
 
 }  // namespace throng

@@ -61,6 +61,8 @@ class RouteDecision {
   bool pursue_exits(const RouteTarget& destination);
 
   bool walk_to(const RouteTarget& destination);
+  /// Nothing when there is no route.
+  std::optional<Steering> steer_towards(const RouteTarget& target);
 
   /// Its next passage, or kNoIndex. Not for use in a zone.
   uint32_t get_passage() const { return find_passage(view_.get_graph(), state_, walker_.position); }
@@ -83,7 +85,6 @@ class RouteDecision {
   void set_trapped_flag(bool is_trapped);
   /// Whether its pre-movement ended long enough ago for it to have its speed.
   bool is_accelerated() const;
-  bool is_slower_than(int32_t speed_percent) const;
   void stop_walking();
   void apply_steering(const Steering& steering);
 
@@ -98,10 +99,5 @@ class RouteDecision {
   uint64_t traits_;
   Walker walker_;
 };
-
-/// The first open exit of `exit_set` that contains `agent`, unless it is in front of a closed door; or
-/// kNoIndex.
-uint32_t find_open_exit(const World& world, const Doors& doors, const ClosureState& state,
-                        const Entity& agent, uint32_t exit_set);
 
 }  // namespace throng

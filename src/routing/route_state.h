@@ -14,6 +14,18 @@ inline constexpr int kMaxIntervalExponent = 7;
 /// From this Entity::stall on, a pedestrian counts as stalled, and is revised more often.
 inline constexpr uint8_t kRevisionStall = 8;
 
+/// When a pedestrian searches for a walk along the sidewalks.
+enum SidewalkMode : uint8_t {
+  /// Only if its route meets a carriageway.
+  kSearchAtKerb,
+  /// Always, since its walk leads away from its route, such as towards a crossing.
+  kSearchOffRoute,
+  /// Likewise; the walk has also turned it round in this period.
+  kSearchAfterReversal,
+  /// Not in this period, in which walks have turned it round twice.
+  kSearchNever,
+};
+
 /// The fields of a pedestrian's Entity::progress.
 struct RouteState {
   uint32_t is_walking : 1;
@@ -34,12 +46,14 @@ struct RouteState {
   uint32_t is_diverted : 1;
   /// It does not know distant queues, and has taken a detour to avoid a queue in its room.
   uint32_t has_left_queue : 1;
+  /// A SidewalkMode.
+  uint32_t sidewalk_mode : 2;
   /// One more than its next passage modulo kOptionCount or, in a zone, than its candidate position; 0 for
   /// none.
-  uint32_t option : 20;
+  uint32_t option : 18;
 
   static constexpr uint32_t kMaxCrowding = 3;
-  static constexpr uint32_t kOptionCount = (1U << 20) - 1;
+  static constexpr uint32_t kOptionCount = (1U << 18) - 1;
 
   bool is_initialized() const { return interval_exponent != 0; }
   uint32_t get_option() const { return option - 1U; }
@@ -96,6 +110,12 @@ inline bool is_waiting_for_route(const Entity& pedestrian) {
 
 inline int32_t compute_squared_speed(const Entity& agent) {
   return agent.vx * agent.vx + agent.vy * agent.vy;
+}
+
+/// Whether the last step of `agent` was at most `speed_percent` of its free one.
+inline bool is_slower_than(const Entity& agent, int32_t speed_percent) {
+  const int32_t step_mm = agent.speed * speed_percent / (100 * kTicksPerSecond);
+  return compute_squared_speed(agent) <= step_mm * step_mm;
 }
 
 inline void set_route_state(Entity& agent, RouteState state) {

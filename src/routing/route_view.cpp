@@ -15,6 +15,28 @@ uint32_t find_adjacent_cell(const Mesh& mesh, const ClosureState& state, uint32_
 
 }  // namespace
 
+uint32_t find_open_exit(const World& world, const Doors& doors, const ClosureState& state, uint32_t cell,
+                        const Point2& position, uint32_t exit_set) {
+  const Mesh& mesh = world.get_mesh();
+  for (const uint32_t area : mesh.get_areas(cell)) {
+    if (area < world.get_closables().exit_count &&
+        !state.is_closed(world.get_closables().get_exit_closable(area)) &&
+        std::ranges::binary_search(world.get_population().get_exits(exit_set), area)) {
+      return doors.is_in_closed_front(mesh, state, cell, position) ? kNoIndex : area;
+    }
+  }
+  return kNoIndex;
+}
+
+bool is_in_destination(const RouteView& view, const RouteTarget& destination, uint32_t cell,
+                       const Point2& position) {
+  const World& world = view.get_world();
+  return destination.kind == RouteTarget::Kind::kZone
+             ? is_in_area(world.get_mesh(), cell, world.get_closables().exit_count + destination.index)
+             : find_open_exit(world, view.get_doors(), view.get_state(), cell, position, destination.index) !=
+                   kNoIndex;
+}
+
 void RouteView::release_if_expired(Tick tick) {
   if (cache_id_ != 0 && is_expired(first_tick_, tick, kReleaseIntervalTicks)) *this = {};
 }

@@ -26,6 +26,7 @@ class RouteView {
   const World& get_world() const { return cache_->get_world(); }
   const Mesh& get_mesh() const { return get_world().get_mesh(); }
   const RouteGraph& get_graph() const { return *graph_; }
+  const SidewalkGraph& get_sidewalks() const { return cache_->get_sidewalks(); }
   const ClosureState& get_state() const { return *state_; }
   const Doors& get_doors() const { return closed_doors_->get_doors(); }
   const ClosedDoors& get_closed_doors() const { return *closed_doors_; }
@@ -119,5 +120,14 @@ class RouteView {
   std::unordered_map<uint64_t, std::shared_ptr<const OnwardRoutes>> onward_routes_;
   std::shared_ptr<const std::vector<float>> capacities_;
 };
+
+/// The first open exit of `exit_set` that contains `position` in `cell`, unless that is in front of a closed
+/// door; or kNoIndex.
+uint32_t find_open_exit(const World& world, const Doors& doors, const ClosureState& state, uint32_t cell,
+                        const Point2& position, uint32_t exit_set);
+
+/// Whether `position` in `cell` is in the zone or in an open exit of `destination`.
+bool is_in_destination(const RouteView& view, const RouteTarget& destination, uint32_t cell,
+                       const Point2& position);
 
 }  // namespace throng

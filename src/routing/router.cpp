@@ -308,7 +308,8 @@ uint32_t Router::find_reached_exit(Tick tick, const Entity& agent) const {
   if (state.has_zone != 0 || !state.is_initialized()) return kNoIndex;
   const uint32_t exit_set =
       state.is_fallback != 0 ? 0 : world_->get_population().cohorts[agent.cohort].exit_set;
-  return find_open_exit(*world_, doors_, schedule_.get_state(tick), agent, exit_set);
+  return find_open_exit(*world_, doors_, schedule_.get_state(tick), agent.location,
+                        {agent.position.x, agent.position.y}, exit_set);
 }
 
 uint32_t Router::compute_remaining_distance(Tick tick, const Entity& agent, RouteWorkspace& workspace) const {

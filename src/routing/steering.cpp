@@ -145,14 +145,6 @@ Point2 compute_point_ahead(const Walker& walker, Angle direction, float distance
           walker.position.y + static_cast<int32_t>(probe.y)};
 }
 
-/// Whether the walker meets no wall or connector within `distance_mm` in `direction`.
-bool is_way_free(const Mesh& mesh, const Walker& walker, Angle direction, float distance_mm) {
-  const Point2 end = compute_point_ahead(walker, direction, distance_mm);
-  return is_segment_free(mesh, walker.cell, walker.position, end, [&](const Edge& edge) {
-    return mesh.cells[edge.neighbor_cell].surface == mesh.cells[walker.cell].surface;
-  });
-}
-
 /// Turns `steering` so that the body passes the nearest free end of a closed door on the same side as the
 /// first leg of `cursor`. The funnel has no vertex for an end at which the route does not bend.
 Steering avoid_door_end(const RouteView& view, const Walker& walker, const RouteCursor& cursor,
@@ -209,6 +201,12 @@ bool RouteCursor::start_leg(const PatchRoutes& routes, uint32_t node) {
   return true;
 }
 
+bool is_way_free(const Mesh& mesh, const Walker& walker, const Point2& end) {
+  return is_segment_free(mesh, walker.cell, walker.position, end, [&](const Edge& edge) {
+    return mesh.cells[edge.neighbor_cell].surface == mesh.cells[walker.cell].surface;
+  });
+}
+
 uint32_t compute_route_cost(RouteView& view, const RouteTarget& destination, const Walker& walker) {
   return RouteCursor(view, destination, walker).get_start_cost();
 }
@@ -233,8 +231,11 @@ std::optional<Steering> compute_steering(RouteView& view, const RouteTarget& des
     return follow_route(lone_walker, cursor, strict_funnel, true, is_first_leg_only);
   };
   if ((leaves_route || steering.is_in_lane) &&
-      !is_way_free(view.get_mesh(), walker, steering.direction,
-                   leaves_route ? std::min(kOffRouteProbeMm, steering.straight_distance_mm) : kLaneProbeMm)) {
+      !is_way_free(
+          view.get_mesh(), walker,
+          compute_point_ahead(
+              walker, steering.direction,
+              leaves_route ? std::min(kOffRouteProbeMm, steering.straight_distance_mm) : kLaneProbeMm))) {
     steering = steer_strictly(false);
   }
   // The funnel knows a closed door only where the route bends round it, but no leg crosses one.

@@ -16,6 +16,9 @@ std::optional<Steering> compute_steering(RouteView& view, const RouteTarget& des
 /// The cost of that route, or kInfiniteCost.
 uint32_t compute_route_cost(RouteView& view, const RouteTarget& destination, const Walker& walker);
 
+/// Whether the walker meets no wall or connector on the straight way to `end`.
+bool is_way_free(const Mesh& mesh, const Walker& walker, const Point2& end);
+
 /// A position on a route: the part of a cell that sees the next node.
 class RouteCursor {
  public:

@@ -43,9 +43,4 @@ class ZonePositions {
   uint64_t random_bits_;
 };
 
-inline bool is_in_area(const Mesh& mesh, uint32_t cell, uint32_t area) {
-  const std::span<const uint32_t> areas = mesh.get_areas(cell);
-  return std::ranges::find(areas, area) != areas.end();
-}
-
 }  // namespace throng

@@ -177,6 +177,13 @@ struct TurnRestrictionSpec {
   bool is_only = false;
 };
 
+/// Pedestrians cross the road at `at` at right angles.
+struct CrossingSpec {
+  ObjectName name;
+  uint32_t level = 0;
+  Point2 at;
+};
+
 struct VehicleFlowSpec {
   ObjectName name;
   uint32_t count = 0;
@@ -219,6 +226,7 @@ struct Scenario {
   std::vector<RoadSpec> roads;
   std::vector<JunctionSpec> junctions;
   std::vector<TurnRestrictionSpec> turn_restrictions;
+  std::vector<CrossingSpec> crossings;
   std::vector<VehicleFlowSpec> vehicles;
   /// In file order.
   std::vector<EventSpec> events;

@@ -12,6 +12,17 @@ namespace throng {
 /// The indices of `points` in the order of a Hilbert curve through their bounding box; ties keep their order.
 std::vector<uint32_t> sort_along_curve(std::span<const Point2> points, ThreadPool& pool);
 
+/// Reorders `items` along a Hilbert curve through their `get_point`.
+template <typename T, typename Function>
+void sort_items(std::vector<T>& items, const Function& get_point, ThreadPool& pool) {
+  std::vector<Point2> points(items.size());
+  std::ranges::transform(items, points.begin(), get_point);
+  std::vector<T> sorted;
+  sorted.reserve(items.size());
+  for (const uint32_t index : sort_along_curve(points, pool)) sorted.push_back(items[index]);
+  items = std::move(sorted);
+}
+
 /// Finds the boxes that meet a query box, among boxes in any order.
 class BoxIndex {
  public:

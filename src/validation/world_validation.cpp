@@ -1,6 +1,7 @@
 #include "validation/world_validation.h"
 
 #include "routing/route_graph.h"
+#include "routing/sidewalk_graph.h"
 #include "validation/requirements.h"
 #include "validation/road_validation.h"
 #include "world/barriers.h"
@@ -32,6 +33,7 @@ class WorldValidator {
     validate_placement();
     validate_patches();
     validate_route_graph();
+    THRONG_REQUIRE(SidewalkGraph(file_).has_valid_indices(mesh_));
     validate_roads(world_, closable_count_);
   }
 

@@ -99,6 +99,12 @@ uint32_t measure_portal_gap(const Mesh& mesh, CellEdge side, uint32_t limit_mm);
 /// False if the portal `edge` leads into a closed connector, or against the direction of an escalator.
 bool is_enterable(const Mesh& mesh, const ClosureState& state, const Edge& edge);
 
+/// `area` is as in Mesh::area_set_members.
+inline bool is_in_area(const Mesh& mesh, uint32_t cell, uint32_t area) {
+  const std::span<const uint32_t> areas = mesh.get_areas(cell);
+  return std::ranges::find(areas, area) != areas.end();
+}
+
 /// Whether the portal `edge` leads into an exit or a zone.
 inline bool enters_area(const Mesh& mesh, const Edge& edge) {
   return !std::ranges::includes(mesh.get_areas(mesh.edges[edge.twin_edge].neighbor_cell),

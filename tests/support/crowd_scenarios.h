@@ -72,6 +72,16 @@ class ScenarioSketch {
     add_item("doors", fmt::format("id: {}, level: {}, line: {}, {}", id, level, format_points(line), fields));
   }
 
+  void add_road(const std::string& id, const Ring& line, const std::string& fields = "") {
+    add_item("roads", fmt::format("id: {}, line: 'LINESTRING ({})', {}", id,
+                                  fmt::join(format_rotated(line, " "), ", "), fields));
+  }
+
+  /// `point` as a YAML pair.
+  std::string format_point(const Point& point) const {
+    return fmt::format("[{}]", format_rotated({point}, ", ").front());
+  }
+
   void add_individuals(const std::string& id, const std::string& level, const Ring& positions,
                        const std::string& fields = "") {
     add_item("groups", fmt::format("id: {}, level: {}, positions: {}, {}", id, level,

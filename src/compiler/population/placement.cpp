@@ -30,12 +30,17 @@ constexpr uint32_t kMaxOverlapCount = 1000;
 constexpr uint32_t kMaxBlockItemCount = 64;
 constexpr uint32_t kMaxBlockEntityCount = 1024;
 
-uint32_t count_spawn_points(const CohortSpec& source, size_t source_count) {
+/// Sets the number of spawn points that the rate of `source` needs, and the number that spreads its births.
+void set_spawn_point_counts(const CohortSpec& source, size_t source_count, PackingRequest& request) {
   const double limit =
       std::clamp(kTotalSpreadPointCount / source_count, kMinSpreadPointCount, kMaxSpreadPointCount);
   const double for_rate = source.count * kBirthIntervalTicks / (source.end - source.start + 1);
   const double for_spread = std::min(measure_area(source.area) / kSpawnPointAreaM2, limit);
-  return static_cast<uint32_t>(std::ceil(std::min<double>(source.count, std::max(for_rate, for_spread))));
+  const auto round_count = [&](double count) {
+    return static_cast<uint32_t>(std::ceil(std::min<double>(source.count, count)));
+  };
+  request.min_count = round_count(for_rate);
+  request.count = round_count(std::max(for_rate, for_spread));
 }
 
 /// The origins that `cohort` needs, so that none delays its births at the rate of the middle half.
@@ -63,26 +68,17 @@ uint64_t find_scattering_multiplier(uint32_t count) {
   return multiplier;
 }
 
-/// Reorders `items` along a Hilbert curve through their `get_point`.
-template <typename T, typename Function>
-void sort_items(std::vector<T>& items, const Function& get_point, ThreadPool& pool) {
-  std::vector<Point2> points(items.size());
-  std::ranges::transform(items, points.begin(), get_point);
-  std::vector<T> sorted;
-  sorted.reserve(items.size());
-  for (const uint32_t index : sort_along_curve(points, pool)) sorted.push_back(items[index]);
-  items = std::move(sorted);
-}
-
 /// Places the cohorts of one level.
 class LevelPlacer {
  public:
   LevelPlacer(const Scenario& scenario, const Mesh& mesh, const Population& population,
-              const Reachability& reachability, CompileErrors& errors, uint32_t level)
+              const Reachability& reachability, const Carriageways& carriageways, CompileErrors& errors,
+              uint32_t level)
       : scenario_(scenario),
         mesh_(mesh),
         population_(population),
         reachability_(reachability),
+        carriageways_(carriageways),
         errors_(errors),
         level_(level) {}
 
@@ -97,7 +93,7 @@ class LevelPlacer {
       if (spec.departure) {
         residents.emplace_back(request).count = count_required_origins(population_, *request.cohort);
       } else if (request.cohort->kind == Cohort::Kind::kSource) {
-        sources.emplace_back(request).count = count_spawn_points(spec, scenario_.sources.size());
+        set_spawn_point_counts(spec, scenario_.sources.size(), sources.emplace_back(request));
       } else if (spec.positions.empty()) {
         groups.push_back(request);
       } else {
@@ -251,7 +247,8 @@ class LevelPlacer {
 
   std::vector<PlacementRun> place_groups(const FixedBodies& bodies, Requests requests,
                                          ThreadPool& pool) const {
-    Packing packing = pack_requests({mesh_, reachability_, level_, bodies}, requests, false, pool);
+    Packing packing =
+        pack_requests({mesh_, reachability_, level_, bodies, carriageways_}, requests, false, pool);
     const auto [smallest, largest] = std::ranges::minmax(requests, {}, &PackingRequest::get_radius_mm);
     if (!packing.is_complete() && smallest.get_radius_mm() < largest.get_radius_mm()) {
       return place_largest_first(bodies, requests, largest.get_radius_mm(), pool);
@@ -311,7 +308,8 @@ class LevelPlacer {
         sets[index % period].push_back(requests[index]);
       std::vector<Packing> packings;
       for (const std::vector<PackingRequest>& set : sets) {
-        Packing packing = pack_requests({mesh_, reachability_, level_, no_bodies}, set, true, pool);
+        Packing packing =
+            pack_requests({mesh_, reachability_, level_, no_bodies, carriageways_}, set, true, pool);
         if (period < requests.size() && std::ranges::any_of(packing.outcomes, lacks_free_positions)) break;
         packings.push_back(std::move(packing));
       }
@@ -371,6 +369,7 @@ class LevelPlacer {
   const Mesh& mesh_;
   const Population& population_;
   const Reachability& reachability_;
+  const Carriageways& carriageways_;
   CompileErrors& errors_;
   uint32_t level_;
 };
@@ -401,9 +400,10 @@ void add_placement_sections(const Scenario& scenario, const Mesh& mesh, const Po
     if (cohort.count > 0) level_cohorts[cohort.level].push_back(index);
     if (cohort.kind == Cohort::Kind::kGroup) costs[cohort.level] += cohort.count;
   }
+  const Carriageways carriageways(writer.get_view());
   std::vector<LevelPlacer> placers;
   for (uint32_t level = 0; level < scenario.levels.size(); ++level) {
-    placers.emplace_back(scenario, mesh, population, reachability, errors, level);
+    placers.emplace_back(scenario, mesh, population, reachability, carriageways, errors, level);
   }
   run_nested_tasks(pool, costs, [&](size_t level, ThreadPool& level_pool) {
     placers[level].place_cohorts(level_cohorts[level], level_pool);

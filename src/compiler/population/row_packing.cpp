@@ -22,6 +22,12 @@ constexpr double kMaxInfeasibleBodyCount = 1e7;
 /// position.
 constexpr ptrdiff_t kMaxShortRequestCount = 256;
 
+/// A carriageway is used once the centres on the rest of an area would be denser than this, per square
+/// millimetre.
+constexpr double kMaxSidewalkDensity = 2e-6;
+/// Rows are spaced for at least this share of the free area, however little of it is off the carriageways.
+constexpr double kMinSidewalkShare = 1.0 / 16;
+
 /// Rounding the ends of a run shifts its positions along the row, which matters only on a lattice.
 constexpr int32_t kLatticeMarginMm = 2;
 
@@ -89,6 +95,9 @@ class RowPacker {
     int32_t row = 0;
     double along = 0;
     uint32_t request = 0;
+    /// Spans that adjoin at a kerb end before they begin.
+    bool is_begin = false;
+    bool is_on_carriageway = false;
 
     auto operator<=>(const Boundary&) const = default;
   };
@@ -100,8 +109,10 @@ class RowPacker {
     while (!state.raster) {
       state.raster = rasterize_area(space_, request, grid_, state.stride,
                                     static_cast<int32_t>(index % state.stride), pool);
-      const double free_area_mm2 = (state.raster->length_mm + state.raster->unreachable_length_mm) *
-                                   state.stride * grid_.get_row_spacing_mm();
+      const double length_mm = state.raster->length_mm + state.raster->unreachable_length_mm;
+      const double free_area_mm2 =
+          std::max(length_mm - state.raster->carriageway_length_mm, kMinSidewalkShare * length_mm) *
+          state.stride * grid_.get_row_spacing_mm();
       const int32_t stride =
           std::max(state.stride / 8, compute_stride(free_area_mm2, request.count, grid_.pitch_mm));
       if (2 * stride <= state.stride) state = {stride};
@@ -131,7 +142,7 @@ class RowPacker {
       states_[request].slices.clear();
       states_[request].capacity = 0;
       for (const RowSpan& span : states_[request].raster->spans) {
-        boundaries.push_back({span.row, span.begin, request});
+        boundaries.push_back({span.row, span.begin, request, true, span.is_on_carriageway});
         boundaries.push_back({span.row, span.end, request});
       }
     }
@@ -140,8 +151,10 @@ class RowPacker {
     std::vector<uint32_t> active_requests;
     // For each request, its index in `active_requests`.
     std::vector<uint32_t> active_indices(states_.size(), kNoIndex);
+    bool is_on_carriageway = false;
     for (size_t rank = 0; rank + 1 < boundaries.size(); ++rank) {
       const Boundary& boundary = boundaries[rank];
+      if (boundary.is_begin) is_on_carriageway = boundary.is_on_carriageway;
       if (uint32_t& index = active_indices[boundary.request]; index == kNoIndex) {
         index = active_requests.size();
         active_requests.push_back(boundary.request);
@@ -153,7 +166,7 @@ class RowPacker {
       }
       const double end = boundaries[rank + 1].along;
       if (active_requests.empty() || end == boundary.along) continue;
-      add_slices({boundary.row, boundary.along, end}, active_requests);
+      add_slices({boundary.row, boundary.along, end, is_on_carriageway}, active_requests);
     }
     order_slices(pool);
   }
@@ -239,24 +252,64 @@ class RowPacker {
     return packing;
   }
 
+  /// The positions in the slices of one request that are off the carriageways, or on them.
+  struct SliceTotals {
+    uint64_t free_count = 0;
+    uint64_t used_count = 0;
+  };
+
+  SliceTotals sum_slices(uint32_t index, bool is_on_carriageway) const {
+    SliceTotals totals;
+    for (const uint32_t slice : states_[index].slices) {
+      if (slices_[slice].span.is_on_carriageway != is_on_carriageway) continue;
+      totals.free_count += slices_[slice].capacity - slices_[slice].used_count;
+      totals.used_count += slices_[slice].used_count;
+    }
+    return totals;
+  }
+
+  /// How many more bodies of a request its area takes before they overflow onto a carriageway.
+  uint64_t count_sidewalk_positions(uint32_t index, const SliceTotals& sidewalks) const {
+    const RequestState& state = states_[index];
+    const double area_mm2 = (state.raster->length_mm - state.raster->carriageway_length_mm) * state.stride *
+                            grid_.get_row_spacing_mm();
+    const auto max_count = static_cast<uint64_t>(std::ceil(kMaxSidewalkDensity * area_mm2));
+    return std::min(max_count - std::min(max_count, sidewalks.used_count), sidewalks.free_count);
+  }
+
   void assign_request(uint32_t index, uint32_t count, Packing& packing, std::vector<uint32_t>& run_slices) {
     const RowRaster& raster = *states_[index].raster;
-    uint64_t free_count = 0;
-    for (const uint32_t slice : states_[index].slices)
-      free_count += slices_[slice].capacity - slices_[slice].used_count;
+    const SliceTotals sidewalks = sum_slices(index, false);
+    const uint64_t free_count = sidewalks.free_count + sum_slices(index, true).free_count;
+    const uint64_t sidewalk_room = count_sidewalk_positions(index, sidewalks);
+    if (free_count > sidewalks.free_count && sidewalk_room > 0)
+      count = std::min<uint64_t>(count, std::max<uint64_t>(sidewalk_room, requests_[index].min_count));
     packing.outcomes[index] = {
         static_cast<uint32_t>(std::min<uint64_t>(count, free_count)), free_count < count,
         !raster.spans.empty(),
         raster.unreachable_length_mm / std::max(1e-9, raster.length_mm + raster.unreachable_length_mm),
         raster.unreachable_point};
     if (free_count < count) return;
-    EntityId next_id = 0;
+    // A crowd that is denser than kMaxSidewalkDensity all over is spread evenly.
+    const uint64_t even_count = (count * sidewalks.free_count + free_count - 1) / free_count;
+    const auto sidewalk_count =
+        static_cast<uint32_t>(std::min<uint64_t>(count, std::max(sidewalk_room, even_count)));
+    fill_slices(index, false, 0, sidewalk_count, packing, run_slices);
+    fill_slices(index, true, sidewalk_count, count - sidewalk_count, packing, run_slices);
+  }
+
+  /// Spreads `count` bodies of a request, from `next_id` on, over its slices on or off the carriageways.
+  void fill_slices(uint32_t index, bool is_on_carriageway, EntityId next_id, uint32_t count, Packing& packing,
+                   std::vector<uint32_t>& run_slices) {
+    if (count == 0) return;
+    const uint64_t free_count = sum_slices(index, is_on_carriageway).free_count;
     // Each request rounds at another phase, or small groups that share an area would all take the same
     // slices.
     constexpr uint32_t kGoldenPhase = 40503;
     uint64_t remainder = free_count * static_cast<uint16_t>(32768 + index * kGoldenPhase) >> 16;
     for (const uint32_t slice_index : states_[index].slices) {
       Slice& slice = slices_[slice_index];
+      if (slice.span.is_on_carriageway != is_on_carriageway) continue;
       remainder += uint64_t{slice.capacity - slice.used_count} * count;
       const uint64_t share = remainder / free_count;
       remainder %= free_count;

@@ -63,20 +63,30 @@ class BandRasterizer {
     const double clearance_mm = request_.get_radius_mm() + kRoundingMarginMm;
     std::vector<uint32_t> cells;
     std::vector<uint32_t> bodies;
+    std::vector<uint32_t> carriageways;
+    const std::span<const Carriageway> all_carriageways = space_.carriageways.get_items();
     for (const Box2& box : list_query_boxes(add_area(area_edges))) {
       const Box2 grown = box.get_grown(static_cast<int32_t>(clearance_mm) + 1);
       space_.mesh.visit_cells(space_.level, grown, [&](uint32_t cell) { cells.push_back(cell); });
       space_.bodies.index.visit_boxes(grown.get_grown(space_.bodies.max_radius_mm),
                                       [&](uint32_t body) { bodies.push_back(body); });
+      space_.carriageways.visit_items(space_.level, grown, [&](const Carriageway& carriageway) {
+        carriageways.push_back(&carriageway - all_carriageways.data());
+      });
     }
-    for (std::vector<uint32_t>* indices : {&cells, &bodies}) {
+    for (std::vector<uint32_t>* indices : {&cells, &bodies, &carriageways}) {
       std::ranges::sort(*indices);
       indices->erase(std::unique(indices->begin(), indices->end()), indices->end());
     }
     for (const uint32_t cell : cells) add_cell(cell, clearance_mm);
     for (const uint32_t body : bodies) {
       const GridPoint center = grid_.convert_to_grid(space_.bodies.centers[body]);
-      block_capsule({center, center}, clearance_mm + space_.bodies.radii_mm[body]);
+      add_capsule({center, center}, clearance_mm + space_.bodies.radii_mm[body], kBlocked);
+    }
+    for (const uint32_t index : carriageways) {
+      const auto& [start, end, half_width_mm] = all_carriageways[index];
+      add_capsule({grid_.convert_to_grid(start), grid_.convert_to_grid(end)}, half_width_mm + kKerbMarginMm,
+                  kCarriageway);
     }
     RowRaster raster;
     for (int32_t index = 0; index < kBandLineCount; ++index) sweep_line(index, raster);
@@ -84,7 +94,7 @@ class BandRasterizer {
   }
 
  private:
-  enum Layer : uint8_t { kArea, kConnected, kUnreachable, kBlocked, kLayerCount };
+  enum Layer : uint8_t { kArea, kConnected, kUnreachable, kBlocked, kCarriageway, kLayerCount };
 
   struct Boundary {
     double along = 0;
@@ -109,8 +119,8 @@ class BandRasterizer {
     boundaries_[index].push_back({interval.end, layer, -1});
   }
 
-  /// Blocks the points within `radius` of `segment`.
-  void block_capsule(const GridSegment& segment, double radius) {
+  /// Adds the points within `radius` of `segment` to `layer`.
+  void add_capsule(const GridSegment& segment, double radius, Layer layer) {
     const auto& [start, end] = segment;
     const double scale =
         radius / std::max(1e-9, std::sqrt((end.along - start.along) * (end.along - start.along) +
@@ -130,7 +140,7 @@ class BandRasterizer {
           interval.add_value(*along + side * normal.along);
         }
       }
-      add_interval(index, interval, kBlocked);
+      add_interval(index, interval, layer);
     });
   }
 
@@ -152,7 +162,7 @@ class BandRasterizer {
         add_interval(index, intervals.emplace_back(Interval{values[rank], values[rank + 1]}), kArea);
       }
     }
-    for (const GridSegment& edge : edges) block_capsule(edge, kRoundingMarginMm);
+    for (const GridSegment& edge : edges) add_capsule(edge, kRoundingMarginMm, kBlocked);
     return intervals;
   }
 
@@ -187,7 +197,7 @@ class BandRasterizer {
         if (const auto along = find_crossing(segment, across)) intervals[index].add_value(*along);
       });
       if (edge.is_wall() || mesh.cells[edge.neighbor_cell].surface != space_.level) {
-        block_capsule(segment, clearance_mm);
+        add_capsule(segment, clearance_mm, kBlocked);
       }
     }
     for (int32_t index = 0; index < kBandLineCount; ++index) {
@@ -203,12 +213,14 @@ class BandRasterizer {
     std::array<int32_t, kLayerCount> depths{};
     for (size_t rank = 0; rank + 1 < boundaries.size(); ++rank) {
       depths[boundaries[rank].layer] += boundaries[rank].change;
-      const RowSpan span{line, boundaries[rank].along, boundaries[rank + 1].along};
+      const RowSpan span{line, boundaries[rank].along, boundaries[rank + 1].along, depths[kCarriageway] > 0};
       if (span.begin == span.end || depths[kArea] == 0 || depths[kBlocked] > 0) continue;
       if (depths[kConnected] > 0) {
         raster.length_mm += span.end - span.begin;
+        raster.carriageway_length_mm += span.is_on_carriageway ? span.end - span.begin : 0;
         if (raster.spans.empty() || raster.spans.back().row != line ||
-            raster.spans.back().end != span.begin) {
+            raster.spans.back().end != span.begin ||
+            raster.spans.back().is_on_carriageway != span.is_on_carriageway) {
           raster.spans.push_back(span);
         }
         raster.spans.back().end = span.end;
@@ -265,7 +277,8 @@ RowRaster rasterize_area(const FreeSpace& space, const PackingRequest& request, 
   RowRaster raster;
   for (const RowRaster& band : bands) {
     for (const RowSpan& span : band.spans)
-      raster.spans.push_back({phase + span.row * stride, span.begin, span.end});
+      raster.spans.push_back({phase + span.row * stride, span.begin, span.end, span.is_on_carriageway});
+    raster.carriageway_length_mm += band.carriageway_length_mm;
     raster.length_mm += band.length_mm;
     raster.unreachable_length_mm += band.unreachable_length_mm;
     if (band.unreachable_length_mm > 0) raster.unreachable_point = band.unreachable_point;

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "compiler/population/reachability.h"
+#include "routing/carriageway.h"
 #include "spatial/box_index.h"
 #include "spatial/plane_geometry.h"
 
@@ -51,6 +52,7 @@ struct RowSpan {
   int32_t row = 0;
   double begin = 0;
   double end = 0;
+  bool is_on_carriageway = false;
 };
 
 /// Agents with given positions, which other agents must avoid.
@@ -69,6 +71,7 @@ struct FreeSpace {
   const Reachability& reachability;
   uint32_t level = 0;
   const FixedBodies& bodies;
+  const Carriageways& carriageways;
 };
 
 /// Asks for `count` positions for bodies of `cohort` in `area`.
@@ -79,6 +82,8 @@ struct PackingRequest {
   /// The bounding box of `area`.
   Box2 box;
   uint32_t count = 0;
+  /// Positions beyond this count are dropped rather than put on a carriageway.
+  uint32_t min_count = count;
 
   uint32_t get_radius_mm() const { return cohort->max_radius_mm; }
 };
@@ -87,6 +92,8 @@ struct RowRaster {
   /// The valid centres, sorted by row and position.
   std::vector<RowSpan> spans;
   double length_mm = 0;
+  /// The part of that which is on carriageways.
+  double carriageway_length_mm = 0;
   /// The centres that would be valid if they were connected to an exit of the cohort.
   double unreachable_length_mm = 0;
   Point2 unreachable_point;

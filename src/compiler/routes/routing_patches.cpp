@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "compiler/disjoint_sets.h"
+#include "routing/carriageway.h"
 #include "routing/route_graph.h"
 #include "world/mesh_walk.h"
 
@@ -77,6 +78,23 @@ void classify_portal(const World& world, CellEdge side, Resolution resolution, M
   partition.is_barrier[side.edge] = is_barrier ? 1 : 0;
 }
 
+/// Whether `cell` is on carriageways, without room for a sidewalk at any of its vertices.
+bool is_carriageway_cell(const Mesh& mesh, const Carriageways& carriageways, uint32_t cell) {
+  constexpr int32_t kMaxVergeMm = 600;
+  const uint32_t surface = mesh.cells[cell].surface;
+  const auto is_covered = [&](const Point2& point) {
+    bool is_near = false;
+    carriageways.visit_items(surface, Box2{point, point}.get_grown(kMaxVergeMm),
+                             [&](const Carriageway& carriageway) {
+                               is_near = is_near || carriageway.measure_depth(point) > -kMaxVergeMm;
+                             });
+    return is_near;
+  };
+  return std::ranges::all_of(mesh.get_edges(cell), [&](const Edge& edge) {
+    return is_covered(edge.start) && is_covered(interpolate_point(edge.start, edge.end, 0.5));
+  });
+}
+
 struct CellLink {
   /// Negated, so that the longest is first.
   float length_mm = 0;
@@ -129,7 +147,12 @@ MeshPartition partition_at_resolution(const World& world, Resolution resolution,
   partition.is_barrier.resize(mesh.edges.size());
   partition.is_cross_section.resize(mesh.edges.size());
   partition.gaps_mm.resize(mesh.edges.size(), Anchor::kUnlimitedGap);
+  partition.is_carriageway.resize(mesh.cells.size());
+  const Carriageways carriageways(world.get_file());
   pool.run_loop(mesh.cells.size() / kCellsPerTask + 1, [&](size_t task, size_t) {
+    for (size_t cell = task * kCellsPerTask; cell < std::min((task + 1) * kCellsPerTask, mesh.cells.size());
+         ++cell)
+      partition.is_carriageway[cell] = is_carriageway_cell(mesh, carriageways, cell) ? 1 : 0;
     visit_portals(task * kCellsPerTask, (task + 1) * kCellsPerTask,
                   [&](CellEdge side) { classify_portal(world, side, resolution, partition); });
   });
@@ -139,7 +162,8 @@ MeshPartition partition_at_resolution(const World& world, Resolution resolution,
   visit_portals(0, mesh.cells.size(), [&](CellEdge side) {
     const Edge& edge = mesh.edges[side.edge];
     if (side.cell > edge.neighbor_cell || partition.is_barrier[side.edge] != 0) return;
-    if (mesh.cells[side.cell].area_set == mesh.cells[edge.neighbor_cell].area_set) {
+    if (mesh.cells[side.cell].area_set == mesh.cells[edge.neighbor_cell].area_set &&
+        partition.is_carriageway[side.cell] == partition.is_carriageway[edge.neighbor_cell]) {
       links.push_back({-compute_length(compute_offset(edge.start, edge.end)), side.cell, edge.neighbor_cell});
     }
     rooms.unite_sets(side.cell, edge.neighbor_cell);

@@ -17,6 +17,8 @@ struct MeshPartition {
   std::vector<uint8_t> is_cross_section;
   /// By edge: Anchor::gap_mm, apart from escalators.
   std::vector<uint16_t> gaps_mm;
+  /// By cell: whether it is on a carriageway that has no sidewalk. It is equal for the cells of a patch.
+  std::vector<uint8_t> is_carriageway;
   std::vector<uint32_t> cell_patches;
   std::vector<uint32_t> cell_rooms;
   uint32_t patch_count = 0;

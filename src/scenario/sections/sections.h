@@ -10,6 +10,7 @@ namespace throng {
 
 void read_levels(SectionParser& parser, MappingReader& root);
 void read_connectors(SectionParser& parser, MappingReader& root);
+void read_crossings(SectionParser& parser, MappingReader& root);
 void read_doors(SectionParser& parser, MappingReader& root);
 void read_exits(SectionParser& parser, MappingReader& root);
 void read_zones(SectionParser& parser, MappingReader& root);
@@ -26,6 +27,7 @@ void read_events(SectionParser& parser, MappingReader& root);
 inline constexpr std::array kSectionReaders = {
     read_levels,
     read_connectors,
+    read_crossings,
     read_doors,
     read_exits,
     read_zones,

@@ -110,7 +110,8 @@ void add_block_grid(SeededLayout& layout, int gate_count) {
   const int first_gate = layout.draw_integer(0, kColumnCount * kRowCount - 1);
   for (int block = 0; block < kColumnCount * kRowCount; ++block) {
     const double x = step_x * (block % kColumnCount);
-    const double y = step_y * (block / kColumnCount);
+    const int row = block / kColumnCount;
+    const double y = step_y * row;
     rings.push_back(ScenarioSketch::make_box(x, y, x + step_x - street, y + step_y - street));
     if ((block + first_gate) % (kColumnCount * kRowCount) >= gate_count) continue;
     const bool is_below = layout.draw_integer(0, 1) == 0;

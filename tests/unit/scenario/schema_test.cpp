@@ -18,6 +18,7 @@ using testing::HasSubstr;
 constexpr const char* kScenario = R"json({
   "levels": [{"id": "ground", "walkable": "POLYGON ((0 0, 20 0, 20 20, 0 20))"}],
   "connectors": [{"id": "belt", "kind": "escalator", "from": {"edge": [[1, 1], [1, 2]]}, "to": {"edge": [[5, 1], [5, 2]]}}],
+  "crossings": [{"id": "zebra", "at": [20, -9]}],
   "doors": [{"id": "door", "line": [[9, 0], [9, 20]]}],
   "exits": [{"id": "exit", "area": "POLYGON ((19 0, 20 0, 20 2))"}],
   "zones": [{"id": "zone", "area": "POLYGON ((10 0, 12 0, 12 2))"}],
@@ -35,6 +36,7 @@ constexpr const char* kScenario = R"json({
 const std::map<std::string, std::string> kInstances = {{"level", "/levels/0"},
                                                        {"connector", "/connectors/0"},
                                                        {"connectorEnd", "/connectors/0/from"},
+                                                       {"crossing", "/crossings/0"},
                                                        {"door", "/doors/0"},
                                                        {"area", "/zones/0"},
                                                        {"profile", "/profiles/0"},
