@@ -62,6 +62,7 @@ class ScenarioWriter {
     append_section("connectors", scenario_.connectors);
     append_section("junctions", scenario_.junctions);
     append_section("turn_restrictions", scenario_.turn_restrictions);
+    append_section("crossings", scenario_.crossings);
     append_section("roads", scenario_.roads);
     append_section("levels", scenario_.levels);
     return std::move(text_);
@@ -211,6 +212,10 @@ class ScenarioWriter {
                        format_pair(junction.at), kControls[static_cast<int>(junction.control)],
                        format_roads("major", junction.major_roads),
                        format_roads("minor", junction.minor_roads), junction.phases.empty() ? "" : phases);
+  }
+
+  std::string format_fields(const CrossingSpec& crossing) const {
+    return fmt::format("{}, at: {}", format_id_and_level(crossing), format_pair(crossing.at));
   }
 
   std::string format_fields(const TurnRestrictionSpec& restriction) const {

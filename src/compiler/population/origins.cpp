@@ -43,45 +43,12 @@ Point2 locate_beside_wall(const Edge& edge, double along_mm, double offset_mm) {
 }  // namespace
 
 OriginFinder::OriginFinder(const Scenario& scenario, const Mesh& mesh, const Reachability& reachability,
-                           uint32_t level, ThreadPool& pool)
+                           const Carriageways& carriageways, uint32_t level)
     : mesh_(mesh),
       reachability_(reachability),
       level_(level),
       exit_count_(scenario.exits.size()),
-      carriageways_(list_level_carriageways(scenario, level)),
-      carriageway_index_(list_boxes(carriageways_), pool) {}
-
-std::vector<OriginFinder::Carriageway> OriginFinder::list_level_carriageways(const Scenario& scenario,
-                                                                             uint32_t level) {
-  constexpr int32_t kHalfLaneWidthMm = 1750;
-  std::vector<Carriageway> carriageways;
-  for (const RoadSpec& road : scenario.roads) {
-    if (road.level != level) continue;
-    const uint32_t backward_count = road.is_oneway ? 0 : road.backward_lane_count.value_or(road.lane_count);
-    const auto lane_count = static_cast<int32_t>(road.is_single_track ? 1 : road.lane_count + backward_count);
-    for (const std::vector<Point2>& line : road.lines) {
-      for (size_t i = 1; i < line.size(); ++i)
-        carriageways.push_back({line[i - 1], line[i], lane_count * kHalfLaneWidthMm});
-    }
-  }
-  return carriageways;
-}
-
-std::vector<Box2> OriginFinder::list_boxes(std::span<const Carriageway> carriageways) {
-  std::vector<Box2> boxes;
-  for (const auto& [start, end, half_width_mm] : carriageways)
-    boxes.push_back(make_segment_box(start, end).get_grown(half_width_mm));
-  return boxes;
-}
-
-bool OriginFinder::is_on_carriageway(const Point2& point, int32_t radius_mm) const {
-  bool is_covered = false;
-  carriageway_index_.visit_boxes(Box2{point, point}.get_grown(radius_mm), [&](uint32_t index) {
-    const auto& [start, end, half_width_mm] = carriageways_[index];
-    is_covered |= compute_distance(point, find_nearest_point(start, end, point)) < half_width_mm + radius_mm;
-  });
-  return is_covered;
-}
+      carriageways_(carriageways) {}
 
 bool OriginFinder::has_room(const Point2& point, int32_t radius_mm) const {
   const int32_t clearance_mm = radius_mm + kRoundingMarginMm;
@@ -121,15 +88,18 @@ std::vector<OriginFinder::Candidate> OriginFinder::sample_walls(const PackingReq
   return candidates;
 }
 
-void OriginFinder::remove_carriageway_points(std::vector<Point2>& points, int32_t radius_mm) const {
+void OriginFinder::remove_carriageway_points(std::vector<Point2>& points) const {
+  const auto is_on_carriageway = [&](const Point2& point) {
+    return carriageways_.find_carriageway(level_, point) != nullptr;
+  };
   std::vector<Point2> free_points;
   std::ranges::copy_if(points, std::back_inserter(free_points),
-                       [&](const Point2& point) { return !is_on_carriageway(point, radius_mm); });
+                       [&](const Point2& point) { return !is_on_carriageway(point); });
   if (free_points.size() == points.size()) return;
   ThreadPool pool(1);
   const BoxIndex index(make_point_boxes(free_points), pool);
   std::erase_if(points, [&](const Point2& point) {
-    if (!is_on_carriageway(point, radius_mm)) return false;
+    if (!is_on_carriageway(point)) return false;
     bool has_alternative = false;
     index.visit_boxes(Box2{point, point}.get_grown(static_cast<int32_t>(kMaxOriginSpacingMm)),
                       [&](uint32_t) { has_alternative = true; });
@@ -152,7 +122,7 @@ Packing OriginFinder::find_origins(const PackingRequest& request) const {
         outcome.unreachable_point = point;
       }
     }
-    remove_carriageway_points(points, radius_mm);
+    remove_carriageway_points(points);
     if (points.size() < std::max<size_t>(request.count, kMinWallSampleCount) && pitch_mm > min_pitch_mm)
       continue;
     const auto spread_count = static_cast<size_t>(std::ceil(points.size() * pitch_mm / kMaxOriginSpacingMm));

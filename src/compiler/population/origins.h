@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "compiler/population/row_packing.h"
+#include "routing/carriageway.h"
 #include "scenario/scenario.h"
 
 // Places the origins of the sources with a `departure` (docs/world-file.md).
@@ -12,8 +13,8 @@ namespace throng {
 /// Finds origins along the walls of one level, as the front doors of its buildings.
 class OriginFinder {
  public:
-  OriginFinder(const Scenario& scenario, const Mesh& mesh, const Reachability& reachability, uint32_t level,
-               ThreadPool& pool);
+  OriginFinder(const Scenario& scenario, const Mesh& mesh, const Reachability& reachability,
+               const Carriageways& carriageways, uint32_t level);
 
   /// At least `request.count` origins in the request's area, or as many as fit, and more where they would be
   /// over 50 m apart. They avoid the carriageways, unless no other position is near. There are none if the
@@ -29,23 +30,13 @@ class OriginFinder {
   /// Points beside the walls in the request's area, `pitch_mm` apart, at which one of its bodies has room.
   std::vector<Candidate> sample_walls(const PackingRequest& request, double pitch_mm) const;
   bool has_room(const Point2& point, int32_t radius_mm) const;
-  bool is_on_carriageway(const Point2& point, int32_t radius_mm) const;
-  void remove_carriageway_points(std::vector<Point2>& points, int32_t radius_mm) const;
-
-  struct Carriageway {
-    Point2 start;
-    Point2 end;
-    int32_t half_width_mm = 0;
-  };
-  static std::vector<Carriageway> list_level_carriageways(const Scenario& scenario, uint32_t level);
-  static std::vector<Box2> list_boxes(std::span<const Carriageway> carriageways);
+  void remove_carriageway_points(std::vector<Point2>& points) const;
 
   const Mesh& mesh_;
   const Reachability& reachability_;
   uint32_t level_;
   uint32_t exit_count_;
-  std::vector<Carriageway> carriageways_;
-  BoxIndex carriageway_index_;
+  const Carriageways& carriageways_;
 };
 
 /// Makes the origins among the spawn points of one level take turns with the points that are too near to give

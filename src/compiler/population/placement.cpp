@@ -281,7 +281,7 @@ class LevelPlacer {
   /// area.
   void place_origins(Requests requests, std::vector<PackingRequest>& sources, ThreadPool& pool) {
     if (requests.empty()) return;
-    const OriginFinder finder(scenario_, mesh_, reachability_, level_, pool);
+    const OriginFinder finder(scenario_, mesh_, reachability_, carriageways_, level_);
     std::vector<Packing> packings(requests.size());
     pool.run_loop(requests.size(),
                   [&](size_t index, size_t) { packings[index] = finder.find_origins(requests[index]); });

@@ -188,6 +188,8 @@ class MapImporter {
         options_.driving_side ? *options_.driving_side : infer_driving_side(roads_, summary_);
     for (const auto& [spec, floor] : list_junction_controls(map_, roads_, summary_))
       add_object(scenario_.junctions, spec, spec.name.id, floor);
+    for (const auto& [spec, floor] : list_pedestrian_crossings(map_, roads_))
+      add_object(scenario_.crossings, spec, spec.name.id, floor);
     scenario_.turn_restrictions = list_turn_restrictions(map_, roads_, summary_);
     for (TurnRestrictionSpec& spec : scenario_.turn_restrictions)
       spec.name.id = ids_.allocate_id(spec.name.id);

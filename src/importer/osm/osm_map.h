@@ -60,6 +60,8 @@ struct WayProperties {
   bool is_railway_platform = false;
   /// A pier, quay or breakwater, whose end leads into water.
   bool is_pier = false;
+  /// A path across a road.
+  bool is_crossing = false;
   /// Sidewalks included.
   double width_m = 0;
   /// How far the middle of that width lies to the left of the nodes, as with a sidewalk on one side.
@@ -79,6 +81,8 @@ struct NodeProperties {
   Control control = Control::kNone;
   /// 1 when `control` applies in the order of the way's nodes, -1 when against it, 0 when that is unknown.
   int control_direction = 0;
+  /// Pedestrians cross a road here.
+  bool is_crossing = false;
   bool blocks_pedestrians = false;
   bool blocks_vehicles = false;
   bool is_elevator = false;

@@ -150,6 +150,7 @@ std::optional<WayProperties> parse_way_tags(const TagReader& tags) {
   way.rank = highway->rank;
   way.is_railway_platform = is_railway_platform(tags);
   way.is_pier = name == "pier";
+  way.is_crossing = tags.has_value(tags.find_key({"footway", "path", "cycleway"}), {"crossing"});
   way.is_walkable = read_pedestrian_access(tags) != false;
   if (!way.is_walkable) tags.add_note(kClosedNote);
   if (highway->speed_km_per_h > 0) {
@@ -170,6 +171,9 @@ std::optional<WayProperties> parse_way_tags(const TagReader& tags) {
 NodeProperties parse_node_tags(const TagReader& tags) {
   NodeProperties node;
   parse_control_tags(tags, node);
+  node.is_crossing =
+      !tags.has_value("crossing", {"no"}) &&
+      (tags.has_value("highway", {"crossing"}) || (tags.is_set("crossing") && !tags.is_set("railway")));
   node.is_elevator = tags.has_value("highway", {"elevator"});
   node.is_dead_end = tags.is_set("noexit") || tags.has_value("highway", {"turning_circle", "turning_loop"});
   node.is_entrance = tags.is_set("entrance") || tags.has_value("barrier", {"gate", "entrance", "turnstile"});

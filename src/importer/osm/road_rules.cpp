@@ -206,6 +206,26 @@ std::vector<OsmJunction> list_junction_controls(const OsmMap& map, std::span<con
   return junctions;
 }
 
+std::vector<OsmCrossing> list_pedestrian_crossings(const OsmMap& map, std::span<const OsmWay> roads) {
+  std::set<int64_t> node_ids;
+  for (const auto& [id, node] : map.nodes) {
+    if (node.is_crossing) node_ids.insert(id);
+  }
+  for (const OsmWay& way : map.ways) {
+    if (way.properties.is_crossing && way.properties.is_walkable && !way.properties.road)
+      node_ids.insert(way.node_ids.begin(), way.node_ids.end());
+  }
+  std::vector<OsmCrossing> crossings;
+  for (const OsmWay& road : roads) {
+    for (size_t i = 0; i < road.points.size(); ++i) {
+      if (node_ids.erase(road.node_ids[i]) == 0) continue;
+      crossings.push_back({{.name = {fmt::format("crossing {}", road.node_ids[i])}, .at = road.points[i]},
+                           road.properties.floors.min});
+    }
+  }
+  return crossings;
+}
+
 std::vector<TurnRestrictionSpec> list_turn_restrictions(const OsmMap& map, std::span<const OsmWay> roads,
                                                         ImportSummary& summary) {
   const RestrictionBuilder builder(roads);

@@ -17,6 +17,14 @@ struct OsmJunction {
 std::vector<OsmJunction> list_junction_controls(const OsmMap& map, std::span<const OsmWay> roads,
                                                 ImportSummary& summary);
 
+struct OsmCrossing {
+  CrossingSpec spec;
+  Floor floor = 0;
+};
+
+/// The nodes of `roads` that are tagged as crossings, or that a path across the road shares.
+std::vector<OsmCrossing> list_pedestrian_crossings(const OsmMap& map, std::span<const OsmWay> roads);
+
 std::vector<TurnRestrictionSpec> list_turn_restrictions(const OsmMap& map, std::span<const OsmWay> roads,
                                                         ImportSummary& summary);
 

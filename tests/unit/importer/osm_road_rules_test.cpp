@@ -148,6 +148,18 @@ TEST_F(OsmRoadRulesTest, RoundaboutsAndDualCarriagewaysShowTheDrivingSide) {
   EXPECT_THAT(summary_, HasSubstr("no roundabout or dual carriageway shows the side"));
 }
 
+TEST_F(OsmRoadRulesTest, CrossingsAreTaggedNodesAndThoseOfPathsAcrossARoad) {
+  MapBuilder map = make_crossroads(0.6);
+  const int tagged_id = map.add_node({100, 0}, "highway=crossing");
+  map.add_node({0, 100}, "highway=crossing#crossing=no");
+  map.add_node({-100, 9}, "highway=crossing");
+  map.add_way({{-100, -9}, {-100, 0}, {-100, 9}}, "highway=footway#footway=crossing");
+  const Scenario scenario = import_map(map);
+  ASSERT_THAT(list_ids(scenario.crossings), ElementsAre(fmt::format("crossing-{}", tagged_id),
+                                                        fmt::format("crossing-{}", map.add_node({-100, 0}))));
+  EXPECT_LT(compute_distance(scenario.crossings[1].at, map.locate_point(scenario, {-100, 0})), 20);
+}
+
 TEST_F(OsmRoadRulesTest, SidewalkLiesBesideTheLanesOnItsOwnSide) {
   for (const auto& [tags, left_m, right_m] : std::initializer_list<std::tuple<std::string, double, double>>{
            {"sidewalk=right", 3.5, 5}, {"sidewalk=left", 5, 3.5}, {"width=5#sidewalk=both", 4.35, 4.35}}) {
