@@ -78,7 +78,7 @@ void classify_portal(const World& world, CellEdge side, Resolution resolution, M
   partition.is_barrier[side.edge] = is_barrier ? 1 : 0;
 }
 
-/// Whether `cell` is on carriageways, without room for a sidewalk at any of its vertices.
+/// Whether `cell` is on carriageways, without room for a sidewalk at any of its edges.
 bool is_carriageway_cell(const Mesh& mesh, const Carriageways& carriageways, uint32_t cell) {
   constexpr int32_t kMaxVergeMm = 600;
   const uint32_t surface = mesh.cells[cell].surface;
@@ -90,8 +90,14 @@ bool is_carriageway_cell(const Mesh& mesh, const Carriageways& carriageways, uin
                              });
     return is_near;
   };
+  // The mitre at the outside of a bend reaches beyond the kerb, but is no sidewalk.
+  const auto is_mitre = [&](const Edge& edge) {
+    const CellEdge wall = find_outgoing_wall(mesh, {cell, static_cast<uint32_t>(&edge - mesh.edges.data())});
+    return wall.edge != kNoIndex && measure_wall_corner(mesh, wall).angle < 3 * kQuarterTurn / 2;
+  };
   return std::ranges::all_of(mesh.get_edges(cell), [&](const Edge& edge) {
-    return is_covered(edge.start) && is_covered(interpolate_point(edge.start, edge.end, 0.5));
+    return is_covered(interpolate_point(edge.start, edge.end, 0.5)) &&
+           (is_covered(edge.start) || is_mitre(edge));
   });
 }
 
