@@ -1,4 +1,7 @@
-# K27: rounded jambs got no limit, and an exit's depth matters (partly fixed)
+# K27: rounded jambs got no limit, and an exit's depth matters (fixed for doorways)
+
+An exit through a doorway now keeps that doorway's capacity [at any depth](admission.md): `Admission.ExitDrawnThroughADoorway*`. The ramp below remains only
+for an exit on a wall without a doorway, and is purely geometric, since no token lapses.
 
 - **Found by** the developers ([exit-openings.md](exit-openings.md)).
 - **Symptom.** With jambs rounded by 3 to 25 cm, 150 people left by an exit at the front of a 1 m doorway in 40 to 56 s, for 80 s.

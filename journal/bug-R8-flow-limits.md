@@ -1,4 +1,6 @@
-# R8 and K26: flow limits were halved, bypassed or borrowed
+# R8 and K26: flow limits were halved, bypassed or borrowed (fixed)
+
+[One admission rule](admission.md) replaced the permits and pools below, and fixed what remained of them. Test: `Admission.DividedOpening*`.
 
 - **Found by** the planner and input testers (models).
 - **Symptoms.** Exits that touch, or a crowd from one side, got half of a limit. A zone on an exit disabled its limit. A closed exit limited

@@ -1,4 +1,6 @@
-# A door on an exit passed more than its limit to groups with different exits (mostly fixed)
+# A door on an exit passed more than its limit to groups with different exits (fixed)
+
+[One admission rule](admission.md) replaced the shares below by one bucket. Test: `Admission.DoorAnywhereInAnExit*`.
 
 - **Found by:** a developer (a model), in random plans for [P2](bug-P2-slower-passages.md). A review tester (a model) measured its extent.
 - **How it showed:** A limited door before two exits passed up to 1.9 times its limit if groups had to use different exits, so the evacuation time was too short.
