@@ -56,3 +56,14 @@ Four exits of 1 m now take 43.1 s, and one of 4 m 42.9 s; they took 51.7 and 43.
 - A crowd from one side needs 2 to 6 s more for a row of 8 m than for one opening: a pedestrian sees the counters within 2.9 m, and routes react in 10 s.
 - Each counter round a free-standing exit holds a fraction of a person's tokens, so a shrinking queue can pass up to 8% more than the limit for a minute.
   The count since the first passage stays within 5%.
+
+## Cost
+
+Nanoseconds per agent-step of 36,000 people before 15 exits of 3 m, at tick 300, in three alternating runs on a heavily loaded machine. The calm state
+first spread by a push from each who has it to all behind, which visits every neighbour. Now each looks ahead, and stops at the first with the highest level.
+The digests are equal.
+
+| Exits | Permits | Tokens, push | Tokens, look ahead |
+| --- | --- | --- | --- |
+| Without `flow_limit` | 196 to 228 | 190 to 197 | The same code |
+| With `flow_limit: 1`, so everybody queues at a limit | 183 to 253 | 241 to 334 | 166 to 192 |

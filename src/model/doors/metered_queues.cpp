@@ -30,47 +30,62 @@ bool is_following(const Entity& follower, const Entity& leader) {
          compute_dot(heading, get_heading_vector(leader.heading)) > kMinFollowingCosine;
 }
 
-/// Raises the owned pedestrians of `surface` who queue behind `leader` to its `level`.
-void spread_metered_level(const PedestrianCall& call, uint32_t surface, const Entity& leader, uint8_t level) {
+/// The highest of `level` and the levels of those behind whom `follower` queues.
+uint8_t find_level_ahead(const PedestrianCall& call, const Entity& follower, uint8_t level) {
+  // A square of this half width, around a point half the range ahead, contains all whom it can follow.
+  constexpr int32_t kSearchRangeMm = 1110;
   const NeighborGrid& grid = call.buffers.context.grid;
-  const Point2 position = get_plane_position(leader);
-  grid.find_slot(
-      surface, Box2{position, position}.get_grown(kQueueLinkRangeMm), [&](uint32_t slot, const Point2&) {
-        const uint32_t source = grid.get_sources()[slot];
-        if (source >= call.owned.size() || get_door_state(call.output.next[source]).metered_level >= level)
-          return false;
-        const Entity& follower = call.owned[source];
-        if (is_under_way(follower, call.tick) && is_slowed(follower) && is_following(follower, leader) &&
-            has_line_of_sight(*call.buffers.context.terrain, follower, position)) {
-          set_metered_level(call.output.next[source], level);
-        }
-        return false;
-      });
+  const FloatVector ahead = get_heading_vector(follower.heading) * (kQueueLinkRangeMm / 2.0F);
+  const Point2 center = {follower.position.x + static_cast<int32_t>(ahead.x),
+                         follower.position.y + static_cast<int32_t>(ahead.y)};
+  const uint32_t surface = call.rules.world->get_mesh().cells[follower.location].surface;
+  grid.find_slot(surface, Box2{center, center}.get_grown(kSearchRangeMm),
+                 [&](uint32_t slot, const Point2& position) {
+                   if (compute_squared_distance(position, center) > int64_t{kSearchRangeMm} * kSearchRangeMm)
+                     return false;
+                   const Entity& leader = grid.get_entity(slot);
+                   const uint8_t leader_level = get_door_state(leader).metered_level;
+                   if (leader_level > level && is_following(follower, leader) &&
+                       has_line_of_sight(*call.buffers.context.terrain, follower, position)) {
+                     level = leader_level;
+                   }
+                   return level == DoorState::kMaxMeteredLevel;
+                 });
+  return level;
+}
+
+/// Contains the pedestrians of `call` who have a level.
+Box2 compute_metered_box(const PedestrianCall& call) {
+  Box2 box;
+  for (const std::span<const Entity> entities : {call.owned, call.halo}) {
+    for (const Entity& entity : entities) {
+      if (entity.get_kind() == EntityKind::kPedestrian && get_door_state(entity).metered_level != 0)
+        box.add_point(get_plane_position(entity));
+    }
+  }
+  return box;
 }
 
 }  // namespace
 
 void update_metered_levels(const PedestrianCall& call, std::span<const uint32_t> waiting_slots) {
-  const NeighborGrid& grid = call.buffers.context.grid;
-  thread_local std::vector<const Entity*> leaders;
-  leaders.clear();
-  for (size_t index = 0; index < call.owned.size() + call.halo.size(); ++index) {
-    const bool is_owned = index < call.owned.size();
-    const Entity& entity = is_owned ? call.owned[index] : call.halo[index - call.owned.size()];
-    const uint8_t level =
-        entity.get_kind() == EntityKind::kPedestrian ? get_door_state(entity).metered_level : 0;
-    if (level == 0) continue;
-    leaders.push_back(&entity);
-    if (is_owned) set_metered_level(call.output.next[index], level - 1);
+  if (const Box2 box = compute_metered_box(call); box.min.x <= box.max.x) {
+    const Box2 reach_box = box.get_grown(kQueueLinkRangeMm);
+    for (size_t index = 0; index < call.owned.size(); ++index) {
+      const Entity& entity = call.owned[index];
+      const Point2 position = get_plane_position(entity);
+      if (entity.get_kind() != EntityKind::kPedestrian || !reach_box.intersects({position, position}))
+        continue;
+      const uint8_t old_level = get_door_state(entity).metered_level;
+      uint8_t level = old_level == 0 ? 0 : old_level - 1;
+      if (is_under_way(entity, call.tick) && is_slowed(entity)) level = find_level_ahead(call, entity, level);
+      if (level != old_level) set_metered_level(call.output.next[index], level);
+    }
   }
   for (const uint32_t slot : waiting_slots) {
-    if (const uint32_t source = grid.get_sources()[slot]; source < call.owned.size())
+    if (const uint32_t source = call.buffers.context.grid.get_sources()[slot]; source < call.owned.size())
       set_metered_level(call.output.next[source], DoorState::kMaxMeteredLevel);
   }
-  const Mesh& mesh = call.rules.world->get_mesh();
-  for (const Entity* leader : leaders)
-    spread_metered_level(call, mesh.cells[leader->location].surface, *leader,
-                         get_door_state(*leader).metered_level);
 }
 
 }  // namespace throng
