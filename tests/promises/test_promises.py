@@ -20,6 +20,7 @@ import pytest
 from check import Checker, References, count_outcomes
 from clients import PROGRESS_TIMEOUT_S, Clients, ConcurrentSubmitter, Run, Submitter
 from faults import FaultInjector, adapt_command
+from metadata_faults import MetadataInjector
 from partitions import PartitionInjector, start_namespace_cluster
 from record import Record, read_record
 from throng_cli import call_throng, list_children, make_command, run_throng, start_cluster, wait_until
@@ -77,7 +78,7 @@ def make_concurrent_submitter(directory, clients, url):
 
 
 def record_cluster_faults(directory, references, seed, fault_names, injector_type, make_submitter):
-    start = start_namespace_cluster if injector_type is PartitionInjector else start_local_cluster
+    start = start_namespace_cluster if issubclass(injector_type, PartitionInjector) else start_local_cluster
     with start(directory / "cluster") as cluster:
         clients = Clients(Record(directory / "record.jsonl"), seed)
         injector = injector_type(cluster, clients, references, seed)
@@ -146,6 +147,11 @@ def test_concurrent_runs(tmp_path, schedule):
 @pytest.mark.parametrize("schedule", PARTITION_SCHEDULES)
 def test_partitions(tmp_path, schedule):
     check_cluster_faults(tmp_path, 1, PARTITION_SCHEDULES[schedule], PartitionInjector)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="creating network namespaces needs root")
+def test_metadata_faults(tmp_path):
+    check_concurrent_runs(tmp_path, 1, MetadataInjector.list_fault_names(), MetadataInjector)
 
 
 @pytest.mark.timeout(LONG_TIMEOUT_S)
