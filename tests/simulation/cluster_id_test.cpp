@@ -105,8 +105,11 @@ SIMULATION_TEST(ClusterIdTest, NewCoordinatorsOfAnEmptyStoreAdoptTheIdOfMostNode
     cluster.get_nodes()[0].disk.files = foreign.node_files[0];
     for (Server& coordinator : cluster.get_coordinators()) coordinator.disk.files.clear();
     cluster.restore_metadata({});
+    // The nodes report their IDs before any coordinator leads.
+    ++cluster.get_system().metadata_outage_count;
   });
-  cluster.run_for(5s);
+  --cluster.get_system().metadata_outage_count;
+  cluster.run_until("the leader is confirmed", [&] { return cluster.get_status().is_confirmed; });
   cluster.expect_only_own_data();
 }
 
@@ -244,6 +247,19 @@ SIMULATION_TEST(ClusterIdTest, NoConfirmedStatusLacksARunAfterALossOfTheStore) {
   restore_metadata(cluster, {}, {}, 0s);
   cluster.run_until("the leader is confirmed", [&] { return cluster.get_status().is_confirmed; });
   cluster.expect_only_own_data();
+}
+
+SIMULATION_TEST(ClusterIdTest, NoConfirmedStatusLacksARunAfterARestoreWithinATerm) {
+  IdentifiedCluster cluster({3, 3, 1});
+  const auto metadata = cluster.get_system().metadata;
+  const auto reference = make_short_run(0);
+  submit_and_wait(cluster, *reference, 5);
+  cluster.forget_run(5);
+  auto& nodes = cluster.get_nodes();
+  restore_metadata(cluster, metadata, {&nodes[0], &nodes[1], &nodes[2]}, 0s);
+  for (Server& node : nodes) cluster.start_server(node);
+  cluster.run_until("the leader is confirmed", [&] { return cluster.get_status().is_confirmed; });
+  EXPECT_TRUE(cluster.find_run_status(5));
 }
 
 SIMULATION_TEST(ClusterIdTest, NoConfirmedCountFallsAfterALossOfTheStore) {

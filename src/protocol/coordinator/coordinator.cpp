@@ -234,13 +234,13 @@ class CoordinatorMachine final : public Coordinator {
                 [&process](RunId run) { return process.make_archive(run); }),
           submitter(process.environment_, process.node_client_, process.run_table_, process.files_, queue),
           restorer(process.environment_, process.node_client_, process.run_table_, process.files_, queue),
-          is_catching_up(process.leadership_.has_lost_writes()),
+          is_catching_up(process.leadership_.may_lack_writes()),
           scheduler(process.environment_) {}
 
     RunQueue queue;
     RunSubmitter submitter;
     RunListRestorer restorer;
-    /// The metadata store has lost writes, and may still lack runs or committed ticks that the nodes have.
+    /// The metadata store may have lost writes, and so lack runs or committed ticks that the nodes have.
     bool is_catching_up;
     Scheduler scheduler;
   };

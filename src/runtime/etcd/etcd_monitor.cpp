@@ -59,11 +59,10 @@ void wait_for_rejection(const EtcdMemberConfig& config) {
   std::optional<EtcdMonitor> monitor;
   for (Clock::duration interval = kMinCheckInterval;; std::this_thread::sleep_for(interval)) {
     try {
-      const Clock::time_point start_time = Clock::now();
       const EtcdMonitor::Health health = (monitor ? *monitor : monitor.emplace(config)).check_member();
       if (health == EtcdMonitor::Health::kRejected) return;
       if (health == EtcdMonitor::Health::kServing) {
-        const Clock::duration duration = std::min(Clock::now() - start_time, kMaxCheckInterval);
+        const Clock::duration duration = std::min(monitor->get_comparison_duration(), kMaxCheckInterval);
         interval = std::max(std::min(2 * interval, kMaxCheckInterval), kIntervalPerCheckDuration * duration);
       }
     } catch (const std::exception& error) {
@@ -143,11 +142,14 @@ bool EtcdMonitor::is_outvoted() {
   // The members that differ from this one, and equal the first of them.
   std::vector<EtcdClient*> majority;
   size_t equal_count = 1;
+  comparison_duration_ = {};
   for (size_t index = 0; index < member_count; ++index) {
     if (index == config_.index) continue;
     EtcdClient& other = peers_.get_client(index);
+    const Clock::time_point start_time = Clock::now();
     const std::optional<bool> is_equal = compare_members(peers_.get_client(config_.index), other);
     if (!is_equal.has_value()) continue;
+    comparison_duration_ += Clock::now() - start_time;
     if (*is_equal && 2 * ++equal_count >= member_count) return false;
     if (!*is_equal && (majority.empty() || compare_members(*majority.front(), other).value_or(false)))
       majority.push_back(&other);

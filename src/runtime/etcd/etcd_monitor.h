@@ -22,6 +22,8 @@ class EtcdMonitor {
   /// Blocks for some requests. A member that is paused, cut off or without a quorum is not rejected. Updates
   /// the descriptor of a member that serves.
   Health check_member();
+  /// The time that the last check spent in comparisons that completed, and so not in timeouts.
+  Clock::duration get_comparison_duration() const { return comparison_duration_; }
 
  private:
   /// Whether another store serves, and this member's does not or has a lower rank.
@@ -34,6 +36,7 @@ class EtcdMonitor {
   EtcdPeers peers_;
   Clock::time_point warning_time_;
   bool has_served_ = false;
+  Clock::duration comparison_duration_{};
   std::filesystem::file_time_type log_write_time_;
   /// Since then the others have committed writes, and the log has not changed.
   std::optional<Clock::time_point> stall_start_time_;
