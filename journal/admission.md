@@ -4,8 +4,8 @@
 
 Permits, permit pools and exit tickets all rationed passage. A permit was issued at a point, reached 1.2 m and lapsed if nobody took
 it, so the code estimated where and for whom to issue it: pools that followed the congestion table, shares of two scopes, winners round
-corners, masks for limits in series. Three faults remained ([R8](bug-R8-flow-limits.md), [K27](bug-K27-exit-depth-and-rounded-jambs.md),
-[door-exceeds-limit](bug-door-exceeds-limit.md)), and each patch had made another plan worse.
+corners, masks for limits in series. Three faults remained ([R8](bugs/R8-flow-limits.md), [K27](bugs/K27-exit-depth-and-rounded-jambs.md),
+[door-exceeds-limit](bugs/door-exceeds-limit.md)), and each patch had made another plan worse.
 
 ## Options
 

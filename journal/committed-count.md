@@ -1,7 +1,7 @@
 # The committed count of a run directory has one writer
 
 **Problem.** A crash can fall between the two appends of a commit mark. A reader that counted a mark on one node showed ticks that the loss of
-that node took away again (`bug-K1-*`). Readers stored the count themselves, which a reader without write permission cannot do.
+that node took away again (`bugs/K1-*`). Readers stored the count themselves, which a reader without write permission cannot do.
 
 | Option | Result |
 | --- | --- |

@@ -79,7 +79,7 @@ the shortcut closed. Higher charges gave 476 to 500 s. Only the rule that uses w
 ### Oscillation
 
 With two bottlenecks 40 s after a fork, nearly all vehicles take one route and then the other, every 3 minutes. The evacuation takes 886 s,
-against about 830 s for the best split. [A prediction of the queue](bug-K21-route-oscillation.md) damps it. These did not:
+against about 830 s for the best split. [A prediction of the queue](bugs/K21-route-oscillation.md) damps it. These did not:
 
 | variant | least share of a route in a minute | cost |
 | --- | --- | --- |

@@ -183,7 +183,8 @@ class WorldValidator {
   }
 
   void validate_placement() const {
-THRONG_REQUIRE(std::ssize(population_.origin_rows) == std::ranges::count(population_.cohorts, Cohort::Kind::kSource, &Cohort::kind));
+    THRONG_REQUIRE(std::ssize(population_.origin_rows) ==
+                   std::ranges::count(population_.cohorts, Cohort::Kind::kSource, &Cohort::kind));
     for (const SpawnPoint& point : population_.spawn_points) {
       THRONG_REQUIRE(point.cell < mesh_.cells.size() && point.cohort < population_.first_vehicle_cohort);
       THRONG_REQUIRE(!point.is_origin() || (point.row < population_.origin_rows.size() &&

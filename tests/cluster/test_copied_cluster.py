@@ -118,7 +118,7 @@ def test_only_the_original_of_an_earlier_release_keeps_its_ports(tmp_path, copy_
             assert read_ports(tmp_path / "original") == ports
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README, known issue E1")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue E1")
 def test_a_plain_copy_that_an_earlier_release_has_started_gets_new_ports(tmp_path):
     with create_earlier_cluster(tmp_path / "original") as ports:
         copy_directory(tmp_path / "original", tmp_path / "copy", "-r")

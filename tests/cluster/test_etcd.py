@@ -97,7 +97,7 @@ def wait_for_start_status(member):
     return member.returncode
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README, known issue wrong-etcd-listen")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue wrong-etcd-listen")
 def test_a_member_with_intact_data_refuses_a_wrong_listen_address(tmp_path):
     with contextlib.ExitStack() as stack:
         machines = bootstrap_and_kill_sole_member(stack, tmp_path)

@@ -113,7 +113,7 @@ def test_no_output_states_the_seed_and_closures_that_were_lost_with_etcd(stored)
             assert comparison[key] == {"a": None, "b": None}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README, known issue K14")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K14")
 def test_a_recovery_without_etcd_restores_seeds_closures_and_deletions(stored):
     shutil.rmtree(stored / "cluster/etcd")
     expected = json.loads((stored / "expected/fork-report.json").read_text())

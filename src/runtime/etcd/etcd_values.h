@@ -6,7 +6,7 @@
 #include <string>
 
 // Requests for etcd's JSON gateway. etcd does not verify its database, so the transaction that writes the key
-// "throng/KEY" also writes a checksum to "throng-checksum/KEY" (journal/bug-E2-damaged-etcd-value.md).
+// "throng/KEY" also writes a checksum to "throng-checksum/KEY" (journal/bugs/E2-damaged-etcd-value.md).
 
 namespace throng {
 

@@ -25,20 +25,9 @@ void read_events(SectionParser& parser, MappingReader& root);
 
 /// In an order in which each section references only earlier ones.
 inline constexpr std::array kSectionReaders = {
-    read_levels,
-    read_connectors,
-    read_crossings,
-    read_doors,
-    read_exits,
-    read_zones,
-    read_profiles,
-    read_groups,
-    read_sources,
-    read_roads,
-    read_junctions,
-    read_turn_restrictions,
-    read_vehicles,
-    read_events,
+    read_levels,    read_connectors,        read_crossings, read_doors,   read_exits,
+    read_zones,     read_profiles,          read_groups,    read_sources, read_roads,
+    read_junctions, read_turn_restrictions, read_vehicles,  read_events,
 };
 
 }  // namespace throng

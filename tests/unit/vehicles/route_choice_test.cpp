@@ -16,7 +16,8 @@ namespace {
 /// Runs to the end, and returns the distance in metres that each vehicle drove, by ID.
 std::map<EntityId, double> measure_trip_lengths(TrafficRun& run) {
   std::map<EntityId, double> lengths;
-  run.run_to_end([&](const Entity& vehicle) { lengths[vehicle.id] += std::hypot(vehicle.vx, vehicle.vy) / 1000; });
+  run.run_to_end(
+      [&](const Entity& vehicle) { lengths[vehicle.id] += std::hypot(vehicle.vx, vehicle.vy) / 1000; });
   return lengths;
 }
 
@@ -92,7 +93,8 @@ TEST(RouteChoice, ARestrictedTurnIsNotTakenWhateverTheQueue) {
 
 TEST(RoadQueues, OnlyTheLanesOnACycleOfWaitingHeadsAreBlocked) {
   KeyedSums sums;
-  for (const auto& [lane, target_lane] : {std::pair(1U, 4U), {4, 7}, {7, 2}, {2, 4}, {3, 9}, {5, 0}, {0, 5}, {8, 0}})
+  for (const auto& [lane, target_lane] :
+       {std::pair(1U, 4U), {4, 7}, {7, 2}, {2, 4}, {3, 9}, {5, 0}, {0, 5}, {8, 0}})
     add_blocked_term(lane, target_lane, sums);
   std::vector<KeyedSums::Entry> entries;
   for (const auto& [key, sum] : sums.combine_terms())
