@@ -1,0 +1,76 @@
+# Journal
+
+Each file here records one design decision: the problem, the options that were tried with their numbers, the failures and the choice. An entry describes the
+code of its time; [docs/](../docs) describes today's. The developers, testers and reviewers that entries name are models.
+
+[bugs/](bugs) has one file per bug. Those that [known-issues.md](../docs/known-issues.md) names are open, and the others are fixed.
+
+| Design note | Subject |
+| --- | --- |
+| [admission](admission.md) | One admission rule |
+| [arithmetic](arithmetic.md) | Arithmetic: the same bits on every processor |
+| [baseline](baseline.md) | Baseline |
+| [benchmark-city](benchmark-city.md) | The benchmark city |
+| [checkpoints](checkpoints.md) | Losing both copies of a region |
+| [cluster-id-and-incarnation](cluster-id-and-incarnation.md) | A cluster ID, an incarnation, and one way to recover |
+| [commit-gaps](commit-gaps.md) | Commit gaps on 25 machines |
+| [commit](commit.md) | Commit |
+| [committed-count](committed-count.md) | The committed count of a run directory has one writer |
+| [committed-step](committed-step.md) | The committed step outside the model |
+| [concurrent-runs](concurrent-runs.md) | Concurrent runs |
+| [congestion-tables](congestion-tables.md) | Congestion tables on the cluster |
+| [control-path](control-path.md) | The structure of the control path, and what its tests reach |
+| [coordinator-load](coordinator-load.md) | The leader's load at 1,000 nodes |
+| [delta-format](delta-format.md) | Delta format |
+| [doors](doors.md) | Doors beside the mesh |
+| [etcd-membership](etcd-membership.md) | When an etcd member is replaced |
+| [exit-capacity](exit-capacity.md) | Exits with a capacity |
+| [exit-openings](exit-openings.md) | The capacity of a doorway at an exit |
+| [failed-fsync](failed-fsync.md) | Frames whose fsync failed |
+| [first-release-scaling](first-release-scaling.md) | Scaling of the first release |
+| [fork-references](fork-references.md) | Holders keep references to forks |
+| [fuzzing](fuzzing.md) | Fuzzing the parsers |
+| [geometry-input](geometry-input.md) | Declared coordinate systems, and the limits of input |
+| [ghosts](ghosts.md) | Ghosts |
+| [goals](goals.md) | Goals on one machine, and where the first release stood |
+| [http-server](http-server.md) | The HTTP server and the leader's memory |
+| [hysteresis](hysteresis.md) | Hysteresis of splits and merges |
+| [import-boundary-exits](import-boundary-exits.md) | Where an extract without bounds was cut |
+| [import-driving-side](import-driving-side.md) | The driving side of an imported map |
+| [independent-check](independent-check.md) | The independent check |
+| [keys-and-cell-shape](keys-and-cell-shape.md) | Keys and cell shape |
+| [long-runs](long-runs.md) | Commands on long runs, and comparing large ones |
+| [map-floors](map-floors.md) | Floors, capacities and exits from OpenStreetMap |
+| [mesh](mesh.md) | The mesh |
+| [model-version](model-version.md) | The model version |
+| [monaco-study](monaco-study.md) | A closure study of Monaco |
+| [origins](origins.md) | People who wait indoors |
+| [pair-terms](pair-terms.md) | Cheaper pair terms |
+| [pedestrian-rules](pedestrian-rules.md) | Pedestrian rules: door flow, jams and stored bytes |
+| [placement-of-agents](placement-of-agents.md) | Placement of agents |
+| [placement](placement.md) | Placement of regions |
+| [polygon-repair](polygon-repair.md) | Repairing polygons |
+| [queue-returns](queue-returns.md) | Routes that lead back to the queue |
+| [reads](reads.md) | Reads under load, and a flat coordinator |
+| [recovery](recovery.md) | Recovery |
+| [release-review](release-review.md) | Release review of the code |
+| [replay-deltas](replay-deltas.md) | State deltas or replay |
+| [retention](retention.md) | Retention |
+| [road-network](road-network.md) | A road network of continuous lanes |
+| [route-choice](route-choice.md) | Pedestrian route choice by queues |
+| [routing](routing.md) | Pedestrian routing |
+| [run-inputs](run-inputs.md) | Where a run's inputs live, and how they are deleted |
+| [scale-out](scale-out.md) | Scaling out to 1,000 nodes |
+| [sidewalks](sidewalks.md) | Sidewalks |
+| [slow-nodes](slow-nodes.md) | Slow links and disks |
+| [stall-detection](stall-detection.md) | Ending a run in which nobody makes progress |
+| [step-kernel](step-kernel.md) | The step kernel |
+| [study-verdict](study-verdict.md) | The verdict and the ranking of a study |
+| [subsystems](subsystems.md) | Extension points of the model and of the scenario parser |
+| [transport](transport.md) | Sockets, etcd and access around the protocol |
+| [vehicle-crossings](vehicle-crossings.md) | Crossings with one decision per second |
+| [vehicle-detours](vehicle-detours.md) | Walking round a standing vehicle |
+| [vehicle-driving](vehicle-driving.md) | The driving rules: one decision per second, grants and parking |
+| [vehicle-route-detours](vehicle-route-detours.md) | Vehicle routes: hysteresis and a limit on detours |
+| [vehicle-routes](vehicle-routes.md) | Vehicles: capacities, route choice and exits |
+| [vehicles](vehicles.md) | Vehicles: junctions, gridlock and crossings |
