@@ -26,7 +26,8 @@ A walk's value is its cost up to the horizon plus three times what remains. That
 ## A footway beside a road without sidewalks
 
 The search does not see it, so such a carriageway has a cost factor. A crowd of 1,200 on a road with a footway of 2 m took 421 s without the factor, and 460, 476, 519 and
-645 s with 1.25, 1.6, 2 and 3. So it is 1.25.
+645 s with 1.25, 1.6, 2 and 3. A factor of 1.25 alone left 12 to 19% of a thin crowd's positions in the lanes, where it cut the corner of a bend, so entering the carriageway costs 15 m too.
+With that, the crowd takes 485 s at 1.25, and 431 s at 1.15, which is used.
 
 ## Results
 

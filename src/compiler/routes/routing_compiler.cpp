@@ -26,7 +26,9 @@ constexpr float kSinglePortGateMm = 1300;
 constexpr float kPortInsetMm = 250;
 /// The cost of a millimetre of a carriageway without a sidewalk. It makes routes prefer a footway beside the
 /// road, and is low enough for a queue there to send a crowd onto the road.
-constexpr float kCarriagewayCostFactor = 1.25F;
+constexpr float kCarriagewayCostFactor = 1.15F;
+/// The cost of entering such a carriageway, which keeps routes from cutting a corner over it.
+constexpr uint32_t kCarriagewayEntryCost = 15000;
 /// Scaled coordinates in a patch must fit in 30 bits.
 constexpr int32_t kMaxCellExtentMm = (1 << 30) / kPortFractionScale;
 
@@ -213,6 +215,8 @@ class RouteGraphBuilder {
     anchor.penalty_cost = edge.opposes_door != 0 ? kOpposedDoorCost : 0;
     if (own.kind != Surface::Kind::kLevel) gate.port.cost_factor = compute_cost_factor(own, edge);
     if (partition_.is_carriageway[side.cell] != 0) gate.port.cost_factor = kCarriagewayCostFactor;
+    if (partition_.is_carriageway[side.cell] < partition_.is_carriageway[edge.neighbor_cell])
+      anchor.penalty_cost += kCarriagewayEntryCost;
     restrict_arrival(mesh_, side, world_.get_header().max_radius_mm, gate);
     if (opposes_escalator(own, other, edge)) anchor.gap_mm = 0;
     anchor.squeeze_gap_mm = std::min(anchor.squeeze_gap_mm, anchor.gap_mm);

@@ -196,6 +196,17 @@ StreetLayout make_road_with_footway(uint32_t seed) {
   return layout;
 }
 
+TEST(SidewalkTest, WalkersPreferASeparateFootwayToTheShorterCarriageway) {
+  for (const uint32_t seed : list_test_seeds(4)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    StreetLayout layout = make_road_with_footway(seed);
+    layout.sketch.add_area("sources", "walkers", "ground", kMakeBox(0, -9, 30, 4), "count: 20, end: 120");
+    const StreetRun run = run_street_layout(layout);
+    EXPECT_EQ(run.remaining_count, 0);
+    EXPECT_LT(run.get_lane_share(), 0.01);
+  }
+}
+
 TEST(SidewalkTest, ACrowdOverflowsASeparateFootway) {
   StreetLayout layout = make_road_with_footway(1);
   layout.sketch.add_area("groups", "crowd", "ground", kMakeBox(0, -9, 60, 4), "count: 1200");
