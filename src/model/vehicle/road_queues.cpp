@@ -137,7 +137,8 @@ bool is_rival_lane(const RoadNetwork& network, const Turn& turn, uint32_t lane) 
 }
 
 /// A junction serves rival lanes in turn, so a vehicle from a shorter queue delays those in the longest, and
-/// is charged with their delay. Rival lanes of one street also block each other's lane changes.
+/// is charged with half of the difference. With all of it, the lanes beside a longer rival would have equal
+/// delays whatever their own queues. Rival lanes of one street also block each other's lane changes.
 uint32_t compute_turn_delay_ms(const RoadNetwork& network, const std::vector<uint32_t>& lane_delays_ms,
                                const Turn& turn) {
   constexpr uint32_t kOwnStreetWeight = 2;
@@ -149,7 +150,8 @@ uint32_t compute_turn_delay_ms(const RoadNetwork& network, const std::vector<uin
     if (lane_delays_ms[lane] > rival_ms && lane != turn.from_lane && is_rival_lane(network, turn, lane))
       rival_ms = lane_delays_ms[lane];
   }
-  return std::max(lane_delays_ms[turn.from_lane] + kOwnStreetWeight * own_street_ms, other_street_ms);
+  const uint32_t delay_ms = lane_delays_ms[turn.from_lane] + kOwnStreetWeight * own_street_ms;
+  return (delay_ms + std::max(delay_ms, other_street_ms)) / 2;
 }
 
 /// The least over the lanes that are meant for `movement`.
@@ -206,9 +208,7 @@ void add_queue_term(const RoadNetwork& network, const Vehicle& vehicle, KeyedSum
 }
 
 void add_birth_queue_term(uint32_t lane, uint32_t count, KeyedSums& sums) {
-  constexpr uint32_t kMaxCount = 15;
-  sums.add_term(make_congestion_key(SubsystemId::kVehicles, lane),
-                kQueueUnitsPerVehicle * std::min(count, kMaxCount) << 32);
+  sums.add_term(make_congestion_key(SubsystemId::kVehicles, lane), kQueueUnitsPerVehicle * count << 32);
 }
 
 void add_blocked_term(uint32_t lane, uint32_t target_lane, KeyedSums& sums) {

@@ -22,6 +22,11 @@ constexpr int kMaxReturnStreetCount = 8;
 constexpr int32_t kLaneChoiceDistanceMm = 500'000;
 /// Bounds the births of one spawn point in a step.
 constexpr uint32_t kMaxParkedBirthCount = 100;
+/// The most waiting vehicles of a flow that count in the queue of a lane. More would hide from the flow's own
+/// vehicles which of their lanes is the slower one.
+constexpr uint32_t kMaxBirthQueueCount = 15;
+/// The same while vehicles from other origins pass. These have priority, and so delay all that wait.
+constexpr uint32_t kMaxStarvedQueueCount = 200;
 
 /// The vehicles of `spawn_point` that are not born, and are due by `tick`.
 uint32_t count_due_vehicles(const RoadConditions& conditions, const Entity& spawn_point, Tick tick) {
@@ -175,13 +180,19 @@ void append_parked_births(const RoadConditions& conditions, Entity& spawn_point,
   }
 }
 
-/// Whether no vehicle within kRoomHorizonMm of `birth` on its lane is in a queue.
-bool is_flowing_near(const Traffic& traffic, const Vehicle& birth) {
+/// The most vehicles that wait for `birth` and count in the queue of its lane, by the traffic within
+/// kRoomHorizonMm on that lane.
+uint32_t compute_max_birth_queue_count(const Traffic& traffic, const Vehicle& birth) {
+  const bool is_one_way = traffic.network.get_street(birth.lane).opposite == kNoIndex;
+  const RoadSlice& origins = traffic.codec.get_flow(birth.cohort).origins;
+  bool has_through_traffic = false;
   for (const LaneEntry& entry : traffic.lanes.find_followers(birth.lane, birth.offset_mm + kRoomHorizonMm)) {
     if (entry.offset_mm < birth.offset_mm - kRoomHorizonMm) break;
-    if (entry.step_mm < kQueueStepMm) return false;
+    if (is_one_way && entry.step_mm < kQueueStepMm) return 0;
+    if (entry.offset_mm >= 0 && traffic.codec.get_flow(entry.vehicle->cohort).origins != origins)
+      has_through_traffic = true;
   }
-  return true;
+  return has_through_traffic ? kMaxStarvedQueueCount : kMaxBirthQueueCount;
 }
 
 /// A lane on which a spawn point precedes all other insertions, and has a route.
@@ -313,8 +324,8 @@ void sample_birth_queue(const Traffic& traffic, const Entity& spawn_point, Keyed
   const uint32_t lane_count = std::popcount(static_cast<uint16_t>(~excluded_lanes));
   visit_birth_lanes(traffic, spawn_point, excluded_lanes, [&](const PendingBirth& birth, uint32_t) {
     const Vehicle vehicle = traffic.codec.make_birth(spawn_point, birth);
-    if (traffic.network.get_street(vehicle.lane).opposite != kNoIndex || is_flowing_near(traffic, vehicle))
-      add_birth_queue_term(vehicle.lane, due_count / lane_count, sums);
+    if (const uint32_t max_count = compute_max_birth_queue_count(traffic, vehicle); max_count > 0)
+      add_birth_queue_term(vehicle.lane, std::min(due_count / lane_count, max_count), sums);
   });
 }
 

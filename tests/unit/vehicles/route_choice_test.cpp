@@ -91,15 +91,62 @@ TEST(RouteChoice, ARestrictedTurnIsNotTakenWhateverTheQueue) {
   for (const auto& [id, length] : lengths) EXPECT_GT(length, 850) << "vehicle " << id;
 }
 
+// Both routes of `through` have the same capacity, and the faster one passes the origin of `local`.
+TEST(RouteChoice, ThroughTrafficAvoidsAnOriginWhereManyVehiclesWait) {
+  TrafficRun run(kRemoteLevel + R"yaml(
+roads:
+  - {id: feeder, line: [[-3000, 0], [0, 0]], oneway: true}
+  - {id: direct, line: [[0, 0], [600, 0]], oneway: true}
+  - {id: bypass, line: [[0, 0], [100, 1000], [500, 1000], [600, 0]], oneway: true}
+  - {id: last, line: [[600, 0], [1200, 0]], lanes: 2, oneway: true}
+vehicles:
+  - {id: through, count: 300, from: [-3000, 0], to: [1200, 0]}
+  - {id: local, count: 300, from: [300, 0], to: [1200, 0], start: 240, end: 240}
+)yaml");
+  run.enable_isolation_check(499);
+  run.run_to_end();
+  ASSERT_EQ(run.count_unfinished(), 0);
+  // Each flow needs 480 s on a lane of its own, and a trip over the bypass lasts 435 s.
+  EXPECT_LT(run.get_tick(), 1.1 * (480 + 435) * kTicksPerSecond);
+}
+
+Bytes encode_first_section(const RoadNetwork& network, KeyedSums& sums) {
+  std::vector<KeyedSums::Entry> entries;
+  for (const auto& [key, sum] : sums.combine_terms())
+    entries.push_back({key - make_congestion_key(SubsystemId::kVehicles, 0), sum});
+  return encode_road_queues(network, 0, entries, {});
+}
+
+TEST(RoadQueues, TheDelayBesideALongerRivalQueueIncreasesWithBothQueues) {
+  const TrafficRun run(kRemoteLevel + R"yaml(
+roads:
+  - {id: north, line: [[-300, 100], [0, 0]], oneway: true}
+  - {id: south, line: [[-300, -100], [0, 0]], oneway: true}
+  - {id: last, line: [[0, 0], [300, 0]], oneway: true}
+vehicles:
+  - {id: north-cars, count: 1, from: [-300, 100], to: [300, 0]}
+  - {id: south-cars, count: 1, from: [-300, -100], to: [300, 0]}
+)yaml");
+  const RoadNetwork& network = run.get_network();
+  ASSERT_EQ(network.movements.size(), 2);
+  const auto compute_delay_ms = [&](uint32_t own_count, uint32_t rival_count) {
+    KeyedSums sums;
+    add_birth_queue_term(network.streets[network.movements[0].from_street].lanes.first, own_count, sums);
+    add_birth_queue_term(network.streets[network.movements[1].from_street].lanes.first, rival_count, sums);
+    const Bytes bytes = encode_first_section(network, sums);
+    return compute_road_delays(network, RoadQueueSection(bytes).queue_bytes).get_movement_ms(0);
+  };
+  EXPECT_LT(compute_delay_ms(4, 12), compute_delay_ms(8, 12));
+  EXPECT_LT(compute_delay_ms(4, 12), compute_delay_ms(4, 15));
+  EXPECT_EQ(compute_delay_ms(12, 4), compute_delay_ms(12, 8));
+}
+
 TEST(RoadQueues, OnlyTheLanesOnACycleOfWaitingHeadsAreBlocked) {
   KeyedSums sums;
   for (const auto& [lane, target_lane] :
        {std::pair(1U, 4U), {4, 7}, {7, 2}, {2, 4}, {3, 9}, {5, 0}, {0, 5}, {8, 0}})
     add_blocked_term(lane, target_lane, sums);
-  std::vector<KeyedSums::Entry> entries;
-  for (const auto& [key, sum] : sums.combine_terms())
-    entries.push_back({key - make_congestion_key(SubsystemId::kVehicles, 0), sum});
-  const Bytes bytes = encode_road_queues({}, 0, entries, {});
+  const Bytes bytes = encode_first_section({}, sums);
   EXPECT_THAT(RoadQueueSection(bytes).blocked_lanes, testing::ElementsAre(0, 2, 4, 5, 7));
   EXPECT_THAT(encode_road_queues({}, 1, {}, bytes), testing::IsEmpty());
 }
