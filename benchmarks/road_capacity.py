@@ -57,6 +57,9 @@ class Layout:
     #: Throng's default there, except "fixed", which gives each of the first two roads a phase.
     control: Control = "priority"
     is_left_hand: bool = False
+    #: SUMO's cars start on all lanes, keep their lane, and can leave a roundabout from each, as Throng's do.
+    #: By default they leave only from the outer lane, and gain under 10% from a second one.
+    keeps_lanes: bool = False
     #: SUMO joins the junctions within this distance, in metres.
     join_distance: float = 0
 
@@ -86,7 +89,8 @@ def make_roundabout(radius: float, end: Point, lanes: int = 1, is_left_hand: boo
         Road((rotate_point((radius, 0), index), rotate_point((400, 0), index)), lanes) for index in range(4)
     ]
     flows = make_symmetric_flows(Flow((400, 0), end, 150))
-    return Layout([Road(ring, lanes, oneway=True, roundabout=True), *arms], flows, is_left_hand=is_left_hand)
+    roads = [Road(ring, lanes, oneway=True, roundabout=True), *arms]
+    return Layout(roads, flows, is_left_hand=is_left_hand, keeps_lanes=lanes > 1)
 
 
 def make_dual_carriageways(distance: float) -> Layout:
@@ -183,7 +187,10 @@ def make_layouts() -> dict[str, Layout]:
         },
         "roundabout of 15 m, first exit": make_roundabout(15, (0, 400)),
         "the same with left-hand traffic": make_roundabout(15, (0, -400), is_left_hand=True),
-        "roundabout of 30 m, 2 lanes, second exit": make_roundabout(30, (-400, 0), 2),
+        **{
+            f"roundabout of 30 m, 2 lanes, {name} exit": make_roundabout(30, end, 2)
+            for name, end in (("first", (0, 400)), ("second", (-400, 0)), ("third", (0, -400)))
+        },
     }
 
 
@@ -262,14 +269,25 @@ def write_sumo_input(layout: Layout, directory: Path) -> None:
             f'numLanes="{edge.lanes}" speed="{edge.speed_limit}" '
             f'priority="{edge.priority + edge.roundabout}" width="3.5" '
             f'spreadType="{"center" if edge.oneway else "right"}" '
-            f'shape="{" ".join(f"{x},{y}" for x, y in edge.line)}"/>'
+            f'shape="{" ".join(f"{x},{y}" for x, y in edge.line)}">'
+            + "".join(
+                f'<lane index="{lane}" changeLeft="emergency" changeRight="emergency"/>'
+                for lane in range(edge.lanes if layout.keeps_lanes else 0)
+            )
+            + "</edge>"
             for index, edge in enumerate(edges)
         ]
         + [f'<roundabout edges="{ring}"/>'] * bool(ring),
+        "connections": [
+            f'<connection from="{first}" to="{second}" fromLane="{lane}" toLane="{lane}"/>'
+            for (first, before), (second, after) in itertools.product(enumerate(edges), repeat=2)
+            if layout.keeps_lanes and before.roundabout and before.line[-1] == after.line[0]
+            for lane in range(before.lanes)
+        ],
         "routes": ['<vType id="DEFAULT_VEHTYPE" speedDev="0"/>']
         + [
             f'<trip id="{index}" depart="0" from="{first}" to="{last}" departPos="20"  '
-            'departLane="best" departSpeed="max"/>'
+            f'departLane="{"free" if layout.keeps_lanes else "best"}" departSpeed="max"/>'
             for index, (_, first, last) in enumerate(trips)
         ],
     }
@@ -287,7 +305,7 @@ def measure_sumo_seconds(layout: Layout, directory: Path) -> float | None:
     options += " --lefthand" * layout.is_left_hand
     options += f" --junctions.join --junctions.join-dist {layout.join_distance}" * (layout.join_distance > 0)
     for command in (
-        f"netconvert -n nodes.xml -e edges.xml -o net.xml --no-turnarounds {options}",
+        f"netconvert -n nodes.xml -e edges.xml -x connections.xml -o net.xml --no-turnarounds {options}",
         f"sumo -n net.xml -r routes.xml -e {END_SECONDS} --step-length 0.1 --time-to-teleport -1 "
         "--tripinfo-output trips.xml --xml-validation.net never --no-step-log --no-warnings",
     ):

@@ -44,4 +44,23 @@ These are from the first complete version, on a machine with a load of 60 on 32 
 Porto Alegre with 30,000 cars from 100 origins ended as `evacuated` at 3,693 s.
 
 The first comparison with SUMO, before the driving rules were calibrated, missed 25% in four of 26 layouts: two lanes with left turns at an actuated (1,142 s for 868 s)
-and a fixed signal (1,249 s for 865 s), the roundabout of 8 m (1,309 s for 992 s), and that of two lanes (485 s for 660 s). The last remains, at 492 s; its cause was not isolated.
+and a fixed signal (1,249 s for 865 s), the roundabout of 8 m (1,309 s for 992 s), and that of two lanes (485 s for 660 s). The last is explained below.
+
+## The roundabout of two lanes
+
+The layouts differed. SUMO's network had no exit from the inner lane, and its cars changed to the outer one, so a second lane gained 9% (728 s to 660 s); to the third exit it gained 1%.
+In Throng, half of the cars use the inner lane and leave from it. Each conflict in SUMO's table of the junction is also in Throng's. The benchmark now gives SUMO the inner exit,
+starts its cars on both lanes, and forbids lane changes. The inner exit alone gave 657 s, since SUMO's cars did not use it. The model is unchanged.
+
+Two further yields were tried, and dropped. These are seconds at radii of 20, 30, 40 and 50 m:
+
+| | first exit | second exit | third exit |
+| --- | --- | --- | --- |
+| SUMO, with the inner exit | 348, 378, 377, 377 | 622, 657, 675, 682 | 1,510, 1,009, 1,428, 1,004 |
+| SUMO, also on both lanes without lane changes | 206, 216, 217, 217 | 648, 629, 649, 505 | 923, 673, jams, 677 |
+| Throng | 281, 202, 207, 276 | 666, 492, 474, 558 | 1,158, 700, 611, 858 |
+| A turn from a wrong lane yields to the lane that it crosses | 281, 202, 207, 276 | 666, 479, 458, 547 | 1,158, 820, 648, 836 |
+| An entry yields to all circulating lanes | 236, 202, 207, 276 | 467, 475, 442, 468 | 624, 654, 613, 722 |
+| Both | 236, 202, 207, 276 | 467, 507, 454, 444 | 624, 646, 613, 782 |
+
+The first changes little, and the second makes the ring faster. Against the second row, 5 of Throng's 11 times miss 25%: four are slower and one is faster. Their cause was not isolated.

@@ -81,14 +81,15 @@ LayoutDrawer make_crossroads(bool is_fixed_time, uint32_t lane_count, uint32_t l
 }
 
 /// The ring has no `roundabout` key, so its shape alone must give it right of way.
-LayoutDrawer make_roundabout(double radius, const PlanePosition& to) {
+LayoutDrawer make_roundabout(double radius, const PlanePosition& to, uint32_t lane_count = 1) {
   return [=](MirroredLayout& layout) {
     std::vector<PlanePosition> ring;
     for (int index = 0; index <= 16; ++index)
       ring.push_back(make_polar(radius, index % 16 * std::numbers::pi / 8));
-    layout.add_road(ring, 1, true);
+    layout.add_road(ring, lane_count, true);
     for (size_t arm = 0; arm < 4; ++arm)
-      layout.add_road({ring[4 * arm], make_polar(400, static_cast<double>(arm) * std::numbers::pi / 2)});
+      layout.add_road({ring[4 * arm], make_polar(400, static_cast<double>(arm) * std::numbers::pi / 2)},
+                      lane_count);
     layout.add_symmetric_flows({380, 0}, to, 150);
   };
 }
@@ -227,6 +228,12 @@ TEST(JunctionCapacity, RoundaboutsToTheThirdExit) {
 
 TEST(JunctionCapacity, RoundaboutToTheFirstExit) {
   expect_time_near_sumo(350, make_roundabout(15, {0, 400}));
+}
+
+TEST(JunctionCapacity, RoundaboutOfTwoLanes) {
+  expect_time_near_sumo(216, make_roundabout(30, {0, 400}, 2));
+  expect_time_near_sumo(629, make_roundabout(30, {-400, 0}, 2));
+  expect_time_near_sumo(673, make_roundabout(30, {0, -400}, 2));
 }
 
 TEST(JunctionCapacity, ARoundaboutIsAsFastWithLeftHandTrafficAsItsMirrorImage) {
