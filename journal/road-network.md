@@ -46,6 +46,12 @@ Porto Alegre with 30,000 cars from 100 origins ended as `evacuated` at 3,693 s.
 The first comparison with SUMO, before the driving rules were calibrated, missed 25% in four of 26 layouts: two lanes with left turns at an actuated (1,142 s for 868 s)
 and a fixed signal (1,249 s for 865 s), the roundabout of 8 m (1,309 s for 992 s), and that of two lanes (485 s for 660 s). The last is explained below.
 
+## Closed roads within a junction
+
+A temporary search in the compiler closed each inner road of each movement of Porto Alegre in turn; `docs/roads.md` has the lengths of the detours. They are not zero, so the
+limit is stated instead of being called harmless. A fix needs a movement for each detour that is open only while the direct one is closed, and that takes no part in the
+choice of lanes and of the control. It was not built.
+
 ## The roundabout of two lanes
 
 The layouts differed. SUMO's network had no exit from the inner lane, and its cars changed to the outer one, so a second lane gained 9% (728 s to 660 s); to the third exit it gained 1%.

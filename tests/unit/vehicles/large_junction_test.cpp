@@ -64,6 +64,18 @@ TEST(LargeJunctions, AVehicleFindsTheOnlyWayThroughAJunction) {
   }
 }
 
+TEST(LargeJunctions, NoVehicleCrossesAJunctionWhoseOpenRoadsDoNotConnectItsStreets) {
+  constexpr int kSize = 4;
+  for (int column = 1; column < kSize; ++column) {
+    std::string events;
+    for (int node = column; node < kSize * kSize; node += kSize)
+      events += fmt::format("{{time: 0, close: road{}-{}}}, ", node - 1, node);
+    TrafficRun run(kRemoteLevel + make_grid(kSize, kThroughFlow, events));
+    run.run_to_end();
+    EXPECT_EQ(run.count_unfinished(), 2) << "column " << column;
+  }
+}
+
 TEST(LargeJunctions, AllFlowsFinishWhileTheOnlyWayChanges) {
   for (const uint32_t seed : list_test_seeds(2)) {
     TrafficRun run(kRemoteLevel +
