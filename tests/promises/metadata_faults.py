@@ -29,14 +29,16 @@ class MetadataInjector(PartitionInjector):
                 disks.replace_contents(member["data_directory"])
             subprocess.run([*self.generator.choice(members)["command"], "--recover"], check=True)
 
-    def wait_for_members(self) -> None:
+    def wait_for_store(self) -> None:
+        """Waits for all members and for the listing of the runs, during which commits may already go on."""
         for member in self.cluster.list_processes("etcd"):
             self.wait_for_etcd_data(member)
+        self.poll_status(lambda status: status["is_confirmed"])
 
     def inject_etcd_loss(self) -> None:
         """The coordinators keep running."""
         self.lose_store([])
-        self.wait_for_members()
+        self.wait_for_store()
 
     def inject_etcd_loss_with_host_down(self) -> None:
         """All coordinators restart, so only the other hosts' nodes know the runs."""
@@ -44,7 +46,7 @@ class MetadataInjector(PartitionInjector):
         with self.keep_killed(self.choose_hosts(1)):
             self.lose_store(self.cluster.list_processes("coordinator"))
             self.wait_for_progress()
-        self.wait_for_members()
+        self.wait_for_store()
 
     def inject_etcd_restore(self) -> None:
         """All members return to a backup that lacks two runs."""
@@ -52,7 +54,7 @@ class MetadataInjector(PartitionInjector):
             expected_count = len(self.clients.runs) + 2
             wait_until(lambda: len(self.clients.runs) >= expected_count, PROGRESS_TIMEOUT_S)
         self.wait_for_progress()
-        self.wait_for_members()
+        self.wait_for_store()
 
     def inject_etcd_partition(self) -> None:
         """No two members reach each other, and then all but one pair do."""
