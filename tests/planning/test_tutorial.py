@@ -1,4 +1,4 @@
-"""Runs the commands of docs/tutorial.md. With THRONG_UPDATE_TUTORIAL=1, rewrites their output in that page."""
+"""Runs the commands of docs/tutorial.md. With THRONG_UPDATE_TUTORIAL=1, rewrites their output there."""
 
 import os
 import re
