@@ -11,3 +11,9 @@ its index but left them in the file. The next process synced the file without an
 
 The simulated disk now loses the bytes of a failed sync but keeps returning them. The first version of the test erased the node's whole disk, and passed without
 the eviction: the first failed write was of history, and the node then got no state records. It now erases only those, and `plant_bugs.py` catches the omission.
+
+## Frames of a failed batch in other logs
+
+One batch appends to several logs: state, retained, history and refills, of several runs. A failure discarded the unsynced frames of only the log that failed. The others stayed indexed,
+so an audit counted them as copies, and nothing synced them unless the run was written again. A simulator seed ended with a retained tick on one host after a power loss.
+A failed batch now discards the unsynced frames of all its stores. Syncing them instead would also work, but needs error handling at two levels, and keeps writing to a failing disk.

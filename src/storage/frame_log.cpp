@@ -168,30 +168,33 @@ void FrameLog::scan_segment(uint32_t segment, ReadFile& file, uint64_t first_off
   }
 }
 
-void FrameLog::discard_unsynced_frames() {
-  const std::unique_ptr<AppendFile> file = std::move(file_);
+void FrameLog::abandon_segment() {
   try {
-    file->truncate_file(synced_size_);
+    std::exchange(file_, nullptr)->truncate_file(synced_size_);
   } catch (const std::system_error& error) {
     // The next store of these files evicts their cached pages, so it finds only what the disk has.
     spdlog::warn("{}", error.what());
   }
+  const auto lock = lock_index();
+  std::erase_if(extents_, [this](const Extent& extent) {
+    return extent.segment == last_segment_ && extent.first_offset >= synced_size_;
+  });
+  for (Extent& extent : extents_) {
+    if (extent.segment == last_segment_)
+      extent.last_offset = std::min<uint64_t>(extent.last_offset, synced_size_ - 1);
+  }
+  ++removal_count_;
+}
+
+void FrameLog::discard_unsynced_frames() {
+  if (file_ && synced_size_ < file_size_) abandon_segment();
 }
 
 void FrameLog::run_write(const std::function<void()>& write) {
   try {
     write();
   } catch (const std::system_error&) {
-    discard_unsynced_frames();
-    const auto lock = lock_index();
-    std::erase_if(extents_, [this](const Extent& extent) {
-      return extent.segment == last_segment_ && extent.first_offset >= synced_size_;
-    });
-    for (Extent& extent : extents_) {
-      if (extent.segment == last_segment_)
-        extent.last_offset = std::min<uint64_t>(extent.last_offset, synced_size_ - 1);
-    }
-    ++removal_count_;
+    abandon_segment();
     throw;
   }
 }

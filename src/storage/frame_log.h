@@ -32,6 +32,9 @@ class FrameLog {
   void append_frame(ByteSpan frame);
   void sync_frames();
 
+  /// Removes the frames since the last sync in the same way. For the appending thread.
+  void discard_unsynced_frames();
+
   /// Calls `visit` once for each generation and tick that may have frames, in ascending order.
   void visit_ticks(const std::function<void(Generation, Tick)>& visit);
 
@@ -91,8 +94,8 @@ class FrameLog {
   std::filesystem::path get_segment_path(uint32_t segment) const;
   bool has_segment(uint32_t segment, uint64_t min_size) const;
   bool has_readable_frame(uint32_t segment, uint64_t first_offset);
-  /// Truncates the open segment to its synced size, and closes it.
-  void discard_unsynced_frames();
+  /// Truncates the open segment to its synced size, closes it, and removes the rest from the index.
+  void abandon_segment();
   /// Runs a write; after a failure the segment's unsynced contents are unknown, so it is never written again.
   void run_write(const std::function<void()>& write);
 

@@ -49,6 +49,10 @@ void SegmentStore::sync_frames() {
   std::ranges::for_each(list_logs(), &FrameLog::sync_frames);
 }
 
+void SegmentStore::discard_unsynced_frames() {
+  std::ranges::for_each(list_logs(), &FrameLog::discard_unsynced_frames);
+}
+
 void SegmentStore::close_segments() {
   std::ranges::for_each(list_logs(), &FrameLog::close_segment);
 }

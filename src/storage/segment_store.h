@@ -27,6 +27,9 @@ class SegmentStore {
   /// Throws std::system_error; frames appended since the last successful call must then be appended again.
   void sync_frames();
 
+  /// Removes the frames that are not durable. A failed append or sync does that for only one of the logs.
+  void discard_unsynced_frames();
+
   /// Syncs the frames, and releases the descriptors of the open segments. Throws std::system_error.
   void close_segments();
 

@@ -2,6 +2,7 @@
 // leader reports nothing as under-replicated, and then examines the disks.
 
 #include "protocol/common/messenger.h"
+#include "protocol/node/store/frame_writer.h"
 #include "simulation/cluster_state.h"
 #include "storage/frame_layout.h"
 #include "storage/segment_store.h"
@@ -128,6 +129,29 @@ SIMULATION_TEST(DiskFaultTest, FramesWhoseSyncFailedAreNoCopiesInALaterProcess) 
     wait_for_repair(cluster);
     node.disk.lose_power(cluster.get_system().random);
     cluster.check_disks(kRun, 2);
+  }
+}
+
+SIMULATION_TEST(DiskFaultTest, NoFrameOfAFailedBatchCountsAsACopy) {
+  TestCluster cluster({2, 2, 1});
+  cluster.options.retained_tick_count = 25;
+  cluster.start_run();
+  // The frames go to three logs, and the sync of the first one fails.
+  Bytes frames;
+  for (const SimulatedDisk::File* const file : find_files(cluster.get_nodes()[0], ".segment"))
+    append_bytes(frames, file->bytes);
+  SimulatedDisk disk;
+  const auto process = std::make_shared<SimulatedProcess>(cluster.get_system(), "writer", disk);
+  const auto stores = std::make_shared<RecordStores>(disk, std::vector<std::filesystem::path>{"/node"});
+  FrameWriter writer(*process, stores);
+  for (const bool has_sync_errors : {true, false}) {
+    disk.has_sync_errors = has_sync_errors;
+    std::optional<std::string> error;
+    writer.write_frames(kRun, share_bytes(Bytes(frames)), [&](const std::string& result) { error = result; });
+    cluster.run_until("the write ends", [&] { return error.has_value(); });
+    EXPECT_EQ(error->empty(), !has_sync_errors);
+    EXPECT_EQ(stores->get_own_store(kRun)->list_spans().empty(), has_sync_errors);
+    for (const auto& [path, file] : disk.files) EXPECT_EQ(file.synced_size, file.bytes.size()) << path;
   }
 }
 

@@ -27,16 +27,22 @@ void FrameWriter::write_frames(RunId run, SharedBytes frames, WriteHandler handl
 std::vector<std::string> FrameWriter::store_batch(RecordStores& stores, const std::vector<Write>& writes) {
   std::vector<std::string> errors(writes.size());
   std::map<RunId, std::shared_ptr<SegmentStore>> written_stores;
-  for (size_t index = 0; index < writes.size(); ++index) {
-    try {
-      const auto store = stores.get_own_store(writes[index].run);
-      written_stores[writes[index].run] = store;
-      visit_frames(*writes[index].frames, [&](ByteSpan frame) { store->append_frame(frame); });
-    } catch (const CorruptDataError& error) {
-      errors[index] = error.what();
+  try {
+    for (size_t index = 0; index < writes.size(); ++index) {
+      try {
+        const auto store = stores.get_own_store(writes[index].run);
+        written_stores[writes[index].run] = store;
+        visit_frames(*writes[index].frames, [&](ByteSpan frame) { store->append_frame(frame); });
+      } catch (const CorruptDataError& error) {
+        errors[index] = error.what();
+      }
     }
+    for (const auto& [run, store] : written_stores) store->sync_frames();
+  } catch (const std::exception&) {
+    // An inventory lists every indexed frame as a copy, and no later batch may come to sync these.
+    for (const auto& [run, store] : written_stores) store->discard_unsynced_frames();
+    throw;
   }
-  for (const auto& [run, store] : written_stores) store->sync_frames();
   return errors;
 }
 

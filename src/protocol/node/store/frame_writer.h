@@ -32,7 +32,7 @@ class FrameWriter {
     Time request_time;
   };
 
-  /// Returns each write's error, and throws for a failure of the disk.
+  /// Returns each write's error, and throws for a failure of the disk. No unsynced frame remains.
   static std::vector<std::string> store_batch(RecordStores& stores, const std::vector<Write>& writes);
   void start_batch();
 
