@@ -186,6 +186,7 @@ void FileCache::drop_source(const Hash128& hash, const Address& source, const st
 void FileCache::finish_load(const Hash128& hash, const FileResult& result) {
   open_files_[hash] = result.value;
   const auto load = loads_.extract(hash);
+  if (load.mapped().is_evicted) evict_file(hash);
   for (const FileHandler& handler : load.mapped().handlers) handler(result);
 }
 
@@ -210,6 +211,7 @@ void FileCache::extract_catalog(SharedFile world_file,
 }
 
 void FileCache::evict_file(const Hash128& hash) {
+  if (const auto load = loads_.find(hash); load != loads_.end()) load->second.is_evicted = true;
   scheduler_.run_task(
       Executor::kRead,
       [&file_system = file_system_, path = get_cached_world_path(directories_.front(), hash)] {

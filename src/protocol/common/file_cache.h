@@ -40,6 +40,7 @@ class FileCache {
   /// Adds the catalog of `world_file` to the cache, and passes it on with its hash.
   void extract_catalog(SharedFile world_file, std::function<void(const Hash128&, const FileResult&)> handler);
 
+  /// Also applies to the file that a load in progress will store.
   void evict_file(const Hash128& hash);
 
   const std::filesystem::path& get_directory() const { return directories_.front(); }
@@ -56,6 +57,7 @@ class FileCache {
     uint64_t file_size = 0;
     std::string last_error = "no reachable process has it";
     std::vector<FileHandler> handlers;
+    bool is_evicted = false;
   };
 
   SharedFile find_open_file(const Hash128& hash);
