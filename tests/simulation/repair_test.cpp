@@ -1,5 +1,6 @@
 // Repairs and refills while other requests or faults go on.
 
+#include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
 
 namespace throng {
@@ -76,6 +77,27 @@ SIMULATION_TEST(RepairTest, RetriedReadsOfLostTicksDoNotPreventTheirRefill) {
         cluster.start_read(*cluster.find_leader(), kRun, 70, kEverywhere, [](bool) {});
       },
       9s);
+}
+
+SIMULATION_TEST(RepairTest, ResponsesOnStaleStreamsDoNotDelayARefill) {
+  std::set<uint64_t> fetch_call_ids;
+  std::set<std::pair<Address, Address>> broken_links;
+  // Drops the first response to a fetch on each link, and breaks its stream.
+  const auto drop_responses = [&](TestCluster& cluster) {
+    SimulatedSystem& system = cluster.get_system();
+    system.send_listener = [&](const Address& from, const Address& to, const Message& message) {
+      const auto envelope = parse_message<wire::Envelope>(message.envelope);
+      if (envelope.has_frames_request()) fetch_call_ids.insert(envelope.call_id());
+      if (!envelope.has_response() || !fetch_call_ids.contains(envelope.call_id()) || from == to ||
+          !broken_links.emplace(from, to).second)
+        return;
+      system.processes.at(from)->close_streams(to);
+      system.stale_addresses[{from, to}] = "no-process";
+      system.events.schedule_event(0s, [&system] { system.stale_addresses.clear(); });
+    };
+  };
+  check_refill_despite(drop_responses, 9s);
+  EXPECT_FALSE(broken_links.empty());
 }
 
 SIMULATION_TEST(RepairTest, ContinualChangesOfTheMembershipDoNotPreventARefill) {

@@ -12,6 +12,17 @@ constexpr Duration kExpiryInterval = std::chrono::milliseconds(250);
 
 constexpr Duration kMinWarningInterval = std::chrono::seconds(10);
 
+/// A stale stream breaks one round trip after a response is sent on it. After a later loss, the call times
+/// out.
+constexpr Duration kSentResponseRetention = std::chrono::seconds(2);
+
+wire::Envelope make_response_envelope(uint64_t call_id, wire::Response response) {
+  wire::Envelope envelope;
+  envelope.set_call_id(call_id);
+  *envelope.mutable_response() = std::move(response);
+  return envelope;
+}
+
 const SharedBytes& get_empty_payload() {
   static const SharedBytes payload = share_bytes({});
   return payload;
@@ -20,10 +31,9 @@ const SharedBytes& get_empty_payload() {
 }  // namespace
 
 void Messenger::Responder::send_response(wire::Response response, SharedBytes payload) const {
-  wire::Envelope envelope;
-  envelope.set_call_id(call_id);
-  *envelope.mutable_response() = std::move(response);
-  messenger->send_envelope(address, channel, std::move(envelope), std::move(payload));
+  messenger->record_response(*this);
+  messenger->send_envelope(address, channel, make_response_envelope(call_id, std::move(response)),
+                           std::move(payload));
 }
 
 void Messenger::Responder::send_status(const std::string& error) const {
@@ -80,6 +90,32 @@ void Messenger::close_streams(const Address& address) {
 void Messenger::fail_calls(const Address& address) {
   ++connection_number_;
   fail_calls_if([&](const Call& call) { return call.address == address; }, "was interrupted");
+  report_lost_responses(address);
+}
+
+void Messenger::record_response(const Responder& responder) {
+  expire_sent_responses();
+  sent_responses_.push_back({environment_.get_time(), responder});
+}
+
+void Messenger::expire_sent_responses() {
+  const Time min_time = environment_.get_time() - kSentResponseRetention;
+  while (!sent_responses_.empty() && sent_responses_.front().time < min_time) sent_responses_.pop_front();
+}
+
+void Messenger::report_lost_responses(const Address& address) {
+  expire_sent_responses();
+  std::erase_if(sent_responses_, [&](const SentResponse& sent) {
+    if (sent.responder.address != address) return false;
+    // A caller that has received the response ignores this one.
+    scheduler_.defer_call([this, responder = sent.responder] {
+      wire::Response response;
+      response.set_error(fmt::format("the response of {} was lost", address_));
+      send_envelope(responder.address, responder.channel,
+                    make_response_envelope(responder.call_id, std::move(response)));
+    });
+    return true;
+  });
 }
 
 void Messenger::expire_calls() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 
@@ -85,7 +86,8 @@ class Messenger {
   void start_call(const Address& address, Channel channel, wire::Envelope envelope, SharedBytes payload,
                   Duration timeout, ReplyHandler handler);
 
-  /// To be called after each loss of a connection to `address`, too.
+  /// Fails the calls to `address`, and its calls to this process whose response may have been lost. To be
+  /// called after each loss of a connection to `address`, too.
   void fail_calls(const Address& address);
 
   /// As in Environment. The receiver ignores their remaining messages once it has one of a later stream.
@@ -107,6 +109,11 @@ class Messenger {
     ReplyHandler handler;
   };
 
+  struct SentResponse {
+    Time time;
+    Responder responder;
+  };
+
   /// The latest connection on which a sender's messages of one channel have arrived.
   struct IncomingConnection {
     uint64_t sender_process = 0;
@@ -123,6 +130,11 @@ class Messenger {
   void log_refusal(const wire::Envelope& envelope, std::string_view reason);
   void fail_calls_if(const std::function<bool(const Call&)>& predicate, std::string_view reason);
   void expire_calls();
+  void record_response(const Responder& responder);
+  void expire_sent_responses();
+  /// Responses travel on this process's streams, so a caller does not see their loss. A stream to a machine
+  /// that has lost power breaks only at the first message to its next process.
+  void report_lost_responses(const Address& address);
 
   Environment& environment_;
   Address address_;
@@ -137,6 +149,8 @@ class Messenger {
   /// By sender, receiver, and whether the channel is kBulk.
   std::map<std::tuple<Address, Address, bool>, IncomingConnection> incoming_connections_;
   std::map<uint64_t, Call> calls_;
+  /// The recent ones, oldest first.
+  std::deque<SentResponse> sent_responses_;
   Time next_warning_time_{};
   RoundTripMeter round_trips_;
   Throttle expiry_;

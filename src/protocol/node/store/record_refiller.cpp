@@ -50,21 +50,28 @@ void RecordRefiller::fetch_frames(const std::shared_ptr<Refill>& refill) {
   const auto& fetches = refill->request.fetches();
   if (std::ssize(refill->fetched) == fetches.size()) return compute_tick(refill);
   while (refill->sent_fetch_count < fetches.size() &&
-         refill->sent_fetch_count < std::ssize(refill->fetched) + kMaxPendingFetchCount) {
-    const wire::RefillRequest::Fetch& fetch = fetches[refill->sent_fetch_count++];
-    wire::Envelope envelope;
-    *envelope.mutable_frames_request() = fetch.request();
-    const auto accept_reply = [this, refill](const Reply& reply) {
-      if (refill->has_failed) return;
-      std::optional<wire::FetchedFrames> answer = parse_reply<wire::FetchedFrames>(reply);
-      refill->has_failed = !answer;
-      if (!answer) return refill->responder.send_status("cannot fetch records: " + reply.response.error());
-      refill->fetched.push_back(std::move(*answer));
-      fetch_frames(refill);
-    };
-    messenger_.start_call(fetch.address(), Channel::kBulk, std::move(envelope), nullptr, kRefillFetchTimeout,
-                          scheduler_.guard_callback(accept_reply));
-  }
+         refill->sent_fetch_count < std::ssize(refill->fetched) + kMaxPendingFetchCount)
+    start_fetch(refill, refill->sent_fetch_count++, scheduler_.get_time() + kRefillFetchTimeout, true);
+}
+
+void RecordRefiller::start_fetch(const std::shared_ptr<Refill>& refill, int index, Time deadline,
+                                 bool may_retry) {
+  const wire::RefillRequest::Fetch& fetch = refill->request.fetches(index);
+  wire::Envelope envelope;
+  *envelope.mutable_frames_request() = fetch.request();
+  const auto accept_reply = [=, this](const Reply& reply) {
+    if (refill->has_failed) return;
+    std::optional<wire::FetchedFrames> answer = parse_reply<wire::FetchedFrames>(reply);
+    // Refills follow the loss of machines, so the first use of a stream often finds it stale.
+    if (!answer && may_retry && scheduler_.get_time() < deadline)
+      return start_fetch(refill, index, deadline, false);
+    refill->has_failed = !answer;
+    if (!answer) return refill->responder.send_status("cannot fetch records: " + reply.response.error());
+    refill->fetched.push_back(std::move(*answer));
+    fetch_frames(refill);
+  };
+  messenger_.start_call(fetch.address(), Channel::kBulk, std::move(envelope), nullptr,
+                        deadline - scheduler_.get_time(), scheduler_.guard_callback(accept_reply));
 }
 
 void RecordRefiller::compute_tick(const std::shared_ptr<Refill>& refill) {

@@ -22,6 +22,7 @@ class RecordRefiller {
  private:
   struct Refill;
   void fetch_frames(const std::shared_ptr<Refill>& refill);
+  void start_fetch(const std::shared_ptr<Refill>& refill, int index, Time deadline, bool may_retry);
   void compute_tick(const std::shared_ptr<Refill>& refill);
 
   Environment& environment_;
