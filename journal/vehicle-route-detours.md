@@ -69,3 +69,32 @@ was present before any tuning of the routes, and comes with signals, priorities 
 - Seed 349 (1.59; before 1.15): three lanes of one approach alternate into one lane, each vehicle from rest, so that lane carries 700 to 1,000 vehicles per hour instead of 1,700. It is a fault of the junction.
 - Seed 253 (1.25; before 0.89): vehicles of other flows pass an origin, whose 300 waiting births count as only 15. A higher cap lowered the mean by at most 1%, and slowed the fork above from 462 to 558 s.
   On 18 networks over 1.1, caps of 30 and 60 lowered the open times by 4 and 5%, which includes regression to the mean; a whole sweep with them is left to try.
+
+## Starved origins and rival queues
+
+Two changes brought seeds 201 to 400 to 189 ratios of at most 1.1, a maximum of 1.24 and a mean of 941 s. The maximum and the mean are still worse than with the earlier vehicle model.
+
+- Through traffic has priority over births, so a flow started only after all others had left (seeds 213, 253 and 272). Its waiting births now count up to 200 while vehicles from other origins pass.
+  Without such vehicles the cap stays 15, which the fork above needs.
+- The maximum of a lane's delay and its rival's gave the two lanes of an approach the same delay, so in seed 272 both fed a one-lane exit beside an empty three-lane one. The mean of the two now counts.
+
+The columns are geometric means of open times with one random seed. "Worst" is seeds 213, 250, 253, 263, 272, 284, 302, 330, 349 and 390, so its gains include regression to the mean.
+
+| Variant | Worst, s | Seeds 1 to 20, s |
+| --- | --- | --- |
+| Before | 1,329 | 879 |
+| Half of a longer rival's excess counts; none of it | 1,256; 1,264 | 870; 891 |
+| A cap of 60 with through traffic; of 200 | 1,271; 1,232 | 871; 870 |
+| Half, and 200; kept | 1,200 | 864 |
+| From there: no slow vehicle cuts into a moving lane that has the same next lane | 1,202 | 869 |
+| The same for any lane; a fixed signal with left turns then missed SUMO by 30% | 1,199 | 857 |
+| That with an allowance of 60, 90 or 150 s plus half the trip | 1,203; 1,179; 1,192 | 850; 858; 859 |
+| No change of plan to a wrong lane within 45 m or 200 m of the junction | 1,222; 1,212 | 862; 873 |
+| Platoons of 25 s, with gaps 8 m longer | 1,201 | 870 |
+| No limit on a detour into a street with an exit; on one without a later queue | 1,198; 1,185 | 861; 863 |
+
+Before the two changes, births into queues (1,333), into up to six cars of their own origin (1,349), and no slow lane changes within 45 m of a junction (1,311) made no difference on the worst ten.
+Three overloaded two-way grids take 1,549, 1,375 and 1,792 s instead of 1,409, 1,574 and 1,793 s (means of four seeds).
+
+Seed 349 remains at 1.24. Cars that cut in from rest break the platoons of a discharging lane, and the heads of all lanes change their plans together. The variants above that address these did not help.
+The saturated signals of seed 272 pass about half of what the earlier model's junctions without signals did: 2,894 s against 1,440 s.
