@@ -137,6 +137,22 @@ SIMULATION_TEST(UnlistedRunsTest, ADrainAndItsUndoSurviveTheRestoreOfAnOlderMeta
   }
 }
 
+SIMULATION_TEST(UnlistedRunsTest, AnAcknowledgedDrainSurvivesTheImmediateLossOfTheMetadataStore) {
+  TestCluster cluster({4, 4, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  const auto read_drains_after_loss = [&] {
+    restore_metadata(cluster, {});
+    return read_cluster_state(cluster).draining_nodes();
+  };
+  EXPECT_EQ(request_drain(cluster, NodeId{3}), "");
+  EXPECT_THAT(read_drains_after_loss(), ElementsAre(3));
+  EXPECT_EQ(request_drain(cluster, NodeId{3}, false), "");
+  EXPECT_THAT(read_drains_after_loss(), testing::IsEmpty());
+  EXPECT_EQ(cluster.drain_lost_node(NodeId{9}), "");
+  EXPECT_THAT(read_drains_after_loss(), ElementsAre(9));
+}
+
 SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownUntilTheNodesThatOthersRememberReturn) {
   TestCluster cluster({4, 4, 1});
   const auto reference = make_short_run(0);

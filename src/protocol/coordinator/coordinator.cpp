@@ -164,8 +164,7 @@ class CoordinatorMachine final : public Coordinator {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
       term_->queue.check_known_node(node);
       if (is_draining) check_drain(term_->queue.get_sweeper(), node, membership_.find_member(node));
-      run_table_.set_draining(node, is_draining, environment_.get_unix_time_us());
-      store_edits(answer);
+      store_drain(node, is_draining, answer);
     });
   }
 
@@ -174,8 +173,7 @@ class CoordinatorMachine final : public Coordinator {
       if (const Member* const member = membership_.find_member(node);
           member != nullptr && member->is_reachable)
         throw InputError("node {} is running; drain it without --lost", node);
-      run_table_.set_draining(node, true, environment_.get_unix_time_us());
-      store_edits(answer);
+      store_drain(node, true, answer);
     });
   }
 
@@ -335,6 +333,11 @@ class CoordinatorMachine final : public Coordinator {
     store_edits([=, this](const std::exception_ptr&) {
       await_nodes(is_on_nodes, scheduler_.get_time() + kTombstoneTimeout, answer);
     });
+  }
+
+  void store_drain(NodeId node, bool is_draining, const Callback<>& answer) {
+    run_table_.set_draining(node, is_draining, environment_.get_unix_time_us());
+    store_edits_on_nodes([this] { return term_->queue.get_sweeper().is_drain_list_spread(); }, answer);
   }
 
   void await_nodes(const std::function<bool()>& is_on_nodes, Time deadline, const Callback<>& answer) {

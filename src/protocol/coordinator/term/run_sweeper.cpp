@@ -121,6 +121,7 @@ void RunSweeper::sweep_node(const Member& member, const wire::SweepRequest& comm
   if (session.pending_runs.empty() && (session.may_remove_records || !may_remove_records) &&
       (!lacks_node_list || !have_nodes_registered()))
     return;
+  const int64_t drain_version = common_request.node_list().drain_list().version();
   wire::SweepRequest& request = *envelope.mutable_sweep_request() = common_request;
   lacks_node_list ? request.mutable_node_list()->set_node(node) : request.clear_node_list();
   session.sent_runs = std::exchange(session.pending_runs, {});
@@ -130,6 +131,7 @@ void RunSweeper::sweep_node(const Member& member, const wire::SweepRequest& comm
         session.sent_runs.clear();
         session.may_remove_records = may_remove_records;
         session.node_list_checksum = node_list_checksum;
+        session.drain_version = drain_version;
         uncollected_runs_[node] = {response.uncollected_runs().begin(), response.uncollected_runs().end()};
         if (response.uncollected_runs().empty()) uncollected_runs_.erase(node);
       });
@@ -264,13 +266,25 @@ bool RunSweeper::is_spread(RunId run) const {
     wire::RunLifecycle lifecycle = get_lifecycle(run);
     if (merge_lifecycle(lifecycle, describe_run(*entry))) return false;
   }
+  return are_nodes_current([run](const NodeSession& session) {
+    return !session.pending_runs.contains(run) && !session.sent_runs.contains(run);
+  });
+}
+
+bool RunSweeper::is_drain_list_spread() const {
+  const int64_t version = run_table_.get_stored_drain_list().version();
+  return are_nodes_current([&](const NodeSession& session) {
+    return !has_persistent_lifecycle_ || session.drain_version >= version;
+  });
+}
+
+bool RunSweeper::are_nodes_current(const std::function<bool(const NodeSession&)>& is_current) const {
   return std::ranges::all_of(node_client_.get_membership().get_members(), [&](const auto& entry) {
     const auto session = sessions_.find(entry.first);
     if (!entry.second.can_compute()) return true;
     if (session == sessions_.end()) return false;
     const NodeSession& state = session->second;
-    return state.retry_time.has_value() ||
-           (state.has_inventory && !state.pending_runs.contains(run) && !state.sent_runs.contains(run));
+    return state.retry_time.has_value() || (state.has_inventory && is_current(state));
   });
 }
 

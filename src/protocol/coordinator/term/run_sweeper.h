@@ -30,6 +30,8 @@ class RunSweeper {
   bool has_tombstone(RunId run) const { return get_lifecycle(run).is_deleted(); }
   /// Whether every working node has all that this leader knows of `run`, or answers with errors.
   bool is_spread(RunId run) const;
+  /// The same for the stored list of draining nodes, which nodes receive only once the cluster has had a run.
+  bool is_drain_list_spread() const;
 
   /// Whether every working node has reported its inventory in this session.
   bool have_nodes_answered() const;
@@ -64,10 +66,11 @@ class RunSweeper {
     /// The runs whose lifecycles the node lacks, and those in the request in progress.
     std::set<RunId> pending_runs;
     std::set<RunId> sent_runs;
-    /// What the node has last acknowledged: SweepRequest.may_remove_records, and the checksum of the
-    /// NodeList.
+    /// What the node has last acknowledged: SweepRequest.may_remove_records, and the checksum and the
+    /// drain version of the NodeList.
     bool may_remove_records = false;
     uint64_t node_list_checksum = 0;
+    int64_t drain_version = 0;
   };
   struct ReportedRun {
     std::set<NodeId> manifest_holders;
@@ -81,6 +84,9 @@ class RunSweeper {
   wire::RunLifecycle describe_run(const wire::RunEntry& stored_entry) const;
   void add_lifecycle(RunId run, const wire::RunLifecycle& update);
   void resend_run(RunId run);
+  /// Whether the session of every working node has its inventory and `is_current`, or its last call has
+  /// failed.
+  bool are_nodes_current(const std::function<bool(const NodeSession&)>& is_current) const;
   void update_thinning(wire::SweepRequest& request);
   /// Whether the running nodes have had time to register in this term. Before it, the coordinator may have
   /// been partitioned from them.
