@@ -46,6 +46,35 @@ SIMULATION_TEST(UnlistedRunsTest, ACancellationKeepsItsTickCountWhileItsHistoryI
   EXPECT_EQ(cluster.find_run_status(kRun)->committed_tick_count, tick_count);
 }
 
+SIMULATION_TEST(UnlistedRunsTest, AFallenTickCountIsRestoredWhenTheHoldersOfTheLastMarkReturn) {
+  for (const bool has_finished : {false, true}) {
+    TestCluster cluster({4, 4, 1});
+    cluster.options.ticks_per_second = 2;
+    cluster.options.initial_node_count = 2;
+    cluster.start_run(10);
+    cluster.run_until_replicated();
+    const std::vector<Server*> first_holders = list_manifest_holders(cluster, kRun);
+    std::vector<Server*> last_holders;
+    for (Server& node : cluster.get_nodes()) {
+      if (std::ranges::count(first_holders, &node) == 0) last_holders.push_back(&node);
+    }
+    while (last_holders.size() < 2) last_holders.push_back(first_holders.at(last_holders.size()));
+    for (Server& node : cluster.get_nodes()) {
+      if (std::ranges::count(last_holders, &node) == 0) cluster.stop_server(node);
+    }
+    cluster.run_until_committed(kRun, 120);
+    if (has_finished) cluster.finish_run();
+    const Tick tick_count = cluster.find_run_status(kRun)->committed_tick_count;
+    restore_metadata(cluster, {}, last_holders, 20s);
+    ASSERT_EQ(cluster.find_run_status(kRun)->state, RunState::kRunning);
+    ASSERT_LT(cluster.find_run_status(kRun)->committed_tick_count, tick_count - 30);
+    for (Server* const node : last_holders) cluster.start_server(*node);
+    cluster.run_for(5s);
+    EXPECT_GE(cluster.find_run_status(kRun)->committed_tick_count, tick_count) << has_finished;
+    cluster.finish_run();
+  }
+}
+
 SIMULATION_TEST(UnlistedRunsTest, ACancelledRunOfARunDirectoryResumes) {
   TestCluster cluster({3, 3, 1});
   cluster.options.has_run_directory = true;

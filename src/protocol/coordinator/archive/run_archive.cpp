@@ -28,6 +28,19 @@ size_t estimate_size(const TickSummary& summary, const std::optional<Layout>& la
          (layout ? layout->regions.size() * sizeof(RegionPlacement) : 0);
 }
 
+/// Whether `key` is of an incarnation before `current_incarnation`, and follows all `known_keys` of its own.
+bool is_end_of_earlier_incarnation(BatchKey key, const BatchSet& known_keys,
+                                   Incarnation current_incarnation) {
+  const Incarnation incarnation = get_incarnation(get_batch_generation(key));
+  return incarnation < current_incarnation &&
+         std::ranges::none_of(
+             known_keys,
+             [&](const auto& interval) {
+               const BatchKey known_key = boost::icl::last(interval);
+               return known_key > key && get_incarnation(get_batch_generation(known_key)) == incarnation;
+             });
+}
+
 }  // namespace
 
 RunArchive::RunArchive(Environment& environment, NodeClient& node_client, RunTable& run_table,
@@ -344,8 +357,12 @@ void RunArchive::search_for_unknown_batches() {
             scanned_incarnations_.erase(node);
             return;
           }
-          has_unknown_batches_ |= !boost::icl::within(parse_batch_set(inventory->history_keys()),
-                                                      committer_->get_log().get_batches().get_keys());
+          const BatchSet& known_keys = committer_->get_log().get_batches().get_keys();
+          const BatchSet unknown_keys = parse_batch_set(inventory->history_keys()) - known_keys;
+          if (unknown_keys.empty()) return;
+          has_unknown_batches_ = true;
+          may_lack_marks_ |= is_end_of_earlier_incarnation(boost::icl::last(unknown_keys), known_keys,
+                                                           run_table_.get_current_incarnation());
         }));
   }
 }

@@ -76,6 +76,9 @@ class RunArchive {
   /// Whether a node has returned with batches of an earlier leader that this archive was loaded without. They
   /// may name other records for some ticks, so the archive should be loaded again.
   bool has_unknown_batches() const { return has_unknown_batches_; }
+  /// Whether those batches end an earlier incarnation, so that they may have commit marks which the metadata
+  /// store has lost.
+  bool may_lack_marks() const { return may_lack_marks_; }
   /// Whether the archive may not reflect the nodes' disks yet.
   bool is_audit_pending() const;
 
@@ -124,6 +127,7 @@ class RunArchive {
   std::map<NodeId, int64_t> scanned_incarnations_;
   size_t pending_search_count_ = 0;
   bool has_unknown_batches_ = false;
+  bool may_lack_marks_ = false;
   bool is_mark_requested_ = false;
   std::shared_ptr<const RecordCatalog> catalog_;
   std::unique_ptr<Committer> committer_;

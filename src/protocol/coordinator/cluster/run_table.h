@@ -39,6 +39,7 @@ class RunTable {
   /// Whether `entry`, of get_entries, is deleted for every successor too. For a standby, these are the
   /// entries that it has read.
   bool is_deletion_stored(const wire::RunEntry& entry) const;
+  Incarnation get_current_incarnation() const { return get_incarnation(leadership_.get_state().term()); }
   std::vector<NodeId> list_draining_nodes() const;
   int64_t get_drain_version() const { return leadership_.get_state().drain_version(); }
   wire::DrainList get_stored_drain_list() const;

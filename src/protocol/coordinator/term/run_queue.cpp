@@ -38,13 +38,13 @@ bool needs_recomputation(RunArchive& archive, std::span<RunArchive* const> sched
 
 /// Such a run stops computing, because its committer must become idle before a reload.
 bool has_history_returned(const RunArchive& archive) {
-  return archive.has_unknown_batches() && archive.count_lost_summaries() > 0;
+  return archive.has_unknown_batches() && (archive.count_lost_summaries() > 0 || archive.may_lack_marks());
 }
 
 /// The loaded history is not given up while it is the only copy of some batch. The active run is interrupted
-/// only if that may spare it the recomputation of lost history.
+/// only if that may spare it the recomputation of committed ticks.
 bool should_reload(RunArchive& archive, bool is_active) {
-  return archive.has_unknown_batches() && (!is_active || archive.count_lost_summaries() > 0) &&
+  return archive.has_unknown_batches() && (!is_active || has_history_returned(archive)) &&
          !archive.get_committer().describe_wait() &&
          archive.get_committer().get_log().count_under_replicated_batches() == 0;
 }
