@@ -71,3 +71,14 @@ A disk snapshot keeps the creation time, and counts as intact; the monitor still
 | An empty store; import by a range request only from a directory of an earlier release (kept) | The first release stored seeds nowhere else. The old directory is archived |
 
 A value that is damaged on all members is now deleted by its reader and restored from the nodes, which replaced two scans for damaged values.
+
+## Returning holders of the last mark
+
+After a loss of etcd, a run that was loaded without the holders of its last mark kept its lower count until it had recomputed the ticks: 57 instead of 221 in
+the simulator, 5 s after their return. A running run was reloaded only if the run list showed lost history, and the list had been lost too.
+
+| Option | Outcome |
+| --- | --- |
+| Compare the manifests' marked counts | Not built: a manifest does not follow each commit |
+| Reload at any unknown batch | Not built: an ordinary change of leader can leave an unacknowledged batch, which would interrupt the run |
+| Reload at an unknown batch that ends an earlier incarnation (kept) | The count is back within 5 s. After a cold start, a late node with an unacknowledged batch costs one needless reload |
