@@ -146,15 +146,17 @@ class CoordinatorMachine final : public Coordinator {
 
   void delete_run(RunId run, Callback<> callback) override {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
+      const RunSweeper& sweeper = term_->queue.get_sweeper();
       // A run that no recovery can list would otherwise keep its records and its references for good.
-      if (const RunSweeper& sweeper = term_->queue.get_sweeper();
-          run_table_.find_entry(run) == nullptr && sweeper.get_unlisted_runs().contains(run) &&
-          !sweeper.is_pending() && !sweeper.is_recoverable(run))
-        run_table_.add_empty_entry(run);
-      check_listed_run(run);
-      if (const auto reason = term_->queue.get_sweeper().get_registry().describe_absent_holders();
+      const bool is_unrecoverable = run_table_.find_entry(run) == nullptr &&
+                                    sweeper.get_unlisted_runs().contains(run) && !sweeper.is_pending() &&
+                                    !sweeper.is_recoverable(run);
+      if (!is_unrecoverable) check_listed_run(run);
+      if (const auto reason = sweeper.get_registry().describe_absent_holders();
           reason && membership_.count_hosts() < 2)
         throw UnavailableError("cannot delete run {:016x} while at most one host answers: {}", run, *reason);
+      // After the last refusal, because an empty entry is valid only as a deleted one.
+      if (is_unrecoverable) run_table_.add_empty_entry(run);
       run_table_.delete_run(run);
       store_edits_on_nodes([this, run] { return term_->queue.get_sweeper().is_spread(run); }, answer);
     });
