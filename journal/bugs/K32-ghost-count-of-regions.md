@@ -9,7 +9,9 @@
 - **Remainder.** Which pedestrians on lanes a node sends depends on the vehicles that each of its batches has read in the previous step. Batches are
   not stored, so the command assumes one per node, and moves the tick's vehicles back by their velocity. A vehicle that the step has removed is
   missing from that tick, and so are the ghosts near it: 0 instead of 64 in one tick of the last test below.
+- **Second fix.** With the new vehicle rules, arrivals and births made that inference fail in two ordinary tests. The command now reads the previous tick, so
+  only the assumption about batches remains.
 - **Rejected.** Storing the ranges adds three boxes to each region of each layout, on the commit path.
 - **Tests.** The suite `RegionPopulation` compares the counts with the nodes' decoded messages.
   `test_regions_counts_ghosts_with_the_world_and_lists_regions_without_it` runs the command.
-  `KnownIssueTest.GhostCountsIncludePedestriansNearAVehicleThatTheStepHasRemoved` is expected to fail.
+  `RegionPopulation.GhostCountsIncludePedestriansNearAVehicleThatTheStepHasRemoved` covers the second fix.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "model/vehicle/vehicle.h"
 #include "partition/domain.h"
@@ -21,22 +22,17 @@ std::vector<EntityTransfer> route_entities(std::span<const Region> regions, cons
   return transfers.take_transfers(regions.size());
 }
 
-/// The wide entities before a step, but for those that it has removed.
+/// The wide entities before a step.
 struct PreviousState {
   std::map<EntityId, NodeId> pedestrian_owners;
   /// The KnownVehicles of each node.
   std::map<NodeId, std::vector<Point3>> vehicle_positions;
 };
 
-PreviousState infer_previous_state(std::span<const Region> regions, const Reach& reach,
+PreviousState locate_wide_entities(std::span<const Region> regions, const Reach& reach,
                                    std::span<const Entity> entities) {
   std::vector<Entity> wide_entities;
-  for (Entity entity : entities) {
-    if (!entity.is_wide()) continue;
-    entity.position.x -= entity.vx;
-    entity.position.y -= entity.vy;
-    wide_entities.push_back(entity);
-  }
+  std::ranges::copy_if(entities, std::back_inserter(wide_entities), &Entity::is_wide);
   const std::vector<EntityTransfer> transfers = route_entities(regions, reach, wide_entities, std::nullopt);
   PreviousState state;
   for (size_t index = 0; index < regions.size(); ++index) {
@@ -57,7 +53,9 @@ PreviousState infer_previous_state(std::span<const Region> regions, const Reach&
 }  // namespace
 
 std::vector<RegionPopulation> count_region_populations(const Layout& layout, Tick tick,
-                                                       std::vector<Entity> entities, const Model* model) {
+                                                       std::vector<Entity> entities,
+                                                       std::span<const Entity> previous_entities,
+                                                       const Model* model) {
   const Reach reach = model != nullptr ? model->get_reach() : Reach{};
   const std::shared_ptr<const Domain> domain = model != nullptr ? make_domain(*model) : nullptr;
   std::vector<Region> regions;
@@ -66,9 +64,11 @@ std::vector<RegionPopulation> count_region_populations(const Layout& layout, Tic
                        domain ? domain->compute_ranges(region.key, region.box) : RegionRanges{},
                        region.owner});
 
-  // From here on, an entity's ID is its index in `owners`.
+  // From here on, an entity's ID is its index in `owners` and in `original_ids`.
+  std::vector<EntityId> original_ids(entities.size());
   std::vector<NodeId> owners(entities.size());
-  for (size_t index = 0; index < entities.size(); ++index) entities[index].id = index;
+  for (size_t index = 0; index < entities.size(); ++index)
+    original_ids[index] = std::exchange(entities[index].id, index);
   const std::vector<EntityTransfer> transfers = route_entities(regions, reach, entities, std::nullopt);
   std::vector<RegionPopulation> populations(regions.size());
   for (size_t index = 0; index < regions.size(); ++index) {
@@ -78,13 +78,13 @@ std::vector<RegionPopulation> count_region_populations(const Layout& layout, Tic
   }
 
   // After a step, a sender omits the pedestrians on lanes that are far from the vehicles that it knows.
-  PreviousState previous = infer_previous_state(regions, reach, entities);
+  PreviousState previous = locate_wide_entities(regions, reach, previous_entities);
   for (size_t index = 0; index < regions.size(); ++index) {
     std::map<NodeId, std::vector<Entity>> candidates;
     for (const Entity& entity : transfers[index].ghosts.entities) {
       const NodeId owner = owners[entity.id];
       if (!entity.is_agent() || owner == regions[index].owner) continue;
-      const auto sender = previous.pedestrian_owners.find(entity.id);
+      const auto sender = previous.pedestrian_owners.find(original_ids[entity.id]);
       candidates[sender != previous.pedestrian_owners.end() ? sender->second : owner].push_back(entity);
     }
     for (const auto& [sender, agents] : candidates) {

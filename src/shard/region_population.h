@@ -14,9 +14,12 @@ struct RegionPopulation {
   uint64_t ghost_count = 0;
 };
 
-/// One result for each region of `layout`; `entities` are all those of `tick`. If `model` is null, every
-/// region has the default RegionRanges, and so reads kInteractionRangeMm along every axis.
+/// One result for each region of `layout`; `entities` are all those of `tick`, and `previous_entities` those
+/// of the tick before. If `model` is null, every region has the default RegionRanges, and so reads
+/// kInteractionRangeMm along every axis.
 std::vector<RegionPopulation> count_region_populations(const Layout& layout, Tick tick,
-                                                       std::vector<Entity> entities, const Model* model);
+                                                       std::vector<Entity> entities,
+                                                       std::span<const Entity> previous_entities,
+                                                       const Model* model);
 
 }  // namespace throng

@@ -180,7 +180,8 @@ std::string describe_ghost_count_errors(const std::string& scenario, uint32_t sp
        cluster.advance_tick(), reference.advance_tick()) {
     const Layout layout{.regions = list_placements(*cluster.get_map())};
     const std::vector<Entity> entities = reference.collect_entities();
-    const auto populations = count_region_populations(layout, cluster.get_tick(), entities, &model);
+    const auto populations =
+        count_region_populations(layout, cluster.get_tick(), entities, previous_entities, &model);
     for (size_t index = 0; index < layout.regions.size(); ++index) {
       const RegionPlacement& region = layout.regions[index];
       const ShardCluster::Node& node = cluster.get_nodes()[region.owner];
@@ -223,7 +224,7 @@ TEST(RegionPopulation, CountsTheExchangedGhostsOnLanes) {
   EXPECT_EQ(describe_ghost_count_errors(make_street_grid(600, 3), 100, 400), "");
 }
 
-TEST(KnownIssueTest, GhostCountsIncludePedestriansNearAVehicleThatTheStepHasRemoved) {
+TEST(RegionPopulation, GhostCountsIncludePedestriansNearAVehicleThatTheStepHasRemoved) {
   // A crowd stands on the road from x = 25 m on.
   const auto describe_errors = [](int destination_x) {
     const std::string scenario = fmt::format(
@@ -235,9 +236,8 @@ TEST(KnownIssueTest, GhostCountsIncludePedestriansNearAVehicleThatTheStepHasRemo
         destination_x);
     return describe_ghost_count_errors(scenario, 100, 120);
   };
-  ASSERT_EQ(describe_errors(130), "");
-  const std::string errors = describe_errors(20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(errors, ""), "ghosts instead of");
+  EXPECT_EQ(describe_errors(130), "");
+  EXPECT_EQ(describe_errors(20), "");
 }
 
 TEST(RegionPopulation, CountsGhostsOnlyAcrossNodes) {
@@ -248,7 +248,8 @@ TEST(RegionPopulation, CountsGhostsOnlyAcrossNodes) {
       .regions = {make_region(0, NodeId{1}), make_region(10'000, NodeId{1}), make_region(20'000, NodeId{2})}};
   const std::vector<Entity> entities = {
       {.position = {9'000}}, {.position = {16'999}}, {.position = {17'000}}};
-  const std::vector<RegionPopulation> populations = count_region_populations(layout, 1, entities, nullptr);
+  const std::vector<RegionPopulation> populations =
+      count_region_populations(layout, 1, entities, {}, nullptr);
   EXPECT_EQ(populations[1].agent_count, 2);
   EXPECT_EQ(populations[1].ghost_count, 0);
   EXPECT_EQ(populations[2].ghost_count, 1);
