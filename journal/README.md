@@ -40,6 +40,7 @@ code of its time; [docs/](../docs) describes today's. The developers, testers an
 | [independent-check](independent-check.md) | The independent check |
 | [keys-and-cell-shape](keys-and-cell-shape.md) | Keys and cell shape |
 | [long-runs](long-runs.md) | Commands on long runs, and comparing large ones |
+| [lost-responses](lost-responses.md) | Responses on stale streams |
 | [map-floors](map-floors.md) | Floors, capacities and exits from OpenStreetMap |
 | [mesh](mesh.md) | The mesh |
 | [model-version](model-version.md) | The model version |
