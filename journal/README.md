@@ -17,6 +17,7 @@ code of its time; [docs/](../docs) describes today's. The developers, testers an
 | [commit](commit.md) | Commit |
 | [committed-count](committed-count.md) | The committed count of a run directory has one writer |
 | [committed-step](committed-step.md) | The committed step outside the model |
+| [concurrent-ci](concurrent-ci.md) | The stages of CI run side by side |
 | [concurrent-runs](concurrent-runs.md) | Concurrent runs |
 | [congestion-tables](congestion-tables.md) | Congestion tables on the cluster |
 | [control-path](control-path.md) | The structure of the control path, and what its tests reach |

@@ -3,7 +3,9 @@
 import contextlib
 import json
 import shutil
+import socket
 import subprocess
+import threading
 import time
 import urllib.request
 
@@ -197,3 +199,12 @@ def test_recovery_keeps_etcd_when_a_node_does_not_start(tmp_path, scenario):
     with start_cluster(tmp_path / "cluster") as cluster:
         assert list_run_states(cluster) == [(run.rpartition("/")[2], "cancelled")]
     assert not list(cluster.directory.glob("etcd/*/member.replaced"))
+
+
+def test_a_restart_keeps_a_port_that_a_killed_process_releases_late(tmp_path):
+    with start_cluster(tmp_path / "cluster", *SIZE_OPTIONS) as cluster:
+        url = cluster.url
+    with socket.create_server(("127.0.0.1", int(url.rpartition(":")[2]))) as listener:
+        threading.Timer(0.5, listener.close).start()
+        with start_cluster(tmp_path / "cluster") as cluster:
+            assert cluster.url == url

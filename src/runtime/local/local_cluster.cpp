@@ -59,15 +59,20 @@ void check_host_count(const LocalClusterConfig& config) {
   }
 }
 
-std::vector<BoundSocket> reserve_cluster_ports(LocalClusterConfig& config) {
+std::vector<BoundSocket> reserve_cluster_ports(LocalClusterConfig& config, Clock::duration release_timeout) {
   config.ports.resize(1 + 2 * config.coordinator_count);
+  const Clock::time_point deadline = Clock::now() + release_timeout;
   std::vector<BoundSocket> sockets;
   for (uint16_t& port : config.ports) {
-    try {
-      sockets.push_back(reserve_loopback_port(port));
-    } catch (const std::system_error&) {
-      sockets.push_back(reserve_loopback_port(0));
-    }
+    const auto try_reserve_port = [&] {
+      try {
+        sockets.push_back(reserve_loopback_port(port));
+        return true;
+      } catch (const std::system_error&) {
+        return false;
+      }
+    };
+    if (!wait_until(try_reserve_port, deadline - Clock::now())) sockets.push_back(reserve_loopback_port(0));
     port = sockets.back().endpoint.port;
   }
   return sockets;

@@ -43,8 +43,12 @@ struct LocalProcess {
 /// Throws InputError unless there are at least 2 hosts and a node for each.
 void check_host_count(const LocalClusterConfig& config);
 
+/// A killed process releases its lock before its sockets, so its ports can be in use briefly after its end.
+inline constexpr auto kPortReleaseTimeout = std::chrono::seconds(3);
+
 /// Fills `config.ports`, keeping those that are free. No other socket gets them while the result exists.
-std::vector<BoundSocket> reserve_cluster_ports(LocalClusterConfig& config);
+/// A port counts as taken once `release_timeout` has passed.
+std::vector<BoundSocket> reserve_cluster_ports(LocalClusterConfig& config, Clock::duration release_timeout);
 
 /// The URL that reaches any running coordinator.
 std::string get_cluster_url(const LocalClusterConfig& config);

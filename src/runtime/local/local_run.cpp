@@ -115,7 +115,7 @@ std::vector<BoundSocket> reserve_run_ports(const fs::path& directory, LocalClust
   const fs::path path = directory / "options.json";
   json options = json::parse(file_system.read_file(path));
   config.ports = options.value("ports", config.ports);
-  std::vector<BoundSocket> sockets = reserve_cluster_ports(config);
+  std::vector<BoundSocket> sockets = reserve_cluster_ports(config, kPortReleaseTimeout);
   options["ports"] = config.ports;
   file_system.replace_file(path, view_as_bytes(options.dump(2) + "\n"));
   return sockets;

@@ -91,13 +91,14 @@ std::optional<std::string> read_stored_cluster_id(const fs::path& directory) {
 std::vector<BoundSocket> reserve_own_ports(const fs::path& directory, LocalClusterConfig& config) {
   const std::optional<std::string> stored_id = read_stored_cluster_id(directory);
   const std::vector<uint16_t> stored_ports = config.ports;
-  std::vector<BoundSocket> sockets = reserve_cluster_ports(config);
-  if (stored_id ? stored_id == get_cluster_id(directory)
-                : config.ports == stored_ports && !is_copied_directory(directory, config))
+  const bool is_own_config = stored_id == get_cluster_id(directory);
+  std::vector<BoundSocket> sockets =
+      reserve_cluster_ports(config, is_own_config ? kPortReleaseTimeout : Clock::duration::zero());
+  if (stored_id ? is_own_config : config.ports == stored_ports && !is_copied_directory(directory, config))
     return sockets;
   // The stored ports that are free stay reserved meanwhile, so that none is chosen again.
   config.ports.clear();
-  return reserve_cluster_ports(config);
+  return reserve_cluster_ports(config, Clock::duration::zero());
 }
 
 /// The running processes, whatever configuration started them.
