@@ -122,9 +122,12 @@ std::optional<MetadataStore::Value> EtcdClient::read_value(const std::string& ke
     if (integrity == EtcdValue::Integrity::kDamaged) {
       record_failure(response->member_index, fmt::format("its value of '{}' fails its checksum", key));
       damaged_members.insert(response->member_index);
-      if (damaged_members.size() < urls_.size()) continue;
-      spdlog::warn("deleting the value of '{}', which is damaged on all etcd members; the nodes restore it",
-                   key);
+      // The other members may be down for good: a damaged majority outvotes one that has the intact value.
+      if (attempt + 1 < urls_.size() || 2 * damaged_members.size() <= urls_.size()) continue;
+      spdlog::warn(
+          "deleting the value of '{}', which is damaged on most etcd members and intact on none that "
+          "answers; the nodes restore it",
+          key);
       call_method("kv/txn", make_delete_request(key, revision), deadline);
     } else if (!confirm_value(key, value, response->member_index, deadline)) {
       record_failure(response->member_index, fmt::format("no other member confirms its value of '{}'", key));

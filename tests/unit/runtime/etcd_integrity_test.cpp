@@ -54,6 +54,16 @@ TEST_F(EtcdTest, ValueThatIsDamagedOnAllMembersIsDeleted) {
   EXPECT_TRUE(write_value(std::nullopt, "restored"));
 }
 
+TEST_F(EtcdTest, ValueThatIsDamagedOnAllRunningMembersIsDeleted) {
+  ASSERT_TRUE(write_value(std::nullopt, "seed 4242"));
+  for (size_t index = 0; index < kMemberCount; ++index) wait_for_database(index);
+  kill_all_members();
+  for (size_t index = 1; index < kMemberCount; ++index) flip_database_bit(index, "seed 4242");
+  for (size_t index = 1; index < kMemberCount; ++index) start_member(index);
+  EXPECT_EQ(get_value(), std::pair(Outcome::kSucceeded, Value()));
+  EXPECT_TRUE(write_value(std::nullopt, "restored"));
+}
+
 TEST_F(EtcdTest, StalledMemberIsRejectedUnlessASnapshotArrives) {
   const EtcdMemberConfig config = make_config(2);
   const EtcdMemberView view = EtcdPeers(config).fetch_view(2).value();
