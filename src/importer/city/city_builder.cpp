@@ -20,7 +20,6 @@ CityBuilder::CityBuilder(uint64_t seed) {
   add_profile("adult", {Distribution::Kind::kNormal, 1.34, 0.26, 0.56, 2.12}, 0.15);
   add_profile("senior", {Distribution::Kind::kNormal, 1.04, 0.27, 0.56, 1.6}, 0.16);
   add_level("ground", 0);
-  scenario_.exits.resize(kHubCount);
 }
 
 Point2 CityBuilder::convert_point(const Vector2& point) const {

@@ -27,7 +27,7 @@ class CityBuilder {
  public:
   static constexpr uint32_t kGroundLevel = 0;
   static constexpr uint32_t kSeniorProfile = 1;
-  /// The hubs are the first exits.
+  /// The hubs are the first exits of the benchmark city.
   static constexpr uint32_t kHubCount = 4;
 
   explicit CityBuilder(uint64_t seed);

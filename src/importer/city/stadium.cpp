@@ -226,7 +226,8 @@ void add_surge(CityBuilder& builder, const Bowl& bowl, const std::vector<uint32_
 
 }  // namespace
 
-void build_stadium(CityBuilder& builder, const std::string& id, const Pose& pose, double clearance_m) {
+void build_stadium(CityBuilder& builder, const std::string& id, const Pose& pose, double clearance_m,
+                   const std::vector<uint32_t>& exits) {
   const Bowl bowl(pose, std::clamp((clearance_m - 8) / kAspectRatio, kMinRadius, kMaxTownRadius));
   const std::vector<uint32_t> levels =
       build_bowl(builder, id, bowl, CityBuilder::kGroundLevel, 0, bowl.get_gate_width(bowl.get_capacity()));
@@ -234,7 +235,7 @@ void build_stadium(CityBuilder& builder, const std::string& id, const Pose& pose
     builder
         .add_group(fmt::format("{}-tier-{}-fans", id, floor), levels[floor],
                    bowl.make_ring(bowl.get_radius()), bowl.measure_floor(floor) * kDensity)
-        .exits = CityBuilder::get_hub_exits();
+        .exits = exits;
   }
 }
 

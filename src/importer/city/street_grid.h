@@ -22,7 +22,7 @@ class StreetGrid {
   /// Every kDistrictSize-th line carries a road.
   static constexpr int kDistrictSize = 4;
 
-  /// `scale`, from 0.5 to 1, shrinks the blocks and streets of a small town.
+  /// `scale` multiplies the size of the blocks; below 1, avenues have one lane per direction.
   StreetGrid(uint64_t seed, GridIndex size, double scale);
 
   GridIndex get_size() const { return size_; }

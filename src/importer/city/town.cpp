@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "importer/city/parcels.h"
 #include "importer/city/venues.h"
 
 // A transfer is a rectangle of grid cells: it reaches to the middle of its streets and holds one group.
@@ -19,51 +20,21 @@ constexpr double kMaxDensity = 2.5;
 /// The share of the transfers that are bound for the nearest hub; the rest take the nearest exit of any kind.
 constexpr double kHubShare = 0.66;
 constexpr double kSeniorShare = 0.1;
-/// Cumulative shares of the cells without a venue.
-constexpr double kSquareShare = 0.03;
-constexpr double kDiagonalShare = 0.18;
-constexpr double kDoubleBlockShare = 0.33;
-constexpr double kDiagonalWidth = 9;
 /// The side of a hub, as a share of its square's.
 constexpr double kHubScale = 0.45;
 
-/// The convex `ring` with side i, from vertex i to the next, moved inwards by `offsets[i]`.
-VectorRing inset_ring(const VectorRing& ring, const std::vector<double>& offsets) {
-  VectorRing result;
-  for (size_t i = 0; i < ring.size(); ++i) {
-    const size_t previous = (i + ring.size() - 1) % ring.size();
-    const Vector2 incoming = (ring[i] - ring[previous]).get_unit();
-    const Vector2 outgoing = (ring[(i + 1) % ring.size()] - ring[i]).get_unit();
-    result.push_back(ring[i] +
-                     (outgoing * offsets[previous] - incoming * offsets[i]) * (1 / incoming.cross(outgoing)));
-  }
-  return result;
-}
-
-Vector2 compute_center(const VectorRing& ring) {
-  Vector2 sum;
-  for (const Vector2& point : ring) sum = sum + point;
-  return sum * (1.0 / ring.size());
-}
-
-double compute_clearance(const Vector2& point, const VectorRing& ring) {
-  double clearance = INFINITY;
-  for (size_t i = 0; i < ring.size(); ++i) {
-    clearance = std::min(clearance, compute_segment_distance(point, ring[i], ring[(i + 1) % ring.size()]));
-  }
-  return clearance;
-}
-
-class TownBuilder {
+class TownBuilder : private ParcelPlanner {
  public:
   TownBuilder(CityBuilder& builder, const StreetGrid& grid, double shelter_count)
-      : builder_(builder),
+      : ParcelPlanner(grid),
+        builder_(builder),
         grid_(grid),
         size_(grid.get_size()),
         shelter_probability_(shelter_count / (3.2 * size_.column * size_.row)) {}
 
   void build_all() {
     builder_.add_floor(kGround, grid_.get_positions(StreetGrid::get_outline({0, 0}, size_)));
+    builder_.get_scenario().exits.resize(CityBuilder::kHubCount);
     build_venues();
     build_hubs();
     for (int row = 0; row < size_.row; ++row) {
@@ -74,14 +45,6 @@ class TownBuilder {
   }
 
  private:
-  bool is_free(GridIndex cell) const {
-    return cell.column < size_.column && cell.row < size_.row && !taken_cells_.contains(cell);
-  }
-
-  VectorRing get_ring(GridIndex first, GridIndex size) const {
-    return grid_.get_positions(StreetGrid::get_outline(first, size));
-  }
-
   /// Each whole district has a site in its middle; of every five sites, one is a stadium and two are
   /// stations.
   void build_venues() {
@@ -102,7 +65,7 @@ class TownBuilder {
       const Pose pose = {compute_center(ring), make_direction(random.draw_uniform())};
       if (i % 5 == 0) {
         build_stadium(builder_, fmt::format("stadium-{}", ++stadium_count), pose,
-                      compute_clearance(pose.origin, ring));
+                      compute_clearance(pose.origin, ring), CityBuilder::get_hub_exits());
       } else {
         build_station(builder_, fmt::format("station-{}", ++station_count), pose);
       }
@@ -128,75 +91,34 @@ class TownBuilder {
     }
   }
 
-  /// The facades of the part of a cell whose corners are `nodes`.
-  VectorRing inset_cell(const std::vector<GridIndex>& nodes) const {
-    std::vector<double> offsets;
-    for (size_t i = 0; i < nodes.size(); ++i) {
-      const GridIndex next = nodes[(i + 1) % nodes.size()];
-      const bool is_diagonal = next.column != nodes[i].column && next.row != nodes[i].row;
-      offsets.push_back(
-          (is_diagonal ? kDiagonalWidth * grid_.get_scale() : grid_.get_street_width(nodes[i], next)) / 2);
-    }
-    return inset_ring(grid_.get_positions(nodes), offsets);
-  }
-
   void build_ordinary_transfer(GridIndex cell) {
     RandomStream random = builder_.make_random({kEntityTransferKey, 0, cell.column, cell.row});
-    const double choice = random.draw_uniform();
-    std::vector<GridIndex> nodes = StreetGrid::get_outline(cell, {1, 1});
-    // A quarter turn of the corners mirrors the diagonal, and makes a double block extend north.
-    const bool is_turned = random.draw_index(2) == 1;
-    if (is_turned) std::ranges::rotate(nodes, nodes.begin() + 1);
-    const GridIndex step = is_turned ? GridIndex{0, 1} : GridIndex{1, 0};
-    if (choice < kSquareShare) return finish_transfer(cell, {1, 1}, 0);
-    if (choice < kDiagonalShare) {
-      double built_area = build_block(inset_cell({nodes[0], nodes[1], nodes[2]}), random);
-      built_area += build_block(inset_cell({nodes[2], nodes[3], nodes[0]}), random);
-      return finish_transfer(cell, {1, 1}, built_area);
-    }
-    VectorRing facades = inset_cell(nodes);
-    if (choice > kDoubleBlockShare || !is_free(cell + step) || grid_.is_avenue(nodes[1], nodes[2])) {
-      return finish_transfer(cell, {1, 1}, build_block(facades, random));
-    }
-    for (GridIndex& node : nodes) node = node + step;
-    const VectorRing second_half = inset_cell(nodes);
-    facades.insert(facades.begin() + 2, second_half.begin(), second_half.end());
-    finish_transfer(cell, step + GridIndex{1, 1}, build_block(facades, random));
+    const Parcel parcel = plan_parcel(cell, random);
+    double built_area = 0;
+    for (const VectorRing& corners : parcel.blocks) built_area += build_block(corners, random);
+    finish_transfer(cell, parcel.size, built_area);
   }
 
-  /// A building with cut corners; a long facade has a recess or the entrance of a shelter. Returns its size.
+  /// A building whose long facades may have a recess or the entrance of a shelter. Returns its size.
   double build_block(const VectorRing& corners, RandomStream& random) {
     constexpr double kRecessDepth = 2.5;
     const double depth = compute_clearance(compute_center(corners), corners);
-    VectorRing ring;
-    for (size_t i = 0; i < corners.size(); ++i) {
-      const Vector2 span = corners[(i + 1) % corners.size()] - corners[i];
-      const double length = span.get_length();
-      const Pose facade = {corners[i], span.get_unit()};
-      const double chamfer = std::min(random.draw_uniform(1.5, 4), length / 5);
-      ring.push_back(facade.transform_point(chamfer, 0));
+    const auto choose_recess = [&](const Pose& facade, double length) -> std::optional<Recess> {
       const bool is_shelter = random.draw_uniform() < shelter_probability_;
-      if (length > 18 && depth > 6 && (is_shelter || random.draw_uniform() < 0.6)) {
-        const double middle = length * random.draw_uniform(0.4, 0.6);
-        const double half_width =
-            is_shelter ? random.draw_uniform(0.9, 1.6) : length * random.draw_uniform(0.05, 0.15);
-        const VectorRing recess =
-            facade.make_rectangle(middle - half_width, 0, middle + half_width, kRecessDepth);
-        ring.insert(ring.end(), {recess[0], recess[3], recess[2], recess[1]});
-        if (is_shelter) add_shelter({facade.transform_point(middle, kRecessDepth), facade.axis}, half_width);
-      }
-      ring.push_back(facade.transform_point(length - chamfer, 0));
-    }
-    return builder_.add_obstacle(kGround, ring);
+      if (length <= 18 || depth <= 6 || (!is_shelter && random.draw_uniform() >= 0.6)) return std::nullopt;
+      const double middle = length * random.draw_uniform(0.4, 0.6);
+      const double half_width =
+          is_shelter ? random.draw_uniform(0.9, 1.6) : length * random.draw_uniform(0.05, 0.15);
+      if (is_shelter) add_shelter({facade.transform_point(middle, kRecessDepth), facade.axis}, half_width);
+      return Recess{middle, half_width, kRecessDepth};
+    };
+    return builder_.add_obstacle(kGround, make_building_outline(corners, random, choose_recess));
   }
 
-  /// An exit over the last metre of the passage whose back wall is centred on `pose`.
   void add_shelter(const Pose& pose, double half_width) {
-    constexpr double kOverlap = 0.1;
     auto& exits = builder_.get_scenario().exits;
-    exits.push_back(
-        builder_.make_area(fmt::format("shelter-{}", exits.size() - CityBuilder::kHubCount + 1), kGround,
-                           pose.make_rectangle(-half_width - kOverlap, -1, half_width + kOverlap, kOverlap)));
+    exits.push_back(builder_.make_area(fmt::format("shelter-{}", exits.size() - CityBuilder::kHubCount + 1),
+                                       kGround, make_doorway_exit(pose, half_width)));
   }
 
   /// The distance from `node` to the kerb of an avenue that leaves it along `step`; the gap is a crossing.
@@ -238,8 +160,7 @@ class TownBuilder {
 
   /// Marks the transfer's cells as taken, and adds its streets and its group.
   void finish_transfer(GridIndex first, GridIndex size, double built_area) {
-    for (int i = 0; i < size.column * size.row; ++i)
-      taken_cells_.insert(first + GridIndex{i % size.column, i / size.column});
+    take_cells(first, size);
     const std::vector<GridIndex> nodes = StreetGrid::get_outline(first, size);
     for (size_t i = 0; i < nodes.size(); ++i) {
       const auto [from, to] = std::minmax(nodes[i], nodes[(i + 1) % nodes.size()]);
@@ -259,7 +180,6 @@ class TownBuilder {
   GridIndex size_;
   /// For each long facade.
   double shelter_probability_;
-  std::set<GridIndex> taken_cells_;
   std::set<std::pair<GridIndex, GridIndex>> built_streets_;
 };
 

@@ -5,7 +5,9 @@
 namespace throng {
 
 /// Builds a full stadium with two tiers on the ground level, within `clearance_m` of the origin of `pose`.
-void build_stadium(CityBuilder& builder, const std::string& id, const Pose& pose, double clearance_m);
+/// Its spectators leave by `exits`.
+void build_stadium(CityBuilder& builder, const std::string& id, const Pose& pose, double clearance_m,
+                   const std::vector<uint32_t>& exits);
 
 /// Builds a station: a hall within 19 m of the origin of `pose` on the ground level, and three floors below.
 void build_station(CityBuilder& builder, const std::string& id, const Pose& pose);
