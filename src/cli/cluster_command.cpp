@@ -72,6 +72,7 @@ json describe_processes(const std::string& directory) {
     processes.push_back({{"role", process.role},
                          {"id", process.id},
                          {"host", process.host},
+                         {"zone", process.zone.empty() ? json() : json(process.zone)},
                          {"pid", pid ? json(*pid) : json()},
                          {"url", process.url.empty() ? json() : json(process.url)},
                          {"data_directory", process.data_directory},
@@ -102,12 +103,16 @@ void print_leader_status(const ClusterStatus& status) {
     }
     fmt::print("{}{}\n", run.error.empty() ? "" : ": ", run.error);
   }
-  constexpr std::string_view kRowFormat = "{:>5}  {:<20} {:<12} {:>7} {:>9} {:>8} {:>10}\n";
-  fmt::print(kRowFormat, "node", "host", "state", "regions", "computed", "durable", "disk left");
+  constexpr std::string_view kRowFormat = "{:>5}  {:<20} {:<12} {:>7} {:>9} {:>8} {:>10}{}\n";
+  const bool has_zones =
+      std::ranges::any_of(status.nodes, [](const NodeStatus& node) { return !node.zone.empty(); });
+  fmt::print(kRowFormat, "node", "host", "state", "regions", "computed", "durable", "disk left",
+             has_zones ? "  zone" : "");
   for (const NodeStatus& node : status.nodes) {
     fmt::print(kRowFormat, node.id, node.host, json(node.state).get<std::string>(), node.region_count,
                node.computed_tick_count, node.durable_tick_count,
-               fmt::format("{:.1f} GB", static_cast<double>(node.available_disk_bytes) / 1e9));
+               fmt::format("{:.1f} GB", static_cast<double>(node.available_disk_bytes) / 1e9),
+               node.zone.empty() ? "" : "  " + node.zone);
   }
 }
 
@@ -306,6 +311,9 @@ void add_lifecycle_commands(CLI::App& cluster, const std::shared_ptr<ClusterArgu
   CLI::App& up =
       add_command("up", "Start a lasting local cluster, or those of its processes that are not running");
   add_cluster_size_options(up, config.node_count, config.host_count, config.thread_count);
+  add_integer_option(up, "--zones", config.zone_count,
+                     "Zones that the hosts are labelled as (default: no labels)")
+      ->check(CLI::Range(1U, 1024U));
   up.callback([arguments] { execute_up(arguments->directory, arguments->config); });
 
   CLI::App& add = add_command("add", "Add nodes to a local cluster");

@@ -14,6 +14,8 @@ struct PlannerNode {
   NodeId id{};
   std::string host;
   uint32_t thread_count = 1;
+  /// Empty without a label.
+  std::string zone{};
 
   bool operator==(const PlannerNode&) const = default;
 };

@@ -149,6 +149,8 @@ struct NodeStatus {
   Tick durable_tick_count = 0;
   /// The run that the node computes, or zero.
   RunId run = 0;
+  /// Empty without a label.
+  std::string zone{};
 };
 
 struct ClusterStatus {

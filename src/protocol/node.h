@@ -25,6 +25,8 @@ struct NodeConfig {
   std::filesystem::path world_directory;
   /// The nodes of `retired_directories` that are known without the directories' tombstone files.
   std::vector<NodeId> retired_nodes;
+  /// A group of hosts that may be lost together; empty without a label.
+  std::string zone{};
 };
 
 /// Starts a node, which registers with the coordinators, steps the regions that the leader assigns to it and

@@ -72,7 +72,9 @@ void add_node_command(CLI::App& app) {
   add_member_options(command, arguments->member);
   command.add_option(
       "--host", arguments->config.host,
-      "The failure domain; the two copies of a tick are in different ones (default: this machine)");
+      "The machine; the two copies of a tick are on different ones (default: this machine's name)");
+  command.add_option("--zone", arguments->config.zone,
+                     "A group of hosts that may be lost together, such as an availability zone or a rack");
   add_thread_option(command, arguments->thread_count);
   command.add_option(
       "--retired-dir", arguments->retired_directories,

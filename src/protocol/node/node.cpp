@@ -140,6 +140,7 @@ class NodeMachine final : public Machine {
     wire::Heartbeat& heartbeat = *envelope.mutable_heartbeat();
     heartbeat.set_node(config_.id);
     heartbeat.set_host(config_.host);
+    heartbeat.set_zone(config_.zone);
     heartbeat.set_incarnation(incarnation_);
     heartbeat.set_thread_count(environment_.get_compute_pool().get_thread_count());
     heartbeat.set_term(term_);

@@ -46,6 +46,7 @@ RunId parse_run_id(const std::string& text) {
 void to_json(json& output, const NodeStatus& status) {
   output = {{"id", status.id},
             {"host", status.host},
+            {"zone", status.zone.empty() ? json() : json(status.zone)},
             {"address", status.address},
             {"state", status.state},
             {"available_disk_bytes", status.available_disk_bytes},
@@ -66,6 +67,7 @@ void from_json(const json& input, NodeStatus& status) {
             .durable_tick_count = input.at("durable_tick_count")};
   if (const auto run = input.value("run", json()); !run.is_null())
     status.run = parse_run_id(run.get<std::string>());
+  if (const auto zone = input.value("zone", json()); !zone.is_null()) status.zone = zone;
 }
 
 void to_json(json& output, const RunStatus& status) {

@@ -57,6 +57,10 @@ void check_host_count(const LocalClusterConfig& config) {
     throw InputError("--hosts {} must be from 2 to the node count, {}: each tick is stored on two hosts",
                      config.host_count, config.node_count);
   }
+  if (config.zone_count > config.host_count) {
+    throw InputError("--zones {} must be at most the host count, {}: each zone needs a host",
+                     config.zone_count, config.host_count);
+  }
 }
 
 std::vector<BoundSocket> reserve_cluster_ports(LocalClusterConfig& config, Clock::duration release_timeout) {
@@ -129,9 +133,13 @@ std::vector<LocalProcess> list_local_processes(const fs::path& directory, const 
                              "--threads",      std::to_string(config.thread_count),
                              "--coordinators", coordinator_list,
                              "--world-dir",    get_world_directory(directory)};
+    const std::string zone =
+        config.zone_count == 0 ? "" : fmt::format("zone-{}", id % config.host_count % config.zone_count);
+    if (!zone.empty()) arguments.insert(arguments.end(), {"--zone", zone});
     arguments.insert(arguments.end(), retired_arguments[id].begin(), retired_arguments[id].end());
     processes.push_back(make_process(directory, "node", id, host, get_nodes_directory(directory), arguments));
     processes.back().retired_arguments = retired_arguments[id];
+    processes.back().zone = zone;
   }
   // The sole etcd member of `throng run` is disposable, and is restarted when the disk has space again.
   for (LocalProcess& process : processes) {

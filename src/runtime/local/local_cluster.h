@@ -21,6 +21,8 @@ struct LocalClusterConfig {
   uint32_t coordinator_count = 0;
   /// The HTTP port that the coordinators share, and then each one's cluster port and own HTTP port.
   std::vector<uint16_t> ports;
+  /// The hosts are labelled as this many zones, in turn; zero for no labels.
+  uint32_t zone_count = 0;
 };
 
 struct LocalProcess {
@@ -38,9 +40,11 @@ struct LocalProcess {
   std::string url;
   /// Of a node: the part of `command` that names the retired directories that it serves.
   CommandLine retired_arguments;
+  /// Of a node; empty without a label.
+  std::string zone;
 };
 
-/// Throws InputError unless there are at least 2 hosts and a node for each.
+/// Throws InputError unless there are at least 2 hosts, a node for each host and a host for each zone.
 void check_host_count(const LocalClusterConfig& config);
 
 /// A killed process releases its lock before its sockets, so its ports can be in use briefly after its end.

@@ -55,6 +55,7 @@ void write_cluster_config(const fs::path& directory, const LocalClusterConfig& c
   FileSystem& file_system = get_system_file_system();
   const fs::path path = get_config_path(directory);
   nlohmann::json object = config;
+  if (config.zone_count != 0) object["zone_count"] = config.zone_count;
   object["cluster_id"] = get_cluster_id(fs::canonical(directory));
   const std::string text = object.dump(2) + "\n";
   // A start with the same configuration must work on a full disk.
@@ -121,7 +122,14 @@ LocalClusterConfig merge_config(LocalClusterConfig config, const LocalClusterCon
   config.host_count =
       has_host_per_node ? config.node_count : std::min(previous.host_count, config.node_count);
   if (requested.host_count != 0) config.host_count = requested.host_count;
+  config.zone_count =
+      requested.zone_count != 0 ? requested.zone_count : std::min(previous.zone_count, config.host_count);
   check_host_count(config);
+  if (is_running && requested.zone_count != 0 && requested.zone_count != previous.zone_count) {
+    throw InputError(
+        "the cluster is running with {} zones; run `throng cluster down` before changing --zones",
+        previous.zone_count);
+  }
   const bool keeps_labels = config.host_count == previous.host_count ||
                             (has_host_per_node && config.host_count >= previous.node_count);
   if (is_running && (config.node_count < previous.node_count || !keeps_labels)) {
@@ -357,7 +365,10 @@ LocalClusterConfig read_cluster_config(const fs::path& directory) {
   if (!fs::exists(get_config_path(directory))) {
     throw InputError("{} is not a cluster's directory: it has no cluster.json", directory.string());
   }
-  return nlohmann::json::parse(get_system_file_system().read_file(get_config_path(directory)));
+  const auto object = nlohmann::json::parse(get_system_file_system().read_file(get_config_path(directory)));
+  LocalClusterConfig config = object;
+  config.zone_count = object.value("zone_count", 0U);
+  return config;
 }
 
 std::string get_running_cluster_url(const fs::path& directory) {
@@ -375,8 +386,9 @@ std::string get_running_cluster_url(const fs::path& directory) {
 LocalClusterConfig start_cluster(const fs::path& cluster_directory, const LocalClusterConfig& requested) {
   if (!fs::exists(get_config_path(cluster_directory))) {
     check_output_directory(cluster_directory);
+    const uint32_t node_count = std::max(kDefaultNodeCount, requested.zone_count);
     const LocalClusterConfig config =
-        merge_config({kDefaultNodeCount, kDefaultNodeCount, 0, kCoordinatorCount}, requested, false);
+        merge_config({node_count, node_count, 0, kCoordinatorCount}, requested, false);
     fs::create_directories(cluster_directory);
     if (const uint64_t megabytes = fs::space(cluster_directory).capacity / 1'000'000;
         megabytes < kMinDiskMegabytes) {

@@ -46,6 +46,8 @@ struct FailureRecord {
 struct Member {
   NodeId id{};
   std::string host;
+  /// Empty without a label.
+  std::string zone;
   Address address;
   int64_t incarnation = 0;
   /// Envelope::sender_process, which unlike the incarnation stays the same after a loss of files.
@@ -68,7 +70,10 @@ struct Member {
   bool is_unprobed = true;
   /// It has reported a broken connection to the leader since the last ping.
   bool needs_padded_ping = false;
+  /// By the operator's request, or because it is leaving.
   bool is_draining = false;
+  /// Its current process has announced that it will end soon.
+  bool is_leaving = false;
   /// On a standby: when the node last answered a probe, and whether one is pending.
   std::optional<Time> probe_answer_time;
   bool has_pending_probe = false;

@@ -119,6 +119,8 @@ Member* Membership::register_member(const wire::Envelope& envelope) {
   if (address != member.address) mark_unreachable(address, "another node has its address");
   member.id = entry->first;
   member.host = heartbeat.host();
+  member.zone = heartbeat.zone();
+  member.is_leaving = false;
   member.address = address;
   member.incarnation = heartbeat.incarnation();
   member.thread_count = std::max(heartbeat.thread_count(), 1U);
@@ -164,6 +166,10 @@ bool Membership::handle_heartbeat(const wire::Envelope& envelope) {
   Member* const member = register_member(envelope);
   if (member == nullptr) return false;
   member->heartbeat_time = environment_.get_time();
+  if (heartbeat.is_leaving() && !std::exchange(member->is_leaving, true)) {
+    member->is_draining = true;
+    record_change();
+  }
   member->total_cpu_seconds +=
       heartbeat.cpu_seconds() - std::exchange(member->cpu_seconds, heartbeat.cpu_seconds());
   if (term_ == 0) {
@@ -360,7 +366,8 @@ void Membership::report_failed_call(const NodeLink& link) {
 
 void Membership::set_draining(std::span<const NodeId> nodes) {
   draining_nodes_.assign(nodes.begin(), nodes.end());
-  for (auto& [id, member] : members_) member.is_draining = std::ranges::count(nodes, id) != 0;
+  for (auto& [id, member] : members_)
+    member.is_draining = member.is_leaving || std::ranges::count(nodes, id) != 0;
   record_change();
 }
 
@@ -384,7 +391,7 @@ std::vector<PlannerNode> Membership::list_placement_nodes(const std::function<bo
     std::vector<PlannerNode> nodes;
     for (const auto& [id, member] : members_) {
       if (member.can_store() && (includes_draining || !member.is_draining) && (!filter || filter(id))) {
-        nodes.push_back({id, member.host, member.thread_count});
+        nodes.push_back({id, member.host, member.thread_count, member.zone});
       }
     }
     if (std::ranges::any_of(nodes, [&](const PlannerNode& node) { return node.host != nodes[0].host; }))

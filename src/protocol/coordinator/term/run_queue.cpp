@@ -383,6 +383,7 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
     NodeStatus& node = status.nodes.emplace_back(NodeStatus{id, member.host, member.address,
                                                             get_node_state(member, is_node_replicated),
                                                             member.available_disk_bytes});
+    node.zone = member.zone;
     run_scheduler_.describe_node(node);
   }
 }
