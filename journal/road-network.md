@@ -48,9 +48,22 @@ and a fixed signal (1,249 s for 865 s), the roundabout of 8 m (1,309 s for 992 s
 
 ## Closed roads within a junction
 
-A temporary search in the compiler closed each inner road of each movement of Porto Alegre in turn; `docs/roads.md` has the lengths of the detours. They are not zero, so the
-limit is stated instead of being called harmless. A fix needs a movement for each detour that is open only while the direct one is closed, and that takes no part in the
-choice of lanes and of the control. It was not built.
+A temporary search in the compiler closed each inner road of each movement of Porto Alegre in turn. Cars crossed 62 roads in 39 junctions, and saved 4 to 64 m.
+Each further path is now a movement of its own, which routes take only while the shorter ones are closed. Its lanes are copied from the shortest, and it is no stream
+for the choice of the control, so an open junction works as before. In Porto Alegre, all paths fit the 15 movements of a street. A dense grid has thousands, and keeps the search
+over its roads as a last resort: crossing a closed road of 8 m is a smaller error than trapping a car that has a way.
+
+| Other option | Why not |
+| --- | --- |
+| A curve per closure state, computed by the model | The model would need the compiler, and a car in the junction the curve of the state before |
+| Only the paths that the scenario's events need | A fork with `--close` would differ from the run with that event |
+| All open paths as ordinary choices | Cars would use them to jump queues, which changes the capacity of every clustered junction |
+
+## Restrictions over several junctions
+
+Copying the `via` streets would give two lanes in one place. Only the route graph has copies: a node for each street and each beginning of a restriction that leads over it.
+A vehicle stores which one it is at in 4 bits, taken from its stop second, which now wraps after 68 minutes. They belong to the lane of its rear, not to the end of its grants,
+because a closure can revoke those.
 
 ## The roundabout of two lanes
 

@@ -37,6 +37,7 @@ class RoadValidator {
       THRONG_REQUIRE(movement.cost_ms > 0 && is_condition(movement.closables));
     }
     for (uint32_t street = 0; street < roads_.streets.size(); ++street) validate_street(street);
+    validate_route_nodes();
     for (uint32_t lane = 0; lane < roads_.lanes.size(); ++lane) validate_lane(lane);
     for (const Street& street : roads_.streets) validate_opposite(street);
     for (uint32_t junction = 0; junction < roads_.junctions.size(); ++junction) validate_junction(junction);
@@ -110,6 +111,37 @@ class RoadValidator {
       const Movement& movement = roads_.movements[incoming];
       THRONG_REQUIRE(movement.to_street == index &&
                      roads_.streets[movement.from_street].movements.contains(incoming));
+    }
+  }
+
+  void validate_route_nodes() const {
+    const auto is_node_of = [&](uint32_t node, uint32_t street) {
+      return node == street || roads_.streets[street].restricted_nodes.contains(node);
+    };
+    for (uint32_t index = 0; index < roads_.streets.size(); ++index) {
+      const RoadSlice& nodes = roads_.streets[index].restricted_nodes;
+      THRONG_REQUIRE(nodes.count <= kMaxRestrictedNodeCount &&
+                     is_range(nodes.first, nodes.count, roads_.get_node_count()));
+      for (const uint32_t node : nodes.list_indices())
+        THRONG_REQUIRE(node >= roads_.streets.size() && roads_.get_node_street(node) == index);
+    }
+    for (uint32_t index = 0; index < roads_.movements.size(); ++index) {
+      const Movement& movement = roads_.movements[index];
+      THRONG_REQUIRE(is_node_of(movement.to_node, movement.to_street) &&
+                     is_optional_index(movement.shorter_movement, index));
+      THRONG_REQUIRE(!movement.is_bypass() ||
+                     roads_.streets[movement.from_street].movements.contains(movement.shorter_movement));
+    }
+    for (uint32_t node = roads_.streets.size(); node < roads_.get_node_count(); ++node) {
+      const RestrictedNode& restricted = roads_.restricted_nodes[node - roads_.streets.size()];
+      THRONG_REQUIRE(restricted.street < roads_.streets.size() && is_node_of(node, restricted.street));
+      const RoadSlice& movements = roads_.streets[restricted.street].movements;
+      THRONG_REQUIRE(
+          is_slice_of({restricted.first_successor, movements.count}, roads_.restricted_successors));
+      for (const uint32_t movement : movements.list_indices()) {
+        const uint32_t successor = roads_.get_successor(node, movement);
+        THRONG_REQUIRE(successor == kNoIndex || is_node_of(successor, roads_.movements[movement].to_street));
+      }
     }
   }
 

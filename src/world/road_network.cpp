@@ -18,6 +18,17 @@ bool RoadNetwork::is_open(const JunctionDetour& detour, const ClosureState& clos
   return is_reached[detour.to_node];
 }
 
+bool RoadNetwork::is_on_routes(uint32_t node, uint32_t movement, const ClosureState& closures) const {
+  const auto is_usable = [&](uint32_t index) {
+    return get_successor(node, index) != kNoIndex && is_open(movements[index].closables, closures);
+  };
+  for (uint32_t index = movement; movements[index].is_bypass();) {
+    index = movements[index].shorter_movement;
+    if (is_usable(index)) return false;
+  }
+  return is_usable(movement);
+}
+
 uint32_t RoadNetwork::compute_travel_ms(const Street& street, int32_t offset_mm) const {
   int64_t time_ms = 0;
   for (const SpeedLimit& limit : get_speed_limits(street) | std::views::reverse) {

@@ -25,6 +25,8 @@ inline constexpr int32_t kMaxVehicleStepMm = 6500;
 inline constexpr int32_t kMinStreetLengthMm = 5500;
 /// The index of a movement in its street, plus 1, fits 4 bits.
 inline constexpr uint32_t kMaxMovementCount = 15;
+/// Bounds Street::restricted_nodes. The index of one, plus 1, fits 4 bits.
+inline constexpr uint32_t kMaxRestrictedNodeCount = 15;
 inline constexpr uint32_t kMaxStreetLaneCount = 8;
 /// Bounds VehicleFlow::origins.
 inline constexpr uint32_t kMaxOriginCount = 16;
@@ -116,6 +118,16 @@ struct Street {
   RoadSlice movements;
   /// In RoadNetwork::incoming_movements.
   RoadSlice incoming;
+  /// Its route nodes other than its own index.
+  RoadSlice restricted_nodes;
+};
+
+/// The nodes of the route graph are the streets, followed by these. A vehicle is at one while it is on
+/// `street` and has driven the beginning of a turn restriction that ends in a later junction.
+struct RestrictedNode {
+  uint32_t street = 0;
+  /// In RoadNetwork::restricted_successors, followed by one for each further movement of the street.
+  uint32_t first_successor = 0;
 };
 
 struct Lane {
@@ -136,6 +148,13 @@ struct Movement {
   uint32_t cost_ms = 1;
   /// The roads that it enters and the doors that it crosses.
   ClosableCondition closables;
+  /// The route node of `to_street` that it leads to from the node `from_street`.
+  uint32_t to_node = 0;
+  /// For a bypass, which follows other roads of the junction than the shortest path: the next shorter
+  /// movement between its streets, which has a lower index. Otherwise kNoIndex.
+  uint32_t shorter_movement = kNoIndex;
+
+  bool is_bypass() const { return shorter_movement != kNoIndex; }
 };
 
 /// `turn` no longer obstructs the turn that lists this conflict once the rear of its holder is
@@ -271,6 +290,9 @@ struct RoadSections {
   Array<Movement> movements;
   /// Indices of `movements`, grouped by Movement::to_street.
   Array<uint32_t> incoming_movements;
+  Array<RestrictedNode> restricted_nodes;
+  /// Route nodes; kNoIndex for a forbidden movement.
+  Array<uint32_t> restricted_successors;
   Array<Turn> turns;
   Array<TurnConflict> conflicts;
   Array<uint8_t> priorities;
@@ -299,6 +321,8 @@ void visit_road_sections(Visitor&& visit, Sections&... sections) {
   visit("road.lanes", sections.lanes...);
   visit("road.movements", sections.movements...);
   visit("road.incoming_movements", sections.incoming_movements...);
+  visit("road.restricted_nodes", sections.restricted_nodes...);
+  visit("road.restricted_successors", sections.restricted_successors...);
   visit("road.turns", sections.turns...);
   visit("road.conflicts", sections.conflicts...);
   visit("road.priorities", sections.priorities...);
@@ -340,6 +364,23 @@ struct RoadNetwork : RoadSections<RoadArrayView> {
   std::span<const uint32_t> get_incoming_movements(const Street& street) const {
     return street.incoming.select_from(incoming_movements);
   }
+
+  size_t get_node_count() const { return streets.size() + restricted_nodes.size(); }
+
+  uint32_t get_node_street(uint32_t node) const {
+    return node < streets.size() ? node : restricted_nodes[node - streets.size()].street;
+  }
+
+  /// The route node after `movement`, which leaves the street of `node`; kNoIndex if it is forbidden there.
+  uint32_t get_successor(uint32_t node, uint32_t movement) const {
+    if (node < streets.size()) return movements[movement].to_node;
+    const RestrictedNode& restricted = restricted_nodes[node - streets.size()];
+    return restricted_successors[restricted.first_successor + movement -
+                                 streets[restricted.street].movements.first];
+  }
+
+  /// Whether routes take `movement` from `node`: it is allowed and open, and no shorter one to its street is.
+  bool is_on_routes(uint32_t node, uint32_t movement, const ClosureState& closures) const;
 
   std::span<const TurnConflict> get_conflicts(const Turn& turn) const {
     return turn.conflicts.select_from(conflicts);

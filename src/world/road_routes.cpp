@@ -17,20 +17,33 @@ class BackwardRoadSearch {
     }
   }
 
-  /// The first open one of each street, ascending by street.
-  std::span<const Arrival* const> get_arrivals() const { return arrivals_; }
-
-  /// Whether a route passes the whole street before `movement`, and then takes it.
-  bool is_passable(const Movement& movement) const {
-    return network_.is_open(movement.closables, closures_) &&
-           network_.find_closed_stop_line(network_.streets[movement.from_street], 0, closures_) == nullptr &&
-           !std::ranges::binary_search(arrivals_, movement.from_street, {}, &Arrival::street);
+  /// Calls `visit(node, arrival)` for each route node whose street has an open arrival, with the first one.
+  void visit_arrivals(auto&& visit) const {
+    for (const Arrival* arrival : arrivals_)
+      visit_nodes(arrival->street, [&](uint32_t node) { visit(node, *arrival); });
   }
 
-  void push_street(uint32_t street, uint32_t time_ms) { queue_.push(uint64_t{time_ms} << 32 | street); }
+  /// Calls `visit(node before, movement)` for each way in which a route passes a whole street, and then leads
+  /// to `node`.
+  void visit_incoming(uint32_t node, auto&& visit) const {
+    for (const uint32_t index :
+         network_.get_incoming_movements(network_.streets[network_.get_node_street(node)])) {
+      const uint32_t street = network_.movements[index].from_street;
+      if (network_.find_closed_stop_line(network_.streets[street], 0, closures_) != nullptr ||
+          std::ranges::binary_search(arrivals_, street, {}, &Arrival::street))
+        continue;
+      visit_nodes(street, [&](uint32_t from_node) {
+        if (network_.get_successor(from_node, index) == node &&
+            network_.is_on_routes(from_node, index, closures_))
+          visit(from_node, index);
+      });
+    }
+  }
 
-  /// Calls `visit(street, time_ms)` for each pushed entry, in ascending order; it may push more.
-  void pop_streets(auto&& visit) {
+  void push_node(uint32_t node, uint32_t time_ms) { queue_.push(uint64_t{time_ms} << 32 | node); }
+
+  /// Calls `visit(node, time_ms)` for each pushed entry, in ascending order; it may push more.
+  void pop_nodes(auto&& visit) {
     while (!queue_.empty()) {
       const uint64_t entry = queue_.top();
       queue_.pop();
@@ -39,6 +52,11 @@ class BackwardRoadSearch {
   }
 
  private:
+  void visit_nodes(uint32_t street, auto&& visit) const {
+    visit(street);
+    for (const uint32_t node : network_.streets[street].restricted_nodes.list_indices()) visit(node);
+  }
+
   const RoadNetwork& network_;
   const ClosureState& closures_;
   std::vector<const Arrival*> arrivals_;
@@ -64,65 +82,61 @@ const Arrival* find_open_arrival(const RoadNetwork& network, const ClosureState&
 }
 
 FreeRoutes::FreeRoutes(const RoadNetwork& network, const ClosureState& closures, uint32_t destination)
-    : times_ms_(network.streets.size(), kNoRouteMs) {
+    : times_ms_(network.get_node_count(), kNoRouteMs) {
   BackwardRoadSearch search(network, closures, destination);
-  for (const Arrival* arrival : search.get_arrivals()) {
-    times_ms_[arrival->street] =
-        clamp_route_ms(network.compute_travel_ms(network.streets[arrival->street], arrival->offset_mm));
-    search.push_street(arrival->street, times_ms_[arrival->street]);
-  }
-  search.pop_streets([&](uint32_t street, uint32_t time_ms) {
-    if (time_ms != times_ms_[street]) return;
-    streets_.push_back(street);
-    for (const uint32_t index : network.get_incoming_movements(network.streets[street])) {
-      const Movement& movement = network.movements[index];
-      const uint32_t total_ms = clamp_route_ms(time_ms + compute_free_leg_ms(network, movement));
-      if (total_ms >= times_ms_[movement.from_street] || !search.is_passable(movement)) continue;
-      times_ms_[movement.from_street] = total_ms;
-      search.push_street(movement.from_street, total_ms);
-    }
+  search.visit_arrivals([&](uint32_t node, const Arrival& arrival) {
+    times_ms_[node] =
+        clamp_route_ms(network.compute_travel_ms(network.streets[arrival.street], arrival.offset_mm));
+    search.push_node(node, times_ms_[node]);
+  });
+  search.pop_nodes([&](uint32_t node, uint32_t time_ms) {
+    if (time_ms != times_ms_[node]) return;
+    nodes_.push_back(node);
+    search.visit_incoming(node, [&](uint32_t from_node, uint32_t movement) {
+      const uint32_t total_ms =
+          clamp_route_ms(time_ms + compute_free_leg_ms(network, network.movements[movement]));
+      if (total_ms >= times_ms_[from_node]) return;
+      times_ms_[from_node] = total_ms;
+      search.push_node(from_node, total_ms);
+    });
   });
 }
 
 std::vector<RouteTimes> solve_delayed_routes(const RoadNetwork& network, const ClosureState& closures,
                                              uint32_t destination, const FreeRoutes& free_routes,
                                              const RoadDelays& delays) {
-  std::vector<RouteTimes> routes(network.streets.size());
+  std::vector<RouteTimes> routes(network.get_node_count());
   BackwardRoadSearch search(network, closures, destination);
-  for (const Arrival* arrival : search.get_arrivals()) {
-    const uint32_t street = arrival->street;
-    const uint64_t delay_ms =
-        uint64_t{delays.street_delays_ms[street]} * arrival->offset_mm / network.streets[street].length_mm;
-    const uint32_t time_ms = clamp_route_ms(free_routes.get_time_ms(street) + delay_ms);
-    routes[street] = {time_ms, 0, time_ms};
-    search.push_street(street, time_ms);
-  }
-  // Calls `visit(street before, delayed time of the leg, detour of the leg)` for each movement into `street`.
-  const auto visit_legs = [&](uint32_t street, auto&& visit) {
-    for (const uint32_t index : network.get_incoming_movements(network.streets[street])) {
-      const Movement& movement = network.movements[index];
-      if (!search.is_passable(movement)) continue;
-      const uint64_t leg_ms = compute_free_leg_ms(network, movement);
-      visit(movement.from_street, leg_ms + delays.movement_delays_ms[index],
-            clamp_route_ms(leg_ms + free_routes.get_time_ms(street)) -
-                free_routes.get_time_ms(movement.from_street));
-    }
+  search.visit_arrivals([&](uint32_t node, const Arrival& arrival) {
+    const uint64_t delay_ms = uint64_t{delays.street_delays_ms[arrival.street]} * arrival.offset_mm /
+                              network.streets[arrival.street].length_mm;
+    const uint32_t time_ms = clamp_route_ms(free_routes.get_time_ms(node) + delay_ms);
+    routes[node] = {time_ms, 0, time_ms};
+    search.push_node(node, time_ms);
+  });
+  // Calls `visit(node before, delayed time of the leg, detour of the leg)` for each movement into `node`.
+  const auto visit_legs = [&](uint32_t node, auto&& visit) {
+    search.visit_incoming(node, [&](uint32_t from_node, uint32_t movement) {
+      const uint64_t leg_ms = compute_free_leg_ms(network, network.movements[movement]);
+      visit(from_node, leg_ms + delays.movement_delays_ms[movement],
+            clamp_route_ms(leg_ms + free_routes.get_time_ms(node)) - free_routes.get_time_ms(from_node));
+    });
   };
-  for (const uint32_t street : free_routes.get_streets()) {
-    visit_legs(street, [&](uint32_t from_street, uint64_t leg_ms, uint32_t detour_ms) {
-      uint32_t& time_ms = routes[from_street].free_route_time_ms;
+  for (const uint32_t node : free_routes.get_nodes()) {
+    visit_legs(node, [&](uint32_t from_node, uint64_t leg_ms, uint32_t detour_ms) {
+      uint32_t& time_ms = routes[from_node].free_route_time_ms;
       if (detour_ms == 0)
-        time_ms = std::min(time_ms, clamp_route_ms(routes[street].free_route_time_ms + leg_ms));
+        time_ms = std::min(time_ms, clamp_route_ms(routes[node].free_route_time_ms + leg_ms));
     });
   }
-  search.pop_streets([&](uint32_t street, uint32_t time_ms) {
-    if (time_ms != routes[street].time_ms) return;
-    visit_legs(street, [&](uint32_t from_street, uint64_t leg_ms, uint32_t detour_ms) {
+  search.pop_nodes([&](uint32_t node, uint32_t time_ms) {
+    if (time_ms != routes[node].time_ms) return;
+    visit_legs(node, [&](uint32_t from_node, uint64_t leg_ms, uint32_t detour_ms) {
       const uint32_t total_ms = clamp_route_ms(time_ms + leg_ms);
-      if (total_ms >= routes[from_street].time_ms) return;
-      routes[from_street].time_ms = total_ms;
-      routes[from_street].detour_ms = clamp_route_ms(uint64_t{routes[street].detour_ms} + detour_ms);
-      search.push_street(from_street, total_ms);
+      if (total_ms >= routes[from_node].time_ms) return;
+      routes[from_node].time_ms = total_ms;
+      routes[from_node].detour_ms = clamp_route_ms(uint64_t{routes[node].detour_ms} + detour_ms);
+      search.push_node(from_node, total_ms);
     });
   });
   return routes;

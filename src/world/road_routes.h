@@ -39,15 +39,15 @@ class FreeRoutes {
  public:
   FreeRoutes(const RoadNetwork& network, const ClosureState& closures, uint32_t destination);
 
-  /// From the start of `street`; kNoRouteMs without a route.
-  uint32_t get_time_ms(uint32_t street) const { return times_ms_[street]; }
+  /// From the start of the street of `node`; kNoRouteMs without a route.
+  uint32_t get_time_ms(uint32_t node) const { return times_ms_[node]; }
 
-  /// The streets with a route, ascending by time.
-  std::span<const uint32_t> get_streets() const { return streets_; }
+  /// The route nodes with a route, ascending by time.
+  std::span<const uint32_t> get_nodes() const { return nodes_; }
 
  private:
   std::vector<uint32_t> times_ms_;
-  std::vector<uint32_t> streets_;
+  std::vector<uint32_t> nodes_;
 };
 
 /// The expected times from the start of a street with a route.
@@ -60,7 +60,7 @@ struct RouteTimes {
   uint32_t free_route_time_ms = kNoRouteMs;
 };
 
-/// By street. `free_routes` are those of the same closures and destination.
+/// By route node. `free_routes` are those of the same closures and destination.
 std::vector<RouteTimes> solve_delayed_routes(const RoadNetwork& network, const ClosureState& closures,
                                              uint32_t destination, const FreeRoutes& free_routes,
                                              const RoadDelays& delays);

@@ -84,14 +84,16 @@ class ArrayBuilder {
     return step_mm;
   }
 
-  ClosableCondition add_movement_closables(const JunctionPath& path) {
+  ClosableCondition add_movement_closables(const MovementPlan& plan) {
+    const JunctionPath& path = plan.path;
     PassedRoads passed = {path.spans};
     // A car that waited at one of these stop lines would still be in the junction.
     for (const StopLine& line :
          arrays_.streets[path.to_street].stop_lines.select_from<StopLine>(arrays_.stop_lines)) {
       if (line.offset_mm < kMinStreetLengthMm) passed.closables.push_back(line.closable);
     }
-    return conditions_.add_condition(passed);
+    return plan.has_omitted_paths ? conditions_.add_condition(passed)
+                                  : conditions_.add_direct_condition(passed);
   }
 
   void add_movements(uint32_t index) {
@@ -106,7 +108,8 @@ class ArrayBuilder {
       arrays_.movements.push_back(
           {index, plan.path.to_street,
            std::max(compute_duration_ms(length_mm, step_mm), 1U) + (plan.is_u_turn() ? kUTurnCostMs : 0),
-           add_movement_closables(plan.path)});
+           add_movement_closables(plan), plan.path.to_street,
+           plan.is_bypass() ? street.movements.first + plan.shorter_index : kNoIndex});
     }
     for (const uint32_t lane : street.lanes.list_indices()) {
       arrays_.lanes[lane].turns = {static_cast<uint32_t>(arrays_.turns.size()), street.movements.count};

@@ -5,9 +5,11 @@
 #include <numeric>
 #include <optional>
 
+#include "compiler/roads/road_bypasses.h"
 #include "compiler/roads/road_control.h"
 #include "compiler/roads/road_cycles.h"
 #include "compiler/roads/road_flows.h"
+#include "compiler/roads/road_route_nodes.h"
 #include "compiler/roads/road_sweeps.h"
 #include "world/road_footprint.h"
 #include "world/road_ranges.h"
@@ -82,9 +84,11 @@ RoadArrays compile_roads(const RoadMap& map, CompileErrors& errors, ThreadPool& 
     swept_overlaps = list_swept_overlaps(layout, movements, pool);
   }
   check_layout(layout, swept_overlaps, errors);
+  check_bypasses(layout, movements, errors);
   RoadArrays arrays;
   ConditionBuilder conditions(layout, arrays);
   add_street_network(layout, movements, conditions, pool, arrays);
+  add_restricted_nodes(layout, movements, arrays);
   mark_feeders(movements, pool, arrays);
   add_small_rings(layout, arrays);
   add_junction_controls(layout, movements, locate_junction_specs(layout).junctions, errors, arrays);
@@ -106,7 +110,7 @@ std::vector<bool> find_routed_flows(const RoadNetwork& network, ThreadPool& pool
                  nullptr ||
              std::ranges::any_of(network.streets[origin.street].movements.select_from(network.movements),
                                  [&](const Movement& movement) {
-                                   return routes.get_time_ms(movement.to_street) != kNoRouteMs;
+                                   return routes.get_time_ms(movement.to_node) != kNoRouteMs;
                                  });
     };
     for (const uint32_t flow : destination_flows[destination])

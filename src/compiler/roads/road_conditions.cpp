@@ -63,17 +63,21 @@ RoadSlice ConditionBuilder::add_closables(std::vector<uint32_t> closables) {
   return append_slice(arrays_.closables, closables);
 }
 
-ClosableCondition ConditionBuilder::add_condition(const PassedRoads& passed) {
+ClosableCondition ConditionBuilder::add_direct_condition(const PassedRoads& passed) {
   std::vector<uint32_t> closables = passed.closables;
   append_closables(passed.spans, passed.is_birth, closables);
-  ClosableCondition condition = {add_closables(std::move(closables))};
+  return {add_closables(std::move(closables))};
+}
+
+ClosableCondition ConditionBuilder::add_condition(const PassedRoads& passed) {
+  ClosableCondition condition = add_direct_condition(passed);
   const auto is_inner = [&](const ArcSpan& span) { return is_inner_arc(span); };
   const auto first = std::ranges::find_if(passed.spans, is_inner);
   if (first == passed.spans.end()) return condition;
   const auto inner = inner_graphs_.find(layout_.get_zones().way_zones[first->arc / 2][0].junction);
   if (inner == inner_graphs_.end()) return condition;
   const auto last = std::find_if_not(first, passed.spans.end(), is_inner);
-  closables = passed.closables;
+  std::vector<uint32_t> closables = passed.closables;
   append_closables({passed.spans.begin(), first}, passed.is_birth, closables);
   if (last != passed.spans.end())
     append_closables(std::array{ArcSpan{last->arc, -1, last->end_mm}}, true, closables);

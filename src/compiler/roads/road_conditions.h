@@ -44,6 +44,9 @@ class ConditionBuilder {
   /// Both arguments must outlive this object. It adds RoadNetwork::junction_arcs.
   ConditionBuilder(const RoadLayout& layout, RoadArrays& arrays);
 
+  /// Only the path of `passed` satisfies the first. Any path of open roads within its junction satisfies the
+  /// second.
+  ClosableCondition add_direct_condition(const PassedRoads& passed);
   ClosableCondition add_condition(const PassedRoads& passed);
 
  private:

@@ -100,9 +100,10 @@ class ControlBuilder {
       for (const MovementPlan& movement : movements) {
         const ArcSpan& exit = movement.path.spans.back();
         const std::vector<uint32_t> exit_roads = list_roads(exit);
-        arm_turns_.push_back({static_cast<uint32_t>(arms_.size()), &movement,
-                              compute_rank(exit.arc, exit_roads, exit_roads[0]),
-                              !movement.is_u_turn() && movement.turns[lane].wrong_lane_count == 0});
+        arm_turns_.push_back(
+            {static_cast<uint32_t>(arms_.size()), &movement,
+             compute_rank(exit.arc, exit_roads, exit_roads[0]),
+             !movement.is_u_turn() && !movement.is_bypass() && movement.turns[lane].wrong_lane_count == 0});
       }
     }
     arms_.push_back(std::move(arm));
@@ -187,9 +188,10 @@ class ControlBuilder {
   /// Whether two streams cross that no rank orders. The turns into lesser roads are not streams.
   bool needs_signal(std::span<const std::vector<uint32_t>> axes) const {
     const auto passes_roundabout = [&](const ArmTurn& turn) {
-      return std::ranges::any_of(turn.movement->path.spans, [&](const ArcSpan& span) {
-        return map_.graph.get_way(span.arc).is_roundabout;
-      });
+      return !turn.movement->is_bypass() &&
+             std::ranges::any_of(turn.movement->path.spans, [&](const ArcSpan& span) {
+               return map_.graph.get_way(span.arc).is_roundabout;
+             });
     };
     if (std::ranges::any_of(arm_turns_, passes_roundabout)) return false;
     const bool has_ranks = has_rank_conflict();
@@ -256,7 +258,8 @@ class ControlBuilder {
       add_actuated_phase(axis);
       for (const uint32_t arm : axis) {
         const auto is_yielding = [&](size_t turn) {
-          return arm_turns_[turn].arm == arm && phases_[shared_phase][turn] == kYieldingPriority;
+          return arm_turns_[turn].arm == arm && !arm_turns_[turn].movement->is_bypass() &&
+                 phases_[shared_phase][turn] == kYieldingPriority;
         };
         if (std::ranges::any_of(list_turns(), is_yielding)) add_actuated_phase(std::array{arm});
       }

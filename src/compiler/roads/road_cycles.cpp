@@ -23,7 +23,7 @@ uint32_t find_feeding_movement(const RoadNetwork& network,
     for (uint32_t choice = 0; choice < street.movements.count; ++choice) {
       const MovementPlan& plan = movements[index][choice];
       const int64_t total_mm = int64_t{length_mm} + street.length_mm + get_path_length_mm(plan.turns[0].path);
-      if (!plan.is_u_turn() && total_mm < kMaxCycleLengthMm)
+      if (!plan.is_u_turn() && !plan.is_bypass() && total_mm < kMaxCycleLengthMm)
         queue.emplace(total_mm, street.movements.first + choice);
     }
   };
@@ -79,7 +79,8 @@ void mark_feeders(std::span<const std::vector<MovementPlan>> movements, ThreadPo
   });
   for (Turn& turn : arrays.turns) {
     const uint32_t movement = feeding_movements[network.lanes[turn.to_lane].street];
-    if (movement != kNoIndex && movement != turn.movement)
+    if (movement != kNoIndex &&
+        network.movements[movement].from_street != network.lanes[turn.from_lane].street)
       turn.feeder = find_nearest_turn(network, movement, turn.to_lane);
   }
 }

@@ -22,13 +22,13 @@ WayGraph make_way_graph(const Scenario& scenario, CompileErrors& errors, Forbidd
   return graph;
 }
 
-int32_t measure_path_mm(const JunctionPath& path) {
+}  // namespace
+
+int32_t JunctionPath::measure_length_mm() const {
   int64_t length_mm = 0;
-  for (const ArcSpan& span : path.spans) length_mm += span.end_mm - span.begin_mm;
+  for (const ArcSpan& span : spans) length_mm += span.end_mm - span.begin_mm;
   return static_cast<int32_t>(std::min<int64_t>(length_mm, INT32_MAX));
 }
-
-}  // namespace
 
 RoadMap::RoadMap(const Scenario& scenario, CompileErrors& errors, ThreadPool& pool)
     : scenario(scenario),
@@ -86,32 +86,42 @@ uint32_t RoadLayout::find_next_street(uint32_t arc, int32_t offset_mm) const {
 bool RoadLayout::is_forbidden(std::span<const ArcSpan> spans, uint32_t next_arc) const {
   if (map_->forbidden_paths.paths.empty()) return false;
   const uint32_t next_edge_arc = map_->graph.get_first_edge_arc(next_arc);
-  const RoadSlice candidates = map_->forbidden_paths.find_paths(next_edge_arc);
-  if (candidates.count == 0) return false;
+  if (map_->forbidden_paths.find_paths(next_edge_arc).count == 0) return false;
   std::vector<uint32_t> edge_arcs;
-  for (const ArcSpan& span : spans) {
-    for (const WayPart& part : map_->graph.list_parts(span.arc)) edge_arcs.push_back(part.edge_arc);
-  }
+  for (const ArcSpan& span : spans) map_->graph.append_edge_arcs(span.arc, edge_arcs);
   edge_arcs.push_back(next_edge_arc);
-  return std::ranges::any_of(candidates.list_indices(), [&](uint32_t index) {
-    const std::vector<uint32_t>& path = map_->forbidden_paths.paths[index];
-    return path.size() <= edge_arcs.size() && std::equal(path.rbegin(), path.rend(), edge_arcs.rbegin());
+  return map_->forbidden_paths.has_suffix_of(edge_arcs);
+}
+
+// Dijkstra's search over arcs.
+std::vector<JunctionPath> RoadLayout::list_paths(uint32_t first_arc, int32_t offset_mm,
+                                                 uint32_t excluded_way) const {
+  std::set<uint32_t> settled_arcs;
+  return search_paths(first_arc, offset_mm, [&](const JunctionPath& path) {
+    const uint32_t arc = path.spans.back().arc;
+    return path.spans.size() == 1 || (arc / 2 != excluded_way && settled_arcs.insert(arc).second);
   });
 }
 
-// Dijkstra's search over arcs. A path passes no node twice, and makes a U-turn only at its first node.
-std::vector<JunctionPath> RoadLayout::list_paths(uint32_t first_arc, int32_t offset_mm) const {
+std::vector<JunctionPath> RoadLayout::list_all_paths(uint32_t first_arc, int32_t offset_mm,
+                                                     size_t max_count) const {
+  size_t count = 0;
+  return search_paths(first_arc, offset_mm, [&](const JunctionPath&) { return count++ < max_count; });
+}
+
+// A path passes no node twice, and makes a U-turn only at its first node.
+std::vector<JunctionPath> RoadLayout::search_paths(
+    uint32_t first_arc, int32_t offset_mm, const std::function<bool(const JunctionPath&)>& accept) const {
   const WayGraph& graph = map_->graph;
   const uint32_t street = find_next_street(first_arc, offset_mm);
   const int32_t end_mm =
       street == kNoIndex ? graph.get_way(first_arc).get_length_mm() : streets_[street].span.begin_mm;
   std::vector<JunctionPath> paths;
-  std::set<uint32_t> settled_arcs;
   std::multimap<int32_t, JunctionPath> queue = {{0, {{{first_arc, offset_mm, end_mm}}, street}}};
   while (!queue.empty()) {
     JunctionPath path = std::move(queue.extract(queue.begin()).mapped());
     const uint32_t arc = path.spans.back().arc;
-    if (path.spans.size() > 1 && !settled_arcs.insert(arc).second) continue;
+    if (!accept(path)) continue;
     paths.push_back(path);
     if (path.to_street != kNoIndex) continue;
     for (const uint32_t next : graph.node_arcs[graph.get_end_node(arc)]) {
@@ -125,7 +135,7 @@ std::vector<JunctionPath> RoadLayout::list_paths(uint32_t first_arc, int32_t off
       longer.spans.push_back(
           {next, 0,
            is_inner ? graph.get_way(next).get_length_mm() : streets_[longer.to_street].span.begin_mm});
-      const int32_t length_mm = measure_path_mm(longer);
+      const int32_t length_mm = longer.measure_length_mm();
       queue.emplace(length_mm, std::move(longer));
     }
   }
@@ -144,23 +154,6 @@ void check_layout(const RoadLayout& layout, std::span<const WayOverlap> overlaps
     const Way& way = map.graph.get_way(street.span.arc);
     if (street.is_compressed && !map.graph.is_dead_end(way.nodes[0]) && !map.graph.is_dead_end(way.nodes[1]))
       add_overlap_warning(way);
-  }
-  std::map<uint32_t, uint32_t> arcs_by_edge_arc;
-  for (uint32_t arc = 0; arc < map.lanes.size() && !map.forbidden_paths.paths.empty(); ++arc) {
-    for (const WayPart& part : map.graph.list_parts(arc)) arcs_by_edge_arc[part.edge_arc] = arc;
-  }
-  for (size_t index = 0; index < map.forbidden_paths.paths.size(); ++index) {
-    const std::vector<uint32_t>& path = map.forbidden_paths.paths[index];
-    if (!std::ranges::all_of(path, [&](uint32_t edge_arc) { return arcs_by_edge_arc.contains(edge_arc); }))
-      continue;
-    const auto has_own_street = [&](uint32_t edge_arc) {
-      const uint32_t arc = arcs_by_edge_arc[edge_arc];
-      return arc != arcs_by_edge_arc[path.front()] && !layout.get_arc_streets(arc).empty();
-    };
-    if (std::none_of(path.begin() + 1, path.end() - 1, has_own_street)) continue;
-    errors.add_warning(map.scenario.turn_restrictions[map.forbidden_paths.restrictions[index]].name,
-                       "the roads of 'via' lead from one junction to another, so the restriction is not "
-                       "applied beyond the first");
   }
 }
 

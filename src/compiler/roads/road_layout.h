@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -40,6 +41,15 @@ struct JunctionPath {
   std::vector<ArcSpan> spans;
   /// The street at whose start it ends; kNoIndex if it ends at a node.
   uint32_t to_street = kNoIndex;
+
+  /// The spans that lead from a node of the junction to another, for a path that ends at a street.
+  std::span<const ArcSpan> get_inner_spans() const {
+    return spans.size() < 2 ? std::span<const ArcSpan>() : std::span(spans).subspan(1, spans.size() - 2);
+  }
+
+  int32_t measure_length_mm() const;
+
+  bool operator==(const JunctionPath&) const = default;
 };
 
 /// The streets between the junctions, and the paths within them.
@@ -66,10 +76,18 @@ class RoadLayout {
   uint32_t find_next_street(uint32_t arc, int32_t offset_mm) const;
 
   /// The shortest legal path from `offset_mm` along `first_arc`, which is in a junction, to each street that
-  /// it reaches, and through each way within the junction. `first_arc` needs no lanes.
-  std::vector<JunctionPath> list_paths(uint32_t first_arc, int32_t offset_mm) const;
+  /// it reaches, and through each way within the junction. `first_arc` needs no lanes. No path passes
+  /// through `excluded_way`.
+  std::vector<JunctionPath> list_paths(uint32_t first_arc, int32_t offset_mm,
+                                       uint32_t excluded_way = kNoIndex) const;
+
+  /// Likewise, but also the longer legal paths, up to `max_count` in all. Ascending by length.
+  std::vector<JunctionPath> list_all_paths(uint32_t first_arc, int32_t offset_mm, size_t max_count) const;
 
  private:
+  /// Lists the paths by length, but neither lists nor extends one for which `accept(path)` is false.
+  std::vector<JunctionPath> search_paths(uint32_t first_arc, int32_t offset_mm,
+                                         const std::function<bool(const JunctionPath&)>& accept) const;
   bool is_forbidden(std::span<const ArcSpan> spans, uint32_t next_arc) const;
 
   const RoadMap* map_;
@@ -81,8 +99,7 @@ class RoadLayout {
   std::vector<std::vector<uint32_t>> arc_streets_;
 };
 
-/// Adds a warning for each turn restriction that no single junction of `layout` can enforce, and for each
-/// compressed street and each of `overlaps`, which the junctions do not contain.
+/// Adds a warning for each compressed street and each of `overlaps`, which the junctions do not contain.
 void check_layout(const RoadLayout& layout, std::span<const WayOverlap> overlaps, CompileErrors& errors);
 
 }  // namespace throng

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "compiler/roads/road_bypasses.h"
+
 namespace throng {
 namespace {
 
@@ -26,6 +28,13 @@ class MovementPlanner {
     for (const uint32_t street : entries_.list_indices()) add_movements(street);
     for (const uint32_t street : entries_.list_indices()) {
       for (MovementPlan& movement : movements_[street]) add_turns(street, movement);
+    }
+    for (const uint32_t street : entries_.list_indices()) {
+      append_bypasses(layout_, movements_[street]);
+      for (MovementPlan& movement : movements_[street]) {
+        for (uint32_t lane = 0; lane < movement.turns.size(); ++lane)
+          movement.turns[lane].path = make_turn_path(street, lane, movement);
+      }
     }
   }
 
@@ -139,12 +148,13 @@ class MovementPlanner {
       turn.to_lane = std::clamp(first_target + lane - source.first, 0, target_count - 1);
       turn.wrong_lane_count =
           std::abs(lane - std::clamp(lane, source.first, source.first + source.count - 1));
-      turn.path = make_turn_path(street, lane, movement.path, turn.to_lane);
     }
   }
 
-  /// The parts of `path` on which a turn keeps to the lanes. It cuts across the rest in one curve each.
-  std::vector<ArcSpan> list_followed_spans(const JunctionPath& path) const {
+  /// The parts of the path of `movement` on which a turn keeps to the lanes. It cuts across the rest in one
+  /// curve each. A bypass passes the middle of each of its ways.
+  std::vector<ArcSpan> list_followed_spans(const MovementPlan& movement) const {
+    const JunctionPath& path = movement.path;
     constexpr int32_t kMaxCurveReachMm = 25000;
     constexpr int32_t kMinFollowedMm = 1000;
     if (path.spans.size() == 1) return path.spans;
@@ -167,7 +177,7 @@ class MovementPlanner {
         const bool is_long =
             !layout_.get_zones().way_zones[span.arc / 2][0].is_clustered &&
             (length_mm > kMaxCurveReachMm || std::min(curve_mm, remaining_mm + reach_mm) > kMaxCurveReachMm);
-        if (!is_long) continue;
+        if (!is_long && !movement.is_bypass()) continue;
         const int32_t cut_mm = std::min((length_mm - kMinFollowedMm) / 2, kMaxCurveReachMm / 2);
         if (cut_mm < 0) continue;
         span = {span.arc, cut_mm, length_mm - cut_mm};
@@ -178,8 +188,10 @@ class MovementPlanner {
     return followed;
   }
 
-  std::vector<LaneSegment> make_turn_path(uint32_t street, uint32_t lane, const JunctionPath& junction_path,
-                                          uint32_t to_lane) const {
+  std::vector<LaneSegment> make_turn_path(uint32_t street, uint32_t lane,
+                                          const MovementPlan& movement) const {
+    const JunctionPath& junction_path = movement.path;
+    const uint32_t to_lane = movement.turns[lane].to_lane;
     constexpr double kMaxJointGapMm = 100;
     std::vector<LaneSegment> path;
     const auto connect_to = [&](const LaneSegment& next) {
@@ -188,7 +200,7 @@ class MovementPlanner {
       const std::vector<LaneSegment> curve = make_curve(last, next);
       append_path(curve, 0, get_path_length_mm(curve), path);
     };
-    for (const ArcSpan& span : list_followed_spans(junction_path)) {
+    for (const ArcSpan& span : list_followed_spans(movement)) {
       if (span.begin_mm == span.end_mm) continue;
       const LaneBundle lanes = map_.lanes[span.arc].cut_bundle(span.begin_mm, span.end_mm);
       const bool is_last =

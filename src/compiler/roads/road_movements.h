@@ -21,7 +21,12 @@ struct MovementPlan {
   Angle angle = 0;
   /// By the lane that it starts from.
   std::vector<TurnPlan> turns;
+  /// Movement::shorter_movement, as an index within its street.
+  uint32_t shorter_index = kNoIndex;
+  /// It is the longest movement to its street, and also stands for the paths that have no movement.
+  bool has_omitted_paths = false;
 
+  bool is_bypass() const { return shorter_index != kNoIndex; }
   bool is_straight() const { return std::abs(angle) <= convert_degrees(50); }
   bool is_u_turn() const { return std::abs(angle) > convert_degrees(150); }
   bool is_far_side() const { return is_u_turn() || (!is_straight() && angle > 0); }

@@ -98,11 +98,17 @@ RoadSlice ForbiddenPaths::find_paths(uint32_t edge_arc) const {
   return {static_cast<uint32_t>(range.begin() - paths.begin()), static_cast<uint32_t>(range.size())};
 }
 
+bool ForbiddenPaths::has_suffix_of(std::span<const uint32_t> edge_arcs) const {
+  return std::ranges::any_of(
+      find_paths(edge_arcs.back()).select_from<EdgePath>(paths), [&](const EdgePath& path) {
+        return path.size() <= edge_arcs.size() && std::ranges::equal(path, edge_arcs.last(path.size()));
+      });
+}
+
 ForbiddenPaths list_forbidden_paths(const Scenario& scenario, const WayGraph& edges, CompileErrors& errors) {
   const RestrictionResolver resolver(scenario, edges);
-  std::multimap<uint32_t, std::pair<EdgePath, uint32_t>> paths_by_last_arc;
-  for (uint32_t index = 0; index < scenario.turn_restrictions.size(); ++index) {
-    const TurnRestrictionSpec& spec = scenario.turn_restrictions[index];
+  ForbiddenPaths forbidden;
+  for (const TurnRestrictionSpec& spec : scenario.turn_restrictions) {
     const auto named_paths = resolver.list_named_paths(spec);
     const std::string& from_id = scenario.roads[spec.from_road].name.id;
     const std::string& to_id = scenario.roads[spec.to_road].name.id;
@@ -124,14 +130,10 @@ ForbiddenPaths list_forbidden_paths(const Scenario& scenario, const WayGraph& ed
         })->second;
     for (const EdgePath& path : spec.is_only ? resolver.list_deviations(nearest) : nearest) {
       if (std::ranges::all_of(path, [&](uint32_t arc) { return edges.get_lane_count(arc) > 0; }))
-        paths_by_last_arc.emplace(path.back(), std::pair(path, index));
+        forbidden.paths.push_back(path);
     }
   }
-  ForbiddenPaths forbidden;
-  for (auto& [last_arc, entry] : paths_by_last_arc) {
-    forbidden.paths.push_back(std::move(entry.first));
-    forbidden.restrictions.push_back(entry.second);
-  }
+  std::ranges::stable_sort(forbidden.paths, {}, [](const EdgePath& path) { return path.back(); });
   return forbidden;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "compiler/compile_errors.h"
@@ -13,11 +14,12 @@ namespace throng {
 struct ForbiddenPaths {
   /// Ascending by their last arc.
   std::vector<std::vector<uint32_t>> paths;
-  /// By path: its index in Scenario::turn_restrictions.
-  std::vector<uint32_t> restrictions;
 
   /// The indices of the paths that end with `edge_arc`.
   RoadSlice find_paths(uint32_t edge_arc) const;
+
+  /// Whether `edge_arcs`, which is not empty, ends with one of the paths.
+  bool has_suffix_of(std::span<const uint32_t> edge_arcs) const;
 };
 
 /// `edges` is the result of make_edge_graph. Adds an error for a restriction whose roads do not meet, or meet

@@ -89,6 +89,11 @@ struct WayGraph {
   /// The parts in the order of `arc`, with `edge_arc` and `begin_mm` along it.
   std::vector<WayPart> list_parts(uint32_t arc) const;
 
+  /// Appends the arcs of the edges of `arc`, in its order.
+  void append_edge_arcs(uint32_t arc, std::vector<uint32_t>& edge_arcs) const {
+    for (const WayPart& part : list_parts(arc)) edge_arcs.push_back(part.edge_arc);
+  }
+
   std::vector<LanePath> list_centers() const;
 };
 

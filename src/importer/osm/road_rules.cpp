@@ -239,9 +239,6 @@ std::vector<TurnRestrictionSpec> list_turn_restrictions(const OsmMap& map, std::
     } else if (builder.has_two_approaches(*spec)) {
       summary.add_note("left out: turn restrictions whose 'from' way arrives from both sides", name);
     } else {
-      if (!restriction.via_ways.empty())
-        summary.add_note("assumed: turn restrictions apply only if their 'via' ways lie within one junction",
-                         name);
       specs.push_back(std::move(*spec));
     }
   }

@@ -130,7 +130,7 @@ bool is_rival_lane(const RoadNetwork& network, const Turn& turn, uint32_t lane) 
     const bool is_ignored =
         street.lanes.contains(lane) &&
         (other.movement == turn.movement || network.lanes[other.to_lane].street == street.opposite);
-    return other.wrong_lane_count == 0 && !is_ignored &&
+    return other.wrong_lane_count == 0 && !is_ignored && !network.movements[other.movement].is_bypass() &&
            (other.to_lane == turn.to_lane ||
             std::ranges::binary_search(network.get_conflicts(turn), index, {}, &TurnConflict::turn));
   });

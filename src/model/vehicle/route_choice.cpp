@@ -50,18 +50,21 @@ class RouteChooser::Fork {
     bool starts_long_detour = false;
   };
 
-  Fork(const RouteChooser& chooser, uint32_t destination, const Vehicle& vehicle, const Street& street)
+  Fork(const RouteChooser& chooser, uint32_t destination, const Vehicle& vehicle, uint32_t street)
       : router_(chooser.routes_->get_router()),
         network_(*chooser.network_),
         delays_(chooser.routes_->get_delays()),
         routes_(chooser.ensure_routes(destination)),
         vehicle_(vehicle),
-        movements_(street.movements) {
+        node_(find_route_node(network_, vehicle, street)),
+        movements_(network_.streets[street].movements) {
     for (uint32_t index = 0; index < movements_.count; ++index) {
       const Movement& movement = network_.movements[movements_.first + index];
-      const uint32_t time_ms = routes_.free_routes->get_time_ms(movement.to_street);
-      const bool has_route = time_ms != kNoRouteMs && chooser.is_movement_open(movements_.first + index);
-      free_times_ms_[index] = has_route ? clamp_route_ms(uint64_t{time_ms} + movement.cost_ms) : kNoRouteMs;
+      const uint32_t time_ms = network_.is_on_routes(node_, movements_.first + index, chooser.get_closures())
+                                   ? routes_.free_routes->get_time_ms(get_successor(index))
+                                   : kNoRouteMs;
+      free_times_ms_[index] =
+          time_ms != kNoRouteMs ? clamp_route_ms(uint64_t{time_ms} + movement.cost_ms) : kNoRouteMs;
       free_ms_ = std::min(free_ms_, free_times_ms_[index]);
       common_delay_ms_ = std::min(common_delay_ms_, delays_.get_movement_ms(movements_.first + index));
     }
@@ -149,9 +152,10 @@ class RouteChooser::Fork {
  private:
   bool is_on_long_detour() const { return (vehicle_.detour & kLongDetourFlag) != 0; }
 
-  RouteTimes get_times(uint32_t index) const {
-    return routes_.get_times(network_.movements[movements_.first + index].to_street);
+  uint32_t get_successor(uint32_t index) const {
+    return network_.get_successor(node_, movements_.first + index);
   }
+  RouteTimes get_times(uint32_t index) const { return routes_.get_times(get_successor(index)); }
 
   /// `time_ms` is from the start of the next street. The queue of the movement counts in full even near its
   /// head, since a vehicle that cuts in delays all who are in it.
@@ -213,6 +217,7 @@ class RouteChooser::Fork {
   const RoadDelays& delays_;
   const DestinationRoutes& routes_;
   const Vehicle& vehicle_;
+  uint32_t node_;
   RoadSlice movements_;
   /// Without queues: through each movement, and the least of these.
   MovementTimes free_times_ms_{};
@@ -230,7 +235,7 @@ const DestinationRoutes& RouteChooser::ensure_routes(uint32_t destination) const
   return routes_->ensure_routes(state_, destination);
 }
 
-uint32_t RouteChooser::select_destination(const Vehicle& vehicle, const Street& street) const {
+uint32_t RouteChooser::select_destination(const Vehicle& vehicle, uint32_t street) const {
   const uint32_t destination = vehicle.destination;
   const uint32_t fallback = network_->destinations[destination].fallback;
   return fallback == kNoIndex || Fork(*this, destination, vehicle, street).has_route() ? destination
@@ -263,7 +268,7 @@ Route RouteChooser::find_route_to(uint32_t destination, const Vehicle& vehicle, 
             clamp_route_ms(compute_street_ms(delays.get_street_ms(street_index), arrival->offset_mm))};
   }
   if (find_closed_offset_mm(lane, front_mm) != kUnlimitedMm) return {};
-  const Fork fork(*this, destination, vehicle, street);
+  const Fork fork(*this, destination, vehicle, street_index);
   if (!fork.has_route()) return {};
   Route route = fork.choose_turn(lane);
   route.cost_ms =
@@ -272,7 +277,7 @@ Route RouteChooser::find_route_to(uint32_t destination, const Vehicle& vehicle, 
 }
 
 bool RouteChooser::is_lane_on_route(const Vehicle& vehicle, uint32_t lane) const {
-  const Street& street = network_->get_street(lane);
+  const uint32_t street = network_->lanes[lane].street;
   const Fork fork(*this, select_destination(vehicle, street), vehicle, street);
   if (!fork.has_route()) return false;
   const MovementTimes times_ms = fork.list_candidate_times();
@@ -285,16 +290,19 @@ bool RouteChooser::is_lane_on_route(const Vehicle& vehicle, uint32_t lane) const
 uint32_t RouteChooser::compute_turn_cost_ms(const Vehicle& vehicle, uint32_t turn) const {
   if (!is_turn_open(turn)) return kNoRouteMs;
   const Movement& movement = network_->movements[network_->turns[turn].movement];
-  const uint32_t destination = select_destination(vehicle, network_->streets[movement.from_street]);
-  const uint32_t time_ms = ensure_routes(destination).get_times(movement.to_street).time_ms;
+  const uint32_t node = network_->get_successor(find_route_node(*network_, vehicle, movement.from_street),
+                                                network_->turns[turn].movement);
+  if (node == kNoIndex) return kNoRouteMs;
+  const uint32_t time_ms =
+      ensure_routes(select_destination(vehicle, movement.from_street)).get_times(node).time_ms;
   return time_ms == kNoRouteMs ? kNoRouteMs : clamp_route_ms(uint64_t{time_ms} + movement.cost_ms);
 }
 
 uint8_t RouteChooser::compute_next_detour(const Vehicle& vehicle, uint32_t turn) const {
   const uint32_t movement = network_->turns[turn].movement;
-  const Street& street = network_->streets[network_->movements[movement].from_street];
+  const uint32_t street = network_->movements[movement].from_street;
   return Fork(*this, select_destination(vehicle, street), vehicle, street)
-      .charge_detour(movement - street.movements.first,
+      .charge_detour(movement - network_->streets[street].movements.first,
                      draw_random_bits(routes_->get_router().get_seed(), vehicle.id, kDetourPurpose, tick_));
 }
 

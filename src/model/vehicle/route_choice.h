@@ -48,7 +48,10 @@ class RouteChooser {
     return line == nullptr ? kUnlimitedMm : line->offset_mm;
   }
 
-  bool is_turn_open(uint32_t turn) const { return is_movement_open(network_->turns[turn].movement); }
+  bool is_turn_open(uint32_t turn) const {
+    return state_ == 0 ||
+           network_->is_open(network_->movements[network_->turns[turn].movement].closables, *closures_);
+  }
 
   /// Whether, at the table's sample, the head of `lane` was in a cycle of heads that wait for each other.
   bool is_on_blocked_cycle(uint32_t lane) const { return routes_->is_on_blocked_cycle(lane); }
@@ -60,7 +63,7 @@ class RouteChooser {
   bool is_lane_on_route(const Vehicle& vehicle, uint32_t lane) const;
 
   /// The expected time from the start of `turn`, without the limit on detours; kNoRouteMs if the turn is
-  /// closed or has no route.
+  /// closed or forbidden, or has no route.
   uint32_t compute_turn_cost_ms(const Vehicle& vehicle, uint32_t turn) const;
 
   /// The Vehicle::detour of `vehicle` once it holds a grant for `turn`.
@@ -69,13 +72,9 @@ class RouteChooser {
  private:
   class Fork;
 
-  bool is_movement_open(uint32_t movement) const {
-    return state_ == 0 || network_->is_open(network_->movements[movement].closables, *closures_);
-  }
-
   const DestinationRoutes& ensure_routes(uint32_t destination) const;
   /// The vehicle's own if that has a route from the end of `street`, and otherwise any fallback.
-  uint32_t select_destination(const Vehicle& vehicle, const Street& street) const;
+  uint32_t select_destination(const Vehicle& vehicle, uint32_t street) const;
   Route find_route_to(uint32_t destination, const Vehicle& vehicle, uint32_t lane, int32_t offset_mm) const;
 
   const VehicleRoutes* routes_;

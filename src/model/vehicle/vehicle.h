@@ -69,6 +69,8 @@ class Grants {
   uint16_t bits_ = 0;
 };
 
+inline constexpr uint32_t kStopPeriodSeconds = 1 << 12;
+
 struct Vehicle {
   /// For the birth of a spawn point: the spawn point's.
   EntityId id = 0;
@@ -88,7 +90,7 @@ struct Vehicle {
   /// Its index among the owned entities, or kNoIndex.
   uint32_t owned_index = kNoIndex;
   Grants grants;
-  /// The second in which it last stopped or parked, modulo 2^16.
+  /// The second in which it last stopped or parked. Only its remainder by kStopPeriodSeconds counts.
   uint16_t stop_second = 0;
   uint16_t cohort = 0;
   VehicleStage stage = VehicleStage::kDriving;
@@ -98,6 +100,8 @@ struct Vehicle {
   uint8_t stall = 0;
   /// The used allowance for detours (vehicle_router.h).
   uint8_t detour = 0;
+  /// 0 if its route node is the street of `lane`; otherwise 1 plus an index in Street::restricted_nodes.
+  uint8_t restriction = 0;
   /// Entity::flags.
   uint8_t flags = static_cast<uint8_t>(EntityKind::kVehicle) | Entity::kWideFlag;
 
@@ -111,7 +115,7 @@ struct Vehicle {
 
   /// Zero while it moves.
   int32_t count_standing_seconds(uint32_t second) const {
-    return step_mm != 0 ? 0 : static_cast<uint16_t>(second - stop_second);
+    return step_mm != 0 ? 0 : static_cast<int32_t>((second - stop_second) % kStopPeriodSeconds);
   }
 };
 
@@ -142,6 +146,12 @@ PathLane visit_path(const RoadNetwork& network, const Vehicle& vehicle, Visitor&
 inline PathLane get_last_lane(const RoadNetwork& network, const Vehicle& vehicle) {
   return visit_path(network, vehicle, [](const PathLane&) {});
 }
+
+/// The route node of `vehicle` where its path last passes `street`; `street` if it does not.
+uint32_t find_route_node(const RoadNetwork& network, const Vehicle& vehicle, uint32_t street);
+
+/// Moves the rear of `vehicle` to the lane after `turn`, its first grant, and removes that grant.
+void complete_turn(const RoadNetwork& network, const Turn& turn, Vehicle& vehicle);
 
 /// From the front to the planned arrival; kUnlimitedMm without one.
 inline int32_t measure_arrival_distance_mm(const RoadNetwork& network, const Vehicle& vehicle) {

@@ -100,11 +100,12 @@ Vehicle VehicleCodec::decode_vehicle(const Entity& entity, Tick tick) const {
                      .length_mm = flow.vehicle_length_mm,
                      .step_mm = entity.speed / kTicksPerDecision,
                      .destination = flow.destination,
-                     .stop_second = static_cast<uint16_t>(entity.timer >> 16),
+                     .stop_second = static_cast<uint16_t>((entity.timer >> 16) % kStopPeriodSeconds),
                      .cohort = entity.cohort,
                      .stage = static_cast<VehicleStage>(entity.stage),
                      .stall = entity.stall,
                      .detour = entity.heading,
+                     .restriction = static_cast<uint8_t>((entity.timer >> 16) / kStopPeriodSeconds),
                      .flags = entity.flags};
   if (!vehicle.is_driving()) {
     vehicle.delay_ticks = static_cast<uint8_t>(entity.timer);
@@ -112,13 +113,12 @@ Vehicle VehicleCodec::decode_vehicle(const Entity& entity, Tick tick) const {
   }
   vehicle.grants = Grants(static_cast<uint16_t>(entity.timer));
   vehicle.offset_mm += vehicle.step_mm * count_elapsed_ticks(tick);
-  for (; !vehicle.grants.is_empty(); vehicle.grants.remove_first()) {
+  while (!vehicle.grants.is_empty()) {
     const Lane& lane = network_.lanes[vehicle.lane];
     if (vehicle.offset_mm <= lane.length_mm) break;
     const Turn& turn = network_.turns[lane.turns.first + vehicle.grants.get_first()];
     if (vehicle.offset_mm < lane.length_mm + turn.length_mm) break;
-    vehicle.offset_mm -= lane.length_mm + turn.length_mm;
-    vehicle.lane = turn.to_lane;
+    complete_turn(network_, turn, vehicle);
   }
   decode_plan(entity.location >> kLaneBitCount, vehicle);
   return vehicle;
@@ -129,7 +129,9 @@ void VehicleCodec::encode_vehicle(const Vehicle& vehicle, Tick tick, Entity& ent
   entity = {.id = vehicle.id,
             .location = vehicle.lane | encode_plan(vehicle) << kLaneBitCount,
             .progress = static_cast<uint32_t>(vehicle.offset_mm - travel_mm),
-            .timer = uint32_t{vehicle.stop_second} << 16 | vehicle.grants.get_bits() | vehicle.delay_ticks,
+            .timer = (vehicle.restriction * kStopPeriodSeconds + vehicle.stop_second % kStopPeriodSeconds)
+                         << 16 |
+                     vehicle.grants.get_bits() | vehicle.delay_ticks,
             .speed = static_cast<uint16_t>(vehicle.step_mm * kTicksPerDecision),
             .cohort = vehicle.cohort,
             .heading = vehicle.detour,

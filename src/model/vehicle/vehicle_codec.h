@@ -10,7 +10,8 @@
 // The state of a vehicle in an Entity. Only the position and the velocity change between decisions.
 //   location  low 24 bits: the lane; high 8 bits: the planned turn or arrival
 //   progress  the offset of the rear at the last decision tick
-//   timer     low 16 bits: the grants, or the delay of a pending re-entry; high 16 bits: the stop second
+//   timer     low 16 bits: the grants, or the delay of a pending re-entry; 12 bits: the stop second;
+//             high 4 bits: Vehicle::restriction
 //   heading   Vehicle::detour
 // The state of a spawn point:
 //   progress         the index of its next vehicle

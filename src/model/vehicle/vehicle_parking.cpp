@@ -103,6 +103,7 @@ void decide_parked_vehicle(const Traffic& traffic, const InsertionSet& insertion
     THRONG_CHECK(site.lane != kNoIndex);
     if (site.lane != vehicle.lane) {
       vehicle.lane = site.lane;
+      vehicle.restriction = 0;
       vehicle.offset_mm = site.offset_mm;
       insertion = nullptr;
     }

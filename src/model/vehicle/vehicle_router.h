@@ -80,12 +80,12 @@ class VehicleRouter {
 /// The routes to one destination under one closure state and one set of queues.
 struct DestinationRoutes {
   const FreeRoutes* free_routes = nullptr;
-  /// By street; empty without queues.
+  /// By route node; empty without queues.
   std::vector<RouteTimes> delayed_routes;
 
-  RouteTimes get_times(uint32_t street) const {
-    if (!delayed_routes.empty()) return delayed_routes[street];
-    const uint32_t time_ms = free_routes->get_time_ms(street);
+  RouteTimes get_times(uint32_t node) const {
+    if (!delayed_routes.empty()) return delayed_routes[node];
+    const uint32_t time_ms = free_routes->get_time_ms(node);
     return {time_ms, 0, time_ms};
   }
 };

@@ -1,4 +1,4 @@
-// Detours within a grid of nodes 8 m apart, which is one junction.
+// Closures within one junction.
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -8,8 +8,8 @@
 #include <random>
 #include <utility>
 
+#include "scenario_text.h"
 #include "support/seed_range.h"
-#include "traffic_run.h"
 
 namespace throng {
 namespace {
@@ -42,6 +42,7 @@ std::string make_tree_events(int size, uint32_t seed, int time) {
   return events;
 }
 
+/// Its nodes are 8 m apart, so it is one junction.
 std::string make_grid(int size, std::string_view flows, std::string_view events) {
   std::string roads;
   for (const auto& [first, second] : list_edges(size)) {
@@ -52,6 +53,45 @@ std::string make_grid(int size, std::string_view flows, std::string_view events)
       "roads: [{{id: west, line: [[-100, 0], [0, 0]]}}, {{id: east, line: [[{}, 0], [200, 0]]}}{}]\n"
       "vehicles: [{}]\nevents: [{}]\n",
       (size - 1) * 8, roads, flows, events);
+}
+
+TEST(LargeJunctions, VehiclesDriveRoundAClosedRoadOfTheirJunction) {
+  for (const uint32_t seed : list_test_seeds(8)) {
+    ScenarioText text(seed);
+    text.draw_orientation();
+    const double half = text.draw_number(9, 14);
+    const std::array<PlanePosition, 4> corners = {
+        {{-half, 0}, {half, 0}, {half, 2 * half}, {-half, 2 * half}}};
+    const std::string direct = text.add_road({corners[0], corners[1]}, 1, false);
+    for (size_t index = 0; index < corners.size(); ++index) {
+      if (index > 0) text.add_road({corners[index], corners[(index + 1) % 4]}, 1, false);
+      const auto [x, y] = corners[index];
+      text.add_road({corners[index], {10 * x, y}}, 1, false);
+      text.add_flow({9 * x, y}, {-10 * x, y}, 12, 120);
+    }
+    text.add_closure(direct, 40);
+    text.add_opening(direct, 100);
+    TrafficRun run(text.format_scenario());
+    ASSERT_EQ(std::ranges::count_if(run.get_network().junctions,
+                                    [](const Junction& junction) { return junction.streets.count > 1; }),
+              1);
+    run.enable_isolation_check(97);
+    std::map<EntityId, Tick> direct_ticks;
+    std::map<EntityId, Tick> bypass_ticks;
+    run.run_to_end([&](const Entity& vehicle) {
+      const auto is_near = [&, position = run.locate_entity(vehicle)](const PlanePosition& point) {
+        const auto [x, y] = text.rotate_position(point);
+        return std::hypot(position.x - x, position.y - y) < 3;
+      };
+      if (is_near({0, 0})) direct_ticks.emplace(vehicle.id, run.get_tick());
+      if (is_near({0, 2 * half}) && vehicle.cohort < 2) bypass_ticks.emplace(vehicle.id, run.get_tick());
+    });
+    EXPECT_EQ(run.count_unfinished(), 0) << "seed " << seed;
+    EXPECT_GE(bypass_ticks.size(), 6) << "seed " << seed;
+    // Those in the junction at either event go on.
+    for (const auto& [id, tick] : direct_ticks) EXPECT_TRUE(tick < 500 || tick > 1000) << "seed " << seed;
+    for (const auto& [id, tick] : bypass_ticks) EXPECT_TRUE(tick > 400 && tick < 1200) << "seed " << seed;
+  }
 }
 
 TEST(LargeJunctions, AVehicleFindsTheOnlyWayThroughAJunction) {

@@ -174,8 +174,52 @@ TEST(TurnRestrictions, FaultyRestrictionsAreRefused) {
               HasSubstr("at 2 vertices; select one with 'at'"));
   EXPECT_THAT(get_compile_error(make_restricted_block("{id: r, from: south, to: stub}")),
               HasSubstr("'car': no road leads from"));
-  EXPECT_THAT(list_compile_warnings(make_restricted_block("{id: r, from: stub, via: block, to: west}")),
-              testing::Contains(HasSubstr("'r': the roads of 'via' lead from one junction to another")));
+}
+
+/// A one-way trunk of `via_count` roads, each `length` long with a side road at its end. Cars enter from
+/// `west` and `south`. `turn` is the short way from its end to their destination, and `loop` the long one.
+std::string make_restricted_trunk(uint32_t seed, int via_count, double length, bool is_only) {
+  ScenarioText text(seed);
+  text.draw_orientation();
+  const double end = via_count * length;
+  const std::string west = text.add_road({{-200, 0}, {0, 0}}, 1, true);
+  text.add_road({{0, -200}, {0, 0}}, 1, true);
+  std::vector<std::string> via_roads;
+  for (int index = 0; index < via_count; ++index) {
+    const double x = (index + 1) * length;
+    via_roads.push_back(text.add_road({{x - length, 0}, {x, 0}}, 1 + seed % 2, true));
+    text.add_road({{x, -100}, {x, 0}}, 1, true);
+  }
+  const std::string turn = text.add_road({{end, 0}, {end, 100}}, 1, true);
+  const std::string loop = text.add_road({{end, 0}, {end + 300, 0}, {end + 300, 100}, {end, 100}}, 1, true);
+  text.add_road({{end, 100}, {end, 300}}, 1, true);
+  text.add_flow({-180, 0}, {end, 300}, 10, 30);
+  text.add_flow({0, -180}, {end, 300}, 10, 30);
+  for (int index = 1; index <= via_count; ++index) text.add_flow({index * length, -90}, {end, 300}, 1, 0);
+  // The closure revokes grants, and parks the cars on the trunk.
+  text.add_closure(turn, 20);
+  text.add_closure(loop, 20);
+  text.add_opening(turn, 50);
+  text.add_opening(loop, 55);
+  return text.format_scenario(
+      kRemoteLevel + fmt::format("turn_restrictions: [{{id: r, from: {}, via: [{}], to: {}, only: {}}}]\n",
+                                 west, fmt::join(via_roads, ", "), is_only ? loop : turn, is_only));
+}
+
+TEST(TurnRestrictions, ARestrictionOverSeveralJunctionsAppliesOnlyToCarsFromItsFirstRoad) {
+  for (const uint32_t seed : list_test_seeds(6)) {
+    const int via_count = 1 + static_cast<int>(seed % 3);
+    const double length = seed % 4 < 2 ? 25 : 150;
+    TrafficRun run(make_restricted_trunk(seed, via_count, length, seed % 5 < 2));
+    run.enable_isolation_check(97);
+    std::set<EntityId> on_loop;
+    run.run_to_end([&](const Entity& vehicle) {
+      const auto [x, y] = run.locate_entity(vehicle);
+      if (std::hypot(x, y) > via_count * length + 305) on_loop.insert(vehicle.id);
+    });
+    EXPECT_EQ(run.count_unfinished(), 0) << "seed " << seed;
+    EXPECT_THAT(on_loop, testing::ElementsAre(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)) << "seed " << seed;
+  }
 }
 
 TEST(RoadLanes, LeftHandTrafficKeepsToTheLeft) {

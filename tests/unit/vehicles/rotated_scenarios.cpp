@@ -119,7 +119,7 @@ std::string make_single_track_scenario(uint32_t seed) {
 std::string make_divided_scenario(uint32_t seed, RoadDivision division) {
   ScenarioText text(seed);
   ScenarioText cuts(~seed);
-  // The roads are along the axes, since a cut at a whole millimetre would bend any other line.
+  text.draw_orientation();
   const double block = 40 + text.draw_index(100);
   std::vector<std::string> doors;
   for (int road = 0; road < 4; ++road) {
@@ -135,9 +135,9 @@ std::string make_divided_scenario(uint32_t seed, RoadDivision division) {
         if (division == RoadDivision::kCut)
           text.add_road({make_position(std::exchange(start, cut)), make_position(cut)}, lane_count, false);
         if (division != RoadDivision::kOpenDoors || !cuts.draw_chance(0.5)) continue;
-        doors.push_back(fmt::format("{{id: door{}, line: [[{}], [{}]]}}", doors.size(),
-                                    fmt::join(make_position(cut + 0.25, -1), ", "),
-                                    fmt::join(make_position(cut + 0.25, 1), ", ")));
+        doors.push_back(fmt::format("{{id: door{}, line: [[{:.3f}], [{:.3f}]]}}", doors.size(),
+                                    fmt::join(text.rotate_position(make_position(cut + 0.25, -1)), ", "),
+                                    fmt::join(text.rotate_position(make_position(cut + 0.25, 1)), ", ")));
       }
       text.add_road({make_position(start), make_position(stops[stop + 1])}, lane_count, false);
     }
@@ -146,7 +146,7 @@ std::string make_divided_scenario(uint32_t seed, RoadDivision division) {
   }
   return text.format_scenario(
       fmt::format("levels: [{{id: ground, walkable: {}}}]\nexits: [{{id: exit, area: {}}}]\ndoors: [{}]\n",
-                  format_rectangle(-120, -120, 260, 260), format_rectangle(250, 250, 260, 260),
+                  format_rectangle(-300, -300, 300, 300), format_rectangle(290, 290, 300, 300),
                   fmt::join(doors, ",\n  ")));
 }
 
