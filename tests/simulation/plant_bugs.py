@@ -216,7 +216,7 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     ),
     "slow_node_returns_unprobed": (
         "protocol/coordinator/cluster/membership.cpp",
-        [("if (quarantine.is_slow) member.slowness_expiry", "if (false) member.slowness_expiry")],
+        [("now + kMaxSlownessDuration, quarantine.peer", "now, quarantine.peer")],
     ),
     "moved_snapshot_is_dropped": (
         "shard/tick_computation.cpp",

@@ -71,7 +71,7 @@ class CoordinatorMachine final : public Coordinator {
         membership_(environment, messenger_),
         leadership_(environment, metadata_store, config,
                     {[this] { change_role(); }, [this] { return get_fitness(); },
-                     [this] { return membership_.get_members().size(); }}),
+                     [this] { return membership_.count_running_nodes(); }}),
         node_client_(messenger_, membership_, config.max_table_send_bytes),
         run_table_(leadership_, metadata_store),
         fence_(environment, config, messenger_, leadership_, run_table_),

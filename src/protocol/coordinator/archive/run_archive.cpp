@@ -109,8 +109,9 @@ bool RunArchive::has_history_timed_out(Duration timeout) {
 
 void RunArchive::load_history() {
   const bool has_started = get_entry().watermark_tick_count() > 0;
-  if (!node_client_.get_membership().is_settled(has_started ? 0 : get_spec().initial_node_count())) {
-    loading_step_ = {WaitReason::kRegistration};
+  if (const std::optional<Wait> wait = node_client_.get_membership().find_registration_wait(
+          has_started ? 0 : get_spec().initial_node_count())) {
+    loading_step_ = *wait;
     return scheduler_.start_timer(kPollInterval, [this] { load_history(); });
   }
   scan_history(get_run(), &RunArchive::load_history, [this](InventoryScan& scan) {

@@ -26,7 +26,7 @@ bool ClusterFence::admit_node(const wire::Envelope& envelope) {
   const uint64_t cluster_id = leadership_.get_cluster_id();
   const bool has_unidentified_data = envelope.heartbeat().has_unidentified_data();
   if (cluster_id == 0) {
-    if (seen_nodes_.insert(node).second) last_arrival_time_ = environment_.get_time();
+    if (seen_ids_.insert(envelope.cluster_id()).second) last_arrival_time_ = environment_.get_time();
     if (envelope.cluster_id() != 0 || has_unidentified_data) reported_ids_[node] = envelope.cluster_id();
   }
   if (envelope.cluster_id() != 0) {
@@ -77,7 +77,7 @@ void ClusterFence::update_identity() {
 }
 
 void ClusterFence::choose_cluster_id() {
-  if (seen_nodes_.empty() || environment_.get_time() < last_arrival_time_ + timing::kRegistrationTimeout)
+  if (seen_ids_.empty() || environment_.get_time() < last_arrival_time_ + timing::kRegistrationTimeout)
     return;
   std::map<uint64_t, size_t> node_counts;
   for (const auto& [node, cluster_id] : reported_ids_) ++node_counts[cluster_id];

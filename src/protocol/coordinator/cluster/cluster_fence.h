@@ -36,9 +36,10 @@ class ClusterFence {
   Leadership& leadership_;
   RunTable& run_table_;
   IdentityFile file_;
-  /// While the cluster has no ID: that of each node with an ID or with data, and when the last node came.
+  /// While the cluster has no ID: that of each node with an ID or with data, the IDs of all nodes, and when
+  /// the last new one of those came.
   std::map<NodeId, uint64_t> reported_ids_;
-  std::set<NodeId> seen_nodes_;
+  std::set<uint64_t> seen_ids_;
   Time last_arrival_time_{};
   std::set<NodeId> refused_nodes_;
   bool has_logged_tie_ = false;

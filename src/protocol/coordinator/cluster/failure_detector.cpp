@@ -14,7 +14,7 @@ constexpr int kTimeoutPerRoundTrip = 3;
 constexpr Duration kStartPeriod = 4s;
 constexpr Duration kStartDecayTime = 2s;
 /// The slowest node in this many is an outlier.
-constexpr size_t kNodesPerOutlier = 50;
+constexpr int kNodesPerOutlier = 50;
 
 }  // namespace
 
@@ -50,6 +50,8 @@ void FailureDetector::record_round_trip(Member& member, Time now) {
 std::vector<NodeId> FailureDetector::advance_time(Duration elapsed) {
   is_computing_ =
       std::ranges::any_of(members_, [](const auto& entry) { return entry.second.generation != 0; });
+  reachable_count_ =
+      std::ranges::count_if(members_, [](const auto& entry) { return entry.second.is_reachable; });
   update_timeout(elapsed);
   return count_silence(elapsed);
 }
@@ -64,7 +66,7 @@ void FailureDetector::update_timeout(Duration elapsed) {
     member.ping.round_trip_time.decay_value(elapsed);
     times.push_back(member.ping.round_trip_time.value);
   }
-  const auto typical = times.begin() + static_cast<ptrdiff_t>(members_.size() / kNodesPerOutlier);
+  const auto typical = times.begin() + reachable_count_ / kNodesPerOutlier;
   std::ranges::nth_element(times, typical, std::greater());
   const Duration slowest = std::max(std::ranges::max(times), start_round_trip_time_.value);
   const Duration timeout = std::max({kTimeoutPerRoundTrip * std::max(*typical, start_round_trip_time_.value),
@@ -75,18 +77,16 @@ void FailureDetector::update_timeout(Duration elapsed) {
 }
 
 std::vector<NodeId> FailureDetector::count_silence(Duration elapsed) {
-  size_t reachable_count = 0;
-  size_t silent_count = 0;
+  ptrdiff_t silent_count = 0;
   std::set<std::string_view> slow_hosts;
   for (auto& [id, member] : members_) {
     if (member.ping.silence) *member.ping.silence += elapsed;
     if (!member.is_reachable) continue;
-    ++reachable_count;
     silent_count += member.ping.silence > timeout_ / 2 ? 1 : 0;
     if (member.ping.silence > kSlowAnswerTime) slow_hosts.insert(member.host);
   }
   // When most nodes are silent, the cause is probably on this side; and one node cannot continue alone.
-  const int factor = 2 * silent_count > reachable_count || reachable_count < silent_count + 2 ? 4 : 1;
+  const int factor = 2 * silent_count > reachable_count_ || reachable_count_ < silent_count + 2 ? 4 : 1;
   const auto has_timed_out = [&](const PingState& ping, int divisor) {
     return ping.silence && (*ping.silence >= factor * timeout_ / divisor ||
                             ping.isolated_silence >= factor * get_isolated_timeout() / divisor);
@@ -106,7 +106,7 @@ std::vector<NodeId> FailureDetector::count_silence(Duration elapsed) {
 }
 
 Duration FailureDetector::get_ping_interval() const {
-  return is_computing_ ? kMinPingInterval + std::ssize(members_) * kPingIntervalPerNode : kIdlePingInterval;
+  return is_computing_ ? kMinPingInterval + reachable_count_ * kPingIntervalPerNode : kIdlePingInterval;
 }
 
 Duration FailureDetector::get_isolated_timeout() const {

@@ -33,8 +33,9 @@ class FailureDetector {
   std::vector<NodeId> count_silence(Duration elapsed);
 
   MemberTable& members_;
-  /// Whether some node takes part in a generation, as of the last call of advance_time.
+  /// As of the last call of advance_time: whether some node takes part in a generation, and how many answer.
   bool is_computing_ = false;
+  ptrdiff_t reachable_count_ = 0;
   Duration timeout_ = timing::kInitialFailureTimeout;
   /// Round-trip times of pings sent while a generation starts, which queue behind its maps.
   DecayingMaximum start_round_trip_time_;

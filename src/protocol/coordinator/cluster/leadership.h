@@ -26,7 +26,7 @@ class Leadership {
     /// Called after is_leader() changes.
     std::function<void()> handle_role_change;
     std::function<Fitness()> get_fitness;
-    /// The number of nodes that have registered.
+    /// The number of nodes that are running.
     std::function<size_t()> count_nodes;
   };
 

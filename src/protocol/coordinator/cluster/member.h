@@ -9,6 +9,7 @@
 #include "base/types.h"
 #include "protocol/common/timing.h"
 #include "protocol/coordinator/cluster/delay_history.h"
+#include "protocol/coordinator/cluster/node_fault.h"
 
 namespace throng {
 
@@ -77,15 +78,7 @@ struct Member {
   /// On a standby: when the node last answered a probe, and whether one is pending.
   std::optional<Time> probe_answer_time;
   bool has_pending_probe = false;
-  /// Present during a quarantine.
-  std::optional<Time> quarantine_end;
-  /// The other end of the link for which it is quarantined, until a probe of the link succeeds.
-  std::optional<NodeId> unreached_peer;
-  /// Present if it is quarantined for being slow or silent: it stays so until a probe finds it fast, or until
-  /// this time.
-  std::optional<Time> slowness_expiry;
-  /// It is quarantined for has_slow_reads.
-  bool are_reads_suspended = false;
+  FaultSet faults;
   /// Until this time client reads prefer other holders, because it has answered one late.
   Time late_read_expiry{};
   /// Since it was last reachable, an audit has found two copies of everything on other nodes.
@@ -114,9 +107,12 @@ struct Member {
   PingState ping;
   FailureRecord failures;
 
-  bool is_disk_hung() const { return disk_stall > timing::kHungWriteTime || are_reads_suspended; }
-  bool can_serve_reads() const { return is_reachable && !(quarantine_end && is_disk_hung()); }
-  bool can_compute() const { return is_reachable && !quarantine_end; }
+  bool is_quarantined() const { return !faults.empty(); }
+  bool is_disk_hung() const { return disk_stall > timing::kHungWriteTime; }
+  bool can_serve_reads() const {
+    return is_reachable && !(is_quarantined() && is_disk_hung()) && !faults.contains(FaultKind::kSlowReads);
+  }
+  bool can_compute() const { return is_reachable && !is_quarantined(); }
   bool can_store() const { return can_compute() && disk_error.empty(); }
 };
 

@@ -52,6 +52,7 @@ void Membership::record_change() {
 
 void Membership::set_term(Term term) {
   term_ = term;
+  term_time_ = environment_.get_time();
   messenger_.set_term(term);
   for (auto& [id, member] : members_) {
     start_session(member);
@@ -110,6 +111,7 @@ Member* Membership::register_member(const wire::Envelope& envelope) {
     return nullptr;
   }
   if (is_new) registration_time_ = environment_.get_time();
+  if (!first_registration_time_) first_registration_time_ = environment_.get_time();
   const bool is_new_process =
       std::exchange(member.process_id, envelope.sender_process()) != envelope.sender_process();
   // Streams that were opened to an earlier process at either address are of no use.
@@ -127,10 +129,7 @@ Member* Membership::register_member(const wire::Envelope& envelope) {
   member.cpu_seconds = heartbeat.cpu_seconds();
   member.is_draining = std::ranges::count(draining_nodes_, member.id) != 0;
   member.is_unprobed = true;
-  member.quarantine_end.reset();
-  member.unreached_peer.reset();
-  member.slowness_expiry.reset();
-  member.are_reads_suspended = false;
+  member.faults.clear();
   detect_crash_loop(member, !is_new);
   return &member;
 }
@@ -141,7 +140,7 @@ void Membership::detect_crash_loop(Member& member, bool is_restart) {
   member.short_incarnation_count =
       is_restart && lifetime < kMinQuarantine ? member.short_incarnation_count + 1 : 0;
   if (member.short_incarnation_count < kCrashLoopRestartCount || list_placement_nodes().empty()) return;
-  member.quarantine_end = now + kMinQuarantine;
+  member.faults[FaultKind::kCrashLoop] = {now + kMinQuarantine};
   member.fault = "its process restarts repeatedly";
   if (member.short_incarnation_count == kCrashLoopRestartCount)
     spdlog::warn("quarantining node {}: {}", member.id, member.fault);
@@ -199,7 +198,7 @@ void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat)
   member.disk_stall = std::clamp(Duration(heartbeat.disk_stall_us()), Duration(), kMaxDiskStall);
   member.is_compute_hung = heartbeat.is_compute_hung();
   member.has_slow_reads = heartbeat.has_slow_reads();
-  member.are_reads_suspended &= member.has_slow_reads;
+  if (!member.has_slow_reads) end_fault(member, FaultKind::kSlowReads);
   member.available_disk_bytes = heartbeat.available_disk_bytes();
   const Time now = environment_.get_time();
   const auto parse_delay = [](int64_t delay_us) {
@@ -213,7 +212,7 @@ void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat)
     member.fault = member.disk_error.empty() ? "its connection was reset" : member.disk_error;
     start_session(member);
   }
-  if (!member.quarantine_end)
+  if (!member.is_quarantined())
     quarantines_.record_disk_stall(std::min(Duration(heartbeat.completed_disk_stall_us()), kMaxDiskStall));
 }
 
@@ -249,7 +248,7 @@ void Membership::check_members() {
   for (auto& [id, member] : members_) {
     if (detector_.is_ping_due(member, now)) send_ping(member);
     if (member.has_slow_reads && member.is_reachable) update_read_suspension(member);
-    if (member.quarantine_end && now >= *member.quarantine_end) check_quarantine(member);
+    if (member.is_quarantined()) check_faults(member);
   }
 }
 
@@ -260,50 +259,80 @@ void Membership::update_read_suspension(Member& member) {
   };
   const bool is_dispensable = std::ranges::none_of(members_, is_other_failed_host) &&
                               !list_placement_nodes([&](NodeId node) { return node != member.id; }).empty();
-  if (std::exchange(member.are_reads_suspended, is_dispensable) == is_dispensable) return;
-  if (is_dispensable) return quarantine_node({member.id, "its disk reads too slowly"});
-  member.quarantine_end = environment_.get_time();
-  record_change();
+  if (!is_dispensable) return end_fault(member, FaultKind::kSlowReads);
+  if (!member.faults.contains(FaultKind::kSlowReads))
+    quarantine_node({member.id, "its disk reads too slowly", FaultKind::kSlowReads});
 }
 
 void Membership::handle_timeout(Member& member) {
   if (member.can_compute()) {
     // A node behind a saturated link answers as soon as it has no work, and would time out again with any.
     const Time now = environment_.get_time();
-    member.slowness_expiry = now + kMaxSlownessDuration;
-    member.quarantine_end = now;
+    member.faults[FaultKind::kSlowness] = {now, now + kMaxSlownessDuration};
   }
   mark_unreachable(member.address, fmt::format("no heartbeat for {:.2f} s",
                                                convert_to_seconds(member.ping.silence.value_or(0s))));
 }
 
-void Membership::check_quarantine(Member& member) {
-  if (member.is_disk_hung() || member.is_compute_hung || (member.slowness_expiry && !member.is_reachable))
-    return;
-  if (member.slowness_expiry > environment_.get_time() && !list_placement_nodes().empty())
-    return probe_speed(member);
-  member.slowness_expiry.reset();
-  const Member* const peer = member.unreached_peer ? find_member(*member.unreached_peer) : nullptr;
-  if (peer == nullptr || !peer->can_compute() || swap_link_ends(member)) {
-    member.quarantine_end.reset();
-    member.unreached_peer.reset();
-    return record_change();
+void Membership::end_fault(Member& member, FaultKind kind) {
+  if (member.faults.erase(kind) > 0) record_change();
+}
+
+void Membership::check_faults(Member& member) {
+  // A node that is out of service anyway gets no timeout for these.
+  if (member.is_disk_hung()) member.faults.try_emplace(FaultKind::kHungDisk);
+  if (member.is_compute_hung) member.faults.try_emplace(FaultKind::kHungComputation);
+  for (auto entry = member.faults.begin(); entry != member.faults.end();) {
+    auto& [kind, fault] = *entry++;
+    if (environment_.get_time() >= fault.check_time && check_fault(member, kind, fault))
+      end_fault(member, FaultKind(kind));
   }
-  member.quarantine_end = environment_.get_time() + kLinkProbeInterval;
+}
+
+bool Membership::check_fault(Member& member, FaultKind kind, Fault& fault) {
+  switch (kind) {
+    case FaultKind::kError:
+    case FaultKind::kCrashLoop:
+      return true;
+    case FaultKind::kHungDisk:
+      return !member.is_disk_hung();
+    case FaultKind::kHungComputation:
+      return !member.is_compute_hung;
+    case FaultKind::kSlowReads:
+      return false;
+    case FaultKind::kFailedLink: {
+      const Member& peer = *find_member(fault.peer.value());
+      if (fault.has_passed_probe || !peer.can_compute() || swap_link_ends(member, peer.id)) return true;
+      probe_link(member, peer, fault);
+      return false;
+    }
+    case FaultKind::kSlowness:
+      if (!member.is_reachable) return false;
+      if (fault.has_passed_probe || environment_.get_time() >= fault.expiry || list_placement_nodes().empty())
+        return true;
+      probe_speed(member, fault);
+      return false;
+  }
+  return true;
+}
+
+void Membership::probe_link(Member& member, const Member& peer, Fault& fault) {
+  fault.check_time = environment_.get_time() + kLinkProbeInterval;
   if (!member.is_reachable) return;
   wire::Envelope probe;
-  probe.set_probe_address(peer->address);
+  probe.set_probe_address(peer.address);
   messenger_.start_call(member.address, Channel::kControl, std::move(probe), nullptr, kMaxFailureTimeout,
                         [&member](const Reply& reply) {
-                          if (!reply.is_failed()) member.unreached_peer.reset();
+                          if (!reply.is_failed() && member.faults.contains(FaultKind::kFailedLink))
+                            member.faults.at(FaultKind::kFailedLink).has_passed_probe = true;
                         });
 }
 
-bool Membership::swap_link_ends(const Member& member) {
+bool Membership::swap_link_ends(const Member& member, NodeId peer) {
   const auto is_partner = [&](const auto& entry) {
     const Member& other = entry.second;
     return other.host != member.host && other.is_reachable && other.disk_error.empty() &&
-           (other.can_compute() || other.unreached_peer) && other.id != member.unreached_peer &&
+           (other.can_compute() || other.faults.contains(FaultKind::kFailedLink)) && other.id != peer &&
            !links_.is_suspected(member.id, other.id);
   };
   if (!member.is_reachable || !member.disk_error.empty() || !list_placement_nodes().empty() ||
@@ -311,26 +340,27 @@ bool Membership::swap_link_ends(const Member& member) {
     return false;
   for (const auto& [id, other] : members_) {
     if (other.can_compute() && links_.is_suspected(member.id, id))
-      quarantine_node({id, fmt::format("the link between nodes {} and {} fails", id, member.id), member.id});
+      quarantine_node({id, fmt::format("the link between nodes {} and {} fails", id, member.id),
+                       FaultKind::kFailedLink, member.id});
   }
   return true;
 }
 
-void Membership::probe_speed(Member& member) {
+void Membership::probe_speed(Member& member, Fault& fault) {
   const Time start_time = environment_.get_time();
   if (member.round_trip_delays.get_sustained_delay(start_time) > kSlowRoundTripTime) return;
   wire::Envelope probe;
   probe.set_speed_probe_bytes(kProbeWriteBytes);
-  member.quarantine_end = start_time + kMaxFailureTimeout + kSpeedProbeInterval;
+  fault.check_time = start_time + kMaxFailureTimeout + kSpeedProbeInterval;
   const auto accept_reply = [this, &member, start_time](const Reply& reply) {
-    if (!member.slowness_expiry) return;
+    if (!member.faults.contains(FaultKind::kSlowness)) return;
+    Fault& slowness = member.faults.at(FaultKind::kSlowness);
     const Time now = environment_.get_time();
     const Duration write_time =
         std::clamp(Duration(reply.response.write_time_us()), Duration(), kMaxDiskStall);
-    if (!reply.is_failed() && write_time < kMaxProbeWriteTime &&
-        now - start_time - write_time < kMaxProbeTransferTime)
-      member.slowness_expiry.reset();
-    member.quarantine_end = member.slowness_expiry ? now + kSpeedProbeInterval : now;
+    slowness.has_passed_probe = !reply.is_failed() && write_time < kMaxProbeWriteTime &&
+                                now - start_time - write_time < kMaxProbeTransferTime;
+    slowness.check_time = slowness.has_passed_probe ? now : now + kSpeedProbeInterval;
   };
   messenger_.start_call(member.address, Channel::kBulk, std::move(probe),
                         share_bytes(Bytes(kProbePayloadBytes)), kMaxFailureTimeout, accept_reply);
@@ -341,10 +371,9 @@ void Membership::quarantine_node(const Quarantine& quarantine) {
   const Duration duration = QuarantinePolicy::record_quarantine(member, environment_.get_time());
   spdlog::warn("quarantining node {} for {:.0f} s: {}", member.id, convert_to_seconds(duration),
                quarantine.reason);
-  member.quarantine_end = environment_.get_time() + duration;
+  const Time now = environment_.get_time();
+  member.faults[quarantine.kind] = {now + duration, now + kMaxSlownessDuration, quarantine.peer};
   member.fault = quarantine.reason;
-  if (quarantine.is_slow) member.slowness_expiry = environment_.get_time() + kMaxSlownessDuration;
-  if (quarantine.unreached_peer) member.unreached_peer = quarantine.unreached_peer;
   start_session(member);
 }
 
@@ -409,6 +438,12 @@ std::vector<NodeId> Membership::list_reached_nodes() const {
   return nodes;
 }
 
+size_t Membership::count_running_nodes() const {
+  return std::ranges::count_if(members_, [now = environment_.get_time()](const auto& entry) {
+    return now - entry.second.heartbeat_time < 3 * kRegistrationTimeout;
+  });
+}
+
 uint32_t Membership::count_hosts() const {
   std::set<std::string_view> hosts;
   for (const NodeId node : list_reached_nodes()) hosts.insert(members_.at(node).host);
@@ -421,11 +456,18 @@ bool Membership::has_overdue_member() const {
   });
 }
 
-bool Membership::is_settled(uint32_t expected_count) const {
-  if (std::ranges::any_of(members_, [](const auto& entry) { return entry.second.is_unprobed; })) return false;
-  const Duration quiet_time = environment_.get_time() - registration_time_;
-  if (expected_count == 0) return !members_.empty() && quiet_time >= kRegistrationTimeout;
-  return members_.size() >= expected_count || quiet_time >= kExpectedNodeTimeout;
+std::optional<Wait> Membership::find_registration_wait(uint32_t expected_count) const {
+  const Time now = environment_.get_time();
+  const Time deadline = std::max(first_registration_time_.value_or(now), term_time_) + kRegistrationTimeout;
+  for (const auto& [id, member] : members_) {
+    if (member.is_unprobed && (member.incarnation_time <= deadline || expected_count > 0))
+      return Wait{WaitReason::kRegistration, id};
+  }
+  const bool have_registered =
+      expected_count == 0
+          ? now >= first_registration_time_.value_or(now) + kRegistrationTimeout
+          : members_.size() >= expected_count || now - registration_time_ >= kExpectedNodeTimeout;
+  return have_registered ? std::nullopt : std::optional(Wait{WaitReason::kRegistration});
 }
 
 }  // namespace throng

@@ -12,6 +12,7 @@
 #include "protocol/coordinator/cluster/link_monitor.h"
 #include "protocol/coordinator/cluster/quarantine_policy.h"
 #include "protocol/coordinator/cluster/target_chooser.h"
+#include "protocol/wait.h"
 
 namespace throng {
 
@@ -86,15 +87,18 @@ class Membership {
   }
   /// The nodes that answer the leader's pings, or a standby's probes.
   std::vector<NodeId> list_reached_nodes() const;
-  /// The hosts of those.
+  /// The nodes that have registered in the last seconds.
+  size_t count_running_nodes() const;
+  /// The hosts of list_reached_nodes.
   uint32_t count_hosts() const;
   /// Whether most nodes have answered this leader recently.
   bool has_majority() const { return detector_.has_majority(environment_.get_time()); }
   /// Whether a node that still counts as reachable has missed a registration, and so may be lost.
   bool has_overdue_member() const;
-  /// Whether the nodes that are running have probably all been found. If `expected_count` is not zero, the
-  /// wait for that many is longer, and ends as soon as they are.
-  bool is_settled(uint32_t expected_count) const;
+  /// Absent once the nodes that were running at the first registration, or at the start of the term, have
+  /// answered a ping or timed out. Later nodes never prolong the wait. If `expected_count` is not zero, it
+  /// lasts until that many have registered instead, or until none has for 30 s.
+  std::optional<Wait> find_registration_wait(uint32_t expected_count = 0) const;
 
   /// How long a message between two working nodes may take.
   Duration get_link_timeout() const { return quarantines_.get_link_timeout(detector_.get_timeout()); }
@@ -110,12 +114,15 @@ class Membership {
   /// have had their copies replaced, so that each record keeps a copy.
   void update_read_suspension(Member& member);
   void handle_timeout(Member& member);
-  /// Ends the quarantine, whose time is up, if its cause is gone.
-  void check_quarantine(Member& member);
-  void probe_speed(Member& member);
-  /// While no two hosts can store: if `member`, which is quarantined for a link, may work with another host,
-  /// quarantines the other ends of its failed links instead. Returns whether it has.
-  bool swap_link_ends(const Member& member);
+  void end_fault(Member& member, FaultKind kind);
+  void check_faults(Member& member);
+  /// Returns whether `fault` has ended, and otherwise may start a probe.
+  bool check_fault(Member& member, FaultKind kind, Fault& fault);
+  void probe_link(Member& member, const Member& peer, Fault& fault);
+  void probe_speed(Member& member, Fault& fault);
+  /// While no two hosts can store: if `member`, which is quarantined for its link to `peer`, may work with
+  /// another host, quarantines the other ends of its failed links instead. Returns whether it has.
+  bool swap_link_ends(const Member& member, NodeId peer);
   /// Keeps a node that restarts repeatedly out of the runs until one of its processes lasts.
   void detect_crash_loop(Member& member, bool is_restart);
   void probe_from_standby(Member& member);
@@ -131,6 +138,9 @@ class Membership {
   uint64_t version_ = 0;
   uint64_t idle_crash_count_ = 0;
   Time change_time_;
+  Time term_time_{};
+  /// Of the first node ID, and of the last new one.
+  std::optional<Time> first_registration_time_;
   Time registration_time_;
   Time check_time_;
 };

@@ -22,10 +22,11 @@ std::vector<Quarantine> QuarantinePolicy::advance_time(Duration elapsed, Time no
     if (now > member.failures.expiry) member.failures = {};
     if (!member.can_compute()) continue;
     if (has_disk_timed_out(member)) {
-      quarantines.push_back(
-          {id, fmt::format("a write has taken {:.1f} s", convert_to_seconds(member.disk_stall))});
+      quarantines.push_back({id,
+                             fmt::format("a write has taken {:.1f} s", convert_to_seconds(member.disk_stall)),
+                             FaultKind::kHungDisk});
     } else if (member.is_compute_hung) {
-      quarantines.push_back({id, "its computation hangs"});
+      quarantines.push_back({id, "its computation hangs", FaultKind::kHungComputation});
     }
   }
   return quarantines;
@@ -74,8 +75,9 @@ std::vector<Quarantine> QuarantinePolicy::choose_link_ends(std::vector<NodeLink>
     if (evicts_host) remaining_hosts.erase(host);
     for (const auto& [id, member] : members_) {
       if (id != suspect && !(evicts_host && member.host == host && member.can_compute())) continue;
-      quarantines.push_back(
-          {id, fmt::format("the link between nodes {} and {} fails", worst.peer, worst.waiter), other_end});
+      quarantines.push_back({id,
+                             fmt::format("the link between nodes {} and {} fails", worst.peer, worst.waiter),
+                             FaultKind::kFailedLink, other_end});
       std::erase_if(links,
                     [node = id](const NodeLink& link) { return link.waiter == node || link.peer == node; });
     }

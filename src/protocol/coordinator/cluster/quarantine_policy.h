@@ -18,9 +18,9 @@ struct NodeLink {
 struct Quarantine {
   NodeId node{};
   std::string reason;
-  /// As in Member.
-  std::optional<NodeId> unreached_peer;
-  bool is_slow = false;
+  FaultKind kind = FaultKind::kError;
+  /// As in Fault.
+  std::optional<NodeId> peer;
 };
 
 /// Decides which nodes to quarantine for a hung disk, a hung computation or a failed link. It has no clock

@@ -42,7 +42,7 @@ std::optional<Quarantine> find_outlier(std::span<const Member* const> members, D
   return Quarantine{.node = node,
                     .reason = fmt::format("its {} take {} ms, and the median node's {} ms", subject,
                                           delay.count() / 1000, median.count() / 1000),
-                    .is_slow = true};
+                    .kind = FaultKind::kSlowness};
 }
 
 /// The worst recent round trip between the leader and the median member.
@@ -92,7 +92,7 @@ std::optional<Quarantine> find_slow_node(std::span<const Member* const> members,
   return Quarantine{.node = slowest->id,
                     .reason = fmt::format("its round trips take up to {} ms, and delay node {}",
                                           get_peak(slowest).count() / 1000, slow_link->node),
-                    .is_slow = true};
+                    .kind = FaultKind::kSlowness};
 }
 
 }  // namespace throng

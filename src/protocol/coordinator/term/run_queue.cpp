@@ -346,7 +346,7 @@ NodeState RunQueue::get_node_state(const Member& member, bool is_replicated) con
   const bool is_needed = needed_draining_nodes_.contains(member.id) || run_scheduler_.needs_node(member.id);
   if (member.is_draining && is_replicated && !is_needed) return NodeState::kDrained;
   if (!member.disk_error.empty()) return NodeState::kDiskFull;
-  if (member.quarantine_end) return NodeState::kQuarantined;
+  if (member.is_quarantined()) return NodeState::kQuarantined;
   return member.is_draining ? NodeState::kDraining : NodeState::kLive;
 }
 

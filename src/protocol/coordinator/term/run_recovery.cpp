@@ -87,7 +87,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   void list_inventory() {
     if (node_client.get_membership().get_members().empty() && scheduler.get_time() >= registration_deadline)
       return fail_recovery("no node has registered");
-    if (!node_client.get_membership().is_settled(0))
+    if (node_client.get_membership().find_registration_wait())
       return scheduler.start_timer(kRecoveryPollInterval, make_step([this] { list_inventory(); }));
     wire::Envelope envelope;
     envelope.mutable_run_inventory_request()->set_is_detailed(true);

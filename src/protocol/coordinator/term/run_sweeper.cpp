@@ -290,7 +290,7 @@ bool RunSweeper::are_nodes_current(const std::function<bool(const NodeSession&)>
 
 bool RunSweeper::have_nodes_registered() const {
   return scheduler_.get_time() - term_start_time_ >= timing::kRegistrationTimeout &&
-         node_client_.get_membership().is_settled(0);
+         !node_client_.get_membership().find_registration_wait();
 }
 
 bool RunSweeper::have_nodes_answered() const {
