@@ -49,13 +49,21 @@ Four exits of 1 m now take 43.1 s, and one of 4 m 42.9 s; they took 51.7 and 43.
 - **A leaf at a jamb was shunned,** which looked like people pushing at the corner. Aiming in front of the leaf did not help by itself. The cause was that
   its fitted line had a limit of 1.329 and its neighbours 1.330, so routes took them for separate passages and led people along the row.
 
+## Three later misses
+
+| Miss | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| A door in an exit, with two groups; 300 random plans | The queue of one group blocked a member of the other that held a grant. Its counter reported a shortage, so it sent nothing, and stopped refilling at its burst of 1,009 tokens, below the 1,024 that would have ended the shortage. Half of the flow was lost meanwhile | A counter refills for as long as it reports a shortage | 5 below 95%, the worst at 90.7% | 1, at 94.3%; with the next row none, and 95.7 to 104.8% |
+| A free-standing exit; the most by which any interval exceeds the limit, in 60 plans | Each of up to 18 counters with a queue held half a person's tokens on average, and released them as the queue shrank | Each starts with a credit of half a person, less its share of the bucket, which it never sends | Median 5.1, worst 11.2 persons | 3.4 and 5.5 |
+| 250 people from one side through 8 m of leaves, over the time for one opening; 20 plans | Applicants count only within 0.5 m of the line, so the first leaf without a queue looked as good as all behind it, and the last stayed idle | A leaf also costs 0.25 m for each person within 2.9 m who heads for it | Median 1.14, worst 1.26 | 1.07 and 1.13. 0.1 m gave 1.08 and 1.17; 0.5 and 1 m gain nothing |
+
+Sending all fractions to the counter that has waited longest would remove the second miss without a credit. It needs a second signal, whose delay
+round a long border would cost flow; it was not built.
+
 ## What remains
 
-- Where two groups with different exits cross in front of a door in an exit, 1 of 80 random plans passes 86% of the limit
-  (seed 77 of `Admission.DoorAnywhereInAnExit*`). The cause is not diagnosed.
-- A crowd from one side needs 2 to 6 s more for a row of 8 m than for one opening: a pedestrian sees the counters within 2.9 m, and routes react in 10 s.
-- Each counter round a free-standing exit holds a fraction of a person's tokens, so a shrinking queue can pass up to 8% more than the limit for a minute.
-  The count since the first passage stays within 5%.
+- The row still takes 1 to 4 s more. Its far leaves are idle until the first people have walked there, whereas one opening sends its tokens to the crowd.
+- The counters round an exit of 9 by 8 m can still release 5 persons above the limit within one interval. From 25% to 85% of a queue the flow is within 3%.
 
 ## Cost
 

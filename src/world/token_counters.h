@@ -53,7 +53,11 @@ struct TokenCounter {
   /// Its share of TokenBucket::flow, and the length of the line that it covers.
   float flow = 0;
   float length_mm = 0;
-  /// It stops refilling at this many tokens.
+  /// Further tokens of tick 0, which it grants but never sends, and repays from its refill. A counter with a
+  /// queue holds half a person's tokens on average. Without this credit, the counters of a long line would
+  /// collect those as the queue spreads, and release them as it shrinks.
+  uint32_t reserve_count = 0;
+  /// It stops refilling at this many tokens beyond those.
   uint32_t burst_count = 0;
   /// A range of TokenCounters::links: the counters of its bucket with which it exchanges tokens. For a flow
   /// limit, these are all in the interaction range.

@@ -79,6 +79,7 @@ class LimitCover {
       const double flow = std::min<double>(set_flow, tables.buckets[bucket].flow);
       const double share = set_flow > 0 ? counter.flow / set_flow : 0;
       counter.flow = static_cast<float>(share * flow);
+      counter.reserve_count = static_cast<uint32_t>((1 - share) * TokenBucket::kPassageCost / 2);
       counter.burst_count = static_cast<uint32_t>(
           std::ceil(share * std::max(1.0, flow * kBurstSeconds) * TokenBucket::kPassageCost));
     }

@@ -18,6 +18,7 @@ void set_counter_state(Entity& counter, const CounterState& state) {
   counter.speed = state.sent_count;
   counter.heading = state.receiver;
   counter.stage = state.applicant_count;
+  counter.stall = state.crowd_count;
   counter.timer = state.shortage_tick;
 }
 
@@ -33,15 +34,15 @@ uint32_t count_refill(const TokenCounter& counter, Tick tick) {
 uint32_t count_burst(const TokenCounter& counter, const CounterState& state, Tick tick) {
   constexpr Tick kQueueTicks = 5 * kTicksPerSecond;
   constexpr float kQueueBurstSeconds = 1.5F;
-  if (!state.has_recent_shortage(tick, kQueueTicks)) return counter.burst_count;
-  return counter.burst_count +
-         static_cast<uint32_t>(counter.flow * kQueueBurstSeconds * TokenBucket::kPassageCost);
+  const uint32_t idle_count = counter.reserve_count + counter.burst_count;
+  if (!state.has_recent_shortage(tick, kQueueTicks)) return idle_count;
+  return idle_count + static_cast<uint32_t>(counter.flow * kQueueBurstSeconds * TokenBucket::kPassageCost);
 }
 
 }  // namespace
 
 CounterState get_counter_state(const Entity& counter) {
-  return {counter.progress, counter.speed, counter.heading, counter.stage, counter.timer};
+  return {counter.progress, counter.speed, counter.heading, counter.stage, counter.stall, counter.timer};
 }
 
 AdmissionRule::AdmissionRule(const World& world, EntityClass entity_class)
@@ -77,7 +78,7 @@ void AdmissionRule::create_counters(const Box3& box, std::vector<Entity>& entiti
                         .position = counter.position,
                         .location = counter.cell,
                         .flags = static_cast<uint8_t>(get_class_info(entity_class_).kind)});
-    set_counter_state(entities.back(), {.kept_count = counter.initial_count});
+    set_counter_state(entities.back(), {.kept_count = counter.initial_count + counter.reserve_count});
   }
 }
 
@@ -108,13 +109,14 @@ void AdmissionRule::receive_from_neighbors(std::span<const Entity* const> entiti
 
 CounterResult AdmissionRule::step_counter(const StepCall& call, std::span<const Entity* const> entities,
                                           const Entity& entity, std::span<Applicant> applicants,
-                                          uint32_t refund_count) const {
+                                          uint32_t refund_count, uint32_t crowd_count) const {
   const TokenCounter& counter = get_counter(entity);
   const TokenBucket& bucket = get_bucket(counter);
   const CounterState own = get_counter_state(entity);
   CounterState next = {
       .kept_count = own.kept_count + refund_count,
       .applicant_count = static_cast<uint8_t>(std::min<size_t>(applicants.size(), UINT8_MAX)),
+      .crowd_count = static_cast<uint8_t>(std::min<uint32_t>(crowd_count, UINT8_MAX)),
       .shortage_tick = own.shortage_tick};
   if (!is_open(bucket.gate, call.tick)) applicants = {};
   std::ranges::sort(applicants);
@@ -125,16 +127,22 @@ CounterResult AdmissionRule::step_counter(const StepCall& call, std::span<const 
     return result;
 
   const bool has_shortage = result.granted_count < applicants.size();
+  const uint32_t person_cost = bucket.is_flow_limit() ? TokenBucket::kPassageCost : 1;
+  // A counter with applicants keeps the tokens of one person, so it must be able to collect them. Otherwise
+  // a blocked holder of a grant would stop the refill.
+  const auto lacks_tokens = [&] {
+    return has_shortage || (!applicants.empty() && next.kept_count < person_cost);
+  };
   const uint32_t burst_count = count_burst(counter, own, call.tick);
-  if (has_shortage || next.kept_count < burst_count) next.kept_count += count_refill(counter, call.tick);
+  if (lacks_tokens() || next.kept_count < burst_count) next.kept_count += count_refill(counter, call.tick);
   receive_from_neighbors(entities, entity, next);
   result.remaining_count = next.kept_count;
-  const uint32_t person_cost = bucket.is_flow_limit() ? TokenBucket::kPassageCost : 1;
-  if (has_shortage || (!applicants.empty() && next.kept_count < person_cost)) {
+  if (lacks_tokens()) {
     next.shortage_tick = call.tick + 1;
   } else if (next.shortage_tick > own.shortage_tick) {
+    const uint32_t spare_count = next.kept_count - std::min(next.kept_count, counter.reserve_count);
     next.sent_count = static_cast<uint16_t>(
-        std::min<uint32_t>({person_cost + next.kept_count / kSentShareDivisor, next.kept_count, UINT16_MAX}));
+        std::min<uint32_t>({person_cost + spare_count / kSentShareDivisor, spare_count, UINT16_MAX}));
     next.kept_count -= next.sent_count;
   } else if (bucket.is_flow_limit() && applicants.empty()) {
     // Refunds and tokens that arrive after a shortage would otherwise add up to a large burst.

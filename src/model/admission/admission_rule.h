@@ -32,6 +32,8 @@ struct CounterState {
   uint8_t receiver = 0;
   /// The applicants of the last step, up to 255.
   uint8_t applicant_count = 0;
+  /// For a leaf of a row: the result of count_leaf_crowd in the last step, up to 255.
+  uint8_t crowd_count = 0;
   /// The latest tick, as far as this counter knows, at which some counter of its bucket lacked tokens. It
   /// spreads by one counter per tick, so it rises towards the nearest that lacks them now.
   Tick shortage_tick = 0;
@@ -77,10 +79,10 @@ class AdmissionRule {
 
   /// Sorts `applicants`, and serves them in that order from the tokens of `entity`, which is one of
   /// `entities`, and from `refund_count` tokens that were granted earlier and not used. Writes the next state
-  /// of an owned counter.
+  /// of an owned counter, with `crowd_count`.
   CounterResult step_counter(const StepCall& call, std::span<const Entity* const> entities,
-                             const Entity& entity, std::span<Applicant> applicants,
-                             uint32_t refund_count) const;
+                             const Entity& entity, std::span<Applicant> applicants, uint32_t refund_count = 0,
+                             uint32_t crowd_count = 0) const;
 
  private:
   /// Adds to `state` the tokens that the neighbours of `entity` have sent to it and their latest shortage,

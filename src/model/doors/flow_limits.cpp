@@ -6,6 +6,7 @@
 
 #include "model/doors/door_queries.h"
 #include "model/doors/door_state.h"
+#include "model/doors/leaf_choice.h"
 #include "model/pedestrian/parameters.h"
 #include "spatial/plane.h"
 #include "world/opening_flow.h"
@@ -137,8 +138,9 @@ void step_flow_counters(const PedestrianCall& call, const AdmissionRule& rule,
   for (const Entity* entity : counters) {
     const FlowCounterStep step(call, rule, *entity);
     const uint32_t refund_count = step.list_applicants(applicants);
-    const size_t granted_count =
-        rule.step_counter(call, counters, *entity, applicants, refund_count).granted_count;
+    const size_t granted_count = rule.step_counter(call, counters, *entity, applicants, refund_count,
+                                                   count_leaf_crowd(call, rule, *entity))
+                                     .granted_count;
     for (const Applicant& applicant : std::span(applicants).first(granted_count))
       step.set_grant(applicant.slot, true);
     if (!rule.get_bucket(rule.get_counter(*entity)).is_stated_limit()) continue;

@@ -20,6 +20,9 @@ constexpr float kHeadingRangeMm = 4000;
 constexpr float kBorderRangeMm = 1500;
 /// It walks this far to avoid one applicant per metre of a leaf.
 constexpr float kDetourPerApplicantMm = 1500;
+/// It walks this far to avoid one person of the crowd before a leaf. Unlike the applicants, that crowd thins
+/// out along a row beyond the last leaf that lacks tokens, which leads people on to its far end.
+constexpr float kDetourPerPersonMm = 250;
 /// A shortage is current for this long.
 constexpr Tick kShortageTicks = 20;
 /// It aims this far from the ends of a leaf.
@@ -90,11 +93,28 @@ std::optional<LeafOption> evaluate_leaf(const PedestrianCall& call, const Admiss
   option.lacks_grant = (state.grants >> rule.get_bucket(counter).color & 1) == 0;
   option.cost_mm +=
       kDetourPerApplicantMm * 1000 * static_cast<float>(counter_state.applicant_count) / counter.length_mm;
+  option.cost_mm += kDetourPerPersonMm * static_cast<float>(counter_state.crowd_count);
   option.has_shortage = counter_state.has_recent_shortage(call.tick, kShortageTicks);
   return option;
 }
 
 }  // namespace
+
+uint32_t count_leaf_crowd(const PedestrianCall& call, const AdmissionRule& rule, const Entity& entity) {
+  const TokenCounter& counter = rule.get_counter(entity);
+  if (rule.get_bucket(counter).row == kNoIndex) return 0;
+  uint32_t count = 0;
+  visit_pedestrians_near(call.buffers.context.grid, rule.get_tables(), counter, kLeafRangeMm,
+                         [&](uint32_t, const Entity& pedestrian) {
+                           const FloatVector offset =
+                               compute_offset(get_plane_position(pedestrian), get_plane_position(entity));
+                           count += is_under_way(pedestrian, call.tick) &&
+                                            compute_dot(offset, get_heading_vector(pedestrian.heading)) > 0
+                                        ? 1
+                                        : 0;
+                         });
+  return count;
+}
 
 void choose_leaves(const PedestrianCall& call, const AdmissionRule& rule,
                    std::span<const Entity* const> counters, std::vector<LeafDirection>& directions) {

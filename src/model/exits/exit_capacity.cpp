@@ -51,7 +51,7 @@ void ExitCapacities::prepare_step(const StepCall& step_call) const {
     const TokenCounter& counter = admission_.get_counter(*entity);
     const uint32_t exit = admission_.get_bucket(counter).exit;
     list_exit_applicants(call, counter, exit, applicants);
-    const CounterResult result = admission_.step_counter(call, entities, *entity, applicants, 0);
+    const CounterResult result = admission_.step_counter(call, entities, *entity, applicants);
     for (const Applicant& applicant : std::span(applicants).first(result.granted_count)) {
       if (const uint32_t source = call.buffers.context.grid.get_sources()[applicant.slot];
           source < call.owned.size())

@@ -106,7 +106,10 @@ TEST(Admission, DividedOpeningPassesItsFlowAndNoLeafExceedsItsOwn) {
 }
 
 TEST(Admission, DoorAnywhereInAnExitLimitsThoseWhoLeaveAndThoseWhoWalkOnTogether) {
-  for (const uint32_t seed : list_test_seeds(12)) {
+  // With these seeds, the queue of one group blocks a member of the other that has a grant.
+  std::vector<uint32_t> seeds = {39, 77, 211};
+  std::ranges::copy(list_test_seeds(12), std::back_inserter(seeds));
+  for (const uint32_t seed : seeds) {
     RandomSketch sketch(seed);
     const double width = sketch.draw_length(1, 3);
     const double limit = sketch.draw_length(0.3, 1.2);
@@ -142,12 +145,36 @@ TEST(Admission, FreeStandingExitPassesItsFlowFromAnySide) {
         "count: 150");
     SCOPED_TRACE(fmt::format("seed {}\n{}", seed, sketch.format_scenario(900)));
     const std::vector<Tick> ticks = list_passage_ticks(sketch, false).at(0);
-    EXPECT_GE(measure_queue_flow(ticks) / flow, 1 - kFlowTolerance);
-    // Each counter round the exit holds a fraction of a person's tokens, which it passes on as the queue
-    // shrinks.
+    EXPECT_NEAR(measure_queue_flow(ticks) / flow, 1, kFlowTolerance);
     EXPECT_LE(static_cast<double>(ticks.size() - 1) * kTicksPerSecond / (ticks.back() - ticks.front()) / flow,
               1 + kFlowTolerance);
+    EXPECT_LE(measure_burst(ticks, flow), 6);
   }
+}
+
+TEST(Admission, CrowdFromOneSideSpreadsOverALongRowOfDoors) {
+  constexpr double kWidth = 8;
+  double divided_time_s = 0;
+  double undivided_time_s = 0;
+  for (const uint32_t seed : list_test_seeds(4)) {
+    RandomSketch undivided(seed);
+    const int leaf_count = 4 + static_cast<int>(seed % 5);
+    const std::string fields =
+        fmt::format("flow_limit: {}", seed % 2 == 0 ? 1.33 : undivided.draw_length(0.6, 1.3));
+    add_hall_with_passage(undivided, kWidth, 2);
+    undivided.add_area("exits", "out", "floor", ScenarioSketch::make_box(0, -2, kWidth, -1.5));
+    undivided.add_area("groups", "crowd", "floor", ScenarioSketch::make_box(-12, 1, -1, 12), "count: 250");
+    RandomSketch divided = undivided;
+    undivided.add_door("door", "floor", {{0, 0}, {kWidth, 0}}, fields);
+    for (int leaf = 0; leaf < leaf_count; ++leaf) {
+      divided.add_door(fmt::format("leaf-{}", leaf), "floor",
+                       {{kWidth * leaf / leaf_count, 0}, {kWidth * (leaf + 1) / leaf_count, 0}}, fields);
+    }
+    divided_time_s += run_sketch(divided).get_time_s();
+    undivided_time_s += run_sketch(undivided).get_time_s();
+  }
+  // The far leaves are idle until the first people have walked there.
+  EXPECT_NEAR(divided_time_s / undivided_time_s, 1.05, kFlowTolerance);
 }
 
 TEST(Admission, BothDirectionsShareTheLimitOfADoor) {
