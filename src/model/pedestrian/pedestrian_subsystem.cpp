@@ -37,6 +37,7 @@ PedestrianSubsystem::PedestrianSubsystem(const RunRules& rules) : rules_(rules),
                                                      kGiveWayRangeMm * kGiveWayRangeMm)) +
                       10;
   obstacle_range_mm = max_radius_mm + std::max(static_cast<int32_t>(kWallRepulsionRangeMm), max_step_mm) + 5;
+  cell_segments_ = std::make_unique<const CellSegments>(world, max_step_mm);
 }
 
 Reach PedestrianSubsystem::get_reach() const {

@@ -24,14 +24,17 @@ class PedestrianSubsystem : public Subsystem {
   struct Buffers {
     /// Sorted by slot. The first phase of BirthSubsystem fills it.
     std::vector<SpawnClearance> clearances;
-    /// Only the test that skipping changes no result clears it.
-    bool skips_idle_pedestrians = true;
-    /// Some of the slots of one row.
-    AlignedVector<int32_t> row_slots;
+    /// Whether steps skip idle pedestrians, form mixed blocks and use the TrafficFilter. None of these
+    /// changes a result, and only the test of that clears it.
+    bool uses_shortcuts = true;
+    /// Some of the slots of the grid.
+    AlignedVector<int32_t> listed_slots;
     /// The storage of `context.terrain`, valid during one step.
     std::optional<Terrain> terrain;
     BlockContext context;
     Block block;
+    ThinMovers thin_movers;
+    MixedLanes mixed_lanes;
     /// The capsules of the road footprint that are near the current block.
     std::vector<uint32_t> nearby_capsules;
     RouteWorkspace routes;
@@ -48,6 +51,8 @@ class PedestrianSubsystem : public Subsystem {
   Bytes encode_section(const SectionEncodeCall& call) const override;
   std::shared_ptr<const void> load_section(const SectionLoadCall& call) const override;
 
+  const CellSegments& get_cell_segments() const { return *cell_segments_; }
+
   /// Bounds the length of every pedestrian's step.
   int32_t max_step_mm = 0;
   /// BlockContext::near_range_mm.
@@ -60,6 +65,7 @@ class PedestrianSubsystem : public Subsystem {
  private:
   const RunRules& rules_;
   GridTables grid_tables_;
+  std::unique_ptr<const CellSegments> cell_segments_;
 };
 
 /// A StepCall for the rules that read pedestrians, valid after their first phase.

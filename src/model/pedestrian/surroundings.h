@@ -56,6 +56,13 @@ class Surroundings {
   void load_barriers(const Terrain& terrain, const Block& block, int32_t obstacle_range_mm,
                      int32_t contact_range_mm);
 
+  /// The surroundings of a mixed block, which has no door in sight and holds its own walls.
+  void reset_barriers(LaneSet flanked_lanes) {
+    doors_.clear();
+    door_lanes_ = 0;
+    flanked_lanes_ = flanked_lanes;
+  }
+
   /// The walls and closed doors of the joined surface `surface` that may block the block's sight.
   std::span<const BoxedBarrier> find_joined_occluders(const Terrain& terrain, uint32_t surface);
 

@@ -51,6 +51,11 @@ void Crossings::load_vehicles(const CrossingTables& tables, Tick tick, std::span
       add_claim(vehicle);
   }
   paths_.index_paths();
+  static_assert(kDetourRangeMm < TrafficFilter::kMarginMm);
+  filter_.reset_filter(claims_.size());
+  for (uint32_t path = 0; path < claims_.size(); ++path) filter_.add_box(paths_.get_box(path));
+  narrow_claims_.visit_boxes(
+      [&](const Box3& box) { filter_.add_box({{box.min.x, box.min.y}, {box.max.x, box.max.y}}); });
 }
 
 void Crossings::add_claim(const Vehicle& vehicle) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/vehicle/crossing_rules.h"
+#include "model/vehicle/traffic_filter.h"
 #include "model/vehicle/vehicle_narrow_sections.h"
 #include "model/vehicle/vehicle_paths.h"
 
@@ -19,6 +20,7 @@ class Crossings {
   void load_vehicles(const CrossingTables& tables, Tick tick, std::span<const Vehicle> vehicles);
 
   /// See VehicleStep.
+  const TrafficFilter& get_filter() const { return filter_; }
   bool steer_pedestrian(const Entity& pedestrian, FloatVector& direction) const;
   void slide_step(const Point3& position, FloatVector& step_mm) const;
   bool is_step_allowed(const Point3& from, const Point3& to) const;
@@ -94,6 +96,7 @@ class Crossings {
   /// The centres of the vehicles at kDeadlockStallSeconds.
   std::vector<Point3> deadlock_positions_;
   NarrowSectionClaims narrow_claims_;
+  TrafficFilter filter_;
 };
 
 }  // namespace throng

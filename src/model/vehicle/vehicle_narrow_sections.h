@@ -67,6 +67,13 @@ class NarrowSectionClaims {
 
   bool has_closed_section() const { return !closed_sections_.empty(); }
 
+  /// Calls `visit(box)` for each closed or cleared section.
+  void visit_boxes(const auto& visit) const {
+    for (const std::vector<uint32_t>* sections : {&closed_sections_, &cleared_sections_}) {
+      for (const uint32_t section : *sections) visit(sections_->sections[section].box);
+    }
+  }
+
   /// If the step enters a closed section: the unit vector from the section's axis towards `to`.
   std::optional<FloatVector> find_closed_boundary(const Point3& from, const Point3& to) const;
 

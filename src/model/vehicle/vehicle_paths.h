@@ -95,6 +95,9 @@ class VehiclePaths {
   void add_path(const RoadNetwork& network, const Vehicle& vehicle, int32_t clearance_mm, int32_t length_mm);
   void index_paths();
 
+  /// The result of append_sweeps.
+  const Box2& get_box(uint32_t path) const { return paths_[path].box; }
+
   /// The first begins at the vehicle's body.
   std::span<const Sweep> get_sweeps(uint32_t path) const {
     return std::span(sweeps_).subspan(paths_[path].first_sweep, paths_[path].sweep_count);

@@ -111,8 +111,16 @@ void VehicleStep::step_vehicles(const StepCall& call, const VehicleRoutes& route
   state_->traffic.step_traffic(call, *state_->tables, routes);
 }
 
+const TrafficFilter& VehicleStep::ensure_traffic_filter() const {
+  return state_->ensure_crossings().get_filter();
+}
+
 bool VehicleStep::steer_pedestrian(const Entity& pedestrian, FloatVector& direction) const {
   return state_->ensure_crossings().steer_pedestrian(pedestrian, direction);
+}
+
+bool VehicleStep::has_any_retreat() const {
+  return state_->has_retreat;
 }
 
 bool VehicleStep::has_retreat(const Box2& box) const {

@@ -9,6 +9,7 @@
 #include "base/thread_pool.h"
 #include "entity/keyed_sums.h"
 #include "model/core/reach.h"
+#include "model/vehicle/traffic_filter.h"
 #include "spatial/heading.h"
 #include "world/entity.h"
 #include "world/road_footprint.h"
@@ -77,6 +78,10 @@ class VehicleStep {
   /// Steps the owned vehicles, their spawn points and the signals, and tallies them but not their births.
   void step_vehicles(const StepCall& call, const VehicleRoutes& routes);
 
+  /// Where the filter finds no traffic, steer_pedestrian and slide_step change nothing, and is_step_allowed
+  /// is true for a step that keeps its elevation.
+  const TrafficFilter& ensure_traffic_filter() const;
+
   /// For a wide pedestrian, before forces: turns `direction` (its unit route direction, or zero when it
   /// stands) out of a vehicle's lane or round its body. Returns true in the first case, in which the
   /// pedestrian gives way and must not gain a rank.
@@ -84,6 +89,8 @@ class VehicleStep {
 
   /// Rarely true: a vehicle near `box` has been blocked for so long that the crowd retreats from it.
   bool has_retreat(const Box2& box) const;
+  /// False only if has_retreat is false for every box.
+  bool has_any_retreat() const;
 
   /// For any pedestrian in the box of the last call of has_retreat, if that was true: the point at which
   /// `direction` leads it into the lane of such a vehicle. Unless a wall is before that point, the pedestrian

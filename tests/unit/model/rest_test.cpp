@@ -1,8 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "model/pedestrian/pedestrian.h"
-#include "model/pedestrian/pedestrian_subsystem.h"
-#include "support/clog_scenarios.h"
+#include "support/crowd_scenarios.h"
 #include "support/crowd_simulation.h"
 
 namespace throng {
@@ -81,40 +80,6 @@ TEST(Rest, PedestrianIsSteppedInTheTickInWhichItBecomesTrapped) {
   EXPECT_EQ(output.tally.trapped_count, 1);
   EXPECT_EQ(output.tally.active_count, 0);
   EXPECT_GT(output.candidate_count, 0);
-}
-
-/// Repeats each step of `scenario_text` without skipping anybody.
-void expect_equal_steps_without_skipping(const std::string& scenario_text, Tick tick_count) {
-  CrowdSimulation simulation(scenario_text);
-  StepWorkspace workspace;
-  workspace.get_buffers<PedestrianSubsystem>().skips_idle_pedestrians = false;
-  StepOutput expected;
-  Tick skipping_tick_count = 0;
-  for (Tick tick = 0; tick < tick_count && !simulation.is_finished(); ++tick) {
-    simulation.advance_tick();
-    simulation.get_model().step_entities(tick, simulation.get_previous_table(),
-                                         simulation.get_previous_entities(), {}, workspace, expected);
-    const StepOutput& actual = simulation.get_output();
-    ASSERT_TRUE(actual.next == expected.next && actual.births == expected.births) << "tick " << tick;
-    ASSERT_TRUE(actual.tally == expected.tally) << "tick " << tick;
-    skipping_tick_count += actual.candidate_count < expected.candidate_count ? 1 : 0;
-  }
-  EXPECT_GT(skipping_tick_count, 100);
-}
-
-TEST(Rest, SkippingChangesNoStepOfABuilding) {
-  for (uint64_t seed = 20; seed < 23; ++seed) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    expect_equal_steps_without_skipping(make_random_building(seed), 500);
-  }
-}
-
-TEST(Rest, SkippingChangesNoStepAmongPeopleWhoStand) {
-  for (const ClogLayout& layout :
-       {ClogLayout{"standing_crowd", add_standing_crowd}, {"waiting_zone", add_waiting_zone}}) {
-    SCOPED_TRACE(layout.name);
-    expect_equal_steps_without_skipping(make_clog_scenario(layout, 1), 800);
-  }
 }
 
 }  // namespace

@@ -6,26 +6,30 @@
 #include <vector>
 
 #include "entity/simd_lanes.h"
+#include "model/pedestrian/simd/mixed_block.h"
 #include "model/pedestrian/simd/neighbor_grid.h"
 #include "model/pedestrian/surface_rules.h"
 #include "model/pedestrian/surroundings.h"
 #include "model/pedestrian/terrain.h"
 #include "world/gait.h"
 
-// A block is a group of nearby pedestrians on one surface, one per lane. The kernel steps it in parts of one
-// SIMD vector of 32-bit lanes. No lane's result depends on the other lanes or on the size of a part.
+// A block is a group of pedestrians, one per lane: in an ordinary block they are close together on one
+// surface, and mixed_block.h has the other kind. The kernel steps it in parts of one SIMD vector of 32-bit
+// lanes. No lane's result depends on the other lanes or on the size of a part.
 
 namespace throng {
 
 /// With this extent along x, every candidate's scaled offset from the centre of a part fits in 16 bits.
 inline constexpr int32_t kMaxBlockWidthMm = 9000;
+/// Covers the rounding of the kernel's test of BlockContext::near_range_mm.
+inline constexpr int32_t kRangeMarginMm = 20;
 /// The scale of the steps in the contact test, per millimetre.
 inline constexpr int kStepScale = 64;
 
 struct Block {
   size_t agent_count = 0;
+  /// These three are only of an ordinary block. `box` contains the pedestrians.
   uint32_t surface = 0;
-  /// Contains the pedestrians.
   Box2 box;
   /// Whether two points of the surface can be in range horizontally but not vertically.
   bool is_steep = false;
@@ -85,11 +89,14 @@ struct Block {
   /// Results of BlockKernel::select_steps.
   LaneArray<int32_t> step_x;
   LaneArray<int32_t> step_y;
+  /// The lanes that make progress; only in a step that updates stalls.
+  LaneSet advancing_lanes = 0;
+
   /// Some of the lanes whose step ends in its own cell, and the lanes whose cell is in an exit.
   LaneSet staying_lanes = 0;
   LaneSet exit_lanes = 0;
-  /// The lanes that make progress; only in a step that updates stalls.
-  LaneSet advancing_lanes = 0;
+  /// Only on a level: the lanes whose step ends in the road footprint.
+  LaneSet road_lanes = 0;
 };
 
 /// The lanes that are not idle.
@@ -143,12 +150,6 @@ struct Candidates {
   }
 };
 
-/// Consecutive slots of one row.
-struct SlotRange {
-  uint32_t begin = 0;
-  uint32_t end = 0;
-};
-
 /// The inputs and scratch memory of the kernel for the blocks of one call of Model::step_entities.
 struct BlockContext {
   const Terrain* terrain = nullptr;
@@ -178,8 +179,12 @@ struct BlockContext {
 struct BlockKernel {
   /// Computes the step that each pedestrian tries, and the constraints on it.
   void (*propose_steps)(BlockContext& context, Block& block);
+  /// The same for a mixed block.
+  void (*propose_mixed_steps)(BlockContext& context, Block& block, const MixedLanes& lanes);
   /// Selects the first of a fixed series of variations of each proposed step that meets the constraints.
   void (*select_steps)(BlockContext& context, Block& block);
+  /// Sets Block::staying_lanes and Block::exit_lanes of an ordinary block.
+  void (*classify_cells)(const Terrain& terrain, Block& block);
 };
 
 /// The kernel of the selected SIMD target (simd_target.h).

@@ -13,11 +13,6 @@ HWY_BEFORE_NAMESPACE();
 namespace throng::HWY_NAMESPACE {
 namespace {
 
-/// Exceeds the rounding error of a distance from a segment of `length_mm`.
-HWY_INLINE float compute_tolerance_mm(float length_mm) {
-  return 1 + length_mm * 1e-6F;
-}
-
 struct SegmentOffsets {
   F32 leftward;
   F32 squared_distance;
@@ -77,11 +72,17 @@ size_t find_nearby_segments(const Block& block, const BoxList& boxes, const Unit
   return count;
 }
 
-LaneSet find_close_lanes(const Block& block, const UnitSegment& segment, int32_t range_mm) {
-  const F32 bound = set_squared_bound(range_mm, compute_tolerance_mm(segment.length_mm));
+LaneSet find_capsule_lanes(const Block& block, const RoadFootprint::Capsule& capsule) {
+  const LaneSegment& axis = capsule.axis;
   LaneSet lanes = 0;
   for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
-    lanes |= get_lane_set(kF32, compute_offsets(block, lane, segment).squared_distance < bound) << lane;
+    const I32 x = load_integers(block.x, lane) + load_integers(block.step_x, lane) - set_i32(axis.start.x);
+    const I32 y = load_integers(block.y, lane) + load_integers(block.step_y, lane) - set_i32(axis.start.y);
+    const auto is_inside = test_capsules({hn::ConvertTo(kF32, x), hn::ConvertTo(kF32, y)},
+                                         {set_f32(axis.direction_x), set_f32(axis.direction_y)},
+                                         set_f32(static_cast<float>(axis.length_mm)),
+                                         set_f32(static_cast<float>(capsule.radius_mm)));
+    lanes |= get_lane_set(kF32, is_inside) << lane;
   }
   return lanes;
 }
@@ -93,15 +94,15 @@ HWY_AFTER_NAMESPACE();
 namespace throng {
 
 HWY_EXPORT(find_nearby_segments);
-HWY_EXPORT(find_close_lanes);
+HWY_EXPORT(find_capsule_lanes);
 
 size_t find_nearby_segments(const Block& block, const BoxList& boxes, const UnitSegment* segments,
                             int32_t close_range_mm, int32_t* indices, SegmentLanes* lanes) {
   return HWY_DYNAMIC_DISPATCH(find_nearby_segments)(block, boxes, segments, close_range_mm, indices, lanes);
 }
 
-LaneSet find_close_lanes(const Block& block, const UnitSegment& segment, int32_t range_mm) {
-  return HWY_DYNAMIC_DISPATCH(find_close_lanes)(block, segment, range_mm);
+LaneSet find_capsule_lanes(const Block& block, const RoadFootprint::Capsule& capsule) {
+  return HWY_DYNAMIC_DISPATCH(find_capsule_lanes)(block, capsule);
 }
 
 }  // namespace throng

@@ -6,9 +6,9 @@
 
 #include "entity/simd_lanes.h"
 #include "spatial/geometry.h"
+#include "world/road_footprint.h"
 
-// Tests of all pedestrians of a block against line segments, on the selected SIMD target. They only precede
-// exact tests, so a lane within a rounding error of a bound counts as being on both sides of it.
+// Tests of all pedestrians of a block against line segments, on the selected SIMD target.
 
 namespace throng {
 
@@ -42,11 +42,12 @@ struct SegmentLanes {
 };
 
 /// For each segment of `boxes` that may be within kInteractionRangeMm of `block`, in order, writes its index
-/// and its lanes. Returns their number. Both outputs are as long as the arrays of `boxes`.
+/// and its lanes. Returns their number. Both outputs are as long as the arrays of `boxes`. This only precedes
+/// exact tests, so a lane within a rounding error of a bound counts as being on both sides of it.
 size_t find_nearby_segments(const Block& block, const BoxList& boxes, const UnitSegment* segments,
                             int32_t close_range_mm, int32_t* indices, SegmentLanes* lanes);
 
-/// The lanes whose pedestrian is within `range_mm` of `segment`.
-LaneSet find_close_lanes(const Block& block, const UnitSegment& segment, int32_t range_mm);
+/// The lanes whose selected step ends in `capsule` horizontally.
+LaneSet find_capsule_lanes(const Block& block, const RoadFootprint::Capsule& capsule);
 
 }  // namespace throng

@@ -87,12 +87,6 @@ void load_agents(const BlockContext& context, Entity* steered, std::span<const u
     block.rank[lane] = static_cast<int16_t>(body >> 16);
   }
   block.slots = slots.first(count);
-  // No block has read the next row yet.
-  const NeighborGrid& grid = context.grid;
-  const size_t unread_slot = context.row_windows[context.adjacent_rows.size() - 1].end;
-  for (const int32_t* field : {grid.get_x(), grid.get_wrapped_positions(), grid.get_motions(), bodies}) {
-    for (const size_t offset : {64, 80, 96}) __builtin_prefetch(field + unread_slot + offset);
-  }
   std::fill_n(block.agents.data() + count, -count % kPartLaneCount, block.agents[count - 1]);
   block.wide_lanes = 0;
   block.flagged_lanes = 0;

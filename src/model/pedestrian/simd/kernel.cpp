@@ -9,6 +9,7 @@
 // foreach_target.h must precede the per-target headers.
 #include <cmath>
 
+#include "model/pedestrian/simd/kernel_mixed-inl.h"
 #include "model/pedestrian/simd/kernel_pairs-inl.h"
 #include "model/pedestrian/simd/kernel_select-inl.h"
 
@@ -55,18 +56,10 @@ HWY_INLINE ObstacleContact select_nearer(const ObstacleContact& first, const Obs
 }
 
 /// Both sides of a barrier count, because the free end of a connector's side is a wall of only one side. The
-/// gap is kNoGapMm for lanes that are exactly on the barrier or far from it.
-HWY_INLINE ObstacleContact find_contact(const Block& block, size_t lane,
-                                        const Surroundings::Obstacle& obstacle) {
-  const Barrier& barrier = obstacle.barrier;
-  const auto edge_x = static_cast<float>(barrier.end.x - barrier.start.x);
-  const auto edge_y = static_cast<float>(barrier.end.y - barrier.start.y);
-  const PartVector edge = {set_f32(edge_x), set_f32(edge_y)};
-  const I32 start_x = set_i32(barrier.start.x) - load_integers(block.x, lane);
-  const I32 start_y = set_i32(barrier.start.y) - load_integers(block.y, lane);
-
-  const PartVector start = {hn::ConvertTo(kF32, start_x), hn::ConvertTo(kF32, start_y)};
-  const F32 projection = set_f32(-1 / (edge_x * edge_x + edge_y * edge_y));
+/// gap is kNoGapMm for lanes that are exactly on the barrier or far from it. `start` is relative to each
+/// lane, and `projection` is -1 over the squared length of `edge`.
+HWY_INLINE ObstacleContact find_contact(const PartVector& start, const PartVector& edge, F32 projection,
+                                        F32 radius) {
   const F32 fraction = compute_dot_product(start, edge) * projection;
   PartVector nearest = add_scaled(start, edge, clamp_lanes(fraction, hn::Zero(kF32), set_f32(1)));
   const F32 distance = hn::Sqrt(compute_dot_product(nearest, nearest));
@@ -78,10 +71,28 @@ HWY_INLINE ObstacleContact find_contact(const Block& block, size_t lane,
   }
   const F32 inverse_distance = set_f32(1) / hn::Max(distance, set_f32(0.01F));
 
-  const F32 radius = load_part(block.radius_mm, lane) * set_f32(obstacle.radius_share);
   const F32 gap = clamp_lanes(distance - radius, hn::Zero(kF32), set_f32(kNoGapMm));
   return {{nearest.x * inverse_distance, nearest.y * inverse_distance},
           hn::IfThenElse(distance > set_f32(0.01F), gap, set_f32(kNoGapMm))};
+}
+
+HWY_INLINE ObstacleContact find_contact(const Block& block, size_t lane,
+                                        const Surroundings::Obstacle& obstacle) {
+  const Barrier& barrier = obstacle.barrier;
+  const auto edge_x = static_cast<float>(barrier.end.x - barrier.start.x);
+  const auto edge_y = static_cast<float>(barrier.end.y - barrier.start.y);
+  const I32 start_x = set_i32(barrier.start.x) - load_integers(block.x, lane);
+  const I32 start_y = set_i32(barrier.start.y) - load_integers(block.y, lane);
+  return find_contact({hn::ConvertTo(kF32, start_x), hn::ConvertTo(kF32, start_y)},
+                      {set_f32(edge_x), set_f32(edge_y)}, set_f32(-1 / (edge_x * edge_x + edge_y * edge_y)),
+                      load_part(block.radius_mm, lane) * set_f32(obstacle.radius_share));
+}
+
+HWY_INLINE void store_wall_constraint(const ObstacleContact& contact, StepConstraint& constraint) {
+  store_halves(round_to_halves(contact.normal.x * set_f32(kWallNormalLength)), constraint.normal_x);
+  store_halves(round_to_halves(contact.normal.y * set_f32(kWallNormalLength)), constraint.normal_y);
+  store_halves(round_to_halves(hn::Max(contact.gap_mm * set_f32(kWallLimitScale) - set_f32(1), set_f32(-1))),
+               constraint.limit);
 }
 
 /// Writes a constraint for each obstacle near `part`, advances `constraint` past them, and returns the
@@ -98,12 +109,28 @@ HWY_INLINE ObstacleContact apply_obstacles(const BlockContext& context, Block& b
       contact.gap_mm = hn::IfThenElse(is_permitted, set_f32(kNoGapMm), contact.gap_mm);
       block.queued_lanes |= get_lane_set(kF32, contact.gap_mm < set_f32(kWallRepulsionRangeMm)) << lane;
     }
-    store_halves(round_to_halves(contact.normal.x * set_f32(kWallNormalLength)), constraint->normal_x);
-    store_halves(round_to_halves(contact.normal.y * set_f32(kWallNormalLength)), constraint->normal_y);
-    store_halves(
-        round_to_halves(hn::Max(contact.gap_mm * set_f32(kWallLimitScale) - set_f32(1), set_f32(-1))),
-        constraint->limit);
-    ++constraint;
+    store_wall_constraint(contact, *constraint++);
+    nearest = select_nearer(nearest, contact);
+  }
+  return nearest;
+}
+
+/// The same for the part of a mixed block from `lane` on.
+HWY_INLINE ObstacleContact apply_mixed_walls(const Block& block, const MixedLanes& lanes, size_t lane,
+                                             StepConstraint*& constraint) {
+  ObstacleContact nearest = {{hn::Zero(kF32), hn::Zero(kF32)}, set_f32(kNoGapMm)};
+  for (const MixedLanes::Walls& walls : std::span(lanes.walls).first(lanes.wall_count)) {
+    if ((walls.lanes >> lane & kPartLanes) == 0) break;
+    // A lane without a further wall gets one that is out of range.
+    const auto load_field = [&](const LaneArray<float>& field) HWY_ATTR {
+      return hn::IfThenElse(make_mask(kF32, walls.lanes >> lane), load_part(field, lane),
+                            set_f32(5 * kNoGapMm));
+    };
+    const PartVector edge = {load_field(walls.edge_x), load_field(walls.edge_y)};
+    const ObstacleContact contact =
+        find_contact({load_field(walls.start_x), load_field(walls.start_y)}, edge,
+                     set_f32(-1) / compute_dot_product(edge, edge), load_part(block.radius_mm, lane));
+    store_wall_constraint(contact, *constraint++);
     nearest = select_nearer(nearest, contact);
   }
   return nearest;
@@ -288,18 +315,12 @@ HWY_INLINE void apply_gait(Block& block) {
   block.walking_lanes = walking_lanes & get_agent_lanes(block);
 }
 
-/// Writes the part's constraints from `first_constraint` on, and returns their end.
-HWY_INLINE size_t propose_part_steps(BlockContext& context, Block& block, const Part& part,
-                                     size_t first_constraint) {
-  const size_t lane = part.first_lane;
-  find_candidates(context, block, part);
-  PairSums sums;
-  StepConstraint* const walls = sum_pair_terms(context, block, part, first_constraint, sums);
-  StepConstraint* walls_end = walls;
-  const ObstacleContact wall = apply_obstacles(context, block, part, walls_end);
-  const PartVector target =
-      compute_target_step(block, sums, lane, load_direction(block, lane),
-                          compute_wall_repulsion({walls, walls_end}, wall), context.tick);
+/// For the part from `lane` on, whose nearest obstacle is `wall`.
+HWY_INLINE void store_proposed_steps(const BlockContext& context, Block& block, size_t lane,
+                                     const PairSums& sums, std::span<const StepConstraint> walls,
+                                     const ObstacleContact& wall) {
+  const PartVector target = compute_target_step(block, sums, lane, load_direction(block, lane),
+                                                compute_wall_repulsion(walls, wall), context.tick);
   const PartVector step = relax_step(block, sums, lane, target, wall);
   const auto is_mobile = make_mask(kF32, block.walking_lanes >> lane | sums.disturbed_lanes);
   hn::Store(hn::IfThenElseZero(is_mobile, step.x), kF32, block.proposed_step_x.data() + lane);
@@ -311,6 +332,17 @@ HWY_INLINE size_t propose_part_steps(BlockContext& context, Block& block, const 
     block.queued_lanes |= get_lane_set(kF32, is_queued) << lane;
     block.meeting_lanes |= sums.meeting_lanes << lane;
   }
+}
+
+/// Writes the part's constraints from `first_constraint` on, and returns their end.
+HWY_INLINE size_t propose_part_steps(BlockContext& context, Block& block, const Part& part,
+                                     size_t first_constraint) {
+  find_candidates(context, block, part);
+  PairSums sums;
+  StepConstraint* const walls = sum_pair_terms(context, block, part, first_constraint, sums);
+  StepConstraint* walls_end = walls;
+  const ObstacleContact wall = apply_obstacles(context, block, part, walls_end);
+  store_proposed_steps(context, block, part.first_lane, sums, {walls, walls_end}, wall);
   return walls_end - context.constraints.data();
 }
 
@@ -324,10 +356,30 @@ void propose_steps(BlockContext& context, Block& block) {
   }
 }
 
+void propose_mixed_steps(BlockContext& context, Block& block, const MixedLanes& lanes) {
+  apply_gait(block);
+  block.queued_lanes = 0;
+  block.meeting_lanes = 0;
+  constexpr size_t kCapacity =
+      (MixedLanes::kMaxNeighborCount / 2 + MixedLanes::kMaxWallCount) * kMaxLaneCount / kPartLaneCount;
+  if (context.constraints.size() < kCapacity) context.constraints.resize(kCapacity);
+  StepConstraint* end = context.constraints.data();
+  size_t* offset = context.constraint_offsets.data();
+  for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount) {
+    PairSums sums;
+    end = (context.is_stall_due ? sum_mixed_terms<true> : sum_mixed_terms<false>)(context, block, lanes, lane,
+                                                                                  end, sums);
+    const StepConstraint* const walls = end;
+    const ObstacleContact wall = apply_mixed_walls(block, lanes, lane, end);
+    store_proposed_steps(context, block, lane, sums, {walls, end}, wall);
+    *++offset = end - context.constraints.data();
+  }
+}
+
 }  // namespace
 
 BlockKernel get_target_kernel() {
-  return {propose_steps, select_steps};
+  return {propose_steps, propose_mixed_steps, select_steps, classify_cells};
 }
 
 }  // namespace throng::HWY_NAMESPACE

@@ -26,6 +26,16 @@ HWY_INLINE F32 compute_dot_product(const PartVector& first, const PartVector& se
   return first.x * second.x + first.y * second.y;
 }
 
+/// RoadFootprint::contains in the plane, with the same roundings, for points at `offset` from the starts of
+/// the capsules' axes. No such axis has a LaneSegment::stretch.
+HWY_INLINE hn::Mask<decltype(kF32)> test_capsules(const PartVector& offset, const PartVector& direction,
+                                                  F32 length, F32 radius) {
+  const F32 along = compute_dot_product(offset, direction);
+  const F32 excess = along - clamp_lanes(along, hn::Zero(kF32), length);
+  const F32 lateral = offset.y * direction.x - offset.x * direction.y;
+  return excess * excess + lateral * lateral <= radius * radius;
+}
+
 HWY_INLINE PartVector load_direction(const Block& block, size_t lane) {
   return {load_part(block.direction_x, lane), load_part(block.direction_y, lane)};
 }

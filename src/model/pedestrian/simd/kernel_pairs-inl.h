@@ -1,5 +1,4 @@
-// The terms that a pedestrian sums over its neighbours, in 16-bit fixed point; included once per SIMD target.
-// Every sum wraps or saturates in one direction only, so it does not depend on the order of its terms.
+// The loops over the candidates of an ordinary block; included once per SIMD target.
 #if defined(THRONG_MODEL_KERNEL_PAIRS_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef THRONG_MODEL_KERNEL_PAIRS_INL_H
 #undef THRONG_MODEL_KERNEL_PAIRS_INL_H
@@ -13,72 +12,11 @@
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/passing.h"
 #include "model/pedestrian/pedestrian.h"
-#include "model/pedestrian/simd/kernel_lanes-inl.h"
 #include "model/pedestrian/simd/kernel_sight-inl.h"
+#include "model/pedestrian/simd/kernel_terms-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace throng::HWY_NAMESPACE {
-
-/// The sums of each lane over its visible neighbours; docs/model.md defines them.
-struct PairSums {
-  // Leaves the sums uninitialized. An implicit constructor would lack the attribute of the SIMD target.
-  HWY_INLINE PairSums() {}  // NOLINT(modernize-use-equals-default)
-
-  /// Within the interaction range: the sum of the weights, and that of the weighted offsets in metres.
-  F32 weighted_count;
-  F32 moment_x;
-  F32 moment_y;
-
-  /// Within the front disc.
-  F32 front_weight;
-  F32 headway_mm;
-  /// To the right.
-  F32 sidestep_mm;
-  /// Over the neighbours with the same direction; only in a step that updates stalls.
-  F32 queue_weight;
-  F32 queue_headway_mm;
-  /// The lanes with an oncoming neighbour; only in such a step too.
-  LaneSet meeting_lanes;
-
-  /// Towards the neighbours, in units of kRepulsionUnit; the halves of a lane are still to be added.
-  I16 repulsion_x;
-  I16 repulsion_y;
-  /// The sum of the magnitudes of the repulsions, in units of that at contact.
-  F32 compression;
-
-  /// The lanes close to a dominant pedestrian with a higher rank.
-  LaneSet disturbed_lanes;
-};
-
-/// The length of the repulsion between two bodies of the default radius in contact.
-constexpr float kRepulsionUnit = 300 * kPositionScale;
-
-/// A scaled vector for each half of the lanes.
-struct HalfVector {
-  I16 x;
-  I16 y;
-};
-
-/// Wraps only to an offset beyond the interaction range.
-HWY_INLINE HalfVector compute_offset(const HalfVector& from, const HalfVector& to) {
-  return {to.x - from.x, to.y - from.y};
-}
-static_assert(kMaxBlockWidthMm + 2 * kInteractionRangeMm < 65536 / kPositionScale);
-static_assert(2 * kFrontRadiusMm < kInteractionRangeMm);
-
-/// The squared length in units of 4,096 mm^2, up to two units too low. Unsigned, it cannot overflow.
-HWY_INLINE I16 compute_coarse_square(const HalfVector& offset) {
-  return hn::MulHigh(offset.x, offset.x) + hn::MulHigh(offset.y, offset.y);
-}
-
-constexpr int get_coarse_square(int32_t length_mm) {
-  return length_mm * length_mm / 4096;
-}
-
-/// The alignment of a neighbour whose motion vector is 1 mm along the lane's direction.
-constexpr int kAlignmentScale = kMotionScale / 2;
-/// Above this alignment, a neighbour walks the same way.
-constexpr int kAlignedMotion = kIntentMm / 2 * kAlignmentScale;
 
 /// Two candidates, one for each half of the lanes.
 struct CandidatePair {
@@ -96,48 +34,11 @@ struct CandidatePair {
   HWY_INLINE HalfVector load_vectors(const Int16Pair* values) const {
     return {load_low_halves(values), load_high_halves(values)};
   }
-};
 
-/// The lanes' own positions and directions in fixed point.
-struct LaneFrame {
-  HalfVector position;
-  /// Its length turns a scaled offset into millimetres.
-  HalfVector direction;
-  /// Pairs of x and y.
-  I16 unit_direction;
-
-  HWY_INLINE I16 compute_forward_mm(const HalfVector& offset) const {
-    return multiply_q15(offset.x, direction.x) + multiply_q15(offset.y, direction.y);
-  }
-
-  HWY_INLINE I16 compute_leftward_mm(const HalfVector& offset) const {
-    return multiply_q15(offset.y, direction.x) - multiply_q15(offset.x, direction.y);
-  }
-
-  /// The components of the motion vectors of `pair` along each lane's direction.
-  HWY_INLINE I16 compute_alignment(const Int16Pair* motions, CandidatePair pair) const {
-    return join_high_halves(multiply_pairs(set_pair(motions[pair.first]), unit_direction),
-                            multiply_pairs(set_pair(motions[pair.second]), unit_direction));
+  HWY_INLINE I16 compute_alignment(const LaneFrame& frame, const Int16Pair* motions) const {
+    return frame.compute_alignment(set_pair(motions[first]), set_pair(motions[second]));
   }
 };
-
-HWY_INLINE LaneFrame load_lane_frame(const Block& block, const Part& part) {
-  const I32 positions = to_pairs(part.positions);
-  const PartVector direction = load_direction(block, part.first_lane);
-  const I16 x = round_to_halves(direction.x * set_f32(32767));
-  const I16 y = round_to_halves(direction.y * set_f32(32767));
-  static_assert(kPositionScale == 1 << 2);
-  return {{join_low_halves(positions, positions), join_high_halves(positions, positions)},
-          {hn::ShiftRight<2>(x), hn::ShiftRight<2>(y)},
-          hn::OddEven(y, x)};
-}
-
-/// The centre of each lane's front disc.
-HWY_INLINE HalfVector compute_front_center(const LaneFrame& frame) {
-  const I16 distance = set_i16(kFrontRadiusMm * kPositionScale * kPositionScale);
-  return {frame.position.x + multiply_q15(frame.direction.x, distance),
-          frame.position.y + multiply_q15(frame.direction.y, distance)};
-}
 
 /// Whether each lane is in the set that its half of `lane_sets` holds.
 HWY_INLINE Mask16 test_lane_sets(I16 lane_sets) {
@@ -207,115 +108,52 @@ HWY_INLINE CandidateLists list_candidates(Candidates& candidates, const Part& pa
           !is_zero(hn::ShiftRight<16>(body_differences)), is_zero(hn::ShiftLeft<16>(body_differences))};
 }
 
-/// The saturated sum of the halves of each lane, rounded down to an even number.
-HWY_INLINE F32 sum_halves(U16 value) {
-  return convert_to_float(to_signed(hn::ShiftRight<1>(hn::SaturatedAdd(value, swap_halves(value))))) *
-         set_f32(2);
-}
-
 /// The terms of all visible neighbours in range. With kIsCountDue, also stores `neighbor_counts`.
 template <bool kHasHiddenLanes, bool kIsCountDue>
 HWY_NOINLINE void sum_range_terms(const Candidates& candidates, const LaneFrame& frame, PairSums& sums,
                                   int32_t* neighbor_counts) {
-  // The closeness at 2,910 mm, from which a neighbour has its full weight.
-  constexpr int kFullWeight = 128;
   const Int16Pair* const positions = candidates.paired_positions.data();
   const Int16Pair* const hidden_lanes = candidates.paired_hidden_lanes.data();
   const HalfVector position = frame.position;
-  I16 counts = hn::Zero(kI16);
-  U16 weights = hn::Zero(kU16);
-  I32 moment_x = hn::Zero(kI32);
-  I32 moment_y = hn::Zero(kI32);
+  RangeTerms terms;
   const auto add_pair = [&](size_t index) HWY_ATTR {
     const HalfVector offset =
         compute_offset(position, {set_pair(positions[index]), set_pair(positions[index + 1])});
-    I16 closeness =
-        subtract_to_zero(set_i16(get_coarse_square(kInteractionRangeMm) - 1), compute_coarse_square(offset));
+    I16 closeness = RangeTerms::compute_closeness(offset);
     if constexpr (kHasHiddenLanes) {
       closeness = hn::IfThenZeroElse(test_lane_sets(set_pair(hidden_lanes[index])), closeness);
     }
-    if constexpr (kIsCountDue) counts = counts + hn::Min(closeness, set_i16(1));
-    const I16 weight = hn::Min(closeness, set_i16(kFullWeight));
-    weights = hn::SaturatedAdd(weights, to_unsigned(weight));
-    moment_x = moment_x + multiply_pairs(weight, offset.x);
-    moment_y = moment_y + multiply_pairs(weight, offset.y);
+    terms.add_pair<kIsCountDue>(offset, closeness);
   };
   constexpr size_t kUnrolledCount = std::min<size_t>(kPartLaneCount, 8);
   for (size_t first = 0, count = candidates.count; first < count; first += kUnrolledCount) {
     HWY_UNROLL(4)
     for (size_t index = 0; index < kUnrolledCount; index += 2) add_pair(first + index);
   }
-  // The lane itself is a candidate too.
-  if constexpr (kIsCountDue)
-    hn::Store(multiply_pairs(counts, set_i16(1)) - set_i32(1), kI32, neighbor_counts);
-  sums.weighted_count = sum_halves(weights) * set_f32(1.0F / kFullWeight) - set_f32(1);
-  const F32 moment_scale = set_f32(0.001F / (kFullWeight * kPositionScale));
-  sums.moment_x = hn::ConvertTo(kF32, moment_x) * moment_scale;
-  sums.moment_y = hn::ConvertTo(kF32, moment_y) * moment_scale;
+  terms.store_sums<kIsCountDue>(sums, neighbor_counts);
 }
 
-/// The terms of the visible neighbours in the front disc. The sidestep grows with the square of the closing
-/// speed, and passes a neighbour on the nearer side, but an oncoming one on the right.
+/// The terms of the visible neighbours in the front disc.
 template <bool kHasHiddenLanes, bool kIsStallDue>
 HWY_NOINLINE void sum_front_terms(const Candidates& candidates, const LaneFrame& lane_frame,
                                   const HalfVector& front_center, std::span<const int32_t> indices,
                                   const F32& free_step, PairSums& sums) {
-  // The margin covers all rounding, so that the lane itself has no weight.
-  constexpr int kMaxWeight = get_coarse_square(kFrontRadiusMm) - 4;
   const Int16Pair* const positions = candidates.positions.data();
   const Int16Pair* const motions = candidates.motions.data();
   const LaneFrame frame = lane_frame;
   const HalfVector center = front_center;
-  const I16 free_motion = round_to_halves(free_step * set_f32(kAlignmentScale));
-  U16 headway = set_u16(kInteractionRangeMm);
-  U16 queue_headway = headway;
-  U16 weights = hn::Zero(kU16);
-  U16 queue_weights = weights;
-  I16 min_alignment = hn::Zero(kI16);
-  I32 sidestep = hn::Zero(kI32);
+  FrontTerms terms(free_step);
   for (size_t item = 0; item < indices.size(); item += 2) {
     const CandidatePair pair = {indices[item], indices[item + 1]};
     const HalfVector offset = compute_offset(center, pair.load_vectors(positions));
-    I16 weight = subtract_to_zero(set_i16(kMaxWeight), compute_coarse_square(offset));
+    I16 weight = FrontTerms::compute_weight(offset);
     if constexpr (kHasHiddenLanes) {
       weight =
           hn::IfThenZeroElse(test_lane_sets(pair.load_low_halves(candidates.hidden_lanes.data())), weight);
     }
-    weights = hn::SaturatedAdd(weights, to_unsigned(weight));
-
-    const I16 forward = frame.compute_forward_mm(offset) + set_i16(kFrontRadiusMm);
-    const I16 leftward = frame.compute_leftward_mm(offset);
-    const I16 lateral = hn::Abs(leftward);
-    // Unsigned, the spacing to a candidate without weight is the greatest.
-    const U16 spacing = to_unsigned(hn::Or(hn::Max(forward, hn::ShiftLeft<2>(lateral) - forward) + lateral,
-                                           hn::VecFromMask(kI16, weight == hn::Zero(kI16))));
-    headway = hn::Min(headway, spacing);
-
-    const I16 alignment = frame.compute_alignment(motions, pair);
-    if constexpr (kIsStallDue) {
-      const auto is_aligned = hn::RebindMask(kU16, alignment > set_i16(kAlignedMotion));
-      queue_headway = hn::IfThenElse(is_aligned, hn::Min(queue_headway, spacing), queue_headway);
-      queue_weights = hn::SaturatedAdd(queue_weights, hn::IfThenElseZero(is_aligned, to_unsigned(weight)));
-      min_alignment = hn::Min(min_alignment, hn::IfThenZeroElse(weight == hn::Zero(kI16), alignment));
-    }
-    const I16 closing = hn::Max(free_motion - alignment, hn::Zero(kI16));
-    const I16 side = leftward - hn::Min(alignment, hn::Zero(kI16));
-    sidestep = sidestep + multiply_pairs(multiply_q15(closing, side), multiply_q15(closing, weight));
+    terms.add_pair<kIsStallDue>(frame, offset, weight, pair.compute_alignment(frame, motions));
   }
-  const auto find_least = [](U16 spacings) HWY_ATTR {
-    return convert_to_float(to_signed(hn::Min(spacings, swap_halves(spacings))));
-  };
-  // The factor that multiply_q15 applies at a closing speed of 1 m/s.
-  constexpr float kUnitClosing = 100.0F * kAlignmentScale / 32768;
-  sums.front_weight = sum_halves(weights) * set_f32(1.0F / kMaxWeight);
-  sums.headway_mm = find_least(headway);
-  sums.sidestep_mm = hn::ConvertTo(kF32, sidestep) *
-                     set_f32(kSidestepMm / (kUnitClosing * kUnitClosing * 1000 * kMaxWeight));
-  if constexpr (kIsStallDue) {
-    sums.queue_weight = sum_halves(queue_weights) * set_f32(1.0F / kMaxWeight);
-    sums.queue_headway_mm = find_least(queue_headway);
-    sums.meeting_lanes = find_lanes(min_alignment < set_i16(-kAlignedMotion));
-  }
+  terms.store_sums<kIsStallDue>(sums);
 }
 
 /// Those of the halves `hidden_halves` whose bodies cannot touch their candidate of `pair`.
@@ -336,68 +174,37 @@ HWY_NOINLINE inline LaneSet find_separated_halves(const BlockContext& context, c
   return separated_halves;
 }
 
-/// Sums the repulsion of the visible near neighbours, and writes a constraint for each pair of `indices`. A
-/// step may approach a neighbour at distance d by (d^2 - contact^2) / 4d, which is at most half of their gap.
+/// Sums the repulsion of the visible near neighbours, and writes a constraint for each pair of `indices`.
 /// kIsPlain is a shortcut for candidates that are all visible and of the same radius.
 template <bool kIsPlain>
 HWY_NOINLINE void sum_near_terms(const BlockContext& context, const Block& block, const Part& part,
                                  const LaneFrame& frame, std::span<const int32_t> indices,
                                  StepConstraint* constraint, PairSums& sums) {
-  // A normal is an offset in sixteenths of a millimetre, so its squared length is in units of 256 mm^2.
-  const auto make_normal = [](I16 offset) HWY_ATTR {
-    const I16 doubled = hn::SaturatedAdd(offset, offset);
-    return hn::SaturatedAdd(doubled, doubled);
-  };
-  const I16 radius = duplicate_lanes(load_integers(block.radius_mm, part.first_lane));
-  const auto compute_contact_square = [&](I16 other_radius) HWY_ATTR {
-    const I16 contact = hn::ShiftLeft<4>(radius + other_radius);
-    return hn::MulHigh(contact, contact) + set_i16(1);
-  };
   const Candidates& candidates = context.candidates;
   const Int16Pair* const positions = candidates.positions.data();
   const Int16Pair* const bodies = candidates.bodies.data();
   const bool has_hidden_lanes = !kIsPlain && candidates.has_hidden_lanes;
   const HalfVector position = frame.position;
-  const I16 near_square = set_i16(context.near_range_mm * context.near_range_mm / 256);
-  I16 contact_square = compute_contact_square(radius);
-  I16 repulsion_x = hn::Zero(kI16);
-  I16 repulsion_y = hn::Zero(kI16);
-  U16 compression = hn::Zero(kU16);
+  NearTerms terms(context, block, part.first_lane);
+  I16 contact_square = terms.compute_contact_square(terms.get_radius());
   for (size_t item = 0; item < indices.size(); item += 2, ++constraint) {
     const CandidatePair pair = {indices[item], indices[item + 1]};
     const HalfVector offset = compute_offset(position, pair.load_vectors(positions));
-    const I16 normal_x = make_normal(offset.x);
-    const I16 normal_y = make_normal(offset.y);
-    const I16 square = hn::SaturatedAdd(hn::MulHigh(normal_x, normal_x), hn::MulHigh(normal_y, normal_y));
-    if constexpr (!kIsPlain) contact_square = compute_contact_square(pair.load_low_halves(bodies));
-    const I16 excess = subtract_to_zero(square, contact_square);
-    Mask16 is_constrained = square < near_square;
-
-    I16 overlap = hn::ShiftLeft<4>(subtract_to_zero(set_i16(2047), excess));
+    if constexpr (!kIsPlain) contact_square = terms.compute_contact_square(pair.load_low_halves(bodies));
+    NearPair near = terms.measure_pair(offset, contact_square);
     if (has_hidden_lanes) {
       const Mask16 is_hidden =
-          hn::And(test_lane_sets(pair.load_low_halves(candidates.hidden_lanes.data())), is_constrained);
+          hn::And(test_lane_sets(pair.load_low_halves(candidates.hidden_lanes.data())), near.is_constrained);
       if (!hn::AllFalse(kI16, is_hidden)) {
         const LaneSet separated_halves =
             find_separated_halves(context, block, part, pair, get_lane_set(kI16, is_hidden));
-        overlap = hn::IfThenZeroElse(is_hidden, overlap);
-        is_constrained = hn::AndNot(make_mask(kI16, separated_halves), is_constrained);
+        near.overlap = hn::IfThenZeroElse(is_hidden, near.overlap);
+        near.is_constrained = hn::AndNot(make_mask(kI16, separated_halves), near.is_constrained);
       }
     }
-    const I16 squared_overlap = multiply_q15(overlap, overlap);
-    const I16 strength = multiply_q15(squared_overlap, squared_overlap);
-    repulsion_x = repulsion_x + multiply_q15(strength, offset.x);
-    repulsion_y = repulsion_y + multiply_q15(strength, offset.y);
-    compression = hn::SaturatedAdd(compression, hn::ShiftRight<5>(to_unsigned(strength)));
-
-    store_halves(normal_x, constraint->normal_x);
-    store_halves(normal_y, constraint->normal_y);
-    store_halves(hn::IfThenElse(is_constrained, excess, set_i16(INT16_MAX)), constraint->limit);
+    terms.add_pair(offset, near, *constraint);
   }
-  sums.repulsion_x = repulsion_x;
-  sums.repulsion_y = repulsion_y;
-  // The lane itself is in contact too.
-  sums.compression = sum_halves(compression) * set_f32(1.0F / 1024) - set_f32(1);
+  terms.store_sums(sums);
 }
 
 /// The coarse square, beyond that of contact, at which the push of a ranked neighbour ends.
@@ -482,7 +289,7 @@ HWY_NOINLINE inline void sum_rank_terms(BlockContext& context, Block& block, con
 
     const I16 forward = frame.compute_forward_mm(offset);
     const I16 lateral = hn::Abs(frame.compute_leftward_mm(offset));
-    const I16 alignment = frame.compute_alignment(candidates.motions.data(), pair);
+    const I16 alignment = pair.compute_alignment(frame, candidates.motions.data());
     const Mask16 is_in_range = square < set_i16(get_coarse_square(kRetreatRangeMm));
     const Mask16 is_passing = hn::TestBit(other_rank, set_i16(kPassingRank));
     is_near_passage = hn::Or(is_near_passage, hn::And(is_passing, is_in_range));
@@ -535,7 +342,7 @@ HWY_INLINE StepConstraint* sum_pair_terms(BlockContext& context, Block& block, c
       {sum_front_terms<true, false>, sum_front_terms<true, true>}};
   Candidates& candidates = context.candidates;
   const size_t lane = part.first_lane;
-  const LaneFrame frame = load_lane_frame(block, part);
+  const LaneFrame frame = load_lane_frame(block, lane, part.positions);
   const HalfVector front_center = compute_front_center(frame);
   const CandidateLists lists =
       list_candidates(candidates, part, front_center, context.near_range_mm, block.radius_mm[lane]);

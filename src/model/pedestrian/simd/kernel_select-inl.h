@@ -87,7 +87,7 @@ HWY_INLINE LaneSet find_lanes_in_cell(const Mesh& mesh, uint32_t cell, const Blo
 }
 
 /// Sets Block::staying_lanes and Block::exit_lanes, cell by cell.
-HWY_INLINE void classify_cells(const Terrain& terrain, Block& block) {
+inline void classify_cells(const Terrain& terrain, Block& block) {
   StepEnds ends;
   for (size_t lane = 0; lane < kMaxLaneCount; lane += kPartLaneCount) {
     const F32 x = hn::ConvertTo(kF32, load_integers(block.x, lane) - set_i32(block.box.min.x));
@@ -176,7 +176,6 @@ inline void select_steps(BlockContext& context, Block& block) {
   for (size_t lane = 0; lane < block.agent_count; lane += kPartLaneCount, ++offset) {
     select_part_steps(std::span(context.constraints).subspan(offset[0], offset[1] - offset[0]), block, lane);
   }
-  classify_cells(*context.terrain, block);
   if (context.is_stall_due) block.advancing_lanes = find_advancing_lanes(block);
 }
 

@@ -11,6 +11,7 @@
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/pedestrian_subsystem.h"
 #include "model/pedestrian/simd/kernel_entity-inl.h"
+#include "model/vehicle/vehicle_subsystem.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace throng::HWY_NAMESPACE {
@@ -52,7 +53,7 @@ HWY_INLINE void wake_neighbors(NeighborGrid& grid, const Row& row, size_t first_
 
 HWY_INLINE std::span<const int32_t> list_dominants(const PedestrianCall& call, const Row& row) {
   const Int16Pair* const bodies = call.buffers.context.grid.get_bodies();
-  IndexListWriter dominants(call.buffers.row_slots);
+  IndexListWriter dominants(call.buffers.listed_slots);
   for (size_t slot = row.begin; slot < row.end; slot += kPartLaneCount) {
     const Mask32 is_dominant =
         hn::LoadU(kI32, bodies + slot) > set_i32(make_int16_pair(-1, kDominantRank - 1));
@@ -103,6 +104,22 @@ HWY_INLINE void wake_round_connector(const PedestrianCall& call, const Row& row,
 
 }  // namespace
 
+void wake_near_traffic(const PedestrianCall& call) {
+  NeighborGrid& grid = call.buffers.context.grid;
+  const TrafficFilter* filter = nullptr;
+  int32_t* const activities = grid.get_activities();
+  for (size_t first = 0, end = grid.get_slot_count(); first < end; first += kPartLaneCount) {
+    const I32 values = hn::LoadU(kI32, activities + first);
+    const Mask32 is_on_road = hn::And(values == set_i32(kIdleOnRoadActivity), hn::FirstN(kI32, end - first));
+    for (LaneSet lanes = get_lane_set(kI32, is_on_road); lanes != 0; lanes &= lanes - 1) {
+      if (filter == nullptr) filter = &call.get_buffers<VehicleSubsystem>().ensure_traffic_filter();
+      const size_t slot = first + std::countr_zero(lanes);
+      activities[slot] =
+          kIdleActivity + static_cast<int32_t>(filter->is_near_traffic(grid.get_position(slot)));
+    }
+  }
+}
+
 void wake_near_dominants(const PedestrianCall& call) {
   NeighborGrid& grid = call.buffers.context.grid;
   const std::span<const Row> rows = grid.get_rows();
@@ -118,16 +135,17 @@ void wake_near_dominants(const PedestrianCall& call) {
   }
 }
 
-size_t list_movers(const PedestrianCall& call, const Row& row) {
-  const int32_t* const activities = call.buffers.context.grid.get_activities();
-  const bool skips_idle = call.buffers.skips_idle_pedestrians && !is_neighbor_count_due(call.tick);
-  const I32 max_skipped = set_i32(skips_idle ? kIdleActivity : kGhostActivity);
-  const I32 end_slots = set_i32(static_cast<int32_t>(row.end)) - hn::Iota(kI32, 0);
-  I32 first_slot = set_i32(static_cast<int32_t>(row.begin));
-  IndexListWriter movers(call.buffers.row_slots);
-  for (size_t slot = row.begin, end_slot = row.end; slot < end_slot; slot += kPartLaneCount) {
-    movers.append_lanes(first_slot,
-                        hn::And(first_slot<end_slots, hn::LoadU(kI32, activities + slot)> max_skipped));
+size_t list_movers(const PedestrianCall& call) {
+  NeighborGrid& grid = call.buffers.context.grid;
+  const int32_t* const activities = grid.get_activities();
+  const I32 max_skipped = set_i32(get_max_skipped_activity(call));
+  const size_t end_slot = grid.get_slot_count();
+  const I32 end_slots = set_i32(static_cast<int32_t>(end_slot)) - hn::Iota(kI32, 0);
+  I32 first_slot = hn::Zero(kI32);
+  IndexListWriter movers(call.buffers.listed_slots);
+  for (size_t slot = 0; slot < end_slot; slot += kPartLaneCount) {
+    const Mask32 is_mover = hn::LoadU(kI32, activities + slot) > max_skipped;
+    movers.append_lanes(first_slot, hn::And(first_slot < end_slots, is_mover));
     first_slot = first_slot + set_i32(kPartLaneCount);
   }
   return movers.get_indices().size();
@@ -139,16 +157,17 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace throng {
 
+HWY_EXPORT(wake_near_traffic);
 HWY_EXPORT(wake_near_dominants);
 HWY_EXPORT(list_movers);
 
 void wake_idle_pedestrians(const PedestrianCall& call) {
   NeighborGrid& grid = call.buffers.context.grid;
-  for (const NeighborGrid::Row& row : grid.get_rows()) {
-    const size_t capacity = row.end - row.begin + kMaxLaneCount;
-    if (call.buffers.row_slots.size() < capacity) call.buffers.row_slots.resize(capacity);
-  }
+  if (const size_t capacity = grid.get_slot_count() + kMaxLaneCount;
+      call.buffers.listed_slots.size() < capacity)
+    call.buffers.listed_slots.resize(capacity);
   if (is_neighbor_count_due(call.tick)) return;
+  if (!grid.get_wide_sources().empty()) HWY_DYNAMIC_DISPATCH(wake_near_traffic)(call);
   for (const SpawnClearance& clearance : call.buffers.clearances) {
     int32_t& activity = grid.get_activities()[clearance.slot];
     if (activity == kIdleActivity) activity = kMovingActivity;
@@ -156,9 +175,13 @@ void wake_idle_pedestrians(const PedestrianCall& call) {
   HWY_DYNAMIC_DISPATCH(wake_near_dominants)(call);
 }
 
-std::span<const uint32_t> select_movers(const PedestrianCall& call, const NeighborGrid::Row& row) {
-  const size_t count = HWY_DYNAMIC_DISPATCH(list_movers)(call, row);
-  return {reinterpret_cast<const uint32_t*>(call.buffers.row_slots.data()), count};
+Activity get_max_skipped_activity(const PedestrianCall& call) {
+  return call.buffers.uses_shortcuts && !is_neighbor_count_due(call.tick) ? kIdleActivity : kGhostActivity;
+}
+
+std::span<const uint32_t> select_movers(const PedestrianCall& call) {
+  const size_t count = HWY_DYNAMIC_DISPATCH(list_movers)(call);
+  return {reinterpret_cast<const uint32_t*>(call.buffers.listed_slots.data()), count};
 }
 
 }  // namespace throng

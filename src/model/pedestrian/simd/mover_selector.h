@@ -17,7 +17,10 @@ struct PedestrianCall;
 /// complete.
 void wake_idle_pedestrians(const PedestrianCall& call);
 
-/// The slots of the pedestrians of `row` to step, ascending; valid until the next call.
-std::span<const uint32_t> select_movers(const PedestrianCall& call, const NeighborGrid::Row& row);
+/// The step of `call` skips the pedestrians whose Activity is at most this.
+Activity get_max_skipped_activity(const PedestrianCall& call);
+
+/// The slots of the pedestrians that remain to be stepped, ascending.
+std::span<const uint32_t> select_movers(const PedestrianCall& call);
 
 }  // namespace throng

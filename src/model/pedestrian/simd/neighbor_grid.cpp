@@ -164,13 +164,14 @@ class EntityReader {
   /// Shifted by kActivityShift. One that was under way before it was steered can still get a grant.
   HWY_INLINE static I32 compute_activities(const StatusLanes& status, const StatusLanes& steered,
                                            I32 last_step, I32 classes, Tick tick) {
-    const Mask32 is_busy =
-        hn::Or(hn::Or(test_under_way(status, tick), test_under_way(steered, tick)),
-               steered.test_bits(0xFF, Entity::kWideFlag | kDoorStateFlag | kRetreatingFlag | kPassingFlag));
+    const Mask32 is_busy = hn::Or(hn::Or(test_under_way(status, tick), test_under_way(steered, tick)),
+                                  steered.test_bits(0xFF, kDoorStateFlag | kRetreatingFlag | kPassingFlag));
     const Mask32 is_idle =
         hn::AndNot(is_busy, hn::And(last_step == hn::Zero(kI32), hn::TestBit(classes, set_i32(1))));
-    return hn::IfThenElse(is_idle, set_i32(kIdleActivity << kActivityShift),
-                          set_i32(kMovingActivity << kActivityShift));
+    const I32 idle_activities =
+        hn::IfThenElse(steered.test_flags(Entity::kWideFlag), set_i32(kIdleOnRoadActivity << kActivityShift),
+                       set_i32(kIdleActivity << kActivityShift));
+    return hn::IfThenElse(is_idle, idle_activities, set_i32(kMovingActivity << kActivityShift));
   }
 
   template <bool kIsOwned>

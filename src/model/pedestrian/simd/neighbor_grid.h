@@ -53,7 +53,14 @@ struct GridInput {
 };
 
 /// Whether a step may change a pedestrian. One that is idle stands still, and moves only to give way.
-enum Activity : int32_t { kGhostActivity, kIdleActivity, kMovingActivity };
+/// wake_idle_pedestrians replaces kIdleOnRoadActivity by one of the two values before it.
+enum Activity : int32_t { kGhostActivity, kIdleActivity, kMovingActivity, kIdleOnRoadActivity };
+
+/// Consecutive slots of one row.
+struct SlotRange {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+};
 
 /// The contents of a NeighborGrid, which the code of each SIMD target fills.
 struct GridData {
@@ -127,6 +134,7 @@ class NeighborGrid {
   void load_entities(const GridInput& input);
 
   std::span<const Row> get_rows() const { return data_.rows; }
+  uint32_t get_slot_count() const { return data_.rows.empty() ? 0 : data_.rows.back().end; }
   const int32_t* get_x() const { return data_.x.data(); }
   Point2 get_position(uint32_t slot) const { return {data_.x[slot], data_.y[slot]}; }
   /// See wrap_position.
