@@ -15,16 +15,22 @@ constexpr RunId kRun = 1;
 constexpr uint32_t kNodesPerHost = 10;
 
 constexpr uint32_t kSplitThreshold = 24;
-constexpr Tick kWarmUpTickCount = 30;
-constexpr Tick kMeasuredTickCount = 100;
-constexpr Tick kLastTick = 1000;
+
+struct BenchmarkOptions {
+  uint32_t node_count = 1000;
+  uint32_t agents_per_node = 40;
+  uint32_t tick_rate = 30;
+  uint32_t network_us = 2000;
+  uint32_t disk_ms = 4;
+  bool is_verbose = false;
+};
 
 struct Traffic {
   double message_count = 0;
   double byte_count = 0;
 };
 
-void measure_steady_state(SimulatedCluster& cluster) {
+void measure_steady_state(SimulatedCluster& cluster, Tick tick_count) {
   const Server& leader = *cluster.find_leader();
   Traffic sent;
   Traffic received;
@@ -44,7 +50,7 @@ void measure_steady_state(SimulatedCluster& cluster) {
   const Epoch start_epoch = cluster.find_run_status(kRun)->epoch;
   const std::chrono::duration<double> leader_time = leader.process->get_real_loop_time();
   const auto node_time = sum_node_loop_time();
-  cluster.run_until_committed(kRun, start_count + kMeasuredTickCount);
+  cluster.run_until_committed(kRun, start_count + tick_count);
   cluster.get_system().send_listener = nullptr;
   const double seconds = convert_to_seconds(cluster.get_time() - start_time);
   const RunStatus status = *cluster.find_run_status(kRun);
@@ -81,19 +87,21 @@ void measure_commit_gap(SimulatedCluster& cluster, const char* name,
   std::fflush(stdout);
 }
 
-void run_benchmark(uint32_t node_count, uint32_t agents_per_node, uint32_t tick_rate, bool is_verbose) {
-  const auto reference = make_square_run(node_count * agents_per_node, kLastTick);
+void run_benchmark(const BenchmarkOptions& options) {
+  const auto [node_count, agents_per_node, tick_rate, network_us, disk_ms, is_verbose] = options;
+  const auto reference = make_square_run(node_count * agents_per_node, 1000 + 6 * tick_rate);
   SimulatedCluster cluster(0, {node_count, std::max(node_count / kNodesPerHost, 2U), 2}, is_verbose);
   const std::string world_path = get_cached_world_path("/worlds", reference->get_definition().world_hash);
   for (Server& node : cluster.get_nodes())
     node.disk.shared_files[world_path] = {reference->get_world()->get_file().get_bytes(),
                                           reference->get_world()};
   // A tick is three compute tasks.
-  cluster.get_system().timing = {.network = 2ms, .compute = Duration(1s) / tick_rate * 10 / 27};
+  cluster.get_system().timing = {.network = network_us * 1us,
+ .compute = Duration(1s) / tick_rate * 10 / 27, .disk = disk_ms * 1ms, .metadata = disk_ms * 1ms, .table = 10ms};
   cluster.submit_run(*reference, reference->make_request(kRun, {.split_threshold = kSplitThreshold,
                                                                 .initial_node_count = node_count}));
-  cluster.run_until_committed(kRun, kWarmUpTickCount);
-  measure_steady_state(cluster);
+  cluster.run_until_committed(kRun, tick_rate);
+  measure_steady_state(cluster, std::max(100U, 3 * tick_rate));
   measure_commit_gap(cluster, "node killed", [&] { cluster.stop_server(cluster.find_busiest_node()); });
   measure_commit_gap(cluster, "node paused", [&] { cluster.find_busiest_node().process->pause_process(); });
   measure_commit_gap(cluster, "leader killed", [&] { cluster.stop_server(*cluster.find_leader()); });
@@ -104,16 +112,15 @@ void run_benchmark(uint32_t node_count, uint32_t agents_per_node, uint32_t tick_
 
 int main(int argument_count, char** arguments) try {
   CLI::App app("Measures the protocol on a simulated cluster.");
-  uint32_t node_count = 1000;
-  uint32_t agents_per_node = 40;
-  uint32_t tick_rate = 30;
-  bool is_verbose = false;
-  app.add_option("--nodes", node_count, "Simulated nodes")->check(CLI::Range(4, 100000));
-  app.add_option("--agents-per-node", agents_per_node, "About 9 make a region")->check(CLI::Range(1, 1000));
-  app.add_option("--rate", tick_rate, "Ticks per second that a node can compute")->check(CLI::Range(1, 100));
-  app.add_flag("--verbose", is_verbose, "Print the log");
+  throng::BenchmarkOptions options;
+  app.add_option("--nodes", options.node_count, "Simulated nodes")->check(CLI::Range(4, 100000));
+  app.add_option("--agents-per-node", options.agents_per_node, "About 9 make a region")->check(CLI::Range(1, 1000));
+  app.add_option("--rate", options.tick_rate, "Ticks per second that a node can compute")->check(CLI::Range(1, 5000));
+  app.add_option("--network-us", options.network_us, "The longest latency of a message");
+  app.add_option("--disk-ms", options.disk_ms, "The longest time of a disk operation or a write to etcd");
+  app.add_flag("--verbose", options.is_verbose, "Print the log");
   CLI11_PARSE(app, argument_count, arguments);
-  throng::run_benchmark(node_count, agents_per_node, tick_rate, is_verbose);
+  throng::run_benchmark(options);
   return 0;
 } catch (const throng::Violation& violation) {
   std::fprintf(stderr, "%s\n", violation.message.c_str());

@@ -49,15 +49,23 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     ),
     "stale_congestion_table": (
         "protocol/node/execution/table_cache.cpp",
-        [("!entry->second) return nullptr;", "!entry->second) return recent_table_;")],
+        [("!entry->second.table) return nullptr;", "!entry->second.table) return recent_table_;")],
     ),
     "recovery_without_congestion_tables": (
         "protocol/coordinator/execution/generation_controller.cpp",
-        [("tables_.add_table(index, std::move(bytes));", "tables_.add_table(index, {});")],
+        [("share_bytes(std::move(bytes)));", "share_bytes({}));")],
     ),
     "congestion_sums_of_one_node": (
-        "protocol/coordinator/execution/tick_assembler.cpp",
-        [("if (!report.congestion_sums().empty())", "if (tick.congestion_sums.empty())")],
+        "protocol/coordinator/execution/table_builder.cpp",
+        [("shares.expected_count = share_count;", "shares.expected_count = 1;")],
+    ),
+    "early_table_outlives_its_generation": (
+        "protocol/node/node.cpp",
+        [("tables_->keep_tables(", "if (false) tables_->keep_tables(")],
+    ),
+    "commit_ignores_checkpoints": (
+        "protocol/coordinator/execution/checkpointer.cpp",
+        [("get_checkpoint_age() <= get_max_rollback_time(max_count)", "true")],
     ),
     "node_released_with_its_regions": (
         "protocol/coordinator/execution/participant_set.cpp",
@@ -250,6 +258,8 @@ CROWD_BUGS = {"stale_congestion_table", "moved_snapshot_is_dropped", "relayed_ta
 # Bugs that cost time and break no promise, each with the tests of simulation_test that must catch it.
 TEST_FILTERS = {
     "cached_frames_count_as_copies": "DiskFaultTest.FramesWhoseSyncFailed*",
+    "early_table_outlives_its_generation": "CommitPathTest.AWrongTable*",
+    "commit_ignores_checkpoints": "CommitPathTest.CommitsWait*",
     "slow_link_is_tolerated": "SlowNodeTest.*",
     "slow_disk_is_tolerated": "SlowNodeTest.*",
     "slow_cluster_evicts_a_node": "SlowNodeTest.*",

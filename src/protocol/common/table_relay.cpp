@@ -6,6 +6,8 @@ namespace throng {
 namespace {
 
 constexpr size_t kMinBranchCount = 3;
+/// Each message costs its sender a system call, and a fast run has 20 tables per second.
+constexpr size_t kMaxBranchCount = 32;
 constexpr size_t kEnvelopeBytes = 100;
 
 }  // namespace
@@ -15,7 +17,7 @@ void relay_table(Messenger& messenger, const wire::TableDelivery& delivery, cons
   const auto& addresses = delivery.relay_addresses();
   const size_t address_count = addresses.size();
   const size_t branch_count =
-      std::min(address_count, std::max(kMinBranchCount, max_send_bytes / (kEnvelopeBytes + bytes->size())));
+      std::min(address_count, std::clamp(max_send_bytes / (kEnvelopeBytes + bytes->size()), kMinBranchCount, kMaxBranchCount));
   const auto get_branch_start = [&](size_t branch) {
     return addresses.begin() + branch * address_count / branch_count;
   };

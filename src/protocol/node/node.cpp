@@ -274,8 +274,10 @@ class NodeMachine final : public Machine {
     }
     stepper_ = std::make_unique<Stepper>(context_, prepare.lineage(), Generation(prepare.generation()));
     model_expiry_ = scheduler_.get_time() + kModelRetention;
-    if (tables_ && tables_->get_model()->get_definition() == definition)
+    if (tables_ && tables_->get_model()->get_definition() == definition) {
+      tables_->keep_tables({prepare.table_checksums().begin(), prepare.table_checksums().end()});
       return answer_prepare(prepare, responder);
+    }
     tables_.reset();
     const auto adopt_model = [this, responder, prepare](auto& model) {
       if (!model.value) {
@@ -327,9 +329,7 @@ class NodeMachine final : public Machine {
 
   void accept_table(const wire::TableDelivery& delivery, const SharedBytes& bytes) {
     relay_table(messenger_, delivery, bytes, kMaxTableSendBytes);
-    if (!is_in_generation(Generation(delivery.generation())) || !tables_) return;
-    tables_->add_table(delivery.index(), bytes);
-    reports_.request_call();
+    if (is_in_generation(Generation(delivery.generation())) && tables_) tables_->add_table(delivery.index(), bytes);
   }
 
   void send_inventory(const wire::Envelope& envelope) {

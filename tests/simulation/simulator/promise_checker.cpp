@@ -13,7 +13,9 @@ namespace throng {
 namespace {
 
 /// The protocol's largest horizon window.
-constexpr Tick kMaxUncommittedTickCount = 128;
+constexpr Tick kMaxUncommittedTickCount = 1024;
+/// 6 s for the default limit of 600 ticks.
+constexpr Duration kMaxRollbackTimePerTick = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -24,7 +26,7 @@ void PromiseChecker::add_run(RunId run, const ReferenceRun& reference, RunId par
   entry.lineage.push_back(run);
 }
 
-void PromiseChecker::check_synced_frames(const std::string& host, ByteSpan frames) {
+void PromiseChecker::check_synced_frames(const std::string& host, ByteSpan frames, Time time) {
   for (ByteReader reader(frames); !reader.get_remaining().empty();) {
     const Frame frame =
         decode_frame(reader.read_bytes(parse_frame_prefix(reader.get_remaining())->get_frame_size()));
@@ -36,6 +38,7 @@ void PromiseChecker::check_synced_frames(const std::string& host, ByteSpan frame
       require_condition(tick < run.watermark_tick_count + kMaxUncommittedTickCount,
                         "P5: {} stored tick {} with only {} ticks committed", host, tick,
                         run.watermark_tick_count);
+      sync_times_.try_emplace({frame.header.generation, tick}, time);
       record_hosts_[{frame.header.generation, tick, header.region}][host] |=
           header.kind == RecordKind::kSnapshot;
       if (!run.reference->has_entities() || tick >= run.reference->get_tick_count()) continue;
@@ -95,6 +98,7 @@ void PromiseChecker::check_commits(RunId run_id, const History& history, Tick fi
   for (Tick tick = first_tick; tick < tick_count; ++tick) {
     const TickSummary summary = history.get_summary(tick);
     const TickSummary& expected = run.reference->get_summary(tick);
+    run.generations.try_emplace(tick, summary.generation);
     require_condition(summary.state.agent_count == expected.state.agent_count &&
                           summary.state.id_hash_sum == expected.state.id_hash_sum,
                       "P2: tick {} does not hold each of its {} agents once", tick,
@@ -111,6 +115,21 @@ void PromiseChecker::check_commits(RunId run_id, const History& history, Tick fi
     }
   }
   run.committed_tick_count = std::max(run.committed_tick_count, tick_count);
+}
+
+void PromiseChecker::check_rollback(RunId run_id, Tick first_tick, Tick tick_count, Tick max_tick_count) const {
+  const Run& run = runs_.at(run_id);
+  if (tick_count <= max_tick_count) return;
+  Duration time{};
+  for (Tick tick = first_tick + 1; tick < first_tick + tick_count; ++tick) {
+ const Generation generation = run.generations.at(tick);
+    if (generation == run.generations.at(tick - 1))
+      time += sync_times_.at({generation, tick}) - sync_times_.at({generation, tick - 1});
+  }
+  require_condition(time <= max_tick_count * kMaxRollbackTimePerTick,
+                    "the rollback is {} ticks that took {} s, expected at most {} ticks or {} s",
+                    tick_count, std::chrono::duration<double>(time).count(), max_tick_count,
+                    std::chrono::duration<double>(max_tick_count * kMaxRollbackTimePerTick).count());
 }
 
 void PromiseChecker::check_reported_tick_count(RunId run, Tick tick_count, Tick earlier_count) {

@@ -18,14 +18,18 @@ class PromiseChecker {
   /// The most ticks that any coordinator has reported as committed.
   Tick get_committed_tick_count(RunId run) const { return runs_.at(run).committed_tick_count; }
 
-  /// P5: `frames`, now durable on `host`, hold the reference's state and are within the horizon.
-  void check_synced_frames(const std::string& host, ByteSpan frames);
+  /// P5: `frames`, durable on `host` since `time`, hold the reference's state and are within the horizon.
+  void check_synced_frames(const std::string& host, ByteSpan frames, Time time);
 
   /// P1: a watermark in the metadata store covers only ticks whose summaries are durable on two hosts.
   void check_watermark(RunId run, Tick tick_count);
 
   /// P1, P2 and P3 for the committed ticks of `history` from `first_tick` on.
   void check_commits(RunId run, const History& history, Tick first_tick);
+
+  /// `tick_count` committed ticks from `first_tick` on, which were recomputed, are at most `max_tick_count`,
+  /// or took at most 10 ms for each of that count.
+  void check_rollback(RunId run, Tick first_tick, Tick tick_count, Tick max_tick_count) const;
 
   /// The most ticks of `run` that a status or a view has had so far.
   Tick get_reported_tick_count(RunId run) const { return runs_.at(run).reported_tick_count; }
@@ -61,6 +65,8 @@ class PromiseChecker {
     /// The most ticks that a stored watermark or a durable mark has covered.
     Tick watermark_tick_count = 0;
     std::map<Tick, Hosts> tick_hosts;
+    /// The generation that first committed each tick.
+    std::map<Tick, Generation> generations;
     /// The highest commit mark on each host.
     std::map<std::string, Tick> marked_tick_counts;
   };
@@ -71,6 +77,8 @@ class PromiseChecker {
   size_t count_copies(const RecordId& id);
 
   std::map<RunId, Run> runs_;
+  /// When a record of each tick first became durable.
+  std::map<std::pair<Generation, Tick>, Time> sync_times_;
   /// The hosts on which each state record has ever been durable, and whether its chain is known to be too.
   std::map<RecordId, std::map<std::string, bool>> record_hosts_;
 };

@@ -119,9 +119,8 @@ class SeededSimulation {
       result_.counts["moved_snapshots"] += ByteReader(*message.payload).read_varint();
     if (envelope.has_table_delivery())
       result_.counts["relayed_tables"] += std::ranges::count(cluster_.get_nodes(), sender, &Server::address);
-    for (const wire::TickReport& report : envelope.heartbeat().progress().reports()) {
-      if (report.load_report().empty()) continue;
-      const LoadReport load = decode_load_report(view_as_bytes(report.load_report()));
+    for (const std::string& report : envelope.heartbeat().progress().reports().load_reports()) {
+      const LoadReport load = decode_load_report(view_as_bytes(report));
       result_.counts["ghost_heavy_reports"] += load.is_ghost_heavy() ? 1 : 0;
       SpeedEstimator& estimator = speed_estimators_[load.node];
       estimator.add_report(load);

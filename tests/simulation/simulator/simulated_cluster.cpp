@@ -72,7 +72,7 @@ Server& SimulatedCluster::add_node(const std::string& host) {
   const auto id = static_cast<NodeId>(nodes_.size());
   Server& node = nodes_.emplace_back(Server{true, id, host, fmt::format("node-{}", id)});
   node.disk.sync_listener = [this, &node](ByteSpan frames) {
-    checker_.check_synced_frames(node.host, frames);
+    checker_.check_synced_frames(node.host, frames, get_time());
   };
   start_server(node);
   return node;
@@ -113,23 +113,24 @@ Tick SimulatedCluster::destroy_nodes(RunId run, const std::vector<NodeId>& nodes
     nodes_.at(node).disk.files.clear();
   }
   Tick rollback = 0;
+  std::set<std::pair<Tick, Tick>> rollbacks;
   system_.send_listener = [&](const Address&, const Address&, const Message& message) {
     const Tick tick_count = checker_.get_committed_tick_count(run);
     if (!parse_message<wire::Envelope>(message.envelope).has_start_generation() ||
         tick_count == checker_.get_reference(run).get_tick_count())
       return;
     const auto start = parse_message<wire::Start>(*message.payload);
-    rollback =
-        std::max(rollback, tick_count - std::min(tick_count, start.is_initial() ? 0 : start.tick() + 1));
+    const Tick first_tick = std::min(tick_count, start.is_initial() ? 0 : start.tick() + 1);
+    rollback = std::max(rollback, tick_count - first_tick);
+    rollbacks.insert({first_tick, tick_count - first_tick});
   };
   // Ticks that were durable before the loss are still being committed.
   run_for(1s);
   run_until_committed(run, std::min(checker_.get_committed_tick_count(run) + 1,
                                     checker_.get_reference(run).get_tick_count()));
   system_.send_listener = nullptr;
-  require_condition(rollback <= shape_.max_rollback_tick_count,
-                    "{} ticks were recomputed, expected at most {}", rollback,
-                    shape_.max_rollback_tick_count);
+  for (const auto& [first_tick, tick_count] : rollbacks)
+    checker_.check_rollback(run, first_tick, tick_count, shape_.max_rollback_tick_count);
   return rollback;
 }
 

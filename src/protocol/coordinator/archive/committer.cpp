@@ -3,10 +3,10 @@
 namespace throng {
 namespace {
 
-/// Each batch costs three fsyncs and a write to the metadata store, so small batches are spaced out.
+/// Each batch costs three fsyncs and a write to the metadata store, so batches are spaced out.
 constexpr Duration kBatchInterval = std::chrono::milliseconds(20);
 constexpr Duration kUrgentBatchInterval = std::chrono::milliseconds(2);
-constexpr size_t kUrgentTickCount = 8;
+
 
 bool is_empty(const HistoryBatch& batch) {
   return batch.ticks.empty() && batch.commits.empty() && !batch.final_tick;
@@ -44,7 +44,8 @@ void Committer::begin_generation(Generation generation) {
     store_watermark(Generation{}, durable_tick_count_, scheduler_.get_time());
 }
 
-void Committer::add_tick(TickSummary summary, std::optional<Layout> layout) {
+void Committer::add_tick(TickSummary summary, std::optional<Layout> layout, bool is_urgent) {
+  has_urgent_tick_ |= is_urgent;
   next_batch_.ticks.push_back(std::move(summary));
   if (layout) next_batch_.layouts.push_back(std::move(*layout));
   request_batch();
@@ -62,12 +63,13 @@ void Committer::repeat_last_mark() {
 }
 
 void Committer::request_batch() {
-  const bool is_urgent = next_batch_.ticks.size() >= kUrgentTickCount || has_final_tick_;
+  const bool is_urgent = has_urgent_tick_ || has_final_tick_;
   if (!is_empty(next_batch_)) (is_urgent ? urgent_batches_ : batches_).request_call();
 }
 
 void Committer::append_batch() {
   if (log_->is_appending() || is_empty(next_batch_)) return;
+  has_urgent_tick_ = false;
   next_batch_.counters = counters_;
   if (const Tick count = get_history().get_committed_tick_count();
       retention_.interval_ticks != 0 && count > retention_.recent_tick_count) {

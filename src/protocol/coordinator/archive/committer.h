@@ -47,8 +47,9 @@ class Committer {
 
   /// Later ticks belong to `generation`; earlier ones that are not in a batch yet are dropped.
   void begin_generation(Generation generation);
-  /// Ticks are consecutive within a generation. `layout` is present if it starts at this tick.
-  void add_tick(TickSummary summary, std::optional<Layout> layout);
+  /// Ticks are consecutive within a generation. `layout` is present if it starts at this tick. With
+  /// `is_urgent`, the batch does not wait for further ticks.
+  void add_tick(TickSummary summary, std::optional<Layout> layout, bool is_urgent = true);
   /// Whether added ticks are not in a batch yet.
   bool has_queued_ticks() const { return !next_batch_.ticks.empty(); }
   void set_final_tick(Tick tick);
@@ -93,6 +94,7 @@ class Committer {
   Tick reported_tick_count_;
   uint64_t recomputed_batch_count_ = 0;
   bool has_final_tick_ = false;
+  bool has_urgent_tick_ = false;
   int pending_write_count_ = 0;
   std::function<void(const CommitEvent&)> handle_event_ = [](const CommitEvent&) {};
   Throttle batches_;

@@ -29,15 +29,26 @@ Checkpointer::Checkpointer(Environment& environment, NodeClient& node_client, Ru
       archive_(archive),
       first_tick_(first_tick),
       max_rollback_tick_count_(max_rollback_tick_count),
-      handle_completion_(std::move(handle_completion)) {
+      handle_completion_(std::move(handle_completion)),
+ start_time_(environment.get_time()) {
   if (first_tick == 0) completed_tick_ = 0;
 }
 
-Tick Checkpointer::get_tick_limit() const {
+void Checkpointer::record_grant(Tick horizon) {
+  grants_.emplace_back(horizon, environment_.get_time());
+}
+
+Duration Checkpointer::get_checkpoint_age() const {
+  return grants_.empty() ? Duration() : environment_.get_time() - grants_.front().second;
+}
+
+bool Checkpointer::can_commit_tick(Tick tick) const {
   const Tick allowance = max_rollback_tick_count_ / kStartAllowanceDivisor;
-  if (!completed_tick_) return first_tick_ - 1 + allowance;
-  return *completed_tick_ + std::max(max_rollback_tick_count_ - allowance,
-                                     archive_.get_committer().get_retention().interval_ticks);
+  if (!completed_tick_) return tick < first_tick_ + allowance;
+  const Tick max_count = max_rollback_tick_count_ - allowance;
+  const Tick retention_interval = archive_.get_committer().get_retention().interval_ticks;
+  return tick <= *completed_tick_ + std::max(max_count, retention_interval) ||
+         get_checkpoint_age() <= get_max_rollback_time(max_count);
 }
 
 void Checkpointer::start_checkpoint_if_due(Tick tick) {
@@ -50,10 +61,15 @@ void Checkpointer::start_checkpoint_if_due(Tick tick) {
   if (std::exchange(is_abandoned_, false)) {
     pending_tick_ = tick;
   } else if (completed_tick_) {
+    // The age includes the latency of a commit, which may be seconds.
+    const Duration max_time = get_max_rollback_time(max_rollback_tick_count_);
+    const bool has_time_passed =
+        environment_.get_time() - start_time_ >= max_time / 2 || get_checkpoint_age() >= max_time * 2 / 3;
     const bool is_due = *completed_tick_ % step != 0 ||
-                        pending_tick_ + step > *completed_tick_ + max_rollback_tick_count_ / 2;
+        (has_time_passed && pending_tick_ + step > *completed_tick_ + max_rollback_tick_count_ / 2);
     if (pending_tick_ <= *completed_tick_ || !is_due) return;
   }
+  start_time_ = environment_.get_time();
   const History& history = archive_.get_history();
   const Generation generation = history.get_generation(pending_tick_);
   for (const RegionPlacement& region : history.get_layout(pending_tick_).regions)
@@ -111,6 +127,7 @@ void Checkpointer::finish_holders(const Holders& holders) {
   if (!pending_spans_.empty()) return;
   scheduler_.reset();
   completed_tick_ = pending_tick_;
+  while (!grants_.empty() && grants_.front().first <= pending_tick_) grants_.pop_front();
   archive_.set_checkpoint_tick(pending_tick_);
   handle_completion_();
 }

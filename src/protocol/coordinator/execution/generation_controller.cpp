@@ -33,6 +33,10 @@ wire::Prepare make_prepare(const RunArchive& archive, Generation generation, con
         archive.get_history().get_generation(goal.start_tick_count - 1));
     prepare.mutable_expected_tick()->set_tick(goal.start_tick_count - 1);
   }
+  if (goal.start_tick_count == 0) return prepare;
+  const auto get_summary = [&](Tick tick) { return archive.get_history().get_summary(tick); };
+  for (const auto& [index, bytes] : read_needed_tables(goal.start_tick_count - 1, get_summary))
+    (*prepare.mutable_table_checksums())[index] = compute_checksum(bytes);
   return prepare;
 }
 
@@ -248,7 +252,9 @@ void GenerationController::start_nodes(StartPlan& plan) {
                      first_tick_ == 0 ? TickSummary() : archive_.get_history().get_summary(horizon_),
                      Epoch(plan.start.epoch()), plan.map);
   checkpointer_.emplace(environment_, node_client_, archive_, first_tick_, goal_.max_rollback_tick_count,
-                        [this] { advance_window(); });
+                        [this] {
+ assemble_ticks();
+ advance_window(); });
   for (const NodeId loader : plan.loaders)
     participants_.find_participant(loader)->needed_tick_count = first_tick_ + 1;
   participants_.record_holders(plan.holders, first_tick_);
@@ -256,12 +262,24 @@ void GenerationController::start_nodes(StartPlan& plan) {
   committer_.edit_counters().recovery_count += goal_.is_recovery ? 1 : 0;
   send_start(plan, plan.map->encoding);
   next_grant_.clear_addresses();
-  const auto get_summary = [this](Tick tick) { return archive_.get_history().get_summary(tick); };
-  for (auto& [index, bytes] : read_needed_tables(horizon_, get_summary))
-    tables_.add_table(index, std::move(bytes));
+  start_tables();
   window_.record_commit(scheduler_.get_time(), first_tick_, {}, participants_.get_participants().size());
   plans_.request_call();
   extend_horizon();
+}
+
+void GenerationController::start_tables() {
+  const auto get_summary = [this](Tick tick) { return archive_.get_history().get_summary(tick); };
+  EncodedTables stored_tables = read_needed_tables(horizon_, get_summary);
+  table_builder_.emplace(
+      environment_, std::shared_ptr<const Model>(planner_, &planner_->get_model()), stored_tables,
+      TableBuilder::Handlers{
+          [this](uint32_t index, const SharedBytes& bytes) {
+            tables_.add_table(index, bytes);
+            assemble_ticks();
+          },
+          [this](const std::string& error) { end_generation(GenerationEnd::Kind::kFailed, error); }});
+  for (auto& [index, bytes] : stored_tables) tables_.add_table(index, share_bytes(std::move(bytes)));
 }
 
 void GenerationController::send_start(StartPlan& plan, const Bytes& map_encoding) {
@@ -303,7 +321,6 @@ void GenerationController::start_late_nodes() {
   plan.start.set_tick(horizon_);
   plan.start.set_epoch(assembler_->get_last_epoch());
   send_start(plan, encode_region_map(*assembler_->get_last_map().map));
-  tables_.send_tables();
 }
 
 void GenerationController::check_lost_generation(const Participant& participant) {
@@ -320,18 +337,13 @@ void GenerationController::handle_progress(NodeId node, wire::Progress& progress
   if (progress.generation() != generation_) return check_lost_generation(*participant);
   if (participant->stage != Stage::kStarted || assembler_->get_next_tick() > last_tick_) return;
   try {
-    for (wire::TickReport& report : *progress.mutable_reports()) {
-      assembler_->add_report(report);
-      if (report.load_report().empty()) continue;
-      load_reports_.push_back(std::move(*report.mutable_load_report()));
-      plans_.request_call();
-    }
-    progress.clear_reports();
-    assemble_ticks();
-    if (!progress.error().empty()) return fail_generation(node, progress.error());
-  } catch (const std::exception& error) {
+    add_reports(progress);
+ } catch (const std::exception& error) {
     return end_generation(GenerationEnd::Kind::kFailed, error.what());
   }
+  assemble_ticks();
+  if (is_ended_) return;
+  if (!progress.error().empty()) return fail_generation(node, progress.error());
   for (const NodeId holder : list_node_ids(progress.unreachable_holders())) {
     if (node_client_.get_membership().find_member(holder) == nullptr) continue;
     node_client_.edit_membership().report_failed_call({node, holder});
@@ -357,39 +369,30 @@ void GenerationController::handle_progress(NodeId node, wire::Progress& progress
   end_generation(GenerationEnd::Kind::kInterrupted, fmt::format("node {} waited too long for a peer", node));
 }
 
-void GenerationController::assemble_ticks() {
-  while (!is_encoding_table_ && assembler_->get_next_tick() <= last_tick_) {
-    std::optional<AssembledTick> tick = assembler_->take_tick();
-    if (!tick) return;
-    const bool is_sampled = tick->summary.tick > 0 && is_congestion_sample_due(tick->summary.tick - 1);
-    is_sampled ? encode_table(std::move(*tick)) : commit_tick(std::move(*tick));
+void GenerationController::add_reports(wire::Progress& progress) {
+  wire::Reports& reports = *progress.mutable_reports();
+  for (wire::CongestionSums& sums : *reports.mutable_congestion_sums()) {
+    const size_t share_count = assembler_->count_shares(get_table_summary_tick(sums.table_index()));
+    table_builder_->add_sums(std::move(sums), share_count);
   }
+  assembler_->add_shares(view_as_bytes(reports.tick_shares()));
+  if (!reports.load_reports().empty()) plans_.request_call();
+  std::ranges::move(*reports.mutable_load_reports(), std::back_inserter(load_reports_));
+  progress.clear_reports();
 }
 
-void GenerationController::encode_table(AssembledTick tick) {
-  is_encoding_table_ = true;
-  const uint32_t index = count_stored_tables(tick.summary.tick) - 1;
-  auto encode = [planner = planner_, index, shares = std::move(tick.congestion_sums),
-                 previous_bytes = tables_.get_last_table()] {
-    KeyedSums sums;
-    for (const std::string& share : shares) sums.add_encoded_sums(view_as_bytes(share));
-    return planner->get_model().encode_congestion_table(index, std::move(sums), *previous_bytes);
-  };
-  scheduler_.run_task(Executor::kTables, std::move(encode),
-                      [this, index, tick = std::move(tick)](TaskResult<Bytes>& table) mutable {
-                        if (is_ended_) return;
-                        is_encoding_table_ = false;
-                        try {
-                          if (!table.error.empty())
-                            throw Error("congestion table {}: {}", index, table.error);
-                          tick.summary.congestion_table = table.value;
-                          commit_tick(std::move(tick));
-                          tables_.add_table(index, std::move(table.value));
-                          assemble_ticks();
-                        } catch (const std::exception& error) {
-                          end_generation(GenerationEnd::Kind::kFailed, error.what());
-                        }
-                      });
+void GenerationController::assemble_ticks() try {
+  for (Tick next_tick = assembler_->get_next_tick();
+       !is_ended_ && next_tick <= last_tick_ && table_builder_->can_complete_summary(next_tick) &&
+       checkpointer_->can_commit_tick(next_tick);
+       ++next_tick) {
+    std::optional<AssembledTick> tick = assembler_->take_tick();
+    if (!tick) return;
+    table_builder_->complete_summary(tick->summary);
+    commit_tick(std::move(*tick));
+  }
+} catch (const std::exception& error) {
+  end_generation(GenerationEnd::Kind::kFailed, error.what());
 }
 
 void GenerationController::commit_tick(AssembledTick tick) {
@@ -402,7 +405,9 @@ void GenerationController::commit_tick(AssembledTick tick) {
     last_tick_ = summary.tick;
     committer_.set_final_tick(summary.tick);
   }
-  committer_.add_tick(std::move(tick.summary), std::move(tick.layout));
+  // The nodes wait at the horizon, unless the run is paced.
+  const bool is_urgent = summary.tick == horizon_ && archive_.get_spec().ticks_per_second() == 0;
+  committer_.add_tick(std::move(tick.summary), std::move(tick.layout), is_urgent);
 }
 
 void GenerationController::handle_commit(const CommitEvent& event) {
@@ -480,21 +485,35 @@ void GenerationController::extend_horizon() {
   // A node leaves only when a tick without it is committed, and another run or a drain waits for that.
   if (!planned_maps_.empty() && participants_.has_surplus_node())
     paced_tick = std::max(paced_tick, horizon_ + 1);
-  Tick target = std::min({base + window - 1, last_tick_, paced_tick, checkpointer_->get_tick_limit()});
+  Tick target = std::min({base + window - 1, last_tick_, paced_tick});
   // Until a recovery has committed, later ticks and maps would only take processors from the slowest nodes.
   if (goal_.is_recovery && !has_committed_tick()) target = std::min(target, first_tick_);
   if (target <= horizon_) return;
   // A grant goes to every node, so small ones are deferred while the nodes have enough ticks to compute.
   if (target < horizon_ + window / 4 && horizon_ >= base + window / 2 && planned_maps_.empty()) return;
   start_late_nodes();
+  const Tick epoch_tick = schedule_planned_maps(target);
+  if (archive_.get_spec().changes_epoch_every_tick()) {
+    plans_.request_call();
+    target = epoch_tick;
+    if (target == horizon_) return;
+  }
+  horizon_ = target;
+  checkpointer_->record_grant(horizon_);
+  send_grant();
+}
+
+Tick GenerationController::schedule_planned_maps(Tick last_tick) {
   Tick epoch_tick = horizon_;
-  for (; !planned_maps_.empty() && epoch_tick < target; planned_maps_.pop_front()) {
+  bool has_new_node = false;
+  for (; !planned_maps_.empty() && epoch_tick < last_tick; planned_maps_.pop_front()) {
     const std::shared_ptr<const PlannedMap> map = planned_maps_.front();
     if (!participants_.has_placement_nodes(*map)) {
       planned_maps_.clear();
       plans_.request_call();
       break;
     }
+    has_new_node |= !std::ranges::includes(assembler_->get_last_map().layout.hosts, map->layout.hosts);
     assembler_->add_epoch(++epoch_tick, map);
     participants_.record_map(*map, epoch_tick);
     wire::Grant::Epoch& epoch = *next_grant_.add_epochs();
@@ -502,20 +521,22 @@ void GenerationController::extend_horizon() {
     epoch.set_first_tick(epoch_tick);
     epoch.set_map(map->encoding.data(), map->encoding.size());
   }
-  if (archive_.get_spec().changes_epoch_every_tick()) {
-    plans_.request_call();
-    target = epoch_tick;
-    if (target == horizon_) return;
-  }
-  horizon_ = target;
+  if (has_new_node) tables_.send_tables();
+  return epoch_tick;
+}
+
+void GenerationController::send_grant() {
   next_grant_.set_horizon(horizon_);
   next_grant_.set_committed_tick_count(watermark_tick_count_);
+  // An idle node follows only the maps and the addresses.
+  const bool concerns_idle_nodes = !next_grant_.epochs().empty() || !next_grant_.addresses().empty();
   const SharedBytes payload = share_bytes(serialize_message(std::exchange(next_grant_, {})));
   wire::Envelope envelope;
   envelope.set_grant_generation(generation_);
   for (const auto& [id, participant] : participants_.get_participants()) {
-    if (participant.stage != Stage::kStarted) continue;
-    node_client_.send_envelope(participant.member->id, Channel::kControl, envelope, payload);
+    if (participant.stage == Stage::kStarted &&
+        (concerns_idle_nodes || participant.needed_tick_count > get_uncommitted_tick()))
+      node_client_.send_envelope(id, Channel::kControl, envelope, payload);
   }
 }
 
@@ -535,10 +556,11 @@ std::vector<NodeId> GenerationController::list_needed_nodes() {
 Wait GenerationController::describe_wait() const {
   if (!is_started()) return start_wait_;
   if (std::optional<Wait> wait = committer_.describe_wait()) return *wait;
-  if (is_encoding_table_) return {WaitReason::kTableEncoding};
-  if (assembler_->get_next_tick() <= horizon_)
-    return participants_.describe_wait(assembler_->get_next_tick());
-  if (horizon_ >= checkpointer_->get_tick_limit()) return {WaitReason::kCheckpoint};
+  const Tick tick = assembler_->get_next_tick();
+  if (!checkpointer_->can_commit_tick(tick)) return {WaitReason::kCheckpoint};
+  if (table_builder_->is_encoding() && !table_builder_->can_complete_summary(tick))
+    return {WaitReason::kTableEncoding};
+  if (tick <= horizon_) return participants_.describe_wait(tick);
   return {archive_.get_spec().ticks_per_second() > 0 ? WaitReason::kRateLimit : WaitReason::kNextMap};
 }
 

@@ -8,6 +8,7 @@
 #include "protocol/coordinator/execution/participant_set.h"
 #include "protocol/coordinator/execution/record_locator.h"
 #include "protocol/coordinator/execution/run_planner.h"
+#include "protocol/coordinator/execution/table_builder.h"
 #include "protocol/coordinator/execution/table_distributor.h"
 
 namespace throng {
@@ -102,14 +103,19 @@ class GenerationController {
   /// Sends `plan.start` to the prepared nodes, each time without what the node has already.
   void send_start(StartPlan& plan, const Bytes& map_encoding);
   void start_late_nodes();
+  void start_tables();
+  /// Takes the shares, sums and load reports out of `progress`. Throws Error.
+  void add_reports(wire::Progress& progress);
+  /// Passes the complete ticks to the committer.
   void assemble_ticks();
-  /// Completes the summary of a sampled tick, and then continues with the later ticks.
-  void encode_table(AssembledTick tick);
   void commit_tick(AssembledTick tick);
   void check_slow_nodes();
   void plan_epochs();
   Tick get_paced_tick();
   void extend_horizon();
+  /// Schedules planned maps for the ticks after the horizon, up to `last_tick`. Returns the last one's tick.
+  Tick schedule_planned_maps(Tick last_tick);
+  void send_grant();
   Wait describe_wait() const;
 
   Environment& environment_;
@@ -123,7 +129,7 @@ class GenerationController {
   ParticipantSet participants_;
   RecordLocator locator_;
   TableDistributor tables_;
-  bool is_encoding_table_ = false;
+  
   bool is_ended_ = false;
   bool is_planning_ = false;
   std::optional<Time> first_commit_time_;
@@ -135,6 +141,7 @@ class GenerationController {
   std::optional<Time> incomplete_time_;
 
   std::optional<TickAssembler> assembler_;
+  std::optional<TableBuilder> table_builder_;
   std::optional<Checkpointer> checkpointer_;
   Tick first_tick_ = 0;
   Tick last_tick_;

@@ -40,7 +40,7 @@ class HorizonWindow {
   static constexpr Duration kMinSpan = std::chrono::milliseconds(400);
   static constexpr Duration kMaxSpan = std::chrono::seconds(2);
   static constexpr Tick kMinSize = 8;
-  static constexpr Tick kMaxSize = 128;
+  static constexpr Tick kMaxSize = 1024;
   static constexpr size_t kNodesPerExtraTick = 50;
 
   std::deque<std::pair<Time, Tick>> commits_;

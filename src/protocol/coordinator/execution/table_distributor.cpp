@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/common/group_interval.h"
+
 namespace throng {
 namespace {
 
@@ -19,14 +21,12 @@ TableDistributor::TableDistributor(Environment& environment, const NodeClient& n
       generation_(generation),
       scheduler_(environment) {}
 
-void TableDistributor::add_table(uint32_t index, Bytes bytes) {
-  tables_[index] = {share_bytes(std::move(bytes))};
+void TableDistributor::add_table(uint32_t index, SharedBytes bytes) {
+  tables_[index] = {std::move(bytes)};
   send_table(index);
 }
 
-SharedBytes TableDistributor::get_last_table() const {
-  return tables_.empty() ? share_bytes({}) : tables_.rbegin()->second.bytes;
-}
+
 
 void TableDistributor::send_tables() {
   for (const auto& [index, table] : tables_) send_table(index);
@@ -43,7 +43,8 @@ void TableDistributor::send_table(uint32_t index) {
   auto& addresses = *delivery.mutable_relay_addresses();
   for (const auto& [id, participant] : participants_.get_participants()) {
     if (participant.stage == Participant::Stage::kStarted &&
-        participant.progress.missing_table_index() <= index) {
+        participant.needed_tick_count > get_table_first_tick(index) &&
+ participant.progress.missing_table_index() <= index) {
       addresses.Add(Address(participant.member->address));
     }
   }
@@ -53,8 +54,8 @@ void TableDistributor::send_table(uint32_t index) {
               addresses.pointer_end());
   node_client_.send_table(delivery, table.bytes);
   if (std::exchange(table.has_timer, true)) return;
-  const Duration timeout =
-      kDeliveryTimeout + convert_to_duration(table.bytes->size() * kDeliverySecondsPerByte);
+  // A node reports a table with its next group of ticks.
+  const Duration timeout = kDeliveryTimeout + get_group_interval(addresses.size()) + convert_to_duration(table.bytes->size() * kDeliverySecondsPerByte);
   scheduler_.start_timer(timeout * (1 << std::min(table.attempt_count++, kMaxBackoffCount)), [this, index] {
     if (!tables_.contains(index)) return;
     tables_.at(index).has_timer = false;

@@ -5,18 +5,16 @@
 
 namespace throng {
 
-/// Gives the congestion tables of one generation to its started participants. It repeats a table, along
-/// another tree each time, until all have reported it, so a slow or failed relay costs only time.
+/// Gives the congestion tables of one generation to the participants that own or replicate regions while a
+/// table is in force. It repeats a table, along another tree each time, until all have reported it, so a slow or failed relay costs only time.
 class TableDistributor {
  public:
   TableDistributor(Environment& environment, const NodeClient& node_client, ParticipantSet& participants,
                    Generation generation);
 
-  void add_table(uint32_t index, Bytes bytes);
-  /// The bytes of the last table; empty before the first.
-  SharedBytes get_last_table() const;
+  void add_table(uint32_t index, SharedBytes bytes);
 
-  /// Sends all tables to the participants that have not reported them, as those that have just started.
+  /// Sends all tables to the participants that have not reported them, as those that a new map adds.
   void send_tables();
 
   /// Drops the tables that no step from `tick` on reads.

@@ -1,7 +1,7 @@
 #include "protocol/coordinator/execution/tick_assembler.h"
 
 #include "shard/layout.h"
-#include "storage/history_codec.h"
+
 
 namespace throng {
 
@@ -25,33 +25,36 @@ TickAssembler::TickAssembler(Generation generation, Tick first_tick, const TickS
       next_tick_(first_tick),
       previous_state_(previous.state),
       progress_(previous.progress) {
-  epochs_.add_epoch({first_epoch, first_tick, {std::move(first_map), 0}});
+  const size_t share_count = first_map->owned_region_counts.size();
+  epochs_.add_epoch({first_epoch, first_tick, {std::move(first_map), share_count}});
 }
 
 void TickAssembler::add_epoch(Tick first_tick, std::shared_ptr<const PlannedMap> map) {
-  size_t report_count = map->owned_region_counts.size();
+  size_t share_count = map->owned_region_counts.size();
   for (const auto& [owner, count] : get_last_map().owned_region_counts) {
-    report_count += map->owned_region_counts.contains(owner) ? 0 : 1;
+    share_count += map->owned_region_counts.contains(owner) ? 0 : 1;
   }
-  epochs_.add_epoch({Epoch(get_last_epoch() + 1), first_tick, {std::move(map), report_count}});
+  epochs_.add_epoch({Epoch(get_last_epoch() + 1), first_tick, {std::move(map), share_count}});
 }
 
-void TickAssembler::add_report(const wire::TickReport& report) {
-  const TickSummary share = read_summary(report.summary());
-  PartialTick& tick = partial_ticks_[share.tick];
-  ++tick.report_count;
-  if (!report.congestion_sums().empty()) tick.congestion_sums.push_back(report.congestion_sums());
-  tick.region_count += report.region_count();
-  tick.region_key_hash += report.region_key_hash();
-  tick.summary.state += share.state;
-  tick.summary.tally += share.tally;
-  tick.summary.candidate_count += share.candidate_count;
-  tick.summary.ghost_count += share.ghost_count;
-  tick.summary.ghost_bytes += share.ghost_bytes;
-  tick.summary.stored_bytes += share.stored_bytes;
+void TickAssembler::add_shares(ByteSpan bytes) {
+  auto next = partial_ticks_.end();
+  decode_tick_shares(bytes, [&](const TickShare& share) {
+    const auto entry = partial_ticks_.try_emplace(next, share.summary.tick);
+    entry->second.sum += share;
+    ++entry->second.share_count;
+    next = std::next(entry);
+  });
 }
 
-void TickAssembler::verify_tick(const PartialTick& tick, const PlannedMap& map) const {
+size_t TickAssembler::count_shares(Tick tick) const {
+  const auto* const epoch = epochs_.find_epoch(tick);
+  if (epoch == nullptr) throw Error("tick {} is reported after tick {}", tick, next_tick_ - 1);
+  return tick == epoch->first_tick ? epoch->value.first_share_count
+                                   : epoch->value.map->owned_region_counts.size();
+}
+
+void TickAssembler::verify_tick(const TickShare& tick, const PlannedMap& map) const {
   if (tick.region_count != map.layout.regions.size() || tick.region_key_hash != map.region_key_hash) {
     throw Error("the {} regions reported for tick {} do not tile its map of {}", tick.region_count,
                 next_tick_, map.layout.regions.size());
@@ -68,16 +71,13 @@ void TickAssembler::verify_tick(const PartialTick& tick, const PlannedMap& map) 
 }
 
 std::optional<AssembledTick> TickAssembler::take_tick() {
-  const auto& next = *epochs_.find_epoch(next_tick_);
-  const bool starts_epoch = next.epoch != get_current_epoch();
-  const size_t expected_report_count =
-      starts_epoch ? next.value.first_report_count : get_current_map().owned_region_counts.size();
   const auto entry = partial_ticks_.find(next_tick_);
-  if (entry == partial_ticks_.end() || entry->second.report_count < expected_report_count)
+  if (entry == partial_ticks_.end() || entry->second.share_count < count_shares(next_tick_))
     return std::nullopt;
+  const bool starts_epoch = epochs_.find_epoch(next_tick_)->epoch != get_current_epoch();
   epochs_.drop_earlier_epochs(next_tick_);
-  verify_tick(entry->second, get_current_map());
-  AssembledTick tick{std::move(entry->second.summary), std::move(entry->second.congestion_sums)};
+  verify_tick(entry->second.sum, get_current_map());
+  AssembledTick tick{std::move(entry->second.sum.summary)};
   partial_ticks_.erase(entry);
   tick.summary.tick = next_tick_++;
   tick.summary.generation = generation_;

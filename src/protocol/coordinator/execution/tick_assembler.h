@@ -6,7 +6,7 @@
 #include "partition/region_map.h"
 #include "proto/protocol.pb.h"
 #include "protocol/common/epoch_schedule.h"
-#include "storage/history.h"
+#include "protocol/common/tick_share.h"
 
 namespace throng {
 
@@ -30,8 +30,7 @@ struct PlannedMap {
 struct AssembledTick {
   /// Without its congestion table.
   TickSummary summary;
-  /// The nodes' shares of the sums of that table, encoded.
-  std::vector<std::string> congestion_sums;
+  
   /// Present at the first tick of an epoch.
   std::optional<Layout> layout;
   RegionMapChanges changes;
@@ -47,7 +46,11 @@ class TickAssembler {
   /// Starts the next epoch at `first_tick`, which no node has been allowed to compute.
   void add_epoch(Tick first_tick, std::shared_ptr<const PlannedMap> map);
 
-  void add_report(const wire::TickReport& report);
+  /// `bytes` is the result of encode_tick_shares. Throws CorruptDataError.
+  void add_shares(ByteSpan bytes);
+
+  /// The number of nodes that compute `tick`. Throws Error if it precedes the current epoch.
+  size_t count_shares(Tick tick) const;
 
   /// The next tick, if every node that computes it has reported. Throws Error unless its regions tile the map
   /// and its agents and ID hashes balance against the births and removals.
@@ -65,17 +68,14 @@ class TickAssembler {
   struct ScheduledMap {
     std::shared_ptr<const PlannedMap> map;
     /// The owners under this map or the previous one, who all report its first tick.
-    size_t first_report_count;
+    size_t first_share_count;
   };
   struct PartialTick {
-    TickSummary summary;
-    std::vector<std::string> congestion_sums;
-    size_t report_count = 0;
-    uint64_t region_count = 0;
-    uint64_t region_key_hash = 0;
+    TickShare sum;
+ size_t share_count = 0;
   };
 
-  void verify_tick(const PartialTick& tick, const PlannedMap& map) const;
+  void verify_tick(const TickShare& tick, const PlannedMap& map) const;
 
   const Generation generation_;
   Tick next_tick_;

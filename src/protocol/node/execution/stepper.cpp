@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "partition/peers.h"
-#include "storage/history_codec.h"
+
 
 namespace throng {
 namespace {
@@ -14,22 +14,6 @@ constexpr Tick kMaxOpenTickCount = 12;
 
 bool owns_region(const RegionMap& map, NodeId node) {
   return std::ranges::find(map.get_regions(), node, &Region::owner) != map.get_regions().end();
-}
-
-EncodedTick encode_tick(const FrameHeader& header, ShardOutput& output) {
-  EncodedTick encoded;
-  uint64_t stored_bytes = 0;
-  for (const ReplicaRecords& frame : output.frames) {
-    encoded.frames.emplace_back(frame.replica, share_bytes(encode_frame(header, frame.records)));
-    stored_bytes += encoded.frames.back().second->size();
-  }
-  write_summary({header.tick, header.generation, output.state, output.tally, output.candidate_count,
-                 output.ghost_count, output.ghost_bytes, stored_bytes},
-                *encoded.report.mutable_summary());
-  *encoded.report.mutable_congestion_sums() = view_as_text(output.congestion_sums.encode_sums());
-  encoded.report.set_region_count(output.region_count);
-  encoded.report.set_region_key_hash(output.region_key_hash);
-  return encoded;
 }
 
 }  // namespace
@@ -270,8 +254,7 @@ void Stepper::finish_tick(FinishedTick& finished) {
   if (tick == 0 || tick < restored_tick_count_) busy_time_ = {};
   if (std::optional<LoadReport>& report = finished.output.load) {
     report->busy_time_us = std::exchange(busy_time_, {}).count();
-    const Bytes load = encode_load_report(*report);
-    finished.encoded.report.set_load_report(load.data(), load.size());
+    finished.encoded.load_report = encode_load_report(*report);
   }
   if (tick >= restored_tick_count_) replicator_.add_tick(tick, std::move(finished.encoded), tick == horizon_);
 }

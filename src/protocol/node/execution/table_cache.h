@@ -20,6 +20,10 @@ class TableCache {
   /// Ignores a table that it has.
   void add_table(uint32_t index, const SharedBytes& bytes);
 
+  /// Drops each table whose bytes lack the checksum of its index. A table is distributed before its tick is
+  /// verified, so one of an earlier generation may be wrong.
+  void keep_tables(const std::map<uint32_t, uint64_t>& checksums);
+
   /// The table for the step from `tick`; null until it is loaded.
   CongestionTablePointer find_table(Tick tick);
 
@@ -30,11 +34,16 @@ class TableCache {
   void drop_earlier_tables(Tick tick);
 
  private:
+  struct Entry {
+    uint64_t checksum = 0;
+ /// Null while it is loading.
+   CongestionTablePointer table;
+  };
+
   Environment& environment_;
   const std::shared_ptr<const Model> model_;
   const std::function<void(const std::string&)> listener_;
-  /// Null while a table is loading.
-  std::map<uint32_t, CongestionTablePointer> tables_;
+  std::map<uint32_t, Entry> tables_;
   /// The last result of find_table.
   CongestionTablePointer recent_table_;
   Scheduler scheduler_;

@@ -4,20 +4,29 @@
 #include <map>
 #include <set>
 
+#include "protocol/common/tick_share.h"
 #include "protocol/node/execution/node_context.h"
+#include "shard/shard.h"
 
 namespace throng {
 
 /// A node's share of a computed tick.
 struct EncodedTick {
-  wire::TickReport report;
+  TickShare share;
+  /// Encoded KeyedSums; present if the tick's summary stores a congestion table.
+  std::optional<Bytes> congestion_sums;
+  /// An encoded LoadReport, or empty.
+  Bytes load_report;
   /// Each with its replica.
   std::vector<std::pair<NodeId, SharedBytes>> frames;
 };
 
+/// Without a load report.
+EncodedTick encode_tick(const FrameHeader& header, ShardOutput& output);
+
 /// Makes a node's frames durable on its disk and on their replicas, and only then releases their reports.
 /// Cheap ticks are grouped, so that fsyncs, acknowledgements and the leader's load do not grow with the tick
-/// rate (journal/coordinator-load.md).
+/// rate (journal/coordinator-load.md). Congestion sums are released at once.
 class TickReplicator {
  public:
   /// `addresses` must outlive the replicator.
@@ -33,7 +42,8 @@ class TickReplicator {
  private:
   struct TickGroup {
     Tick first_tick = 0;
-    std::vector<wire::TickReport> reports;
+    std::vector<TickShare> shares;
+    std::vector<Bytes> load_reports;
     uint64_t byte_count = 0;
     /// By replica; empty once they are sent.
     std::map<NodeId, std::vector<SharedBytes>> frames;
@@ -53,6 +63,7 @@ class TickReplicator {
   /// Only the last may be unsent.
   std::list<TickGroup> groups_;
   std::vector<NodeId> failed_nodes_;
+  std::vector<wire::CongestionSums> congestion_sums_;
   Throttle sends_;
   Scheduler scheduler_;
 };

@@ -1,0 +1,110 @@
+// The commit path at high tick rates: early congestion tables, the window, and checkpoints by time.
+
+#include "protocol/common/messenger.h"
+#include "simulation/cluster_fixture.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr RunId kRun = TestCluster::kRun;
+
+/// A few pedestrians with a long way to the exit.
+const ReferenceRun& get_long_run() {
+  static const auto reference = make_square_run(12, 9000, 400'000);
+  return *reference;
+}
+
+/// Its nodes can compute about 1,500 ticks per second.
+class FastCluster : public TestCluster {
+ public:
+  explicit FastCluster(Duration disk_time) : TestCluster({4, 4, 1}) {
+    get_system().timing = {
+        .network = 100us, .compute = 300us, .disk = disk_time, .metadata = disk_time, .table = 10ms};
+    submit_run(get_long_run(), get_long_run().make_request(kRun, options));
+  }
+};
+
+SIMULATION_TEST(CommitPathTest, SlowDisksAllow1000TicksPerSecond) {
+  FastCluster cluster(60ms);
+  cluster.run_until_committed(kRun, 2000);
+  const Tick start_count = cluster.get_checker().get_committed_tick_count(kRun);
+  cluster.run_for(4s);
+  EXPECT_GT(cluster.get_checker().get_committed_tick_count(kRun) - start_count, 4000);
+}
+
+SIMULATION_TEST(CommitPathTest, AFastRunRollsBackAtMostSixSeconds) {
+  FastCluster cluster(4ms);
+  cluster.run_until_committed(kRun, 2500);
+  // destroy_nodes checks the time.
+  EXPECT_GT(cluster.destroy_nodes(kRun, cluster.list_holders(kRun)), 600);
+  cluster.run_until_finished(kRun);
+}
+
+SIMULATION_TEST(CommitPathTest, CommitsWaitWhileNoCheckpointCompletes) {
+  TestCluster cluster({.node_count = 3, .host_count = 3, .max_rollback_tick_count = 60});
+  cluster.get_system().timing = {.network = 100us, .compute = 300us};
+  cluster.options.split_threshold = 1000;
+  cluster.submit_run(get_long_run(), get_long_run().make_request(kRun, cluster.options));
+  cluster.run_until_committed(kRun, 500);
+  const std::vector<NodeId> holders = cluster.list_holders(kRun);
+  for (Server& node : cluster.get_nodes()) {
+    if (std::ranges::count(holders, node.id) == 0) node.process->disk_hang_end = cluster.get_time() + 2s;
+  }
+  cluster.run_for(1500ms);
+  const Tick tick_count = cluster.get_checker().get_committed_tick_count(kRun);
+  cluster.run_for(400ms);
+  EXPECT_EQ(cluster.get_checker().get_committed_tick_count(kRun), tick_count);
+  EXPECT_EQ(cluster.find_run_status(kRun)->waiting_kind, WaitReason::kCheckpoint);
+  EXPECT_EQ(cluster.run_until_finished(kRun).counters.recovery_count, 0);
+}
+
+SIMULATION_TEST(CommitPathTest, AnIdleNodeGetsNeitherGrantsNorTables) {
+  TestCluster cluster({3, 3, 1});
+  cluster.options.split_threshold = 1000;
+  cluster.start_run();
+  const std::vector<NodeId> holders = cluster.list_holders(kRun);
+  std::map<Address, int> message_counts;
+  cluster.get_system().send_listener = [&](const Address&, const Address& target, const Message& message) {
+    const auto envelope = parse_message<wire::Envelope>(message.envelope);
+    message_counts[target] += envelope.has_grant_generation() || envelope.has_table_delivery() ? 1 : 0;
+  };
+  cluster.run_until_committed(kRun, 160);
+  cluster.get_system().send_listener = nullptr;
+  for (const Server& node : cluster.get_nodes())
+    EXPECT_EQ(message_counts[node.address] > 0, std::ranges::count(holders, node.id) > 0) << node.address;
+  // The idle node then takes regions, and needs the tables.
+  cluster.stop_server(cluster.get_nodes().at(holders[0]));
+  cluster.run_until_finished(kRun);
+}
+
+SIMULATION_TEST(CommitPathTest, AWrongTableDoesNotOutliveItsGeneration) {
+  const ReferenceRun& reference = get_crowd_run();
+  TestCluster cluster({3, 3, 1});
+  cluster.options.split_threshold = 0;
+  SimulatedSystem& system = cluster.get_system();
+  int forged_count = 0;
+  // With table 0, each node gets an empty table 1 and 2, as if they came from wrong sums.
+  system.send_listener = [&](const Address&, const Address& target, const Message& message) {
+    auto envelope = parse_message<wire::Envelope>(message.envelope);
+    if (!envelope.has_table_delivery()) return;
+    SimulatedProcess& process = *system.processes.at(target);
+    for (const uint32_t index : {1, 2}) {
+      envelope.mutable_table_delivery()->set_index(index);
+      process.start_timer(0s, [&process, bytes = serialize_message(envelope)] {
+        process.machine->handle_message({bytes});
+      });
+      ++forged_count;
+    }
+  };
+  cluster.submit_run(reference, reference.make_request(kRun, cluster.options));
+  cluster.run_until_committed(kRun, 10);
+  system.send_listener = nullptr;
+  ASSERT_GE(forged_count, 4);
+  cluster.stop_server(cluster.find_busiest_node());
+  cluster.run_until_finished(kRun);
+}
+
+}  // namespace
+}  // namespace throng
