@@ -97,7 +97,10 @@ void run_benchmark(const BenchmarkOptions& options) {
                                           reference->get_world()};
   // A tick is three compute tasks.
   cluster.get_system().timing = {.network = network_us * 1us,
- .compute = Duration(1s) / tick_rate * 10 / 27, .disk = disk_ms * 1ms, .metadata = disk_ms * 1ms, .table = 10ms};
+                                 .compute = Duration(1s) / tick_rate * 10 / 27,
+                                 .disk = disk_ms * 1ms,
+                                 .metadata = disk_ms * 1ms,
+                                 .table = 10ms};
   cluster.submit_run(*reference, reference->make_request(kRun, {.split_threshold = kSplitThreshold,
                                                                 .initial_node_count = node_count}));
   cluster.run_until_committed(kRun, tick_rate);
@@ -114,8 +117,10 @@ int main(int argument_count, char** arguments) try {
   CLI::App app("Measures the protocol on a simulated cluster.");
   throng::BenchmarkOptions options;
   app.add_option("--nodes", options.node_count, "Simulated nodes")->check(CLI::Range(4, 100000));
-  app.add_option("--agents-per-node", options.agents_per_node, "About 9 make a region")->check(CLI::Range(1, 1000));
-  app.add_option("--rate", options.tick_rate, "Ticks per second that a node can compute")->check(CLI::Range(1, 5000));
+  app.add_option("--agents-per-node", options.agents_per_node, "About 9 make a region")
+      ->check(CLI::Range(1, 1000));
+  app.add_option("--rate", options.tick_rate, "Ticks per second that a node can compute")
+      ->check(CLI::Range(1, 5000));
   app.add_option("--network-us", options.network_us, "The longest latency of a message");
   app.add_option("--disk-ms", options.disk_ms, "The longest time of a disk operation or a write to etcd");
   app.add_flag("--verbose", options.is_verbose, "Print the log");

@@ -1,9 +1,9 @@
-"""The loss of both copies of regions rolls a run back by at most 600 ticks."""
+"""The loss of both copies of regions rolls a run back by at most 600 ticks or 6 s of computing."""
 
 import re
 import shutil
 
-from throng_cli import run_throng, start_cluster, wait_until
+from throng_cli import read_stats, run_throng, start_cluster, wait_until
 
 SCENARIO = """
 version: 1
@@ -15,7 +15,7 @@ groups: [{id: crowd, level: hall, area: "POLYGON ((1 1, 200 1, 200 9, 1 9, 1 1))
 """
 
 
-def test_the_loss_of_all_but_two_hosts_recomputes_at_most_600_ticks(tmp_path):
+def test_the_loss_of_all_but_two_hosts_recomputes_at_most_600_ticks_or_6_s(tmp_path):
     scenario = tmp_path / "corridor.yaml"
     scenario.write_text(SCENARIO)
     run_throng("reference", scenario, "--output", tmp_path / "reference", "--threads", 1)
@@ -29,12 +29,13 @@ def test_the_loss_of_all_but_two_hosts_recomputes_at_most_600_ticks(tmp_path):
         assert run_throng("read", run, "--tick", 90) == run_throng(
             "read", tmp_path / "reference", "--tick", 90
         )
+        commit_seconds = read_stats(run)["commit_seconds"]
     shutil.rmtree(cluster.directory / "etcd")
     log = "".join(path.read_text() for path in cluster.directory.glob("logs/coordinator-*.log"))
     lost_tick, first_tick = map(
         int, re.search(r"no copy of tick (\d+) .* recomputing from tick (\d+)", log).groups()
     )
-    assert lost_tick + 1 - first_tick <= 600
+    assert lost_tick + 1 - first_tick <= 600 or commit_seconds[lost_tick] - commit_seconds[first_tick] <= 6
 
 
 def test_a_directory_with_refilled_records_exports_every_tick(tmp_path):

@@ -71,6 +71,5 @@ def test_every_kind_of_fork_and_an_early_resume_keep_the_retention(cluster, scen
             (tmp_path / name / file_name).unlink()
     run_throng("run", "--resume", tmp_path / "resumed")
     run_throng("run", "--resume", tmp_path / "resumed-fork")
-    # The last bound of the thinned ticks can lag the end by the horizon of 128 ticks, so it is at least 150.
     for name in ("fork", "resumed", "resumed-fork"):
         assert "only multiples of 50 remain" in call_throng("read", tmp_path / name, "--tick", 101).stderr

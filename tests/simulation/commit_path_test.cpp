@@ -92,9 +92,8 @@ SIMULATION_TEST(CommitPathTest, AWrongTableDoesNotOutliveItsGeneration) {
     SimulatedProcess& process = *system.processes.at(target);
     for (const uint32_t index : {1, 2}) {
       envelope.mutable_table_delivery()->set_index(index);
-      process.start_timer(0s, [&process, bytes = serialize_message(envelope)] {
-        process.machine->handle_message({bytes});
-      });
+      process.start_timer(
+          0s, [&process, bytes = serialize_message(envelope)] { process.machine->handle_message({bytes}); });
       ++forged_count;
     }
   };

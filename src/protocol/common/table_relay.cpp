@@ -16,8 +16,9 @@ void relay_table(Messenger& messenger, const wire::TableDelivery& delivery, cons
                  size_t max_send_bytes) {
   const auto& addresses = delivery.relay_addresses();
   const size_t address_count = addresses.size();
-  const size_t branch_count =
-      std::min(address_count, std::clamp(max_send_bytes / (kEnvelopeBytes + bytes->size()), kMinBranchCount, kMaxBranchCount));
+  const size_t branch_count = std::min(
+      address_count,
+      std::clamp(max_send_bytes / (kEnvelopeBytes + bytes->size()), kMinBranchCount, kMaxBranchCount));
   const auto get_branch_start = [&](size_t branch) {
     return addresses.begin() + branch * address_count / branch_count;
   };

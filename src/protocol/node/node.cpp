@@ -329,7 +329,8 @@ class NodeMachine final : public Machine {
 
   void accept_table(const wire::TableDelivery& delivery, const SharedBytes& bytes) {
     relay_table(messenger_, delivery, bytes, kMaxTableSendBytes);
-    if (is_in_generation(Generation(delivery.generation())) && tables_) tables_->add_table(delivery.index(), bytes);
+    if (is_in_generation(Generation(delivery.generation())) && tables_)
+      tables_->add_table(delivery.index(), bytes);
   }
 
   void send_inventory(const wire::Envelope& envelope) {

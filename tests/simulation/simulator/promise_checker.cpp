@@ -117,18 +117,19 @@ void PromiseChecker::check_commits(RunId run_id, const History& history, Tick fi
   run.committed_tick_count = std::max(run.committed_tick_count, tick_count);
 }
 
-void PromiseChecker::check_rollback(RunId run_id, Tick first_tick, Tick tick_count, Tick max_tick_count) const {
+void PromiseChecker::check_rollback(RunId run_id, Tick first_tick, Tick tick_count,
+                                    Tick max_tick_count) const {
   const Run& run = runs_.at(run_id);
   if (tick_count <= max_tick_count) return;
   Duration time{};
   for (Tick tick = first_tick + 1; tick < first_tick + tick_count; ++tick) {
- const Generation generation = run.generations.at(tick);
+    const Generation generation = run.generations.at(tick);
     if (generation == run.generations.at(tick - 1))
       time += sync_times_.at({generation, tick}) - sync_times_.at({generation, tick - 1});
   }
   require_condition(time <= max_tick_count * kMaxRollbackTimePerTick,
-                    "the rollback is {} ticks that took {} s, expected at most {} ticks or {} s",
-                    tick_count, std::chrono::duration<double>(time).count(), max_tick_count,
+                    "the rollback is {} ticks that took {} s, expected at most {} ticks or {} s", tick_count,
+                    std::chrono::duration<double>(time).count(), max_tick_count,
                     std::chrono::duration<double>(max_tick_count * kMaxRollbackTimePerTick).count());
 }
 

@@ -15,7 +15,8 @@ TickShare make_share(Tick tick, uint64_t seed) {
   const auto draw = [&] { return mix_bits(++seed); };
   TickShare share{{tick, {}, {draw(), draw(), draw(), {draw(), draw()}}}, draw(), draw()};
   TickSummary& summary = share.summary;
-  summary.tally = {draw(), draw(), draw(), draw(), draw(), draw(), {}, {}, {}, draw(), {-5, 7, INT64_MIN}, draw()};
+  summary.tally = {draw(), draw(), draw(), draw(), draw(), draw(), {}, {}, {}, draw(), {-5, 7, INT64_MIN},
+                   draw()};
   summary.tally.exit_counts.add_count(tick, 2);
   summary.tally.door_counts.add_count(0);
   summary.tally.door_counts.add_count(UINT32_MAX, UINT32_MAX);

@@ -7,7 +7,6 @@ namespace {
 constexpr Duration kBatchInterval = std::chrono::milliseconds(20);
 constexpr Duration kUrgentBatchInterval = std::chrono::milliseconds(2);
 
-
 bool is_empty(const HistoryBatch& batch) {
   return batch.ticks.empty() && batch.commits.empty() && !batch.final_tick;
 }
@@ -71,7 +70,8 @@ void Committer::append_batch() {
   if (log_->is_appending() || is_empty(next_batch_)) return;
   has_urgent_tick_ = false;
   next_batch_.counters = counters_;
-  if (const Tick count = get_history().get_committed_tick_count();
+  // The batch with the mark of the final tick is the last.
+  if (const Tick count = has_final_tick_ ? marked_tick_count_ : get_history().get_committed_tick_count();
       retention_.interval_ticks != 0 && count > retention_.recent_tick_count) {
     const Tick old_count = count - retention_.recent_tick_count;
     retention_.thinned_tick_count =

@@ -30,7 +30,7 @@ Checkpointer::Checkpointer(Environment& environment, NodeClient& node_client, Ru
       first_tick_(first_tick),
       max_rollback_tick_count_(max_rollback_tick_count),
       handle_completion_(std::move(handle_completion)),
- start_time_(environment.get_time()) {
+      start_time_(environment.get_time()) {
   if (first_tick == 0) completed_tick_ = 0;
 }
 
@@ -65,7 +65,8 @@ void Checkpointer::start_checkpoint_if_due(Tick tick) {
     const Duration max_time = get_max_rollback_time(max_rollback_tick_count_);
     const bool has_time_passed =
         environment_.get_time() - start_time_ >= max_time / 2 || get_checkpoint_age() >= max_time * 2 / 3;
-    const bool is_due = *completed_tick_ % step != 0 ||
+    const bool is_due =
+        *completed_tick_ % step != 0 ||
         (has_time_passed && pending_tick_ + step > *completed_tick_ + max_rollback_tick_count_ / 2);
     if (pending_tick_ <= *completed_tick_ || !is_due) return;
   }

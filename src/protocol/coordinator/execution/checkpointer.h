@@ -12,7 +12,8 @@ constexpr Duration get_max_rollback_time(Tick max_tick_count) {
 }
 
 /// Bounds the ticks that are recomputed when both copies of a region are lost. It has the records of a
-/// periodic tick of one generation copied to further, changing hosts, and delays commits that are too far beyond the last such tick.
+/// periodic tick of one generation copied to further, changing hosts, and delays commits that are too far
+/// beyond the last such tick.
 class Checkpointer {
  public:
   /// The generation starts at `first_tick`. `handle_completion` is called after each checkpoint.

@@ -253,8 +253,9 @@ void GenerationController::start_nodes(StartPlan& plan) {
                      Epoch(plan.start.epoch()), plan.map);
   checkpointer_.emplace(environment_, node_client_, archive_, first_tick_, goal_.max_rollback_tick_count,
                         [this] {
- assemble_ticks();
- advance_window(); });
+                          assemble_ticks();
+                          advance_window();
+                        });
   for (const NodeId loader : plan.loaders)
     participants_.find_participant(loader)->needed_tick_count = first_tick_ + 1;
   participants_.record_holders(plan.holders, first_tick_);
@@ -338,7 +339,7 @@ void GenerationController::handle_progress(NodeId node, wire::Progress& progress
   if (participant->stage != Stage::kStarted || assembler_->get_next_tick() > last_tick_) return;
   try {
     add_reports(progress);
- } catch (const std::exception& error) {
+  } catch (const std::exception& error) {
     return end_generation(GenerationEnd::Kind::kFailed, error.what());
   }
   assemble_ticks();

@@ -129,7 +129,7 @@ class GenerationController {
   ParticipantSet participants_;
   RecordLocator locator_;
   TableDistributor tables_;
-  
+
   bool is_ended_ = false;
   bool is_planning_ = false;
   std::optional<Time> first_commit_time_;

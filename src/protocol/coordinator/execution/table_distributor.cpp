@@ -26,8 +26,6 @@ void TableDistributor::add_table(uint32_t index, SharedBytes bytes) {
   send_table(index);
 }
 
-
-
 void TableDistributor::send_tables() {
   for (const auto& [index, table] : tables_) send_table(index);
 }
@@ -44,7 +42,7 @@ void TableDistributor::send_table(uint32_t index) {
   for (const auto& [id, participant] : participants_.get_participants()) {
     if (participant.stage == Participant::Stage::kStarted &&
         participant.needed_tick_count > get_table_first_tick(index) &&
- participant.progress.missing_table_index() <= index) {
+        participant.progress.missing_table_index() <= index) {
       addresses.Add(Address(participant.member->address));
     }
   }
@@ -55,7 +53,8 @@ void TableDistributor::send_table(uint32_t index) {
   node_client_.send_table(delivery, table.bytes);
   if (std::exchange(table.has_timer, true)) return;
   // A node reports a table with its next group of ticks.
-  const Duration timeout = kDeliveryTimeout + get_group_interval(addresses.size()) + convert_to_duration(table.bytes->size() * kDeliverySecondsPerByte);
+  const Duration timeout = kDeliveryTimeout + get_group_interval(addresses.size()) +
+                           convert_to_duration(table.bytes->size() * kDeliverySecondsPerByte);
   scheduler_.start_timer(timeout * (1 << std::min(table.attempt_count++, kMaxBackoffCount)), [this, index] {
     if (!tables_.contains(index)) return;
     tables_.at(index).has_timer = false;

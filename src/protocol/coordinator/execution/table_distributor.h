@@ -6,7 +6,8 @@
 namespace throng {
 
 /// Gives the congestion tables of one generation to the participants that own or replicate regions while a
-/// table is in force. It repeats a table, along another tree each time, until all have reported it, so a slow or failed relay costs only time.
+/// table is in force. It repeats a table, along another tree each time, until all have reported it, so a slow
+/// or failed relay costs only time.
 class TableDistributor {
  public:
   TableDistributor(Environment& environment, const NodeClient& node_client, ParticipantSet& participants,

@@ -2,7 +2,6 @@
 
 #include "shard/layout.h"
 
-
 namespace throng {
 
 PlannedMap::PlannedMap(RegionMapPointer region_map, const RegionMapPointer& previous,

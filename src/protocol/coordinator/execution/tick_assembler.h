@@ -30,7 +30,7 @@ struct PlannedMap {
 struct AssembledTick {
   /// Without its congestion table.
   TickSummary summary;
-  
+
   /// Present at the first tick of an epoch.
   std::optional<Layout> layout;
   RegionMapChanges changes;
@@ -72,7 +72,7 @@ class TickAssembler {
   };
   struct PartialTick {
     TickShare sum;
- size_t share_count = 0;
+    size_t share_count = 0;
   };
 
   void verify_tick(const TickShare& tick, const PlannedMap& map) const;

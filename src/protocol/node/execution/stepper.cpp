@@ -5,7 +5,6 @@
 
 #include "partition/peers.h"
 
-
 namespace throng {
 namespace {
 

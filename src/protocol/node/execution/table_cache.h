@@ -36,8 +36,8 @@ class TableCache {
  private:
   struct Entry {
     uint64_t checksum = 0;
- /// Null while it is loading.
-   CongestionTablePointer table;
+    /// Null while it is loading.
+    CongestionTablePointer table;
   };
 
   Environment& environment_;

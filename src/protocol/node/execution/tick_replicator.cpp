@@ -29,9 +29,16 @@ EncodedTick encode_tick(const FrameHeader& header, ShardOutput& output) {
     encoded.frames.emplace_back(frame.replica, share_bytes(encode_frame(header, frame.records)));
     stored_bytes += encoded.frames.back().second->size();
   }
-  encoded.share = {{header.tick, {}, output.state, output.tally, output.candidate_count, output.ghost_count,
-                    output.ghost_bytes, stored_bytes},
-                   output.region_count, output.region_key_hash};
+  encoded.share = {{header.tick,
+                    {},
+                    output.state,
+                    output.tally,
+                    output.candidate_count,
+                    output.ghost_count,
+                    output.ghost_bytes,
+                    stored_bytes},
+                   output.region_count,
+                   output.region_key_hash};
   if (header.tick > 0 && is_congestion_sample_due(header.tick - 1))
     encoded.congestion_sums = output.congestion_sums.encode_sums();
   return encoded;
@@ -60,8 +67,7 @@ void TickReplicator::add_tick(Tick tick, EncodedTick encoded, bool is_urgent) {
     group.byte_count += frame->size();
     group.frames[replica].push_back(std::move(frame));
   }
-  if (is_urgent ||  group.byte_count >= kMaxGroupSize)
-    return send_group();
+  if (is_urgent || group.byte_count >= kMaxGroupSize) return send_group();
   sends_.set_interval(get_group_interval(addresses_.size()));
   sends_.request_call();
 }
