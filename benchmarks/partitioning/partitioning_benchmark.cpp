@@ -123,7 +123,7 @@ class Series {
       sums["bytes"] += output.ghost_bytes;
       const bool is_ghost_heavy = output.received_ghost_count > output.state.entity_count;
       Tick& heavy_ticks = ghost_heavy_ticks_[costs.size()];
-      heavy_ticks = is_ghost_heavy ? heavy_ticks + kLoadReportIntervalTicks : 0;
+      heavy_ticks = is_ghost_heavy ? heavy_ticks + kMinReportIntervalTicks : 0;
       sums["ghost_heavy"] += is_ghost_heavy ? 1 : 0;
       sums["idle"] += report.regions.empty() ? 1 : 0;
       sums["peers"] += peer_counts.emplace_back(inbox.size());
@@ -145,7 +145,7 @@ class Series {
             {"nodes_over_1", sums["ghost_heavy"]},
             {"ticks_over_1", std::ranges::max(ghost_heavy_ticks_)},
             {"idle_nodes", sums["idle"]},
-            {"cost_max_us", get_percentile(costs, 1) / (1000 * kLoadReportIntervalTicks)},
+            {"cost_max_us", get_percentile(costs, 1) / (1000 * kMinReportIntervalTicks)},
             {"peers_mean", sums["peers"] / static_cast<double>(costs.size())},
             {"peers_max", get_percentile(peer_counts, 1)}};
   }
@@ -174,7 +174,7 @@ void run_benchmark(const Model& model, ShardCluster& cluster, Tick tick_count, T
       tally.trapped_count += node.output.tally.trapped_count;
     }
     is_finished = model.is_finished(tick, tally);
-    if (tick % kLoadReportIntervalTicks != 0) continue;
+    if (tick % kMinReportIntervalTicks != 0) continue;
     series.add_sample(cluster, tick % print_interval == 0);
     for (const ShardCluster::Node& node : cluster.get_nodes()) {
       for (const RegionLoad& region : node.report.regions) weights[region.key] = region.weight;

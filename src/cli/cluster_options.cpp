@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "cli/number_options.h"
+#include "partition/region_map.h"
 #include "protocol/coordinator/term/run_submission.h"
 #include "runtime/local/local_cluster.h"
 
@@ -32,6 +33,9 @@ void add_cluster_run_options(CLI::App& command, RunOptions& options) {
       ->check(CLI::Range(1U, kNoIndex));
   add_integer_option(command, "--merge-threshold", options.merge_threshold,
                      "Sibling regions with fewer agents merge (default: a third of the split threshold)");
+  add_integer_option(command, "--round-ticks", options.round_ticks,
+                     "Ticks per exchange between the nodes (default: adapts to the load and the network)")
+      ->check(CLI::IsMember(kRoundTickCounts));
   // An empty group hides an option from --help.
   command.add_flag("--change-epoch-every-tick", options.changes_epoch_every_tick)->group("");
 }

@@ -1,6 +1,7 @@
 #include "partition/domain.h"
 
-#include "partition/peers.h"
+#include "partition/read_boxes.h"
+#include "world/driving_parameters.h"
 #include "world/narrow_sections.h"
 #include "world/placement_run.h"
 #include "world/road_footprint.h"
@@ -9,6 +10,8 @@
 
 namespace throng {
 namespace {
+
+static_assert(kTicksPerDecision % kMaxRoundTicks == 0, "every decision must follow an exchange");
 
 /// Covers the rounding of positions to millimetres.
 constexpr int32_t kMarginMm = 16;
@@ -61,17 +64,8 @@ class ModelDomain final : public Domain {
     RegionRanges ranges;
     if (is_within_half(key))
       ranges.vertical_read_box = bound_connectors(bounds.get_grown(kInteractionRangeMm));
-    const Box3 stepped_box = bounds.get_grown(reach_.max_displacement_mm);
-    if (!model_.is_near_lanes(stepped_box)) return ranges;
-    for (const Box3& lane : roads_.list_boxes(stepped_box))
-      ranges.lane_bounds = ranges.lane_bounds.get_union(lane.get_intersection(stepped_box));
-    ranges.vehicle_read_box = crossing_zones_.bound_reads(bounds);
-    if (!ranges.has_lanes()) return ranges;
-    ranges.pedestrian_read_box = crossing_zones_.bound_reads(ranges.lane_bounds);
-    // It also needs the vehicles that can read one of its pedestrians at the next tick.
-    ranges.vehicle_read_box =
-        ranges.vehicle_read_box.get_union(vehicle_zones_.bound_reads(ranges.lane_bounds))
-            .get_union(ranges.pedestrian_read_box.get_grown(reach_.max_wide_displacement_mm));
+    add_lane_ranges(bounds, ranges);
+    add_round_ranges(bounds, ranges);
     return ranges;
   }
 
@@ -107,6 +101,32 @@ class ModelDomain final : public Domain {
   }
 
  private:
+  void add_lane_ranges(const Box3& bounds, RegionRanges& ranges) const {
+    const Box3 stepped_box = bounds.get_grown(reach_.max_displacement_mm);
+    if (!model_.is_near_lanes(stepped_box)) return;
+    for (const Box3& lane : roads_.list_boxes(stepped_box))
+      ranges.lane_bounds = ranges.lane_bounds.get_union(lane.get_intersection(stepped_box));
+    ranges.vehicle_read_box = ranges.claim_read_box = crossing_zones_.bound_reads(bounds);
+    if (!ranges.has_lanes()) return;
+    ranges.pedestrian_read_box = crossing_zones_.bound_reads(ranges.lane_bounds);
+    ranges.claim_read_box = ranges.claim_read_box.get_union(
+        ranges.pedestrian_read_box.get_grown(reach_.max_wide_displacement_mm));
+    ranges.vehicle_read_box = ranges.claim_read_box.get_union(vehicle_zones_.bound_reads(ranges.lane_bounds));
+  }
+
+  void add_round_ranges(const Box3& bounds, RegionRanges& ranges) const {
+    const auto get_halo = [&] {
+      return get_stepped_boxes({.bounds = bounds, .ranges = ranges}, reach_, kMaxRoundTicks - 1);
+    };
+    const Box3 pedestrian_box = get_halo().pedestrian_box;
+    if (!model_.is_near_lanes(pedestrian_box.get_grown(reach_.max_displacement_mm))) return;
+    ranges.round_claim_read_box = crossing_zones_.bound_reads(pedestrian_box);
+    const Box3 traffic_box = get_halo().traffic_box;
+    if (traffic_box.is_empty()) return;
+    ranges.round_vehicle_read_box = vehicle_zones_.bound_reads(traffic_box);
+    ranges.round_pedestrian_read_box = crossing_zones_.bound_reads(traffic_box);
+  }
+
   bool is_on_level(uint32_t cell) const {
     return mesh_.surfaces[mesh_.cells[cell].surface].kind == Surface::Kind::kLevel;
   }

@@ -61,7 +61,10 @@ Bytes encode_load_report(const LoadReport& report) {
   append_varint(output, report.completed_cost);
   append_varint(output, report.busy_time_us);
   append_varint(output, report.entity_count);
+  append_varint(output, report.round_ticks);
   append_varint(output, report.received_ghost_count);
+  append_varint(output, report.halo_pedestrian_count);
+  append_varint(output, report.halo_traffic_count);
   append_varint(output, report.peer_count);
   append_varint(output, report.regions.size());
   for (const RegionLoad& region : report.regions) {
@@ -83,7 +86,10 @@ LoadReport decode_load_report(ByteSpan bytes) {
   LoadReport report = {NodeId(read_count(reader)), read_count(reader), reader.read_varint(),
                        reader.read_varint()};
   report.entity_count = reader.read_varint();
+  report.round_ticks = read_count(reader);
   report.received_ghost_count = reader.read_varint();
+  report.halo_pedestrian_count = reader.read_varint();
+  report.halo_traffic_count = reader.read_varint();
   report.peer_count = read_count(reader);
   for (uint64_t region_count = reader.read_varint(); region_count > 0; --region_count) {
     RegionLoad region = {reader.read_value<CellKey>(), read_count(reader), read_count(reader),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -9,9 +10,6 @@
 #include "partition/region_map.h"
 
 namespace throng {
-
-/// A node reports its load once in this many ticks.
-inline constexpr Tick kLoadReportIntervalTicks = 5;
 
 /// The counted work of one step of a region.
 struct StepWork {
@@ -39,7 +37,7 @@ struct RegionLoad {
   uint32_t weight = 0;
   /// The region's part of the ghosts that its last step read.
   uint32_t ghost_count = 0;
-  /// Counted work of one step; 0 before the region's first step.
+  /// Counted work of one step, with a part of the halo's; 0 before the region's first step.
   uint64_t cost = 0;
   /// Above the split threshold: the non-empty cells into which the region should split, sorted by key.
   std::vector<CellCount> proposed_cells;
@@ -56,12 +54,21 @@ struct LoadReport {
   uint64_t busy_time_us = 0;
   /// Sorted by key.
   std::vector<RegionLoad> regions;
-  /// The entities that the node owns, those that it received for `tick`, and the nodes that sent them.
   uint64_t entity_count = 0;
+  /// The length of the rounds that the remaining fields describe. All are zero until the node has completed
+  /// a round under the current map.
+  Tick round_ticks = 0;
+  /// Per tick: the entities that the node received, and those of its halo that it stepped.
   uint64_t received_ghost_count = 0;
+  uint64_t halo_pedestrian_count = 0;
+  uint64_t halo_traffic_count = 0;
+  /// The most senders of an exchange.
   uint32_t peer_count = 0;
 
-  bool is_ghost_heavy() const { return received_ghost_count > entity_count; }
+  uint64_t get_halo_count() const { return halo_pedestrian_count + halo_traffic_count; }
+  /// The bound on ghosts limits this to `entity_count`.
+  uint64_t get_foreign_count() const { return std::max(received_ghost_count, get_halo_count()); }
+  bool is_ghost_heavy() const { return get_foreign_count() > entity_count; }
   bool operator==(const LoadReport&) const = default;
 };
 
@@ -70,7 +77,7 @@ struct LoadBalance {
   /// A node's cost divided by its speed, relative to a perfect balance.
   double p95_load = 0;
   double max_load = 0;
-  /// Nodes that received more ghosts than they own entities.
+  /// Nodes that received or stepped, per tick, more entities of others than they own.
   uint32_t ghost_heavy_node_count = 0;
   /// The longest time for which one of them has done so; measure_balance leaves it zero.
   Tick ghost_heavy_ticks = 0;

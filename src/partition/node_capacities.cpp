@@ -55,7 +55,12 @@ double NodeCapacities::NodeRecord::get_capacity_limit(Tick tick) const {
 void NodeCapacities::add_report(const LoadReport& report) {
   NodeRecord& record = records_[report.node];
   record.estimator.add_report(report);
-  record.report = report;
+  const LoadReport previous = std::exchange(record.report, report);
+  if (report.round_ticks == 0) {
+    record.report.peer_count = previous.peer_count;
+    record.report.entity_count = previous.entity_count;
+    record.report.received_ghost_count = previous.get_foreign_count();
+  }
   record.report.regions.clear();
 }
 
@@ -68,7 +73,7 @@ void NodeCapacities::update_capacities(const NodeTable& table, Tick tick) {
   for (const PlannerNode& node : table.get_nodes()) {
     NodeRecord& record = records_[node.id];
     // A node without regions stops reporting.
-    if (record.report.tick + 2 * kLoadReportIntervalTicks <= tick) record.report = {};
+    if (record.report.tick + 2 * kMinReportIntervalTicks <= tick) record.report = {};
     record.ghost_heavy_ticks = record.report.is_ghost_heavy() ? record.ghost_heavy_ticks + elapsed_ticks : 0;
     ghost_heavy_ticks = std::max(ghost_heavy_ticks, record.ghost_heavy_ticks);
     if (record.report.completed_cost == 0) continue;

@@ -26,7 +26,7 @@ constexpr int32_t kAdaptiveMinSideMm = 4096;
 /// Over the cluster's threads, the most spawn points in a first region. They weigh little until their first
 /// births are reported, and meanwhile their owner holds up a large cluster of small nodes.
 constexpr uint64_t kInitialSpawnPointBudget = 4'000'000;
-constexpr Tick kPlanIntervalTicks = kLoadReportIntervalTicks;
+constexpr Tick kPlanIntervalTicks = kMinReportIntervalTicks;
 /// Each map is stored whole, and some node is slow to take over a moved region, so maps follow at an interval
 /// that grows with their size, unless the imbalance is severe.
 constexpr Tick kMinMapIntervalTicks = 10;
@@ -35,6 +35,8 @@ constexpr double kSevereImbalance = 1.5;
 /// The imbalance is a maximum over noisy speeds, so its usual value grows with the node count.
 constexpr double kSevereImbalancePerNode = 0.003;
 constexpr double kMaxSevereImbalance = 4.5;
+/// With kDrawnRoundTicks.
+constexpr Tick kMaxDrawnMapIntervalTicks = 40;
 
 }  // namespace
 
@@ -43,6 +45,7 @@ struct Planner::State {
   PlannerOptions options;
   RegionTree tree{domain};
   SplitRule split_rule;
+  MapIntervals intervals;
   /// As last given, and as a table.
   std::vector<PlannerNode> given_nodes;
   NodeTable node_table;
@@ -54,6 +57,8 @@ struct Planner::State {
   /// From the latest reports to the middle of the next map's lifetime.
   Tick forecast_ticks = 0;
   uint64_t random_counter = 0;
+  /// With kDrawnRoundTicks.
+  Tick forced_change_tick = 0;
 
   /// Returns whether the nodes differ from the previous ones.
   bool set_nodes(std::span<const PlannerNode> nodes) {
@@ -96,14 +101,14 @@ struct Planner::State {
     return (first.weight >= second.weight ? first : second).region.key;
   }
 
-  bool update_tree(Tick tick) {
+  bool update_tree(Tick tick, bool is_forced) {
     uint64_t population = 0;
     for (const Leaf& leaf : tree.get_leaves()) population += leaf.weight;
     update_split_rule(population);
     const uint32_t default_merge_threshold = std::max(1U, split_rule.threshold / kSplitToMergeRatio);
     TreeUpdate update = {tick, split_rule,
                          options.merge_threshold > 0 ? options.merge_threshold : default_merge_threshold};
-    if (options.is_change_forced) {
+    if (is_forced) {
       update.forced_split_key = draw_leaf_key();
       const CellKey key = draw_leaf_key();
       if (key != kRootKey && draw_index(2) == 0) update.forced_merge_key = get_parent_key(key);
@@ -178,7 +183,13 @@ struct Planner::State {
       regions.push_back(leaf.region);
     }
     map_tick = plan_tick;
-    map = std::make_shared<const RegionMap>(domain->get_bounds(), split_rule, std::move(regions));
+    if (options.round_ticks == kDrawnRoundTicks) {
+      intervals.round_ticks = kRoundTickCounts[draw_index(kRoundTickCounts.size())];
+      forced_change_tick = plan_tick + 1 + draw_index(kMaxDrawnMapIntervalTicks);
+    } else if (options.round_ticks != 0) {
+      intervals.round_ticks = options.round_ticks;
+    }
+    map = std::make_shared<const RegionMap>(domain->get_bounds(), split_rule, std::move(regions), intervals);
     return map;
   }
 
@@ -189,12 +200,19 @@ struct Planner::State {
   }
 };
 
+void check_round_ticks(Tick round_ticks) {
+  if (round_ticks != 0 && round_ticks != kDrawnRoundTicks &&
+      std::ranges::count(kRoundTickCounts, round_ticks) == 0)
+    throw InputError("round_ticks is {}, expected 1, 2, 5 or 10, or 0 to adapt it", round_ticks);
+}
+
 Planner::Planner(std::shared_ptr<const Domain> domain, PlannerOptions options)
     : state_(new State{std::move(domain), options}) {
   if (options.split_threshold > 0 && options.merge_threshold >= options.split_threshold) {
     throw InputError("the merge threshold ({}) must be below the split threshold ({})",
                      options.merge_threshold, options.split_threshold);
   }
+  check_round_ticks(options.round_ticks);
 }
 
 Planner::~Planner() = default;
@@ -238,7 +256,8 @@ const LoadBalance& Planner::get_balance() const {
 RegionMapPointer Planner::plan_next_map(std::span<const PlannerNode> nodes, Tick tick, Tick delay_ticks) {
   State& state = *state_;
   THRONG_CHECK(state.map != nullptr);
-  const bool is_forced = state.options.is_change_forced;
+  const bool is_forced = state.options.is_change_forced ||
+                         (state.options.round_ticks == kDrawnRoundTicks && tick >= state.forced_change_tick);
   const bool is_urgent = state.set_nodes(nodes) || is_forced;
   if (!is_urgent && (tick < state.plan_tick + kPlanIntervalTicks || !state.has_all_loads())) return nullptr;
   state.plan_tick = tick;
@@ -247,7 +266,7 @@ RegionMapPointer Planner::plan_next_map(std::span<const PlannerNode> nodes, Tick
       std::max<Tick>(kMinMapIntervalTicks, state.tree.get_leaves().size() / kRegionsPerIntervalTick);
   state.forecast_ticks = delay_ticks + interval_ticks / 2;
   if (!is_urgent && tick < state.map_tick + interval_ticks && !state.is_severely_imbalanced()) return nullptr;
-  const bool has_new_tree = state.has_all_loads() && state.update_tree(tick);
+  const bool has_new_tree = state.has_all_loads() && state.update_tree(tick, is_forced);
   const bool has_new_owners = state.update_owners();
   if (is_forced) state.force_moves();
   if (is_urgent) state.update_replicas();

@@ -10,6 +10,9 @@
 
 namespace throng {
 
+/// For tests: each map has a pseudo-random round length, and forced changes follow at such intervals.
+inline constexpr Tick kDrawnRoundTicks = kNoTick;
+
 struct PlannerOptions {
   /// Agents per region; 0 adapts to the population and the cluster.
   uint32_t split_threshold = 0;
@@ -17,7 +20,12 @@ struct PlannerOptions {
   uint32_t merge_threshold = 0;
   /// For tests: every plan_next_map splits, merges or moves pseudo-random regions, whatever the load.
   bool is_change_forced = false;
+  /// One of kRoundTickCounts, or kDrawnRoundTicks; 0 adapts to the load and the network.
+  Tick round_ticks = 0;
 };
+
+/// Throws InputError unless `round_ticks` is valid in PlannerOptions.
+void check_round_ticks(Tick round_ticks);
 
 /// Decides the region maps of one run. Any map is correct, so its state may be lost at any time: a new
 /// planner continues from a stored map. Deterministic, and not thread-safe.
@@ -26,7 +34,8 @@ struct PlannerOptions {
 /// UnavailableError). To add or drain a node, include or omit it.
 class Planner {
  public:
-  /// Throws InputError unless the merge threshold is below the split threshold.
+  /// Throws InputError unless the merge threshold is below the split threshold, and the round length is
+  /// valid.
   Planner(std::shared_ptr<const Domain> domain, PlannerOptions options);
   ~Planner();
 

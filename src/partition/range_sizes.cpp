@@ -121,7 +121,7 @@ double estimate_min_range_cost(const LoadReport& report) {
     if (region.cost == 0) return 0;
     cost += static_cast<double>(region.cost);
   }
-  const double ratio = static_cast<double>(report.received_ghost_count) /
+  const double ratio = static_cast<double>(report.get_foreign_count()) /
                        static_cast<double>(std::max<uint64_t>(report.entity_count, 1));
   return cost * std::min(ratio * ratio, kMaxGrowth);
 }

@@ -43,9 +43,14 @@ bool has_equal_shape(const Region& left, const Region& right) {
 }
 
 /// An inserted region has those that differ from their defaults, and a bit for each in the argument.
-constexpr Box3 RegionRanges::* kRangeBoxes[] = {&RegionRanges::lane_bounds, &RegionRanges::vehicle_read_box,
+constexpr Box3 RegionRanges::* kRangeBoxes[] = {&RegionRanges::lane_bounds,
+                                                &RegionRanges::vehicle_read_box,
                                                 &RegionRanges::vertical_read_box,
-                                                &RegionRanges::pedestrian_read_box};
+                                                &RegionRanges::pedestrian_read_box,
+                                                &RegionRanges::claim_read_box,
+                                                &RegionRanges::round_claim_read_box,
+                                                &RegionRanges::round_vehicle_read_box,
+                                                &RegionRanges::round_pedestrian_read_box};
 
 void append_shape(Bytes& output, const Region& region) {
   std::bitset<std::size(kRangeBoxes)> has_box;
@@ -67,10 +72,12 @@ Region read_shape(ByteReader& reader, std::bitset<std::size(kRangeBoxes)> has_bo
   return region;
 }
 
-uint64_t hash_map(const Box3& world_bounds, const SplitRule& split_rule, std::span<const Region> regions) {
+uint64_t hash_map(const Box3& world_bounds, const SplitRule& split_rule, const MapIntervals& intervals,
+                  std::span<const Region> regions) {
   static_assert(std::has_unique_object_representations_v<Region>);
   return compute_checksum(view_array_bytes(std::span(&world_bounds, 1))) +
          compute_checksum(view_array_bytes(std::span(&split_rule, 1))) +
+         compute_checksum(view_array_bytes(std::span(&intervals, 1))) +
          compute_checksum(view_array_bytes(regions));
 }
 
@@ -97,8 +104,12 @@ uint32_t SplitRule::compute_weight(uint64_t agent_count, uint64_t spawn_point_co
   return agent_count + std::min(spawn_point_count, idle_weight + kActiveSpawnPointsPerAgent * agent_count);
 }
 
-RegionMap::RegionMap(const Box3& world_bounds, SplitRule split_rule, std::vector<Region> regions)
-    : world_bounds_(world_bounds), split_rule_(split_rule), regions_(std::move(regions)) {
+RegionMap::RegionMap(const Box3& world_bounds, SplitRule split_rule, std::vector<Region> regions,
+                     MapIntervals intervals)
+    : world_bounds_(world_bounds),
+      split_rule_(split_rule),
+      intervals_(intervals),
+      regions_(std::move(regions)) {
   THRONG_CHECK(std::ranges::is_sorted(regions_, {}, &Region::key));
   std::vector<Box2> footprints;
   for (const Region& region : regions_) footprints.push_back(clip_footprint(region.bounds));
@@ -121,7 +132,9 @@ Bytes encode_region_map(const RegionMap& map, const RegionMap& base) {
   Bytes output;
   append_value(output, map.get_world_bounds());
   append_value(output, map.get_split_rule());
-  append_value(output, hash_map(map.get_world_bounds(), map.get_split_rule(), map.get_regions()));
+  append_value(output, map.get_intervals());
+  append_value(
+      output, hash_map(map.get_world_bounds(), map.get_split_rule(), map.get_intervals(), map.get_regions()));
   const auto end = map.get_regions().end();
   const auto base_end = base.get_regions().end();
   auto base_region = base.get_regions().begin();
@@ -152,6 +165,11 @@ RegionMapPointer decode_region_map(ByteSpan bytes, const RegionMap& base) {
   ByteReader reader(bytes);
   const auto world_bounds = reader.read_value<Box3>();
   const auto split_rule = reader.read_value<SplitRule>();
+  const auto intervals = reader.read_value<MapIntervals>();
+  if (std::ranges::count(kRoundTickCounts, intervals.round_ticks) == 0 || intervals.report_ticks == 0) {
+    throw CorruptDataError("region map has invalid intervals: round_ticks {}, report_ticks {}",
+                           intervals.round_ticks, intervals.report_ticks);
+  }
   const auto expected_hash = reader.read_value<uint64_t>();
   std::span<const Region> unread = base.get_regions();
   std::vector<Region> regions;
@@ -172,12 +190,12 @@ RegionMapPointer decode_region_map(ByteSpan bytes, const RegionMap& base) {
     if (operation == Operation::kInsert || operation == Operation::kReassign)
       read_nodes(reader, regions.back());
   }
-  if (hash_map(world_bounds, split_rule, regions) != expected_hash ||
+  if (hash_map(world_bounds, split_rule, intervals, regions) != expected_hash ||
       !std::ranges::is_sorted(regions, {}, &Region::key)) {
     throw CorruptDataError(
         "region map fails its checksum: it is damaged or was encoded against another base");
   }
-  return std::make_shared<const RegionMap>(world_bounds, split_rule, std::move(regions));
+  return std::make_shared<const RegionMap>(world_bounds, split_rule, std::move(regions), intervals);
 }
 
 RegionMapChanges count_map_changes(const RegionMap& before, const RegionMap& after) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -10,17 +11,25 @@
 
 namespace throng {
 
-/// What lanes and floors change about the entities that a region has and reads (partition/peers.h).
+/// What lanes and floors change about the entities that a region has and reads (partition/read_boxes.h).
 struct RegionRanges {
   /// Contains its vehicles, and its wide pedestrians before and after a step.
   Box3 lane_bounds = kEmptyBox;
-  /// Contains the vehicles and their spawn points that it reads beyond kInteractionRangeMm.
+  /// Contains the traffic that it reads beyond kInteractionRangeMm at a decision.
   Box3 vehicle_read_box = kEmptyBox;
   /// Contains the pedestrians above or below its bounds that it reads within kInteractionRangeMm.
   Box3 vertical_read_box = kEverywhere;
   /// Contains the pedestrians that its vehicles read. It is tighter than Reach::wide_pedestrian_range_mm away
   /// from the world's fastest road and longest narrow section.
   Box3 pedestrian_read_box = kEverywhere;
+  /// Contains the traffic that it needs beyond kInteractionRangeMm between decisions: what its pedestrians
+  /// read, and what can read one of them at the next tick.
+  Box3 claim_read_box = kEmptyBox;
+  /// In the longest round, these contain the traffic that the pedestrians of its halo read, and the traffic
+  /// and the pedestrians that the traffic of its halo reads at a decision.
+  Box3 round_claim_read_box = kEmptyBox;
+  Box3 round_vehicle_read_box = kEmptyBox;
+  Box3 round_pedestrian_read_box = kEmptyBox;
 
   bool has_lanes() const { return !lane_bounds.is_empty(); }
   bool operator==(const RegionRanges&) const = default;
@@ -59,6 +68,22 @@ struct SplitRule {
   bool operator==(const SplitRule&) const = default;
 };
 
+/// The lengths of a round. Each divides the interval of the traffic's decisions, so every decision follows an
+/// exchange.
+inline constexpr std::array<Tick, 4> kRoundTickCounts = {1, 2, 5, 10};
+inline constexpr Tick kMaxRoundTicks = kRoundTickCounts.back();
+inline constexpr Tick kMinReportIntervalTicks = 5;
+
+/// When the nodes communicate under a map.
+struct MapIntervals {
+  /// They exchange entities at the multiples of this tick count, and at the map's first tick.
+  Tick round_ticks = 1;
+  /// They report their load at the multiples of this one.
+  Tick report_ticks = kMinReportIntervalTicks;
+
+  bool operator==(const MapIntervals&) const = default;
+};
+
 /// An immutable partition of the world. Cells in which no entity can be are omitted. The epoch and the first
 /// tick of a map are its user's concern.
 class RegionMap {
@@ -66,10 +91,12 @@ class RegionMap {
   /// A map without regions: the base against which a whole map is encoded.
   RegionMap() = default;
   /// `regions` are sorted by key and disjoint; `world_bounds` defines the root cell.
-  RegionMap(const Box3& world_bounds, SplitRule split_rule, std::vector<Region> regions);
+  RegionMap(const Box3& world_bounds, SplitRule split_rule, std::vector<Region> regions,
+            MapIntervals intervals = {});
 
   const Box3& get_world_bounds() const { return world_bounds_; }
   const SplitRule& get_split_rule() const { return split_rule_; }
+  const MapIntervals& get_intervals() const { return intervals_; }
   const std::vector<Region>& get_regions() const { return regions_; }
 
   /// The region with `key`, or null.
@@ -80,12 +107,13 @@ class RegionMap {
 
   bool operator==(const RegionMap& other) const {
     return world_bounds_ == other.world_bounds_ && split_rule_ == other.split_rule_ &&
-           regions_ == other.regions_;
+           intervals_ == other.intervals_ && regions_ == other.regions_;
   }
 
  private:
   Box3 world_bounds_;
   SplitRule split_rule_;
+  MapIntervals intervals_;
   std::vector<Region> regions_;
   /// The nodes of a BoxTree over the footprints of the regions.
   std::vector<Box2> tree_nodes_;

@@ -62,6 +62,8 @@ struct RunOptions {
   bool has_run_directory = false;
   /// The run does not start before this many nodes have registered.
   uint32_t min_node_count = 0;
+  /// PlannerOptions::round_ticks.
+  Tick round_ticks = 0;
 };
 
 /// A fork shares the ticks up to `tick` with its parent.

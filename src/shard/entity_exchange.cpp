@@ -38,21 +38,42 @@ Box3 exclude_box(const Box3& box, const Box3& obstacle) {
 }  // namespace
 
 EntityExchange::EntityExchange(NodeId node, const Reach& reach, const RegionSet& sources,
-                               const RegionSet& targets)
-    : node_(node), reach_(reach), batch_inputs_(targets.batches.size()) {
-  for (uint32_t batch = 0; batch < targets.batches.size(); ++batch)
-    target_batches_.resize(targets.batches[batch].end, batch);
-  std::map<NodeId, std::vector<Input>> receivers;
+                               const RegionSet& targets, ExchangeKind kind)
+    : node_(node),
+      reach_(reach),
+      batch_inputs_(targets.batches.size()),
+      halo_inputs_(targets.halo.batches.size()) {
+  Linker linker = {targets, kind, list_local_targets(targets, kind.has_decision)};
   for (const RegionBatch& batch : sources.batches) {
     producers_.emplace_back();
     for (uint32_t source = batch.begin; source < batch.end; ++source)
-      link_source(sources.regions[source], targets, receivers);
+      link_source(sources.regions[source], linker);
   }
-  for (auto& [peer, inputs] : receivers) {
+  for (auto& [peer, inputs] : linker.receivers) {
     peers_.receivers.push_back(peer);
     receiver_inputs_.push_back(std::move(inputs));
   }
-  link_senders(*sources.map, targets);
+  kind.has_peers ? link_senders(*sources.map, linker) : link_halo(sources.halo, linker);
+}
+
+std::vector<EntityExchange::LocalTarget> EntityExchange::list_local_targets(const RegionSet& targets,
+                                                                            bool has_decision) {
+  std::vector<LocalTarget> local_targets;
+  for (size_t batch = 0; batch < targets.batches.size(); ++batch) {
+    for (uint32_t index = targets.batches[batch].begin; index < targets.batches[batch].end; ++index) {
+      local_targets.push_back(
+          {get_target_boxes(targets.regions[index], reach_, {0, has_decision}), &batch_inputs_[batch]});
+    }
+  }
+  const Halo& halo = targets.halo;
+  for (size_t batch = 0; batch < halo.batches.size(); ++batch) {
+    for (uint32_t index = halo.batches[batch].begin; index < halo.batches[batch].end; ++index) {
+      const HaloRegion& part = halo.regions[index];
+      local_targets.push_back(
+          {get_halo_target_boxes(*part.region, part.stepped, reach_, has_decision), &halo_inputs_[batch]});
+    }
+  }
+  return local_targets;
 }
 
 uint32_t EntityExchange::link_last_producer(std::vector<Input>& inputs) {
@@ -62,47 +83,87 @@ uint32_t EntityExchange::link_last_producer(std::vector<Input>& inputs) {
   return inputs.back().link;
 }
 
-void EntityExchange::link_source(const Region& region, const RegionSet& targets,
-                                 std::map<NodeId, std::vector<Input>>& receivers) {
-  Source& source = sources_.emplace_back(Source{&region, targets.find_same_region(region)});
+void EntityExchange::link_source(const Region& region, Linker& linker) {
+  const RegionSet& targets = linker.targets;
+  Source& source = sources_.emplace_back(
+      Source{&region, get_source_boxes(region, reach_), targets.find_same_region(region)});
   if (source.successor != kNoIndex) source.interior = region.bounds;
+  const auto link_target = [&](const TargetBoxes& boxes, std::vector<Input>& inputs, bool is_copy) {
+    const uint32_t transfer = link_last_producer(inputs);
+    source.router.add_target(boxes, source.boxes, reach_, transfer, is_copy);
+    if (source.successor != kNoIndex && &inputs == linker.local_targets[source.successor].inputs) {
+      source.successor_transfer = transfer;
+      return;
+    }
+    for (const Box3& box : boxes.get_boxes(RangeClass::kNarrow).list_boxes())
+      source.interior = exclude_box(source.interior, box);
+  };
   const std::vector<Region>& regions = targets.map->get_regions();
-  std::vector<uint32_t> indices = find_target_regions(region, *targets.map, reach_);
+  const ReadScope scope = linker.kind.has_peers ? get_exchange_scope(*targets.map, linker.kind.has_decision)
+                                                : ReadScope{0, false};
+  std::vector<uint32_t> indices = find_target_regions(region, *targets.map, reach_, scope);
   std::ranges::stable_sort(indices, {}, [&](uint32_t index) { return regions[index].owner; });
   for (const uint32_t index : indices) {
     const Region& target = regions[index];
-    const uint32_t batch = target.owner == node_ ? target_batches_[targets.find_index(target.key)] : kNoIndex;
-    const uint32_t transfer =
-        link_last_producer(batch != kNoIndex ? batch_inputs_[batch] : receivers[target.owner]);
-    producers_.back().has_receivers |= batch == kNoIndex;
-    source.router.add_target(target, &region, reach_, transfer);
-    if (source.successor != kNoIndex && batch == target_batches_[source.successor]) {
-      source.successor_transfer = transfer;
-    } else {
-      for (const Box3& box : get_read_boxes(target, RangeClass::kNarrow, reach_).list_boxes())
-        source.interior = exclude_box(source.interior, box);
+    if (target.owner == node_) {
+      const LocalTarget& local = linker.local_targets[targets.find_index(target.key)];
+      if (local.boxes.intersects(source.boxes)) link_target(local.boxes, *local.inputs, false);
+    } else if (linker.kind.has_peers) {
+      producers_.back().has_receivers = true;
+      link_target(get_target_boxes(target, reach_, scope), linker.receivers[target.owner], false);
     }
+  }
+  for (const LocalTarget& halo : std::span(linker.local_targets).subspan(targets.regions.size())) {
+    if (halo.boxes.intersects(source.boxes)) link_target(halo.boxes, *halo.inputs, linker.kind.has_peers);
   }
 }
 
-void EntityExchange::link_senders(const RegionMap& source_map, const RegionSet& targets) {
-  std::map<NodeId, std::vector<uint32_t>> senders;
-  for (uint32_t target = 0; target < targets.regions.size(); ++target) {
-    for (const uint32_t index : find_source_regions(source_map, targets.regions[target], reach_)) {
-      const NodeId peer = source_map.get_regions()[index].owner;
-      if (peer != node_ && (senders[peer].empty() || senders[peer].back() != target))
-        senders[peer].push_back(target);
+void EntityExchange::link_senders(const RegionMap& source_map, const Linker& linker) {
+  const ReadScope scope = get_exchange_scope(*linker.targets.map, linker.kind.has_decision);
+  std::map<NodeId, std::vector<const LocalTarget*>> senders;
+  for (const Region& target : linker.targets.regions) {
+    for (const uint32_t index :
+         find_source_regions(source_map, get_target_boxes(target, reach_, scope), reach_))
+      senders.try_emplace(source_map.get_regions()[index].owner);
+  }
+  senders.erase(node_);
+  for (const LocalTarget& target : linker.local_targets) {
+    for (const uint32_t index : find_source_regions(source_map, target.boxes, reach_)) {
+      const auto sender = senders.find(source_map.get_regions()[index].owner);
+      if (sender != senders.end() && (sender->second.empty() || sender->second.back() != &target))
+        sender->second.push_back(&target);
     }
   }
-  for (const auto& [peer, peer_targets] : senders) {
+  for (const auto& [peer, targets] : senders) {
     peers_.senders.push_back(peer);
-    producers_.emplace_back();
-    EntityRouter& router = sender_routers_.emplace_back();
-    for (const uint32_t target : peer_targets) {
-      router.add_target(targets.regions[target], nullptr, reach_,
-                        link_last_producer(batch_inputs_[target_batches_[target]]));
-    }
+    add_foreign_producer(kAnySource, targets);
   }
+}
+
+void EntityExchange::link_halo(const Halo& halo, const Linker& linker) {
+  for (const HaloBatch& batch : halo.batches) {
+    SteppedBoxes stepped;
+    std::vector<SourceBoxes> sources;
+    for (uint32_t index = batch.begin; index < batch.end; ++index) {
+      stepped = stepped.get_union(halo.regions[index].stepped);
+      sources.push_back(get_source_boxes(halo.regions[index].stepped, reach_));
+    }
+    const SourceBoxes all_sources = get_source_boxes(stepped, reach_);
+    std::vector<const LocalTarget*> targets;
+    for (const LocalTarget& target : linker.local_targets) {
+      const auto is_linked = [&](const SourceBoxes& source) { return target.boxes.intersects(source); };
+      if (is_linked(all_sources) && std::ranges::any_of(sources, is_linked)) targets.push_back(&target);
+    }
+    add_foreign_producer(all_sources, targets);
+  }
+}
+
+void EntityExchange::add_foreign_producer(const SourceBoxes& boxes,
+                                          std::span<const LocalTarget* const> targets) {
+  producers_.emplace_back();
+  EntityRouter& router = foreign_routers_.emplace_back();
+  for (const LocalTarget* const target : targets)
+    router.add_target(target->boxes, boxes, reach_, link_last_producer(*target->inputs));
 }
 
 void EntityExchange::route_source(size_t source_index, const SourceEntities& input,
@@ -135,8 +196,7 @@ void EntityExchange::route_source(size_t source_index, const SourceEntities& inp
 }
 
 bool EntityExchange::is_within_reach(size_t source, const Entity& entity) const {
-  return get_reachable_box(*sources_[source].region, get_range_class(entity), reach_)
-      .contains(entity.position);
+  return sources_[source].boxes[static_cast<size_t>(get_range_class(entity))].contains(entity.position);
 }
 
 void EntityExchange::route_movers(size_t source_index, const EntityRouter::Delivery& movers) const {
@@ -157,9 +217,9 @@ void EntityExchange::route_movers(size_t source_index, const EntityRouter::Deliv
   }
 }
 
-void EntityExchange::route_received_entities(size_t sender, std::span<const Entity> entities,
-                                             EntityTransferBuilder& transfers) const {
-  sender_routers_[sender].deliver_entities({entities, std::nullopt, transfers});
+void EntityExchange::route_foreign_entities(size_t foreign_producer, std::span<const Entity> entities,
+                                            EntityTransferBuilder& transfers) const {
+  foreign_routers_[foreign_producer].deliver_entities({entities, std::nullopt, transfers});
 }
 
 }  // namespace throng

@@ -37,27 +37,34 @@ Box3 EntityRouter::ReadArea::compute_box(const KnownVehicles& vehicles) const {
   return near_vehicles.get_intersection(box);
 }
 
-void EntityRouter::add_target(const Region& region, const Region* source, const Reach& reach,
-                              uint32_t transfer) {
-  for (const RangeClass range_class : kRangeClasses) {
-    std::vector<Destination>& destinations = destinations_[static_cast<size_t>(range_class)];
-    const Box3 origin = source != nullptr ? get_reachable_box(*source, range_class, reach) : kEverywhere;
-    const auto add_area = [&](const Box3& box, int32_t vehicle_range_mm) {
-      if (!box.intersects(origin)) return;
+void EntityRouter::add_target(const TargetBoxes& target, const SourceBoxes& source, const Reach& reach,
+                              uint32_t transfer, bool is_copy) {
+  for (size_t index = 0; index < kRangeClassCount; ++index) {
+    std::vector<Destination>& destinations = destinations_[index];
+    const ReadBoxes& boxes = target.classes[index];
+    const auto add_area = [&](const ReadArea& area) {
+      if (!area.box.intersects(source[index])) return;
       if (destinations.empty() || destinations.back().transfer != transfer)
-        destinations.push_back({transfer});
-      Destination& destination = destinations.back();
-      destination.read_areas.push_back(
-          {box, vehicle_range_mm, get_reachable_box(region, RangeClass::kVehicle, reach)});
-      destination.bounds = destination.bounds.get_union(box);
-      if (destination.owned_boxes.empty() || destination.owned_boxes.back() != region.bounds)
-        destination.owned_boxes.push_back(region.bounds);
+        destinations.push_back({transfer, is_copy});
+      destinations.back().add_area(area, source[index].get_union(source.front()));
     };
-    const ReadBoxes boxes = get_read_boxes(region, range_class, reach);
-    add_area(boxes.near_box, 0);
-    add_area(boxes.vertical_box, 0);
-    add_area(boxes.lane_box, get_approach_range(reach));
+    add_area({boxes.near_box});
+    add_area({boxes.vertical_box});
+    add_area({boxes.lane_box, get_approach_range(reach), target.lane_reader_box});
+    if (boxes.owned_box.intersects(source[index])) destinations.back().owned_boxes.push_back(boxes.owned_box);
   }
+}
+
+void EntityRouter::Destination::add_area(ReadArea area, const Box3& source_box) {
+  area.box = area.box.get_intersection(source_box);
+  bounds = bounds.get_union(area.box);
+  // The deep bands of a round overlap, and most of them cover all that a small source has.
+  const auto covers = [](const ReadArea& outer, const ReadArea& inner) {
+    return outer.vehicle_range_mm == 0 && outer.box.get_union(inner.box) == outer.box;
+  };
+  if (std::ranges::any_of(read_areas, [&](const ReadArea& other) { return covers(other, area); })) return;
+  std::erase_if(read_areas, [&](const ReadArea& other) { return covers(area, other); });
+  read_areas.push_back(area);
 }
 
 size_t EntityRouter::deliver_selection(const Delivery& delivery, const ClassPositions& selected) const {
@@ -124,7 +131,7 @@ size_t EntityRouter::fill_transfer(const Delivery& delivery, const PositionColum
       *ghost++ = delivery.entities[index];
     }
   }
-  return scratch.owned.row_count;
+  return destination.is_copy ? 0 : scratch.owned.row_count;
 }
 
 }  // namespace throng

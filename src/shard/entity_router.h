@@ -26,11 +26,13 @@ class EntityRouter {
     uint32_t excluded_transfer = kNoIndex;
   };
 
-  /// The routed entities come out of `source`, or out of any region if it is null. The targets of one
-  /// transfer are added consecutively.
-  void add_target(const Region& region, const Region* source, const Reach& reach, uint32_t transfer);
+  /// The routed entities come out of `source`. The targets of one transfer are added consecutively. With
+  /// `is_copy`, another target also owns what this one owns.
+  void add_target(const TargetBoxes& target, const SourceBoxes& source, const Reach& reach, uint32_t transfer,
+                  bool is_copy = false);
 
-  /// Delivers the `selected` ones of the entities, or all of them. Returns how many became arrivals.
+  /// Delivers the `selected` ones of the entities, or all of them. Returns how many became arrivals, not
+  /// counting copies.
   size_t deliver_selection(const Delivery& delivery, const ClassPositions& selected) const;
   size_t deliver_entities(const Delivery& delivery) const;
 
@@ -45,7 +47,10 @@ class EntityRouter {
   };
   /// What one transfer receives of one RangeClass.
   struct Destination {
+    void add_area(ReadArea area, const Box3& source_box);
+
     uint32_t transfer = 0;
+    bool is_copy = false;
     std::vector<Box3> owned_boxes;
     std::vector<ReadArea> read_areas;
     /// Contains the read areas.

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "partition/peers.h"
+#include "partition/read_boxes.h"
 
 // Box tests of many entities in vector code.
 

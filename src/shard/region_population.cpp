@@ -7,16 +7,18 @@
 #include "model/vehicle/vehicle.h"
 #include "partition/domain.h"
 #include "shard/entity_router.h"
+#include "world/driving_parameters.h"
 
 namespace throng {
 namespace {
 
 /// One transfer for each of `regions`.
-std::vector<EntityTransfer> route_entities(std::span<const Region> regions, const Reach& reach,
+std::vector<EntityTransfer> route_entities(std::span<const Region> regions, const Reach& reach, Tick tick,
                                            std::span<const Entity> entities, const KnownVehicles& vehicles) {
   EntityRouter router;
   for (uint32_t index = 0; index < regions.size(); ++index)
-    router.add_target(regions[index], nullptr, reach, index);
+    router.add_target(get_target_boxes(regions[index], reach, {0, is_decision_tick(tick)}), kAnySource, reach,
+                      index);
   EntityTransferBuilder transfers;
   router.deliver_entities({entities, vehicles, transfers});
   return transfers.take_transfers(regions.size());
@@ -29,11 +31,12 @@ struct PreviousState {
   std::map<NodeId, std::vector<Point3>> vehicle_positions;
 };
 
-PreviousState locate_wide_entities(std::span<const Region> regions, const Reach& reach,
+PreviousState locate_wide_entities(std::span<const Region> regions, const Reach& reach, Tick tick,
                                    std::span<const Entity> entities) {
   std::vector<Entity> wide_entities;
   std::ranges::copy_if(entities, std::back_inserter(wide_entities), &Entity::is_wide);
-  const std::vector<EntityTransfer> transfers = route_entities(regions, reach, wide_entities, std::nullopt);
+  const std::vector<EntityTransfer> transfers =
+      route_entities(regions, reach, tick, wide_entities, std::nullopt);
   PreviousState state;
   for (size_t index = 0; index < regions.size(); ++index) {
     const Region& region = regions[index];
@@ -69,7 +72,7 @@ std::vector<RegionPopulation> count_region_populations(const Layout& layout, Tic
   std::vector<NodeId> owners(entities.size());
   for (size_t index = 0; index < entities.size(); ++index)
     original_ids[index] = std::exchange(entities[index].id, index);
-  const std::vector<EntityTransfer> transfers = route_entities(regions, reach, entities, std::nullopt);
+  const std::vector<EntityTransfer> transfers = route_entities(regions, reach, tick, entities, std::nullopt);
   std::vector<RegionPopulation> populations(regions.size());
   for (size_t index = 0; index < regions.size(); ++index) {
     const std::span<const Entity> owned = transfers[index].arrivals.entities;
@@ -78,7 +81,7 @@ std::vector<RegionPopulation> count_region_populations(const Layout& layout, Tic
   }
 
   // After a step, a sender omits the pedestrians on lanes that are far from the vehicles that it knows.
-  PreviousState previous = locate_wide_entities(regions, reach, previous_entities);
+  PreviousState previous = locate_wide_entities(regions, reach, tick - 1, previous_entities);
   for (size_t index = 0; index < regions.size(); ++index) {
     std::map<NodeId, std::vector<Entity>> candidates;
     for (const Entity& entity : transfers[index].ghosts.entities) {
@@ -91,7 +94,7 @@ std::vector<RegionPopulation> count_region_populations(const Layout& layout, Tic
       const KnownVehicles vehicles =
           tick == 0 ? KnownVehicles() : KnownVehicles(previous.vehicle_positions[sender]);
       populations[index].ghost_count +=
-          route_entities({&regions[index], 1}, reach, agents, vehicles).front().ghosts.entities.size();
+          route_entities({&regions[index], 1}, reach, tick, agents, vehicles).front().ghosts.entities.size();
     }
   }
   return populations;

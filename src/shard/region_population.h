@@ -10,7 +10,7 @@ namespace throng {
 
 struct RegionPopulation {
   uint64_t agent_count = 0;
-  /// The agents of other nodes that the exchange delivers for the region.
+  /// The agents of other nodes that an exchange in every tick delivers for the region.
   uint64_t ghost_count = 0;
 };
 

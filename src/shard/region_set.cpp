@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxBatchEntityCount = 12288;
 constexpr size_t kMaxBatchRegionCount = 48;
 constexpr size_t kMinBatchesPerThread = 4;
+/// A halo is not divided further than this, however small the own batches are.
+constexpr size_t kMinHaloBatchEntityCount = 1024;
 
 }  // namespace
 
@@ -53,6 +55,12 @@ void RegionSet::divide_into_batches(const EntityCounts& entity_counts, size_t th
     batches.back().end = index + 1;
     batches.back().entity_count += counts[index];
   }
+}
+
+void RegionSet::add_halo(const Reach& reach) {
+  size_t max_entity_count = kMinHaloBatchEntityCount;
+  for (const RegionBatch& batch : batches) max_entity_count = std::max(max_entity_count, batch.entity_count);
+  halo = Halo(*map, regions, reach, max_entity_count);
 }
 
 }  // namespace throng

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "shard/halo.h"
 #include "shard/region_state.h"
 
 namespace throng {
@@ -21,10 +22,10 @@ struct RegionBatch {
 /// The entity count of some regions at a recent tick.
 using EntityCounts = std::map<CellKey, size_t>;
 
-/// The regions that one node owns under one map, in key order, and their division into batches. Only the
-/// states change.
+/// The regions that one node owns under one map, in key order, their division into batches, and their halo.
+/// Only the states change.
 struct RegionSet {
-  /// Without batches. The regions that `previous` has too share its states.
+  /// Without batches and halo. The regions that `previous` has too share its states.
   RegionSet(RegionMapPointer region_map, NodeId node, const RegionSet* previous = nullptr);
 
   /// The index of the region with `key`, or kNoIndex.
@@ -33,12 +34,15 @@ struct RegionSet {
   uint32_t find_same_region(const Region& region) const;
 
   void divide_into_batches(const EntityCounts& entity_counts, size_t thread_count);
+  /// Requires the batches.
+  void add_halo(const Reach& reach);
 
   RegionMapPointer map;
   std::vector<Region> regions;
   std::vector<std::shared_ptr<RegionState>> states;
   /// They cover the regions in order.
   std::vector<RegionBatch> batches;
+  Halo halo;
 };
 
 }  // namespace throng

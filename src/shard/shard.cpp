@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <mutex>
 #include <utility>
 
 #include "shard/early_messages.h"
 #include "shard/tick_schedule.h"
+#include "world/driving_parameters.h"
 
 namespace throng {
 
@@ -20,7 +22,9 @@ struct Shard::State {
   /// The index in `ticks` of the first open tick.
   size_t first_open_index = 0;
   Tick sent_tick_count = 0;
-  uint64_t completed_cost = 0;
+  LoadMeter load_meter;
+  /// Those whose sources and targets are the targets of the last open tick.
+  std::map<ExchangeKind, std::shared_ptr<const TickPlan>> steady_plans;
   /// The first tick of the current map, until its batches have been formed from known entity counts.
   std::optional<Tick> estimated_tick;
   /// Of the first tick's sources, for use until a tick has finished.
@@ -50,8 +54,29 @@ struct Shard::State {
       first_entity_counts[sources->regions[index].key] = sources->states[index]->entities.size();
     sources->divide_into_batches(first_entity_counts, context.pool.get_thread_count());
     sent_tick_count = tick;
-    open_tick(tick, kind,
-              std::make_shared<const TickPlan>(context, sources, choose_targets(tick, sources, map)));
+    const std::shared_ptr<const RegionSet> targets = make_targets(map, *sources, first_entity_counts);
+    if (map != sources->map) estimated_tick = tick;
+    open_tick(tick, kind, make_plan(sources, targets, {true, is_decision_tick(tick)}));
+  }
+
+  std::shared_ptr<const RegionSet> make_targets(const RegionMapPointer& map, const RegionSet& sources,
+                                                const EntityCounts& entity_counts) const {
+    const auto targets = std::make_shared<RegionSet>(map, context.node, &sources);
+    targets->divide_into_batches(entity_counts, context.pool.get_thread_count());
+    targets->add_halo(context.model.get_reach());
+    return targets;
+  }
+
+  std::shared_ptr<const TickPlan> make_plan(const std::shared_ptr<const RegionSet>& sources,
+                                            const std::shared_ptr<const RegionSet>& targets,
+                                            ExchangeKind kind) {
+    if (sources != targets) {
+      steady_plans.clear();
+      return std::make_shared<const TickPlan>(context, sources, targets, kind);
+    }
+    std::shared_ptr<const TickPlan>& plan = steady_plans[kind];
+    if (!plan) plan = std::make_shared<const TickPlan>(context, sources, targets, kind);
+    return plan;
   }
 
   /// Returns `sources` itself while the map and the batches stay.
@@ -65,17 +90,19 @@ struct Shard::State {
     } else {
       return sources;
     }
-    const auto targets = std::make_shared<RegionSet>(map, context.node, sources.get());
-    targets->divide_into_batches(finished != nullptr ? finished->count_entities() : first_entity_counts,
-                                 context.pool.get_thread_count());
+    const std::shared_ptr<const RegionSet> targets =
+        make_targets(map, *sources, finished != nullptr ? finished->count_entities() : first_entity_counts);
     return map == sources->map && targets->batches == sources->batches ? sources : targets;
   }
 
   void take_output(std::vector<ShardOutput>& outputs) {
     TickSchedule& schedule = ticks[first_open_index];
     ShardOutput& output = outputs.emplace_back(schedule.take_output(context.pool.get_thread_count()));
-    completed_cost += schedule.get_computation().get_cost();
-    if (output.load) output.load->completed_cost = std::exchange(completed_cost, 0);
+    const TickPlan& plan = *schedule.get_computation().get_plan();
+    load_meter.add_tick(output.tick, schedule.get_computation().get_load(),
+                        plan.targets->map->get_intervals().round_ticks,
+                        first_open_index == 0 || plan.sources->map != plan.targets->map);
+    if (output.load) load_meter.complete_report(*output.load);
     const std::lock_guard lock(mutex);
     if (std::exchange(first_open_index, 1) == 1) ticks.pop_front();
   }
@@ -111,11 +138,11 @@ void Shard::begin_next_tick(const RegionMapPointer& map, CongestionTablePointer 
   THRONG_CHECK(!state.ticks.empty());
   const TickComputation& previous = state.ticks.back().get_computation();
   const Tick tick = previous.get_tick() + 1;
-  std::shared_ptr<const TickPlan> plan = previous.get_plan();
-  const std::shared_ptr<const RegionSet> targets = state.choose_targets(tick, plan->targets, map);
-  if (plan->sources != plan->targets || targets != plan->targets)
-    plan = std::make_shared<const TickPlan>(state.context, plan->targets, targets);
-  state.open_tick(tick, TickComputation::Kind::kStepped, plan, std::move(table));
+  const std::shared_ptr<const RegionSet> sources = previous.get_plan()->targets;
+  const ExchangeKind kind = {map != sources->map || tick % map->get_intervals().round_ticks == 0,
+                             is_decision_tick(tick)};
+  state.open_tick(tick, TickComputation::Kind::kStepped,
+                  state.make_plan(sources, state.choose_targets(tick, sources, map), kind), std::move(table));
 }
 
 ShardProgress Shard::wait_for_progress() {

@@ -13,8 +13,8 @@
 
 namespace throng {
 
-/// The entities that one node sends to another in one tick, even if there are none. Each is a delta against
-/// the previous tick's, so it must be delivered to the same generation.
+/// The entities that one node sends to another in one exchange, even if there are none. Each is a delta
+/// against the previous one, so it must be delivered to the same generation.
 struct PeerMessage {
   Tick tick = 0;
   /// The receiver of an outgoing message, or the sender of an incoming one.
@@ -46,9 +46,11 @@ struct ShardOutput {
   /// Entities received from peers, and the number of those peers.
   uint64_t received_ghost_count = 0;
   uint32_t sender_count = 0;
+  /// Steps of other nodes' entities.
+  uint64_t halo_step_count = 0;
   /// The wall time of the tick's tasks on the pool's workers, divided by their number.
   std::chrono::nanoseconds worker_time{};
-  /// At each multiple of kLoadReportIntervalTicks; its busy time is left zero.
+  /// At each multiple of MapIntervals::report_ticks; its busy time is left zero.
   std::optional<LoadReport> load;
 };
 
@@ -72,8 +74,9 @@ struct LoadedRegion {
 /// One node's regions during one generation. The first tick is an initial or a restored one. Several ticks
 /// may be open: there is no barrier between them, and each batch of regions steps as soon as its own
 /// neighbours allow, so that the regions far from a slow peer run ahead of those near it
-/// (journal/committed-step.md). One thread calls the begin_* methods and wait_for_progress; the others are
-/// thread-safe. After an exception the shard can only be destroyed.
+/// (journal/committed-step.md). Only the first tick of a round has messages. One thread calls the begin_*
+/// methods and wait_for_progress; the others are thread-safe. After an exception the shard can only be
+/// destroyed.
 class Shard {
  public:
   /// `model` and `pool` must outlive the shard.

@@ -17,6 +17,8 @@ struct BatchScratch {
   StepWorkspace workspace;
   std::vector<Entity> owned;
   std::vector<Entity> ghosts;
+  std::vector<Entity> halo_stepped;
+  std::vector<Entity> halo_read;
   StepOutput output;
   EntityTransferBuilder transfers;
   std::vector<uint32_t> removed_indices;
@@ -51,13 +53,16 @@ void append_record(std::vector<ReplicaRecords>& frames, NodeId replica, Record r
   frame->records.push_back(std::move(record));
 }
 
-/// One stream for each of `peers`, which continues the one with the same peer in `previous_streams`.
-template <typename Stream>
-void continue_streams(std::span<const NodeId> previous_peers, const std::vector<Stream>& previous_streams,
-                      std::span<const NodeId> peers, std::vector<Stream>& streams) {
-  for (size_t index = 0; index < peers.size(); ++index) {
-    const uint32_t previous_index = find_peer_index(previous_peers, peers[index]);
-    if (previous_index != kNoIndex) streams[index].state = previous_streams[previous_index].state;
+/// One stream for each of `peers`, with its state in `states`. A new map ends the streams of other nodes.
+template <typename State, typename Stream>
+void continue_streams(std::span<const NodeId> peers, bool starts_map,
+                      std::map<NodeId, std::shared_ptr<State>>& states, std::vector<Stream>& streams) {
+  if (starts_map)
+    std::erase_if(states, [&](const auto& entry) { return find_peer_index(peers, entry.first) == kNoIndex; });
+  for (const NodeId peer : peers) {
+    std::shared_ptr<State>& state = states[peer];
+    if (!state) state = std::make_shared<State>();
+    streams.push_back({state});
   }
 }
 
@@ -69,10 +74,11 @@ uint32_t find_peer_index(std::span<const NodeId> peers, NodeId peer) {
 }
 
 TickPlan::TickPlan(const ShardContext& context, std::shared_ptr<const RegionSet> source_set,
-                   std::shared_ptr<const RegionSet> target_set)
+                   std::shared_ptr<const RegionSet> target_set, ExchangeKind exchange_kind)
     : sources(std::move(source_set)),
       targets(std::move(target_set)),
-      exchange(context.node, context.model.get_reach(), *sources, *targets) {}
+      kind(exchange_kind),
+      exchange(context.node, context.model.get_reach(), *sources, *targets, kind) {}
 
 TickComputation::TickComputation(const ShardContext& context, Tick tick, Kind kind,
                                  std::shared_ptr<const TickPlan> plan, CongestionTablePointer table,
@@ -83,16 +89,15 @@ TickComputation::TickComputation(const ShardContext& context, Tick tick, Kind ki
       plan_(std::move(plan)),
       table_(std::move(table)),
       previous_(previous),
-      transfers_(plan_->sources->batches.size() + plan_->exchange.get_peers().senders.size()),
+      transfers_(plan_->exchange.get_producer_count()),
       source_results_(plan_->sources->batches.size()),
+      halo_loads_(plan_->kind.has_peers ? 0 : plan_->sources->halo.batches.size()),
       target_results_(plan_->targets->regions.size()),
-      outgoing_streams_(plan_->exchange.get_peers().receivers.size()),
-      incoming_streams_(plan_->exchange.get_peers().senders.size()) {
-  if (previous == nullptr) return;
+      stream_states_(previous != nullptr ? previous->stream_states_ : std::make_shared<StreamStates>()) {
   const Peers& peers = plan_->exchange.get_peers();
-  const Peers& previous_peers = previous->plan_->exchange.get_peers();
-  continue_streams(previous_peers.receivers, previous->outgoing_streams_, peers.receivers, outgoing_streams_);
-  continue_streams(previous_peers.senders, previous->incoming_streams_, peers.senders, incoming_streams_);
+  const bool starts_map = plan_->sources->map != plan_->targets->map;
+  continue_streams(peers.receivers, starts_map, stream_states_->outgoing, outgoing_streams_);
+  continue_streams(peers.senders, starts_map, stream_states_->incoming, incoming_streams_);
 }
 
 bool TickComputation::is_retained() const {
@@ -143,6 +148,33 @@ void TickComputation::step_batch(size_t batch_index) {
   route_output(batch, output);
   transfers_[batch_index].push_back(
       scratch.transfers.take_transfers(plan_->exchange.get_producer(batch_index).link_count));
+}
+
+void TickComputation::step_halo_batch(size_t halo_batch_index) {
+  BatchScratch& scratch = get_batch_scratch();
+  const std::span inputs = previous_->plan_->exchange.get_halo_inputs(halo_batch_index);
+  const std::span<const Entity> ghosts =
+      previous_->take_entities(inputs, {&EntityTransfer::ghosts}, scratch.ghosts);
+  std::vector<Entity>& read = scratch.halo_read;
+  std::vector<Entity>& stepped = scratch.halo_stepped;
+  read.assign(ghosts.begin(), ghosts.end());
+  const Tick round_ticks = plan_->sources->map->get_intervals().round_ticks;
+  const size_t traffic_count = plan_->sources->halo.batches[halo_batch_index].select_stepped(
+      previous_->take_entities(inputs, {&EntityTransfer::arrivals}, scratch.owned),
+      round_ticks - tick_ % round_ticks, stepped, read);
+  if (stepped.empty()) return;
+  StepOutput& output = scratch.output;
+  context_.model.step_entities(tick_ - 1, *table_, stepped, read, scratch.workspace, output);
+  const size_t agent_count = std::ranges::count_if(stepped, &Entity::is_agent);
+  halo_loads_[halo_batch_index] = {
+      .halo_cost =
+          StepWork{agent_count, stepped.size() - agent_count, read.size(), output.candidate_count}.get_cost(),
+      .halo_pedestrian_count = stepped.size() - traffic_count,
+      .halo_traffic_count = traffic_count};
+  remove_entities(output.next, output.removed_indices);
+  output.next.insert(output.next.end(), output.births.begin(), output.births.end());
+  transfers_[source_results_.size() + halo_batch_index].push_back(
+      route_foreign_entities(halo_batch_index, output.next));
 }
 
 void TickComputation::record_costs(const RegionBatch& batch, size_t ghost_count, const StepOutput& output,
@@ -240,19 +272,20 @@ void TickComputation::decode_message(size_t sender, ByteSpan payload) {
     std::vector<Entity> entities;
     decode_snapshot(snapshots[index], entities);
     moved_count += entities.size();
-    parts[index] = route_received_entities(sender, entities);
+    parts[index] = route_foreign_entities(sender, entities);
   });
   apply_delta(reader, *stream.state);
-  parts.push_back(route_received_entities(sender, *stream.state));
+  parts.push_back(route_foreign_entities(sender, *stream.state));
   stream.entity_count = moved_count + stream.state->size();
 }
 
-std::vector<EntityTransfer> TickComputation::route_received_entities(size_t sender,
-                                                                     std::span<const Entity> entities) const {
+std::vector<EntityTransfer> TickComputation::route_foreign_entities(size_t foreign_producer,
+                                                                    std::span<const Entity> entities) const {
   EntityTransferBuilder& builder = get_batch_scratch().transfers;
   builder.clear_transfers();
-  plan_->exchange.route_received_entities(sender, entities, builder);
-  return builder.take_transfers(plan_->exchange.get_producer(source_results_.size() + sender).link_count);
+  plan_->exchange.route_foreign_entities(foreign_producer, entities, builder);
+  return builder.take_transfers(
+      plan_->exchange.get_producer(source_results_.size() + foreign_producer).link_count);
 }
 
 void TickComputation::finish_batch(size_t batch_index) {
@@ -309,18 +342,18 @@ ShardOutput TickComputation::take_output() {
     output.ghost_bytes += stream.byte_count;
   }
   for (const auto& stream : incoming_streams_) output.received_ghost_count += stream.entity_count;
-  if (output.load) {
-    output.load->entity_count = output.state.entity_count;
-    output.load->received_ghost_count = output.received_ghost_count;
-    output.load->peer_count = output.sender_count;
-  }
+  for (const TickLoad& load : halo_loads_)
+    output.halo_step_count += load.halo_pedestrian_count + load.halo_traffic_count;
+  if (output.load) output.load->entity_count = output.state.entity_count;
   return output;
 }
 
-uint64_t TickComputation::get_cost() const {
-  uint64_t cost = 0;
-  for (const SourceBatchResult& result : source_results_) cost += result.cost;
-  return cost;
+TickLoad TickComputation::get_load() const {
+  TickLoad load = {.sender_count = static_cast<uint32_t>(incoming_streams_.size())};
+  for (const SourceBatchResult& result : source_results_) load.own_cost += result.cost;
+  for (const auto& stream : incoming_streams_) load.received_count += stream.entity_count;
+  for (const TickLoad& halo_load : halo_loads_) load += halo_load;
+  return load;
 }
 
 EntityCounts TickComputation::count_entities() const {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
 #include "shard/entity_exchange.h"
+#include "shard/load_meter.h"
 #include "shard/shard.h"
 #include "storage/density.h"
 #include "storage/entity_codec.h"
@@ -19,14 +21,15 @@ struct ShardContext {
   DensityGrid density_grid;
 };
 
-/// A node's regions before and after a step, and the exchange between them. Consecutive ticks share it while
-/// `sources` and `targets` are one set.
+/// A node's regions before and after a step, and the exchange between them. The ticks of one ExchangeKind
+/// share it while `sources` and `targets` are one set.
 struct TickPlan {
   TickPlan(const ShardContext& context, std::shared_ptr<const RegionSet> source_set,
-           std::shared_ptr<const RegionSet> target_set);
+           std::shared_ptr<const RegionSet> target_set, ExchangeKind exchange_kind);
 
   std::shared_ptr<const RegionSet> sources;
   std::shared_ptr<const RegionSet> targets;
+  ExchangeKind kind;
   EntityExchange exchange;
 };
 
@@ -48,21 +51,25 @@ class TickComputation {
   /// tick has finished that batch.
   void step_batch(size_t batch_index);
 
+  /// For a tick without peers: steps what later ticks of the round need of a halo batch of the sources, and
+  /// fills its transfers. Requires that the previous tick has filled the transfers to that batch.
+  void step_halo_batch(size_t halo_batch_index);
+
   /// A message has the number of its snapshots, each of those with its size, and then a delta of the stream.
   /// The snapshots hold the regions that change their owner, and are encoded and decoded in parallel.
-  /// Requires that the previous tick has encoded its message to the same peer.
+  /// Requires that the earlier ticks have encoded their messages to the same peer.
   SharedBytes encode_message(size_t receiver);
 
-  /// Fills the transfers of `sender`. Requires that the previous tick has decoded its message from the same
-  /// peer. Throws CorruptDataError.
+  /// Fills the transfers of `sender`. Requires that the earlier ticks have decoded their messages from the
+  /// same peer. Throws CorruptDataError.
   void decode_message(size_t sender, ByteSpan payload);
 
   /// Adds the arrivals to a batch of targets, and makes their records.
   void finish_batch(size_t batch_index);
 
-  /// These three require that all work is done. The load has no completed cost.
+  /// These three require that all work is done. The load has only its regions and the entity count.
   ShardOutput take_output();
-  uint64_t get_cost() const;
+  TickLoad get_load() const;
   EntityCounts count_entities() const;
 
  private:
@@ -77,17 +84,22 @@ class TickComputation {
     std::vector<Record> records;
     RegionLoad load;
   };
-  /// A stream lasts for as long as its peer remains one, on both sides.
+  /// The last state of each peer's stream. On both sides, a stream ends at the first tick of a map in which
+  /// it has no message. Only the constructors use this table.
+  struct StreamStates {
+    std::map<NodeId, std::shared_ptr<EntityStreamEncoder>> outgoing;
+    std::map<NodeId, std::shared_ptr<std::vector<Entity>>> incoming;
+  };
   template <typename State>
   struct PeerStream {
-    std::shared_ptr<State> state = std::make_shared<State>();
+    std::shared_ptr<State> state;
     /// Of this tick's message.
     size_t entity_count = 0;
     size_t byte_count = 0;
   };
 
   bool is_retained() const;
-  bool is_load_due() const { return tick_ % kLoadReportIntervalTicks == 0; }
+  bool is_load_due() const { return tick_ % plan_->targets->map->get_intervals().report_ticks == 0; }
   /// Moves the `slices` of the transfers of `inputs` to the start of `buffer`, and returns them.
   std::span<Entity> take_entities(std::span<const EntityExchange::Input> inputs,
                                   std::initializer_list<EntitySlice EntityTransfer::*> slices,
@@ -96,7 +108,8 @@ class TickComputation {
                     SourceBatchResult& result);
   void route_output(const RegionBatch& batch, StepOutput& output);
   void route_source(size_t source, const SourceEntities& stepped);
-  std::vector<EntityTransfer> route_received_entities(size_t sender, std::span<const Entity> entities) const;
+  std::vector<EntityTransfer> route_foreign_entities(size_t foreign_producer,
+                                                     std::span<const Entity> entities) const;
   std::vector<Record> take_records(CellKey key, RegionState& state) const;
 
   const ShardContext& context_;
@@ -108,7 +121,9 @@ class TickComputation {
   /// By producer, then by the part of its message, then by link. Each consumer frees what it has read.
   std::vector<std::vector<std::vector<EntityTransfer>>> transfers_;
   std::vector<SourceBatchResult> source_results_;
+  std::vector<TickLoad> halo_loads_;
   std::vector<TargetResult> target_results_;
+  const std::shared_ptr<StreamStates> stream_states_;
   std::vector<PeerStream<EntityStreamEncoder>> outgoing_streams_;
   std::vector<PeerStream<std::vector<Entity>>> incoming_streams_;
 };

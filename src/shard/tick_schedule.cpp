@@ -26,12 +26,13 @@ TickSchedule::TickSchedule(TaskGraph& graph, const ShardContext& context, Tick t
       computation_(context, tick, kind, plan, std::move(table),
                    previous != nullptr ? &previous->computation_ : nullptr),
       source_batch_count_(plan->sources->batches.size()),
-      producer_tasks_(source_batch_count_ + plan->exchange.get_peers().senders.size()),
+      producer_tasks_(plan->exchange.get_producer_count()),
       encode_tasks_(plan->exchange.get_peers().receivers.size()),
       finish_tasks_(plan->targets->batches.size()),
       incoming_payloads_(plan->exchange.get_peers().senders.size()),
       outgoing_payloads_(encode_tasks_.size()) {
   add_step_tasks(previous);
+  if (!plan->kind.has_peers) add_halo_tasks(*previous);
   add_message_tasks(previous);
   add_finish_tasks(previous);
 }
@@ -57,6 +58,16 @@ void TickSchedule::add_step_tasks(TickSchedule* previous) {
   }
 }
 
+void TickSchedule::add_halo_tasks(TickSchedule& previous) {
+  const std::vector<HaloBatch>& batches = computation_.get_plan()->sources->halo.batches;
+  for (size_t index = 0; index < batches.size(); ++index) {
+    graph_.add_task(producer_tasks_[source_batch_count_ + index],
+                    {make_order(computation_.get_tick(), Phase::kBorderStep, batches[index].entity_count)},
+                    previous.list_producer_tasks(previous.get_exchange().get_halo_inputs(index)),
+                    [this, index] { computation_.step_halo_batch(index); });
+  }
+}
+
 void TickSchedule::add_message_tasks(TickSchedule* previous) {
   const uint64_t order = make_order(computation_.get_tick(), Phase::kMessage);
   const Peers& peers = get_exchange().get_peers();
@@ -66,25 +77,36 @@ void TickSchedule::add_message_tasks(TickSchedule* previous) {
   for (size_t index = 0; index < peers.receivers.size(); ++index) {
     std::vector<Task*> dependencies = list_producer_tasks(get_exchange().get_receiver_inputs(index));
     const uint32_t previous_index = find_peer_index(previous_peers.receivers, peers.receivers[index]);
-    if (previous_index != kNoIndex) dependencies.push_back(&previous->encode_tasks_[previous_index]);
+    if (previous != nullptr) {
+      dependencies.push_back(previous_index != kNoIndex ? &previous->encode_tasks_[previous_index]
+                                                        : &previous->sent_task_);
+    }
     // Without workers, returning each message by itself would interrupt the computation of the others.
     graph_.add_task(encode_tasks_[index], {order, graph_.has_workers()}, dependencies,
                     [this, index] { outgoing_payloads_[index] = computation_.encode_message(index); });
     encode_tasks.push_back(&encode_tasks_[index]);
   }
-  graph_.add_task(sent_task_, {order, !encode_tasks.empty()}, encode_tasks, [] {});
+  if (previous != nullptr) encode_tasks.push_back(&previous->sent_task_);
+  graph_.add_task(sent_task_, {order, !peers.receivers.empty()}, encode_tasks, [] {});
+  std::vector<Task*> decode_tasks;
   for (size_t index = 0; index < peers.senders.size(); ++index) {
     std::vector<Task*> dependencies;
     const uint32_t previous_index = find_peer_index(previous_peers.senders, peers.senders[index]);
-    if (previous_index != kNoIndex) dependencies.push_back(&previous->get_decode_task(previous_index));
+    if (previous != nullptr) {
+      dependencies.push_back(previous_index != kNoIndex ? &previous->get_decode_task(previous_index)
+                                                        : &previous->received_task_);
+    }
     graph_.add_task(get_decode_task(index), {.order = order, .is_held = true}, dependencies,
                     [this, index] { computation_.decode_message(index, *incoming_payloads_[index]); });
+    decode_tasks.push_back(&get_decode_task(index));
   }
+  if (previous != nullptr) decode_tasks.push_back(&previous->received_task_);
+  graph_.add_task(received_task_, {order}, decode_tasks, [] {});
 }
 
 void TickSchedule::add_finish_tasks(TickSchedule* previous) {
   const Tick tick = computation_.get_tick();
-  std::vector<Task*> last_tasks = {&sent_task_};
+  std::vector<Task*> last_tasks = {&sent_task_, &received_task_};
   for (size_t index = 0; index < finish_tasks_.size(); ++index) {
     graph_.add_task(finish_tasks_[index], {make_order(tick, Phase::kFinish)},
                     list_producer_tasks(get_exchange().get_batch_inputs(index)),
@@ -100,18 +122,27 @@ void TickSchedule::add_message(const PeerMessage& message) {
   const uint32_t sender = find_peer_index(get_exchange().get_peers().senders, message.peer);
   if (sender == kNoIndex || incoming_payloads_[sender]) return;
   incoming_payloads_[sender] = message.payload;
-  // Decoding starts only when it lets a batch finish, so that not every message wakes a thread.
-  for (size_t batch = 0; batch < finish_tasks_.size(); ++batch) {
-    const std::span<const EntityExchange::Input> all_inputs = get_exchange().get_batch_inputs(batch);
-    const std::span inputs(
-        std::ranges::lower_bound(all_inputs, source_batch_count_, {}, &EntityExchange::Input::producer),
-        all_inputs.end());
-    const auto has_arrived = [&](const EntityExchange::Input& input) {
-      return incoming_payloads_[input.producer - source_batch_count_] != nullptr;
-    };
-    if (!std::ranges::all_of(inputs, has_arrived)) continue;
-    for (const EntityExchange::Input& input : inputs) graph_.release_task(producer_tasks_[input.producer]);
+  // Decoding starts only when it lets a batch continue, so that not every message wakes a thread.
+  if (std::ranges::count(incoming_payloads_, nullptr) == 0) {
+    for (size_t index = 0; index < incoming_payloads_.size(); ++index)
+      graph_.release_task(get_decode_task(index));
+    return;
   }
+  for (size_t batch = 0; batch < finish_tasks_.size(); ++batch)
+    release_decode_tasks(get_exchange().get_batch_inputs(batch));
+  for (size_t batch = 0; batch < computation_.get_plan()->targets->halo.batches.size(); ++batch)
+    release_decode_tasks(get_exchange().get_halo_inputs(batch));
+}
+
+void TickSchedule::release_decode_tasks(std::span<const EntityExchange::Input> inputs) {
+  const std::span messages(
+      std::ranges::lower_bound(inputs, source_batch_count_, {}, &EntityExchange::Input::producer),
+      inputs.end());
+  const auto has_arrived = [&](const EntityExchange::Input& input) {
+    return incoming_payloads_[input.producer - source_batch_count_] != nullptr;
+  };
+  if (!std::ranges::all_of(messages, has_arrived)) return;
+  for (const EntityExchange::Input& input : messages) graph_.release_task(producer_tasks_[input.producer]);
 }
 
 std::vector<NodeId> TickSchedule::list_awaited_senders() const {

@@ -37,18 +37,23 @@ class TickSchedule {
   Task& get_decode_task(size_t sender) { return producer_tasks_[source_batch_count_ + sender]; }
   std::vector<Task*> list_producer_tasks(std::span<const EntityExchange::Input> inputs);
   void add_step_tasks(TickSchedule* previous);
+  void add_halo_tasks(TickSchedule& previous);
   void add_message_tasks(TickSchedule* previous);
   void add_finish_tasks(TickSchedule* previous);
+  /// Releases the decoding of the messages among `inputs` if all of them have arrived.
+  void release_decode_tasks(std::span<const EntityExchange::Input> inputs);
 
   TaskGraph& graph_;
   TickComputation computation_;
   const size_t source_batch_count_;
-  /// The steps of the batches of sources, then the decoding of each sender's message.
+  /// The steps of the batches of sources, then the decoding of each sender's message, or else the steps of
+  /// the halo batches.
   std::vector<Task> producer_tasks_;
   std::vector<Task> encode_tasks_;
   std::vector<Task> finish_tasks_;
-  /// These follow all encoding, and all other tasks.
+  /// These follow all encoding, all decoding, and all other tasks, of this tick and the earlier ones.
   Task sent_task_;
+  Task received_task_;
   Task end_task_;
   /// By sender, null until the message arrives; and by receiver, null once it is taken.
   std::vector<SharedBytes> incoming_payloads_;

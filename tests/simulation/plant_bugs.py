@@ -95,16 +95,42 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         [("if (header.generation() != generation_) return;", "")],
     ),
     "narrow_ghost_band": (
-        "partition/peers.cpp",
-        [("{region.bounds.get_grown(kInteractionRangeMm)}", "{region.bounds.get_grown(1000)}")],
+        "partition/read_boxes.cpp",
+        [("stepped.pedestrian_box.get_grown(kInteractionRangeMm)", "stepped.pedestrian_box.get_grown(1000)")],
+    ),
+    "halo_without_movement": (
+        "partition/read_boxes.cpp",
+        [("(kInteractionRangeMm + reach.max_displacement_mm);", "kInteractionRangeMm;")],
+    ),
+    "halo_shrinks_early": (
+        "shard/halo.cpp",
+        [
+            (
+                "step_boxes[halo_step_count - 1];",
+                "step_boxes[halo_step_count - std::min(halo_step_count, 2U)];",
+            )
+        ],
+    ),
+    "tallied_halo_step": (
+        "shard/tick_computation.cpp",
+        [
+            (
+                "remove_entities(output.next,",
+                "source_results_[0].tally += output.tally; remove_entities(output.next,",
+            )
+        ],
+    ),
+    "stream_ends_within_a_round": (
+        "shard/tick_computation.cpp",
+        [("continue_streams(peers.senders, starts_map,", "continue_streams(peers.senders, true,")],
     ),
     "missing_peer": (
         "partition/peers.cpp",
         [
             (
-                "return std::ranges::any_of(kRangeClasses,",
+                "return get_target_boxes(target, reach, scope).intersects(",
                 "return source.bounds.get_grown(1000).intersects(target.bounds) &&"
-                "std::ranges::any_of(kRangeClasses,",
+                "get_target_boxes(target, reach, scope).intersects(",
             )
         ],
     ),
@@ -230,8 +256,8 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "shard/tick_computation.cpp",
         [
             (
-                "parts[index] = route_received_entities(sender, entities);",
-                "parts[index] = route_received_entities(sender, {});",
+                "parts[index] = route_foreign_entities(sender, entities);",
+                "parts[index] = route_foreign_entities(sender, {});",
             )
         ],
     ),

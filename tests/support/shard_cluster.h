@@ -117,7 +117,7 @@ class ShardCluster {
       compute_node(node);
       if (node.output.load) node.report = *node.output.load;
     });
-    if (get_tick() % kLoadReportIntervalTicks != 0) return;
+    if (!nodes_.front().output.load) return;
     for (const Node& node : nodes_) planner_.add_load_report(node.report);
   }
 

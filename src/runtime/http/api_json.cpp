@@ -154,7 +154,7 @@ void from_json(const json& input, RunRequest& request) {
     request.definition = parse_run_definition(input.at("definition").dump());
     const json options = input.value("options", json::object());
     for (const char* key : {"split_threshold", "merge_threshold", "initial_node_count", "min_node_count",
-                            "retained_tick_count"}) {
+                            "retained_tick_count", "round_ticks"}) {
       if (options.contains(key)) read_unsigned<uint32_t>(options, key);
     }
     if (input.contains("fork")) request.fork = ForkOrigin{.tick = read_unsigned<Tick>(input["fork"], "tick")};

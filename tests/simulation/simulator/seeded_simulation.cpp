@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "partition/planner.h"
 #include "partition/speed_estimator.h"
 #include "protocol/common/messenger.h"
 #include "simulation/simulator/client_workload.h"
@@ -43,6 +44,9 @@ RunOptions draw_options(Random& random, const ClusterShape& shape, bool is_crowd
                         .initial_node_count = random.draw_percent(70) ? shape.node_count : 0,
                         .changes_epoch_every_tick = random.draw_percent(20),
                         .retained_tick_count = random.draw_percent(20) ? random.draw_between(1, 60) : 0};
+  // Without a further draw, so that a seed keeps its faults.
+  options.round_ticks =
+      std::array{Tick{0}, kDrawnRoundTicks, kMaxRoundTicks, kDrawnRoundTicks}[options.split_threshold % 4];
   if (is_crowd) {
     // Either option would turn the bound on ghosts off.
     options.split_threshold = 0;

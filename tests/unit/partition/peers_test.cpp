@@ -22,15 +22,16 @@ TEST(PeersTest, TestsEachRegionAtMostTwiceWhenVehicleRangesLinkAllPairs) {
                        .ranges = {.lane_bounds = bounds, .vehicle_read_box = world_bounds},
                        .owner = NodeId(index % kNodeCount)});
   }
-  ASSERT_TRUE(can_reach_region(regions.front(), regions.back(), reach));
+  ASSERT_TRUE(can_reach_region(regions.front(), regions.back(), reach, {}));
   const RegionMap map(world_bounds, {}, regions);
 
   size_t call_count = 0;
   const Peers peers =
-      find_peers(map, map, reach, NodeId{1}, [&](const Region& source, const Region& target, const Reach&) {
-        ++call_count;
-        return can_reach_region(source, target, reach);
-      });
+      find_peers(map, map, reach, {}, NodeId{1},
+                 [&](const Region& source, const Region& target, const Reach&, const ReadScope& scope) {
+                   ++call_count;
+                   return can_reach_region(source, target, reach, scope);
+                 });
 
   EXPECT_THAT(peers.receivers, testing::ElementsAre(0, 2));
   EXPECT_THAT(peers.senders, testing::ElementsAre(0, 2));

@@ -66,12 +66,13 @@ class PlannerTest : public testing::Test {
       const OctreeCell cell = make_root_cell(kWorld).get_descendant(region.key);
       if (map_->get_split_rule().should_split(cell, count)) append_proposal(cell, load.proposed_cells);
       LoadReport& report = reports.try_emplace(region.owner, LoadReport{region.owner, tick_}).first->second;
-      report.completed_cost += kLoadReportIntervalTicks * load.cost;
+      report.completed_cost += kMinReportIntervalTicks * load.cost;
       report.entity_count += count;
       min_sizes[region.owner] += count * get_min_range_size_(region.bounds);
       report.regions.push_back(load);
     }
     for (auto& [node, report] : reports) {
+      report.round_ticks = map_->get_intervals().round_ticks;
       // The square root of the entity count times the mean of the entities' minimums.
       report.received_ghost_count = std::llround(std::sqrt(min_sizes[node]));
       report.busy_time_us =
@@ -93,7 +94,7 @@ class PlannerTest : public testing::Test {
 
   void run_ticks(Tick tick_count) {
     for (const Tick end = tick_ + tick_count; tick_ < end;) {
-      tick_ += kLoadReportIntervalTicks;
+      tick_ += kMinReportIntervalTicks;
       if (!pending_maps_.empty() && pending_maps_.front().first <= tick_) {
         const RegionMapChanges changes = count_map_changes(*map_, *pending_maps_.front().second);
         split_count_ += changes.split_count;
@@ -125,7 +126,7 @@ class PlannerTest : public testing::Test {
   }
 
   void run_ticks_without_ghost_heavy_nodes(Tick tick_count) {
-    for (const Tick end = tick_ + tick_count; tick_ < end; run_ticks(kLoadReportIntervalTicks))
+    for (const Tick end = tick_ + tick_count; tick_ < end; run_ticks(kMinReportIntervalTicks))
       ASSERT_EQ(planner_->get_balance().ghost_heavy_node_count, 0) << "tick " << tick_;
   }
 
@@ -166,7 +167,7 @@ TEST_F(PlannerTest, SmallVenueIsOneRegionWithoutPeers) {
   run_ticks(300);
   ASSERT_EQ(map_->get_regions().size(), 1);
   EXPECT_EQ(map_count_, 0);
-  EXPECT_TRUE(find_peers(*map_, *map_, {500}, map_->get_regions()[0].owner).senders.empty());
+  EXPECT_TRUE(find_peers(*map_, *map_, {500}, {}, map_->get_regions()[0].owner).senders.empty());
 }
 
 TEST_F(PlannerTest, ConstantLoadIsBalancedAndKeepsItsMap) {
@@ -180,7 +181,7 @@ TEST_F(PlannerTest, IsolatedStadiumSplitsEightLevelsInOneMapAndMergesAgain) {
   start_planner(100);
   const size_t region_count = map_->get_regions().size();
   blocks_.push_back({make_square(12000, 12000, 250), 240'000});
-  run_ticks(kMapDelayTicks + kLoadReportIntervalTicks);
+  run_ticks(kMapDelayTicks + kMinReportIntervalTicks);
   ASSERT_EQ(map_count_, 1);
   std::vector<uint32_t> indices;
   map_->find_intersecting_regions(make_square(12100, 12100, 1), indices);
@@ -225,7 +226,7 @@ TEST_F(PlannerTest, SlowNodeIsRelievedAndLaterRestored) {
   start_planner(50);
   run_ticks(100);
   get_slowdown_ = [](NodeId node) { return node == 7 ? 10.0 : 1.0; };
-  run_ticks(2 * kLoadReportIntervalTicks + kMapDelayTicks);
+  run_ticks(2 * kMinReportIntervalTicks + kMapDelayTicks);
   EXPECT_LT(measure_imbalance(), 1.25);
   get_slowdown_ = [](NodeId) { return 1.0; };
   run_ticks(1000);
@@ -246,7 +247,7 @@ TEST_F(PlannerTest, NodesOfOneHostShareTheirSpeedUnlessOneIsVerySlow) {
   get_slowdown_ = [](NodeId) { return 1.0; };
   EXPECT_LT(measure_imbalance(), 1.2);
   get_slowdown_ = [](NodeId node) { return node == 7 ? 10.0 : 1.0; };
-  run_ticks(4 * kLoadReportIntervalTicks + kMapDelayTicks);
+  run_ticks(4 * kMinReportIntervalTicks + kMapDelayTicks);
   EXPECT_LT(measure_imbalance(), 1.25);
 }
 
@@ -257,10 +258,10 @@ TEST_F(PlannerTest, ThrottledNodeThatLooksFastWithLittleWorkIsTriedEverMoreRarel
   get_slowdown_ = [&](NodeId node) { return node == 7 && count_regions() > 2 ? 10.0 : 1.0; };
   std::vector<Tick> idle_tick_counts;
   for (int trial = 0; trial < 2; ++trial) {
-    for (const Tick start = tick_; count_regions() > 0; run_ticks(kLoadReportIntervalTicks))
+    for (const Tick start = tick_; count_regions() > 0; run_ticks(kMinReportIntervalTicks))
       ASSERT_LT(tick_, start + 300);
     const Tick start = tick_;
-    while (count_regions() == 0 && tick_ < start + 5000) run_ticks(kLoadReportIntervalTicks);
+    while (count_regions() == 0 && tick_ < start + 5000) run_ticks(kMinReportIntervalTicks);
     idle_tick_counts.push_back(tick_ - start);
   }
   EXPECT_GT(idle_tick_counts[0], 400);
@@ -335,7 +336,7 @@ TEST_F(PlannerTest, SlowNodeIsRelievedAlthoughItsShareIsTooSmallForItsGhosts) {
   start_planner(16);
   run_ticks(100);
   get_slowdown_ = [](NodeId node) { return node == 7 ? 10.0 : 1.0; };
-  run_ticks(2 * kLoadReportIntervalTicks + kMapDelayTicks);
+  run_ticks(2 * kMinReportIntervalTicks + kMapDelayTicks);
   EXPECT_LT(measure_imbalance(), 1.3);
   run_ticks_without_ghost_heavy_nodes(500);
 }
@@ -422,7 +423,7 @@ TEST(Planner, SeparateIslandsAreNotPeers) {
   const RegionMapPointer map = Planner(domain, {6000}).plan_initial_map(make_planner_nodes(2));
   ASSERT_EQ(map->get_regions().size(), 2);
   EXPECT_NE(map->get_regions()[0].owner, map->get_regions()[1].owner);
-  EXPECT_TRUE(find_peers(*map, *map, {500}, NodeId{0}).senders.empty());
+  EXPECT_TRUE(find_peers(*map, *map, {500}, {}, NodeId{0}).senders.empty());
 }
 
 TEST(Planner, IdleSpawnPointsSplitARegionOnlyInTensOfThousands) {

@@ -174,7 +174,7 @@ class EntityExchangeTest : public testing::Test {
   void deliver_messages(const RegionMap& source_map, const RegionMap& target_map) {
     for (NodeId node{}; node < kNodeCount; ++node) {
       const Peers& peers = nodes_[node].exchange.get_peers();
-      const Peers expected_peers = find_peers(source_map, target_map, kReach, node);
+      const Peers expected_peers = find_peers(source_map, target_map, kReach, {}, node);
       ASSERT_EQ(peers.receivers, expected_peers.receivers);
       ASSERT_EQ(peers.senders, expected_peers.senders);
       for (size_t index = 0; index < peers.receivers.size(); ++index) {
@@ -185,7 +185,7 @@ class EntityExchangeTest : public testing::Test {
         const std::vector<NodeId>& senders = receiver.exchange.get_peers().senders;
         const size_t sender = std::ranges::find(senders, node) - senders.begin();
         ASSERT_LT(sender, senders.size());
-        receiver.exchange.route_received_entities(sender, message.ghosts, builder_);
+        receiver.exchange.route_foreign_entities(sender, message.ghosts, builder_);
         receiver.fill_transfers(receiver.sources.batches.size() + sender, builder_);
       }
     }

@@ -147,6 +147,13 @@ TEST(GhostTraffic, SmallRegionsReadTheirJunctionsAndCrossings) {
   run_scenario(make_street_grid(200, 12), 40, 400, {.split_threshold = 4});
 }
 
+TEST(GhostTraffic, HalosIncludeJunctionsCrossingsAndStairs) {
+  for (const Tick round_ticks : {Tick{2}, kMaxRoundTicks, kDrawnRoundTicks}) {
+    run_scenario(make_street_grid(200, 12), 8, 400, {.split_threshold = 12, .round_ticks = round_ticks});
+    run_scenario(make_tower(16, 3, 100), 4, 100, {.split_threshold = 30, .round_ticks = round_ticks});
+  }
+}
+
 TEST(KnownIssueTest, TheLinksBetweenRegionsBesideRoadsGrowLinearly) {
   ThreadPool pool(1);
   const auto world = make_world(compile_world(parse_scenario(make_street_grid(4000, 1)), pool));
@@ -156,7 +163,7 @@ TEST(KnownIssueTest, TheLinksBetweenRegionsBesideRoadsGrowLinearly) {
                                      .plan_initial_map(make_planner_nodes(2));
     size_t link_count = 0;
     for (const Region& region : map->get_regions())
-      link_count += find_target_regions(region, *map, model.get_reach()).size();
+      link_count += find_target_regions(region, *map, model.get_reach(), {}).size();
     return static_cast<double>(link_count) / static_cast<double>(map->get_regions().size());
   };
   const double growth = count_links_per_region(8) / count_links_per_region(64);

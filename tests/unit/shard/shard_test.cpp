@@ -158,6 +158,22 @@ TEST_F(ShardTest, EqualsTheReferenceWithANewMapOnEveryTick) {
   EXPECT_GT(changes_.merge_count, 100);
 }
 
+class ShardRoundTest : public ShardTest,
+                       public testing::WithParamInterface<std::tuple<Tick, uint32_t, uint32_t, uint32_t>> {};
+
+TEST_P(ShardRoundTest, EqualsTheReference) {
+  const auto [round_ticks, node_count, thread_count, split_threshold] = GetParam();
+  check_run({{.split_threshold = split_threshold, .round_ticks = round_ticks},
+             make_planner_nodes(node_count, 1, thread_count),
+             7},
+            300);
+}
+
+INSTANTIATE_TEST_SUITE_P(RoundNodesThreadsThreshold, ShardRoundTest,
+                         testing::Values(std::tuple(2, 12, 1, 20), std::tuple(5, 5, 2, 30),
+                                         std::tuple(10, 2, 3, 100), std::tuple(10, 6, 1, 60),
+                                         std::tuple(kDrawnRoundTicks, 6, 1, 40)));
+
 TEST_F(ShardTest, SplitsAndMergesAgainInARunToTheEnd) {
   check_run({{50}, make_planner_nodes(4), 20}, 6000);
   EXPECT_EQ(reference_.get_summary().state.agent_count, 0);
@@ -176,10 +192,11 @@ TEST_F(ShardTest, RestartsFromStoredRecordsOnAnotherNodeCountAtEveryTick) {
       layout.regions.push_back({key, get_key_depth(key), stored.region.bounds, loader});
       loaded[loader].push_back({key, stored.entities});
     }
-    ShardCluster cluster(get_model(), pool_, {{40}, make_planner_nodes(node_count)}, read_tables());
+    const PlannerOptions options = {.split_threshold = 40, .round_ticks = kRoundTickCounts[restart / 20 % 4]};
+    ShardCluster cluster(get_model(), pool_, {options, make_planner_nodes(node_count)}, read_tables());
     cluster.restore_run(reference_.get_summary().tick, restore_region_map(layout, *make_domain(get_model())),
                         loaded);
-    check_ticks(cluster, 1);
+    check_ticks(cluster, restart % 10 == 0 ? 11 : 1);
   }
 }
 
@@ -258,6 +275,11 @@ TEST_P(OpenTicksTest, EqualTheReferenceWithANewMapOnEveryTick) {
   check_states();
 }
 
+TEST_P(OpenTicksTest, EqualTheReferenceInRoundsOfAnyLength) {
+  open_ticks({.split_threshold = 40, .round_ticks = kDrawnRoundTicks});
+  check_states();
+}
+
 TEST_P(OpenTicksTest, KeepAMessageThatOvertakesThatOfThePreviousTick) {
   open_ticks({10});
   // Node 0 gets no message until the others can compute nothing more, and then gets the last one first.
@@ -302,6 +324,10 @@ void check_benchmark_city(const std::vector<PlannerNode>& nodes, const PlannerOp
 
 TEST(ShardCluster, EqualsTheReferenceInTheBenchmarkCityOnManyThreads) {
   check_benchmark_city(make_planner_nodes(24));
+}
+
+TEST(ShardCluster, EqualsTheReferenceInTheBenchmarkCityInRounds) {
+  check_benchmark_city(make_planner_nodes(8), {.round_ticks = kMaxRoundTicks});
 }
 
 TEST(ShardCluster, EqualsTheReferenceWhenLargeRegionsChangeTheirOwner) {

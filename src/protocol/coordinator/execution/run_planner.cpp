@@ -25,7 +25,8 @@ RunPlanner::RunPlanner(std::shared_ptr<const World> world, const RunDefinition& 
                        const wire::RunSpec& spec)
     : model_(std::move(world), definition),
       domain_(make_domain(model_)),
-      planner_(domain_, {spec.split_threshold(), spec.merge_threshold(), spec.changes_epoch_every_tick()}) {}
+      planner_(domain_, {spec.split_threshold(), spec.merge_threshold(), spec.changes_epoch_every_tick(),
+                         spec.round_ticks()}) {}
 
 StartPlan RunPlanner::plan_start(const SharedHistory& history, Tick tick_count, const RecordCatalog& catalog,
                                  std::span<const PlannerNode> nodes, uint64_t seed) {

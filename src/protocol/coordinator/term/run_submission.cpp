@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "partition/planner.h"
 #include "validation/world_validation.h"
 
 namespace throng {
@@ -31,6 +32,7 @@ void validate_request(const RunRequest& request) {
     throw InputError("merge_threshold is {}, expected less than split_threshold {}", options.merge_threshold,
                      options.split_threshold);
   }
+  check_round_ticks(options.round_ticks);
   for (const auto& [key, text] :
        {std::pair("name", &request.labels.name), {"owner", &request.labels.owner}}) {
     if (text->size() > kMaxLabelSize)
@@ -103,6 +105,7 @@ wire::RunSpec make_spec(const RunRequest& request, const Address& world_source, 
   spec.set_min_node_count(request.options.min_node_count);
   spec.set_changes_epoch_every_tick(request.options.changes_epoch_every_tick);
   spec.set_retained_tick_count(request.options.retained_tick_count);
+  spec.set_round_ticks(request.options.round_ticks);
   spec.set_has_run_directory(request.options.has_run_directory);
   // In a run directory, the manifest ties the records to the definition.
   if (!spec.has_run_directory()) spec.set_history_tag(compute_definition_checksum(request.definition));

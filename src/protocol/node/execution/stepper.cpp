@@ -142,9 +142,9 @@ void Stepper::apply_grant(const wire::Grant& grant) {
 
 void Stepper::connect_to_peers(const RegionMap& source_map, const RegionMap& target_map) {
   Environment& environment = context_.environment;
-  for (const NodeId peer : find_peers(source_map, target_map, model_->get_reach(), context_.node).receivers) {
-    environment.open_stream(addresses_.at(peer), Channel::kControl);
-  }
+  const Peers peers =
+      find_peers(source_map, target_map, model_->get_reach(), get_exchange_scope(target_map), context_.node);
+  for (const NodeId peer : peers.receivers) environment.open_stream(addresses_.at(peer), Channel::kControl);
   std::set<std::pair<NodeId, Channel>> streams;
   for (const Region& region : target_map.get_regions()) {
     if (region.owner == context_.node) streams.emplace(region.replica, Channel::kBulk);
@@ -247,7 +247,7 @@ void Stepper::finish_tick(FinishedTick& finished) {
   // The empty tick from which a node continues after an idle period.
   if (tick < computed_tick_count_) return;
   computed_tick_count_ = tick + 1;
-  sent_bytes_.erase(sent_bytes_.begin(), sent_bytes_.lower_bound(tick));
+  sent_bytes_.erase(sent_bytes_.begin(), sent_bytes_.lower_bound(tick - std::min(tick, kMaxRoundTicks - 1)));
   busy_time_ += std::chrono::duration_cast<Duration>(finished.output.worker_time);
   // Creating or loading a tick is not representative of the node's speed.
   if (tick == 0 || tick < restored_tick_count_) busy_time_ = {};

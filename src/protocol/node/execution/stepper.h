@@ -84,7 +84,7 @@ class Stepper {
   std::vector<TickStart> tick_starts_;
   bool is_computing_ = false;
   bool has_failed_ = false;
-  /// By tick, from the last finished one.
+  /// By tick, from the earliest for which a peer can still wait.
   std::map<Tick, uint64_t> sent_bytes_;
   /// Since the last load report.
   Duration busy_time_{};
