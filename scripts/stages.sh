@@ -3,6 +3,8 @@
 
 stage_names=()
 stage_process_ids=()
+stage_log_directory=$(mktemp --directory)
+trap 'rm -r "$stage_log_directory"' EXIT
 
 # run_stage NAME COMMAND...
 run_stage() {
@@ -13,16 +15,19 @@ run_stage() {
 
 # start_stage NAME COMMAND...
 start_stage() {
-  run_stage "$@" &
+  run_stage "$@" | tee "$stage_log_directory/$1" &
   stage_names+=("$1")
   stage_process_ids+=($!)
 }
 
-# Waits for all started stages, and fails if any has failed.
+# Waits for all started stages. Fails if any has failed, and repeats the last lines of those.
 wait_for_stages() {
-  local index failed_names=()
+  local index name failed_names=()
   for index in "${!stage_process_ids[@]}"; do
     wait "${stage_process_ids[index]}" || failed_names+=("${stage_names[index]}")
   done
-  [ "${#failed_names[@]}" -eq 0 ] || { echo "FAILED stages: ${failed_names[*]}" >&2 && return 1; }
+  [ "${#failed_names[@]}" -gt 0 ] || return 0
+  for name in "${failed_names[@]}"; do tail --lines 15 "$stage_log_directory/$name" >&2; done
+  echo "FAILED stages: ${failed_names[*]}" >&2
+  return 1
 }
