@@ -1,6 +1,7 @@
 """Who can reach a cluster."""
 
 import contextlib
+import json
 import os
 import socket
 import ssl
@@ -68,6 +69,24 @@ def test_daemons_require_credentials_off_loopback(tmp_path, arguments):
     assert call_throng(*arguments, "--data-dir", tmp_path).returncode == EXIT_BAD_INPUT
 
 
+def probe_ports(credentials, first_port):
+    """Whether each of the cluster's first four ports answers an HTTP request with `credentials`."""
+    context = ssl.create_default_context(cafile=credentials / "member-authority.pem")
+    context.load_cert_chain(credentials / "certificate.pem", credentials / "key.pem")
+
+    def request_version(port):
+        with contextlib.suppress(ssl.SSLError, ConnectionError):
+            connection = context.wrap_socket(
+                socket.create_connection(("127.0.0.1", port), 30), server_hostname="localhost"
+            )
+            return exchange_bytes(connection, b"GET /version HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        return b""
+
+    responses = [request_version(first_port + offset) for offset in range(4)]
+    assert all(response == b"" or response.startswith(b"HTTP/1.1") for response in responses)
+    return [response != b"" for response in responses]
+
+
 def test_cluster_with_credentials(tmp_path, scenario, reference_digests, monkeypatch):
     for name in ["own", "foreign"]:
         run_throng("credentials", "--output", tmp_path / name, "--names", "example.org,192.0.2.1")
@@ -86,19 +105,62 @@ def test_cluster_with_credentials(tmp_path, scenario, reference_digests, monkeyp
         assert call_throng("digest", run).returncode == EXIT_BAD_INPUT
 
         # The client certificate opens the HTTP port, and neither of etcd's ports.
-        context = ssl.create_default_context(cafile=tmp_path / "own/client/member-authority.pem")
-        context.load_cert_chain(tmp_path / "own/client/certificate.pem", tmp_path / "own/client/key.pem")
+        assert probe_ports(tmp_path / "own/client", port) == [False, False, False, True]
 
-        def request_version(target_port):
-            with contextlib.suppress(ssl.SSLError, ConnectionError):
-                connection = context.wrap_socket(
-                    socket.create_connection(("127.0.0.1", target_port), 30), server_hostname="localhost"
-                )
-                return exchange_bytes(connection, b"GET /version HTTP/1.1\r\nHost: localhost\r\n\r\n")
-            return b""
 
-        assert request_version(port + 3).startswith(b"HTTP/1.1")
-        assert [request_version(port + offset) for offset in range(3)] == [b""] * 3
+def test_user_and_reader_certificates(tmp_path, scenario, long_scenario, reference_digests, monkeypatch):
+    run_throng("credentials", "--output", tmp_path / "all", "--names", "example.org")
+    issuer = ["--issuer", tmp_path / "all/client"]
+    for name, options in {"zoë": [], "second": [], "reader": ["--read-only"]}.items():
+        run_throng("credentials", *issuer, "--user", name, *options, "--output", tmp_path / name)
+
+    def call_as(name, *arguments):
+        monkeypatch.setenv("THRONG_CREDENTIALS", str(tmp_path / name))
+        return call_throng(*arguments)
+
+    def assert_refused(name, message, *arguments):
+        result = call_as(name, *arguments)
+        assert result.returncode == EXIT_BAD_INPUT
+        assert message in result.stderr
+
+    with contextlib.ExitStack() as stack:
+        url, port = start_secure_cluster(stack, tmp_path, tmp_path / "all/member")
+        wait_until(lambda: call_as("reader", "cluster", "status", "--cluster", url).returncode == 0)
+        # The certificate decides the owner.
+        run = call_as("zoë", "submit", scenario, "--cluster", url, "--owner", "second", "--wait").stdout.strip()
+        assert call_as("reader", "digest", run).stdout == reference_digests
+        rows = json.loads(call_as("reader", "cluster", "list", "--json", "--cluster", url).stdout)
+        assert [row["owner"] for row in rows] == ["zoë"]
+
+        assert_refused("reader", "it may only read", "submit", scenario, "--cluster", url)
+        for command in ["cancel", "delete"]:
+            assert_refused("reader", "it may only read", "cluster", command, run)
+            assert_refused("second", "the owner of run", "cluster", command, run)
+        for command in [["drain", "--node", 0], ["collect"], ["recover"]]:
+            assert_refused("zoë", "needs the `client` certificate", "cluster", *command, "--cluster", url)
+        assert probe_ports(tmp_path / "zoë", port) == [False, False, False, True]
+
+        paced_run = call_as("second", "submit", long_scenario, "--cluster", url, "--rate", 1).stdout.strip()
+        assert call_as("second", "cluster", "cancel", paced_run).returncode == 0
+        assert call_as("all/client", "cluster", "delete", paced_run).returncode == 0
+        assert call_as("zoë", "cluster", "delete", run).returncode == 0
+
+
+def test_only_the_client_credentials_issue_certificates(tmp_path):
+    run_throng("credentials", "--output", tmp_path, "--names", "example.org")
+    run_throng("credentials", "--issuer", tmp_path / "client", "--user", "a", "--output", tmp_path / "user")
+    for issuer, name, message in [
+        ("member", "b", "is not the `client` directory"),
+        ("user", "b", "is not the `client` directory"),
+        ("client", "", "cannot use the name"),
+        ("client", "b" * 65, "cannot use the name"),
+    ]:
+        result = call_throng(
+            "credentials", "--issuer", tmp_path / issuer, "--user", name, "--output", tmp_path / "refused"
+        )
+        assert result.returncode == EXIT_BAD_INPUT
+        assert message in result.stderr
+        assert not (tmp_path / "refused").exists()
 
 
 def issue_certificate(directory, name, issuer, extensions):

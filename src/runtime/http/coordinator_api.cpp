@@ -1,10 +1,9 @@
 #include "runtime/http/coordinator_api.h"
 
-#include <asio/post.hpp>
-#include <future>
-
 #include "runtime/http/api_json.h"
+#include "runtime/http/coordinator_proxy.h"
 #include "runtime/http/metrics.h"
+#include "runtime/http/run_ownership.h"
 #include "runtime/http/run_routes.h"
 #include "runtime/http/world_upload.h"
 #include "storage/entity_codec.h"
@@ -16,76 +15,6 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxCachedReaderCount = 8;
-
-/// A function that throws a new exception like `error`. Sharing one exception between threads is safe, but
-/// its reference count is inside the standard library, where ThreadSanitizer cannot see it.
-std::function<void()> copy_error(const std::exception_ptr& error) {
-  try {
-    std::rethrow_exception(error);
-  } catch (const InputError& exception) {
-    return [message = std::string(exception.what())] { throw InputError("{}", message); };
-  } catch (const UnavailableError& exception) {
-    return [message = std::string(exception.what())] { throw UnavailableError("{}", message); };
-  } catch (const std::exception& exception) {
-    return [message = std::string(exception.what())] { throw Error("{}", message); };
-  }
-}
-
-/// Makes the coordinator's methods callable, and blocking, on other threads than its event loop.
-class CoordinatorProxy {
- public:
-  CoordinatorProxy(asio::io_context& loop, Coordinator& coordinator)
-      : loop_(loop), coordinator_(coordinator) {}
-
-  /// Calls `start` with the coordinator and a callback, and returns what the callback receives, as a tuple.
-  template <typename... Result, typename Start>
-  std::tuple<Result...> await_result(Start start) const {
-    auto promise = std::make_shared<std::promise<std::pair<std::function<void()>, std::tuple<Result...>>>>();
-    auto future = promise->get_future();
-    asio::post(loop_, [&coordinator = coordinator_, start = std::move(start), promise = std::move(promise)] {
-      start(coordinator, [promise](const std::exception_ptr& error, Result... result) {
-        promise->set_value(
-            {error ? copy_error(error) : nullptr, std::tuple<Result...>(std::move(result)...)});
-      });
-    });
-    auto [throw_error, results] = future.get();
-    if (throw_error) throw_error();
-    return std::move(results);
-  }
-
-  ClusterStatus get_status() const {
-    return std::get<0>(await_result<ClusterStatus>(
-        [](Coordinator& coordinator, const auto& callback) { callback(nullptr, coordinator.get_status()); }));
-  }
-
-  RunDefinition read_definition(RunId run) const {
-    return std::get<0>(await_result<RunDefinition>([run](Coordinator& coordinator, const auto& callback) {
-      coordinator.read_definition(run, callback);
-    }));
-  }
-
-  RunView open_run(RunId run) const {
-    return std::get<0>(await_result<RunView>(
-        [run](Coordinator& coordinator, const auto& callback) { coordinator.open_run(run, callback); }));
-  }
-
-  SharedFile open_run_file(RunId run, RunFile file) const {
-    return std::get<0>(await_result<SharedFile>([=](Coordinator& coordinator, const auto& callback) {
-      coordinator.open_run_file(run, file, callback);
-    }));
-  }
-
-  std::vector<Bytes> read_records(const RecordQuery& query) const {
-    return std::get<0>(
-        await_result<std::vector<Bytes>>([&query](Coordinator& coordinator, const auto& callback) {
-          coordinator.read_records(query, callback);
-        }));
-  }
-
- private:
-  asio::io_context& loop_;
-  Coordinator& coordinator_;
-};
 
 class LiveRecordSource final : public RecordSource {
  public:
@@ -180,7 +109,8 @@ EntityDifference compare_on_nodes(const CoordinatorProxy& proxy, ReaderCache& re
 }
 
 RunId submit_run(const CoordinatorProxy& proxy, const HttpRequest& request, RunId only_run) {
-  const RunRequest run = request.parse_json_body();
+  RunRequest run = request.parse_json_body();
+  if (request.client.role == Role::kUser) run.labels.owner = request.client.user_name;
   if (only_run != 0 && run.run != only_run) {
     throw InputError(
         "this cluster ends with its `throng run` command, so it would lose another run; use `throng fork RUN "
@@ -282,14 +212,17 @@ void add_status_routes(HttpServer& server, const CoordinatorProxy& proxy, const 
 }
 
 void add_control_routes(HttpServer& server, const CoordinatorProxy& proxy) {
-  const auto add_route = [&](const char* method, const char* pattern, const auto& start) {
-    server.add_route(method, pattern, Workload::kControl, [proxy, start](const HttpRequest& request) {
+  const auto add_route = [&](const char* method, const char* pattern, const auto& start,
+                             Role role = Role::kAdministrator) {
+    const auto handle = [proxy, start](const HttpRequest& request) {
       proxy.await_result<>(start(request));
       return HttpResponse();
-    });
+    };
+    server.add_route(method, pattern, Workload::kControl, handle, role);
   };
-  const auto bind_run = [](void (Coordinator::*method)(RunId, Callback<>)) {
-    return [method](const HttpRequest& request) {
+  const auto bind_run = [&proxy](void (Coordinator::*method)(RunId, Callback<>)) {
+    return [proxy, method](const HttpRequest& request) {
+      check_run_owner(proxy, request.client, get_path_run(request));
       return [method, run = get_path_run(request)](Coordinator& coordinator, const auto& callback) {
         (coordinator.*method)(run, callback);
       };
@@ -303,8 +236,8 @@ void add_control_routes(HttpServer& server, const CoordinatorProxy& proxy) {
       };
     };
   };
-  add_route("POST", "/runs/*/cancel", bind_run(&Coordinator::cancel_run));
-  add_route("DELETE", "/runs/*", bind_run(&Coordinator::delete_run));
+  add_route("POST", "/runs/*/cancel", bind_run(&Coordinator::cancel_run), Role::kUser);
+  add_route("DELETE", "/runs/*", bind_run(&Coordinator::delete_run), Role::kUser);
   add_route("POST", "/nodes/*/drain", bind_node(true));
   add_route("POST", "/nodes/*/undrain", bind_node(false));
   add_route("POST", "/nodes/*/drain-lost", [](const HttpRequest& request) {
@@ -324,10 +257,10 @@ void add_submission_routes(HttpServer& server, const CoordinatorProxy& proxy,
     get_leader_status(proxy);
     store_uploaded_world(process.file_system, process.world_directory, request.wildcards.at(0), request);
     return HttpResponse();
-  });
+  }, Role::kUser);
   server.add_route("POST", "/runs", Workload::kSubmission, [proxy, process](const HttpRequest& request) {
     return make_json_response({{"run", format_run_id(submit_run(proxy, request, process.only_run))}});
-  });
+  }, Role::kUser);
   server.add_route("POST", "/runs/recover", Workload::kSubmission, [proxy](const HttpRequest& request) {
     return make_json_response(recover_runs(proxy, request));
   });

@@ -70,6 +70,7 @@ HttpRequest HttpConnection::read_header() {
   const auto& header = parser_->get();
   parser_->is_awaiting_continue = boost::beast::iequals(header[http::field::expect], "100-continue");
   HttpRequest request{.method = header.method_string().to_string(), .target = header.target().to_string()};
+  request.client = stream_.identify_client();
   request.parameters = parse_query_parameters(request.target);
   return request;
 }

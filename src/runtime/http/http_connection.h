@@ -29,7 +29,7 @@ class HttpConnection {
   HttpConnection(int socket, SSL_CTX* tls_context);
   ~HttpConnection();
 
-  /// Reads the next request up to its body, and sets `method`, `target` and `parameters`.
+  /// Reads the next request up to its body, and sets `method`, `target`, `parameters` and `client`.
   HttpRequest read_header();
   /// Of the current request.
   std::optional<std::string> find_header(const char* name) const;

@@ -9,10 +9,16 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "runtime/transport/client_identity.h"
 
 // What the handlers of an HttpServer receive and return.
 
 namespace throng {
+
+/// The client's role does not allow the request (status 403).
+class ForbiddenError : public Error {
+  using Error::Error;
+};
 
 struct HttpRequest {
   std::string method;
@@ -26,6 +32,7 @@ struct HttpRequest {
   std::string body;
   /// For Workload::kUpload: calls its argument with each part of the body.
   std::function<void(const std::function<void(ByteSpan)>&)> stream_body;
+  ClientIdentity client;
 
   std::optional<std::string> find_parameter(const std::string& name) const;
   /// Throws InputError, also for a nesting that recursive functions could not handle.

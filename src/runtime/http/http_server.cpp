@@ -69,6 +69,8 @@ HttpResponse catch_errors(const HttpRequest& request, const std::function<HttpRe
     return make_error_response(400, error.what());
   } catch (const nlohmann::json::exception& error) {
     return make_error_response(400, error.what());
+  } catch (const ForbiddenError& error) {
+    return make_error_response(403, error.what());
   } catch (const UnavailableError& error) {
     return make_error_response(503, error.what());
   } catch (const std::exception& error) {
@@ -87,6 +89,7 @@ class HttpServer::Dispatcher {
     std::vector<std::string> pattern;
     Classifier classify;
     Handler handle;
+    Role min_role;
   };
 
   Dispatcher() {
@@ -156,6 +159,12 @@ class HttpServer::Dispatcher {
     const Route* const route = find_route(request);
     if (route == nullptr)
       return make_error_response(404, fmt::format("there is no route {} {}", request.method, request.target));
+    if (request.client.role < route->min_role) {
+      throw ForbiddenError("the certificate of '{}' does not allow {} {}: {}", request.client.user_name,
+                           request.method, request.target,
+                           request.client.role == Role::kReader ? "it may only read"
+                                                                : "that needs the `client` certificate");
+    }
     const Workload workload = route->classify(request);
     if (workload == Workload::kUpload)
       request.stream_body = std::bind_front(&HttpConnection::read_body, &connection);
@@ -242,13 +251,13 @@ HttpServer::HttpServer(const std::optional<Credentials>& credentials)
 HttpServer::~HttpServer() = default;
 
 void HttpServer::add_route(const std::string& method, const std::string& pattern, Workload workload,
-                           Handler handler) {
-  add_route(method, pattern, [workload](const HttpRequest&) { return workload; }, std::move(handler));
+                           Handler handler, Role writer_role) {
+  add_route(method, pattern, [workload](const HttpRequest&) { return workload; }, std::move(handler), writer_role);
 }
 
 void HttpServer::add_route(const std::string& method, const std::string& pattern, Classifier classify,
-                           Handler handler) {
-  dispatcher_->add_route({method, parse_path_segments(pattern), std::move(classify), std::move(handler)});
+                           Handler handler, Role writer_role) {
+  dispatcher_->add_route({method, parse_path_segments(pattern), std::move(classify), std::move(handler), method == "GET" ? Role::kReader : writer_role});
 }
 
 void HttpServer::set_response_filter(ResponseFilter filter) {

@@ -27,8 +27,8 @@ enum class Workload : uint8_t {
 /// An HTTP server for trusted clients: with credentials, those that present a client certificate over TLS;
 /// without, local processes of this user. It refuses requests from other origins' web pages, closes
 /// connections whose requests are too large or too slow, and bounds its memory by making requests wait.
-/// Handlers run concurrently, and report errors by throwing: InputError is status 400, UnavailableError 503,
-/// and any other 500.
+/// Handlers run concurrently, and report errors by throwing: InputError is status 400, ForbiddenError 403,
+/// UnavailableError 503, and any other 500.
 class HttpServer {
  public:
   using Handler = std::function<HttpResponse(const HttpRequest&)>;
@@ -39,9 +39,12 @@ class HttpServer {
   /// Waits for the running handlers.
   ~HttpServer();
 
-  /// Only before the first listener starts. In `pattern`, a path, "*" matches any one segment.
-  void add_route(const std::string& method, const std::string& pattern, Workload workload, Handler handler);
-  void add_route(const std::string& method, const std::string& pattern, Classifier classify, Handler handler);
+  /// Only before the first listener starts. In `pattern`, a path, "*" matches any one segment. Every
+  /// client may use GET; other methods need `writer_role`.
+  void add_route(const std::string& method, const std::string& pattern, Workload workload, Handler handler,
+                 Role writer_role = Role::kAdministrator);
+  void add_route(const std::string& method, const std::string& pattern, Classifier classify, Handler handler,
+                 Role writer_role = Role::kAdministrator);
   /// `filter` may change each response of a handler, errors included.
   void set_response_filter(ResponseFilter filter);
 

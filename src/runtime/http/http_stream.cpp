@@ -5,6 +5,8 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "runtime/transport/credentials.h"
+
 namespace throng {
 namespace {
 
@@ -58,6 +60,10 @@ size_t HttpStream::read_some(std::span<uint8_t> output) {
     if (tls_) return SSL_read(tls_.get(), output.data(), static_cast<int>(output.size()));
     return ::recv(socket_, output.data(), output.size(), 0);
   });
+}
+
+ClientIdentity HttpStream::identify_client() const {
+  return tls_ ? get_client_identity(SSL_get0_peer_certificate(tls_.get())) : ClientIdentity();
 }
 
 void HttpStream::write_bytes(ByteSpan input) {

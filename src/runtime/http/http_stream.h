@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "runtime/process.h"
+#include "runtime/transport/client_identity.h"
 
 namespace throng {
 
@@ -28,6 +29,9 @@ class HttpStream {
   /// Reads at least one byte, and returns the count.
   size_t read_some(std::span<uint8_t> output);
   void write_bytes(ByteSpan input);
+
+  /// After a read. Without TLS, only an administrator can connect.
+  ClientIdentity identify_client() const;
 
  private:
   /// Repeats a non-blocking read or write until it transfers bytes.

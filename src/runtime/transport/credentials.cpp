@@ -6,6 +6,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <memory>
 #include <regex>
 
@@ -22,7 +23,7 @@ constexpr long kValidityDays = 3650;
 template <typename T>
 using Owned = std::unique_ptr<T, void (*)(T*)>;
 
-/// A private key and its self-signed certificate, in PEM.
+/// A private key and its certificate, in PEM.
 struct Identity {
   std::string certificate;
   std::string key;
@@ -62,34 +63,77 @@ std::string format_alternative_name(const std::string& name) {
   return "DNS:" + name;
 }
 
-Identity create_identity(const std::string& common_name, const std::vector<std::string>& names) {
-  const Owned<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
-  const Owned<X509> owner(X509_new(), X509_free);
-  check_openssl(key && owner, "generate a key");
-  X509* certificate = owner.get();
-  X509_set_version(certificate, X509_VERSION_3);
-  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), generate_run_id());
-  // The day before now allows for clock skew.
-  X509_gmtime_adj(X509_getm_notBefore(certificate), -kSecondsPerDay);
-  X509_gmtime_adj(X509_getm_notAfter(certificate), kValidityDays * kSecondsPerDay);
-  X509_NAME* subject = X509_get_subject_name(certificate);
-  X509_NAME_add_entry_by_txt(subject, "CN", MBSTRING_ASC, view_as_bytes(common_name).data(), -1, -1, 0);
-  X509_set_issuer_name(certificate, subject);
-  X509_set_pubkey(certificate, key.get());
+/// A new key, and its certificate before it is signed.
+struct UnsignedIdentity {
+  Owned<EVP_PKEY> key{EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free};
+  Owned<X509> certificate{X509_new(), X509_free};
+
+  explicit UnsignedIdentity(const std::string& common_name) {
+    check_openssl(key && certificate, "generate a key");
+    X509_set_version(certificate.get(), X509_VERSION_3);
+    ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), generate_run_id());
+    // The day before now allows for clock skew.
+    X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -kSecondsPerDay);
+    X509_gmtime_adj(X509_getm_notAfter(certificate.get()), kValidityDays * kSecondsPerDay);
+    X509_set_pubkey(certificate.get(), key.get());
+    add_extension(certificate.get(), NID_subject_key_identifier, "hash");
+    add_subject_entry(NID_commonName, common_name);
+  }
+
+  void add_subject_entry(int nid, std::string_view value) const {
+    check_openssl(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate.get()), nid, MBSTRING_UTF8,
+                                             view_as_bytes(value).data(), static_cast<int>(value.size()), -1,
+                                             0) == 1,
+                  fmt::format("use the name '{}' in a certificate", value));
+  }
+
+  Identity sign_certificate(const X509* issuer, EVP_PKEY* issuer_key) const {
+    X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer));
+    check_openssl(X509_sign(certificate.get(), issuer_key, EVP_sha256()) > 0, "sign a certificate");
+    return {encode_pem([&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); }),
+            encode_pem([&](BIO* output) {
+              return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+            })};
+  }
+};
+
+/// Its certificate is self-signed.
+Identity create_authority(const std::string& common_name, const std::vector<std::string>& names) {
+  const UnsignedIdentity identity(common_name);
+  X509* const certificate = identity.certificate.get();
   add_extension(certificate, NID_basic_constraints, "critical,CA:TRUE");
   add_extension(certificate, NID_key_usage, "critical,digitalSignature,keyCertSign");
-  add_extension(certificate, NID_subject_key_identifier, "hash");
   add_extension(certificate, NID_ext_key_usage, names.empty() ? "clientAuth" : "serverAuth,clientAuth");
   std::vector<std::string> alternative_names;
   for (const std::string& name : names) alternative_names.push_back(format_alternative_name(name));
   if (!names.empty()) {
     add_extension(certificate, NID_subject_alt_name, fmt::to_string(fmt::join(alternative_names, ",")));
   }
-  check_openssl(X509_sign(certificate, key.get(), EVP_sha256()) > 0, "sign a certificate");
-  return {encode_pem([&](BIO* output) { return PEM_write_bio_X509(output, certificate); }),
-          encode_pem([&](BIO* output) {
-            return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-          })};
+  return identity.sign_certificate(certificate, identity.key.get());
+}
+
+/// The organizational unit in the subject of a certificate of `role`, which is no administrator.
+std::string_view get_role_unit(Role role) {
+  return role == Role::kReader ? "Throng reader" : "Throng user";
+}
+
+std::vector<std::string> list_subject_entries(const X509* certificate, int nid) {
+  const X509_NAME* const subject = X509_get_subject_name(certificate);
+  std::vector<std::string> values;
+  for (int index = X509_NAME_get_index_by_NID(subject, nid, -1); index >= 0;
+       index = X509_NAME_get_index_by_NID(subject, nid, index)) {
+    unsigned char* text = nullptr;
+    const int size =
+        ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+    check_openssl(size >= 0, "decode the subject of a certificate");
+    values.emplace_back(text, text + size);
+    OPENSSL_free(text);
+  }
+  return values;
+}
+
+std::string read_text_file(const std::filesystem::path& path) {
+  return std::string(view_as_text(get_system_file_system().read_file(path)));
 }
 
 Credentials get_credential_paths(const std::filesystem::path& directory) {
@@ -104,12 +148,12 @@ void write_private_file(const std::filesystem::path& path, const std::string& te
 }
 
 Credentials write_identity(const std::filesystem::path& directory, const Identity& identity,
-                           const Identity& member) {
+                           const std::string& member_authority) {
   create_private_directory(directory);
   Credentials paths = get_credential_paths(directory);
   write_private_file(paths.certificate, identity.certificate);
   write_private_file(paths.key, identity.key);
-  write_private_file(paths.member_authority, member.certificate);
+  write_private_file(paths.member_authority, member_authority);
   return paths;
 }
 
@@ -132,13 +176,51 @@ void create_credentials(const std::filesystem::path& directory, const std::vecto
   check_output_directory(directory);
   std::vector<std::string> member_names = names;
   member_names.insert(member_names.end(), {"localhost", "127.0.0.1", "::1"});
-  const Identity member = create_identity("Throng member", member_names);
-  const Identity client = create_identity("Throng client", {});
+  const Identity member = create_authority("Throng member", member_names);
+  const Identity client = create_authority("Throng client", {});
   const DeferredSignals signals;
   std::filesystem::create_directories(directory);
-  const Credentials member_paths = write_identity(directory / "member", member, member);
+  const Credentials member_paths = write_identity(directory / "member", member, member.certificate);
   write_private_file(member_paths.client_authority, member.certificate + client.certificate);
-  write_identity(directory / "client", client, member);
+  write_identity(directory / "client", client, member.certificate);
+}
+
+void issue_credentials(const std::filesystem::path& directory, const std::filesystem::path& issuer_directory,
+                       const ClientIdentity& identity) {
+  check_output_directory(directory);
+  const std::optional<Credentials> issuer = find_credentials(issuer_directory);
+  if (!issuer) throw InputError("--issuer is empty; expected the `client` directory of `throng credentials`");
+  const Owned<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  check_openssl(context != nullptr, "create a TLS context");
+  load_tls_credentials(context.get(), *issuer, issuer->member_authority);
+  X509* const issuer_certificate = SSL_CTX_get0_certificate(context.get());
+  // Nodes and etcd would accept a certificate that a member has signed.
+  if (std::filesystem::exists(issuer->client_authority) || X509_check_ca(issuer_certificate) == 0 ||
+      (X509_get_extended_key_usage(issuer_certificate) & XKU_SSL_SERVER) != 0) {
+    throw InputError("--issuer {} is not the `client` directory of `throng credentials`",
+                     issuer_directory.string());
+  }
+  const UnsignedIdentity user(identity.user_name);
+  user.add_subject_entry(NID_organizationalUnitName, get_role_unit(identity.role));
+  add_extension(user.certificate.get(), NID_basic_constraints, "critical,CA:FALSE");
+  add_extension(user.certificate.get(), NID_key_usage, "critical,digitalSignature");
+  add_extension(user.certificate.get(), NID_ext_key_usage, "clientAuth");
+  const DeferredSignals signals;
+  std::filesystem::create_directories(directory);
+  write_identity(directory, user.sign_certificate(issuer_certificate, SSL_CTX_get0_privatekey(context.get())),
+                 read_text_file(issuer->member_authority));
+}
+
+ClientIdentity get_client_identity(const X509* certificate) {
+  const std::vector<std::string> units = list_subject_entries(certificate, NID_organizationalUnitName);
+  const std::vector<std::string> names = list_subject_entries(certificate, NID_commonName);
+  for (const Role role : {Role::kReader, Role::kUser}) {
+    if (std::ranges::count(units, get_role_unit(role)) == 0) continue;
+    // Without a name, a user would own the runs that have no owner.
+    if (names.empty() || names.front().empty()) return {Role::kReader};
+    return {role, names.front()};
+  }
+  return {};
 }
 
 void load_tls_credentials(SSL_CTX* context, const Credentials& credentials,

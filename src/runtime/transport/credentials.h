@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "runtime/transport/client_identity.h"
+
 namespace throng {
 
 /// The PEM files in the `member` or `client` directory that create_credentials writes.
@@ -25,6 +27,14 @@ std::optional<Credentials> find_credentials(const std::filesystem::path& directo
 /// Writes `directory`/member and `directory`/client. `names` are the host names and IP addresses of the
 /// coordinators and etcd members. Throws InputError unless `directory` is absent or empty.
 void create_credentials(const std::filesystem::path& directory, const std::vector<std::string>& names);
+
+/// Writes to `directory` the credentials of `identity`, which is no administrator, signed with the `client`
+/// credentials in `issuer_directory`. Throws InputError.
+void issue_credentials(const std::filesystem::path& directory, const std::filesystem::path& issuer_directory,
+                       const ClientIdentity& identity);
+
+/// A certificate whose subject names no role is an administrator's.
+ClientIdentity get_client_identity(const X509* certificate);
 
 /// Makes `context` present the certificate chain of `credentials`, and trust the root or intermediate
 /// authorities in the file `authority`.
