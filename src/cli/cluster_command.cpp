@@ -8,6 +8,7 @@
 #include "cli/cluster_progress.h"
 #include "cli/command.h"
 #include "cli/number_options.h"
+#include "cli/transfer_commands.h"
 #include "query/csv.h"
 #include "runtime/http/api_json.h"
 #include "runtime/local/persistent_cluster.h"
@@ -384,6 +385,7 @@ void add_cluster_command(CLI::App& app) {
       *app.add_subcommand("cluster", "Start, inspect and stop a persistent cluster")->require_subcommand(1);
   add_lifecycle_commands(cluster, arguments);
   add_control_commands(cluster, arguments);
+  add_transfer_commands(cluster);
 }
 
 const CommandRegistration kRegistration(90, add_cluster_command);

@@ -22,7 +22,8 @@ void execute_credentials(const CredentialsArguments& arguments) {
     return fmt::print("{}: give to {}, who sets THRONG_CREDENTIALS to it\n", arguments.output_directory,
                       *arguments.user_name);
   }
-  if (arguments.names.empty()) throw InputError("expected either --names for a cluster, or --user and --issuer");
+  if (arguments.names.empty())
+    throw InputError("expected either --names for a cluster, or --user and --issuer");
   create_credentials(arguments.output_directory, arguments.names);
   fmt::print(
       "{0}/member: copy to every machine of the cluster, and pass to --credentials\n"

@@ -7,12 +7,14 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "partition/load_report.h"
 #include "protocol/environment.h"
 #include "protocol/wait.h"
 #include "storage/history.h"
+#include "storage/record_range.h"
 #include "world/world.h"
 
 namespace throng {
@@ -64,6 +66,8 @@ struct RunOptions {
   uint32_t min_node_count = 0;
   /// PlannerOptions::round_ticks.
   Tick round_ticks = 0;
+  /// The run stays queued, and a client supplies its ticks; see Coordinator::start_upload.
+  bool is_uploaded = false;
 };
 
 /// A fork shares the ticks up to `tick` with its parent.
@@ -222,7 +226,24 @@ struct RecordQuery {
   std::optional<Box3> box;
   /// With `box`: each result is instead the encoded EntityDifference of those entities from this run's.
   std::optional<RunRecords> compared_run;
+  /// Without `box`: each result is instead that of read_record_ranges. Its ticks end at `tick`.
+  std::optional<RecordRangeQuery> range;
 };
+
+struct UploadStart {
+  Generation generation{};
+  /// The ticks that the run already has.
+  Tick tick_count = 0;
+};
+
+struct UploadedFrames {
+  /// Of their regions, in the layouts of the next batch.
+  NodeId owner{};
+  SharedBytes frames;
+};
+
+/// A batch follows the frames of its ticks.
+using UploadPart = std::variant<UploadedFrames, HistoryBatch>;
 
 /// Receives an error, or else a result. Errors are InputError (unknown run or node, invalid request) and
 /// UnavailableError (not the leader, no reachable copy, metadata store down). It is called exactly once,
@@ -239,6 +260,10 @@ class Coordinator : public Machine {
   /// Queues a run, or a fork of one, and answers once its definition, world file and catalog are on two
   /// hosts.
   virtual void submit_run(RunRequest request, Callback<RunId> callback) = 0;
+  /// Starts a generation of a queued run with RunOptions::is_uploaded, and ends the previous one.
+  virtual void start_upload(RunId run, Callback<UploadStart> callback) = 0;
+  /// Answers once frames are on two hosts, or a batch's ticks are committed. An error ends the generation.
+  virtual void upload_part(RunId run, Generation generation, UploadPart part, Callback<> callback) = 0;
   /// Stops a queued or running run; its committed ticks stay readable.
   virtual void cancel_run(RunId run, Callback<> callback) = 0;
   /// Cancels a run and removes its records, except while a fork shares them. Its ID cannot be used again.

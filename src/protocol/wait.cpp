@@ -22,6 +22,8 @@ const char* get_format_string(WaitReason reason) {
       return "the history of run {} from the nodes";
     case WaitReason::kModelVersion:
       return "a leader with model version {}";
+    case WaitReason::kUpload:
+      return "its upload";
     case WaitReason::kAllocation:
       return "nodes that other runs use";
     case WaitReason::kModel:

@@ -16,6 +16,7 @@ enum class WaitReason : uint8_t {
   kRegistration,
   kHistory,
   kModelVersion,
+  kUpload,
   // Between generations.
   kAllocation,
   kModel,

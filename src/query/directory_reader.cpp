@@ -106,6 +106,14 @@ class DirectoryRecordSource final : public RecordSource {
     });
   }
 
+  std::vector<Bytes> read_record_ranges(const RecordRangeQuery& query,
+                                        std::span<const RegionPlacement> regions) override {
+    return fetch_all<Bytes>(query.ticks.last_tick, regions,
+                            [&](const SegmentStore& store, std::span<const uint64_t> keys) {
+                              return throng::read_record_ranges(store, query, keys);
+                            });
+  }
+
  private:
   struct Store {
     std::string node;

@@ -77,7 +77,8 @@ class HistoryRunReader final : public RunReader {
                   history.get_counters(),
                   history.get_max_region_depth(),
                   history.get_retention().interval_ticks,
-                  history.get_retention().recent_tick_count};
+                  history.get_retention().recent_tick_count,
+                  history.get_retention().thinned_tick_count};
     });
     return progress;
   }
@@ -123,6 +124,27 @@ class HistoryRunReader final : public RunReader {
     }
     merge_density_cells(cells);
     return cells;
+  }
+
+  std::vector<Bytes> read_record_ranges(TickRange ticks, std::span<const uint64_t> keys) override {
+    const auto [first_tick, last_tick] = ticks;
+    if (first_tick > last_tick || last_tick - first_tick >= kMaxRangeTickCount ||
+        keys.size() > kMaxRangeRegionCount) {
+      throw InputError(
+          "{} regions of ticks {} to {} were requested, expected at most {} regions and {} ticks",
+          keys.size(), first_tick, last_tick, kMaxRangeRegionCount, kMaxRangeTickCount);
+    }
+    const auto [generation, state, layout] = locate_tick(last_tick);
+    std::vector<RegionPlacement> regions;
+    for (const uint64_t key : keys) {
+      const auto region = std::ranges::find(layout.regions, key, &RegionPlacement::key);
+      if (region == layout.regions.end() || std::ranges::count(keys, key) > 1 ||
+          (!regions.empty() && region->owner != regions.front().owner))
+        throw InputError("region {:x} is not in tick {}, is repeated, or has another owner", key, last_tick);
+      regions.push_back(*region);
+    }
+    return source_->read_record_ranges(
+        {generation, ticks, choose_density_grid(catalog_header_).interval_ticks}, regions);
   }
 
  private:

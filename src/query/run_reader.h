@@ -9,6 +9,7 @@
 #include "storage/density.h"
 #include "storage/entity_difference.h"
 #include "storage/history.h"
+#include "storage/record_range.h"
 #include "world/catalog.h"
 #include "world/run_definition.h"
 
@@ -23,7 +24,12 @@ struct RunProgress {
   Tick retention_interval_ticks = 0;
   /// Retention::recent_tick_count.
   Tick retained_tick_count = 0;
+  /// As in Retention.
+  Tick thinned_tick_count = 0;
 };
+
+inline constexpr size_t kMaxRangeRegionCount = 64;
+inline constexpr Tick kMaxRangeTickCount = 4096;
 
 /// Everything stored about one run, in a directory or on a live cluster. Thread-safe. A method that takes a
 /// tick throws InputError past the end of a run that has ended, and UnavailableError when the tick is not
@@ -45,6 +51,9 @@ class RunReader {
   virtual std::vector<Entity> read_entities(Tick tick, const Box3& box) = 0;
   /// The merged cells of a tick that the run's DensityGrid samples.
   virtual std::vector<DensityCell> read_density(Tick tick) = 0;
+  /// The stored records, as in storage/record_range.h. `ticks` have one generation and are not thinned, and
+  /// `regions` are distinct keys with one owner in the layout of the last.
+  virtual std::vector<Bytes> read_record_ranges(TickRange ticks, std::span<const uint64_t> regions) = 0;
   /// How this run differs from `other` at `tick`. By default it reads both ticks whole.
   virtual EntityDifference find_difference(RunReader& other, Tick tick);
   /// Null unless this is a finished run's directory with a long history.
@@ -74,6 +83,9 @@ class RecordSource {
   /// The kDensity payload of each region; empty for a region without entities.
   virtual std::vector<Bytes> read_densities(Generation generation, Tick tick,
                                             std::span<const RegionPlacement> regions) = 0;
+  /// As in storage/record_range.h.
+  virtual std::vector<Bytes> read_record_ranges(const RecordRangeQuery& query,
+                                                std::span<const RegionPlacement> regions) = 0;
   /// The committed ticks of a run that was cancelled or has failed, and will commit no more.
   virtual std::optional<Tick> find_stopped_tick_count() { return std::nullopt; }
 };

@@ -1,9 +1,11 @@
 #include "runtime/open_run.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "runtime/http/api_json.h"
 #include "runtime/http/cluster_client.h"
+#include "storage/frame_layout.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -55,6 +57,16 @@ class HttpRunReader final : public RunReader {
   std::vector<DensityCell> read_density(Tick tick) override {
     return copy_array<DensityCell>(
         view_as_bytes(fetch_resource(fmt::format("/ticks/{}/density.bin?connectors=1&surfaces=1", tick))));
+  }
+
+  std::vector<Bytes> read_record_ranges(TickRange ticks, std::span<const uint64_t> regions) override {
+    const std::string body =
+        fetch_resource(fmt::format("/ticks/{}/records.bin?first={}&regions={:x}", ticks.last_tick,
+                                   ticks.first_tick, fmt::join(regions, ",")));
+    std::vector<Bytes> ranges;
+    visit_frames(view_as_bytes(body),
+                 [&](ByteSpan frame) { ranges.emplace_back(frame.begin(), frame.end()); });
+    return ranges;
   }
 
   EntityDifference find_difference(RunReader& other, Tick tick) override {

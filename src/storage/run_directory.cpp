@@ -7,6 +7,7 @@
 
 #include "base/stop_signals.h"
 #include "storage/stored_tick_count.h"
+#include "world/sections.h"
 #include "world/world.h"
 
 namespace throng {
@@ -105,6 +106,10 @@ uint64_t generate_run_id() {
   return std::uniform_int_distribution<uint64_t>(1)(device);
 }
 
+bool has_run_manifest(const fs::path& directory) {
+  return fs::exists(get_manifest_path(directory));
+}
+
 void check_output_directory(const fs::path& directory) {
   if (directory.empty()) throw InputError("the output directory has an empty name");
   // A path such as "absent/../project" resolves to an existing directory once its parents are created.
@@ -117,7 +122,7 @@ void check_output_directory(const fs::path& directory) {
     }
   }
   if (!fs::exists(target)) return;
-  if (fs::exists(get_manifest_path(target))) {
+  if (has_run_manifest(target)) {
     throw InputError("output directory {} already holds a run; choose another one", directory.string());
   }
   if (!fs::is_directory(target) || !fs::is_empty(target)) {
@@ -127,22 +132,28 @@ void check_output_directory(const fs::path& directory) {
 
 void create_run_directory(const fs::path& directory, const RunManifest& manifest, const World& world,
                           const fs::path& parent_directory) {
+  create_run_directory(directory, manifest, world.get_file(), parent_directory);
+}
+
+void create_run_directory(const fs::path& directory, const RunManifest& manifest, const WorldFile& world,
+                          const fs::path& parent_directory) {
   check_output_directory(directory);
+  const ByteSpan catalog = world.get_section_bytes(kCatalogSection);
   FileSystem& file_system = get_system_file_system();
   // A directory without its manifest could be neither resumed nor used again.
   const DeferredSignals signals;
   // Exclusive creation fails for the second of two processes that passed the check at once.
   const auto catalog_file = file_system.create_file(get_catalog_path(directory));
-  catalog_file->append_bytes(world.get_catalog_bytes());
+  catalog_file->append_bytes(catalog);
   catalog_file->sync_file();
-  file_system.replace_file(get_world_path(directory), world.get_file().get_bytes());
+  file_system.replace_file(get_world_path(directory), world.get_bytes());
   for (const Ancestor& ancestor : manifest.ancestors)
     link_segments(parent_directory, directory, ancestor.run);
   if (!manifest.is_reference) StoredTickCount::locate_committed_count(directory).raise_count(0);
   nlohmann::json document = {
       {"is_reference", manifest.is_reference},
       {"format_version", kFormatVersion},
-      {"catalog_checksum", format_checksum(world.get_catalog_bytes())},
+      {"catalog_checksum", format_checksum(catalog)},
       {"run", format_run_id(manifest.run)},
       {"definition", nlohmann::json::parse(serialize_run_definition(manifest.definition))}};
   for (const Ancestor& ancestor : manifest.ancestors) {

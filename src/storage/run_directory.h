@@ -12,6 +12,7 @@
 namespace throng {
 
 class World;
+class WorldFile;
 
 /// A run whose states equal this run's up to `last_shared_tick`, and whose segments are linked into its
 /// directory.
@@ -43,6 +44,11 @@ uint64_t generate_run_id();
 /// For a fork, it hard-links the segments of `parent_directory`, so that either directory may be deleted.
 void create_run_directory(const std::filesystem::path& directory, const RunManifest& manifest,
                           const World& world, const std::filesystem::path& parent_directory = {});
+/// `world` may be of any model version.
+void create_run_directory(const std::filesystem::path& directory, const RunManifest& manifest,
+                          const WorldFile& world, const std::filesystem::path& parent_directory = {});
+
+bool has_run_manifest(const std::filesystem::path& directory);
 
 /// Throws InputError unless `directory` is absent or empty.
 void check_output_directory(const std::filesystem::path& directory);

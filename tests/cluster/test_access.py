@@ -127,7 +127,9 @@ def test_user_and_reader_certificates(tmp_path, scenario, long_scenario, referen
         url, port = start_secure_cluster(stack, tmp_path, tmp_path / "all/member")
         wait_until(lambda: call_as("reader", "cluster", "status", "--cluster", url).returncode == 0)
         # The certificate decides the owner.
-        run = call_as("zoë", "submit", scenario, "--cluster", url, "--owner", "second", "--wait").stdout.strip()
+        run = call_as(
+            "zoë", "submit", scenario, "--cluster", url, "--owner", "second", "--wait"
+        ).stdout.strip()
         assert call_as("reader", "digest", run).stdout == reference_digests
         rows = json.loads(call_as("reader", "cluster", "list", "--json", "--cluster", url).stdout)
         assert [row["owner"] for row in rows] == ["zoë"]

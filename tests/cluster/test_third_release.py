@@ -64,6 +64,23 @@ def check_cluster(cluster: LocalCluster, release_directory: Path) -> None:
     wait_until(lambda: [node["state"] for node in cluster.get_status()["nodes"]][3:] == ["drained"])
 
 
+def test_runs_of_another_model_version_download_and_upload(release_directory: Path) -> None:
+    with start_cluster(release_directory / "cluster") as cluster:
+        for name in ["orphan", "cancelled", "fork-of-thinned"]:
+            directory = release_directory / name
+            url = f"{cluster.url}/runs/{read_run_ids(release_directory)[name]}"
+            run_throng("cluster", "download", url, "--output", directory)
+            uploaded_url = run_throng("cluster", "upload", directory, "--cluster", cluster.url).strip()
+            assert cluster.get_run_status(uploaded_url)["state"] == RUN_STATES[name]
+            for run in [directory, uploaded_url]:
+                assert (
+                    run_throng("digest", run)
+                    == (release_directory / f"expected/{name}-digest.csv").read_text()
+                )
+                for path in release_directory.glob(f"expected/{name}-tick-*.csv"):
+                    assert run_throng("read", run, "--tick", path.stem.rpartition("-")[2]) == path.read_text()
+
+
 def test_a_cluster_opens_whole_and_accepts_runs(release_directory: Path) -> None:
     for _ in range(2):
         with start_cluster(release_directory / "cluster") as cluster:

@@ -4,7 +4,7 @@ throng_group_sources(throng_simulator ${simulator_sources})
 target_include_directories(throng_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(throng_simulator PUBLIC throng_protocol throng_reference throng_compiler)
 
-throng_add_test(simulation throng_simulator)
+throng_add_test(simulation throng_simulator throng_query)
 
 find_package(CLI11 REQUIRED)
 add_executable(simulate tool/simulate.cpp)

@@ -133,6 +133,20 @@ class CoordinatorMachine final : public Coordinator {
     });
   }
 
+  void start_upload(RunId run, Callback<UploadStart> callback) override {
+    serve_call(std::move(callback), kCallTimeout,
+               [&](const auto& answer) { get_loaded_archive(run).start_upload(answer); });
+  }
+
+  void upload_part(RunId run, Generation generation, UploadPart part, Callback<> callback) override {
+    serve_call(std::move(callback), kTransferTimeout, [&](const auto& answer) {
+      UploadReceiver& receiver = get_loaded_archive(run).get_upload_receiver(generation);
+      if (const auto* const frames = std::get_if<UploadedFrames>(&part))
+        return receiver.store_frames(frames->owner, frames->frames, answer);
+      receiver.commit_batch(std::get<HistoryBatch>(std::move(part)), answer);
+    });
+  }
+
   void cancel_run(RunId run, Callback<> callback) override {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
       check_listed_run(run);

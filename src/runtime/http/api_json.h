@@ -30,11 +30,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadBalance, p95_load, max_load, ghost_heavy_
                                    idle_node_count, mean_peer_count, max_peer_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunProgress, committed_tick_count, is_finished, counters,
                                                 max_region_depth, retention_interval_ticks,
-                                                retained_tick_count)
+                                                retained_tick_count, thinned_tick_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunOptions, ticks_per_second, split_threshold,
                                                 merge_threshold, initial_node_count, changes_epoch_every_tick,
                                                 retained_tick_count, has_run_directory, min_node_count,
-                                                round_ticks)
+                                                round_ticks, is_uploaded)
 
 void to_json(nlohmann::json& output, const NodeStatus& status);
 void from_json(const nlohmann::json& input, NodeStatus& status);

@@ -204,9 +204,14 @@ RunStatus ClusterClient::get_run_status(RunId run) {
   return json::parse(send_request("GET", "/runs/" + format_run_id(run) + "/status"));
 }
 
+std::string ClusterClient::get_default_owner() const {
+  const std::string name = credentials_ ? read_client_identity(*credentials_).user_name : "";
+  return name.empty() ? get_user_name() : name;
+}
+
 void ClusterClient::submit_run(RunRequest request, ByteSpan world) {
   THRONG_CHECK(request.run != 0);
-  if (request.labels.owner.empty()) request.labels.owner = get_user_name();
+  if (request.labels.owner.empty()) request.labels.owner = get_default_owner();
   // If the leader changes between the requests, the new one lacks the world file and answers with status 503.
   retry_while_unavailable(2 * leader_timeout_, [&] {
     if (!world.empty())

@@ -26,8 +26,9 @@ class ClusterClient {
 
   ClusterStatus get_status();
   RunStatus get_run_status(RunId run);
-  /// Uploads `world`, a world file, unless it is empty. `request.run` is not zero. The owner defaults to this
-  /// user.
+  /// The user that the certificate names, or else the login name.
+  std::string get_default_owner() const;
+  /// Uploads `world`, a world file, unless it is empty. `request.run` is not zero.
   void submit_run(RunRequest request, ByteSpan world);
 
  private:

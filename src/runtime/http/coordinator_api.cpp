@@ -5,6 +5,7 @@
 #include "runtime/http/metrics.h"
 #include "runtime/http/run_ownership.h"
 #include "runtime/http/run_routes.h"
+#include "runtime/http/upload_routes.h"
 #include "runtime/http/world_upload.h"
 #include "storage/entity_codec.h"
 #include "storage/run_directory.h"
@@ -35,6 +36,15 @@ class LiveRecordSource final : public RecordSource {
   std::vector<Bytes> read_densities(Generation generation, Tick tick,
                                     std::span<const RegionPlacement> regions) override {
     return proxy_.read_records({run_, generation, tick, {regions.begin(), regions.end()}, std::nullopt});
+  }
+
+  std::vector<Bytes> read_record_ranges(const RecordRangeQuery& query,
+                                        std::span<const RegionPlacement> regions) override {
+    return proxy_.read_records({.run = run_,
+                                .generation = query.generation,
+                                .tick = query.ticks.last_tick,
+                                .regions = {regions.begin(), regions.end()},
+                                .range = query});
   }
 
   std::optional<Tick> find_stopped_tick_count() override { return proxy_.open_run(run_).stopped_tick_count; }
@@ -253,14 +263,20 @@ void add_control_routes(HttpServer& server, const CoordinatorProxy& proxy) {
 
 void add_submission_routes(HttpServer& server, const CoordinatorProxy& proxy,
                            const CoordinatorProcess& process) {
-  server.add_route("PUT", "/worlds/*", Workload::kUpload, [proxy, process](const HttpRequest& request) {
-    get_leader_status(proxy);
-    store_uploaded_world(process.file_system, process.world_directory, request.wildcards.at(0), request);
-    return HttpResponse();
-  }, Role::kUser);
-  server.add_route("POST", "/runs", Workload::kSubmission, [proxy, process](const HttpRequest& request) {
-    return make_json_response({{"run", format_run_id(submit_run(proxy, request, process.only_run))}});
-  }, Role::kUser);
+  server.add_route(
+      "PUT", "/worlds/*", Workload::kUpload,
+      [proxy, process](const HttpRequest& request) {
+        get_leader_status(proxy);
+        store_uploaded_world(process.file_system, process.world_directory, request.wildcards.at(0), request);
+        return HttpResponse();
+      },
+      Role::kUser);
+  server.add_route(
+      "POST", "/runs", Workload::kSubmission,
+      [proxy, process](const HttpRequest& request) {
+        return make_json_response({{"run", format_run_id(submit_run(proxy, request, process.only_run))}});
+      },
+      Role::kUser);
   server.add_route("POST", "/runs/recover", Workload::kSubmission, [proxy](const HttpRequest& request) {
     return make_json_response(recover_runs(proxy, request));
   });
@@ -290,6 +306,7 @@ void add_coordinator_routes(HttpServer& server, const CoordinatorProcess& proces
   add_status_routes(server, proxy, process);
   add_control_routes(server, proxy);
   add_submission_routes(server, proxy, process);
+  add_upload_routes(server, proxy);
   add_read_routes(server, proxy);
 }
 

@@ -160,10 +160,10 @@ class HttpServer::Dispatcher {
     if (route == nullptr)
       return make_error_response(404, fmt::format("there is no route {} {}", request.method, request.target));
     if (request.client.role < route->min_role) {
-      throw ForbiddenError("the certificate of '{}' does not allow {} {}: {}", request.client.user_name,
-                           request.method, request.target,
-                           request.client.role == Role::kReader ? "it may only read"
-                                                                : "that needs the `client` certificate");
+      throw ForbiddenError(
+          "the certificate of '{}' does not allow {} {}: {}", request.client.user_name, request.method,
+          request.target,
+          request.client.role == Role::kReader ? "it may only read" : "that needs the `client` certificate");
     }
     const Workload workload = route->classify(request);
     if (workload == Workload::kUpload)
@@ -252,12 +252,14 @@ HttpServer::~HttpServer() = default;
 
 void HttpServer::add_route(const std::string& method, const std::string& pattern, Workload workload,
                            Handler handler, Role writer_role) {
-  add_route(method, pattern, [workload](const HttpRequest&) { return workload; }, std::move(handler), writer_role);
+  add_route(
+      method, pattern, [workload](const HttpRequest&) { return workload; }, std::move(handler), writer_role);
 }
 
 void HttpServer::add_route(const std::string& method, const std::string& pattern, Classifier classify,
                            Handler handler, Role writer_role) {
-  dispatcher_->add_route({method, parse_path_segments(pattern), std::move(classify), std::move(handler), method == "GET" ? Role::kReader : writer_role});
+  dispatcher_->add_route({method, parse_path_segments(pattern), std::move(classify), std::move(handler),
+                          method == "GET" ? Role::kReader : writer_role});
 }
 
 void HttpServer::set_response_filter(ResponseFilter filter) {

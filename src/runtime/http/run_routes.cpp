@@ -42,6 +42,22 @@ std::vector<TickSummary> read_summaries(RunReader& reader, const HttpRequest& re
       std::min(get_tick_parameter(request, "count", kMaxSummaryCount), kMaxSummaryCount));
 }
 
+Bytes read_stored_records(RunReader& reader, const HttpRequest& request) {
+  std::vector<uint64_t> regions;
+  std::istringstream stream(request.find_parameter("regions").value_or(""));
+  for (std::string part; std::getline(stream, part, ',');) {
+    const std::optional<uint64_t> key = convert_to_number<uint64_t>(part, 16);
+    if (!key) throw InputError("region '{}' is not a hexadecimal key", part);
+    regions.push_back(*key);
+  }
+  const Tick tick = get_path_tick(request);
+  Bytes frames;
+  for (const Bytes& range :
+       reader.read_record_ranges({get_tick_parameter(request, "first", tick), tick}, regions))
+    append_bytes(frames, range);
+  return frames;
+}
+
 }  // namespace
 
 uint32_t parse_unsigned_parameter(std::string_view name, std::string_view text) {
@@ -101,6 +117,9 @@ void add_run_routes(HttpServer& server, const RunLookup& find_run, const Definit
     const Box3 box = get_box_parameter(request);
     if (!is_small_read(box)) lower_thread_priority();
     return make_array_response(reader.read_entities(get_path_tick(request), box));
+  });
+  add_route("/ticks/*/records.bin", Workload::kLargeRead, [](RunReader& reader, const HttpRequest& request) {
+    return make_array_response(read_stored_records(reader, request));
   });
   add_route("/ticks/*/density.bin", Workload::kSmallRead, [](RunReader& reader, const HttpRequest& request) {
     const std::vector<DensityCell> cells = reader.read_density(get_path_tick(request));

@@ -81,10 +81,10 @@ struct UnsignedIdentity {
   }
 
   void add_subject_entry(int nid, std::string_view value) const {
-    check_openssl(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate.get()), nid, MBSTRING_UTF8,
-                                             view_as_bytes(value).data(), static_cast<int>(value.size()), -1,
-                                             0) == 1,
-                  fmt::format("use the name '{}' in a certificate", value));
+    check_openssl(
+        X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate.get()), nid, MBSTRING_UTF8,
+                                   view_as_bytes(value).data(), static_cast<int>(value.size()), -1, 0) == 1,
+        fmt::format("use the name '{}' in a certificate", value));
   }
 
   Identity sign_certificate(const X509* issuer, EVP_PKEY* issuer_key) const {
@@ -130,6 +130,13 @@ std::vector<std::string> list_subject_entries(const X509* certificate, int nid) 
     OPENSSL_free(text);
   }
   return values;
+}
+
+Owned<SSL_CTX> load_context(const Credentials& credentials) {
+  Owned<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  check_openssl(context != nullptr, "create a TLS context");
+  load_tls_credentials(context.get(), credentials, credentials.member_authority);
+  return context;
 }
 
 std::string read_text_file(const std::filesystem::path& path) {
@@ -190,9 +197,7 @@ void issue_credentials(const std::filesystem::path& directory, const std::filesy
   check_output_directory(directory);
   const std::optional<Credentials> issuer = find_credentials(issuer_directory);
   if (!issuer) throw InputError("--issuer is empty; expected the `client` directory of `throng credentials`");
-  const Owned<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-  check_openssl(context != nullptr, "create a TLS context");
-  load_tls_credentials(context.get(), *issuer, issuer->member_authority);
+  const Owned<SSL_CTX> context = load_context(*issuer);
   X509* const issuer_certificate = SSL_CTX_get0_certificate(context.get());
   // Nodes and etcd would accept a certificate that a member has signed.
   if (std::filesystem::exists(issuer->client_authority) || X509_check_ca(issuer_certificate) == 0 ||
@@ -221,6 +226,10 @@ ClientIdentity get_client_identity(const X509* certificate) {
     return {role, names.front()};
   }
   return {};
+}
+
+ClientIdentity read_client_identity(const Credentials& credentials) {
+  return get_client_identity(SSL_CTX_get0_certificate(load_context(credentials).get()));
 }
 
 void load_tls_credentials(SSL_CTX* context, const Credentials& credentials,

@@ -35,6 +35,7 @@ void issue_credentials(const std::filesystem::path& directory, const std::filesy
 
 /// A certificate whose subject names no role is an administrator's.
 ClientIdentity get_client_identity(const X509* certificate);
+ClientIdentity read_client_identity(const Credentials& credentials);
 
 /// Makes `context` present the certificate chain of `credentials`, and trust the root or intermediate
 /// authorities in the file `authority`.

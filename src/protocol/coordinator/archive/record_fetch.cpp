@@ -173,6 +173,10 @@ void fetch_records(const NodeClient& node_client, const Scheduler& scheduler, Re
   fetch->request_template.set_tick(query.tick);
   if (query.box) fetch->request_template.set_box(&*query.box, sizeof(Box3));
   fetch->request_template.set_is_small(query.box && is_small_read(*query.box));
+  if (query.range) {
+    fetch->request_template.set_first_tick(query.range->ticks.first_tick);
+    fetch->request_template.set_density_interval_ticks(query.range->density_interval_ticks);
+  }
   fetch->compared = std::move(compared);
   fetch->callback = std::move(callback);
   fetch->results.resize(query.regions.size());

@@ -327,6 +327,30 @@ void RunArchive::read_records(RecordQuery query, RunArchive* compared,
                 std::move(regions), std::move(callback));
 }
 
+void RunArchive::check_upload() const {
+  if (!awaits_upload()) throw InputError("run {:016x} is not being uploaded, or was cancelled", get_run());
+}
+
+void RunArchive::start_upload(const Callback<UploadStart>& callback) {
+  check_upload();
+  upload_receiver_.reset();
+  run_table_.allocate_generation(scheduler_.guard_callback([this, callback](Generation generation) {
+    if (committer_->describe_wait() || !awaits_upload())
+      return callback(
+          std::make_exception_ptr(UnavailableError("the run's previous ticks are being committed")), {});
+    upload_receiver_ = std::make_unique<UploadReceiver>(environment_, node_client_, get_run(), generation,
+                                                        *committer_, *repairer_);
+    callback(nullptr, {generation, committer_->get_durable_tick_count()});
+  }));
+}
+
+UploadReceiver& RunArchive::get_upload_receiver(Generation generation) {
+  check_upload();
+  if (!upload_receiver_ || upload_receiver_->get_generation() != generation)
+    throw UnavailableError("generation {} of the upload has ended", generation);
+  return *upload_receiver_;
+}
+
 void RunArchive::handle_membership_change() {
   if (committer_) committer_->get_log().update_holders();
   if (ManifestReplicator* const replicator = source_.find_replicator()) replicator->update_holders();

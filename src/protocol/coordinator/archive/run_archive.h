@@ -3,6 +3,7 @@
 #include "protocol/coordinator/archive/repairer.h"
 #include "protocol/coordinator/archive/run_source.h"
 #include "protocol/coordinator/archive/scrub_schedule.h"
+#include "protocol/coordinator/archive/upload_receiver.h"
 
 namespace throng {
 
@@ -67,6 +68,14 @@ class RunArchive {
   void read_records(RecordQuery query, RunArchive* compared, Callback<std::vector<Bytes>> callback);
   void handle_membership_change();
 
+  /// Whether a client has yet to supply ticks, so that the run is not computed.
+  bool awaits_upload() const {
+    return get_spec().is_uploaded() && get_run_state(get_entry()) <= RunState::kRunning;
+  }
+  /// These two throw InputError and UnavailableError.
+  void start_upload(const Callback<UploadStart>& callback);
+  UploadReceiver& get_upload_receiver(Generation generation);
+
   /// The ticks that clients were told of and that the history lacks; the lost end of a run counts as one.
   Tick count_lost_summaries() const;
   /// The loaded descendants that read the records of `tick` from this run.
@@ -105,6 +114,7 @@ class RunArchive {
   /// Of the loaded forks of this run's parent, the one that shares the most ticks; null if that is this run.
   RunArchive* find_longest_sibling() const;
   Repairer* find_ancestor_repairer() const;
+  void check_upload() const;
   void start_initial_scrubs();
   void search_for_unknown_batches();
 
@@ -133,6 +143,7 @@ class RunArchive {
   std::unique_ptr<Committer> committer_;
   std::unique_ptr<Repairer> repairer_;
   std::optional<ScrubSchedule> scrubs_;
+  std::unique_ptr<UploadReceiver> upload_receiver_;
   Scheduler scheduler_;
 };
 

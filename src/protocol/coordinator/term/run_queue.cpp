@@ -151,7 +151,8 @@ void RunQueue::update_state(const wire::RunEntry& entry, RunArchive& archive) {
   }
   const Duration blocked_duration = source.get_blocked_duration();
   if (get_run_state(entry) > RunState::kRunning) return;
-  if (!has_own_model(entry) && archive.is_finished()) return run_table_.finish_run(run);
+  if (archive.is_finished() && (!has_own_model(entry) || archive.awaits_upload()))
+    return run_table_.finish_run(run);
   if (const uint32_t min_node_count = source.has_spec() ? archive.get_spec().min_node_count() : 0;
       min_node_count > 0 && !entry.is_min_node_count_reached() &&
       node_client_.get_membership().get_members().size() >= min_node_count) {
@@ -189,7 +190,8 @@ void RunQueue::schedule_runs() {
     if (state <= RunState::kRunning && !archive.get_error().empty()) {
       finish_run(archive.get_run(), archive.get_error());
     } else if (archive.is_loaded() && archive.get_source().has_spec() && !entry.is_blocked() &&
-               !has_history_returned(archive) && (can_start_runs || state != RunState::kQueued) &&
+               !archive.awaits_upload() && !has_history_returned(archive) &&
+               (can_start_runs || state != RunState::kQueued) &&
                (!retry_times_.contains(archive.get_run()) ||
                 scheduler_.get_time() >= retry_times_.at(archive.get_run())) &&
                archive.get_source().get_blocked_duration() < kYieldTimeout &&
@@ -332,6 +334,7 @@ RunStatus RunQueue::describe_run(const wire::RunEntry& entry) const {
   if (const std::optional<Wait>& blocker = archive.get_source().get_blocker()) status.set_wait(*blocker);
   if (status.state <= RunState::kRunning && !has_own_model(entry))
     status.set_wait({.reason = WaitReason::kModelVersion, .subject = entry.model_version()});
+  if (status.state == RunState::kQueued && archive.awaits_upload()) status.set_wait({WaitReason::kUpload});
   if (has_irreparable_ticks(archive)) {
     status.error += fmt::format(
         "{}some ticks have no reachable copy, and this build has another model version; start all nodes, or "

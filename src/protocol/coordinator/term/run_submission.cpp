@@ -22,7 +22,9 @@ constexpr Duration kAnnouncementTimeout = 2s;
 
 void validate_request(const RunRequest& request) {
   const RunOptions& options = request.options;
-  check_model_version(request.definition);
+  if (!options.is_uploaded) check_model_version(request.definition);
+  if (options.is_uploaded && (request.fork || options.has_run_directory))
+    throw InputError("is_uploaded is true for a fork, or with has_run_directory");
   if (request.definition.last_tick == kNoTick) throw InputError("last_tick is {}, expected less", kNoTick);
   if (!std::isfinite(options.ticks_per_second) || options.ticks_per_second < 0) {
     throw InputError("ticks_per_second is {}, expected a number that is not negative",
@@ -106,6 +108,7 @@ wire::RunSpec make_spec(const RunRequest& request, const Address& world_source, 
   spec.set_changes_epoch_every_tick(request.options.changes_epoch_every_tick);
   spec.set_retained_tick_count(request.options.retained_tick_count);
   spec.set_round_ticks(request.options.round_ticks);
+  spec.set_is_uploaded(request.options.is_uploaded);
   spec.set_has_run_directory(request.options.has_run_directory);
   // In a run directory, the manifest ties the records to the definition.
   if (!spec.has_run_directory()) spec.set_history_tag(compute_definition_checksum(request.definition));
@@ -247,9 +250,9 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
     world = file.value;
     submitter.scheduler_.run_task(
         Executor::kSmallRead,
-        [file = world] {
+        [file = world, is_computable = has_own_model(entry)] {
           WorldFile(file->bytes, file).verify_checksum();
-          validate_world(*view_world(file));
+          if (is_computable) validate_world(*view_world(file));
           return true;
         },
         make_step([this](const TaskResult<bool>& result) {
@@ -261,7 +264,7 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
   void accept_verified_world() {
     try {
       const Catalog header = parse_catalog_header(view_catalog(world));
-      validate_events(request.definition, *view_world(world));
+      if (has_own_model(entry)) validate_events(request.definition, *view_world(world));
       if (spec.name().empty()) spec.set_name(truncate_label(header.name));
     } catch (const CorruptDataError& error) {
       throw InputError("world {} is invalid: {}", entry.world_hash(), error.what());

@@ -168,6 +168,15 @@ std::vector<std::vector<Frame>> RecordStores::read_chains(const Lineage& lineage
 std::pair<wire::Response, Bytes> RecordStores::read_records(const wire::ReadRequest& request,
                                                             ThreadPool& pool) {
   const std::vector<uint64_t> regions(request.regions().begin(), request.regions().end());
+  if (request.density_interval_ticks() != 0) {
+    const RecordRangeQuery query{Generation(request.generation()),
+                                 {request.first_tick(), request.tick()},
+                                 request.density_interval_ticks()};
+    return join_region_results(search_stores(
+        get_lineage_stores(request.lineage()), regions,
+        [&](const SegmentStore& store, const auto& keys) { return read_record_ranges(store, query, keys); },
+        [](const std::optional<Bytes>& range) { return !range; }));
+  }
   if (request.box().empty()) {
     const auto read_densities = [&](const SegmentStore& store, const auto& keys) {
       return store.read_densities(Generation(request.generation()), request.tick(), keys);

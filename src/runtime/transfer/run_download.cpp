@@ -1,0 +1,109 @@
+#include "runtime/transfer/run_download.h"
+
+#include "runtime/http/api_json.h"
+#include "runtime/http/cluster_client.h"
+#include "runtime/open_run.h"
+#include "runtime/process.h"
+#include "storage/frame_audit.h"
+#include "storage/frame_layout.h"
+#include "storage/run_directory.h"
+#include "storage/segment_store.h"
+#include "storage/stored_tick_count.h"
+
+namespace throng {
+namespace {
+
+constexpr auto kDownloadLockTimeout = std::chrono::milliseconds(300);
+
+/// Stores each region's records under its owner, where a reader looks first.
+class DirectoryTarget final : public TransferTarget {
+ public:
+  DirectoryTarget(std::filesystem::path directory, const TransferStart& start)
+      : directory_(std::move(directory)),
+        run_(start.run),
+        audit_(start.run, start.generation, start.tick_count) {}
+
+  void store_frames(NodeId owner, ByteSpan frames) override {
+    const std::lock_guard lock(mutex_);
+    audit_.add_frames(owner, frames);
+    SegmentStore& store = get_store(owner);
+    visit_frames(frames, [&](ByteSpan frame) { store.append_frame(frame); });
+  }
+
+  void commit_batch(HistoryBatch batch) override {
+    audit_.verify_batch(batch);
+    for (auto& [node, store] : stores_) store.sync_frames();
+    batch.sequence = batch_count_++;
+    SegmentStore& store = get_store(NodeId{0});
+    store.append_frame(encode_history_frame(run_, encode_history_batch(batch)));
+    store.sync_frames();
+    StoredTickCount::locate_committed_count(directory_).raise_count(batch.ticks.back().tick + 1);
+  }
+
+ private:
+  SegmentStore& get_store(NodeId node) {
+    const auto path = get_segment_directory(get_nodes_directory(directory_) / std::to_string(node), run_);
+    return stores_.try_emplace(node, get_system_file_system(), path, run_).first->second;
+  }
+
+  const std::filesystem::path directory_;
+  const uint64_t run_;
+  std::mutex mutex_;
+  FrameAudit audit_;
+  std::map<NodeId, SegmentStore> stores_;
+  uint32_t batch_count_ = 0;
+};
+
+/// Creates `directory` unless it holds the run of `manifest`.
+void prepare_directory(const std::filesystem::path& directory, const RunManifest& manifest,
+                       const RunUrl& url) {
+  if (has_run_manifest(directory)) {
+    const RunManifest existing = read_run_manifest(directory);
+    if (existing.run == manifest.run && existing.definition == manifest.definition &&
+        existing.ancestors.empty())
+      return;
+  }
+  check_output_directory(directory);
+  const std::string world =
+      ClusterClient(url.cluster_url).send_request("GET", fmt::format("/runs/{}/world.bin", url.run_id));
+  if (hash_bytes(view_as_bytes(world)) != manifest.definition.world_hash)
+    throw CorruptDataError("the world file of run {} does not have the hash in its definition", url.run_id);
+  create_run_directory(directory, manifest, WorldFile(view_as_bytes(world), nullptr));
+}
+
+/// As for a leader, the time distinguishes it from a generation that has left frames but no history.
+Generation choose_generation(RunReader& copy, Tick tick_count) {
+  const auto time = std::chrono::system_clock::now().time_since_epoch();
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  const Generation generation = make_generation(
+      Incarnation(seconds.count()), std::chrono::floor<std::chrono::microseconds>(time - seconds).count());
+  if (tick_count == 0) return generation;
+  return std::max(generation, Generation(copy.get_summaries(tick_count - 1, 1).at(0).generation + 1));
+}
+
+}  // namespace
+
+void download_run(const std::string& url, const std::filesystem::path& directory,
+                  const TransferObserver& observe_progress) {
+  const RunUrl run_url = parse_run_url(url);
+  const RunId run = parse_run_id(run_url.run_id);
+  if (ClusterClient(run_url.cluster_url).get_run_status(run).state <= RunState::kRunning)
+    throw UnavailableError("run {} has not ended; wait for it, or cancel it", run_url.run_id);
+  const std::unique_ptr<RunReader> source = open_run(url);
+  const RunProgress progress = source->get_progress();
+  prepare_directory(directory,
+                    {.run = run,
+                     .definition = source->get_definition(),
+                     .retained_tick_count = progress.retained_tick_count},
+                    run_url);
+
+  const FileDescriptor lock = acquire_lock_file(get_run_lock_path(directory), kDownloadLockTimeout);
+  const std::unique_ptr<RunReader> copy = open_run_directory(directory);
+  const Tick tick_count = copy->get_progress().committed_tick_count;
+  const TransferStart start{run, choose_generation(*copy, tick_count), tick_count};
+  DirectoryTarget target(directory, start);
+  transfer_run(*source, start, target, observe_progress);
+  if (progress.is_finished) get_system_file_system().replace_file(get_finished_marker_path(directory), {});
+}
+
+}  // namespace throng

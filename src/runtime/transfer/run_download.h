@@ -1,0 +1,12 @@
+#pragma once
+
+#include "query/run_transfer.h"
+
+namespace throng {
+
+/// Writes the run at `url`, which has ended, to the run directory `directory`, or continues an interrupted
+/// download there. Throws InputError and UnavailableError.
+void download_run(const std::string& url, const std::filesystem::path& directory,
+                  const TransferObserver& observe_progress);
+
+}  // namespace throng

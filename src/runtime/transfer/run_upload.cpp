@@ -1,0 +1,108 @@
+#include "runtime/transfer/run_upload.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "runtime/http/api_json.h"
+#include "runtime/process.h"
+#include "storage/run_directory.h"
+
+namespace throng {
+namespace {
+
+/// For how long an upload is attempted again after its last progress.
+constexpr auto kUploadRetryTimeout = std::chrono::seconds(60);
+constexpr auto kUploadRetryDelay = std::chrono::milliseconds(200);
+
+class ClusterTarget final : public TransferTarget {
+ public:
+  ClusterTarget(ClusterClient& client, const TransferStart& start)
+      : client_(client),
+        path_(fmt::format("/runs/{}/upload/{}", format_run_id(start.run), start.generation)) {}
+
+  void store_frames(NodeId owner, ByteSpan frames) override {
+    client_.send_request("PUT", fmt::format("{}/frames/{}", path_, owner), view_as_text(frames));
+  }
+
+  void commit_batch(HistoryBatch batch) override {
+    client_.send_request("PUT", path_ + "/history", view_as_text(encode_history_batch(batch)));
+  }
+
+ private:
+  ClusterClient& client_;
+  const std::string path_;
+};
+
+std::optional<RunId> find_interrupted_upload(ClusterClient& client, const RunRequest& request) {
+  for (const RunStatus& status : client.get_status().runs) {
+    if (status.waiting_reason != format_wait({WaitReason::kUpload}) ||
+        status.labels.owner != request.labels.owner)
+      continue;
+    const std::string path = "/runs/" + format_run_id(status.run);
+    const RunProgress progress = nlohmann::json::parse(client.send_request("GET", path));
+    if (parse_run_definition(client.send_request("GET", path + "/definition")) == request.definition &&
+        (progress.committed_tick_count == 0 ||
+         progress.retained_tick_count == request.options.retained_tick_count))
+      return status.run;
+  }
+  return std::nullopt;
+}
+
+/// Returns whether the run has ended. A failure of a node or of the leader ends the attempt's generation.
+bool attempt_upload(RunReader& source, ClusterClient& client, RunId run,
+                    const TransferObserver& observe_progress) {
+  const RunProgress progress = source.get_progress();
+  const std::string path = "/runs/" + format_run_id(run);
+  const RunStatus status = client.get_run_status(run);
+  if (status.committed_tick_count >= progress.committed_tick_count) {
+    if (status.state == RunState::kQueued && !progress.is_finished)
+      client.send_request("POST", path + "/cancel");
+    return status.state > RunState::kRunning;
+  }
+  const auto answer = nlohmann::json::parse(client.send_request("POST", path + "/upload"));
+  const TransferStart start{run, Generation(std::stoull(answer.at("generation").get<std::string>())),
+                            answer.at("tick_count")};
+  ClusterTarget target(client, start);
+  transfer_run(source, start, target, observe_progress);
+  return false;
+}
+
+}  // namespace
+
+RunId upload_run(const std::filesystem::path& directory, ClusterClient& client, RunLabels labels,
+                 const TransferObserver& observe_progress) {
+  const RunManifest manifest = read_run_manifest(directory);
+  if (manifest.is_reference) {
+    throw InputError("{} is a reference run, whose regions a cluster cannot use; submit its scenario",
+                     directory.string());
+  }
+  if (is_file_locked(get_run_lock_path(directory)))
+    throw UnavailableError("{} is being written; wait for that to end", directory.string());
+  const std::unique_ptr<RunReader> source = open_run_directory(directory);
+  if (labels.owner.empty()) labels.owner = client.get_default_owner();
+  RunRequest request{
+      .definition = manifest.definition,
+      .options = {.retained_tick_count = source->get_progress().retained_tick_count, .is_uploaded = true},
+      .labels = std::move(labels)};
+  request.run = find_interrupted_upload(client, request).value_or(generate_run_id());
+  client.submit_run(request, get_system_file_system().map_file(get_world_path(directory)).bytes);
+
+  Clock::time_point progress_time = Clock::now();
+  const auto record_progress = [&](Tick copied_tick_count, Tick tick_count) {
+    progress_time = Clock::now();
+    observe_progress(copied_tick_count, tick_count);
+  };
+  for (;; std::this_thread::sleep_for(kUploadRetryDelay)) {
+    try {
+      if (attempt_upload(*source, client, request.run, record_progress)) return request.run;
+    } catch (const UnavailableError& error) {
+      spdlog::debug("{}", error.what());
+      if (Clock::now() - progress_time < kUploadRetryTimeout) continue;
+      throw UnavailableError("{}; repeat the command to continue the upload, or delete {}", error.what(),
+                             client.get_run_url(request.run));
+    }
+  }
+}
+
+}  // namespace throng

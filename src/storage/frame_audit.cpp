@@ -1,0 +1,65 @@
+#include "storage/frame_audit.h"
+
+#include "storage/frame_layout.h"
+
+namespace throng {
+namespace {
+
+uint64_t hash_placement(uint64_t region, NodeId owner) {
+  return mix_bits(mix_bits(region) + owner + 1);
+}
+
+}  // namespace
+
+void FrameAudit::add_frames(NodeId owner, ByteSpan frames) {
+  visit_frames(frames, [&](ByteSpan frame) {
+    const auto [header, entries] = verify_frame(frame);
+    if (header.run != run_ || header.generation != generation_ || header.epoch == kRefillEpoch ||
+        header.tick < first_tick_) {
+      throw CorruptDataError(
+          "a frame has run {:016x}, generation {} and tick {}; expected {:016x}, {} and at least {}",
+          header.run, header.generation, header.tick, run_, generation_, first_tick_);
+    }
+    TickSums& sums = sums_[header.tick];
+    for (const DirectoryEntry& entry : entries) {
+      if (entry.header.kind == RecordKind::kHistory)
+        throw CorruptDataError("a frame of tick {} has a history record", header.tick);
+      if (!entry.header.is_state()) continue;
+      sums.placement_hash += hash_placement(entry.header.region, owner);
+      sums.entity_count += entry.header.entity_count;
+      sums.digest += entry.header.digest;
+    }
+  });
+}
+
+void FrameAudit::verify_batch(const HistoryBatch& batch) {
+  const Retention& retention = batch.retention;
+  if (retention.thinned_tick_count != 0 && retention.interval_ticks == 0)
+    throw CorruptDataError("{} ticks are thinned without an interval", retention.thinned_tick_count);
+  if (batch.ticks.empty() || batch.layouts.empty() || batch.layouts.front().first_tick != first_tick_)
+    throw CorruptDataError("the history does not continue with the layout of tick {}", first_tick_);
+  auto layout = batch.layouts.begin();
+  uint64_t placement_hash = 0;
+  for (const TickSummary& summary : batch.ticks) {
+    const Tick tick = first_tick_++;
+    if (summary.tick != tick || summary.generation != generation_) {
+      throw CorruptDataError("the history has tick {} of generation {}, expected {} of {}", summary.tick,
+                             summary.generation, tick, generation_);
+    }
+    if (layout != batch.layouts.end() && layout->first_tick == tick) {
+      placement_hash = 0;
+      for (const RegionPlacement& region : layout++->regions)
+        placement_hash += hash_placement(region.key, region.owner);
+    }
+    if (retention.has_state(tick) &&
+        sums_[tick] != TickSums{placement_hash, summary.state.entity_count, summary.state.digest})
+      throw CorruptDataError("the records of tick {} do not have its regions and its committed digest", tick);
+    sums_.erase(tick);
+  }
+  if (layout != batch.layouts.end() || !sums_.empty() ||
+      batch.final_tick.value_or(first_tick_ - 1) != first_tick_ - 1)
+    throw CorruptDataError("a layout, a frame or the final tick does not match the ticks below {}",
+                           first_tick_);
+}
+
+}  // namespace throng

@@ -1,0 +1,106 @@
+"""`cluster download` and `cluster upload`."""
+
+import json
+import shutil
+
+import pytest
+from throng_cli import EXIT_BAD_INPUT, EXIT_UNAVAILABLE, call_throng, run_throng
+
+
+def describe_run(run, ticks=(0, 100, 150, 300)):
+    states = [run_throng("read", run, "--tick", tick) for tick in ticks]
+    return [run_throng("digest", run), run_throng("report", run, "--json"), *states]
+
+
+def export_run(run, path):
+    run_throng("export", run, "--format", "csv", "--output", path)
+    return path.read_text()
+
+
+def test_a_fork_outlives_its_cluster_and_is_listed_again(cluster, scenario, tmp_path):
+    parent = cluster.submit_run(scenario, "--split-threshold", 100, "--wait")
+    fork = run_throng("fork", parent, "--tick", 100, "--close", "north", "--wait").strip()
+    expected, expected_fork = tmp_path / "expected", tmp_path / "expected-fork"
+    run_throng("reference", scenario, "--close", "north@10", "--output", expected)
+    run_throng(
+        "reference", scenario, "--close", "north@10", "--close", "stairs@15", "--output", expected_fork
+    )
+
+    # One copy of each record is enough.
+    cluster.kill_processes(cluster.list_processes("node")[:1])
+    download = tmp_path / "download"
+    run_throng("cluster", "download", fork, "--output", download)
+    for url in [parent, fork]:
+        run_throng("cluster", "delete", url)
+    assert describe_run(download) == describe_run(expected)
+    assert export_run(download, tmp_path / "a.csv") == export_run(expected, tmp_path / "b.csv")
+    offline_fork = tmp_path / "offline-fork"
+    run_throng("fork", download, "--tick", 150, "--close", "stairs", "--output", offline_fork, "--nodes", 2)
+    assert run_throng("digest", offline_fork) == run_throng("digest", expected_fork)
+
+    uploaded = run_throng(
+        "cluster", "upload", offline_fork, "--cluster", cluster.url, "--name", "kept"
+    ).strip()
+    status = cluster.get_run_status(uploaded)
+    assert (status["state"], status["name"]) == ("finished", "kept")
+    assert describe_run(uploaded) == describe_run(expected_fork)
+
+    uploaded = run_throng("cluster", "upload", download, "--dir", cluster.directory).strip()
+    cluster.kill_processes([cluster.list_processes("node")[1]])
+    second_fork = run_throng("fork", uploaded, "--tick", 150, "--close", "stairs", "--wait").strip()
+    assert describe_run(second_fork) == describe_run(expected_fork)
+
+
+def test_a_thinned_run_keeps_its_retained_ticks(cluster, scenario, tmp_path):
+    run = cluster.submit_run(scenario, "--retain-ticks", 60, "--split-threshold", 100, "--wait")
+    run_throng("cluster", "download", run, "--output", tmp_path / "download")
+    uploaded = run_throng("cluster", "upload", tmp_path / "download", "--cluster", cluster.url).strip()
+    cluster.wait_for_replication()
+    ticks = (0, 50, 150, 277, 300)
+    assert (
+        describe_run(tmp_path / "download", ticks)
+        == describe_run(run, ticks)
+        == describe_run(uploaded, ticks)
+    )
+
+
+def test_a_download_continues_after_its_committed_ticks(cluster, scenario, reference_run, tmp_path):
+    run = cluster.submit_run(scenario, "--wait")
+    download = tmp_path / "download"
+    run_throng("cluster", "download", run, "--output", download)
+    # As if the process had ended before it stored the count of its last ticks.
+    (download / "finished").unlink()
+    shutil.rmtree(download / "committed")
+    (download / "committed").mkdir()
+    (download / "committed/123").touch()
+    assert len(run_throng("digest", download).splitlines()) == 1 + 123
+    run_throng("cluster", "download", run, "--output", download)
+    assert export_run(download, tmp_path / "a.csv") == export_run(reference_run, tmp_path / "b.csv")
+
+    other_run = cluster.submit_run(scenario, "--ticks", 1, "--wait")
+    result = call_throng("cluster", "download", other_run, "--output", download)
+    assert (result.returncode, "already holds a run" in result.stderr) == (EXIT_BAD_INPUT, True)
+
+
+def test_an_unfinished_run_is_copied_once_it_is_cancelled(cluster, long_scenario, tmp_path):
+    run = cluster.submit_run(long_scenario, "--rate", 2)
+    cluster.wait_for_ticks(run, 3)
+    arguments = ("cluster", "download", run, "--output", tmp_path / "download")
+    assert call_throng(*arguments).returncode == EXIT_UNAVAILABLE
+    run_throng("cluster", "cancel", run)
+    run_throng(*arguments)
+    uploaded = run_throng("cluster", "upload", tmp_path / "download", "--cluster", cluster.url).strip()
+    assert cluster.get_run_status(uploaded)["state"] == "cancelled"
+    assert run_throng("digest", uploaded) == run_throng("digest", run)
+
+
+@pytest.mark.parametrize("damage", ["reference", "world"])
+def test_an_unusable_directory_is_refused(cluster, reference_run, scenario, tmp_path, damage):
+    directory = reference_run
+    if damage == "world":
+        directory = tmp_path / "run"
+        run_throng("run", scenario, "--ticks", 2, "--output", directory)
+        (directory / "world.bin").write_bytes((directory / "world.bin").read_bytes()[:-1])
+    result = call_throng("cluster", "upload", directory, "--cluster", cluster.url)
+    assert (result.returncode, damage in result.stderr) == (EXIT_BAD_INPUT, True)
+    assert json.loads(run_throng("cluster", "list", "--json", "--cluster", cluster.url)) == []

@@ -1,0 +1,182 @@
+#include "query/run_transfer.h"
+#include "simulation/cluster_fixture.h"
+
+namespace throng {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr RunId kUploadedRun = 2;
+
+/// Copies the finished TestCluster::kRun to kUploadedRun, through the calls that the HTTP routes make.
+class UploadClient final : public TransferTarget {
+ public:
+  explicit UploadClient(TestCluster& cluster) : cluster_(cluster) {
+    RunOptions options;
+    options.is_uploaded = true;
+    cluster.submit_run(cluster.reference, cluster.reference.make_request(kUploadedRun, options));
+    cluster.run_until_answered(kUploadedRun);
+    cluster.call_leader([this](Coordinator& leader, const Callback<>& callback) {
+      leader.open_run(TestCluster::kRun,
+                      [this, callback](const std::exception_ptr& error, const RunView& view) {
+                        if (!error)
+                          view.access_history([this](const History& history) { copy_history(history); });
+                        callback(error);
+                      });
+    });
+  }
+
+  /// Repeats failed attempts. Each window is within the horizon that the checker allows a computation.
+  void upload_run() {
+    constexpr Tick kWindowTickCount = 70;
+    const auto source = make_run_reader(
+        cluster_.reference.get_definition(),
+        parse_catalog(cluster_.reference.get_world()->get_catalog_bytes()),
+        [this](const auto& visit) { visit(history_); }, std::make_shared<Source>(cluster_));
+    for (Tick tick_count = 0; tick_count < cluster_.reference.get_tick_count();) {
+      try {
+        for (tick_count = start_attempt(); tick_count < cluster_.reference.get_tick_count();) {
+          history_.limit_committed_ticks(tick_count + kWindowTickCount);
+          transfer_run(*source, {kUploadedRun, generation_, tick_count, 1}, *this,
+                       [&](Tick copied_tick_count, Tick) { tick_count = copied_tick_count; });
+        }
+      } catch (const UnavailableError&) {
+        ++failed_attempt_count;
+      }
+    }
+  }
+
+  void store_frames(NodeId owner, ByteSpan frames) override {
+    send_part(UploadedFrames{owner, share_bytes(Bytes(frames.begin(), frames.end()))});
+  }
+  void commit_batch(HistoryBatch batch) override { send_part(std::move(batch)); }
+
+  /// Called with each part before it is sent; the part is dropped unless it returns true.
+  std::function<bool(UploadPart&)> filter_part = [](UploadPart&) { return true; };
+  int failed_attempt_count = 0;
+
+ private:
+  struct Source final : RecordSource {
+    explicit Source(TestCluster& test_cluster) : cluster(test_cluster) {}
+
+    std::vector<Bytes> read_record_ranges(const RecordRangeQuery& range,
+                                          std::span<const RegionPlacement> regions) override {
+      const RecordQuery query{.run = TestCluster::kRun,
+                              .generation = range.generation,
+                              .tick = range.ticks.last_tick,
+                              .regions = {regions.begin(), regions.end()},
+                              .range = range};
+      std::vector<Bytes> results;
+      cluster.call_leader([&](Coordinator& leader, const Callback<>& callback) {
+        leader.read_records(query,
+                            [&results, callback](const std::exception_ptr& error, std::vector<Bytes> ranges) {
+                              results = std::move(ranges);
+                              callback(error);
+                            });
+      });
+      return results;
+    }
+    std::vector<std::vector<Entity>> read_regions(Generation, Tick, std::span<const RegionPlacement>,
+                                                  const Box3&) override {
+      throw std::logic_error("a transfer reads no entities");
+    }
+    std::vector<Bytes> read_densities(Generation, Tick, std::span<const RegionPlacement>) override {
+      throw std::logic_error("a transfer reads no single densities");
+    }
+
+    TestCluster& cluster;
+  };
+
+  void copy_history(const History& history) {
+    HistoryBatch batch{.commits = history.list_commits(),
+                       .final_tick = history.get_committed_tick_count() - 1};
+    for (Tick tick = 0; tick < history.get_committed_tick_count(); ++tick) {
+      batch.ticks.push_back(history.get_summary(tick));
+      if (history.is_layout_start(tick))
+        batch.layouts.emplace_back(history.get_layout(tick)).first_tick = tick;
+    }
+    history_.apply_batch(encode_history_batch(batch));
+  }
+
+  Tick start_attempt() {
+    UploadStart start;
+    const std::string refusal = cluster_.call_leader([&](Coordinator& leader, const Callback<>& callback) {
+      leader.start_upload(kUploadedRun,
+                          [&start, callback](const std::exception_ptr& error, UploadStart result) {
+                            start = result;
+                            callback(error);
+                          });
+    });
+    generation_ = start.generation;
+    // Only a run that has finished meanwhile is refused.
+    return refusal.empty() ? start.tick_count : cluster_.reference.get_tick_count();
+  }
+
+  void send_part(UploadPart part) {
+    if (!filter_part(part)) return;
+    std::exception_ptr failure;
+    cluster_.call_leader([&](Coordinator& leader, const Callback<>& callback) {
+      leader.upload_part(kUploadedRun, generation_, part,
+                         [&failure, callback](const std::exception_ptr& error) {
+                           failure = error;
+                           callback(nullptr);
+                         });
+    });
+    if (failure) std::rethrow_exception(failure);
+  }
+
+  TestCluster& cluster_;
+  History history_;
+  Generation generation_{};
+};
+
+SIMULATION_TEST(UploadTest, SurvivesCrashesOfNodesAndLeaders) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    TestCluster cluster({5, 5, 2}, seed);
+    cluster.start_run();
+    cluster.stop_server(cluster.find_busiest_node());
+    cluster.finish_run();
+    UploadClient client(cluster);
+    uint64_t part_count = 0;
+    client.filter_part = [&](UploadPart&) {
+      if (++part_count > 40 || mix_bits(seed * 100 + part_count) % 4 != 0) return true;
+      Server& server = part_count % 3 == 0 ? *cluster.find_leader() : cluster.get_nodes()[part_count % 5];
+      // The crash falls into the part's writes.
+      cluster.get_system().events.schedule_event(std::chrono::milliseconds(part_count % 8), [&] {
+        if (server.process) cluster.stop_server(server, true);
+        cluster.start_server(server);
+      });
+      return true;
+    };
+    client.upload_run();
+    EXPECT_GT(client.failed_attempt_count, 0);
+    EXPECT_EQ(cluster.finish_run(kUploadedRun).committed_tick_count, cluster.reference.get_tick_count());
+    cluster.read_tick(kUploadedRun, 100, std::nullopt);
+  }
+}
+
+SIMULATION_TEST(UploadTest, CommitsNoTickWhoseRecordsDoNotMatchItsSummary) {
+  TestCluster cluster;
+  cluster.start_run();
+  cluster.finish_run();
+  UploadClient client(cluster);
+  const auto expect_refusal = [&] {
+    EXPECT_THAT(
+        [&] { client.upload_run(); },
+        testing::ThrowsMessage<InputError>(HasSubstr("do not have its regions and its committed digest")));
+    cluster.run_for(std::chrono::seconds(5));
+    const RunStatus status = cluster.find_run_status(kUploadedRun).value();
+    EXPECT_EQ(status.committed_tick_count, 0);
+    EXPECT_EQ(status.waiting_kind, WaitReason::kUpload);
+  };
+  client.filter_part = [part_count = 0](UploadPart&) mutable { return part_count++ > 0; };
+  expect_refusal();
+  client.filter_part = [](UploadPart& part) {
+    if (auto* const batch = std::get_if<HistoryBatch>(&part)) ++batch->ticks.back().state.digest.low;
+    return true;
+  };
+  expect_refusal();
+}
+
+}  // namespace
+}  // namespace throng
