@@ -212,6 +212,7 @@ void issue_credentials(const std::filesystem::path& directory, const std::filesy
   add_extension(user.certificate.get(), NID_ext_key_usage, "clientAuth");
   const DeferredSignals signals;
   std::filesystem::create_directories(directory);
+  std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
   write_identity(directory, user.sign_certificate(issuer_certificate, SSL_CTX_get0_privatekey(context.get())),
                  read_text_file(issuer->member_authority));
 }
