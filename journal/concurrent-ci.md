@@ -11,7 +11,11 @@
 
 The gain of each change by itself was not measured, because the machine was never idle. Under contention the stages took about these CPU seconds: clang-tidy 10,700 (extrapolated
 from 185 of 633 files), the release build 5,800, the address build 3,700, the four toolchains of the golden digest 2,900, the fuzzers 1,800, and the planted bugs 1,350.
-clang-tidy is the next thing to reduce: it parses the same library headers for each file.
+clang-tidy parsed the same library headers for each file, so it now takes each directory of `src/` as one translation unit.
+
+A run failed in the Python tests under AddressSanitizer, and only the log's last lines were kept, which did not name the test. So a failed stage now repeats its last lines
+at the end. Repeating those tests under load failed once in three runs: a test removed a running node's directory while the node restored it. The Python tests of the three builds
+now also take turns, because they all have the highest priority.
 
 **Wrong guess.** At first the sanitizer builds had a lower priority than the release's C++ tests. They are the critical path, and were only a quarter done after 14 minutes on a busy machine.
 

@@ -119,7 +119,10 @@ def wipe_each_etcd_member(cluster, run):
 
 def restore_old_node_disk(cluster, run):
     node = find_busiest_node(cluster)
-    backup = shutil.copytree(node["data_directory"], cluster.directory / "backup")
+    backup = cluster.directory / "backup"
+    # Temporary files may vanish during the copy. The error is raised after all other files are copied.
+    with contextlib.suppress(shutil.Error):
+        shutil.copytree(node["data_directory"], backup)
     cluster.wait_for_ticks(run, 40)
     cluster.kill_processes([node])
     shutil.rmtree(node["data_directory"])

@@ -42,7 +42,8 @@ def test_a_node_that_applies_a_deletion_late_spares_the_next_run(tmp_path, scena
 def test_files_that_are_removed_from_a_running_node_are_restored(pair, scenario, reference_run):
     run = pair.submit_run(scenario, "--wait")
     nodes = pair.list_processes("node")
-    shutil.rmtree(nodes[0]["data_directory"])
+    # The node restores files during the removal, so a directory may not be empty when its turn comes.
+    shutil.rmtree(nodes[0]["data_directory"], ignore_errors=True)
     wait_until(lambda: list(pair.directory.glob("nodes/0/runs/*/state-*")))
     pair.wait_for_replication()
     pair.kill_processes([nodes[1]])

@@ -139,7 +139,8 @@ SIMULATION_TEST(UploadTest, SurvivesCrashesOfNodesAndLeaders) {
     UploadClient client(cluster);
     uint64_t part_count = 0;
     client.filter_part = [&](UploadPart&) {
-      if (++part_count > 40 || part_count % 4 != seed) return true;
+      ++part_count;
+      if (part_count > 40 || part_count % 4 != seed) return true;
       Server& server = part_count % 3 == 0 ? *cluster.find_leader() : cluster.get_nodes()[part_count % 5];
       // The crash falls into the part's writes.
       cluster.get_system().events.schedule_event(std::chrono::milliseconds(part_count % 8), [&] {
