@@ -83,12 +83,21 @@ json describe_processes(const std::string& directory) {
   return processes;
 }
 
+std::string describe_unconfirmed_status(const ClusterStatus& status) {
+  if (status.awaited_nodes.empty()) return "the leader is loading a run, or is not confirmed by etcd";
+  return fmt::format(
+      "nodes {} have not answered since the coordinators started or etcd lost data; start them, or run "
+      "`throng cluster drain --lost` for those whose disks are lost",
+      fmt::join(status.awaited_nodes, ", "));
+}
+
 void print_leader_status(const ClusterStatus& status) {
-  fmt::print(
-      "leader: {}{}\nunder-replicated records: {}{}\n", status.leader_url,
-      status.is_confirmed ? ""
-                          : " (loading a run, or not confirmed by etcd; the ticks below may be outdated)",
-      status.under_replicated_record_count, status.is_audit_pending ? " (outdated; counting again)" : "");
+  fmt::print("leader: {}{}\nunder-replicated records: {}{}\n", status.leader_url,
+             status.is_confirmed
+                 ? ""
+                 : fmt::format(" (the runs below may be outdated: {})", describe_unconfirmed_status(status)),
+             status.under_replicated_record_count,
+             status.is_audit_pending ? " (outdated; counting again)" : "");
   if (status.unlisted_run_count > 0) fmt::print("{}\n", describe_unlisted_runs(status));
   for (const std::string& message : status.removal_blockers) fmt::print("{}\n", message);
   for (const RunStatus& run : status.runs) {
@@ -188,8 +197,7 @@ ordered_json list_runs(ClusterClient& client) {
   // A new leader knows a run's labels only once it has loaded the definition.
   ordered_json rows = ordered_json::array();
   const ClusterStatus status = client.get_status();
-  if (!status.is_confirmed)
-    spdlog::warn("the leader is loading a run, or is not confirmed by etcd; the list may be outdated");
+  if (!status.is_confirmed) spdlog::warn("the list may be outdated: {}", describe_unconfirmed_status(status));
   for (const RunStatus& run : status.runs) {
     if (definitions.contains(run.run))
       rows.push_back(make_list_row(client.get_run_url(run.run), run, definitions[run.run]));
@@ -222,17 +230,10 @@ size_t count_live_hosts(const ClusterStatus& status) {
   return hosts.size();
 }
 
-/// An unreachable node keeps that state, and a new leader does not list it.
-bool is_node_drained(const ClusterStatus& status, NodeId id) {
-  const auto node = std::ranges::find(status.nodes, id, &NodeStatus::id);
-  if (node != status.nodes.end() && (node->state != NodeState::kUnreachable || node->region_count > 0))
-    return node->state == NodeState::kDrained;
-  return status.is_confirmed && !status.is_audit_pending && status.under_replicated_record_count == 0 &&
-         status.unlisted_run_count == 0 && count_live_hosts(status) >= 2;
-}
-
 std::string describe_drain_wait(const ClusterStatus& status) {
   if (count_live_hosts(status) < 2) return "live nodes on two hosts; start or add a node";
+  if (!status.awaited_nodes.empty() && !status.is_audit_pending && status.under_replicated_record_count == 0)
+    return "the operator: " + describe_unconfirmed_status(status);
   if (status.under_replicated_record_count > 0)
     return fmt::format("copies of {} records; `throng cluster status` names any run that cannot be repaired",
                        status.under_replicated_record_count);
@@ -253,11 +254,7 @@ void execute_drain(const ClusterArguments& arguments) {
   Clock::time_point report_time = Clock::now() + kDrainReportInterval;
   for (;; std::this_thread::sleep_for(kDrainPollInterval)) {
     const ClusterStatus status = client.get_status();
-    if (is_node_drained(status, arguments.node)) {
-      // The status does not say whether an unreachable node has records that await a collection.
-      if (!status.removal_blockers.empty()) client.post_with_retries(target);
-      break;
-    }
+    if (std::ranges::count(status.drained_nodes, arguments.node) > 0) break;
     if (status.unlisted_run_count > 0)
       throw UnavailableError("node {} must not be stopped: {}", arguments.node,
                              describe_unlisted_runs(status));

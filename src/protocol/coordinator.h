@@ -172,8 +172,13 @@ struct ClusterStatus {
   /// The count predates a change of the nodes, and is about to be updated.
   bool is_audit_pending = false;
   /// False while the leader cannot write to the metadata store, so that a successor may have more ticks, and
-  /// while it loads a run of which the disks may have more, and while it lists runs that the store has lost.
+  /// while it loads a run of which the disks may have more, and while the store may have lost writes that
+  /// nodes have.
   bool is_confirmed = false;
+  /// The nodes for whose runs that confirmation waits, if they span two hosts.
+  std::vector<NodeId> awaited_nodes;
+  /// The draining nodes that may be stopped, also those that are down.
+  std::vector<NodeId> drained_nodes;
   /// Runs that nodes hold and the metadata store does not know; see Coordinator::recover_runs.
   uint64_t unlisted_run_count = 0;
   /// Why deleted or thinned records are retained without a listed fork; each message names the operator's

@@ -14,7 +14,9 @@ STATUS = {
     "is_audit_pending": False,
     "unlisted_run_count": 0,
     "under_replicated_record_count": 0,
-    "removal_blockers": ["no records are removed"],
+    "removal_blockers": [],
+    "awaited_nodes": [],
+    "drained_nodes": [],
     "runs": [],
     "nodes": [
         {"id": node, "host": str(node), "address": "", "state": state} | dict.fromkeys(NODE_COUNTERS, 0)
@@ -57,11 +59,3 @@ def test_a_command_repeats_its_request_after_status_503(arguments):
     )
     assert result.returncode == EXIT_BAD_INPUT
     assert "final answer" in result.stderr
-
-
-def test_a_drain_fails_if_its_node_has_become_unreachable_with_records_of_a_missing_fork():
-    result = call_cluster_command(
-        ["drain", "--node", 0], [(200, {}), (400, {"error": "cannot drain node 0"})]
-    )
-    assert result.returncode == EXIT_BAD_INPUT
-    assert "may be stopped" not in result.stderr

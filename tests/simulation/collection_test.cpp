@@ -35,6 +35,10 @@ std::vector<Server*> convert_to_second_release(OrphanCluster& cluster) {
   return holders;
 }
 
+void expect_only_fork_listed(TestCluster& cluster) {
+  EXPECT_THAT(cluster.get_status().runs, ElementsAre(testing::Field(&RunStatus::run, kFork)));
+}
+
 void collect_and_await_removal(TestCluster& cluster) {
   EXPECT_EQ(cluster.collect_records(), "");
   cluster.run_until("the records are removed", [&] { return !cluster.has_files(kRun); });
@@ -68,6 +72,7 @@ SIMULATION_TEST(CollectionTest, SharedRecordsOfAnEarlierReleaseStayWhileTheNodes
     for (Server* const node : holders) cluster.start_server(*node);
     cluster.run_for(5s);
     cluster.recover_runs();
+    expect_only_fork_listed(cluster);
     EXPECT_EQ(cluster.delete_run(kFork), "");
     collect_and_await_removal(cluster);
   }
@@ -100,6 +105,7 @@ SIMULATION_TEST(CollectionTest, SharedRecordsOfAnEarlierReleaseStayUntilTheirFor
   for (Server* const node : holders) cluster.start_server(*node);
   cluster.run_for(5s);
   cluster.recover_runs();
+  EXPECT_EQ(cluster.find_run_status(kFork).value().state, RunState::kFinished);
   EXPECT_EQ(cluster.collect_records(), "");
   // The references and the collection outlast the processes and the metadata store.
   restore_metadata(cluster, {}, holders);
@@ -115,6 +121,7 @@ SIMULATION_TEST(CollectionTest, SharedRecordsOfAnEarlierReleaseStayForASecondFor
   const size_t file_count = count_parent_files(cluster);
   restore_metadata(cluster, {});
   cluster.recover_runs();
+  expect_only_fork_listed(cluster);
   EXPECT_EQ(cluster.delete_run(kFork), "");
   cluster.run_for(10s);
   restore_metadata(cluster, {});
@@ -141,6 +148,11 @@ SIMULATION_TEST(CollectionTest, ADrainInProgressWaitsWhileRecordsAreKeptForAFork
   cluster.recover_runs();
   cluster.run_for(20s);
   EXPECT_EQ(find_node_state(cluster, NodeId{0}), NodeState::kDraining);
+  cluster.stop_server(cluster.get_nodes()[0]);
+  cluster.run_for(20s);
+  EXPECT_THAT(cluster.get_status().drained_nodes, IsEmpty());
+  cluster.start_server(cluster.get_nodes()[0]);
+  cluster.run_for(5s);
 
   collect_and_await_removal(cluster);
   wait_until_drained(cluster, NodeId{0});

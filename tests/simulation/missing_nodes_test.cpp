@@ -88,6 +88,60 @@ SIMULATION_TEST(UnlistedRunsTest, SilentHoldersAreNotDrainedAfterTheRestoreOfAnO
   EXPECT_THROW(open_run(cluster, 7), InputError);
 }
 
+SIMULATION_TEST(UnlistedRunsTest, NoStatusIsConfirmedWhileAllNodesThatStoredAChangeMayBeDown) {
+  for (const bool is_restored : {false, true}) {
+    TestCluster cluster({4, 4, 2});
+    const auto reference = make_short_run(0);
+    auto& nodes = cluster.get_nodes();
+    submit_and_wait(cluster, *reference, 4);
+    auto metadata = submit_without_first_nodes(cluster, *reference);
+    EXPECT_EQ(cluster.delete_run(4), "");
+    if (!is_restored) metadata.clear();
+    restore_metadata(cluster, metadata, {&nodes[2], &nodes[3]});
+    // The second leader has seen its predecessor write.
+    cluster.stop_server(*cluster.find_leader());
+    cluster.run_for(10s);
+    ASSERT_TRUE(cluster.get_status().has_lease);
+    EXPECT_FALSE(cluster.get_status().is_confirmed);
+    EXPECT_THAT(cluster.get_status().awaited_nodes, ElementsAre(2, 3));
+
+    cluster.start_server(nodes[2]);
+    cluster.run_until("the leader is confirmed", [&] { return cluster.get_status().is_confirmed; });
+    EXPECT_THAT(cluster.get_status().runs, ElementsAre(testing::Field(&RunStatus::run, 6)));
+  }
+}
+
+SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownWhileItsDrainingHoldersAreDown) {
+  TestCluster cluster({4, 4, 1});
+  const auto reference = make_short_run(0);
+  auto& nodes = cluster.get_nodes();
+  submit_and_wait(cluster, *reference, 5);
+  cluster.finish_run(5);
+  for (const NodeId node : {NodeId{2}, NodeId{3}}) {
+    EXPECT_EQ(request_drain(cluster, node), "");
+    wait_until_drained(cluster, node);
+  }
+  // Without other hosts, the drained nodes store runs again.
+  for (const size_t index : {0, 1}) cluster.stop_server(nodes[index]);
+  submit_and_wait(cluster, *reference, 6);
+  cluster.forget_run(6);
+  const auto metadata =
+      edit_metadata(cluster, [](wire::ClusterState& state) { state.mutable_runs()->RemoveLast(); });
+  restore_metadata(cluster, metadata, {&nodes[2], &nodes[3]}, 30s);
+  EXPECT_THROW(open_run(cluster, 6), UnavailableError);
+  EXPECT_THAT(cluster.get_status().drained_nodes, testing::IsEmpty());
+  EXPECT_EQ(cluster.drain_lost_node(NodeId{2}), "");
+  cluster.run_until("the leader is confirmed", [&] { return cluster.get_status().is_confirmed; });
+}
+
+SIMULATION_TEST(UnlistedRunsTest, TheDrainOfAClusterWithoutRunsSurvivesTheLossOfTheMetadataStore) {
+  TestCluster cluster({3, 3, 1});
+  cluster.run_for(3s);
+  EXPECT_EQ(request_drain(cluster, NodeId{2}), "");
+  restore_metadata(cluster, {});
+  EXPECT_EQ(find_node_state(cluster, NodeId{2}), NodeState::kDrained);
+}
+
 SIMULATION_TEST(UnlistedRunsTest, HostsThatWereLostInTurnCanBeDrainedUnderANewLeader) {
   TestCluster cluster({4, 4, 1});
   auto& nodes = cluster.get_nodes();

@@ -172,6 +172,7 @@ SIMULATION_TEST(RunListTest, RecordsOfAnotherDefinitionAreNeverServed) {
               HasSubstr("another definition"));
 
   TestCluster::upload_world(*cluster.find_leader(), *second);
+  cluster.has_damaged_disks = true;
   restart_cluster(cluster, [&] {
     for (Server& node : cluster.get_nodes())
       std::erase_if(node.disk.files, [](const auto& file) { return file.first.ends_with("manifest"); });

@@ -18,6 +18,9 @@ inline constexpr Duration kRegistrationInterval = 1s;
 /// A running node has registered within this time.
 inline constexpr Duration kRegistrationTimeout = 1200ms;
 
+/// The ID of a node that has not registered for this long expires.
+inline constexpr Duration kDepartureTime = 10min;
+
 inline constexpr Duration kMinPingInterval = 50ms;
 inline constexpr Duration kPingIntervalPerNode = 100us;
 /// While no run computes.

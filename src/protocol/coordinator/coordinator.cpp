@@ -111,7 +111,7 @@ class CoordinatorMachine final : public Coordinator {
     status.is_confirmed = leadership_.has_lease();
     if (!term_) return status;
     status.has_lease = status.is_confirmed;
-    status.is_confirmed &= !term_->is_catching_up && !term_->restorer.has_lost_runs();
+    status.is_confirmed &= !fence_.has_waiting_nodes() && !term_->restorer.has_lost_runs();
     term_->queue.describe_cluster(status);
     return status;
   }
@@ -180,7 +180,8 @@ class CoordinatorMachine final : public Coordinator {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
       term_->queue.check_known_node(node);
       if (is_draining) check_drain(term_->queue.get_sweeper(), node, membership_.find_member(node));
-      store_drain(node, is_draining, answer);
+      run_table_.set_draining(node, is_draining, environment_.get_unix_time_us());
+      store_drains(answer);
     });
   }
 
@@ -189,7 +190,9 @@ class CoordinatorMachine final : public Coordinator {
       if (const Member* const member = membership_.find_member(node);
           member != nullptr && member->is_reachable)
         throw InputError("node {} is running; drain it without --lost", node);
-      store_drain(node, true, answer);
+      run_table_.set_draining(node, true, environment_.get_unix_time_us());
+      run_table_.finish_drain(node);
+      store_drains(answer);
     });
   }
 
@@ -248,14 +251,12 @@ class CoordinatorMachine final : public Coordinator {
                 [&process](RunId run) { return process.make_archive(run); }),
           submitter(process.environment_, process.node_client_, process.run_table_, process.files_, queue),
           restorer(process.environment_, process.node_client_, process.run_table_, process.files_, queue),
-          is_catching_up(process.leadership_.may_lack_writes()),
+
           scheduler(process.environment_) {}
 
     RunQueue queue;
     RunSubmitter submitter;
     RunListRestorer restorer;
-    /// The metadata store may have lost writes, and so lack runs or committed ticks that the nodes have.
-    bool is_catching_up;
     Scheduler scheduler;
   };
 
@@ -313,7 +314,11 @@ class CoordinatorMachine final : public Coordinator {
         leadership_.store_state([answer, cause] { answer(cause, Result()...); });
       };
       const auto unknown = cast_error<UnknownRunError>(error);
-      unknown ? term_->queue.confirm_absence(unknown->run, refuse) : refuse(error);
+      if (!unknown) return refuse(error);
+      if (!fence_.has_waiting_nodes()) return term_->queue.confirm_absence(unknown->run, refuse);
+      answer(
+          std::make_exception_ptr(UnavailableError("the leader has not adopted the nodes' cluster ID yet")),
+          Result()...);
     };
   }
 
@@ -351,8 +356,7 @@ class CoordinatorMachine final : public Coordinator {
     });
   }
 
-  void store_drain(NodeId node, bool is_draining, const Callback<>& answer) {
-    run_table_.set_draining(node, is_draining, environment_.get_unix_time_us());
+  void store_drains(const Callback<>& answer) {
     store_edits_on_nodes([this] { return term_->queue.get_sweeper().is_drain_list_spread(); }, answer);
   }
 
@@ -431,16 +435,13 @@ class CoordinatorMachine final : public Coordinator {
     fence_.update_identity();
     membership_.set_term(leadership_.is_leader() ? Term(leadership_.get_state().term()) : Term{});
     if (!leadership_.is_leader()) return;
-    drain_version_.reset();
     term_ = std::make_unique<TermState>(*this);
     update_runs();
   }
 
   void update_runs() {
     if (!term_) return;
-    if (const int64_t version = leadership_.get_state().drain_version();
-        std::exchange(drain_version_, version) != version)
-      membership_.set_draining(run_table_.list_draining_nodes());
+    membership_.set_draining(run_table_.list_draining_nodes());
     term_->queue.update_runs();
   }
 
@@ -455,10 +456,11 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   void catch_up_with_nodes() {
-    RunQueue& queue = term_->queue;
-    term_->is_catching_up =
-        fence_.has_waiting_nodes() || term_->restorer.has_lost_runs() ||
-        (term_->is_catching_up && (queue.get_sweeper().is_pending() || queue.is_loading_unfinished_run()));
+    if (fence_.has_waiting_nodes() || term_->restorer.has_lost_runs()) {
+      run_table_.set_may_lack_writes(true);
+    } else if (run_table_.may_lack_writes() && term_->queue.has_merged_all_nodes()) {
+      run_table_.set_may_lack_writes(false);
+    }
     term_->restorer.list_lost_runs();
   }
 
@@ -469,7 +471,7 @@ class CoordinatorMachine final : public Coordinator {
     };
     if (term_ && std::ranges::any_of(membership_.get_members(), may_hold_copies)) {
       const ClusterStatus status = get_status();
-      if (status.is_confirmed && !status.is_audit_pending && status.unlisted_run_count == 0 &&
+      if (status.has_lease && !status.is_audit_pending && status.unlisted_run_count == 0 &&
           status.under_replicated_record_count == 0)
         membership_.record_full_replication();
     }
@@ -506,8 +508,6 @@ class CoordinatorMachine final : public Coordinator {
   bool is_disk_full_ = false;
   /// When the last check of the disk began.
   Time cache_check_time_{};
-  /// Of the draining nodes that the membership has received in this term.
-  std::optional<int64_t> drain_version_;
   Membership membership_;
   Leadership leadership_;
   NodeClient node_client_;

@@ -118,6 +118,8 @@ void to_json(json& output, const ClusterStatus& status) {
             {"under_replicated_record_count", status.under_replicated_record_count},
             {"is_audit_pending", status.is_audit_pending},
             {"is_confirmed", status.is_confirmed},
+            {"awaited_nodes", status.awaited_nodes},
+            {"drained_nodes", status.drained_nodes},
             {"removal_blockers", status.removal_blockers},
             {"unlisted_run_count", status.unlisted_run_count}};
 }
@@ -132,6 +134,8 @@ void from_json(const json& input, ClusterStatus& status) {
   input.at("is_confirmed").get_to(status.is_confirmed);
   status.unlisted_run_count = input.at("unlisted_run_count");
   status.removal_blockers = input.at("removal_blockers");
+  input.at("awaited_nodes").get_to(status.awaited_nodes);
+  input.at("drained_nodes").get_to(status.drained_nodes);
 }
 
 void to_json(json& output, const RunRequest& request) {

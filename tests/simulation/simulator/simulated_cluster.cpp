@@ -310,8 +310,11 @@ void SimulatedCluster::poll_coordinators() {
   for (const auto& [run, request] : std::map(requests_)) {
     for (Server& coordinator : coordinators_) observe_run(coordinator, run);
     if (confirmed_submissions_.contains(run) && get_status().is_confirmed && !find_run_status(run)) {
-      require_condition(has_lost_metadata(submission_times_.at(run)) || !are_checks_enabled_,
-                        "P1: the confirmed run {} is not listed", run);
+      // The nodes restore what the store has lost, once the leader has noticed the loss.
+      const bool may_be_lost =
+          has_lost_metadata(get_time()) ||
+          (has_lost_metadata(submission_times_.at(run)) && (has_damaged_disks || has_lost_references));
+      require_condition(may_be_lost || !are_checks_enabled_, "P1: the confirmed run {} is not listed", run);
       confirmed_submissions_.erase(run);
     }
     if (Server* const leader = find_leader(); leader != nullptr && !confirmed_submissions_.contains(run))

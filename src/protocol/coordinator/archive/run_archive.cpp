@@ -397,6 +397,13 @@ uint64_t RunArchive::count_under_replicated_items() const {
          committer_->get_log().count_under_replicated_batches() + (source_.is_replicated() ? 0 : 1);
 }
 
+bool RunArchive::has_unverified_copies() const {
+  return is_searching_for_batches() || source_.is_updating() ||
+         std::ranges::any_of(scrubs_->get_scrubbing_nodes(), [this](NodeId node) {
+           return !node_client_.get_membership().find_member(node)->faults.contains(FaultKind::kCrashLoop);
+         });
+}
+
 bool RunArchive::is_audit_pending() const {
   if (!is_loaded()) return error_.empty();
   return !repairer_->is_current() || pending_search_count_ > 0 || scrubs_->has_initial_scrubs() ||

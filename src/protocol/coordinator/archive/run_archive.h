@@ -88,6 +88,9 @@ class RunArchive {
   /// Whether those batches end an earlier incarnation, so that they may have commit marks which the metadata
   /// store has lost.
   bool may_lack_marks() const { return may_lack_marks_; }
+  bool is_searching_for_batches() const { return pending_search_count_ > 0; }
+  /// Whether an audit that began now could count copies that are damaged or of an outdated history.
+  bool has_unverified_copies() const;
   /// Whether the archive may not reflect the nodes' disks yet.
   bool is_audit_pending() const;
 

@@ -32,17 +32,17 @@ void ScrubSchedule::start_initial_scrubs(bool is_empty, const std::function<void
     if (!member.can_serve_reads() ||
         std::exchange(scrubbed_incarnations_[id], member.incarnation) == member.incarnation || is_empty)
       continue;
-    ++initial_scrub_count_;
+    scrubbing_nodes_.insert(id);
     const auto accept_reply = [this, node = id, request_audit](const Reply& reply) {
       if (const auto inventory = parse_reply<wire::Inventory>(reply)) {
-        --initial_scrub_count_;
+        scrubbing_nodes_.extract(node);
         request_audit();
         if (reply.response.damaged_record_count() > 0) handler_(node, true, *inventory);
         return;
       }
       scrubbed_incarnations_.erase(node);
-      scheduler_.start_timer(kInitialRetryDelay, [this, request_audit] {
-        --initial_scrub_count_;
+      scheduler_.start_timer(kInitialRetryDelay, [this, node, request_audit] {
+        scrubbing_nodes_.extract(node);
         start_initial_scrubs(false, request_audit);
       });
     };

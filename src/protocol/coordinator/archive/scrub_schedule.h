@@ -21,7 +21,9 @@ class ScrubSchedule {
   /// If `is_empty`, the run has no records yet, and the present incarnations need no scrub.
   void start_initial_scrubs(bool is_empty, const std::function<void()>& request_audit);
   /// Whether inventories may still list records that were damaged before a node started.
-  bool has_initial_scrubs() const { return initial_scrub_count_ > 0; }
+  bool has_initial_scrubs() const { return !scrubbing_nodes_.empty(); }
+  /// The nodes of which that holds.
+  const std::multiset<NodeId>& get_scrubbing_nodes() const { return scrubbing_nodes_; }
 
  private:
   void start_due_scrubs();
@@ -39,7 +41,7 @@ class ScrubSchedule {
   size_t pending_count_ = 0;
   /// The incarnation of each node whose initial scrub is complete or in progress.
   std::map<NodeId, int64_t> scrubbed_incarnations_;
-  size_t initial_scrub_count_ = 0;
+  std::multiset<NodeId> scrubbing_nodes_;
   Scheduler scheduler_;
 };
 

@@ -71,7 +71,9 @@ void ClusterFence::update_identity() {
       std::ranges::equal(identity.known_nodes(), state.known_nodes()))
     return;
   if (leadership_.is_leader()) {
-    for (const uint32_t node : identity.known_nodes()) run_table_.add_known_node(NodeId(node));
+    for (const NodeId node : list_node_ids(identity.known_nodes())) {
+      if (!run_table_.has_node_expired(node)) run_table_.add_known_node(node);
+    }
   }
   store_identity(identity.cluster_id());
 }
@@ -101,6 +103,10 @@ void ClusterFence::choose_cluster_id() {
 
 void ClusterFence::adopt_cluster_id(uint64_t cluster_id) {
   spdlog::info("the cluster has ID {:016x}", cluster_id);
+  // These register only with their next heartbeat, and are awaited until then.
+  for (const auto& [node, reported_id] : reported_ids_) {
+    if (reported_id == cluster_id) run_table_.add_known_node(node);
+  }
   leadership_.assign_cluster_id(cluster_id, reported_ids_.empty());
   store_identity(cluster_id);
   messenger_.set_cluster_id(cluster_id);
@@ -109,8 +115,12 @@ void ClusterFence::adopt_cluster_id(uint64_t cluster_id) {
 void ClusterFence::store_identity(uint64_t cluster_id) {
   wire::Identity identity;
   identity.set_cluster_id(cluster_id);
+  std::vector<uint32_t> nodes;
   std::ranges::set_union(file_.get_identity().known_nodes(), leadership_.get_state().known_nodes(),
-                         google::protobuf::RepeatedFieldBackInserter(identity.mutable_known_nodes()));
+                         std::back_inserter(nodes));
+  for (const uint32_t node : nodes) {
+    if (!run_table_.has_node_expired(NodeId(node))) identity.add_known_nodes(node);
+  }
   file_.set_identity(std::move(identity));
   leadership_.set_own_cluster_id(cluster_id);
 }

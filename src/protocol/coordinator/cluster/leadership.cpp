@@ -79,7 +79,7 @@ void Leadership::observe_term(Term term, bool is_confirmed) {
 
 void Leadership::assign_cluster_id(uint64_t cluster_id, bool is_new_cluster) {
   state_.set_cluster_id(cluster_id);
-  may_lack_writes_ |= cluster_id != state_.proposed_cluster_id();
+  if (cluster_id != state_.proposed_cluster_id()) state_.set_may_lack_writes(true);
   if (is_new_cluster) state_.clear_admits_unknown_directories();
   store_state([] {});
 }
@@ -156,7 +156,7 @@ void Leadership::begin_term() {
       state_.cluster_id() != get_cluster_id() || observed_generation_ > state_.last_generation();
   if (is_behind || !has_seen_write_) raise_incarnation();
   // A restore within one term leaves no trace in the numbers.
-  may_lack_writes_ = is_behind || (!has_seen_write_ && state_.cluster_id() != 0);
+  if (is_behind || (!has_seen_write_ && state_.cluster_id() != 0)) state_.set_may_lack_writes(true);
   if (state_.cluster_id() == 0 && state_.known_nodes().empty()) state_.set_admits_unknown_directories(true);
   state_.set_cluster_id(get_cluster_id());
   if (state_.cluster_id() == 0 && state_.proposed_cluster_id() == 0)

@@ -54,8 +54,6 @@ class Leadership {
   /// Steps down if a node has seen a higher term. While the leader of such a term `is_confirmed` by a second
   /// metadata store, this process does not take over.
   void observe_term(Term term, bool is_confirmed);
-  /// For the leader: whether the store may have lacked writes when this term began.
-  bool may_lack_writes() const { return may_lack_writes_; }
 
   /// That of this process, or else that of the metadata store, or zero.
   uint64_t get_cluster_id() const { return own_cluster_id_ != 0 ? own_cluster_id_ : state_.cluster_id(); }
@@ -115,7 +113,6 @@ class Leadership {
   Term rival_term_{};
   Time rival_end_{};
   Time next_warning_time_{};
-  bool may_lack_writes_ = false;
   /// The last value that was read or written.
   MetadataStore::Value stored_value_;
   /// The write in progress.

@@ -9,6 +9,7 @@ constexpr int kMinFailureCount = 2;
 }  // namespace
 
 void LinkMonitor::suspect_link(const NodeLink& link, bool needs_verdict) {
+  if (!members_.contains(link.waiter) || !members_.contains(link.peer)) return;
   const LinkState initial{{members_.at(link.waiter).incarnation, members_.at(link.peer).incarnation}};
   links_.try_emplace(link, initial).first->second.needs_verdict |= needs_verdict;
 }
@@ -17,6 +18,10 @@ std::vector<NodeLink> LinkMonitor::check_links(Time now) {
   std::vector<NodeLink> failed_links;
   for (auto entry = links_.begin(); entry != links_.end();) {
     auto& [link, state] = *entry;
+    if (!members_.contains(link.waiter) || !members_.contains(link.peer)) {
+      entry = links_.erase(entry);
+      continue;
+    }
     const Member& waiter = members_.at(link.waiter);
     const Member& peer = members_.at(link.peer);
     if (!advance_probe(waiter, peer, state, now)) {

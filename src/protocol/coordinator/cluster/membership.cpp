@@ -65,14 +65,20 @@ void Membership::set_term(Term term) {
 }
 
 void Membership::set_generation(NodeId node, Generation generation) {
-  Member& member = members_.at(node);
+  Member& member = edit_member(node);
   member.generation = generation;
   member.generation_time = environment_.get_time();
 }
 
 const Member* Membership::find_member(NodeId node) const {
-  const auto entry = members_.find(node);
-  return entry == members_.end() ? nullptr : &entry->second;
+  for (const MemberTable* const table : {&members_, &departed_members_}) {
+    if (const auto entry = table->find(node); entry != table->end()) return &entry->second;
+  }
+  return nullptr;
+}
+
+Member& Membership::edit_member(NodeId node) {
+  return members_.contains(node) ? members_.at(node) : departed_members_.at(node);
 }
 
 void Membership::start_session(Member& member) {
@@ -95,6 +101,10 @@ void Membership::send_ping(Member& member) {
 Member* Membership::register_member(const wire::Envelope& envelope) {
   const Address& address = envelope.sender();
   const wire::Heartbeat& heartbeat = envelope.heartbeat();
+  if (auto departed = departed_members_.extract(NodeId(heartbeat.node()))) {
+    departed.mapped().is_draining = std::ranges::count(draining_nodes_, departed.key()) != 0;
+    members_.insert(std::move(departed));
+  }
   const auto [entry, is_new] = members_.try_emplace(NodeId(heartbeat.node()));
   Member& member = entry->second;
   if (!is_new && heartbeat.incarnation() == member.incarnation) return &member;
@@ -240,6 +250,11 @@ void Membership::check_members() {
   const Time now = environment_.get_time();
   // Time in which this process did not run is not held against the nodes.
   const Duration elapsed = std::min(now - std::exchange(check_time_, now), kMaxCountedTime);
+  for (auto entry = members_.begin(); entry != members_.end();) {
+    const Member& member = (entry++)->second;
+    if (!member.is_reachable && now - member.heartbeat_time > kDepartureTime)
+      departed_members_.insert(members_.extract(member.id));
+  }
   if (term_ == 0) return;
   for (const NodeId node : detector_.advance_time(elapsed)) handle_timeout(members_.at(node));
   for (const Quarantine& quarantine : quarantines_.advance_time(elapsed, now)) quarantine_node(quarantine);
@@ -367,7 +382,7 @@ void Membership::probe_speed(Member& member, Fault& fault) {
 }
 
 void Membership::quarantine_node(const Quarantine& quarantine) {
-  Member& member = members_.at(quarantine.node);
+  Member& member = edit_member(quarantine.node);
   const Duration duration = QuarantinePolicy::record_quarantine(member, environment_.get_time());
   spdlog::warn("quarantining node {} for {:.0f} s: {}", member.id, convert_to_seconds(duration),
                quarantine.reason);
@@ -394,6 +409,7 @@ void Membership::report_failed_call(const NodeLink& link) {
 }
 
 void Membership::set_draining(std::span<const NodeId> nodes) {
+  if (std::ranges::equal(nodes, draining_nodes_)) return;
   draining_nodes_.assign(nodes.begin(), nodes.end());
   for (auto& [id, member] : members_)
     member.is_draining = member.is_leaving || std::ranges::count(nodes, id) != 0;
@@ -406,7 +422,7 @@ void Membership::record_full_replication() {
 
 void Membership::record_read_duration(NodeId node, Duration duration) {
   if (duration < kLateReadDuration) return;
-  Time& expiry = members_.at(node).late_read_expiry;
+  Time& expiry = edit_member(node).late_read_expiry;
   expiry = std::max(expiry, environment_.get_time() + kLateReadAvoidanceFactor * duration);
 }
 

@@ -52,13 +52,18 @@ class Membership {
   /// As Member::late_read_expiry says.
   bool has_late_reads(NodeId node) const;
 
+  /// Without the nodes that have not registered for timing::kDepartureTime.
   const MemberTable& get_members() const { return members_; }
+  /// Finds those too. The pointer stays valid.
   const Member* find_member(NodeId node) const;
   /// Changes whenever a member's session or its ability to work does.
   uint64_t get_version() const { return version_; }
   /// The crashes, as in Member::crash_count, of nodes that took part in no generation.
   uint64_t get_idle_crash_count() const { return idle_crash_count_; }
   Duration get_time_since_change() const { return environment_.get_time() - change_time_; }
+
+  /// When the last new node ID registered.
+  Time get_registration_time() const { return registration_time_; }
 
   /// The members that satisfy `filter` and should receive new records: those that can store, and are not
   /// draining unless fewer than two hosts would remain. Empty with fewer than two hosts.
@@ -104,6 +109,7 @@ class Membership {
   Duration get_link_timeout() const { return quarantines_.get_link_timeout(detector_.get_timeout()); }
 
  private:
+  Member& edit_member(NodeId node);
   Member* register_member(const wire::Envelope& envelope);
   void update_member(Member& member, const wire::Heartbeat& heartbeat);
   void send_ping(Member& member);
@@ -131,6 +137,7 @@ class Membership {
   Messenger& messenger_;
   Term term_{};
   MemberTable members_;
+  MemberTable departed_members_;
   FailureDetector detector_{members_};
   QuarantinePolicy quarantines_{members_};
   LinkMonitor links_{messenger_, members_};

@@ -47,7 +47,7 @@ class NodeClient {
     relay_table(messenger_, delivery, bytes, max_table_send_bytes_);
   }
 
-  const Address& get_address(NodeId node) const { return membership_.get_members().at(node).address; }
+  const Address& get_address(NodeId node) const { return membership_.find_member(node)->address; }
 
  private:
   Messenger& messenger_;

@@ -14,6 +14,16 @@ auto* find_run(auto& entries, RunId run) {
   return entry == entries.end() ? nullptr : &*entry;
 }
 
+constexpr int kMaxExpiredNodeCount = 4096;
+
+/// Returns whether `nodes` had `node`.
+bool erase_node(google::protobuf::RepeatedField<uint32_t>& nodes, NodeId node) {
+  const auto position = std::ranges::find(nodes, node);
+  if (position == nodes.end()) return false;
+  nodes.erase(position);
+  return true;
+}
+
 std::string get_key(RunId run) {
   return fmt::format("runs/{:016x}", run);
 }
@@ -54,9 +64,24 @@ std::vector<NodeId> RunTable::list_draining_nodes() const {
 wire::DrainList RunTable::get_stored_drain_list() const {
   wire::DrainList list;
   *list.mutable_nodes() = leadership_.get_stored_state().draining_nodes();
+  *list.mutable_unfinished_drains() = leadership_.get_stored_state().unfinished_drains();
+  *list.mutable_expired_nodes() = leadership_.get_stored_state().expired_nodes();
   list.set_version(leadership_.get_stored_state().drain_version());
   list.set_cluster_id(leadership_.get_stored_state().cluster_id());
   return list;
+}
+
+bool RunTable::has_node_expired(NodeId node) const {
+  return std::ranges::count(leadership_.get_state().expired_nodes(), node) > 0;
+}
+
+std::set<NodeId> RunTable::list_released_nodes() const {
+  const wire::ClusterState& state = leadership_.get_state();
+  std::set<NodeId> nodes;
+  for (const uint32_t node : state.draining_nodes()) nodes.insert(NodeId(node));
+  for (const uint32_t node : state.unfinished_drains()) nodes.erase(NodeId(node));
+  for (const uint32_t node : state.expired_nodes()) nodes.insert(NodeId(node));
+  return nodes;
 }
 
 std::vector<NodeId> RunTable::list_known_nodes() const {
@@ -153,17 +178,49 @@ void RunTable::set_catalog_hash(RunId run, const Hash128& hash) {
 
 void RunTable::add_known_node(NodeId node) {
   if (is_node_known(node)) return;
-  auto& nodes = *leadership_.edit_state().mutable_known_nodes();
+  wire::ClusterState& state = leadership_.edit_state();
+  if (erase_node(*state.mutable_expired_nodes(), node)) state.set_drain_version(state.drain_version() + 1);
+  auto& nodes = *state.mutable_known_nodes();
   nodes.Add(node);
   std::inplace_merge(nodes.begin(), nodes.end() - 1, nodes.end());
+}
+
+void RunTable::expire_node(NodeId node) {
+  wire::ClusterState& state = leadership_.edit_state();
+  state.set_drain_version(state.drain_version() + 1);
+  erase_node(*state.mutable_known_nodes(), node);
+  auto& nodes = *state.mutable_expired_nodes();
+  nodes.Add(node);
+  if (nodes.size() > kMaxExpiredNodeCount) nodes.erase(nodes.begin());
 }
 
 void RunTable::set_draining(NodeId node, bool is_draining, int64_t unix_time_us) {
   wire::ClusterState& state = leadership_.edit_state();
   state.set_drain_version(std::max(state.drain_version() + 1, unix_time_us));
-  auto& nodes = *state.mutable_draining_nodes();
-  if (const auto position = std::ranges::find(nodes, node); position != nodes.end()) nodes.erase(position);
-  if (is_draining) nodes.Add(node);
+  const bool was_draining = erase_node(*state.mutable_draining_nodes(), node);
+  if (!is_draining) return void(erase_node(*state.mutable_unfinished_drains(), node));
+  state.add_draining_nodes(node);
+  if (!was_draining) state.add_unfinished_drains(node);
+}
+
+void RunTable::finish_drain(NodeId node) {
+  wire::ClusterState& state = leadership_.edit_state();
+  if (erase_node(*state.mutable_unfinished_drains(), node))
+    state.set_drain_version(state.drain_version() + 1);
+}
+
+void RunTable::reopen_drain(NodeId node) {
+  wire::ClusterState& state = leadership_.edit_state();
+  if (std::ranges::count(state.draining_nodes(), node) <= std::ranges::count(state.unfinished_drains(), node))
+    return;
+  state.add_unfinished_drains(node);
+  state.set_drain_version(state.drain_version() + 1);
+}
+
+void RunTable::set_may_lack_writes(bool may_lack_writes) {
+  if (leadership_.get_state().may_lack_writes() == may_lack_writes) return;
+  leadership_.edit_state().set_may_lack_writes(may_lack_writes);
+  store_edits([] {});
 }
 
 bool RunTable::restore_drain_list(const wire::DrainList& list) {
@@ -172,6 +229,9 @@ bool RunTable::restore_drain_list(const wire::DrainList& list) {
       list.cluster_id() == 0 ? state.admits_unknown_directories() : list.cluster_id() == state.cluster_id();
   if (!is_own || list.version() <= state.drain_version()) return false;
   *state.mutable_draining_nodes() = list.nodes();
+  *state.mutable_unfinished_drains() = list.unfinished_drains();
+  *state.mutable_expired_nodes() = list.expired_nodes();
+  for (const uint32_t node : list.expired_nodes()) erase_node(*state.mutable_known_nodes(), NodeId(node));
   state.set_drain_version(list.version());
   return true;
 }

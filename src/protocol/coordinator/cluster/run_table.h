@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "model/model.h"
 #include "protocol/coordinator/cluster/leadership.h"
 
 namespace throng {
@@ -12,6 +13,11 @@ inline RunId get_run_id(const wire::RunEntry& entry) {
 
 inline RunState get_run_state(const wire::RunEntry& entry) {
   return static_cast<RunState>(entry.state());
+}
+
+/// Whether this build has the run's rules. It only serves and repairs other runs.
+inline bool has_own_model(const wire::RunEntry& entry) {
+  return entry.model_version() == kModelVersion;
 }
 
 inline bool is_running(const wire::RunEntry& entry) {
@@ -43,7 +49,14 @@ class RunTable {
   std::vector<NodeId> list_draining_nodes() const;
   int64_t get_drain_version() const { return leadership_.get_state().drain_version(); }
   wire::DrainList get_stored_drain_list() const;
-  /// Whether `node` has registered with any leader.
+  bool has_node_expired(NodeId node) const;
+  /// The nodes whose drain is finished or whose ID has expired, so that nothing depends on them.
+  std::set<NodeId> list_released_nodes() const;
+  /// As in wire::ClusterState, with or without the edits that are not stored yet.
+  bool may_lack_writes() const {
+    return leadership_.get_state().may_lack_writes() || leadership_.get_stored_state().may_lack_writes();
+  }
+  /// Whether `node` has registered with any leader, and has not expired.
   bool is_node_known(NodeId node) const;
   /// Those nodes, in ascending order.
   std::vector<NodeId> list_known_nodes() const;
@@ -81,7 +94,13 @@ class RunTable {
   void set_checkpoint_tick(RunId run, Tick tick) { edit_entry(run).set_checkpoint_tick(tick); }
   void set_min_node_count_reached(RunId run) { edit_entry(run).set_is_min_node_count_reached(true); }
   void add_known_node(NodeId node);
+  void expire_node(NodeId node);
+  /// A new drain is unfinished.
   void set_draining(NodeId node, bool is_draining, int64_t unix_time_us);
+  /// These do nothing unless `node` is draining.
+  void finish_drain(NodeId node);
+  void reopen_drain(NodeId node);
+  void set_may_lack_writes(bool may_lack_writes);
   /// Returns false, and changes nothing, unless `list` is later than the state's and of this cluster. A list
   /// without an ID counts only for a store that lacked the nodes.
   bool restore_drain_list(const wire::DrainList& list);

@@ -16,6 +16,7 @@ void NodeRegistry::accept_node_list(NodeId node, const wire::NodeList& node_list
   if (run_table_.restore_drain_list(node_list.drain_list())) {
     spdlog::warn("node {} has a later list of draining nodes than the metadata store; it is now [{}]", node,
                  fmt::join(node_list.drain_list().nodes(), ", "));
+    for (const auto& [id, member] : membership_.get_members()) run_table_.add_known_node(id);
   }
 }
 
@@ -31,17 +32,21 @@ uint64_t NodeRegistry::describe_nodes(wire::NodeList& node_list) const {
   return checksum;
 }
 
-std::optional<std::string> NodeRegistry::describe_absent_holders() const {
+std::set<NodeId> NodeRegistry::list_absent_nodes() const {
   std::set<NodeId> nodes = list_expected_nodes();
   std::erase_if(nodes, [this](NodeId node) {
     return !is_silent(node) && membership_.find_member(reporters_.at(node))->is_reachable;
   });
-  return describe_holders(nodes, "do not answer");
+  return nodes;
+}
+
+std::optional<std::string> NodeRegistry::describe_absent_holders() const {
+  return describe_holders(list_absent_nodes(), "do not answer");
 }
 
 std::optional<std::string> NodeRegistry::describe_silent_holders(NodeId node) const {
-  if (!is_silent(node)) return std::nullopt;
   std::set<NodeId> nodes = list_silent_nodes();
+  if (!is_silent(node) || run_table_.has_node_expired(node)) return std::nullopt;
   nodes.insert(node);
   return describe_holders(nodes, "have been down since this leader was elected");
 }
@@ -55,7 +60,7 @@ std::set<NodeId> NodeRegistry::list_silent_nodes() const {
 std::set<NodeId> NodeRegistry::list_expected_nodes() const {
   std::set<NodeId> nodes = remembered_nodes_;
   for (const NodeId node : run_table_.list_known_nodes()) nodes.insert(node);
-  for (const NodeId node : run_table_.list_draining_nodes()) nodes.erase(node);
+  for (const NodeId node : run_table_.list_released_nodes()) nodes.erase(node);
   return nodes;
 }
 
@@ -65,13 +70,16 @@ uint32_t NodeRegistry::get_host_checksum(NodeId node) const {
   return host_checksums_.contains(node) ? host_checksums_.at(node) : 0;
 }
 
+bool NodeRegistry::may_span_two_hosts(const std::set<NodeId>& nodes) const {
+  if (nodes.size() < 2) return false;
+  const uint32_t checksum = get_host_checksum(*nodes.begin());
+  return checksum == 0 ||
+         std::ranges::any_of(nodes, [&](NodeId node) { return get_host_checksum(node) != checksum; });
+}
+
 std::optional<std::string> NodeRegistry::describe_holders(const std::set<NodeId>& nodes,
                                                           std::string_view state) const {
-  if (nodes.size() < 2) return std::nullopt;
-  if (const uint32_t checksum = get_host_checksum(*nodes.begin());
-      checksum != 0 &&
-      std::ranges::all_of(nodes, [&](NodeId node) { return get_host_checksum(node) == checksum; }))
-    return std::nullopt;
+  if (!may_span_two_hosts(nodes)) return std::nullopt;
   return fmt::format(
       "nodes {} {}, and may hold the only copies of a run; start them, with empty directories if their disks "
       "are lost",

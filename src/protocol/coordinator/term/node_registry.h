@@ -21,18 +21,22 @@ class NodeRegistry {
   /// Whether another node has stored the ID of `node`.
   bool is_remembered(NodeId node) const { return remembered_nodes_.contains(node); }
 
-  /// A message for the operator, if the undrained nodes that are silent or unreachable may span two hosts.
+  /// A message for the operator, if the nodes of list_absent_nodes may span two hosts.
   /// They may then hold a run that the store has lost, or that the leader of a second store has acknowledged.
   std::optional<std::string> describe_absent_holders() const;
   /// The same for the silent nodes, if `node` is one.
   std::optional<std::string> describe_silent_holders(NodeId node) const;
   /// False for a node whose retired directory another one has reported.
   bool is_silent(NodeId node) const { return !reporters_.contains(node); }
-  /// The silent nodes that are not draining.
+  /// The silent nodes that are not released.
   std::set<NodeId> list_silent_nodes() const;
+  /// The same with the unreachable ones.
+  std::set<NodeId> list_absent_nodes() const;
+  /// An acknowledged change is on two hosts, so only such nodes can be its only holders.
+  bool may_span_two_hosts(const std::set<NodeId>& nodes) const;
 
  private:
-  /// The known and remembered nodes that are not draining.
+  /// The known and remembered nodes, except those of RunTable::list_released_nodes.
   std::set<NodeId> list_expected_nodes() const;
   /// Zero if it is unknown.
   uint32_t get_host_checksum(NodeId node) const;

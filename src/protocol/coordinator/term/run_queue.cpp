@@ -49,20 +49,12 @@ bool should_reload(RunArchive& archive, bool is_active) {
          archive.get_committer().get_log().count_under_replicated_batches() == 0;
 }
 
-/// Whether the loaded run lacks ticks that this build cannot recompute.
-bool has_irreparable_ticks(RunArchive& archive) {
-  return !has_own_model(archive.get_entry()) &&
-         (!archive.get_repairer().get_audit().lost_ticks.empty() || archive.count_lost_summaries() > 0);
-}
-
-/// Whether each item of the loaded run is on two hosts, or is irreparable and on no reachable node. No audit
-/// covers the records of lost summaries.
-bool is_repair_complete(RunArchive& archive) {
-  return archive.count_under_replicated_items() == 0 ||
-         (has_irreparable_ticks(archive) && archive.count_lost_summaries() == 0 &&
-          archive.get_repairer().get_audit().transfers.empty() &&
-          archive.get_committer().get_log().count_under_replicated_batches() == 0 &&
-          archive.get_source().is_replicated());
+NodeState get_node_state(const Member& member, bool is_drained) {
+  if (!member.is_reachable) return NodeState::kUnreachable;
+  if (is_drained) return NodeState::kDrained;
+  if (!member.disk_error.empty()) return NodeState::kDiskFull;
+  if (member.is_quarantined()) return NodeState::kQuarantined;
+  return member.is_draining ? NodeState::kDraining : NodeState::kLive;
 }
 
 }  // namespace
@@ -75,6 +67,7 @@ RunQueue::RunQueue(Environment& environment, NodeClient& node_client, RunTable& 
       sweeper_(environment, node_client, run_table, archives_),
       run_scheduler_(environment, node_client, max_rollback_tick_count,
                      [this](RunId run, const std::string& error) { finish_run(run, error); }),
+      drains_(environment, node_client.get_membership(), run_table, archives_, sweeper_, run_scheduler_),
       scheduler_(environment) {}
 
 void RunQueue::update_runs() {
@@ -86,7 +79,7 @@ void RunQueue::update_runs() {
     for (const auto& [run, archive] : archives_) archive->handle_membership_change();
   }
   schedule_runs();
-  track_draining_nodes();
+  drains_.update_drains();
   sweeper_.request_sweep();
 }
 
@@ -259,7 +252,7 @@ void RunQueue::await_holdings(RunId run, Time deadline, const Callback<>& callba
 
 void RunQueue::check_known_node(NodeId node) const {
   if (node_client_.get_membership().find_member(node) != nullptr || run_table_.is_node_known(node) ||
-      std::ranges::count(run_table_.list_draining_nodes(), node) > 0 ||
+      run_table_.has_node_expired(node) || std::ranges::count(run_table_.list_draining_nodes(), node) > 0 ||
       sweeper_.get_registry().is_remembered(node))
     return;
   bool is_pending = !sweeper_.have_nodes_reported();
@@ -297,23 +290,16 @@ RunArchive* RunQueue::find_loaded_archive(RunId run) {
   return entry != archives_.end() && entry->second->is_loaded() ? entry->second.get() : nullptr;
 }
 
-bool RunQueue::is_loading_unfinished_run() const {
-  return std::ranges::any_of(archives_, [](const auto& entry) {
+bool RunQueue::has_merged_all_nodes() const {
+  const auto may_lack_ticks = [](const auto& entry) {
     RunArchive& archive = *entry.second;
-    return !archive.is_loaded() && get_run_state(archive.get_entry()) <= RunState::kRunning &&
-           archive.get_error().empty() && !archive.get_source().get_blocker();
-  });
-}
-
-void RunQueue::track_draining_nodes() {
-  std::set<NodeId> needed_nodes;
-  for (const NodeId node : run_table_.list_draining_nodes()) {
-    if (run_scheduler_.needs_node(node)) needed_nodes.insert(node);
-  }
-  if (std::exchange(needed_draining_nodes_, needed_nodes) == needed_nodes) return;
-  for (const auto& [run, archive] : archives_) {
-    if (archive->is_loaded()) archive->get_repairer().request_prompt_audit();
-  }
+    if (get_run_state(archive.get_entry()) > RunState::kRunning) return false;
+    return archive.is_loaded() ? archive.is_searching_for_batches() || archive.may_lack_marks()
+                               : archive.get_error().empty() && !archive.get_source().get_blocker();
+  };
+  const NodeRegistry& registry = sweeper_.get_registry();
+  return !sweeper_.is_pending() && !registry.may_span_two_hosts(registry.list_silent_nodes()) &&
+         std::ranges::none_of(archives_, may_lack_ticks);
 }
 
 RunStatus RunQueue::describe_run(const wire::RunEntry& entry) const {
@@ -344,25 +330,10 @@ RunStatus RunQueue::describe_run(const wire::RunEntry& entry) const {
   return status;
 }
 
-NodeState RunQueue::get_node_state(const Member& member, bool is_replicated) const {
-  if (!member.is_reachable) return NodeState::kUnreachable;
-  const bool is_needed = needed_draining_nodes_.contains(member.id) || run_scheduler_.needs_node(member.id);
-  if (member.is_draining && is_replicated && !is_needed) return NodeState::kDrained;
-  if (!member.disk_error.empty()) return NodeState::kDiskFull;
-  if (member.is_quarantined()) return NodeState::kQuarantined;
-  return member.is_draining ? NodeState::kDraining : NodeState::kLive;
-}
-
 void RunQueue::describe_cluster(ClusterStatus& status) const {
   for (const wire::RunEntry& entry : run_table_.get_stored_entries()) {
     if (!entry.is_deleted()) status.runs.push_back(describe_run(entry));
   }
-  // While the other hosts are too few, draining nodes stay in use.
-  const std::vector<PlannerNode> placement_nodes = node_client_.get_membership().list_placement_nodes();
-  bool is_replicated =
-      !placement_nodes.empty() && std::ranges::none_of(placement_nodes, [this](const PlannerNode& node) {
-        return node_client_.get_membership().find_member(node.id)->is_draining;
-      });
   status.unlisted_run_count = sweeper_.get_unlisted_runs().size();
   status.removal_blockers = list_removal_blockers(sweeper_);
   status.is_audit_pending = membership_version_ != node_client_.get_membership().get_version() ||
@@ -371,21 +342,21 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
     status.is_audit_pending |=
         archive->is_audit_pending() || (!run_scheduler_.is_admitted(run) && archive->has_unknown_batches());
     status.is_confirmed &= !archive->may_have_unreported_marks();
-    if (!archive->is_loaded()) continue;
-    status.under_replicated_record_count += archive->count_under_replicated_items();
-    is_replicated &= is_repair_complete(*archive);
+    if (archive->is_loaded()) status.under_replicated_record_count += archive->count_under_replicated_items();
+  }
+  // No audit covers the runs that only a successor knows.
+  if (status.has_lease) status.drained_nodes = drains_.list_drained_nodes();
+  if (run_table_.may_lack_writes()) {
+    status.is_confirmed = false;
+    const std::set<NodeId> nodes = sweeper_.get_registry().list_silent_nodes();
+    if (sweeper_.get_registry().may_span_two_hosts(nodes))
+      status.awaited_nodes.assign(nodes.begin(), nodes.end());
   }
   for (RunStatus& run : status.runs) run.is_confirmed = status.is_confirmed;
-  // No audit covers the runs that only a successor or only the nodes know.
-  is_replicated &= status.is_confirmed && status.unlisted_run_count == 0 && !status.is_audit_pending;
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
-    // A node with a faulty disk may have records that no audit has found.
-    const bool is_node_replicated = is_replicated &&
-                                    (status.under_replicated_record_count == 0 || member.can_store()) &&
-                                    member.is_draining && !sweeper_.may_have_uncollected_runs(member);
-    NodeStatus& node = status.nodes.emplace_back(NodeStatus{id, member.host, member.address,
-                                                            get_node_state(member, is_node_replicated),
-                                                            member.available_disk_bytes});
+    const bool is_drained = std::ranges::binary_search(status.drained_nodes, id);
+    NodeStatus& node = status.nodes.emplace_back(NodeStatus{
+        id, member.host, member.address, get_node_state(member, is_drained), member.available_disk_bytes});
     node.zone = member.zone;
     run_scheduler_.describe_node(node);
   }

@@ -1,14 +1,8 @@
 #pragma once
 
-#include "protocol/coordinator/term/run_scheduler.h"
-#include "protocol/coordinator/term/run_sweeper.h"
+#include "protocol/coordinator/term/drain_tracker.h"
 
 namespace throng {
-
-/// Whether this build has the run's rules. It only serves and repairs other runs.
-inline bool has_own_model(const wire::RunEntry& entry) {
-  return entry.model_version() == kModelVersion;
-}
 
 /// The run list lacks a run. Clients are told so only through RunQueue::confirm_absence.
 struct UnknownRunError : InputError {
@@ -47,8 +41,8 @@ class RunQueue {
   bool is_manifest_updating(RunId run) const {
     return archives_.contains(run) && archives_.at(run)->get_source().is_updating();
   }
-  /// Whether a run that has not ended is loading, and lacks neither its definition nor its world file.
-  bool is_loading_unfinished_run() const;
+  /// Whether the entries reflect the runs, deletions and commit marks of the nodes of all hosts but one.
+  bool has_merged_all_nodes() const;
   /// Stops the run's generation, if it has one, at once.
   void stop_run(RunId run) { run_scheduler_.stop_run(run); }
   /// Loads the run anew, from its entry and its key.
@@ -72,10 +66,8 @@ class RunQueue {
   /// Passes the runs that have ticks to compute to the scheduler, and starts those that it admits.
   void schedule_runs();
   void finish_run(RunId run, const std::string& error);
-  void track_draining_nodes();
   /// `entry` is stored, because a change of leader takes back every other state.
   RunStatus describe_run(const wire::RunEntry& entry) const;
-  NodeState get_node_state(const Member& member, bool is_replicated) const;
 
   const NodeClient& node_client_;
   RunTable& run_table_;
@@ -83,9 +75,8 @@ class RunQueue {
   RunArchives archives_;
   RunSweeper sweeper_;
   RunScheduler run_scheduler_;
+  DrainTracker drains_;
   uint64_t membership_version_ = 0;
-  /// Draining nodes on which an uncommitted tick depends.
-  std::set<NodeId> needed_draining_nodes_;
   /// For each ended run whose recomputation has failed, when the next may start.
   std::map<RunId, Time> retry_times_;
   /// Manifest.list_index of each archive. It is fixed for the term, because manifests are written at

@@ -45,6 +45,9 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   const Scheduler& scheduler;
   RunQueue& queue;
   const Time registration_deadline = scheduler.get_time() + kFirstRegistrationTimeout;
+  /// The other holders of a new node's runs have probably started with it. Later nodes do not prolong this
+  /// wait.
+  const Time start_time = node_client.get_membership().get_registration_time() + timing::kRegistrationTimeout;
   Callback<RunRecovery> callback;
   InferenceRequest inference;
   bool infers_manifests = false;
@@ -87,7 +90,7 @@ struct RunListRestorer::Recovery : std::enable_shared_from_this<Recovery> {
   void list_inventory() {
     if (node_client.get_membership().get_members().empty() && scheduler.get_time() >= registration_deadline)
       return fail_recovery("no node has registered");
-    if (node_client.get_membership().find_registration_wait())
+    if (scheduler.get_time() < start_time || node_client.get_membership().find_registration_wait())
       return scheduler.start_timer(kRecoveryPollInterval, make_step([this] { list_inventory(); }));
     wire::Envelope envelope;
     envelope.mutable_run_inventory_request()->set_is_detailed(true);

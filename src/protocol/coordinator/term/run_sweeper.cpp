@@ -62,7 +62,9 @@ void RunSweeper::sweep_runs() {
   update_thinning(request);
   for (const std::string& hash : list_unused_files(run_table_)) request.add_evicted_hashes(hash);
   const uint64_t node_list_checksum =
-      has_persistent_lifecycle_ ? registry_.describe_nodes(*request.mutable_node_list()) : 0;
+      has_persistent_lifecycle_ || run_table_.get_stored_drain_list().cluster_id() != 0
+          ? registry_.describe_nodes(*request.mutable_node_list())
+          : 0;
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
     if (member.is_reachable) sweep_node(member, request, node_list_checksum);
   }
@@ -273,9 +275,7 @@ bool RunSweeper::is_spread(RunId run) const {
 
 bool RunSweeper::is_drain_list_spread() const {
   const int64_t version = run_table_.get_stored_drain_list().version();
-  return are_nodes_current([&](const NodeSession& session) {
-    return !has_persistent_lifecycle_ || session.drain_version >= version;
-  });
+  return are_nodes_current([&](const NodeSession& session) { return session.drain_version >= version; });
 }
 
 bool RunSweeper::are_nodes_current(const std::function<bool(const NodeSession&)>& is_current) const {

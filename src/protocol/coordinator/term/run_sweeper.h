@@ -30,7 +30,7 @@ class RunSweeper {
   bool has_tombstone(RunId run) const { return get_lifecycle(run).is_deleted(); }
   /// Whether every working node has all that this leader knows of `run`, or answers with errors.
   bool is_spread(RunId run) const;
-  /// The same for the stored list of draining nodes, which nodes receive only once the cluster has had a run.
+  /// The same for the stored list of draining nodes.
   bool is_drain_list_spread() const;
 
   /// Whether every working node has reported its inventory in this session.
@@ -112,7 +112,8 @@ class RunSweeper {
   const Time term_start_time_;
   NodeRegistry registry_;
   RunLifecycles lifecycles_;
-  /// The nodes of a run directory get no NodeList.
+  /// The nodes get a NodeList with such a lifecycle or with a cluster ID. Those of a run directory have
+  /// neither.
   bool has_persistent_lifecycle_ = false;
   std::map<NodeId, NodeSession> sessions_;
   bool has_any_inventory_ = false;

@@ -42,10 +42,13 @@ void LifecycleFile::add_node_list(const wire::NodeList& update) {
   const Bytes previous_bytes = encode_message_file(node_list_);
   std::set<uint32_t> known_nodes(node_list_.known_nodes().begin(), node_list_.known_nodes().end());
   known_nodes.insert(update.known_nodes().begin(), update.known_nodes().end());
-  for (const uint32_t node : update.drain_list().nodes()) known_nodes.erase(node);
-  node_list_.mutable_known_nodes()->Assign(known_nodes.begin(), known_nodes.end());
   for (const auto& [node, checksum] : update.host_checksums())
     (*node_list_.mutable_host_checksums())[node] = checksum;
+  for (const uint32_t node : update.drain_list().expired_nodes()) {
+    known_nodes.erase(node);
+    node_list_.mutable_host_checksums()->erase(node);
+  }
+  node_list_.mutable_known_nodes()->Assign(known_nodes.begin(), known_nodes.end());
   if (update.drain_list().version() > node_list_.drain_list().version())
     *node_list_.mutable_drain_list() = update.drain_list();
   if (update.has_node()) node_list_.set_node(update.node());
