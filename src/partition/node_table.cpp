@@ -4,14 +4,20 @@
 #include <tuple>
 
 #include "base/error.h"
+#include "partition/failure_domains.h"
 
 namespace throng {
 
 NodeTable::NodeTable(std::span<const PlannerNode> nodes) : nodes_(nodes.begin(), nodes.end()) {
-  std::ranges::sort(nodes_, {}, [](const PlannerNode& node) { return std::tie(node.host, node.id); });
+  const FailureDomains domains(nodes);
+  for (PlannerNode& node : nodes_) node.zone = domains.get_zone(node.host, node.zone);
+  std::ranges::sort(nodes_, {},
+                    [](const PlannerNode& node) { return std::tie(node.zone, node.host, node.id); });
   for (const PlannerNode& node : nodes_) {
     const auto index = static_cast<uint32_t>(hosts_.size());
     hosts_.push_back(index > 0 && nodes_[index - 1].host == node.host ? hosts_.back() : index);
+    zones_.push_back(index > 0 && nodes_[index - 1].zone == node.zone ? zones_.back() : index);
+    domains_.push_back(node.zone.empty() ? hosts_.back() : zones_.back());
     indices_[node.id] = index;
     thread_count_ += node.thread_count;
   }

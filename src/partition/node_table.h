@@ -20,7 +20,7 @@ struct PlannerNode {
   bool operator==(const PlannerNode&) const = default;
 };
 
-/// The nodes of a plan, ordered by host so that neighbours on the curve tend to share one.
+/// The nodes of a plan, ordered by zone and host so that neighbours on the curve tend to share both.
 class NodeTable {
  public:
   NodeTable() = default;
@@ -30,6 +30,10 @@ class NodeTable {
   const std::vector<PlannerNode>& get_nodes() const { return nodes_; }
   /// Per node, the index of the first node of its host.
   const std::vector<uint32_t>& get_hosts() const { return hosts_; }
+  /// The same for its zone. The nodes without a FailureDomains::get_zone count as one.
+  const std::vector<uint32_t>& get_zones() const { return zones_; }
+  /// The same for its FailureDomains::get_domain.
+  const std::vector<uint32_t>& get_domains() const { return domains_; }
   uint64_t get_thread_count() const { return thread_count_; }
 
   /// kNoIndex for a node that is not in the table.
@@ -38,6 +42,8 @@ class NodeTable {
  private:
   std::vector<PlannerNode> nodes_;
   std::vector<uint32_t> hosts_;
+  std::vector<uint32_t> zones_;
+  std::vector<uint32_t> domains_;
   std::unordered_map<NodeId, uint32_t> indices_;
   uint64_t thread_count_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "partition/placement.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <set>
 #include <utility>
@@ -27,6 +28,14 @@ struct Range {
   uint32_t end = kNoIndex;
 };
 
+/// The nodes of one zone, and the interval of the curve's cost that their shares cover.
+struct ZonePart {
+  uint32_t first_node = 0;
+  uint32_t end_node = 0;
+  double begin_cost = 0;
+  double end_cost = 0;
+};
+
 /// Cuts the curve into one range per node.
 class CurveCutter {
  public:
@@ -39,6 +48,7 @@ class CurveCutter {
         std::inner_product(problem.costs.begin(), problem.costs.end(), problem.costs.begin(), 0.0) /
         prefix_.back();
     has_all_owners_ = std::ranges::count(problem.owners, kNoIndex) == 0;
+    divide_curve_among_zones();
   }
 
   bool has_all_owners() const { return has_all_owners_; }
@@ -52,18 +62,31 @@ class CurveCutter {
     return false;
   }
 
+  /// Requires has_all_owners.
+  bool has_split_zone() const {
+    std::set<uint32_t> ended_zones;
+    for (size_t index = 1; index < problem_.owners.size(); ++index) {
+      const uint32_t previous_zone = problem_.zones[problem_.owners[index - 1]];
+      const uint32_t zone = problem_.zones[problem_.owners[index]];
+      if (zone == previous_zone) continue;
+      if (ended_zones.contains(zone)) return true;
+      ended_zones.insert(previous_zone);
+    }
+    return false;
+  }
+
   /// The cost of the region that holds a typical entity, as a fraction of the mean share.
   double compute_coarseness() const {
     return typical_cost_ * static_cast<double>(shares_.size()) / prefix_.back();
   }
 
-  /// The costliest run of regions of each node that has one, in curve order.
+  /// The costliest run of regions of each node that has one in its zone's part, in curve order.
   std::vector<Range> list_current_ranges() const {
     std::vector<std::pair<double, uint32_t>> best_runs(shares_.size(), {0, kNoIndex});
     const std::vector<uint32_t>& owners = problem_.owners;
     for (uint32_t begin = 0, end = 1; end <= owners.size(); ++end) {
       if (end < owners.size() && owners[end] == owners[begin]) continue;
-      if (const uint32_t node = owners[begin]; node != kNoIndex) {
+      if (const uint32_t node = owners[begin]; node != kNoIndex && overlaps_zone_part(node, begin, end)) {
         best_runs[node] = std::max(best_runs[node], {prefix_[end] - prefix_[begin], end});
       }
       begin = end;
@@ -91,26 +114,29 @@ class CurveCutter {
     return kept;
   }
 
-  /// `ranges` with all other nodes inserted where the cost exceeds the shares.
+  /// `ranges` with all other nodes inserted in their zones' parts, where the cost exceeds the shares.
   std::vector<Range> insert_remaining_nodes(std::span<const Range> ranges) const {
     std::vector<bool> has_range(shares_.size());
     for (const Range& range : ranges) has_range[range.node] = true;
     std::vector<Range> order;
     double covered_cost = 0;
-    uint32_t node = 0;
-    const auto insert_nodes = [&](double cost) {
-      for (; node < shares_.size() && (has_range[node] || cost - covered_cost > shares_[node] / 2); ++node) {
-        if (has_range[node]) continue;
-        order.push_back({node});
-        covered_cost += shares_[node];
+    auto range = ranges.begin();
+    for (const ZonePart& part : zone_parts_) {
+      uint32_t node = part.first_node;
+      const auto insert_nodes = [&](double cost) {
+        for (; node < part.end_node && (has_range[node] || cost - covered_cost > shares_[node] / 2); ++node) {
+          if (has_range[node]) continue;
+          order.push_back({node});
+          covered_cost += shares_[node];
+        }
+      };
+      for (; range != ranges.end() && problem_.zones[range->node] == part.first_node; ++range) {
+        order.push_back(*range);
+        covered_cost += shares_[range->node];
+        insert_nodes(prefix_[range->end]);
       }
-    };
-    for (const Range& range : ranges) {
-      order.push_back(range);
-      covered_cost += shares_[range.node];
-      insert_nodes(prefix_[range.end]);
+      insert_nodes(2 * prefix_.back());
     }
-    insert_nodes(2 * prefix_.back());
     return order;
   }
 
@@ -145,6 +171,42 @@ class CurveCutter {
   }
 
  private:
+  /// Orders the zones by the mean position of their current regions. A zone without regions comes last.
+  void divide_curve_among_zones() {
+    // By zone: the sum of the costs, and of the costs times their positions.
+    std::map<uint32_t, std::pair<double, double>> moments;
+    for (size_t index = 0; index < problem_.owners.size(); ++index) {
+      if (problem_.owners[index] == kNoIndex) continue;
+      auto& [cost, moment] = moments[problem_.zones[problem_.owners[index]]];
+      cost += problem_.costs[index];
+      moment += problem_.costs[index] * prefix_[index];
+    }
+    for (uint32_t node = 0; node < shares_.size(); ++node) {
+      if (problem_.zones[node] == node) zone_parts_.push_back({node});
+      zone_parts_.back().end_node = node + 1;
+    }
+    std::ranges::stable_sort(zone_parts_, {}, [&](const ZonePart& part) {
+      const auto entry = moments.find(part.first_node);
+      return entry != moments.end() ? entry->second.second / entry->second.first : prefix_.back();
+    });
+    double cost = 0;
+    part_indices_.resize(shares_.size());
+    for (uint32_t index = 0; index < zone_parts_.size(); ++index) {
+      ZonePart& part = zone_parts_[index];
+      part.begin_cost = cost;
+      for (uint32_t node = part.first_node; node < part.end_node; ++node) {
+        part_indices_[node] = index;
+        cost += shares_[node];
+      }
+      part.end_cost = cost;
+    }
+  }
+
+  bool overlaps_zone_part(uint32_t node, uint32_t begin, uint32_t end) const {
+    const ZonePart& part = zone_parts_[part_indices_[node]];
+    return prefix_[begin] < part.end_cost && prefix_[end] > part.begin_cost;
+  }
+
   /// After the loss of a node, no region moves for this reason.
   bool is_underloaded(uint32_t node, double cost) const {
     return has_all_owners_ && cost + typical_cost_ / 2 < kMinFill * shares_[node] &&
@@ -208,6 +270,10 @@ class CurveCutter {
   /// Of the region that holds a typical entity.
   double typical_cost_ = 0;
   bool has_all_owners_ = false;
+  /// In curve order.
+  std::vector<ZonePart> zone_parts_;
+  /// Per node: the index of its zone in `zone_parts_`.
+  std::vector<uint32_t> part_indices_;
 };
 
 double compute_moved_cost(const PlacementProblem& problem, std::span<const uint32_t> owners) {
@@ -247,7 +313,7 @@ std::vector<uint32_t> place_regions(const PlacementProblem& problem) {
   const double tolerated_imbalance = best_imbalance * (1 + 2 * slack);
   const bool has_all_owners = cutter.has_all_owners();
   if (has_all_owners && compute_imbalance(problem, problem.owners) <= tolerated_imbalance &&
-      !cutter.has_underloaded_node())
+      !cutter.has_underloaded_node() && !cutter.has_split_zone())
     return problem.owners;
   // After the loss of a node, moving little matters more than leaving room for growth.
   const double imbalance =
@@ -264,24 +330,24 @@ std::vector<uint32_t> place_regions(const PlacementProblem& problem) {
   return best_owners;
 }
 
-std::vector<uint32_t> assign_replicas(std::span<const uint32_t> hosts, std::vector<uint32_t> replicas) {
-  std::vector<uint32_t> owner_counts(hosts.size());
-  for (uint32_t node = 0; node < hosts.size(); ++node) {
-    if (replicas[node] != kNoIndex && hosts[replicas[node]] == hosts[node]) replicas[node] = kNoIndex;
+std::vector<uint32_t> assign_replicas(std::span<const uint32_t> domains, std::vector<uint32_t> replicas) {
+  std::vector<uint32_t> owner_counts(domains.size());
+  for (uint32_t node = 0; node < domains.size(); ++node) {
+    if (replicas[node] != kNoIndex && domains[replicas[node]] == domains[node]) replicas[node] = kNoIndex;
     if (replicas[node] != kNoIndex) ++owner_counts[replicas[node]];
   }
-  // Taking the least used node with the lowest index pairs up whole hosts, which keeps the copysets few.
+  // Taking the least used node with the lowest index pairs up whole domains, which keeps the copysets few.
   std::set<std::pair<uint32_t, uint32_t>> candidates;
-  for (uint32_t node = 0; node < hosts.size(); ++node) candidates.emplace(owner_counts[node], node);
+  for (uint32_t node = 0; node < domains.size(); ++node) candidates.emplace(owner_counts[node], node);
   const auto add_owners = [&](uint32_t replica, int count) {
     candidates.erase({owner_counts[replica], replica});
     candidates.emplace(owner_counts[replica] += count, replica);
   };
   for (const bool is_rebalancing : {false, true}) {
-    for (uint32_t node = 0; node < hosts.size(); ++node) {
+    for (uint32_t node = 0; node < domains.size(); ++node) {
       if (!is_rebalancing && replicas[node] != kNoIndex) continue;
       const auto [owner_count, replica] = *std::ranges::find_if(
-          candidates, [&](const auto& entry) { return hosts[entry.second] != hosts[node]; });
+          candidates, [&](const auto& entry) { return domains[entry.second] != domains[node]; });
       if (is_rebalancing && owner_counts[replicas[node]] < owner_count + 2) continue;
       if (is_rebalancing) add_owners(replicas[node], -1);
       add_owners(replica, 1);

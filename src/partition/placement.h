@@ -17,6 +17,8 @@ struct PlacementProblem {
   std::vector<double> speeds;
   /// Per node: NodeTable::get_hosts.
   std::vector<uint32_t> hosts;
+  /// Per node: NodeTable::get_zones.
+  std::vector<uint32_t> zones;
   /// Per region: the cost below which a range at its location receives more ghosts than it owns entities.
   std::vector<double> min_range_costs;
 };
@@ -32,12 +34,13 @@ std::vector<double> compute_step_times(const PlacementProblem& problem, std::spa
 double compute_imbalance(const PlacementProblem& problem, std::span<const uint32_t> owners);
 
 /// The owner of each region. The current owners are kept if each region has one, no node has much less than
-/// its share, and no placement is clearly better. Otherwise each node gets one range of the curve, as close
-/// to its current range as the balance allows.
+/// its share, each zone has one part of the curve, and no placement is clearly better. Otherwise each node
+/// gets one range of its zone's part, as close to its current range as the balance allows.
 std::vector<uint32_t> place_regions(const PlacementProblem& problem);
 
-/// The node that stores the second copies of each node's regions, on another host. Keeps the entries of
-/// `replicas` (kNoIndex for none) while they are evenly spread. `hosts` is sorted, with two values or more.
-std::vector<uint32_t> assign_replicas(std::span<const uint32_t> hosts, std::vector<uint32_t> replicas);
+/// The node that stores the second copies of each node's regions, in another failure domain. Keeps the
+/// entries of `replicas` (kNoIndex for none) while they are evenly spread. `domains` is sorted, with two
+/// values or more.
+std::vector<uint32_t> assign_replicas(std::span<const uint32_t> domains, std::vector<uint32_t> replicas);
 
 }  // namespace throng

@@ -128,7 +128,8 @@ struct Planner::State {
     // Both options ask for a fine partition, whatever it costs.
     const bool limits_ghosts = !options.is_change_forced && split_rule.threshold >= kMinAdaptiveThreshold;
     PlacementProblem problem = {.speeds = capacities.list_capacities(node_table),
-                                .hosts = node_table.get_hosts()};
+                                .hosts = node_table.get_hosts(),
+                                .zones = node_table.get_zones()};
     for (const Leaf& leaf : tree.get_leaves()) {
       problem.costs.push_back(leaf.has_load ? leaf.forecast_cost(forecast_ticks)
                                             : node_cost / region_counts[leaf.region.owner]);
@@ -162,7 +163,7 @@ struct Planner::State {
     for (const PlannerNode& node : nodes) {
       indices.push_back(replicas.contains(node.id) ? node_table.find_index(replicas[node.id]) : kNoIndex);
     }
-    indices = assign_replicas(node_table.get_hosts(), std::move(indices));
+    indices = assign_replicas(node_table.get_domains(), std::move(indices));
     for (size_t index = 0; index < nodes.size(); ++index)
       replicas[nodes[index].id] = nodes[indices[index]].id;
   }

@@ -44,6 +44,8 @@ struct CoordinatorConfig {
   std::filesystem::path data_directory;
   /// The cluster serves one run directory, which may be copied and forked, so it draws no ID.
   bool is_transient = false;
+  /// Between the ticks that outlast the loss of a third of the hosts; a multiple of every retention interval.
+  Tick wide_checkpoint_interval_ticks = 4000;
 };
 
 struct RunOptions {

@@ -29,8 +29,15 @@ struct NodeConfig {
   std::string zone{};
 };
 
+class NodeProcess : public Machine {
+ public:
+  /// Asks the leader to move the node's regions and records to other nodes. Calls `end_process` once that is
+  /// done, when no leader is left to do it, or after `timeout`. Further calls do nothing.
+  virtual void start_leaving(Duration timeout, std::function<void()> end_process) = 0;
+};
+
 /// Starts a node, which registers with the coordinators, steps the regions that the leader assigns to it and
 /// stores records. It needs no shutdown: its process may end at any time.
-std::unique_ptr<Machine> make_node(NodeConfig config, Environment& environment);
+std::unique_ptr<NodeProcess> make_node(NodeConfig config, Environment& environment);
 
 }  // namespace throng

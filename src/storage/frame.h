@@ -49,6 +49,9 @@ struct FrameHeader {
 /// The epoch of frames that were recomputed after a loss. Their chains order a region's entities otherwise
 /// than the original's, so a store keeps them apart.
 inline constexpr Epoch kRefillEpoch{~0U};
+/// The epoch of other frames that repair has copied. A store keeps them in segments of their own, because
+/// they may become surplus.
+inline constexpr Epoch kRepairEpoch{~0U - 1};
 
 struct Frame {
   FrameHeader header;

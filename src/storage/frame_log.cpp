@@ -9,8 +9,6 @@
 namespace throng {
 namespace {
 
-/// The next frame goes to a new segment once a segment has this size, so a frame's offset fits 32 bits.
-constexpr uint64_t kSegmentSize = uint64_t{256} << 20;
 constexpr uint64_t kSearchChunkSize = 1 << 16;
 /// Records or prefixes that are at most this far apart are read with one system call.
 constexpr uint64_t kMaxSkippedSize = 8 << 10;
@@ -61,8 +59,13 @@ Frame read_frame(ReadFile& file, uint64_t offset, const FramePrefix& prefix, con
 
 }  // namespace
 
-FrameLog::FrameLog(FileSystem& file_system, std::filesystem::path directory, std::string name, uint64_t run)
-    : file_system_(file_system), directory_(std::move(directory)), name_(std::move(name)), run_(run) {}
+FrameLog::FrameLog(FileSystem& file_system, std::filesystem::path directory, std::string name, uint64_t run,
+                   uint64_t segment_size)
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      name_(std::move(name)),
+      run_(run),
+      segment_size_(segment_size) {}
 
 std::filesystem::path FrameLog::get_segment_path(uint32_t segment) const {
   return directory_ / fmt::format("{}-{:06}.segment", name_, segment);
@@ -75,8 +78,8 @@ bool FrameLog::has_segment(uint32_t segment, uint64_t min_size) const {
 bool FrameLog::has_readable_frame(uint32_t segment, uint64_t first_offset) {
   bool has_frame = false;
   try {
-    scan_segment(segment, *file_system_.open_file(get_segment_path(segment)), first_offset, kSegmentSize - 1,
-                 [&](const Location&) { has_frame = true; });
+    scan_segment(segment, *file_system_.open_file(get_segment_path(segment)), first_offset,
+                 kMaxSegmentSize - 1, [&](const Location&) { has_frame = true; });
   } catch (const std::system_error& error) {
     spdlog::debug("a segment is still unreadable: {}", error.what());
     // Indexing reads ahead, so it would fail again before the frames that this scan has found.
@@ -95,7 +98,7 @@ std::unique_lock<std::mutex> FrameLog::lock_index() {
     if (get_segment_path(segment).filename() != file_name) continue;
     last_segment_ = std::max(last_segment_, segment);
     try {
-      scan_segment(segment, *file_system_.open_file(get_segment_path(segment)), 0, kSegmentSize - 1,
+      scan_segment(segment, *file_system_.open_file(get_segment_path(segment)), 0, kMaxSegmentSize - 1,
                    [&](const Location& location) {
                      index_frame(segment, location);
                      segment_sizes_[segment] = location.offset + location.prefix.get_frame_size();
@@ -200,7 +203,7 @@ void FrameLog::run_write(const std::function<void()>& write) {
 }
 
 void FrameLog::append_frame(ByteSpan frame) {
-  if (file_size_ >= kSegmentSize) close_segment();
+  if (file_size_ >= segment_size_) close_segment();
   if (!file_) {
     {
       const auto lock = lock_index();
@@ -267,12 +270,50 @@ void FrameLog::remove_segments(Tick tick_count, std::span<const TickRange> kept_
       if (extent.last_tick >= tick_count || std::ranges::any_of(kept_ranges, is_overlapping))
         old_segments.erase(extent.segment);
     }
-    if (old_segments.empty()) return;
-    std::erase_if(extents_, [&](const Extent& extent) { return old_segments.contains(extent.segment); });
-    for (const uint32_t segment : old_segments) segment_sizes_.erase(segment);
+  }
+  drop_segments(old_segments);
+}
+
+void FrameLog::drop_segments(const std::set<uint32_t>& segments) {
+  if (segments.empty()) return;
+  {
+    const auto lock = lock_index();
+    std::erase_if(extents_, [&](const Extent& extent) { return segments.contains(extent.segment); });
+    for (const uint32_t segment : segments) segment_sizes_.erase(segment);
     ++removal_count_;
   }
-  for (const uint32_t segment : old_segments) file_system_.remove_path(get_segment_path(segment));
+  for (const uint32_t segment : segments) file_system_.remove_path(get_segment_path(segment));
+}
+
+std::set<uint32_t> FrameLog::find_segments(Generation generation, const TickRange& ticks) {
+  const auto lock = lock_index();
+  std::set<uint32_t> segments;
+  for (const Extent& extent : std::ranges::subrange(find_extents(generation, ticks.first_tick).begin(),
+                                                    find_extents(generation, ticks.last_tick).end()))
+    segments.insert(extent.segment);
+  return segments;
+}
+
+std::vector<Frame> FrameLog::read_segment(uint32_t segment, std::optional<uint64_t>& offset, uint64_t size,
+                                          const std::function<bool(const RecordId&)>& filter) {
+  const std::unique_ptr<ReadFile> file = file_system_.open_file(get_segment_path(segment));
+  uint64_t end_offset = offset.value() + size;
+  std::vector<Frame> frames;
+  scan_segment(segment, *file, *offset, end_offset - 1, [&](const Location& location) {
+    const FramePrefix& prefix = location.prefix;
+    end_offset = std::max(end_offset, location.offset + prefix.get_frame_size());
+    try {
+      frames.push_back(read_frame(*file, location.offset, prefix, [&](const RecordHeader& header) {
+        return filter({prefix.get_generation(), prefix.tick, header.region});
+      }));
+    } catch (const CorruptDataError& error) {
+      spdlog::debug("ignoring a frame of tick {} in {}: {}", prefix.tick, directory_.string(), error.what());
+    }
+  });
+  offset = end_offset < file_system_.get_file_size(get_segment_path(segment)) ? std::optional(end_offset)
+                                                                              : std::nullopt;
+  std::erase_if(frames, [](const Frame& frame) { return frame.records.empty(); });
+  return frames;
 }
 
 void FrameLog::visit_ticks(const std::function<void(Generation, Tick)>& visit) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -25,7 +26,12 @@ struct OpenSegment {
 /// while any number read.
 class FrameLog {
  public:
-  FrameLog(FileSystem& file_system, std::filesystem::path directory, std::string name, uint64_t run);
+  /// So that a frame's offset fits 32 bits.
+  static constexpr uint64_t kMaxSegmentSize = uint64_t{256} << 20;
+
+  /// The next frame goes to a new segment once a segment has `segment_size`.
+  FrameLog(FileSystem& file_system, std::filesystem::path directory, std::string name, uint64_t run,
+           uint64_t segment_size = kMaxSegmentSize);
 
   /// `frame` must verify. If this or sync_frames throws, the frames since the last sync are removed from the
   /// index and from the file.
@@ -45,6 +51,17 @@ class FrameLog {
   /// segment has any frame below `tick_count`, it is closed, so that a later call can remove it. For the
   /// appending thread.
   void remove_segments(Tick tick_count, std::span<const TickRange> kept_ranges);
+
+  /// The numbers of the segments that may have frames of `generation` in `ticks`.
+  std::set<uint32_t> find_segments(Generation generation, const TickRange& ticks);
+
+  /// As read_frames, for the frames of a closed segment that start within `size` bytes from `offset`.
+  /// Advances `offset`, or resets it at the segment's end. Throws std::system_error.
+  std::vector<Frame> read_segment(uint32_t segment, std::optional<uint64_t>& offset, uint64_t size,
+                                  const std::function<bool(const RecordId&)>& filter);
+
+  /// `segments` are closed. For the appending thread. Throws std::system_error.
+  void drop_segments(const std::set<uint32_t>& segments);
 
   /// Whether no indexed segment has been removed or truncated from outside, or is unreadable, and no frame
   /// that could not be indexed has become readable. For the appending thread.
@@ -103,6 +120,7 @@ class FrameLog {
   const std::filesystem::path directory_;
   const std::string name_;
   const uint64_t run_;
+  const uint64_t segment_size_;
 
   std::mutex mutex_;
   bool is_indexed_ = false;

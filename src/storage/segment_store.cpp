@@ -6,6 +6,12 @@
 #include "storage/frame_layout.h"
 
 namespace throng {
+namespace {
+
+/// The removal of some surplus copies rewrites the others of their segment.
+constexpr uint64_t kRepairSegmentSize = uint64_t{64} << 20;
+
+}  // namespace
 
 SegmentStore::SegmentStore(FileSystem& file_system, const std::filesystem::path& directory, uint64_t run,
                            const std::string& name_prefix)
@@ -13,6 +19,10 @@ SegmentStore::SegmentStore(FileSystem& file_system, const std::filesystem::path&
       state_log_(std::make_unique<FrameLog>(file_system, directory, name_prefix + "state", run)),
       retained_log_(std::make_unique<FrameLog>(file_system, directory, name_prefix + "retained", run)),
       history_log_(std::make_unique<FrameLog>(file_system, directory, name_prefix + "history", run)),
+      repair_state_log_(std::make_unique<FrameLog>(file_system, directory, name_prefix + "state-repair", run,
+                                                   kRepairSegmentSize)),
+      repair_retained_log_(std::make_unique<FrameLog>(file_system, directory, name_prefix + "retained-repair",
+                                                      run, kRepairSegmentSize)),
       spans_(std::make_unique<SpanIndex>()) {}
 
 SegmentStore::SegmentStore(FileSystem& file_system, const std::filesystem::path& directory, uint64_t run)
@@ -22,7 +32,8 @@ SegmentStore::SegmentStore(FileSystem& file_system, const std::filesystem::path&
 
 std::vector<FrameLog*> SegmentStore::list_logs() const {
   std::vector<FrameLog*> logs = refill_store_ ? refill_store_->list_logs() : std::vector<FrameLog*>();
-  logs.insert(logs.end(), {state_log_.get(), retained_log_.get(), history_log_.get()});
+  std::ranges::copy(list_record_logs(), std::back_inserter(logs));
+  logs.push_back(history_log_.get());
   return logs;
 }
 
@@ -30,14 +41,17 @@ void SegmentStore::append_frame(ByteSpan frame) {
   const auto [header, entries] = verify_frame(frame);
   if (header.run != run_) throw CorruptDataError("frame is of run {:x}, expected {:x}", header.run, run_);
   if (header.epoch == kRefillEpoch && refill_store_) return refill_store_->append_frame(frame);
-  FrameLog* log = state_log_.get();
+  const bool is_repair = header.epoch == kRepairEpoch;
+  FrameLog* log = (is_repair ? repair_state_log_ : state_log_).get();
   for (const DirectoryEntry& entry : entries) {
     if (entry.header.kind == RecordKind::kHistory) log = history_log_.get();
-    if (entry.header.kind == RecordKind::kRetained) log = retained_log_.get();
+    if (entry.header.kind == RecordKind::kRetained)
+      log = (is_repair ? repair_retained_log_ : retained_log_).get();
   }
   log->append_frame(frame);
   for (const DirectoryEntry& entry : entries) {
     spans_->add_record(header.generation, header.tick, entry.header);
+    if (is_repair) repair_spans_->add_record(header.generation, header.tick, entry.header);
     if (entry.header.kind != RecordKind::kHistory) continue;
     const std::lock_guard lock(history_index_->mutex);
     if (header.tick != kNoIndex)
@@ -212,11 +226,11 @@ std::optional<Bytes> SegmentStore::read_history_batch(BatchKey key) const {
 }
 
 void SegmentStore::append_index(Bytes& output) const {
-  for (FrameLog* log : {state_log_.get(), retained_log_.get(), history_log_.get()}) log->append_index(output);
+  for (FrameLog* log : list_logs()) log->append_index(output);
 }
 
 void SegmentStore::load_index(ByteReader& reader) {
-  for (FrameLog* log : {state_log_.get(), retained_log_.get(), history_log_.get()}) log->load_index(reader);
+  for (FrameLog* log : list_logs()) log->load_index(reader);
 }
 
 BatchSet SegmentStore::list_history_batches(uint64_t tag) const {
@@ -249,11 +263,15 @@ std::vector<Bytes> SegmentStore::read_history_batches(const BatchSet& keys, uint
 }
 
 std::vector<RecordSpan> SegmentStore::list_spans() const {
-  std::vector<RecordSpan> spans = spans_->list_spans({state_log_.get(), retained_log_.get()});
+  std::vector<RecordSpan> spans = spans_->list_spans(list_record_logs());
   if (!refill_store_) return spans;
   std::ranges::copy(refill_store_->list_spans(), std::back_inserter(spans));
   std::ranges::sort(spans);
   return spans;
+}
+
+std::vector<RecordSpan> SegmentStore::list_repair_spans() const {
+  return repair_spans_->list_spans(list_repair_logs());
 }
 
 std::vector<Frame> SegmentStore::read_frames(Generation generation, Tick tick,
@@ -267,8 +285,9 @@ std::vector<Frame> SegmentStore::read_frames(Generation generation, Tick tick,
 
 std::vector<Frame> SegmentStore::read_frames(Generation generation, Tick tick, const RecordFilter& filter,
                                              OpenSegment& segment) const {
-  std::vector<Frame> frames = retained_log_->read_frames(generation, tick, filter, segment);
-  std::ranges::move(state_log_->read_frames(generation, tick, filter, segment), std::back_inserter(frames));
+  std::vector<Frame> frames;
+  for (FrameLog* log : list_record_logs())
+    std::ranges::move(log->read_frames(generation, tick, filter, segment), std::back_inserter(frames));
   return frames;
 }
 

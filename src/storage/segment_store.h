@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -41,6 +42,7 @@ class SegmentStore {
   /// kHistory record. For the appending thread. Throws std::system_error.
   void thin_frames(Tick tick_count, std::span<const TickRange> kept_ranges) {
     state_log_->remove_segments(tick_count, kept_ranges);
+    repair_state_log_->remove_segments(tick_count, kept_ranges);
   }
 
   /// The chain of each of the distinct `regions`: a snapshot and then the deltas up to `tick`, each as a
@@ -74,6 +76,12 @@ class SegmentStore {
   /// record that read_chains finds unreadable is omitted afterwards.
   std::vector<RecordSpan> list_spans() const;
 
+  /// The logs of the frames with kRepairEpoch, and the spans that those have by themselves.
+  std::array<FrameLog*, 2> list_repair_logs() const {
+    return {repair_state_log_.get(), repair_retained_log_.get()};
+  }
+  std::vector<RecordSpan> list_repair_spans() const;
+
   /// Returns the frames of those of `regions` whose original or whose refilled records all verify, and
   /// removes these regions. If only one of the two does, the other is no longer listed.
   std::vector<Frame> take_whole_records(Generation generation, Tick tick, std::set<uint64_t>& regions) const;
@@ -98,6 +106,10 @@ class SegmentStore {
     std::map<uint64_t, BatchSet> keys;
   };
 
+  /// Those of this store that have state records.
+  std::array<FrameLog*, 4> list_record_logs() const {
+    return {retained_log_.get(), state_log_.get(), repair_retained_log_.get(), repair_state_log_.get()};
+  }
   /// Of this store and of `refill_store_`.
   std::vector<FrameLog*> list_logs() const;
   /// Appends the frames of those of `regions` whose records all verify, without `refill_store_`, and returns
@@ -120,7 +132,11 @@ class SegmentStore {
   std::unique_ptr<FrameLog> state_log_;
   std::unique_ptr<FrameLog> retained_log_;
   std::unique_ptr<FrameLog> history_log_;
+  std::unique_ptr<FrameLog> repair_state_log_;
+  std::unique_ptr<FrameLog> repair_retained_log_;
+  /// Of all logs.
   std::unique_ptr<SpanIndex> spans_;
+  std::unique_ptr<SpanIndex> repair_spans_ = std::make_unique<SpanIndex>();
   /// For the frames with kRefillEpoch, so that no chain mixes them with others; null in that store.
   std::unique_ptr<SegmentStore> refill_store_;
   std::unique_ptr<HistoryIndex> history_index_ = std::make_unique<HistoryIndex>();

@@ -46,7 +46,7 @@ void SpanIndex::remove_record(const RecordId& id) {
   unreadable_records_.insert(id);
 }
 
-std::vector<RecordSpan> SpanIndex::list_spans(std::initializer_list<FrameLog*> logs) {
+std::vector<RecordSpan> SpanIndex::list_spans(std::span<FrameLog* const> logs) {
   const std::lock_guard lock(mutex_);
   uint64_t removal_count = 0;
   for (const FrameLog* log : logs) removal_count += log->get_removal_count();

@@ -18,6 +18,9 @@ struct RecordSpan {
   /// Inclusive.
   Tick last_tick = 0;
 
+  std::pair<Generation, uint64_t> get_chain_key() const { return {generation, region}; }
+  bool has_tick(Tick tick) const { return first_tick <= tick && tick <= last_tick; }
+
   auto operator<=>(const RecordSpan&) const = default;
 };
 
@@ -27,7 +30,7 @@ class SpanIndex {
  public:
   void add_record(Generation generation, Tick tick, const RecordHeader& header);
   void remove_record(const RecordId& id);
-  std::vector<RecordSpan> list_spans(std::initializer_list<FrameLog*> logs);
+  std::vector<RecordSpan> list_spans(std::span<FrameLog* const> logs);
 
  private:
   /// Consecutive ticks with a record, from the tick that is its key.

@@ -33,7 +33,7 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     ),
     "history_on_one_host": (
         "protocol/coordinator/archive/history_log.cpp",
-        [("kDurableHostCount = 2;", "kDurableHostCount = 1;")],
+        [("are_copies_separated(copies)", "!copies.empty()")],
     ),
     "skipped_fsync": ("protocol/node/store/frame_writer.cpp", [("store->sync_frames();", ";")]),
     "both_copies_on_one_host": (
@@ -170,11 +170,21 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         [("if (missing_records.empty()) return 0;", "return 0;")],
     ),
     "repair_to_the_same_host": (
-        "protocol/coordinator/archive/record_catalog.cpp",
+        "protocol/coordinator/archive/record_audit.cpp",
         [
-            ("list_hosts(holders, nodes).size();", "holders.size();"),
-            ("if (hosts.contains(target.host) ||", "if ("),
+            ("if (sites.hosts.size() < 2) {", "if (holders.size() < 2) {"),
+            ("if (sites.domains.size() < 2 &&", "if (false &&"),
+            ("= sites.domains.contains(node.domain);", "= false;"),
+            ("if (sites.hosts.contains(node.host) ||", "if ("),
         ],
+    ),
+    "replica_in_the_same_zone": (
+        "partition/planner.cpp",
+        [("assign_replicas(node_table.get_domains(),", "assign_replicas(node_table.get_hosts(),")],
+    ),
+    "needed_copy_is_surplus": (
+        "protocol/coordinator/archive/record_audit.cpp",
+        [("if (sites.are_separated()) add_surplus_copy", "add_surplus_copy")],
     ),
     "submission_confirmed_before_its_copies": (
         "protocol/coordinator/term/run_submission.cpp",
@@ -210,7 +220,7 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     ),
     "copy_without_reference_counts": (
         "protocol/coordinator/archive/repairer.cpp",
-        [("shared_ticks_.needs_references &&", "false &&")],
+        [("lacks_reference = shared_ticks_.needs_references", "lacks_reference = false")],
     ),
     "fork_confirmed_before_its_references": (
         "protocol/coordinator/term/run_submission.cpp",

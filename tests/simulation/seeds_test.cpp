@@ -30,7 +30,7 @@ TEST_P(SeedRangeTest, KeepsThePromisesUnderFaults) {
   auto counts = check_seeds(GetParam(), kSeedsPerTest);
   for (const char* name : {"recoveries", "reads", "splits", "merges"})
     EXPECT_GT(counts[name], kSeedsPerTest) << name;
-  for (const char* name : {"submissions", "forks", "deletions", "refill_segments"})
+  for (const char* name : {"submissions", "forks", "deletions", "refill_segments", "surplus_removals"})
     EXPECT_GT(counts[name], 0) << name;
 }
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "protocol/common/messenger.h"
-#include "protocol/coordinator/archive/record_catalog.h"
+#include "protocol/coordinator/archive/record_audit.h"
 #include "simulation/cluster_fixture.h"
 
 namespace throng {
@@ -62,12 +62,18 @@ SIMULATION_TEST(StaggeredStartTest, ARecomputationEndsWhenTheCopiesReturn) {
   cluster.run_until("the recomputation starts",
                     [&] { return cluster.find_run_status(kRun)->region_count > 0; });
   cluster.get_system().timing.compute = 200ms;
-  const size_t repaired_byte_count = count_state_bytes(cluster);
+  // Repair's copies become surplus meanwhile.
+  const auto count_computed_bytes = [&] {
+    return count_state_bytes(cluster) - cluster.count_stored_bytes("/state-repair-");
+  };
+  const size_t stored_byte_count = count_state_bytes(cluster);
+  const size_t computed_byte_count = count_computed_bytes();
   start_all_nodes(cluster);
   cluster.run_for(20s);
   EXPECT_EQ(cluster.find_run_status(kRun)->generation, 0);
   cluster.finish_run();
-  EXPECT_LT(count_state_bytes(cluster) - repaired_byte_count, byte_count / 2);
+  EXPECT_LT(count_computed_bytes() - computed_byte_count, byte_count / 2);
+  EXPECT_LT(count_state_bytes(cluster), stored_byte_count + byte_count / 2);
 }
 
 SIMULATION_TEST(StaggeredStartTest, ARunThatTheFirstNodesCannotComputeDoesNotFail) {

@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include <asio/signal_set.hpp>
 #include <fstream>
 
 #include "base/number_text.h"
@@ -20,6 +21,8 @@ struct NodeArguments {
   NodeConfig config;
   std::vector<std::string> retired_directories;
   size_t thread_count = get_core_count();
+  /// Providers give two minutes' notice.
+  uint32_t drain_timeout_seconds = 110;
 };
 
 /// The machine ID tells apart machines with one name.
@@ -53,8 +56,15 @@ void run_node(const NodeArguments& arguments) {
   }
   config.world_directory = resolve_world_directory(arguments.daemon, arguments.member);
   remove_abandoned_temporary_files(get_input_directory(config.data_directory));
+  // Further signals are ignored, because some supervisors signal both the process and its group.
+  asio::signal_set signals(environment.get_loop(), SIGTERM);
   spdlog::info("node {} of host {} listens at {}", config.id, config.host, config.address);
-  environment.run_machine(*make_node(std::move(config), environment));
+  const std::unique_ptr<NodeProcess> node = make_node(std::move(config), environment);
+  signals.async_wait([&](std::error_code, int) {
+    node->start_leaving(std::chrono::seconds(arguments.drain_timeout_seconds),
+                        [] { std::_Exit(EXIT_SUCCESS); });
+  });
+  environment.run_machine(*node);
 }
 
 void add_node_command(CLI::App& app) {
@@ -73,9 +83,15 @@ void add_node_command(CLI::App& app) {
   command.add_option(
       "--host", arguments->config.host,
       "The machine; the two copies of a tick are on different ones (default: this machine's name)");
-  command.add_option("--zone", arguments->config.zone,
-                     "A group of hosts that may be lost together, such as an availability zone or a rack");
+  command
+      .add_option("--zone", arguments->config.zone,
+                  "A group of hosts that may be lost together, such as an availability zone or a rack")
+      ->envname("THRONG_ZONE");
   add_thread_option(command, arguments->thread_count);
+  add_integer_option(
+      command, "--drain-timeout", arguments->drain_timeout_seconds,
+      "The most seconds that the node takes after SIGTERM to hand over its regions and records")
+      ->capture_default_str();
   command.add_option(
       "--retired-dir", arguments->retired_directories,
       "The data directory of a node that no longer runs, to serve without adding to it; repeatable");

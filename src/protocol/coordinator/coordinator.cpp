@@ -261,8 +261,8 @@ class CoordinatorMachine final : public Coordinator {
   };
 
   std::unique_ptr<RunArchive> make_archive(RunId run) {
-    return std::make_unique<RunArchive>(environment_, node_client_, run_table_, files_,
-                                        config_.scrub_interval, run, follower_.take_history(run));
+    return std::make_unique<RunArchive>(environment_, node_client_, run_table_, files_, config_, run,
+                                        follower_.take_history(run));
   }
 
   RunArchive& get_loaded_archive(RunId run) {

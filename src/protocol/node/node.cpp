@@ -7,6 +7,7 @@
 #include "protocol/common/region_results.h"
 #include "protocol/common/table_relay.h"
 #include "protocol/common/timing.h"
+#include "protocol/node/departure.h"
 #include "protocol/node/execution/stepper.h"
 #include "protocol/node/store/manifest_store.h"
 #include "protocol/node/store/read_watchdog.h"
@@ -14,6 +15,7 @@
 #include "protocol/node/store/record_copier.h"
 #include "protocol/node/store/record_refiller.h"
 #include "protocol/node/store/record_scrubber.h"
+#include "protocol/node/store/surplus_remover.h"
 #include "storage/run_directory.h"
 
 namespace throng {
@@ -62,7 +64,7 @@ bool has_stored_runs(FileSystem& file_system, const NodeConfig& config) {
   }
 }
 
-class NodeMachine final : public Machine {
+class NodeMachine final : public NodeProcess {
  public:
   NodeMachine(NodeConfig config, Environment& environment)
       : config_(std::move(config)),
@@ -79,6 +81,8 @@ class NodeMachine final : public Machine {
         copier_(environment, messenger_, stores_),
         refiller_(environment, messenger_, files_, writer_),
         scrubber_(environment, stores_),
+        remover_(environment, stores_, writer_),
+        departure_(environment),
         manifests_(config_, environment, files_, stores_),
         watchdog_(environment),
         read_watchdog_(environment),
@@ -119,6 +123,11 @@ class NodeMachine final : public Machine {
     if (stepper_) stepper_->handle_connection_loss(address);
   }
 
+  void start_leaving(Duration timeout, std::function<void()> end_process) override {
+    departure_.start_leaving(timeout, std::move(end_process));
+    if (!leader_.empty()) reports_.request_call();
+  }
+
  private:
   void register_node(Duration interval) {
     for (const Address& coordinator : config_.coordinators) {
@@ -141,6 +150,7 @@ class NodeMachine final : public Machine {
     heartbeat.set_node(config_.id);
     heartbeat.set_host(config_.host);
     heartbeat.set_zone(config_.zone);
+    heartbeat.set_is_leaving(departure_.is_leaving());
     heartbeat.set_incarnation(incarnation_);
     heartbeat.set_thread_count(environment_.get_compute_pool().get_thread_count());
     heartbeat.set_term(term_);
@@ -178,7 +188,9 @@ class NodeMachine final : public Machine {
       stepper_.reset();
       scrubber_.drop_queued_scrubs();
       copier_.cancel_copies();
+      remover_.cancel_removals();
     }
+    departure_.record_leader_message();
     if (envelope.has_lease()) leader_confirmation_end_ = scheduler_.get_time() + kLeaderConfirmationTime;
     adopt_identity(envelope.cluster_id());
     // Only the control channel's stamps are echoed, because the leader depends on that stream.
@@ -242,6 +254,11 @@ class NodeMachine final : public Machine {
       case wire::Envelope::kScrubRequest:
         return scrubber_.queue_scrub(envelope.scrub_request(),
                                      messenger_.make_responder(envelope, Channel::kControl));
+      case wire::Envelope::kSurplusRequest:
+        return remover_.start_removal(envelope.surplus_request(),
+                                      messenger_.make_responder(envelope, Channel::kControl));
+      case wire::Envelope::kMayExit:
+        return departure_.accept_release();
       case wire::Envelope::kSpeedProbeBytes:
         return probe_speed(envelope, payload);
       case wire::Envelope::kProbeAddress:
@@ -405,6 +422,8 @@ class NodeMachine final : public Machine {
   RecordCopier copier_;
   RecordRefiller refiller_;
   RecordScrubber scrubber_;
+  SurplusRemover remover_;
+  Departure departure_;
   ManifestStore manifests_;
   ProcessWatchdog watchdog_;
   ReadWatchdog read_watchdog_;
@@ -427,7 +446,7 @@ class NodeMachine final : public Machine {
 
 }  // namespace
 
-std::unique_ptr<Machine> make_node(NodeConfig config, Environment& environment) {
+std::unique_ptr<NodeProcess> make_node(NodeConfig config, Environment& environment) {
   return std::make_unique<NodeMachine>(std::move(config), environment);
 }
 

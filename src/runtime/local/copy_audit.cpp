@@ -1,6 +1,6 @@
 #include "runtime/local/copy_audit.h"
 
-#include "protocol/coordinator/archive/record_catalog.h"
+#include "protocol/coordinator/archive/record_audit.h"
 #include "protocol/node/store/record_scrubber.h"
 #include "storage/run_directory.h"
 #include "storage/segment_store.h"
@@ -11,12 +11,12 @@ uint64_t count_missing_copies(const std::filesystem::path& run_directory) {
   FileSystem& file_system = get_system_file_system();
   const RunManifest manifest = read_run_manifest(run_directory);
   std::map<NodeId, std::vector<RecordSpan>> inventories;
-  AuditNodes nodes;
+  AuditInputs inputs;
   std::vector<SharedBytes> batches;
   std::map<BatchKey, int> batch_copy_counts;
   for (const std::string& name : file_system.list_directory(get_nodes_directory(run_directory))) {
-    const auto node = static_cast<NodeId>(nodes.hosts.size());
-    nodes.hosts[node] = name;
+    const auto node = static_cast<NodeId>(inputs.nodes.size());
+    inputs.nodes[node] = {.host = name, .domain = name};
     const auto open_store = [&](uint64_t run) {
       SegmentStore store(file_system, get_segment_directory(get_nodes_directory(run_directory) / name, run),
                          run);
@@ -32,7 +32,7 @@ uint64_t count_missing_copies(const std::filesystem::path& run_directory) {
   const SharedHistory shared(assemble_history(batches));
   const History& history = shared.get_history();
   const Audit audit = audit_records(shared, history.get_committed_tick_count(), history.get_retention(),
-                                    RecordCatalog(inventories), nodes);
+                                    RecordCatalog(inventories), inputs);
   return audit.under_replicated_count +
          std::ranges::count_if(batch_copy_counts, [](const auto& entry) { return entry.second < 2; });
 }

@@ -44,8 +44,10 @@ void Supervisor::Child::restart_if_ended() {
   if (::waitpid(pid_, &wait_status, WNOHANG) != pid_) return;
   pid_ = 0;
   const std::string description = describe_process_exit(process_, wait_status);
-  const bool is_killed =
-      WIFSIGNALED(wait_status) && (WTERMSIG(wait_status) == SIGKILL || WTERMSIG(wait_status) == SIGTERM);
+  // A node exits with status 0 after SIGTERM.
+  const bool is_killed = WIFSIGNALED(wait_status)
+                             ? WTERMSIG(wait_status) == SIGKILL || WTERMSIG(wait_status) == SIGTERM
+                             : process_.role == "node" && WEXITSTATUS(wait_status) == 0;
   if (Clock::now() - start_time_ > kStableUptime) failure_count_ = 0;
   if (!is_killed && ++failure_count_ >= kMaxFailureCount) throw Error("{}", description);
   spdlog::warn("restarting: {}", description);

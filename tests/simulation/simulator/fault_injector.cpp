@@ -25,6 +25,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, RunId run)
   const std::vector<FaultKind> all_kinds = {
       {"kill_node", &FaultInjector::kill_node},
       {"kill_host", &FaultInjector::kill_host},
+      {"kill_zone", &FaultInjector::kill_zone},
+      {"relabel_node", &FaultInjector::relabel_node},
+      {"give_notice", &FaultInjector::give_notice},
       {"destroy_node", &FaultInjector::destroy_node},
       {"pause_node", &FaultInjector::pause_node},
       {"slow_node", &FaultInjector::slow_node},
@@ -176,6 +179,33 @@ void FaultInjector::kill_host() {
     cluster_.stop_server(node, true);
     restart_later(node);
   }
+}
+
+void FaultInjector::kill_zone() {
+  const std::string zone = draw_node().zone;
+  for (Server& node : cluster_.get_nodes()) {
+    if (node.zone != zone) continue;
+    cluster_.stop_server(node, true);
+    restart_later(node);
+  }
+}
+
+void FaultInjector::relabel_node() {
+  Server& node = draw_node();
+  cluster_.stop_server(node);
+  node.zone = random_.draw_percent(20) ? "" : fmt::format("zone-{}", random_.draw_index(3));
+  restart_later(node);
+}
+
+void FaultInjector::give_notice() {
+  Server& node = draw_node();
+  const std::shared_ptr<SimulatedProcess> process = node.process;
+  if (!process) return;
+  cluster_.give_notice(node, random_.draw_log_duration(100ms, 20s));
+  schedule_undo(20s, [this, &node, process] {
+    if (node.process == process) cluster_.stop_server(node);
+    if (!destroyed_nodes_.contains(node.id)) cluster_.start_server(node);
+  });
 }
 
 void FaultInjector::destroy_node() {

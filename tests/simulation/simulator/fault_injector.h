@@ -45,6 +45,9 @@ class FaultInjector {
 
   void kill_node();
   void kill_host();
+  void kill_zone();
+  void relabel_node();
+  void give_notice();
   void destroy_node();
   void pause_node();
   void slow_node();

@@ -21,8 +21,9 @@ constexpr int kFinalReadCount = 6;
 constexpr Duration kScrubInterval = 30s;
 /// So that the short runs have several checkpoints.
 constexpr Tick kMaxRollbackTickCount = 60;
+constexpr std::array<uint32_t, 5> kZoneCounts = {0, 0, 0, 2, 3};
 
-ClusterShape draw_shape(Random& random, const SimulationOptions& options) {
+ClusterShape draw_shape(Random& random, uint64_t seed, const SimulationOptions& options) {
   const uint32_t node_count = options.is_crowd ? random.draw_between(5, 9) : random.draw_between(2, 7);
   return {node_count,
           random.draw_between(2, node_count),
@@ -30,7 +31,8 @@ ClusterShape draw_shape(Random& random, const SimulationOptions& options) {
           kScrubInterval,
           random.draw_percent(50) ? kMaxRollbackTickCount : CoordinatorConfig().max_rollback_tick_count,
           options.is_crowd ? 0 : kMaxTableSendBytes,
-          options.thread_count};
+          options.thread_count,
+          kZoneCounts[mix_bits(seed) % kZoneCounts.size()]};
 }
 
 Timing draw_timing(Random& random) {
@@ -63,7 +65,7 @@ class SeededSimulation {
         reference_(options.is_crowd
                        ? get_crowd_run()
                        : get_test_run(seed % kTestScenarioCount, seed / kTestScenarioCount % kVariantCount)),
-        shape_(draw_shape(random_, options)),
+        shape_(draw_shape(random_, seed, options)),
         options_(draw_options(random_, shape_, options.is_crowd)),
         cluster_(seed, shape_, options.is_verbose),
         injector_(cluster_, kRun),
@@ -83,7 +85,11 @@ class SeededSimulation {
   void run_phases() {
     cluster_.submit_run(reference_, reference_.make_request(kRun, options_));
     schedule_read();
-    if (shape_.host_count >= 4 && random_.draw_percent(30)) lose_two_hosts();
+    if (shape_.host_count >= 4 && random_.draw_percent(30)) {
+      lose_two_hosts();
+    } else if (shape_.host_count >= 4 && shape_.zone_count > 0 && random_.draw_percent(50)) {
+      lose_zone();
+    }
     injector_.start_faults();
     const Time deadline = cluster_.get_time() + random_.draw_duration(10s, 100s);
     const bool has_fork = random_.draw_percent(options_.retained_tick_count == 0 ? 15 : 50);
@@ -105,6 +111,7 @@ class SeededSimulation {
     check_liveness(kRun);
     if (fork_reference_ && cluster_.run_until_answered(kFork)) check_liveness(kFork);
     workload_.check_runs();
+    if (cluster_.count_stored_bytes("-repair-") > 0 && random_.draw_percent(50)) remove_surplus_copies();
     // Only what was synced counts as a copy.
     cluster_.run_until_replicated();
     for (Server& node : cluster_.get_nodes()) node.disk.lose_power(random_);
@@ -146,6 +153,14 @@ class SeededSimulation {
     for (const NodeId node : nodes) cluster_.start_server(cluster_.get_nodes().at(node));
   }
 
+  /// Before any other fault, so that nothing may be lost.
+  void lose_zone() {
+    cluster_.run_until_committed(kRun, random_.draw_between(1, reference_.get_tick_count() * 3 / 4));
+    for (const NodeId node : cluster_.destroy_zone(kRun, random_.draw_element(cluster_.get_nodes()).zone))
+      cluster_.start_server(cluster_.get_nodes().at(node));
+    ++result_.counts["lost_zones"];
+  }
+
   void submit_fork() {
     const Tick tick_count = cluster_.get_checker().get_committed_tick_count(kRun);
     if (tick_count == 0) return;
@@ -157,6 +172,30 @@ class SeededSimulation {
     fork_reference_ = make_closure_run(reference_, tick);
     cluster_.submit_run(*fork_reference_, fork_reference_->make_fork_request(kFork, options_, kRun, tick));
     ++result_.counts["forks"];
+  }
+
+  /// With a loss of power at any point of it.
+  void remove_surplus_copies() {
+    const size_t byte_count = cluster_.count_stored_bytes("-repair-");
+    cluster_.get_system().send_listener = [this](const Address&, const Address& receiver,
+                                                 const Message& message) {
+      if (!parse_message<wire::Envelope>(message.envelope).has_surplus_request() || random_.draw_percent(70))
+        return;
+      const auto node = std::ranges::find(cluster_.get_nodes(), receiver, &Server::address);
+      cluster_.get_system().events.schedule_event(random_.draw_log_duration(1ms, 200ms),
+                                                  [this, &node = *node] {
+                                                    cluster_.stop_server(node, true);
+                                                    cluster_.start_server(node);
+                                                  });
+    };
+    cluster_.run_for(12s);
+    cluster_.get_system().send_listener = nullptr;
+    cluster_.run_for(2s);
+    result_.counts["surplus_removals"] += cluster_.count_stored_bytes("-repair-") < byte_count ? 1 : 0;
+    if (fork_reference_ && cluster_.find_run_status(kFork)) {
+      cluster_.run_until_replicated();
+      cluster_.check_disks(kFork, 2);
+    }
   }
 
   /// Once, near the end of the main run: its thinning has spared the ticks of its queued fork.

@@ -3,6 +3,7 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "partition/failure_domains.h"
 #include "protocol/common/message_file.h"
 #include "protocol/common/messenger.h"
 #include "protocol/node.h"
@@ -52,8 +53,11 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterShape& shape, boo
     start_server(
         coordinators_.emplace_back(Server{false, NodeId(index), "", fmt::format("coordinator-{}", index)}));
   }
-  for (uint32_t index = 0; index < shape.node_count; ++index)
-    add_node(fmt::format("host-{}", index % shape.host_count));
+  for (uint32_t index = 0; index < shape.node_count; ++index) {
+    const uint32_t host = index % shape.host_count;
+    add_node(fmt::format("host-{}", host),
+             shape.zone_count == 0 ? "" : fmt::format("zone-{}", host % shape.zone_count));
+  }
   poll_coordinators();
 }
 
@@ -68,9 +72,10 @@ SimulatedCluster::~SimulatedCluster() {
   spdlog::set_default_logger(previous_logger_);
 }
 
-Server& SimulatedCluster::add_node(const std::string& host) {
+Server& SimulatedCluster::add_node(const std::string& host, const std::string& zone) {
   const auto id = static_cast<NodeId>(nodes_.size());
   Server& node = nodes_.emplace_back(Server{true, id, host, fmt::format("node-{}", id)});
+  node.zone = zone;
   node.disk.sync_listener = [this, &node](ByteSpan frames) {
     checker_.check_synced_frames(node.host, frames, get_time());
   };
@@ -84,10 +89,10 @@ void SimulatedCluster::start_server(Server& server) {
   system_.processes[server.address] = server.process;
   system_.silent_addresses.erase(server.address);
   if (!server.is_node) {
-    server.process->machine =
-        make_coordinator({server.address, server.address, "/worlds", shape_.scrub_interval,
-                          shape_.max_rollback_tick_count, shape_.max_table_send_bytes, "/coordinator"},
-                         *server.process, *server.process);
+    server.process->machine = make_coordinator(
+        {server.address, server.address, "/worlds", shape_.scrub_interval, shape_.max_rollback_tick_count,
+         shape_.max_table_send_bytes, "/coordinator", false, shape_.wide_checkpoint_interval_ticks},
+        *server.process, *server.process);
     return;
   }
   NodeConfig config{server.id,
@@ -97,6 +102,7 @@ void SimulatedCluster::start_server(Server& server) {
                     fmt::format("/nodes/{}", server.id),
                     server.retired_directories,
                     "/worlds"};
+  config.zone = server.zone;
   for (const Server& coordinator : coordinators_) config.coordinators.push_back(coordinator.address);
   server.process->machine = make_node(std::move(config), *server.process);
 }
@@ -104,6 +110,16 @@ void SimulatedCluster::start_server(Server& server) {
 void SimulatedCluster::stop_server(Server& server, bool is_power_loss) {
   if (server.process) std::exchange(server.process, nullptr)->end_process(is_power_loss);
   if (is_power_loss) server.disk.lose_power(system_.random);
+}
+
+void SimulatedCluster::give_notice(Server& node, Duration timeout) {
+  if (!node.process) return;
+  const auto stop_node = [this, &node, process = std::weak_ptr(node.process)] {
+    if (node.process && node.process == process.lock()) stop_server(node);
+  };
+  static_cast<NodeProcess&>(*node.process->machine).start_leaving(timeout, [this, stop_node] {
+    system_.events.schedule_event({}, stop_node);
+  });
 }
 
 Tick SimulatedCluster::destroy_nodes(RunId run, const std::vector<NodeId>& nodes) {
@@ -114,6 +130,7 @@ Tick SimulatedCluster::destroy_nodes(RunId run, const std::vector<NodeId>& nodes
   }
   Tick rollback = 0;
   std::set<std::pair<Tick, Tick>> rollbacks;
+  restart_tick_ = kNoTick;
   system_.send_listener = [&](const Address&, const Address&, const Message& message) {
     const Tick tick_count = checker_.get_committed_tick_count(run);
     if (!parse_message<wire::Envelope>(message.envelope).has_start_generation() ||
@@ -123,6 +140,7 @@ Tick SimulatedCluster::destroy_nodes(RunId run, const std::vector<NodeId>& nodes
     const Tick first_tick = std::min(tick_count, start.is_initial() ? 0 : start.tick() + 1);
     rollback = std::max(rollback, tick_count - first_tick);
     rollbacks.insert({first_tick, tick_count - first_tick});
+    restart_tick_ = std::min(restart_tick_, start.is_initial() ? 0 : start.tick() + 1);
   };
   // Ticks that were durable before the loss are still being committed.
   run_for(1s);
@@ -132,6 +150,21 @@ Tick SimulatedCluster::destroy_nodes(RunId run, const std::vector<NodeId>& nodes
   for (const auto& [first_tick, tick_count] : rollbacks)
     checker_.check_rollback(run, first_tick, tick_count, shape_.max_rollback_tick_count);
   return rollback;
+}
+
+std::vector<NodeId> SimulatedCluster::destroy_zone(RunId run, const std::string& zone) {
+  std::vector<NodeId> nodes;
+  for (const Server& node : nodes_) {
+    if (node.zone == zone) nodes.push_back(node.id);
+  }
+  const Tick tick_count = checker_.get_committed_tick_count(run);
+  destroy_nodes(run, nodes);
+  require_condition(restart_tick_ >= tick_count,
+                    "after the loss of {} with {} committed ticks, the run continued at tick {}", zone,
+                    tick_count, restart_tick_);
+  check_disks(run, 1);
+  require_condition(count_refill_segments() == 0, "records were recomputed after the loss of {}", zone);
+  return nodes;
 }
 
 std::vector<NodeId> SimulatedCluster::list_holders(RunId run) {
@@ -302,6 +335,15 @@ size_t SimulatedCluster::count_refill_segments() const {
   for (const Server& node : nodes_)
     count += std::ranges::count_if(
         node.disk.files, [](const auto& file) { return file.first.find("/refill-") != std::string::npos; });
+  return count;
+}
+
+size_t SimulatedCluster::count_stored_bytes(std::string_view name_part) {
+  size_t count = 0;
+  for (Server& node : nodes_) {
+    for (const auto& [path, file] : node.disk.files)
+      count += path.find(name_part) != std::string::npos ? node.disk.get_file_size(path) : 0;
+  }
   return count;
 }
 
@@ -524,7 +566,20 @@ std::vector<std::pair<std::string, SimulatedDisk*>> SimulatedCluster::list_disks
 
 void SimulatedCluster::check_disks(RunId run, size_t host_count) {
   checker_.check_disks(run, list_disks(host_count < 2), host_count);
-  if (host_count == 2) checker_.check_inputs(run, list_disks(false), host_count);
+  if (host_count != 2) return;
+  checker_.check_inputs(run, list_disks(false), host_count);
+  std::vector<PlannerNode> live_nodes;
+  for (const NodeStatus& node : get_status().nodes) {
+    if (node.state == NodeState::kLive) live_nodes.push_back({node.id, node.host, 1, node.zone});
+  }
+  const FailureDomains domains(live_nodes);
+  if (!domains.has_zones()) return;
+  std::vector<std::pair<std::string, SimulatedDisk*>> disks;
+  for (Server& node : nodes_) {
+    if (node.process) disks.emplace_back(domains.get_domain(node.host, node.zone), &node.disk);
+  }
+  checker_.check_disks(run, disks, host_count);
+  checker_.check_inputs(run, disks, host_count);
 }
 
 }  // namespace throng

@@ -18,6 +18,8 @@ struct Server {
   SimulatedDisk disk;
   /// Null while it is down.
   std::shared_ptr<SimulatedProcess> process;
+  /// Applies from the next start.
+  std::string zone;
 
   Coordinator& get_coordinator() const { return static_cast<Coordinator&>(*process->machine); }
 };
@@ -32,6 +34,9 @@ struct ClusterShape {
   size_t max_table_send_bytes = kMaxTableSendBytes;
   /// With more than one, real threads compute, and a seed does not replay exactly.
   size_t thread_count = 1;
+  /// Hosts are dealt out to the zones in turn; zero for no labels.
+  uint32_t zone_count = 0;
+  Tick wide_checkpoint_interval_ticks = CoordinatorConfig().wide_checkpoint_interval_ticks;
 };
 
 /// The production node and coordinator code in a simulated system, with the promises checked after every
@@ -48,14 +53,19 @@ class SimulatedCluster {
   std::deque<Server>& get_nodes() { return nodes_; }
   std::deque<Server>& get_coordinators() { return coordinators_; }
 
-  Server& add_node(const std::string& host);
+  Server& add_node(const std::string& host, const std::string& zone = {});
   void start_server(Server& server);
   /// With `is_power_loss`, unsynced writes are lost and no connection is reset.
   void stop_server(Server& server, bool is_power_loss = false);
+  /// As SIGTERM does. The node stops by itself.
+  void give_notice(Server& node, Duration timeout = std::chrono::seconds(110));
 
   /// Cuts the power of `nodes` and erases their disks, and runs until `run` commits a new tick. Returns the
   /// committed ticks that were recomputed, which must be within the limit.
   Tick destroy_nodes(RunId run, const std::vector<NodeId>& nodes);
+  /// Destroys the nodes of `zone` in the same way, and returns them. No tick that was committed before may be
+  /// recomputed or lack a record.
+  std::vector<NodeId> destroy_zone(RunId run, const std::string& zone);
   /// The owner and the replica of one region of the last committed tick.
   std::vector<NodeId> list_holders(RunId run);
 
@@ -89,6 +99,8 @@ class SimulatedCluster {
   /// Whether a running node has a file in the directory of `run`.
   bool has_files(RunId run);
   size_t count_refill_segments() const;
+  /// Of the nodes' files whose paths have `name_part`.
+  size_t count_stored_bytes(std::string_view name_part);
 
   /// Makes the metadata store lose acknowledged writes.
   void restore_metadata(std::map<std::string, std::string> metadata);
@@ -129,7 +141,7 @@ class SimulatedCluster {
   void run_until_replicated();
 
   /// PromiseChecker::check_disks of the nodes' disks, which are those of running nodes if `host_count` is 2;
-  /// then check_inputs too.
+  /// then check_inputs too, and each failure domain counts as one host.
   void check_disks(RunId run, size_t host_count);
 
   /// The time of each commit that a coordinator reported for the first time.
@@ -177,6 +189,8 @@ class SimulatedCluster {
   Address leader_address_;
   bool are_checks_enabled_ = true;
   std::string logged_error_;
+  /// The lowest first tick of the generations that started during the last destroy_nodes.
+  Tick restart_tick_ = kNoTick;
   std::vector<Time> commit_times_;
 };
 

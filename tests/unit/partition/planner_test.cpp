@@ -9,6 +9,7 @@
 #include <random>
 #include <set>
 
+#include "partition/failure_domains.h"
 #include "partition/peers.h"
 #include "partition/region_tree.h"
 #include "support/box_domain.h"
@@ -168,6 +169,47 @@ TEST_F(PlannerTest, SmallVenueIsOneRegionWithoutPeers) {
   ASSERT_EQ(map_->get_regions().size(), 1);
   EXPECT_EQ(map_count_, 0);
   EXPECT_TRUE(find_peers(*map_, *map_, {500}, {}, map_->get_regions()[0].owner).senders.empty());
+}
+
+TEST_F(PlannerTest, EachZoneKeepsOnePartOfTheCurveAndReplicatesToAnother) {
+  start_planner(60);
+  const auto get_zone = [](NodeId node) { return fmt::format("zone-{}", node % 3); };
+  const auto check_zones = [&](size_t zone_count) {
+    run_ticks(200);
+    std::vector<std::string> zones;
+    std::map<NodeId, std::set<NodeId>> owners_by_replica;
+    for (const Region& region : map_->get_regions()) {
+      ASSERT_NE(get_zone(region.owner), get_zone(region.replica));
+      if (zones.empty() || zones.back() != get_zone(region.owner)) zones.push_back(get_zone(region.owner));
+      owners_by_replica[region.replica].insert(region.owner);
+    }
+    EXPECT_EQ(zones.size(), zone_count);
+    for (const auto& [replica, owners] : owners_by_replica) EXPECT_LE(owners.size(), 2);
+    EXPECT_LT(measure_imbalance(), 1.3);
+  };
+  for (PlannerNode& node : nodes_) node.zone = get_zone(node.id);
+  check_zones(3);
+  blocks_.push_back({make_square(12000, 12000, 250), 400'000});
+  check_zones(3);
+  const std::vector<PlannerNode> all_nodes = nodes_;
+  std::erase_if(nodes_, [](const PlannerNode& node) { return node.zone == "zone-1"; });
+  check_zones(2);
+  nodes_ = all_nodes;
+  check_zones(3);
+  const uint64_t map_count = map_count_;
+  run_ticks(300);
+  EXPECT_EQ(map_count_, map_count);
+}
+
+TEST(FailureDomainsTest, ZonesNeedATenthOfTheNodesOutsideTheLargest) {
+  std::vector<PlannerNode> nodes = make_planner_nodes(11, 1);
+  EXPECT_FALSE(FailureDomains(nodes).has_zones());
+  for (PlannerNode& node : nodes) node.zone = "a";
+  EXPECT_FALSE(FailureDomains(nodes).has_zones());
+  nodes[0].zone = "b";
+  EXPECT_FALSE(FailureDomains(nodes).has_zones());
+  nodes.pop_back();
+  EXPECT_TRUE(FailureDomains(nodes).has_zones());
 }
 
 TEST_F(PlannerTest, ConstantLoadIsBalancedAndKeepsItsMap) {

@@ -5,7 +5,7 @@
 namespace throng {
 namespace {
 
-constexpr size_t kDurableHostCount = 2;
+constexpr size_t kDurableCopyCount = 2;
 constexpr size_t kMaxMessageSize = 1 << 20;
 /// After it, a new holder gets all batches.
 constexpr Duration kBatchListTimeout = std::chrono::seconds(10);
@@ -20,7 +20,8 @@ HistoryLog::HistoryLog(Environment& environment, NodeClient& node_client, RunId 
       run_(run),
       tag_(tag),
       batches_(std::move(batches)),
-      copies_(std::move(copies)) {
+      copies_(std::move(copies)),
+      scheduler_(environment) {
   update_holders();
 }
 
@@ -28,7 +29,7 @@ void HistoryLog::append_batch(BatchKey key, ByteSpan payload, std::function<void
   THRONG_CHECK(!is_appending());
   batches_.add_batch(key, payload);
   append_callback_ = std::move(callback);
-  acknowledged_hosts_.clear();
+  acknowledgements_.clear();
   for (const auto& [node, holder] : holders_) send_backlog(node);
 }
 
@@ -40,8 +41,10 @@ void HistoryLog::update_holders() {
   const auto get_rank = [this](NodeId node) {
     return std::pair(!copies_.contains(node), mix_bits(run_ + node));
   };
-  for (const Member* const member : node_client_.get_membership().replace_holders(holders_, get_rank))
+  for (const Member* const member : replace_holders(node_client_.get_membership(), holders_, get_rank))
     add_holder(*member);
+  // With one zone left, the hosts that have acknowledged may suffice.
+  if (is_appending()) scheduler_.defer_call([this] { finish_append_if_durable(); });
 }
 
 void HistoryLog::add_holder(const Member& member) {
@@ -111,25 +114,39 @@ void HistoryLog::acknowledge_batches(NodeId node, const BatchSet& keys) {
   holder.is_storing = false;
   send_backlog(node);
   if (boost::icl::contains(stored_keys, boost::icl::last(batches_.get_keys())))
-    acknowledged_hosts_.insert(holder.host);
-  if (is_appending() && acknowledged_hosts_.size() >= kDurableHostCount)
-    std::exchange(append_callback_, {})();
+    acknowledgements_[node] = holder;
+  finish_append_if_durable();
+}
+
+void HistoryLog::finish_append_if_durable() {
+  std::vector<HolderSite> copies;
+  for (const auto& [node, site] : acknowledgements_)
+    copies.push_back(holders_.contains(node) ? holders_.at(node) : site);
+  if (is_appending() && are_copies_separated(copies)) std::exchange(append_callback_, {})();
 }
 
 uint64_t HistoryLog::count_under_replicated_batches() const {
-  std::map<std::string_view, std::set<size_t>> counts_by_host;
+  std::map<std::string_view, std::set<size_t>> counts_by_domain;
   for (const auto& [node, holder] : holders_)
-    counts_by_host[holder.host].insert(boost::icl::length(get_backlog(node)));
-  std::vector<size_t> missing_counts(kDurableHostCount, batches_.get_size());
-  for (const auto& [host, counts] : counts_by_host) missing_counts.push_back(*counts.begin());
+    counts_by_domain[holder.domain].insert(boost::icl::length(get_backlog(node)));
+  std::vector<size_t> missing_counts(kDurableCopyCount, batches_.get_size());
+  for (const auto& [domain, counts] : counts_by_domain) missing_counts.push_back(*counts.begin());
   std::ranges::sort(missing_counts);
-  const size_t count = missing_counts[kDurableHostCount - 1];
+  const size_t count = missing_counts[kDurableCopyCount - 1];
   return count > 0 && is_appending() ? count - 1 : count;
+}
+
+bool HistoryLog::do_all_holders_have(size_t batch_count) const {
+  return std::ranges::all_of(holders_, [&](const auto& entry) {
+    const BatchSet backlog = get_backlog(entry.first);
+    return backlog.empty() || batches_.get_index(boost::icl::first(backlog)) >= batch_count;
+  });
 }
 
 std::optional<NodeId> HistoryLog::find_awaited_holder() const {
   for (const auto& [node, holder] : holders_) {
-    if (!acknowledged_hosts_.contains(holder.host)) return node;
+    const auto is_same_domain = [&](const auto& entry) { return entry.second.domain == holder.domain; };
+    if (std::ranges::none_of(acknowledgements_, is_same_domain)) return node;
   }
   return std::nullopt;
 }

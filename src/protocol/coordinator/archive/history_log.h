@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/coordinator/archive/batch_list.h"
+#include "protocol/coordinator/archive/holder_set.h"
 #include "protocol/coordinator/cluster/node_client.h"
 
 namespace throng {
@@ -23,7 +24,8 @@ class HistoryLog {
   HistoryLog(Environment& environment, NodeClient& node_client, RunId run, uint64_t tag, BatchList batches,
              Copies copies);
 
-  /// Calls `callback` once the encoded batch `payload` is fsynced on two hosts. The previous batch must be.
+  /// Calls `callback` once the encoded batch `payload` is fsynced in two failure domains. The previous batch
+  /// must be.
   void append_batch(BatchKey key, ByteSpan payload, std::function<void()> callback);
   bool is_appending() const { return static_cast<bool>(append_callback_); }
 
@@ -37,14 +39,14 @@ class HistoryLog {
   size_t get_durable_batch_count() const { return batches_.get_size() - (is_appending() ? 1 : 0); }
   /// Durable batches that lack a second copy on a current holder.
   uint64_t count_under_replicated_batches() const;
+  /// Whether each holder has acknowledged the first `batch_count` batches.
+  bool do_all_holders_have(size_t batch_count) const;
   /// A holder that has not acknowledged the batch being appended.
   std::optional<NodeId> find_awaited_holder() const;
   auto take_full_chunks() { return batches_.take_full_chunks(); }
 
  private:
-  struct Holder {
-    uint64_t session = 0;
-    std::string host;
+  struct Holder : HolderSite {
     /// A call that stores or lists batches is in flight.
     bool is_storing = false;
     /// Drops the replies to a holder that was replaced.
@@ -58,6 +60,7 @@ class HistoryLog {
   BatchSet get_backlog(NodeId node) const { return batches_.get_keys() - copies_.at(node).keys; }
   void send_backlog(NodeId node);
   void acknowledge_batches(NodeId node, const BatchSet& keys);
+  void finish_append_if_durable();
 
   Environment& environment_;
   NodeClient& node_client_;
@@ -68,7 +71,8 @@ class HistoryLog {
   std::map<NodeId, Holder> holders_;
   /// The callback and the acknowledgements of the last batch, while it is not durable.
   std::function<void()> append_callback_;
-  std::set<std::string> acknowledged_hosts_;
+  std::map<NodeId, HolderSite> acknowledgements_;
+  Scheduler scheduler_;
 };
 
 }  // namespace throng

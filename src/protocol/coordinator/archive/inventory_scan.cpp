@@ -119,8 +119,13 @@ struct InventoryScanCall : std::enable_shared_from_this<InventoryScanCall> {
   InventoryScan assemble_scan() {
     assemble_batches();
     std::map<NodeId, std::vector<RecordSpan>> spans;
+    std::map<NodeId, std::vector<RecordSpan>> repair_spans;
     for (const auto& [node, inventory] : inventories) {
       spans[node] = parse_spans(inventory.spans());
+      repair_spans[node] = parse_spans(inventory.repair_spans());
+      scan.reference_checksums[node] = inventory.reference_checksum();
+      if (inventory.is_verified()) scan.verified_nodes.insert(node);
+      scan.has_pending_removal |= inventory.has_pending_removal();
       if (inventory.has_disk_failed()) scan.failed_disk_nodes.insert(node);
       if (inventory.lacks_reference()) scan.unreferenced_nodes.insert(node);
       const BatchSet keys = parse_batch_set(inventory.history_keys());
@@ -130,6 +135,7 @@ struct InventoryScanCall : std::enable_shared_from_this<InventoryScanCall> {
       if (!boost::icl::within(keys, obtained_keys)) scan.incarnations.erase(node);
     }
     scan.catalog = std::make_shared<RecordCatalog>(spans);
+    scan.repair_copies = std::make_shared<RecordCatalog>(repair_spans);
     scan.max_generation = std::max(scan.max_generation, scan.catalog->get_max_generation());
     return std::move(scan);
   }

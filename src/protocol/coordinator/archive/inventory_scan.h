@@ -10,6 +10,8 @@ inline constexpr Duration kInventoryTimeout = std::chrono::seconds(60);
 /// What the nodes that answered hold of a run.
 struct InventoryScan {
   std::shared_ptr<const RecordCatalog> catalog;
+  /// As in AuditInputs.
+  std::shared_ptr<const RecordCatalog> repair_copies;
   std::shared_ptr<AssembledHistory> assembled;
   /// The copies on the nodes that have any batch of `assembled`.
   HistoryLog::Copies copies;
@@ -21,6 +23,12 @@ struct InventoryScan {
   std::set<NodeId> failed_disk_nodes;
   /// The same, for a fork in a cluster; see Inventory.lacks_reference.
   std::set<NodeId> unreferenced_nodes;
+  /// Inventory.reference_checksum of each node that answered.
+  std::map<NodeId, uint64_t> reference_checksums;
+  /// The nodes that have verified their records.
+  std::set<NodeId> verified_nodes;
+  /// A node may be about to remove records that it has listed.
+  bool has_pending_removal = false;
   /// Every node that was asked has answered.
   bool is_complete = true;
 };

@@ -38,7 +38,7 @@ void ManifestReplicator::set_manifest(wire::Manifest manifest) {
 
 void ManifestReplicator::update_holders() {
   const auto get_rank = [this](NodeId node) { return mix_bits(seed_ + node); };
-  for (const Member* const member : node_client_.get_membership().replace_holders(holders_, get_rank))
+  for (const Member* const member : replace_holders(node_client_.get_membership(), holders_, get_rank))
     send_request(member->id);
 }
 
@@ -88,12 +88,16 @@ bool ManifestReplicator::is_updating() const {
   return std::ranges::any_of(holders_, [](const auto& entry) { return entry.second.is_updating; });
 }
 
+bool ManifestReplicator::have_all_holders_confirmed() const {
+  return std::ranges::all_of(holders_, [](const auto& entry) { return entry.second.is_confirmed; });
+}
+
 bool ManifestReplicator::is_replicated() const {
-  std::set<std::string_view> hosts;
+  std::vector<HolderSite> copies;
   for (const auto& [node, holder] : holders_) {
-    if (holder.is_confirmed) hosts.insert(holder.host);
+    if (holder.is_confirmed) copies.push_back(holder);
   }
-  return hosts.size() >= 2;
+  return are_copies_separated(copies);
 }
 
 }  // namespace throng

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator.h"
+#include "protocol/coordinator/archive/holder_set.h"
 #include "protocol/coordinator/cluster/node_client.h"
 
 namespace throng {
@@ -23,15 +24,14 @@ class ManifestReplicator {
   /// Repeats the requests of the holders that lack a file, without the usual delay.
   void repeat_requests();
 
-  /// Whether holders of two hosts have confirmed their copies.
+  /// Whether holders of two failure domains have confirmed their copies.
   bool is_replicated() const;
+  bool have_all_holders_confirmed() const;
   /// Whether a holder has yet to answer since set_manifest.
   bool is_updating() const;
 
  private:
-  struct Holder {
-    uint64_t session = 0;
-    std::string host;
+  struct Holder : HolderSite {
     bool is_confirmed = false;
     /// Drops the reply to, and the repetition of, an earlier request.
     std::unique_ptr<Scheduler> scheduler;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "partition/failure_domains.h"
+
 namespace throng {
 namespace {
 
@@ -12,18 +14,21 @@ constexpr Duration kNextRoundDelay = 500ms;
 constexpr Duration kAncestorPollInterval = 100ms;
 constexpr Duration kIsolationTimeout = 30s;
 constexpr size_t kIsolationHostCount = 4;
+/// A node that has just returned may fail again, and the copies would then be made anew.
+constexpr Duration kSurplusDelay = 10s;
 
 }  // namespace
 
 Repairer::Repairer(Environment& environment, const NodeClient& node_client, wire::InventoryRequest request,
                    const Committer& committer, std::shared_ptr<const RecordCatalog> catalog,
-                   SharedTicks shared_ticks)
+                   SharedTicks shared_ticks, Tick wide_checkpoint_interval_ticks)
     : environment_(environment),
       node_client_(node_client),
       request_(std::move(request)),
       committer_(committer),
       catalog_(std::move(catalog)),
       shared_ticks_(std::move(shared_ticks)),
+      wide_checkpoint_interval_ticks_(wide_checkpoint_interval_ticks),
       checkpoint_membership_version_(node_client.get_membership().get_version()),
       scheduler_(environment) {
   if (committer.get_durable_tick_count() > 0) request_audit();
@@ -76,45 +81,82 @@ void Repairer::start_round_if_due() {
   scan_nodes(node_client_, scheduler_, request_, nullptr,
              [this, tick_count, checkpoint_tick = checkpoint_tick_](TaskResult<InventoryScan>& scan) {
                if (scan.value.catalog) catalog_ = scan.value.catalog;
-               if (!scan.error.empty() || !scan.value.is_complete) request_audit();
                audit_catalog(tick_count, checkpoint_tick, scan.value);
              });
 }
 
-void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick, const InventoryScan& scan) {
-  AuditNodes nodes{{}, node_client_.get_membership().list_placement_nodes(), environment_.generate_random()};
-  bool awaits_reference = false;
+Tick Repairer::get_wide_checkpoint_tick(Tick tick_count) const {
+  const Tick interval = wide_checkpoint_interval_ticks_;
+  // A fork that has not computed yet has nothing to roll back.
+  if (interval == 0 || tick_count <= std::max(interval, shared_ticks_.count)) return kNoTick;
+  return (tick_count - 1) / interval * interval;
+}
+
+void Repairer::start_wide_checkpoint_if_due() {
+  const Tick tick = get_wide_checkpoint_tick(committer_.get_durable_tick_count());
+  if (std::exchange(wide_checkpoint_tick_, tick) == tick) return;
+  const size_t node_count = node_client_.get_membership().list_placement_nodes().size();
+  if (count_wide_checkpoint_copies(node_count, node_client_.get_membership().count_hosts()) >
+      kCheckpointCopyCount)
+    schedule_round(0s);
+}
+
+AuditInputs Repairer::make_audit_inputs(const InventoryScan& scan) const {
+  using enum AuditNode::Role;
+  const std::vector<PlannerNode> targets = node_client_.get_membership().list_placement_nodes();
+  const FailureDomains domains(targets);
+  AuditInputs inputs{.seed = environment_.generate_random(), .repair_copies = scan.repair_copies};
+  for (const PlannerNode& target : targets) inputs.targets.push_back(target.id);
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
     const bool lacks_reference = shared_ticks_.needs_references && scan.unreferenced_nodes.contains(id);
-    awaits_reference |= lacks_reference && member.can_store();
-    if (!scan.failed_disk_nodes.contains(id) && !lacks_reference)
-      (member.is_draining ? nodes.draining_hosts : nodes.hosts)[id] = member.host;
-    if (is_isolated(id)) nodes.isolated_nodes.insert(id);
+    AuditNode& node = inputs.nodes[id] = {member.host, domains.get_domain(member.host, member.zone)};
+    node.role = member.is_draining || member.faults.contains(FaultKind::kCrashLoop) ? kDraining : kHolder;
+    if (scan.failed_disk_nodes.contains(id) || lacks_reference) node.role = kSource;
+    node.is_leaving = member.is_leaving;
+    node.is_isolated = is_isolated(id);
+    node.is_trusted = member.can_store() && scan.verified_nodes.contains(id) &&
+                      scan.incarnations.contains(id) && scan.incarnations.at(id) == member.incarnation;
+    if (scan.reference_checksums.contains(id)) node.reference_checksum = scan.reference_checksums.at(id);
+    if (transfer_failures_.contains(id)) node.unreached_hosts = transfer_failures_.at(id).target_hosts;
   }
-  for (const auto& [source, failures] : transfer_failures_) {
-    for (const std::string& host : failures.target_hosts) nodes.failed_transfers.emplace(source, host);
+  return inputs;
+}
+
+void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick, const InventoryScan& scan) {
+  AuditInputs inputs = make_audit_inputs(scan);
+  const bool awaits_reference =
+      shared_ticks_.needs_references && std::ranges::any_of(scan.unreferenced_nodes, [this](NodeId node) {
+        return node_client_.get_membership().find_member(node)->can_store();
+      });
+  if (!committer_.get_history().is_finished()) {
+    inputs.checkpoint_tick = checkpoint_tick;
+    inputs.wide_checkpoint_tick = get_wide_checkpoint_tick(tick_count);
   }
-  if (!committer_.get_history().is_finished()) nodes.checkpoint_tick = checkpoint_tick;
+  const bool is_complete = scan.catalog && scan.is_complete && !scan.has_pending_removal;
+  if (!is_complete) request_audit();
   scheduler_.run_task(
       Executor::kRead,
       [history = committer_.get_shared_history(), tick_count,
-       retention = committer_.get_history().get_retention(), catalog = catalog_,
-       nodes = std::move(nodes)] { return audit_records(*history, tick_count, retention, *catalog, nodes); },
-      [this, awaits_reference](TaskResult<Audit>& result) {
+       retention = committer_.get_history().get_retention(), catalog = catalog_, inputs = std::move(inputs)] {
+        return audit_records(*history, tick_count, retention, *catalog, inputs);
+      },
+      [this, awaits_reference, is_complete, checksums = scan.reference_checksums](TaskResult<Audit>& result) {
         if (!result.error.empty()) {
           spdlog::error("cannot audit run {:016x}: {}", request_.lineage(0), result.error);
           request_audit();
+          result.value.under_replicated_count = 1;
         }
         is_auditing_ = false;
         audit_ = std::move(result.value);
+        audit_.is_complete = is_complete && result.error.empty();
         ++audit_number_;
         if (awaits_reference && audit_.under_replicated_count > 0) request_audit();
         if (audit_.transfers.empty()) transfer_failures_.clear();
         loss_time_ = audit_.lost_ticks.empty() ? std::nullopt
                                                : std::optional(loss_time_.value_or(scheduler_.get_time()));
         if (loss_time_) watch_recomputation(audit_number_);
-        // Transfers of an earlier round may be making the same copies.
-        if (transfer_count_ == 0) start_transfers();
+        start_transfers();
+        remove_surplus_copies(checksums);
         start_round_if_due();
       });
 }
@@ -134,7 +176,7 @@ void Repairer::await_ancestor_repair(uint64_t audit_number) {
     const Repairer* const ancestor = shared_ticks_.find_ancestor();
     if (ancestor != nullptr &&
         ((ancestor->audit_number_ < audit_number && !ancestor->is_current()) ||
-         ancestor->transfer_count_ > 0 || ancestor->ancestor_repair_ != AncestorRepair::kNotRequested))
+         !ancestor->transfer_sources_.empty() || ancestor->ancestor_repair_ != AncestorRepair::kNotRequested))
       return await_ancestor_repair(audit_number);
     ancestor_repair_ = AncestorRepair::kEnded;
     schedule_round(0s);
@@ -142,12 +184,21 @@ void Repairer::await_ancestor_repair(uint64_t audit_number) {
 }
 
 void Repairer::start_transfers() {
+  // Transfers of an earlier round may be making the same copies. Only a leaving node cannot wait for them.
+  std::set<NodeId> sources;
+  for (const auto& [link, spans] : audit_.transfers) {
+    if (transfer_sources_.empty() || (is_leaving(link.first) && !transfer_sources_.contains(link.first)))
+      sources.insert(link.first);
+  }
+  if (!transfer_sources_.empty() && sources.empty()) return;
   Repairer* const ancestor =
       ancestor_repair_ == AncestorRepair::kScanned ? nullptr : shared_ticks_.find_ancestor();
   if (ancestor_repair_ == AncestorRepair::kScanned) ancestor_repair_ = AncestorRepair::kNotRequested;
   const bool is_parent_deleted = shared_ticks_.is_parent_deleted();
   for (const auto& [link, spans] : audit_.transfers) {
+    if (!sources.contains(link.first)) continue;
     wire::CopyRequest request;
+    request.set_is_repair(true);
     *request.mutable_lineage() = request_.lineage();
     wire::CopyRequest parent_request = request;
     if (is_parent_deleted) parent_request.mutable_lineage()->SwapElements(0, 1);
@@ -170,7 +221,7 @@ void Repairer::start_transfer(NodeId source, NodeId target, wire::CopyRequest re
   request.set_target_node(target);
   wire::Envelope envelope;
   *envelope.mutable_copy_request() = std::move(request);
-  ++transfer_count_;
+  transfer_sources_.insert(source);
   // A transfer that lasts longer has made progress, because each of its chunks has a shorter timeout.
   const Time progress_time = scheduler_.get_time() + kIsolationTimeout;
   const Member* const member = node_client_.get_membership().find_member(target);
@@ -203,10 +254,44 @@ void Repairer::record_transfer_failure(NodeId source, NodeId target) {
 }
 
 void Repairer::finish_transfer(NodeId source) {
-  if (--transfer_count_ != 0) return;
+  transfer_sources_.erase(transfer_sources_.find(source));
+  if (is_leaving(source) ? transfer_sources_.contains(source) : !transfer_sources_.empty()) return;
   if (!is_isolated(source)) return schedule_round(kNextRoundDelay);
   // A scheduled round delays refills.
   scheduler_.start_timer(kAuditDelay, [this] { schedule_round(0s); });
+}
+
+void Repairer::remove_surplus_copies(const std::map<NodeId, uint64_t>& reference_checksums) {
+  if (audit_.surplus_copies.empty()) return surplus_time_.reset();
+  if (is_removing_) return;
+  if (!surplus_time_) {
+    surplus_time_ = scheduler_.get_time();
+    return scheduler_.start_timer(kSurplusDelay, [this, time = surplus_time_] {
+      if (surplus_time_ == time) schedule_round(0s);
+    });
+  }
+  if (scheduler_.get_time() < *surplus_time_ + kSurplusDelay || !audit_.is_complete) return;
+  surplus_time_.reset();
+  is_removing_ = true;
+  const auto barrier = std::make_shared<CompletionBarrier>([this] { is_removing_ = false; });
+  for (const auto& [node, spans] : audit_.surplus_copies) {
+    wire::Envelope envelope;
+    wire::SurplusRequest& request = *envelope.mutable_surplus_request();
+    request.set_run(request_.lineage(0));
+    request.set_reference_checksum(reference_checksums.at(node));
+    for (const RecordSpan& span : spans) append_span(*request.mutable_spans(), span);
+    barrier->add_operation();
+    // On the channel of the inventories, so that a later one reflects the request.
+    node_client_.start_call(node, Channel::kControl, std::move(envelope), nullptr, timing::kCopyTimeout,
+                            scheduler_.guard_callback([this, barrier](const Reply& reply) {
+                              if (reply.is_failed())
+                                spdlog::info("surplus copies remain: {}", reply.response.error());
+                              // Reads follow the catalog.
+                              if (reply.response.has_removed_records()) schedule_round(kNextRoundDelay);
+                              barrier->finish_operation();
+                            }));
+  }
+  barrier->finish_operation();
 }
 
 bool Repairer::is_isolated(NodeId node) const {

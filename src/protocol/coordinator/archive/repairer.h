@@ -2,12 +2,13 @@
 
 #include "protocol/coordinator/archive/committer.h"
 #include "protocol/coordinator/archive/inventory_scan.h"
+#include "protocol/coordinator/archive/record_audit.h"
 
 namespace throng {
 
 /// Restores two copies of every record of a run in the background, and finds the ticks that have none. Each
 /// round scans the nodes, audits the result and makes the missing copies; rounds repeat until one has
-/// nothing to do.
+/// nothing to do. It also copies the wide checkpoint, and removes the copies that have become surplus.
 class Repairer {
  public:
   /// What a fork shares with its ancestors.
@@ -22,9 +23,10 @@ class Repairer {
     bool needs_references = false;
   };
 
+  /// A `wide_checkpoint_interval_ticks` of zero makes no wide checkpoints.
   Repairer(Environment& environment, const NodeClient& node_client, wire::InventoryRequest request,
-           const Committer& committer, std::shared_ptr<const RecordCatalog> catalog,
-           SharedTicks shared_ticks);
+           const Committer& committer, std::shared_ptr<const RecordCatalog> catalog, SharedTicks shared_ticks,
+           Tick wide_checkpoint_interval_ticks);
 
   /// Schedules a round, after a delay in which a recovery or a restart can finish.
   void request_audit();
@@ -35,6 +37,8 @@ class Repairer {
 
   /// Repair keeps the last complete checkpoint on three hosts, until the run is finished.
   void set_checkpoint_tick(Tick tick);
+  /// Starts a round if a further wide checkpoint is durable. Call it while the run computes.
+  void start_wide_checkpoint_if_due();
   /// Has the checkpoint in progress audited when it ends, because its source could not read some records.
   void report_checkpoint_damage() { has_checkpoint_damage_ = true; }
 
@@ -72,15 +76,21 @@ class Repairer {
 
   void schedule_round(Duration delay);
   void start_round_if_due();
+  /// The last one below `tick_count`, or kNoTick.
+  Tick get_wide_checkpoint_tick(Tick tick_count) const;
+  AuditInputs make_audit_inputs(const InventoryScan& scan) const;
   void audit_catalog(Tick tick_count, Tick checkpoint_tick, const InventoryScan& scan);
   /// Schedules a round once ticks are recomputed, unless another audit than `audit_number` has completed.
   void watch_recomputation(uint64_t audit_number);
+  bool is_leaving(NodeId node) const { return node_client_.get_membership().find_member(node)->is_leaving; }
   void start_transfers();
   /// The target stores the copies with the first run of the lineage of `request`.
   void start_transfer(NodeId source, NodeId target, wire::CopyRequest request);
   void record_transfer_failure(NodeId source, NodeId target);
   void finish_transfer(NodeId source);
   void await_ancestor_repair(uint64_t audit_number);
+  /// Has the audit's surplus copies removed, if audits have found some for long enough.
+  void remove_surplus_copies(const std::map<NodeId, uint64_t>& reference_checksums);
 
   Environment& environment_;
   const NodeClient& node_client_;
@@ -88,6 +98,9 @@ class Repairer {
   const Committer& committer_;
   std::shared_ptr<const RecordCatalog> catalog_;
   const SharedTicks shared_ticks_;
+  const Tick wide_checkpoint_interval_ticks_;
+  /// As of the last start_wide_checkpoint_if_due.
+  Tick wide_checkpoint_tick_ = kNoTick;
   AncestorRepair ancestor_repair_ = AncestorRepair::kNotRequested;
   Tick checkpoint_tick_ = kNoTick;
   uint64_t checkpoint_membership_version_;
@@ -99,7 +112,11 @@ class Repairer {
   std::optional<Time> loss_time_;
   std::optional<Time> round_time_;
   bool is_auditing_ = false;
-  size_t transfer_count_ = 0;
+  /// The source of each transfer in progress.
+  std::multiset<NodeId> transfer_sources_;
+  /// Since when every audit has found surplus copies.
+  std::optional<Time> surplus_time_;
+  bool is_removing_ = false;
   std::map<NodeId, TransferFailures> transfer_failures_;
   Scheduler scheduler_;
 };

@@ -44,13 +44,13 @@ bool is_end_of_earlier_incarnation(BatchKey key, const BatchSet& known_keys,
 }  // namespace
 
 RunArchive::RunArchive(Environment& environment, NodeClient& node_client, RunTable& run_table,
-                       FileCache& files, Duration scrub_interval, RunId run,
+                       FileCache& files, const CoordinatorConfig& config, RunId run,
                        std::shared_ptr<AssembledHistory> known_history)
     : environment_(environment),
       node_client_(node_client),
       run_table_(run_table),
       cache_directory_(files.get_directory()),
-      scrub_interval_(scrub_interval),
+      config_(config),
       source_(environment, node_client, run_table, files, run, [this] { handle_spec_load(); }),
       known_history_(std::move(known_history)),
       scheduler_(environment) {
@@ -216,12 +216,14 @@ void RunArchive::finish_loading() {
   repairer_ = std::make_unique<Repairer>(
       environment_, node_client_, inventory_request_, *committer_, std::move(catalog_),
       Repairer::SharedTicks{get_spec().shared_tick_count(), [this] { return find_ancestor_repairer(); },
-                            [this] { return is_parent_deleted(); }, !get_spec().has_run_directory()});
+                            [this] { return is_parent_deleted(); }, !get_spec().has_run_directory()},
+      // The nodes of a run directory share one disk.
+      get_spec().has_run_directory() ? 0 : config_.wide_checkpoint_interval_ticks);
   if (const Tick tick = get_entry().checkpoint_tick(); tick != 0) repairer_->set_checkpoint_tick(tick);
   wire::ScrubRequest scrub;
   *scrub.mutable_runs() = get_lineage();
   scrub.set_history_tag(get_spec().history_tag());
-  scrubs_.emplace(environment_, node_client_, run_table_, scrub_interval_, std::move(scrub),
+  scrubs_.emplace(environment_, node_client_, run_table_, config_.scrub_interval, std::move(scrub),
                   [this](NodeId node, bool needs_audit, const wire::Inventory& inventory) {
                     if (needs_audit) repairer_->request_prompt_audit();
                     committer_->get_log().confirm_batches(node, inventory);

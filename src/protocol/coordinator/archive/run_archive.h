@@ -11,9 +11,9 @@ namespace throng {
 /// and the nodes' disks alone, and needs neither the run's world file nor its model for that.
 class RunArchive {
  public:
-  /// Starts loading, from `known_history` unless that is null.
+  /// Starts loading, from `known_history` unless that is null. `config` must outlive the archive.
   RunArchive(Environment& environment, NodeClient& node_client, RunTable& run_table, FileCache& files,
-             Duration scrub_interval, RunId run, std::shared_ptr<AssembledHistory> known_history);
+             const CoordinatorConfig& config, RunId run, std::shared_ptr<AssembledHistory> known_history);
 
   RunId get_run() const { return get_lineage()[0]; }
   const google::protobuf::RepeatedField<uint64_t>& get_lineage() const { return source_.get_lineage(); }
@@ -125,7 +125,7 @@ class RunArchive {
   NodeClient& node_client_;
   RunTable& run_table_;
   const std::filesystem::path cache_directory_;
-  const Duration scrub_interval_;
+  const CoordinatorConfig& config_;
   RunSource source_;
   std::function<RunArchive*(RunId)> find_archive_;
   /// Empty until the spec has loaded.

@@ -11,7 +11,6 @@
 #include "protocol/coordinator/cluster/failure_detector.h"
 #include "protocol/coordinator/cluster/link_monitor.h"
 #include "protocol/coordinator/cluster/quarantine_policy.h"
-#include "protocol/coordinator/cluster/target_chooser.h"
 #include "protocol/wait.h"
 
 namespace throng {
@@ -68,28 +67,6 @@ class Membership {
   /// The members that satisfy `filter` and should receive new records: those that can store, and are not
   /// draining unless fewer than two hosts would remain. Empty with fewer than two hosts.
   std::vector<PlannerNode> list_placement_nodes(const std::function<bool(NodeId)>& filter = nullptr) const;
-  /// Keeps `holders`, whose values start with a session and a host, on placement nodes that are spread as
-  /// TargetChooser requires; two may share a host. Prefers nodes with a low `get_rank`, and returns those
-  /// that it adds.
-  template <typename Holder, typename GetRank>
-  std::vector<const Member*> replace_holders(std::map<NodeId, Holder>& holders, GetRank get_rank) const {
-    const std::vector<PlannerNode> candidates = list_placement_nodes();
-    std::erase_if(holders, [&](const auto& entry) {
-      return members_.at(entry.first).session != entry.second.session ||
-             std::ranges::find(candidates, entry.first, &PlannerNode::id) == candidates.end();
-    });
-    std::vector<const Member*> added;
-    std::vector<NodeId> nodes;
-    for (const auto& [node, holder] : holders) nodes.push_back(node);
-    TargetChooser chooser(candidates);
-    if (chooser.choose_targets(nodes, 0).empty()) return added;
-    chooser.rank_nodes(get_rank);
-    for (const NodeId node : chooser.choose_targets(nodes, 0)) {
-      added.push_back(&members_.at(node));
-      holders[node] = {added.back()->session, added.back()->host};
-    }
-    return added;
-  }
   /// The nodes that answer the leader's pings, or a standby's probes.
   std::vector<NodeId> list_reached_nodes() const;
   /// The nodes that have registered in the last seconds.

@@ -6,35 +6,44 @@
 #include <set>
 #include <span>
 
-#include "partition/planner.h"
+#include "partition/failure_domains.h"
 
 namespace throng {
 
-/// A node, and the index of its host among the hosts in the order of their lowest node IDs.
+/// A node, and the indices of its host and of its failure domain, each in the order of their lowest node IDs.
 struct Site {
   NodeId node{};
   uint32_t host_index = 0;
+  uint32_t domain_index = 0;
 };
 
 /// Rises as `sites` spread, until they meet the goals. A distance that `all_sites` lack is no goal.
 class SpreadMeasure {
  public:
   explicit SpreadMeasure(std::span<const Site> all_sites)
-      : node_goal_(get_goal(all_sites, &Site::node)), host_goal_(get_goal(all_sites, &Site::host_index)) {}
+      : node_goal_(get_goal(all_sites, &Site::node)),
+        host_goal_(get_goal(all_sites, &Site::host_index)),
+        max_spread_(measure_spread(all_sites)) {}
 
   uint32_t measure_spread(std::span<const Site> sites) const {
-    std::set<uint32_t> hosts;
-    for (const Site& site : sites) hosts.insert(site.host_index);
-    return std::min(hosts.size(), kHostCount) + std::min(get_distance(sites, &Site::node), node_goal_) +
+    return count_values(sites, &Site::host_index) + count_values(sites, &Site::domain_index) +
+           std::min(get_distance(sites, &Site::node), node_goal_) +
            std::min(get_distance(sites, &Site::host_index), host_goal_);
   }
 
-  uint32_t get_max_spread() const { return kHostCount + node_goal_ + host_goal_; }
+  uint32_t get_max_spread() const { return max_spread_; }
 
  private:
-  static constexpr size_t kHostCount = 3;
+  /// Of hosts, and of domains.
+  static constexpr size_t kGoalCount = 3;
   /// Copies whose IDs differ by this much are not all among so many consecutive ones.
   static constexpr uint32_t kMinIdDistance = 10;
+
+  static uint32_t count_values(std::span<const Site> sites, uint32_t Site::* field) {
+    std::set<uint32_t> values;
+    for (const Site& site : sites) values.insert(site.*field);
+    return std::min(values.size(), kGoalCount);
+  }
 
   static uint32_t get_distance(std::span<const Site> sites, auto Site::* field) {
     if (sites.empty()) return 0;
@@ -48,6 +57,7 @@ class SpreadMeasure {
 
   uint32_t node_goal_;
   uint32_t host_goal_;
+  uint32_t max_spread_;
 };
 
 /// Chooses the nodes for further copies of a checkpoint, a history or a manifest.
@@ -62,8 +72,8 @@ class TargetChooser {
     std::ranges::sort(sites_, {}, [&](const Site& site) { return get_rank(site.node); });
   }
 
-  /// With these, what `holders` hold outlasts the loss of any two hosts, and of ten nodes or hosts with
-  /// consecutive IDs, as far as the nodes allow. `seed` varies the choice.
+  /// With these, what `holders` hold outlasts the loss of any two hosts or zones, and of ten nodes or hosts
+  /// with consecutive IDs, as far as the nodes allow. `seed` varies the choice.
   std::vector<NodeId> choose_targets(std::span<const NodeId> holders, uint64_t seed) const {
     std::vector<Site> chosen;
     for (const NodeId holder : holders) {
@@ -81,9 +91,15 @@ class TargetChooser {
  private:
   static std::vector<Site> list_sites(std::span<const PlannerNode> nodes) {
     std::map<std::string_view, uint32_t> host_indices;
+    std::map<std::string, uint32_t> domain_indices;
+    const FailureDomains domains(nodes);
     std::vector<Site> sites;
-    for (const PlannerNode& node : nodes)
-      sites.push_back({node.id, host_indices.try_emplace(node.host, host_indices.size()).first->second});
+    for (const PlannerNode& node : nodes) {
+      sites.push_back(
+          {node.id, host_indices.try_emplace(node.host, host_indices.size()).first->second,
+           domain_indices.try_emplace(domains.get_domain(node.host, node.zone), domain_indices.size())
+               .first->second});
+    }
     return sites;
   }
 

@@ -209,6 +209,8 @@ void GenerationController::plan_start_if_ready() {
   if (preparing_node && (nodes.empty() || !participants_.has_only_stragglers(
                                               is_urgent ? kRecoveryStragglerWait : kStragglerWait)))
     return wait_to_start({WaitReason::kPreparation, preparing_node});
+  if (preparing_node && participants_.lacks_second_zone())
+    return wait_to_start({WaitReason::kPreparation, preparing_node});
   if (nodes.empty()) return wait_to_start(describe_missing_hosts(node_client_.get_membership()));
   const std::shared_ptr<RecordCatalog> catalog = locate_records(nodes);
   if (!catalog) return;
@@ -422,6 +424,7 @@ void GenerationController::handle_commit(const CommitEvent& event) {
   }
   if (tick >= last_tick_) return end_generation(GenerationEnd::Kind::kCompleted, "");
   tables_.drop_earlier_tables(tick);
+  archive_.get_repairer().start_wide_checkpoint_if_due();
   advance_window();
 }
 

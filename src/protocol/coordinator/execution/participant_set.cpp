@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "entity/congestion_schedule.h"
+#include "partition/failure_domains.h"
 #include "protocol/common/inventory_codec.h"
 
 namespace throng {
@@ -129,6 +130,12 @@ bool ParticipantSet::has_placement_nodes(const PlannedMap& map) const {
     const auto node = std::ranges::lower_bound(nodes, entry.first, {}, &PlannerNode::id);
     return node != nodes.end() && node->id == entry.first && node->host == entry.second;
   });
+}
+
+bool ParticipantSet::lacks_second_zone() const {
+  const auto is_allocated = [this](NodeId node) { return allocated_nodes_.contains(node); };
+  return FailureDomains(node_client_.get_membership().list_placement_nodes(is_allocated)).has_zones() &&
+         !FailureDomains(list_placement_nodes()).has_zones();
 }
 
 bool ParticipantSet::has_surplus_node() const {

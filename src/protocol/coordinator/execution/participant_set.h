@@ -56,6 +56,8 @@ class ParticipantSet {
   /// Prepared and allocated participants that a map may use.
   std::vector<PlannerNode> list_placement_nodes() const;
   bool has_placement_nodes(const PlannedMap& map) const;
+  /// Whether the allocated nodes span zones, and the prepared ones do not.
+  bool lacks_second_zone() const;
   /// Whether the last map uses a node that is no longer allocated.
   bool has_surplus_node() const;
   /// Whether the nodes that are still preparing are so much slower than the others that they should join

@@ -1,5 +1,6 @@
 #include "protocol/coordinator/execution/run_planner.h"
 
+#include "protocol/coordinator/archive/record_audit.h"
 #include "shard/layout.h"
 
 namespace throng {

@@ -8,6 +8,8 @@ namespace {
 /// Whether each item of the loaded run is on two hosts, or is irreparable and on no reachable node. No audit
 /// covers the records of lost summaries.
 bool is_repair_complete(RunArchive& archive) {
+  if (archive.get_repairer().get_audit_number() > 0 && !archive.get_repairer().get_audit().is_complete)
+    return false;
   return archive.count_under_replicated_items() == 0 ||
          (has_irreparable_ticks(archive) && archive.count_lost_summaries() == 0 &&
           archive.get_repairer().get_audit().transfers.empty() &&

@@ -68,6 +68,7 @@ RunQueue::RunQueue(Environment& environment, NodeClient& node_client, RunTable& 
       run_scheduler_(environment, node_client, max_rollback_tick_count,
                      [this](RunId run, const std::string& error) { finish_run(run, error); }),
       drains_(environment, node_client.get_membership(), run_table, archives_, sweeper_, run_scheduler_),
+      departures_(environment, node_client, archives_),
       scheduler_(environment) {}
 
 void RunQueue::update_runs() {
@@ -80,6 +81,7 @@ void RunQueue::update_runs() {
   }
   schedule_runs();
   drains_.update_drains();
+  departures_.update_departures([this](NodeId node) { return run_scheduler_.needs_node(node); });
   sweeper_.request_sweep();
 }
 

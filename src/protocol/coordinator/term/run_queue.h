@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coordinator/term/departure_tracker.h"
 #include "protocol/coordinator/term/drain_tracker.h"
 
 namespace throng {
@@ -76,6 +77,7 @@ class RunQueue {
   RunSweeper sweeper_;
   RunScheduler run_scheduler_;
   DrainTracker drains_;
+  DepartureTracker departures_;
   uint64_t membership_version_ = 0;
   /// For each ended run whose recomputation has failed, when the next may start.
   std::map<RunId, Time> retry_times_;

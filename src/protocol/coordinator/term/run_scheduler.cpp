@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "partition/failure_domains.h"
+
 namespace throng {
 namespace {
 
@@ -55,7 +57,8 @@ void RunScheduler::schedule_runs(std::span<RunArchive* const> archives) {
   }
   const uint64_t version = node_client_.get_membership().get_version();
   const bool have_members_changed = std::exchange(membership_version_, version) != version;
-  if (have_members_changed) placement_nodes_ = node_client_.get_membership().list_placement_nodes();
+  if (have_members_changed)
+    placement_nodes_ = merge_hosts_by_domain(node_client_.get_membership().list_placement_nodes());
   const Time now = environment_.get_time();
   allocator_.update_allocation(demands, placement_nodes_, now - std::exchange(update_time_, now));
   for (auto& [run, scheduled] : runs_) apply_allocation(run, scheduled, have_members_changed);

@@ -7,9 +7,6 @@
 namespace throng {
 namespace {
 
-constexpr size_t kChunkSize = 1 << 20;
-/// A run has the rate of its slowest node, so a node that computes copies at most about 20 MB/s.
-constexpr Duration kChunkPause = std::chrono::milliseconds(40);
 constexpr Duration kStoreTimeout = std::chrono::seconds(15);
 
 /// The digest of the records of `spans`, which are of one generation and tick. Throws UnavailableError if one
@@ -44,6 +41,7 @@ struct RecordCopier::Copy {
   /// The copier's, at the start.
   uint64_t cancellation_count = 0;
   Time deadline{};
+  bool is_repair = false;
 
   void send_result(const std::string& error, bool has_store_failed = false) const {
     wire::Response response;
@@ -67,7 +65,7 @@ struct RecordCopier::Copy {
     if (!spans.empty()) start_sweep(stores);
     Bytes chunk;
     while (!sweep.is_finished() && chunk.size() < kChunkSize)
-      damaged_count += stores.copy_frames(lineage, sweep.take_tick(), chunk);
+      damaged_count += stores.copy_frames(lineage, sweep.take_tick(), is_repair, chunk);
     return chunk;
   }
 };
@@ -79,6 +77,7 @@ void RecordCopier::start_copy(const wire::Envelope& request) {
                                                 messenger_.make_responder(request, Channel::kControl),
                                                 parse_spans(body.spans())});
   copy->cancellation_count = cancellation_count_;
+  copy->is_repair = body.is_repair();
   copy->deadline = scheduler_.get_time() + timing::kCopyTimeout;
   copy_chunk(copy);
 }
@@ -117,8 +116,7 @@ void RecordCopier::copy_chunk(const std::shared_ptr<Copy>& copy) {
             kStoreTimeout, scheduler_.guard_callback([this, copy](const Reply& reply) {
               if (reply.is_failed() || copy->sweep.is_finished())
                 return copy->send_result(reply.response.error(), reply.response.has_store_failed());
-              scheduler_.start_timer(environment_.get_compute_task() ? kChunkPause : Duration(),
-                                     [this, copy] { copy_chunk(copy); });
+              scheduler_.start_timer(get_chunk_pause(environment_), [this, copy] { copy_chunk(copy); });
             }));
       });
 }

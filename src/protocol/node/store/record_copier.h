@@ -8,6 +8,13 @@ namespace throng {
 /// memory and leaves the disks to the running run.
 class RecordCopier {
  public:
+  static constexpr size_t kChunkSize = 1 << 20;
+
+  /// A run has the rate of its slowest node, so a node that computes copies at most about 20 MB/s.
+  static Duration get_chunk_pause(Environment& environment) {
+    return environment.get_compute_task() ? std::chrono::milliseconds(40) : Duration();
+  }
+
   RecordCopier(Environment& environment, Messenger& messenger, std::shared_ptr<RecordStores> stores)
       : environment_(environment),
         messenger_(messenger),

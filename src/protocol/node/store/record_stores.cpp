@@ -125,6 +125,10 @@ wire::Spans RecordStores::list_tick_records(const Lineage& lineage, const wire::
 }
 
 Bytes RecordStores::read_inventory(const wire::InventoryRequest& request) {
+  std::unique_lock removal_lock(mutex_);
+  const bool has_pending_removal =
+      std::ranges::any_of(request.lineage(), [this](RunId run) { return removal_runs_.contains(run); });
+  removal_lock.unlock();
   wire::Inventory inventory;
   try {
     inventory = build_inventory(request);
@@ -132,6 +136,8 @@ Bytes RecordStores::read_inventory(const wire::InventoryRequest& request) {
     if (!record_error(error)) throw;
   }
   inventory.set_has_disk_failed(has_disk_failed_);
+  inventory.set_has_pending_removal(has_pending_removal);
+  inventory.set_reference_checksum(compute_reference_checksum());
   if (request.lineage_size() > 1 && inventory.spans().ByteSizeLong() > 0) {
     const std::lock_guard lock(mutex_);
     inventory.set_lacks_reference(!referenced_forks_.contains(request.lineage(0)));
@@ -144,6 +150,14 @@ wire::Inventory RecordStores::build_inventory(const wire::InventoryRequest& requ
   *inventory.mutable_spans() = request.has_expected_tick()
                                    ? list_tick_records(request.lineage(), request.expected_tick())
                                    : list_spans(request.lineage());
+  if (!request.has_expected_tick() && !request.lineage().empty()) {
+    if (const auto stores = get_run_stores(request.lineage(0)); !stores.empty()) {
+      for (const RecordSpan& span : stores.front()->list_repair_spans())
+        append_span(*inventory.mutable_repair_spans(), span);
+    }
+    inventory.set_is_verified(std::ranges::all_of(get_lineage_stores(request.lineage()),
+                                                  [this](const auto& store) { return is_verified(store); }));
+  }
   if (request.history_run() == 0) return inventory;
   BatchSet keys;
   for (const auto& store : get_run_stores(request.history_run())) {
@@ -197,7 +211,8 @@ std::pair<wire::Response, Bytes> RecordStores::read_records(const wire::ReadRequ
   return join_region_results(results);
 }
 
-size_t RecordStores::copy_frames(const Lineage& lineage, const TickRecords& records, Bytes& output) {
+size_t RecordStores::copy_frames(const Lineage& lineage, const TickRecords& records, bool is_repair,
+                                 Bytes& output) {
   // A refilled delta continues only a refilled chain, so a region's original and refilled records are both
   // copied, from whichever stores have them.
   std::set<std::tuple<uint64_t, RecordKind, bool>> copied_records;
@@ -211,6 +226,8 @@ size_t RecordStores::copy_frames(const Lineage& lineage, const TickRecords& reco
                     .second;
       });
       frame.header.run = lineage[0];
+      if (frame.header.epoch == kRepairEpoch) frame.header.epoch = Epoch{};
+      if (is_repair && frame.header.epoch != kRefillEpoch) frame.header.epoch = kRepairEpoch;
       if (!frame.records.empty()) append_bytes(output, encode_frame(frame.header, frame.records));
     }
     for (const uint64_t region : regions) store->mark_unreadable({records.generation, records.tick, region});
@@ -244,6 +261,23 @@ void RecordStores::restore_run(RunId run) {
 void RecordStores::set_referenced_forks(const std::set<RunId>& forks) {
   const std::lock_guard lock(mutex_);
   referenced_forks_ = forks;
+}
+
+uint64_t RecordStores::compute_reference_checksum() {
+  const std::lock_guard lock(mutex_);
+  uint64_t checksum = 0;
+  for (const RunId fork : referenced_forks_) checksum = mix_bits(checksum + fork);
+  return checksum;
+}
+
+void RecordStores::begin_removal(RunId run) {
+  const std::lock_guard lock(mutex_);
+  removal_runs_.insert(run);
+}
+
+void RecordStores::end_removal(RunId run) {
+  const std::lock_guard lock(mutex_);
+  removal_runs_.erase(removal_runs_.find(run));
 }
 
 bool RecordStores::detect_loss() {

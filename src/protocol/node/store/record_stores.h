@@ -53,14 +53,20 @@ class RecordStores {
   std::pair<wire::Response, Bytes> read_records(const wire::ReadRequest& request, ThreadPool& pool);
 
   /// Appends `records` to `output`, as frames of the lineage's first run. Returns the count of those that are
-  /// unreadable.
-  size_t copy_frames(const Lineage& lineage, const TickRecords& records, Bytes& output);
+  /// unreadable. `is_repair` is as in wire::CopyRequest.
+  size_t copy_frames(const Lineage& lineage, const TickRecords& records, bool is_repair, Bytes& output);
 
   /// Later frames of `run` are refused, until restore_run.
   void remove_run(RunId run);
   void restore_run(RunId run);
   /// The forks whose references are durable on this node; see Inventory.lacks_reference.
   void set_referenced_forks(const std::set<RunId>& forks);
+  uint64_t compute_reference_checksum();
+
+  /// Between these calls, the inventories of `run` and of its forks have has_pending_removal. They do not
+  /// block.
+  void begin_removal(RunId run);
+  void end_removal(RunId run);
 
   /// Whether earlier inventories are outdated: the disk has failed or works again, or segments were removed,
   /// truncated or have become unreadable. Their runs are then indexed again. For the appending thread.
@@ -93,6 +99,7 @@ class RecordStores {
   std::set<std::weak_ptr<SegmentStore>, std::owner_less<>> unverified_stores_;
   std::map<RunId, std::vector<std::shared_ptr<SegmentStore>>> stores_;
   std::set<RunId> referenced_forks_;
+  std::multiset<RunId> removal_runs_;
 };
 
 }  // namespace throng
