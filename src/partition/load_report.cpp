@@ -61,6 +61,8 @@ Bytes encode_load_report(const LoadReport& report) {
   append_varint(output, report.completed_cost);
   append_varint(output, report.busy_time_us);
   append_varint(output, report.entity_count);
+  append_varint(output, report.interval_ticks);
+  append_varint(output, report.halo_cost);
   append_varint(output, report.round_ticks);
   append_varint(output, report.received_ghost_count);
   append_varint(output, report.halo_pedestrian_count);
@@ -86,6 +88,8 @@ LoadReport decode_load_report(ByteSpan bytes) {
   LoadReport report = {NodeId(read_count(reader)), read_count(reader), reader.read_varint(),
                        reader.read_varint()};
   report.entity_count = reader.read_varint();
+  report.interval_ticks = read_count(reader);
+  report.halo_cost = reader.read_varint();
   report.round_ticks = read_count(reader);
   report.received_ghost_count = reader.read_varint();
   report.halo_pedestrian_count = reader.read_varint();

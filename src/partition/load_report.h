@@ -55,6 +55,10 @@ struct LoadReport {
   /// Sorted by key.
   std::vector<RegionLoad> regions;
   uint64_t entity_count = 0;
+  /// MapIntervals::report_ticks at `tick`.
+  Tick interval_ticks = kMinReportIntervalTicks;
+  /// The halo's part of the regions' costs.
+  uint64_t halo_cost = 0;
   /// The length of the rounds that the remaining fields describe. All are zero until the node has completed
   /// a round under the current map.
   Tick round_ticks = 0;
@@ -85,6 +89,10 @@ struct LoadBalance {
   uint32_t max_peer_count = 0;
   /// The other nodes; measure_balance leaves it zero.
   uint32_t idle_node_count = 0;
+  /// Of the last planned map; measure_balance leaves it zero, like the next.
+  Tick round_ticks = 0;
+  /// The number of owners with which the run would be fastest, even if it has fewer nodes; 0 while unknown.
+  uint32_t useful_node_count = 0;
 };
 
 /// `speeds` has the speed of the node of each report.

@@ -36,26 +36,28 @@ double compute_median(std::span<const double> values) {
 
 }  // namespace
 
-void NodeCapacities::NodeRecord::start_exclusion(Tick tick) {
+void NodeCapacities::NodeRecord::start_exclusion(Tick tick, Tick time_scale) {
   estimator = {};
   // Reports from before the node lost its regions are still arriving.
   if (tick + exclusion_ticks / 2 < exclusion_end_tick) return;
   const bool is_repeated = tick < exclusion_end_tick + 2 * exclusion_ticks;
-  exclusion_ticks =
-      is_repeated ? std::min(kExclusionGrowth * exclusion_ticks, kMaxExclusionTicks) : kMinExclusionTicks;
+  exclusion_ticks = std::clamp(is_repeated ? kExclusionGrowth * exclusion_ticks : 0,
+                               kMinExclusionTicks * time_scale, kMaxExclusionTicks * time_scale);
   exclusion_end_tick = tick + exclusion_ticks;
 }
 
-double NodeCapacities::NodeRecord::get_capacity_limit(Tick tick) const {
+double NodeCapacities::NodeRecord::get_capacity_limit(Tick tick, Tick time_scale) const {
   if (exclusion_ticks == 0) return HUGE_VAL;
   const double elapsed_ticks = static_cast<double>(tick) - exclusion_end_tick;
-  return std::max(kMinCapacityLimit, std::exp2(elapsed_ticks / kLimitDoublingTicks) / kOutlierRatio);
+  return std::max(kMinCapacityLimit,
+                  std::exp2(elapsed_ticks / time_scale / kLimitDoublingTicks) / kOutlierRatio);
 }
 
 void NodeCapacities::add_report(const LoadReport& report) {
   NodeRecord& record = records_[report.node];
   record.estimator.add_report(report);
   const LoadReport previous = std::exchange(record.report, report);
+  // The first report of a map may precede the end of its first round.
   if (report.round_ticks == 0) {
     record.report.peer_count = previous.peer_count;
     record.report.entity_count = previous.entity_count;
@@ -64,7 +66,8 @@ void NodeCapacities::add_report(const LoadReport& report) {
   record.report.regions.clear();
 }
 
-void NodeCapacities::update_capacities(const NodeTable& table, Tick tick) {
+void NodeCapacities::update_capacities(const NodeTable& table, Tick tick, Tick time_scale) {
+  time_scale_ = time_scale;
   const Tick elapsed_ticks = tick - std::min(std::exchange(tick_, tick), tick);
   update_speeds(table, elapsed_ticks);
   std::vector<LoadReport> reports;
@@ -73,7 +76,7 @@ void NodeCapacities::update_capacities(const NodeTable& table, Tick tick) {
   for (const PlannerNode& node : table.get_nodes()) {
     NodeRecord& record = records_[node.id];
     // A node without regions stops reporting.
-    if (record.report.tick + 2 * kMinReportIntervalTicks <= tick) record.report = {};
+    if (record.report.tick + 2 * record.report.interval_ticks <= tick) record.report = {};
     record.ghost_heavy_ticks = record.report.is_ghost_heavy() ? record.ghost_heavy_ticks + elapsed_ticks : 0;
     ghost_heavy_ticks = std::max(ghost_heavy_ticks, record.ghost_heavy_ticks);
     if (record.report.completed_cost == 0) continue;
@@ -108,10 +111,11 @@ void NodeCapacities::update_speeds(const NodeTable& table, Tick elapsed_ticks) {
         is_pooled ? kPooledSmoothingTicks : kSmoothingTicksPerNode * static_cast<double>(nodes.size());
     const bool is_sudden = is_outlier || (!is_pooled && target * kSuddenSlowdownRatio < record.speed);
     record.speed *=
-        std::pow(target / record.speed, is_sudden ? 1 : 1 - std::exp(-1.0 * elapsed_ticks / smoothing_ticks));
+        std::pow(target / record.speed,
+                 is_sudden ? 1 : 1 - std::exp(-1.0 * elapsed_ticks / time_scale_ / smoothing_ticks));
     if (is_outlier &&
         target * thread_count < kDispensableShare * static_cast<double>(table.get_thread_count()))
-      record.start_exclusion(tick_);
+      record.start_exclusion(tick_, time_scale_);
   }
 }
 
@@ -119,7 +123,8 @@ std::vector<double> NodeCapacities::list_capacities(const NodeTable& table) {
   std::vector<double> capacities;
   for (const PlannerNode& node : table.get_nodes()) {
     const NodeRecord& record = records_[node.id];
-    capacities.push_back(std::min(record.speed, record.get_capacity_limit(tick_)) * node.thread_count);
+    capacities.push_back(std::min(record.speed, record.get_capacity_limit(tick_, time_scale_)) *
+                         node.thread_count);
   }
   return capacities;
 }

@@ -13,8 +13,9 @@ class NodeCapacities {
  public:
   void add_report(const LoadReport& report);
 
-  /// Takes the reports up to `tick` into account.
-  void update_capacities(const NodeTable& table, Tick tick);
+  /// Takes the reports up to `tick` into account. Time constants are `time_scale` times as long as at the
+  /// shortest report interval.
+  void update_capacities(const NodeTable& table, Tick tick, Tick time_scale);
 
   /// Per node of `table`, as of the last update; positive. A typical node has one per thread.
   std::vector<double> list_capacities(const NodeTable& table);
@@ -34,14 +35,15 @@ class NodeCapacities {
     Tick exclusion_end_tick = 0;
     Tick exclusion_ticks = 0;
 
-    void start_exclusion(Tick tick);
-    double get_capacity_limit(Tick tick) const;
+    void start_exclusion(Tick tick, Tick time_scale);
+    double get_capacity_limit(Tick tick, Tick time_scale) const;
   };
 
   void update_speeds(const NodeTable& table, Tick elapsed_ticks);
 
   std::unordered_map<NodeId, NodeRecord> records_;
   Tick tick_ = 0;
+  Tick time_scale_ = 1;
   LoadBalance balance_;
 };
 

@@ -21,6 +21,8 @@ struct PlacementProblem {
   std::vector<uint32_t> zones;
   /// Per region: the cost below which a range at its location receives more ghosts than it owns entities.
   std::vector<double> min_range_costs;
+  /// Only place_sized_ranges observes it.
+  uint32_t max_owner_count = UINT32_MAX;
 };
 
 inline double sum_values(std::span<const double> values) {

@@ -26,11 +26,11 @@ constexpr int32_t kAdaptiveMinSideMm = 4096;
 /// Over the cluster's threads, the most spawn points in a first region. They weigh little until their first
 /// births are reported, and meanwhile their owner holds up a large cluster of small nodes.
 constexpr uint64_t kInitialSpawnPointBudget = 4'000'000;
-constexpr Tick kPlanIntervalTicks = kMinReportIntervalTicks;
 /// Each map is stored whole, and some node is slow to take over a moved region, so maps follow at an interval
-/// that grows with their size, unless the imbalance is severe.
-constexpr Tick kMinMapIntervalTicks = 10;
-constexpr size_t kRegionsPerIntervalTick = 150;
+/// that grows with their size, unless the imbalance is severe. A map also adds an exchange.
+constexpr Tick kMinMapIntervalReports = 2;
+constexpr Tick kMinMapIntervalRounds = 4;
+constexpr size_t kRegionsPerIntervalReport = 750;
 constexpr double kSevereImbalance = 1.5;
 /// The imbalance is a maximum over noisy speeds, so its usual value grows with the node count.
 constexpr double kSevereImbalancePerNode = 0.003;
@@ -45,7 +45,8 @@ struct Planner::State {
   PlannerOptions options;
   RegionTree tree{domain};
   SplitRule split_rule;
-  MapIntervals intervals;
+  RoundPlanner rounds{{options.round_ticks != kDrawnRoundTicks ? options.round_ticks : 0,
+                       options.split_threshold != 0 && options.split_threshold < kMinAdaptiveThreshold}};
   /// As last given, and as a table.
   std::vector<PlannerNode> given_nodes;
   NodeTable node_table;
@@ -75,7 +76,10 @@ struct Planner::State {
       split_rule = {options.split_threshold};
       return;
     }
-    uint64_t target = population / (kRegionsPerThread * node_table.get_thread_count());
+    const uint64_t node_count = node_table.get_nodes().size();
+    const uint64_t thread_count = node_table.get_thread_count() *
+                                  std::min<uint64_t>(rounds.get_max_owner_count(), node_count) / node_count;
+    uint64_t target = population / (kRegionsPerThread * thread_count);
     target = std::clamp<uint64_t>(target, kMinAdaptiveThreshold, kMaxAdaptiveThreshold);
     if (population <= kSingleRegionPopulation) target = kSingleRegionPopulation;
     target = std::clamp<uint64_t>(uint64_t{kSplitToMergeRatio} * options.merge_threshold, target, UINT32_MAX);
@@ -129,7 +133,8 @@ struct Planner::State {
     const bool limits_ghosts = !options.is_change_forced && split_rule.threshold >= kMinAdaptiveThreshold;
     PlacementProblem problem = {.speeds = capacities.list_capacities(node_table),
                                 .hosts = node_table.get_hosts(),
-                                .zones = node_table.get_zones()};
+                                .zones = node_table.get_zones(),
+                                .max_owner_count = rounds.get_max_owner_count()};
     for (const Leaf& leaf : tree.get_leaves()) {
       problem.costs.push_back(leaf.has_load ? leaf.forecast_cost(forecast_ticks)
                                             : node_cost / region_counts[leaf.region.owner]);
@@ -137,6 +142,23 @@ struct Planner::State {
       problem.min_range_costs.push_back(limits_ghosts ? leaf.min_range_cost : 0);
     }
     return problem;
+  }
+
+  /// Returns whether the round length or the number of owners has changed.
+  bool update_rounds(Tick tick, Tick delay_ticks, const RunTiming& timing) {
+    if (options.is_change_forced || options.round_ticks == kDrawnRoundTicks) return false;
+    const Tick round_ticks = rounds.get_intervals().round_ticks;
+    const bool has_changed = rounds.update_choices(node_table, tick, delay_ticks, timing);
+    if (rounds.get_intervals().round_ticks < round_ticks) tree.clear_min_range_costs();
+    return has_changed;
+  }
+
+  Tick get_map_interval() {
+    const MapIntervals& intervals = map->get_intervals();
+    const auto region_count = static_cast<Tick>(tree.get_leaves().size());
+    return std::max(
+        {kMinMapIntervalReports * intervals.report_ticks, kMinMapIntervalRounds * intervals.round_ticks,
+         static_cast<Tick>(uint64_t{region_count} * intervals.report_ticks / kRegionsPerIntervalReport)});
   }
 
   bool is_severely_imbalanced() {
@@ -184,11 +206,10 @@ struct Planner::State {
       regions.push_back(leaf.region);
     }
     map_tick = plan_tick;
+    MapIntervals intervals = rounds.get_intervals();
     if (options.round_ticks == kDrawnRoundTicks) {
       intervals.round_ticks = kRoundTickCounts[draw_index(kRoundTickCounts.size())];
       forced_change_tick = plan_tick + 1 + draw_index(kMaxDrawnMapIntervalTicks);
-    } else if (options.round_ticks != 0) {
-      intervals.round_ticks = options.round_ticks;
     }
     map = std::make_shared<const RegionMap>(domain->get_bounds(), split_rule, std::move(regions), intervals);
     return map;
@@ -220,6 +241,7 @@ Planner::~Planner() = default;
 
 RegionMapPointer Planner::plan_initial_map(std::span<const PlannerNode> nodes) {
   state_->set_nodes(nodes);
+  state_->rounds.start_generation();
   state_->create_tree();
   return state_->place_first_map();
 }
@@ -227,6 +249,7 @@ RegionMapPointer Planner::plan_initial_map(std::span<const PlannerNode> nodes) {
 RegionMapPointer Planner::plan_recovery_map(const RegionMap& stored_map, std::span<const PlannerNode> nodes) {
   State& state = *state_;
   state.set_nodes(nodes);
+  state.rounds.start_generation();
   if (!state.tree.restore_leaves(stored_map)) return plan_initial_map(nodes);
   // Until the population is known, assume one that causes no split proposals beyond the necessary.
   if (state.split_rule.threshold == 0) state.update_split_rule(UINT32_MAX);
@@ -246,32 +269,43 @@ RegionMapPointer Planner::plan_recovery_map(const RegionMap& stored_map, std::sp
 
 void Planner::add_load_report(const LoadReport& report) {
   state_->capacities.add_report(report);
-  const double min_range_cost = estimate_min_range_cost(report);
+  state_->rounds.add_report(report);
+  const bool has_larger_halo = report.round_ticks > state_->map->get_intervals().round_ticks;
+  const double min_range_cost = has_larger_halo ? 0 : estimate_min_range_cost(report);
   for (const RegionLoad& load : report.regions) state_->tree.set_load(load, report.tick, min_range_cost);
 }
 
-const LoadBalance& Planner::get_balance() const {
-  return state_->capacities.get_balance();
+LoadBalance Planner::get_balance() const {
+  LoadBalance balance = state_->capacities.get_balance();
+  balance.round_ticks = state_->map ? state_->map->get_intervals().round_ticks : 0;
+  balance.useful_node_count = state_->rounds.get_useful_node_count();
+  return balance;
 }
 
-RegionMapPointer Planner::plan_next_map(std::span<const PlannerNode> nodes, Tick tick, Tick delay_ticks) {
+RegionMapPointer Planner::plan_next_map(std::span<const PlannerNode> nodes, Tick tick, Tick delay_ticks,
+                                        const RunTiming& timing) {
   State& state = *state_;
   THRONG_CHECK(state.map != nullptr);
   const bool is_forced = state.options.is_change_forced ||
                          (state.options.round_ticks == kDrawnRoundTicks && tick >= state.forced_change_tick);
   const bool is_urgent = state.set_nodes(nodes) || is_forced;
-  if (!is_urgent && (tick < state.plan_tick + kPlanIntervalTicks || !state.has_all_loads())) return nullptr;
+  const Tick report_ticks = state.map->get_intervals().report_ticks;
+  if (!is_urgent && (tick < state.plan_tick + report_ticks || !state.has_all_loads())) return nullptr;
   state.plan_tick = tick;
-  state.capacities.update_capacities(state.node_table, tick);
-  const Tick interval_ticks =
-      std::max<Tick>(kMinMapIntervalTicks, state.tree.get_leaves().size() / kRegionsPerIntervalTick);
+  state.capacities.update_capacities(state.node_table, tick, report_ticks / kMinReportIntervalTicks);
+  const bool has_new_rounds = state.update_rounds(tick, delay_ticks, timing);
+  const Tick interval_ticks = state.get_map_interval();
   state.forecast_ticks = delay_ticks + interval_ticks / 2;
-  if (!is_urgent && tick < state.map_tick + interval_ticks && !state.is_severely_imbalanced()) return nullptr;
+  if (!is_urgent && !has_new_rounds && tick < state.map_tick + interval_ticks &&
+      !state.is_severely_imbalanced())
+    return nullptr;
   const bool has_new_tree = state.has_all_loads() && state.update_tree(tick, is_forced);
   const bool has_new_owners = state.update_owners();
   if (is_forced) state.force_moves();
   if (is_urgent) state.update_replicas();
-  if (!is_urgent && !has_new_tree && !has_new_owners) return nullptr;
+  const bool has_new_intervals = state.options.round_ticks != kDrawnRoundTicks &&
+                                 state.rounds.get_intervals() != state.map->get_intervals();
+  if (!is_urgent && !has_new_tree && !has_new_owners && !has_new_intervals) return nullptr;
   const RegionMapPointer previous = state.map;
   return *state.publish_map() != *previous || is_forced ? state.map : nullptr;
 }

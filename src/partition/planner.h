@@ -7,6 +7,7 @@
 #include "partition/load_report.h"
 #include "partition/node_table.h"
 #include "partition/region_map.h"
+#include "partition/round_planner.h"
 
 namespace throng {
 
@@ -50,12 +51,14 @@ class Planner {
   void add_load_report(const LoadReport& report);
 
   /// As of the last call of plan_next_map that considered a change.
-  const LoadBalance& get_balance() const;
+  LoadBalance get_balance() const;
 
   /// The successor of the map that this planner returned last, or null when no change is due. `tick` is the
   /// latest committed tick, and the map will take effect about `delay_ticks` later. It may be called at any
-  /// rate, also before the previous map has taken effect.
-  RegionMapPointer plan_next_map(std::span<const PlannerNode> nodes, Tick tick, Tick delay_ticks);
+  /// rate, also before the previous map has taken effect. Without `timing`, the round length and the number
+  /// of owners stay.
+  RegionMapPointer plan_next_map(std::span<const PlannerNode> nodes, Tick tick, Tick delay_ticks,
+                                 const RunTiming& timing = {});
 
  private:
   struct State;

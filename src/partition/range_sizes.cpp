@@ -72,15 +72,51 @@ PlacementProblem discount_costs(const PlacementProblem& problem) {
   return discounted;
 }
 
-/// Removes up to `surplus_fraction` of the total speed: first the nodes without regions, and then evenly from
-/// all hosts.
-void idle_surplus_nodes(PlacementProblem& problem, double surplus_fraction) {
-  const std::vector<double> step_times = compute_step_times(problem, problem.owners);
+/// The order in which nodes become idle: first those without regions, and then evenly from all hosts.
+std::vector<uint32_t> order_by_dispensability(const PlacementProblem& problem,
+                                              std::span<const double> step_times) {
   std::vector<uint32_t> nodes(step_times.size());
   std::iota(nodes.begin(), nodes.end(), 0);
   std::ranges::stable_sort(nodes, {}, [&](uint32_t node) {
     return std::tuple(step_times[node] > 0, int64_t{problem.hosts[node]} - node, step_times[node]);
   });
+  return nodes;
+}
+
+/// A problem with only some of another's nodes.
+struct ReducedProblem {
+  PlacementProblem problem;
+  /// The index of each node in the other problem.
+  std::vector<uint32_t> nodes;
+};
+
+/// Keeps PlacementProblem::max_owner_count nodes, and slow ones only if there are no others.
+ReducedProblem limit_owners(const PlacementProblem& problem) {
+  std::vector<uint32_t> nodes = order_by_dispensability(problem, compute_step_times(problem, problem.owners));
+  const double min_speed = kMinEnlargedSpeed * get_mean_speed(problem);
+  std::ranges::stable_partition(nodes, [&](uint32_t node) { return problem.speeds[node] < min_speed; });
+  nodes.erase(nodes.begin(), nodes.end() - std::min<size_t>(problem.max_owner_count, nodes.size()));
+  std::ranges::sort(nodes);
+  PlacementProblem reduced = {.costs = problem.costs, .min_range_costs = problem.min_range_costs};
+  std::vector<uint32_t> indices(problem.speeds.size(), kNoIndex);
+  for (uint32_t index = 0; index < nodes.size(); ++index) {
+    const uint32_t node = nodes[index];
+    indices[node] = index;
+    reduced.speeds.push_back(problem.speeds[node]);
+    for (const auto groups : {&PlacementProblem::hosts, &PlacementProblem::zones}) {
+      const bool shares_group = index > 0 && (problem.*groups)[node] == (problem.*groups)[nodes[index - 1]];
+      (reduced.*groups).push_back(shares_group ? (reduced.*groups).back() : index);
+    }
+  }
+  for (const uint32_t owner : problem.owners)
+    reduced.owners.push_back(owner != kNoIndex ? indices[owner] : kNoIndex);
+  return {std::move(reduced), std::move(nodes)};
+}
+
+/// Removes up to `surplus_fraction` of the total speed.
+void idle_surplus_nodes(PlacementProblem& problem, double surplus_fraction) {
+  const std::vector<double> step_times = compute_step_times(problem, problem.owners);
+  const std::vector<uint32_t> nodes = order_by_dispensability(problem, step_times);
   const double total_speed = sum_values(problem.speeds);
   const double tolerated_speed = kMaxShareDeficit * (1 - surplus_fraction) * total_speed;
   double surplus_speed = surplus_fraction * total_speed;
@@ -126,16 +162,19 @@ double estimate_min_range_cost(const LoadReport& report) {
   return cost * std::min(ratio * ratio, kMaxGrowth);
 }
 
-std::vector<uint32_t> place_sized_ranges(const PlacementProblem& problem) {
-  if (problem.costs.empty()) return {};
+std::vector<uint32_t> place_sized_ranges(const PlacementProblem& all_nodes_problem) {
+  if (all_nodes_problem.costs.empty()) return {};
+  const auto [problem, nodes] = limit_owners(all_nodes_problem);
   PlacementProblem discounted = discount_costs(problem);
   idle_surplus_nodes(discounted, 1 - sum_values(discounted.costs) / sum_values(problem.costs));
   std::vector<uint32_t> owners = place_regions(discounted);
   extend_small_ranges(problem, owners);
+  for (uint32_t& owner : owners) owner = nodes[owner];
   return owners;
 }
 
-double compute_unplanned_imbalance(const PlacementProblem& problem) {
+double compute_unplanned_imbalance(const PlacementProblem& all_nodes_problem) {
+  const PlacementProblem problem = limit_owners(all_nodes_problem).problem;
   const PlacementProblem discounted = discount_costs(problem);
   return compute_imbalance(discounted, problem.owners) * sum_values(discounted.costs) /
          sum_values(problem.costs);

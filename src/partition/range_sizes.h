@@ -12,10 +12,10 @@ namespace throng {
 double estimate_min_range_cost(const LoadReport& report);
 
 /// place_regions, but ranges are enlarged where PlacementProblem::min_range_costs requires it. Nodes that the
-/// other ranges do not need get no regions.
-std::vector<uint32_t> place_sized_ranges(const PlacementProblem& problem);
+/// other ranges do not need get no regions, nor do those beyond PlacementProblem::max_owner_count.
+std::vector<uint32_t> place_sized_ranges(const PlacementProblem& all_nodes_problem);
 
 /// compute_imbalance of the current owners, without the part that enlarged ranges have on purpose.
-double compute_unplanned_imbalance(const PlacementProblem& problem);
+double compute_unplanned_imbalance(const PlacementProblem& all_nodes_problem);
 
 }  // namespace throng

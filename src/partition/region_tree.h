@@ -64,6 +64,11 @@ class RegionTree {
   /// Ignores a region that is no longer a leaf.
   void set_load(const RegionLoad& load, Tick tick, double min_range_cost);
 
+  /// For another round length, with which ranges have other halos.
+  void clear_min_range_costs() {
+    for (Leaf& leaf : leaves_) leaf.min_range_cost = 0;
+  }
+
   /// Splits and merges; returns whether anything changed. Every leaf must have a load.
   bool update_leaves(const TreeUpdate& update);
 

@@ -10,10 +10,10 @@ namespace {
 
 constexpr size_t kMinSampleCount = 4;
 constexpr size_t kMaxSampleCount = 16;
-/// Below this cost per report, the time is mostly fixed overhead.
-constexpr uint64_t kMinSampleCost = 500'000;
-/// A node that lost all of its work for being slow gets another trial after this time.
-constexpr Tick kSampleLifetimeTicks = 600;
+/// Below this cost per tick, the time is mostly fixed overhead.
+constexpr uint64_t kMinSampleCost = 100'000;
+/// A node that lost all of its work for being slow gets another trial after this many report intervals.
+constexpr Tick kSampleLifetimeIntervals = 120;
 /// Two consecutive samples this far from the estimate replace all earlier ones.
 constexpr double kStepChangeRatio = 3;
 constexpr double kMinRelativeChange = 0.02;
@@ -21,9 +21,9 @@ constexpr double kMinRelativeChange = 0.02;
 }  // namespace
 
 void SpeedEstimator::add_report(const LoadReport& report) {
-  if (report.completed_cost < kMinSampleCost || report.busy_time_us == 0) return;
-  if (report.tick > sample_tick_ + kSampleLifetimeTicks) *this = {};
-  sample_tick_ = report.tick;
+  if (report.completed_cost < kMinSampleCost * report.interval_ticks || report.busy_time_us == 0) return;
+  if (report.tick > expiry_tick_) *this = {};
+  expiry_tick_ = report.tick + kSampleLifetimeIntervals * report.interval_ticks;
   samples_.push_back(static_cast<double>(report.busy_time_us) / static_cast<double>(report.completed_cost));
   if (samples_.size() > kMaxSampleCount) samples_.pop_front();
 
@@ -49,7 +49,7 @@ void SpeedEstimator::add_report(const LoadReport& report) {
 }
 
 std::optional<double> SpeedEstimator::get_speed(Tick tick) const {
-  if (time_per_cost_ == 0 || tick > sample_tick_ + kSampleLifetimeTicks) return std::nullopt;
+  if (time_per_cost_ == 0 || tick > expiry_tick_) return std::nullopt;
   return 1 / time_per_cost_;
 }
 

@@ -23,7 +23,8 @@ class SpeedEstimator {
   /// Microseconds per cost, oldest first.
   std::deque<double> samples_;
   double time_per_cost_ = 0;
-  Tick sample_tick_ = 0;
+  /// The last tick for which the samples are valid.
+  Tick expiry_tick_ = 0;
 };
 
 }  // namespace throng

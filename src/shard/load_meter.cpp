@@ -40,8 +40,11 @@ void LoadMeter::complete_report(LoadReport& report) {
     halo_cost_ratio_ =
         static_cast<double>(sum.halo_cost) / static_cast<double>(std::max<uint64_t>(sum.own_cost, 1));
   }
-  for (RegionLoad& region : report.regions)
-    region.cost += static_cast<uint64_t>(halo_cost_ratio_ * static_cast<double>(region.cost));
+  for (RegionLoad& region : report.regions) {
+    const auto halo_cost = static_cast<uint64_t>(halo_cost_ratio_ * static_cast<double>(region.cost));
+    region.cost += halo_cost;
+    report.halo_cost += halo_cost;
+  }
 }
 
 }  // namespace throng

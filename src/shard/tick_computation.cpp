@@ -323,7 +323,10 @@ ShardOutput TickComputation::take_output() {
   ShardOutput output = {.tick = tick_,
                         .region_count = static_cast<uint32_t>(target_results_.size()),
                         .sender_count = static_cast<uint32_t>(incoming_streams_.size())};
-  if (is_load_due()) output.load = {context_.node, tick_};
+  if (is_load_due())
+    output.load = {.node = context_.node,
+                   .tick = tick_,
+                   .interval_ticks = plan_->targets->map->get_intervals().report_ticks};
   for (size_t target = 0; target < target_results_.size(); ++target) {
     const Region& region = plan_->targets->regions[target];
     TargetResult& result = target_results_[target];

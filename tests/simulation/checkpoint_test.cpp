@@ -50,6 +50,8 @@ SIMULATION_TEST(CheckpointTest, TheDefaultLimitIs600TicksWithAndWithoutRetention
   for (const Tick retained_tick_count : {0, 25}) {
     TestCluster cluster({4, 4, 1});
     cluster.get_system().timing.compute = 2ms;
+    // With longer rounds, 600 ticks take less time than the limit in seconds.
+    cluster.options.round_ticks = 1;
     cluster.options.retained_tick_count = retained_tick_count;
     cluster.submit_run(*reference, reference->make_request(kRun, cluster.options));
     cluster.run_until_committed(kRun, 1150);

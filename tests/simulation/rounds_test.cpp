@@ -90,5 +90,27 @@ SIMULATION_TEST(RoundsTest, TenTicksPerRoundAreFiveTimesAsFastAsOne) {
   EXPECT_LT(ten.messages_per_tick, one.messages_per_tick / 5);
 }
 
+/// Runs a crowd of 4,000 with the default options, and returns the balance of each commit.
+std::vector<LoadBalance> list_crowd_balances(const Timing& timing) {
+  TestCluster cluster({4, 4, 1});
+  cluster.get_system().timing = timing;
+  cluster.submit_run(get_crowd_run(), get_crowd_run().make_request(kRun, {.initial_node_count = 4}));
+  std::vector<LoadBalance> balances;
+  cluster.run_until("the last tick", [&] {
+    const std::optional<RunStatus> status = cluster.find_run_status(kRun);
+    if (status && status->balance.useful_node_count != 0) balances.push_back(status->balance);
+    return cluster.get_checker().get_committed_tick_count(kRun) == get_crowd_run().get_tick_count();
+  });
+  cluster.finish_run();
+  return balances;
+}
+
+SIMULATION_TEST(RoundsTest, ASlowNetworkLeavesOneOwner) {
+  const std::vector<LoadBalance> balances = list_crowd_balances({.network = 40ms, .compute = 1ms});
+  ASSERT_FALSE(balances.empty());
+  EXPECT_EQ(balances.back().useful_node_count, 1);
+  EXPECT_EQ(balances.back().idle_node_count, 3);
+}
+
 }  // namespace
 }  // namespace throng

@@ -10,7 +10,9 @@ using namespace std::chrono_literals;
 /// A cluster whose run keeps eight nodes busy for half a minute.
 class LongRunCluster : public TestCluster {
  public:
-  LongRunCluster() : TestCluster({8, 8, 1}) {
+  explicit LongRunCluster(Tick round_ticks = 1)
+      : TestCluster({8, 8, 1}), run_(make_square_run(400, round_ticks == 1 ? 1500 : 4000, 400)) {
+    options.round_ticks = round_ticks;
     get_system().timing.compute = 10ms;
     options.split_threshold = 12;
     submit_run(*run_, run_->make_request(kRun, options));
@@ -24,11 +26,11 @@ class LongRunCluster : public TestCluster {
   }
 
  private:
-  const std::unique_ptr<ReferenceRun> run_ = make_square_run(400, 1500, 400);
+  const std::unique_ptr<ReferenceRun> run_;
 };
 
-void check_slow_node(Duration SimulatedProcess::* delay, Duration value) {
-  LongRunCluster cluster;
+void check_slow_node(Duration SimulatedProcess::* delay, Duration value, Tick round_ticks = 1) {
+  LongRunCluster cluster(round_ticks);
   const Tick healthy_tick_count = cluster.count_ticks_in(2s);
   Server& node = cluster.find_busiest_node();
   (*node.process).*delay = value;
@@ -44,6 +46,10 @@ void check_slow_node(Duration SimulatedProcess::* delay, Duration value) {
 
 SIMULATION_TEST(SlowNodeTest, ANodeWhosePacketsAreLateLeavesUntilItIsFastAgain) {
   check_slow_node(&SimulatedProcess::send_delay, 100ms);
+}
+
+SIMULATION_TEST(SlowNodeTest, ANodeWhosePacketsAreLateAlsoLeavesARunWithAdaptiveRounds) {
+  check_slow_node(&SimulatedProcess::send_delay, 100ms, 0);
 }
 
 SIMULATION_TEST(SlowNodeTest, ANodeWithASlowDiskLeavesUntilItIsFastAgain) {

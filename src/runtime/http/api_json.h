@@ -26,8 +26,9 @@ NLOHMANN_JSON_SERIALIZE_ENUM(NodeState, {{NodeState::kLive, "live"},
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitMark, tick, unix_time_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunCounters, cpu_seconds, recovery_count, split_count, merge_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadBalance, p95_load, max_load, ghost_heavy_node_count, ghost_heavy_ticks,
-                                   idle_node_count, mean_peer_count, max_peer_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LoadBalance, p95_load, max_load, ghost_heavy_node_count,
+                                                ghost_heavy_ticks, idle_node_count, mean_peer_count,
+                                                max_peer_count, round_ticks, useful_node_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunProgress, committed_tick_count, is_finished, counters,
                                                 max_region_depth, retention_interval_ticks,
                                                 retained_tick_count, thinned_tick_count)

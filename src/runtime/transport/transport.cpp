@@ -12,6 +12,7 @@
 #include "base/hash.h"
 #include "runtime/process.h"
 #include "runtime/transport/connection.h"
+#include "runtime/transport/message_delay.h"
 
 namespace throng {
 namespace {
@@ -236,7 +237,14 @@ class Transport::Implementation {
 
 Transport::Transport(asio::io_context& loop, const Endpoint& listen_endpoint,
                      const std::optional<Credentials>& credentials, const std::string& cluster_id)
-    : implementation_(std::make_unique<Implementation>(loop, listen_endpoint, credentials, cluster_id)) {}
+    : implementation_(std::make_unique<Implementation>(loop, listen_endpoint, credentials, cluster_id)) {
+  const Duration mean_delay = MessageDelay::read_mean_delay();
+  if (mean_delay == Duration()) return;
+  delay_ = std::make_unique<MessageDelay>(
+      loop, mean_delay, [this](const Address& address, Channel channel, Message message) {
+        implementation_->send_message({address, channel}, std::move(message));
+      });
+}
 
 Transport::~Transport() = default;
 
@@ -249,6 +257,7 @@ void Transport::start_delivery(Machine& machine) {
 }
 
 void Transport::send_message(const Address& address, Channel channel, Message message) {
+  if (delay_) return delay_->add_message(address, channel, std::move(message));
   implementation_->send_message({address, channel}, std::move(message));
 }
 

@@ -10,6 +10,8 @@
 
 namespace throng {
 
+class MessageDelay;
+
 /// One-way message streams over TCP, as Environment::send_message specifies them. With credentials, both ends
 /// of a stream are cluster members and it uses TLS; without, both ends are local processes of this user.
 /// All methods and callbacks run on `loop`, which must not run after the transport is destroyed.
@@ -36,6 +38,8 @@ class Transport {
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
+  /// Null unless a latency is emulated.
+  std::unique_ptr<MessageDelay> delay_;
 };
 
 }  // namespace throng

@@ -57,6 +57,19 @@ Wait describe_missing_hosts(const Membership& membership) {
   return {WaitReason::kSecondHost};
 }
 
+/// That of the median node of the last map.
+Duration measure_round_trip(ParticipantSet& participants, Time now) {
+  std::vector<Duration> delays;
+  for (const auto& [id, participant] : participants.get_participants()) {
+    if (participant.needed_tick_count != kNoTick) continue;
+    const DelayHistory& history = participant.member->round_trip_delays;
+    const Duration delay = history.get_sustained_delay(now);
+    delays.push_back(delay > 0s ? delay : history.get_peak_delay());
+  }
+  std::ranges::sort(delays);
+  return delays.empty() ? Duration() : delays[delays.size() / 2];
+}
+
 void verify_recomputed_tick(const TickSummary& summary, const TickSummary& stored) {
   if (summary.state != stored.state) {
     throw Error("tick {} was recomputed with digest {}, but is stored with {}", summary.tick,
@@ -446,8 +459,10 @@ void GenerationController::plan_epochs() {
       [planner = planner_, map = assembler_->get_last_map().map, reports = std::exchange(load_reports_, {}),
        nodes = std::move(nodes), tick = std::max(get_uncommitted_tick(), Tick{1}) - 1,
        delay_ticks = window_.get_size(),
+       timing =
+           RunTiming{measure_round_trip(participants_, scheduler_.get_time()), window_.get_tick_duration()},
        max_count = archive_.get_spec().changes_epoch_every_tick() ? kForcedEpochCount : 1] {
-        return planner->plan_epochs(map, reports, nodes, tick, delay_ticks, max_count);
+        return planner->plan_epochs(map, reports, nodes, tick, delay_ticks, timing, max_count);
       },
       [this](TaskResult<EpochPlan>& plan) {
         is_planning_ = false;
@@ -455,7 +470,13 @@ void GenerationController::plan_epochs() {
         // Planning takes at most a fifth of a core.
         plans_.set_interval(std::max(kMinPlanInterval, 5 * plan.duration));
         planned_maps_.assign(plan.value.maps.begin(), plan.value.maps.end());
-        balance_ = plan.value.balance;
+        const LoadBalance previous = std::exchange(balance_, plan.value.balance);
+        if (!planned_maps_.empty() && (balance_.round_ticks != previous.round_ticks ||
+                                       planned_maps_.back()->owned_region_counts.size() !=
+                                           assembler_->get_last_map().owned_region_counts.size())) {
+          spdlog::info("from tick {}, generation {} has {} owners and {} ticks per round", horizon_ + 1,
+                       generation_, planned_maps_.back()->owned_region_counts.size(), balance_.round_ticks);
+        }
         extend_horizon();
       });
 }

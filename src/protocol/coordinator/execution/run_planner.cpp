@@ -80,13 +80,14 @@ StartPlan RunPlanner::plan_start(const SharedHistory& history, Tick tick_count, 
 
 EpochPlan RunPlanner::plan_epochs(RegionMapPointer map, std::span<const std::string> load_reports,
                                   std::span<const PlannerNode> nodes, Tick tick, Tick delay_ticks,
-                                  size_t max_count) {
+                                  const RunTiming& timing, size_t max_count) {
   for (const std::string& report : load_reports)
     planner_.add_load_report(decode_load_report(view_as_bytes(report)));
   std::vector<std::shared_ptr<const PlannedMap>> maps;
   while (maps.size() < max_count) {
     // The last planned map differs from `map` if it was discarded because one of its nodes had failed.
-    if (RegionMapPointer next = planner_.plan_next_map(nodes, tick, delay_ticks)) last_map_ = std::move(next);
+    if (RegionMapPointer next = planner_.plan_next_map(nodes, tick, delay_ticks, timing))
+      last_map_ = std::move(next);
     if (last_map_ == map) break;
     maps.push_back(std::make_shared<PlannedMap>(last_map_, std::exchange(map, last_map_), list_hosts(nodes)));
   }

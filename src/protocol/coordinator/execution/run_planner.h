@@ -40,7 +40,8 @@ class RunPlanner {
 
   /// At most `max_count` successors of `map`.
   EpochPlan plan_epochs(RegionMapPointer map, std::span<const std::string> load_reports,
-                        std::span<const PlannerNode> nodes, Tick tick, Tick delay_ticks, size_t max_count);
+                        std::span<const PlannerNode> nodes, Tick tick, Tick delay_ticks,
+                        const RunTiming& timing, size_t max_count);
 
  private:
   const Model model_;
