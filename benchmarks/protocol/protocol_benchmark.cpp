@@ -22,6 +22,7 @@ struct BenchmarkOptions {
   uint32_t tick_rate = 30;
   uint32_t network_us = 2000;
   uint32_t disk_ms = 4;
+  Tick round_ticks = 1;
   bool is_verbose = false;
 };
 
@@ -88,8 +89,12 @@ void measure_commit_gap(SimulatedCluster& cluster, const char* name,
 }
 
 void run_benchmark(const BenchmarkOptions& options) {
-  const auto [node_count, agents_per_node, tick_rate, network_us, disk_ms, is_verbose] = options;
-  const auto reference = make_square_run(node_count * agents_per_node, 1000 + 6 * tick_rate);
+  const auto [node_count, agents_per_node, tick_rate, network_us, disk_ms, round_ticks, is_verbose] = options;
+  const uint32_t agent_count = node_count * agents_per_node;
+  const Tick last_tick = 1000 + 5 * tick_rate;
+  // So large that most agents stay until the last tick.
+  const double area_per_agent = std::max(8.0, std::pow(0.45 * last_tick, 2) / agent_count);
+  const auto reference = make_square_run(agent_count, last_tick, area_per_agent);
   SimulatedCluster cluster(0, {node_count, std::max(node_count / kNodesPerHost, 2U), 2}, is_verbose);
   const std::string world_path = get_cached_world_path("/worlds", reference->get_definition().world_hash);
   for (Server& node : cluster.get_nodes())
@@ -102,9 +107,10 @@ void run_benchmark(const BenchmarkOptions& options) {
                                  .metadata = disk_ms * 1ms,
                                  .table = 10ms};
   cluster.submit_run(*reference, reference->make_request(kRun, {.split_threshold = kSplitThreshold,
-                                                                .initial_node_count = node_count}));
+                                                                .initial_node_count = node_count,
+                                                                .round_ticks = round_ticks}));
   cluster.run_until_committed(kRun, tick_rate);
-  measure_steady_state(cluster, std::max(100U, 3 * tick_rate));
+  measure_steady_state(cluster, std::max(100U, 2 * tick_rate));
   measure_commit_gap(cluster, "node killed", [&] { cluster.stop_server(cluster.find_busiest_node()); });
   measure_commit_gap(cluster, "node paused", [&] { cluster.find_busiest_node().process->pause_process(); });
   measure_commit_gap(cluster, "leader killed", [&] { cluster.stop_server(*cluster.find_leader()); });
@@ -123,6 +129,8 @@ int main(int argument_count, char** arguments) try {
       ->check(CLI::Range(1, 5000));
   app.add_option("--network-us", options.network_us, "The longest latency of a message");
   app.add_option("--disk-ms", options.disk_ms, "The longest time of a disk operation or a write to etcd");
+  app.add_option("--round-ticks", options.round_ticks, "Ticks per exchange")
+      ->check(CLI::IsMember({1, 2, 5, 10}));
   app.add_flag("--verbose", options.is_verbose, "Print the log");
   CLI11_PARSE(app, argument_count, arguments);
   throng::run_benchmark(options);

@@ -46,6 +46,11 @@ void add_label_options(CLI::App& command, RunLabels& labels) {
   command.add_option("--owner", labels.owner, "Its owner there (default: your login name)");
 }
 
+void add_priority_option(CLI::App& command, RunOptions& options) {
+  add_integer_option(command, "--priority", options.priority,
+                     "The run gets the nodes that it can use before runs of a lower priority (default: 0)");
+}
+
 void add_retention_option(CLI::App& command, RunOptions& options) {
   add_integer_option(command, "--retain-ticks", options.retained_tick_count,
                      "Keep every tick's agents only for this many recent ticks, and one tick in 50 to 200 "

@@ -18,6 +18,8 @@ void add_cluster_run_options(CLI::App& command, RunOptions& options);
 /// Adds --name and --owner.
 void add_label_options(CLI::App& command, RunLabels& labels);
 
+void add_priority_option(CLI::App& command, RunOptions& options);
+
 void add_retention_option(CLI::App& command, RunOptions& options);
 
 /// Throws InputError for values that contradict each other.

@@ -132,6 +132,7 @@ void add_fork_command(CLI::App& app) {
   command.add_flag("--wait", arguments->is_waiting,
                    "On a live cluster, show progress until the fork is finished");
   add_label_options(command, arguments->labels);
+  add_priority_option(command, options.run);
   add_cluster_size_options(command, options.node_count, options.host_count, options.thread_count);
   add_cluster_run_options(command, options.run);
   command.callback([arguments] { run_fork_command(*arguments); });

@@ -64,6 +64,7 @@ void add_submit_command(CLI::App& app) {
                      "Start once this many nodes have registered");
   add_cluster_run_options(command, arguments->options);
   add_label_options(command, arguments->labels);
+  add_priority_option(command, arguments->options);
   add_retention_option(command, arguments->options);
   command.callback([arguments] { execute_submit(*arguments); });
 }

@@ -36,7 +36,8 @@ struct CoordinatorConfig {
   std::filesystem::path world_directory;
   /// Between two verifications of each stored copy.
   Duration scrub_interval = std::chrono::hours(24);
-  /// The most committed ticks that the loss of two hosts makes a run recompute before it goes on.
+  /// The most committed ticks that the loss of two hosts makes a run recompute before it goes on; or those
+  /// of get_max_rollback_time, if that is more.
   Tick max_rollback_tick_count = 600;
   /// Nodes relay a congestion table if the leader would otherwise send more of it than this.
   size_t max_table_send_bytes = kMaxTableSendBytes;
@@ -70,6 +71,8 @@ struct RunOptions {
   Tick round_ticks = 0;
   /// The run stays queued, and a client supplies its ticks; see Coordinator::start_upload.
   bool is_uploaded = false;
+  /// A run gets the nodes that it can use before any run of a lower priority.
+  uint32_t priority = 0;
 };
 
 /// A fork shares the ticks up to `tick` with its parent.
@@ -109,6 +112,7 @@ struct RunStatus {
   /// Empty and zero for a run of the first release, and until the leader has read the definition.
   RunLabels labels;
   int64_t submit_unix_time_us = 0;
+  uint32_t priority = 0;
   /// As in ClusterStatus.
   bool is_confirmed = false;
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <utility>
 
@@ -10,7 +11,11 @@
 namespace throng {
 namespace {
 
-constexpr size_t kChunkSize = 256 << 10;
+/// A chunk in a file is one memory mapping, of which Linux allows 65,530 per process. So each this many
+/// chunks double the size of the next ones.
+constexpr size_t kChunksPerDoubling = 64;
+constexpr size_t kMaxDoublingCount = 6;
+constexpr size_t kFirstChunkSize = 256 << 10;
 
 }  // namespace
 
@@ -37,7 +42,8 @@ ByteArchive::Range ByteArchive::append_bytes(ByteSpan bytes) {
   const Range range{static_cast<uint32_t>(full_chunks_.size()), static_cast<uint32_t>(open_chunk_.size()),
                     static_cast<uint32_t>(bytes.size()), static_cast<uint32_t>(compute_checksum(bytes))};
   throng::append_bytes(open_chunk_, bytes);
-  if (open_chunk_.size() >= kChunkSize) {
+  if (open_chunk_.size() >= kFirstChunkSize
+                                << std::min(full_chunks_.size() / kChunksPerDoubling, kMaxDoublingCount)) {
     const SharedBytes contents = share_bytes(std::exchange(open_chunk_, {}));
     full_chunks_.push_back(std::make_shared<Chunk>(MappedBytes{*contents, contents}));
   }

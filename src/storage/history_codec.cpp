@@ -12,6 +12,7 @@ namespace throng {
 namespace {
 
 constexpr size_t kMaxLayoutSize = 1 << 28;
+constexpr size_t kMaxTableSize = 1 << 28;
 constexpr int kBoxValueCount = 6;
 constexpr std::array<int32_t Point3::*, 3> kAxes = {&Point3::x, &Point3::y, &Point3::z};
 
@@ -61,6 +62,15 @@ BatchKey read_batch_key(const Message& message) {
   return make_batch_key(Generation(message.generation()), message.sequence());
 }
 
+Bytes read_congestion_table(const stored::TickSummary& message) {
+  if (message.congestion_table().empty())
+    return {message.raw_congestion_table().begin(), message.raw_congestion_table().end()};
+  ByteReader reader(view_as_bytes(message.congestion_table()));
+  Bytes buffer;
+  const ByteSpan table = read_block(reader, kMaxTableSize, buffer);
+  return {table.begin(), table.end()};
+}
+
 void write_position_sum(const PositionSum& sum, google::protobuf::RepeatedField<int64_t>& values) {
   if (sum != PositionSum{}) values.Assign(sum.begin(), sum.end());
 }
@@ -95,7 +105,11 @@ void write_summary(const TickSummary& summary, stored::TickSummary& message) {
   message.set_ghost_count(summary.ghost_count);
   message.set_ghost_bytes(summary.ghost_bytes);
   message.set_stored_bytes(summary.stored_bytes);
-  *message.mutable_congestion_table() = view_as_text(summary.congestion_table);
+  if (!summary.congestion_table.empty()) {
+    Bytes block;
+    append_block(summary.congestion_table, block);
+    *message.mutable_congestion_table() = view_as_text(block);
+  }
   message.set_advancing_count(summary.tally.advancing_count);
   write_position_sum(summary.tally.position_sum, *message.mutable_position_sum());
   message.set_progress_tick(summary.progress.tick);
@@ -119,7 +133,7 @@ TickSummary read_summary(const stored::TickSummary& message) {
           .ghost_count = message.ghost_count(),
           .ghost_bytes = message.ghost_bytes(),
           .stored_bytes = message.stored_bytes(),
-          .congestion_table = {message.congestion_table().begin(), message.congestion_table().end()},
+          .congestion_table = read_congestion_table(message),
           .progress = {message.progress_tick(), read_position_sum(message.min_position_sum()),
                        read_position_sum(message.max_position_sum())}};
 }

@@ -35,12 +35,31 @@ def test_numbers_out_of_range_are_refused(small_cluster, scenario):
     ]
     requests = [{"definition": definition | change} for change in changes]
     requests += [{"definition": definition, "options": {"split_threshold": value}} for value in (-1, 1.5)]
+    requests += [{"definition": definition, "options": {"priority": -1}}]
     requests += [{"definition": definition, "fork": {"tick": 2**32 + 1, "ancestors": [run[-16:]]}}]
     for request in requests:
         status, answer = send_request(f"{small_cluster.find_leader()['url']}/runs", request)
         assert (status, "expected an integer" in answer.get("error", "")) == (400, True), request
     request = {"definition": definition | {"last_tick": 7.0, "seed": 2**64 - 1}}
     assert send_request(f"{small_cluster.find_leader()['url']}/runs", request)[0] == 200
+
+
+def test_an_urgent_run_and_an_urgent_fork_go_first(small_cluster, scenario):
+    def submit_paced_run(*options):
+        return small_cluster.submit_run(scenario, "--rate", 0.1, *options)
+
+    first = submit_paced_run()
+    small_cluster.wait_for_ticks(first, 1)
+    urgent = submit_paced_run("--priority", 1)
+    small_cluster.wait_for_ticks(urgent, 1)
+    fork = run_throng("fork", first, "--tick", 0, "--close", "north", "--priority", 2, "--wait").strip()
+    statuses = [small_cluster.get_run_status(run) for run in (first, urgent, fork)]
+    assert [(status["priority"], status["state"]) for status in statuses] == [
+        (0, "running"),
+        (1, "running"),
+        (2, "finished"),
+    ]
+    assert statuses[0]["waiting_reason"] == "nodes that other runs use"
 
 
 def test_no_option_skips_the_checks_of_a_fork(small_cluster, scenario):

@@ -61,6 +61,46 @@ SIMULATION_TEST(KnownIssueTest, ALeaderBuildsTheModelsOfTwoRunsConcurrently) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(consecutive_tasks.size(), 1), "actual: 2 vs 1");
 }
 
+SIMULATION_TEST(ConcurrencyTest, AnUrgentForkSuspendsItsParentUnderAnyLeader) {
+  TestCluster cluster({3, 3, 2});
+  cluster.options.ticks_per_second = 10;
+  cluster.start_run();
+  cluster.options.priority = 1;
+  const auto fork = make_closure_run(cluster.reference, 20);
+  cluster.submit_run(*fork, fork->make_fork_request(kSecondRun, cluster.options, kRun, 20));
+  cluster.run_until_committed(kSecondRun, 40);
+  const Tick parent_count = count_ticks(cluster, kRun);
+  cluster.stop_server(*cluster.find_leader());
+  cluster.run_until_committed(kSecondRun, 60);
+  const Tick later_count = count_ticks(cluster, kRun);
+  // A new leader may resume the parent until it has loaded the fork.
+  EXPECT_LE(later_count, parent_count + 5);
+  EXPECT_EQ(cluster.run_until_finished(kSecondRun).priority, 1);
+  EXPECT_LE(count_ticks(cluster, kRun), later_count + 5);
+  cluster.finish_run();
+}
+
+SIMULATION_TEST(ConcurrencyTest, RecomputationsOfFinishedRunsDoNotSuspendARunningRun) {
+  TestCluster cluster({2, 2, 1});
+  const std::vector<RunId> finished_runs = {2, 3, 4};
+  for (const RunId run : finished_runs) {
+    cluster.submit_run(get_test_run(0), get_test_run(0).make_request(run, cluster.options));
+    cluster.run_until_finished(run);
+  }
+  for (int index = 2; index < 6; ++index) cluster.add_node(fmt::format("host-{}", index));
+  cluster.options.ticks_per_second = 1;
+  cluster.start_run(10);
+  cluster.destroy_nodes(kRun, {NodeId{0}, NodeId{1}});
+  for (int index = 0; index < 30; ++index) {
+    const Tick tick_count = count_ticks(cluster, kRun);
+    cluster.run_for(3s);
+    ASSERT_GT(count_ticks(cluster, kRun), tick_count) << "after " << 3 * index << " s";
+  }
+  cluster.run_until_replicated();
+  ASSERT_EQ(cluster.find_run_status(kRun)->state, RunState::kRunning);
+  for (const RunId run : finished_runs) cluster.check_disks(run, 2);
+}
+
 SIMULATION_TEST(ConcurrencyTest, AFailedNodeCostsTheOtherRunNothing) {
   TestCluster cluster({8, 8, 1});
   start_two_runs(cluster);

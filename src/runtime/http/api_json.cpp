@@ -78,6 +78,7 @@ void to_json(json& output, const RunStatus& status) {
             {"name", status.labels.name},
             {"owner", status.labels.owner},
             {"submit_unix_time_us", status.submit_unix_time_us},
+            {"priority", status.priority},
             {"is_confirmed", status.is_confirmed},
             {"agent_count", status.agent_count},
             {"region_count", status.region_count},
@@ -98,6 +99,7 @@ void from_json(const json& input, RunStatus& status) {
             .error = input.at("error"),
             .labels = parse_labels(input),
             .submit_unix_time_us = input.at("submit_unix_time_us"),
+            .priority = input.value("priority", 0U),
             .is_confirmed = input.at("is_confirmed"),
             .agent_count = input.at("agent_count"),
             .region_count = input.at("region_count"),
@@ -158,7 +160,7 @@ void from_json(const json& input, RunRequest& request) {
     request.definition = parse_run_definition(input.at("definition").dump());
     const json options = input.value("options", json::object());
     for (const char* key : {"split_threshold", "merge_threshold", "initial_node_count", "min_node_count",
-                            "retained_tick_count", "round_ticks"}) {
+                            "retained_tick_count", "round_ticks", "priority"}) {
       if (options.contains(key)) read_unsigned<uint32_t>(options, key);
     }
     if (input.contains("fork")) request.fork = ForkOrigin{.tick = read_unsigned<Tick>(input["fork"], "tick")};

@@ -35,7 +35,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunProgress, committed_tick_coun
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunOptions, ticks_per_second, split_threshold,
                                                 merge_threshold, initial_node_count, changes_epoch_every_tick,
                                                 retained_tick_count, has_run_directory, min_node_count,
-                                                round_ticks, is_uploaded)
+                                                round_ticks, priority, is_uploaded)
 
 void to_json(nlohmann::json& output, const NodeStatus& status);
 void from_json(const nlohmann::json& input, NodeStatus& status);

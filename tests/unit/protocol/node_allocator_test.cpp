@@ -101,6 +101,48 @@ TEST_F(NodeAllocatorTest, RunsGetTheNodesThatHoldTheirTicks) {
   EXPECT_THAT(get_nodes(1), ElementsAre(1, 3, 5));
 }
 
+TEST_F(NodeAllocatorTest, ARunGivesItsVariantTheNodesThatDoNotMakeItFaster) {
+  create_nodes(64, 64);
+  demands_ = {{1, "city", 5'000'000}, {2, "city", 5'000'000}};
+  allocate_nodes();
+  demands_[0].useful_node_count = 28;
+  demands_[1].useful_node_count = 100;
+  EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(1, 30), Pair(2, 34)));
+  const std::set<NodeId> nodes = get_nodes(1);
+  demands_[0].held_nodes.assign(nodes.begin(), std::next(nodes.begin(), 2));
+  demands_[0].useful_node_count = 2;
+  EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(1, 3), Pair(2, 61)));
+  EXPECT_THAT(demands_[0].held_nodes, IsSubsetOf(get_nodes(1)));
+  demands_[0].useful_node_count = 100;
+  EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(1, 32), Pair(2, 32)));
+}
+
+TEST_F(NodeAllocatorTest, AHigherPriorityGetsAllNodesThatItCanUse) {
+  create_nodes(16, 16);
+  demands_ = {{1, "city", 1'000'000}};
+  allocate_nodes();
+  demands_.push_back({.run = 2, .group = "city", .agent_count = 1'000'000, .priority = 1});
+  EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(2, 16)));
+  // No time slice ends it.
+  demands_.push_back({3, "hall", 1000});
+  EXPECT_THAT(allocate_nodes(1h), ElementsAre(Pair(2, 16)));
+  demands_[1].useful_node_count = 9;
+  EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(1, 4), Pair(2, 10), Pair(3, 2)));
+}
+
+TEST_F(NodeAllocatorTest, RecomputationsGetAnEighthOfTheNodesAndThoseThatNoRunCanUse) {
+  create_nodes(32, 32);
+  for (RunId run = 1; run <= 6; ++run)
+    demands_.push_back({.run = run, .agent_count = 1'000'000, .priority = 9, .is_recomputation = true});
+  demands_.push_back({7, "city", 1'000'000});
+  EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(1, 2), Pair(2, 2), Pair(7, 28)));
+  EXPECT_THAT(allocate_nodes(1h), ElementsAre(Pair(1, 2), Pair(2, 2), Pair(7, 28)));
+  demands_.back().useful_node_count = 7;
+  EXPECT_THAT(allocate_nodes(), testing::AllOf(testing::Contains(Pair(6, 4)), testing::Contains(Pair(7, 8))));
+  create_nodes(3, 3);
+  EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(7, 3)));
+}
+
 TEST_F(NodeAllocatorTest, EveryAllocationUsesEachNodeOnceAndGivesEachRunTwoHosts) {
   std::mt19937 random(1);
   for (RunId round = 1; round < 3000; ++round) {
@@ -110,6 +152,9 @@ TEST_F(NodeAllocatorTest, EveryAllocationUsesEachNodeOnceAndGivesEachRunTwoHosts
       nodes_.erase(nodes_.begin() + host_count + random() % (nodes_.size() - host_count));
     if (demands_.size() > random() % 12) demands_.erase(demands_.begin() + random() % demands_.size());
     demands_.push_back({round, std::to_string(random() % 3), uint64_t{1} << random() % 22});
+    demands_.back().priority = random() % 3 / 2;
+    demands_.back().useful_node_count = random() % 2 * (2 + random() % 9);
+    demands_.back().is_recomputation = random() % 5 == 0;
     allocate_nodes(std::chrono::seconds(random() % 3));
     std::multiset<NodeId> allocated_nodes;
     for (const auto& [run, nodes] : allocator_.get_allocation()) {

@@ -26,6 +26,13 @@ TEST(ByteArchive, KeepsItsBytesWhetherOrNotAChunkMovesToAFile) {
     EXPECT_TRUE(std::ranges::equal(archive.get_bytes(ranges[index]).bytes, make_bytes(index))) << index;
 }
 
+TEST(ByteArchive, ItsChunksGrow) {
+  ByteArchive archive;
+  const Bytes bytes(256 << 10);
+  for (int index = 0; index < 64 + 128 + 4; ++index) archive.append_bytes(bytes);
+  EXPECT_EQ(archive.take_full_chunks().size(), 64 + 64 + 1);
+}
+
 TEST(ByteArchiveDeathTest, NeverReturnsChangedBytes) {
   ByteArchive archive;
   const ByteArchive::Range range = archive.append_bytes(Bytes(100, 1));

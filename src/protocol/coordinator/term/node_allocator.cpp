@@ -7,21 +7,30 @@
 namespace throng {
 namespace {
 
-/// With fewer agents per thread, a tick waits for messages and further nodes gain nothing.
+/// Until a run has measured its useful node count: with fewer agents per thread, further nodes gain nothing.
 constexpr uint64_t kMinAgentsPerThread = 5'000;
 /// About 0.5 GB of memory. A run that would have more waits, unless it is the first.
 constexpr uint64_t kMaxAgentsPerThread = 2'000'000;
 constexpr double kAgentCountChangeRatio = 1.4;
 /// A run takes nodes from others only when it has less than this fraction of its share.
 constexpr double kMinShareFraction = 0.8;
-/// A group's priority falls after this service time, and again whenever the time has grown by the factor.
+/// Beyond its useful count, a run wants one node and this fraction, so that a failure takes none from others.
+constexpr size_t kSpareNodeDivisor = 16;
+/// While other runs can use all nodes, recomputations get one pair per this many nodes, or one pair.
+constexpr size_t kNodesPerRecomputation = 16;
+/// A group's next time slice starts after this service time, and again whenever the time has grown by the
+/// factor.
 constexpr Duration kFirstTimeSlice = std::chrono::seconds(2);
 constexpr int kTimeSliceGrowth = 4;
 
 /// One admitted run, while nodes are being moved.
 struct Share {
   const RunDemand* demand = nullptr;
+  int64_t rank = 0;
   uint64_t agent_count = 0;
+  /// The nodes that its memory needs, and those that make it fastest.
+  size_t min_count = 0;
+  size_t desired_count = 0;
   size_t target_count = 0;
   size_t node_count = 0;
   /// Without zeros.
@@ -48,7 +57,8 @@ struct Share {
 /// The nodes, and the share that has each of them.
 class NodePool {
  public:
-  explicit NodePool(std::span<const PlannerNode> nodes) : nodes_(nodes), owners_(nodes.size()) {}
+  explicit NodePool(std::span<const PlannerNode> nodes)
+      : nodes_(nodes), owners_(nodes.size()), held_flags_(nodes.size()) {}
 
   Share* get_owner(size_t index) const { return owners_[index]; }
 
@@ -56,6 +66,12 @@ class NodePool {
     if (owners_[index] != nullptr) owners_[index]->remove_node(nodes_[index]);
     if (share != nullptr) share->add_node(nodes_[index]);
     owners_[index] = share;
+  }
+
+  /// As set_owner, for a node that `share` can release only by moving regions.
+  void set_holder(size_t index, Share& share) {
+    set_owner(index, &share);
+    held_flags_[index] = true;
   }
 
   void release_nodes(const Share& share) {
@@ -73,7 +89,8 @@ class NodePool {
       const size_t host_count = share.count_nodes(nodes_[index].host);
       return std::tuple(owners_[index] != nullptr, 2 * host_count > share.node_count,
                         owners_[index] != nullptr ? -owners_[index]->get_fill() : 0.0,
-                        !share.demand->preferred_nodes.contains(nodes_[index].id), host_count == 0);
+                        bool{held_flags_[index]}, !share.demand->preferred_nodes.contains(nodes_[index].id),
+                        host_count == 0);
     };
     std::optional<std::pair<decltype(get_rank(0)), size_t>> best;
     for (size_t index = 0; index < nodes_.size(); ++index) {
@@ -91,6 +108,7 @@ class NodePool {
  private:
   std::span<const PlannerNode> nodes_;
   std::vector<Share*> owners_;
+  std::vector<bool> held_flags_;
 };
 
 /// The number of disjoint pairs of nodes on different hosts.
@@ -101,13 +119,40 @@ size_t count_node_pairs(std::span<const PlannerNode> nodes) {
   return std::min(nodes.size() / 2, nodes.size() - largest_count);
 }
 
-/// Equal shares up to what each run can use; the rest goes to the runs with the most agents per node.
-void choose_targets(std::deque<Share>& shares, size_t node_count, uint64_t threads_per_node) {
+/// The nodes of `thread_count` threads that have at most `agents_per_thread` each; at least two.
+size_t count_needed_nodes(uint64_t agent_count, uint64_t agents_per_thread, uint64_t thread_count) {
+  const uint64_t agents_per_node = agents_per_thread * thread_count;
+  return std::max<size_t>(2, (agent_count + agents_per_node - 1) / agents_per_node);
+}
+
+/// How many of `shares`, which are in the order of admission, compute on `nodes` together.
+size_t count_admitted_shares(const std::deque<Share>& shares, std::span<const PlannerNode> nodes) {
+  const size_t max_count = std::min(shares.size(), std::max<size_t>(count_node_pairs(nodes), 1));
+  size_t min_count = 0;
+  size_t desired_count = 0;
+  // The desired counts of the earlier ranks, and the least counts of this one.
+  size_t reserved_count = 0;
+  size_t recomputation_count = 0;
+  for (size_t index = 0; index < max_count; ++index) {
+    const Share& share = shares[index];
+    if (index > 0 && share.rank != shares[index - 1].rank) reserved_count = desired_count;
+    min_count += share.min_count;
+    reserved_count += share.min_count;
+    desired_count += share.desired_count;
+    const bool has_quota = share.demand->is_recomputation &&
+                           recomputation_count++ < std::max<size_t>(nodes.size() / kNodesPerRecomputation, 1);
+    if (index > 0 && (has_quota ? min_count : reserved_count) > nodes.size()) return index;
+  }
+  return max_count;
+}
+
+/// Rank by rank, equal shares up to what each run can use. The rest goes to the first rank's runs with the
+/// most agents per node.
+void choose_targets(std::deque<Share>& shares, size_t node_count) {
   const auto get_rank = [&](const Share& share) {
-    const uint64_t agents_per_thread = share.agent_count / (share.target_count * threads_per_node);
-    const bool is_saturated = agents_per_thread <= kMinAgentsPerThread;
+    const bool is_saturated = share.target_count >= share.desired_count;
     const double nodes_per_agent = 1.0 * share.target_count / (share.agent_count + kMinAgentsPerThread);
-    return std::tuple(agents_per_thread <= kMaxAgentsPerThread, is_saturated,
+    return std::tuple(share.target_count >= share.min_count, is_saturated, share.rank,
                       is_saturated ? nodes_per_agent : static_cast<double>(share.target_count));
   };
   for (Share& share : shares) share.target_count = 2;
@@ -129,8 +174,14 @@ void fill_shares(std::deque<Share>& shares, NodePool& pool) {
   }
   const auto has_surplus = [](const Share& owner) { return owner.node_count > owner.target_count; };
   for (Share* const share : viable_shares) {
-    if (share->get_fill() >= kMinShareFraction) continue;
-    while (share->node_count < share->target_count && pool.take_node(*share, has_surplus)) {
+    const auto can_yield = [&](const Share& owner) {
+      return has_surplus(owner) && (owner.node_count > owner.desired_count || owner.rank > share->rank);
+    };
+    const bool is_short = share->get_fill() < kMinShareFraction;
+    while (share->node_count < std::min(share->target_count, share->desired_count) &&
+           pool.take_node(*share, can_yield)) {
+    }
+    while (is_short && share->node_count < share->target_count && pool.take_node(*share, has_surplus)) {
     }
   }
 }
@@ -162,14 +213,34 @@ std::vector<NodeAllocator::Request> NodeAllocator::list_requests(std::span<const
   for (const Request& request : requests_) previous_counts[request.run] = request.agent_count;
   std::vector<Request> requests;
   for (const RunDemand& demand : demands) {
-    Request& request = requests.emplace_back(Request{demand.run, 0, previous_counts[demand.run]});
+    Request& request =
+        requests.emplace_back(Request{demand.run, demand.is_recomputation ? 1 : -int64_t{demand.priority}, 0,
+                                      previous_counts[demand.run], demand.useful_node_count});
     for (Duration slice = kFirstTimeSlice; slice <= service_times_.at(demand.group);
          slice *= kTimeSliceGrowth)
-      ++request.priority;
+      ++request.time_slice;
     const auto [low, high] = std::minmax({request.agent_count, demand.agent_count});
     if (high > kAgentCountChangeRatio * low) request.agent_count = demand.agent_count;
   }
   return requests;
+}
+
+std::vector<size_t> NodeAllocator::order_demands(std::span<const RunDemand> demands) {
+  std::map<NodeId, std::string_view> node_hosts;
+  for (const PlannerNode& node : nodes_) node_hosts.emplace(node.id, node.host);
+  std::vector<std::tuple<int64_t, int, bool, size_t>> keys;
+  for (size_t index = 0; index < demands.size(); ++index) {
+    std::set<std::string_view> hosts;
+    std::set<NodeId>& nodes = allocation_[demands[index].run];
+    std::erase_if(nodes, [&](NodeId node) { return !node_hosts.contains(node); });
+    for (const NodeId node : nodes) hosts.insert(node_hosts.at(node));
+    // A run that has lost a host waits before one that computes.
+    keys.emplace_back(requests_[index].rank, requests_[index].time_slice, hosts.size() < 2, index);
+  }
+  std::ranges::sort(keys);
+  std::vector<size_t> order;
+  for (const auto& key : keys) order.push_back(std::get<size_t>(key));
+  return order;
 }
 
 void NodeAllocator::allocate_nodes(std::span<const RunDemand> demands) {
@@ -179,41 +250,36 @@ void NodeAllocator::allocate_nodes(std::span<const RunDemand> demands) {
     node_indices.emplace(node.id, node_indices.size());
     thread_count += node.thread_count;
   }
-  // A run that has lost a host waits before one that computes.
-  std::vector<std::tuple<int, bool, size_t>> order;
-  for (size_t index = 0; index < demands.size(); ++index) {
-    std::set<std::string_view> hosts;
-    std::set<NodeId>& nodes = allocation_[demands[index].run];
-    std::erase_if(nodes, [&](NodeId node) { return !node_indices.contains(node); });
-    for (const NodeId node : nodes) hosts.insert(nodes_[node_indices.at(node)].host);
-    order.emplace_back(requests_[index].priority, hosts.size() < 2, index);
+  const uint64_t threads_per_node = std::max<uint64_t>(thread_count / std::max<size_t>(nodes_.size(), 1), 1);
+  std::deque<Share> shares;
+  for (const size_t index : order_demands(demands)) {
+    const Request& request = requests_[index];
+    const size_t min_count = count_needed_nodes(request.agent_count, kMaxAgentsPerThread, threads_per_node);
+    const size_t useful_count = request.useful_node_count;
+    const size_t desired_count =
+        useful_count != 0 ? useful_count + 1 + useful_count / kSpareNodeDivisor
+                          : count_needed_nodes(request.agent_count, kMinAgentsPerThread, threads_per_node);
+    shares.push_back(
+        {&demands[index], request.rank, request.agent_count, min_count, std::max(min_count, desired_count)});
   }
-  std::ranges::sort(order);
+  shares.resize(count_admitted_shares(shares, nodes_));
 
   NodePool pool(nodes_);
-  std::deque<Share> shares;
-  const size_t pair_count = count_node_pairs(nodes_);
-  uint64_t agent_count = 0;
-  for (const auto& [priority, is_stopped, index] : order) {
-    agent_count += requests_[index].agent_count;
-    if (!shares.empty() && (shares.size() >= pair_count || agent_count > kMaxAgentsPerThread * thread_count))
-      break;
-    Share& share = shares.emplace_back(Share{&demands[index], requests_[index].agent_count});
-    for (const NodeId node : allocation_.at(demands[index].run))
-      pool.set_owner(node_indices.at(node), &share);
+  for (Share& share : shares) {
+    for (const NodeId node : allocation_.at(share.demand->run)) pool.set_owner(node_indices.at(node), &share);
   }
   // A move that is still pending is decided anew. Further moves on top of it could leave each of two runs
   // with only nodes that the other holds.
   for (Share& share : shares) {
     for (const NodeId node : share.demand->held_nodes) {
-      if (node_indices.contains(node)) pool.set_owner(node_indices.at(node), &share);
+      if (node_indices.contains(node)) pool.set_holder(node_indices.at(node), share);
     }
   }
   allocation_.clear();
   if (shares.empty()) return;
   allocation_[shares.front().demand->run] = {};
   if (nodes_.empty()) return;
-  choose_targets(shares, nodes_.size(), thread_count / nodes_.size());
+  choose_targets(shares, nodes_.size());
   fill_shares(shares, pool);
   // A share that found free nodes on only one host has left them to the others, which can now spare other
   // hosts.

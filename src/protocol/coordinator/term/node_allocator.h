@@ -21,6 +21,12 @@ struct RunDemand {
   std::set<NodeId> preferred_nodes;
   /// The nodes on which its uncommitted ticks depend. It releases one only with two other hosts to move to.
   std::vector<NodeId> held_nodes;
+  /// The node count with which it would be fastest; zero if that is unknown.
+  size_t useful_node_count = 0;
+  /// As in RunOptions.
+  uint32_t priority = 0;
+  /// The run has ended, and only restores lost ticks. It comes after all others, whatever its priority.
+  bool is_recomputation = false;
 };
 
 /// Divides the nodes among the runs (docs/protocol.md#concurrent-runs). Any allocation is correct, so it may
@@ -39,16 +45,21 @@ class NodeAllocator {
   /// What the allocation depends on, for one run.
   struct Request {
     RunId run = 0;
-    /// Lower values are admitted first.
-    int priority = 0;
+    /// Lower ranks get the nodes that they can use first.
+    int64_t rank = 0;
+    /// Within a rank, lower values are admitted first.
+    int time_slice = 0;
     /// Follows the run's count only in large steps.
     uint64_t agent_count = 0;
+    size_t useful_node_count = 0;
 
     bool operator==(const Request&) const = default;
   };
 
   void record_service(std::span<const RunDemand> demands, Duration elapsed);
   std::vector<Request> list_requests(std::span<const RunDemand> demands) const;
+  /// The indices of `demands` in the order of admission. Drops the nodes that have left from the allocation.
+  std::vector<size_t> order_demands(std::span<const RunDemand> demands);
   void allocate_nodes(std::span<const RunDemand> demands);
 
   /// For how long the runs of each group have had nodes, since it last had no run to compute.

@@ -309,6 +309,7 @@ RunStatus RunQueue::describe_run(const wire::RunEntry& entry) const {
   RunArchive& archive = *archives_.at(status.run);
   status.labels = {archive.get_spec().name(), archive.get_spec().owner()};
   status.submit_unix_time_us = archive.get_spec().submit_unix_time_us();
+  status.priority = archive.get_spec().priority();
   if (!archive.is_loaded()) {
     status.set_wait(archive.get_loading_step());
     status.is_recovering = status.state == RunState::kRunning && entry.watermark_tick_count() > 0;

@@ -45,11 +45,13 @@ void RunScheduler::schedule_runs(std::span<RunArchive* const> archives) {
     ScheduledRun& scheduled = runs_.at(run);
     if (is_new) {
       scheduled.demand.group = make_group_key(*archive);
+      scheduled.demand.priority = archive->get_spec().priority();
       update_demand(*archive, scheduled.demand);
     }
     if (const GenerationController* const controller = scheduled.get_controller();
         controller != nullptr && controller->has_committed_tick())
       scheduled.demand.agent_count = controller->get_agent_count();
+    scheduled.demand.is_recomputation = get_run_state(archive->get_entry()) > RunState::kRunning;
     if (scheduled.driver ? !scheduled.driver->needs_nodes() : awaits_registrations(*archive)) continue;
     demands.push_back(scheduled.demand);
     if (GenerationController* const controller = scheduled.get_controller())

@@ -105,6 +105,7 @@ wire::RunSpec make_spec(const RunRequest& request, const Address& world_source, 
   spec.set_merge_threshold(request.options.merge_threshold);
   spec.set_initial_node_count(request.options.initial_node_count);
   spec.set_min_node_count(request.options.min_node_count);
+  spec.set_priority(request.options.priority);
   spec.set_changes_epoch_every_tick(request.options.changes_epoch_every_tick);
   spec.set_retained_tick_count(request.options.retained_tick_count);
   spec.set_round_ticks(request.options.round_ticks);
