@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -94,7 +95,7 @@ class Environment {
   virtual ReadActivity get_read_activity() = 0;
 };
 
-/// The key of the lease and the run list.
+/// The key of the lease, and the prefix of the run list's keys.
 inline constexpr const char* kStateKey = "state";
 
 /// A linearizable key-value store (etcd). Keys are short text, and values are binary and not empty. Every
@@ -110,12 +111,16 @@ class MetadataStore {
   };
   /// Absent when the key does not exist.
   using Value = std::optional<std::string>;
+  using Values = std::map<std::string, std::string>;
+  using Writes = std::map<std::string, Value>;
 
   virtual ~MetadataStore() = default;
   virtual void get_value(const std::string& key, std::function<void(Outcome, Value)> callback) = 0;
-  /// Sets or deletes `key` if its value equals `expected`.
+  /// The keys that start with `prefix`, at one revision.
+  virtual void get_values(const std::string& prefix, std::function<void(Outcome, Values)> callback) = 0;
+  /// If the value of `key` equals `expected`, sets or deletes it and the keys of `other_writes`, atomically.
   virtual void compare_and_swap(const std::string& key, const Value& expected, const Value& desired,
-                                std::function<void(Outcome)> callback) = 0;
+                                const Writes& other_writes, std::function<void(Outcome)> callback) = 0;
 };
 
 /// The events that the transport delivers to a node or a coordinator.

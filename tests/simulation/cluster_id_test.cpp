@@ -231,9 +231,7 @@ SIMULATION_TEST(SecondStoreTest, ItsProposedIdYieldsToTheIdThatTheNodesHaveTaken
   cluster.run_for(5s);
   const uint64_t cluster_id = read_cluster_state(cluster).cluster_id();
   ASSERT_NE(cluster_id, 0);
-  ASSERT_EQ(parse_message<wire::ClusterState>(
-                view_as_bytes(cluster.get_system().second_metadata.at(second.address).at("state")))
-                .leader_address(),
+  ASSERT_EQ(decode_cluster_state(cluster.get_system().second_metadata.at(second.address)).leader_address(),
             second.address);
   cluster.stop_server(first);
   cluster.stop_second_store(second, true);

@@ -6,7 +6,7 @@
 namespace throng {
 
 inline wire::ClusterState read_cluster_state(TestCluster& cluster) {
-  return parse_message<wire::ClusterState>(view_as_bytes(cluster.get_system().metadata.at("state")));
+  return decode_cluster_state(cluster.get_system().metadata);
 }
 
 /// A copy of the metadata store, with `edit` applied to its state.
@@ -15,7 +15,7 @@ inline std::map<std::string, std::string> edit_metadata(
   auto metadata = cluster.get_system().metadata;
   auto state = read_cluster_state(cluster);
   edit(state);
-  metadata["state"] = state.SerializeAsString();
+  replace_cluster_state(metadata, state);
   return metadata;
 }
 

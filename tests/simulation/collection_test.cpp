@@ -139,9 +139,9 @@ SIMULATION_TEST(CollectionTest, ADrainInProgressWaitsWhileRecordsAreKeptForAFork
   OrphanCluster cluster;
   convert_to_second_release(cluster);
   auto metadata = cluster.metadata_before_fork;
-  auto state = parse_message<wire::ClusterState>(view_as_bytes(metadata.at("state")));
+  auto state = decode_cluster_state(metadata);
   state.add_draining_nodes(0);
-  metadata["state"] = state.SerializeAsString();
+  replace_cluster_state(metadata, state);
   // The disks are the same if all nodes with files of the fork are down.
   std::ranges::for_each(cluster.get_nodes(), remove_fork_directory);
   restore_metadata(cluster, metadata);

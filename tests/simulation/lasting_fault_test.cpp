@@ -179,7 +179,7 @@ SIMULATION_TEST(LastingFaultTest, ARunOfAnotherModelVersionDoesNotPreventATakeov
   cluster.run_for(1s);
   wire::ClusterState state = read_cluster_state(cluster);
   state.mutable_runs(0)->set_model_version(state.runs(0).model_version() + 1);
-  cluster.get_system().metadata["state"] = state.SerializeAsString();
+  replace_cluster_state(cluster.get_system().metadata, state);
   for (Server& coordinator : cluster.get_coordinators()) cluster.start_server(coordinator);
   cluster.run_for(5s);
   const uint64_t term = read_cluster_state(cluster).term();

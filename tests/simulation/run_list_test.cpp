@@ -152,7 +152,7 @@ SIMULATION_TEST(RunListTest, AnIdStaysDeletedAfterItsEntryIsDropped) {
     cluster.delete_run(run);
   }
   restart_cluster(cluster, [] {});
-  EXPECT_LT(cluster.get_system().metadata.at("state").size(), 4000);
+  EXPECT_LT(decode_cluster_state(cluster.get_system().metadata).ByteSizeLong(), 4000);
   EXPECT_FALSE(cluster.has_files(kRun));
   TestCluster::upload_world(*cluster.find_leader(), *reference);
   EXPECT_THAT(cluster.submit_request(make_short_run(0, 7)->make_request(kRun, cluster.options)),
@@ -196,6 +196,38 @@ SIMULATION_TEST(RunListTest, ThinningSparesTheTicksOfAQueuedFork) {
   EXPECT_EQ(cluster.finish_run(2).counters.recovery_count, 0);
 }
 
+SIMULATION_TEST(RunListTest, NeitherARenewalNorACommitWritesTheOtherRuns) {
+  TestCluster cluster({3, 3, 1});
+  cluster.options.ticks_per_second = 5;
+  cluster.start_run();
+  const auto measure_written_bytes = [&] {
+    cluster.get_system().metadata_write_bytes = 0;
+    cluster.run_for(2s);
+    return cluster.get_system().metadata_write_bytes;
+  };
+  const uint64_t byte_count = measure_written_bytes();
+  const auto reference = make_short_run(0);
+  cluster.options.min_node_count = 4;
+  for (RunId run = 2; run < 30; ++run) submit_and_wait(cluster, *reference, run);
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.find_run_status(kRun)->state, RunState::kRunning);
+  EXPECT_LT(measure_written_bytes(), byte_count * 3 / 2);
+}
+
+SIMULATION_TEST(RunListTest, ARunWhoseKeyWasDeletedAsDamagedIsListedAgainInOrder) {
+  TestCluster cluster({3, 3, 2});
+  const auto reference = make_short_run(0);
+  for (const RunId run : {7, 6, 5}) submit_and_wait(cluster, *reference, run);
+  for (const RunId run : {7, 6, 5}) cluster.finish_run(run);
+  cluster.forget_run(6);
+  restart_cluster(cluster,
+                  [&] { ASSERT_EQ(cluster.get_system().metadata.erase("state/runs/0000000000000006"), 1); });
+  restart_cluster(cluster, [] {});
+  std::vector<RunId> runs;
+  for (const RunStatus& status : cluster.get_status().runs) runs.push_back(status.run);
+  EXPECT_THAT(runs, testing::ElementsAre(7, 6, 5));
+}
+
 SIMULATION_TEST(RunListTest, TheStateDoesNotGrowWithTheAncestorsOfAFork) {
   TestCluster cluster({3, 3, 1});
   const auto reference = make_short_run(0);
@@ -208,9 +240,9 @@ SIMULATION_TEST(RunListTest, TheStateDoesNotGrowWithTheAncestorsOfAFork) {
     ASSERT_TRUE(cluster.run_until_answered(run));
     cluster.run_until_committed(run, 1);
     cluster.delete_run(run - 1);
-    if (run == kLastRun / 2) state_size = cluster.get_system().metadata.at("state").size();
+    if (run == kLastRun / 2) state_size = decode_cluster_state(cluster.get_system().metadata).ByteSizeLong();
   }
-  EXPECT_LT(cluster.get_system().metadata.at("state").size(), state_size + 200);
+  EXPECT_LT(decode_cluster_state(cluster.get_system().metadata).ByteSizeLong(), state_size + 200);
   restart_cluster(cluster, [] {});
   cluster.finish_run(kLastRun);
   EXPECT_TRUE(cluster.has_files(kRun));

@@ -111,9 +111,7 @@ class StoppedCluster : public TestCluster {
     start_server(get_coordinators()[0]);
   }
 
-  wire::RunEntry read_entry() {
-    return parse_message<wire::ClusterState>(view_as_bytes(get_system().metadata.at("state"))).runs(0);
-  }
+  wire::RunEntry read_entry() { return decode_cluster_state(get_system().metadata).runs(0); }
 
   void start_empty_nodes() {
     for (const char* const host : {"host-7", "host-8"}) add_node(host);

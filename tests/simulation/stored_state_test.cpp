@@ -101,7 +101,7 @@ SIMULATION_TEST(StoredStateTest, ASuccessorAcknowledgesNoRunDuringThePreviousLea
 }
 
 wire::RunEntry read_stored_entry(TestCluster& cluster) {
-  return parse_message<wire::ClusterState>(view_as_bytes(cluster.get_system().metadata.at("state"))).runs(0);
+  return decode_cluster_state(cluster.get_system().metadata).runs(0);
 }
 
 SIMULATION_TEST(StoredStateTest, ACancelledRunGainsNoTicksAfterItsCountWasFinal) {

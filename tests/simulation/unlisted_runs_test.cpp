@@ -17,8 +17,7 @@ void submit_refused_request(TestCluster& cluster, const RunRequest& request) {
   cluster.find_leader()->get_coordinator().submit_run(
       request, [answer](const std::exception_ptr& error, RunId) { *answer = error; });
   cluster.run_until("the leader refuses", [&] { return *answer != nullptr; });
-  const auto state =
-      parse_message<wire::ClusterState>(view_as_bytes(cluster.get_system().metadata.at("state")));
+  const auto state = decode_cluster_state(cluster.get_system().metadata);
   for (const wire::RunEntry& entry : state.runs()) EXPECT_NE(entry.lineage(0), request.run);
   std::rethrow_exception(*answer);
 }

@@ -117,7 +117,7 @@ std::optional<MetadataStore::Value> EtcdClient::read_value(const std::string& ke
   for (size_t attempt = 0; attempt < urls_.size(); ++attempt) {
     const std::optional<MemberResponse> response = call_member("kv/txn", make_read_request(key), deadline);
     if (!response) break;
-    const auto [value, integrity, revision] = parse_read_response(key, response->body);
+    const auto [value, integrity, revision] = EtcdValue(parse_values(response->body)[key]);
     if (integrity == EtcdValue::Integrity::kVerified) return std::make_optional(value);
     if (integrity == EtcdValue::Integrity::kDamaged) {
       record_failure(response->member_index, fmt::format("its value of '{}' fails its checksum", key));
@@ -139,6 +139,22 @@ std::optional<MetadataStore::Value> EtcdClient::read_value(const std::string& ke
   return std::nullopt;
 }
 
+std::optional<MetadataStore::Values> EtcdClient::read_values(const std::string& prefix,
+                                                             Clock::time_point deadline) {
+  const std::optional<json> response = call_method("kv/txn", make_read_request(prefix, true), deadline);
+  if (!response) return std::nullopt;
+  MetadataStore::Values values;
+  for (auto& [key, stored] : parse_values(*response)) {
+    if (stored.integrity != EtcdValue::Integrity::kVerified) {
+      const std::optional<MetadataStore::Value> value = read_value(key, deadline);
+      if (!value) return std::nullopt;
+      stored.value = *value;
+    }
+    if (stored.value) values[key] = std::move(*stored.value);
+  }
+  return values;
+}
+
 bool EtcdClient::confirm_value(const std::string& key, const MetadataStore::Value& value, size_t source_index,
                                Clock::time_point deadline) {
   bool has_other_member = false;
@@ -152,7 +168,7 @@ bool EtcdClient::confirm_value(const std::string& key, const MetadataStore::Valu
     set_http_timeout(*client, timeout);
     const Answer answer = post_request(*client, "kv/txn", make_read_request(key));
     if (const json body = json::parse(answer.body, nullptr, false); body.contains("header")) {
-      const EtcdValue other = parse_read_response(key, body);
+      const EtcdValue other = parse_values(body)[key];
       if (other.value == value && other.integrity != EtcdValue::Integrity::kDamaged) {
         confirming_index_ = index;
         return true;
@@ -266,9 +282,16 @@ void EtcdMetadataStore::start_read(const std::string& key, std::function<void(Ou
              });
 }
 
+void EtcdMetadataStore::get_values(const std::string& prefix, std::function<void(Outcome, Values)> callback) {
+  start_call([this, prefix](Clock::time_point deadline) { return client_.read_values(prefix, deadline); },
+             [callback = std::move(callback)](const std::optional<Values>& values) {
+               callback(values ? Outcome::kSucceeded : Outcome::kUnavailable, values.value_or(Values()));
+             });
+}
+
 void EtcdMetadataStore::compare_and_swap(const std::string& key, const Value& expected, const Value& desired,
-                                         std::function<void(Outcome)> callback) {
-  start_call([this, request = make_swap_request(key, expected, desired)](
+                                         const Writes& other_writes, std::function<void(Outcome)> callback) {
+  start_call([this, request = make_swap_request(key, expected, desired, other_writes)](
                  Clock::time_point deadline) { return client_.call_method("kv/txn", request, deadline); },
              [callback = std::move(callback)](const std::optional<json>& response) {
                if (!response) return callback(Outcome::kUnavailable);

@@ -28,6 +28,10 @@ class EtcdClient {
   /// accepts connections. Empty without such a value.
   std::optional<MetadataStore::Value> read_value(const std::string& key, Clock::time_point deadline);
 
+  /// The keys that start with `prefix`. Those that do not verify are read again by read_value, so they may be
+  /// of a later revision.
+  std::optional<MetadataStore::Values> read_values(const std::string& prefix, Clock::time_point deadline);
+
   /// The revision of a linearizable read; empty unless that succeeds within half a second.
   std::optional<int64_t> read_revision();
 
@@ -76,8 +80,9 @@ class EtcdMetadataStore final : public MetadataStore {
   EtcdMetadataStore(asio::io_context& loop, EtcdClient& client);
 
   void get_value(const std::string& key, std::function<void(Outcome, Value)> callback) override;
+  void get_values(const std::string& prefix, std::function<void(Outcome, Values)> callback) override;
   void compare_and_swap(const std::string& key, const Value& expected, const Value& desired,
-                        std::function<void(Outcome)> callback) override;
+                        const Writes& other_writes, std::function<void(Outcome)> callback) override;
 
  private:
   /// Runs `call` with a deadline on another thread, and passes its optional result to `callback`.

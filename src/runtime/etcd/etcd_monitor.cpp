@@ -30,7 +30,13 @@ constexpr Clock::duration kMaxCheckInterval = std::chrono::seconds(15);
 /// Bounds the share of the time in which a large store is being compared.
 constexpr int kIntervalPerCheckDuration = 10;
 
-/// Whether two members have the same values, each page at one revision; absent if a request fails.
+bool may_be_damaged(EtcdClient& member, const std::string& key) {
+  const auto response = member.call_method("kv/txn", make_read_request(key), Clock::now() + kScanTimeout);
+  return !response || parse_values(*response)[key].integrity == EtcdValue::Integrity::kDamaged;
+}
+
+/// Whether two members have the same values, each page at one revision. Absent if a request fails, or if they
+/// differ in a value that is damaged on `second` and not on `first`.
 std::optional<bool> compare_members(EtcdClient& first, EtcdClient& second) {
   nlohmann::json request = make_scan_request();
   request["limit"] = kPageKeyCount;
@@ -46,8 +52,11 @@ std::optional<bool> compare_members(EtcdClient& first, EtcdClient& second) {
     const auto first_page = first.call_method("kv/range", request, Clock::now() + kScanTimeout);
     if (!first_page) break;
     const bool has_more = first_page->value("more", false);
-    if (!are_scans_equal(*first_page, *second_page) || has_more != second_page->value("more", false))
+    if (const std::optional<std::string> key = find_different_key(*first_page, *second_page)) {
+      if (may_be_damaged(second, *key) && !may_be_damaged(first, *key)) break;
       return false;
+    }
+    if (has_more != second_page->value("more", false)) return false;
     if (!has_more) return true;
     request = make_next_page_request(request, *first_page);
     earlier_revision = later_revision;

@@ -4,6 +4,7 @@
 
 #include "runtime/etcd/etcd_address.h"
 #include "runtime/etcd/etcd_data.h"
+#include "runtime/etcd/etcd_values.h"
 
 namespace throng {
 namespace {
@@ -13,6 +14,8 @@ using nlohmann::json;
 constexpr auto kPeerProbeTimeout = std::chrono::milliseconds(500);
 constexpr auto kElectionTimeout = std::chrono::seconds(5);
 constexpr auto kMembershipTimeout = std::chrono::seconds(3);
+/// The longest that the join of one member delays that of another.
+constexpr auto kJoinTurnTimeout = std::chrono::seconds(20);
 
 std::optional<EtcdMemberView> request_view(const EtcdMemberConfig& config, const std::string& peer_url) {
   const auto client = make_http_client(get_peer_http_url(config, peer_url), config.credentials);
@@ -122,6 +125,8 @@ std::optional<InitialCluster> EtcdPeers::replace_member(const EtcdMemberView& me
   verify_own_url(config_);
   if (old_id && !call_method(member, "cluster/member/remove", {{"ID", *old_id}})) return std::nullopt;
   move_etcd_data_aside(config_.data_directory);
+  if (!wait_until([&] { return claim_addition(member); }, kJoinTurnTimeout))
+    spdlog::warn("another etcd member has not completed its join; member {} joins beside it", config_.index);
   set_etcd_join_pending(config_.data_directory, true);
   const std::string own_url = get_advertised_urls(config_, config_.index).peer;
   const auto added = call_method(member, "cluster/member/add", {{"peerURLs", json::array({own_url})}});
@@ -136,6 +141,22 @@ std::optional<InitialCluster> EtcdPeers::replace_member(const EtcdMemberView& me
                   kMembershipTimeout))
     spdlog::warn("a running etcd member does not list the new ID of member {} yet", config_.index);
   return make_initial_cluster(added->at("members"));
+}
+
+bool EtcdPeers::claim_addition(const EtcdMemberView& member) {
+  const std::optional<json> list = call_method(member, "cluster/member/list");
+  const auto has_started = [](const json& entry) { return entry.contains("name"); };
+  if (!list || !std::ranges::all_of(list->at("members"), has_started)) return false;
+  // The addition changes the members, so the claim needs no release.
+  std::string key = "join";
+  for (const json& entry : list->at("members")) key += "-" + entry.at("ID").get<std::string>();
+  const std::optional<json> lease = call_method(member, "lease/grant", {{"TTL", kJoinTurnTimeout.count()}});
+  if (!lease) return false;
+  json request = make_swap_request(key, std::nullopt, std::to_string(config_.index));
+  for (json& operation : request.at("success")) operation["request_put"]["lease"] = lease->at("ID");
+  call_method(member, "kv/txn", request);
+  const auto holder = get_client(member.index).read_value(key, Clock::now() + kMembershipTimeout);
+  return holder && *holder == std::to_string(config_.index);
 }
 
 std::optional<json> EtcdPeers::call_method(const EtcdMemberView& member, const std::string& method,

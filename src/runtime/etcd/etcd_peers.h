@@ -55,6 +55,9 @@ class EtcdPeers {
   std::optional<InitialCluster> replace_member(const EtcdMemberView& member);
 
  private:
+  /// Whether it is this member's turn to be added. An addition raises the quorum before the new member runs,
+  /// so it waits until the earlier ones have started.
+  bool claim_addition(const EtcdMemberView& member);
   std::optional<nlohmann::json> call_method(const EtcdMemberView& member, const std::string& method,
                                             const nlohmann::json& request = nlohmann::json::object());
   /// The index in --members of an entry of etcd's member list.

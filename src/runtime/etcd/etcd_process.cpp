@@ -96,9 +96,11 @@ CommandLine make_etcd_command(const EtcdMemberConfig& config, const InitialClust
                          // This check refuses to add a member while any other is down. verify_own_url proves
                          // more: that the member to be removed is not running.
                          "--strict-reconfig-check=false",
-                         // Each commit rewrites the run list, and nothing reads its earlier revisions.
+                         // The first write after an upgrade has a value and a checksum for each run.
+                         "--max-txn-ops=8192",
+                         // Each commit is a write, and nothing reads earlier revisions.
                          "--auto-compaction-retention=10s",
-                         // etcd keeps the log since its last snapshot, and an entry has the run list twice.
+                         // etcd keeps the log since its last snapshot.
                          "--snapshot-count=100", "--max-wals=1", "--logger=zap", "--log-level=error"};
   if (cluster.token) command.push_back("--initial-cluster-token=" + *cluster.token);
   if (!get_etcd_socket_directory(config))

@@ -52,7 +52,11 @@ EtcdValues read_earlier_release_values(const EtcdMemberConfig& config) {
     throw Error("etcd did not start from {}; if its data is damaged, move that directory away and repeat",
                 (config.data_directory / "member").string());
   }
-  return list_intact_values(*scan);
+  EtcdValues values;
+  for (const auto& [key, stored] : parse_values(*scan)) {
+    if (stored.value && stored.integrity != EtcdValue::Integrity::kDamaged) values[key] = *stored.value;
+  }
+  return values;
 }
 
 }  // namespace

@@ -83,9 +83,18 @@ json make_put(const std::string& full_key, const std::string& value) {
 }
 
 /// A transaction that applies the operation `name` to the value and the checksum of `key`.
-json make_transaction(const char* name, const std::string& key) {
-  return {{"success", json::array({make_operation(name, kValuePrefix + key),
-                                   make_operation(name, kChecksumPrefix + key)})}};
+json make_transaction(const char* name, const std::string& key, bool is_prefix = false) {
+  json operations;
+  for (std::string full_key : {kValuePrefix + key, kChecksumPrefix + key}) {
+    operations.push_back(make_operation(name, full_key));
+    ++full_key.back();
+    if (is_prefix) operations.back()[name]["range_end"] = encode_base64(full_key);
+  }
+  return {{"success", operations}};
+}
+
+std::string remove_key_prefix(const std::string& full_key) {
+  return full_key.substr(full_key.find('/') + 1);
 }
 
 }  // namespace
@@ -94,23 +103,34 @@ std::string encode_etcd_key(const std::string& key) {
   return encode_base64(kValuePrefix + key);
 }
 
-json make_read_request(const std::string& key) {
-  return make_transaction("request_range", key);
+json make_read_request(const std::string& key, bool is_prefix) {
+  return make_transaction("request_range", key, is_prefix);
 }
 
-EtcdValue parse_read_response(const std::string& key, const json& response) {
-  StoredKeys keys;
+std::map<std::string, EtcdValue> parse_values(const json& response) {
+  StoredKeys keys = parse_range(response);
   for (const json& result : response.value("responses", json::array()))
     keys.merge(parse_range(result.value("response_range", json::object())));
-  return verify_value(keys, key);
+  std::map<std::string, EtcdValue> values;
+  for (const auto& [full_key, stored] : keys) {
+    if (const std::string key = remove_key_prefix(full_key); !values.contains(key))
+      values[key] = verify_value(keys, key);
+  }
+  return values;
 }
 
 json make_swap_request(const std::string& key, const std::optional<std::string>& expected,
-                       const std::optional<std::string>& desired) {
-  json request =
-      desired ? make_checksum_request(key, *desired) : make_transaction("request_delete_range", key);
-  if (desired) request["success"].push_back(make_put(kValuePrefix + key, *desired));
-  request["compare"] = json::array({make_comparison(kValuePrefix + key, expected)});
+                       const std::optional<std::string>& desired,
+                       std::map<std::string, std::optional<std::string>> other_writes) {
+  json request = {{"compare", json::array({make_comparison(kValuePrefix + key, expected)})}};
+  other_writes[key] = desired;
+  for (const auto& [name, value] : other_writes) {
+    const json operations =
+        value ? json::array({make_put(kValuePrefix + name, *value),
+                             make_put(kChecksumPrefix + name, format_checksum(name, *value))})
+              : make_transaction("request_delete_range", name).at("success");
+    for (const json& operation : operations) request["success"].push_back(operation);
+  }
   // A member with a damaged key has only its checksum.
   if (!expected) request["compare"].push_back(make_comparison(kChecksumPrefix + key, std::nullopt));
   return request;
@@ -140,19 +160,13 @@ json make_next_page_request(json request, const json& response) {
   return request;
 }
 
-std::map<std::string, std::string> list_intact_values(const json& response) {
-  const StoredKeys keys = parse_range(response);
-  std::map<std::string, std::string> values;
-  for (const auto& [full_key, stored] : keys) {
-    if (!full_key.starts_with(kValuePrefix)) continue;
-    const std::string key = full_key.substr(std::strlen(kValuePrefix));
-    if (verify_value(keys, key).integrity != Integrity::kDamaged) values[key] = stored.value;
-  }
-  return values;
-}
-
-bool are_scans_equal(const json& first, const json& second) {
-  return parse_range(first) == parse_range(second);
+std::optional<std::string> find_different_key(const json& first, const json& second) {
+  const StoredKeys first_keys = parse_range(first);
+  const StoredKeys second_keys = parse_range(second);
+  const auto [first_key, second_key] = std::ranges::mismatch(first_keys, second_keys);
+  if (first_key != first_keys.end()) return remove_key_prefix(first_key->first);
+  if (second_key != second_keys.end()) return remove_key_prefix(second_key->first);
+  return std::nullopt;
 }
 
 int64_t get_etcd_revision(const json& response) {

@@ -27,13 +27,15 @@ struct EtcdValue {
 /// As a request names it.
 std::string encode_etcd_key(const std::string& key);
 
-/// For kv/txn: a linearizable read, and the result in its response.
-nlohmann::json make_read_request(const std::string& key);
-EtcdValue parse_read_response(const std::string& key, const nlohmann::json& response);
+/// For kv/txn: a linearizable read of `key`, or of all keys that start with it.
+nlohmann::json make_read_request(const std::string& key, bool is_prefix = false);
+/// The keys in the response to that, or to a scan, that have a value or a checksum.
+std::map<std::string, EtcdValue> parse_values(const nlohmann::json& response);
 
 /// For kv/txn: as MetadataStore::compare_and_swap.
 nlohmann::json make_swap_request(const std::string& key, const std::optional<std::string>& expected,
-                                 const std::optional<std::string>& desired);
+                                 const std::optional<std::string>& desired,
+                                 std::map<std::string, std::optional<std::string>> other_writes = {});
 
 /// For kv/txn: adds the checksum if `key` has `value`.
 nlohmann::json make_checksum_request(const std::string& key, const std::string& value);
@@ -46,11 +48,8 @@ nlohmann::json make_scan_request();
 /// The range `request` for the keys after those of its `response`, which has "more".
 nlohmann::json make_next_page_request(nlohmann::json request, const nlohmann::json& response);
 
-/// The values in the response to a scan that are not damaged, by key.
-std::map<std::string, std::string> list_intact_values(const nlohmann::json& response);
-
-/// Whether the responses to two scans have the same keys and values.
-bool are_scans_equal(const nlohmann::json& first, const nlohmann::json& second);
+/// The first key that the responses to two scans do not both have with the same value, without its prefix.
+std::optional<std::string> find_different_key(const nlohmann::json& first, const nlohmann::json& second);
 
 /// The revision of the member's database when it made `response`.
 int64_t get_etcd_revision(const nlohmann::json& response);

@@ -18,8 +18,12 @@ class CountStoringMetadataStore final : public MetadataStore {
     store_.get_value(key, std::move(callback));
   }
 
+  void get_values(const std::string& prefix, std::function<void(Outcome, Values)> callback) override {
+    store_.get_values(prefix, std::move(callback));
+  }
+
   void compare_and_swap(const std::string& key, const Value& expected, const Value& desired,
-                        std::function<void(Outcome)> callback) override;
+                        const Writes& other_writes, std::function<void(Outcome)> callback) override;
 
  private:
   MetadataStore& store_;

@@ -45,9 +45,9 @@ void convert_to_earlier_release(SimulatedCluster& cluster, EarlierRelease releas
 
 void convert_to_earlier_release(std::map<std::string, std::string>& metadata) {
   if (!metadata.contains("state")) return;
-  auto state = parse_message<wire::ClusterState>(view_as_bytes(metadata.at("state")));
+  auto state = decode_cluster_state(metadata);
   for (wire::RunEntry& entry : *state.mutable_runs()) entry.clear_are_forks_referenced();
-  metadata["state"] = state.SerializeAsString();
+  replace_cluster_state(metadata, state);
 }
 
 }  // namespace throng

@@ -131,9 +131,13 @@ Tick SimulatedCluster::destroy_nodes(RunId run, const std::vector<NodeId>& nodes
   Tick rollback = 0;
   std::set<std::pair<Tick, Tick>> rollbacks;
   restart_tick_ = kNoTick;
+  std::set<uint64_t> other_generations;
   system_.send_listener = [&](const Address&, const Address&, const Message& message) {
     const Tick tick_count = checker_.get_committed_tick_count(run);
-    if (!parse_message<wire::Envelope>(message.envelope).has_start_generation() ||
+    const auto envelope = parse_message<wire::Envelope>(message.envelope);
+    if (envelope.has_prepare() && envelope.prepare().lineage(0) != run)
+      other_generations.insert(envelope.prepare().generation());
+    if (!envelope.has_start_generation() || other_generations.contains(envelope.start_generation()) ||
         tick_count == checker_.get_reference(run).get_tick_count())
       return;
     const auto start = parse_message<wire::Start>(*message.payload);
@@ -208,7 +212,7 @@ void SimulatedCluster::set_foreign_node_running(const Server& node, bool is_runn
 void SimulatedCluster::check_metadata() {
   const auto check_state = [this](const std::map<std::string, std::string>& metadata) {
     if (!metadata.contains("state")) return;
-    const auto state = parse_message<wire::ClusterState>(view_as_bytes(metadata.at("state")));
+    const auto state = decode_cluster_state(metadata);
     if (&metadata == &system_.metadata) leader_address_ = state.leader_address();
     for (const wire::RunEntry& entry : state.runs())
       checker_.check_watermark(entry.lineage(0), entry.watermark_tick_count());
@@ -351,6 +355,10 @@ void SimulatedCluster::poll_coordinators() {
   system_.events.schedule_event(kClientPollInterval, [this] { poll_coordinators(); });
   for (const auto& [run, request] : std::map(requests_)) {
     for (Server& coordinator : coordinators_) observe_run(coordinator, run);
+    // The nodes that an unconfirmed leader awaits may be destroyed.
+    if (confirmed_submissions_.contains(run) && has_damaged_disks && has_lost_metadata() &&
+        !get_status().awaited_nodes.empty() && !find_run_status(run))
+      confirmed_submissions_.erase(run);
     if (confirmed_submissions_.contains(run) && get_status().is_confirmed && !find_run_status(run)) {
       // The nodes restore what the store has lost, once the leader has noticed the loss.
       const bool may_be_lost =

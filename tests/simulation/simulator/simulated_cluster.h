@@ -4,6 +4,7 @@
 
 #include "simulation/simulator/promise_checker.h"
 #include "simulation/simulator/simulated_process.h"
+#include "simulation/simulator/stored_state.h"
 
 namespace throng {
 

@@ -1,5 +1,7 @@
 #include "simulation/simulator/simulated_process.h"
 
+#include "simulation/simulator/stored_state.h"
+
 namespace throng {
 namespace {
 
@@ -281,16 +283,31 @@ void SimulatedProcess::get_value(const std::string& key, std::function<void(Outc
       });
 }
 
+void SimulatedProcess::get_values(const std::string& prefix, std::function<void(Outcome, Values)> callback) {
+  const auto values = std::make_shared<Values>();
+  call_metadata_store(
+      prefix, [this, prefix, values] { *values = select_values(get_metadata(), prefix); },
+      [values, callback = std::move(callback)](bool has_result) {
+        callback(has_result ? Outcome::kSucceeded : Outcome::kUnavailable, has_result ? *values : Values());
+      });
+}
+
 void SimulatedProcess::compare_and_swap(const std::string& key, const Value& expected, const Value& desired,
-                                        std::function<void(Outcome)> callback) {
+                                        const Writes& other_writes, std::function<void(Outcome)> callback) {
+  Writes writes = other_writes;
+  writes[key] = desired;
+  system_.metadata_write_bytes += expected.value_or("").size();
+  for (const auto& [name, value] : writes) system_.metadata_write_bytes += value.value_or("").size();
   const auto outcome = std::make_shared<Outcome>(Outcome::kConflict);
   call_metadata_store(
       key,
-      [this, key, expected, desired, outcome] {
+      [this, key, expected, writes = std::move(writes), outcome] {
         if ((get_metadata().contains(key) ? Value(get_metadata().at(key)) : std::nullopt) != expected) return;
         *outcome = Outcome::kSucceeded;
-        get_metadata().erase(key);
-        if (desired) get_metadata()[key] = *desired;
+        for (const auto& [name, value] : writes) {
+          get_metadata().erase(name);
+          if (value) get_metadata()[name] = *value;
+        }
         if (system_.metadata_listener) system_.metadata_listener();
       },
       [outcome, callback = std::move(callback)](bool has_result) {

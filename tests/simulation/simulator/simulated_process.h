@@ -61,6 +61,8 @@ struct SimulatedSystem {
   std::function<void(const Address& from, const Address& to, const Message&)> send_listener;
   /// The same, for statistics.
   std::function<void(const Address& from, const Message&)> traffic_listener;
+  /// The values of all compare-and-swaps, which etcd keeps in its log.
+  uint64_t metadata_write_bytes = 0;
   /// Called after each successful compare-and-swap.
   std::function<void()> metadata_listener;
   /// The process whose code is running.
@@ -92,8 +94,9 @@ class SimulatedProcess final : public Environment,
   FileSystem& get_file_system() override { return disk_; }
   ReadActivity get_read_activity() override;
   void get_value(const std::string& key, std::function<void(Outcome, Value)> callback) override;
+  void get_values(const std::string& prefix, std::function<void(Outcome, Values)> callback) override;
   void compare_and_swap(const std::string& key, const Value& expected, const Value& desired,
-                        std::function<void(Outcome)> callback) override;
+                        const Writes& other_writes, std::function<void(Outcome)> callback) override;
 
   const Address& get_address() const { return address_; }
   bool is_paused() const { return pause_count_ > 0; }

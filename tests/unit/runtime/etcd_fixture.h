@@ -189,12 +189,25 @@ class EtcdTest : public testing::Test {
     return result;
   }
 
-  Outcome swap_value(const Value& expected, const Value& desired) {
+  Outcome swap_value(const Value& expected, const Value& desired,
+                     const MetadataStore::Writes& other_writes = {}) {
     Outcome result = Outcome::kUnavailable;
     complete_call(urls_, result, kTimeout, [&](MetadataStore& store) {
-      store.compare_and_swap("key", expected, desired, [&](Outcome outcome) { result = outcome; });
+      store.compare_and_swap("key", expected, desired, other_writes,
+                             [&](Outcome outcome) { result = outcome; });
     });
     return result;
+  }
+
+  MetadataStore::Values get_values(const std::string& prefix) {
+    std::pair<Outcome, MetadataStore::Values> result;
+    complete_call(urls_, result.first, kTimeout, [&](MetadataStore& store) {
+      store.get_values(prefix, [&](Outcome outcome, MetadataStore::Values values) {
+        result = {outcome, std::move(values)};
+      });
+    });
+    EXPECT_EQ(result.first, Outcome::kSucceeded);
+    return result.second;
   }
 
   /// A repeated write conflicts with its own first attempt.

@@ -64,6 +64,22 @@ TEST_F(EtcdTest, ValueThatIsDamagedOnAllRunningMembersIsDeleted) {
   EXPECT_TRUE(write_value(std::nullopt, "restored"));
 }
 
+TEST_F(EtcdTest, DamagedMajorityDoesNotOutvoteTheIntactMember) {
+  ASSERT_TRUE(write_value(std::nullopt, "seed 4242"));
+  for (size_t index = 0; index < kMemberCount; ++index) wait_for_database(index);
+  kill_all_members();
+  for (const size_t index : {0, 1}) flip_database_bit(index, "seed 4242");
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  const EtcdMemberConfig config = make_config(2);
+  EtcdPeers peers(config);
+  for (size_t index = 0; index < kMemberCount; ++index) {
+    ASSERT_TRUE(
+        wait_until([&] { return is_process_etcd(index) && peers.get_client(index).probe_read(); }, kTimeout));
+  }
+  EXPECT_NE(EtcdMonitor(config).check_member(), EtcdMonitor::Health::kRejected);
+  EXPECT_EQ(get_values("key"), (MetadataStore::Values{{"key", "seed 4242"}}));
+}
+
 TEST_F(EtcdTest, StalledMemberIsRejectedUnlessASnapshotArrives) {
   const EtcdMemberConfig config = make_config(2);
   const EtcdMemberView view = EtcdPeers(config).fetch_view(2).value();

@@ -143,6 +143,27 @@ TEST_F(EtcdTest, MemberWhoseJoinWasInterruptedCompletesAQuorum) {
   EXPECT_EQ(get_value(0).second, "value");
 }
 
+TEST_F(EtcdTest, MembersJoinOneAtATime) {
+  kill_all_members();
+  for (const size_t index : {1, 2}) fs::remove_all(get_data_directory(index));
+  ASSERT_TRUE(recover_member(0));
+  start_member(0);
+  ASSERT_EQ(get_value(0).first, Outcome::kSucceeded);
+  for (const size_t index : {1, 2}) start_member(index);
+  const EtcdMemberConfig config = make_config(0);
+  const EtcdPeers peers(config);
+  std::ptrdiff_t max_unstarted_count = 0;
+  const auto have_all_started = [&] {
+    const nlohmann::json members = peers.fetch_view(0).value_or(EtcdMemberView()).members;
+    const auto count =
+        std::ranges::count_if(members, [](const auto& entry) { return !entry.contains("name"); });
+    max_unstarted_count = std::max(max_unstarted_count, count);
+    return members.size() == kMemberCount && count == 0;
+  };
+  ASSERT_TRUE(wait_until(have_all_started, 4 * kTimeout));
+  EXPECT_LE(max_unstarted_count, 1);
+}
+
 TEST_F(EtcdTest, RemovesALogFileSoonAfterItIsFull) {
   const fs::path first_path = list_log_files(0).at(0);
   // The comparison fails, so that only the log grows.

@@ -96,6 +96,36 @@ TEST_F(EtcdTest, MemberWhoseDataHasTheOldNameOfAnotherDoesNotStart) {
   EXPECT_TRUE(has_etcd_data(config.data_directory));
 }
 
+TEST_F(EtcdTest, RenamingTwoOfThreeMembersLeavesOneStore) {
+  kill_all_members();
+  rename_members(2);
+  ASSERT_TRUE(recover_member(0));
+  start_member(0);
+  ASSERT_EQ(get_value(0).first, Outcome::kSucceeded);
+  for (const size_t index : {1, 2}) {
+    EXPECT_TRUE(is_start_refused(make_config(index))) << index;
+    EXPECT_TRUE(has_etcd_data(get_data_directory(index))) << index;
+    fs::remove_all(get_data_directory(index));
+    start_member(index);
+  }
+  wait_for_one_store();
+  ASSERT_TRUE(write_value(std::nullopt, "value"));
+  expect_value_on_all_members("value");
+}
+
+TEST_F(EtcdTest, IntactMembersThatStartTogetherWithARecoveredOneEndInOneStore) {
+  ASSERT_TRUE(write_value(std::nullopt, "old"));
+  kill_all_members();
+  ASSERT_TRUE(recover_member(0));
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  wait_for_one_store();
+  // Either store may prevail.
+  const Value value = get_value().second;
+  EXPECT_TRUE(!value || value == "old");
+  ASSERT_TRUE(write_value(value, "new"));
+  expect_value_on_all_members("new");
+}
+
 TEST_F(EtcdTest, IntactMembersThatStartAfterARecoveredOneJoinIt) {
   ASSERT_TRUE(write_value(std::nullopt, "old"));
   kill_all_members();

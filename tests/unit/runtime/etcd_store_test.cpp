@@ -24,6 +24,22 @@ TEST_F(EtcdTest, ComparesAndSwapsBinaryValues) {
   EXPECT_EQ(swap_value(current, "stale"), Outcome::kConflict);
 }
 
+TEST_F(EtcdTest, OneKeyFencesTheWritesOfAWholeRunList) {
+  MetadataStore::Writes writes = {{"other", "value"}};
+  MetadataStore::Values expected = {{"key", "first"}};
+  for (int index = 0; index < 1100; ++index) {
+    const std::string key = fmt::format("key/{}", index);
+    writes[key] = expected[key] = std::string(150, 'x') + key;
+  }
+  swap_value(std::nullopt, "first", writes);
+  EXPECT_EQ(swap_value("stale", "second", {{"key/0", "stale"}}), Outcome::kConflict);
+  EXPECT_TRUE(get_values("key") == expected);
+  swap_value("first", "second", {{"key/1000", std::nullopt}, {"key/100", "new"}});
+  const MetadataStore::Values values = get_values("key/100");
+  EXPECT_FALSE(values.contains("key/1000"));
+  EXPECT_EQ(values.at("key/100"), "new");
+}
+
 TEST_F(EtcdTest, LogsTheCauseOfARefusedWrite) {
   const nlohmann::json alarm = {
       {"action", "ACTIVATE"}, {"memberID", *list_member_ids().begin()}, {"alarm", "NOSPACE"}};
@@ -80,7 +96,7 @@ TEST_F(EtcdMetadataStoreTest, CompletesAWriteThatTakesSeconds) {
   EtcdMetadataStore& store = start_server();
   Outcome result = Outcome::kUnavailable;
   const auto has_succeeded = [&] {
-    store.compare_and_swap("key", std::nullopt, "value", [&](Outcome outcome) { result = outcome; });
+    store.compare_and_swap("key", std::nullopt, "value", {}, [&](Outcome outcome) { result = outcome; });
     loop_.run_one();
     return result == Outcome::kSucceeded;
   };

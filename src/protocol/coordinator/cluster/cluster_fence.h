@@ -37,7 +37,7 @@ class ClusterFence {
   RunTable& run_table_;
   IdentityFile file_;
   /// While the cluster has no ID: that of each node with an ID or with data, the IDs of all nodes, and when
-  /// the last new one of those came.
+  /// the last new one of those came or the term began.
   std::map<NodeId, uint64_t> reported_ids_;
   std::set<uint64_t> seen_ids_;
   Time last_arrival_time_{};

@@ -107,20 +107,35 @@ void Leadership::handle_connection_loss(const Address& address) {
 void Leadership::poll_state() {
   store_.get_value(kStateKey,
                    scheduler_.guard_callback([this](Outcome outcome, const MetadataStore::Value& value) {
-                     if (outcome == Outcome::kSucceeded) {
-                       examine_state(value);
-                     } else {
-                       unchanged_poll_count_ = 0;
-                     }
-                     if (!written_value_) scheduler_.start_timer(kPollInterval, [this] { poll_state(); });
+                     if (outcome == Outcome::kSucceeded && !(layout_ && layout_->is_current(value)))
+                       return read_layout();
+                     finish_poll(outcome, value);
                    }));
 }
 
-void Leadership::examine_state(const MetadataStore::Value& value) {
-  if (!state_.ParseFromString(value.value_or(""))) {
-    spdlog::error("the value of '{}' in the metadata store is malformed", kStateKey);
-    return;
+void Leadership::read_layout() {
+  store_.get_values(
+      kStateKey, scheduler_.guard_callback([this](Outcome outcome, MetadataStore::Values values) {
+        const MetadataStore::Value head =
+            values.contains(kStateKey) ? MetadataStore::Value(values.at(kStateKey)) : std::nullopt;
+        if (outcome == Outcome::kSucceeded) layout_.emplace(std::move(values));
+        finish_poll(outcome, head);
+      }));
+}
+
+void Leadership::finish_poll(Outcome outcome, const MetadataStore::Value& value) {
+  if (outcome == Outcome::kSucceeded) {
+    examine_state(value);
+  } else {
+    unchanged_poll_count_ = 0;
   }
+  if (!written_value_) scheduler_.start_timer(kPollInterval, [this] { poll_state(); });
+}
+
+void Leadership::examine_state(const MetadataStore::Value& value) {
+  std::optional<wire::ClusterState> state = layout_->decode_state(value);
+  if (!state) return spdlog::error("the value of '{}' in the metadata store is malformed", kStateKey);
+  state_ = std::move(*state);
   if (!accept_cluster_id()) return;
   const bool is_changed = std::exchange(stored_value_, value) != value;
   // The first value may be of a copy of another cluster's store, whose leader still runs. Only a leader that
@@ -208,14 +223,18 @@ void Leadership::start_write() {
   if (fitness.lacks_working_pair && fitness.host_count >= 2)
     state_.mutable_halted_nodes()->Add(fitness.reached_nodes.begin(), fitness.reached_nodes.end());
   state_.set_lacks_running_model(fitness.lacks_running_model);
-  written_value_ = state_.SerializeAsString();
+  StateLayout::Update update = layout_->encode_state(state_);
+  written_value_ = std::move(update.head);
+  other_writes_ = std::move(update.other_writes);
+  written_state_ = state_;
   written_callbacks_ = std::exchange(queued_callbacks_, {});
   send_write();
 }
 
 // A write whose outcome is unknown is repeated unchanged, and a conflict with the same value is a success.
 void Leadership::send_write() {
-  store_.compare_and_swap(kStateKey, stored_value_, written_value_, guard_attempt([this](Outcome outcome) {
+  store_.compare_and_swap(kStateKey, stored_value_, written_value_, other_writes_,
+                          guard_attempt([this](Outcome outcome) {
                             if (outcome == Outcome::kSucceeded) return complete_write();
                             if (outcome == Outcome::kConflict) return verify_write();
                             scheduler_.start_timer(kRetryDelay, guard_attempt([this] { send_write(); }));
@@ -233,7 +252,7 @@ void Leadership::verify_write() {
 
 void Leadership::complete_write() {
   stored_value_ = std::exchange(written_value_, std::nullopt);
-  stored_state_.ParseFromString(*stored_value_);
+  stored_state_.Swap(&written_state_);
   lease_end_ = write_start_time_ + kLeaseDuration;
   if (!std::exchange(is_leader_, true)) {
     spdlog::info("leading the cluster in term {}", state_.term());
@@ -256,6 +275,7 @@ void Leadership::step_down() {
   ++attempt_;
   lease_end_ = {};
   written_value_.reset();
+  layout_.reset();
   written_callbacks_.clear();
   queued_callbacks_.clear();
   unchanged_poll_count_ = 0;

@@ -3,14 +3,14 @@
 #include <vector>
 
 #include "protocol/common/messenger.h"
-#include "protocol/coordinator.h"
+#include "protocol/coordinator/cluster/state_layout.h"
 
 namespace throng {
 
-/// Elects the leader and stores its state, both by compare-and-swap of one key. The leader rewrites the key
-/// periodically, and a standby takes over when the value stops changing. Safety does not depend on timing: a
-/// deposed leader's next write fails. Each write also gives a lease, during which no successor answers
-/// clients, so that the leader's tick counts are the latest.
+/// Elects the leader and stores its state, both by compare-and-swap of one key, which fences the others of
+/// the StateLayout. The leader rewrites the key periodically, and a standby takes over when the value stops
+/// changing. Safety does not depend on timing: a deposed leader's next write fails. Each write also gives a
+/// lease, during which no successor answers clients, so that the leader's tick counts are the latest.
 class Leadership {
  public:
   /// How well a coordinator can lead; as in wire::ClusterState.
@@ -82,6 +82,9 @@ class Leadership {
   /// An overflow of the counter carries into the incarnation.
   Generation increment_generation();
   void poll_state();
+  void read_layout();
+  /// `value` is valid only if `outcome` is a success.
+  void finish_poll(MetadataStore::Outcome outcome, const MetadataStore::Value& value);
   void examine_state(const MetadataStore::Value& value);
   /// Logs the refusal of a foreign store.
   bool accept_cluster_id();
@@ -115,8 +118,12 @@ class Leadership {
   Time next_warning_time_{};
   /// The last value that was read or written.
   MetadataStore::Value stored_value_;
+  /// Absent while it is unknown. During a write, it is that of the write.
+  std::optional<StateLayout> layout_;
   /// The write in progress.
   MetadataStore::Value written_value_;
+  MetadataStore::Writes other_writes_;
+  wire::ClusterState written_state_;
   std::vector<std::function<void()>> written_callbacks_;
   std::vector<std::function<void()>> queued_callbacks_;
   Time write_start_time_{};

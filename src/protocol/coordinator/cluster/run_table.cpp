@@ -262,7 +262,7 @@ void RunTable::store_spec(RunId run, const wire::RunSpec& spec, const Callback<>
     }
     callback(nullptr);
   };
-  store_.compare_and_swap(get_key(run), std::nullopt, spec.SerializeAsString(),
+  store_.compare_and_swap(get_key(run), std::nullopt, spec.SerializeAsString(), {},
                           [&store = store_, run, check_value, callback](Outcome outcome) {
                             if (outcome == Outcome::kSucceeded) return callback(nullptr);
                             outcome == Outcome::kConflict ? store.get_value(get_key(run), check_value)
@@ -279,7 +279,7 @@ void RunTable::replace_spec(RunId run, const wire::RunSpec& spec, std::function<
                     Outcome outcome, const MetadataStore::Value& value) {
     if (outcome != Outcome::kSucceeded || is_tombstone(value))
       return callback(outcome == Outcome::kSucceeded);
-    store.compare_and_swap(get_key(run), value, new_value, [callback](Outcome write_outcome) {
+    store.compare_and_swap(get_key(run), value, new_value, {}, [callback](Outcome write_outcome) {
       callback(write_outcome == Outcome::kSucceeded);
     });
   });

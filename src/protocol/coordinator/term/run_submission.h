@@ -6,7 +6,7 @@
 
 namespace throng {
 
-/// The list is part of every write to the metadata store.
+/// One transaction of the metadata store may have to write the whole list.
 inline constexpr int kMaxListedRunCount = 1000;
 /// Bounds what the metadata store and the leader hold of a run.
 inline constexpr size_t kMaxSpecSize = 256 << 10;
