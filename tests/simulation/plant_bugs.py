@@ -37,14 +37,14 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     ),
     "skipped_fsync": ("protocol/node/store/frame_writer.cpp", [("store->sync_frames();", ";")]),
     "both_copies_on_one_host": (
-        "protocol/coordinator/execution/generation_controller.cpp",
+        "protocol/coordinator/execution/generation_start.cpp",
         [
             (
-                "is_planning_ = true; start_wait_",
+                "is_planning_ = true; wait_",
                 "for (PlannerNode& node : nodes) node.host = std::to_string(node.id);"
-                "is_planning_ = true; start_wait_",
+                "is_planning_ = true; wait_",
             ),
-            ("!participants_.has_placement_nodes(*plan.map) ||", ""),
+            ("participants_.has_placement_nodes(*plan.map) &&", ""),
         ],
     ),
     "stale_congestion_table": (

@@ -12,50 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 using Stage = Participant::Stage;
 
-constexpr Duration kStartAttemptInterval = 5ms;
-/// How long to wait for nodes that prepare much more slowly than the rest.
-constexpr Duration kStragglerWait = 3s;
-constexpr Duration kRecoveryStragglerWait = 200ms;
-/// Before it recomputes committed ticks, a generation waits until no node has come or gone for this long.
-constexpr Duration kRecomputationDelay = 2s;
-/// Or for this long in all, because a node in a crash loop never stops coming and going.
-constexpr Duration kMaxRecomputationDelay = 10s;
 constexpr Duration kMinPlanInterval = 10ms;
 constexpr size_t kForcedEpochCount = 16;
-
-wire::Prepare make_prepare(const RunArchive& archive, Generation generation, const GenerationGoal& goal) {
-  wire::Prepare prepare;
-  prepare.set_generation(generation);
-  *prepare.mutable_lineage() = archive.get_lineage();
-  prepare.set_definition(archive.get_spec().definition());
-  if (goal.start_tick_count > 0 && !goal.needs_inventory) {
-    prepare.mutable_expected_tick()->set_generation(
-        archive.get_history().get_generation(goal.start_tick_count - 1));
-    prepare.mutable_expected_tick()->set_tick(goal.start_tick_count - 1);
-  }
-  if (goal.start_tick_count == 0) return prepare;
-  const auto get_summary = [&](Tick tick) { return archive.get_history().get_summary(tick); };
-  for (const auto& [index, bytes] : read_needed_tables(goal.start_tick_count - 1, get_summary))
-    (*prepare.mutable_table_checksums())[index] = compute_checksum(bytes);
-  return prepare;
-}
-
-wire::InventoryRequest make_inventory_request(const wire::Prepare& prepare) {
-  wire::InventoryRequest request;
-  *request.mutable_lineage() = prepare.lineage();
-  if (prepare.has_expected_tick()) *request.mutable_expected_tick() = prepare.expected_tick();
-  return request;
-}
-
-Wait describe_missing_hosts(const Membership& membership) {
-  for (const auto& [id, member] : membership.get_members()) {
-    if (!member.can_store())
-      return {.reason = WaitReason::kSecondHost,
-              .node = id,
-              .error = member.disk_error.empty() ? member.fault : member.disk_error};
-  }
-  return {WaitReason::kSecondHost};
-}
 
 /// That of the median node of the last map.
 Duration measure_round_trip(ParticipantSet& participants, Time now) {
@@ -96,12 +54,12 @@ GenerationController::GenerationController(Environment& environment, NodeClient&
       handle_end_(std::move(handle_end)),
       participants_(environment, node_client, allocated_nodes, make_prepare(archive, generation, goal),
                     [this](const Participant& participant) { handle_prepared(participant); }),
-      locator_(environment, node_client, make_inventory_request(make_prepare(archive, generation, goal)),
-               [this] { start_attempts_.request_call(); }),
+      start_(environment, node_client, archive, planner_, participants_, goal,
+             {[this](StartPlan& plan) { start_nodes(plan); },
+              [this](GenerationEnd end) { end_generation(end.kind, std::move(end.reason)); }}),
       tables_(environment, node_client, participants_, generation),
       last_tick_(goal.last_tick),
-      start_attempts_(environment, kStartAttemptInterval, [this] { plan_start_if_ready(); }),
-      start_retries_(environment, timing::kCheckInterval, [this] { plan_start_if_ready(); }),
+      pacer_(environment, archive.get_spec().ticks_per_second(), [this] { extend_horizon(); }),
       plans_(environment, kMinPlanInterval, [this] { plan_epochs(); }),
       scheduler_(environment) {
   update_participants(true);
@@ -110,6 +68,7 @@ GenerationController::GenerationController(Environment& environment, NodeClient&
 void GenerationController::end_generation(GenerationEnd::Kind kind, std::string reason,
                                           std::optional<NodeId> node) {
   if (std::exchange(is_ended_, true)) return;
+  start_.stop_attempts();
   scheduler_.defer_call(
       [handle_end = handle_end_, end = GenerationEnd{kind, std::move(reason), node}] { handle_end(end); });
 }
@@ -147,7 +106,7 @@ void GenerationController::update_participants(bool have_nodes_changed) {
   participants_.update_participants(is_started() ? get_uncommitted_tick() : 0);
   check_model_errors();
   check_slow_nodes();
-  if (have_nodes_changed) (is_started() ? plans_ : start_attempts_).request_call();
+  if (have_nodes_changed) request_plan();
 }
 
 void GenerationController::check_slow_nodes() {
@@ -168,93 +127,22 @@ void GenerationController::check_slow_nodes() {
 void GenerationController::handle_prepared(const Participant& participant) {
   for (const RecordSpan& span : participant.inventory) archive_.observe_generation(span.generation);
   check_model_errors();
-  (is_started() ? plans_ : start_attempts_).request_call();
+  request_plan();
 }
 
-void GenerationController::wait_to_start(Wait wait) {
-  start_wait_ = std::move(wait);
-  start_retries_.request_call();
-}
-
-bool GenerationController::can_load_from(NodeId holder, std::span<const PlannerNode> nodes) const {
-  const LinkMonitor& links = node_client_.get_membership().get_links();
-  const auto is_cut_off = [&](const PlannerNode& node) { return links.is_suspected(node.id, holder); };
-  return !links.has_suspected_links() || std::ranges::binary_search(nodes, holder, {}, &PlannerNode::id) ||
-         std::ranges::none_of(nodes, is_cut_off);
+void GenerationController::request_plan() {
+  is_started() ? plans_.request_call() : start_.request_attempt();
 }
 
 bool GenerationController::can_restore_tick(const RecordCatalog& catalog, Tick tick) const {
   const std::vector<PlannerNode> nodes = participants_.list_placement_nodes();
-  return catalog.has_tick(archive_.get_history(), tick,
-                          [&](NodeId holder) { return can_load_from(holder, nodes); });
-}
-
-RecordCatalog GenerationController::make_catalog(RecordLocator::Inventories inventories,
-                                                 std::span<const PlannerNode> nodes) const {
-  std::erase_if(inventories, [&](const auto& entry) { return !can_load_from(entry.first, nodes); });
-  return RecordCatalog(inventories);
-}
-
-std::shared_ptr<RecordCatalog> GenerationController::locate_records(std::span<const PlannerNode> nodes) {
-  RecordLocator::Inventories inventories = participants_.list_inventories();
-  auto catalog = std::make_shared<RecordCatalog>(make_catalog(inventories, nodes));
-  const Tick tick = goal_.start_tick_count - 1;
-  if (goal_.start_tick_count == 0 || catalog->has_tick(archive_.get_history(), tick)) return catalog;
-  const std::optional<NodeId> pending_node = locator_.complete_inventories(inventories);
-  *catalog = make_catalog(inventories, nodes);
-  if (catalog->has_tick(archive_.get_history(), tick)) return catalog;
-  if (!incomplete_time_) incomplete_time_ = scheduler_.get_time();
-  if (pending_node || (node_client_.get_membership().get_time_since_change() < kRecomputationDelay &&
-                       scheduler_.get_time() - *incomplete_time_ < kMaxRecomputationDelay)) {
-    wait_to_start({WaitReason::kHolders, pending_node, tick});
-    return nullptr;
-  }
-  if (goal_.needs_inventory) return catalog;
-  end_generation(GenerationEnd::Kind::kMissingRecords, fmt::format("tick {} is incomplete", tick));
-  return nullptr;
-}
-
-void GenerationController::plan_start_if_ready() {
-  if (is_ended_ || is_planning_ || is_started()) return;
-  std::vector<PlannerNode> nodes = participants_.list_placement_nodes();
-  const std::optional<NodeId> preparing_node = participants_.find_preparing_node();
-  const bool is_urgent = goal_.is_recovery && goal_.start_tick_count > 0;
-  if (preparing_node && (nodes.empty() || !participants_.has_only_stragglers(
-                                              is_urgent ? kRecoveryStragglerWait : kStragglerWait)))
-    return wait_to_start({WaitReason::kPreparation, preparing_node});
-  if (preparing_node && participants_.lacks_second_zone())
-    return wait_to_start({WaitReason::kPreparation, preparing_node});
-  if (nodes.empty()) return wait_to_start(describe_missing_hosts(node_client_.get_membership()));
-  const std::shared_ptr<RecordCatalog> catalog = locate_records(nodes);
-  if (!catalog) return;
-  spdlog::info("generation {} is prepared on {} nodes", generation_, nodes.size());
-  is_planning_ = true;
-  start_wait_ = {WaitReason::kFirstMap};
-  scheduler_.run_task(
-      Executor::kCompute,
-      [planner = planner_, history = committer_.get_shared_history(), tick_count = goal_.start_tick_count,
-       catalog, nodes = std::move(nodes), seed = mix_bits(generation_)] {
-        return planner->plan_start(*history, tick_count, *catalog, nodes, seed);
-      },
-      [this](TaskResult<StartPlan>& plan) {
-        is_planning_ = false;
-        plan.error.empty() ? start_nodes(plan.value)
-                           : end_generation(GenerationEnd::Kind::kFailed, plan.error);
-      });
+  return catalog.has_tick(archive_.get_history(), tick, [&](NodeId holder) {
+    return can_load_from(node_client_.get_membership(), holder, nodes);
+  });
 }
 
 void GenerationController::start_nodes(StartPlan& plan) {
-  const auto is_prepared = [this](NodeId node) {
-    const Participant* const participant = participants_.find_participant(node);
-    return participant != nullptr && participant->stage == Stage::kPrepared;
-  };
-  const auto can_serve_reads = [this](NodeId node) {
-    return node_client_.get_membership().find_member(node)->can_serve_reads();
-  };
-  if (!participants_.has_placement_nodes(*plan.map) || !std::ranges::all_of(plan.loaders, is_prepared) ||
-      !std::ranges::all_of(plan.holders, can_serve_reads)) {
-    return start_attempts_.request_call();
-  }
+  start_.stop_attempts();
   horizon_ = plan.start.tick();
   first_tick_ = plan.start.is_initial() ? 0 : horizon_ + 1;
   if (first_tick_ < goal_.start_tick_count) {
@@ -304,7 +192,7 @@ void GenerationController::send_start(StartPlan& plan, const Bytes& map_encoding
   for (const auto& [id, member] : node_client_.get_membership().get_members()) addresses[id] = member.address;
   const uint64_t address_checksum = compute_address_checksum(addresses);
   // The nodes have reported their maps of the expected tick, and an epoch is unique only within a generation.
-  const wire::StoredTick& expected = participants_.get_expected_tick();
+  const wire::StoredTick& expected = participants_.get_prepare().expected_tick();
   const bool is_expected_tick =
       expected.tick() == plan.start.tick() && expected.generation() == plan.start.loaded_generation();
   std::map<std::pair<bool, bool>, SharedBytes> payloads;
@@ -482,24 +370,13 @@ void GenerationController::plan_epochs() {
 }
 
 Tick GenerationController::get_paced_tick() {
-  const double rate = archive_.get_spec().ticks_per_second();
-  if (rate == 0) return kNoTick;
+  if (archive_.get_spec().ticks_per_second() == 0) return kNoTick;
   // Recomputed ticks are not paced.
   const Tick first_new_tick = std::max(
       {first_tick_, committer_.get_durable_tick_count(), archive_.get_entry().watermark_tick_count()});
-  if (!pace_origin_ && get_uncommitted_tick() < std::max(first_new_tick, Tick{1})) return first_new_tick;
-  const Time now = scheduler_.get_time();
-  if (!pace_origin_) pace_origin_.emplace(now, horizon_);
-  const auto [origin_time, origin_tick] = *pace_origin_;
-  const double tick_count = std::floor(std::min(convert_to_seconds(now - origin_time) * rate, 1e9));
-  if (!std::exchange(has_pace_timer_, true)) {
-    const Duration delay = origin_time + convert_to_duration(std::min((tick_count + 1) / rate, 1e9)) - now;
-    scheduler_.start_timer(std::max<Duration>(delay, 2ms), [this] {
-      has_pace_timer_ = false;
-      extend_horizon();
-    });
-  }
-  return origin_tick + static_cast<Tick>(tick_count);
+  if (!pacer_.is_started() && get_uncommitted_tick() < std::max(first_new_tick, Tick{1}))
+    return first_new_tick;
+  return pacer_.get_due_tick(horizon_);
 }
 
 void GenerationController::extend_horizon() {
@@ -579,7 +456,7 @@ std::vector<NodeId> GenerationController::list_needed_nodes() {
 }
 
 Wait GenerationController::describe_wait() const {
-  if (!is_started()) return start_wait_;
+  if (!is_started()) return start_.get_wait();
   if (std::optional<Wait> wait = committer_.describe_wait()) return *wait;
   const Tick tick = assembler_->get_next_tick();
   if (!checkpointer_->can_commit_tick(tick)) return {WaitReason::kCheckpoint};

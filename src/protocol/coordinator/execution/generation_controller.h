@@ -4,47 +4,19 @@
 
 #include "protocol/coordinator/archive/run_archive.h"
 #include "protocol/coordinator/execution/checkpointer.h"
+#include "protocol/coordinator/execution/generation_start.h"
 #include "protocol/coordinator/execution/horizon_window.h"
+#include "protocol/coordinator/execution/pacer.h"
 #include "protocol/coordinator/execution/participant_set.h"
-#include "protocol/coordinator/execution/record_locator.h"
 #include "protocol/coordinator/execution/run_planner.h"
 #include "protocol/coordinator/execution/table_builder.h"
 #include "protocol/coordinator/execution/table_distributor.h"
 
 namespace throng {
 
-/// The ticks that a generation should compute.
-struct GenerationGoal {
-  /// It continues the last tick below this count that the nodes can restore.
-  Tick start_tick_count = 0;
-  /// It ends here, or at the run's final tick.
-  Tick last_tick = 0;
-  /// Whether starting it counts as a recovery.
-  bool is_recovery = false;
-  /// Whether the nodes list all their records, and not only those of the tick before `start_tick_count`.
-  bool needs_inventory = false;
-  /// As in CoordinatorConfig.
-  Tick max_rollback_tick_count = 0;
-};
-
-struct GenerationEnd {
-  enum class Kind : uint8_t {
-    kCompleted,
-    /// By the failure of a node, a link or a disk.
-    kInterrupted,
-    /// Because a record of the tick to restore is absent or corrupt.
-    kMissingRecords,
-    /// By a failure of the model or of a check, which may be deterministic.
-    kFailed,
-  };
-  Kind kind = Kind::kCompleted;
-  std::string reason;
-  /// For kFailed: the node that reported the error, if one did.
-  std::optional<NodeId> node{};
-};
-
-/// The leader's part in one generation: it prepares the nodes, starts them, and then turns their reports into
-/// ticks for the committer and its commits into grants. It never repairs anything: any failure ends it.
+/// The leader's part in one generation: it starts the nodes as GenerationStart has planned, and then turns
+/// their reports into ticks for the committer and its commits into grants. It never repairs anything: any
+/// failure ends it.
 class GenerationController {
  public:
   /// `handle_end` is called once, outside any method of the controller. `allocated_nodes` must outlive it.
@@ -82,23 +54,16 @@ class GenerationController {
   bool can_restore_tick(const RecordCatalog& catalog, Tick tick) const;
 
  private:
-  /// False if `holder` is not among `nodes`, and its link to one of them is suspected.
-  bool can_load_from(NodeId holder, std::span<const PlannerNode> nodes) const;
   void end_generation(GenerationEnd::Kind kind, std::string reason,
                       std::optional<NodeId> node = std::nullopt);
   void fail_generation(NodeId node, const std::string& error);
   /// Quarantines the nodes that cannot construct the model, or fails the generation if too few others remain.
   void check_model_errors();
   void handle_prepared(const Participant& participant);
-  void plan_start_if_ready();
-  /// The copies of the tick to restore, or of an earlier one; null while the generation waits for some.
-  std::shared_ptr<RecordCatalog> locate_records(std::span<const PlannerNode> nodes);
-  /// Without the holders that are not among `nodes`, and whose link to one of those fails.
-  RecordCatalog make_catalog(RecordLocator::Inventories inventories,
-                             std::span<const PlannerNode> nodes) const;
   /// Quarantines a participant that reports another generation than the one that it has prepared.
   void check_lost_generation(const Participant& participant);
-  void wait_to_start(Wait wait);
+  /// Of the first map, or of the next.
+  void request_plan();
   void start_nodes(StartPlan& plan);
   /// Sends `plan.start` to the prepared nodes, each time without what the node has already.
   void send_start(StartPlan& plan, const Bytes& map_encoding);
@@ -127,7 +92,7 @@ class GenerationController {
   const GenerationGoal goal_;
   const std::function<void(const GenerationEnd&)> handle_end_;
   ParticipantSet participants_;
-  RecordLocator locator_;
+  GenerationStart start_;
   TableDistributor tables_;
 
   bool is_ended_ = false;
@@ -136,9 +101,6 @@ class GenerationController {
   /// From this generation's last CommitEvent of a watermark; zero before the first.
   Tick watermark_tick_count_ = 0;
   Duration commit_latency_{};
-  Wait start_wait_;
-  /// When the generation first found the tick to restore incomplete.
-  std::optional<Time> incomplete_time_;
 
   std::optional<TickAssembler> assembler_;
   std::optional<TableBuilder> table_builder_;
@@ -147,16 +109,12 @@ class GenerationController {
   Tick last_tick_;
   Tick horizon_ = 0;
   HorizonWindow window_;
-  /// The time at which pacing started, and the first tick that it paces.
-  std::optional<std::pair<Time, Tick>> pace_origin_;
-  bool has_pace_timer_ = false;
   /// Successors of the last granted map, each for the first tick beyond the horizon.
   std::deque<std::shared_ptr<const PlannedMap>> planned_maps_;
   std::vector<std::string> load_reports_;
   LoadBalance balance_;
   wire::Grant next_grant_;
-  Throttle start_attempts_;
-  Throttle start_retries_;
+  Pacer pacer_;
   Throttle plans_;
   Scheduler scheduler_;
 };

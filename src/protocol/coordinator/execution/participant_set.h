@@ -52,7 +52,7 @@ class ParticipantSet {
 
   std::map<NodeId, Participant>& get_participants() { return participants_; }
   Participant* find_participant(NodeId node);
-  const wire::StoredTick& get_expected_tick() const { return prepare_.expected_tick(); }
+  const wire::Prepare& get_prepare() const { return prepare_; }
   /// Prepared and allocated participants that a map may use.
   std::vector<PlannerNode> list_placement_nodes() const;
   bool has_placement_nodes(const PlannedMap& map) const;
