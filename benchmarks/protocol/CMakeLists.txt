@@ -1,3 +1,5 @@
-add_executable(protocol_benchmark protocol_benchmark.cpp)
 find_package(CLI11 REQUIRED)
-target_link_libraries(protocol_benchmark PRIVATE throng_simulator CLI11::CLI11)
+foreach(name loss_benchmark protocol_benchmark)
+  add_executable(${name} ${name}.cpp)
+  target_link_libraries(${name} PRIVATE throng_simulator CLI11::CLI11)
+endforeach()

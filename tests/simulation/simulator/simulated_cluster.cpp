@@ -214,6 +214,7 @@ void SimulatedCluster::check_metadata() {
     if (!metadata.contains("state")) return;
     const auto state = decode_cluster_state(metadata);
     if (&metadata == &system_.metadata) leader_address_ = state.leader_address();
+    if (!are_checks_enabled_) return;
     for (const wire::RunEntry& entry : state.runs())
       checker_.check_watermark(entry.lineage(0), entry.watermark_tick_count());
   };
@@ -504,7 +505,6 @@ void SimulatedCluster::read_tick(RunId run, Tick tick, std::optional<Box3> box) 
 
 void SimulatedCluster::disable_checks() {
   are_checks_enabled_ = false;
-  system_.metadata_listener = nullptr;
   for (Server& node : nodes_) node.disk.sync_listener = nullptr;
 }
 
