@@ -55,4 +55,12 @@ float Carriageways::cast_ray(uint32_t surface, const PlaneRay& ray, int32_t marg
   return length_mm;
 }
 
+NearbyCarriageways::NearbyCarriageways(const Carriageways& carriageways, uint32_t surface, const Box2& box) {
+  thread_local std::vector<Carriageway> items;
+  items.clear();
+  carriageways.visit_items(surface, box,
+                           [&](const Carriageway& carriageway) { items.push_back(carriageway); });
+  items_ = items;
+}
+
 }  // namespace throng

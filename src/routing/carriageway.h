@@ -83,4 +83,33 @@ class Carriageways : public LevelIndex<Carriageway> {
   }
 };
 
+/// The result of one query of Carriageways, for many tests in its box.
+class NearbyCarriageways {
+ public:
+  /// Valid until the next instance of this thread is created.
+  NearbyCarriageways(const Carriageways& carriageways, uint32_t surface, const Box2& box);
+
+  /// Calls `visit(carriageway, part)` for each non-empty Carriageway::clip_ray of `ray`, which is in the box.
+  void visit_ray_parts(const PlaneRay& ray, int32_t margin_mm, const auto& visit) const {
+    const Box2 box = ray.get_box().get_grown(margin_mm - kKerbMarginMm);
+    for (const Carriageway& carriageway : items_) {
+      if (count_intersection(carriageway.get_box(), box) == 0) continue;
+      if (const RayInterval part = carriageway.clip_ray(ray, margin_mm); !part.is_empty())
+        visit(carriageway, part);
+    }
+  }
+
+  /// As Carriageways::cast_ray.
+  float cast_ray(const PlaneRay& ray, int32_t margin_mm) const {
+    float length_mm = ray.length_mm;
+    visit_ray_parts(ray, margin_mm, [&](const Carriageway&, const RayInterval& part) {
+      length_mm = std::min(length_mm, part.begin_mm);
+    });
+    return length_mm;
+  }
+
+ private:
+  std::span<const Carriageway> items_;
+};
+
 }  // namespace throng

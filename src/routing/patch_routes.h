@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <bit>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -97,12 +99,23 @@ class PatchRoutes {
         [&] { return std::make_unique<CellRoutes>(*this, mesh, graph, cell); });
   }
 
+  /// The entry for the sidewalk node `node` of a direct-mapped cache of the costs from the nodes in the
+  /// patch. It holds one more than the node's index in the high half, and the cost in the low half.
+  std::atomic<uint64_t>& get_sidewalk_cost_entry(uint32_t node) const {
+    const size_t size = std::bit_ceil(kSidewalkEntriesPerCell * cells_.size());
+    return sidewalk_costs_.ensure_value(
+        [&] { return std::make_unique<std::atomic<uint64_t>[]>(size); })[node & (size - 1)];
+  }
+
  private:
+  static constexpr size_t kSidewalkEntriesPerCell = 4;
+
   std::shared_ptr<const PatchLayout> layout_;
   uint32_t base_cost_ = kInfiniteCost;
   std::vector<Node> nodes_;
   /// By CellSlot::index.
   std::vector<LazyPointer<CellRoutes>> cells_;
+  LazyPointer<std::atomic<uint64_t>[]> sidewalk_costs_;
   std::vector<PortRoute> port_routes_;
 };
 

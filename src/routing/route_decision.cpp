@@ -5,6 +5,7 @@
 #include <bit>
 #include <optional>
 
+#include "routing/heading_revision.h"
 #include "routing/sidewalk_steering.h"
 #include "routing/zone_position.h"
 #include "world/gait.h"
@@ -17,9 +18,8 @@ constexpr RandomPurpose kTraitsPurpose = offset_purpose(RandomPurpose::kRoutingR
 constexpr RandomPurpose kZonePurpose = offset_purpose(RandomPurpose::kRoutingRules, 1);
 constexpr RandomPurpose kReviewPurpose = offset_purpose(RandomPurpose::kRoutingRules, 2);
 
-/// The share of Steering::straight_distance_mm that a pedestrian may cover between revisions.
-constexpr float kStraightShare = 0.5F;
-/// The same in a crowd, below kSteadySpeedPercent of its free speed, after a revision that kept the heading.
+/// Replaces get_straight_share in a crowd, below kSteadySpeedPercent of the free speed, after a revision that
+/// kept the heading.
 constexpr float kSteadyStraightShare = 1;
 constexpr int32_t kSteadySpeedPercent = 70;
 /// Below this share of its free speed, a pedestrian in a crowd stands in a queue.
@@ -29,8 +29,6 @@ constexpr int32_t kQueuedSpeedPercent = 10;
 constexpr std::array<float, 4> kLaneShares = {0, 0.45F, 0.75F, 1};
 /// By crowding: Walker::street_scale, outside dense queues.
 constexpr std::array<float, 4> kStreetScales = {0, 0.6F, 0.8F, 0.95F};
-/// By crowding: the error of the heading that is left uncorrected.
-constexpr std::array<Angle, 4> kHeadingTolerances = {200, 400, 600, 700};
 /// From this Entity::stall on, a pedestrian gives up its lane.
 constexpr uint8_t kLaneStall = 40;
 
@@ -382,14 +380,12 @@ void RouteDecision::stop_walking() {
 }
 
 void RouteDecision::apply_steering(const Steering& steering) {
-  const bool is_steady =
-      state_.is_walking != 0 &&
-      std::abs(wrap_angle(steering.direction - walker_.heading)) <= kHeadingTolerances[state_.crowding];
-  if (!is_steady) agent_.heading = round_to_heading(steering.direction);
-  state_.is_walking = 1;
+  const bool is_steady = is_heading_kept(state_, walker_.heading, steering.direction);
   const float share = is_steady && state_.is_in_zone == 0 && is_slowed_by_crowd(kSteadySpeedPercent)
                           ? kSteadyStraightShare
-                          : kStraightShare;
+                          : get_straight_share(agent_, state_);
+  if (!is_steady) agent_.heading = round_to_heading(steering.direction);
+  state_.is_walking = 1;
   const auto straight_ticks = static_cast<uint32_t>(share * kTicksPerSecond * steering.straight_distance_mm /
                                                     std::max<float>(agent_.speed, 1));
   state_.interval_exponent = std::clamp(static_cast<int>(std::bit_width(straight_ticks)) - 1,

@@ -1,5 +1,7 @@
 #include "routing/sidewalk_search.h"
 
+#include <algorithm>
+#include <bit>
 #include <limits>
 #include <utility>
 
@@ -11,8 +13,6 @@ constexpr float kHorizonCost = 60000;
 /// The weight of the route beyond a walk. With the horizon, it makes a detour of up to 40 m worth staying on
 /// the sidewalks.
 constexpr float kRemainderWeight = 3;
-/// A walk starts at a node within this distance along each axis.
-constexpr int32_t kStartRangeMm = 16000;
 /// The cost of crossing kFullCrossingMm of a carriageway or more, away from a crossing.
 constexpr float kUnmarkedCrossingCost = 24000;
 constexpr float kFullCrossingMm = 7000;
@@ -29,11 +29,14 @@ constexpr float kNoWalkCost = std::numeric_limits<float>::infinity();
 /// An A* search, whose estimate is the cost of the route from a node.
 class SidewalkSearch {
  public:
-  SidewalkSearch(RouteView& view, const RouteTarget& target, const Walker& walker)
+  SidewalkSearch(RouteView& view, const RouteTarget& target, const Walker& walker,
+                 const NearbyCarriageways& carriageways)
       : view_(view),
         graph_(view.get_sidewalks()),
         target_(target),
         walker_(walker),
+        carriageways_(carriageways),
+        has_closed_doors_(view.get_state() != ClosureState{}),
         level_(view.get_mesh().cells[walker.cell].surface) {}
 
   std::optional<SidewalkStep> find_step() {
@@ -79,8 +82,25 @@ class SidewalkSearch {
            kRemainderWeight * (std::max(cost - kHorizonCost, 0.0F) + remainder);
   }
 
+  /// Every search reads about 17 nodes, and walkers follow each other, so the costs are cached.
+  uint32_t find_route_cost(const SidewalkNode& node) {
+    if (const uint32_t patch = view_.get_graph().cell_slots[node.cell].patch; patch != last_patch_) {
+      last_patch_ = patch;
+      last_routes_ = &view_.get_routes(target_, patch);
+    }
+    const auto index = static_cast<uint32_t>(&node - graph_.nodes.get_items().data());
+    const uint64_t tag = uint64_t{index + 1} << 32;
+    std::atomic<uint64_t>& entry = last_routes_->get_sidewalk_cost_entry(index);
+    if (const uint64_t cost = entry.load(std::memory_order_relaxed) ^ tag; cost <= UINT32_MAX) return cost;
+    const CellRoutes::Start start = view_.get_cell_routes(target_, node.cell).find_start(node.position);
+    // Such a route starts in another cell, so it depends on more than the routes of this patch.
+    if (start.window == kNoIndex) return view_.find_start(target_, node.cell, node.position).second.cost;
+    entry.store(tag | start.cost, std::memory_order_relaxed);
+    return start.cost;
+  }
+
   /// The cost of the route from `node`, which is entered from `from`.
-  float compute_remainder(const Point2& from, const SidewalkNode& node) const {
+  float compute_remainder(const Point2& from, const SidewalkNode& node) {
     if (target_.kind == RouteTarget::Kind::kPassage) {
       const Passage& passage = view_.get_graph().passages[target_.index];
       const uint32_t room = view_.get_graph().get_cell_patch(node.cell).room;
@@ -94,7 +114,7 @@ class SidewalkSearch {
                is_in_destination(view_, target_, node.cell, node.position)) {
       return 0;
     }
-    const uint32_t cost = view_.find_start(target_, node.cell, node.position).second.cost;
+    const uint32_t cost = find_route_cost(node);
     return cost == kInfiniteCost ? kNoWalkCost : static_cast<float>(cost);
   }
 
@@ -104,7 +124,10 @@ class SidewalkSearch {
     std::array<std::pair<float, const SidewalkNode*>, 4 * kMaxLabelCount> nodes;
     size_t count = 0;
     graph_.nodes.visit_items(
-        level_, Box2{position, position}.get_grown(kStartRangeMm), [&](const SidewalkNode& node) {
+        level_, Box2{position, position}.get_grown(kSidewalkStartRangeMm), [&](const SidewalkNode& node) {
+          __builtin_prefetch(&view_.get_mesh().cells[node.cell]);
+          __builtin_prefetch(&view_.get_graph().cell_slots[node.cell]);
+          __builtin_prefetch(graph_.get_links(node).data());
           if (count < nodes.size())
             nodes[count++] = {compute_length(compute_offset(position, node.position)), &node};
         });
@@ -116,17 +139,20 @@ class SidewalkSearch {
 
   /// The open label with the least sum of cost and remainder, or null.
   Label* pop_label() {
-    Label* best = nullptr;
-    float best_total = kNoWalkCost;
-    for (Label& label : std::span(labels_).first(label_count_)) {
-      if (label.is_closed || label.cost + label.remainder >= best_total) continue;
-      best_total = label.cost + label.remainder;
-      best = &label;
+    // The bits of a float that is not negative have its order. This avoids branches, which would be
+    // unpredictable.
+    constexpr uint64_t kNoKey = uint64_t{std::bit_cast<uint32_t>(kNoWalkCost)} << 32;
+    uint64_t best_key = kNoKey;
+    for (size_t index = 0; index < label_count_; ++index) {
+      const Label& label = labels_[index];
+      const uint64_t key = uint64_t{std::bit_cast<uint32_t>(label.cost + label.remainder)} << 32 | index;
+      best_key = std::min(best_key, key | uint64_t{label.is_closed} << 63);
     }
-    return best;
+    return best_key == kNoKey ? nullptr : &labels_[static_cast<uint32_t>(best_key)];
   }
 
   bool is_near_closed_door(const Point2& from, const Point2& to) const {
+    if (!has_closed_doors_) return false;
     const ClosedDoors& doors = view_.get_closed_doors();
     bool is_near = doors.is_line_blocked(level_, from, to);
     doors.visit_free_ends(
@@ -141,13 +167,12 @@ class SidewalkSearch {
   float compute_crossing_cost(const SidewalkNode& node) const {
     const PlaneRay ray = make_plane_ray(walker_.position, node.position);
     float crossed_mm = 0;
-    graph_.carriageways.visit_items(level_, ray.get_box(), [&](const Carriageway& carriageway) {
-      const RayInterval part = carriageway.clip_ray(ray);
-      if (part.is_empty()) return;
-      crossed_mm =
-          std::max(crossed_mm, (part.end_mm - part.begin_mm) *
-                                   std::abs(compute_dot(ray.direction, carriageway.compute_normal())));
-    });
+    carriageways_.visit_ray_parts(
+        ray, kKerbMarginMm, [&](const Carriageway& carriageway, const RayInterval& part) {
+          crossed_mm =
+              std::max(crossed_mm, (part.end_mm - part.begin_mm) *
+                                       std::abs(compute_dot(ray.direction, carriageway.compute_normal())));
+        });
     float cost = kUnmarkedCrossingCost * std::min(crossed_mm / kFullCrossingMm, 1.0F);
     for (const SidewalkLink& link : graph_.get_links(node)) {
       if (cost == 0) break;
@@ -197,21 +222,43 @@ class SidewalkSearch {
 
   /// The first node that the walker has not reached, of the walk that ends at `last`.
   std::optional<SidewalkStep> describe_first_step(const Label* last) const {
-    std::optional<SidewalkStep> step;
+    SidewalkStep step;
     bool is_continued = false;
     for (const Label* label = last; label != nullptr; label = label->parent) {
       if (compute_length(compute_offset(walker_.position, label->node->position)) < kNodeReachedMm) break;
-      step = {label->node, is_continued};
+      std::shift_right(step.onward_nodes.begin(), step.onward_nodes.end(), 1);
+      step.onward_nodes[0] = step.node;
+      if (!is_continued) step.onward_nodes = {};
+      step.node = label->node;
       is_continued = !label->is_crossing;
     }
+    if (step.node == nullptr) return std::nullopt;
+    step.crossing_distance_mm =
+        measure_crossing_distance(compute_offset(walker_.position, step.node->position));
     return step;
+  }
+
+  /// To the nearest node with a label and a crossing that is ahead in `direction`.
+  float measure_crossing_distance(FloatVector direction) const {
+    float distance_mm = kNoWalkCost;
+    for (const Label& label : std::span(labels_).first(label_count_)) {
+      const FloatVector offset = compute_offset(walker_.position, label.node->position);
+      if (compute_dot(offset, direction) > 0 && compute_length(offset) < distance_mm &&
+          std::ranges::any_of(graph_.get_links(*label.node), &SidewalkLink::crossing_cost))
+        distance_mm = compute_length(offset);
+    }
+    return distance_mm;
   }
 
   RouteView& view_;
   const SidewalkGraph& graph_;
   const RouteTarget& target_;
   const Walker& walker_;
+  const NearbyCarriageways& carriageways_;
+  bool has_closed_doors_;
   uint32_t level_;
+  uint32_t last_patch_ = kNoIndex;
+  const PatchRoutes* last_routes_ = nullptr;
   size_t label_count_ = 0;
   std::array<Label, kMaxLabelCount> labels_;
 };
@@ -219,8 +266,8 @@ class SidewalkSearch {
 }  // namespace
 
 std::optional<SidewalkStep> find_sidewalk_step(RouteView& view, const RouteTarget& target,
-                                               const Walker& walker) {
-  return SidewalkSearch(view, target, walker).find_step();
+                                               const Walker& walker, const NearbyCarriageways& carriageways) {
+  return SidewalkSearch(view, target, walker, carriageways).find_step();
 }
 
 }  // namespace throng

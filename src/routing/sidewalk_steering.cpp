@@ -1,5 +1,6 @@
 #include "routing/sidewalk_steering.h"
 
+#include "routing/heading_revision.h"
 #include "routing/sidewalk_search.h"
 #include "routing/steering.h"
 
@@ -28,8 +29,23 @@ static_assert(kReversalPeriodTicks % (1 << kMaxIntervalExponent) == 0);
 constexpr float kMinSpreadDistanceMm = 6000;
 /// The least share of SidewalkNode::spread_mm that a walker keeps, which absorbs the error of its heading.
 constexpr float kMinSpreadShare = 0.3F;
-/// A walk is straight up to its node, so the next revision may come later than on a route.
-constexpr float kStraightWalkRatio = 1.6F;
+/// A walker covers up to this share of the way to its node between revisions.
+constexpr float kNodeApproachShare = 0.8F;
+/// One that is undisturbed goes on for up to this distance if it passes no crossing, and its heading meets no
+/// carriageway and passes its own lateral position at the onward nodes within the tolerance.
+constexpr int32_t kMaxStraightWalkMm = 20000;
+constexpr float kStraightWalkToleranceMm = 700;
+/// Steps are whole millimetres, so it drifts from its heading by up to about this much.
+constexpr int32_t kStraightWalkMarginMm = 350;
+/// Any other is revised before its last step would lead it to a kerb, but not within this distance.
+constexpr float kMinDriftWalkMm = 2500;
+static_assert(kMaxStraightWalkMm >= kSidewalkStartRangeMm);
+
+/// The unit vector along which `agent` will walk if it is steered to `direction`.
+FloatVector predict_heading(const Entity& agent, RouteState state, Angle direction) {
+  const bool is_kept = is_heading_kept(state, agent.heading * kAnglePerHeading, direction);
+  return get_heading_vector(is_kept ? agent.heading : round_to_heading(direction));
+}
 
 bool is_overflowing(const Entity& agent, RouteState state, bool is_on_carriageway) {
   return state.crowding > kOverflowCrowding || agent.stall >= kOverflowStall ||
@@ -37,15 +53,35 @@ bool is_overflowing(const Entity& agent, RouteState state, bool is_on_carriagewa
           (is_on_carriageway || is_slower_than(agent, kOverflowSpeedPercent)));
 }
 
-/// The way to the walker's own lateral position at the node of `step`.
+/// The walker's own lateral position at `node`.
+Point2 compute_node_position(const Walker& walker, const SidewalkNode& node) {
+  const FloatVector spread = {static_cast<float>(node.spread_mm[0]), static_cast<float>(node.spread_mm[1])};
+  return shift_point(node.position, spread * (kMinSpreadShare + (1 - kMinSpreadShare) * walker.lane));
+}
+
+/// The way to that position at the node of `step`.
 PlaneRay aim_at_node(const Mesh& mesh, const Walker& walker, const SidewalkStep& step) {
   const SidewalkNode& node = *step.node;
   const PlaneRay ray = make_plane_ray(walker.position, node.position);
-  if (ray.length_mm < kMinSpreadDistanceMm / (step.is_continued ? 2 : 1)) return ray;
-  const FloatVector spread = {static_cast<float>(node.spread_mm[0]), static_cast<float>(node.spread_mm[1])};
-  const Point2 aim =
-      shift_point(node.position, spread * (kMinSpreadShare + (1 - kMinSpreadShare) * walker.lane));
+  if (ray.length_mm < kMinSpreadDistanceMm / (step.onward_nodes[0] != nullptr ? 2 : 1)) return ray;
+  const Point2 aim = compute_node_position(walker, node);
   return is_way_free(mesh, walker, aim) ? make_plane_ray(walker.position, aim) : ray;
+}
+
+/// How far the walker can follow the walk of `step` along the unit vector `heading`, after `node_mm` to its
+/// node.
+float measure_straight_walk(const Walker& walker, const SidewalkStep& step, FloatVector heading,
+                            float node_mm, const NearbyCarriageways& carriageways) {
+  float length_mm = node_mm;
+  for (const SidewalkNode* node : step.onward_nodes) {
+    if (node == nullptr) break;
+    const FloatVector offset = compute_offset(walker.position, compute_node_position(walker, *node));
+    const float forward_mm = compute_dot(offset, heading);
+    if (forward_mm <= length_mm || std::abs(compute_cross(heading, offset)) > kStraightWalkToleranceMm) break;
+    length_mm = forward_mm;
+  }
+  length_mm = std::min({length_mm, step.crossing_distance_mm, float{kMaxStraightWalkMm}});
+  return carriageways.cast_ray({walker.position, heading, length_mm}, kStraightWalkMarginMm);
 }
 
 /// Turns `ray`, which starts on `carriageway`, so that it meets the kerb at 45 degrees or more.
@@ -90,23 +126,45 @@ Steering keep_to_sidewalk(RouteView& view, const RouteTarget& target, Tick tick,
   if (mode == kSearchNever || is_overflowing(agent, state, false)) return steering;
   const Mesh& mesh = view.get_mesh();
   const uint32_t level = mesh.cells[walker.cell].surface;
-  const PlaneRay route = {walker.position, get_heading_vector(round_to_heading(steering.direction)),
-                          std::clamp(steering.straight_distance_mm, kMinKerbProbeMm, kMaxKerbProbeMm)};
+  const float share = get_straight_share(agent, state);
+  const float probe_mm = std::clamp(steering.straight_distance_mm, kMinKerbProbeMm, kMaxKerbProbeMm);
+  const PlaneRay route = {walker.position, predict_heading(agent, state, steering.direction),
+                          std::min(2 * share * probe_mm, kMaxKerbProbeMm)};
   const float clear_mm = carriageways.cast_ray(level, route);
-  if (clear_mm == route.length_mm && mode == kSearchAtKerb) return steering;
+  // It drifts from its heading, so it covers only half the way to a kerb.
+  const auto limit_straight_distance = [&](float max_walk_mm) {
+    return Steering{steering.direction, std::min(steering.straight_distance_mm, max_walk_mm / share)};
+  };
+  if (clear_mm >= probe_mm && mode == kSearchAtKerb)
+    return clear_mm == route.length_mm ? steering : limit_straight_distance(clear_mm / 2);
   const Carriageway* carriageway =
       clear_mm > 0 ? nullptr : carriageways.find_carriageway(level, walker.position);
   if (is_overflowing(agent, state, carriageway != nullptr)) return steering;
-  const std::optional<SidewalkStep> step = find_sidewalk_step(view, target, walker);
+  const NearbyCarriageways nearby(
+      carriageways, level,
+      Box2{walker.position, walker.position}.get_grown(kMaxStraightWalkMm + kStraightWalkMarginMm));
+  const std::optional<SidewalkStep> step = find_sidewalk_step(view, target, walker, nearby);
   if (!step) {
     // The next search is due at the kerb, or before the walker has passed a sidewalk that it cannot see yet.
-    return {steering.direction,
-            std::min(steering.straight_distance_mm, std::max(clear_mm, kMaxSidewalkLinkMm / 2))};
+    return limit_straight_distance(std::max(clear_mm, kMaxSidewalkLinkMm / 2) / 2);
   }
   PlaneRay ray = aim_at_node(mesh, walker, *step);
   if (carriageway != nullptr) ray = steepen_ray(mesh, walker, *carriageway, ray);
   state.sidewalk_mode = advance_sidewalk_mode(mode, agent, route.direction, ray.direction);
-  return {compute_angle(ray.direction), kStraightWalkRatio * ray.length_mm};
+  const Angle direction = compute_angle(ray.direction);
+  float straight_mm = kNodeApproachShare * ray.length_mm;
+  if (carriageway == nullptr && is_undisturbed(agent, state)) {
+    straight_mm =
+        std::max(straight_mm, measure_straight_walk(walker, *step, predict_heading(agent, state, direction),
+                                                    ray.length_mm, nearby));
+  } else if (carriageway == nullptr && compute_squared_speed(agent) > 0) {
+    // One that overtakes may be on its way into the lane.
+    const PlaneRay drift = {walker.position,
+                            normalize_vector({static_cast<float>(agent.vx), static_cast<float>(agent.vy)}),
+                            straight_mm};
+    straight_mm = std::min(straight_mm, std::max(nearby.cast_ray(drift, kKerbMarginMm), kMinDriftWalkMm));
+  }
+  return {direction, straight_mm / share};
 }
 
 }  // namespace throng
