@@ -46,17 +46,6 @@ bool DoorStep::is_obstacle(const DoorSegment& segment, const Entity& pedestrian)
 }
 
 void DoorStep::apply_limits(Block& block) const {
-  for (LaneSet lanes = block.flagged_lanes & get_agent_lanes(block); lanes != 0; lanes &= lanes - 1) {
-    const int lane = std::countr_zero(lanes);
-    const Entity& pedestrian = *block.agents[lane];
-    const DoorState state = get_door_state(pedestrian);
-    if (state.metered_level == 0) continue;
-    block.metered_lanes |= LaneSet{1} << lane;
-    // No step changes the level, so most of a queue needs no scalar code.
-    if ((state.grants | state.crossings) == 0 && (pedestrian.flags & (kRetreatingFlag | kPassingFlag)) == 0)
-      block.flagged_lanes &= ~(LaneSet{1} << lane);
-  }
-  if (context_.surroundings.get_doors().empty()) return;
   for (size_t lane = 0; !leaf_directions_.empty() && lane < block.agent_count; ++lane) {
     const auto leaf = std::ranges::lower_bound(leaf_directions_, block.slots[lane], {}, &LeafDirection::slot);
     if (leaf == leaf_directions_.end() || leaf->slot != block.slots[lane]) continue;

@@ -20,38 +20,63 @@ void set_metered_level(Entity& pedestrian, uint8_t level) {
   set_door_state(pedestrian, state);
 }
 
-bool is_following(const Entity& follower, const Entity& leader) {
-  const FloatVector heading = get_heading_vector(follower.heading);
-  const FloatVector offset = compute_offset(get_plane_position(follower), get_plane_position(leader));
+/// Whether `position` is ahead of `follower`, whose heading is the unit vector `heading`, within
+/// kQueueLinkRangeMm.
+bool is_ahead(const Point2& follower, const FloatVector& heading, const Point2& position) {
+  const FloatVector offset = compute_offset(follower, position);
   const float distance_mm = compute_length(offset);
-  return distance_mm < kQueueLinkRangeMm &&
-         std::abs(follower.position.z - leader.position.z) < kQueueLinkRangeMm &&
-         compute_dot(heading, offset) > kMinFollowingCosine * distance_mm &&
-         compute_dot(heading, get_heading_vector(leader.heading)) > kMinFollowingCosine;
+  // Without short-circuit evaluation, whose branches would be unpredictable.
+  return static_cast<int>(distance_mm < kQueueLinkRangeMm) &
+         static_cast<int>(compute_dot(heading, offset) > kMinFollowingCosine * distance_mm);
 }
 
-/// The highest of `level` and the levels of those behind whom `follower` queues.
-uint8_t find_level_ahead(const PedestrianCall& call, const Entity& follower, uint8_t level) {
+/// The highest of `level` and the levels of those in `rows` behind whom `follower` queues.
+uint8_t find_level_ahead(const PedestrianCall& call, std::span<const NeighborGrid::Row> rows,
+                         const Entity& follower, uint8_t level) {
   // A square of this half width, around a point half the range ahead, contains all whom it can follow.
   constexpr int32_t kSearchRangeMm = 1110;
   const NeighborGrid& grid = call.buffers.context.grid;
-  const FloatVector ahead = get_heading_vector(follower.heading) * (kQueueLinkRangeMm / 2.0F);
-  const Point2 center = {follower.position.x + static_cast<int32_t>(ahead.x),
-                         follower.position.y + static_cast<int32_t>(ahead.y)};
-  const uint32_t surface = call.rules.world->get_mesh().cells[follower.location].surface;
-  grid.find_slot(surface, Box2{center, center}.get_grown(kSearchRangeMm),
-                 [&](uint32_t slot, const Point2& position) {
-                   if (compute_squared_distance(position, center) > int64_t{kSearchRangeMm} * kSearchRangeMm)
-                     return false;
-                   const Entity& leader = grid.get_entity(slot);
-                   const uint8_t leader_level = get_door_state(leader).metered_level;
-                   if (leader_level > level && is_following(follower, leader) &&
-                       has_line_of_sight(*call.buffers.context.terrain, follower, position)) {
-                     level = leader_level;
-                   }
-                   return level == DoorState::kMaxMeteredLevel;
-                 });
+  const Point2 origin = get_plane_position(follower);
+  const FloatVector heading = get_heading_vector(follower.heading);
+  const auto visit = [&](uint32_t slot, const Point2& position) {
+    if (!is_ahead(origin, heading, position)) return false;
+    const Entity& leader = grid.get_entity(slot);
+    const uint8_t leader_level = get_door_state(leader).metered_level;
+    if (leader_level > level && std::abs(follower.position.z - leader.position.z) < kQueueLinkRangeMm &&
+        compute_dot(heading, get_heading_vector(leader.heading)) > kMinFollowingCosine &&
+        has_line_of_sight(*call.buffers.context.terrain, follower, position)) {
+      level = leader_level;
+    }
+    return level == DoorState::kMaxMeteredLevel;
+  };
+  // In a queue, the first pedestrian in a small square straight ahead nearly always ends the search.
+  constexpr int32_t kFirstRangeMm = 200;
+  const FloatVector ahead = heading * (kQueueLinkRangeMm / 2.0F);
+  const Point2 center = {origin.x + static_cast<int32_t>(ahead.x), origin.y + static_cast<int32_t>(ahead.y)};
+  for (const int32_t range_mm : {kFirstRangeMm, kSearchRangeMm}) {
+    if (grid.find_slot(rows, Box2{center, center}.get_grown(range_mm), visit)) break;
+  }
   return level;
+}
+
+/// Updates the owned pedestrians of `row` that are in `box`.
+void update_row_levels(const PedestrianCall& call, const NeighborGrid::Row& row, const Box2& box) {
+  constexpr uint32_t kPrefetchDistance = 16;
+  const NeighborGrid& grid = call.buffers.context.grid;
+  const std::span<const NeighborGrid::Row> rows = grid.get_adjacent_rows(row);
+  grid.find_slot({&row, 1}, box, [&](uint32_t slot, const Point2&) {
+    if (slot + kPrefetchDistance < row.end)
+      __builtin_prefetch(&grid.get_entity(slot + kPrefetchDistance).timer);
+    const uint32_t index = grid.get_sources()[slot];
+    if (index >= call.owned.size()) return false;
+    const Entity& entity = call.owned[index];
+    const uint8_t old_level = get_door_state(entity).metered_level;
+    uint8_t level = old_level == 0 ? 0 : old_level - 1;
+    if (is_under_way(entity, call.tick) && is_slowed(entity))
+      level = find_level_ahead(call, rows, entity, level);
+    if (level != old_level) set_metered_level(call.output.next[index], level);
+    return false;
+  });
 }
 
 /// Contains the pedestrians of `call` who have a level.
@@ -70,17 +95,8 @@ Box2 compute_metered_box(const PedestrianCall& call) {
 
 void update_metered_levels(const PedestrianCall& call, std::span<const uint32_t> waiting_slots) {
   if (const Box2 box = compute_metered_box(call); box.min.x <= box.max.x) {
-    const Box2 reach_box = box.get_grown(kQueueLinkRangeMm);
-    for (size_t index = 0; index < call.owned.size(); ++index) {
-      const Entity& entity = call.owned[index];
-      const Point2 position = get_plane_position(entity);
-      if (entity.get_kind() != EntityKind::kPedestrian || !reach_box.intersects({position, position}))
-        continue;
-      const uint8_t old_level = get_door_state(entity).metered_level;
-      uint8_t level = old_level == 0 ? 0 : old_level - 1;
-      if (is_under_way(entity, call.tick) && is_slowed(entity)) level = find_level_ahead(call, entity, level);
-      if (level != old_level) set_metered_level(call.output.next[index], level);
-    }
+    for (const NeighborGrid::Row& row : call.buffers.context.grid.get_rows())
+      update_row_levels(call, row, box.get_grown(kQueueLinkRangeMm));
   }
   for (const uint32_t slot : waiting_slots) {
     if (const uint32_t source = call.buffers.context.grid.get_sources()[slot]; source < call.owned.size())

@@ -28,7 +28,7 @@ void BlockStepper::step_ordinary_block(bool is_near_roads) {
   Block& block = block_;
   context_.surroundings.load_barriers(*context_.terrain, block, call_.pedestrians.obstacle_range_mm,
                                       call_.pedestrians.near_range_mm + kRangeMarginMm);
-  if (block.flagged_lanes != 0 || !context_.surroundings.get_doors().empty()) doors_.apply_limits(block);
+  if (!context_.surroundings.get_doors().empty()) doors_.apply_limits(block);
   if (!clearances_.empty() && clearances_.front().slot <= block.slots.back()) apply_clearances();
   find_traffic_lanes();
   steer_for_vehicles(vehicles_.has_lanes() && traffic_.has_retreat(block.box));

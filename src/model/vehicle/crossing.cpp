@@ -6,6 +6,8 @@
 #include <numeric>
 #include <tuple>
 
+#include "spatial/box_tree.h"
+
 namespace throng {
 namespace {
 
@@ -14,6 +16,8 @@ constexpr float kDetourRangeMm = 500;
 /// The part of its lane, from a vehicle's centre, that a crowd retreats from.
 constexpr float kRetreatBeginMm = -2 * kVehicleHalfLengthMm;
 constexpr float kRetreatEndMm = kVehicleHalfLengthMm + kLaneClaimMm;
+/// An origin is within kLaneRetreatRangeMm of its pedestrian; the rest covers rounding.
+constexpr float kRetreatReachMm = kLaneRetreatRangeMm + 100;
 constexpr int32_t kHalfLaneMm = kLaneWidthMm / 2;
 
 Point3 add_step(const Point3& position, FloatVector step_mm) {
@@ -41,6 +45,7 @@ void Crossings::load_vehicles(const CrossingTables& tables, Tick tick, std::span
   paths_.reset_paths();
   claims_.clear();
   retreats_.clear();
+  retreat_boxes_.clear();
   deadlock_positions_.clear();
   narrow_claims_.reset_claims(tables.narrow_sections);
   for (const Vehicle& vehicle : vehicles) {
@@ -73,7 +78,7 @@ void Crossings::add_claim(const Vehicle& vehicle) {
   paths_.add_path(tables_->network, vehicle, tables_->clearance_mm,
                   claim.braking_mm + (may_claim_lane ? kLaneClaimMm : 0));
   const std::span<const Sweep> sweeps = paths_.get_sweeps(path);
-  if (is_requesting_retreat(vehicle, tick_)) retreats_.push_back(sweeps.front());
+  if (is_requesting_retreat(vehicle, tick_)) add_retreat(sweeps.front());
   if (is_deadlocked(vehicle)) deadlock_positions_.push_back(sweeps.front().compute_point(0));
   visit_narrow_entries(
       tables_->network, tables_->narrow_sections, sweeps,
@@ -85,6 +90,16 @@ void Crossings::add_claim(const Vehicle& vehicle) {
   const bool has_barrier = has_claim && (has_priority || !is_requesting_retreat(vehicle, tick_));
   claim.barrier_mm = claim.braking_mm + (has_barrier && vehicle.is_driving() ? kLaneClaimMm : 0);
   if (has_claim) claim.evasion_mm = std::max(claim.barrier_mm, kLaneClaimMm);
+}
+
+void Crossings::add_retreat(const Sweep& sweep) {
+  retreats_.push_back(sweep);
+  Box2 box;
+  for (const float along_mm : {kRetreatBeginMm - kRetreatReachMm, kRetreatEndMm + kRetreatReachMm}) {
+    const Point3 point = sweep.compute_point(static_cast<int32_t>(along_mm));
+    box.add_point({point.x, point.y});
+  }
+  retreat_boxes_.push_back(box.get_grown(kHalfLaneMm + static_cast<int32_t>(kRetreatReachMm)));
 }
 
 void Crossings::add_narrow_entry(uint32_t path, uint32_t section, int32_t distance_mm) {
@@ -239,15 +254,19 @@ bool Crossings::steer_pedestrian(const Entity& pedestrian, FloatVector& directio
 
 bool Crossings::select_retreats(const Box2& box) {
   const Point3 center = {std::midpoint(box.min.x, box.max.x), std::midpoint(box.min.y, box.max.y)};
-  // An origin is within kLaneRetreatRangeMm of its pedestrian; the rest covers rounding.
-  const float range_mm = compute_length(compute_offset(box.min, box.max)) / 2 + kLaneRetreatRangeMm + 100;
   selected_retreats_.clear();
-  for (const Sweep& sweep : retreats_) {
+  for (size_t index = 0; index < retreats_.size(); ++index) {
+    if (count_intersection(retreat_boxes_[index], box) == 0) continue;
+    const Sweep& sweep = retreats_[index];
+    const float radius_mm = compute_length(compute_offset(box.min, box.max)) / 2 + 1;
     const float along_mm = sweep.compute_ahead_mm(center);
+    // Distances along a segment are offsets, which a stretch scales.
     const FloatVector gap = {
-        along_mm - std::clamp(along_mm, kRetreatBeginMm, kRetreatEndMm),
-        std::max(std::abs(sweep.segment->compute_lateral_mm(center)) - kHalfLaneMm, 0.0F)};
-    if (compute_dot(gap, gap) <= range_mm * range_mm) selected_retreats_.push_back(sweep);
+        std::max(std::abs(along_mm - std::clamp(along_mm, kRetreatBeginMm, kRetreatEndMm)) -
+                     radius_mm / (1 + sweep.segment->stretch),
+                 0.0F),
+        std::max(std::abs(sweep.segment->compute_lateral_mm(center)) - kHalfLaneMm - radius_mm, 0.0F)};
+    if (compute_dot(gap, gap) <= kRetreatReachMm * kRetreatReachMm) selected_retreats_.push_back(sweep);
   }
   return !selected_retreats_.empty();
 }

@@ -56,6 +56,7 @@ class Crossings {
   };
 
   void add_claim(const Vehicle& vehicle);
+  void add_retreat(const Sweep& sweep);
   /// Applies the narrow `section`, which is `distance_mm` ahead on `path`.
   void add_narrow_entry(uint32_t path, uint32_t section, int32_t distance_mm);
 
@@ -93,6 +94,8 @@ class Crossings {
   /// The first sweeps of the vehicles that request a retreat, and of those that select_retreats found.
   std::vector<Sweep> retreats_;
   std::vector<Sweep> selected_retreats_;
+  /// Each contains the pedestrians that an element of `retreats_` affects.
+  std::vector<Box2> retreat_boxes_;
   /// The centres of the vehicles at kDeadlockStallSeconds.
   std::vector<Point3> deadlock_positions_;
   NarrowSectionClaims narrow_claims_;

@@ -40,14 +40,14 @@ struct Block {
   /// The pedestrians are elements of StepOutput::next that are steered but not yet moved.
   std::array<Entity*, kMaxLaneCount> agents;
   std::span<const uint32_t> slots;
-  /// The lanes with Entity::kWideFlag, and those that may have a flag of pedestrian.h.
+  /// The lanes with Entity::kWideFlag, and those whose flags of pedestrian.h or DoorState a step may change.
   LaneSet wide_lanes = 0;
   LaneSet flagged_lanes = 0;
   /// The lanes that are under way with kPassingFlag.
   LaneSet passing_lanes = 0;
   /// Some of them, which take no forward step.
   LaneSet yielding_lanes = 0;
-  /// The lanes that queue for a stated flow limit, and keep their distance. DoorStep sets them.
+  /// The lanes that queue for a stated flow limit, and keep their distance.
   LaneSet metered_lanes = 0;
 
   /// An idle lane in the last part has the position of the last pedestrian.

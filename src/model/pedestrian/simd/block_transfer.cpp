@@ -8,6 +8,7 @@
 // foreach_target.h must precede the per-target headers.
 #include <cstring>
 
+#include "model/doors/door_state.h"
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/simd/kernel_entity-inl.h"
 
@@ -62,8 +63,12 @@ HWY_INLINE void load_part_agents(const BlockContext& context, Block& block, size
   hn::Store(hn::BitCast(kF32, hn::IfThenElseZero(is_under_way, directions.second)), kF32,
             block.direction_y.data() + first_lane);
   block.wide_lanes |= get_lane_set(kI32, status.test_flags(Entity::kWideFlag)) << first_lane;
-  block.flagged_lanes |=
-      get_lane_set(kI32, status.test_flags(kDoorStateFlag | kRetreatingFlag | kPassingFlag)) << first_lane;
+  block.flagged_lanes |= get_lane_set(kI32, status.test_flags(kRetreatingFlag | kPassingFlag)) << first_lane;
+  // No step changes the metered level, so most of a queue needs no scalar code.
+  const I32 door_states = hn::IfThenElseZero(status.test_flags(kDoorStateFlag), status.timer);
+  const I32 door_bits = hn::And(door_states, set_i32((1 << DoorState::kMeteredShift) - 1));
+  block.flagged_lanes |= get_lane_set(kI32, door_bits != hn::Zero(kI32)) << first_lane;
+  block.metered_lanes |= get_lane_set(kI32, door_bits != door_states) << first_lane;
   block.passing_lanes |= get_lane_set(kI32, hn::And(is_under_way, status.test_flags(kPassingFlag)))
                          << first_lane;
   if (has_ranks) draw_noise(context, block, first_lane, status.get_stalls(), load_ids(get_agent));
