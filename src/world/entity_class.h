@@ -56,12 +56,19 @@ static_assert([] {
   return true;
 }());
 
+template <typename Value>
+struct ByEntityClass : std::array<Value, kEntityClasses.size()> {
+  Value& get(EntityClass entity_class) { return (*this)[static_cast<size_t>(entity_class)]; }
+  const Value& get(EntityClass entity_class) const { return (*this)[static_cast<size_t>(entity_class)]; }
+};
+
 constexpr const EntityClassInfo& get_class_info(EntityClass entity_class) {
   return kEntityClasses[static_cast<size_t>(entity_class)];
 }
 
 inline EntityClass get_entity_class(const Entity& entity) {
   EntityClass entity_class = EntityClass::kPedestrian;
+#pragma GCC unroll 16
   for (const EntityClassInfo& info : kEntityClasses) {
     if (info.kind == entity.get_kind() && info.first_id <= entity.id) entity_class = info.entity_class;
   }

@@ -71,12 +71,6 @@ bool has_free_space(const PedestrianCall& call, const Entity& newborn) {
   });
 }
 
-/// Whether `entity` gives birth to pedestrians; counters have the same kind.
-bool is_birth_point(const Entity& entity) {
-  const EntityClass entity_class = get_entity_class(entity);
-  return entity_class == EntityClass::kPedestrianSpawnPoint || entity_class == EntityClass::kOrigin;
-}
-
 /// Sets the Entity::timer of a spawn point to the due tick of its next birth, and the remaining persons of an
 /// origin.
 void schedule_birth(const RunRules& rules, Entity& spawn_point) {
@@ -95,7 +89,7 @@ void find_clearances(const PedestrianCall& call) {
   clearances.clear();
   const auto max_radius_mm = static_cast<int32_t>(world.get_header().max_radius_mm);
   for (const Entity* entity : grid.get_spawn_points()) {
-    if (entity->timer >= call.tick || !is_birth_point(*entity)) continue;
+    if (entity->timer >= call.tick || !is_birth_point(get_entity_class(*entity))) continue;
     const Cohort& cohort = population.cohorts[entity->cohort];
     const auto radius_mm = static_cast<int32_t>(cohort.max_radius_mm);
     const auto clearance_mm =
@@ -125,28 +119,26 @@ void find_clearances(const PedestrianCall& call) {
   });
 }
 
-void step_spawn_point(const PedestrianCall& call, uint32_t index) {
+void step_due_spawn_point(const PedestrianCall& call, uint32_t index) {
   const Population& population = call.rules.world->get_population();
   Entity& entity = call.output.next[index];
-  if (entity.timer <= call.tick + 1) {
-    const SpawnPoint& point = population.get_spawn_point(entity.id);
-    Entity newborn = {.id = population.get_newborn_id(point, entity.progress),
-                      .position = point.position,
-                      .location = point.cell,
-                      .cohort = entity.cohort};
-    if (point.is_enabled(call.tick) && has_free_space(call, newborn)) {
-      initialize_pedestrian(call.rules, call.tick + 1, newborn);
-      call.output.births.push_back(newborn);
-      if (++entity.progress == point.birth_count) {
-        call.remove_entity(index);
-        return;
-      }
-      schedule_birth(call.rules, entity);
-      entity.stall = 0;
-    } else if (call.tick % kBlockedIntervalTicks == 0 && call.tick >= entity.timer + kBlockedIntervalTicks &&
-               entity.stall < kMaxBlockedIntervalCount) {
-      ++entity.stall;
+  const SpawnPoint& point = population.get_spawn_point(entity.id);
+  Entity newborn = {.id = population.get_newborn_id(point, entity.progress),
+                    .position = point.position,
+                    .location = point.cell,
+                    .cohort = entity.cohort};
+  if (point.is_enabled(call.tick) && has_free_space(call, newborn)) {
+    initialize_pedestrian(call.rules, call.tick + 1, newborn);
+    call.output.births.push_back(newborn);
+    if (++entity.progress == point.birth_count) {
+      call.remove_entity(index);
+      return;
     }
+    schedule_birth(call.rules, entity);
+    entity.stall = 0;
+  } else if (call.tick % kBlockedIntervalTicks == 0 && call.tick >= entity.timer + kBlockedIntervalTicks &&
+             entity.stall < kMaxBlockedIntervalCount) {
+    ++entity.stall;
   }
   ++call.output.tally.active_count;
 }
@@ -155,7 +147,7 @@ void step_spawn_point(const PedestrianCall& call, uint32_t index) {
 
 void BirthSubsystem::create_entities(const Box3&, std::vector<Entity>& entities) const {
   for (Entity& entity : entities) {
-    if (is_birth_point(entity)) schedule_birth(rules_, entity);
+    if (is_birth_point(get_entity_class(entity))) schedule_birth(rules_, entity);
   }
 }
 
@@ -165,9 +157,9 @@ void BirthSubsystem::prepare_step(const StepCall& call) const {
 
 void BirthSubsystem::step_entities(const StepCall& step_call) const {
   const PedestrianCall call(step_call);
-  for (const uint32_t index : call.workspace.non_pedestrian_indices) {
-    if (is_birth_point(call.owned[index])) step_spawn_point(call, index);
-  }
+  call.output.tally.active_count += call.buffers.context.grid.get_waiting_spawn_point_count();
+  for (const EntityClass entity_class : {EntityClass::kPedestrianSpawnPoint, EntityClass::kOrigin})
+    call.visit_owned(entity_class, [&](uint32_t index) { step_due_spawn_point(call, index); });
 }
 
 }  // namespace throng

@@ -26,12 +26,10 @@ struct StepCall {
     return workspace.get_buffers<Type>();
   }
 
-  /// Calls `visit(index)` for each owned entity of `entity_class`, which is not that of pedestrians.
+  /// Calls `visit(index)` for each element of StepWorkspace::class_indices of `entity_class`.
   template <typename Visitor>
   void visit_owned(EntityClass entity_class, const Visitor& visit) const {
-    for (const uint32_t index : workspace.non_pedestrian_indices) {
-      if (get_entity_class(owned[index]) == entity_class) visit(index);
-    }
+    for (const uint32_t index : workspace.class_indices.get(entity_class)) visit(index);
   }
 
   /// Removes owned[index], and tallies that.

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "model/core/subsystem_id.h"
+#include "world/entity_class.h"
 
 namespace throng {
 
@@ -19,10 +20,11 @@ class StepWorkspace {
     return *static_cast<typename Type::Buffers*>(buffers.get());
   }
 
-  // The pedestrians' first phase sets these two, because it reads every entity anyway. Both ascend.
+  // The pedestrians' first phase sets these two, because it reads every entity anyway. All indices ascend.
 
-  /// The indices of the owned entities that are not pedestrians.
-  std::span<const uint32_t> non_pedestrian_indices;
+  /// The indices of the owned entities, except pedestrians and the spawn points of pedestrians that are not
+  /// due.
+  ByEntityClass<std::span<const uint32_t>> class_indices;
   /// The indices of the wide entities, in the concatenation of the owned ones and the halo.
   std::span<const uint32_t> wide_indices;
 

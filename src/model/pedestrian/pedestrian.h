@@ -3,7 +3,7 @@
 #include <cstdint>
 
 #include "routing/route_state.h"
-#include "world/entity.h"
+#include "world/entity_class.h"
 #include "world/random.h"
 
 // The meaning of the Entity fields that the pedestrian rules own: `timer`, `stall` and the high flags.
@@ -50,6 +50,12 @@ inline bool is_under_way(const Entity& pedestrian, Tick tick) {
 /// Whether `pedestrian` steps aside for a birth: it stands, or only looks for a position in its zone.
 inline bool is_evictable(const Entity& pedestrian, Tick tick) {
   return !is_under_way(pedestrian, tick) || get_route_state(pedestrian).is_in_zone != 0;
+}
+
+/// Whether the entities of `entity_class` give birth to pedestrians; counters have the same kind. The
+/// Entity::timer of such an entity is the first tick whose state may contain its next birth.
+constexpr bool is_birth_point(EntityClass entity_class) {
+  return entity_class == EntityClass::kPedestrianSpawnPoint || entity_class == EntityClass::kOrigin;
 }
 
 inline bool is_retreating(const Entity& pedestrian) {

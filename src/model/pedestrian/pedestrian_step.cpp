@@ -174,7 +174,7 @@ class BlockBuilder {
 
 void step_pedestrians(const PedestrianCall& call) {
   BlockContext& context = call.buffers.context;
-
+  if (context.grid.get_owned_pedestrian_count() == 0) return;
   context.near_range_mm = call.pedestrians.near_range_mm;
   context.tick = call.tick;
   context.is_stall_due = call.tick % kStallInterval == 0;
@@ -184,7 +184,7 @@ void step_pedestrians(const PedestrianCall& call) {
   context.candidate_count = 0;
   call.output.tally.trapped_count += context.grid.get_trapped_count();
   call.output.tally.active_count +=
-      call.owned.size() - context.grid.get_other_indices().size() - context.grid.get_inactive_count();
+      context.grid.get_owned_pedestrian_count() - context.grid.get_inactive_count();
   wake_idle_pedestrians(call);
   BlockBuilder builder(call);
   if (call.buffers.uses_shortcuts) builder.step_mixed_blocks();

@@ -67,7 +67,7 @@ void PedestrianSubsystem::prepare_step(const StepCall& call) const {
   NeighborGrid& grid = buffers.context.grid;
   grid.load_entities(
       {*rules_.world, grid_tables_, rules_.definition.seed, call.tick, call.owned, output.next, call.halo});
-  call.workspace.non_pedestrian_indices = grid.get_other_indices();
+  std::ranges::copy(grid.get_class_indices(), call.workspace.class_indices.begin());
   call.workspace.wide_indices = grid.get_wide_sources();
 }
 

@@ -50,59 +50,100 @@ HWY_INLINE I32 compute_rows(I32 y) {
   return hn::ConvertTo(kI32, (thirds + set_f32(0.5F)) * set_f32(1.0F / 3));
 }
 
-/// Writes the record and the keys of each entity. The surface key is negative for one that gets no slot.
+/// Writes the record and the keys of each pedestrian, and lists the entities.
 class EntityReader {
  public:
-  EntityReader(const GridInput& input, GridData& data) : input_(input), data_(data) {}
+  HWY_INLINE EntityReader(const GridInput& input, GridData& data)
+      : input_(input), data_(data), slotted_(data.get_unsorted_sources()), wide_(data.wide_sources) {}
 
   /// Contains all entities that get a slot; its corners are reversed if there is none.
   Box2 read_entities() {
     read_span<true>(input_.owned, input_.steered.data(), 0);
     bounds_ = bounds_.get_grown(kInteractionRangeMm);
     read_span<false>(input_.halo, input_.halo.data(), input_.owned.size());
+    data_.wide_count = wide_.get_indices().size();
     return bounds_;
   }
+
+  size_t get_slot_count() const { return slotted_.get_indices().size(); }
 
  private:
   struct Chunk {
     const Entity* entities;
+    /// These two can be read in whole vectors.
+    const Entity* padded_entities;
     const Entity* steered;
     size_t first_source;
     size_t count;
   };
 
-  /// Sets of a chunk's entities that need scalar code, one bit each.
-  struct Exceptions {
-    /// The pedestrians whose radius has a distribution.
-    uint64_t random_radii = 0;
-    uint64_t wide_entities = 0;
-  };
-
   template <bool kIsOwned>
   void read_span(std::span<const Entity> entities, const Entity* steered, size_t first_source) {
     for (size_t index = 0; index < entities.size(); index += kChunkSize) {
-      Chunk chunk = {&entities[index], steered + index, first_source + index,
+      Chunk chunk = {&entities[index], &entities[index], steered + index, first_source + index,
                      std::min(kChunkSize, entities.size() - index)};
-      look_up_tables<kIsOwned>(chunk);
       if (chunk.count % kPartLaneCount != 0) {
         // The last vector must not read past the spans.
-        chunk.entities = std::copy_n(chunk.entities, chunk.count, padded_entities_.data()) - chunk.count;
+        chunk.padded_entities =
+            std::copy_n(chunk.entities, chunk.count, padded_entities_.data()) - chunk.count;
         chunk.steered = std::copy_n(chunk.steered, chunk.count, padded_steered_.data()) - chunk.count;
-        std::fill(classes_.begin() + chunk.count, classes_.end(), kNoClass);
       }
-      const Exceptions exceptions = write_records<kIsOwned>(chunk);
-      draw_radii(chunk, exceptions.random_radii);
-      for (uint64_t indices = exceptions.wide_entities; indices != 0; indices &= indices - 1)
-        data_.wide_sources.push_back(chunk.first_source + std::countr_zero(indices));
+      const uint64_t pedestrians = classify_entities<kIsOwned>(chunk);
+      if (pedestrians == 0) continue;
+      look_up_tables<kIsOwned>(chunk, pedestrians);
+      draw_radii(chunk, write_records<kIsOwned>(chunk));
     }
   }
 
+  /// Lists the entities that are wide or no pedestrians, and returns the pedestrians, one bit each.
   template <bool kIsOwned>
-  HWY_NOINLINE void add_other_entity(const Entity& entity) {
-    if constexpr (kIsOwned) data_.other_indices.push_back(&entity - input_.owned.data());
+  HWY_INLINE uint64_t classify_entities(const Chunk& chunk) {
+    constexpr hn::RebindToUnsigned<decltype(kI32)> kU32;
+    constexpr EntityId kFirstCounterId = get_class_info(EntityClass::kExitCounter).first_id;
+    static_assert(kFirstCounterId > get_class_info(EntityClass::kOrigin).first_id &&
+                  kFirstCounterId < get_class_info(EntityClass::kFlowCounter).first_id);
+    uint64_t others = 0;
+    uint64_t waiting = 0;
+    for (size_t index = 0; index < chunk.count; index += kPartLaneCount) {
+      prefetch_part(chunk.entities + index + kChunkSize);
+      const auto get_entity = [first = chunk.padded_entities + index](size_t lane) { return first + lane; };
+      const StatusLanes status = load_status_lanes(get_entity);
+      wide_.append_lanes(
+          set_i32(static_cast<int32_t>(chunk.first_source + index)),
+          hn::And(status.test_flags(Entity::kWideFlag), hn::FirstN(kI32, chunk.count - index)));
+      const I32 kinds = hn::And(hn::ShiftRight<24>(status.bytes), set_i32(Entity::kKindMask));
+      others |= uint64_t{get_lane_set(kI32, kinds != set_i32(static_cast<int>(EntityKind::kPedestrian)))}
+                << index;
+      const LaneSet early_lanes =
+          get_lane_set(kI32, kinds == set_i32(static_cast<int>(EntityKind::kPedestrianSpawnPoint))) &
+          get_lane_set(kU32, hn::BitCast(kU32, status.timer) > hn::Set(kU32, input_.tick + 1));
+      if (early_lanes == 0) continue;
+      const auto is_birth_point = hn::BitCast(kU32, load_ids(get_entity)) < hn::Set(kU32, kFirstCounterId);
+      waiting |= uint64_t{early_lanes & get_lane_set(kU32, is_birth_point)} << index;
+    }
+    const uint64_t all = ~uint64_t{0} >> (kChunkSize - chunk.count);
+    // A spawn point that is not due reads and changes nothing.
+    for (uint64_t indices = all & others & ~waiting; indices != 0; indices &= indices - 1)
+      add_other_entity<kIsOwned>(chunk.entities[std::countr_zero(indices)]);
+    if constexpr (kIsOwned) {
+      data_.waiting_spawn_point_count += hwy::PopCount(all & waiting);
+      data_.owned_pedestrian_count += hwy::PopCount(all & ~others);
+    }
+    return all & ~others;
+  }
+
+  HWY_INLINE static void prefetch_part(const Entity* entities) {
+    constexpr size_t kCacheLineBytes = 64;
+    HWY_UNROLL(10)
+    for (size_t offset = 0; offset < kPartLaneCount * sizeof(Entity); offset += kCacheLineBytes)
+      __builtin_prefetch(reinterpret_cast<const char*>(entities) + offset);
+  }
+
+  template <bool kIsOwned>
+  HWY_INLINE void add_other_entity(const Entity& entity) {
+    if constexpr (kIsOwned)
+      data_.class_indices.get(get_entity_class(entity)).push_back(&entity - input_.owned.data());
     if (entity.get_kind() != EntityKind::kPedestrianSpawnPoint) return;
-    // An origin that is not due reads nothing.
-    if (entity.timer > input_.tick + 1 && get_entity_class(entity) == EntityClass::kOrigin) return;
     const Point2 position = get_plane_position(entity);
     if constexpr (kIsOwned) bounds_.add_point(position);
     if (bounds_.intersects({position, position})) data_.spawn_points.push_back(&entity);
@@ -116,20 +157,15 @@ class EntityReader {
   }
 
   template <bool kIsOwned>
-  HWY_INLINE void look_up_tables(const Chunk& chunk) {
+  HWY_INLINE void look_up_tables(const Chunk& chunk, uint64_t pedestrians) {
     const uint32_t* const cell_classes = input_.tables.cell_classes.data();
     const int32_t* const fixed_radii_mm = input_.tables.fixed_radii_mm.data();
     const uint32_t* const local_classes = data_.local_classes.data();
-    HWY_UNROLL(4)
-    for (size_t index = 0; index < chunk.count; ++index) {
+    classes_.fill(kNoClass);
+    for (; pedestrians != 0; pedestrians &= pedestrians - 1) {
+      const size_t index = std::countr_zero(pedestrians);
       const Entity& entity = chunk.entities[index];
-      __builtin_prefetch(&entity + kChunkSize);
       if constexpr (kIsOwned) __builtin_prefetch(chunk.steered + index + kChunkSize);
-      if (entity.get_kind() != EntityKind::kPedestrian) [[unlikely]] {
-        add_other_entity<kIsOwned>(entity);
-        classes_[index] = kNoClass;
-        continue;
-      }
       uint32_t local_class = local_classes[cell_classes[entity.location]];
       if (local_class == kNoIndex) [[unlikely]] {
         local_class = add_surface(cell_classes[entity.location]);
@@ -174,8 +210,9 @@ class EntityReader {
     return hn::IfThenElse(is_idle, idle_activities, set_i32(kMovingActivity << kActivityShift));
   }
 
+  /// Returns the pedestrians whose radius has a distribution.
   template <bool kIsOwned>
-  HWY_INLINE Exceptions write_records(const Chunk& chunk) {
+  HWY_INLINE uint64_t write_records(const Chunk& chunk) {
     static_assert(std::has_single_bit<unsigned>(kRankedStall));
     const Tick tick = input_.tick;
     int32_t* const records = &data_.records[kRecordSize * chunk.first_source];
@@ -186,9 +223,9 @@ class EntityReader {
     I32 min_y = set_i32(bounds_.min.y);
     I32 max_x = set_i32(bounds_.max.x);
     I32 max_y = set_i32(bounds_.max.y);
-    Exceptions exceptions;
+    uint64_t random_radii = 0;
     for (size_t index = 0; index < chunk.count; index += kPartLaneCount) {
-      const auto get_entity = [first = chunk.entities + index](size_t lane) { return first + lane; };
+      const auto get_entity = [first = chunk.padded_entities + index](size_t lane) { return first + lane; };
       const MotionLanes motion = load_motion_lanes(get_entity);
       const StatusLanes status = load_status_lanes(get_entity);
       I32 classes = hn::LoadU(kI32, &classes_[index]);
@@ -218,9 +255,9 @@ class EntityReader {
             hn::Or(hn::Or(motion.x - min_x, max_x - motion.x), hn::Or(motion.y - min_y, max_y - motion.y));
         classes = hn::Or(classes, hn::BroadcastSignBit(margins));
       }
-      exceptions.wide_entities |= uint64_t{get_lane_set(kI32, status.test_flags(Entity::kWideFlag))} << index;
-      exceptions.random_radii |= uint64_t{get_lane_set(kI32, hn::And(is_random, classes > set_i32(kNoClass)))}
-                                 << index;
+      const Mask32 has_slot = classes > set_i32(kNoClass);
+      slotted_.append_lanes(set_i32(static_cast<int32_t>(chunk.first_source + index)), has_slot);
+      random_radii |= uint64_t{get_lane_set(kI32, hn::And(is_random, has_slot))} << index;
       hn::StoreInterleaved4(
           motion.x, motion.y,
           compute_motions(status, motion.last_step, hn::LoadU(kI32, &intents_[index]), tick), bodies, kI32,
@@ -233,8 +270,7 @@ class EntityReader {
       bounds_ = {{hn::GetLane(hn::MinOfLanes(kI32, min_x)), hn::GetLane(hn::MinOfLanes(kI32, min_y))},
                  {hn::GetLane(hn::MaxOfLanes(kI32, max_x)), hn::GetLane(hn::MaxOfLanes(kI32, max_y))}};
     }
-    exceptions.wide_entities &= ~uint64_t{0} >> (kChunkSize - chunk.count);
-    return exceptions;
+    return random_radii;
   }
 
   HWY_INLINE void draw_radii(const Chunk& chunk, uint64_t indices) {
@@ -252,6 +288,8 @@ class EntityReader {
 
   const GridInput& input_;
   GridData& data_;
+  IndexListWriter slotted_;
+  IndexListWriter wide_;
   const uint64_t rank_key_ = draw_random_bits(input_.seed, 0, kRankPurpose, input_.tick >> 10);
   Box2 bounds_;
   /// Of the current chunk.
@@ -262,73 +300,65 @@ class EntityReader {
   std::array<Entity, kChunkSize> padded_steered_;
 };
 
-/// A stable least-significant-digit radix sort of GridData::sources by `keys`, which are by source and at
-/// most `max_key`. A region of up to 1 km needs one pass. With `is_first`, the input is in the order of the
-/// sources.
-HWY_NOINLINE void sort_sources(GridData& data, size_t count, const int32_t* keys, uint32_t max_key,
-                               bool is_first) {
+/// A stable least-significant-digit radix sort of `sources` into GridData::sources by `keys`, which are by
+/// source and at most `max_key`. A region of up to 1 km needs one pass.
+HWY_NOINLINE void sort_sources(GridData& data, std::span<const uint32_t> sources, size_t source_count,
+                               const int32_t* keys, uint32_t max_key) {
   const int key_bits = static_cast<int>(std::bit_width(max_key | 1));
   const int pass_count = (key_bits + kMaxDigitBits - 1) / kMaxDigitBits;
   const int digit_bits = (key_bits + pass_count - 1) / pass_count;
   const uint32_t digit_mask = (1U << digit_bits) - 1;
   uint16_t* const digits = data.digits.data();
-  for (int shift = 0; shift < key_bits; shift += digit_bits, is_first = false) {
-    for (size_t source = 0; source < count; ++source)
+  for (int shift = 0; shift < key_bits; shift += digit_bits) {
+    for (size_t source = 0; source < source_count; ++source)
       digits[source] = (static_cast<uint32_t>(keys[source]) >> shift) & digit_mask;
     data.bucket_offsets.assign(std::min(digit_mask, max_key) + 1, 0);
     uint32_t* const offsets = data.bucket_offsets.data();
 #pragma GCC unroll 8
-    for (size_t source = 0; source < count; ++source) ++offsets[digits[source]];
+    for (const uint32_t source : sources) ++offsets[digits[source]];
     std::exclusive_scan(offsets, offsets + data.bucket_offsets.size(), offsets, 0U);
     uint32_t* const sorted = data.next_sources.data();
-    if (is_first) {
 #pragma GCC unroll 8
-      for (size_t source = 0; source < count; ++source) sorted[offsets[digits[source]]++] = source;
-    } else {
-#pragma GCC unroll 8
-      for (const uint32_t source : std::span(data.sources).first(count))
-        sorted[offsets[digits[source]]++] = source;
-    }
+    for (const uint32_t source : sources) sorted[offsets[digits[source]]++] = source;
     data.sources.swap(data.next_sources);
+    sources = {data.sources.data(), sources.size()};
   }
 }
 
-/// Sorts the sources, and leaves Row::key in the row keys. Those without a slot come last.
-void sort_entities(GridData& data, size_t count, const Box2& bounds) {
+/// Sorts the `slot_count` sources that get a slot, and leaves Row::key in their row keys.
+void sort_entities(GridData& data, size_t slot_count, size_t source_count, const Box2& bounds) {
   // As fine as possible, with no more columns than entities or than one pass sorts.
   const uint32_t width_mm = bounds.max.x - bounds.min.x + NeighborGrid::kColumnWidthMm;
   const int column_bits = data.column_bits =
-      std::clamp<int>(std::bit_width(width_mm / std::clamp<uint32_t>(count, 1U, 1U << kMaxDigitBits)),
+      std::clamp<int>(std::bit_width(width_mm / std::clamp<uint32_t>(slot_count, 1U, 1U << kMaxDigitBits)),
                       kMinColumnBits, kMaxColumnBits);
   const int32_t first_column = bounds.min.x >> column_bits;
   const uint32_t max_column = (bounds.max.x >> column_bits) - first_column;
   const int32_t first_row = data.first_row = NeighborGrid::compute_row(bounds.min.y);
   const uint32_t rows_per_surface = data.rows_per_surface =
       NeighborGrid::compute_row(bounds.max.y) - first_row + 1;
-  const uint32_t end_key = rows_per_surface * data.surfaces.size();
   int32_t* const column_keys = data.get_column_keys();
   int32_t* const row_keys = data.get_row_keys();
   const int32_t* const surface_keys = data.get_surface_keys();
-  for (size_t source = 0; source < count; ++source) {
-    const uint32_t column = (column_keys[source] >> column_bits) - first_column;
-    const uint32_t key = surface_keys[source] * rows_per_surface + (row_keys[source] - first_row);
-    column_keys[source] = static_cast<int32_t>(std::min(column, max_column));
-    row_keys[source] = static_cast<int32_t>(surface_keys[source] < 0 ? end_key : key);
+  // The keys of the other sources are arbitrary, and unused.
+  for (size_t source = 0; source < source_count; ++source) {
+    column_keys[source] = (column_keys[source] >> column_bits) - first_column;
+    row_keys[source] =
+        static_cast<int32_t>(surface_keys[source] * rows_per_surface + row_keys[source] - first_row);
   }
   // A second pass overwrites the column keys, so there must be no third.
   static_assert(2 * int64_t{NeighborGrid::kRowOffsetMm} >> kMinColumnBits < 1 << 2 * kMaxDigitBits);
-  sort_sources(data, count, column_keys, max_column, true);
-  sort_sources(data, count, row_keys, end_key, false);
+  sort_sources(data, {reinterpret_cast<const uint32_t*>(data.get_unsorted_sources().data()), slot_count},
+               source_count, column_keys, max_column);
+  sort_sources(data, {data.sources.data(), slot_count}, source_count, row_keys,
+               rows_per_surface * data.surfaces.size() - 1);
 }
 
-/// Returns the number of slots.
-uint32_t list_rows(GridData& data, uint32_t count) {
+void list_rows(GridData& data, uint32_t count) {
   const auto get_key = [&](uint32_t slot) {
     return static_cast<uint32_t>(data.get_row_keys()[data.sources[slot]]);
   };
-  const uint32_t end_key = data.rows_per_surface * data.surfaces.size();
-  uint32_t slot = 0;
-  while (slot < count && get_key(slot) != end_key) {
+  for (uint32_t slot = 0; slot < count;) {
     const uint32_t begin = slot;
     const uint32_t key = get_key(begin);
     for (const uint32_t stride : {16, 1}) {
@@ -338,7 +368,6 @@ uint32_t list_rows(GridData& data, uint32_t count) {
     data.rows.push_back({key, data.surfaces[key / data.rows_per_surface], begin, ++slot,
                          row * NeighborGrid::kRowHeightMm - NeighborGrid::kRowOffsetMm});
   }
-  return slot;
 }
 
 void fill_slots(GridData& data, uint32_t slot_count) {
@@ -369,11 +398,13 @@ void fill_slots(GridData& data, uint32_t slot_count) {
 }  // namespace
 
 void build_grid(const GridInput& input, GridData& data) {
-  const Box2 bounds = EntityReader(input, data).read_entities();
-  if (bounds.min.x > bounds.max.x) return;
-  const size_t count = input.owned.size() + input.halo.size();
-  sort_entities(data, count, bounds);
-  fill_slots(data, list_rows(data, count));
+  EntityReader reader(input, data);
+  const Box2 bounds = reader.read_entities();
+  const size_t slot_count = reader.get_slot_count();
+  if (slot_count == 0) return;
+  sort_entities(data, slot_count, input.owned.size() + input.halo.size(), bounds);
+  list_rows(data, slot_count);
+  fill_slots(data, slot_count);
 }
 
 }  // namespace throng::HWY_NAMESPACE
@@ -407,15 +438,16 @@ void NeighborGrid::load_entities(const GridInput& input) {
   data.local_classes.resize(2 * input.world.get_mesh().surfaces.size(), kNoIndex);
   data.surfaces.clear();
   data.rows.clear();
-  data.other_indices.clear();
+  for (std::vector<uint32_t>& indices : data.class_indices) indices.clear();
   data.spawn_points.clear();
-  data.wide_sources.clear();
+  data.owned_pedestrian_count = 0;
+  data.waiting_spawn_point_count = 0;
   data.trapped_count = 0;
   data.inactive_count = 0;
   if (const size_t capacity = owned_.size() + halo_.size() + kPaddingCount; data.x.size() < capacity) {
     const auto resize_arrays = [&](auto&... arrays) { (arrays.resize(capacity), ...); };
     resize_arrays(data.digits, data.sources, data.next_sources, data.x, data.y, data.wrapped_positions,
-                  data.motions, data.bodies, data.activities);
+                  data.motions, data.bodies, data.activities, data.wide_sources);
     data.records.resize(4 * capacity);
   }
   HWY_DYNAMIC_DISPATCH(build_grid)(input, data);

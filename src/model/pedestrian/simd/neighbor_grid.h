@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "entity/aligned_vector.h"
-#include "world/entity.h"
+#include "world/entity_class.h"
 #include "world/world.h"
 
 namespace throng {
@@ -81,16 +81,20 @@ struct GridData {
   /// By cell class: twice the index in `surfaces` plus the class's lowest bit, or kNoIndex.
   std::vector<uint32_t> local_classes;
   std::vector<Row> rows;
-  std::vector<uint32_t> other_indices;
+  ByEntityClass<std::vector<uint32_t>> class_indices;
   std::vector<const Entity*> spawn_points;
+  uint32_t owned_pedestrian_count = 0;
+  uint32_t waiting_spawn_point_count = 0;
   uint32_t trapped_count = 0;
   uint32_t inactive_count = 0;
-  std::vector<uint32_t> wide_sources;
+  size_t wide_count = 0;
 
   // The arrays below only grow. By source: four words per entity, and a digit of a sort key.
   AlignedVector<int32_t> records;
   AlignedVector<uint16_t> digits;
   AlignedVector<uint32_t> bucket_offsets;
+  /// Its first `wide_count` elements are valid.
+  AlignedVector<int32_t> wide_sources;
 
   // By slot.
   AlignedVector<uint32_t> sources;
@@ -107,6 +111,8 @@ struct GridData {
   int32_t* get_column_keys() { return reinterpret_cast<int32_t*>(sources.data()); }
   int32_t* get_surface_keys() { return reinterpret_cast<int32_t*>(next_sources.data()); }
   int32_t* get_row_keys() { return y.data(); }
+  /// Likewise the sources that get a slot, ascending.
+  AlignedVector<int32_t>& get_unsorted_sources() { return activities; }
 };
 
 /// The pedestrians of one call of Model::step_entities, sorted by surface, then into rows along the x axis,
@@ -154,16 +160,22 @@ class NeighborGrid {
     return source < owned_.size() ? owned_[source] : halo_[source - owned_.size()];
   }
 
-  /// The indices in `owned` of the entities that are not pedestrians, ascending.
-  std::span<const uint32_t> get_other_indices() const { return data_.other_indices; }
+  /// See StepWorkspace::class_indices.
+  const ByEntityClass<std::vector<uint32_t>>& get_class_indices() const { return data_.class_indices; }
   /// The sources of the entities of both spans with Entity::kWideFlag, ascending.
-  std::span<const uint32_t> get_wide_sources() const { return data_.wide_sources; }
+  std::span<const uint32_t> get_wide_sources() const {
+    return {reinterpret_cast<const uint32_t*>(data_.wide_sources.data()), data_.wide_count};
+  }
+  uint32_t get_owned_pedestrian_count() const { return data_.owned_pedestrian_count; }
+  /// Of the owned spawn points of pedestrians that are not due.
+  uint32_t get_waiting_spawn_point_count() const { return data_.waiting_spawn_point_count; }
   /// Of the steered pedestrians.
   uint32_t get_trapped_count() const { return data_.trapped_count; }
   /// Of the trapped pedestrians for which is_visiting_zone is false.
   uint32_t get_inactive_count() const { return data_.inactive_count; }
 
-  /// The pedestrian spawn points of both spans that may be in range of an owned pedestrian or spawn point.
+  /// The counters and the due spawn points of pedestrians, of both spans, that may be in range of an owned
+  /// one or of an owned pedestrian.
   std::span<const Entity* const> get_spawn_points() const { return data_.spawn_points; }
 
   /// The rows of `surface` that may hold pedestrians in `box`.
