@@ -182,6 +182,10 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "partition/planner.cpp",
         [("assign_replicas(node_table.get_domains(),", "assign_replicas(node_table.get_hosts(),")],
     ),
+    "removal_hides_damage": (
+        "protocol/node/store/surplus_remover.cpp",
+        [("if (!has_removed_records) return false;", "return false;")],
+    ),
     "needed_copy_is_surplus": (
         "protocol/coordinator/archive/record_audit.cpp",
         [("if (sites.are_separated()) add_surplus_copy", "add_surplus_copy")],
@@ -293,6 +297,9 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
 CROWD_BUGS = {"stale_congestion_table", "moved_snapshot_is_dropped", "relayed_table_has_the_wrong_index"}
 # Bugs that cost time and break no promise, each with the tests of simulation_test that must catch it.
 TEST_FILTERS = {
+    "removal_hides_damage": "SurplusCopiesTest.*",
+    "needed_copy_is_surplus": "SurplusCopiesTest.*",
+    "replica_in_the_same_zone": "ZoneTest.*",
     "cached_frames_count_as_copies": "DiskFaultTest.FramesWhoseSyncFailed*",
     "early_table_outlives_its_generation": "CommitPathTest.AWrongTable*",
     "commit_ignores_checkpoints": "CommitPathTest.CommitsWait*",

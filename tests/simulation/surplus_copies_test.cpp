@@ -1,6 +1,7 @@
 // The copies that repair has made are removed once two others suffice.
 
 #include "simulation/cluster_fixture.h"
+#include "storage/frame_layout.h"
 
 namespace throng {
 namespace {
@@ -16,6 +17,16 @@ void stop_and_repair(TestCluster& cluster, NodeId node) {
   cluster.stop_server(cluster.get_nodes()[node]);
   cluster.run_for(2s);
   cluster.run_until_replicated();
+}
+
+/// Flips the last bit of every 30th frame, which is part of a payload.
+void damage_records(Server& node) {
+  Bytes& bytes =
+      node.disk.files.at(fmt::format("/nodes/{}/runs/{:016x}/state-000001.segment", node.id, kRun)).bytes;
+  for (size_t offset = 0, index = 0; offset < bytes.size(); ++index) {
+    offset += parse_frame_prefix(ByteSpan(bytes).subspan(offset))->get_frame_size();
+    if (index % 30 == 7) bytes[offset - 1] ^= 1;
+  }
 }
 
 SIMULATION_TEST(SurplusCopiesTest, ARollingRestartLeavesTheStoredSizeUnchanged) {
@@ -56,17 +67,32 @@ SIMULATION_TEST(SurplusCopiesTest, ANodeThatReturnsWithDamageReplacesOnlyWhatVer
   cluster.start_run();
   cluster.finish_run();
   stop_and_repair(cluster, NodeId(0));
-  SimulatedDisk& disk = cluster.get_nodes()[0].disk;
-  const std::string path = "/nodes/0/runs/0000000000000001/state-000001.segment";
-  Bytes bytes = disk.read_file(path);
-  for (size_t offset = 1000; offset < bytes.size(); offset += bytes.size() / 7) bytes[offset] ^= 1;
-  const auto listener = std::exchange(disk.sync_listener, nullptr);
-  disk.replace_file(path, bytes);
-  disk.sync_listener = listener;
+  damage_records(cluster.get_nodes()[0]);
   const size_t peak_size = cluster.count_stored_bytes("-repair-");
   cluster.start_server(cluster.get_nodes()[0]);
   cluster.run_for(kRemovalTime);
   EXPECT_LT(cluster.count_stored_bytes("-repair-"), peak_size);
+  cluster.check_disks(kRun, 2);
+}
+
+SIMULATION_TEST(SurplusCopiesTest, ARemovedCopyDoesNotHideTheDamageOfItsNodesOriginal) {
+  TestCluster cluster({3, 3, 1});
+  std::deque<Server>& nodes = cluster.get_nodes();
+  cluster.stop_server(nodes[0]);
+  cluster.options.initial_node_count = 2;
+  cluster.start_run();
+  cluster.finish_run();
+  // Node 2 gets repair copies beside its damaged originals.
+  cluster.stop_server(nodes[2]);
+  damage_records(nodes[2]);
+  cluster.start_server(nodes[2]);
+  cluster.run_for(2s);
+  cluster.run_until_replicated();
+  ASSERT_GT(cluster.count_stored_bytes("-repair-"), 0);
+  cluster.start_server(nodes[0]);
+  stop_and_repair(cluster, NodeId(2));
+  cluster.start_server(nodes[2]);
+  cluster.run_for(3 * kRemovalTime);
   cluster.check_disks(kRun, 2);
 }
 

@@ -43,7 +43,11 @@ uint64_t verify_ticks(const SegmentStore& store, SpanSweep& sweep, uint64_t size
 }  // namespace
 
 void verify_records(const SegmentStore& store) {
-  for (SpanSweep sweep(store.list_spans()); !sweep.is_finished();) verify_ticks(store, sweep, 0);
+  for (SpanSweep sweep(store.list_spans()); !sweep.is_finished();) verify_next_records(store, sweep);
+}
+
+void verify_next_records(const SegmentStore& store, SpanSweep& sweep) {
+  verify_ticks(store, sweep, 0);
 }
 
 struct RecordScrubber::Scrub {

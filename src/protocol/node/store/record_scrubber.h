@@ -8,6 +8,8 @@ namespace throng {
 
 /// Verifies the payloads of all listed records of `store`; the damaged ones are no longer listed.
 void verify_records(const SegmentStore& store);
+/// The same for about 1 MB of the records of `sweep`.
+void verify_next_records(const SegmentStore& store, SpanSweep& sweep);
 
 /// Serves wire::ScrubRequest, one at a time and at a limited rate: it verifies the checksums of all records
 /// of some runs. Damaged records leave the node's inventory, so that the next audit replaces them.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/node/store/record_copier.h"
+#include "protocol/node/store/record_scrubber.h"
 
 namespace throng {
 
@@ -21,6 +22,8 @@ struct SurplusRemover::Removal {
   /// Of the next chunk of the current segment; absent before its first and after its last.
   std::optional<uint64_t> offset{};
   bool has_removed_records = false;
+  /// What the store still lists of `spans` after the removal, and has not verified.
+  std::optional<SpanSweep> remaining_copies{};
 
   /// For the appending thread.
   void list_segments(RecordStores& stores) {
@@ -85,6 +88,26 @@ struct SurplusRemover::Removal {
     segments.back().first->drop_segments({segments.back().second});
     segments.pop_back();
   }
+
+  /// A removed copy may have stood in for a damaged one in another segment, which must not count now. Returns
+  /// whether more are left to verify.
+  bool verify_remaining_copies() {
+    if (!has_removed_records) return false;
+    if (!remaining_copies) {
+      std::vector<RecordSpan> overlaps;
+      for (const RecordSpan& listed : store->list_spans()) {
+        for (RecordSpan span :
+             std::ranges::equal_range(spans, listed.get_chain_key(), {}, &RecordSpan::get_chain_key)) {
+          span.first_tick = std::max(span.first_tick, listed.first_tick);
+          span.last_tick = std::min(span.last_tick, listed.last_tick);
+          if (span.first_tick <= span.last_tick) overlaps.push_back(span);
+        }
+      }
+      remaining_copies.emplace(std::move(overlaps));
+    }
+    verify_next_records(*store, *remaining_copies);
+    return !remaining_copies->is_finished();
+  }
 };
 
 void SurplusRemover::start_removal(const wire::SurplusRequest& request, Messenger::Responder responder) {
@@ -100,18 +123,18 @@ void SurplusRemover::start_removal(const wire::SurplusRequest& request, Messenge
         return true;
       },
       [this, removal](const TaskResult<bool>& result) {
-        result.value ? rewrite_chunk(removal) : finish_removal(*removal, result.error);
+        result.value ? rewrite_chunk(removal) : finish_removal(removal, result.error);
       });
 }
 
 void SurplusRemover::rewrite_chunk(const std::shared_ptr<Removal>& removal) {
-  if (removal->segments.empty()) return finish_removal(*removal, "");
+  if (removal->segments.empty()) return finish_removal(removal, "");
   if (removal->cancellation_count != cancellation_count_)
-    return finish_removal(*removal, "its term has ended");
+    return finish_removal(removal, "its term has ended");
   scheduler_.run_task(
       Executor::kRead, [removal] { return removal->read_chunk(); },
       [this, removal](TaskResult<std::optional<Bytes>>& chunk) {
-        if (!chunk.error.empty()) return finish_removal(*removal, chunk.error);
+        if (!chunk.error.empty()) return finish_removal(removal, chunk.error);
         if (!chunk.value) {
           removal->segments.pop_back();
           return rewrite_chunk(removal);
@@ -119,7 +142,7 @@ void SurplusRemover::rewrite_chunk(const std::shared_ptr<Removal>& removal) {
         if (chunk.value->empty()) return finish_chunk(removal);
         writer_.write_frames(removal->run, share_bytes(std::move(*chunk.value)),
                              scheduler_.guard_callback([this, removal](const std::string& error) {
-                               if (!error.empty()) return finish_removal(*removal, error);
+                               if (!error.empty()) return finish_removal(removal, error);
                                scheduler_.start_timer(RecordCopier::get_chunk_pause(environment_),
                                                       [this, removal] { finish_chunk(removal); });
                              }));
@@ -135,16 +158,24 @@ void SurplusRemover::finish_chunk(const std::shared_ptr<Removal>& removal) {
         return true;
       },
       [this, removal](const TaskResult<bool>& result) {
-        result.value ? rewrite_chunk(removal) : finish_removal(*removal, result.error);
+        result.value ? rewrite_chunk(removal) : finish_removal(removal, result.error);
       });
 }
 
-void SurplusRemover::finish_removal(const Removal& removal, const std::string& error) {
-  stores_->end_removal(removal.run);
-  wire::Response response;
-  response.set_error(error);
-  response.set_has_removed_records(removal.has_removed_records);
-  removal.responder.send_response(std::move(response));
+void SurplusRemover::finish_removal(const std::shared_ptr<Removal>& removal, const std::string& error) {
+  scheduler_.run_task(
+      Executor::kRead, [removal] { return removal->verify_remaining_copies(); },
+      [this, removal, error](const TaskResult<bool>& has_more) {
+        if (has_more.value) {
+          return scheduler_.start_timer(RecordCopier::get_chunk_pause(environment_),
+                                        [this, removal, error] { finish_removal(removal, error); });
+        }
+        stores_->end_removal(removal->run);
+        wire::Response response;
+        response.set_error(error.empty() ? has_more.error : error);
+        response.set_has_removed_records(removal->has_removed_records);
+        removal->responder.send_response(std::move(response));
+      });
 }
 
 }  // namespace throng

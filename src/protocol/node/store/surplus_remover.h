@@ -22,7 +22,8 @@ class SurplusRemover {
   void rewrite_chunk(const std::shared_ptr<Removal>& removal);
   /// Removes the current segment if all of its chunks are rewritten, and goes on.
   void finish_chunk(const std::shared_ptr<Removal>& removal);
-  void finish_removal(const Removal& removal, const std::string& error);
+  /// Verifies the node's other copies of the removed records, and then responds.
+  void finish_removal(const std::shared_ptr<Removal>& removal, const std::string& error);
 
   Environment& environment_;
   std::shared_ptr<RecordStores> stores_;
