@@ -38,6 +38,7 @@ class RoadValidator {
     }
     for (uint32_t street = 0; street < roads_.streets.size(); ++street) validate_street(street);
     validate_route_nodes();
+    validate_dissection();
     for (uint32_t lane = 0; lane < roads_.lanes.size(); ++lane) validate_lane(lane);
     for (const Street& street : roads_.streets) validate_opposite(street);
     for (uint32_t junction = 0; junction < roads_.junctions.size(); ++junction) validate_junction(junction);
@@ -143,6 +144,15 @@ class RoadValidator {
         THRONG_REQUIRE(successor == kNoIndex || is_node_of(successor, roads_.movements[movement].to_street));
       }
     }
+  }
+
+  /// CostHierarchy checks that its fronts separate the graph.
+  void validate_dissection() const {
+    const std::span<const uint32_t> parents = roads_.front_parents;
+    THRONG_REQUIRE(roads_.node_fronts.size() == (parents.empty() ? 0 : roads_.get_node_count()) &&
+                   are_indices(roads_.node_fronts, parents.size()));
+    for (uint32_t front = 0; front < parents.size(); ++front)
+      THRONG_REQUIRE(parents[front] > front && is_optional_index(parents[front], parents.size()));
   }
 
   void validate_lane(uint32_t index) const {

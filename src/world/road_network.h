@@ -293,6 +293,12 @@ struct RoadSections {
   Array<RestrictedNode> restricted_nodes;
   /// Route nodes; kNoIndex for a forbidden movement.
   Array<uint32_t> restricted_successors;
+  /// A nested dissection of the route graph; empty up to kMaxSearchedDestinationCount. A front is a set of
+  /// nodes. An edge joins a front to itself or to an ancestor. A parent has a higher index than its children,
+  /// and the root has kNoIndex.
+  Array<uint32_t> front_parents;
+  /// By route node.
+  Array<uint32_t> node_fronts;
   Array<Turn> turns;
   Array<TurnConflict> conflicts;
   Array<uint8_t> priorities;
@@ -323,6 +329,8 @@ void visit_road_sections(Visitor&& visit, Sections&... sections) {
   visit("road.incoming_movements", sections.incoming_movements...);
   visit("road.restricted_nodes", sections.restricted_nodes...);
   visit("road.restricted_successors", sections.restricted_successors...);
+  visit("road.front_parents", sections.front_parents...);
+  visit("road.node_fronts", sections.node_fronts...);
   visit("road.turns", sections.turns...);
   visit("road.conflicts", sections.conflicts...);
   visit("road.priorities", sections.priorities...);

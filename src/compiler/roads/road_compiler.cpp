@@ -8,6 +8,7 @@
 #include "compiler/roads/road_bypasses.h"
 #include "compiler/roads/road_control.h"
 #include "compiler/roads/road_cycles.h"
+#include "compiler/roads/road_dissection.h"
 #include "compiler/roads/road_flows.h"
 #include "compiler/roads/road_route_nodes.h"
 #include "compiler/roads/road_sweeps.h"
@@ -96,22 +97,41 @@ RoadArrays compile_roads(const RoadMap& map, CompileErrors& errors, ThreadPool& 
   return arrays;
 }
 
+/// By route node: whether a path leads from it to `destination`.
+std::vector<bool> find_routed_nodes(const RoadNetwork& network, const RoadRouteGraph& graph,
+                                    uint32_t destination) {
+  std::vector<bool> has_route(graph.get_node_count());
+  std::vector<uint32_t> pending;
+  const auto add_node = [&](uint32_t node) {
+    if (has_route[node]) return;
+    has_route[node] = true;
+    pending.push_back(node);
+  };
+  for (const Arrival& arrival : network.get_arrivals(destination))
+    visit_street_nodes(network, arrival.street, add_node);
+  while (!pending.empty()) {
+    const RoadSlice edges = graph.get_incoming_edges(pending.back());
+    pending.pop_back();
+    for (const RouteEdge& edge : edges.select_from(graph.get_edges())) add_node(edge.from_node);
+  }
+  return has_route;
+}
+
 /// By flow: whether it has a route while everything is open.
 std::vector<bool> find_routed_flows(const RoadNetwork& network, ThreadPool& pool) {
+  const RoadRouteGraph graph(network);
   std::vector<std::vector<uint32_t>> destination_flows(network.destinations.size());
   for (uint32_t flow = 0; flow < network.flows.size(); ++flow)
     destination_flows[network.flows[flow].destination].push_back(flow);
   std::vector<uint8_t> has_route(network.flows.size());
   pool.run_loop(destination_flows.size(), [&](size_t destination, size_t) {
     if (destination_flows[destination].empty()) return;
-    const FreeRoutes routes(network, {}, destination);
+    const std::vector<bool> is_node_routed = find_routed_nodes(network, graph, destination);
     const auto is_routed = [&](const VehicleOrigin& origin) {
       return find_open_arrival(network, {}, destination, origin.street, origin.offset_mm, origin.offset_mm) !=
                  nullptr ||
              std::ranges::any_of(network.streets[origin.street].movements.select_from(network.movements),
-                                 [&](const Movement& movement) {
-                                   return routes.get_time_ms(movement.to_node) != kNoRouteMs;
-                                 });
+                                 [&](const Movement& movement) { return is_node_routed[movement.to_node]; });
     };
     for (const uint32_t flow : destination_flows[destination])
       has_route[flow] = std::ranges::any_of(network.get_origins(network.flows[flow]), is_routed) ? 1 : 0;
@@ -166,6 +186,8 @@ void add_road_sections(const Scenario& scenario, CompileErrors& errors, ThreadPo
     arrays = compile_roads(map, errors, pool);
     check_routes(map, arrays.get_view(), errors, pool);
     errors.throw_if_any();
+    if (arrays.destinations.size() > kMaxSearchedDestinationCount)
+      add_dissection(RoadRouteGraph(arrays.get_view()), arrays);
     header = compute_road_header(arrays.get_view());
     header.is_left_hand = scenario.driving_side == DrivingSide::kLeft ? 1 : 0;
   }

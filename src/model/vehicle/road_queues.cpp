@@ -1,7 +1,6 @@
 #include "model/vehicle/road_queues.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "entity/congestion_schedule.h"
@@ -15,46 +14,24 @@
 namespace throng {
 namespace {
 
-constexpr uint64_t kQueueUnitsPerVehicle = 64;
-constexpr uint64_t kMillisecondsPerHour = 3'600'000;
 /// The flow is measured on this much of the end of a lane.
 constexpr int32_t kFlowLengthMm = 6 * kVehicleSpacingMm;
-/// A new queue starts from the flow of a lane, and even a blocked one is expected to move.
+/// A new queue starts from the flow of a lane.
 constexpr uint64_t kInitialFlowPerHour = 1800;
-constexpr uint64_t kMinFlowPerHour = 60;
 constexpr uint64_t kMinQueueSize = kQueueUnitsPerVehicle * 3 / 4;
 constexpr uint64_t kBlockedKeyBit = uint64_t{1} << 32;
-constexpr uint64_t kMaxQueueDelayMs = 10 * kMillisecondsPerHour;
 
 /// The time constants of the two averages. That of the flow spans a cycle of a signal.
 constexpr Tick kSizeAverageTicks = 200;
 constexpr Tick kFlowAverageTicks = 600;
 
-/// Each further this many streets times destinations lengthen the sampling period by one table.
-constexpr uint64_t kSearchSizePerTable = uint64_t{1} << 18;
+/// Each further this many streets times searched destinations lengthen the sampling period by one table.
+constexpr uint64_t kSearchSizePerTable = uint64_t{1} << 15;
 constexpr uint64_t kMaxPeriodTableCount = 12;
 
-struct LaneQueue {
-  /// Each vehicle counts with the share by which it is below the speed limit.
-  uint64_t size = 0;
-  uint64_t flow_per_hour = kInitialFlowPerHour;
-};
-
-/// By lane.
-std::map<uint64_t, LaneQueue> decode_lane_queues(const RoadNetwork& network, ByteSpan queue_bytes) {
-  std::map<uint64_t, LaneQueue> queues;
-  uint64_t lane = 0;
-  for (ByteReader reader(queue_bytes); !reader.get_remaining().empty();) {
-    lane += reader.read_varint();
-    if (lane >= network.lanes.size())
-      throw CorruptDataError("a queue is on lane {} of {}", lane, network.lanes.size());
-    queues[lane] = {reader.read_varint(), reader.read_varint()};
-  }
-  return queues;
-}
-
 Tick compute_sample_period_ticks(const RoadNetwork& network) {
-  const uint64_t search_size = uint64_t{network.streets.size()} * network.destinations.size();
+  const uint64_t search_size =
+      uint64_t{network.streets.size()} * std::min(network.destinations.size(), kMaxSearchedDestinationCount);
   return kCongestionIntervalTicks * std::min(1 + search_size / kSearchSizePerTable, kMaxPeriodTableCount);
 }
 
@@ -65,12 +42,15 @@ void append_averaged_queues(const RoadNetwork& network, std::span<const KeyedSum
   const Tick period_ticks = compute_sample_period_ticks(network);
   const uint64_t size_divisor = std::max<Tick>(kSizeAverageTicks / period_ticks, 2);
   const uint64_t flow_divisor = std::max<Tick>(kFlowAverageTicks / period_ticks, 4);
-  std::map<uint64_t, LaneQueue> queues = decode_lane_queues(network, previous_bytes);
-  for (const KeyedSums::Entry& entry : sums) queues.try_emplace(entry.key);
+  const std::vector<LaneQueue> queues = decode_lane_queues(network, previous_bytes);
   auto entry = sums.begin();
   uint64_t previous_lane = 0;
-  for (const auto& [lane, queue] : queues) {
-    const uint64_t sum = entry != sums.end() && entry->key == lane ? entry++->sum : 0;
+  for (auto next = queues.begin(); next != queues.end() || entry != sums.end();) {
+    const LaneQueue queue = next != queues.end() && (entry == sums.end() || next->lane <= entry->key)
+                                ? *next++
+                                : LaneQueue{static_cast<uint32_t>(entry->key), 0, kInitialFlowPerHour};
+    const uint64_t lane = queue.lane;
+    const uint64_t sum = entry != sums.end() && static_cast<uint32_t>(entry->key) == lane ? entry++->sum : 0;
     const uint64_t size = (queue.size * (size_divisor - 1) + (sum >> 32)) / size_divisor;
     if (size < kMinQueueSize * 2 / size_divisor) continue;
     append_varint(bytes, lane - std::exchange(previous_lane, lane));
@@ -119,68 +99,6 @@ uint32_t find_queue_lane(const RoadNetwork& network, const Vehicle& vehicle) {
       return lane;
   }
   return vehicle.lane;
-}
-
-/// Whether `turn` crosses or merges with a turn for which `lane` is meant. On the turn's own street, only
-/// another movement counts, and no U-turn.
-bool is_rival_lane(const RoadNetwork& network, const Turn& turn, uint32_t lane) {
-  const Street& street = network.get_street(turn.from_lane);
-  return std::ranges::any_of(network.lanes[lane].turns.list_indices(), [&](uint32_t index) {
-    const Turn& other = network.turns[index];
-    const bool is_ignored =
-        street.lanes.contains(lane) &&
-        (other.movement == turn.movement || network.lanes[other.to_lane].street == street.opposite);
-    return other.wrong_lane_count == 0 && !is_ignored && !network.movements[other.movement].is_bypass() &&
-           (other.to_lane == turn.to_lane ||
-            std::ranges::binary_search(network.get_conflicts(turn), index, {}, &TurnConflict::turn));
-  });
-}
-
-/// A junction serves rival lanes in turn, so a vehicle from a shorter queue delays those in the longest, and
-/// is charged with half of the difference. With all of it, the lanes beside a longer rival would have equal
-/// delays whatever their own queues. Rival lanes of one street also block each other's lane changes.
-uint32_t compute_turn_delay_ms(const RoadNetwork& network, const std::vector<uint32_t>& lane_delays_ms,
-                               const Turn& turn) {
-  constexpr uint32_t kOwnStreetWeight = 2;
-  const Street& street = network.get_street(turn.from_lane);
-  uint32_t own_street_ms = 0;
-  uint32_t other_street_ms = 0;
-  for (const uint32_t lane : network.junctions[street.end_junction].lanes.list_indices()) {
-    uint32_t& rival_ms = street.lanes.contains(lane) ? own_street_ms : other_street_ms;
-    if (lane_delays_ms[lane] > rival_ms && lane != turn.from_lane && is_rival_lane(network, turn, lane))
-      rival_ms = lane_delays_ms[lane];
-  }
-  const uint32_t delay_ms = lane_delays_ms[turn.from_lane] + kOwnStreetWeight * own_street_ms;
-  return (delay_ms + std::max(delay_ms, other_street_ms)) / 2;
-}
-
-/// The least over the lanes that are meant for `movement`.
-uint32_t compute_movement_delay_ms(const RoadNetwork& network, const std::vector<uint32_t>& lane_delays_ms,
-                                   uint32_t movement) {
-  const Street& street = network.streets[network.movements[movement].from_street];
-  uint32_t delay_ms = kMaxQueueDelayMs;
-  for (const Lane& lane : street.lanes.select_from(network.lanes)) {
-    const Turn& turn = network.turns[lane.turns.first + movement - street.movements.first];
-    if (turn.wrong_lane_count == 0)
-      delay_ms = std::min(delay_ms, compute_turn_delay_ms(network, lane_delays_ms, turn));
-  }
-  return delay_ms;
-}
-
-/// By lane. One that few vehicles use could pass more, so its flow counts as at least the mean of its street.
-std::vector<uint32_t> compute_lane_delays_ms(const RoadNetwork& network, ByteSpan queue_bytes) {
-  const std::map<uint64_t, LaneQueue> queues = decode_lane_queues(network, queue_bytes);
-  std::vector<uint64_t> street_flows(network.streets.size());
-  for (const auto& [lane, queue] : queues) street_flows[network.lanes[lane].street] += queue.flow_per_hour;
-  std::vector<uint32_t> delays_ms(network.lanes.size());
-  for (const auto& [lane, queue] : queues) {
-    const uint64_t mean_flow =
-        street_flows[network.lanes[lane].street] / network.get_street(lane).lanes.count;
-    delays_ms[lane] = std::min(kDelayWeight * queue.size * kMillisecondsPerHour / kQueueUnitsPerVehicle /
-                                   std::max({queue.flow_per_hour, mean_flow, kMinFlowPerHour}),
-                               kMaxQueueDelayMs);
-  }
-  return delays_ms;
 }
 
 }  // namespace
@@ -244,17 +162,16 @@ RoadQueueSection::RoadQueueSection(ByteSpan bytes) {
   queue_bytes = reader.get_remaining();
 }
 
-RoadDelays compute_road_delays(const RoadNetwork& network, ByteSpan queue_bytes) {
-  if (queue_bytes.empty()) return {};
-  RoadDelays delays = {std::vector<uint32_t>(network.streets.size()),
-                       std::vector<uint32_t>(network.movements.size())};
-  const std::vector<uint32_t> lane_delays_ms = compute_lane_delays_ms(network, queue_bytes);
-  for (uint32_t lane = 0; lane < network.lanes.size(); ++lane)
-    delays.street_delays_ms[network.lanes[lane].street] +=
-        lane_delays_ms[lane] / network.get_street(lane).lanes.count;
-  for (uint32_t index = 0; index < network.movements.size(); ++index)
-    delays.movement_delays_ms[index] = compute_movement_delay_ms(network, lane_delays_ms, index);
-  return delays;
+std::vector<LaneQueue> decode_lane_queues(const RoadNetwork& network, ByteSpan queue_bytes) {
+  std::vector<LaneQueue> queues;
+  uint64_t lane = 0;
+  for (ByteReader reader(queue_bytes); !reader.get_remaining().empty();) {
+    lane += reader.read_varint();
+    if (lane >= network.lanes.size())
+      throw CorruptDataError("a queue is on lane {} of {}", lane, network.lanes.size());
+    queues.push_back({static_cast<uint32_t>(lane), reader.read_varint(), reader.read_varint()});
+  }
+  return queues;
 }
 
 }  // namespace throng

@@ -6,17 +6,13 @@
 
 #include "base/bytes.h"
 #include "entity/keyed_sums.h"
+#include "model/vehicle/routes/road_delays.h"
 #include "model/vehicle/vehicle.h"
-#include "world/road_routes.h"
 
 // The vehicles' section of the congestion table (docs/vehicle-routes.md): the queue on each lane and the flow
 // that leaves it, whose quotient is the delay of a vehicle that enters the lane; and the blocked cycles.
 
 namespace throng {
-
-/// Time in a queue counts this many times. A vehicle there also delays others, and the part of a queue that
-/// extends onto earlier streets is common to all routes from them.
-inline constexpr uint64_t kDelayWeight = 3;
 
 /// Whether the step from `tick` samples the queues. A large network, whose routes take longer to solve, keeps
 /// its queues for several tables.
@@ -47,7 +43,7 @@ struct RoadQueueSection {
   ByteSpan queue_bytes;
 };
 
-/// From RoadQueueSection::queue_bytes. Throws CorruptDataError.
-RoadDelays compute_road_delays(const RoadNetwork& network, ByteSpan queue_bytes);
+/// Those of RoadQueueSection::queue_bytes, ascending by lane. Throws CorruptDataError.
+std::vector<LaneQueue> decode_lane_queues(const RoadNetwork& network, ByteSpan queue_bytes);
 
 }  // namespace throng

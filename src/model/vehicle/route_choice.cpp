@@ -61,7 +61,7 @@ class RouteChooser::Fork {
     for (uint32_t index = 0; index < movements_.count; ++index) {
       const Movement& movement = network_.movements[movements_.first + index];
       const uint32_t time_ms = network_.is_on_routes(node_, movements_.first + index, chooser.get_closures())
-                                   ? routes_.free_routes->get_time_ms(get_successor(index))
+                                   ? get_times(index).free_time_ms
                                    : kNoRouteMs;
       free_times_ms_[index] =
           time_ms != kNoRouteMs ? clamp_route_ms(uint64_t{time_ms} + movement.cost_ms) : kNoRouteMs;
@@ -206,7 +206,7 @@ class RouteChooser::Fork {
   uint32_t compute_allowance_ms() const {
     uint32_t trip_ms = kNoRouteMs;
     for (const VehicleOrigin& origin : network_.get_origins(router_.get_flow(vehicle_.cohort)))
-      trip_ms = std::min(trip_ms, routes_.free_routes->get_time_ms(origin.street));
+      trip_ms = std::min(trip_ms, routes_.get_times(origin.street).free_time_ms);
     // A closure has cut the origin off.
     if (trip_ms == kNoRouteMs) trip_ms = free_ms_;
     return std::min(kMinDetourAllowanceMs + trip_ms / 2, kMaxDetourUnitCount * kDetourUnitMs);
@@ -229,11 +229,6 @@ class RouteChooser::Fork {
   uint32_t allowed_ms_ = 0;
   bool may_start_long_detour_ = false;
 };
-
-const DestinationRoutes& RouteChooser::ensure_routes(uint32_t destination) const {
-  routes_->get_router().record_use(destination, tick_);
-  return routes_->ensure_routes(state_, destination);
-}
 
 uint32_t RouteChooser::select_destination(const Vehicle& vehicle, uint32_t street) const {
   const uint32_t destination = vehicle.destination;

@@ -34,11 +34,7 @@ class RouteChooser {
 
   const ClosureState& get_closures() const { return *closures_; }
 
-  /// Whether the closures of any step from `earlier_tick` on differ from those of this step.
-  bool has_closure_change_since(Tick earlier_tick) const {
-    return !routes_->get_router().is_state_constant(earlier_tick, tick_);
-  }
-  /// Whether they differ from those of the step before.
+  /// Whether the closures differ from those of the step before.
   bool has_closure_change() const { return has_closure_change_; }
 
   /// The first closed stop line at or after `front_mm`; kUnlimitedMm if there is none.
@@ -72,7 +68,9 @@ class RouteChooser {
  private:
   class Fork;
 
-  const DestinationRoutes& ensure_routes(uint32_t destination) const;
+  const DestinationRoutes& ensure_routes(uint32_t destination) const {
+    return routes_->ensure_solutions(state_).ensure_routes(destination);
+  }
   /// The vehicle's own if that has a route from the end of `street`, and otherwise any fallback.
   uint32_t select_destination(const Vehicle& vehicle, uint32_t street) const;
   Route find_route_to(uint32_t destination, const Vehicle& vehicle, uint32_t lane, int32_t offset_mm) const;

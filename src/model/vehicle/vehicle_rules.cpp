@@ -54,7 +54,7 @@ Bytes VehicleRules::encode_congestion(uint32_t index, std::span<const KeyedSums:
 std::shared_ptr<const VehicleRoutes> VehicleRules::load_routes(
     Tick first_tick, ByteSpan bytes, const std::shared_ptr<const VehicleRoutes>& recent_routes,
     ThreadPool& pool) const {
-  return VehicleRoutes::load_routes(tables_->router, first_tick, bytes, recent_routes, pool);
+  return std::make_shared<VehicleRoutes>(tables_->router, first_tick, bytes, recent_routes.get(), pool);
 }
 
 struct VehicleStep::State {

@@ -53,7 +53,7 @@ class VehicleRules {
   Bytes encode_congestion(uint32_t index, std::span<const KeyedSums::Entry> sums,
                           ByteSpan previous_bytes) const;
 
-  /// See VehicleRoutes::load_routes.
+  /// See the constructor of VehicleRoutes.
   std::shared_ptr<const VehicleRoutes> load_routes(Tick first_tick, ByteSpan bytes,
                                                    const std::shared_ptr<const VehicleRoutes>& recent_routes,
                                                    ThreadPool& pool) const;

@@ -134,7 +134,9 @@ vehicles:
     add_birth_queue_term(network.streets[network.movements[0].from_street].lanes.first, own_count, sums);
     add_birth_queue_term(network.streets[network.movements[1].from_street].lanes.first, rival_count, sums);
     const Bytes bytes = encode_first_section(network, sums);
-    return compute_road_delays(network, RoadQueueSection(bytes).queue_bytes).get_movement_ms(0);
+    return RoadDelayRules(network)
+        .compute_delays(decode_lane_queues(network, RoadQueueSection(bytes).queue_bytes))
+        .get_movement_ms(0);
   };
   EXPECT_LT(compute_delay_ms(4, 12), compute_delay_ms(8, 12));
   EXPECT_LT(compute_delay_ms(4, 12), compute_delay_ms(4, 15));
