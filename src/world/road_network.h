@@ -180,7 +180,9 @@ struct Turn {
   /// The turn into `to_lane` that closes a short cycle of one-way streets, if that is another; or kNoIndex.
   uint32_t feeder = kNoIndex;
   /// Nonzero if it merges with equal priority into a lane that is long enough for the gap credit.
-  uint32_t is_zipper = 0;
+  uint16_t is_zipper = 0;
+  /// Nonzero if it leads from another street onto one of a roundabout.
+  uint16_t enters_roundabout = 0;
   /// In RoadNetwork::priorities, followed by one for each further phase of its junction.
   uint32_t first_priority = 0;
   /// Ascending by turn.

@@ -122,7 +122,9 @@ class ArrayBuilder {
              .from_lane = lane,
              .to_lane = arrays_.streets[plans[choice].path.to_street].lanes.first + plan.to_lane,
              .movement = street.movements.first + choice,
-             .wrong_lane_count = plan.wrong_lane_count});
+             .wrong_lane_count = plan.wrong_lane_count,
+             .enters_roundabout =
+                 !layout_.is_on_roundabout(index) && layout_.is_on_roundabout(plans[choice].path.to_street)});
       }
     }
   }

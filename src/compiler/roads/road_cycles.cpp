@@ -90,8 +90,8 @@ void add_small_rings(const RoadLayout& layout, RoadArrays& arrays) {
   std::vector<uint32_t> ring_streets;
   for (uint32_t index = 0; index < arrays.streets.size(); ++index) {
     const Street& street = arrays.streets[index];
-    if (!layout.get_map().graph.get_way(layout.get_streets()[index].span.arc).is_roundabout ||
-        street.start_junction == kNoIndex || street.end_junction == kNoIndex)
+    if (!layout.is_on_roundabout(index) || street.start_junction == kNoIndex ||
+        street.end_junction == kNoIndex)
       continue;
     junction_sets.unite_sets(street.start_junction, street.end_junction);
     ring_streets.push_back(index);

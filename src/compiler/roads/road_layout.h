@@ -64,6 +64,10 @@ class RoadLayout {
   /// Sorted by StreetPlan::end_junction.
   std::span<const StreetPlan> get_streets() const { return streets_; }
 
+  bool is_on_roundabout(uint32_t street) const {
+    return map_->graph.get_way(streets_[street].span.arc).is_roundabout;
+  }
+
   /// The streets that end at `junction`.
   RoadSlice get_entries(uint32_t junction) const {
     return {first_entries_[junction], first_entries_[junction + 1] - first_entries_[junction]};

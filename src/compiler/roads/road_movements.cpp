@@ -42,9 +42,6 @@ class MovementPlanner {
   int32_t count_lanes(uint32_t street) const {
     return static_cast<int32_t>(streets_[street].lanes.paths.size());
   }
-  bool is_on_roundabout(uint32_t street) const {
-    return map_.graph.get_way(streets_[street].span.arc).is_roundabout;
-  }
   const LaneSegment& get_last_segment(uint32_t street) const {
     return streets_[street].lanes.paths[0].back();
   }
@@ -93,8 +90,9 @@ class MovementPlanner {
     if (regular.empty() || (regular.size() == 1 && !movement.is_u_turn())) return {0, lane_count};
     if (movement.is_u_turn()) return {lane_count - 1, 1};
     // Vehicles keep their lane through a roundabout, whichever of its movements is the straightest.
-    if (is_on_roundabout(movement.path.to_street)) return {0, lane_count};
-    if (is_on_roundabout(street)) return {0, std::min(lane_count, count_lanes(movement.path.to_street))};
+    if (layout_.is_on_roundabout(movement.path.to_street)) return {0, lane_count};
+    if (layout_.is_on_roundabout(street))
+      return {0, std::min(lane_count, count_lanes(movement.path.to_street))};
     const MovementPlan& main =
         *std::ranges::min(regular, {}, [](auto* other) { return std::abs(other->angle); });
     const auto is_kerb_side = [&](const MovementPlan& other) {

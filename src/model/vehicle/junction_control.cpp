@@ -12,6 +12,8 @@ namespace {
 constexpr int32_t kYieldTimeoutSeconds = 30;
 /// The same at a fixed-time signal, where it can also turn after its green.
 constexpr int32_t kFixedYieldTimeoutSeconds = 90;
+/// The same before a roundabout. Otherwise the platoons from two opposite arms starve the other two.
+constexpr int32_t kRoundaboutYieldTimeoutSeconds = 12;
 /// A head waits this long for a platoon of equal priority that merges into the same lane.
 constexpr int32_t kPlatoonTimeoutSeconds = 12;
 constexpr int32_t kOverduePriority = kMaxTurnPriority + 1;
@@ -77,6 +79,11 @@ bool is_in_platoon(const Traffic& traffic, const LaneEntry& head, uint32_t turn)
          leader->offset_mm - head.front_mm < kVehicleSpacingMm + kMinHeadwayTicks * head.step_mm;
 }
 
+int32_t get_yield_timeout_seconds(const RoadNetwork& network, const Junction& junction, const Turn& turn) {
+  if (junction.control == JunctionControl::kFixedSignal) return kFixedYieldTimeoutSeconds;
+  return turn.enters_roundabout != 0 ? kRoundaboutYieldTimeoutSeconds : kYieldTimeoutSeconds;
+}
+
 bool do_turns_cross(const RoadNetwork& network, uint32_t first, uint32_t second) {
   return std::ranges::binary_search(network.get_conflicts(network.turns[first]), second, {},
                                     &TurnConflict::turn);
@@ -124,7 +131,7 @@ void JunctionControls::decide_grants(const Traffic& traffic, std::span<SignalEnt
   list_junctions(traffic, signals);
   uint32_t previous_ring = kNoIndex;
   for (const auto& [ring, junction] : junctions_) {
-    if (ring != previous_ring || ring == kNoIndex) ring_claim_mm_ = 0;
+    if (ring != previous_ring || ring == kNoIndex) ring_claims_mm_ = {};
     previous_ring = ring;
     collect_heads(traffic, traffic.network.junctions[junction]);
     if (heads_.empty()) continue;
@@ -136,6 +143,16 @@ void JunctionControls::decide_grants(const Traffic& traffic, std::span<SignalEnt
         grant_turn(traffic, head, limits[traffic.get_index(*head.entry->vehicle)]);
     }
   }
+}
+
+int32_t& JunctionControls::find_ring_claim_mm(const RoadNetwork& network, const Turn& turn) {
+  const Street& street = network.get_street(turn.to_lane);
+  if (street.ring == kNoIndex) return ring_claims_mm_[0];
+  // Lanes that merge anywhere on the ring share their room.
+  uint32_t index = turn.to_lane - street.lanes.first;
+  for (const uint32_t other : network.rings[street.ring].streets.select_from(network.ring_streets))
+    index = std::min(index, network.streets[other].lanes.count - 1);
+  return ring_claims_mm_[index];
 }
 
 void JunctionControls::list_junctions(const Traffic& traffic, std::span<const SignalEntity> signals) {
@@ -174,7 +191,8 @@ void JunctionControls::collect_heads(const Traffic& traffic, const Junction& jun
     if (distance_mm > compute_detection_distance_mm(junction.control, street.max_step_mm, entry->step_mm) ||
         vehicle.planned_turn == kNoIndex || !traffic.routes.is_turn_open(vehicle.planned_turn) ||
         traffic.routes.find_closed_offset_mm(lane, entry->front_mm) <= street.length_mm ||
-        !has_turn_room(traffic, vehicle, network.turns[vehicle.planned_turn], 0, ring_claim_mm_)) {
+        !has_turn_room(traffic, vehicle, network.turns[vehicle.planned_turn], 0,
+                       find_ring_claim_mm(network, network.turns[vehicle.planned_turn]))) {
       continue;
     }
     heads_.push_back({entry, vehicle.planned_turn, distance_mm,
@@ -203,8 +221,6 @@ void JunctionControls::sort_heads(const Traffic& traffic, const Junction& juncti
                                   const SignalState& signal) {
   const uint32_t second = traffic.get_second();
   const auto phase_seconds = static_cast<int32_t>(second - signal.start_second);
-  const int32_t timeout_seconds =
-      junction.control == JunctionControl::kFixedSignal ? kFixedYieldTimeoutSeconds : kYieldTimeoutSeconds;
   for (Head& head : heads_) {
     const Turn& turn = traffic.network.turns[head.turn];
     const int32_t standing_seconds = head.entry->vehicle->count_standing_seconds(second);
@@ -217,7 +233,8 @@ void JunctionControls::sort_heads(const Traffic& traffic, const Junction& juncti
         head.sequence = Sequence::kWaited;
     }
     const bool is_overdue =
-        head.priority != kRedPriority && std::min(standing_seconds, phase_seconds) >= timeout_seconds;
+        head.priority != kRedPriority && std::min(standing_seconds, phase_seconds) >=
+                                             get_yield_timeout_seconds(traffic.network, junction, turn);
     if (is_overdue ||
         (head.is_requesting && is_clearing_junction(traffic, junction, signal, turn, standing_seconds))) {
       head.priority = kOverduePriority;
@@ -252,7 +269,8 @@ void JunctionControls::grant_turn(const Traffic& traffic, const Head& head, Driv
   const Turn& turn = traffic.network.turns[head.turn];
   const LaneEntry& entry = *head.entry;
   const Vehicle& vehicle = *entry.vehicle;
-  if (ring_claim_mm_ > 0 && !has_turn_room(traffic, vehicle, turn, 0, ring_claim_mm_)) return;
+  int32_t& ring_claim_mm = find_ring_claim_mm(traffic.network, turn);
+  if (ring_claim_mm > 0 && !has_turn_room(traffic, vehicle, turn, 0, ring_claim_mm)) return;
   // The front stays off the next lane for this second, since a vehicle may be inserted there.
   int32_t step_mm = (head.distance_mm + turn.length_mm) / kTicksPerDecision;
   if (const std::span<const LaneEntry> entries = traffic.lanes.find_entries(turn.to_lane); !entries.empty()) {
@@ -270,7 +288,7 @@ void JunctionControls::grant_turn(const Traffic& traffic, const Head& head, Driv
   }
   limits.granted_turn = head.turn;
   limits.limit_step(step_mm);
-  if (is_ring_entry(traffic.network, turn)) ring_claim_mm_ += compute_claim_mm(vehicle.length_mm);
+  if (is_ring_entry(traffic.network, turn)) ring_claim_mm += compute_claim_mm(vehicle.length_mm);
 }
 
 }  // namespace throng

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -56,6 +57,8 @@ class JunctionControls {
     int32_t order = 0;
   };
 
+  /// The element of `ring_claims_mm_` for the lane after `turn`.
+  int32_t& find_ring_claim_mm(const RoadNetwork& network, const Turn& turn);
   void list_junctions(const Traffic& traffic, std::span<const SignalEntity> signals);
   void collect_heads(const Traffic& traffic, const Junction& junction);
   /// The state for this decision. Empty if the signal is beyond the halo.
@@ -69,8 +72,9 @@ class JunctionControls {
   std::vector<std::pair<uint32_t, uint32_t>> junctions_;
   std::vector<Head> heads_;
   std::vector<uint32_t> demands_;
-  /// The room that this decision has granted on the small ring of the current junction.
-  int32_t ring_claim_mm_ = 0;
+  /// The room that this decision has granted on the small ring of the current junction, by lane from the
+  /// kerb.
+  std::array<int32_t, kMaxStreetLaneCount> ring_claims_mm_ = {};
 };
 
 }  // namespace throng

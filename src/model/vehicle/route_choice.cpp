@@ -50,28 +50,33 @@ class RouteChooser::Fork {
     bool starts_long_detour = false;
   };
 
-  Fork(const RouteChooser& chooser, uint32_t destination, const Vehicle& vehicle, uint32_t street)
+  /// The front of `vehicle` is at `front_mm` of `lane`.
+  Fork(const RouteChooser& chooser, uint32_t destination, const Vehicle& vehicle, uint32_t lane,
+       int32_t front_mm)
       : router_(chooser.routes_->get_router()),
         network_(*chooser.network_),
         delays_(chooser.routes_->get_delays()),
         routes_(chooser.ensure_routes(destination)),
         vehicle_(vehicle),
-        node_(find_route_node(network_, vehicle, street)),
-        movements_(network_.streets[street].movements) {
+        lane_(network_.lanes[lane]),
+        movements_(network_.streets[lane_.street].movements) {
+    const uint32_t node = find_route_node(network_, vehicle, lane_.street);
     for (uint32_t index = 0; index < movements_.count; ++index) {
-      const Movement& movement = network_.movements[movements_.first + index];
-      const uint32_t time_ms = network_.is_on_routes(node_, movements_.first + index, chooser.get_closures())
-                                   ? get_times(index).free_time_ms
-                                   : kNoRouteMs;
+      const uint32_t movement = movements_.first + index;
+      times_[index] = chooser.find_movement_times(routes_, node, movement);
       free_times_ms_[index] =
-          time_ms != kNoRouteMs ? clamp_route_ms(uint64_t{time_ms} + movement.cost_ms) : kNoRouteMs;
+          times_[index].has_route()
+              ? clamp_route_ms(uint64_t{times_[index].free_time_ms} + network_.movements[movement].cost_ms)
+              : kNoRouteMs;
       free_ms_ = std::min(free_ms_, free_times_ms_[index]);
-      common_delay_ms_ = std::min(common_delay_ms_, delays_.get_movement_ms(movements_.first + index));
+      common_delay_ms_ = std::min(common_delay_ms_, delays_.get_movement_ms(movement));
     }
     if (!has_route()) return;
     for (uint32_t index = 0; index < movements_.count; ++index) {
+      movement_times_ms_[index] =
+          network_.movements[movements_.first + index].cost_ms + compute_own_delay_ms(index, front_mm);
       if (free_times_ms_[index] == free_ms_)
-        free_route_ms_ = std::min(free_route_ms_, add_movement(index, get_times(index).free_route_time_ms));
+        free_route_ms_ = std::min(free_route_ms_, add_movement(index, times_[index].free_route_time_ms));
     }
     const uint32_t unit_count = vehicle.detour & kMaxDetourUnitCount;
     if (is_on_long_detour()) {
@@ -101,8 +106,8 @@ class RouteChooser::Fork {
     return times_ms;
   }
 
-  /// The turn from `lane` that the driver judges to be the fastest. There is a route.
-  Route choose_turn(uint32_t lane) const {
+  /// The turn that the driver judges to be the fastest. There is a route.
+  Route choose_turn() const {
     const MovementTimes times_ms = list_candidate_times();
     const uint32_t best_ms = std::ranges::min(times_ms);
     const uint32_t delay_ms = best_ms - free_ms_;
@@ -115,13 +120,12 @@ class RouteChooser::Fork {
         movements_.contains(planned_movement) ? kMinHysteresisMs + delay_ms / kHysteresisDivisor : 0;
     // Changing lanes in a queue is slow, and slows the others.
     const uint32_t wrong_lane_ms =
-        kWrongLanePenaltyMs +
-        std::min(delays_.get_street_ms(network_.lanes[lane].street), kMaxLaneChangeDelayMs);
+        kWrongLanePenaltyMs + std::min(delays_.get_street_ms(lane_.street), kMaxLaneChangeDelayMs);
     Route route;
     for (uint32_t index = 0; index < movements_.count; ++index) {
       if (times_ms[index] == kNoRouteMs) continue;
       const uint32_t movement = movements_.first + index;
-      const uint32_t turn = network_.lanes[lane].turns.first + index;
+      const uint32_t turn = lane_.turns.first + index;
       const uint32_t cost_ms = clamp_route_ms(
           uint64_t{times_ms[index]} + uint64_t{network_.turns[turn].wrong_lane_count} * wrong_lane_ms +
           reduce_random_bits(mix_bits(driver_bits + network_.movements[movement].to_street),
@@ -140,7 +144,7 @@ class RouteChooser::Fork {
     if (evaluate_movement(index).starts_long_detour ||
         (is_on_long_detour() && unit_count == kMaxDetourUnitCount)) {
       // The margin covers the rounding, and small changes of the route.
-      const uint32_t rest_ms = get_times(index).detour_ms;
+      const uint32_t rest_ms = times_[index].detour_ms;
       return kLongDetourFlag | std::min((rest_ms + rest_ms / 8) / kDetourUnitMs + 3, kMaxDetourUnitCount);
     }
     const uint32_t charge_count =
@@ -152,22 +156,23 @@ class RouteChooser::Fork {
  private:
   bool is_on_long_detour() const { return (vehicle_.detour & kLongDetourFlag) != 0; }
 
-  uint32_t get_successor(uint32_t index) const {
-    return network_.get_successor(node_, movements_.first + index);
+  /// The delay of the movement `index` beyond the common one. On a lane that is meant for it, only the part
+  /// ahead counts: otherwise the heads of all lanes would avoid the queue behind them, and compete for one
+  /// next lane. A vehicle that cuts in from a wrong lane delays the whole queue.
+  uint32_t compute_own_delay_ms(uint32_t index, int32_t front_mm) const {
+    const uint64_t delay_ms = delays_.get_movement_ms(movements_.first + index) - common_delay_ms_;
+    if (delay_ms == 0 || network_.turns[lane_.turns.first + index].wrong_lane_count > 0) return delay_ms;
+    return delay_ms * std::clamp(lane_.length_mm - front_mm, 0, lane_.length_mm) / lane_.length_mm;
   }
-  RouteTimes get_times(uint32_t index) const { return routes_.get_times(get_successor(index)); }
 
-  /// `time_ms` is from the start of the next street. The queue of the movement counts in full even near its
-  /// head, since a vehicle that cuts in delays all who are in it.
+  /// `time_ms` is from the start of the next street.
   uint32_t add_movement(uint32_t index, uint32_t time_ms) const {
-    const uint32_t movement = movements_.first + index;
-    return clamp_route_ms(uint64_t{time_ms} + network_.movements[movement].cost_ms +
-                          delays_.get_movement_ms(movement) - common_delay_ms_);
+    return clamp_route_ms(uint64_t{time_ms} + movement_times_ms_[index]);
   }
 
   Option evaluate_movement(uint32_t index) const {
     if (free_times_ms_[index] == kNoRouteMs) return {};
-    const RouteTimes times = get_times(index);
+    const RouteTimes& times = times_[index];
     const uint32_t time_ms = add_movement(index, times.time_ms);
     const uint32_t own_detour_ms = free_times_ms_[index] - free_ms_;
     const uint32_t detour_ms = own_detour_ms + times.detour_ms;
@@ -217,8 +222,11 @@ class RouteChooser::Fork {
   const RoadDelays& delays_;
   const DestinationRoutes& routes_;
   const Vehicle& vehicle_;
-  uint32_t node_;
+  const Lane& lane_;
   RoadSlice movements_;
+  /// By movement: the times after it, and its own with its delay.
+  std::array<RouteTimes, kMaxMovementCount> times_;
+  MovementTimes movement_times_ms_{};
   /// Without queues: through each movement, and the least of these.
   MovementTimes free_times_ms_{};
   uint32_t free_ms_ = kNoRouteMs;
@@ -230,11 +238,26 @@ class RouteChooser::Fork {
   bool may_start_long_detour_ = false;
 };
 
+RouteTimes RouteChooser::find_movement_times(const DestinationRoutes& routes, uint32_t node,
+                                             uint32_t movement) const {
+  const uint32_t successor = network_->get_successor(node, movement);
+  const bool is_on_routes = state_ == 0 && !network_->movements[movement].is_bypass()
+                                ? successor != kNoIndex
+                                : network_->is_on_routes(node, movement, *closures_);
+  return is_on_routes ? routes.get_times(successor) : RouteTimes();
+}
+
 uint32_t RouteChooser::select_destination(const Vehicle& vehicle, uint32_t street) const {
-  const uint32_t destination = vehicle.destination;
-  const uint32_t fallback = network_->destinations[destination].fallback;
-  return fallback == kNoIndex || Fork(*this, destination, vehicle, street).has_route() ? destination
-                                                                                       : fallback;
+  const uint32_t fallback = network_->destinations[vehicle.destination].fallback;
+  if (fallback == kNoIndex) return vehicle.destination;
+  const DestinationRoutes& routes = ensure_routes(vehicle.destination);
+  const uint32_t node = find_route_node(*network_, vehicle, street);
+  const auto has_route = [&](uint32_t movement) {
+    return find_movement_times(routes, node, movement).has_route();
+  };
+  return std::ranges::any_of(network_->streets[street].movements.list_indices(), has_route)
+             ? vehicle.destination
+             : fallback;
 }
 
 Route RouteChooser::find_route(const Vehicle& vehicle, uint32_t lane, int32_t offset_mm) const {
@@ -263,17 +286,17 @@ Route RouteChooser::find_route_to(uint32_t destination, const Vehicle& vehicle, 
             clamp_route_ms(compute_street_ms(delays.get_street_ms(street_index), arrival->offset_mm))};
   }
   if (find_closed_offset_mm(lane, front_mm) != kUnlimitedMm) return {};
-  const Fork fork(*this, destination, vehicle, street_index);
+  const Fork fork(*this, destination, vehicle, lane, front_mm);
   if (!fork.has_route()) return {};
-  Route route = fork.choose_turn(lane);
+  Route route = fork.choose_turn();
   route.cost_ms =
       clamp_route_ms(route.cost_ms + compute_street_ms(fork.get_common_delay_ms(), street.length_mm));
   return route;
 }
 
 bool RouteChooser::is_lane_on_route(const Vehicle& vehicle, uint32_t lane) const {
-  const uint32_t street = network_->lanes[lane].street;
-  const Fork fork(*this, select_destination(vehicle, street), vehicle, street);
+  const Fork fork(*this, select_destination(vehicle, network_->lanes[lane].street), vehicle, lane,
+                  vehicle.get_front_mm());
   if (!fork.has_route()) return false;
   const MovementTimes times_ms = fork.list_candidate_times();
   const RoadSlice& turns = network_->lanes[lane].turns;
@@ -296,7 +319,9 @@ uint32_t RouteChooser::compute_turn_cost_ms(const Vehicle& vehicle, uint32_t tur
 uint8_t RouteChooser::compute_next_detour(const Vehicle& vehicle, uint32_t turn) const {
   const uint32_t movement = network_->turns[turn].movement;
   const uint32_t street = network_->movements[movement].from_street;
-  return Fork(*this, select_destination(vehicle, street), vehicle, street)
+  const PathLane last = get_last_lane(*network_, vehicle);
+  return Fork(*this, select_destination(vehicle, street), vehicle, last.lane,
+              last.offset_mm + vehicle.length_mm)
       .charge_detour(movement - network_->streets[street].movements.first,
                      draw_random_bits(routes_->get_router().get_seed(), vehicle.id, kDetourPurpose, tick_));
 }

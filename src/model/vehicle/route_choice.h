@@ -34,6 +34,7 @@ class RouteChooser {
 
   const ClosureState& get_closures() const { return *closures_; }
 
+  bool has_closures() const { return state_ != 0; }
   /// Whether the closures differ from those of the step before.
   bool has_closure_change() const { return has_closure_change_; }
 
@@ -71,6 +72,8 @@ class RouteChooser {
   const DestinationRoutes& ensure_routes(uint32_t destination) const {
     return routes_->ensure_solutions(state_).ensure_routes(destination);
   }
+  /// Those after `movement` from `node`; without a route unless RoadNetwork::is_on_routes.
+  RouteTimes find_movement_times(const DestinationRoutes& routes, uint32_t node, uint32_t movement) const;
   /// The vehicle's own if that has a route from the end of `street`, and otherwise any fallback.
   uint32_t select_destination(const Vehicle& vehicle, uint32_t street) const;
   Route find_route_to(uint32_t destination, const Vehicle& vehicle, uint32_t lane, int32_t offset_mm) const;

@@ -14,6 +14,9 @@ namespace {
 
 /// A queued vehicle checks its route and its lane in 2 seconds of this many: one for each side.
 constexpr uint32_t kQueueCheckPeriodSeconds = 16;
+/// A vehicle also chooses its route after each grant, and when a closure affects its plan.
+constexpr uint32_t kRouteReviewPeriodSeconds = 4;
+static_assert(kQueueCheckPeriodSeconds % kRouteReviewPeriodSeconds == 0);
 /// A lane counts as blocked once its first vehicle has stood for this long.
 constexpr int32_t kMinBlockedSeconds = 3;
 /// On a blocked cycle, a vehicle takes another turn after the first of these times, and parks after the
@@ -44,22 +47,37 @@ void revoke_closed_grants(const Traffic& traffic, Vehicle& vehicle) {
   vehicle.grants.keep_first(count);
 }
 
-/// Whether `turn`, which a junction has granted for the plan of the last decision, is still on the route.
-bool is_grant_on_route(const Traffic& traffic, const Vehicle& vehicle, uint32_t turn) {
+/// Whether the plan of `vehicle`, whose grants are those of the last decision, still leads to its
+/// destination.
+bool is_plan_valid(const Traffic& traffic, const Vehicle& vehicle) {
+  if (vehicle.planned_turn == kNoIndex && vehicle.planned_arrival == kNoIndex) return false;
+  const RouteChooser& routes = traffic.routes;
+  if (!routes.has_closures()) return true;
   const PathLane last = get_last_lane(traffic.network, vehicle);
-  return traffic.routes.is_on_blocked_cycle(last.lane) ||
-         traffic.routes.find_route(vehicle, last.lane, last.offset_mm).turn == turn;
+  const int32_t closed_mm = routes.find_closed_offset_mm(last.lane, last.offset_mm + vehicle.length_mm);
+  if (vehicle.planned_turn != kNoIndex)
+    return closed_mm == kUnlimitedMm &&
+           routes.compute_turn_cost_ms(vehicle, vehicle.planned_turn) != kNoRouteMs;
+  const Arrival& arrival = traffic.network.arrivals[vehicle.planned_arrival];
+  return arrival.offset_mm <= closed_mm && traffic.network.is_open(arrival.closables, routes.get_closures());
 }
 
-void update_grants(const Traffic& traffic, const DrivingLimits& limits, Vehicle& vehicle) {
+/// Updates the grants and the plan of `vehicle`; returns whether it has a route.
+bool update_route(const Traffic& traffic, const DrivingLimits& limits, Vehicle& vehicle) {
   const RoadNetwork& network = traffic.network;
-  if (limits.granted_turn != kNoIndex && is_grant_on_route(traffic, vehicle, limits.granted_turn)) {
+  const bool is_valid = is_plan_valid(traffic, vehicle);
+  const bool has_new_grant = is_valid && limits.granted_turn != kNoIndex;
+  if (has_new_grant) {
     vehicle.detour = traffic.routes.compute_next_detour(vehicle, limits.granted_turn);
     vehicle.grants.append_turn(limits.granted_turn -
                                network.lanes[network.turns[limits.granted_turn].from_lane].turns.first);
   }
+  const uint16_t grant_bits = vehicle.grants.get_bits();
   vehicle.grants.keep_first(limits.max_grant_count);
-  if (traffic.routes.get_closures() != ClosureState()) revoke_closed_grants(traffic, vehicle);
+  if (traffic.routes.has_closures()) revoke_closed_grants(traffic, vehicle);
+  const bool is_review_due = (2 * vehicle.id + traffic.get_second()) % kRouteReviewPeriodSeconds == 0;
+  if (is_valid && !has_new_grant && vehicle.grants.get_bits() == grant_bits && !is_review_due) return true;
+  return plan_route(traffic, get_last_lane(network, vehicle), vehicle);
 }
 
 /// The step that the speed limits along its path and its acceleration allow.
@@ -180,8 +198,7 @@ bool can_skip_decision(const Traffic& traffic, const Vehicle& vehicle, const Dri
 void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertions,
                             const DrivingLimits& limits, Vehicle& vehicle) {
   const Vehicle committed = vehicle;
-  update_grants(traffic, limits, vehicle);
-  const bool has_route = plan_route(traffic, get_last_lane(traffic.network, vehicle), vehicle);
+  const bool has_route = update_route(traffic, limits, vehicle);
   const bool is_on_lane = vehicle.grants.is_empty();
   if ((!has_route && is_on_lane && vehicle.step_mm == 0) ||
       (limits.granted_turn == kNoIndex && is_gridlocked(traffic, vehicle, kParkingTimeoutSeconds))) {
