@@ -79,7 +79,7 @@ bool is_in_platoon(const Traffic& traffic, const LaneEntry& head, uint32_t turn)
          leader->offset_mm - head.front_mm < kVehicleSpacingMm + kMinHeadwayTicks * head.step_mm;
 }
 
-int32_t get_yield_timeout_seconds(const RoadNetwork& network, const Junction& junction, const Turn& turn) {
+int32_t get_yield_timeout_seconds(const Junction& junction, const Turn& turn) {
   if (junction.control == JunctionControl::kFixedSignal) return kFixedYieldTimeoutSeconds;
   return turn.enters_roundabout != 0 ? kRoundaboutYieldTimeoutSeconds : kYieldTimeoutSeconds;
 }
@@ -232,9 +232,8 @@ void JunctionControls::sort_heads(const Traffic& traffic, const Junction& juncti
       if (std::min(standing_seconds, phase_seconds) >= kPlatoonTimeoutSeconds)
         head.sequence = Sequence::kWaited;
     }
-    const bool is_overdue =
-        head.priority != kRedPriority && std::min(standing_seconds, phase_seconds) >=
-                                             get_yield_timeout_seconds(traffic.network, junction, turn);
+    const bool is_overdue = head.priority != kRedPriority && std::min(standing_seconds, phase_seconds) >=
+                                                                 get_yield_timeout_seconds(junction, turn);
     if (is_overdue ||
         (head.is_requesting && is_clearing_junction(traffic, junction, signal, turn, standing_seconds))) {
       head.priority = kOverduePriority;

@@ -20,28 +20,34 @@ const LaneEntry* find_first_follower(std::span<const LaneEntry> entries, int32_t
 
 void LaneIndex::load_vehicles(const RoadNetwork& network, std::span<const Vehicle> vehicles) {
   network_ = &network;
-  entries_.clear();
+  unsorted_entries_.clear();
+  keys_.clear();
   for (const Vehicle& vehicle : vehicles) {
     if (!vehicle.is_driving()) continue;
     int32_t zipper_length_mm = 0;
     uint32_t path_index = 0;
     visit_path(network, vehicle, [&](const PathLane& part) {
       const int32_t front_mm = part.offset_mm + vehicle.length_mm;
-      entries_.push_back({part.lane, part.offset_mm, front_mm, vehicle.step_mm, part.turn, zipper_length_mm,
-                          path_index++, &vehicle});
+      keys_.push_back({part.lane, static_cast<uint32_t>(keys_.size())});
+      unsorted_entries_.push_back({part.lane, part.offset_mm, front_mm, vehicle.step_mm, part.turn,
+                                   zipper_length_mm, path_index++, &vehicle});
       const bool is_zipper = part.turn != kNoIndex && network.turns[part.turn].is_zipper != 0;
       zipper_length_mm = is_zipper ? network.turns[part.turn].length_mm : 0;
     });
   }
-  std::ranges::sort(entries_, [](const LaneEntry& first, const LaneEntry& second) {
-    if (first.lane != second.lane) return first.lane < second.lane;
-    if (first.offset_mm != second.offset_mm) return first.offset_mm > second.offset_mm;
-    return first.vehicle->id < second.vehicle->id;
-  });
+  sorter_.sort_keys(keys_, network.lanes.size());
+  entries_.resize(keys_.size());
+  std::ranges::transform(keys_, entries_.begin(),
+                         [&](const LaneKey& key) { return unsorted_entries_[key.index]; });
   slots_.assign(std::bit_ceil(2 * std::min(entries_.size(), network.lanes.size()) + 1), {});
   for (uint32_t first = 0, end = 0; first < entries_.size(); first = end) {
     const uint32_t lane = entries_[first].lane;
     while (end < entries_.size() && entries_[end].lane == lane) ++end;
+    std::sort(entries_.begin() + first, entries_.begin() + end,
+              [](const LaneEntry& left, const LaneEntry& right) {
+                return left.offset_mm != right.offset_mm ? left.offset_mm > right.offset_mm
+                                                         : left.vehicle->id < right.vehicle->id;
+              });
     slots_[find_slot(lane)] = {lane, first, end - first};
   }
 }

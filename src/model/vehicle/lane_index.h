@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "model/vehicle/lane_sorter.h"
 #include "model/vehicle/vehicle.h"
 
 namespace throng {
@@ -77,6 +78,9 @@ class LaneIndex {
   const RoadNetwork* network_ = nullptr;
   std::vector<LaneEntry> entries_;
   std::vector<Slot> slots_;
+  std::vector<LaneEntry> unsorted_entries_;
+  std::vector<LaneKey> keys_;
+  LaneSorter sorter_;
 };
 
 /// The room that a vehicle claims. A queue's gaps exceed kStandstillGapMm by up to one second at the least

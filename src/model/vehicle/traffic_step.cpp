@@ -10,37 +10,52 @@
 namespace throng {
 namespace {
 
+/// Removes owned[index] if it has reached an `arrival`, and otherwise tallies it.
+void tally_vehicle(const StepCall& call, uint32_t index, const Arrival* arrival) {
+  if (arrival == nullptr) return call.tally_remaining_entity(call.output.next[index]);
+  if (arrival->exit != kNoIndex) call.output.tally.exit_counts.add_count(arrival->exit);
+  call.remove_entity(index);
+}
+
 /// Advances `vehicle`, which is owned[index] after any decision, and stores or removes it.
 void finish_vehicle_step(const StepCall& call, const RoadConditions& conditions, uint32_t index,
                          Vehicle& vehicle) {
-  if (const Arrival* arrival = advance_vehicle(conditions, vehicle)) {
-    if (arrival->exit != kNoIndex) call.output.tally.exit_counts.add_count(arrival->exit);
-    call.remove_entity(index);
-    return;
-  }
-  conditions.codec.encode_vehicle(vehicle, call.tick + 1, call.output.next[index]);
-  call.tally_remaining_entity(call.output.next[index]);
+  const Arrival* arrival = advance_vehicle(conditions, vehicle);
+  if (arrival == nullptr) conditions.codec.encode_vehicle(vehicle, call.tick + 1, call.output.next[index]);
+  tally_vehicle(call, index, arrival);
 }
 
-/// The step of an owned vehicle between decisions.
-void continue_vehicle(const StepCall& call, const RoadConditions& conditions, bool has_closure_change,
-                      uint32_t index) {
+/// Steps owned[index] between decisions if it is not linear or the closures change. Returns false if its step
+/// is linear after all.
+bool try_nonlinear_step(const StepCall& call, const RoadConditions& conditions, uint32_t index) {
   const Entity& entity = call.owned[index];
-  const bool is_uniform =
-      (entity.flags & kStraightFlag) != 0 ||
-      (entity.speed == 0 && entity.stage != static_cast<uint8_t>(VehicleStage::kPendingBirth));
-  if (!is_uniform || has_closure_change) {
+  const bool is_linear = is_step_linear(entity, call.tick);
+  if (conditions.routes.has_closure_change() || entity.is_parked()) {
     Vehicle vehicle = conditions.codec.decode_vehicle(entity, call.tick);
     // A closure that does not affect it must not even change the rounding of its position.
-    if ((has_closure_change && react_to_closures(conditions, vehicle)) || !is_uniform) {
+    if ((conditions.routes.has_closure_change() && react_to_closures(conditions, vehicle)) ||
+        vehicle.is_birth()) {
       finish_vehicle_step(call, conditions, index, vehicle);
-      return;
+      return true;
     }
   }
-  Entity& next = call.output.next[index];
-  next.position.x += entity.vx;
-  next.position.y += entity.vy;
-  call.tally_remaining_entity(next);
+  if (!is_linear)
+    tally_vehicle(call, index, conditions.codec.advance_entity(call.tick, call.output.next[index]));
+  return !is_linear;
+}
+
+void step_linearly(const StepCall& call, uint32_t index) {
+  Entity& entity = call.output.next[index];
+  entity.position.x += entity.vx;
+  entity.position.y += entity.vy;
+  call.tally_remaining_entity(entity);
+}
+
+[[gnu::always_inline]] inline void prefetch_path(const RoadNetwork& network, uint32_t lane_index) {
+  const Lane& lane = network.lanes[lane_index];
+  __builtin_prefetch(&network.streets[lane.street]);
+  __builtin_prefetch(&network.segments[lane.segments.first]);
+  __builtin_prefetch(network.turns.data() + lane.turns.first);
 }
 
 void finish_spawn_point_step(const StepCall& call, const RoadConditions& conditions, uint32_t index) {
@@ -59,10 +74,8 @@ void TrafficStep::step_traffic(const StepCall& call, const VehicleRules::Tables&
                                const VehicleRoutes& routes) {
   const RoadConditions conditions(tables, routes, call.tick);
   if (!is_decision_tick(call.tick)) {
-    const bool has_closure_change = conditions.routes.has_closure_change();
-    call.visit_owned(EntityClass::kVehicle,
-                     [&](uint32_t index) { continue_vehicle(call, conditions, has_closure_change, index); });
-  } else if (load_entities(call, tables.codec)) {
+    continue_vehicles(call, conditions);
+  } else if (load_entities(call, conditions)) {
     lanes_.load_vehicles(tables.network, vehicles_);
     sensor_.load_pedestrians(tables.crossings, call.tick, pedestrians_);
     const Traffic traffic = {conditions, vehicles_, lanes_, sensor_};
@@ -75,8 +88,27 @@ void TrafficStep::step_traffic(const StepCall& call, const VehicleRules::Tables&
                    [&](uint32_t index) { finish_spawn_point_step(call, conditions, index); });
 }
 
-bool TrafficStep::load_entities(const StepCall& call, const VehicleCodec& codec) {
-  vehicles_.clear();
+void TrafficStep::continue_vehicles(const StepCall& call, const RoadConditions& conditions) {
+  const bool has_closure_change = conditions.routes.has_closure_change();
+  nonlinear_indices_.clear();
+  call.visit_owned(EntityClass::kVehicle, [&](uint32_t index) {
+    if (is_step_linear(call.output.next[index], call.tick) && !has_closure_change)
+      return step_linearly(call, index);
+    nonlinear_indices_.push_back(index);
+    __builtin_prefetch(&conditions.network.lanes[get_vehicle_lane(call.owned[index])]);
+  });
+  for (const uint32_t index : nonlinear_indices_)
+    prefetch_path(conditions.network, get_vehicle_lane(call.owned[index]));
+  for (const uint32_t index : nonlinear_indices_) {
+    if (!try_nonlinear_step(call, conditions, index)) step_linearly(call, index);
+  }
+}
+
+bool TrafficStep::load_entities(const StepCall& call, const RoadConditions& conditions) {
+  const auto get_entity = [&](uint32_t index) -> const Entity& {
+    return index < call.owned.size() ? call.owned[index] : call.halo[index - call.owned.size()];
+  };
+  vehicle_keys_.clear();
   spawn_points_.clear();
   signals_.clear();
   pedestrians_.clear();
@@ -84,21 +116,30 @@ bool TrafficStep::load_entities(const StepCall& call, const VehicleCodec& codec)
   for (const uint32_t index : call.workspace.wide_indices) {
     const bool is_owned = index < call.owned.size();
     if (!is_owned && !has_owned_traffic) break;
-    const Entity& entity = is_owned ? call.owned[index] : call.halo[index - call.owned.size()];
-    const uint32_t owned_index = is_owned ? index : kNoIndex;
-    const EntityClass entity_class = get_entity_class(entity);
-    if (entity_class == EntityClass::kVehicle) {
-      vehicles_.push_back(codec.decode_vehicle(entity, call.tick));
-      vehicles_.back().owned_index = owned_index;
-    } else if (entity_class == EntityClass::kVehicleSpawnPoint) {
-      spawn_points_.push_back(&entity);
-    } else if (entity_class == EntityClass::kSignal) {
-      signals_.push_back({get_signal_junction(entity), decode_signal(entity), owned_index});
-    } else {
-      if (entity_class == EntityClass::kPedestrian) pedestrians_.push_back(&entity);
+    const Entity& entity = get_entity(index);
+    if (entity.get_kind() == EntityKind::kVehicle) {
+      vehicle_keys_.push_back({get_vehicle_lane(entity), index});
+      __builtin_prefetch(&conditions.network.lanes[get_vehicle_lane(entity)]);
+    } else if (entity.get_kind() != EntityKind::kVehicleSpawnPoint) {
+      if (entity.get_kind() == EntityKind::kPedestrian) pedestrians_.push_back(&entity);
       continue;
+    } else if (get_entity_class(entity) == EntityClass::kSignal) {
+      signals_.push_back({get_signal_junction(entity), decode_signal(entity), is_owned ? index : kNoIndex});
+    } else {
+      spawn_points_.push_back(&entity);
     }
     has_owned_traffic = true;
+  }
+  // In the order of the lanes, the decision reads each array of the network in ascending order.
+  sorter_.sort_keys(vehicle_keys_, conditions.network.lanes.size());
+  vehicles_.clear();
+  for (size_t row = 0; row < vehicle_keys_.size(); ++row) {
+    constexpr size_t kPrefetchDistance = 8;
+    if (row + kPrefetchDistance < vehicle_keys_.size())
+      prefetch_path(conditions.network, vehicle_keys_[row + kPrefetchDistance].lane);
+    const uint32_t index = vehicle_keys_[row].index;
+    vehicles_.push_back(conditions.codec.decode_vehicle(get_entity(index), call.tick));
+    vehicles_.back().owned_index = index < call.owned.size() ? index : kNoIndex;
   }
   return has_owned_traffic;
 }
@@ -117,7 +158,7 @@ void TrafficStep::decide_all(const StepCall& call, const Traffic& traffic) {
   insertions_.sort_insertions();
 
   for (const Vehicle& vehicle : vehicles_) {
-    if (vehicle.owned_index == kNoIndex) break;
+    if (vehicle.owned_index == kNoIndex) continue;
     const DrivingLimits& limits = limits_[traffic.get_index(vehicle)];
     if (vehicle.is_driving() && can_skip_decision(traffic, vehicle, limits)) {
       call.tally_remaining_entity(call.owned[vehicle.owned_index]);

@@ -17,10 +17,16 @@ class TrafficStep {
   void step_traffic(const StepCall& call, const VehicleRules::Tables& tables, const VehicleRoutes& routes);
 
  private:
-  /// Returns whether any of them is owned.
-  bool load_entities(const StepCall& call, const VehicleCodec& codec);
+  /// The step of the owned vehicles between decisions.
+  void continue_vehicles(const StepCall& call, const RoadConditions& conditions);
+  /// Returns whether any of the wide entities is owned traffic.
+  bool load_entities(const StepCall& call, const RoadConditions& conditions);
   void decide_all(const StepCall& call, const Traffic& traffic);
   void sample_congestion(const StepCall& call, const Traffic& traffic) const;
+
+  std::vector<uint32_t> nonlinear_indices_;
+  std::vector<LaneKey> vehicle_keys_;
+  LaneSorter sorter_;
 
   // The wide entities of the last decision.
   std::vector<Vehicle> vehicles_;

@@ -25,10 +25,8 @@ enum class VehicleStage : uint8_t {
   kWaitingBirth,
 };
 
-/// It was born without a route, and has not driven yet. It can start at any origin of its flow.
+/// A parked vehicle was born without a route, and has not driven yet. It can start at any origin of its flow.
 inline constexpr uint8_t kAtOriginFlag = 0x10;
-/// Until the next decision, it stays on one segment and does not arrive, so each step adds its velocity.
-inline constexpr uint8_t kStraightFlag = 0x20;
 
 inline constexpr RandomPurpose kAccelerationPurpose = offset_purpose(RandomPurpose::kVehicleRules, 0);
 inline constexpr RandomPurpose kLaneChangePurpose = offset_purpose(RandomPurpose::kVehicleRules, 1);
@@ -41,8 +39,9 @@ inline constexpr int32_t kUnlimitedMm = std::numeric_limits<int32_t>::max() / 2;
 
 /// These read pedestrians beyond kInteractionRangeMm. A signal reads none.
 inline bool is_vehicle_or_its_spawn_point(const Entity& entity) {
-  const EntityClass entity_class = get_entity_class(entity);
-  return entity_class == EntityClass::kVehicle || entity_class == EntityClass::kVehicleSpawnPoint;
+  return entity.get_kind() == EntityKind::kVehicle ||
+         (entity.get_kind() == EntityKind::kVehicleSpawnPoint &&
+          get_entity_class(entity) == EntityClass::kVehicleSpawnPoint);
 }
 
 /// The turns that a vehicle may take, nearest first. Each is an index in Lane::turns of the lane before it.
@@ -158,6 +157,13 @@ inline int32_t measure_arrival_distance_mm(const RoadNetwork& network, const Veh
   if (vehicle.planned_arrival == kNoIndex) return kUnlimitedMm;
   return network.arrivals[vehicle.planned_arrival].offset_mm - get_last_lane(network, vehicle).offset_mm -
          vehicle.length_mm;
+}
+
+/// Moves the driving `vehicle` by its step. Returns the arrival that it reaches, or null.
+inline const Arrival* move_vehicle(const RoadNetwork& network, Vehicle& vehicle) {
+  vehicle.offset_mm += vehicle.step_mm;
+  return measure_arrival_distance_mm(network, vehicle) > 0 ? nullptr
+                                                           : &network.arrivals[vehicle.planned_arrival];
 }
 
 /// A point of a path: `offset_mm` is along the lane or the turn of `segment`.

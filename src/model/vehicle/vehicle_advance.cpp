@@ -96,13 +96,9 @@ bool react_to_closures(const RoadConditions& conditions, Vehicle& vehicle) {
 }
 
 const Arrival* advance_vehicle(const RoadConditions& conditions, Vehicle& vehicle) {
-  if (!vehicle.is_driving()) {
-    if (vehicle.delay_ticks == conditions.tick % kTicksPerDecision + 1) start_vehicle(conditions, vehicle);
-    return nullptr;
-  }
-  vehicle.offset_mm += vehicle.step_mm;
-  if (measure_arrival_distance_mm(conditions.network, vehicle) > 0) return nullptr;
-  return &conditions.network.arrivals[vehicle.planned_arrival];
+  if (vehicle.is_driving()) return move_vehicle(conditions.network, vehicle);
+  if (vehicle.delay_ticks == conditions.tick % kTicksPerDecision + 1) start_vehicle(conditions, vehicle);
+  return nullptr;
 }
 
 }  // namespace throng

@@ -6,11 +6,11 @@
 namespace throng {
 namespace {
 
-constexpr uint32_t kLaneBitCount = 24;
 /// Plan 0 is none, and 1 + i is turn i of the last lane. Plan kFirstArrivalPlan + 2 i is arrival i of the
 /// destination on the last street, and the next plan is that of its fallback.
 constexpr uint32_t kFirstArrivalPlan = 1 + kMaxMovementCount;
 constexpr uint32_t kPlanCount = 1U << (32 - kLaneBitCount);
+constexpr uint8_t kCommonFlagMask = (1U << kLinearEndShift) - 1;
 
 /// The steps since the last decision tick before `tick`.
 int32_t count_elapsed_ticks(Tick tick) {
@@ -20,6 +20,21 @@ int32_t count_elapsed_ticks(Tick tick) {
 /// The index in RoadNetwork::arrivals of the first arrival of `destination` on the street of `lane`.
 uint32_t find_first_arrival(const RoadNetwork& network, uint32_t destination, uint32_t lane) {
   return network.find_arrivals(destination, network.lanes[lane].street).data() - network.arrivals.data();
+}
+
+int32_t divide_down(int32_t dividend, int32_t divisor) {
+  return dividend / divisor - (dividend % divisor < 0 ? 1 : 0);
+}
+
+/// One component of the velocity for `step_count` steps from `position_mm`, in which the centre moves from
+/// `start_mm` to `end_mm`. It remains `velocity_mm` if it can, since each change costs storage.
+int16_t choose_velocity_mm(int32_t velocity_mm, int32_t position_mm, int32_t start_mm, int32_t end_mm,
+                           int32_t step_count) {
+  if (std::abs(end_mm - start_mm - velocity_mm * step_count) > step_count)
+    velocity_mm = divide_down(2 * (end_mm - start_mm) + step_count, 2 * step_count);
+  const int32_t error_mm = position_mm + velocity_mm * step_count - end_mm;
+  if (std::abs(error_mm) > kPositionToleranceMm) velocity_mm += error_mm > 0 ? -1 : 1;
+  return static_cast<int16_t>(velocity_mm);
 }
 
 }  // namespace
@@ -93,9 +108,15 @@ void VehicleCodec::decode_plan(uint32_t plan, Vehicle& vehicle) const {
 }
 
 Vehicle VehicleCodec::decode_vehicle(const Entity& entity, Tick tick) const {
+  Vehicle vehicle = decode_path(entity, tick);
+  decode_plan(entity.location >> kLaneBitCount, vehicle);
+  return vehicle;
+}
+
+Vehicle VehicleCodec::decode_path(const Entity& entity, Tick tick) const {
   const VehicleFlow& flow = get_flow(entity.cohort);
   Vehicle vehicle = {.id = entity.id,
-                     .lane = entity.location & ((1U << kLaneBitCount) - 1),
+                     .lane = get_vehicle_lane(entity),
                      .offset_mm = static_cast<int32_t>(entity.progress),
                      .length_mm = flow.vehicle_length_mm,
                      .step_mm = entity.speed / kTicksPerDecision,
@@ -111,6 +132,7 @@ Vehicle VehicleCodec::decode_vehicle(const Entity& entity, Tick tick) const {
     vehicle.delay_ticks = static_cast<uint8_t>(entity.timer);
     return vehicle;
   }
+  vehicle.flags &= kCommonFlagMask;
   vehicle.grants = Grants(static_cast<uint16_t>(entity.timer));
   vehicle.offset_mm += vehicle.step_mm * count_elapsed_ticks(tick);
   while (!vehicle.grants.is_empty()) {
@@ -120,13 +142,24 @@ Vehicle VehicleCodec::decode_vehicle(const Entity& entity, Tick tick) const {
     if (vehicle.offset_mm < lane.length_mm + turn.length_mm) break;
     complete_turn(network_, turn, vehicle);
   }
-  decode_plan(entity.location >> kLaneBitCount, vehicle);
   return vehicle;
+}
+
+const Arrival* VehicleCodec::advance_entity(Tick tick, Entity& entity) const {
+  Vehicle vehicle = decode_path(entity, tick);
+  if (const uint32_t plan = entity.location >> kLaneBitCount; plan >= kFirstArrivalPlan)
+    decode_plan(plan, vehicle);
+  if (const Arrival* arrival = move_vehicle(network_, vehicle)) return arrival;
+  encode_motion(vehicle, tick + 1, entity);
+  return nullptr;
 }
 
 void VehicleCodec::encode_vehicle(const Vehicle& vehicle, Tick tick, Entity& entity) const {
   const int32_t travel_mm = vehicle.is_driving() ? vehicle.step_mm * count_elapsed_ticks(tick) : 0;
   entity = {.id = vehicle.id,
+            .position = entity.position,
+            .vx = entity.vx,
+            .vy = entity.vy,
             .location = vehicle.lane | encode_plan(vehicle) << kLaneBitCount,
             .progress = static_cast<uint32_t>(vehicle.offset_mm - travel_mm),
             .timer = (vehicle.restriction * kStopPeriodSeconds + vehicle.stop_second % kStopPeriodSeconds)
@@ -137,28 +170,44 @@ void VehicleCodec::encode_vehicle(const Vehicle& vehicle, Tick tick, Entity& ent
             .heading = vehicle.detour,
             .stall = vehicle.stall,
             .stage = static_cast<uint8_t>(vehicle.stage),
-            .flags = static_cast<uint8_t>(vehicle.flags & ~kStraightFlag)};
-  if (!vehicle.is_driving()) {
-    entity.position = compute_parked_position(vehicle);
-    return;
-  }
+            .flags = vehicle.flags};
+  if (vehicle.is_driving()) return encode_motion(vehicle, tick, entity);
+  entity.position = compute_parked_position(vehicle);
+  entity.vx = entity.vy = 0;
+}
+
+void VehicleCodec::encode_motion(const Vehicle& vehicle, Tick tick, Entity& entity) const {
+  const int32_t step_mm = vehicle.step_mm;
   const PathPoint center = find_path_point(network_, vehicle, vehicle.length_mm / 2);
-  entity.position = center.compute_position();
-  if (vehicle.step_mm == 0) return;
-  // The velocity is along the path, also in the tick of a lane change or a birth.
-  const bool was_on_segment = center.offset_mm - vehicle.step_mm >= center.segment->offset_mm;
-  const Point3 previous =
-      was_on_segment
-          ? center.segment->compute_point(center.offset_mm - vehicle.step_mm)
-          : find_path_point(network_, vehicle, vehicle.length_mm / 2 - vehicle.step_mm).compute_position();
-  entity.vx = static_cast<int16_t>(entity.position.x - previous.x);
-  entity.vy = static_cast<int16_t>(entity.position.y - previous.y);
-  const int32_t rest_mm = vehicle.step_mm * count_remaining_ticks(tick);
-  if (is_decision_tick(tick - 1) && was_on_segment &&
-      center.offset_mm + rest_mm <= center.segment->get_end_offset_mm() &&
-      measure_arrival_distance_mm(network_, vehicle) > rest_mm) {
-    entity.flags |= kStraightFlag;
+  const LaneSegment& segment = *center.segment;
+  const bool was_on_segment = center.offset_mm - step_mm >= segment.offset_mm;
+  const Point3 start =
+      was_on_segment ? segment.compute_point(center.offset_mm - step_mm)
+                     : find_path_point(network_, vehicle, vehicle.length_mm / 2 - step_mm).compute_position();
+  // The further steps of this second in which it stays on the segment and does not arrive.
+  const int32_t remaining_count = count_remaining_ticks(tick);
+  int32_t linear_count = was_on_segment ? remaining_count : 0;
+  const int32_t linear_mm = std::min(segment.get_end_offset_mm() - center.offset_mm,
+                                     measure_arrival_distance_mm(network_, vehicle)) -
+                            1;
+  if (linear_count * step_mm > std::max(linear_mm, 0)) linear_count = std::max(linear_mm, 0) / step_mm;
+  // After a lane change or a birth, the velocity is along the path too.
+  Point3& position = entity.position;
+  if (std::max(std::abs(position.x - start.x), std::abs(position.y - start.y)) > kPositionToleranceMm)
+    position = start;
+  if (step_mm == 0) {
+    entity.vx = entity.vy = 0;
+  } else {
+    const Point3 end = segment.compute_point(center.offset_mm + linear_count * step_mm);
+    entity.vx = choose_velocity_mm(entity.vx, position.x, start.x, end.x, linear_count + 1);
+    entity.vy = choose_velocity_mm(entity.vy, position.y, start.y, end.y, linear_count + 1);
   }
+  position = {position.x + entity.vx, position.y + entity.vy, segment.start.z};
+  // An end that has passed stays while each step needs the path, since each change costs storage.
+  if (linear_count == 0 && !is_decision_tick(tick - 1) && entity.flags > kCommonFlagMask) return;
+  const int32_t linear_end =
+      linear_count == remaining_count ? 0 : kTicksPerDecision - remaining_count + linear_count;
+  entity.flags = (entity.flags & kCommonFlagMask) | linear_end << kLinearEndShift;
 }
 
 Point3 VehicleCodec::compute_parked_position(const Vehicle& vehicle) const {

@@ -7,7 +7,11 @@
 #include "model/vehicle/vehicle.h"
 #include "world/world.h"
 
-// The state of a vehicle in an Entity. Only the position and the velocity change between decisions.
+// The state of a vehicle in an Entity. Only the position, the velocity and the flags change between
+// decisions.
+//   position  within kPositionToleranceMm of its centre on the path, so that its velocity rarely changes
+//   flags     high 4 bits while it drives: the first step of this second that does not just add the velocity,
+//             as the remainder of its tick; or 0
 //   location  low 24 bits: the lane; high 8 bits: the planned turn or arrival
 //   progress  the offset of the rear at the last decision tick
 //   timer     low 16 bits: the grants, or the delay of a pending re-entry; 12 bits: the stop second;
@@ -49,6 +53,21 @@ struct SpawnState {
 SpawnState decode_spawn_state(const Entity& spawn_point);
 void encode_spawn_state(const SpawnState& state, Entity& spawn_point);
 
+inline constexpr int32_t kPositionToleranceMm = 15;
+inline constexpr int kLinearEndShift = 4;
+inline constexpr uint32_t kLaneBitCount = 24;
+
+/// Whether the step of `vehicle` from `tick`, which is between decisions, only adds its velocity to its
+/// position unless the closures change.
+inline bool is_step_linear(const Entity& vehicle, Tick tick) {
+  if (vehicle.is_parked()) return vehicle.stage == Entity::kParkedStage;
+  return (vehicle.flags >> kLinearEndShift) - 1U >= tick % kTicksPerDecision;
+}
+
+inline uint32_t get_vehicle_lane(const Entity& vehicle) {
+  return vehicle.location & ((1U << kLaneBitCount) - 1);
+}
+
 /// `tick` is always that of the state that contains the entity.
 class VehicleCodec {
  public:
@@ -59,8 +78,12 @@ class VehicleCodec {
 
   Vehicle decode_vehicle(const Entity& entity, Tick tick) const;
 
-  /// Writes every field of `entity`.
+  /// Writes every field of `entity`, which is the vehicle's state in the tick before, or a default one.
   void encode_vehicle(const Vehicle& vehicle, Tick tick, Entity& entity) const;
+
+  /// Changes the driving vehicle `entity` from the state of `tick`, which is between decisions, to the next.
+  /// Returns the arrival that it reaches instead, or null.
+  const Arrival* advance_entity(Tick tick, Entity& entity) const;
 
   /// The vehicle that `birth` of `spawn_point` creates, with the spawn point's ID.
   Vehicle make_birth(const Entity& spawn_point, const PendingBirth& birth) const;
@@ -69,6 +92,10 @@ class VehicleCodec {
   void append_vehicles(const Entity& entity, Tick tick, std::vector<Vehicle>& vehicles) const;
 
  private:
+  /// All but the plan.
+  Vehicle decode_path(const Entity& entity, Tick tick) const;
+  /// Sets the position, the velocity and the high flags of `entity`, which has those of the tick before.
+  void encode_motion(const Vehicle& vehicle, Tick tick, Entity& entity) const;
   Point3 compute_parked_position(const Vehicle& vehicle) const;
   uint32_t encode_plan(const Vehicle& vehicle) const;
   void decode_plan(uint32_t plan, Vehicle& vehicle) const;

@@ -55,8 +55,9 @@ TEST(RoadClosures, VehiclesReturnToAReopenedRoad) {
   run.run_to_end([&](const Entity& vehicle) {
     if (std::abs(run.locate_entity(vehicle).y) > 50) on_detour.insert(vehicle.id);
   });
-  // Vehicle i is born at 2i s and reaches the junction 14 s later.
-  EXPECT_EQ(on_detour, (std::set<EntityId>{0, 1, 2, 3, 4, 5, 6, 7, 8}));
+  // Vehicle i is born at 2i s, gets its grant 12 s later, and reviews its route every 4 s.
+  EXPECT_TRUE(std::ranges::includes(on_detour, std::set<EntityId>{0, 1, 2, 3, 4, 5, 6, 7, 8}));
+  EXPECT_LE(*on_detour.rbegin(), 10);
 }
 
 TEST(RoadClosures, TrappedVehiclesWaitAndEndTheRun) {

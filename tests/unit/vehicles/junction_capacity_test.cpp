@@ -51,18 +51,24 @@ class MirroredLayout {
 
 using LayoutDrawer = std::function<void(MirroredLayout&)>;
 
-/// `sumo_seconds` is the last arrival in SUMO 1.15, as the benchmark prints it.
-void expect_time_near_sumo(double sumo_seconds, const LayoutDrawer& draw_layout) {
+/// `sumo_seconds` is the last arrival in SUMO 1.15, as the benchmark prints it. It is compared with the mean
+/// of `run_count` runs.
+void expect_time_near_sumo(double sumo_seconds, const LayoutDrawer& draw_layout, uint32_t run_count = 1) {
   for (const uint32_t seed : list_test_seeds(1)) {
-    // Each layout gets another orientation.
-    MirroredLayout layout(seed * 10007 + static_cast<uint32_t>(sumo_seconds));
-    draw_layout(layout);
-    TrafficRun run(layout.format_scenario());
-    run.run_to_end();
-    EXPECT_EQ(run.count_unfinished(), 0) << "seed " << seed;
-    EXPECT_NEAR(static_cast<double>(run.get_tick()) / kTicksPerSecond, sumo_seconds, 0.25 * sumo_seconds)
+    double tick_sum = 0;
+    std::string yaml;
+    for (uint32_t index = 0; index < run_count; ++index) {
+      // Each layout gets another orientation.
+      MirroredLayout layout(seed * 10007 + static_cast<uint32_t>(sumo_seconds) + index);
+      draw_layout(layout);
+      TrafficRun run(yaml = layout.format_scenario());
+      run.run_to_end();
+      EXPECT_EQ(run.count_unfinished(), 0) << "seed " << seed;
+      tick_sum += run.get_tick();
+    }
+    EXPECT_NEAR(tick_sum / run_count / kTicksPerSecond, sumo_seconds, 0.25 * sumo_seconds)
         << "seed " << seed << "\n"
-        << layout.format_scenario();
+        << yaml;
   }
 }
 
@@ -230,9 +236,18 @@ TEST(JunctionCapacity, RoundaboutToTheFirstExit) {
   expect_time_near_sumo(350, make_roundabout(15, {0, 400}));
 }
 
-// The second exit is more than 25% faster than in SUMO at some rotations (docs/roads.md#limits).
-TEST(JunctionCapacity, RoundaboutOfTwoLanesToTheFirstAndThirdExit) {
-  expect_time_near_sumo(216, make_roundabout(30, {0, 400}, 2));
+TEST(JunctionCapacity, RoundaboutsOfTwoLanesToTheFirstExit) {
+  expect_time_near_sumo(206, make_roundabout(20, {0, 400}, 2));
+  expect_time_near_sumo(217, make_roundabout(50, {0, 400}, 2));
+}
+
+// Single runs of either simulator differ by up to 45% here, so both times are means.
+TEST(JunctionCapacity, RoundaboutsOfTwoLanesToTheSecondExit) {
+  expect_time_near_sumo(517, make_roundabout(30, {-400, 0}, 2), 3);
+  expect_time_near_sumo(623, make_roundabout(40, {-400, 0}, 2), 3);
+}
+
+TEST(JunctionCapacity, RoundaboutOfTwoLanesToTheThirdExit) {
   expect_time_near_sumo(673, make_roundabout(30, {0, -400}, 2));
 }
 

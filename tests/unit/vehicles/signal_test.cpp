@@ -130,7 +130,7 @@ TEST(Signals, ARunDoesNotStallAtALongRed) {
   EXPECT_EQ(simulation.get_summary().state.agent_count, 0);
 }
 
-TEST(Signals, OnlyPositionsChangeBetweenDecisionsAndAQueueKeepsItsBytes) {
+TEST(Signals, OnlyTheMotionChangesBetweenDecisionsAndAQueueKeepsItsBytes) {
   TrafficRun run(
       make_signal_scenario(format_phases(200), "{id: north, count: 20, from: [0, -480], to: [0, 60]}"));
   run.advance_to(400);
@@ -145,6 +145,7 @@ TEST(Signals, OnlyPositionsChangeBetweenDecisionsAndAQueueKeepsItsBytes) {
       Entity expected = previous[index];
       std::tie(expected.position, expected.vx, expected.vy) =
           std::tie(vehicles[index].position, vehicles[index].vx, vehicles[index].vy);
+      expected.flags ^= (expected.flags ^ vehicles[index].flags) >> kLinearEndShift << kLinearEndShift;
       ASSERT_EQ(vehicles[index], expected) << run.get_tick();
     }
   }

@@ -205,6 +205,13 @@ void TrafficRun::check_step(const StepOutput& output) {
                           std::hypot(after.vx, after.vy) <= max_travel_mm &&
                           (may_shift || distance_mm <= max_travel_mm + max_lane_change_mm),
                       "jump", tick_, before, after);
+    if (const Vehicle next = codec_.decode_vehicle(after, tick_ + 1); next.is_driving()) {
+      // The path's own points are rounded.
+      require_condition(
+          is_within(after.position, find_path_point(network_, next, next.length_mm / 2).compute_position(),
+                    kPositionToleranceMm + 2),
+          "off its path", tick_, before, after);
+    }
     require_condition(is_decision_tick(tick_) || after.speed <= before.speed,
                       "acceleration between decisions", tick_, before, after);
     require_condition(model_.get_world().get_bounds().contains(after.position) &&

@@ -18,9 +18,9 @@ struct PathEnd {
   PathCost cost = 0;
 };
 
-/// By node: the cost of the cheapest path to one of `ends`, or kNoPathCost, by Dijkstra's search.
-/// `edge_costs` are indexed like the edges of `graph`, and are at most kNoPathCost.
+/// By node: the cost of the cheapest path to one of `ends`, or kNoPathCost. `edge_costs` are indexed like the
+/// edges of `graph`, and are at most kNoPathCost. It is fastest if most of them exceed 2^`bucket_shift`.
 std::vector<PathCost> search_path_costs(const RoadRouteGraph& graph, std::span<const PathCost> edge_costs,
-                                        std::span<const PathEnd> ends);
+                                        std::span<const PathEnd> ends, int bucket_shift);
 
 }  // namespace throng

@@ -12,6 +12,8 @@ constexpr size_t kDelayedOrder = 1;
 /// These hold 6 and 99 days.
 constexpr int kFreeBitCount = 29;
 constexpr int kDelayedBitCount = 33;
+/// A bucket of the search spans 2 s.
+constexpr int kBucketBitCount = 11;
 static_assert(kNoPathCost >> (kFreeBitCount + kDelayedBitCount) == 0);
 
 PathCost make_path_cost(size_t order, uint64_t free_ms, uint64_t delay_ms) {
@@ -60,7 +62,9 @@ RouteSolutions::RouteSolutions(const RouteSearchGraph& graph, const ClosureState
   pool.run_loop(destinations_.size(), [&](size_t destination, size_t) {
     std::array<std::vector<PathCost>, 2> costs;
     for (size_t order = 0; order < count_orders(); ++order)
-      costs[order] = search_path_costs(graph.graph, edge_costs[order], list_path_ends(destination, order));
+      costs[order] =
+          search_path_costs(graph.graph, edge_costs[order], list_path_ends(destination, order),
+                            (order == kFreeOrder ? kDelayedBitCount : kFreeBitCount) + kBucketBitCount);
     auto routes = std::make_unique<DestinationRoutes>();
     routes->times_.reserve(graph.graph.get_node_count());
     for (size_t node = 0; node < graph.graph.get_node_count(); ++node) {
