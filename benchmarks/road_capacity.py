@@ -2,7 +2,8 @@
 """Prints the time in which each kind of junction passes its queues, beside SUMO's if it is installed.
 
 All cars are due at time 0, and the result is the second of the last arrival. SUMO gets the same roads, lanes
-and control. It runs its default car at the speed limit, in steps of 0.1 s and without teleporting.
+and control. It runs its default car at the speed limit, in steps of 0.1 s and without teleporting. Each time is
+the mean over the seeds whose runs finish.
 """
 
 import argparse
@@ -11,6 +12,7 @@ import json
 import math
 import re
 import shutil
+import statistics
 import subprocess
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -188,7 +190,8 @@ def make_layouts() -> dict[str, Layout]:
         "roundabout of 15 m, first exit": make_roundabout(15, (0, 400)),
         "the same with left-hand traffic": make_roundabout(15, (0, -400), is_left_hand=True),
         **{
-            f"roundabout of 30 m, 2 lanes, {name} exit": make_roundabout(30, end, 2)
+            f"roundabout of {radius} m, 2 lanes, {name} exit": make_roundabout(radius, end, 2)
+            for radius in (20, 30, 40, 50)
             for name, end in (("first", (0, 400)), ("second", (-400, 0)), ("third", (0, -400)))
         },
     }
@@ -201,7 +204,7 @@ def find_inner_point(layout: Layout, dead_end: Point) -> list[float]:
     return [start + (end - start) * share for start, end in zip(dead_end, neighbor, strict=True)]
 
 
-def measure_throng_seconds(layout: Layout, directory: Path) -> float | None:
+def measure_throng_seconds(layout: Layout, seed: int, directory: Path) -> float | None:
     phases = [
         phase
         for road in ("road-0", "road-1")
@@ -209,6 +212,7 @@ def measure_throng_seconds(layout: Layout, directory: Path) -> float | None:
     ]
     signal = {"id": "signal", "at": CENTER, "control": "signal", "phases": phases}
     scenario = {
+        "seed": seed,
         "duration": END_SECONDS,
         "levels": [{"id": "ground", "walkable": REMOTE_AREA}],
         "exits": [{"id": "unused", "area": REMOTE_AREA}],
@@ -295,7 +299,7 @@ def write_sumo_input(layout: Layout, directory: Path) -> None:
         (directory / f"{name}.xml").write_text(f"<{name}>{''.join(lines)}</{name}>")
 
 
-def measure_sumo_seconds(layout: Layout, directory: Path) -> float | None:
+def measure_sumo_seconds(layout: Layout, seed: int, directory: Path) -> float | None:
     write_sumo_input(layout, directory)
     options = "--tls.default-type actuated"
     if layout.control == "fixed":
@@ -307,7 +311,8 @@ def measure_sumo_seconds(layout: Layout, directory: Path) -> float | None:
     for command in (
         f"netconvert -n nodes.xml -e edges.xml -x connections.xml -o net.xml --no-turnarounds {options}",
         f"sumo -n net.xml -r routes.xml -e {END_SECONDS} --step-length 0.1 --time-to-teleport -1 "
-        "--tripinfo-output trips.xml --xml-validation.net never --no-step-log --no-warnings",
+        + f"--seed {seed} " * (seed > 0)
+        + "--tripinfo-output trips.xml --xml-validation.net never --no-step-log --no-warnings",
     ):
         subprocess.run([*command.split(), "-X", "never"], cwd=directory, check=True, capture_output=True)
     times = [float(trip.attrib["arrival"]) for trip in ElementTree.parse(directory / "trips.xml").getroot()]
@@ -318,6 +323,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--layouts", default="", metavar="REGEX", help="run only the layouts that match")
     parser.add_argument("--without-sumo", action="store_true")
+    parser.add_argument("--seeds", type=int, default=1, help="the number of runs per simulator")
     parser.add_argument("--jobs", type=int, default=4)
     add_work_directory_argument(parser)
     arguments = parser.parse_args()
@@ -326,10 +332,16 @@ def main() -> None:
         simulators["SUMO"] = measure_sumo_seconds
     layouts = {name: layout for name, layout in make_layouts().items() if re.search(arguments.layouts, name)}
 
+    def format_mean(layout: Layout, simulator: str) -> str:
+        times = []
+        for seed in range(arguments.seeds):
+            with open_work_directory(arguments) as directory:
+                if (seconds := simulators[simulator](layout, seed, directory)) is not None:
+                    times.append(seconds)
+        return f"{statistics.mean(times):,.0f}" if times else "jams"
+
     def format_row(name: str) -> str:
-        with open_work_directory(arguments) as directory:
-            times = [measure_seconds(layouts[name], directory) for measure_seconds in simulators.values()]
-        cells = ["jams" if seconds is None else f"{seconds:,.0f}" for seconds in times]
+        cells = [format_mean(layouts[name], simulator) for simulator in simulators]
         return f"| {name} | {sum(flow.count for flow in layouts[name].flows):,} | {' | '.join(cells)} |"
 
     print(f"| layout | cars | {' | '.join(simulators)} |\n|{' --- |' * (2 + len(simulators))}")

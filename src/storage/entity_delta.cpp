@@ -9,7 +9,7 @@
 #include "storage/entity_fields.h"
 #include "storage/sparse_column.h"
 
-// A delta has a bit for each surviving entity, which says whether its velocity changes; the low bytes of
+// A delta has the set of the surviving entities whose velocity changes; the low bytes of
 // those changes; and, for each field, patches for the few entities that this motion does not predict.
 
 namespace throng {
@@ -44,6 +44,34 @@ void displace_entity(Entity& entity, int32_t vx, int32_t vy, uint32_t tick_count
 
 size_t get_bitmap_size(size_t entity_count) {
   return (entity_count + 7) / 8;
+}
+
+/// Calls `visit(index)` for each set bit of `bitmap`, which is followed by 8 readable bytes.
+template <typename Visitor>
+void visit_set_bits(ByteSpan bitmap, const Visitor& visit) {
+  for (size_t offset = 0; offset < bitmap.size(); offset += sizeof(uint64_t)) {
+    uint64_t bits = 0;
+    std::memcpy(&bits, bitmap.data() + offset, sizeof(bits));
+    if (const size_t count = bitmap.size() - offset; count < sizeof(bits))
+      bits &= (uint64_t{1} << (8 * count)) - 1;
+    for (; bits != 0; bits &= bits - 1) visit(8 * offset + std::countr_zero(bits));
+  }
+}
+
+void append_changed_survivors(const EntityChanges& changes, size_t survivor_count, Bytes& output) {
+  const size_t change_count = changes.velocity_changes.size() / 2;
+  if (8 * (change_count + 1) < survivor_count) {
+    std::vector<uint32_t>& indices = get_scratch().indices;
+    indices.clear();
+    visit_set_bits(changes.bitmap, [&](uint32_t index) { indices.push_back(index); });
+    append_raw_block({}, output);
+    append_index_list(indices, output);
+  } else if (8 * (survivor_count - change_count) < survivor_count) {
+    append_block(changes.bitmap, output);
+  } else {
+    // A code table would cost more time than its few saved bytes are worth.
+    append_raw_block(changes.bitmap, output);
+  }
 }
 
 void append_patches(std::span<SparseColumn> patches, Bytes& output) {
@@ -96,28 +124,34 @@ class DeltaDecoder {
   void apply_motion(ByteReader& reader) {
     const size_t size = get_bitmap_size(slots_.size());
     const std::span bitmap(grow_buffer(scratch_.bitmap, size + sizeof(uint64_t)), size);
-    copy_block(reader, bitmap);
-    std::fill_n(bitmap.data() + size, sizeof(uint64_t), 0);
-    if (slots_.size() % 8 != 0 && (bitmap.back() >> (slots_.size() % 8)) != 0)
-      throw CorruptDataError("delta changes an entity past its {} entities", slots_.size());
+    const bool has_index_list = size > 0 && ByteReader(reader).read_varint() == 0;
+    if (has_index_list) {
+      reader.read_varint();
+      read_index_list(reader, slots_.size(), scratch_.indices);
+    } else {
+      copy_block(reader, bitmap);
+      if (slots_.size() % 8 != 0 && (bitmap.back() >> (slots_.size() % 8)) != 0)
+        throw CorruptDataError("delta changes an entity past its {} entities", slots_.size());
+    }
     const ByteSpan changes = read_block(reader, 2 * slots_.size(), scratch_.changes);
     const uint8_t* change = changes.data();
     const uint8_t* const changes_end = change + changes.size() / 2 * 2;
-    Entity* const entities = entities_.data();
-    const uint32_t tick_count = remaining_count_;
-    for (size_t offset = 0; offset < bitmap.size(); offset += sizeof(uint64_t)) {
-      uint64_t bits = 0;
-      std::memcpy(&bits, &bitmap[offset], sizeof(bits));
-      for (const uint32_t* const slots = &slots_[8 * offset]; bits != 0; bits &= bits - 1, change += 2) {
-        if (change == changes_end)
-          throw CorruptDataError("delta has more changed entities than its {} changes", changes.size() / 2);
-        Entity& entity = entities[slots[std::countr_zero(bits)]];
-        const auto vx = static_cast<int16_t>(entity.vx + static_cast<int8_t>(change[0]));
-        const auto vy = static_cast<int16_t>(entity.vy + static_cast<int8_t>(change[1]));
-        displace_entity(entity, vx - entity.vx, vy - entity.vy, tick_count);
-        entity.vx = vx;
-        entity.vy = vy;
-      }
+    const auto apply_change = [&, entities = entities_.data(), slots = slots_.data(),
+                               tick_count = remaining_count_](size_t index) {
+      if (change == changes_end)
+        throw CorruptDataError("delta has more changed entities than its {} changes", changes.size() / 2);
+      Entity& entity = entities[slots[index]];
+      const auto vx = static_cast<int16_t>(entity.vx + static_cast<int8_t>(change[0]));
+      const auto vy = static_cast<int16_t>(entity.vy + static_cast<int8_t>(change[1]));
+      displace_entity(entity, vx - entity.vx, vy - entity.vy, tick_count);
+      entity.vx = vx;
+      entity.vy = vy;
+      change += 2;
+    };
+    if (has_index_list) {
+      std::ranges::for_each(scratch_.indices, apply_change);
+    } else {
+      visit_set_bits(bitmap, apply_change);
     }
   }
 
@@ -152,11 +186,7 @@ void encode_changes(std::span<const Entity> previous, std::span<const Entity> ne
   EntityChanges& changes = get_scratch().found_changes;
   find_changes(previous, next, departed_indices, changes);
   append_index_list(departed_indices, output);
-  // Unless the bits are skewed, a code table costs more time than its few saved bytes are worth.
-  const size_t survivor_count = previous.size() - departed_indices.size();
-  const size_t change_count = changes.velocity_changes.size() / 2;
-  const bool is_skewed = 8 * std::min(change_count, survivor_count - change_count) < survivor_count;
-  is_skewed ? append_block(changes.bitmap, output) : append_raw_block(changes.bitmap, output);
+  append_changed_survivors(changes, previous.size() - departed_indices.size(), output);
   append_block(changes.velocity_changes, output);
   append_patches(changes.patches, output);
   trim_scratch(previous.size());

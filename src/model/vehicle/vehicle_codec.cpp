@@ -12,9 +12,10 @@ constexpr uint32_t kFirstArrivalPlan = 1 + kMaxMovementCount;
 constexpr uint32_t kPlanCount = 1U << (32 - kLaneBitCount);
 constexpr uint8_t kCommonFlagMask = (1U << kLinearEndShift) - 1;
 
-/// The steps since the last decision tick before `tick`.
+/// The steps since the last tick before `tick` that Entity::progress refers to.
 int32_t count_elapsed_ticks(Tick tick) {
-  return kTicksPerDecision - count_remaining_ticks(tick);
+  constexpr Tick kProgressPeriodTicks = 8 * kTicksPerDecision;
+  return static_cast<int32_t>((tick + kProgressPeriodTicks - 1) % kProgressPeriodTicks) + 1;
 }
 
 /// The index in RoadNetwork::arrivals of the first arrival of `destination` on the street of `lane`.

@@ -13,7 +13,9 @@
 //   flags     high 4 bits while it drives: the first step of this second that does not just add the velocity,
 //             as the remainder of its tick; or 0
 //   location  low 24 bits: the lane; high 8 bits: the planned turn or arrival
-//   progress  the offset of the rear at the last decision tick
+//   progress  the offset that the rear would have had at the last multiple of 80 ticks, at its present speed;
+//   so it
+//             rarely changes while that is constant
 //   timer     low 16 bits: the grants, or the delay of a pending re-entry; 12 bits: the stop second;
 //             high 4 bits: Vehicle::restriction
 //   heading   Vehicle::detour

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <numeric>
 #include <random>
 
 #include "entity/simd_target.h"
@@ -71,6 +72,28 @@ TEST(EntityCodec, StreamReproducesSetsWithArrivalsAndDepartures) {
     std::vector<Entity> accumulated;
     apply_deltas(readers, accumulated);
     ASSERT_EQ(accumulated, decoded) << "tick " << tick;
+  }
+}
+
+TEST(EntityCodec, TheSizeOfADeltaFollowsTheChangesNotTheEntities) {
+  std::mt19937 random(6);
+  std::vector<Entity> previous;
+  for (EntityId id = 0; id < 701; ++id) previous.push_back({.id = id});
+  for (const size_t change_count : {0, 1, 20, 86, 87, 200, 701}) {
+    std::vector<Entity> next = previous;
+    std::vector<size_t> indices(next.size());
+    std::iota(indices.begin(), indices.end(), 0);
+    std::ranges::shuffle(indices, random);
+    for (const size_t index : std::span(indices).first(change_count))
+      next[index].position.x = next[index].vx = 5;
+    Bytes bytes;
+    encode_changes(previous, next, {}, bytes);
+    encode_snapshot({}, bytes);
+    EXPECT_LE(bytes.size(), 12 + 4 * change_count);
+    ByteReader reader(bytes);
+    std::vector<Entity> decoded = previous;
+    apply_delta(reader, decoded);
+    EXPECT_EQ(decoded, next) << change_count << " changes";
   }
 }
 

@@ -248,7 +248,7 @@ TEST(JunctionCapacity, RoundaboutsOfTwoLanesToTheSecondExit) {
 }
 
 TEST(JunctionCapacity, RoundaboutOfTwoLanesToTheThirdExit) {
-  expect_time_near_sumo(673, make_roundabout(30, {0, -400}, 2));
+  expect_time_near_sumo(577, make_roundabout(30, {0, -400}, 2), 3);
 }
 
 TEST(JunctionCapacity, ARoundaboutIsAsFastWithLeftHandTrafficAsItsMirrorImage) {

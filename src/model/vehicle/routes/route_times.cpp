@@ -51,27 +51,23 @@ RouteTimes DestinationRoutes::evaluate_times(uint32_t node) const {
 
 RouteSolutions::RouteSolutions(const RouteSearchGraph& graph, const ClosureState& closures,
                                const RoadDelays& delays, ThreadPool& pool)
-    : graph_(graph), closures_(closures), delays_(delays), destinations_(graph.network.destinations.size()) {
-  const std::array<std::vector<PathCost>, 2> edge_costs = compute_edge_costs();
+    : graph_(graph),
+      closures_(closures),
+      delays_(delays),
+      edge_costs_(compute_edge_costs()),
+      destinations_(graph.network.destinations.size()) {
   if (graph.hierarchy) {
     pool.run_loop(count_orders(), [&](size_t order, size_t) {
-      metrics_[order].emplace(*graph.hierarchy, edge_costs[order]);
+      metrics_[order].emplace(*graph.hierarchy, edge_costs_[order]);
     });
+    edge_costs_ = {};
     return;
   }
+  // Without closures, no vehicle uses a destination that is only a fallback.
+  std::vector<uint8_t> is_used(destinations_.size(), closures != ClosureState() ? 1 : 0);
+  for (const VehicleFlow& flow : graph.network.flows) is_used[flow.destination] = 1;
   pool.run_loop(destinations_.size(), [&](size_t destination, size_t) {
-    std::array<std::vector<PathCost>, 2> costs;
-    for (size_t order = 0; order < count_orders(); ++order)
-      costs[order] =
-          search_path_costs(graph.graph, edge_costs[order], list_path_ends(destination, order),
-                            (order == kFreeOrder ? kDelayedBitCount : kFreeBitCount) + kBucketBitCount);
-    auto routes = std::make_unique<DestinationRoutes>();
-    routes->times_.reserve(graph.graph.get_node_count());
-    for (size_t node = 0; node < graph.graph.get_node_count(); ++node) {
-      routes->times_.push_back(decode_route_times(
-          costs[kFreeOrder][node], delays.is_empty() ? kNoPathCost : costs[kDelayedOrder][node]));
-    }
-    destinations_[destination].ensure_value([&] { return std::move(routes); });
+    if (is_used[destination] != 0) ensure_routes(destination);
   });
 }
 
@@ -111,12 +107,23 @@ std::vector<PathEnd> RouteSolutions::list_path_ends(uint32_t destination, size_t
   return ends;
 }
 
-std::unique_ptr<DestinationRoutes> RouteSolutions::make_fields(uint32_t destination) const {
+std::unique_ptr<DestinationRoutes> RouteSolutions::solve_routes(uint32_t destination) const {
   auto routes = std::make_unique<DestinationRoutes>();
-  for (size_t order = 0; order < metrics_.size(); ++order) {
-    if (const std::optional<CostMetric>& metric = metrics_[order])
-      routes->fields_[order].emplace(*metric, list_path_ends(destination, order));
+  std::array<std::vector<PathCost>, 2> costs;
+  for (size_t order = 0; order < count_orders(); ++order) {
+    const std::vector<PathEnd> ends = list_path_ends(destination, order);
+    if (const std::optional<CostMetric>& metric = metrics_[order]) {
+      routes->fields_[order].emplace(*metric, ends);
+    } else {
+      const int low_bit_count = order == kFreeOrder ? kDelayedBitCount : kFreeBitCount;
+      costs[order] =
+          search_path_costs(graph_.graph, edge_costs_[order], ends, low_bit_count + kBucketBitCount);
+    }
   }
+  routes->times_.resize(costs[kFreeOrder].size());
+  for (size_t node = 0; node < routes->times_.size(); ++node)
+    routes->times_[node] = decode_route_times(costs[kFreeOrder][node],
+                                              delays_.is_empty() ? kNoPathCost : costs[kDelayedOrder][node]);
   return routes;
 }
 

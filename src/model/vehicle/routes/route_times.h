@@ -86,19 +86,21 @@ class RouteSolutions {
                  ThreadPool& pool);
 
   const DestinationRoutes& ensure_routes(uint32_t destination) const {
-    return *destinations_[destination].ensure_value([&] { return make_fields(destination); });
+    return *destinations_[destination].ensure_value([&] { return solve_routes(destination); });
   }
 
  private:
-  /// The free routes and, if there are delays, the fastest ones.
+  /// Routes are ordered by their time without the delays and, if there are any, also with them.
   size_t count_orders() const { return delays_.is_empty() ? 1 : 2; }
   std::array<std::vector<PathCost>, 2> compute_edge_costs() const;
   std::vector<PathEnd> list_path_ends(uint32_t destination, size_t order) const;
-  std::unique_ptr<DestinationRoutes> make_fields(uint32_t destination) const;
+  std::unique_ptr<DestinationRoutes> solve_routes(uint32_t destination) const;
 
   const RouteSearchGraph& graph_;
   const ClosureState& closures_;
   const RoadDelays& delays_;
+  /// By order: the first without a hierarchy, and the second with one.
+  std::array<std::vector<PathCost>, 2> edge_costs_;
   std::array<std::optional<CostMetric>, 2> metrics_;
   std::vector<LazyPointer<DestinationRoutes>> destinations_;
 };
