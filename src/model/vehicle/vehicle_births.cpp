@@ -25,7 +25,8 @@ constexpr uint32_t kMaxParkedBirthCount = 100;
 /// The most waiting vehicles of a flow that count in the queue of a lane. More would hide from the flow's own
 /// vehicles which of their lanes is the slower one.
 constexpr uint32_t kMaxBirthQueueCount = 15;
-/// The same while vehicles from other origins pass. These have priority, and so delay all that wait.
+/// The same while a queue or vehicles from other origins hold them back. Whoever adds to those delays them
+/// all.
 constexpr uint32_t kMaxStarvedQueueCount = 200;
 
 /// The vehicles of `spawn_point` that are not born, and are due by `tick`.
@@ -185,14 +186,14 @@ void append_parked_births(const RoadConditions& conditions, Entity& spawn_point,
 uint32_t compute_max_birth_queue_count(const Traffic& traffic, const Vehicle& birth) {
   const bool is_one_way = traffic.network.get_street(birth.lane).opposite == kNoIndex;
   const RoadSlice& origins = traffic.codec.get_flow(birth.cohort).origins;
-  bool has_through_traffic = false;
+  bool is_starved = false;
   for (const LaneEntry& entry : traffic.lanes.find_followers(birth.lane, birth.offset_mm + kRoomHorizonMm)) {
     if (entry.offset_mm < birth.offset_mm - kRoomHorizonMm) break;
     if (is_one_way && entry.step_mm < kQueueStepMm) return 0;
-    if (entry.offset_mm >= 0 && traffic.codec.get_flow(entry.vehicle->cohort).origins != origins)
-      has_through_traffic = true;
+    is_starved |= entry.step_mm < kQueueStepMm ||
+                  (entry.offset_mm >= 0 && traffic.codec.get_flow(entry.vehicle->cohort).origins != origins);
   }
-  return has_through_traffic ? kMaxStarvedQueueCount : kMaxBirthQueueCount;
+  return is_starved ? kMaxStarvedQueueCount : kMaxBirthQueueCount;
 }
 
 /// A lane on which a spawn point precedes all other insertions, and has a route.

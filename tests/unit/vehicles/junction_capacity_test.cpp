@@ -248,7 +248,7 @@ TEST(JunctionCapacity, RoundaboutsOfTwoLanesToTheSecondExit) {
 }
 
 TEST(JunctionCapacity, RoundaboutOfTwoLanesToTheThirdExit) {
-  expect_time_near_sumo(577, make_roundabout(30, {0, -400}, 2), 3);
+  expect_time_near_sumo(900, make_roundabout(20, {0, -400}, 2));
 }
 
 TEST(JunctionCapacity, ARoundaboutIsAsFastWithLeftHandTrafficAsItsMirrorImage) {
