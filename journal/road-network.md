@@ -84,3 +84,24 @@ Two further yields were tried, and dropped. These are seconds at radii of 20, 30
 
 The first changes little, and the second makes the ring faster. Against the second row, 5 of Throng's 11 times miss 25%: four are slower and one is faster. At 30 m, the second exit also misses at 4 of the test's first 12 seeds (416 to 460 s), so the test omits it.
 The cause of that spread was not isolated. An untested guess is that cars on adjacent lanes move in step, so that one gap serves both lanes.
+
+### Three causes
+
+SUMO's figures above are one seed each. With five, its second exit takes 436 to 629 s at 30 m, so the reference of 629 s was its slowest run. Both simulators have two regimes: all entries take turns,
+or platoons from opposite arms enter in the gaps that the other's exits leave, which is a third faster. The benchmark now takes means. Two faults remained:
+
+- The straightest movement got the lanes. At 20 m that was the exit, so circulating cars were on a wrong lane; at 50 m inner cars changed lanes before each exit. Movements of a roundabout now have all lanes.
+  The first exit at 50 m fell from 288 to 204 s.
+- The claims on a small ring's room were summed over both lanes, while the room was counted per lane, so the last arm starved. The first exit at 20 m fell from 272 to 208 s.
+
+Means of six seeds after these, at radii of 20, 30, 40 and 50 m:
+
+| | second exit | third exit |
+| --- | --- | --- |
+| SUMO, up to five seeds | 621, 517, 623, 504 | 900, 577, 816, 677 |
+| A head forces its entry after 30 s, as elsewhere | 575, 457, 441, 481 | 1,006, 707, 614, 638 |
+| After 12 s; kept | 563, 490, 529, 498 | 1,049, 710, 678, 772 |
+| That, with a headway of 2.3 s on the entries | 550, 472, 504, 456 | 1,058, 837, 709, 747 |
+| After 30 s, with a headway of 2.5 s | 602, 458, 462, 456 | 974, 714, 647, 637 |
+| After 12 s, and entries leave room for three cars | -, 689, 483, 512 | -, 1,070, 700, 762 |
+| After 12 s, and no entry behind a car under 4 m/s | -, 480, 512, 486 | -, 931, 731, 780 |

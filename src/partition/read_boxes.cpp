@@ -19,17 +19,21 @@ int32_t get_halo_depth(const Reach& reach, Tick halo_step_count) {
   return static_cast<int32_t>(halo_step_count) * (kInteractionRangeMm + reach.max_displacement_mm);
 }
 
-/// Contains the traffic that the owner of `region` must know while `halo_step_count` halo steps remain: what
-/// the stepped pedestrians read, and what can move to where later steps need it.
-Box3 bound_known_traffic(const Region& region, const Reach& reach, Tick halo_step_count) {
-  Box3 box = region.ranges.claim_read_box;
-  for (Tick count = 1; count <= halo_step_count; ++count) {
-    const Box3 claims =
-        region.bounds.get_grown(get_halo_depth(reach, count) + reach.wide_pedestrian_range_mm);
-    box = grow_box(box, reach.max_wide_displacement_mm)
-              .get_union(intersect_boxes(claims, region.ranges.round_claim_read_box));
-  }
-  return box;
+/// Contains the traffic that the pedestrians read in the step with `halo_step_count` remaining halo steps.
+Box3 bound_read_traffic(const Region& region, const Reach& reach, Tick halo_step_count) {
+  if (halo_step_count == 0) return region.ranges.claim_read_box;
+  return intersect_boxes(
+      region.bounds.get_grown(get_halo_depth(reach, halo_step_count) + reach.wide_pedestrian_range_mm),
+      region.ranges.round_claim_read_box);
+}
+
+/// Contains the traffic that can move, in `halo_step_count` steps, to where a later step needs it. Traffic
+/// that jumps into it from outside cannot jump again, and so arrives too late.
+Box3 bound_stepped_traffic(const Region& region, const Reach& reach, Tick halo_step_count) {
+  Box3 box = kEmptyBox;
+  for (Tick count = 0; count < halo_step_count; ++count)
+    box = grow_box(box.get_union(bound_read_traffic(region, reach, count)), reach.get_wide_step_mm());
+  return grow_box(box, reach.wide_jump_mm);
 }
 
 void update_bounds(TargetBoxes& target) {
@@ -51,7 +55,7 @@ SteppedBoxes SteppedBoxes::clip_to_region(const Region& region) const {
 SteppedBoxes get_stepped_boxes(const Region& region, const Reach& reach, Tick halo_step_count) {
   if (halo_step_count == 0) return {region.bounds, region.ranges.has_lanes() ? region.bounds : kEmptyBox};
   return {region.bounds.get_grown(get_halo_depth(reach, halo_step_count)),
-          grow_box(bound_known_traffic(region, reach, halo_step_count - 1), reach.max_wide_displacement_mm)};
+          bound_stepped_traffic(region, reach, halo_step_count)};
 }
 
 SourceBoxes get_source_boxes(const Region& region, const Reach& reach) {
@@ -85,7 +89,8 @@ TargetBoxes get_target_boxes(const Region& region, const Reach& reach, const Rea
   }
   ReadBoxes wide = narrow;
   Box3 traffic_box = region.bounds.get_grown(kInteractionRangeMm)
-                         .get_union(bound_known_traffic(region, reach, scope.halo_step_count));
+                         .get_union(bound_stepped_traffic(region, reach, scope.halo_step_count))
+                         .get_union(bound_read_traffic(region, reach, scope.halo_step_count));
   Box3 reader_box = kEmptyBox;
   if (scope.has_decision && scope.halo_step_count == 0) {
     reader_box = ranges.lane_bounds;
@@ -129,7 +134,10 @@ TargetBoxes get_halo_target_boxes(const Region& region, const SteppedBoxes& step
 int32_t get_max_read_distance(RangeClass range_class, const Reach& reach, const ReadScope& scope) {
   const int32_t depth_mm = get_halo_depth(reach, scope.halo_step_count);
   if (range_class == RangeClass::kNarrow) return depth_mm + kInteractionRangeMm;
-  const int32_t travel_mm = static_cast<int32_t>(scope.halo_step_count) * reach.max_wide_displacement_mm;
+  const int32_t travel_mm =
+      scope.halo_step_count == 0
+          ? 0
+          : static_cast<int32_t>(scope.halo_step_count) * reach.get_wide_step_mm() + reach.wide_jump_mm;
   const int32_t claim_mm = std::max(kInteractionRangeMm, get_approach_range(reach)) +
                            reach.max_displacement_mm + std::max(depth_mm, travel_mm);
   if (!scope.has_decision) return claim_mm;

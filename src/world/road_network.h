@@ -277,6 +277,8 @@ struct RoadHeader {
   int32_t wide_range_mm = 0;
   /// Bounds a vehicle's displacement in one tick and its distance at birth from its spawn point, likewise.
   int32_t max_displacement_mm = 0;
+  /// The same for all steps of a second but one, in which it can be born, change lanes, park or re-enter.
+  int32_t max_driving_displacement_mm = 0;
   /// The highest speed limit.
   int32_t max_step_mm = 0;
   /// Nonzero if the kerb is on the left. compute_road_header does not set it.

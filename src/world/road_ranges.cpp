@@ -254,22 +254,25 @@ RoadHeader compute_road_header(const RoadNetwork& network) {
   RoadHeader header = {.max_displacement_mm = compute_birth_distance_mm(network)};
   for (const VehicleReadZone& zone : list_vehicle_read_zones(network))
     header.wide_range_mm = std::max(header.wide_range_mm, zone.compute_max_distance_mm());
-  const auto add_displacement = [&](int32_t distance_mm) {
-    header.max_displacement_mm = std::max(header.max_displacement_mm, distance_mm);
-  };
   for (const Turn& turn : network.turns) header.max_step_mm = std::max(header.max_step_mm, turn.max_step_mm);
+  int32_t climb_mm = 0;
   for (const Street& street : network.streets) {
     header.max_step_mm = std::max(header.max_step_mm, street.max_step_mm);
+    header.max_displacement_mm =
+        std::max(header.max_displacement_mm, compute_lateral_move_mm(network, street));
     const Box3 box = compute_street_box(network, street);
-    add_displacement(std::max(compute_lateral_move_mm(network, street), box.max.z - box.min.z));
+    climb_mm = std::max(climb_mm, box.max.z - box.min.z);
   }
   for (const Junction& junction : network.junctions) {
     const Box3 box = compute_turns_box(network, junction);
-    add_displacement(box.max.z - box.min.z);
+    climb_mm = std::max(climb_mm, box.max.z - box.min.z);
   }
-  // A step on a stretched lane, together with a lane change.
-  add_displacement(static_cast<int32_t>(1 + kMaxLaneStretch) * (header.max_step_mm + kLaneWidthMm) +
-                   kSegmentGapMm);
+  // A step on a stretched lane, alone and together with a lane change.
+  constexpr auto kMaxScale = static_cast<int32_t>(1 + kMaxLaneStretch);
+  const int32_t step_mm = kMaxScale * header.max_step_mm + kSegmentGapMm;
+  header.max_driving_displacement_mm = std::max(step_mm, climb_mm);
+  header.max_displacement_mm =
+      std::max({header.max_displacement_mm, step_mm + kMaxScale * kLaneWidthMm, climb_mm});
   return header;
 }
 

@@ -6,7 +6,7 @@
 // The detour of a movement is the free-flow time that it adds to the fastest route without queues, so the
 // detours of a trip add up to its excess over that route. Vehicle::detour holds, in units of kDetourUnitMs:
 // - without kLongDetourFlag, the detours so far, which may not exceed the flow's allowance;
-// - with it, what remains of the one long detour that a vehicle may take in place of its allowance.
+// - with it, what remains of the long detour that a vehicle takes in place of its allowance.
 
 namespace throng {
 namespace {
@@ -22,6 +22,9 @@ constexpr uint64_t kLongDetourGain = 3;
 /// Its own delay is at most that of the free route over this. One with more only joins the same queue
 /// elsewhere.
 constexpr uint64_t kLongDetourDelayDivisor = 4;
+/// The same once the allowance is spent. Without such a detour, the vehicle would cut into a queue from a
+/// lane that leads to a free exit.
+constexpr uint64_t kLateDetourDelayDivisor = 16;
 
 /// A driver misjudges a route by up to half of its delay, and at most by this.
 constexpr uint32_t kMaxMisjudgementMs = 60'000;
@@ -84,7 +87,7 @@ class RouteChooser::Fork {
     } else {
       const uint32_t allowance_ms = compute_allowance_ms();
       allowed_ms_ = allowance_ms - std::min(allowance_ms, unit_count * kDetourUnitMs);
-      may_start_long_detour_ = 2 * allowed_ms_ >= allowance_ms;
+      if (2 * allowed_ms_ >= allowance_ms) long_detour_divisor_ = kLongDetourDelayDivisor;
     }
   }
 
@@ -177,7 +180,7 @@ class RouteChooser::Fork {
     const uint32_t own_detour_ms = free_times_ms_[index] - free_ms_;
     const uint32_t detour_ms = own_detour_ms + times.detour_ms;
     if (detour_ms <= allowed_ms_) return {time_ms};
-    if (may_start_long_detour_ && is_long_detour_justified(time_ms, detour_ms)) return {time_ms, true};
+    if (is_long_detour_justified(time_ms, detour_ms)) return {time_ms, true};
     if (own_detour_ms <= allowed_ms_) return {add_movement(index, times.free_route_time_ms)};
     return {};
   }
@@ -186,7 +189,7 @@ class RouteChooser::Fork {
   bool is_long_detour_justified(uint32_t time_ms, uint32_t detour_ms) const {
     const uint64_t delay_ms = time_ms - std::min(time_ms, free_ms_ + detour_ms);
     return time_ms + kLongDetourGain * detour_ms <= free_route_ms_ &&
-           kLongDetourDelayDivisor * delay_ms <= free_route_ms_ - free_ms_;
+           long_detour_divisor_ * delay_ms <= free_route_ms_ - free_ms_;
   }
 
   /// Whether the next fork is nearer to the destination than this one, for a movement that takes `excess_ms`
@@ -235,7 +238,7 @@ class RouteChooser::Fork {
   uint32_t common_delay_ms_ = UINT32_MAX;
   /// The detours that the vehicle may still take.
   uint32_t allowed_ms_ = 0;
-  bool may_start_long_detour_ = false;
+  uint64_t long_detour_divisor_ = kLateDetourDelayDivisor;
 };
 
 RouteTimes RouteChooser::find_movement_times(const DestinationRoutes& routes, uint32_t node,

@@ -21,7 +21,8 @@ Reach VehicleRules::get_reach() const {
   const CrossingTables& crossings = tables_->crossings;
   return {.max_wide_displacement_mm = header.max_displacement_mm,
           .wide_range_mm = std::max(header.wide_range_mm, crossings.pedestrian_range_mm),
-          .wide_pedestrian_range_mm = crossings.pedestrian_range_mm};
+          .wide_pedestrian_range_mm = crossings.pedestrian_range_mm,
+          .wide_jump_mm = header.max_displacement_mm - header.max_driving_displacement_mm};
 }
 
 bool VehicleRules::is_near_lanes(const Box3& box) const {

@@ -188,6 +188,7 @@ void TrafficRun::record_trips() {
 
 void TrafficRun::check_step(const StepOutput& output) {
   const int32_t max_displacement_mm = model_.get_reach().max_wide_displacement_mm;
+  if (is_decision_tick(tick_)) jumped_ids_.clear();
   for (uint32_t index = 0; index < entities_.size(); ++index) {
     const Entity& before = entities_[index];
     const Entity& after = output.next[index];
@@ -205,6 +206,9 @@ void TrafficRun::check_step(const StepOutput& output) {
                           std::hypot(after.vx, after.vy) <= max_travel_mm &&
                           (may_shift || distance_mm <= max_travel_mm + max_lane_change_mm),
                       "jump", tick_, before, after);
+    require_condition(is_within(before.position, after.position, model_.get_reach().get_wide_step_mm()) ||
+                          jumped_ids_.insert(after.id).second,
+                      "second jump", tick_, before, after);
     if (const Vehicle next = codec_.decode_vehicle(after, tick_ + 1); next.is_driving()) {
       // The path's own points are rounded.
       require_condition(
@@ -220,6 +224,7 @@ void TrafficRun::check_step(const StepOutput& output) {
   }
   for (const Entity& birth : output.births) {
     if (birth.get_kind() != EntityKind::kVehicle) continue;
+    jumped_ids_.insert(birth.id);
     const Entity& spawn_point = *std::ranges::find_if(entities_, [&](const Entity& entity) {
       return get_entity_class(entity) == EntityClass::kVehicleSpawnPoint && entity.cohort == birth.cohort;
     });

@@ -102,6 +102,8 @@ class TrafficRun {
   /// The pedestrian and the vehicle of each overlap that the last resort against deadlocks allows.
   std::set<std::pair<EntityId, EntityId>> deadlock_overlaps_;
   bool has_passed_through_vehicle_ = false;
+  /// The vehicles that have used Reach::wide_jump_mm in this second.
+  std::set<EntityId> jumped_ids_;
   std::map<EntityId, Trip> trips_;
   size_t removal_count_ = 0;
   size_t parking_count_ = 0;
