@@ -2,8 +2,8 @@
 """Prints the time in which each kind of junction passes its queues, beside SUMO's if it is installed.
 
 All cars are due at time 0, and the result is the second of the last arrival. SUMO gets the same roads, lanes
-and control. It runs its default car at the speed limit, in steps of 0.1 s and without teleporting. Each time is
-the mean over the seeds whose runs finish.
+and control. It runs its default car at the speed limit, in steps of 0.1 s and without teleporting.
+Each time is the mean over the seeds whose runs finish.
 """
 
 import argparse
