@@ -1,6 +1,7 @@
 #include "routing/passage_capacity.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace throng {
 namespace {
@@ -31,6 +32,8 @@ std::vector<float> compute_passage_capacities(const World& world, const RouteGra
   std::vector<float> final_capacities(room_count);
   // The open barriers that lead only into another room, in the order of their source rooms.
   std::vector<uint32_t> links;
+  // By room: the index of its first link.
+  std::vector<uint32_t> link_offsets(room_count + 1);
   for (uint32_t index = 0; index < graph.passages.size(); ++index) {
     const Passage& passage = graph.passages[index];
     const Anchor& anchor = graph.anchors[graph.get_passage_anchors(index).front()];
@@ -43,23 +46,29 @@ std::vector<float> compute_passage_capacities(const World& world, const RouteGra
       final_capacities[passage.source_room] += passage.capacity;
     } else if (passage.source_room != passage.target_room) {
       links.push_back(index);
+      ++link_offsets[passage.source_room + 1];
     }
   }
+  std::partial_sum(link_offsets.begin(), link_offsets.end(), link_offsets.begin());
   const auto get_rooms = [&](uint32_t link) {
     return std::pair(graph.passages[link].source_room, graph.passages[link].target_room);
   };
+  // By link. The barriers of a room are ordered by their target rooms.
+  std::vector<std::span<const uint32_t>> ways_back;
+  for (const uint32_t link : links) {
+    const auto [source_room, target_room] = get_rooms(link);
+    const auto room_links = std::span(links).first(link_offsets[target_room + 1]).subspan(link_offsets[target_room]);
+    ways_back.emplace_back(std::ranges::equal_range(room_links, std::pair(target_room, source_room), {}, get_rooms));
+  }
   for (int round = 0; round < kMaxRoundCount; ++round) {
     const std::vector<float> previous = capacities;
     // In double precision, so that subtracting all of a room's ways out leaves less than kMinCapacity.
     std::vector<double> room_capacities(final_capacities.begin(), final_capacities.end());
     for (const uint32_t link : links) room_capacities[get_rooms(link).first] += previous[link];
-    for (const uint32_t link : links) {
-      const auto [source_room, target_room] = get_rooms(link);
-      double onward_capacity = room_capacities[target_room];
-      // The barriers of a room are ordered by their target rooms.
-      const auto ways_back =
-          std::ranges::equal_range(links, std::pair(target_room, source_room), {}, get_rooms);
-      for (const uint32_t way_back : ways_back) onward_capacity -= previous[way_back];
+    for (size_t index = 0; index < links.size(); ++index) {
+      const uint32_t link = links[index];
+      double onward_capacity = room_capacities[get_rooms(link).second];
+      for (const uint32_t way_back : ways_back[index]) onward_capacity -= previous[way_back];
       capacities[link] = std::min(capacities[link], static_cast<float>(onward_capacity));
     }
     if (capacities == previous) break;

@@ -24,13 +24,14 @@ constexpr size_t kCellsPerTask = 4096;
 
 struct Resolution {
   int32_t max_patch_extent_mm = 0;
+  int32_t max_room_extent_mm = 0;
   float max_cross_section_mm = 0;
 };
 
-constexpr Resolution kFineResolution = {128000, 15000};
+constexpr Resolution kFineResolution = {128000, 160000, 15000};
 /// For a world in which the fine one gives more than kMaxGateSideCount sides of gates, or more than
 /// kMaxSolvedCostCount in the costs to all destinations.
-constexpr Resolution kCoarseResolution = {2000000, kMaxDoorwayMm};
+constexpr Resolution kCoarseResolution = {2000000, 2500000, kMaxDoorwayMm};
 constexpr size_t kMaxGateSideCount = 2000000;
 constexpr size_t kMaxSolvedCostCount = size_t{512} << 20;
 
@@ -110,6 +111,10 @@ struct CellLink {
   auto operator<=>(const CellLink&) const = default;
 };
 
+int32_t measure_box_extent(const Box2& box) {
+  return std::max(box.max.x - box.min.x, box.max.y - box.min.y);
+}
+
 /// Merges cells across the longest portals first, so that patches meet at short gates, which need few ports.
 std::vector<uint32_t> merge_cells(const Mesh& mesh, std::vector<CellLink> links, Resolution resolution,
                                   ThreadPool& pool) {
@@ -128,7 +133,7 @@ std::vector<uint32_t> merge_cells(const Mesh& mesh, std::vector<CellLink> links,
     const uint32_t edge_count = edge_counts[low] + edge_counts[high];
     const bool is_small =
         edge_count <= kMaxPatchEdgeCount &&
-        std::max(box.max.x - box.min.x, box.max.y - box.min.y) <= resolution.max_patch_extent_mm;
+        measure_box_extent(box) <= resolution.max_patch_extent_mm;
     // A connector is one patch, so that each of its gates is at one of its ends.
     if (low == high || (!is_small && mesh.surfaces[mesh.cells[low].surface].kind == Surface::Kind::kLevel))
       continue;
@@ -137,6 +142,32 @@ std::vector<uint32_t> merge_cells(const Mesh& mesh, std::vector<CellLink> links,
     boxes[low] = box;
   }
   return patches.number_sets();
+}
+
+/// Merges the patches at the gates `links` into rooms of up to `max_extent_mm`, and returns the room of each
+/// cell. A larger patch is a room by itself. The bound keeps a pedestrian's choice of a passage local (journal/distributed-routes.md).
+std::vector<uint32_t> merge_patches(const Mesh& mesh, const MeshPartition& partition,
+                                    std::vector<CellLink> links, int32_t max_extent_mm) {
+  std::ranges::sort(links);
+  // The border of an exit or a zone counts only for the routes that end there, unless it is a barrier.
+  std::ranges::stable_partition(links, [&](const CellLink& link) {
+    return mesh.cells[link.cell].area_set != mesh.cells[link.other_cell].area_set;
+  });
+  std::vector<Box2> boxes(partition.patch_count);
+  for (uint32_t cell = 0; cell < mesh.cells.size(); ++cell)
+    boxes[partition.cell_patches[cell]].add_box(mesh.cell_tree.get_item_box(cell));
+  DisjointSets rooms(partition.patch_count);
+  for (const CellLink& link : links) {
+    const uint32_t first = rooms.find_root(partition.cell_patches[link.cell]);
+    const uint32_t second = rooms.find_root(partition.cell_patches[link.other_cell]);
+    Box2 box = boxes[first];
+    box.add_box(boxes[second]);
+    if (first != second && measure_box_extent(box) <= max_extent_mm) boxes[rooms.unite_sets(first, second)] = box;
+  }
+  const std::vector<uint32_t> patch_rooms = rooms.number_sets();
+  std::vector<uint32_t> cell_rooms;
+  for (const uint32_t patch : partition.cell_patches) cell_rooms.push_back(patch_rooms[patch]);
+  return cell_rooms;
 }
 
 MeshPartition partition_at_resolution(const World& world, Resolution resolution, ThreadPool& pool) {
@@ -163,20 +194,31 @@ MeshPartition partition_at_resolution(const World& world, Resolution resolution,
                   [&](CellEdge side) { classify_portal(world, side, resolution, partition); });
   });
 
-  DisjointSets rooms(mesh.cells.size());
-  std::vector<CellLink> links;
-  visit_portals(0, mesh.cells.size(), [&](CellEdge side) {
-    const Edge& edge = mesh.edges[side.edge];
-    if (side.cell > edge.neighbor_cell || partition.is_barrier[side.edge] != 0) return;
-    if (mesh.cells[side.cell].area_set == mesh.cells[edge.neighbor_cell].area_set &&
-        partition.is_carriageway[side.cell] == partition.is_carriageway[edge.neighbor_cell]) {
-      links.push_back({-compute_length(compute_offset(edge.start, edge.end)), side.cell, edge.neighbor_cell});
-    }
-    rooms.unite_sets(side.cell, edge.neighbor_cell);
-  });
-  partition.cell_rooms = rooms.number_sets();
-  partition.cell_patches = merge_cells(mesh, std::move(links), resolution, pool);
+  // The portals that are no barriers and whose two cells satisfy `is_linked`.
+  const auto list_links = [&](auto&& is_linked) {
+    std::vector<CellLink> links;
+    visit_portals(0, mesh.cells.size(), [&](CellEdge side) {
+      const Edge& edge = mesh.edges[side.edge];
+      if (side.cell < edge.neighbor_cell && partition.is_barrier[side.edge] == 0 &&
+          is_linked(side.cell, edge.neighbor_cell))
+        links.push_back({-compute_length(compute_offset(edge.start, edge.end)), side.cell, edge.neighbor_cell});
+    });
+    return links;
+  };
+  const auto is_alike = [&](uint32_t cell, uint32_t other) {
+    return mesh.cells[cell].area_set == mesh.cells[other].area_set &&
+           partition.is_carriageway[cell] == partition.is_carriageway[other];
+  };
+  partition.cell_patches = merge_cells(mesh, list_links(is_alike), resolution, pool);
   partition.patch_count = mesh.cells.empty() ? 0 : std::ranges::max(partition.cell_patches) + 1;
+  const auto is_gate = [&](uint32_t cell, uint32_t other) {
+    return partition.cell_patches[cell] != partition.cell_patches[other];
+  };
+  partition.cell_rooms = merge_patches(mesh, partition, list_links(is_gate), resolution.max_room_extent_mm);
+  visit_portals(0, mesh.cells.size(), [&](CellEdge side) {
+    if (partition.cell_rooms[side.cell] != partition.cell_rooms[mesh.edges[side.edge].neighbor_cell])
+      partition.is_barrier[side.edge] = 1;
+  });
   partition.room_count = mesh.cells.empty() ? 0 : std::ranges::max(partition.cell_rooms) + 1;
   return partition;
 }
