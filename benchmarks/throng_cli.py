@@ -16,6 +16,8 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 THRONG_BINARY = Path(os.environ.get("THRONG_BINARY", Path(__file__).parents[1] / "build/throng")).absolute()
+# Timed commands include the compilation of their scenario.
+os.environ.setdefault("THRONG_CACHE_DIR", "")
 EXIT_BAD_INPUT = 2
 EXIT_UNAVAILABLE = 3
 

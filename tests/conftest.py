@@ -5,6 +5,9 @@ import re
 
 import pytest
 
+# Every command compiles its scenario, and no test writes to the user's cache.
+os.environ["THRONG_CACHE_DIR"] = ""
+
 # A daemon logs the level without brackets.
 CRASH_PATTERN = re.compile(r"\[critical\]|\.\d{3} critical ")
 

@@ -1,7 +1,7 @@
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "cli/run_options.h"
-#include "compiler/compiler.h"
+#include "cli/world_cache.h"
 
 namespace throng {
 namespace {
@@ -17,7 +17,7 @@ void run_check(const std::string& path) {
   const Scenario scenario = load_scenario(path);
   ThreadPool pool(get_core_count());
   std::vector<std::string> warnings;
-  check_definition_size(make_run_definition(*make_world(compile_world(scenario, pool, warnings))),
+  check_definition_size(make_run_definition(*compile_cached_world(scenario, pool, warnings)),
                         locate_events(scenario));
   log_warnings(warnings);
 

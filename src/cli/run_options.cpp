@@ -8,7 +8,7 @@
 #include "base/number_text.h"
 #include "base/units.h"
 #include "cli/number_options.h"
-#include "compiler/compiler.h"
+#include "cli/world_cache.h"
 #include "model/model.h"
 #include "runtime/open_run.h"
 #include "scenario/scenario_limits.h"
@@ -127,7 +127,7 @@ std::string locate_events(const Scenario& scenario) {
 PreparedRun prepare_run(const ScenarioOptions& options, ThreadPool& pool) {
   std::vector<std::string> warnings;
   const Scenario scenario = load_scenario(options.scenario_path);
-  PreparedRun run{.world = make_world(compile_world(scenario, pool, warnings)),
+  PreparedRun run{.world = compile_cached_world(scenario, pool, warnings),
                   .events_location = locate_events(scenario)};
   log_warnings(warnings);
   run.definition = make_run_definition(*run.world);

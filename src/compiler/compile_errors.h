@@ -31,6 +31,11 @@ class CompileErrors {
     add_message(warnings_, name, fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
+  /// No other thread uses either object.
+  void add_warnings(const CompileErrors& other) {
+    warnings_.insert(other.warnings_.begin(), other.warnings_.end());
+  }
+
   bool has_errors() const { return !errors_.empty(); }
 
   bool has_error(const ObjectName& name) const { return has_message(errors_, name); }

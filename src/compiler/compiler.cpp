@@ -90,18 +90,44 @@ void add_core_sections(const Scenario& scenario, WorldFileWriter& writer, Compil
   add_event_sections(scenario, writer);
 }
 
+/// Runs both on `pool`, side by side. If both throw, the error is that of `first`, on any number of threads.
+void run_compile_stages(ThreadPool& pool, const std::function<void()>& first,
+                        const std::function<void()>& second) {
+  std::exception_ptr second_error;
+  pool.run_loop(2, [&](size_t index, size_t) {
+    if (index == 0) return first();
+    try {
+      second();
+    } catch (...) {
+      second_error = std::current_exception();
+    }
+  });
+  if (second_error) std::rethrow_exception(second_error);
+}
+
 }  // namespace
 
 Bytes compile_world(const Scenario& scenario, ThreadPool& pool, std::vector<std::string>& warnings) {
   WorldFileWriter writer;
   CompileErrors errors(scenario);
-  add_core_sections(scenario, writer, errors, pool);
+  WorldFileWriter road_writer;
+  CompileErrors road_errors(scenario);
+  run_compile_stages(
+      pool, [&] { add_core_sections(scenario, writer, errors, pool); },
+      [&] { add_road_sections(scenario, road_errors, pool, road_writer); });
+  writer.add_sections(road_writer);
+  errors.add_warnings(road_errors);
   const World world(writer.get_view());
-  add_road_sections(scenario, errors, pool, writer);
-  add_narrow_sections(world, view_road_network(writer.get_view()), pool, writer);
-  add_visibility_sections(world.get_mesh(), writer);
-  add_routing_sections(world, writer, pool);
-  add_sidewalk_sections(scenario, world, writer, errors, pool);
+  WorldFileWriter routing_writer;
+  run_compile_stages(
+      pool,
+      [&] {
+        add_narrow_sections(world, view_road_network(writer.get_view()), pool, writer);
+        add_visibility_sections(world.get_mesh(), writer);
+        add_sidewalk_sections(scenario, world, writer, errors, pool);
+      },
+      [&] { add_routing_sections(world, routing_writer, pool); });
+  writer.add_sections(routing_writer);
   warnings = errors.list_warnings();
   return writer.serialize();
 }

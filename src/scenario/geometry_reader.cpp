@@ -128,7 +128,10 @@ std::shared_ptr<const RawGeometry> GeometryReader::load_file(const YamlNode& nam
   const std::filesystem::path path = directory_ / parse_text(name);
   std::shared_ptr<const RawGeometry>& geometry = files_[path];
   try {
-    if (!geometry) geometry = std::make_shared<RawGeometry>(parse_geometry_text(read_input_file(path)));
+    if (geometry) return geometry;
+    const std::string text = read_input_file(path);
+    file_hashes_.push_back(hash_bytes(view_as_bytes(text)));
+    geometry = std::make_shared<RawGeometry>(parse_geometry_text(text));
   } catch (const LineError& error) {
     throw LineError(name.line, "{}:{}: {}", path.string(), error.get_line(), error.what());
   } catch (const InputError& error) {

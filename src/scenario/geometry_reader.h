@@ -32,6 +32,9 @@ class GeometryReader {
   /// What the scenario and the geometry read so far declare.
   uint32_t get_crs() const { return crs_; }
 
+  /// Of the contents of each file that was parsed, in that order.
+  const std::vector<Hash128>& get_file_hashes() const { return file_hashes_; }
+
   /// Counts the vertices of all GEOMETRY values below `root` without parsing them, so that a scenario past
   /// kMaxScenarioVertexCount is refused at once.
   void check_vertex_count(const YamlNode& root);
@@ -74,6 +77,7 @@ class GeometryReader {
   std::optional<std::pair<ScenarioPoint, ScenarioPoint>> extent_;
   std::optional<CoordinateConverter> converter_;
   std::map<std::filesystem::path, std::shared_ptr<const RawGeometry>> files_;
+  std::vector<Hash128> file_hashes_;
   /// What extend_frame has parsed, so that read_area does not parse it again.
   std::map<const YamlNode*, std::shared_ptr<const RawGeometry>> level_geometries_;
   std::map<std::filesystem::path, size_t> file_vertex_counts_;

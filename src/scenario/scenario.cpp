@@ -53,6 +53,9 @@ Scenario parse_scenario(const std::string& text, const std::filesystem::path& pa
     parser.errors.add_error(error.get_line(), error.what());
   }
   parser.errors.throw_if_any();
+  std::vector<Hash128> hashes = parser.geometry.get_file_hashes();
+  hashes.push_back(hash_bytes(view_as_bytes(text)));
+  parser.scenario.input_hash = hash_bytes(view_array_bytes(std::span(hashes)));
   return std::move(parser.scenario);
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/hash.h"
 #include "base/types.h"
 #include "scenario/area.h"
 #include "scenario/object_section.h"
@@ -207,6 +208,8 @@ struct EventSpec {
 struct Scenario {
   /// The file, as the user named it.
   std::filesystem::path path;
+  /// Of the text and of every file that it references, as they were parsed; zero for a generated scenario.
+  Hash128 input_hash;
   std::string name;
   uint64_t seed = 0;
   Tick duration = 0;

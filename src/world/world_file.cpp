@@ -27,6 +27,11 @@ void WorldFileWriter::insert_section(std::string_view name, ByteSpan bytes,
   owners_.push_back(std::move(owner));
 }
 
+void WorldFileWriter::add_sections(const WorldFileWriter& other) {
+  const auto owners = std::make_shared<const decltype(owners_)>(other.owners_);
+  for (const auto& [name, bytes] : other.sections_) insert_section(name, bytes, owners);
+}
+
 WorldFile WorldFileWriter::get_view() const {
   WorldFile view;
   view.sections_ = sections_;

@@ -28,6 +28,9 @@ class WorldFileWriter {
     add_section(name, Bytes(bytes.begin(), bytes.end()));
   }
 
+  /// Adds all sections of `other`, without copying them.
+  void add_sections(const WorldFileWriter& other);
+
   /// The sections added so far, without copying them. It is valid while the writer is, and has no bytes.
   WorldFile get_view() const;
 
